@@ -1,0 +1,66 @@
+//! One cipher suite: Ed25519 to sign, X25519 to agree, BLAKE3 to derive.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
+use rand::Rng;
+use x25519_dalek::StaticSecret;
+
+use crate::signed::{BadSignature, Signable, Signed, signing_bytes};
+
+/// A node's or the root's secret. Both of its key pairs follow from one seed.
+#[derive(Clone)]
+pub struct SecretKey {
+    signing: SigningKey,
+    exchange: StaticSecret,
+}
+
+impl SecretKey {
+    pub fn generate(rng: &mut impl Rng) -> SecretKey {
+        SecretKey::from_seed(rng.random())
+    }
+
+    pub fn from_seed(seed: [u8; 32]) -> SecretKey {
+        let exchange = blake3::derive_key("scree 1 exchange key", &seed).into();
+        SecretKey { signing: SigningKey::from_bytes(&seed), exchange }
+    }
+
+    /// The Ed25519 seed, which is all that a key file holds.
+    pub fn seed(&self) -> [u8; 32] {
+        self.signing.to_bytes()
+    }
+
+    pub fn public(&self) -> PublicKeys {
+        PublicKeys {
+            signing: PublicKey(self.signing.verifying_key().to_bytes()),
+            exchange: x25519_dalek::PublicKey::from(&self.exchange).to_bytes(),
+        }
+    }
+
+    pub fn sign<T: Signable>(&self, body: T) -> Signed<T> {
+        let signature = self.signing.sign(&signing_bytes(&body)).to_bytes();
+        Signed::from_parts(body, signature)
+    }
+
+    /// A key for one `purpose` that only this node and `peer` can compute.
+    pub fn agree(&self, peer: &PublicKeys, purpose: &'static str) -> [u8; 32] {
+        blake3::derive_key(purpose, self.exchange.diffie_hellman(&peer.exchange.into()).as_bytes())
+    }
+}
+
+/// An Ed25519 public key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PublicKey(pub [u8; 32]);
+
+impl PublicKey {
+    pub(crate) fn verify(&self, message: &[u8], signature: &[u8; 64]) -> Result<(), BadSignature> {
+        VerifyingKey::from_bytes(&self.0)
+            .and_then(|key| key.verify_strict(message, &signature.into()))
+            .map_err(|_| BadSignature)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PublicKeys {
+    pub signing: PublicKey,
+    pub exchange: [u8; 32],
+}

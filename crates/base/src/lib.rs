@@ -1,0 +1,16 @@
+//! Names, time, keys and signed statements, shared by every part of Scree.
+#![forbid(unsafe_code)]
+
+mod charter;
+mod keys;
+mod name;
+mod signed;
+mod time;
+mod topology;
+
+pub use charter::{Authority, Certificate, Charter};
+pub use keys::{PublicKey, PublicKeys, SecretKey};
+pub use name::{BadName, Life, NodeId};
+pub use signed::{BadSignature, Malformed, Signable, Signed, Verified, decode, encode};
+pub use time::Instant;
+pub use topology::{BadTopology, Topology};

@@ -1,0 +1,54 @@
+//! Which links exist.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::NodeId;
+
+/// The operator's description of a mesh, as in `topology.json`. Links are two-way.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+pub struct Topology {
+    pub relays: u32,
+    pub links: Vec<(NodeId, NodeId)>,
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadTopology {
+    #[error("a link names {0}, which the mesh does not have")]
+    NoSuchNode(NodeId),
+    #[error("a link joins {0} to itself")]
+    Loop(NodeId),
+}
+
+impl Topology {
+    pub fn check(&self) -> Result<(), BadTopology> {
+        self.links.iter().try_for_each(|&(a, b)| match a.max(b) {
+            last if last.index() >= self.node_count() => Err(BadTopology::NoSuchNode(last)),
+            _ if a == b => Err(BadTopology::Loop(a)),
+            _ => Ok(()),
+        })
+    }
+
+    /// Relays and both endpoints.
+    pub fn node_count(&self) -> usize {
+        self.relays as usize + 2
+    }
+
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> + use<> {
+        (0..self.node_count()).map(NodeId::from_index)
+    }
+
+    /// Each node's neighbours in order and without repeats, by [`NodeId::index`].
+    pub fn neighbours(&self) -> Vec<Vec<NodeId>> {
+        let mut neighbours = vec![Vec::new(); self.node_count()];
+        for &(a, b) in &self.links {
+            neighbours[a.index()].push(b);
+            neighbours[b.index()].push(a);
+        }
+        for list in &mut neighbours {
+            list.sort_unstable();
+            list.dedup();
+        }
+        neighbours
+    }
+}
