@@ -1,0 +1,115 @@
+//! What a corrupt relay is told to do. `scree-attack` does it.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Corruption {
+    #[serde(flatten)]
+    pub attack: Attack,
+    /// The relay behaves until it has carried this many more packets.
+    #[serde(default)]
+    pub after_packets: u64,
+}
+
+impl From<Attack> for Corruption {
+    fn from(attack: Attack) -> Corruption {
+        Corruption { attack, after_packets: 0 }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+pub enum Attack {
+    /// Answers nothing.
+    Silent,
+    /// Takes custody of everything and forwards nothing.
+    Blackhole,
+    /// A blackhole that lures traffic.
+    Sinkhole,
+    /// Lures traffic, then carries only a trickle.
+    Throttle { mbit_s: f64 },
+    /// Loses packets, and keeps true accounts.
+    Drop { one_in: u32 },
+    /// Loses packets, and doctors its accounts.
+    Cook { one_in: u32 },
+    /// Loses packets, and withholds its accounts.
+    Mute { one_in: u32 },
+    /// Loses packets, and books them as an honest relay's bad luck.
+    Alibi { one_in: u32 },
+    /// Loses packets, and makes up the number with second copies of others.
+    Substitute { one_in: u32 },
+    /// Loses packets, and has corrupt neighbours sign for them.
+    Collude { one_in: u32 },
+    /// Loses packets so that an honest neighbour looks guilty.
+    Frame { one_in: u32 },
+    /// Passes some packets on late.
+    Delay { ms: u64, one_in: u32 },
+    /// Repeats old traffic.
+    Replay,
+    /// Alters traffic.
+    Tamper { one_in: u32 },
+    /// Invents traffic.
+    Forge,
+    /// Speaks in the name of healed relays, with their stolen keys.
+    Ghost,
+    /// Carries data and nothing else.
+    Censor,
+    /// Wastes its neighbours' bandwidth and time.
+    Flood { mbit_s: f64 },
+}
+
+impl Attack {
+    /// One of each kind. Those that pick packets pick `one_in`.
+    pub const fn catalogue(one_in: u32) -> [Attack; 18] {
+        [
+            Attack::Silent,
+            Attack::Blackhole,
+            Attack::Sinkhole,
+            Attack::Throttle { mbit_s: 4.0 },
+            Attack::Drop { one_in },
+            Attack::Cook { one_in },
+            Attack::Mute { one_in },
+            Attack::Alibi { one_in },
+            Attack::Substitute { one_in },
+            Attack::Collude { one_in },
+            Attack::Frame { one_in },
+            Attack::Delay { ms: 400, one_in },
+            Attack::Replay,
+            Attack::Tamper { one_in },
+            Attack::Forge,
+            Attack::Ghost,
+            Attack::Censor,
+            Attack::Flood { mbit_s: 1.0 },
+        ]
+    }
+
+    /// The kind's name in a fault event.
+    pub fn kind(&self) -> String {
+        let fields = serde_json::to_value(self).expect("an attack is plain data");
+        fields["kind"].as_str().expect("the tag is a string").to_owned()
+    }
+
+    /// How rarely it picks a packet to harm, for the kinds that pick.
+    pub fn one_in(&self) -> Option<u32> {
+        match *self {
+            Attack::Drop { one_in }
+            | Attack::Cook { one_in }
+            | Attack::Mute { one_in }
+            | Attack::Alibi { one_in }
+            | Attack::Substitute { one_in }
+            | Attack::Collude { one_in }
+            | Attack::Frame { one_in }
+            | Attack::Delay { one_in, .. }
+            | Attack::Tamper { one_in } => Some(one_in),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn check(&self) -> Result<(), &'static str> {
+        match *self {
+            Attack::Throttle { mbit_s } | Attack::Flood { mbit_s } if mbit_s <= 0.0 => Err("mbit_s must be above 0"),
+            _ if self.one_in() == Some(0) => Err("one_in must be at least 1"),
+            _ => Ok(()),
+        }
+    }
+}

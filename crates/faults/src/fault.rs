@@ -1,0 +1,192 @@
+//! The events that the injector takes, in their JSON form.
+
+use scree_base::NodeId;
+use serde::{Deserialize, Serialize};
+
+use crate::{Corruption, Flap, LinkChange, Shape};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "do", rename_all = "snake_case")]
+pub enum Fault {
+    Corrupt {
+        relays: Vec<NodeId>,
+        #[serde(rename = "as")]
+        corruption: Corruption,
+    },
+    Heal {
+        relays: Vec<NodeId>,
+    },
+    LinkDown {
+        links: Links,
+    },
+    LinkUp {
+        links: Links,
+    },
+    Flap {
+        links: Links,
+        #[serde(flatten)]
+        flap: Flap,
+    },
+    Shape {
+        links: Links,
+        #[serde(flatten)]
+        shape: Shape,
+    },
+    Kill {
+        nodes: Vec<NodeId>,
+        #[serde(default)]
+        unsynced: Unsynced,
+    },
+    Pause {
+        nodes: Vec<NodeId>,
+    },
+    Resume {
+        nodes: Vec<NodeId>,
+    },
+    Snapshot {
+        nodes: Vec<NodeId>,
+    },
+    Start {
+        nodes: Vec<NodeId>,
+        #[serde(default)]
+        disk: Disk,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Links {
+    All,
+    #[serde(untagged)]
+    Pairs(Vec<(NodeId, NodeId)>),
+}
+
+/// The fate of what a killed node had written and not synced.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Unsynced {
+    #[default]
+    Kept,
+    Lost,
+}
+
+/// The data folder that a node starts on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Disk {
+    #[default]
+    Kept,
+    Empty,
+    Snapshot,
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadFault {
+    #[error("the mesh has no node {0}")]
+    NoSuchNode(NodeId),
+    #[error("the mesh has no link between {0} and {1}")]
+    NoSuchLink(NodeId, NodeId),
+    #[error("{0} is not a relay")]
+    NotARelay(NodeId),
+    #[error("{0}")]
+    OutOfRange(&'static str),
+}
+
+impl Fault {
+    /// The nodes that it names, apart from the ends of links.
+    pub fn nodes(&self) -> &[NodeId] {
+        match self {
+            Fault::Corrupt { relays, .. } | Fault::Heal { relays } => relays,
+            Fault::Kill { nodes, .. }
+            | Fault::Pause { nodes }
+            | Fault::Resume { nodes }
+            | Fault::Snapshot { nodes }
+            | Fault::Start { nodes, .. } => nodes,
+            Fault::LinkDown { .. } | Fault::LinkUp { .. } | Fault::Flap { .. } | Fault::Shape { .. } => &[],
+        }
+    }
+
+    /// What it does to both directions of which links, if it is about links.
+    pub fn link_change(&self) -> Option<(&Links, LinkChange)> {
+        match self {
+            Fault::LinkDown { links } => Some((links, LinkChange::Down)),
+            Fault::LinkUp { links } => Some((links, LinkChange::Up)),
+            Fault::Flap { links, flap } => Some((links, LinkChange::Flap(*flap))),
+            Fault::Shape { links, shape } => Some((links, LinkChange::Shape(*shape))),
+            _ => None,
+        }
+    }
+
+    /// Whether it makes sense in a mesh with these [`scree_base::Topology::neighbours`].
+    pub fn check(&self, neighbours: &[Vec<NodeId>]) -> Result<(), BadFault> {
+        if let Some(&node) = self.nodes().iter().find(|node| node.index() >= neighbours.len()) {
+            return Err(BadFault::NoSuchNode(node));
+        }
+        if let Some((links, change)) = self.link_change() {
+            links.check(neighbours)?;
+            change.check().map_err(BadFault::OutOfRange)?;
+        }
+        if let Fault::Corrupt { relays, .. } | Fault::Heal { relays } = self
+            && let Some(&endpoint) = relays.iter().find(|node| !node.is_relay())
+        {
+            return Err(BadFault::NotARelay(endpoint));
+        }
+        match self {
+            Fault::Corrupt { corruption, .. } => corruption.attack.check().map_err(BadFault::OutOfRange),
+            _ => Ok(()),
+        }
+    }
+}
+
+impl Links {
+    fn check(&self, neighbours: &[Vec<NodeId>]) -> Result<(), BadFault> {
+        let Links::Pairs(pairs) = self else { return Ok(()) };
+        let exists = |a: NodeId, b| neighbours.get(a.index()).is_some_and(|list| list.binary_search(&b).is_ok());
+        pairs.iter().find(|&&(a, b)| !exists(a, b)).map_or(Ok(()), |&(a, b)| Err(BadFault::NoSuchLink(a, b)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use scree_base::Topology;
+
+    use super::*;
+
+    fn check(text: &str) -> Result<(), BadFault> {
+        let fault: Fault = serde_json::from_str(text).unwrap();
+        assert_eq!(serde_json::from_value::<Fault>(serde_json::to_value(&fault).unwrap()).unwrap(), fault);
+        fault.check(&Topology { relays: 2, links: vec![(NodeId::SENDER, NodeId::relay(0))] }.neighbours())
+    }
+
+    #[test]
+    fn every_event_is_read_and_written() {
+        for text in [
+            r#"{"do":"corrupt","relays":["r1"],"as":{"kind":"delay","ms":4,"one_in":2,"after_packets":9}}"#,
+            r#"{"do":"corrupt","relays":["r1"],"as":{"kind":"flood","mbit_s":1}}"#,
+            r#"{"do":"heal","relays":["r0"]}"#,
+            r#"{"do":"link_down","links":"all"}"#,
+            r#"{"do":"link_up","links":[["r0","sender"]]}"#,
+            r#"{"do":"flap","links":"all","up_s":[2,6],"down_s":[0.5,2],"seed":7}"#,
+            r#"{"do":"shape","links":"all"}"#,
+            r#"{"do":"shape","links":"all","delay_ms":2.5,"loss":0.01,"mbit_s":200}"#,
+            r#"{"do":"kill","nodes":["sender"],"unsynced":"lost"}"#,
+            r#"{"do":"start","nodes":["sender"],"disk":"snapshot"}"#,
+        ] {
+            assert_eq!(check(text), Ok(()), "{text}");
+        }
+    }
+
+    #[test]
+    fn nonsense_is_refused() {
+        for text in [
+            r#"{"do":"corrupt","relays":["sender"],"as":{"kind":"silent"}}"#,
+            r#"{"do":"corrupt","relays":["r0"],"as":{"kind":"drop","one_in":0}}"#,
+            r#"{"do":"pause","nodes":["r2"]}"#,
+            r#"{"do":"link_up","links":[["r0","r1"]]}"#,
+            r#"{"do":"flap","links":"all","up_s":[0,0],"down_s":[0,0]}"#,
+            r#"{"do":"shape","links":"all","loss":1.5}"#,
+        ] {
+            assert!(check(text).is_err(), "{text}");
+        }
+    }
+}

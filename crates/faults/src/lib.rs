@@ -1,0 +1,21 @@
+//! Fault events, workloads and a model of TCP over a bad link, shared by the lab and the simulator.
+//!
+//! Nothing here reads a clock. A time is a `Duration` since an epoch that the caller picks for the whole mesh.
+#![forbid(unsafe_code)]
+
+mod attack;
+mod dice;
+mod fault;
+mod hunter;
+mod link;
+mod load;
+mod tcp;
+mod workload;
+
+pub use attack::{Attack, Corruption};
+pub use fault::{BadFault, Disk, Fault, Links, Unsynced};
+pub use hunter::{Hunter, Quarry};
+pub use link::{Flap, Link, LinkChange, Shape};
+pub use load::{Due, Load, Schedule};
+pub use tcp::{Dial, Pipe, SEND_BUFFER_BYTES_MAX};
+pub use workload::{BadWorkload, Timed, Workload};

@@ -1,0 +1,195 @@
+//! One direction of a link: when it is up, and what it does to the packets on it.
+
+use std::time::Duration;
+
+use scree_base::NodeId;
+use serde::{Deserialize, Serialize};
+
+use crate::dice::Dice;
+
+/// Keeps every time within the range of a `Duration`.
+const SPAN_S_MAX: f64 = 1e7;
+/// Finding the present period takes a step for each earlier one.
+const FLAP_CYCLE_S_MIN: f64 = 0.001;
+const MBIT_S_MIN: f64 = 0.001;
+
+/// Both directions, in whichever processes they live, go up and down together if they are given the same changes
+/// at the same times.
+#[derive(Clone, Debug)]
+pub struct Link {
+    name: u64,
+    state: State,
+    shape: Shape,
+    /// All connections share the wire, which is taken until then.
+    pub(crate) busy_until: Duration,
+    pub(crate) loss_dice: Dice,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum LinkChange {
+    Up,
+    Down,
+    Flap(Flap),
+    Shape(Shape),
+}
+
+/// The ranges from which a flapping link draws its periods.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Flap {
+    pub up_s: [f64; 2],
+    pub down_s: [f64; 2],
+    #[serde(default)]
+    pub seed: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Shape {
+    /// One way.
+    pub delay_ms: f64,
+    /// The share of network packets that are lost.
+    pub loss: f64,
+    pub mbit_s: Option<f64>,
+}
+
+#[derive(Clone, Debug)]
+enum State {
+    Up { since: Duration },
+    Down,
+    Flapping(Period),
+}
+
+/// The latest period of a flapping link that anyone has asked about.
+#[derive(Clone, Debug)]
+struct Period {
+    flap: Flap,
+    dice: Dice,
+    up: bool,
+    start: Duration,
+    end: Duration,
+}
+
+impl Link {
+    /// A perfect link. `seed` decides which packets are lost once it is lossy.
+    pub fn new(from: NodeId, to: NodeId, seed: u64) -> Link {
+        let name = |a: NodeId, b: NodeId| (a.index() as u64) << 32 | b.index() as u64;
+        Link {
+            name: name(from.min(to), from.max(to)),
+            state: State::Up { since: Duration::ZERO },
+            shape: Shape::default(),
+            busy_until: Duration::ZERO,
+            loss_dice: Dice::new(seed).fork(name(from, to)),
+        }
+    }
+
+    pub fn apply(&mut self, at: Duration, change: LinkChange) {
+        let since = self.up_since(at).unwrap_or(at);
+        match change {
+            LinkChange::Up => self.state = State::Up { since },
+            LinkChange::Down => self.state = State::Down,
+            LinkChange::Flap(flap) => self.state = State::Flapping(Period::first(flap, self.name, at, since)),
+            LinkChange::Shape(shape) => self.shape = shape,
+        }
+    }
+
+    /// When its last outage ended, or `None` during one. `now` should not go back.
+    pub fn up_since(&mut self, now: Duration) -> Option<Duration> {
+        match &mut self.state {
+            State::Up { since } => Some(*since),
+            State::Down => None,
+            State::Flapping(period) => {
+                period.advance(now);
+                period.up.then_some(period.start)
+            }
+        }
+    }
+
+    pub fn is_up(&mut self, now: Duration) -> bool {
+        self.up_since(now).is_some()
+    }
+
+    /// Whether something that set out at `sent` met no outage.
+    pub fn stayed_up(&mut self, sent: Duration, now: Duration) -> bool {
+        self.up_since(now).is_some_and(|since| since <= sent)
+    }
+
+    pub fn shape(&self) -> Shape {
+        self.shape
+    }
+
+    pub fn delay(&self) -> Duration {
+        Duration::from_nanos((self.shape.delay_ms * 1e6) as u64)
+    }
+}
+
+impl LinkChange {
+    pub(crate) fn check(&self) -> Result<(), &'static str> {
+        let is_range = |[low, high]: [f64; 2]| 0.0 <= low && low <= high && high <= SPAN_S_MAX;
+        match *self {
+            LinkChange::Flap(flap) if !is_range(flap.up_s) || !is_range(flap.down_s) => {
+                Err("up_s and down_s must be ranges of seconds, the lower end first")
+            }
+            LinkChange::Flap(flap) if flap.up_s[1] + flap.down_s[1] < FLAP_CYCLE_S_MIN => {
+                Err("a cycle of flapping must be able to last a millisecond")
+            }
+            LinkChange::Shape(shape) if !is_range([0.0, shape.delay_ms / 1e3]) => Err("delay_ms is out of range"),
+            LinkChange::Shape(shape) if !(0.0..=1.0).contains(&shape.loss) => Err("loss must be from 0 to 1"),
+            LinkChange::Shape(Shape { mbit_s: Some(mbit_s), .. }) if mbit_s < MBIT_S_MIN => {
+                Err("mbit_s must be at least 0.001")
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+impl Period {
+    /// Starts at a random point of a cycle, or all links would be up together for their first seconds.
+    fn first(flap: Flap, link: u64, at: Duration, up_since: Duration) -> Period {
+        let mut dice = Dice::new(flap.seed).fork(link);
+        let (up_s, down_s) = (dice.between(flap.up_s), dice.between(flap.down_s));
+        let left_s = (up_s + down_s) * dice.share();
+        let up = left_s > down_s;
+        let end = at + Duration::from_secs_f64(if up { left_s - down_s } else { left_s });
+        Period { flap, dice, up, start: up_since, end }
+    }
+
+    fn advance(&mut self, now: Duration) {
+        while self.end <= now {
+            self.up = !self.up;
+            self.start = self.end;
+            let range = if self.up { self.flap.up_s } else { self.flap.down_s };
+            self.end += Duration::from_secs_f64(self.dice.between(range));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn flapping(from: u32, to: u32) -> Link {
+        let mut link = Link::new(NodeId::relay(from), NodeId::relay(to), from.into());
+        link.apply(Duration::ZERO, LinkChange::Flap(Flap { up_s: [2.0, 4.0], down_s: [0.5, 1.5], seed: 9 }));
+        link
+    }
+
+    #[test]
+    fn both_directions_agree_however_rarely_one_is_asked() {
+        let (mut there, mut back) = (flapping(1, 2), flapping(2, 1));
+        for tenth in 0..10_000 {
+            let now = Duration::from_millis(100 * tenth);
+            let since = there.up_since(now);
+            if tenth % 97 == 0 {
+                assert_eq!(back.up_since(now), since);
+            }
+        }
+    }
+
+    #[test]
+    fn the_share_of_links_that_are_up_holds_from_the_start() {
+        for second in [0, 1, 100] {
+            let up = (1..=2000).filter(|&peer| flapping(0, peer).is_up(Duration::from_secs(second))).count();
+            assert!((1400..1600).contains(&up), "{up} up at {second} s");
+        }
+    }
+}

@@ -1,0 +1,287 @@
+//! What TCP makes of a bad link, with the timers of Linux. Slow start is not modelled.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crate::Link;
+
+/// The most that the kernel lets a send buffer grow to by default.
+pub const SEND_BUFFER_BYTES_MAX: usize = 4 << 20;
+
+const SEGMENT_BYTES: usize = 1448;
+/// IP, TCP with timestamps, and Ethernet framing, which all take capacity.
+const SEGMENT_OVERHEAD_BYTES: usize = 66;
+const TIMEOUT_MIN: Duration = Duration::from_millis(200);
+const TIMEOUT_MAX: Duration = Duration::from_secs(120);
+const SYN_TIMEOUT: Duration = Duration::from_secs(1);
+/// On a link that loses everything, the search for a segment's lucky try has to end somewhere.
+const RETRIES_MAX: u32 = 15;
+
+/// One direction of one connection. It carries writes of any type `T`, in order, and loses none.
+///
+/// `push`, then `pop` until it is dry, then sleep until `wake_at`. Always pass the same [`Link`].
+#[derive(Debug)]
+pub struct Pipe<T> {
+    writes: VecDeque<Write<T>>,
+    /// How many of `writes`, from the front, are on the wire.
+    flying: usize,
+    bytes: usize,
+    /// Congestion control holds the next write back until then.
+    paced_until: Duration,
+    backoff: Option<Backoff>,
+}
+
+#[derive(Debug)]
+struct Write<T> {
+    item: T,
+    bytes: usize,
+    /// When it was pushed; once it is on the wire, when it set out.
+    sent: Duration,
+    arrives: Duration,
+}
+
+/// A retransmission timer that doubles.
+#[derive(Clone, Copy, Debug)]
+struct Backoff {
+    retry_at: Duration,
+    timeout: Duration,
+}
+
+impl<T> Default for Pipe<T> {
+    fn default() -> Pipe<T> {
+        Pipe { writes: VecDeque::new(), flying: 0, bytes: 0, paced_until: Duration::ZERO, backoff: None }
+    }
+}
+
+impl<T> Pipe<T> {
+    /// A writer to a real socket would block while this is false.
+    pub fn has_room(&self) -> bool {
+        self.bytes < SEND_BUFFER_BYTES_MAX
+    }
+
+    pub fn queued_bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.writes.is_empty()
+    }
+
+    pub fn push(&mut self, now: Duration, link: &mut Link, item: T, bytes: usize) {
+        self.bytes += bytes;
+        self.writes.push_back(Write { item, bytes, sent: now, arrives: Duration::MAX });
+        self.transmit(now, link);
+    }
+
+    /// The next write that has reached the far end.
+    pub fn pop(&mut self, now: Duration, link: &mut Link) -> Option<T> {
+        loop {
+            self.retry(now, link);
+            self.transmit(now, link);
+            let first = self.writes.front().filter(|first| self.flying > 0 && first.arrives <= now)?;
+            if link.stayed_up(first.sent, now) {
+                self.flying -= 1;
+                self.bytes -= first.bytes;
+                return self.writes.pop_front().map(|write| write.item);
+            }
+            self.backoff = Some(Backoff::new(first.sent, first_timeout(link)));
+            self.flying = 0;
+        }
+    }
+
+    /// When `pop` next has something to do. A change of the link never brings that forward.
+    pub fn wake_at(&self, link: &Link) -> Option<Duration> {
+        let first = self.writes.front()?;
+        Some(match self.backoff {
+            Some(backoff) => backoff.retry_at,
+            None if self.flying > 0 => first.arrives,
+            None => self.paced_until.max(link.busy_until),
+        })
+    }
+
+    /// Only a retransmission can find out that the link is back. It goes alone, and the rest follows its answer.
+    fn retry(&mut self, now: Duration, link: &mut Link) {
+        while let Some(backoff) = self.backoff.take_if(|backoff| backoff.retry_at <= now) {
+            if link.stayed_up(backoff.retry_at, now) {
+                self.paced_until = backoff.retry_at + 2 * link.delay();
+            } else {
+                self.backoff = Some(backoff.doubled());
+            }
+        }
+    }
+
+    /// Times count from when the wire fell free, so a late call costs no capacity.
+    fn transmit(&mut self, now: Duration, link: &mut Link) {
+        while self.backoff.is_none()
+            && let Some(write) = self.writes.get_mut(self.flying)
+        {
+            let sent = write.sent.max(self.paced_until).max(link.busy_until);
+            if sent > now {
+                return;
+            }
+            let segments = write.bytes.div_ceil(SEGMENT_BYTES).max(1);
+            link.busy_until = sent + wire_time(link, write.bytes + segments * SEGMENT_OVERHEAD_BYTES);
+            self.paced_until = sent + congestion_time(link, write.bytes);
+            write.sent = sent;
+            write.arrives = link.busy_until + link.delay() + loss_stall(link, segments);
+            self.flying += 1;
+        }
+    }
+}
+
+/// TCP's handshake: one round trip, if the link lets it. The dialler decides when to give up.
+#[derive(Clone, Copy, Debug)]
+pub struct Dial {
+    sent: Duration,
+    answered: Duration,
+    backoff: Backoff,
+}
+
+impl Dial {
+    pub fn new(now: Duration, link: &Link) -> Dial {
+        Dial { sent: now, answered: now + 2 * link.delay(), backoff: Backoff::new(now, SYN_TIMEOUT) }
+    }
+
+    /// True once the connection stands. Until then, call it again at `wake_at`.
+    pub fn poll(&mut self, now: Duration, link: &mut Link) -> bool {
+        while self.answered <= now {
+            if link.stayed_up(self.sent, now) && !is_lost(link) && !is_lost(link) {
+                return true;
+            }
+            self.sent = self.backoff.retry_at;
+            self.answered = self.sent + 2 * link.delay();
+            self.backoff = self.backoff.doubled();
+        }
+        false
+    }
+
+    pub fn wake_at(&self) -> Duration {
+        self.answered
+    }
+}
+
+impl Backoff {
+    fn new(sent: Duration, timeout: Duration) -> Backoff {
+        Backoff { retry_at: sent + timeout, timeout }
+    }
+
+    fn doubled(self) -> Backoff {
+        Backoff::new(self.retry_at, TIMEOUT_MAX.min(2 * self.timeout))
+    }
+}
+
+fn first_timeout(link: &Link) -> Duration {
+    TIMEOUT_MIN + 2 * link.delay()
+}
+
+fn is_lost(link: &mut Link) -> bool {
+    link.loss_dice.share() < link.shape().loss
+}
+
+fn wire_time(link: &Link, bytes: usize) -> Duration {
+    link.shape().mbit_s.map_or(Duration::ZERO, |mbit_s| Duration::from_secs_f64(bytes as f64 * 8e-6 / mbit_s))
+}
+
+/// Loss holds the window to about `sqrt(1.5 / loss)` segments a round trip (Mathis and others, 1997).
+fn congestion_time(link: &Link, bytes: usize) -> Duration {
+    match link.shape().loss {
+        0.0 => Duration::ZERO,
+        loss => (2 * link.delay()).mul_f64(bytes as f64 / SEGMENT_BYTES as f64 * (loss / 1.5).sqrt()),
+    }
+}
+
+/// How long the unluckiest segment of a write holds up it and all behind it.
+fn loss_stall(link: &mut Link, segments: usize) -> Duration {
+    if link.shape().loss == 0.0 {
+        return Duration::ZERO;
+    }
+    let round_trip = 2 * link.delay();
+    let mut longest = Duration::ZERO;
+    for segment in 1..=segments {
+        if !is_lost(link) {
+            continue;
+        }
+        // Later segments reveal a loss within a round trip. A lost tail takes a probe, and a lone segment a timeout.
+        let noticed = match segments {
+            1 => first_timeout(link),
+            _ if segment == segments => 2 * round_trip + Duration::from_millis(2),
+            _ => round_trip + round_trip / 4,
+        };
+        let mut backoff = Backoff { retry_at: noticed, timeout: noticed.max(first_timeout(link) / 2) };
+        for _ in (0..RETRIES_MAX).take_while(|_| is_lost(link)) {
+            backoff = backoff.doubled();
+        }
+        longest = longest.max(backoff.retry_at);
+    }
+    longest
+}
+
+#[cfg(test)]
+mod tests {
+    use scree_base::NodeId;
+
+    use super::*;
+    use crate::{LinkChange, Shape};
+
+    const fn ms(ms: u64) -> Duration {
+        Duration::from_millis(ms)
+    }
+
+    fn link(shape: Shape) -> Link {
+        let mut link = Link::new(NodeId::SENDER, NodeId::RECEIVER, 1);
+        link.apply(ms(0), LinkChange::Shape(Shape { delay_ms: 5.0, ..shape }));
+        link
+    }
+
+    fn arrivals(pipe: &mut Pipe<u32>, link: &mut Link, until: Duration) -> Vec<(u32, Duration)> {
+        let mut arrivals = Vec::new();
+        while let Some(now) = pipe.wake_at(link).filter(|&now| now <= until) {
+            arrivals.extend(std::iter::from_fn(|| pipe.pop(now, link)).map(|item| (item, now)));
+        }
+        arrivals
+    }
+
+    #[test]
+    fn connections_share_the_capacity() {
+        let mut link = link(Shape { mbit_s: Some(12.112), ..Shape::default() });
+        let (mut first, mut second) = (Pipe::default(), Pipe::default());
+        first.push(ms(0), &mut link, 1, 10 * SEGMENT_BYTES);
+        second.push(ms(0), &mut link, 2, 10 * SEGMENT_BYTES);
+        assert_eq!(arrivals(&mut first, &mut link, ms(99)), [(1, ms(15))]);
+        assert_eq!(arrivals(&mut second, &mut link, ms(99)), [(2, ms(25))]);
+    }
+
+    #[test]
+    fn after_an_outage_the_connection_idles_until_its_next_retry() {
+        let (mut link, mut pipe) = (link(Shape::default()), Pipe::default());
+        pipe.push(ms(0), &mut link, 1, 100);
+        link.apply(ms(1), LinkChange::Down);
+        assert_eq!(arrivals(&mut pipe, &mut link, ms(2000)), []);
+        link.apply(ms(2000), LinkChange::Up);
+        pipe.push(ms(2100), &mut link, 2, 100);
+        let resumed = ms(210 + 420 + 840 + 1680 + 15);
+        assert_eq!(arrivals(&mut pipe, &mut link, ms(9000)), [(1, resumed), (2, resumed)]);
+    }
+
+    #[test]
+    fn loss_stalls_and_slows_but_keeps_the_order() {
+        let (mut link, mut pipe) = (link(Shape { loss: 0.015, ..Shape::default() }), Pipe::default());
+        (0..100).for_each(|item| pipe.push(ms(0), &mut link, item, 10 * SEGMENT_BYTES));
+        let arrivals = arrivals(&mut pipe, &mut link, Duration::MAX);
+        assert!(arrivals.iter().map(|arrival| arrival.0).eq(0..100));
+        assert!(arrivals[99].1 >= ms(990));
+        assert!(arrivals.windows(2).any(|pair| pair[1].1 - pair[0].1 > ms(20)));
+    }
+
+    #[test]
+    fn a_dial_into_an_outage_waits_a_second() {
+        let mut link = link(Shape::default());
+        assert!(Dial::new(ms(0), &link).poll(ms(10), &mut link));
+        link.apply(ms(20), LinkChange::Down);
+        let mut dial = Dial::new(ms(30), &link);
+        link.apply(ms(35), LinkChange::Up);
+        assert!(!dial.poll(dial.wake_at(), &mut link));
+        assert_eq!(dial.wake_at(), ms(1040));
+        assert!(dial.poll(ms(1040), &mut link));
+    }
+}
