@@ -1,0 +1,122 @@
+//! Frames over TLS over one socket.
+
+use std::io::{self, BufRead, ErrorKind, IoSlice, Write};
+
+use bytes::Bytes;
+use scree_mesh::Transmit;
+
+use crate::frame::{Deframer, FrameError, Framed, Outbox};
+use crate::{SocketId, Wire};
+
+/// Encrypted ahead of the socket, plus one frame. It is a copy, which a stalled neighbour makes us hold.
+const ENCRYPT_AHEAD_BYTES: usize = 64 << 10;
+
+/// Why a connection ends.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Broken {
+    #[error(transparent)]
+    Wire(#[from] io::Error),
+    #[error("TLS failed: {0}")]
+    Tls(#[from] rustls::Error),
+    #[error(transparent)]
+    Frame(#[from] FrameError),
+}
+
+pub(crate) struct Connection {
+    socket: SocketId,
+    tls: rustls::Connection,
+    deframer: Deframer,
+    outbox: Outbox,
+    pub writable: bool,
+}
+
+impl Connection {
+    pub fn new(socket: SocketId, mut tls: rustls::Connection, writable: bool) -> Connection {
+        tls.set_buffer_limit(None);
+        Connection { socket, tls, deframer: Deframer::default(), outbox: Outbox::default(), writable }
+    }
+
+    pub fn is_authenticated(&self) -> bool {
+        !self.tls.is_handshaking()
+    }
+
+    /// Reads until the socket is dry or `scratch` has been filled once. Returns whether more may be waiting.
+    pub fn read(&mut self, wire: &mut impl Wire, scratch: &mut [u8], frames: &mut Vec<Bytes>) -> Result<bool, Broken> {
+        let mut allowance = scratch.len();
+        while allowance > 0 {
+            let count = match wire.read(self.socket, &mut scratch[..allowance]) {
+                Ok(0) => return Err(Broken::Wire(ErrorKind::UnexpectedEof.into())),
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
+                result => result?,
+            };
+            self.decrypt(&scratch[..count], frames)?;
+            allowance -= count;
+        }
+        Ok(true)
+    }
+
+    pub fn queue(&mut self, transmit: Transmit) -> Result<(), Broken> {
+        Ok(self.outbox.push(transmit)?)
+    }
+
+    /// Writes until nothing is left or the socket is full.
+    pub fn flush(&mut self, wire: &mut impl Wire) -> Result<(), Broken> {
+        while self.writable && (self.tls.wants_write() || !self.outbox.is_empty()) {
+            if !self.tls.wants_write() {
+                wire.note_payload(self.encrypt()?);
+            }
+            match self.tls.write_tls(&mut WireWriter { wire, socket: self.socket }) {
+                Ok(0) => return Err(Broken::Wire(ErrorKind::WriteZero.into())),
+                Err(error) if error.kind() == ErrorKind::WouldBlock => self.writable = false,
+                result => drop(result?),
+            }
+        }
+        Ok(())
+    }
+
+    fn decrypt(&mut self, mut ciphertext: &[u8], frames: &mut Vec<Bytes>) -> Result<(), Broken> {
+        while !ciphertext.is_empty() {
+            if self.tls.read_tls(&mut ciphertext)? == 0 {
+                return Err(Broken::Wire(ErrorKind::UnexpectedEof.into()));
+            }
+            let mut unread = self.tls.process_new_packets()?.plaintext_bytes_to_read();
+            while unread > 0 {
+                let mut reader = self.tls.reader();
+                let plaintext = reader.fill_buf()?;
+                let count = plaintext.len();
+                self.deframer.feed(plaintext, &mut |frame| frames.push(frame))?;
+                reader.consume(count);
+                unread -= count;
+            }
+        }
+        Ok(())
+    }
+
+    /// Several frames share a record and a system call. Returns the client payload among them.
+    fn encrypt(&mut self) -> io::Result<u64> {
+        let frames = self.outbox.take(ENCRYPT_AHEAD_BYTES);
+        let parts: Vec<IoSlice> = frames.iter().flat_map(Framed::parts).map(IoSlice::new).collect();
+        let taken = self.tls.writer().write_vectored(&parts)?;
+        assert_eq!(taken, parts.iter().map(|part| part.len()).sum::<usize>(), "TLS has no buffer limit");
+        Ok(frames.iter().map(|framed| u64::from(framed.transmit.payload_bytes)).sum())
+    }
+}
+
+struct WireWriter<'a, W> {
+    wire: &'a mut W,
+    socket: SocketId,
+}
+
+impl<W: Wire> Write for WireWriter<'_, W> {
+    fn write(&mut self, buffer: &[u8]) -> io::Result<usize> {
+        self.write_vectored(&[IoSlice::new(buffer)])
+    }
+
+    fn write_vectored(&mut self, buffers: &[IoSlice]) -> io::Result<usize> {
+        self.wire.write(self.socket, buffers)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

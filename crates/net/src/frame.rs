@@ -1,0 +1,149 @@
+//! A frame is its length as four little-endian bytes, then that many bytes.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use scree_mesh::{FRAME_BYTES_MAX, Transmit};
+
+/// A neighbour that lets this much pile up is not reading, and is cut off.
+const OUTBOX_BYTES_MAX: usize = 6 << 20;
+/// What a queued frame costs beyond its bytes, so that the bound also holds for many tiny ones.
+const FRAME_OVERHEAD_BYTES: usize = 256;
+/// An empty outbox keeps room for no more frames than this.
+const IDLE_FRAMES_MAX: usize = 16;
+
+const PREFIX_BYTES: usize = size_of::<u32>();
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub(crate) enum FrameError {
+    #[error("it announced a frame of {0} bytes, and the limit is {FRAME_BYTES_MAX}")]
+    TooLong(usize),
+    #[error("it does not read what is sent to it")]
+    OutboxFull,
+}
+
+/// Cuts a stream into frames. Each gets an allocation of its own, so that keeping one does not pin others.
+#[derive(Default)]
+pub(crate) struct Deframer {
+    prefix: Vec<u8>,
+    frame: Vec<u8>,
+}
+
+impl Deframer {
+    pub fn feed(&mut self, mut bytes: &[u8], deliver: &mut impl FnMut(Bytes)) -> Result<(), FrameError> {
+        loop {
+            fill(&mut self.prefix, PREFIX_BYTES, &mut bytes);
+            let Ok(prefix) = self.prefix[..].try_into() else { return Ok(()) };
+            let length = u32::from_le_bytes(prefix) as usize;
+            if length > FRAME_BYTES_MAX {
+                return Err(FrameError::TooLong(length));
+            }
+            fill(&mut self.frame, length, &mut bytes);
+            if self.frame.len() < length {
+                return Ok(());
+            }
+            self.prefix.clear();
+            deliver(std::mem::take(&mut self.frame).into());
+        }
+    }
+}
+
+fn fill(buffer: &mut Vec<u8>, length: usize, source: &mut &[u8]) {
+    let missing = length - buffer.len();
+    let (taken, rest) = source.split_at(missing.min(source.len()));
+    buffer.reserve_exact(missing);
+    buffer.extend_from_slice(taken);
+    *source = rest;
+}
+
+/// Frames wait here unencrypted, where they still share their bodies with the machine and with other connections.
+#[derive(Default)]
+pub(crate) struct Outbox {
+    frames: VecDeque<Framed>,
+    bytes: usize,
+}
+
+pub(crate) struct Framed {
+    prefix: [u8; PREFIX_BYTES],
+    pub transmit: Transmit,
+}
+
+impl Outbox {
+    pub fn push(&mut self, transmit: Transmit) -> Result<(), FrameError> {
+        let length = transmit.head.len() + transmit.body.len();
+        let framed = Framed { prefix: (length as u32).to_le_bytes(), transmit };
+        if self.bytes + framed.cost() > OUTBOX_BYTES_MAX {
+            return Err(FrameError::OutboxFull);
+        }
+        self.bytes += framed.cost();
+        self.frames.push_back(framed);
+        Ok(())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.frames.is_empty()
+    }
+
+    /// Takes frames until they come to `bytes`.
+    pub fn take(&mut self, bytes: usize) -> Vec<Framed> {
+        let (floor, mut taken) = (self.bytes.saturating_sub(bytes), Vec::new());
+        while self.bytes > floor
+            && let Some(framed) = self.frames.pop_front()
+        {
+            self.bytes -= framed.cost();
+            taken.push(framed);
+        }
+        if self.frames.is_empty() {
+            self.frames.shrink_to(IDLE_FRAMES_MAX);
+        }
+        taken
+    }
+}
+
+impl Framed {
+    pub fn parts(&self) -> [&[u8]; 3] {
+        [&self.prefix, &self.transmit.head, &self.transmit.body]
+    }
+
+    fn cost(&self) -> usize {
+        self.transmit.head.len() + self.transmit.body.len() + FRAME_OVERHEAD_BYTES
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn transmit(length: usize) -> Transmit {
+        let frame: Bytes = (0..length).map(|index| index as u8).collect();
+        Transmit { head: frame.slice(..length / 3), body: frame.slice(length / 3..), payload_bytes: 0 }
+    }
+
+    #[test]
+    fn frames_survive_any_cutting_of_the_stream() {
+        let sent = [0, 1, 300, 0, FRAME_BYTES_MAX, 2].map(transmit);
+        let mut outbox = Outbox::default();
+        sent.iter().for_each(|transmit| outbox.push(transmit.clone()).unwrap());
+        let stream: Vec<u8> = outbox.take(usize::MAX).iter().flat_map(|framed| framed.parts().concat()).collect();
+        for piece_bytes in [1, 3, 4, 5, 4096, stream.len()] {
+            let (mut deframer, mut frames) = (Deframer::default(), Vec::new());
+            for piece in stream.chunks(piece_bytes) {
+                deframer.feed(piece, &mut |frame| frames.push(frame)).unwrap();
+            }
+            assert_eq!(frames, sent.clone().map(|transmit| [transmit.head, transmit.body].concat()));
+        }
+    }
+
+    #[test]
+    fn an_overlong_frame_is_refused_on_its_prefix() {
+        let prefix = (FRAME_BYTES_MAX as u32 + 1).to_le_bytes();
+        assert_eq!(Deframer::default().feed(&prefix, &mut drop), Err(FrameError::TooLong(FRAME_BYTES_MAX + 1)));
+    }
+
+    #[test]
+    fn empty_frames_fill_the_outbox_too() {
+        let mut outbox = Outbox::default();
+        let queued = (0..).take_while(|_| outbox.push(transmit(0)).is_ok()).count();
+        assert_eq!(queued, OUTBOX_BYTES_MAX / FRAME_OVERHEAD_BYTES);
+    }
+}

@@ -1,0 +1,23 @@
+//! Runs a [`scree_mesh::Machine`] over real connections, on one thread.
+//!
+//! From the bottom: a [`Wire`] moves bytes, TLS proves who is at the other end, frames are cut from the plaintext,
+//! and the [`EventLoop`] hands them to the machine.
+#![forbid(unsafe_code)]
+
+mod alarm;
+mod connection;
+mod event_loop;
+mod frame;
+mod identity;
+mod links;
+mod peer;
+mod preamble;
+mod rate;
+mod tcp;
+mod tls;
+mod wire;
+
+pub use event_loop::{Clock, EventLoop, Handle};
+pub use identity::Identity;
+pub use tcp::Tcp;
+pub use wire::{Ready, SocketId, Wire};

@@ -1,0 +1,238 @@
+//! All of a node's connections: turns the machine's outputs into bytes, and bytes into its inputs.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::{Duration, Instant};
+use std::{io, mem};
+
+use scree_base::NodeId;
+use scree_mesh::{Input, Output, Transmit};
+
+use crate::connection::{Broken, Connection};
+use crate::peer::{Direction, Peer};
+use crate::rate::Warnings;
+use crate::tls::Tls;
+use crate::{Identity, Ready, SocketId, Wire};
+
+/// Keeps a relay's memory apart from its degree. The least recently used connection makes way.
+const RELAY_CONNECTIONS_MAX: usize = 64;
+/// An endpoint keeps many routes warm, and stays within the usual limit of 1,024 open files.
+const ENDPOINT_CONNECTIONS_MAX: usize = 640;
+/// Of all neighbours together. The oldest makes way.
+const HANDSHAKES_MAX: usize = 192;
+/// What one connection may deliver before the others have had their turn: two packets.
+const READ_BYTES_PER_TURN: usize = 192 << 10;
+/// How often stuck handshakes are looked for, while there are any.
+const SWEEP_GAP: Duration = Duration::from_secs(1);
+
+pub(crate) struct Links<W> {
+    wire: W,
+    identity: Identity,
+    tls: Tls,
+    peers: BTreeMap<NodeId, Peer>,
+    sockets: BTreeMap<SocketId, (NodeId, Box<Connection>)>,
+    handshakes: BTreeSet<SocketId>,
+    unread: BTreeSet<SocketId>,
+    unflushed: BTreeSet<SocketId>,
+    inputs: VecDeque<Input>,
+    next_sweep: Instant,
+    ready: Vec<Ready>,
+    scratch: Box<[u8]>,
+    warnings: Warnings,
+}
+
+impl<W: Wire> Links<W> {
+    pub fn new(wire: W, identity: Identity) -> Links<W> {
+        Links {
+            wire,
+            tls: Tls::new(&identity.key),
+            identity,
+            peers: BTreeMap::new(),
+            sockets: BTreeMap::new(),
+            handshakes: BTreeSet::new(),
+            unread: BTreeSet::new(),
+            unflushed: BTreeSet::new(),
+            inputs: VecDeque::new(),
+            next_sweep: Instant::now(),
+            ready: Vec::new(),
+            scratch: vec![0; READ_BYTES_PER_TURN].into(),
+            warnings: Warnings::new(),
+        }
+    }
+
+    /// Sleeps until there is work or the deadline has come. Returns the time of waking.
+    pub fn wait(&mut self, deadline: Option<Instant>) -> io::Result<Instant> {
+        let at_once = (!self.unread.is_empty() || !self.inputs.is_empty()).then(Instant::now);
+        let sweep = (!self.handshakes.is_empty()).then_some(self.next_sweep);
+        let mut ready = mem::take(&mut self.ready);
+        self.wire.wait([at_once, sweep, deadline].into_iter().flatten().min(), &mut ready)?;
+        let now = Instant::now();
+        ready.drain(..).for_each(|ready| self.handle_ready(now, ready));
+        self.ready = ready;
+        if sweep.is_some_and(|sweep| sweep <= now) {
+            self.sweep(now);
+        }
+        Ok(now)
+    }
+
+    /// Gives each socket that has something to say one turn.
+    pub fn receive(&mut self, now: Instant, mut deliver: impl FnMut(Input)) {
+        self.inputs.drain(..).for_each(&mut deliver);
+        for socket in mem::take(&mut self.unread) {
+            self.read(now, socket);
+            self.inputs.drain(..).for_each(&mut deliver);
+        }
+    }
+
+    pub fn handle_output(&mut self, now: Instant, output: Output) {
+        match output {
+            Output::Send(node, transmit) => self.send(now, node, transmit),
+            Output::Dial(node) => {
+                if let Err(error) = self.dial(now, node) {
+                    self.warnings.warn(format_args!("cannot dial {node}: {error}"));
+                }
+            }
+            Output::Close(node) => {
+                self.peers.get(&node).and_then(|peer| peer.connection).map(|socket| self.close(socket));
+                self.inputs.retain(|input| !matches!(input, Input::Disconnected(lost) if *lost == node));
+            }
+        }
+    }
+
+    pub fn flush(&mut self) {
+        while let Some(socket) = self.unflushed.pop_first() {
+            if let Some((_, connection)) = self.sockets.get_mut(&socket)
+                && let Err(broken) = connection.flush(&mut self.wire)
+            {
+                self.fail(socket, &broken);
+            }
+        }
+    }
+
+    fn handle_ready(&mut self, now: Instant, ready: Ready) {
+        match ready {
+            Ready::Accepted(socket, node) => self.accept(now, socket, node),
+            Ready::Readable(socket) => drop(self.unread.insert(socket)),
+            Ready::Writable(socket) => {
+                let Some((node, connection)) = self.sockets.get_mut(&socket) else { return };
+                if !mem::replace(&mut connection.writable, true) {
+                    self.unflushed.insert(socket);
+                    self.peers.entry(*node).and_modify(|peer| peer.note_writable(now, socket));
+                }
+            }
+        }
+    }
+
+    fn dial(&mut self, now: Instant, node: NodeId) -> io::Result<()> {
+        let key = self.identity.neighbour_keys(node).ok_or_else(|| io::Error::other("it is no neighbour"))?.signing;
+        let address = *self.identity.addresses.get(&node).ok_or_else(|| io::Error::other("it has no address"))?;
+        if self.peer(now, node).may_dial(now) {
+            let tls = self.tls.client(&key).map_err(io::Error::other)?;
+            let socket = self.wire.dial(node, address)?;
+            self.begin(now, node, socket, tls, Direction::Dialled);
+        }
+        Ok(())
+    }
+
+    fn accept(&mut self, now: Instant, socket: SocketId, node: NodeId) {
+        let key = self.identity.neighbour_keys(node).map(|keys| keys.signing);
+        match key.filter(|_| self.peer(now, node).may_call(now)).and_then(|key| self.tls.server(&key).ok()) {
+            Some(tls) => {
+                self.unread.insert(socket);
+                self.begin(now, node, socket, tls, Direction::Accepted);
+            }
+            None => {
+                self.warnings.warn(format_args!("refused a connection from {node}: it calls too often"));
+                self.wire.close(socket);
+            }
+        }
+    }
+
+    fn begin(&mut self, now: Instant, node: NodeId, socket: SocketId, tls: rustls::Connection, direction: Direction) {
+        let connection = Connection::new(socket, tls, direction == Direction::Accepted);
+        self.sockets.insert(socket, (node, Box::new(connection)));
+        self.handshakes.insert(socket);
+        let surplus = self.peer(now, node).begin(now, socket, direction);
+        let oldest = self.handshakes.first().copied().filter(|_| self.handshakes.len() > HANDSHAKES_MAX);
+        if let Some(socket) = surplus.or(oldest) {
+            self.close(socket);
+        }
+    }
+
+    fn read(&mut self, now: Instant, socket: SocketId) {
+        let Some((node, connection)) = self.sockets.get_mut(&socket) else { return };
+        let (node, mut frames) = (*node, Vec::new());
+        let outcome = connection.read(&mut self.wire, &mut self.scratch, &mut frames);
+        // An attempt that the caller has already given up must not replace a connection that works.
+        if connection.is_authenticated() && outcome.is_ok() && self.handshakes.remove(&socket) {
+            self.adopt(now, node, socket);
+        }
+        if !self.handshakes.contains(&socket) {
+            self.peer(now, node).last_used = now;
+            self.inputs.extend(frames.into_iter().map(|frame| Input::Frame(node, frame)));
+        }
+        self.unflushed.insert(socket);
+        match outcome {
+            Ok(more) => self.unread.extend(more.then_some(socket)),
+            Err(broken) => self.fail(socket, &broken),
+        }
+    }
+
+    fn adopt(&mut self, now: Instant, node: NodeId, socket: SocketId) {
+        for superseded in self.peer(now, node).adopt(socket) {
+            self.close(superseded);
+        }
+        self.inputs.push_back(Input::Connected(node));
+        let limit = if self.identity.charter.node.is_relay() { RELAY_CONNECTIONS_MAX } else { ENDPOINT_CONNECTIONS_MAX };
+        if self.sockets.len() - self.handshakes.len() > limit {
+            let connections = self.peers.values().filter_map(|peer| Some((peer.last_used, peer.connection?)));
+            if let Some((_, idlest)) = connections.filter(|&(_, other)| other != socket).min() {
+                self.disconnect(idlest);
+            }
+        }
+    }
+
+    fn send(&mut self, now: Instant, node: NodeId, transmit: Transmit) {
+        let Some(peer) = self.peers.get_mut(&node) else { return };
+        let Some(socket) = peer.connection else { return };
+        peer.last_used = now;
+        let (_, connection) = self.sockets.get_mut(&socket).expect("a peer's connection is open");
+        match connection.queue(transmit) {
+            Ok(()) => drop(self.unflushed.insert(socket)),
+            Err(broken) => self.fail(socket, &broken),
+        }
+    }
+
+    fn sweep(&mut self, now: Instant) {
+        self.next_sweep = now + SWEEP_GAP;
+        let expired: Vec<SocketId> = self.peers.values().flat_map(|peer| peer.expired(now)).collect();
+        for socket in expired {
+            self.close(socket);
+        }
+    }
+
+    fn fail(&mut self, socket: SocketId, broken: &Broken) {
+        let (node, _) = self.sockets[&socket];
+        match broken {
+            Broken::Wire(error) => tracing::debug!("lost a connection to {node}: {error}"),
+            _ => self.warnings.warn(format_args!("cut off {node}: {broken}")),
+        }
+        self.disconnect(socket);
+    }
+
+    fn disconnect(&mut self, socket: SocketId) {
+        let lost = self.close(socket);
+        self.inputs.extend(lost.map(Input::Disconnected));
+    }
+
+    /// Returns the neighbour that this leaves without a connection.
+    fn close(&mut self, socket: SocketId) -> Option<NodeId> {
+        let (node, _) = self.sockets.remove(&socket)?;
+        self.handshakes.remove(&socket);
+        self.wire.close(socket);
+        self.peers.get_mut(&node)?.forget(socket).then_some(node)
+    }
+
+    fn peer(&mut self, now: Instant, node: NodeId) -> &mut Peer {
+        self.peers.entry(node).or_insert_with(|| Peer::new(now, self.identity.charter.node < node))
+    }
+}

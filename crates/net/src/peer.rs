@@ -1,0 +1,144 @@
+//! Which of the sockets to one neighbour is the connection, and when to try another.
+//!
+//! Both ends may dial, several times over, and must settle on one socket without spending a round trip on it. A dialler
+//! finishes its handshake before the callee can. So whoever adopts a socket drops its own other attempts, which the far
+//! end can then never adopt. That leaves the case where each end has just finished its own call: the lower name drops
+//! the other's, and the higher name lets the other's replace its own.
+
+use std::time::{Duration, Instant};
+
+use crate::SocketId;
+use crate::rate::RateLimit;
+
+/// In each direction. At ten dials a second, enough for the two round trips of a handshake over a 300 ms link.
+const ATTEMPTS_MAX: usize = 8;
+/// The oldest attempts are left to finish, or a link slower than that could never connect.
+const ATTEMPTS_SPARED: usize = 2;
+const ATTEMPT_AGE_MAX: Duration = Duration::from_secs(5);
+/// Twice the pace of an honest dialler. At under a millisecond each, a neighbour can claim 2% of a core.
+const HANDSHAKE_GAP: Duration = Duration::from_millis(50);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Direction {
+    Dialled,
+    Accepted,
+}
+
+pub(crate) struct Peer {
+    pub connection: Option<SocketId>,
+    pub last_used: Instant,
+    /// Oldest first.
+    attempts: Vec<Attempt>,
+    we_break_ties: bool,
+    calls: RateLimit,
+    dials: RateLimit,
+}
+
+struct Attempt {
+    socket: SocketId,
+    direction: Direction,
+    started: Instant,
+    /// Known once our dial has got through, which took one round trip. The handshake takes one more.
+    answer_due: Option<Instant>,
+}
+
+impl Peer {
+    pub fn new(now: Instant, we_break_ties: bool) -> Peer {
+        let limit = || RateLimit::new(HANDSHAKE_GAP, 2 * ATTEMPTS_MAX as u32);
+        Peer { connection: None, last_used: now, attempts: Vec::new(), we_break_ties, calls: limit(), dials: limit() }
+    }
+
+    /// A silent attempt is no reason to wait: after an outage TCP's back-off keeps it silent for another second.
+    pub fn may_dial(&mut self, now: Instant) -> bool {
+        let progressing = self.attempts.iter().any(|attempt| attempt.answer_due.is_some_and(|due| now < due));
+        self.connection.is_none() && !progressing && self.dials.allows(now)
+    }
+
+    pub fn may_call(&mut self, now: Instant) -> bool {
+        self.calls.allows(now)
+    }
+
+    /// Returns the attempt that has to make way, if any.
+    pub fn begin(&mut self, now: Instant, socket: SocketId, direction: Direction) -> Option<SocketId> {
+        self.attempts.push(Attempt { socket, direction, started: now, answer_due: None });
+        let alike = || self.attempts.iter().filter(|attempt| attempt.direction == direction);
+        alike().nth(ATTEMPTS_MAX).and(alike().nth(ATTEMPTS_SPARED)).map(|attempt| attempt.socket)
+    }
+
+    pub fn note_writable(&mut self, now: Instant, socket: SocketId) {
+        let ours = |attempt: &&mut Attempt| attempt.socket == socket && attempt.direction == Direction::Dialled;
+        if let Some(attempt) = self.attempts.iter_mut().find(ours) {
+            attempt.answer_due.get_or_insert(now + (now - attempt.started).min(ATTEMPT_AGE_MAX / 16) * 3 / 2);
+        }
+    }
+
+    /// Makes an authenticated attempt the connection. Returns the sockets that it supersedes.
+    pub fn adopt(&mut self, socket: SocketId) -> Vec<SocketId> {
+        let index = self.attempts.iter().position(|attempt| attempt.socket == socket).expect("it is an attempt");
+        let winner = self.attempts.remove(index);
+        let superseded = |(rank, other): &(usize, &Attempt)| match (winner.direction, other.direction) {
+            (_, Direction::Dialled) => true,
+            (Direction::Dialled, Direction::Accepted) => self.we_break_ties,
+            (Direction::Accepted, Direction::Accepted) => *rank < index,
+        };
+        let losers = self.attempts.iter().enumerate().filter(superseded).map(|(_, attempt)| attempt.socket);
+        losers.chain(self.connection.replace(socket)).collect()
+    }
+
+    /// Returns whether it was the connection.
+    pub fn forget(&mut self, socket: SocketId) -> bool {
+        self.attempts.retain(|attempt| attempt.socket != socket);
+        self.connection.take_if(|connection| *connection == socket).is_some()
+    }
+
+    pub fn expired(&self, now: Instant) -> impl Iterator<Item = SocketId> {
+        let expired = move |attempt: &&Attempt| attempt.started + ATTEMPT_AGE_MAX <= now;
+        self.attempts.iter().filter(expired).map(|attempt| attempt.socket)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Direction::{Accepted, Dialled};
+    use super::*;
+
+    fn peer_with(we_break_ties: bool, attempts: &[Direction]) -> Peer {
+        let now = Instant::now();
+        let mut peer = Peer::new(now, we_break_ties);
+        for (index, &direction) in attempts.iter().enumerate() {
+            assert_eq!(peer.begin(now, SocketId(index), direction), None);
+        }
+        peer
+    }
+
+    #[test]
+    fn crossed_calls_settle_on_that_of_the_lower_name() {
+        let (own, other) = (SocketId(0), SocketId(1));
+        let (mut lower, mut higher) = (peer_with(true, &[Dialled, Accepted]), peer_with(false, &[Dialled, Accepted]));
+        assert_eq!(lower.adopt(own), [other]);
+        assert_eq!(higher.adopt(own), []);
+        assert_eq!(higher.adopt(other), [own]);
+    }
+
+    #[test]
+    fn a_late_call_cannot_replace_a_newer_one() {
+        assert_eq!(peer_with(true, &[Accepted; 3]).adopt(SocketId(1)), [SocketId(0)]);
+    }
+
+    #[test]
+    fn the_oldest_attempts_are_spared() {
+        let mut peer = peer_with(true, &[Dialled; ATTEMPTS_MAX]);
+        assert_eq!(peer.begin(Instant::now(), SocketId(99), Dialled), Some(SocketId(ATTEMPTS_SPARED)));
+    }
+
+    #[test]
+    fn only_an_attempt_that_progresses_holds_back_the_next() {
+        let (start, round_trip) = (Instant::now(), Duration::from_millis(200));
+        let mut peer = Peer::new(start, true);
+        peer.begin(start, SocketId(0), Dialled);
+        assert!(peer.may_dial(start + round_trip / 2));
+        peer.note_writable(start + round_trip, SocketId(0));
+        assert!(!peer.may_dial(start + round_trip * 2));
+        assert!(peer.may_dial(start + round_trip * 3));
+    }
+}

@@ -1,0 +1,62 @@
+//! The first bytes of a call: a cheap check before any handshake.
+//!
+//! They hold the caller's name and a pass that only the two ends of the link can derive. So a corrupt relay cannot use
+//! up the handshakes allowed to an honest one by calling in its name. An eavesdropper on the link can copy the pass,
+//! which is why it proves nothing: TLS does that.
+
+use std::collections::BTreeMap;
+
+use scree_base::{NodeId, decode, encode};
+use subtle::ConstantTimeEq;
+
+use crate::Identity;
+
+const MAGIC: [u8; 7] = *b"\0scree\0";
+const VERSION: u8 = 1;
+pub(crate) const PREAMBLE_BYTES: usize = MAGIC.len() + size_of::<u8>() + size_of::<NodeId>() + size_of::<Pass>();
+
+type Pass = [u8; 32];
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub(crate) enum Stranger {
+    #[error("it does not speak Scree")]
+    Protocol,
+    #[error("it speaks version {0} of the link protocol, and this node version {VERSION}")]
+    Version(u8),
+    #[error("the charter has no link to {0}")]
+    NoLink(NodeId),
+    #[error("it claims to be {0}, but has the wrong key or belongs to another mesh")]
+    WrongKey(NodeId),
+}
+
+pub(crate) struct Preambles {
+    identity: Identity,
+    /// Derived on first use, since most links of a dense mesh never carry anything.
+    passes: BTreeMap<NodeId, Pass>,
+}
+
+impl Preambles {
+    pub fn new(identity: Identity) -> Preambles {
+        Preambles { identity, passes: BTreeMap::new() }
+    }
+
+    pub fn write(&mut self, callee: NodeId) -> Result<Vec<u8>, Stranger> {
+        Ok(encode(&(MAGIC, VERSION, self.identity.charter.node, self.pass(callee)?)))
+    }
+
+    pub fn check(&mut self, preamble: &[u8]) -> Result<NodeId, Stranger> {
+        let Ok((MAGIC, version, caller, pass)) = decode::<([u8; 7], u8, NodeId, Pass)>(preamble) else {
+            return Err(Stranger::Protocol);
+        };
+        if version != VERSION {
+            return Err(Stranger::Version(version));
+        }
+        let holds: bool = self.pass(caller)?.ct_eq(&pass).into();
+        holds.then_some(caller).ok_or(Stranger::WrongKey(caller))
+    }
+
+    fn pass(&mut self, peer: NodeId) -> Result<Pass, Stranger> {
+        let keys = self.identity.neighbour_keys(peer).ok_or(Stranger::NoLink(peer))?;
+        Ok(*self.passes.entry(peer).or_insert_with(|| self.identity.key.agree(keys, "scree 1 link pass")))
+    }
+}

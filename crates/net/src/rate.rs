@@ -1,0 +1,64 @@
+//! Keeps what strangers and hostile neighbours can make us do to a fixed rate.
+
+use std::fmt::Arguments;
+use std::time::{Duration, Instant};
+
+/// Allows one action per `gap`, after a first `burst`.
+pub(crate) struct RateLimit {
+    gap: Duration,
+    burst: u32,
+    paid_until: Option<Instant>,
+}
+
+impl RateLimit {
+    pub const fn new(gap: Duration, burst: u32) -> RateLimit {
+        RateLimit { gap, burst, paid_until: None }
+    }
+
+    pub fn allows(&mut self, now: Instant) -> bool {
+        let paid_until = self.paid_until.map_or(now, |paid_until| paid_until.max(now)) + self.gap;
+        let allowed = paid_until <= now + self.gap * self.burst;
+        if allowed {
+            self.paid_until = Some(paid_until);
+        }
+        allowed
+    }
+}
+
+/// Warnings that others can provoke, and so must not be able to fill the disk with.
+pub(crate) struct Warnings {
+    limit: RateLimit,
+    withheld: u64,
+}
+
+impl Warnings {
+    pub const fn new() -> Warnings {
+        Warnings { limit: RateLimit::new(Duration::from_secs(10), 10), withheld: 0 }
+    }
+
+    pub fn warn(&mut self, warning: Arguments) {
+        if !self.limit.allows(Instant::now()) {
+            self.withheld += 1;
+            return;
+        }
+        match std::mem::take(&mut self.withheld) {
+            0 => tracing::warn!("{warning}"),
+            withheld => tracing::warn!("{warning} ({withheld} more warnings were not logged)"),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_burst_is_followed_by_the_steady_rate() {
+        let (start, gap) = (Instant::now(), Duration::from_millis(10));
+        let mut limit = RateLimit::new(gap, 3);
+        let mut allowed_at = |now| (0..100).filter(|_| limit.allows(now)).count();
+        assert_eq!(allowed_at(start), 3);
+        assert_eq!(allowed_at(start + gap), 1);
+        assert_eq!(allowed_at(start + gap * 1000), 3);
+    }
+}

@@ -1,0 +1,148 @@
+//! TLS 1.3 between two raw Ed25519 keys (RFC 7250). Each end accepts one key only, the one in its charter.
+
+use std::net::Ipv4Addr;
+use std::sync::Arc;
+
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
+use rustls::crypto::{CryptoProvider, WebPkiSupportedAlgorithms, ring, verify_tls13_signature_with_raw_key};
+use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, UnixTime};
+use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::server::{AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage};
+use rustls::sign::CertifiedKey;
+use rustls::version::TLS13;
+use rustls::{
+    CertificateError, ClientConfig, ClientConnection, Connection, DigitallySignedStruct, DistinguishedName, Error,
+    PeerIncompatible, ServerConfig, ServerConnection, SignatureScheme,
+};
+use scree_base::{PublicKey, SecretKey};
+
+/// What precedes the 32 bytes of an Ed25519 key in its DER forms (RFC 8410).
+const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
+const SECRET_KEY_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
+
+pub(crate) struct Tls {
+    provider: Arc<CryptoProvider>,
+    own_key: Arc<CertifiedKey>,
+}
+
+impl Tls {
+    pub fn new(key: &SecretKey) -> Tls {
+        #[allow(deprecated, reason = "no post-quantum exchange, which links that carry only ciphertext can do without")]
+        let provider = Arc::new(CryptoProvider {
+            cipher_suites: vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256],
+            kx_groups: vec![ring::kx_group::X25519],
+            ..ring::default_provider()
+        });
+        let secret = PrivatePkcs8KeyDer::from([SECRET_KEY_PREFIX, &key.seed()].concat());
+        let signer = ring::sign::any_eddsa_type(&secret).expect("every seed is an Ed25519 key");
+        Tls { provider, own_key: Arc::new(CertifiedKey::new(vec![der(&key.public().signing)], signer)) }
+    }
+
+    pub fn client(&self, server: &PublicKey) -> Result<Connection, Error> {
+        let mut config = ClientConfig::builder_with_provider(self.provider.clone())
+            .with_protocol_versions(&[&TLS13])?
+            .dangerous()
+            .with_custom_certificate_verifier(self.pin(server))
+            .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(self.own_key.clone())));
+        config.resumption = Resumption::disabled();
+        // A name is required, though the key alone identifies the server. An address is not sent as one.
+        Ok(ClientConnection::new(Arc::new(config), Ipv4Addr::UNSPECIFIED.into())?.into())
+    }
+
+    pub fn server(&self, client: &PublicKey) -> Result<Connection, Error> {
+        let mut config = ServerConfig::builder_with_provider(self.provider.clone())
+            .with_protocol_versions(&[&TLS13])?
+            .with_client_cert_verifier(self.pin(client))
+            .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(self.own_key.clone())));
+        config.session_storage = Arc::new(NoServerSessionStorage {});
+        config.send_tls13_tickets = 0;
+        Ok(ServerConnection::new(Arc::new(config))?.into())
+    }
+
+    fn pin(&self, key: &PublicKey) -> Arc<Pinned> {
+        Arc::new(Pinned { key: der(key), algorithms: self.provider.signature_verification_algorithms })
+    }
+}
+
+fn der(key: &PublicKey) -> CertificateDer<'static> {
+    [PUBLIC_KEY_PREFIX, &key.0].concat().into()
+}
+
+#[derive(Debug)]
+struct Pinned {
+    key: CertificateDer<'static>,
+    algorithms: WebPkiSupportedAlgorithms,
+}
+
+type SignatureCheck = Result<HandshakeSignatureValid, Error>;
+
+impl Pinned {
+    fn check_key(&self, offered: &CertificateDer) -> Result<(), Error> {
+        if *offered == self.key { Ok(()) } else { Err(CertificateError::UnknownIssuer.into()) }
+    }
+
+    fn check_signature(&self, message: &[u8], signature: &DigitallySignedStruct) -> SignatureCheck {
+        verify_tls13_signature_with_raw_key(message, &self.key.as_ref().into(), signature, &self.algorithms)
+    }
+}
+
+impl ServerCertVerifier for Pinned {
+    fn verify_server_cert(
+        &self,
+        offered: &CertificateDer,
+        _: &[CertificateDer],
+        _: &ServerName,
+        _: &[u8],
+        _: UnixTime,
+    ) -> Result<ServerCertVerified, Error> {
+        self.check_key(offered).map(|()| ServerCertVerified::assertion())
+    }
+
+    fn verify_tls12_signature(&self, _: &[u8], _: &CertificateDer, _: &DigitallySignedStruct) -> SignatureCheck {
+        Err(PeerIncompatible::Tls12NotOffered.into())
+    }
+
+    fn verify_tls13_signature(&self, message: &[u8], _: &CertificateDer, by: &DigitallySignedStruct) -> SignatureCheck {
+        self.check_signature(message, by)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        vec![SignatureScheme::ED25519]
+    }
+
+    fn requires_raw_public_keys(&self) -> bool {
+        true
+    }
+}
+
+impl ClientCertVerifier for Pinned {
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        &[]
+    }
+
+    fn verify_client_cert(
+        &self,
+        offered: &CertificateDer,
+        _: &[CertificateDer],
+        _: UnixTime,
+    ) -> Result<ClientCertVerified, Error> {
+        self.check_key(offered).map(|()| ClientCertVerified::assertion())
+    }
+
+    fn verify_tls12_signature(&self, _: &[u8], _: &CertificateDer, _: &DigitallySignedStruct) -> SignatureCheck {
+        Err(PeerIncompatible::Tls12NotOffered.into())
+    }
+
+    fn verify_tls13_signature(&self, message: &[u8], _: &CertificateDer, by: &DigitallySignedStruct) -> SignatureCheck {
+        self.check_signature(message, by)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        vec![SignatureScheme::ED25519]
+    }
+
+    fn requires_raw_public_keys(&self) -> bool {
+        true
+    }
+}

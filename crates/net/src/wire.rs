@@ -1,0 +1,46 @@
+//! The layer below TLS.
+
+use std::io::{self, IoSlice};
+use std::net::SocketAddr;
+use std::task::Waker;
+use std::time::Instant;
+
+use scree_base::NodeId;
+
+/// Names one socket. A wire never uses a number twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct SocketId(pub usize);
+
+/// News from [`Wire::wait`]. It may be spurious, or concern a socket that has since been closed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ready {
+    /// A caller that claims to be this neighbour. The socket counts as readable and writable.
+    Accepted(SocketId, NodeId),
+    /// Bytes, the end or an error await. Not repeated until a read has given `WouldBlock`.
+    Readable(SocketId),
+    /// A dial got through, or there is room again after a write gave `WouldBlock`.
+    Writable(SocketId),
+}
+
+/// Byte streams to neighbours. Only `wait` blocks.
+pub trait Wire {
+    /// The socket is not written to before its first [`Ready::Writable`].
+    fn dial(&mut self, peer: NodeId, address: SocketAddr) -> io::Result<SocketId>;
+
+    /// `Ok(0)` is the end of the stream.
+    fn read(&mut self, socket: SocketId, buffer: &mut [u8]) -> io::Result<usize>;
+
+    fn write(&mut self, socket: SocketId, buffers: &[IoSlice]) -> io::Result<usize>;
+
+    /// Called once for each socket that was dialled or accepted, also after an error.
+    fn close(&mut self, socket: SocketId);
+
+    /// Appends to `ready`. Sleeps until there is news, a wake or the deadline, and may return sooner.
+    fn wait(&mut self, deadline: Option<Instant>, ready: &mut Vec<Ready>) -> io::Result<()>;
+
+    /// Ends the current or the next `wait`, from any thread.
+    fn waker(&self) -> Waker;
+
+    /// For a wire that keeps accounts: this much client payload is in frames that were just encrypted for it.
+    fn note_payload(&mut self, _bytes: u64) {}
+}

@@ -1,0 +1,186 @@
+//! Event loops that talk over real sockets.
+
+use std::collections::VecDeque;
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::sync::mpsc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use scree_base::{Authority, Instant, NodeId, SecretKey, Topology};
+use scree_mesh::{FRAME_BYTES_MAX, Input, Machine, Output, Transmit};
+use scree_net::{EventLoop, Handle, Identity, Tcp};
+
+const HUB: NodeId = NodeId::relay(0);
+const SPOKE: NodeId = NodeId::relay(1);
+/// Only a failing test waits this long.
+const PATIENCE: Duration = Duration::from_secs(30);
+
+#[test]
+fn frames_arrive_whole_and_in_order_and_the_end_is_reported() {
+    let (hub, spoke) = Star::new(2).connected_pair();
+    let frames: Vec<Bytes> = (0..=40).map(|index| vec![index as u8; FRAME_BYTES_MAX * index / 40].into()).collect();
+    frames.iter().for_each(|frame| spoke.send(HUB, frame.clone()));
+    for frame in &frames {
+        assert!(matches!(hub.next(), Input::Frame(SPOKE, received) if received == frame));
+    }
+    spoke.output(Output::Close(HUB));
+    assert!(matches!(hub.next(), Input::Disconnected(SPOKE)));
+}
+
+#[test]
+fn an_overlong_frame_cuts_its_sender_off() {
+    let (hub, spoke) = Star::new(2).connected_pair();
+    spoke.send(HUB, vec![0; FRAME_BYTES_MAX + 1].into());
+    assert!(matches!(hub.next(), Input::Disconnected(SPOKE)));
+}
+
+#[test]
+fn a_neighbour_that_does_not_read_is_cut_off() {
+    let (hub, spoke) = Star::new(2).connected_pair();
+    let (_resume, pause) = mpsc::channel::<()>();
+    hub.handle.call(move |_, _| pause.recv().unwrap_or_default());
+    let frame = Bytes::from(vec![0; FRAME_BYTES_MAX]);
+    (0..1000).for_each(|_| spoke.send(HUB, frame.clone()));
+    assert!(matches!(spoke.next(), Input::Disconnected(HUB)));
+}
+
+#[test]
+fn a_restarted_neighbour_replaces_its_old_connection() {
+    let star = Star::new(2);
+    let (hub, _old) = star.connected_pair();
+    let new = star.start(SPOKE);
+    new.output(Output::Dial(HUB));
+    assert!(matches!(hub.next(), Input::Connected(SPOKE)));
+    hub.send(SPOKE, "again".into());
+    assert!(matches!([new.next(), new.next()], [Input::Connected(HUB), Input::Frame(HUB, _)]));
+}
+
+#[test]
+fn strangers_are_turned_away() {
+    let star = Star::new(3);
+    let hub = star.start(HUB);
+    let mut stranger = TcpStream::connect(star.address(HUB)).unwrap();
+    stranger.write_all(&[b'x'; 100]).unwrap();
+    assert!(!matches!(stranger.read(&mut [0]), Ok(1)));
+
+    let impostor = star.start_as(Identity { key: key(NodeId::relay(2)), ..star.identity(SPOKE) });
+    impostor.output(Output::Dial(HUB));
+    let _idlers: Vec<_> = (0..200).map(|_| TcpStream::connect(star.address(HUB)).unwrap()).collect();
+    let honest = star.start(NodeId::relay(2));
+    honest.output(Output::Dial(HUB));
+    assert!(matches!(hub.next(), Input::Connected(node) if node == NodeId::relay(2)));
+}
+
+#[test]
+fn a_relay_drops_its_idlest_connection_when_it_has_too_many() {
+    let star = Star::new(66);
+    let hub = star.start(HUB);
+    let connect = |number| {
+        let spoke = star.start(NodeId::relay(number));
+        spoke.output(Output::Dial(HUB));
+        assert!(matches!(hub.next(), Input::Connected(_)));
+        spoke
+    };
+    let _spokes: Vec<_> = (1..66).map(connect).collect();
+    assert!(matches!(hub.next(), Input::Disconnected(SPOKE)));
+}
+
+/// Relays that are each linked to the hub alone.
+struct Star {
+    authority: Authority,
+    listeners: Vec<TcpListener>,
+}
+
+fn key(node: NodeId) -> SecretKey {
+    SecretKey::from_seed([node.index() as u8; 32])
+}
+
+fn root() -> SecretKey {
+    SecretKey::from_seed([255; 32])
+}
+
+impl Star {
+    fn new(relays: u32) -> Star {
+        let topology = Topology { relays, links: (1..relays).map(|number| (HUB, NodeId::relay(number))).collect() };
+        let listeners = topology.nodes().map(|_| TcpListener::bind("127.0.0.1:0").unwrap()).collect();
+        Star { authority: Authority::new(root(), topology, |node| key(node).public()).unwrap(), listeners }
+    }
+
+    fn address(&self, node: NodeId) -> SocketAddr {
+        self.listeners[node.index()].local_addr().unwrap()
+    }
+
+    fn identity(&self, node: NodeId) -> Identity {
+        let charter = self.authority.charter(node).verify(&root().public().signing).unwrap();
+        let addresses = charter.neighbours.iter().map(|&node| (node, self.address(node))).collect();
+        Identity { charter, key: key(node), addresses }
+    }
+
+    fn start(&self, node: NodeId) -> Node {
+        self.start_as(self.identity(node))
+    }
+
+    fn start_as(&self, identity: Identity) -> Node {
+        let wire = Tcp::new(self.listeners[identity.charter.node.index()].try_clone().unwrap(), &identity).unwrap();
+        let (sender, inputs) = mpsc::channel();
+        let event_loop = EventLoop::new(Puppet { inputs: sender, outputs: VecDeque::new() }, wire, identity);
+        let handle = event_loop.handle();
+        std::thread::spawn(|| event_loop.run(|_, _| {}).unwrap());
+        Node { handle, inputs }
+    }
+
+    fn connected_pair(&self) -> (Node, Node) {
+        let (hub, spoke) = (self.start(HUB), self.start(SPOKE));
+        spoke.output(Output::Dial(HUB));
+        assert!(matches!([hub.next(), spoke.next()], [Input::Connected(SPOKE), Input::Connected(HUB)]));
+        (hub, spoke)
+    }
+}
+
+struct Node {
+    handle: Handle<Puppet>,
+    inputs: mpsc::Receiver<Input>,
+}
+
+impl Node {
+    fn output(&self, output: Output) {
+        self.handle.call(|puppet, _| puppet.outputs.push_back(output));
+    }
+
+    fn send(&self, to: NodeId, mut body: Bytes) {
+        self.output(Output::Send(to, Transmit { head: body.split_to(body.len() / 9), body, payload_bytes: 0 }));
+    }
+
+    fn next(&self) -> Input {
+        self.inputs.recv_timeout(PATIENCE).unwrap()
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        self.handle.stop();
+    }
+}
+
+/// Does what the test tells it, and tells the test what it hears.
+struct Puppet {
+    inputs: mpsc::Sender<Input>,
+    outputs: VecDeque<Output>,
+}
+
+impl Machine for Puppet {
+    fn handle_input(&mut self, _: Instant, input: Input) {
+        self.inputs.send(input).ok();
+    }
+
+    fn handle_timeout(&mut self, _: Instant) {}
+
+    fn poll_output(&mut self, _: Instant) -> Option<Output> {
+        self.outputs.pop_front()
+    }
+
+    fn poll_timeout(&self) -> Option<Instant> {
+        None
+    }
+}
