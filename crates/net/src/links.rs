@@ -182,7 +182,8 @@ impl<W: Wire> Links<W> {
             self.close(superseded);
         }
         self.inputs.push_back(Input::Connected(node));
-        let limit = if self.identity.charter.node.is_relay() { RELAY_CONNECTIONS_MAX } else { ENDPOINT_CONNECTIONS_MAX };
+        let limit =
+            if self.identity.charter.node.is_relay() { RELAY_CONNECTIONS_MAX } else { ENDPOINT_CONNECTIONS_MAX };
         if self.sockets.len() - self.handshakes.len() > limit {
             let connections = self.peers.values().filter_map(|peer| Some((peer.last_used, peer.connection?)));
             if let Some((_, idlest)) = connections.filter(|&(_, other)| other != socket).min() {
