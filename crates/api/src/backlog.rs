@@ -1,0 +1,73 @@
+//! The messages that a producer must be able to send again.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+
+use crate::REQUEST_BYTES_MAX;
+
+/// Enough for 40,000 messages of 1 KB a second over a round trip of a second. A full backlog pushes back.
+const BYTES_MAX: usize = 64 << 20;
+const MESSAGES_MAX: usize = 64 << 10;
+
+/// Kept until saved, not just accepted: a sender that loses its disk forgets what it had only accepted.
+#[derive(Default)]
+pub(crate) struct Backlog {
+    saved_through: u64,
+    payloads: VecDeque<Bytes>,
+    bytes: usize,
+}
+
+impl Backlog {
+    pub fn last_seq(&self) -> u64 {
+        self.saved_through + self.payloads.len() as u64
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.payloads.is_empty()
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.bytes < BYTES_MAX && self.payloads.len() < MESSAGES_MAX
+    }
+
+    pub fn push(&mut self, payload: Bytes) {
+        self.bytes += payload.len();
+        self.payloads.push_back(payload);
+    }
+
+    pub fn release_through(&mut self, seq: u64) {
+        let count = seq.min(self.last_seq()).saturating_sub(self.saved_through);
+        self.bytes -= self.payloads.drain(..count as usize).map(|payload| payload.len()).sum::<usize>();
+        self.saved_through += count;
+    }
+
+    /// As many as fit one request. `first_seq` must be in the backlog.
+    pub fn batch(&self, first_seq: u64, messages_max: usize) -> Vec<Bytes> {
+        let mut bytes = 0;
+        let fits = |payload: &&Bytes| {
+            bytes += payload.len();
+            bytes <= REQUEST_BYTES_MAX
+        };
+        let skipped = (first_seq - self.saved_through - 1) as usize;
+        self.payloads.range(skipped..).take(messages_max).take_while(fits).cloned().collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::PAYLOAD_BYTES_MAX;
+
+    #[test]
+    fn a_batch_starts_at_its_seq_and_fits_a_request() {
+        let mut backlog = Backlog::default();
+        (1..=40).for_each(|seq| backlog.push(vec![seq; PAYLOAD_BYTES_MAX].into()));
+        backlog.release_through(3);
+        let firsts = |batch: Vec<Bytes>| batch.iter().map(|payload| payload[0]).collect::<Vec<_>>();
+        assert_eq!(firsts(backlog.batch(5, 2)), [5, 6]);
+        assert_eq!(firsts(backlog.batch(4, 99)), Vec::from_iter(4..20));
+        backlog.release_through(99);
+        assert_eq!((backlog.saved_through, backlog.bytes), (40, 0));
+    }
+}

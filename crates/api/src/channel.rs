@@ -1,0 +1,51 @@
+//! The HTTP/2 connection under both clients.
+
+use std::error::Error;
+use std::time::Duration;
+
+use tonic::transport::{Channel, Endpoint};
+use tonic::{Code, Status};
+
+/// Two full requests or responses, so that one call never waits for a window update.
+pub const STREAM_WINDOW_BYTES: u32 = 2 << 20;
+/// Several stalled calls leave room for the others on the same connection.
+pub const CONNECTION_WINDOW_BYTES: u32 = 32 << 20;
+/// Larger than HTTP/2's default of 16 KiB, which costs a system call for every 16 messages.
+pub const FRAME_BYTES: u32 = 256 << 10;
+
+/// An endpoint that has lost power closes nothing, so an unanswered ping has to end the connection.
+const PING_GAP: Duration = Duration::from_secs(2);
+const ANSWER_WAIT_MAX: Duration = Duration::from_secs(5);
+pub(crate) const RETRY_GAP: Duration = Duration::from_millis(50);
+
+#[derive(Debug, thiserror::Error)]
+#[error("cannot reach {address}: {cause}")]
+pub struct Unreachable {
+    address: String,
+    cause: String,
+}
+
+/// `address` is `HOST:PORT`. The first connection must succeed; after that the channel reconnects by itself.
+pub async fn connect(address: &str) -> Result<Channel, Unreachable> {
+    let attempt = async {
+        Endpoint::from_shared(format!("http://{}", address.trim_start_matches("http://")))?
+            .initial_stream_window_size(STREAM_WINDOW_BYTES)
+            .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+            .max_frame_size(FRAME_BYTES)
+            .connect_timeout(ANSWER_WAIT_MAX)
+            .http2_keep_alive_interval(PING_GAP)
+            .keep_alive_timeout(ANSWER_WAIT_MAX)
+            .connect()
+            .await
+    };
+    attempt.await.map_err(|error| Unreachable { address: address.to_owned(), cause: root_cause(&error).to_string() })
+}
+
+/// Whether the call failed for want of an endpoint, rather than because the endpoint said no.
+pub(crate) fn is_transient(status: &Status) -> bool {
+    status.source().is_some() || matches!(status.code(), Code::Unavailable | Code::Unknown | Code::Cancelled)
+}
+
+fn root_cause<'a>(error: &'a (dyn Error + 'static)) -> &'a dyn Error {
+    error.source().map_or(error, root_cause)
+}

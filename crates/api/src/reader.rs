@@ -1,0 +1,58 @@
+//! Reads the stream in order, and picks up where it was when the receiver restarts.
+
+use tonic::transport::Channel;
+use tonic::{Status, Streaming};
+
+use crate::channel::{RETRY_GAP, is_transient};
+use crate::v1::receiver_client::ReceiverClient;
+use crate::v1::{ConfirmRequest, Message, ReadRequest, ReadResponse};
+
+pub struct Reader {
+    client: ReceiverClient<Channel>,
+    /// Its position moves on with each batch.
+    request: ReadRequest,
+    call: Option<Streaming<ReadResponse>>,
+}
+
+impl Reader {
+    pub fn new(channel: Channel, request: ReadRequest) -> Reader {
+        Reader { client: ReceiverClient::new(channel), request, call: None }
+    }
+
+    /// Waits out any outage. `None` is the end that `stop_at_end` asks for. Nothing is lost if the future is dropped.
+    pub async fn next_batch(&mut self) -> Result<Option<Vec<Message>>, Status> {
+        let mut warned = false;
+        loop {
+            match self.receive().await {
+                Err(status) if is_transient(&status) => {
+                    if !std::mem::replace(&mut warned, true) {
+                        tracing::warn!("waiting for the receiver: {}", status.message());
+                    }
+                    self.call = None;
+                    tokio::time::sleep(RETRY_GAP).await;
+                }
+                result => return result,
+            }
+        }
+    }
+
+    /// Lets both endpoints prune through `position`, as far as the reader of this name is concerned.
+    pub async fn confirm(&mut self, name: &str, position: u64) -> Result<(), Status> {
+        self.client.confirm(ConfirmRequest { reader: name.to_owned(), position }).await.map(drop)
+    }
+
+    async fn receive(&mut self) -> Result<Option<Vec<Message>>, Status> {
+        let call = match &mut self.call {
+            Some(call) => call,
+            None => self.call.insert(self.client.read(self.request).await?.into_inner()),
+        };
+        match call.message().await? {
+            Some(response) => {
+                self.request.from_position += response.messages.len() as u64;
+                Ok(Some(response.messages))
+            }
+            None if self.request.stop_at_end => Ok(None),
+            None => Err(Status::unavailable("it ended the call")),
+        }
+    }
+}
