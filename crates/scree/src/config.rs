@@ -1,0 +1,91 @@
+//! One node's configuration file.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::net::{SocketAddr, TcpListener};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use scree_base::{Charter, NodeId, Signed, Verified, decode};
+use scree_net::Identity;
+use serde::{Deserialize, Serialize};
+
+use crate::key_file;
+
+/// In the file, paths are relative to the file's own folder.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    pub node: NodeId,
+    /// Where neighbours reach this node.
+    pub listen: SocketAddr,
+    pub key: PathBuf,
+    pub charter: PathBuf,
+    pub root_key: PathBuf,
+    /// Present for the sender and the receiver.
+    pub endpoint: Option<EndpointConfig>,
+    pub neighbours: BTreeMap<NodeId, SocketAddr>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct EndpointConfig {
+    pub api: SocketAddr,
+    pub admin: SocketAddr,
+    pub data: PathBuf,
+}
+
+impl Config {
+    pub fn load(path: &Path) -> Result<Config> {
+        let text = fs::read_to_string(path).with_context(|| format!("cannot read the config {}", path.display()))?;
+        let mut config = Config::parse(&text).with_context(|| format!("the config {} is broken", path.display()))?;
+        let data = config.endpoint.as_mut().map(|endpoint| &mut endpoint.data);
+        for file in [&mut config.key, &mut config.charter, &mut config.root_key].into_iter().chain(data) {
+            *file = path.with_file_name(&file);
+        }
+        Ok(config)
+    }
+
+    pub fn parse(text: &str) -> Result<Config> {
+        let config: Config = toml::from_str(text)?;
+        match (config.node.is_relay(), &config.endpoint) {
+            (true, Some(_)) => bail!("{} is a relay, and takes no [endpoint] section", config.node),
+            (false, None) => bail!("the {} needs an [endpoint] section", config.node),
+            _ => Ok(config),
+        }
+    }
+
+    /// Reads the key and the charter, and checks that they and this config belong together.
+    pub fn identity(&self) -> Result<Identity> {
+        let (node, charter, key) = (self.node, self.read_charter()?, key_file::read_secret(&self.key)?);
+        ensure!(charter.node == node, "{} is the charter of {}, not of {node}", self.charter.display(), charter.node);
+        ensure!(charter.keys(node) == Some(&key.public()), "{} is not the key of {node}", self.key.display());
+        if let Some(missing) = charter.neighbours.iter().find(|neighbour| !self.neighbours.contains_key(neighbour)) {
+            bail!("the charter links {node} to {missing}, which has no address under [neighbours]");
+        }
+        if let Some(stranger) = self.neighbours.keys().find(|&&other| !charter.is_neighbour(other)) {
+            bail!("{stranger} is listed under [neighbours], but the charter does not link {node} to it");
+        }
+        Ok(Identity { charter, key, addresses: self.neighbours.clone() })
+    }
+
+    pub fn listen(&self) -> Result<TcpListener> {
+        bind(self.listen, "neighbours")
+    }
+
+    pub fn endpoint(&self) -> Result<&EndpointConfig> {
+        self.endpoint.as_ref().with_context(|| format!("{} is not an endpoint", self.node))
+    }
+
+    fn read_charter(&self) -> Result<Verified<Charter>> {
+        let (root, path) = (key_file::read_public(&self.root_key)?, self.charter.display());
+        let bytes = fs::read(&self.charter).with_context(|| format!("cannot read the charter {path}"))?;
+        let signed: Signed<Charter> = decode(&bytes).with_context(|| format!("{path} is not a charter"))?;
+        signed.verify(&root).with_context(|| format!("{path} is not signed by {}", self.root_key.display()))
+    }
+}
+
+/// The standard library sets `SO_REUSEADDR`, so a restarted node gets its ports back at once.
+pub(crate) fn bind(address: SocketAddr, callers: &str) -> Result<TcpListener> {
+    TcpListener::bind(address).with_context(|| format!("cannot listen for {callers} on {address}"))
+}

@@ -1,0 +1,160 @@
+//! Founds a mesh: a root key, and for each node a folder with all that it needs.
+
+use std::fs;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::num::NonZero;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use scree_base::{Authority, NodeId, PublicKey, SecretKey, Topology, encode};
+
+use crate::{Config, EndpointConfig, key_file};
+
+const ROOT_SECRET: &str = "root.key";
+const ROOT_PUBLIC: &str = "root.pub";
+const KEY: &str = "node.key";
+const CHARTER: &str = "charter";
+const DATA: &str = "data";
+
+/// The ports from the first on: the two APIs, the two admin addresses, then the links.
+const SERVICE_PORTS: usize = 4;
+
+/// All that the operator decides.
+#[derive(Clone)]
+pub struct Plan {
+    pub topology: Topology,
+    /// Where each node listens for its neighbours, by [`NodeId::index`].
+    pub addresses: Vec<SocketAddr>,
+    /// The sender's, then the receiver's.
+    pub apis: [SocketAddr; 2],
+    pub admins: [SocketAddr; 2],
+}
+
+impl Plan {
+    /// Puts the sender on the first host and the receiver on the second, and deals the relays out to the others, or to
+    /// all if there are no others. The services listen on loopback, since they do not authenticate their clients.
+    pub fn spread(topology: Topology, hosts: &[IpAddr], first_port: u16) -> Result<Plan> {
+        ensure!(!hosts.is_empty(), "a mesh needs at least one host");
+        let at = |host: IpAddr, offset: usize| {
+            let port = u16::try_from(usize::from(first_port) + offset);
+            Ok(SocketAddr::new(host, port.context("the nodes need ports beyond 65535: start lower, or add hosts")?))
+        };
+        let endpoints = (0..2).map(|index| at(hosts[index % hosts.len()], SERVICE_PORTS + index));
+        let relay_hosts = if hosts.len() > 2 { &hosts[2..] } else { hosts };
+        let relays = (0..topology.relays as usize)
+            .map(|number| at(relay_hosts[number % relay_hosts.len()], SERVICE_PORTS + 2 + number / relay_hosts.len()));
+        let local = |offset| at(Ipv4Addr::LOCALHOST.into(), offset);
+        Ok(Plan {
+            addresses: endpoints.chain(relays).collect::<Result<_>>()?,
+            apis: [local(0)?, local(1)?],
+            admins: [local(2)?, local(3)?],
+            topology,
+        })
+    }
+}
+
+pub fn config_path(dir: &Path, node: NodeId) -> PathBuf {
+    dir.join(node.to_string()).join("config.toml")
+}
+
+/// The public half, which checks charters, receipts and evidence.
+pub fn root_key_path(dir: &Path) -> PathBuf {
+    dir.join(ROOT_PUBLIC)
+}
+
+pub fn init(dir: &Path, plan: &Plan) -> Result<()> {
+    ensure!(plan.addresses.len() == plan.topology.node_count(), "each node needs exactly one address");
+    ensure!(!root_key_path(dir).exists(), "{} already holds a mesh, whose keys would be lost", dir.display());
+    let root = SecretKey::generate(&mut rand::rng());
+    let keys: Vec<_> = plan.topology.nodes().map(|_| SecretKey::generate(&mut rand::rng())).collect();
+    let authority = Authority::new(root.clone(), plan.topology.clone(), |node| keys[node.index()].public())
+        .context("the topology is broken")?;
+
+    fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
+    key_file::write_secret(&dir.join(ROOT_SECRET), &root)?;
+    key_file::write_public(&root_key_path(dir), &root.public().signing)?;
+    Founding { dir, plan, root: root.public().signing, keys, authority }.write_nodes()?;
+    Ok(())
+}
+
+struct Founding<'a> {
+    dir: &'a Path,
+    plan: &'a Plan,
+    root: PublicKey,
+    keys: Vec<SecretKey>,
+    authority: Authority,
+}
+
+impl Founding<'_> {
+    /// On all cores, since a dense mesh's charters come to tens of megabytes to sign.
+    fn write_nodes(&self) -> Result<()> {
+        let nodes: Vec<NodeId> = self.plan.topology.nodes().collect();
+        let share = nodes.len().div_ceil(std::thread::available_parallelism().map_or(1, NonZero::get));
+        let write = |&node: &NodeId| self.write_node(node).with_context(|| format!("cannot write the files of {node}"));
+        std::thread::scope(|scope| {
+            let spawn = |nodes| scope.spawn(move || <[NodeId]>::iter(nodes).try_for_each(write));
+            let writers: Vec<_> = nodes.chunks(share).map(spawn).collect();
+            writers.into_iter().try_for_each(|writer| writer.join().expect("a writer does not panic"))
+        })
+    }
+
+    fn write_node(&self, node: NodeId) -> Result<()> {
+        let (path, charter) = (config_path(self.dir, node), self.authority.charter(node));
+        fs::create_dir_all(path.with_file_name(""))?;
+        key_file::write_secret(&path.with_file_name(KEY), &self.keys[node.index()])?;
+        key_file::write_public(&path.with_file_name(ROOT_PUBLIC), &self.root)?;
+        fs::write(path.with_file_name(CHARTER), encode(&charter))?;
+        Ok(fs::write(path, toml::to_string(&self.config(node, &charter.unverified().neighbours))?)?)
+    }
+
+    fn config(&self, node: NodeId, neighbours: &[NodeId]) -> Config {
+        let plan = self.plan;
+        Config {
+            node,
+            listen: plan.addresses[node.index()],
+            key: KEY.into(),
+            charter: CHARTER.into(),
+            root_key: ROOT_PUBLIC.into(),
+            endpoint: (!node.is_relay()).then(|| EndpointConfig {
+                api: plan.apis[node.index()],
+                admin: plan.admins[node.index()],
+                data: DATA.into(),
+            }),
+            neighbours: neighbours.iter().map(|&other| (other, plan.addresses[other.index()])).collect(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    fn chain(relays: u32) -> Topology {
+        let relays_in_order = (0..relays).map(NodeId::relay);
+        let nodes: Vec<_> = [NodeId::SENDER].into_iter().chain(relays_in_order).chain([NodeId::RECEIVER]).collect();
+        Topology { relays, links: nodes.windows(2).map(|pair| (pair[0], pair[1])).collect() }
+    }
+
+    #[test]
+    fn no_two_listeners_share_an_address_on_any_number_of_hosts() {
+        for count in 1..6 {
+            let hosts: Vec<IpAddr> = (1..=count).map(|host| [127, 0, 0, host].into()).collect();
+            let plan = Plan::spread(chain(10), &hosts, 7000).unwrap();
+            let all: BTreeSet<_> = plan.addresses.iter().chain(&plan.apis).chain(&plan.admins).collect();
+            assert_eq!(all.len(), 16);
+        }
+    }
+
+    #[test]
+    fn each_node_can_load_what_init_wrote() {
+        let dir = tempfile::tempdir().unwrap();
+        let plan = Plan::spread(chain(3), &[Ipv4Addr::LOCALHOST.into()], 7000).unwrap();
+        init(dir.path(), &plan).unwrap();
+        for node in plan.topology.nodes() {
+            let identity = Config::load(&config_path(dir.path(), node)).unwrap().identity().unwrap();
+            assert_eq!(identity.charter.node, node);
+        }
+    }
+}

@@ -1,0 +1,10 @@
+//! The sender, the receiver and the relay as programs: their files, their threads and their services.
+#![forbid(unsafe_code)]
+
+mod config;
+mod init;
+pub mod key_file;
+pub mod process;
+
+pub use config::{Config, EndpointConfig};
+pub use init::{Plan, config_path, init, root_key_path};

@@ -1,0 +1,29 @@
+//! What every node does to its own process before it starts.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use anyhow::Result;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use signal_hook::consts::{SIGINT, SIGTERM};
+use tracing::Level;
+
+/// Sets up logging, limits and signals. Call it once.
+///
+/// SIGTERM and SIGINT end the process at once with status 0. There is nothing to flush: a node promises only what it
+/// has already synced, and one way of stopping means one way of recovering.
+pub fn prepare() -> Result<()> {
+    log_to_stderr();
+    let files = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })?;
+    for signal in [SIGTERM, SIGINT] {
+        signal_hook::flag::register_conditional_shutdown(signal, 0, Arc::new(AtomicBool::new(true)))?;
+    }
+    Ok(())
+}
+
+/// At the level in `SCREE_LOG`, or else `info`. Does nothing if the process already has a logger.
+pub fn log_to_stderr() {
+    let level = std::env::var("SCREE_LOG").ok().and_then(|level| level.parse().ok()).unwrap_or(Level::INFO);
+    tracing_subscriber::fmt().with_max_level(level).with_target(false).with_writer(std::io::stderr).try_init().ok();
+}
