@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use scree_base::NodeId;
 use serde::{Deserialize, Serialize};
 
@@ -25,7 +26,7 @@ pub struct Link {
     pub(crate) loss_dice: Dice,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 pub enum LinkChange {
     Up,
     Down,
@@ -34,7 +35,7 @@ pub enum LinkChange {
 }
 
 /// The ranges from which a flapping link draws its periods.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 pub struct Flap {
     pub up_s: [f64; 2],
     pub down_s: [f64; 2],
@@ -42,7 +43,7 @@ pub struct Flap {
     pub seed: u64,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 #[serde(default)]
 pub struct Shape {
     /// One way.

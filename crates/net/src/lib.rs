@@ -19,5 +19,6 @@ mod wire;
 
 pub use event_loop::{Clock, EventLoop, Handle};
 pub use identity::Identity;
+pub use preamble::PREAMBLE_BYTES;
 pub use tcp::Tcp;
 pub use wire::{Ready, SocketId, Wire};

@@ -13,7 +13,7 @@ use crate::Identity;
 
 const MAGIC: [u8; 7] = *b"\0scree\0";
 const VERSION: u8 = 1;
-pub(crate) const PREAMBLE_BYTES: usize = MAGIC.len() + size_of::<u8>() + size_of::<NodeId>() + size_of::<Pass>();
+pub const PREAMBLE_BYTES: usize = MAGIC.len() + size_of::<u8>() + size_of::<NodeId>() + size_of::<Pass>();
 
 type Pass = [u8; 32];
 

@@ -57,6 +57,15 @@ pub fn config_path(dir: &Path, node: NodeId) -> PathBuf {
     dir.join(node.to_string()).join("config.toml")
 }
 
+pub fn key_path(dir: &Path, node: NodeId) -> PathBuf {
+    config_path(dir, node).with_file_name(KEY)
+}
+
+/// Only the endpoints have data.
+pub fn data_path(dir: &Path, node: NodeId) -> PathBuf {
+    config_path(dir, node).with_file_name(DATA)
+}
+
 /// The public half, which checks charters, receipts and evidence.
 pub fn root_key_path(dir: &Path) -> PathBuf {
     dir.join(ROOT_PUBLIC)

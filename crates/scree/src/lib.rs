@@ -7,4 +7,4 @@ pub mod key_file;
 pub mod process;
 
 pub use config::{Config, EndpointConfig};
-pub use init::{Plan, config_path, init, root_key_path};
+pub use init::{Plan, config_path, data_path, init, key_path, root_key_path};
