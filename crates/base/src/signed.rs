@@ -27,7 +27,7 @@ impl<T: Signable> Signed<T> {
 
     pub fn verify(self, signer: &PublicKey) -> Result<Verified<T>, BadSignature> {
         signer.verify(&signing_bytes(&self.body), &self.signature)?;
-        Ok(Verified(self))
+        Ok(Verified { signed: self, signer: *signer })
     }
 
     /// What the statement claims. Fit for cheap checks and for finding the signer's key.
@@ -42,11 +42,18 @@ impl<T: Signable> Signed<T> {
 
 /// A statement whose signature held. [`Signed::verify`] is the only source.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Verified<T>(Signed<T>);
+pub struct Verified<T> {
+    signed: Signed<T>,
+    signer: PublicKey,
+}
 
 impl<T> Verified<T> {
     pub fn signed(&self) -> &Signed<T> {
-        &self.0
+        &self.signed
+    }
+
+    pub fn signer(&self) -> &PublicKey {
+        &self.signer
     }
 }
 
@@ -54,7 +61,7 @@ impl<T> Deref for Verified<T> {
     type Target = T;
 
     fn deref(&self) -> &T {
-        &self.0.body
+        &self.signed.body
     }
 }
 

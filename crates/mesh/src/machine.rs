@@ -3,9 +3,6 @@
 use bytes::Bytes;
 use scree_base::{Instant, NodeId};
 
-/// No frame is longer. A neighbour that announces a longer one is cut off.
-pub const FRAME_BYTES_MAX: usize = 136 << 10;
-
 /// A relay, or an endpoint's port.
 ///
 /// Feed it with `handle_*`. Then call `poll_output` until it is dry, and sleep until `poll_timeout` or the next input.

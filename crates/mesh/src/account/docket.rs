@@ -1,0 +1,72 @@
+//! The list of exclusions.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use scree_base::NodeId;
+
+use super::{Conviction, Evidence};
+
+/// Long enough to outlast a passing takeover, short enough that a cleaned relay is soon of use again.
+const FIRST_TERM_S: u64 = 30;
+/// Each further offence doubles the term, up to this.
+const TERM_S_MAX: u64 = 24 * 3600;
+
+/// Every exclusion so far, ended ones too. A relay serves one term at a time, so the list grows ever more slowly.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Docket {
+    exclusions: Vec<Exclusion>,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Exclusion {
+    pub relay: NodeId,
+    pub since_unix_s: u64,
+    pub until_unix_s: u64,
+    pub evidence: Evidence,
+    offence_id: [u8; 32],
+}
+
+impl Docket {
+    /// Starts a term, unless the relay is serving one or this offence has had its term.
+    pub fn sentence(&mut self, conviction: Conviction, now_unix_s: u64) -> Option<&Exclusion> {
+        let (relay, offence_id) = (conviction.verdict.relay, conviction.verdict.offence_id());
+        let earlier = || self.exclusions.iter().filter(|exclusion| exclusion.relay == relay);
+        if earlier().any(|exclusion| exclusion.offence_id == offence_id || exclusion.is_running(now_unix_s)) {
+            return None;
+        }
+        let term_s = (FIRST_TERM_S << earlier().count().min(32)).min(TERM_S_MAX);
+        let (since_unix_s, until_unix_s) = (now_unix_s, now_unix_s + term_s);
+        self.exclusions.push(Exclusion {
+            relay,
+            since_unix_s,
+            until_unix_s,
+            evidence: conviction.evidence,
+            offence_id,
+        });
+        self.exclusions.last()
+    }
+
+    /// Oldest first.
+    pub fn exclusions(&self) -> &[Exclusion] {
+        &self.exclusions
+    }
+
+    pub fn evidence(&self, id: &str) -> Option<&Evidence> {
+        self.exclusions.iter().find(|exclusion| exclusion.id() == id).map(|exclusion| &exclusion.evidence)
+    }
+}
+
+impl Exclusion {
+    /// Names the evidence.
+    pub fn id(&self) -> String {
+        blake3::Hash::from(self.offence_id).to_hex()[..24].to_owned()
+    }
+
+    pub fn is_running(&self, now_unix_s: u64) -> bool {
+        self.remaining_s(now_unix_s) > 0
+    }
+
+    /// Never more than the whole term, even if the clock has been set back.
+    pub fn remaining_s(&self, now_unix_s: u64) -> u64 {
+        self.until_unix_s.saturating_sub(now_unix_s.max(self.since_unix_s))
+    }
+}

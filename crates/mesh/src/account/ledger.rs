@@ -1,0 +1,101 @@
+//! One life's books. Their size is constant for each link.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use scree_base::{Certificate, Life, NodeId, Signed};
+
+use super::{Custody, Discard, Discards, LinkAccount, Record, Tally};
+use crate::limits::RECORD_LINKS_MAX;
+use crate::wire::{Misbehavior, PacketId};
+
+/// Each packet is entered once by [`Ledger::take`], and leaves once by [`Ledger::pass`] or [`Ledger::discard`].
+/// Nothing that a neighbour signs can put the books out of balance.
+#[derive(Clone, Debug)]
+pub struct Ledger {
+    node: NodeId,
+    life: Life,
+    serial: u64,
+    taken: Tally,
+    taken_from: BTreeMap<NodeId, (Life, Tally)>,
+    passed_to: BTreeMap<NodeId, LinkAccount>,
+    retired: Tally,
+    discards: Discards,
+}
+
+impl Ledger {
+    pub fn new(node: NodeId, life: Life) -> Ledger {
+        Ledger {
+            node,
+            life,
+            serial: 0,
+            taken: Tally::EMPTY,
+            taken_from: BTreeMap::new(),
+            passed_to: BTreeMap::new(),
+            retired: Tally::EMPTY,
+            discards: Discards::default(),
+        }
+    }
+
+    pub fn life(&self) -> Life {
+        self.life
+    }
+
+    /// Returns the statement to sign for the giver.
+    pub fn take(&mut self, giver: NodeId, giver_life: Life, packet: PacketId) -> Custody {
+        let before = self.taken_from.get(&giver).filter(|(life, _)| *life == giver_life);
+        let link = before.map_or(Tally::EMPTY, |(_, tally)| *tally) + packet.into();
+        self.taken_from.insert(giver, (giver_life, link));
+        self.taken += packet.into();
+        let serial = self.next_serial();
+        Custody { taker: self.node, life: self.life, serial, giver, giver_life, packet, link, taken: self.taken }
+    }
+
+    /// Books a held packet as passed to the holder of `certificate`, if `custody` is a true signature for it.
+    pub fn pass(&mut self, custody: &Signed<Custody>, certificate: &Signed<Certificate>) -> Result<(), Misbehavior> {
+        let (claim, taker) = (custody.unverified(), certificate.unverified());
+        let packet = Tally::from(claim.packet);
+        let addressed = (claim.taker, claim.giver, claim.giver_life) == (taker.node, self.node, self.life);
+        if !addressed || !claim.link.covers(packet) {
+            return Err(Misbehavior::FalseCustody);
+        }
+        custody.clone().verify(&taker.keys.signing).map_err(|_| Misbehavior::ForgedCustody)?;
+
+        let mut passed = packet;
+        if let Some(earlier) = self.passed_to.get(&taker.node) {
+            if earlier.custody.unverified().life == claim.life && claim.link.covers(earlier.passed + packet) {
+                passed += earlier.passed;
+            } else {
+                self.retired += earlier.passed;
+            }
+        }
+        let account = LinkAccount { passed, custody: custody.clone(), certificate: certificate.clone() };
+        self.passed_to.insert(taker.node, account);
+        Ok(())
+    }
+
+    pub fn discard(&mut self, packet: PacketId, reason: Discard) {
+        self.discards.book(packet, reason);
+    }
+
+    /// The statement to sign for the sender. It is true only while no packet is held.
+    pub fn record(&mut self) -> Record {
+        let mut links: Vec<_> = self.passed_to.values().cloned().collect();
+        links.sort_by_key(|link| Reverse(link.passed.count));
+        let unlisted: Tally = links.drain(RECORD_LINKS_MAX.min(links.len())..).map(|link| link.passed).sum();
+        Record {
+            relay: self.node,
+            life: self.life,
+            serial: self.next_serial(),
+            taken: self.taken,
+            links,
+            retired: self.retired + unlisted,
+            discards: self.discards.clone(),
+        }
+    }
+
+    fn next_serial(&mut self) -> u64 {
+        self.serial += 1;
+        self.serial
+    }
+}

@@ -1,0 +1,17 @@
+//! Signed accounts, and what follows when they cannot be true.
+//!
+//! A relay's [`Ledger`] signs two kinds of statement: [`Custody`] for each packet that it takes, and on request a
+//! [`Record`] of where they all went. [`Evidence`] is one or two of them that no ledger could have produced, and the
+//! [`Docket`] turns evidence into a term of exclusion.
+
+mod docket;
+mod evidence;
+mod ledger;
+mod statement;
+mod tally;
+
+pub use docket::{Docket, Exclusion};
+pub use evidence::{BadEvidence, Conviction, Evidence, Offence, Proof, Verdict};
+pub use ledger::Ledger;
+pub use statement::{Custody, Discard, Discards, LinkAccount, Record, Statement};
+pub use tally::Tally;

@@ -1,0 +1,128 @@
+//! What a relay signs. All statements of one life share one rising serial, and no statement mentions a clock.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use scree_base::{BadSignature, Certificate, Life, NodeId, PublicKey, Signable, Signed};
+
+use super::Tally;
+use crate::wire::PacketId;
+
+/// "I have taken this packet from you."
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Custody {
+    pub taker: NodeId,
+    pub life: Life,
+    pub serial: u64,
+    pub giver: NodeId,
+    pub giver_life: Life,
+    pub packet: PacketId,
+    /// All taken from this life of the giver, `packet` included.
+    pub link: Tally,
+    /// All taken from anybody, `packet` included.
+    pub taken: Tally,
+}
+
+impl Signable for Custody {
+    const TAG: &'static str = "scree 1 custody";
+}
+
+/// "This is where every packet went that I ever took." Signed only with empty buffers, so there is no allowance.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Record {
+    pub relay: NodeId,
+    pub life: Life,
+    pub serial: u64,
+    pub taken: Tally,
+    pub links: Vec<LinkAccount>,
+    /// Passed to neighbours that have restarted since, or for which `links` has no room.
+    pub retired: Tally,
+    pub discards: Discards,
+}
+
+impl Signable for Record {
+    const TAG: &'static str = "scree 1 record";
+}
+
+/// What was passed to one life of one neighbour, with that neighbour's signature for at least as much.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LinkAccount {
+    pub passed: Tally,
+    pub custody: Signed<Custody>,
+    /// The one that the relay checked the signature against, which may since have been replaced.
+    pub certificate: Signed<Certificate>,
+}
+
+/// Why an honest relay lets go of a packet without passing it on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Discard {
+    /// No exit took it in time.
+    Expired,
+    /// Every exit refused it, or it had none.
+    Refused,
+    /// It was meant for this node.
+    Arrived,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Discards {
+    pub expired: Tally,
+    pub refused: Tally,
+    pub arrived: Tally,
+}
+
+impl Discards {
+    pub fn book(&mut self, packet: PacketId, reason: Discard) {
+        *match reason {
+            Discard::Expired => &mut self.expired,
+            Discard::Refused => &mut self.refused,
+            Discard::Arrived => &mut self.arrived,
+        } += packet.into();
+    }
+
+    pub fn tallies(&self) -> [Tally; 3] {
+        [self.expired, self.refused, self.arrived]
+    }
+}
+
+impl Record {
+    /// The tallies that have to add up to `taken`.
+    pub fn outgoings(&self) -> impl Iterator<Item = Tally> {
+        self.links.iter().map(|link| link.passed).chain([self.retired]).chain(self.discards.tallies())
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Statement {
+    Custody(Signed<Custody>),
+    Record(Signed<Record>),
+}
+
+impl Statement {
+    pub fn signer(&self) -> (NodeId, Life) {
+        match self {
+            Statement::Custody(custody) => (custody.unverified().taker, custody.unverified().life),
+            Statement::Record(record) => (record.unverified().relay, record.unverified().life),
+        }
+    }
+
+    pub fn serial(&self) -> u64 {
+        match self {
+            Statement::Custody(custody) => custody.unverified().serial,
+            Statement::Record(record) => record.unverified().serial,
+        }
+    }
+
+    /// All that the signer says it had taken, and the part of that which it took with this very statement.
+    pub fn taken(&self) -> (Tally, Tally) {
+        match self {
+            Statement::Custody(custody) => (custody.unverified().taken, custody.unverified().packet.into()),
+            Statement::Record(record) => (record.unverified().taken, Tally::EMPTY),
+        }
+    }
+
+    pub fn verify(&self, signer: &PublicKey) -> Result<(), BadSignature> {
+        match self.clone() {
+            Statement::Custody(custody) => custody.verify(signer).map(drop),
+            Statement::Record(record) => record.verify(signer).map(drop),
+        }
+    }
+}

@@ -1,0 +1,44 @@
+//! Every bound on what a node keeps or sends. None depends on the size of the mesh or the age of the stream.
+
+use std::time::Duration;
+
+/// Large enough that signatures cost little at full rate, small enough to cross a slow link in good time.
+pub const PACKET_DATA_BYTES_MAX: usize = 128 << 10;
+/// What a flood carries. Every link of the mesh may see it.
+pub const FLOOD_DATA_BYTES_MAX: usize = 1200;
+/// Detours are left out of a map that would have more exits.
+pub const MAP_EXITS_MAX: usize = 256;
+/// A flood that has come further travels on, but its trail ends here.
+pub const TRAIL_HOPS_MAX: usize = 200;
+pub const STATUS_BYTES_MAX: usize = 512;
+/// No frame is longer. A neighbour that announces a longer one is cut off.
+pub const FRAME_BYTES_MAX: usize = 136 << 10;
+
+/// All that a relay holds for others. Beyond it packets are refused, and stay with their giver.
+pub const BUFFER_BYTES_MAX: usize = 8 << 20;
+/// The most that one link can fill: 100 ms of the stream, which covers a wide-area round trip.
+pub const LINK_BUFFER_BYTES_MAX: usize = 4 << 20;
+/// A packet counts as at least this much, so that the bounds on bytes also bound the number of packets.
+pub const PACKET_WEIGHT_BYTES_MIN: usize = 8 << 10;
+/// A packet that nobody has signed for by then is discarded, and the discard is booked.
+pub const HOLD_TIME_MAX: Duration = Duration::from_secs(3);
+
+/// Packets whose way back a relay remembers. Notes about older ones are dropped.
+pub const CRUMBS_MAX: usize = 4096;
+/// Lives of one endpoint whose packets a node can tell from replays. The least recently heard gives way.
+pub const LIVES_MAX: usize = 16;
+/// Links that a record lists one by one. The others are summed.
+pub const RECORD_LINKS_MAX: usize = 32;
+
+/// Notes and floods on one link, each way. What exceeds it is dropped.
+pub const CONTROL_BYTES_PER_S_MAX: f64 = 8e6;
+/// Floods taken from one neighbour. Two endpoints together never make more.
+pub const FLOODS_PER_S_MAX: f64 = 20.0;
+/// Frames that a neighbour can have answered without bringing a new packet.
+pub const ANSWERS_PER_S_MAX: f64 = 2000.0;
+
+/// How far an endpoint sends past what is acknowledged, and so the most that the other keeps for reordering.
+pub const REORDER_BYTES_MAX: u64 = 64 << 20;
+
+const _: () = assert!(PACKET_DATA_BYTES_MAX + MAP_EXITS_MAX * 12 + STATUS_BYTES_MAX + 1024 <= FRAME_BYTES_MAX);
+const _: () = assert!(FRAME_BYTES_MAX <= LINK_BUFFER_BYTES_MAX && 2 * LINK_BUFFER_BYTES_MAX <= BUFFER_BYTES_MAX);

@@ -1,0 +1,63 @@
+//! When to acknowledge.
+//!
+//! The stream's receipt rides on acknowledgements, and follows a packet's arrival by one disk sync. So an
+//! acknowledgement waits briefly for the status to change, and one message does the work of two.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use scree_base::{Instant, Life, NodeId};
+
+use crate::wire::PacketId;
+
+const STATUS_WAIT: Duration = Duration::from_millis(2);
+/// A status that changes with no acknowledgement waiting goes back over this many recent ways.
+const RECENT_WAYS_MAX: usize = 2;
+/// What a packet's budget for notes allows for.
+pub const ACKS_PER_PACKET_MAX: u32 = 4;
+
+#[derive(Clone, Copy, Debug)]
+pub struct WayBack {
+    pub packet: PacketId,
+    pub life: Life,
+    pub giver: NodeId,
+}
+
+#[derive(Debug, Default)]
+pub struct Acks {
+    owed: VecDeque<WayBack>,
+    hold_until: Option<Instant>,
+    /// The latest packet from each of the latest givers, and how often it was acknowledged.
+    recent: VecDeque<(WayBack, u32)>,
+}
+
+impl Acks {
+    pub fn handle_packet(&mut self, now: Instant, way: WayBack, completed_items: bool) {
+        if completed_items {
+            self.hold_until.get_or_insert(now + STATUS_WAIT);
+        }
+        self.owed.push_back(way);
+        self.recent.retain(|(recent, _)| recent.giver != way.giver);
+        self.recent.push_front((way, 1));
+        self.recent.truncate(RECENT_WAYS_MAX);
+    }
+
+    pub fn handle_status_change(&mut self) {
+        self.hold_until = None;
+        if self.owed.is_empty() {
+            for (way, acks) in self.recent.iter_mut().filter(|(_, acks)| *acks < ACKS_PER_PACKET_MAX) {
+                self.owed.push_back(*way);
+                *acks += 1;
+            }
+        }
+    }
+
+    pub fn poll(&mut self, now: Instant) -> Option<WayBack> {
+        self.hold_until.take_if(|until| *until <= now);
+        self.owed.pop_front_if(|_| self.hold_until.is_none())
+    }
+
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        self.hold_until
+    }
+}

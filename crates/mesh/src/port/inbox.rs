@@ -1,0 +1,138 @@
+//! Puts the far end's data back in order and cuts it into items.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::{Buf, Bytes, BytesMut};
+use rand::Rng;
+use scree_base::Life;
+
+use super::outbox::LENGTH_BYTES;
+use super::seal::{Envelope, Ticket};
+
+/// One for the far end, and one for a copy of it that has not been fenced yet.
+const ASSEMBLIES_MAX: usize = 2;
+
+#[derive(Debug)]
+pub struct Inbox {
+    /// What a life without a buffer has to show. It changes with each admission, so a replay never gets one.
+    open_ticket: Ticket,
+    /// The newest first.
+    assemblies: VecDeque<Assembly>,
+}
+
+#[derive(Debug)]
+pub struct Assembly {
+    life: Life,
+    ticket: Ticket,
+    /// The bytes just before `through` that are not yet a whole item.
+    partial: BytesMut,
+    through: u64,
+    ahead: BTreeMap<u64, Bytes>,
+}
+
+impl Inbox {
+    pub fn new(rng: &mut impl Rng) -> Inbox {
+        Inbox { open_ticket: Ticket(rng.random()), assemblies: VecDeque::new() }
+    }
+
+    pub fn admit(&mut self, life: Life, ticket: Option<Ticket>, rng: &mut impl Rng) -> Option<&mut Assembly> {
+        if ticket == Some(self.open_ticket) {
+            let ticket = std::mem::replace(&mut self.open_ticket, Ticket(rng.random()));
+            self.assemblies.retain(|assembly| assembly.life != life);
+            let (partial, ahead) = Default::default();
+            self.assemblies.push_front(Assembly { life, ticket, partial, through: 0, ahead });
+            self.assemblies.truncate(ASSEMBLIES_MAX);
+        }
+        self.assemblies.iter_mut().find(|assembly| assembly.life == life && Some(assembly.ticket) == ticket)
+    }
+
+    /// The ticket that this life has or can get, and how far its data is complete.
+    pub fn standing(&self, life: Life) -> (Ticket, u64) {
+        let assembly = self.assemblies.iter().find(|assembly| assembly.life == life);
+        assembly.map_or((self.open_ticket, 0), |assembly| (assembly.ticket, assembly.through))
+    }
+}
+
+impl Assembly {
+    pub fn insert(&mut self, envelope: &Envelope, data: Bytes) {
+        if envelope.floor > self.through {
+            self.partial.clear();
+            self.through = envelope.floor;
+        }
+        if self.ahead.get(&envelope.offset).map_or(0, Bytes::len) < data.len() {
+            self.ahead.insert(envelope.offset, data);
+        }
+        while let Some(entry) = self.ahead.first_entry().filter(|entry| *entry.key() <= self.through) {
+            let (offset, data) = entry.remove_entry();
+            let fresh = data.get((self.through - offset) as usize..).unwrap_or_default();
+            self.partial.extend_from_slice(fresh);
+            self.through += fresh.len() as u64;
+        }
+    }
+
+    pub fn poll_item(&mut self) -> Option<Bytes> {
+        let length = u32::from_le_bytes(*self.partial.first_chunk()?) as usize;
+        (self.partial.len() >= LENGTH_BYTES + length).then(|| {
+            self.partial.advance(LENGTH_BYTES);
+            self.partial.split_to(length).freeze()
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use rand::{Rng, SeedableRng};
+    use rand_chacha::ChaCha20Rng;
+
+    use super::*;
+    use crate::port::outbox::Outbox;
+    use crate::port::seal::Status;
+
+    proptest! {
+        #[test]
+        fn items_come_out_once_and_in_order(sizes in prop::collection::vec(1usize..300, 1..40), seed: u64) {
+            let mut rng = ChaCha20Rng::seed_from_u64(seed);
+            let items: Vec<Bytes> = sizes.iter().map(|&size| (0..size).map(|_| rng.random::<u8>()).collect()).collect();
+            let (mut outbox, mut inbox, life) = (Outbox::default(), Inbox::new(&mut rng), Life::draw(&mut rng));
+            items.iter().for_each(|item| outbox.push(item.clone(), 0));
+            let (ticket, mut under_way, mut output) = (Some(inbox.standing(life).0), Vec::new(), Vec::new());
+            while !outbox.is_empty() {
+                if let Some(range) = outbox.next_unsent(rng.random_range(1..400)) {
+                    let mut data = Vec::new();
+                    outbox.read(&range, &mut data);
+                    outbox.handle_sent(range.clone());
+                    under_way.push((outbox.floor(), range, Bytes::from(data)));
+                }
+                let (floor, range, data) = under_way[rng.random_range(0..under_way.len())].clone();
+                if rng.random() {
+                    outbox.handle_loss(range);
+                    continue;
+                }
+                let assembly = inbox.admit(life, ticket, &mut rng).unwrap();
+                let envelope = Envelope { ticket, floor, offset: range.start, status: Status::default(), answer: None };
+                assembly.insert(&envelope, data);
+                output.extend(std::iter::from_fn(|| assembly.poll_item()));
+                outbox.handle_ack(range);
+            }
+            prop_assert_eq!(output, items);
+        }
+    }
+
+    #[test]
+    fn a_replayed_ticket_displaces_nobody() {
+        let mut rng = ChaCha20Rng::seed_from_u64(1);
+        let mut inbox = Inbox::new(&mut rng);
+        let lives: Vec<_> = (0..5)
+            .map(|_| {
+                let life = Life::draw(&mut rng);
+                let ticket = Some(inbox.standing(life).0);
+                assert!(inbox.admit(life, ticket, &mut rng).is_some());
+                (life, ticket)
+            })
+            .collect();
+        let admitted: Vec<_> =
+            lives.iter().map(|&(life, ticket)| inbox.admit(life, ticket, &mut rng).is_some()).collect();
+        assert_eq!(admitted, [false, false, false, true, true]);
+    }
+}

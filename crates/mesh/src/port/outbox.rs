@@ -1,0 +1,147 @@
+//! Items, laid end to end as one run of bytes, from which packets of any size can be cut.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use bytes::Bytes;
+use rangemap::RangeSet;
+
+use crate::limits::REORDER_BYTES_MAX;
+
+/// Each item is preceded by its length.
+pub const LENGTH_BYTES: usize = size_of::<u32>();
+
+#[derive(Debug, Default)]
+pub struct Outbox {
+    /// An item stays until it and all before it are acknowledged.
+    items: VecDeque<Item>,
+    end: u64,
+    unacked: RangeSet<u64>,
+    /// The part of `unacked` that is not on its way.
+    unsent: RangeSet<u64>,
+    /// Whatever is unsent below this has been sent before.
+    sent_end: u64,
+}
+
+#[derive(Debug)]
+struct Item {
+    start: u64,
+    bytes: Bytes,
+    payload_bytes: u32,
+}
+
+impl Outbox {
+    pub fn push(&mut self, bytes: Bytes, payload_bytes: u32) {
+        let item = Item { start: self.end, bytes, payload_bytes };
+        self.end = item.end();
+        self.unacked.insert(item.start..self.end);
+        self.unsent.insert(item.start..self.end);
+        self.items.push_back(item);
+    }
+
+    pub fn clear(&mut self) {
+        self.handle_ack(0..self.end);
+    }
+
+    /// The far end has lost its buffer, so all that is still here goes again.
+    pub fn rewind(&mut self) {
+        if !self.is_empty() {
+            self.unacked.insert(self.floor()..self.end);
+            self.unsent = self.unacked.clone();
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.items.is_empty()
+    }
+
+    pub fn floor(&self) -> u64 {
+        self.items.front().map_or(self.end, |item| item.start)
+    }
+
+    /// All before this is acknowledged.
+    pub fn through(&self) -> u64 {
+        self.unacked.first().map_or(self.end, |range| range.start)
+    }
+
+    pub fn in_flight_bytes(&self) -> usize {
+        let size = |set: &RangeSet<u64>| set.iter().map(|range| range.end - range.start).sum::<u64>();
+        (size(&self.unacked) - size(&self.unsent)) as usize
+    }
+
+    pub fn has_unsent(&self) -> bool {
+        !self.unsent.is_empty()
+    }
+
+    /// The oldest data that is not on its way, if the far end has room for it.
+    pub fn next_unsent(&self, bytes_max: usize) -> Option<Range<u64>> {
+        let range = head(self.unsent.first()?, bytes_max);
+        (range.end <= self.through() + REORDER_BYTES_MAX).then_some(range)
+    }
+
+    /// Empty if all is acknowledged.
+    pub fn oldest_unacked(&self, bytes_max: usize) -> Range<u64> {
+        self.unacked.first().map_or(self.end..self.end, |range| head(range, bytes_max))
+    }
+
+    pub fn is_resend(&self, range: &Range<u64>) -> bool {
+        range.start < self.sent_end
+    }
+
+    pub fn handle_sent(&mut self, range: Range<u64>) {
+        if !range.is_empty() {
+            self.sent_end = self.sent_end.max(range.end);
+            self.unsent.remove(range);
+        }
+    }
+
+    pub fn handle_loss(&mut self, range: Range<u64>) {
+        for unacked in self.unacked.overlapping(&range).filter(|_| !range.is_empty()) {
+            self.unsent.insert(unacked.start.max(range.start)..unacked.end.min(range.end));
+        }
+    }
+
+    /// Returns how many bytes were news.
+    pub fn handle_ack(&mut self, range: Range<u64>) -> u64 {
+        if range.is_empty() {
+            return 0;
+        }
+        let fresh = self.unacked.overlapping(&range).map(|unacked| overlap(unacked, &range)).sum();
+        self.unacked.remove(range.clone());
+        self.unsent.remove(range);
+        let through = self.through();
+        while self.items.pop_front_if(|item| item.end() <= through).is_some() {}
+        fresh
+    }
+
+    /// Appends unacknowledged data to `out`, and returns how much of it is client payload.
+    pub fn read(&self, range: &Range<u64>, out: &mut Vec<u8>) -> u32 {
+        out.reserve((range.end - range.start) as usize + 16);
+        let first = self.items.partition_point(|item| item.end() <= range.start);
+        let mut payload_bytes = 0;
+        for item in self.items.range(first..).take_while(|item| item.start < range.end) {
+            let length = (item.bytes.len() as u32).to_le_bytes();
+            for (start, part) in [(item.start, &length[..]), (item.start + LENGTH_BYTES as u64, &item.bytes[..])] {
+                let index = |offset: u64| (offset.saturating_sub(start) as usize).min(part.len());
+                out.extend_from_slice(&part[index(range.start)..index(range.end)]);
+            }
+            let whole = item.start..item.end();
+            payload_bytes += u64::from(item.payload_bytes) * overlap(&whole, range) / (whole.end - whole.start);
+        }
+        payload_bytes as u32
+    }
+}
+
+impl Item {
+    fn end(&self) -> u64 {
+        self.start + (LENGTH_BYTES + self.bytes.len()) as u64
+    }
+}
+
+fn head(range: &Range<u64>, bytes_max: usize) -> Range<u64> {
+    range.start..range.end.min(range.start + bytes_max as u64)
+}
+
+fn overlap(one: &Range<u64>, other: &Range<u64>) -> u64 {
+    one.end.min(other.end).saturating_sub(one.start.max(other.start))
+}

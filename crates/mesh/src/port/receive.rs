@@ -1,0 +1,176 @@
+//! What a port does with what reaches it: the far end's packets, and the notes about its own.
+
+use scree_base::{Instant, Life, NodeId};
+
+use super::acks::WayBack;
+use super::flight::Role;
+use super::seal::{Ack, Arrivals, Envelope, FloodAnswer, Status};
+use super::{Event, Port};
+use crate::account::{Conviction, Discard};
+use crate::limits::LIVES_MAX;
+use crate::slide::Arrival;
+use crate::wire::{Course, Frame, LinkNews, Note, Outcome, PacketId, Report, ReportKey, SealedReport, VerifiedPacket};
+
+impl Port {
+    pub(super) fn handle_arrival(&mut self, now: Instant, arrival: Arrival) {
+        match arrival {
+            Arrival::Packet { giver, packet } => self.handle_packet(now, giver, &packet),
+            Arrival::Flood { trail, packet, .. } => self.handle_flood(now, trail, &packet),
+            Arrival::Note { packet, note } => self.handle_note(now, packet, note),
+        }
+    }
+
+    pub(super) fn send_acks(&mut self, now: Instant) {
+        while let Some(WayBack { packet, life, giver }) = self.acks.poll(now) {
+            let ack = self.ack(life);
+            let note = Note::Ack(self.seal.seal(Some(packet), &ack, |_| {}));
+            self.slide.links.send_control(now, giver, &Frame::Note { packet, note });
+        }
+    }
+
+    /// The origin is the first custodian of its packets, and reports to itself.
+    pub(super) fn drain_own_reports(&mut self, now: Instant) {
+        while let Some(progress) = self.slide.poll_progress() {
+            self.handle_report(now, progress.packet, self.slide.charter.node, &progress.report);
+        }
+    }
+
+    pub(super) fn handle_news(&mut self, now: Instant, reporter: NodeId, news: LinkNews) {
+        if self.terrain.handle_news(now, reporter, news).is_some_and(|link| self.lanes.uses_link(link)) {
+            self.lanes.invalidate();
+        }
+    }
+
+    fn handle_packet(&mut self, now: Instant, giver: NodeId, packet: &VerifiedPacket) {
+        self.slide.ledger.discard(packet.id(), Discard::Arrived);
+        let events_before = self.events.len();
+        if self.unpack(packet).is_some() {
+            let completed_items = self.events.range(events_before..).any(|event| matches!(event, Event::Item(_)));
+            self.acks.handle_packet(now, WayBack { packet: packet.id(), life: packet.life, giver }, completed_items);
+        }
+    }
+
+    fn handle_flood(&mut self, now: Instant, trail: Vec<NodeId>, packet: &VerifiedPacket) {
+        let (Course::Flood { reach }, Some(envelope)) = (&packet.course, self.unpack(packet)) else { return };
+        self.hint(trail.iter().rev().copied());
+        match envelope.answer {
+            Some(answer) if self.flights.get(answer.packet).is_some() => {
+                self.hint(answer.trail.into_iter());
+                self.search.handle_answer();
+                self.handle_ack(now, answer.packet, packet.life, answer.ack);
+            }
+            Some(_) => {}
+            None => self.send_flood(
+                now,
+                *reach,
+                Some(FloodAnswer { packet: packet.id(), ack: self.ack(packet.life), trail }),
+            ),
+        }
+    }
+
+    fn hint(&mut self, relays: impl Iterator<Item = NodeId>) {
+        self.scouts.hint([self.slide.charter.node].into_iter().chain(relays).chain([self.far_end]).collect());
+    }
+
+    fn unpack(&mut self, packet: &VerifiedPacket) -> Option<Envelope> {
+        let (life, envelope, data) = self.seal.open::<Envelope>(None, &packet.packet().body)?;
+        if let Some(assembly) = self.inbox.admit(life, envelope.ticket, &mut self.rng) {
+            assembly.insert(&envelope, data);
+            let items: Vec<_> = std::iter::from_fn(|| assembly.poll_item()).collect();
+            // The status first, since it may say how to read the items.
+            self.handle_status(life, envelope.status.clone());
+            self.events.extend(items.into_iter().map(Event::Item));
+        }
+        Some(envelope)
+    }
+
+    fn ack(&self, life: Life) -> Ack {
+        let (ticket, through) = self.inbox.standing(life);
+        let mut arrivals = Arrivals::default();
+        if let Some(window) = self.slide.seen.window(life) {
+            arrivals.first_word = (window.highest() / 64 + 1).saturating_sub(arrivals.words.len() as u64);
+            arrivals.words = std::array::from_fn(|index| window.word(arrivals.first_word + index as u64));
+        }
+        Ack { ticket, through, arrivals, status: self.status.clone() }
+    }
+
+    fn handle_note(&mut self, now: Instant, packet: PacketId, note: Note) {
+        let Some(flight) = self.flights.get(packet) else { return };
+        match note {
+            Note::Report(sealed) if flight.route.as_ref().is_some_and(|route| route.next(sealed.relay).is_some()) => {
+                let relay = sealed.relay;
+                if let Some(report) = self.open_report(packet, sealed) {
+                    self.handle_report(now, packet, relay, &report);
+                }
+            }
+            Note::Ack(sealed) => {
+                if let Some((life, ack, _)) = self.seal.open(Some(packet), &sealed) {
+                    self.handle_ack(now, packet, life, ack);
+                }
+            }
+            Note::Record(record) if flight.role == Role::Audit => {
+                let conviction =
+                    self.auditor.as_mut().and_then(|auditor| auditor.handle_record(&self.slide.charter, record));
+                self.announce(now, conviction);
+            }
+            Note::Report(_) | Note::Record(_) => {}
+        }
+    }
+
+    fn open_report(&mut self, packet: PacketId, sealed: SealedReport) -> Option<Report> {
+        let keys = self.slide.charter.keys(sealed.relay).filter(|_| sealed.relay.is_relay())?;
+        self.report_keys
+            .entry(sealed.relay)
+            .or_insert_with(|| ReportKey::new(&self.slide.key, keys))
+            .open(packet, sealed)
+    }
+
+    fn handle_report(&mut self, now: Instant, packet: PacketId, reporter: NodeId, report: &Report) {
+        let Some(route) = self.flights.get(packet).and_then(|flight| flight.route.clone()) else { return };
+        for &news in report.news.iter().filter(|news| route.has_exit(reporter, news.peer())) {
+            self.handle_news(now, reporter, news);
+        }
+        self.flights.handle_report(now, &mut self.terrain, packet, reporter, report);
+        if let (Outcome::Passed { custody, .. }, Some(auditor)) = (&report.outcome, &mut self.auditor) {
+            let conviction = auditor.handle_custody(&self.slide.charter, custody);
+            self.announce(now, conviction);
+        }
+    }
+
+    fn handle_ack(&mut self, now: Instant, packet: PacketId, life: Life, ack: Ack) {
+        // An answer to a packet sent under an older ticket may be older than the present ticket.
+        let is_current = self.flights.get(packet).is_some_and(|flight| flight.cargo.ticket == self.ticket);
+        if is_current && self.ticket != Some(ack.ticket) {
+            self.ticket = Some(ack.ticket);
+            self.outbox.rewind();
+            self.pace.status_changed = true;
+        }
+        let arrived = self.flights.handle_ack(now, (&mut self.terrain, &mut self.lanes), packet, &ack);
+        if self.ticket != Some(ack.ticket) {
+            return;
+        }
+        let through = self.outbox.through();
+        let fresh_bytes: u64 =
+            arrived.into_iter().chain(Some(0..ack.through)).map(|range| self.outbox.handle_ack(range)).sum();
+        self.pace.acked_bytes.add(now, self.rtt_scale(), fresh_bytes as f32);
+        if self.outbox.is_empty() || self.outbox.through() > through {
+            self.search.handle_progress(now);
+        }
+        self.handle_status(life, ack.status);
+    }
+
+    fn handle_status(&mut self, life: Life, status: Status) {
+        let known = self.far_versions.iter().find(|(known, _)| *known == life).map_or(0, |(_, version)| *version);
+        if status.version > known {
+            self.far_versions.retain(|(known, _)| *known != life);
+            self.far_versions.push_front((life, status.version));
+            self.far_versions.truncate(LIVES_MAX);
+            self.events.push_back(Event::Status(status.bytes));
+        }
+    }
+
+    fn announce(&mut self, now: Instant, conviction: Option<Conviction>) {
+        let is_news = |conviction: &Conviction| !self.terrain.relays[conviction.verdict.relay.index()].is_excluded(now);
+        self.events.extend(conviction.filter(is_news).map(Box::new).map(Event::Convicted));
+    }
+}

@@ -1,0 +1,18 @@
+//! Where packets should go: beliefs about the mesh, and the routes planned from them.
+
+mod fading;
+mod graph;
+mod lanes;
+mod scouts;
+mod terrain;
+mod trust;
+mod valley;
+mod window;
+
+pub use fading::{Fading, FailureShare};
+pub use graph::LinkIndex;
+pub use lanes::Lanes;
+pub use scouts::Scouts;
+pub use terrain::Terrain;
+pub use trust::{Counts, Standing};
+pub use valley::Route;

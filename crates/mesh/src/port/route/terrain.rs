@@ -1,0 +1,220 @@
+//! What an endpoint believes about the whole mesh, and the costs that follow from it.
+//!
+//! Every penalty is a multiple of the measured round trip, because that is what a lost packet costs.
+
+use std::time::Duration;
+
+use scree_base::{Instant, NodeId, Topology};
+
+use super::fading::{Fading, weight};
+use super::graph::{Costs, Graph, LinkIndex};
+use super::trust::Trust;
+use super::window::Window;
+use crate::slide::Rtt;
+use crate::wire::LinkNews;
+
+/// A lane takes almost any way of proven relays before one with a stranger on it.
+const UNPROVEN_RTTS: f32 = 30.0;
+/// An excluded relay is used only where there is no other way at all.
+const BARRED_RTTS: f32 = 1e4;
+const DOWN_RTTS: f32 = 3.0;
+/// What it costs to run into a link that turns out to be down, and go round it.
+const DETOUR_RTTS: f32 = 0.5;
+const NARROW_RTTS_MAX: f32 = 10.0;
+/// On a mesh without delays, losses still cost a timeout.
+const PENALTY_UNIT_MIN: Duration = Duration::from_millis(10);
+
+const DOWN_HALF_LIFE: Duration = Duration::from_millis(700);
+const UP_HALF_LIFE: Duration = Duration::from_millis(1500);
+const EXCESS_HALF_LIFE: Duration = Duration::from_secs(2);
+const LINK_STRIKE_HALF_LIFE: Duration = Duration::from_secs(8);
+/// How much one sample moves an average over the mesh.
+const AVERAGE_GAIN: f32 = 1.0 / 32.0;
+
+#[derive(Debug)]
+pub struct Terrain {
+    pub graph: Graph,
+    pub relays: Vec<Trust>,
+    pub links: Vec<LinkBelief>,
+    /// Links that anything is known about. The others all cost the same.
+    known_links: Vec<LinkIndex>,
+    rtt: Option<Rtt>,
+    /// Over the links and relays tried afresh: their round trip, how often they were down, how often they lost a packet.
+    link_rtt_ms: f32,
+    down_share: f32,
+    pub average_doubt: f32,
+    /// How much the stream has under way, to judge narrow links by.
+    pub demand_bytes: f32,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct LinkBelief {
+    is_known: bool,
+    rtt_ms: Option<f32>,
+    /// How much longer than `rtt_ms` packets are seen to take. No relay can talk this down.
+    excess_ms: Fading,
+    up_at: Option<Instant>,
+    down_at: Option<Instant>,
+    strikes: Fading,
+    pub scouted: Fading,
+    pub window: Window,
+}
+
+impl Terrain {
+    pub fn new(topology: &Topology) -> Terrain {
+        let graph = Graph::new(topology);
+        Terrain {
+            relays: vec![Trust::default(); topology.node_count()],
+            links: vec![LinkBelief::default(); graph.link_count()],
+            graph,
+            known_links: Vec::new(),
+            rtt: None,
+            link_rtt_ms: 10.0,
+            down_share: 0.0,
+            average_doubt: 0.3,
+            demand_bytes: 0.0,
+        }
+    }
+
+    /// From end to end. Until it is measured, that of a route of a few links.
+    pub fn rtt(&self) -> Rtt {
+        self.rtt.unwrap_or_else(|| Rtt::new(5 * self.link_rtt()))
+    }
+
+    pub fn link_rtt(&self) -> Duration {
+        from_ms(self.link_rtt_ms)
+    }
+
+    pub fn penalty_unit_ms(&self) -> f32 {
+        to_ms(self.rtt().smoothed.max(PENALTY_UNIT_MIN))
+    }
+
+    /// How long a packet should take to be signed for across this link.
+    pub fn transit(&self, now: Instant, link: LinkIndex) -> Duration {
+        from_ms(self.transit_ms(now, link))
+    }
+
+    pub fn was_down_since(&self, link: LinkIndex, since: Instant) -> bool {
+        self.links[link].down_at.is_some_and(|at| at >= since)
+    }
+
+    pub fn is_measured(&self, link: LinkIndex) -> bool {
+        self.links[link].rtt_ms.is_some()
+    }
+
+    pub fn saturated_links(&self, now: Instant) -> impl Iterator<Item = LinkIndex> {
+        self.known_links.iter().copied().filter(move |&link| self.links[link].window.is_saturated(now))
+    }
+
+    pub fn handle_rtt(&mut self, sample: Duration) {
+        self.rtt.get_or_insert(Rtt::new(sample)).update(sample);
+    }
+
+    /// Returns the link if the news is that it has just gone down.
+    pub fn handle_news(&mut self, now: Instant, reporter: NodeId, news: LinkNews) -> Option<LinkIndex> {
+        let index = self.graph.link(reporter, news.peer())?;
+        let rtt_ms_max = 4.0 * self.link_rtt_ms + 1.0;
+        let link = self.link_mut(index);
+        let was_down = link.down_at > link.up_at;
+        let is_stranger = link.up_at.max(link.down_at).is_none_or(|at| now - at > UP_HALF_LIFE);
+        let rtt_ms = match news {
+            LinkNews::Up { rtt, .. } => {
+                (link.up_at, link.rtt_ms) = (Some(now), Some(to_ms(rtt.into())));
+                link.rtt_ms
+            }
+            LinkNews::Down { .. } => {
+                link.down_at = Some(now);
+                None
+            }
+        };
+        if is_stranger {
+            self.down_share += (f32::from(u8::from(rtt_ms.is_none())) - self.down_share) * AVERAGE_GAIN;
+            // Capped, so that a few liars cannot stretch everybody's deadlines.
+            self.link_rtt_ms += rtt_ms.map_or(0.0, |ms| (ms.min(rtt_ms_max) - self.link_rtt_ms) * AVERAGE_GAIN);
+        }
+        (rtt_ms.is_none() && (is_stranger || !was_down)).then_some(index)
+    }
+
+    pub fn handle_transit(&mut self, now: Instant, index: LinkIndex, observed: Duration) {
+        let link = self.link_mut(index);
+        let Some(rtt_ms) = link.rtt_ms else { return };
+        let excess = link.excess_ms.get(now, EXCESS_HALF_LIFE);
+        link.excess_ms.set(now, excess + ((to_ms(observed) - rtt_ms).max(0.0) - excess) / 8.0);
+    }
+
+    pub fn strike_link(&mut self, now: Instant, index: LinkIndex, share: f32) {
+        self.link_mut(index).strikes.add(now, LINK_STRIKE_HALF_LIFE, share);
+    }
+
+    pub fn credit(&mut self, now: Instant, relay: NodeId, on_trial: bool) {
+        self.sample_doubt(now, relay, 0.0);
+        self.relays[relay.index()].credit(now, on_trial);
+    }
+
+    pub fn raise_doubt(&mut self, now: Instant, relay: NodeId, share: f32) {
+        self.sample_doubt(now, relay, share);
+        self.relays[relay.index()].raise_doubt(now, self.average_doubt, share);
+    }
+
+    pub fn link_mut(&mut self, index: LinkIndex) -> &mut LinkBelief {
+        if !std::mem::replace(&mut self.links[index].is_known, true) {
+            self.known_links.push(index);
+        }
+        &mut self.links[index]
+    }
+
+    /// For routes that the stream depends on. Old strikes rank relays, but never outweigh a recent delivery.
+    pub fn lane_costs(&self, now: Instant) -> Costs {
+        self.costs(now, |trust| {
+            let unproven = if trust.is_proven() { 0.0 } else { UNPROVEN_RTTS };
+            let excluded = if trust.is_barred(now) { BARRED_RTTS } else { f32::from(u8::from(trust.is_excluded(now))) };
+            trust.doubt(now, self.average_doubt) + saturate(trust.strikes(now)) + unproven + excluded
+        })
+    }
+
+    pub fn costs(&self, now: Instant, relay_rtts: impl Fn(&Trust) -> f32) -> Costs {
+        let unit = self.penalty_unit_ms();
+        let mut nodes: Vec<f32> = self.relays.iter().map(|trust| unit * relay_rtts(trust)).collect();
+        (nodes[NodeId::SENDER.index()], nodes[NodeId::RECEIVER.index()]) = (0.0, 0.0);
+        let mut links = vec![self.link_rtt_ms + unit * DETOUR_RTTS * self.down_share; self.links.len()];
+        for &index in &self.known_links {
+            links[index] = self.transit_ms(now, index) + unit * self.link_penalty_rtts(now, &self.links[index]);
+        }
+        Costs { links, nodes }
+    }
+
+    fn transit_ms(&self, now: Instant, index: LinkIndex) -> f32 {
+        let link = &self.links[index];
+        link.rtt_ms.unwrap_or(self.link_rtt_ms) + link.excess_ms.get(now, EXCESS_HALF_LIFE)
+    }
+
+    fn link_penalty_rtts(&self, now: Instant, link: &LinkBelief) -> f32 {
+        let unknown = DETOUR_RTTS * self.down_share;
+        let outage = match (link.up_at, link.down_at) {
+            (up_at, Some(at)) if Some(at) > up_at => unknown + DOWN_RTTS * weight(now - at, DOWN_HALF_LIFE),
+            (Some(at), _) => unknown * (1.0 - weight(now - at, UP_HALF_LIFE)),
+            _ => unknown,
+        };
+        let narrow = link.window.limit_bytes(now).map_or(0.0, |limit| (self.demand_bytes / limit - 1.0).max(0.0));
+        outage + narrow.min(NARROW_RTTS_MAX) + saturate(link.strikes.get(now, LINK_STRIKE_HALF_LIFE))
+    }
+
+    fn sample_doubt(&mut self, now: Instant, relay: NodeId, sample: f32) {
+        if self.relays[relay.index()].is_stranger(now) {
+            self.average_doubt = (self.average_doubt + (sample - self.average_doubt) * AVERAGE_GAIN).max(0.02);
+        }
+    }
+}
+
+/// Rises like its argument at first, and never reaches 1.
+fn saturate(strikes: f32) -> f32 {
+    strikes / (1.0 + strikes)
+}
+
+pub fn to_ms(span: Duration) -> f32 {
+    span.as_secs_f32() * 1e3
+}
+
+pub fn from_ms(ms: f32) -> Duration {
+    Duration::try_from_secs_f32(ms / 1e3).unwrap_or(Duration::MAX)
+}

@@ -1,0 +1,118 @@
+//! Shapes the ground for one packet: a spine that the origin prefers, and ways round each of its links.
+
+use std::time::Duration;
+
+use scree_base::{Instant, NodeId};
+
+use super::graph::{Costs, LinkIndex, Tree};
+use super::terrain::{Terrain, from_ms};
+use crate::limits::{MAP_EXITS_MAX, STATUS_BYTES_MAX};
+use crate::port::acks::ACKS_PER_PACKET_MAX;
+use crate::wire::{Exit, Map};
+
+/// A longer way round is no better than a resend.
+const DETOUR_LINKS_MAX: usize = 5;
+/// Two reports of one relay, one of them with a custody statement.
+const HOP_NOTE_BYTES: u32 = 400;
+const ACK_NOTE_BYTES: u32 = STATUS_BYTES_MAX as u32 + 160;
+const PATIENCE_MIN: Duration = Duration::from_millis(100);
+
+#[derive(Debug)]
+pub struct Route {
+    /// From the origin to the goal.
+    pub spine: Vec<NodeId>,
+    pub links: Vec<LinkIndex>,
+    pub map: Map,
+}
+
+/// The ways round a spine.
+pub struct Detours<'a> {
+    /// Rooted at the goal.
+    pub tree: &'a Tree,
+    pub costs: &'a Costs,
+    pub per_node: usize,
+    /// How much higher than the spine each lies at least, and so how long a packet waits for the spine.
+    pub rise: Duration,
+}
+
+impl Route {
+    /// `None` unless the spine is a path of the topology with relays alone between its ends.
+    pub fn new(now: Instant, terrain: &Terrain, spine: Vec<NodeId>) -> Option<Route> {
+        let [_, between @ .., goal] = &spine[..] else { return None };
+        let plausible = between.iter().all(|node| node.is_relay()) && spine.len() <= MAP_EXITS_MAX;
+        let links = terrain.graph.path_links(&spine).filter(|_| plausible)?;
+        let mut elevation = Duration::ZERO;
+        let exit = |(pair, &link): (&[NodeId], &LinkIndex)| {
+            elevation += terrain.transit(now, link) / 2;
+            Exit { from: pair[0], to: pair[1], elevation: elevation.into() }
+        };
+        let map = Map {
+            goal: *goal,
+            exits: spine.windows(2).zip(&links).rev().map(exit).collect(),
+            link_rtt: terrain.link_rtt().into(),
+            patience: PATIENCE_MIN.max(3 * terrain.rtt().smoothed).into(),
+            note_bytes: (spine.len() + DETOUR_LINKS_MAX) as u32 * HOP_NOTE_BYTES + ACKS_PER_PACKET_MAX * ACK_NOTE_BYTES,
+        };
+        Some(Route { spine, links, map })
+    }
+
+    pub fn relays(&self) -> &[NodeId] {
+        &self.spine[1..self.spine.len() - 1]
+    }
+
+    pub fn with_detours(mut self, now: Instant, terrain: &Terrain, detours: &Detours) -> Route {
+        let along_spine: Vec<Exit> = self.map.exits.iter().rev().copied().collect();
+        for (position, exit) in along_spine.into_iter().enumerate() {
+            let via = |peer: NodeId, link: LinkIndex| {
+                detours.costs.links[link] + detours.costs.nodes[peer.index()] + detours.tree.distance(peer)
+            };
+            let mut options: Vec<_> =
+                terrain.graph.links(exit.from).map(|(peer, link)| (via(peer, link), peer)).collect();
+            options.retain(|&(cost, peer)| cost.is_finite() && peer != exit.to);
+            options.sort_by(|one, other| one.0.total_cmp(&other.0));
+            let ways =
+                options.into_iter().filter_map(|(cost, peer)| Some((cost, self.way_back(position, peer, detours)?)));
+            let ways = ways.filter(|(_, way)| !way.iter().any(|node| terrain.relays[node.index()].is_barred(now)));
+            for (cost, way) in ways.take(detours.per_node).collect::<Vec<_>>() {
+                let regret = from_ms((cost - via(exit.to, self.links[position])).max(0.0));
+                self.add_way(exit, regret.saturating_add(detours.rise), &way);
+            }
+        }
+        self
+    }
+
+    /// From `peer` to where the tree meets the spine again, if that is past `position`.
+    fn way_back(&self, position: usize, peer: NodeId, detours: &Detours) -> Option<Vec<NodeId>> {
+        let mut way = Vec::new();
+        for node in detours.tree.walk(peer).take(DETOUR_LINKS_MAX) {
+            way.push(node);
+            if let Some(joined) = self.spine.iter().position(|&on_spine| on_spine == node) {
+                return (joined > position).then_some(way);
+            }
+        }
+        None
+    }
+
+    fn add_way(&mut self, around: Exit, rise: Duration, way: &[NodeId]) {
+        if self.map.exits.len() + way.len() > MAP_EXITS_MAX {
+            return;
+        }
+        let mut from = around.from;
+        let mut elevation = Duration::from(around.elevation).saturating_add(rise);
+        for &to in way {
+            if !self.has_exit(from, to) {
+                self.map.exits.push(Exit { from, to, elevation: elevation.into() });
+            }
+            (from, elevation) = (to, elevation.saturating_sub(Duration::from(self.map.link_rtt) / 2));
+        }
+    }
+
+    pub fn has_exit(&self, from: NodeId, to: NodeId) -> bool {
+        self.map.exits.iter().any(|exit| (exit.from, exit.to) == (from, to))
+    }
+
+    /// The exit that a packet at `node` is expected to take. The spine's come first in the map.
+    pub fn next(&self, node: NodeId) -> Option<NodeId> {
+        self.map.exits.iter().find(|exit| exit.from == node).map(|exit| exit.to)
+    }
+}

@@ -1,0 +1,68 @@
+//! How much an endpoint may have under way over one link of the mesh.
+//!
+//! A link has no limit until its relay reports a standing queue. The limit then follows that queue, so a narrow link is
+//! kept busy without being buried, and lanes that share it share its limit.
+
+use std::time::Duration;
+
+use scree_base::Instant;
+
+const LIMIT_BYTES_MIN: f32 = 16e3;
+/// A limit that has not been confirmed for this long is forgotten, since links and relays change.
+const LIMIT_LIFE: Duration = Duration::from_secs(30);
+/// Shorter queues are a busy machine's noise.
+const QUEUE_TARGET_MIN: Duration = Duration::from_millis(10);
+
+#[derive(Clone, Debug, Default)]
+pub struct Window {
+    in_flight_bytes: usize,
+    limit_bytes: Option<f32>,
+    cut_at: Instant,
+    queue_since: Option<Instant>,
+}
+
+impl Window {
+    pub fn limit_bytes(&self, now: Instant) -> Option<f32> {
+        self.limit_bytes.filter(|_| now - self.cut_at < LIMIT_LIFE)
+    }
+
+    pub fn has_room(&self, now: Instant, bytes: usize) -> bool {
+        self.in_flight_bytes == 0
+            || self.limit_bytes(now).is_none_or(|limit| (self.in_flight_bytes + bytes) as f32 <= limit)
+    }
+
+    /// Whether anything more that is sent over it takes the place of something else.
+    pub fn is_saturated(&self, now: Instant) -> bool {
+        self.limit_bytes(now).is_some_and(|limit| self.in_flight_bytes as f32 > limit / 2.0)
+    }
+
+    pub fn occupy(&mut self, bytes: usize) {
+        self.in_flight_bytes += bytes;
+    }
+
+    pub fn vacate(&mut self, bytes: usize) {
+        self.in_flight_bytes -= bytes;
+    }
+
+    /// A packet of `bytes` was `queued` on this link. `rtt` is the whole route's.
+    pub fn handle_queue(&mut self, now: Instant, queued: Duration, bytes: usize, rtt: Duration) {
+        let target = QUEUE_TARGET_MIN.max(rtt / 4);
+        if queued < target {
+            self.queue_since = None;
+            if self.is_saturated(now) {
+                let calm_rtts = (now - self.cut_at).div_duration_f32(rtt + target);
+                let gain = if queued < target / 2 { (0.03 * calm_rtts).clamp(0.05, 1.0) } else { 0.02 };
+                self.limit_bytes = self.limit_bytes.map(|limit| limit + gain * bytes as f32);
+            }
+            return;
+        }
+        let standing = now - *self.queue_since.get_or_insert(now) >= 2 * target;
+        if standing && now - self.cut_at > rtt + target {
+            let factor = (rtt + target / 2).div_duration_f32(rtt + queued).clamp(0.3, 0.9);
+            // What is under way says little if it is about to be given up, so the last limit counts too.
+            let in_flight = self.in_flight_bytes as f32;
+            let base = self.limit_bytes(now).map_or(in_flight, |limit| in_flight.clamp(limit / 2.0, limit));
+            (self.limit_bytes, self.cut_at) = (Some((base * factor).max(LIMIT_BYTES_MIN)), now);
+        }
+    }
+}

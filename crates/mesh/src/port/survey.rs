@@ -1,0 +1,55 @@
+//! What an operator can see of the routing.
+
+use scree_base::{Instant, NodeId};
+use serde::Serialize;
+
+use super::route::{Counts, Standing, Terrain};
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Survey {
+    pub rtt_ms: f32,
+    /// How many lanes carry each packet.
+    pub copies: usize,
+    /// Less is being delivered than is offered.
+    pub starved: bool,
+    /// The relays of each lane, best lane first.
+    pub lanes: Vec<Vec<NodeId>>,
+    pub traffic: Traffic,
+    pub relays: Vec<RelaySurvey>,
+}
+
+/// Packets since this start.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Traffic {
+    pub on_lanes: u64,
+    pub lost_on_lanes: u64,
+    pub resends: u64,
+    pub scouts: u64,
+    pub floods: u64,
+    pub audits: u64,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct RelaySurvey {
+    pub relay: NodeId,
+    pub standing: Standing,
+    pub doubt: f32,
+    pub strikes: f32,
+    #[serde(flatten)]
+    pub counts: Counts,
+}
+
+impl RelaySurvey {
+    pub(super) fn all(now: Instant, terrain: &Terrain) -> Vec<RelaySurvey> {
+        let relays = terrain.graph.nodes().zip(&terrain.relays).filter(|(node, _)| node.is_relay());
+        relays
+            .map(|(relay, trust)| RelaySurvey {
+                relay,
+                standing: trust.standing(now),
+                doubt: trust.doubt(now, terrain.average_doubt),
+                strikes: trust.strikes(now),
+                counts: trust.counts,
+            })
+            .collect()
+    }
+}

@@ -1,0 +1,118 @@
+//! A relay: takes packets, lets them slide, and passes notes back.
+
+mod crumbs;
+
+use std::collections::BTreeMap;
+
+use crumbs::Crumbs;
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
+use scree_base::{Charter, Instant, Life, NodeId, SecretKey, Verified};
+
+use crate::account::Discard;
+use crate::limits::TRAIL_HOPS_MAX;
+use crate::slide::{Arrival, Progress, Slide};
+use crate::wire::{Course, Frame, Note, PacketId, ReportKey, VerifiedPacket};
+use crate::{Input, Machine, Output};
+
+/// Flat ground has no reports, so this has to pay for acknowledgements only.
+const FLAT_NOTE_BYTES: u32 = 4 << 10;
+
+/// It keeps nothing on disk: each start is a new life with empty books.
+pub struct Relay {
+    slide: Slide,
+    crumbs: Crumbs,
+    report_keys: BTreeMap<NodeId, ReportKey>,
+    /// The newest request for a record. It is answered as soon as the buffer is empty.
+    audit: Option<PacketId>,
+}
+
+impl Relay {
+    /// `seed` must be fresh at every start, or two lives could be taken for one.
+    pub fn new(charter: Verified<Charter>, key: SecretKey, seed: [u8; 32]) -> Relay {
+        let life = Life::draw(&mut ChaCha20Rng::from_seed(seed));
+        Relay {
+            slide: Slide::new(charter, key, life),
+            crumbs: Crumbs::default(),
+            report_keys: BTreeMap::new(),
+            audit: None,
+        }
+    }
+
+    pub fn slide_mut(&mut self) -> &mut Slide {
+        &mut self.slide
+    }
+
+    pub fn handle_arrival(&mut self, now: Instant, arrival: Arrival) {
+        match arrival {
+            Arrival::Packet { giver, packet } => self.handle_packet(now, giver, packet),
+            Arrival::Flood { giver, mut trail, packet } => {
+                trail.push(self.slide.charter.node);
+                trail.truncate(TRAIL_HOPS_MAX);
+                self.slide.spread(now, &packet, trail, Some(giver));
+            }
+            Arrival::Note { packet, note } => self.pass_back(now, packet, note),
+        }
+    }
+
+    fn handle_packet(&mut self, now: Instant, giver: NodeId, packet: VerifiedPacket) {
+        let map = if let Course::Shaped(map) = &packet.course { Some(map) } else { None };
+        self.crumbs.insert(packet.id(), giver, map.map_or(FLAT_NOTE_BYTES, |map| map.note_bytes));
+        if map.is_some_and(|map| map.goal == self.slide.charter.node) {
+            self.slide.ledger.discard(packet.id(), Discard::Arrived);
+            self.audit = Some(packet.id());
+        } else {
+            self.slide.hold(now, packet, Some(giver));
+        }
+    }
+
+    fn pass_back(&mut self, now: Instant, packet: PacketId, note: Note) {
+        let note_bytes = borsh::object_length(&note).unwrap_or(usize::MAX);
+        if let Some(giver) = self.crumbs.spend(packet, note_bytes) {
+            self.slide.links.send_control(now, giver, &Frame::Note { packet, note });
+        }
+    }
+
+    fn send_report(&mut self, now: Instant, Progress { packet, origin, report }: Progress) {
+        let Slide { charter, key, .. } = &self.slide;
+        let origin_keys = charter.keys(origin).expect("the packet was verified with them");
+        let report_key = self.report_keys.entry(origin).or_insert_with(|| ReportKey::new(key, origin_keys));
+        let sealed = report_key.seal(packet, charter.node, report);
+        self.pass_back(now, packet, Note::Report(sealed));
+    }
+
+    fn answer_audit(&mut self, now: Instant) {
+        if let Some(request) = self.audit.take_if(|_| self.slide.is_empty()) {
+            let record = self.slide.key.sign(self.slide.ledger.record());
+            self.pass_back(now, request, Note::Record(record));
+        }
+    }
+}
+
+impl Machine for Relay {
+    fn handle_input(&mut self, now: Instant, input: Input) {
+        if let Some(arrival) = self.slide.handle_input(now, input) {
+            self.handle_arrival(now, arrival);
+        }
+        // A report has to go back ahead of the notes from further on.
+        while let Some(progress) = self.slide.poll_progress() {
+            self.send_report(now, progress);
+        }
+    }
+
+    fn handle_timeout(&mut self, now: Instant) {
+        self.slide.handle_timeout(now);
+    }
+
+    fn poll_output(&mut self, now: Instant) -> Option<Output> {
+        while let Some(progress) = self.slide.poll_progress() {
+            self.send_report(now, progress);
+        }
+        self.answer_audit(now);
+        self.slide.poll_output()
+    }
+
+    fn poll_timeout(&self) -> Option<Instant> {
+        self.slide.poll_timeout()
+    }
+}

@@ -1,0 +1,103 @@
+//! Passes on the newest flood of each endpoint, at a bounded pace.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use scree_base::{Charter, Instant, NodeId};
+
+use super::Links;
+use crate::wire::{Course, Frame, VerifiedPacket};
+
+/// A node with more links than this reaches them in steps, so a dense mesh is not all dialled at once.
+const STEP_LINKS_MAX: usize = 48;
+const STEP_INTERVAL: Duration = Duration::from_millis(250);
+/// How long a flood waits for a link that is being dialled.
+const LINGER: Duration = Duration::from_secs(2);
+
+#[derive(Debug, Default)]
+pub struct Flooder {
+    floods: BTreeMap<NodeId, Flood>,
+}
+
+#[derive(Debug)]
+struct Flood {
+    frame: Frame,
+    giver: Option<NodeId>,
+    links_left: usize,
+    /// A newer flood goes on from here, so every neighbour gets its turn however often the flood is replaced.
+    cursor: usize,
+    stepped_at: Instant,
+    awaiting_dial: Vec<NodeId>,
+}
+
+impl Flooder {
+    pub fn spread(
+        &mut self,
+        now: Instant,
+        (charter, links): (&Charter, &mut Links),
+        packet: &VerifiedPacket,
+        trail: Vec<NodeId>,
+        giver: Option<NodeId>,
+    ) {
+        let Course::Flood { reach } = packet.course else { return };
+        let mut flood = Flood {
+            frame: Frame::Flood { trail, packet: packet.packet().clone() },
+            giver,
+            links_left: charter.neighbours.len().min(reach.into()),
+            cursor: self.floods.get(&packet.origin).map_or(packet.id().0 as u16 as usize, |older| older.cursor),
+            stepped_at: now,
+            awaiting_dial: Vec::new(),
+        };
+        if let Some(goal) = packet.origin.far_end().filter(|&goal| charter.is_neighbour(goal)) {
+            flood.send(now, links, goal);
+        }
+        flood.step(now, charter, links);
+        self.floods.insert(packet.origin, flood);
+    }
+
+    pub fn handle_connected(&mut self, now: Instant, links: &mut Links, peer: NodeId) {
+        for flood in self.floods.values_mut().filter(|flood| now - flood.stepped_at < LINGER) {
+            if flood.awaiting_dial.extract_if(.., |awaited| *awaited == peer).count() > 0 {
+                links.send_control(now, peer, &flood.frame);
+            }
+        }
+    }
+
+    pub fn handle_timeout(&mut self, now: Instant, charter: &Charter, links: &mut Links) {
+        for flood in self.floods.values_mut().filter(|flood| flood.step_at().is_some_and(|due| due <= now)) {
+            flood.step(now, charter, links);
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        self.floods.values().filter_map(Flood::step_at).min()
+    }
+}
+
+impl Flood {
+    fn step_at(&self) -> Option<Instant> {
+        (self.links_left > 0).then(|| self.stepped_at + STEP_INTERVAL)
+    }
+
+    fn step(&mut self, now: Instant, charter: &Charter, links: &mut Links) {
+        for _ in 0..self.links_left.min(STEP_LINKS_MAX) {
+            self.cursor = (self.cursor + 1) % charter.neighbours.len();
+            self.links_left -= 1;
+            let peer = charter.neighbours[self.cursor];
+            if peer.is_relay() && Some(peer) != self.giver {
+                self.send(now, links, peer);
+            }
+        }
+        self.stepped_at = now;
+    }
+
+    fn send(&mut self, now: Instant, links: &mut Links, peer: NodeId) {
+        if links.entry(peer).is_connected() {
+            links.send_control(now, peer, &self.frame);
+        } else {
+            self.awaiting_dial.push(peer);
+        }
+        // The ping finds a connection that is stuck in back-off, so that a later flood gets a new one.
+        links.poke(now, peer, Duration::ZERO);
+    }
+}

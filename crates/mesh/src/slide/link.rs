@@ -1,0 +1,196 @@
+//! What a node knows about one of its links: whether it answers, how fast, and how much it will take.
+//!
+//! A link is watched only while packets name it. An unused one has no timer and costs nothing.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use scree_base::{Instant, NodeId};
+
+use super::{RateCap, Rtt};
+use crate::limits::{ANSWERS_PER_S_MAX, CONTROL_BYTES_PER_S_MAX, FLOODS_PER_S_MAX, LINK_BUFFER_BYTES_MAX};
+use crate::wire::{Level, LinkNews, PacketId};
+
+/// What a busy machine's scheduler may add to an answer.
+pub const JITTER: Duration = Duration::from_millis(5);
+const REDIAL_INTERVAL: Duration = Duration::from_millis(100);
+/// By then TCP is backing off, and a new connection will notice the link's return sooner.
+const SILENCE_BEFORE_CLOSE: Duration = Duration::from_millis(250);
+/// A connection is not given up while its oldest packet could still be crossing at this rate.
+const SLOWEST_BYTES_PER_S: f64 = 250e3;
+/// A new connection needs two round trips before it carries anything.
+const DIAL_RTTS: u32 = 3;
+
+#[derive(Debug)]
+pub struct Link {
+    connected: bool,
+    /// It has left a question or a dial unanswered for too long.
+    down: bool,
+    dialing: Option<Dialing>,
+    /// Offers, or one ping, oldest first.
+    questions: VecDeque<Question>,
+    answered_at: Option<Instant>,
+    rtt: Option<Rtt>,
+    /// The round trip with nothing queued, or the origin's guess until there is a sample.
+    idle_rtt: Duration,
+    level: Level,
+    /// The neighbour misbehaved, and is not listened to until then.
+    pub muted_until: Instant,
+    pub control: RateCap,
+    pub floods: RateCap,
+    pub answers: RateCap,
+}
+
+#[derive(Debug)]
+struct Dialing {
+    since: Instant,
+    latest: Instant,
+}
+
+#[derive(Debug)]
+struct Question {
+    packet: Option<PacketId>,
+    weight_bytes: usize,
+    asked_at: Instant,
+    alone: bool,
+}
+
+pub enum Alarm {
+    Down,
+    Close,
+}
+
+impl Link {
+    const EMPTY: Level = Level { backlog: 0, room_bytes: LINK_BUFFER_BYTES_MAX as u32 };
+
+    pub fn new() -> Link {
+        Link {
+            connected: false,
+            down: false,
+            dialing: None,
+            questions: VecDeque::new(),
+            answered_at: None,
+            rtt: None,
+            idle_rtt: Duration::from_millis(50),
+            level: Link::EMPTY,
+            muted_until: Instant::START,
+            control: RateCap::new(CONTROL_BYTES_PER_S_MAX),
+            floods: RateCap::new(FLOODS_PER_S_MAX),
+            answers: RateCap::new(ANSWERS_PER_S_MAX),
+        }
+    }
+
+    pub fn set_connected(&mut self, connected: bool) {
+        (self.connected, self.down) = (connected, !connected && !self.questions.is_empty());
+        (self.dialing, self.questions, self.level) = (None, VecDeque::new(), Link::EMPTY);
+    }
+
+    pub fn is_connected(&self) -> bool {
+        self.connected
+    }
+
+    pub fn is_down(&self) -> bool {
+        self.down
+    }
+
+    pub fn guess_rtt(&mut self, guess: Duration) {
+        if self.rtt.is_none() {
+            self.idle_rtt = guess;
+        }
+    }
+
+    pub fn idle_rtt(&self) -> Duration {
+        self.idle_rtt
+    }
+
+    /// Whether a dial is due. If so, it counts as made.
+    pub fn start_dial(&mut self, now: Instant) -> bool {
+        let since_latest = self.dialing.as_ref().map(|dialing| now - dialing.latest);
+        if self.connected || since_latest.is_some_and(|span| span < REDIAL_INTERVAL) {
+            return false;
+        }
+        // After a pause in dialling, the old failure says nothing about the link.
+        let stale = since_latest.is_some_and(|span| span > 5 * REDIAL_INTERVAL + self.idle_rtt * DIAL_RTTS);
+        self.down &= !stale;
+        let since = self.dialing.as_ref().filter(|_| !stale).map_or(now, |dialing| dialing.since);
+        self.dialing = Some(Dialing { since, latest: now });
+        true
+    }
+
+    /// Whether a ping is due because nothing has shown the link alive for `interval`. If so, it counts as sent.
+    pub fn start_ping(&mut self, now: Instant, interval: Duration) -> bool {
+        let due = self.connected && self.questions.is_empty() && self.answered_at.is_none_or(|at| now - at >= interval);
+        if due {
+            self.ask(now, None, 0);
+        }
+        due
+    }
+
+    pub fn has_room(&self, weight_bytes: usize) -> bool {
+        let offered: usize = self.questions.iter().map(|question| question.weight_bytes).sum();
+        let room = (self.level.room_bytes as usize).min(LINK_BUFFER_BYTES_MAX);
+        self.connected && !self.down && offered + weight_bytes <= room
+    }
+
+    pub fn ask(&mut self, now: Instant, packet: Option<PacketId>, weight_bytes: usize) {
+        let alone = self.questions.iter().all(|question| question.packet.is_none());
+        self.questions.push_back(Question { packet, weight_bytes, asked_at: now, alone });
+    }
+
+    /// Answers come in order. Returns false, and changes nothing, if this is not the one that is due.
+    pub fn handle_answer(&mut self, now: Instant, packet: Option<PacketId>, level: Level) -> bool {
+        let Some(question) = self.questions.pop_front_if(|question| question.packet == packet) else { return false };
+        let sample = now - question.asked_at;
+        // An answer that sat out an outage measures the outage.
+        let sample = if self.down { sample.min(2 * self.patience()) } else { sample };
+        if self.rtt.is_none() || sample < self.idle_rtt {
+            self.idle_rtt = sample;
+        } else if question.alone {
+            self.idle_rtt += (sample - self.idle_rtt) / 2;
+        }
+        self.rtt.get_or_insert(Rtt::new(sample)).update(sample);
+        (self.answered_at, self.down, self.level) = (Some(now), false, level);
+        true
+    }
+
+    pub fn backlog(&self) -> u32 {
+        self.level.backlog
+    }
+
+    /// How far the link is behind with what it was handed.
+    pub fn lag(&self, now: Instant) -> Duration {
+        self.questions.front().map_or(Duration::ZERO, |oldest| now - (oldest.asked_at + self.idle_rtt))
+    }
+
+    /// `None` if nothing recent is known.
+    pub fn news(&self, now: Instant, peer: NodeId) -> Option<LinkNews> {
+        if self.down {
+            return Some(LinkNews::Down { peer });
+        }
+        let fresh = self.connected && now - self.answered_at? < SILENCE_BEFORE_CLOSE;
+        fresh.then(|| LinkNews::Up { peer, rtt: self.idle_rtt.into(), lag: self.lag(now).into() })
+    }
+
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        let Some(oldest) = self.questions.front() else {
+            let dialing = self.dialing.as_ref().filter(|_| !self.down)?;
+            return Some(dialing.since + self.idle_rtt * DIAL_RTTS + JITTER);
+        };
+        let silent_since = oldest.asked_at.max(self.answered_at.unwrap_or_default());
+        if !self.down {
+            return Some(silent_since + self.patience());
+        }
+        let crossing = Duration::from_secs_f64(oldest.weight_bytes as f64 / SLOWEST_BYTES_PER_S);
+        Some(silent_since + SILENCE_BEFORE_CLOSE.max(4 * self.patience()) + crossing)
+    }
+
+    pub fn handle_timeout(&mut self, now: Instant) -> Option<Alarm> {
+        self.poll_timeout().filter(|&due| due <= now)?;
+        Some(if std::mem::replace(&mut self.down, true) { Alarm::Close } else { Alarm::Down })
+    }
+
+    /// How long an answer may take before the link counts as down.
+    fn patience(&self) -> Duration {
+        self.rtt.map_or(2 * self.idle_rtt + JITTER, |rtt| rtt.smoothed + (4 * rtt.deviation).max(JITTER))
+    }
+}

@@ -1,0 +1,95 @@
+//! Tells new packets from ones seen before.
+
+use std::collections::VecDeque;
+
+use scree_base::Life;
+
+use crate::limits::LIVES_MAX;
+use crate::wire::{Header, VerifiedPacket};
+
+/// Several seconds of packets at the highest rate, which is longer than any is of use.
+const WINDOW_SERIALS: u64 = 16_384;
+
+/// Forgetting costs only bandwidth: the far end drops what it already has.
+#[derive(Debug, Default)]
+pub struct Seen {
+    /// The most recently heard first.
+    lives: VecDeque<(Life, SerialWindow)>,
+}
+
+impl Seen {
+    /// Cheap, and so asked before the signature is checked.
+    pub fn is_new(&self, header: &Header) -> bool {
+        self.window(header.life).is_none_or(|window| window.is_new(header.serial))
+    }
+
+    pub fn insert(&mut self, packet: &VerifiedPacket) {
+        let known = self.lives.iter().position(|(life, _)| *life == packet.life);
+        let mut entry =
+            known.and_then(|at| self.lives.remove(at)).unwrap_or_else(|| (packet.life, SerialWindow::new()));
+        entry.1.insert(packet.serial);
+        self.lives.push_front(entry);
+        self.lives.truncate(2 * LIVES_MAX);
+    }
+
+    pub fn window(&self, life: Life) -> Option<&SerialWindow> {
+        self.lives.iter().find(|(known, _)| *known == life).map(|(_, window)| window)
+    }
+}
+
+/// A ring of words. Each knows which 64 serials it stands for, so nothing has to be cleared as the window moves.
+#[derive(Debug)]
+pub struct SerialWindow {
+    highest: u64,
+    words: Vec<(u64, u64)>,
+}
+
+impl SerialWindow {
+    fn new() -> SerialWindow {
+        SerialWindow { highest: 0, words: vec![(0, 0); (WINDOW_SERIALS / 64 + 1) as usize] }
+    }
+
+    pub fn highest(&self) -> u64 {
+        self.highest
+    }
+
+    /// Bit `i` is set if serial `64 * number + i` was seen.
+    pub fn word(&self, number: u64) -> u64 {
+        let (stands_for, bits) = self.words[number as usize % self.words.len()];
+        if stands_for == number { bits } else { 0 }
+    }
+
+    fn is_new(&self, serial: u64) -> bool {
+        self.highest.saturating_sub(serial) < WINDOW_SERIALS && self.word(serial / 64) >> (serial % 64) & 1 == 0
+    }
+
+    fn insert(&mut self, serial: u64) {
+        if self.is_new(serial) {
+            let (number, slots) = (serial / 64, self.words.len());
+            self.words[number as usize % slots] = (number, self.word(number) | 1 << (serial % 64));
+            self.highest = self.highest.max(serial);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn agrees_with_a_plain_set(steps in prop::collection::vec(prop_oneof![-70i64..70, -20_000i64..20_000], 0..300)) {
+            let (mut window, mut set, mut serial) = (SerialWindow::new(), BTreeSet::new(), 0u64);
+            for step in steps {
+                serial = serial.saturating_add_signed(step);
+                let recent = set.last().is_none_or(|&highest| serial + WINDOW_SERIALS > highest);
+                prop_assert_eq!(window.is_new(serial), recent && set.insert(serial));
+                window.insert(serial);
+            }
+        }
+    }
+}

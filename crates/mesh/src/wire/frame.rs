@@ -1,0 +1,84 @@
+//! The messages between two neighbours.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use scree_base::{Life, NodeId, Signed};
+
+use super::{Misbehavior, Note, Packet, PacketId};
+use crate::Transmit;
+use crate::account::Custody;
+use crate::limits::TRAIL_HOPS_MAX;
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Frame {
+    /// Answered with `Custody` or `Refusal`.
+    Offer {
+        giver_life: Life,
+        packet: Packet,
+    },
+    Custody {
+        custody: Signed<Custody>,
+        level: Level,
+    },
+    Refusal {
+        packet: PacketId,
+        reason: Refusal,
+        level: Level,
+    },
+    Ping,
+    Pong {
+        level: Level,
+    },
+    /// Travels back along the way that `packet` came.
+    Note {
+        packet: PacketId,
+        note: Note,
+    },
+    /// Outside custody. The trail lists the relays so far; nobody signs it, so it is only a hint.
+    Flood {
+        trail: Vec<NodeId>,
+        packet: Packet,
+    },
+}
+
+/// How full a node is, as it tells one neighbour.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Level {
+    /// Packets that wait for an exit.
+    pub backlog: u32,
+    /// How much this neighbour may offer beyond what has been answered.
+    pub room_bytes: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Refusal {
+    /// Offer it again when there is room.
+    Full,
+    /// Seen before, or too old to tell.
+    Duplicate,
+}
+
+impl Frame {
+    /// A packet's body is all that follows the encoded frame. Other frames have no leftovers.
+    pub fn decode(bytes: Bytes) -> Result<Frame, Misbehavior> {
+        let mut rest = &bytes[..];
+        let mut frame = Frame::deserialize(&mut rest).map_err(|_| Misbehavior::Malformed)?;
+        match &mut frame {
+            Frame::Flood { trail, .. } if trail.len() > TRAIL_HOPS_MAX => return Err(Misbehavior::Malformed),
+            Frame::Offer { packet, .. } | Frame::Flood { packet, .. } => packet.body = bytes.slice_ref(rest),
+            _ if rest.is_empty() => {}
+            _ => return Err(Misbehavior::Malformed),
+        }
+        Ok(frame)
+    }
+
+    pub fn encode(&self) -> Transmit {
+        let head = scree_base::encode(self).into();
+        match self {
+            Frame::Offer { packet, .. } | Frame::Flood { packet, .. } => {
+                Transmit { head, body: packet.body.clone(), payload_bytes: packet.header.unverified().payload_bytes }
+            }
+            _ => Transmit { head, body: Bytes::new(), payload_bytes: 0 },
+        }
+    }
+}

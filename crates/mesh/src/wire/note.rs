@@ -1,0 +1,86 @@
+//! What goes back to a packet's origin.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use scree_base::{NodeId, PublicKeys, SecretKey, Signed};
+
+use super::{Micros, PacketId};
+use crate::account::{Custody, Discard, Record};
+
+/// Relays on the way back check nothing in a note. Its size is charged to the packet that it is about.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Note {
+    Report(SealedReport),
+    /// From the far end, and readable by the origin alone.
+    Ack(Bytes),
+    Record(Signed<Record>),
+}
+
+/// What one relay did with one packet.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Report {
+    pub outcome: Outcome,
+    /// About the packet's exits from this relay, as far as the relay knows.
+    pub news: Vec<LinkNews>,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Outcome {
+    /// `queued` is how much longer it took than over an idle link.
+    Passed {
+        custody: Signed<Custody>,
+        queued: Micros,
+    },
+    /// It is being held up by a link that is slow, down or not yet dialled. Said once for a packet.
+    Holding,
+    Discarded(Discard),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum LinkNews {
+    /// `lag` is how far the link is behind with what it was handed.
+    Up {
+        peer: NodeId,
+        rtt: Micros,
+        lag: Micros,
+    },
+    Down {
+        peer: NodeId,
+    },
+}
+
+impl LinkNews {
+    pub fn peer(self) -> NodeId {
+        let (LinkNews::Up { peer, .. } | LinkNews::Down { peer }) = self;
+        peer
+    }
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct SealedReport {
+    pub relay: NodeId,
+    pub report: Report,
+    pub mac: [u8; 32],
+}
+
+/// Shared by one relay and one endpoint. A report is never evidence, so a MAC does, at a hundredth of the cost.
+#[derive(Clone)]
+pub struct ReportKey([u8; 32]);
+
+impl ReportKey {
+    pub fn new(own: &SecretKey, other: &PublicKeys) -> ReportKey {
+        ReportKey(own.agree(other, "scree 1 report key"))
+    }
+
+    pub fn seal(&self, packet: PacketId, relay: NodeId, report: Report) -> SealedReport {
+        SealedReport { mac: self.mac(packet, relay, &report).into(), relay, report }
+    }
+
+    pub fn open(&self, packet: PacketId, sealed: SealedReport) -> Option<Report> {
+        (self.mac(packet, sealed.relay, &sealed.report) == sealed.mac).then_some(sealed.report)
+    }
+
+    fn mac(&self, packet: PacketId, relay: NodeId, report: &Report) -> blake3::Hash {
+        blake3::keyed_hash(&self.0, &scree_base::encode(&(packet, relay, report)))
+    }
+}
