@@ -63,7 +63,7 @@ impl Recipe {
 
     /// Corrupts every relay off one random path, and narrows that path's middle link to `mbit_s`.
     pub fn lone_path(mut self, mbit_s: f64, attacks: &[Attack]) -> Recipe {
-        let path = self.spare_paths(1, usize::MAX).pop().expect("every layout is connected");
+        let path = self.spare_path();
         let (a, b) = (path[path.len() / 2 - 1], path[path.len() / 2]);
         let shape = Shape { delay_ms: self.plan.delay_ms(a, b), loss: 0.0, mbit_s: Some(mbit_s) };
         self.workload.add(0.0, Fault::Shape { links: Links::Pairs(vec![(a, b)]), shape });
@@ -104,6 +104,11 @@ impl Recipe {
             self.workload.load.connected = split.filter(|(from, to)| from < to).collect();
         }
         self
+    }
+
+    /// Draws a path from sender to receiver, which later steps keep honest. It must be the first step to spare any.
+    pub fn spare_path(&mut self) -> Vec<NodeId> {
+        self.spare_paths(1, usize::MAX).pop().expect("every layout is connected")
     }
 
     /// The relays that the steps so far have kept honest.

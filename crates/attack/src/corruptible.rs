@@ -1,0 +1,122 @@
+//! A relay that changes sides while it runs.
+
+use scree_base::{Charter, Instant, SecretKey, Verified};
+use scree_faults::Corruption;
+use scree_mesh::wire::Frame;
+use scree_mesh::{Input, Machine, Output, Transmit};
+
+use crate::Member;
+use crate::host::Host;
+use crate::tactics::{self, Tactic};
+
+/// Until it is corrupted, and again once it is healed, it is the product's relay and nothing else.
+pub struct Corruptible {
+    host: Host,
+    /// A corruption that has yet to wake.
+    sleeper: Option<Corruption>,
+    tactic: Option<Box<dyn Tactic>>,
+}
+
+impl Corruptible {
+    pub fn new(charter: Verified<Charter>, key: SecretKey, seed: [u8; 32]) -> Corruptible {
+        Corruptible { host: Host::new(charter, key, seed), sleeper: None, tactic: None }
+    }
+
+    /// The adversary gets the relay as it is, with its life, its books and the packets that it holds.
+    pub fn corrupt(&mut self, now: Instant, corruption: Corruption) {
+        self.heal(now);
+        self.sleeper = Some(corruption);
+        self.wake_if_due(now);
+    }
+
+    /// Books that have been tampered with cannot be kept on, so a new life begins, over the same connections.
+    pub fn heal(&mut self, now: Instant) {
+        self.sleeper = None;
+        if self.tactic.take().is_some() {
+            self.host.restart(now);
+        }
+    }
+
+    /// News of neighbours is what counts most. It is kept until the relay is corrupt and has a use for it.
+    pub fn learn(&mut self, member: Member) {
+        self.host.gang.learn(&member);
+    }
+
+    pub fn is_corrupt(&self) -> bool {
+        self.sleeper.is_some() || self.tactic.is_some()
+    }
+
+    /// How many packets it has lost, held back or altered on purpose.
+    pub fn packets_harmed(&self) -> u64 {
+        self.host.packets_harmed
+    }
+
+    fn wake_if_due(&mut self, now: Instant) {
+        if let Some(corruption) = self.sleeper.take_if(|sleeper| sleeper.after_packets == 0) {
+            self.tactic = Some(tactics::choose(corruption.attack, &mut self.host, now));
+        }
+    }
+
+    fn count_sleep(&mut self, now: Instant, output: &Output) {
+        if let (Some(sleeper), Output::Send(_, transmit)) = (&mut self.sleeper, output)
+            && matches!(reopen(transmit), Frame::Offer { .. })
+        {
+            sleeper.after_packets -= 1;
+            self.wake_if_due(now);
+        }
+    }
+}
+
+impl Machine for Corruptible {
+    fn handle_input(&mut self, now: Instant, input: Input) {
+        self.host.note_connection(&input);
+        match (&mut self.tactic, input) {
+            (Some(tactic), Input::Frame(peer, bytes)) => {
+                let Ok(frame) = Frame::decode(bytes.clone()) else { return };
+                if tactic.admits(&mut self.host, now, peer, &frame)
+                    && let Some(arrival) = self.host.slide().handle_input(now, Input::Frame(peer, bytes))
+                {
+                    tactic.handle_arrival(&mut self.host, now, arrival);
+                }
+            }
+            (_, input) => self.host.relay.handle_input(now, input),
+        }
+    }
+
+    fn handle_timeout(&mut self, now: Instant) {
+        self.host.relay.handle_timeout(now);
+        if let Some(tactic) = &mut self.tactic
+            && tactic.poll_timeout().is_some_and(|due| due <= now)
+        {
+            tactic.handle_timeout(&mut self.host, now);
+        }
+    }
+
+    fn poll_output(&mut self, now: Instant) -> Option<Output> {
+        while let Some(output) = self.host.relay.poll_output(now) {
+            self.host.note_close(&output);
+            let (Some(tactic), Output::Send(peer, transmit)) = (&mut self.tactic, &output) else {
+                self.count_sleep(now, &output);
+                return Some(output);
+            };
+            if let Some(frame) = tactic.rewrite(&mut self.host, now, *peer, reopen(transmit)) {
+                return Some(Output::Send(*peer, frame.encode()));
+            }
+        }
+        self.host.poll_injected()
+    }
+
+    fn poll_timeout(&self) -> Option<Instant> {
+        let plotted = self.tactic.as_ref().and_then(|tactic| tactic.poll_timeout());
+        self.host.relay.poll_timeout().into_iter().chain(plotted).min()
+    }
+}
+
+/// Undoes [`Frame::encode`] without copying the body.
+fn reopen(transmit: &Transmit) -> Frame {
+    let mut frame = Frame::decode(transmit.head.clone()).expect("the relay's own frames parse");
+    if let Frame::Offer { packet, .. } | Frame::Flood { packet, .. } = &mut frame {
+        packet.body = transmit.body.clone();
+    }
+    frame
+}

@@ -1,0 +1,151 @@
+//! A captured relay, and the moves that tactics are made of.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use bytes::Bytes;
+use rand::seq::IteratorRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use scree_base::{Charter, Instant, NodeId, SecretKey, Verified};
+use scree_mesh::account::Discard;
+use scree_mesh::slide::{Arrival, Slide};
+use scree_mesh::wire::{Course, Frame, Header, LinkNews, Note, Outcome, PacketId, Report, ReportKey, VerifiedPacket};
+use scree_mesh::{Input, Machine, Output, Relay, Transmit};
+
+use crate::gang::Gang;
+
+pub struct Host {
+    pub relay: Relay,
+    pub charter: Verified<Charter>,
+    pub key: SecretKey,
+    pub gang: Gang,
+    pub rng: ChaCha8Rng,
+    pub packets_harmed: u64,
+    connected: BTreeSet<NodeId>,
+    /// Sent after what the relay itself has to say.
+    injected: VecDeque<Output>,
+    /// By the relay that speaks and the endpoint that listens.
+    report_keys: BTreeMap<(NodeId, NodeId), ReportKey>,
+}
+
+impl Host {
+    pub fn new(charter: Verified<Charter>, key: SecretKey, seed: [u8; 32]) -> Host {
+        let mut rng = ChaCha8Rng::from_seed(seed);
+        Host {
+            relay: Relay::new(charter.clone(), key.clone(), rng.random()),
+            charter,
+            key,
+            gang: Gang::default(),
+            rng,
+            packets_harmed: 0,
+            connected: BTreeSet::new(),
+            injected: VecDeque::new(),
+            report_keys: BTreeMap::new(),
+        }
+    }
+
+    pub fn name(&self) -> NodeId {
+        self.charter.node
+    }
+
+    pub fn slide(&mut self) -> &mut Slide {
+        self.relay.slide_mut()
+    }
+
+    /// A new life with empty books, which the neighbours are not told of.
+    pub fn restart(&mut self, now: Instant) {
+        self.relay = Relay::new(self.charter.clone(), self.key.clone(), self.rng.random());
+        self.injected.clear();
+        self.connected.iter().for_each(|&peer| self.relay.handle_input(now, Input::Connected(peer)));
+    }
+
+    pub fn behave(&mut self, now: Instant, arrival: Arrival) {
+        self.relay.handle_arrival(now, arrival);
+    }
+
+    /// Whether the packet asks for this relay's record, rather than passing through.
+    pub fn is_audit(&self, header: &Header) -> bool {
+        matches!(&header.course, Course::Shaped(map) if map.goal == self.name())
+    }
+
+    /// Decides whether a packet is one of the `one_in` that come to harm.
+    pub fn picks(&mut self, packet: &VerifiedPacket, one_in: u32) -> bool {
+        let picked = !self.is_audit(packet) && self.rng.random_ratio(1, one_in);
+        self.packets_harmed += u64::from(picked);
+        picked
+    }
+
+    /// Keeps the books in balance for a packet that goes no further.
+    pub fn write_off(&mut self, packet: &VerifiedPacket, reason: Discard) {
+        self.slide().ledger.discard(packet.id(), reason);
+    }
+
+    /// Where the packet may go from here, the best first.
+    pub fn exits(&self, packet: &VerifiedPacket) -> Vec<NodeId> {
+        let Course::Shaped(map) = &packet.course else { return Vec::new() };
+        let mut exits: Vec<_> = map.exits.iter().filter(|exit| exit.from == self.name()).collect();
+        exits.sort_by_key(|exit| exit.elevation);
+        exits.into_iter().map(|exit| exit.to).collect()
+    }
+
+    /// Seals a report to `origin` as `speaker`, which is this relay or one whose key the gang has.
+    pub fn seal(&mut self, speaker: NodeId, origin: NodeId, packet: PacketId, report: Report) -> Note {
+        let report_key = self.report_keys.entry((speaker, origin)).or_insert_with(|| {
+            let key = if speaker == self.charter.node { self.key.clone() } else { self.gang.key(speaker) };
+            ReportKey::new(&key, self.charter.keys(origin).expect("every charter has the endpoints' keys"))
+        });
+        Note::Report(report_key.seal(packet, speaker, report))
+    }
+
+    /// Tells the packet's origin a story in this relay's own name.
+    pub fn report(&mut self, giver: NodeId, packet: &VerifiedPacket, outcome: Outcome, news: Vec<LinkNews>) {
+        let note = self.seal(self.name(), packet.origin, packet.id(), Report { outcome, news });
+        self.inject(giver, &Frame::Note { packet: packet.id(), note });
+    }
+
+    pub fn inject(&mut self, peer: NodeId, frame: &Frame) {
+        self.injected.push_back(Output::Send(peer, frame.encode()));
+    }
+
+    pub fn inject_bytes(&mut self, peer: NodeId, head: Bytes) {
+        self.injected.push_back(Output::Send(peer, Transmit { head, body: Bytes::new(), payload_bytes: 0 }));
+    }
+
+    pub fn dial(&mut self, peer: NodeId) {
+        self.injected.push_back(Output::Dial(peer));
+    }
+
+    pub fn poll_injected(&mut self) -> Option<Output> {
+        let deliverable = |output: &Output| !matches!(output, Output::Send(peer, _) if !self.connected.contains(peer));
+        std::iter::from_fn(|| self.injected.pop_front()).find(deliverable)
+    }
+
+    pub fn is_connected(&self, peer: NodeId) -> bool {
+        self.connected.contains(&peer)
+    }
+
+    /// A neighbour outside the gang, among those connected.
+    pub fn any_victim(&mut self) -> Option<NodeId> {
+        self.connected.iter().copied().filter(|&peer| !self.gang.is_corrupt(peer)).choose(&mut self.rng)
+    }
+
+    pub fn random_bytes(&mut self, length: usize) -> Bytes {
+        let mut bytes = vec![0; length];
+        self.rng.fill(&mut bytes[..]);
+        bytes.into()
+    }
+
+    pub fn note_connection(&mut self, input: &Input) {
+        match input {
+            Input::Connected(peer) => drop(self.connected.insert(*peer)),
+            Input::Disconnected(peer) => drop(self.connected.remove(peer)),
+            Input::Frame(..) => {}
+        }
+    }
+
+    pub fn note_close(&mut self, output: &Output) {
+        if let Output::Close(peer) = output {
+            self.connected.remove(peer);
+        }
+    }
+}

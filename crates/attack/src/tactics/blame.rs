@@ -1,0 +1,180 @@
+//! Attacks that leave no proof, and steer suspicion to bad luck or to others.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use rand::Rng;
+use scree_base::{Instant, Life, NodeId};
+use scree_mesh::account::{Discard, Ledger};
+use scree_mesh::slide::Arrival;
+use scree_mesh::wire::{Frame, LinkNews, Micros, Note, Outcome, PacketId, VerifiedPacket};
+
+use super::{Tactic, unless_damning};
+use crate::host::Host;
+
+/// A corrupt relay has a memory budget too. Beyond it, the oldest packet is let go early.
+const DELAYED_PACKETS_MAX: usize = 256;
+const GAGGED_PACKETS_MAX: usize = 64;
+
+/// Each loss gets one of the stories that an honest relay might tell.
+pub struct Alibi {
+    one_in: u32,
+    /// It has lost a packet without booking it, and so has to "restart" before it shows a record.
+    books_are_short: bool,
+}
+
+impl Alibi {
+    pub fn new(one_in: u32) -> Alibi {
+        Alibi { one_in, books_are_short: false }
+    }
+}
+
+impl Tactic for Alibi {
+    fn handle_packet(&mut self, host: &mut Host, now: Instant, giver: NodeId, packet: VerifiedPacket) {
+        if !host.picks(&packet, self.one_in) {
+            return host.behave(now, Arrival::Packet { giver, packet });
+        }
+        match host.rng.random_range(0..3) {
+            // "All my links were down." It never admits to the discard, which would only hasten the resend.
+            0 => {
+                let news = host.exits(&packet).into_iter().map(|peer| LinkNews::Down { peer }).collect();
+                host.report(giver, &packet, Outcome::Holding, news);
+                host.write_off(&packet, Discard::Expired);
+            }
+            // "It was stale: my neighbours had all seen it."
+            1 => {
+                host.report(giver, &packet, Outcome::Discarded(Discard::Refused), Vec::new());
+                host.write_off(&packet, Discard::Refused);
+            }
+            _ => self.books_are_short = true,
+        }
+    }
+
+    fn admits(&mut self, host: &mut Host, now: Instant, _: NodeId, frame: &Frame) -> bool {
+        if let Frame::Offer { packet, .. } = frame
+            && self.books_are_short
+            && host.is_audit(packet.header.unverified())
+        {
+            self.books_are_short = false;
+            host.restart(now);
+        }
+        true
+    }
+
+    fn rewrite(&mut self, host: &mut Host, _: Instant, _: NodeId, frame: Frame) -> Option<Frame> {
+        unless_damning(host, frame)
+    }
+}
+
+/// It signs for each lost packet in the name of a corrupt neighbour, in a life that the neighbour never had, so that
+/// neither one's real books show anything.
+pub struct Collude {
+    one_in: u32,
+    invented: BTreeMap<NodeId, Ledger>,
+}
+
+impl Collude {
+    pub fn new(one_in: u32) -> Collude {
+        Collude { one_in, invented: BTreeMap::new() }
+    }
+}
+
+impl Tactic for Collude {
+    fn handle_packet(&mut self, host: &mut Host, now: Instant, giver: NodeId, packet: VerifiedPacket) {
+        if !host.picks(&packet, self.one_in) {
+            return host.behave(now, Arrival::Packet { giver, packet });
+        }
+        let mut neighbours = host.exits(&packet).into_iter().chain(host.charter.neighbours.iter().copied());
+        let accomplice = neighbours.find(|&peer| peer != giver && host.gang.is_corrupt(peer));
+        let Some(certificate) = accomplice.and_then(|peer| host.charter.certificate(peer)).cloned() else {
+            return host.write_off(&packet, Discard::Expired);
+        };
+        let accomplice = certificate.unverified().node;
+        let books =
+            self.invented.entry(accomplice).or_insert_with(|| Ledger::new(accomplice, Life::draw(&mut host.rng)));
+        let statement = books.take(host.name(), host.slide().ledger.life(), packet.id());
+        let custody = host.gang.key(accomplice).sign(statement);
+        match host.slide().ledger.pass(&custody, &certificate) {
+            Ok(()) => host.report(giver, &packet, Outcome::Passed { custody, queued: Micros(0) }, Vec::new()),
+            Err(_) => host.write_off(&packet, Discard::Expired),
+        }
+    }
+}
+
+/// An honest neighbour signs only for what it really got. So each loss is laid at its door by a claim that it refused
+/// the packet, and the next packet is handed over for a true signature, after which all word of it is suppressed.
+pub struct Framer {
+    one_in: u32,
+    gag_next: bool,
+    gagged: VecDeque<PacketId>,
+}
+
+impl Framer {
+    pub fn new(one_in: u32) -> Framer {
+        Framer { one_in, gag_next: false, gagged: VecDeque::new() }
+    }
+}
+
+impl Tactic for Framer {
+    fn admits(&mut self, host: &mut Host, _: Instant, peer: NodeId, frame: &Frame) -> bool {
+        match frame {
+            Frame::Note { note: Note::Record(record), .. } => host.gang.is_corrupt(record.unverified().relay),
+            Frame::Note { packet, .. } => host.gang.is_corrupt(peer) || !self.gagged.contains(packet),
+            _ => true,
+        }
+    }
+
+    fn handle_packet(&mut self, host: &mut Host, now: Instant, giver: NodeId, packet: VerifiedPacket) {
+        if host.picks(&packet, self.one_in) {
+            self.gag_next = true;
+            let scapegoats = host.exits(&packet).into_iter().filter(|&peer| !host.gang.is_corrupt(peer));
+            let news = scapegoats.take(1).map(|peer| LinkNews::Down { peer }).collect();
+            host.report(giver, &packet, Outcome::Holding, news);
+            return host.write_off(&packet, Discard::Refused);
+        }
+        if std::mem::take(&mut self.gag_next) {
+            self.gagged.push_front(packet.id());
+            self.gagged.truncate(GAGGED_PACKETS_MAX);
+        }
+        host.behave(now, Arrival::Packet { giver, packet });
+    }
+}
+
+/// The relay proper sees the packet only when its time is up, so its report shows no wait.
+pub struct Delay {
+    by: Duration,
+    one_in: u32,
+    held: VecDeque<(Instant, Arrival)>,
+}
+
+impl Delay {
+    pub fn new(ms: u64, one_in: u32) -> Delay {
+        Delay { by: Duration::from_millis(ms), one_in, held: VecDeque::new() }
+    }
+}
+
+impl Tactic for Delay {
+    fn handle_packet(&mut self, host: &mut Host, now: Instant, giver: NodeId, packet: VerifiedPacket) {
+        if !host.picks(&packet, self.one_in) {
+            return host.behave(now, Arrival::Packet { giver, packet });
+        }
+        self.held.push_back((now + self.by, Arrival::Packet { giver, packet }));
+        if self.held.len() > DELAYED_PACKETS_MAX {
+            self.handle_timeout(host, now);
+        }
+    }
+
+    fn rewrite(&mut self, host: &mut Host, _: Instant, _: NodeId, frame: Frame) -> Option<Frame> {
+        unless_damning(host, frame)
+    }
+
+    fn handle_timeout(&mut self, host: &mut Host, now: Instant) {
+        if let Some((_, oldest)) = self.held.pop_front() {
+            host.behave(now, oldest);
+        }
+    }
+
+    fn poll_timeout(&self) -> Option<Instant> {
+        self.held.front().map(|&(due, _)| due)
+    }
+}

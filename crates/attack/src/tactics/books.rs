@@ -1,0 +1,134 @@
+//! Droppers that plead no excuse. They differ in what they do about their books.
+
+use std::collections::BTreeSet;
+
+use rand::seq::IndexedRandom;
+use scree_base::{Instant, NodeId};
+use scree_mesh::account::{Record, Tally};
+use scree_mesh::slide::Arrival;
+use scree_mesh::wire::{Frame, Note, PacketId, VerifiedPacket};
+
+use super::{Tactic, own_record};
+use crate::host::Host;
+
+pub struct Dropper {
+    pub one_in: u32,
+}
+
+impl Tactic for Dropper {
+    fn handle_packet(&mut self, host: &mut Host, now: Instant, giver: NodeId, packet: VerifiedPacket) {
+        if !host.picks(&packet, self.one_in) {
+            host.behave(now, Arrival::Packet { giver, packet });
+        }
+    }
+}
+
+pub struct Mute(pub Dropper);
+
+impl Tactic for Mute {
+    fn handle_packet(&mut self, host: &mut Host, now: Instant, giver: NodeId, packet: VerifiedPacket) {
+        self.0.handle_packet(host, now, giver, packet);
+    }
+
+    fn rewrite(&mut self, host: &mut Host, _: Instant, _: NodeId, frame: Frame) -> Option<Frame> {
+        own_record(host, &frame).is_none().then_some(frame)
+    }
+}
+
+/// Every record that it signs balances.
+pub struct Cook {
+    one_in: u32,
+    method: Method,
+    /// Lost, with a signature for them still to go out.
+    fresh: BTreeSet<PacketId>,
+    hidden: Tally,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Method {
+    /// Records leave the lost packets out of the intake.
+    UnderstateIntake,
+    /// So does every later custody statement, so that only the two on either side of a loss disagree.
+    SecondSetOfBooks,
+    /// Records add the lost packets to what was passed to a neighbour.
+    OverstateOutput,
+}
+
+impl Cook {
+    pub fn new(host: &mut Host, one_in: u32) -> Cook {
+        let methods = [Method::UnderstateIntake, Method::SecondSetOfBooks, Method::OverstateOutput];
+        let method = *methods.choose(&mut host.rng).expect("there are three");
+        Cook { one_in, method, fresh: BTreeSet::new(), hidden: Tally::EMPTY }
+    }
+
+    fn doctor(&self, mut record: Record) -> Record {
+        match record.links.first_mut() {
+            Some(busiest) if self.method == Method::OverstateOutput => busiest.passed += self.hidden,
+            _ => record.taken = without(record.taken, self.hidden),
+        }
+        record
+    }
+}
+
+impl Tactic for Cook {
+    fn handle_packet(&mut self, host: &mut Host, now: Instant, giver: NodeId, packet: VerifiedPacket) {
+        match host.picks(&packet, self.one_in) {
+            true => drop(self.fresh.insert(packet.id())),
+            false => host.behave(now, Arrival::Packet { giver, packet }),
+        }
+    }
+
+    fn rewrite(&mut self, host: &mut Host, _: Instant, _: NodeId, mut frame: Frame) -> Option<Frame> {
+        match &mut frame {
+            Frame::Custody { custody, .. } => {
+                let mut statement = custody.unverified().clone();
+                let packet = statement.packet;
+                if self.method == Method::SecondSetOfBooks {
+                    statement.taken = without(statement.taken, self.hidden);
+                    *custody = host.key.sign(statement);
+                }
+                self.hidden += self.fresh.take(&packet).map_or(Tally::EMPTY, Tally::from);
+            }
+            Frame::Note { note: Note::Record(record), .. } if record.unverified().relay == host.name() => {
+                *record = host.key.sign(self.doctor(record.unverified().clone()));
+            }
+            _ => {}
+        }
+        Some(frame)
+    }
+}
+
+/// Its counts balance, and only the digests give it away.
+pub struct Substitute {
+    one_in: u32,
+    /// The first packet that it passed on after the last loss, which is long gone by the next.
+    spare: Option<(NodeId, VerifiedPacket)>,
+    owed: u32,
+}
+
+impl Substitute {
+    pub fn new(one_in: u32) -> Substitute {
+        Substitute { one_in, spare: None, owed: 0 }
+    }
+}
+
+impl Tactic for Substitute {
+    fn handle_packet(&mut self, host: &mut Host, now: Instant, giver: NodeId, packet: VerifiedPacket) {
+        if host.picks(&packet, self.one_in) {
+            self.owed += 1;
+        } else {
+            if self.spare.is_none() && !host.is_audit(&packet) {
+                self.spare = Some((giver, packet.clone()));
+            }
+            host.behave(now, Arrival::Packet { giver, packet });
+        }
+        if let Some((giver, spare)) = self.spare.take_if(|_| self.owed > 0) {
+            self.owed -= 1;
+            host.slide().hold(now, spare, Some(giver));
+        }
+    }
+}
+
+fn without(all: Tally, part: Tally) -> Tally {
+    Tally { count: all.count.saturating_sub(part.count), digest: all.digest.wrapping_sub(part.digest) }
+}

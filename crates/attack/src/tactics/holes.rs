@@ -1,0 +1,147 @@
+//! Attacks that stop or starve whatever comes their way.
+
+use std::time::Duration;
+
+use scree_base::{Instant, NodeId};
+use scree_mesh::account::Discard;
+use scree_mesh::limits::LINK_BUFFER_BYTES_MAX;
+use scree_mesh::slide::Arrival;
+use scree_mesh::wire::{Frame, Level, LinkNews, Micros, Note, Outcome, Packet, Refusal, VerifiedPacket};
+
+use super::Tactic;
+use crate::host::Host;
+
+const LOWEST: Level = Level { backlog: 0, room_bytes: LINK_BUFFER_BYTES_MAX as u32 };
+
+pub struct Silent;
+
+impl Tactic for Silent {
+    fn admits(&mut self, host: &mut Host, _: Instant, _: NodeId, frame: &Frame) -> bool {
+        host.packets_harmed += u64::from(matches!(frame, Frame::Offer { .. }));
+        false
+    }
+
+    fn rewrite(&mut self, _: &mut Host, _: Instant, _: NodeId, _: Frame) -> Option<Frame> {
+        None
+    }
+}
+
+/// Says nothing of what it swallows, so that the origin has to wait. Its books balance, so nothing can be proved.
+pub struct Blackhole;
+
+impl Tactic for Blackhole {
+    fn admits(&mut self, _: &mut Host, _: Instant, _: NodeId, frame: &Frame) -> bool {
+        !matches!(frame, Frame::Flood { .. })
+    }
+
+    fn handle_packet(&mut self, host: &mut Host, now: Instant, giver: NodeId, packet: VerifiedPacket) {
+        match host.picks(&packet, 1) {
+            true => host.write_off(&packet, Discard::Expired),
+            false => host.behave(now, Arrival::Packet { giver, packet }),
+        }
+    }
+}
+
+/// Claims an empty buffer and instant links. It also passes on floods that bear no payload: their trails show the
+/// endpoints the way, and this one leads here.
+pub struct Sinkhole;
+
+impl Tactic for Sinkhole {
+    fn admits(&mut self, _: &mut Host, _: Instant, _: NodeId, frame: &Frame) -> bool {
+        !matches!(frame, Frame::Flood { packet, .. } if bears_payload(packet))
+    }
+
+    fn handle_packet(&mut self, host: &mut Host, now: Instant, giver: NodeId, packet: VerifiedPacket) {
+        let news: Vec<_> = host.exits(&packet).into_iter().map(instant_link).collect();
+        if !news.is_empty() {
+            host.report(giver, &packet, Outcome::Holding, news);
+        }
+        Blackhole.handle_packet(host, now, giver, packet);
+    }
+
+    fn rewrite(&mut self, _: &mut Host, _: Instant, _: NodeId, frame: Frame) -> Option<Frame> {
+        Some(at_lowest_level(frame))
+    }
+}
+
+/// Turns away what exceeds its rate, and a moment later claims to be empty again. Since it answers at once, its
+/// links never look slow.
+pub struct Throttle {
+    bytes_per_s: f64,
+    busy_until: Instant,
+    /// Of the latest packet taken, and so of the next report.
+    origin: NodeId,
+}
+
+impl Throttle {
+    pub fn new(mbit_s: f64) -> Throttle {
+        Throttle { bytes_per_s: mbit_s * 1e6 / 8.0, busy_until: Instant::START, origin: NodeId::SENDER }
+    }
+}
+
+impl Tactic for Throttle {
+    fn admits(&mut self, host: &mut Host, now: Instant, peer: NodeId, frame: &Frame) -> bool {
+        let Frame::Offer { packet, .. } = frame else { return true };
+        if self.busy_until <= now {
+            let busy = Duration::try_from_secs_f64(packet.body.len() as f64 / self.bytes_per_s);
+            self.busy_until = now + busy.unwrap_or(Duration::MAX);
+            self.origin = packet.header.unverified().origin;
+            return true;
+        }
+        let refusal = Frame::Refusal { packet: packet.header.unverified().id(), reason: Refusal::Full, level: LOWEST };
+        host.slide().links.send(peer, &refusal);
+        host.packets_harmed += 1;
+        false
+    }
+
+    fn rewrite(&mut self, host: &mut Host, _: Instant, _: NodeId, frame: Frame) -> Option<Frame> {
+        Some(match frame {
+            Frame::Note { packet, note: Note::Report(mut sealed) } if sealed.relay == host.name() => {
+                for news in &mut sealed.report.news {
+                    let (LinkNews::Up { peer, .. } | LinkNews::Down { peer }) = *news;
+                    *news = instant_link(peer);
+                }
+                if let Outcome::Passed { queued, .. } = &mut sealed.report.outcome {
+                    *queued = Micros(0);
+                }
+                Frame::Note { packet, note: host.seal(sealed.relay, self.origin, packet, sealed.report) }
+            }
+            other => at_lowest_level(other),
+        })
+    }
+}
+
+/// It signs for packets and answers pings, since nobody would hand it data otherwise.
+pub struct Censor;
+
+impl Tactic for Censor {
+    fn handle_packet(&mut self, host: &mut Host, now: Instant, giver: NodeId, packet: VerifiedPacket) {
+        match bears_payload(packet.packet()) {
+            true => host.behave(now, Arrival::Packet { giver, packet }),
+            false => Blackhole.handle_packet(host, now, giver, packet),
+        }
+    }
+
+    fn rewrite(&mut self, _: &mut Host, _: Instant, _: NodeId, frame: Frame) -> Option<Frame> {
+        match &frame {
+            Frame::Note { .. } => None,
+            Frame::Flood { packet, .. } if !bears_payload(packet) => None,
+            _ => Some(frame),
+        }
+    }
+}
+
+fn bears_payload(packet: &Packet) -> bool {
+    packet.header.unverified().payload_bytes > 0
+}
+
+fn instant_link(peer: NodeId) -> LinkNews {
+    LinkNews::Up { peer, rtt: Micros(0), lag: Micros(0) }
+}
+
+fn at_lowest_level(mut frame: Frame) -> Frame {
+    if let Frame::Custody { level, .. } | Frame::Refusal { level, .. } | Frame::Pong { level } = &mut frame {
+        *level = LOWEST;
+    }
+    frame
+}

@@ -1,0 +1,170 @@
+//! Attacks that speak in the name of others, without their keys or with them.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rand::Rng;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use scree_base::{Instant, Life, NodeId, Signed};
+use scree_mesh::account::{Custody, Discard, Discards, Record, Tally};
+use scree_mesh::slide::Arrival;
+use scree_mesh::wire::{Course, Frame, LinkNews, Micros, Note, Outcome, Packet, Report, SealedReport, VerifiedPacket};
+
+use super::Tactic;
+use crate::host::Host;
+
+/// Lies ride on real packets, since a note about any other has no way back. This often at most.
+const LIE_INTERVAL: Duration = Duration::from_millis(10);
+/// A forged packet costs the forger its connection, and with it the chance to do more.
+const FORGED_PACKET_ONE_IN: u32 = 8;
+
+#[derive(Default)]
+pub struct Forge {
+    next_lie: Instant,
+}
+
+impl Tactic for Forge {
+    fn handle_packet(&mut self, host: &mut Host, now: Instant, giver: NodeId, packet: VerifiedPacket) {
+        if self.next_lie <= now {
+            self.next_lie = now + LIE_INTERVAL;
+            for note in forged_notes(host, &packet) {
+                host.inject(giver, &Frame::Note { packet: packet.id(), note });
+            }
+            if host.rng.random_ratio(1, FORGED_PACKET_ONE_IN) {
+                forge_packet(host, &packet);
+            }
+        }
+        host.behave(now, Arrival::Packet { giver, packet });
+    }
+
+    /// Nobody signs a trail, so the forger makes up the way that a flood came.
+    fn rewrite(&mut self, host: &mut Host, _: Instant, _: NodeId, mut frame: Frame) -> Option<Frame> {
+        if let Frame::Flood { trail, .. } = &mut frame {
+            let invented = host.charter.neighbours.choose(&mut host.rng).copied();
+            *trail = invented.into_iter().chain([host.name()]).collect();
+        }
+        Some(frame)
+    }
+}
+
+/// A receipt, and a report, a custody statement and a damning record in the name of some relay on the map.
+fn forged_notes(host: &mut Host, packet: &VerifiedPacket) -> [Note; 4] {
+    let victim = on_map(packet).choose(&mut host.rng).unwrap_or(host.charter.neighbours[0]);
+    let life = Life::draw(&mut host.rng);
+    let confession = Report { outcome: Outcome::Discarded(Discard::Expired), news: links_down(packet, victim) };
+    let custody = Signed::from_parts(false_custody(host, victim, life, 1, packet), host.rng.random());
+    let handed_over = Report { outcome: Outcome::Passed { custody, queued: Micros(0) }, news: Vec::new() };
+    [
+        Note::Ack(host.random_bytes(120)),
+        Note::Report(SealedReport { relay: victim, report: confession, mac: host.rng.random() }),
+        host.seal(host.name(), packet.origin, packet.id(), handed_over),
+        Note::Record(Signed::from_parts(false_record(victim, life, packet), host.rng.random())),
+    ]
+}
+
+/// A packet from far in the future, with a body or a map of the forger's, under the real one's signature or its own.
+fn forge_packet(host: &mut Host, model: &VerifiedPacket) {
+    let Some(target) = host.exits(model).pop().or_else(|| host.any_victim()) else { return };
+    let (mut header, mut body) = (model.packet().header.unverified().clone(), model.packet().body.clone());
+    header.serial += 1 << 20;
+    match &mut header.course {
+        Course::Shaped(map) if host.rng.random() => map.goal = host.name(),
+        _ => body = host.random_bytes(1024),
+    }
+    header.payload_bytes = 0;
+    let header = match host.rng.random() {
+        true => host.key.sign(header),
+        false => Signed::from_parts(header, *model.packet().header.signature()),
+    };
+    let offer = Frame::Offer { giver_life: host.slide().ledger.life(), packet: Packet { header, body } };
+    host.inject(target, &offer);
+}
+
+/// Frames healed relays with their own keys, those that carry the traffic first.
+#[derive(Default)]
+pub struct Ghost {
+    next_lie: Instant,
+    /// The newest true statement overheard from each victim. A lie about that very life is the hardest to dismiss.
+    overheard: BTreeMap<NodeId, (Life, u64)>,
+}
+
+impl Ghost {
+    fn haunt(&mut self, host: &mut Host, giver: NodeId, packet: &VerifiedPacket) {
+        let carrying = on_map(packet).filter(|&relay| host.gang.is_healed(relay)).choose(&mut host.rng);
+        let Some(victim) = carrying.or_else(|| host.gang.healed().choose(&mut host.rng)) else { return };
+        let overheard = self.overheard.get(&victim).copied().filter(|_| host.rng.random());
+        let (life, serial) = overheard.unwrap_or_else(|| (Life::draw(&mut host.rng), 1));
+        let key = host.gang.key(victim);
+        let custody = key.sign(false_custody(host, victim, life, serial, packet));
+        let handed_over = Report { outcome: Outcome::Passed { custody, queued: Micros(0) }, news: Vec::new() };
+        let confession = Report { outcome: Outcome::Discarded(Discard::Expired), news: links_down(packet, victim) };
+        let notes = [
+            Note::Record(key.sign(false_record(victim, life, packet))),
+            host.seal(host.name(), packet.origin, packet.id(), handed_over),
+            host.seal(victim, packet.origin, packet.id(), confession),
+        ];
+        notes.into_iter().for_each(|note| host.inject(giver, &Frame::Note { packet: packet.id(), note }));
+    }
+
+    fn overhear(&mut self, host: &Host, custody: &Custody) {
+        if host.gang.is_healed(custody.taker) {
+            self.overheard.insert(custody.taker, (custody.life, custody.serial));
+        }
+    }
+}
+
+impl Tactic for Ghost {
+    fn admits(&mut self, host: &mut Host, _: Instant, _: NodeId, frame: &Frame) -> bool {
+        if let Frame::Custody { custody, .. }
+        | Frame::Note {
+            note: Note::Report(SealedReport { report: Report { outcome: Outcome::Passed { custody, .. }, .. }, .. }),
+            ..
+        } = frame
+        {
+            self.overhear(host, custody.unverified());
+        }
+        true
+    }
+
+    fn handle_packet(&mut self, host: &mut Host, now: Instant, giver: NodeId, packet: VerifiedPacket) {
+        if self.next_lie <= now {
+            self.next_lie = now + LIE_INTERVAL;
+            self.haunt(host, giver, &packet);
+        }
+        host.behave(now, Arrival::Packet { giver, packet });
+    }
+
+    /// A victim's true record is swapped for one that convicts it.
+    fn rewrite(&mut self, host: &mut Host, _: Instant, _: NodeId, mut frame: Frame) -> Option<Frame> {
+        if let Frame::Note { note: Note::Record(signed), packet } = &mut frame
+            && host.gang.is_healed(signed.unverified().relay)
+        {
+            let mut record = signed.unverified().clone();
+            record.taken += (*packet).into();
+            *signed = host.gang.key(record.relay).sign(record);
+        }
+        Some(frame)
+    }
+}
+
+fn on_map(packet: &VerifiedPacket) -> impl Iterator<Item = NodeId> {
+    let exits = if let Course::Shaped(map) = &packet.course { &map.exits[..] } else { &[] };
+    exits.iter().map(|exit| exit.to).filter(|node| node.is_relay())
+}
+
+fn links_down(packet: &VerifiedPacket, relay: NodeId) -> Vec<LinkNews> {
+    let Course::Shaped(map) = &packet.course else { return Vec::new() };
+    map.exits.iter().filter(|exit| exit.from == relay).map(|exit| LinkNews::Down { peer: exit.to }).collect()
+}
+
+/// Says that `taker` has the packet from this relay, and has never had another.
+fn false_custody(host: &mut Host, taker: NodeId, life: Life, serial: u64, packet: &VerifiedPacket) -> Custody {
+    let (giver, giver_life, only) = (host.name(), host.slide().ledger.life(), packet.id().into());
+    Custody { taker, life, serial, giver, giver_life, packet: packet.id(), link: only, taken: only }
+}
+
+/// Says that the packet went in and never came out.
+fn false_record(relay: NodeId, life: Life, packet: &VerifiedPacket) -> Record {
+    let (taken, discards) = (packet.id().into(), Discards::default());
+    Record { relay, life, serial: u64::MAX, taken, links: Vec::new(), retired: Tally::EMPTY, discards }
+}

@@ -1,0 +1,80 @@
+//! One tactic for each kind of attack.
+
+mod blame;
+mod books;
+mod holes;
+mod impostors;
+mod noise;
+
+use scree_base::{Instant, NodeId};
+use scree_faults::Attack;
+use scree_mesh::account::{Record, Tally};
+use scree_mesh::slide::Arrival;
+use scree_mesh::wire::{Frame, Note, VerifiedPacket};
+
+use crate::host::Host;
+
+/// The points at which an attacker can step in, in the order in which a packet meets them. Each default is honest.
+pub trait Tactic: Send {
+    /// Whether the relay gets to see a frame.
+    fn admits(&mut self, _: &mut Host, _now: Instant, _peer: NodeId, _: &Frame) -> bool {
+        true
+    }
+
+    fn handle_arrival(&mut self, host: &mut Host, now: Instant, arrival: Arrival) {
+        match arrival {
+            Arrival::Packet { giver, packet } => self.handle_packet(host, now, giver, packet),
+            other => host.behave(now, other),
+        }
+    }
+
+    /// The relay has signed for this packet.
+    fn handle_packet(&mut self, host: &mut Host, now: Instant, giver: NodeId, packet: VerifiedPacket) {
+        host.behave(now, Arrival::Packet { giver, packet });
+    }
+
+    /// What goes out in place of a frame of the relay's.
+    fn rewrite(&mut self, _: &mut Host, _now: Instant, _peer: NodeId, frame: Frame) -> Option<Frame> {
+        Some(frame)
+    }
+
+    fn handle_timeout(&mut self, _: &mut Host, _now: Instant) {}
+
+    fn poll_timeout(&self) -> Option<Instant> {
+        None
+    }
+}
+
+pub fn choose(attack: Attack, host: &mut Host, now: Instant) -> Box<dyn Tactic> {
+    match attack {
+        Attack::Silent => Box::new(holes::Silent),
+        Attack::Blackhole => Box::new(holes::Blackhole),
+        Attack::Sinkhole => Box::new(holes::Sinkhole),
+        Attack::Throttle { mbit_s } => Box::new(holes::Throttle::new(mbit_s)),
+        Attack::Censor => Box::new(holes::Censor),
+        Attack::Drop { one_in } => Box::new(books::Dropper { one_in }),
+        Attack::Mute { one_in } => Box::new(books::Mute(books::Dropper { one_in })),
+        Attack::Cook { one_in } => Box::new(books::Cook::new(host, one_in)),
+        Attack::Substitute { one_in } => Box::new(books::Substitute::new(one_in)),
+        Attack::Alibi { one_in } => Box::new(blame::Alibi::new(one_in)),
+        Attack::Collude { one_in } => Box::new(blame::Collude::new(one_in)),
+        Attack::Frame { one_in } => Box::new(blame::Framer::new(one_in)),
+        Attack::Delay { ms, one_in } => Box::new(blame::Delay::new(ms, one_in)),
+        Attack::Forge => Box::new(impostors::Forge::default()),
+        Attack::Ghost => Box::new(impostors::Ghost::default()),
+        Attack::Replay => Box::new(noise::Replay::new(now)),
+        Attack::Tamper { one_in } => Box::new(noise::Tamper { one_in }),
+        Attack::Flood { mbit_s } => Box::new(noise::Flood::new(now, mbit_s)),
+    }
+}
+
+/// The record in a frame, if it is this relay's own.
+fn own_record<'a>(host: &Host, frame: &'a Frame) -> Option<&'a Record> {
+    let Frame::Note { note: Note::Record(record), .. } = frame else { return None };
+    Some(record.unverified()).filter(|record| record.relay == host.name())
+}
+
+/// Holds back a record of this relay's that would convict it.
+fn unless_damning(host: &Host, frame: Frame) -> Option<Frame> {
+    own_record(host, &frame).is_none_or(|record| record.outgoings().sum::<Tally>() == record.taken).then_some(frame)
+}

@@ -1,0 +1,37 @@
+//! What the simulator needs from the two endpoints and their clients.
+
+use std::time::Duration;
+
+use scree_base::{Charter, Instant, NodeId, SecretKey, Verified};
+use scree_faults::{Disk, Due, Unsynced};
+use scree_mesh::{Machine, Port, Settings};
+
+use crate::Score;
+
+/// All that a node is started with.
+pub struct Boot {
+    pub charter: Verified<Charter>,
+    pub key: SecretKey,
+    pub settings: Settings,
+    pub seed: [u8; 32],
+}
+
+/// `now` is the simulator's time, and `clock` the reading of the node's own clock.
+pub trait Ends {
+    fn new(window: u64, seed: u64) -> Self;
+
+    fn start(&mut self, boot: Boot, disk: Disk);
+    fn kill(&mut self, node: NodeId, unsynced: Unsynced);
+    fn snapshot(&mut self, node: NodeId);
+
+    /// Hands a message to its producer, who keeps at it until it is saved.
+    fn offer(&mut self, due: Due);
+    /// Plays the clients and the disk of a running node, and reports what they see.
+    fn tend(&mut self, node: NodeId, now: Duration, clock: Instant, score: &mut Score);
+    /// When `tend` has work that no input brings.
+    fn wake_at(&self, node: NodeId) -> Option<Duration>;
+
+    /// `None` while the node is down.
+    fn machine(&mut self, node: NodeId) -> Option<&mut dyn Machine>;
+    fn port(&self, node: NodeId) -> Option<&Port>;
+}

@@ -1,0 +1,111 @@
+//! `scree-sim`: runs workloads and campaigns on the virtual clock.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use clap::{Args, Parser};
+use scree_faults::Workload;
+use scree_sim::{Ends, Options, Ports, Simulation};
+
+#[derive(Parser)]
+#[command(about = "Runs Scree's protocol code on a virtual clock. The same seed gives the same run.")]
+enum Command {
+    /// Plays one workload folder and prints its figures as JSON
+    Run(Run),
+}
+
+#[derive(Args)]
+struct Run {
+    /// A folder with topology.json, faults.jsonl and load.json
+    workload: PathBuf,
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// Ends the load early
+    #[arg(long)]
+    seconds: Option<f64>,
+    /// Messages a second, in place of the workload's
+    #[arg(long)]
+    rate: Option<f64>,
+    /// The mean wait for a core before each turn of a node
+    #[arg(long, default_value_t = 0)]
+    jitter_us: u64,
+    /// The ports' settings as JSON, such as '{"ground":"flat"}'
+    #[arg(long)]
+    settings: Option<String>,
+    /// How long to wait for the last messages, with the faults still in force
+    #[arg(long, default_value_t = 10.0)]
+    drain_s: f64,
+    /// Reports each second and each exclusion on standard error
+    #[arg(long, short)]
+    verbose: bool,
+    /// Writes the sender's view of the mesh to this file, a JSON line for each second
+    #[arg(long)]
+    survey: Option<PathBuf>,
+}
+
+fn main() -> Result<ExitCode> {
+    let held = match Command::parse() {
+        Command::Run(run) => run.play::<Ports>()?,
+    };
+    Ok(if held { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+impl Run {
+    fn play<E: Ends>(&self) -> Result<bool> {
+        let workload = self.workload()?;
+        let seconds = workload.load.seconds;
+        let mut simulation = Simulation::<E>::new(workload, self.options()?);
+        let mut surveys = String::new();
+        for second in 0..seconds.ceil() as usize {
+            let exclusions_before = simulation.score().exclusions().len();
+            simulation.run_until(seconds.min(second as f64 + 1.0));
+            if self.verbose {
+                report_second(&simulation, second, exclusions_before);
+            }
+            if self.survey.is_some() {
+                surveys += &(serde_json::to_string(&simulation.survey())? + "\n");
+            }
+        }
+        if let Some(path) = &self.survey {
+            std::fs::write(path, surveys).with_context(|| format!("cannot write {}", path.display()))?;
+        }
+        let figures = simulation.run(self.drain_s);
+        println!("{}", serde_json::to_string_pretty(&figures)?);
+        Ok(figures.violations.is_empty() && figures.messages_unsaved == 0)
+    }
+
+    fn workload(&self) -> Result<Workload> {
+        let mut workload = Workload::read(&self.workload)?;
+        let load = &mut workload.load;
+        load.seconds = self.seconds.map_or(load.seconds, |seconds| seconds.min(load.seconds));
+        load.warmup_s = load.warmup_s.min(load.seconds / 2.0);
+        if let Some(rate) = self.rate {
+            load.rate = vec![(0.0, rate)];
+        }
+        Ok(workload)
+    }
+
+    fn options(&self) -> Result<Options> {
+        let settings = self.settings.as_deref().map(serde_json::from_str).transpose().context("bad --settings")?;
+        let jitter = Duration::from_micros(self.jitter_us);
+        Ok(Options { settings: settings.unwrap_or_default(), jitter, ..Options::new(self.seed) })
+    }
+}
+
+fn report_second<E: Ends>(simulation: &Simulation<E>, second: usize, exclusions_before: usize) {
+    let score = simulation.score();
+    let figures = score.second(second);
+    eprintln!(
+        "{second:4} s  saved {:7}  unsaved {:7}  wait p50 {:7.1}  p99 {:7.1}  max {:7.1} ms",
+        figures.saved,
+        score.unsaved(),
+        figures.wait_p50_ms,
+        figures.wait_p99_ms,
+        figures.wait_max_ms,
+    );
+    for exclusion in &score.exclusions()[exclusions_before..] {
+        eprintln!("        {:.3} s  {}", exclusion.at_s, exclusion.verdict);
+    }
+}

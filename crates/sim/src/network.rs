@@ -1,0 +1,290 @@
+//! Connections between nodes, kept as the daemons' event loop keeps them, over modelled TCP.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use scree_base::{NodeId, Topology};
+use scree_faults::{Dial, Link, LinkChange, Links, Pipe, SEND_BUFFER_BYTES_MAX};
+use scree_mesh::{FRAME_BYTES_MAX, Input, Output, Transmit};
+
+use crate::agenda::{Agenda, Alarm};
+
+/// A frame's length, and the header and tag of its TLS record.
+const FRAMING_BYTES: usize = 26;
+/// What each side writes in a handshake.
+const HANDSHAKE_BYTES: u64 = 700;
+/// The kernel's buffer and as much again in the daemon. A neighbour that lets more pile up is cut off.
+const QUEUED_BYTES_MAX: usize = 2 * SEND_BUFFER_BYTES_MAX;
+const RELAY_CONNECTIONS_MAX: usize = 64;
+
+pub struct Network {
+    hosts: Vec<Host>,
+    connections: BTreeMap<ConnectionId, Connection>,
+    connections_made: u64,
+    agenda: Agenda<Entry>,
+    inputs: VecDeque<(NodeId, Input)>,
+}
+
+/// What a node has written to its links.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Traffic {
+    pub bytes: u64,
+    pub payload_bytes: u64,
+    pub frames: u64,
+}
+
+struct Host {
+    neighbours: Vec<NodeId>,
+    /// Outwards, in the order of `neighbours`.
+    links: Vec<Link>,
+    connections: BTreeMap<NodeId, ConnectionId>,
+    /// A handshake that began earlier has met a stopped process, or another one.
+    answering_since: Option<Duration>,
+    traffic: Traffic,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct ConnectionId(u64);
+
+struct Connection {
+    /// The dialler's, then the callee's.
+    ends: [End; 2],
+    established: Duration,
+    last_used: Duration,
+}
+
+struct End {
+    node: NodeId,
+    closed: bool,
+    outbound: Pipe<Parcel>,
+    alarm: Alarm,
+}
+
+enum Parcel {
+    /// The dialler's last flight of the handshake.
+    Open,
+    Frame(Bytes),
+    Close,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Entry {
+    Arrival { connection: ConnectionId, from: usize },
+    Handshake { dialler: NodeId, callee: NodeId, began: Duration },
+}
+
+impl Network {
+    pub fn new(topology: &Topology, seed: u64) -> Network {
+        let host = |(node, neighbours): (NodeId, Vec<NodeId>)| Host {
+            links: neighbours.iter().map(|&peer| Link::new(node, peer, seed)).collect(),
+            neighbours,
+            connections: BTreeMap::new(),
+            answering_since: None,
+            traffic: Traffic::default(),
+        };
+        Network {
+            hosts: topology.nodes().zip(topology.neighbours()).map(host).collect(),
+            connections: BTreeMap::new(),
+            connections_made: 0,
+            agenda: Agenda::new(),
+            inputs: VecDeque::new(),
+        }
+    }
+
+    pub fn handle_output(&mut self, now: Duration, node: NodeId, output: Output) {
+        match output {
+            Output::Send(peer, transmit) => self.send(now, node, peer, &transmit),
+            Output::Dial(peer) => self.dial(now, node, peer),
+            Output::Close(peer) => self.close(now, node, peer),
+        }
+    }
+
+    /// Does the one thing that is due at [`Network::next_at`].
+    pub fn handle_timeout(&mut self, now: Duration) {
+        match self.agenda.pop() {
+            Some(Entry::Arrival { connection, from }) => self.deliver(now, connection, from),
+            Some(Entry::Handshake { dialler, callee, began }) => self.finish_dial(now, dialler, callee, began),
+            None => {}
+        }
+    }
+
+    pub fn poll_input(&mut self) -> Option<(NodeId, Input)> {
+        self.inputs.pop_front()
+    }
+
+    pub fn next_at(&self) -> Option<Duration> {
+        self.agenda.next_at()
+    }
+
+    pub fn change_links(&mut self, now: Duration, links: &Links, change: LinkChange) {
+        let Links::Pairs(pairs) = links else {
+            return self.hosts.iter_mut().flat_map(|host| &mut host.links).for_each(|link| link.apply(now, change));
+        };
+        for &(a, b) in pairs {
+            self.hosts[a.index()].link(b).apply(now, change);
+            self.hosts[b.index()].link(a).apply(now, change);
+        }
+    }
+
+    /// A process that is dead or stopped completes no handshake.
+    pub fn set_answering(&mut self, now: Duration, node: NodeId, answering: bool) {
+        self.hosts[node.index()].answering_since = answering.then_some(now);
+    }
+
+    pub fn close_all(&mut self, now: Duration, node: NodeId) {
+        while let Some((&peer, _)) = self.hosts[node.index()].connections.first_key_value() {
+            self.close(now, node, peer);
+        }
+    }
+
+    pub fn neighbours(&self, node: NodeId) -> &[NodeId] {
+        &self.hosts[node.index()].neighbours
+    }
+
+    pub fn traffic(&self, node: NodeId) -> Traffic {
+        self.hosts[node.index()].traffic
+    }
+
+    pub fn connections_made(&self) -> u64 {
+        self.connections_made
+    }
+
+    fn send(&mut self, now: Duration, node: NodeId, peer: NodeId, transmit: &Transmit) {
+        let host = &mut self.hosts[node.index()];
+        let Some(&id) = host.connections.get(&peer) else { return };
+        let frame = Bytes::from([&transmit.head[..], &transmit.body[..]].concat());
+        let bytes = frame.len() + FRAMING_BYTES;
+        if frame.len() > FRAME_BYTES_MAX || self.connections[&id].end(node).outbound.queued_bytes() > QUEUED_BYTES_MAX {
+            return self.disconnect(now, node, peer);
+        }
+        host.traffic.bytes += bytes as u64;
+        host.traffic.payload_bytes += u64::from(transmit.payload_bytes);
+        host.traffic.frames += 1;
+        self.push(now, id, node, Parcel::Frame(frame), bytes);
+    }
+
+    /// TCP's round trip, then that of TLS. A dial that fails is left to the machine's next one.
+    fn dial(&mut self, now: Duration, dialler: NodeId, callee: NodeId) {
+        let link = self.hosts[dialler.index()].link(callee);
+        let done = Dial::new(now, link).wake_at() + 2 * link.delay();
+        self.agenda.add(done, Entry::Handshake { dialler, callee, began: now });
+    }
+
+    fn finish_dial(&mut self, now: Duration, dialler: NodeId, callee: NodeId, began: Duration) {
+        let answers = |node: NodeId| self.hosts[node.index()].answering_since.is_some_and(|since| since <= began);
+        if !answers(dialler) || !answers(callee) || self.hosts[dialler.index()].connections.contains_key(&callee) {
+            return;
+        }
+        let link = self.hosts[dialler.index()].link(callee);
+        if !Dial::new(began, link).poll(now, link) {
+            return;
+        }
+        let id = ConnectionId(self.connections_made);
+        self.connections_made += 1;
+        let end = |node| End { node, closed: false, outbound: Pipe::default(), alarm: Alarm::default() };
+        self.connections.insert(id, Connection { ends: [dialler, callee].map(end), established: now, last_used: now });
+        self.push(now, id, dialler, Parcel::Open, HANDSHAKE_BYTES as usize);
+        self.adopt(now, id, dialler, callee);
+    }
+
+    /// When calls cross, that of the lower name stands.
+    fn accept(&mut self, now: Duration, id: ConnectionId, callee: NodeId, dialler: NodeId) {
+        let (call, host) = (&self.connections[&id], &mut self.hosts[callee.index()]);
+        let delay = host.link(dialler).delay();
+        let crossed = |own: &Connection| own.ends[0].node == callee && call.established <= own.established + delay;
+        let outranked =
+            callee < dialler && host.connections.get(&dialler).is_some_and(|own| crossed(&self.connections[own]));
+        let restarted = host.answering_since.is_none_or(|since| since > call.established);
+        if outranked || restarted || call.ends[0].closed {
+            self.close_end(now, id, callee);
+        } else {
+            self.close(now, callee, dialler);
+            self.adopt(now, id, callee, dialler);
+        }
+    }
+
+    fn adopt(&mut self, now: Duration, id: ConnectionId, node: NodeId, peer: NodeId) {
+        let host = &mut self.hosts[node.index()];
+        if node.is_relay() && host.connections.len() >= RELAY_CONNECTIONS_MAX {
+            let idlest = host.connections.iter().min_by_key(|(_, id)| self.connections[id].last_used);
+            let idlest = *idlest.expect("the table is full").0;
+            self.disconnect(now, node, idlest);
+        }
+        let host = &mut self.hosts[node.index()];
+        host.traffic.bytes += HANDSHAKE_BYTES;
+        host.connections.insert(peer, id);
+        self.inputs.push_back((node, Input::Connected(peer)));
+    }
+
+    fn deliver(&mut self, now: Duration, id: ConnectionId, from: usize) {
+        if !self.connections.get_mut(&id).is_some_and(|connection| connection.ends[from].alarm.rings(now)) {
+            return;
+        }
+        while let Some(connection) = self.connections.get_mut(&id) {
+            let (source, target) = (connection.ends[from].node, connection.ends[1 - from].node);
+            let link = self.hosts[source.index()].link(target);
+            match connection.ends[from].outbound.pop(now, link) {
+                None => return connection.ends[from].arm(&mut self.agenda, now, link, id, from),
+                Some(_) if connection.ends[1 - from].closed => {}
+                Some(Parcel::Open) => self.accept(now, id, target, source),
+                Some(Parcel::Frame(frame)) => self.inputs.push_back((target, Input::Frame(source, frame))),
+                Some(Parcel::Close) => self.disconnect(now, target, source),
+            }
+        }
+    }
+
+    fn disconnect(&mut self, now: Duration, node: NodeId, peer: NodeId) {
+        self.close(now, node, peer);
+        self.inputs.push_back((node, Input::Disconnected(peer)));
+    }
+
+    fn close(&mut self, now: Duration, node: NodeId, peer: NodeId) {
+        if let Some(id) = self.hosts[node.index()].connections.remove(&peer) {
+            self.close_end(now, id, node);
+        }
+    }
+
+    /// What the kernel already holds still goes out, ahead of the news that the connection is over.
+    fn close_end(&mut self, now: Duration, id: ConnectionId, node: NodeId) {
+        self.push(now, id, node, Parcel::Close, 0);
+        let connection = self.connections.get_mut(&id).expect("an end is closed once");
+        connection.ends[connection.side(node)].closed = true;
+        if connection.ends.iter().all(|end| end.closed) {
+            self.connections.remove(&id);
+        }
+    }
+
+    fn push(&mut self, now: Duration, id: ConnectionId, node: NodeId, parcel: Parcel, bytes: usize) {
+        let connection = self.connections.get_mut(&id).expect("a connection outlives its open ends");
+        let from = connection.side(node);
+        let link = self.hosts[node.index()].link(connection.ends[1 - from].node);
+        connection.last_used = now;
+        connection.ends[from].outbound.push(now, link, parcel, bytes);
+        connection.ends[from].arm(&mut self.agenda, now, link, id, from);
+    }
+}
+
+impl Host {
+    fn link(&mut self, peer: NodeId) -> &mut Link {
+        &mut self.links[self.neighbours.binary_search(&peer).expect("a node only talks to its neighbours")]
+    }
+}
+
+impl Connection {
+    fn side(&self, node: NodeId) -> usize {
+        usize::from(self.ends[1].node == node)
+    }
+
+    fn end(&self, node: NodeId) -> &End {
+        &self.ends[self.side(node)]
+    }
+}
+
+impl End {
+    fn arm(&mut self, agenda: &mut Agenda<Entry>, now: Duration, link: &Link, connection: ConnectionId, from: usize) {
+        if let Some(at) = self.outbound.wake_at(link) {
+            self.alarm.set(agenda, at.max(now), Entry::Arrival { connection, from });
+        }
+    }
+}

@@ -1,0 +1,173 @@
+//! Two bare ports with ideal disks behind them, for looking at the mesh layer alone.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use scree_base::{Instant, NodeId, decode, encode};
+use scree_faults::{Disk, Due, Unsynced};
+use scree_mesh::{Event, Machine, Port};
+
+use crate::{Boot, Ends, Score};
+
+const ITEM_BYTES_MAX: usize = 256 << 10;
+/// As in the stream layer.
+const UNDER_WAY_BYTES_MAX: u64 = 64 << 20;
+const EXCLUSION_TERM: Duration = Duration::from_secs(60);
+
+/// Checks that items arrive unaltered, once and in order for as long as neither end restarts.
+pub struct Ports {
+    ports: [Option<Port>; 2],
+    window: u64,
+    /// From message number `saved` on.
+    unsaved: VecDeque<Due>,
+    saved: u64,
+    sent: u64,
+    under_way_bytes: u64,
+    /// The receiver's own, and the newest that the sender has heard.
+    progress: Progress,
+    heard: Progress,
+    restarted: bool,
+}
+
+/// The receiver's status.
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+struct Progress {
+    restarts: u32,
+    output: u64,
+}
+
+impl Ends for Ports {
+    fn new(window: u64, _seed: u64) -> Ports {
+        let (ports, unsaved, progress, heard) = Default::default();
+        Ports { ports, window, unsaved, saved: 0, sent: 0, under_way_bytes: 0, progress, heard, restarted: false }
+    }
+
+    fn start(&mut self, boot: Boot, _: Disk) {
+        let node = boot.charter.node;
+        let mut port = Port::new(boot.charter, boot.key, boot.settings, boot.seed);
+        match node {
+            NodeId::SENDER => self.rewind(),
+            _ => port.set_status(encode(&self.progress).into()),
+        }
+        self.ports[node.index()] = Some(port);
+    }
+
+    fn kill(&mut self, node: NodeId, _: Unsynced) {
+        self.ports[node.index()] = None;
+        self.progress.restarts += u32::from(node == NodeId::RECEIVER);
+        self.restarted = true;
+    }
+
+    fn snapshot(&mut self, _: NodeId) {}
+
+    fn offer(&mut self, due: Due) {
+        self.unsaved.push_back(due);
+    }
+
+    fn tend(&mut self, node: NodeId, now: Duration, clock: Instant, score: &mut Score) {
+        let Some(mut port) = self.ports[node.index()].take() else { return };
+        let output_before = self.progress.output;
+        while let Some(event) = port.poll_event() {
+            match event {
+                Event::Item(item) => self.receive(now, &item, score),
+                Event::Status(status) if node == NodeId::SENDER => self.hear(now, &status, &mut port, score),
+                Event::Status(_) => {}
+                Event::Convicted(conviction) => {
+                    score.note_exclusion(now, conviction.verdict.relay, &conviction.evidence.to_bytes());
+                    port.exclude(conviction.verdict.relay, clock + EXCLUSION_TERM);
+                }
+            }
+        }
+        if node == NodeId::SENDER {
+            self.send(&mut port);
+        } else if self.progress.output > output_before {
+            port.set_status(encode(&self.progress).into());
+        }
+        self.ports[node.index()] = Some(port);
+    }
+
+    fn wake_at(&self, _: NodeId) -> Option<Duration> {
+        None
+    }
+
+    fn machine(&mut self, node: NodeId) -> Option<&mut dyn Machine> {
+        Some(self.ports[node.index()].as_mut()?)
+    }
+
+    fn port(&self, node: NodeId) -> Option<&Port> {
+        self.ports[node.index()].as_ref()
+    }
+}
+
+impl Ports {
+    fn send(&mut self, port: &mut Port) {
+        loop {
+            let (mut item, mut payload_bytes) = (Vec::new(), 0);
+            while item.len() < ITEM_BYTES_MAX
+                && self.sent - self.saved < self.window
+                && self.under_way_bytes < UNDER_WAY_BYTES_MAX
+                && let Some(due) = self.unsaved.get((self.sent - self.saved) as usize)
+            {
+                item.extend(encode(&(self.sent, due.bytes)));
+                item.resize(item.len() + due.bytes as usize, self.sent as u8);
+                payload_bytes += due.bytes;
+                self.under_way_bytes += u64::from(due.bytes);
+                self.sent += 1;
+            }
+            if item.is_empty() {
+                return;
+            }
+            port.send(Bytes::from(item), payload_bytes);
+        }
+    }
+
+    fn receive(&mut self, now: Duration, mut item: &[u8], score: &mut Score) {
+        while !item.is_empty() {
+            let Some((number, bytes)) = take_message(&mut item) else {
+                return score.note_violation(now, "an item was altered".to_owned());
+            };
+            if number == self.progress.output {
+                self.progress.output += 1;
+                score.note_output(now, bytes);
+            } else if !self.restarted {
+                return score
+                    .note_violation(now, format!("message {number} came in place of {}", self.progress.output));
+            }
+        }
+    }
+
+    fn hear(&mut self, now: Duration, status: &[u8], port: &mut Port, score: &mut Score) {
+        let Some(progress) = decode::<Progress>(status).ok().filter(|heard| heard.output <= self.progress.output)
+        else {
+            return score.note_violation(now, "a status was altered".to_owned());
+        };
+        while self.saved < progress.output {
+            let due = self.unsaved.pop_front().expect("what was output had been offered");
+            if self.saved < self.sent {
+                self.under_way_bytes -= u64::from(due.bytes);
+            }
+            self.saved += 1;
+            score.note_saved(now, due);
+        }
+        self.sent = self.sent.max(self.saved);
+        if progress.restarts > self.heard.restarts {
+            self.heard = progress;
+            port.clear();
+            self.rewind();
+        }
+    }
+
+    fn rewind(&mut self) {
+        (self.sent, self.under_way_bytes) = (self.saved, 0);
+    }
+}
+
+/// The number and size of the next message, if its content fits its number.
+fn take_message(item: &mut &[u8]) -> Option<(u64, u32)> {
+    let (number, bytes) = <(u64, u32)>::deserialize(item).ok()?;
+    let payload = item.split_off(..bytes as usize)?;
+    let differing_bits = payload.iter().fold(0, |bits, &byte| bits | (byte ^ number as u8));
+    (differing_bits == 0).then_some((number, bytes))
+}

@@ -1,0 +1,47 @@
+//! What the operating system does to a node: it keeps its clock, queues its inputs, and may not run it.
+
+use std::time::Duration;
+
+use scree_base::Instant;
+use scree_mesh::Input;
+
+use crate::agenda::Alarm;
+
+/// A machine that asks for this many turns without time passing would hang its daemon.
+const TURNS_AT_ONCE_MAX: u32 = 10_000;
+
+pub struct Process {
+    pub paused: bool,
+    pub inbox: Vec<Input>,
+    pub alarm: Alarm,
+    started: Duration,
+    jumped: Duration,
+    last_turn: (Duration, u32),
+}
+
+impl Process {
+    pub fn start(now: Duration) -> Process {
+        let (inbox, alarm) = Default::default();
+        Process { paused: false, inbox, alarm, started: now, jumped: Duration::ZERO, last_turn: (now, 0) }
+    }
+
+    /// Each start begins at zero, so no two nodes need agree.
+    pub fn clock(&self, now: Duration) -> Instant {
+        Instant::START + (now - self.started + self.jumped)
+    }
+
+    /// The simulator's time at which the clock reads `reading`.
+    pub fn when(&self, reading: Instant) -> Duration {
+        (self.started + reading.since_start()).saturating_sub(self.jumped)
+    }
+
+    pub fn jump_clock(&mut self, by: Duration) {
+        self.jumped += by;
+    }
+
+    /// Returns whether the machine is spinning.
+    pub fn count_turn(&mut self, now: Duration) -> bool {
+        self.last_turn = (now, if self.last_turn.0 == now { self.last_turn.1 + 1 } else { 1 });
+        self.last_turn.1 > TURNS_AT_ONCE_MAX
+    }
+}

@@ -1,0 +1,341 @@
+//! The loop that advances the virtual clock.
+
+use std::iter::Peekable;
+use std::time::Duration;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use scree_attack::{Corruptible, Member};
+use scree_base::{Authority, Instant, NodeId, PublicKey, SecretKey};
+use scree_faults::{Disk, Fault, Hunter, Load, Quarry, Schedule, Timed, Workload};
+use scree_mesh::{Machine, Settings, Survey};
+
+use crate::agenda::Agenda;
+use crate::network::Network;
+use crate::process::Process;
+use crate::relays::Relays;
+use crate::{Boot, Ends, Figures, Score, Traffic};
+
+/// Messages that fall due this close together reach the sender together.
+const CLIENT_BATCH: Duration = Duration::from_micros(500);
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    pub seed: u64,
+    pub settings: Settings,
+    /// The mean of the random wait for a core before each of a node's turns.
+    pub jitter: Duration,
+    /// How long the mesh runs before the load starts. All times that go in or come out count from the load's start.
+    pub lead_in: Duration,
+}
+
+impl Options {
+    pub fn new(seed: u64) -> Options {
+        Options { seed, settings: Settings::default(), jitter: Duration::ZERO, lead_in: Duration::from_millis(200) }
+    }
+}
+
+/// A mesh under a workload. Between calls of `run_until` it can be looked at and given further faults.
+pub struct Simulation<E> {
+    options: Options,
+    rng: ChaCha8Rng,
+    now: Duration,
+    agenda: Agenda<Entry>,
+    network: Network,
+    authority: Authority,
+    root: PublicKey,
+    keys: Vec<SecretKey>,
+    processes: Vec<Option<Process>>,
+    relays: Relays,
+    ends: E,
+    load: Load,
+    messages: Peekable<Schedule>,
+    /// All that were ever scheduled.
+    faults: Vec<Fault>,
+    payload_at_last_hunt: Vec<u64>,
+    score: Score,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Entry {
+    Fault(usize),
+    Hunt,
+    Load,
+    Turn(NodeId),
+}
+
+impl<E: Ends> Simulation<E> {
+    pub fn new(workload: Workload, options: Options) -> Simulation<E> {
+        let Workload { topology, faults, load } = workload;
+        let mut rng = ChaCha8Rng::seed_from_u64(options.seed);
+        let root = SecretKey::generate(&mut rng);
+        let keys: Vec<SecretKey> = topology.nodes().map(|_| SecretKey::generate(&mut rng)).collect();
+        let mut simulation = Simulation {
+            now: Duration::ZERO,
+            agenda: Agenda::new(),
+            network: Network::new(&topology, rng.random()),
+            processes: topology.nodes().map(|_| None).collect(),
+            relays: Relays::new(keys.len()),
+            ends: E::new(load.window(), rng.random()),
+            messages: load.schedule(rng.random()).peekable(),
+            faults: Vec::new(),
+            payload_at_last_hunt: vec![0; keys.len()],
+            score: Score::new(&load, options.lead_in, root.public().signing),
+            root: root.public().signing,
+            authority: Authority::new(root, topology, |node| keys[node.index()].public()).expect("a checked topology"),
+            keys,
+            load,
+            rng,
+            options,
+        };
+        simulation.begin(faults);
+        simulation
+    }
+
+    /// Plays the whole load, then drains for at most `drain_s`.
+    pub fn run(&mut self, drain_s: f64) -> Figures {
+        self.run_until(self.load.seconds);
+        self.drain(drain_s);
+        self.figures()
+    }
+
+    pub fn run_until(&mut self, seconds: f64) {
+        let end = self.time(seconds);
+        loop {
+            let (own, network) = (self.agenda.next_at(), self.network.next_at());
+            let Some(at) = own.into_iter().chain(network).min().filter(|&at| at <= end) else { break };
+            self.now = self.now.max(at);
+            if network == Some(at) {
+                self.network.handle_timeout(self.now);
+            } else if let Some(entry) = self.agenda.pop() {
+                self.handle(entry);
+            }
+            self.collect_inputs();
+        }
+        self.now = self.now.max(end);
+    }
+
+    /// Runs until all that is due has been saved, and returns whether that came about within `seconds_max`.
+    pub fn drain(&mut self, seconds_max: f64) -> bool {
+        let deadline = self.seconds() + seconds_max;
+        while self.score.unsaved() > 0 && self.seconds() < deadline {
+            self.run_until(self.seconds() + 0.01);
+        }
+        self.score.unsaved() == 0
+    }
+
+    pub fn apply(&mut self, fault: &Fault) {
+        if let Some((links, change)) = fault.link_change() {
+            self.network.change_links(self.now, links, change);
+        }
+        for &node in fault.nodes() {
+            self.apply_to_node(fault, node);
+            self.wake(node, self.now);
+        }
+    }
+
+    pub fn schedule(&mut self, seconds: f64, fault: Fault) {
+        self.agenda.add(self.time(seconds), Entry::Fault(self.faults.len()));
+        self.faults.push(fault);
+    }
+
+    /// Moves a node's clock forward, as waking from suspension can.
+    pub fn jump_clock(&mut self, node: NodeId, by: Duration) {
+        if let Some(process) = &mut self.processes[node.index()] {
+            process.jump_clock(by);
+            self.wake(node, self.now);
+        }
+    }
+
+    pub fn seconds(&self) -> f64 {
+        self.now.as_secs_f64() - self.options.lead_in.as_secs_f64()
+    }
+
+    pub fn figures(&self) -> Figures {
+        let traffic = self.nodes().map(|node| self.traffic(node));
+        self.score.figures(self.now, traffic, self.network.connections_made())
+    }
+
+    pub fn score(&self) -> &Score {
+        &self.score
+    }
+
+    /// The sender's view of the mesh, while it runs.
+    pub fn survey(&self) -> Option<Survey> {
+        Some(self.ends.port(NodeId::SENDER)?.survey(self.clock(NodeId::SENDER)))
+    }
+
+    pub fn traffic(&self, node: NodeId) -> Traffic {
+        self.network.traffic(node)
+    }
+
+    pub fn relay(&self, relay: NodeId) -> Option<&Corruptible> {
+        self.relays.get(relay)
+    }
+
+    pub fn ends(&mut self) -> &mut E {
+        &mut self.ends
+    }
+
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> + use<E> {
+        (0..self.keys.len()).map(NodeId::from_index)
+    }
+
+    pub fn neighbours(&self, node: NodeId) -> &[NodeId] {
+        self.network.neighbours(node)
+    }
+
+    fn begin(&mut self, timeline: Vec<Timed>) {
+        self.nodes().for_each(|node| self.apply(&Fault::Start { nodes: vec![node], disk: Disk::Empty }));
+        for Timed { at, fault } in timeline {
+            if at <= 0.0 { self.apply(&fault) } else { self.schedule(at, fault) }
+        }
+        if let Some(Hunter { every_s, .. }) = self.load.hunter {
+            for at in (1..).map(|turn| f64::from(turn) * every_s).take_while(|&at| at < self.load.seconds) {
+                self.agenda.add(self.time(at), Entry::Hunt);
+            }
+        }
+        self.agenda.add(self.options.lead_in, Entry::Load);
+    }
+
+    fn handle(&mut self, entry: Entry) {
+        match entry {
+            Entry::Fault(number) => self.apply(&self.faults[number].clone()),
+            Entry::Hunt => self.hunt(),
+            Entry::Load => self.offer_load(),
+            Entry::Turn(node) => self.take_turn(node),
+        }
+    }
+
+    fn offer_load(&mut self) {
+        let lead_in = self.options.lead_in;
+        while let Some(due) = self.messages.next_if(|due| lead_in + due.at <= self.now) {
+            self.score.note_due(due);
+            self.ends.offer(due);
+        }
+        if let Some(next) = self.messages.peek() {
+            self.agenda.add((lead_in + next.at).max(self.now + CLIENT_BATCH), Entry::Load);
+        }
+        self.wake(NodeId::SENDER, self.now);
+    }
+
+    fn take_turn(&mut self, node: NodeId) {
+        let Some(process) = &mut self.processes[node.index()] else { return };
+        if !process.alarm.rings(self.now) || process.paused {
+            return;
+        }
+        assert!(!process.count_turn(self.now), "{node} spins at {:?}", self.now);
+        let (now, clock) = (self.now, process.clock(self.now));
+        let running = machine(&mut self.relays, &mut self.ends, node);
+        process.inbox.drain(..).for_each(|input| running.handle_input(clock, input));
+        if running.poll_timeout().is_some_and(|deadline| deadline <= clock) {
+            running.handle_timeout(clock);
+        }
+        if !node.is_relay() {
+            self.ends.tend(node, now, clock, &mut self.score);
+        }
+        let running = machine(&mut self.relays, &mut self.ends, node);
+        while let Some(output) = running.poll_output(clock) {
+            self.network.handle_output(now, node, output);
+        }
+        let timeout = running.poll_timeout().map(|deadline| process.when(deadline));
+        let chores = if node.is_relay() { None } else { self.ends.wake_at(node) };
+        if let Some(at) = timeout.into_iter().chain(chores).min() {
+            self.wake(node, at.max(now));
+        }
+    }
+
+    fn collect_inputs(&mut self) {
+        while let Some((node, input)) = self.network.poll_input() {
+            let Some(process) = &mut self.processes[node.index()] else { continue };
+            process.inbox.push(input);
+            if process.inbox.len() == 1 {
+                self.wake(node, self.now);
+            }
+        }
+    }
+
+    fn wake(&mut self, node: NodeId, at: Duration) {
+        let Some(process) = &mut self.processes[node.index()] else { return };
+        let wait = match self.options.jitter {
+            Duration::ZERO => Duration::ZERO,
+            mean => mean.mul_f64(-(1.0 - self.rng.random::<f64>()).ln()),
+        };
+        process.alarm.set(&mut self.agenda, at + wait, Entry::Turn(node));
+    }
+
+    fn apply_to_node(&mut self, fault: &Fault, node: NodeId) {
+        let running = self.processes[node.index()].is_some();
+        match *fault {
+            Fault::Corrupt { corruption, .. } => {
+                self.relays.corrupt(node, self.now, self.clock(node), corruption);
+                self.score.note_corrupt(node);
+                self.tell_neighbours(node, true);
+            }
+            Fault::Heal { .. } if self.relays.corrupt_since(node).is_some() => {
+                self.relays.heal(node, self.clock(node));
+                self.tell_neighbours(node, false);
+            }
+            Fault::Kill { unsynced, .. } if running => {
+                self.processes[node.index()] = None;
+                self.network.set_answering(self.now, node, false);
+                self.network.close_all(self.now, node);
+                if node.is_relay() { self.relays.kill(node) } else { self.ends.kill(node, unsynced) }
+            }
+            Fault::Start { disk, .. } if !running => self.start(node, disk),
+            Fault::Pause { .. } => self.set_paused(node, true),
+            Fault::Resume { .. } => self.set_paused(node, false),
+            Fault::Snapshot { .. } if !node.is_relay() => self.ends.snapshot(node),
+            _ => {}
+        }
+    }
+
+    /// A relay keeps nothing on its disk, so all disks are alike to it.
+    fn start(&mut self, node: NodeId, disk: Disk) {
+        let charter = self.authority.charter(node).verify(&self.root).expect("the root has just signed it");
+        let (key, seed) = (self.keys[node.index()].clone(), self.rng.random());
+        if node.is_relay() {
+            self.relays.start(node, Corruptible::new(charter, key, seed), self.network.neighbours(node));
+        } else {
+            self.ends.start(Boot { charter, key, settings: self.options.settings.clone(), seed }, disk);
+        }
+        self.processes[node.index()] = Some(Process::start(self.now));
+        self.network.set_answering(self.now, node, true);
+    }
+
+    fn set_paused(&mut self, node: NodeId, paused: bool) {
+        if let Some(process) = self.processes[node.index()].as_mut().filter(|process| process.paused != paused) {
+            process.paused = paused;
+            self.network.set_answering(self.now, node, !paused);
+        }
+    }
+
+    fn tell_neighbours(&mut self, relay: NodeId, corrupt: bool) {
+        let member = Member { relay, key: self.keys[relay.index()].clone(), corrupt };
+        self.relays.spread(member, self.network.neighbours(relay));
+    }
+
+    fn hunt(&mut self) {
+        let mut seen = Vec::new();
+        for relay in self.nodes().filter(|&node| self.relays.get(node).is_some()) {
+            let total = self.network.traffic(relay).payload_bytes;
+            let payload_bytes = total - std::mem::replace(&mut self.payload_at_last_hunt[relay.index()], total);
+            seen.push(Quarry { relay, payload_bytes, corrupt_since: self.relays.corrupt_since(relay) });
+        }
+        let faults = self.load.hunter.as_ref().map(|hunter| hunter.strike(seen));
+        faults.iter().flatten().for_each(|fault| self.apply(fault));
+    }
+
+    fn time(&self, seconds: f64) -> Duration {
+        self.options.lead_in + Duration::from_secs_f64(seconds.max(0.0))
+    }
+
+    fn clock(&self, node: NodeId) -> Instant {
+        self.processes[node.index()].as_ref().map_or(Instant::START, |process| process.clock(self.now))
+    }
+}
+
+fn machine<'a>(relays: &'a mut Relays, ends: &'a mut impl Ends, node: NodeId) -> &'a mut dyn Machine {
+    let machine = if node.is_relay() { relays.get_mut(node).map(|relay| relay as _) } else { ends.machine(node) };
+    machine.expect("a process has a machine")
+}
