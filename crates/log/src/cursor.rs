@@ -1,0 +1,88 @@
+//! Reading from a position on, beside the writers.
+
+use std::io::{self, ErrorKind};
+
+use crate::record::{Record, Scanner};
+use crate::segment::{Segment, SegmentId, open_name};
+use crate::{File, Log, Span};
+
+/// Yields synced records in order. It has one file open and one buffer, however far behind it is.
+///
+/// It finds its place by scanning one segment, so the log needs no index of records.
+pub struct Cursor {
+    log: Log,
+    position: u64,
+    place: Option<(SegmentId, Scanner)>,
+}
+
+impl Cursor {
+    pub fn new(log: &Log, position: u64) -> Cursor {
+        Cursor { log: log.clone(), position, place: None }
+    }
+
+    pub fn position(&self) -> u64 {
+        self.position
+    }
+
+    pub fn seek(&mut self, position: u64) {
+        if position < self.position {
+            self.place = None;
+        }
+        self.position = position;
+    }
+
+    /// The record that contains the cursor's position, or `None` if the log does not hold it.
+    /// Damage that turns up on the way is taken out of [`Log::held`].
+    pub fn read(&mut self) -> io::Result<Option<Record>> {
+        while let Some(segment) = self.holder() {
+            match self.scan(&segment)? {
+                Some(record) if record.span.contains(self.position) => {
+                    self.position = record.span.last + 1;
+                    return Ok(Some(record));
+                }
+                later => {
+                    let last = later.map_or(segment.last, |record| segment.last.min(record.span.first - 1));
+                    self.log.index().note_damage(segment.id, Span::new(self.position, last));
+                    self.place = None;
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    fn holder(&self) -> Option<Segment> {
+        let index = self.log.index();
+        let current = self.place.as_ref().and_then(|(id, _)| index.get(*id));
+        current.filter(|segment| segment.holds(self.position)).or_else(|| index.holder_of(self.position)).cloned()
+    }
+
+    /// The first intact record that is not wholly before the position.
+    fn scan(&mut self, segment: &Segment) -> io::Result<Option<Record>> {
+        if self.place.as_ref().is_none_or(|(id, _)| *id != segment.id) {
+            self.place = self.open(segment.id)?.map(|file| (segment.id, Scanner::new(file, segment.id.salt)));
+        }
+        let Some((_, scanner)) = &mut self.place else { return Ok(None) };
+        while let Some(entry) = scanner.next(segment.bytes)? {
+            if !entry.record.span.is_empty() && entry.record.span.last >= self.position {
+                return Ok(Some(entry.record));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The file can be sealed at any moment, so its names are tried in the order in which it has them.
+    fn open(&self, id: SegmentId) -> io::Result<Option<Box<dyn File>>> {
+        if let Some(file) = self.open_if_there(&open_name(id.salt))? {
+            return Ok(Some(file));
+        }
+        let name = self.log.index().get(id).map(Segment::sealed_name);
+        name.map_or(Ok(None), |name| self.open_if_there(&name))
+    }
+
+    fn open_if_there(&self, name: &str) -> io::Result<Option<Box<dyn File>>> {
+        match self.log.disk().open(name) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            opened => opened.map(Some),
+        }
+    }
+}

@@ -1,0 +1,30 @@
+//! The little that a log asks of a file system.
+
+use std::io;
+use std::time::Duration;
+
+/// One flat folder. A change of names may be undone by a power cut until [`Disk::sync`] has returned.
+pub trait Disk: Send + Sync {
+    fn list(&self) -> io::Result<Vec<String>>;
+    /// Opens for reading and writing, and makes an empty file if there is none.
+    fn create(&self, name: &str) -> io::Result<Box<dyn File>>;
+    /// Opens for reading and writing.
+    fn open(&self, name: &str) -> io::Result<Box<dyn File>>;
+    /// Open files stay usable.
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+    fn remove(&self, name: &str) -> io::Result<()>;
+    /// The time since the file was last written.
+    fn age(&self, name: &str) -> io::Result<Duration>;
+    fn sync(&self) -> io::Result<()>;
+}
+
+/// Writes may be lost or torn by a power cut until [`File::sync`] has returned.
+pub trait File: Send + Sync {
+    /// Fills `buffer` unless the file ends first, and returns how much it read.
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize>;
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    fn size(&self) -> io::Result<u64>;
+    fn truncate(&self, size: u64) -> io::Result<()>;
+    /// After a failure the unsynced writes may still be readable, yet never reach the disk unless written again.
+    fn sync(&self) -> io::Result<()>;
+}

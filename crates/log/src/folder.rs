@@ -1,0 +1,121 @@
+//! The real disk.
+
+use std::fs::{self, OpenOptions, TryLockError};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use crate::{Disk, File};
+
+/// A folder that no other process is using.
+pub struct Folder {
+    path: PathBuf,
+    /// Holds the lock, which the kernel releases however the process ends.
+    handle: fs::File,
+}
+
+impl Folder {
+    /// Makes the folder if there is none.
+    pub fn lock(path: &Path) -> io::Result<Folder> {
+        let named = |error: io::Error| io::Error::new(error.kind(), format!("{}: {error}", path.display()));
+        create_durably(path).map_err(named)?;
+        let handle = fs::File::open(path).map_err(named)?;
+        match handle.try_lock() {
+            Ok(()) => Ok(Folder { path: path.to_owned(), handle }),
+            Err(TryLockError::Error(error)) => Err(named(error)),
+            Err(TryLockError::WouldBlock) => {
+                Err(named(io::Error::new(ErrorKind::ResourceBusy, "another process is using this data folder")))
+            }
+        }
+    }
+
+    fn open_file(&self, name: &str, create: bool) -> io::Result<Box<dyn File>> {
+        let file = OpenOptions::new().read(true).write(true).create(create).truncate(false).open(self.path.join(name));
+        Ok(Box::new(file?))
+    }
+}
+
+fn create_durably(path: &Path) -> io::Result<()> {
+    if !path.is_dir() {
+        fs::create_dir_all(path)?;
+        fs::File::open(path.join(".."))?.sync_all()?;
+    }
+    Ok(())
+}
+
+impl Disk for Folder {
+    fn list(&self) -> io::Result<Vec<String>> {
+        fs::read_dir(&self.path)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+    }
+
+    fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
+        self.open_file(name, true)
+    }
+
+    fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
+        self.open_file(name, false)
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        fs::rename(self.path.join(from), self.path.join(to))
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        fs::remove_file(self.path.join(name))
+    }
+
+    fn age(&self, name: &str) -> io::Result<Duration> {
+        Ok(fs::metadata(self.path.join(name))?.modified()?.elapsed().unwrap_or_default())
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.handle.sync_all()
+    }
+}
+
+impl File for fs::File {
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
+        let mut filled = 0;
+        while filled < buffer.len() {
+            match FileExt::read_at(self, &mut buffer[filled..], offset + filled as u64) {
+                Ok(0) => break,
+                Ok(read) => filled += read,
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(filled)
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.write_all_at(bytes, offset)
+    }
+
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.metadata()?.len())
+    }
+
+    fn truncate(&self, size: u64) -> io::Result<()> {
+        self.set_len(size)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.sync_data()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_folder_has_one_user_at_a_time() {
+        let scratch = tempfile::tempdir().unwrap();
+        let path = scratch.path().join("data");
+        let first = Folder::lock(&path).unwrap();
+        assert_eq!(Folder::lock(&path).err().unwrap().kind(), ErrorKind::ResourceBusy);
+        drop(first);
+        assert!(Folder::lock(&path).is_ok());
+    }
+}

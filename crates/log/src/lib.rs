@@ -1,0 +1,29 @@
+//! A checksummed, segmented log over a real or a simulated disk.
+//!
+//! A [`Log`] holds records, each of which covers a [`Span`] of positions. It may have holes: a restored backup, a
+//! flipped bit and a refill in progress all look the same, as positions that are not [held](Log::held).
+//! An [`Appender`] writes, any number of [`Cursor`]s read, and a [`Register`] keeps a small value beside the log.
+#![forbid(unsafe_code)]
+
+mod appender;
+mod cursor;
+mod disk;
+mod folder;
+mod log;
+mod record;
+mod recovery;
+mod register;
+mod segment;
+mod sim;
+mod spans;
+mod spare;
+
+pub use appender::Appender;
+pub use cursor::Cursor;
+pub use disk::{Disk, File};
+pub use folder::Folder;
+pub use log::{Log, Oldest};
+pub use record::{RECORD_BYTES_MAX, Record};
+pub use register::Register;
+pub use sim::SimDisk;
+pub use spans::{Span, Spans};

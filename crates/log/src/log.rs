@@ -1,0 +1,155 @@
+//! The set of segments, and the slow work of keeping it.
+
+use std::io::{self, ErrorKind};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use crate::recovery::recover;
+use crate::segment::{Index, Segment, SegmentId, open_name, salt_of_open_name};
+use crate::spare::Spares;
+use crate::{Disk, Spans};
+
+/// A handle to one log, to be cloned freely. No lock that an [`Appender`](crate::Appender) needs is held during IO.
+#[derive(Clone)]
+pub struct Log(Arc<Shared>);
+
+struct Shared {
+    disk: Arc<dyn Disk>,
+    index: Mutex<Index>,
+    spares: Spares,
+    /// Segments that their appenders have left, waiting to be sealed.
+    finished: Mutex<Vec<SegmentId>>,
+}
+
+/// The segment that [`Log::drop_oldest`] would remove.
+#[derive(Clone, Copy, Debug)]
+pub struct Oldest {
+    pub last: u64,
+    pub bytes: u64,
+    pub age: Duration,
+}
+
+impl Log {
+    /// Reads only the files that were still being written. All that is held afterwards is synced.
+    /// `seed` must be fresh at each start.
+    pub fn open(disk: Arc<dyn Disk>, segment_bytes: u64, seed: [u8; 32]) -> io::Result<Log> {
+        let mut index = Index::default();
+        let mut names = disk.list()?;
+        names.sort_unstable();
+        for name in names {
+            let segment = match salt_of_open_name(&name) {
+                Some(salt) => recover(&*disk, salt)?,
+                None => Segment::from_sealed_name(&name),
+            };
+            segment.into_iter().for_each(|segment| index.insert(segment));
+        }
+        disk.sync()?;
+        let spares = Spares::new(disk.clone(), segment_bytes, seed);
+        Ok(Log(Arc::new(Shared { disk, index: Mutex::new(index), spares, finished: Mutex::default() })))
+    }
+
+    /// The positions that are synced, and not known to be damaged.
+    pub fn held(&self) -> Spans {
+        self.index().held().clone()
+    }
+
+    /// The highest position that was ever synced, even if it has been damaged since.
+    pub fn reach(&self) -> u64 {
+        self.index().iter().map(|segment| segment.last).max().unwrap_or(0)
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.index().bytes()
+    }
+
+    /// Does a slice of the work that is kept off the appenders' path, and says whether more is waiting.
+    pub fn tend(&self) -> io::Result<bool> {
+        self.seal_finished()?;
+        self.0.spares.prepare()
+    }
+
+    /// Forgets all after `position`, which must end a record. No appender may be at work above it.
+    pub fn cut_after(&self, position: u64) -> io::Result<()> {
+        self.seal_finished()?;
+        let mut doomed: Vec<Segment> = self.index().iter().filter(|old| old.last > position).cloned().collect();
+        // From the top down, so that a crash on the way leaves no hole.
+        doomed.sort_by_key(|segment| segment.last);
+        while let Some(old) = doomed.pop() {
+            self.shorten(old, position)?;
+            self.0.disk.sync()?;
+        }
+        self.0.disk.sync()
+    }
+
+    /// `None` while the oldest segment is still being written.
+    pub fn oldest(&self) -> io::Result<Option<Oldest>> {
+        let Some(segment) = self.oldest_sealed() else { return Ok(None) };
+        let age = or_if_gone(self.0.disk.age(&segment.sealed_name()), Duration::MAX)?;
+        Ok(Some(Oldest { last: segment.last, bytes: segment.bytes, age }))
+    }
+
+    pub fn drop_oldest(&self) -> io::Result<()> {
+        self.oldest_sealed().map_or(Ok(()), |segment| self.shorten(segment, 0))
+    }
+
+    pub(crate) fn disk(&self) -> &dyn Disk {
+        &*self.0.disk
+    }
+
+    pub(crate) fn spares(&self) -> &Spares {
+        &self.0.spares
+    }
+
+    pub(crate) fn index(&self) -> MutexGuard<'_, Index> {
+        lock(&self.0.index)
+    }
+
+    pub(crate) fn note_finished(&self, id: SegmentId) {
+        lock(&self.0.finished).push(id);
+    }
+
+    fn oldest_sealed(&self) -> Option<Segment> {
+        self.index().iter().next().filter(|segment| segment.sealed).cloned()
+    }
+
+    fn seal_finished(&self) -> io::Result<()> {
+        loop {
+            let Some(id) = lock(&self.0.finished).pop() else { return Ok(()) };
+            or_if_gone(self.seal(id), ()).inspect_err(|_| self.note_finished(id))?;
+        }
+    }
+
+    fn seal(&self, id: SegmentId) -> io::Result<()> {
+        let (disk, name) = (self.disk(), open_name(id.salt));
+        let Some(segment) = self.index().get(id).cloned() else { return disk.remove(&name) };
+        // Renamed first: the truncation takes away the entry that vouches for the last records.
+        let file = disk.open(&name)?;
+        disk.rename(&name, &segment.sealed_name())?;
+        self.index().note_sealed(id);
+        disk.sync()?;
+        file.truncate(segment.bytes)
+    }
+
+    fn shorten(&self, old: Segment, last: u64) -> io::Result<()> {
+        assert!(old.sealed, "an appender is still at work in {}", old.span());
+        let kept = (old.id.first <= last).then(|| Segment { last, damaged: Spans::default(), ..old.clone() });
+        let changed = match &kept {
+            Some(kept) => self.0.disk.rename(&old.sealed_name(), &kept.sealed_name()),
+            None => self.0.disk.remove(&old.sealed_name()),
+        };
+        or_if_gone(changed, ())?;
+        let mut index = self.index();
+        index.remove(old.id);
+        kept.into_iter().for_each(|kept| index.insert(kept));
+        Ok(())
+    }
+}
+
+pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("a thread panicked while it held the log")
+}
+
+/// An operator may have deleted a file to make room.
+fn or_if_gone<T>(result: io::Result<T>, value: T) -> io::Result<T> {
+    result.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(value) } else { Err(error) })
+}

@@ -1,0 +1,143 @@
+//! What a segment file is made of, and how to find it again among damage.
+
+use std::io;
+
+use bytes::{Buf, BufMut, Bytes};
+
+use crate::{File, Span};
+
+/// No record's body is longer, so a reader's buffer is bounded whatever a file claims.
+pub const RECORD_BYTES_MAX: usize = 2 << 20;
+pub(crate) const HEADER_BYTES: usize = 36;
+const MAGIC: [u8; 4] = *b"\xa7Scr";
+/// Large enough to make the system call cheap, small enough for a thousand readers.
+const READ_BYTES: usize = 256 << 10;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Record {
+    pub span: Span,
+    pub body: Bytes,
+}
+
+/// A record as it lies in a file.
+pub(crate) struct Entry {
+    /// Its span is empty if the entry is only there to carry `synced_through`.
+    pub record: Record,
+    /// What this file had synced before the entry was written. It tells damage from a torn tail.
+    pub synced_through: u64,
+    pub offset: u64,
+}
+
+impl Entry {
+    pub fn end(&self) -> u64 {
+        self.offset + (HEADER_BYTES + self.record.body.len()) as u64
+    }
+}
+
+/// The header's checksum starts from the file's random `salt`, so a client cannot plant a header in a payload.
+pub(crate) fn encode(out: &mut Vec<u8>, salt: u64, span: Span, body: &[u8], synced_through: u64) {
+    assert!(body.len() <= RECORD_BYTES_MAX);
+    let start = out.len();
+    out.put_slice(&MAGIC);
+    out.put_u64_le(span.first);
+    out.put_u32_le(u32::try_from(span.last + 1 - span.first).expect("a record covers under 2^32 positions"));
+    out.put_u64_le(synced_through);
+    out.put_u32_le(body.len() as u32);
+    out.put_u32_le(crc32fast::hash(body));
+    out.put_u32_le(salted_checksum(salt, &out[start..]));
+    out.put_slice(body);
+}
+
+fn salted_checksum(salt: u64, bytes: &[u8]) -> u32 {
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update(&salt.to_le_bytes());
+    hasher.update(bytes);
+    hasher.finalize()
+}
+
+struct Header {
+    span: Span,
+    synced_through: u64,
+    body_bytes: usize,
+    body_checksum: u32,
+}
+
+impl Header {
+    fn decode(salt: u64, bytes: &[u8]) -> Option<Header> {
+        let (covered, mut checksum) = bytes[..HEADER_BYTES].split_at(HEADER_BYTES - 4);
+        let mut fields = covered.strip_prefix(&MAGIC)?;
+        let (first, count) = (fields.get_u64_le(), fields.get_u32_le());
+        let header = Header {
+            span: Span::new(first, first.checked_add(count.into())?.checked_sub(1)?),
+            synced_through: fields.get_u64_le(),
+            body_bytes: fields.get_u32_le() as usize,
+            body_checksum: fields.get_u32_le(),
+        };
+        let plausible = first > 0 && header.synced_through < first && header.body_bytes <= RECORD_BYTES_MAX;
+        (plausible && checksum.get_u32_le() == salted_checksum(salt, covered)).then_some(header)
+    }
+}
+
+/// Yields the intact entries of one file in order, and steps over all else.
+pub(crate) struct Scanner {
+    file: Box<dyn File>,
+    salt: u64,
+    /// Where `buffer` starts.
+    offset: u64,
+    buffer: Bytes,
+}
+
+impl Scanner {
+    pub fn new(file: Box<dyn File>, salt: u64) -> Scanner {
+        Scanner { file, salt, offset: 0, buffer: Bytes::new() }
+    }
+
+    /// Looks at nothing from offset `end` on, since a writer may be busy there.
+    pub fn next(&mut self, end: u64) -> io::Result<Option<Entry>> {
+        while self.buffer_at_least(HEADER_BYTES, end)? {
+            match Header::decode(self.salt, &self.buffer) {
+                Some(header) if self.buffer_at_least(HEADER_BYTES + header.body_bytes, end)? => {
+                    if let Some(entry) = self.take_entry(header) {
+                        return Ok(Some(entry));
+                    }
+                }
+                _ => self.skip_to_magic(),
+            }
+        }
+        Ok(None)
+    }
+
+    fn take_entry(&mut self, header: Header) -> Option<Entry> {
+        let offset = self.offset;
+        let body = self.take(HEADER_BYTES + header.body_bytes).split_off(HEADER_BYTES);
+        let intact = crc32fast::hash(&body) == header.body_checksum;
+        intact.then_some(Entry {
+            record: Record { span: header.span, body },
+            synced_through: header.synced_through,
+            offset,
+        })
+    }
+
+    fn skip_to_magic(&mut self) {
+        let found = memchr::memchr(MAGIC[0], &self.buffer[1..]);
+        self.take(found.map_or(self.buffer.len(), |index| index + 1));
+    }
+
+    fn take(&mut self, bytes: usize) -> Bytes {
+        self.offset += bytes as u64;
+        self.buffer.split_to(bytes)
+    }
+
+    fn buffer_at_least(&mut self, bytes: usize, end: u64) -> io::Result<bool> {
+        let left = end.saturating_sub(self.offset);
+        if self.buffer.len() < bytes && bytes as u64 <= left {
+            let mut buffer = vec![0; left.min(bytes.max(READ_BYTES) as u64) as usize];
+            let (known, unknown) = buffer.split_at_mut(self.buffer.len());
+            known.copy_from_slice(&self.buffer);
+            let filled = known.len() + self.file.read_at(self.offset + known.len() as u64, unknown)?;
+            buffer.truncate(filled);
+            self.buffer = buffer.into();
+        }
+        Ok(self.buffer.len() >= bytes)
+    }
+}

@@ -1,0 +1,78 @@
+//! What a start makes of the files that were being written when the process ended.
+
+use std::io;
+
+use crate::record::Scanner;
+use crate::segment::{Segment, SegmentId, open_name};
+use crate::{Disk, File, Span};
+
+/// Seals the file with all that is known to have been synced, and whatever follows that without a gap.
+///
+/// A bad record that was synced stays inside the segment's span, so that it shows as damage. Only a tail that no
+/// later entry vouches for is cut.
+pub(crate) fn recover(disk: &dyn Disk, salt: u64) -> io::Result<Option<Segment>> {
+    let name = open_name(salt);
+    let Some(extent) = Extent::of(&scan(disk.open(&name)?, salt)?) else {
+        disk.remove(&name)?;
+        return Ok(None);
+    };
+    let file = disk.open(&name)?;
+    write_again(&*file, extent.synced_bytes, extent.bytes)?;
+    file.truncate(extent.bytes)?;
+    file.sync()?;
+    let id = SegmentId { first: extent.span.first, salt };
+    let segment = Segment { sealed: true, ..Segment::new(id, extent.span.last, extent.bytes) };
+    disk.rename(&name, &segment.sealed_name())?;
+    Ok(Some(segment))
+}
+
+/// An entry without its body.
+struct Trace {
+    span: Span,
+    synced_through: u64,
+    end: u64,
+}
+
+fn scan(file: Box<dyn File>, salt: u64) -> io::Result<Vec<Trace>> {
+    let size = file.size()?;
+    let (mut scanner, mut traces) = (Scanner::new(file, salt), Vec::new());
+    while let Some(entry) = scanner.next(size)? {
+        traces.push(Trace { span: entry.record.span, synced_through: entry.synced_through, end: entry.end() });
+    }
+    Ok(traces)
+}
+
+/// The part of a file that is worth keeping.
+struct Extent {
+    span: Span,
+    bytes: u64,
+    /// Up to here the content is known to have been synced.
+    synced_bytes: u64,
+}
+
+impl Extent {
+    fn of(traces: &[Trace]) -> Option<Extent> {
+        let synced = traces.iter().map(|trace| trace.synced_through).max()?;
+        let first = traces[0].span.first;
+        let span = if synced > 0 { Span::new(first.min(synced), synced) } else { Span::new(first, first - 1) };
+        let mut extent = Extent { span, bytes: 0, synced_bytes: 0 };
+        for trace in traces {
+            if trace.span.first > extent.span.last + 1 {
+                break;
+            }
+            extent.span.last = extent.span.last.max(trace.span.last);
+            extent.bytes = trace.end;
+            if trace.span.last <= synced {
+                extent.synced_bytes = trace.end;
+            }
+        }
+        (!extent.span.is_empty()).then_some(extent)
+    }
+}
+
+/// If the last life's final sync failed, its bytes may be in the page cache alone, and marked as clean.
+fn write_again(file: &dyn File, start: u64, end: u64) -> io::Result<()> {
+    let mut bytes = vec![0; (end - start) as usize];
+    file.read_at(start, &mut bytes)?;
+    file.write_at(start, &bytes)
+}

@@ -1,0 +1,81 @@
+//! One value that is replaced whole.
+
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+
+use bytes::{Buf, BufMut};
+
+use crate::Disk;
+
+/// Keeps a value in two files that are overwritten one after the other. A crash can tear only one, rot in either
+/// is mended from the other, and a value that has not grown needs no new room on a full disk.
+pub struct Register {
+    disk: Arc<dyn Disk>,
+    copies: [String; 2],
+    /// The copy to write first: the one that may not be safely on disk.
+    first: usize,
+    names_synced: bool,
+}
+
+enum Found {
+    Absent,
+    Damaged,
+    Intact(Vec<u8>),
+}
+
+impl Register {
+    /// Gives the value too, if one was ever stored. It is an error if both copies are damaged.
+    pub fn open(disk: Arc<dyn Disk>, name: &str) -> io::Result<(Register, Option<Vec<u8>>)> {
+        let copies = [format!("{name}.0"), format!("{name}.1")];
+        let (first, value) = match [read(&*disk, &copies[0])?, read(&*disk, &copies[1])?] {
+            [Found::Intact(value), _] => (0, Some(value)),
+            [_, Found::Intact(value)] => (1, Some(value)),
+            // The second copy is made only once the first is synced.
+            [_, Found::Absent] => (0, None),
+            _ => return Err(io::Error::new(ErrorKind::InvalidData, format!("both copies of {name} are damaged"))),
+        };
+        let mut register = Register { disk, copies, first, names_synced: false };
+        if let Some(value) = &value {
+            // What was read may be unsynced, and the other copy may be damaged or old.
+            register.store(value)?;
+        }
+        Ok((register, value))
+    }
+
+    /// After an error, the next start finds either value.
+    pub fn store(&mut self, value: &[u8]) -> io::Result<()> {
+        let mut bytes = Vec::with_capacity(value.len() + 12);
+        bytes.put_u64_le(value.len() as u64);
+        bytes.put_slice(value);
+        bytes.put_u32_le(crc32fast::hash(&bytes));
+        for _ in 0..2 {
+            self.write(&self.copies[self.first], &bytes)?;
+            self.first = 1 - self.first;
+        }
+        self.names_synced = true;
+        Ok(())
+    }
+
+    fn write(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        let file = self.disk.create(name)?;
+        file.write_at(0, bytes)?;
+        file.sync()?;
+        if self.names_synced { Ok(()) } else { self.disk.sync() }
+    }
+}
+
+fn read(disk: &dyn Disk, name: &str) -> io::Result<Found> {
+    let file = match disk.open(name) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Found::Absent),
+        opened => opened?,
+    };
+    let mut bytes = vec![0; file.size()? as usize];
+    file.read_at(0, &mut bytes)?;
+    Ok(decode(&bytes).map_or(Found::Damaged, |value| Found::Intact(value.to_vec())))
+}
+
+fn decode(bytes: &[u8]) -> Option<&[u8]> {
+    let length = usize::try_from((&bytes[..]).try_get_u64_le().ok()?).ok()?;
+    let (covered, mut rest) = bytes.split_at_checked(length.checked_add(8)?)?;
+    (rest.try_get_u32_le().ok()? == crc32fast::hash(covered)).then_some(&covered[8..])
+}

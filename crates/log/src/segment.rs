@@ -1,0 +1,130 @@
+//! Segment files, and the index of them.
+//!
+//! A sealed segment's name says all that the index needs, so a start reads none of them.
+
+use std::collections::BTreeMap;
+
+use crate::{Span, Spans};
+
+/// Orders segments by their first position. The salt tells apart two that start alike.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct SegmentId {
+    pub first: u64,
+    pub salt: u64,
+}
+
+/// The synced part of one file: records without a gap from `id.first` to `last`, in its first `bytes`.
+#[derive(Clone, Debug)]
+pub(crate) struct Segment {
+    pub id: SegmentId,
+    pub last: u64,
+    pub bytes: u64,
+    pub sealed: bool,
+    /// Found by readers in this life of the process.
+    pub damaged: Spans,
+}
+
+impl Segment {
+    pub fn new(id: SegmentId, last: u64, bytes: u64) -> Segment {
+        Segment { id, last, bytes, sealed: false, damaged: Spans::default() }
+    }
+
+    pub fn span(&self) -> Span {
+        Span::new(self.id.first, self.last)
+    }
+
+    pub fn holds(&self, position: u64) -> bool {
+        self.span().contains(position) && self.damaged.around(position).is_none()
+    }
+
+    pub fn sealed_name(&self) -> String {
+        format!("{:020}-{:020}-{}-{:016x}.log", self.id.first, self.last, self.bytes, self.id.salt)
+    }
+
+    pub fn from_sealed_name(name: &str) -> Option<Segment> {
+        let mut fields = name.strip_suffix(".log")?.split('-');
+        let mut field = |radix| u64::from_str_radix(fields.next()?, radix).ok();
+        let (first, last, bytes, salt) = (field(10)?, field(10)?, field(10)?, field(16)?);
+        let segment = Segment { sealed: true, ..Segment::new(SegmentId { first, salt }, last, bytes) };
+        (0 < first && first <= last && last < u64::MAX && segment.sealed_name() == name).then_some(segment)
+    }
+}
+
+/// The name of a file that may still be written to. It does not depend on the content, so it can be made early.
+pub(crate) fn open_name(salt: u64) -> String {
+    format!("{salt:016x}.open")
+}
+
+pub(crate) fn salt_of_open_name(name: &str) -> Option<u64> {
+    u64::from_str_radix(name.strip_suffix(".open")?, 16).ok().filter(|&salt| open_name(salt) == name)
+}
+
+/// Segments overlap where one was written to mend another.
+#[derive(Default)]
+pub(crate) struct Index {
+    segments: BTreeMap<SegmentId, Segment>,
+    held: Spans,
+    bytes: u64,
+}
+
+impl Index {
+    pub fn held(&self) -> &Spans {
+        &self.held
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    pub fn get(&self, id: SegmentId) -> Option<&Segment> {
+        self.segments.get(&id)
+    }
+
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Segment> {
+        self.segments.values()
+    }
+
+    pub fn holder_of(&self, position: u64) -> Option<&Segment> {
+        self.held.around(position)?;
+        let candidates = self.segments.range(..=SegmentId { first: position, salt: u64::MAX });
+        candidates.rev().map(|(_, segment)| segment).find(|segment| segment.holds(position))
+    }
+
+    pub fn insert(&mut self, segment: Segment) {
+        self.held.insert(segment.span());
+        self.bytes = self.bytes.saturating_add(segment.bytes);
+        self.segments.insert(segment.id, segment);
+    }
+
+    /// Notes that `span` has been synced at the end of a segment, which now has `bytes`.
+    pub fn extend(&mut self, id: SegmentId, span: Span, bytes: u64) {
+        let segment = self.segments.entry(id).or_insert_with(|| Segment::new(id, span.last, 0));
+        self.bytes = self.bytes.saturating_add(bytes - segment.bytes);
+        (segment.last, segment.bytes) = (span.last, bytes);
+        self.held.insert(span);
+    }
+
+    pub fn note_sealed(&mut self, id: SegmentId) {
+        self.segments.entry(id).and_modify(|segment| segment.sealed = true);
+    }
+
+    pub fn note_damage(&mut self, id: SegmentId, span: Span) {
+        self.segments.entry(id).and_modify(|segment| segment.damaged.insert(span));
+        self.recount(span);
+    }
+
+    pub fn remove(&mut self, id: SegmentId) {
+        if let Some(segment) = self.segments.remove(&id) {
+            self.bytes = self.bytes.saturating_sub(segment.bytes);
+            self.recount(segment.span());
+        }
+    }
+
+    fn recount(&mut self, span: Span) {
+        self.held.remove(span);
+        let candidates = self.segments.values().take_while(|segment| segment.id.first <= span.last);
+        for segment in candidates.filter(|segment| segment.last >= span.first) {
+            segment.damaged.gaps_in(segment.span()).iter().for_each(|intact| self.held.insert(intact));
+        }
+    }
+}

@@ -1,0 +1,86 @@
+//! One simulated file: what a reader sees, and what would survive a power cut.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use rand::Rng;
+
+/// Far smaller than a real sector, so that small records get torn too.
+const SECTOR_BYTES: usize = 32;
+
+#[derive(Default)]
+pub(super) struct Content {
+    cached: Vec<u8>,
+    durable: Vec<u8>,
+    dirty: Vec<Range<usize>>,
+    pub written_at: Duration,
+}
+
+impl Content {
+    pub fn copy(&self) -> Content {
+        Content { cached: self.cached.clone(), durable: self.cached.clone(), dirty: Vec::new(), ..*self }
+    }
+
+    pub fn size(&self) -> u64 {
+        self.cached.len() as u64
+    }
+
+    pub fn read(&self, offset: usize, buffer: &mut [u8]) -> usize {
+        let rest = self.cached.get(offset..).unwrap_or_default();
+        let length = rest.len().min(buffer.len());
+        buffer[..length].copy_from_slice(&rest[..length]);
+        length
+    }
+
+    pub fn write(&mut self, offset: usize, bytes: &[u8], now: Duration) {
+        if bytes.is_empty() {
+            return;
+        }
+        let range = offset..offset + bytes.len();
+        self.cached.resize(self.cached.len().max(range.end), 0);
+        self.cached[range.clone()].copy_from_slice(bytes);
+        self.dirty.push(range);
+        self.written_at = now;
+    }
+
+    pub fn truncate(&mut self, size: usize) {
+        self.cached.resize(size, 0);
+    }
+
+    pub fn sync(&mut self) {
+        self.durable.resize(self.cached.len(), 0);
+        std::mem::take(&mut self.dirty).into_iter().for_each(|range| self.write_out(range));
+    }
+
+    pub fn forget_writes(&mut self) {
+        self.dirty.clear();
+    }
+
+    /// The size and each unsynced sector reach the disk or not, in no order.
+    pub fn cut_power(&mut self, rng: &mut impl Rng) {
+        if rng.random() {
+            self.durable.resize(self.cached.len(), 0);
+        }
+        let survival = [0.0, 0.5, 0.9, 1.0][rng.random_range(0..4)];
+        for range in std::mem::take(&mut self.dirty) {
+            for start in range.clone().step_by(SECTOR_BYTES).filter(|_| rng.random_bool(survival)) {
+                self.write_out(start..range.end.min(start + SECTOR_BYTES));
+            }
+        }
+        self.cached.clone_from(&self.durable);
+    }
+
+    pub fn flip_bit(&mut self, bit: u64) {
+        for copy in [&mut self.cached, &mut self.durable] {
+            if let Some(byte) = copy.get_mut((bit / 8) as usize) {
+                *byte ^= 1 << (bit % 8);
+            }
+        }
+    }
+
+    fn write_out(&mut self, range: Range<usize>) {
+        let end = range.end.min(self.cached.len()).min(self.durable.len());
+        let range = range.start.min(end)..end;
+        self.durable[range.clone()].copy_from_slice(&self.cached[range]);
+    }
+}

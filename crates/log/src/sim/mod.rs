@@ -1,0 +1,202 @@
+//! A disk in memory that fails in the ways that real ones do.
+
+mod content;
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use rand::Rng;
+
+use self::content::Content;
+use crate::log::lock;
+use crate::{Disk, File};
+
+/// Clones are handles to the same disk. Every fault is asked for by a call, so a seed replays it.
+#[derive(Clone, Default)]
+pub struct SimDisk(Arc<Mutex<State>>);
+
+type Names = BTreeMap<String, Arc<Mutex<Content>>>;
+
+#[derive(Default)]
+struct State {
+    names: Names,
+    /// What `names` was before each change since the last sync. A power cut goes back to any of them.
+    earlier_names: Vec<Names>,
+    now: Duration,
+    capacity_bytes: Option<u64>,
+    syncs_to_fail: u32,
+    changes_until_crash: Option<u32>,
+}
+
+impl SimDisk {
+    /// Loses or tears whatever is not synced.
+    pub fn cut_power(&self, rng: &mut impl Rng) {
+        let mut state = self.state();
+        let mut choices = std::mem::take(&mut state.earlier_names);
+        choices.push(state.names.clone());
+        state.names = choices.swap_remove(rng.random_range(0..choices.len()));
+        state.names.values().for_each(|content| lock(content).cut_power(rng));
+    }
+
+    /// Stops the process in the middle of its work: after this many more changes, every change fails.
+    /// `None` brings the disk back for the next process.
+    pub fn crash_after(&self, changes: Option<u32>) {
+        self.state().changes_until_crash = changes;
+    }
+
+    pub fn has_crashed(&self) -> bool {
+        self.state().changes_until_crash == Some(0)
+    }
+
+    /// As on Linux, the writes that a failed sync covered stay readable, and no later sync writes them out.
+    pub fn fail_syncs(&self, count: u32) {
+        self.state().syncs_to_fail = count;
+    }
+
+    pub fn set_capacity(&self, bytes: Option<u64>) {
+        self.state().capacity_bytes = bytes;
+    }
+
+    pub fn used_bytes(&self) -> u64 {
+        self.state().used_bytes()
+    }
+
+    /// Sets the clock by which files age.
+    pub fn set_time(&self, now: Duration) {
+        self.state().now = now;
+    }
+
+    pub fn flip_bit(&self, name: &str, bit: u64) {
+        lock(&self.state().names[name]).flip_bit(bit);
+    }
+
+    /// A separate disk with what a backup program would read now.
+    pub fn snapshot(&self) -> SimDisk {
+        let state = self.state();
+        let copy =
+            |(name, content): (&String, &Arc<_>)| (name.clone(), Arc::new(Mutex::new(Content::copy(&lock(content)))));
+        let names = state.names.iter().map(copy).collect();
+        SimDisk(Arc::new(Mutex::new(State { names, now: state.now, ..State::default() })))
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        lock(&self.0)
+    }
+
+    fn begin_change(&self) -> io::Result<MutexGuard<'_, State>> {
+        let mut state = self.state();
+        match &mut state.changes_until_crash {
+            Some(0) => return Err(io::Error::other("the process has crashed")),
+            Some(changes) => *changes -= 1,
+            None => {}
+        }
+        Ok(state)
+    }
+}
+
+impl State {
+    fn used_bytes(&self) -> u64 {
+        self.names.values().map(|content| lock(content).size()).sum()
+    }
+
+    fn find(&self, name: &str) -> io::Result<Arc<Mutex<Content>>> {
+        self.names.get(name).cloned().ok_or(ErrorKind::NotFound.into())
+    }
+
+    fn change_names(&mut self) -> &mut Names {
+        self.earlier_names.push(self.names.clone());
+        &mut self.names
+    }
+
+    fn begin_sync(&mut self) -> io::Result<()> {
+        let Some(left) = self.syncs_to_fail.checked_sub(1) else { return Ok(()) };
+        self.syncs_to_fail = left;
+        Err(io::Error::other("input/output error"))
+    }
+}
+
+impl Disk for SimDisk {
+    fn list(&self) -> io::Result<Vec<String>> {
+        Ok(self.state().names.keys().cloned().collect())
+    }
+
+    fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
+        if self.state().find(name).is_err() {
+            self.begin_change()?.change_names().insert(name.to_owned(), Arc::default());
+        }
+        self.open(name)
+    }
+
+    fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
+        Ok(Box::new(SimFile { disk: self.clone(), content: self.state().find(name)? }))
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        let mut state = self.begin_change()?;
+        let content = state.find(from)?;
+        let names = state.change_names();
+        names.remove(from);
+        names.insert(to.to_owned(), content);
+        Ok(())
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        let mut state = self.begin_change()?;
+        state.find(name)?;
+        state.change_names().remove(name);
+        Ok(())
+    }
+
+    fn age(&self, name: &str) -> io::Result<Duration> {
+        let state = self.state();
+        Ok(state.now.saturating_sub(lock(&*state.find(name)?).written_at))
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        let mut state = self.begin_change()?;
+        state.begin_sync()?;
+        state.earlier_names.clear();
+        Ok(())
+    }
+}
+
+struct SimFile {
+    disk: SimDisk,
+    content: Arc<Mutex<Content>>,
+}
+
+impl File for SimFile {
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
+        Ok(lock(&self.content).read(offset as usize, buffer))
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let state = self.disk.begin_change()?;
+        let room = state.capacity_bytes.map_or(u64::MAX, |capacity| capacity.saturating_sub(state.used_bytes()));
+        let mut content = lock(&self.content);
+        let fits = content.size().saturating_add(room).saturating_sub(offset).min(bytes.len() as u64) as usize;
+        content.write(offset as usize, &bytes[..fits], state.now);
+        if fits < bytes.len() { Err(ErrorKind::StorageFull.into()) } else { Ok(()) }
+    }
+
+    fn size(&self) -> io::Result<u64> {
+        Ok(lock(&self.content).size())
+    }
+
+    fn truncate(&self, size: u64) -> io::Result<()> {
+        self.disk.begin_change().map(|_| lock(&self.content).truncate(size as usize))
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        let outcome = self.disk.begin_change()?.begin_sync();
+        let mut content = lock(&self.content);
+        if outcome.is_ok() {
+            content.sync()
+        } else {
+            content.forget_writes()
+        }
+        outcome
+    }
+}

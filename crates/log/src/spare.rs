@@ -1,0 +1,80 @@
+//! Files made ready ahead of need.
+//!
+//! A sync of blocks that were written before touches no metadata, so it never waits for the file system's journal.
+
+use std::io;
+use std::sync::{Arc, Mutex};
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::log::lock;
+use crate::segment::open_name;
+use crate::{Disk, File};
+
+/// Zeros go out in slices, so that a commit never queues behind more than this.
+const SLICE_BYTES: usize = 1 << 20;
+static ZEROS: [u8; SLICE_BYTES] = [0; SLICE_BYTES];
+
+/// A file without records, whose name is on disk for good.
+pub(crate) struct Blank {
+    pub file: Box<dyn File>,
+    pub salt: u64,
+    pub zeroed_bytes: u64,
+}
+
+pub(crate) struct Spares {
+    disk: Arc<dyn Disk>,
+    pub segment_bytes: u64,
+    salts: Mutex<ChaCha8Rng>,
+    unfinished: Mutex<Option<Blank>>,
+    ready: Mutex<Option<Blank>>,
+}
+
+impl Spares {
+    pub fn new(disk: Arc<dyn Disk>, segment_bytes: u64, seed: [u8; 32]) -> Spares {
+        let salts = Mutex::new(ChaCha8Rng::from_seed(seed));
+        Spares { disk, segment_bytes, salts, unfinished: Mutex::default(), ready: Mutex::default() }
+    }
+
+    pub fn take(&self) -> Option<Blank> {
+        lock(&self.ready).take()
+    }
+
+    /// A file that grows as it is written.
+    pub fn create(&self) -> io::Result<Blank> {
+        let salt = lock(&self.salts).random();
+        let file = self.disk.create(&open_name(salt))?;
+        self.disk.sync().inspect_err(|_| self.discard(salt))?;
+        Ok(Blank { file, salt, zeroed_bytes: 0 })
+    }
+
+    /// Zeroes one slice, and says whether more are to come.
+    pub fn prepare(&self) -> io::Result<bool> {
+        let mut unfinished = lock(&self.unfinished);
+        if lock(&self.ready).is_some() {
+            return Ok(false);
+        }
+        let mut blank = unfinished.take().map_or_else(|| self.create(), Ok)?;
+        // On a full disk the room is better given back.
+        self.zero_slice(&mut blank).inspect_err(|_| self.discard(blank.salt))?;
+        if blank.zeroed_bytes < self.segment_bytes {
+            *unfinished = Some(blank);
+        } else {
+            *lock(&self.ready) = Some(blank);
+        }
+        Ok(unfinished.is_some())
+    }
+
+    fn zero_slice(&self, blank: &mut Blank) -> io::Result<()> {
+        let bytes = (self.segment_bytes - blank.zeroed_bytes).min(SLICE_BYTES as u64);
+        blank.file.write_at(blank.zeroed_bytes, &ZEROS[..bytes as usize])?;
+        blank.zeroed_bytes += bytes;
+        blank.file.sync()
+    }
+
+    /// If this fails too, the next start removes the file.
+    fn discard(&self, salt: u64) {
+        let _ = self.disk.remove(&open_name(salt));
+    }
+}

@@ -1,0 +1,283 @@
+//! The unit that is synced, sent and receipted. Its bytes are the same in both logs and on the wire.
+
+use std::sync::Arc;
+
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+use scree_base::Malformed;
+use scree_log::{Record, Span};
+
+use crate::limits::{BATCH_BYTES_MAX, BATCH_BYTES_TARGET, COMMIT_BYTES_MAX};
+use crate::{Digest, Mark, ProducerId};
+
+const MARK_BYTES: usize = 8 + 32;
+/// The name's length, the first seq and the count.
+const RUN_HEADER_BYTES: usize = 1 + 8 + 4;
+const LENGTH_BYTES: usize = 4;
+/// Batches are cut from blocks of this size, so that most need no allocation.
+const ARENA_BYTES: usize = 1 << 20;
+
+/// One or more messages at consecutive positions. Clones are cheap.
+#[derive(Clone, Debug)]
+pub struct Batch {
+    pub before: Mark,
+    pub end: Mark,
+    pub bytes: Bytes,
+    pub payload_bytes: u32,
+    /// Whose counts it raises, and to what.
+    pub counts: Arc<[(ProducerId, u64)]>,
+}
+
+/// The fields are slices of the batch that they came in.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Message {
+    pub position: u64,
+    /// UTF-8.
+    pub producer: Bytes,
+    pub seq: u64,
+    pub payload: Bytes,
+}
+
+impl Batch {
+    pub fn parse(bytes: Bytes) -> Result<Batch, Malformed> {
+        let (mut counts, mut payload_bytes, mut position) = (Vec::new(), 0, None);
+        let before = walk(&bytes, |seen| {
+            if seen.ends_run {
+                counts.push((ProducerId::of(seen.producer), seen.seq));
+            }
+            payload_bytes += seen.payload.len() as u32;
+            position = Some(seen.position);
+        })?;
+        let end = Mark { position: position.ok_or(Malformed)?, digest: Digest::of(&bytes) };
+        Ok(Batch { before, end, bytes, payload_bytes, counts: counts.into() })
+    }
+
+    pub fn span(&self) -> Span {
+        Span::new(self.before.position + 1, self.end.position)
+    }
+
+    pub fn record(&self) -> Record {
+        Record { span: self.span(), body: self.bytes.clone() }
+    }
+}
+
+/// The batches that follow on from `start` without a gap.
+pub fn chain(batches: &[Batch], start: Mark) -> impl Iterator<Item = &Batch> {
+    let mut mark = start;
+    let later = batches.iter().skip_while(move |batch| batch.before != start);
+    later.take_while(move |batch| std::mem::replace(&mut mark, batch.end) == batch.before)
+}
+
+/// As many of the batches as go into one commit.
+pub fn commit_group<'a>(batches: impl Iterator<Item = &'a Batch>) -> Vec<Record> {
+    let mut bytes = 0;
+    let fits = |batch: &&Batch| {
+        bytes += batch.bytes.len();
+        bytes <= COMMIT_BYTES_MAX
+    };
+    batches.take_while(fits).map(Batch::record).collect()
+}
+
+/// Adds a batch's messages from position `first` on to `out`.
+pub fn unpack(bytes: &Bytes, first: u64, out: &mut Vec<Message>) -> Result<(), Malformed> {
+    let keep = |Seen { position, producer, seq, payload, .. }: Seen| {
+        if position >= first {
+            let (producer, payload) = (bytes.slice_ref(producer.as_bytes()), bytes.slice_ref(payload));
+            out.push(Message { position, producer, seq, payload });
+        }
+    };
+    walk(bytes, keep).map(drop)
+}
+
+/// How much of `bytes` is client payload, if they are a batch.
+pub fn payload_bytes(bytes: &[u8]) -> u32 {
+    let mut sum = 0;
+    walk(bytes, |seen| sum += seen.payload.len() as u32).map_or(0, |_| sum)
+}
+
+struct Seen<'a> {
+    position: u64,
+    producer: &'a str,
+    seq: u64,
+    payload: &'a [u8],
+    ends_run: bool,
+}
+
+/// The only decoder of batches. Returns the mark before this one.
+fn walk<'a>(mut bytes: &'a [u8], mut visit: impl FnMut(Seen<'a>)) -> Result<Mark, Malformed> {
+    if bytes.len() > BATCH_BYTES_MAX {
+        return Err(Malformed);
+    }
+    let before: Mark = scree_base::decode(take(&mut bytes, MARK_BYTES)?)?;
+    let mut position = before.position;
+    while let Some(&name_bytes) = bytes.split_off_first() {
+        let producer = str::from_utf8(take(&mut bytes, name_bytes.into())?).map_err(|_| Malformed)?;
+        let (first_seq, count) = (take(&mut bytes, 8)?.get_u64_le(), take(&mut bytes, 4)?.get_u32_le().into());
+        // The number after the last must exist too.
+        first_seq.max(position).checked_add(count + 1).ok_or(Malformed)?;
+        for index in 0..count {
+            let length = take(&mut bytes, LENGTH_BYTES)?.get_u32_le();
+            let payload = take(&mut bytes, length as usize)?;
+            position += 1;
+            visit(Seen { position, producer, seq: first_seq + index, payload, ends_run: index + 1 == count });
+        }
+    }
+    Ok(before)
+}
+
+fn take<'a>(bytes: &mut &'a [u8], length: usize) -> Result<&'a [u8], Malformed> {
+    bytes.split_off(..length).ok_or(Malformed)
+}
+
+/// Packs requests into a chain of batches.
+pub struct Packer {
+    /// The end of the last batch sealed.
+    sealed: Mark,
+    /// The last message packed.
+    position: u64,
+    buffer: BytesMut,
+    payload_bytes: u32,
+    counts: Vec<(ProducerId, u64)>,
+}
+
+/// Consecutive messages of one producer.
+pub struct Run<'a, P> {
+    pub name: &'a str,
+    pub producer: ProducerId,
+    pub first_seq: u64,
+    pub payloads: &'a [P],
+}
+
+impl<P: AsRef<[u8]>> Run<'_, P> {
+    pub fn bytes(&self) -> usize {
+        self.header_bytes() + self.payloads.iter().map(packed_bytes).sum::<usize>()
+    }
+
+    fn header_bytes(&self) -> usize {
+        RUN_HEADER_BYTES + self.name.len()
+    }
+
+    /// Takes off as much as fills a batch of its own.
+    fn take_front(&mut self) -> Self {
+        let mut bytes = MARK_BYTES + self.header_bytes();
+        let fits = |payload: &&P| {
+            bytes += packed_bytes(payload);
+            bytes <= BATCH_BYTES_MAX
+        };
+        let (payloads, rest) = self.payloads.split_at(self.payloads.iter().take_while(fits).count());
+        let front = Run { payloads, ..*self };
+        (self.first_seq, self.payloads) = (self.first_seq + payloads.len() as u64, rest);
+        front
+    }
+}
+
+fn packed_bytes(payload: &impl AsRef<[u8]>) -> usize {
+    LENGTH_BYTES + payload.as_ref().len()
+}
+
+impl Packer {
+    pub fn after(mark: Mark) -> Packer {
+        Packer { sealed: mark, position: mark.position, buffer: BytesMut::new(), payload_bytes: 0, counts: Vec::new() }
+    }
+
+    pub fn position(&self) -> u64 {
+        self.position
+    }
+
+    pub fn unsealed_bytes(&self) -> usize {
+        self.buffer.len()
+    }
+
+    /// Gives `sealed` the batches that fill up on the way. Names and payloads must be within their limits.
+    pub fn pack<P: AsRef<[u8]>>(&mut self, mut run: Run<P>, mut sealed: impl FnMut(Batch)) {
+        while !run.payloads.is_empty() {
+            let front = run.take_front();
+            if self.buffer.len() + front.bytes() > BATCH_BYTES_TARGET {
+                self.seal().map(&mut sealed);
+            }
+            self.write(&front);
+        }
+    }
+
+    pub fn seal(&mut self) -> Option<Batch> {
+        if self.buffer.is_empty() {
+            return None;
+        }
+        let bytes = self.buffer.split().freeze();
+        let end = Mark { position: self.position, digest: Digest::of(&bytes) };
+        let (before, payload_bytes) =
+            (std::mem::replace(&mut self.sealed, end), std::mem::take(&mut self.payload_bytes));
+        Some(Batch { before, end, bytes, payload_bytes, counts: self.counts.drain(..).collect() })
+    }
+
+    fn write<P: AsRef<[u8]>>(&mut self, run: &Run<P>) {
+        if self.buffer.is_empty() {
+            self.begin(run.bytes());
+        }
+        self.buffer.put_u8(run.name.len().try_into().expect("the name was checked"));
+        self.buffer.put_slice(run.name.as_bytes());
+        self.buffer.put_u64_le(run.first_seq);
+        self.buffer.put_u32_le(run.payloads.len() as u32);
+        for payload in run.payloads.iter().map(AsRef::as_ref) {
+            self.buffer.put_u32_le(payload.len() as u32);
+            self.buffer.put_slice(payload);
+            self.payload_bytes += payload.len() as u32;
+        }
+        self.position += run.payloads.len() as u64;
+        self.counts.push((run.producer, run.first_seq + run.payloads.len() as u64 - 1));
+    }
+
+    fn begin(&mut self, run_bytes: usize) {
+        if self.buffer.capacity() < BATCH_BYTES_TARGET.max(MARK_BYTES + run_bytes) {
+            self.buffer = BytesMut::with_capacity(ARENA_BYTES);
+        }
+        self.buffer.put_u64_le(self.sealed.position);
+        self.buffer.put_slice(&self.sealed.digest.0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{PAYLOAD_BYTES_MAX, StreamId};
+
+    fn pack(requests: &[(&str, Vec<Vec<u8>>)]) -> Vec<Batch> {
+        let (mut packer, mut batches) = (Packer::after(Mark::origin(StreamId([1; 16]))), Vec::new());
+        for (name, payloads) in requests {
+            let run = Run { name, producer: ProducerId::of(name), first_seq: 1, payloads };
+            packer.pack(run, |batch| batches.push(batch));
+        }
+        batches.extend(packer.seal());
+        batches
+    }
+
+    #[test]
+    fn batches_chain_and_give_back_what_was_packed() {
+        let requests = [("a", vec![vec![], vec![1]]), ("", vec![vec![2; PAYLOAD_BYTES_MAX]; 17]), ("c", vec![vec![3]])];
+        let (batches, mut messages) = (pack(&requests), Vec::new());
+        assert_eq!(batches.iter().map(|batch| batch.end.position).collect::<Vec<_>>(), [2, 17, 19, 20]);
+        assert!(batches.windows(2).all(|pair| pair[0].end == pair[1].before));
+        for batch in &batches {
+            let parsed = Batch::parse(batch.bytes.clone()).unwrap();
+            assert_eq!(
+                (parsed.before, parsed.end, parsed.payload_bytes),
+                (batch.before, batch.end, batch.payload_bytes)
+            );
+            assert_eq!(parsed.counts, batch.counts);
+            unpack(&batch.bytes, 2, &mut messages).unwrap();
+        }
+        let sent = requests.iter().flat_map(|(name, payloads)| (1..).zip(payloads).map(move |sent| (name, sent)));
+        for (message, (name, (seq, payload))) in messages.iter().zip(sent.skip(1)) {
+            assert_eq!(
+                (&message.producer[..], message.seq, &message.payload[..]),
+                (name.as_bytes(), seq, &payload[..])
+            );
+        }
+        assert_eq!(messages.len(), 19);
+    }
+
+    #[test]
+    fn a_run_that_is_cut_short_is_malformed() {
+        let bytes = pack(&[("a", vec![vec![1; 3], vec![2; 3]])]).remove(0).bytes;
+        assert!((0..bytes.len()).all(|length| Batch::parse(bytes.slice(..length)).is_err()));
+    }
+}

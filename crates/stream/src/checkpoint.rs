@@ -1,0 +1,88 @@
+//! All that an endpoint needs to carry on from a mark, and how that crosses the mesh.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use scree_base::{PublicKey, SecretKey, Signable, decode, encode};
+
+use crate::batch::Batch;
+use crate::limits::PIECE_BYTES;
+use crate::outbox::Outbox;
+use crate::producers::Counts;
+use crate::wire::{Kind, Piece, Session};
+use crate::{Digest, Mark, PRODUCERS_MAX, Receipt, StreamId};
+
+const CHECKPOINT_BYTES_MAX: usize = PRODUCERS_MAX * Counts::ENTRY_BYTES + 64;
+
+/// Only ever at a mark that the receiver has synced, so it is never taken back.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Checkpoint {
+    pub stream: StreamId,
+    pub mark: Mark,
+    pub counts: Counts,
+}
+
+/// What an endpoint signs when it hands over a checkpoint.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Seal {
+    bytes: u64,
+    digest: Digest,
+}
+
+impl Signable for Seal {
+    const TAG: &'static str = "scree 1 checkpoint";
+}
+
+impl Checkpoint {
+    pub fn origin(stream: StreamId) -> Checkpoint {
+        Checkpoint { stream, mark: Mark::origin(stream), counts: Counts::default() }
+    }
+
+    pub fn advance(&mut self, batch: &Batch) {
+        assert_eq!(batch.before, self.mark);
+        batch.counts.iter().for_each(|&(producer, seq)| self.counts.set(producer, seq));
+        self.mark = batch.end;
+    }
+
+    pub fn receipt(&self) -> Receipt {
+        Receipt { stream: self.stream, mark: self.mark }
+    }
+
+    pub fn send(&self, key: &SecretKey, session: Session, outbox: &mut Outbox) {
+        let bytes = encode(self);
+        let seal = key.sign(Seal { bytes: bytes.len() as u64, digest: Digest::of(&bytes) });
+        for (offset, body) in (0..).step_by(PIECE_BYTES).zip(bytes.chunks(PIECE_BYTES)) {
+            outbox.send(session, Kind::Piece(Piece { seal: seal.clone(), offset }), body, 0);
+        }
+    }
+}
+
+/// Gathers the one checkpoint of a session.
+#[derive(Default)]
+pub struct Assembly {
+    bytes: Vec<u8>,
+    received: u64,
+}
+
+/// A piece is missing or the whole is not what was signed. Only a new session helps.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Broken;
+
+impl Assembly {
+    pub fn add(&mut self, piece: Piece, body: &[u8], signer: &PublicKey) -> Result<Option<Checkpoint>, Broken> {
+        if piece.offset < self.received {
+            return Ok(None);
+        }
+        if piece.offset > self.received || self.bytes.len() + body.len() > CHECKPOINT_BYTES_MAX {
+            return Err(Broken);
+        }
+        self.bytes.extend_from_slice(body);
+        self.received += body.len() as u64;
+        if self.received < piece.seal.unverified().bytes {
+            return Ok(None);
+        }
+        let (bytes, seal) = (std::mem::take(&mut self.bytes), piece.seal.verify(signer).map_err(|_| Broken)?);
+        if Digest::of(&bytes) != seal.digest {
+            return Err(Broken);
+        }
+        decode(&bytes).map(Some).map_err(|_| Broken)
+    }
+}

@@ -1,0 +1,152 @@
+//! What an endpoint asks of its disk, and what comes back.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use scree_base::Instant;
+use scree_log::{Record, Span, Spans};
+
+use crate::Mark;
+use crate::checkpoint::Checkpoint;
+use crate::limits::RETRY_PERIOD;
+use crate::wire::{Ballot, Refill};
+
+/// The lanes may run side by side, and should.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lane {
+    /// The syncs that commands wait for.
+    Commit,
+    /// Refill, checkpoints, pruning, scrubbing and spare files.
+    Background,
+}
+
+/// For [`Store::run`](crate::Store::run).
+#[must_use]
+pub struct Job(pub(crate) Task);
+
+/// For [`Endpoint::handle_done`](crate::Endpoint::handle_done).
+#[must_use]
+pub struct Done(pub(crate) Outcome);
+
+pub enum Task {
+    Commit(Commit),
+    Chore(Chore),
+}
+
+pub enum Outcome {
+    Commit(io::Result<Commit>),
+    Chore(io::Result<Yield>, Inventory),
+}
+
+pub enum Commit {
+    Term(Term),
+    /// Carries on from the far end's checkpoint, after forgetting what the log holds past `cut_after`.
+    Adopt {
+        checkpoint: Checkpoint,
+        cut_after: Option<u64>,
+    },
+    Append(Vec<Record>),
+}
+
+/// The sender's last bid, or the receiver's last promise.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Term {
+    pub ballot: Option<Ballot>,
+    pub fenced: bool,
+}
+
+pub enum Chore {
+    Tend(Tend),
+    /// Goes on making a spare file.
+    Prepare,
+    /// Reads the start of `span` for the far end's want.
+    Fetch {
+        want: u64,
+        span: Span,
+    },
+    /// Writes consecutive batches into a hole, provided that they fit their neighbours and the `saved` mark.
+    Fill {
+        batches: Vec<Bytes>,
+        saved: Mark,
+    },
+}
+
+pub struct Tend {
+    pub checkpoint: Option<Checkpoint>,
+    pub retention: Retention,
+    /// Every named reader has confirmed this position.
+    pub confirmed: u64,
+    pub is_filling: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Retention {
+    /// One end or both have pruned up to here.
+    pub floor: u64,
+    pub confirmations: BTreeMap<String, u64>,
+}
+
+pub enum Yield {
+    Tended {
+        spare_is_unfinished: bool,
+    },
+    /// An empty body says that the log lacks those positions.
+    Fetched(Vec<(Refill, Bytes)>),
+    Filled {
+        bytes: u64,
+    },
+    Forked {
+        position: u64,
+    },
+}
+
+/// The store as it was after a chore.
+#[derive(Default)]
+pub struct Inventory {
+    pub held: Spans,
+    pub bytes: u64,
+    pub floor: u64,
+    pub checkpoint_position: u64,
+    /// The highest position that a reader has failed to find since the last inventory, or 0.
+    pub awaited: u64,
+}
+
+/// The state of an endpoint's commit lane. What failed is still pending in the endpoint, and is asked for again.
+#[derive(Default)]
+pub struct Commits {
+    busy: bool,
+    failure: Option<String>,
+    retry_at: Option<Instant>,
+}
+
+impl Commits {
+    pub fn is_free(&self) -> bool {
+        !self.busy && self.retry_at.is_none()
+    }
+
+    pub fn begin(&mut self, commit: Commit) -> Job {
+        self.busy = true;
+        Job(Task::Commit(commit))
+    }
+
+    pub fn end(&mut self, now: Instant, result: io::Result<Commit>) -> Option<Commit> {
+        self.busy = false;
+        self.failure = result.as_ref().err().map(|error| format!("the disk failed: {error}"));
+        self.retry_at = result.is_err().then_some(now + RETRY_PERIOD);
+        result.ok()
+    }
+
+    pub fn handle_timeout(&mut self, now: Instant) {
+        self.retry_at.take_if(|retry_at| *retry_at <= now);
+    }
+
+    pub fn retry_at(&self) -> Option<Instant> {
+        self.retry_at
+    }
+
+    pub fn failure(&self) -> Option<&str> {
+        self.failure.as_deref()
+    }
+}

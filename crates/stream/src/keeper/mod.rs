@@ -1,0 +1,252 @@
+//! Looks after the saved part of a log, in the same way at both ends: it schedules the background lane, refills
+//! this end's holes from the far end, and serves the far end's.
+
+mod pull;
+mod supply;
+
+use std::io;
+use std::time::Duration;
+
+use bytes::Bytes;
+use scree_base::Instant;
+use scree_log::{Span, Spans};
+
+use self::pull::Pull;
+use self::supply::Supply;
+use crate::checkpoint::Checkpoint;
+use crate::job::{Chore, Inventory, Retention, Task, Tend, Yield};
+use crate::limits::{CHECKPOINT_BYTES_PER_S, CHECKPOINT_PERIOD, TEND_BYTES, TEND_PERIOD};
+use crate::outbox::Outbox;
+use crate::patience::Patience;
+use crate::producers::Counts;
+use crate::wire::{Refill, Session, Shelf};
+use crate::{Job, Report, Stop};
+
+#[derive(Default)]
+pub struct Keeper {
+    pub retention: Retention,
+    /// Every named reader has confirmed this position.
+    pub confirmed: u64,
+    inventory: Inventory,
+    /// How far the inventory is to be searched for holes. It knows nothing of what was saved after its job began.
+    surveyed_through: u64,
+    holes: Spans,
+    /// The saved position when the job that is out began.
+    job: Option<u64>,
+    schedule: Schedule,
+    exchange: Option<Exchange>,
+    patience: Patience,
+    /// Where a reader is waiting.
+    awaited: u64,
+    wants: u64,
+    refilled_bytes: u64,
+    failure: Option<String>,
+    fork: Option<u64>,
+}
+
+#[derive(Default)]
+struct Schedule {
+    tend_at: Instant,
+    checkpoint_at: Instant,
+    untended_bytes: u64,
+    spare_is_unfinished: bool,
+}
+
+/// The refill of one session, in both directions.
+struct Exchange {
+    session: Session,
+    /// Nothing is asked or served until the sender has found that the two logs agree.
+    is_open: bool,
+    far_has_holes: bool,
+    /// What the far end has said that it lacks.
+    absent: Spans,
+    pull: Option<Pull>,
+    supply: Supply,
+}
+
+impl Keeper {
+    pub fn new(retention: Retention) -> Keeper {
+        Keeper { retention, ..Keeper::default() }
+    }
+
+    pub fn set_session(&mut self, session: Option<Session>) {
+        let (absent, supply) = (Spans::default(), Supply::default());
+        self.exchange = session.map(|session| Exchange {
+            session,
+            is_open: false,
+            far_has_holes: true,
+            absent,
+            pull: None,
+            supply,
+        });
+    }
+
+    pub fn open_exchange(&mut self) {
+        self.exchange.iter_mut().for_each(|exchange| exchange.is_open = true);
+    }
+
+    pub fn note_appended(&mut self, bytes: usize) {
+        self.schedule.untended_bytes += bytes as u64;
+    }
+
+    /// The saved position has jumped, and left a hole behind.
+    pub fn note_adopted(&mut self, position: u64) {
+        (self.surveyed_through, self.schedule.tend_at) = (position, Instant::START);
+        self.find_holes();
+    }
+
+    pub fn handle_shelf(&mut self, shelf: Shelf) {
+        let Some(exchange) = &mut self.exchange else { return };
+        exchange.far_has_holes = shelf.has_holes;
+        exchange.supply.handle_want(shelf.want);
+        if exchange.is_open && shelf.floor > self.retention.floor {
+            self.retention.floor = shelf.floor;
+            self.find_holes();
+        }
+    }
+
+    pub fn handle_refill(&mut self, refill: Refill, body: Bytes) {
+        let Some(Exchange { pull: Some(pull), absent, .. }) = &mut self.exchange else { return };
+        if pull.handle_refill(refill, body, absent) {
+            self.patience.note_progress();
+        }
+    }
+
+    pub fn handle_done(&mut self, result: io::Result<Yield>, inventory: Inventory, outbox: &mut Outbox) {
+        self.surveyed_through = self.surveyed_through.max(self.job.take().expect("a chore was out"));
+        self.retention.floor = self.retention.floor.max(inventory.floor);
+        self.awaited = if inventory.awaited > 0 { inventory.awaited } else { self.awaited };
+        self.inventory = inventory;
+        self.find_holes();
+        match result {
+            Ok(outcome) => self.handle_yield(outcome, outbox),
+            Err(error) => {
+                self.failure = Some(format!("background work failed: {error}"));
+                self.schedule.spare_is_unfinished = false;
+            }
+        }
+    }
+
+    pub fn handle_timeout(&mut self, now: Instant) {
+        if self.patience.has_run_out(now) {
+            self.exchange.iter_mut().for_each(|exchange| exchange.pull = None);
+        }
+    }
+
+    pub fn poll_job(&mut self, now: Instant, saved: Option<&Checkpoint>) -> Option<Job> {
+        if self.job.is_some() {
+            return None;
+        }
+        self.choose_pull();
+        self.patience.watch(now, self.pull().is_some());
+        let chore = self.tend(now, saved).or_else(|| self.refill(saved?)).or_else(|| self.prepare())?;
+        self.job = Some(saved.map_or(0, |saved| saved.mark.position));
+        Some(Job(Task::Chore(chore)))
+    }
+
+    /// Patience is looked at with each tending, and needs no timer of its own.
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        self.job.is_none().then_some(self.schedule.tend_at)
+    }
+
+    pub fn shelf(&self) -> Shelf {
+        Shelf { floor: self.retention.floor, has_holes: self.has_holes(), want: self.pull().map(Pull::want) }
+    }
+
+    pub fn stop(&self) -> Option<Stop> {
+        self.fork.map(|position| Stop::Forked { position })
+    }
+
+    pub fn lost(&self) -> Spans {
+        let absent = self.exchange.iter().flat_map(|exchange| exchange.absent.iter());
+        let above_floor = absent.map(|span| Span::new(span.first.max(self.retention.floor + 1), span.last));
+        above_floor.collect()
+    }
+
+    pub fn refilled_bytes(&self) -> u64 {
+        self.refilled_bytes
+    }
+
+    pub fn report(&self) -> Report {
+        Report {
+            detail: self.failure.clone(),
+            log_bytes: self.inventory.bytes,
+            pruned_through: self.retention.floor,
+            missing: self.holes.clone(),
+            lost: self.lost(),
+            only_one_copy: self.has_holes() || self.exchange.as_ref().is_none_or(|exchange| exchange.far_has_holes),
+            refilled_bytes: self.refilled_bytes,
+            ..Report::default()
+        }
+    }
+
+    fn has_holes(&self) -> bool {
+        !self.holes.is_empty()
+    }
+
+    fn pull(&self) -> Option<&Pull> {
+        self.exchange.as_ref()?.pull.as_ref()
+    }
+
+    fn find_holes(&mut self) {
+        self.holes = self.inventory.held.gaps_in(Span::new(self.retention.floor + 1, self.surveyed_through));
+    }
+
+    fn handle_yield(&mut self, outcome: Yield, outbox: &mut Outbox) {
+        match outcome {
+            Yield::Tended { spare_is_unfinished } => {
+                (self.schedule.spare_is_unfinished, self.failure) = (spare_is_unfinished, None);
+            }
+            Yield::Fetched(found) => {
+                let Some(exchange) = &mut self.exchange else { return };
+                exchange.supply.handle_fetched(found, exchange.session, outbox);
+            }
+            Yield::Filled { bytes } => {
+                self.refilled_bytes += bytes;
+                self.exchange.iter_mut().flat_map(|exchange| &mut exchange.pull).for_each(Pull::note_written);
+            }
+            Yield::Forked { position } => (self.fork, self.exchange) = (Some(position), None),
+        }
+    }
+
+    /// Refills the oldest hole first, unless a reader is waiting further on.
+    fn choose_pull(&mut self) {
+        let Some(exchange) = self.exchange.as_mut().filter(|exchange| exchange.is_open) else { return };
+        let mut holes = self.holes.clone();
+        exchange.absent.iter().for_each(|span| holes.remove(span));
+        let urgent = holes.around(self.awaited).map(|hole| Span::new(self.awaited, hole.last));
+        exchange.pull.take_if(|pull| pull.is_over() || urgent.is_some_and(|urgent| pull.is_short_of(urgent.first)));
+        if let (None, Some(span)) = (&exchange.pull, urgent.or(holes.iter().next())) {
+            self.wants += 1;
+            exchange.pull = Some(Pull::new(self.wants, span));
+        }
+    }
+
+    fn tend(&mut self, now: Instant, saved: Option<&Checkpoint>) -> Option<Chore> {
+        if now < self.schedule.tend_at && self.schedule.untended_bytes < TEND_BYTES {
+            return None;
+        }
+        (self.schedule.tend_at, self.schedule.untended_bytes) = (now + TEND_PERIOD, 0);
+        self.exchange.iter_mut().for_each(|exchange| exchange.supply.allow_retry());
+        let is_due = |saved: &&Checkpoint| {
+            now >= self.schedule.checkpoint_at && saved.mark.position > self.inventory.checkpoint_position
+        };
+        let checkpoint = saved.filter(is_due).cloned();
+        if let Some(checkpoint) = &checkpoint {
+            let bytes = (checkpoint.counts.producers() * Counts::ENTRY_BYTES) as u64;
+            self.schedule.checkpoint_at = now + CHECKPOINT_PERIOD + Duration::from_secs(bytes / CHECKPOINT_BYTES_PER_S);
+        }
+        let (retention, is_filling) = (self.retention.clone(), self.pull().is_some());
+        Some(Chore::Tend(Tend { checkpoint, retention, confirmed: self.confirmed, is_filling }))
+    }
+
+    fn refill(&mut self, saved: &Checkpoint) -> Option<Chore> {
+        let exchange = self.exchange.as_mut().filter(|exchange| exchange.is_open)?;
+        let fill = exchange.pull.as_mut().and_then(|pull| pull.poll_fill(saved.mark));
+        fill.or_else(|| exchange.supply.poll_fetch())
+    }
+
+    fn prepare(&self) -> Option<Chore> {
+        self.schedule.spare_is_unfinished.then_some(Chore::Prepare)
+    }
+}

@@ -1,0 +1,54 @@
+//! The giving side of a refill.
+
+use bytes::Bytes;
+use scree_log::Span;
+
+use crate::batch;
+use crate::job::Chore;
+use crate::outbox::Outbox;
+use crate::wire::{Kind, Refill, Session, Want};
+
+/// Serves the far end's newest want, as fast as its credit allows.
+#[derive(Default)]
+pub struct Supply {
+    /// Its `first` moves up as batches are sent.
+    want: Option<Want>,
+    sent_bytes: u64,
+    /// A fetch is out, or has failed.
+    is_fetching: bool,
+}
+
+impl Supply {
+    pub fn handle_want(&mut self, want: Option<Want>) {
+        match (&mut self.want, want) {
+            (Some(old), Some(new)) if new.id == old.id => old.credit_bytes = old.credit_bytes.max(new.credit_bytes),
+            (old, Some(new)) if old.is_none_or(|old| new.id > old.id) => *self = Supply { want, ..Supply::default() },
+            _ => {}
+        }
+    }
+
+    pub fn poll_fetch(&mut self) -> Option<Chore> {
+        let want = self.want.filter(|want| want.first <= want.last && self.sent_bytes < want.credit_bytes)?;
+        let was_fetching = std::mem::replace(&mut self.is_fetching, true);
+        (!was_fetching).then_some(Chore::Fetch { want: want.id, span: Span::new(want.first, want.last) })
+    }
+
+    pub fn handle_fetched(&mut self, found: Vec<(Refill, Bytes)>, session: Session, outbox: &mut Outbox) {
+        // Otherwise they were fetched for an earlier want or session.
+        let Some(want) = self.want.as_mut().filter(|_| self.is_fetching) else { return };
+        self.is_fetching = false;
+        for (refill, body) in found {
+            outbox.send(session, Kind::Refill(refill), &body, batch::payload_bytes(&body));
+            self.sent_bytes += body.len() as u64;
+            want.first = refill.last.saturating_add(1);
+            if body.is_empty() {
+                want.last = 0;
+            }
+        }
+    }
+
+    /// Only while no job is out.
+    pub fn allow_retry(&mut self) {
+        self.is_fetching = false;
+    }
+}

@@ -1,0 +1,40 @@
+//! The two ends of the stream: order, receipts and recovery, without IO.
+//!
+//! [`Sender`] and [`Receiver`] hold all of Scree's safety. They stay safe whatever the mesh between them loses,
+//! repeats, reorders or replays. Neither touches a disk: each hands out [`Job`]s for its [`Store`] to run, and lets no
+//! answer, batch or receipt out until the job behind it is [`Done`]. `docs/stream.md` has the formats and the argument.
+#![forbid(unsafe_code)]
+
+mod batch;
+mod checkpoint;
+mod endpoint;
+mod identity;
+mod job;
+mod keeper;
+mod limits;
+mod mark;
+mod outbox;
+mod patience;
+mod producers;
+mod reader;
+mod receipt;
+mod receiver;
+mod report;
+mod sender;
+mod settings;
+mod store;
+mod wire;
+
+pub use batch::Message;
+pub use endpoint::{Endpoint, PortCall};
+pub use job::{Done, Job, Lane};
+pub use limits::{PAYLOAD_BYTES_MAX, PRODUCER_NAME_BYTES_MAX, PRODUCERS_MAX};
+pub use mark::{Digest, Mark, StreamId};
+pub use producers::ProducerId;
+pub use reader::{Horizon, ReadError, Reader};
+pub use receipt::{BadReceipt, Receipt, verify_receipt};
+pub use receiver::{ConfirmError, Receiver};
+pub use report::{Report, State, Stop};
+pub use sender::{Answer, Reason, Refusal, Sender};
+pub use settings::Settings;
+pub use store::{OpenError, Store, found};

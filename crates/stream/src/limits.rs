@@ -1,0 +1,52 @@
+//! Every bound of the stream layer that is not a setting.
+
+use std::time::Duration;
+
+/// Longer payloads are refused as too large.
+pub const PAYLOAD_BYTES_MAX: usize = 64 << 10;
+/// A name's length is one byte in a batch. Longer names are refused as too large.
+pub const PRODUCER_NAME_BYTES_MAX: usize = u8::MAX as usize;
+/// A count can never be forgotten, or a resend would be output twice. At about 50 bytes each, this many take
+/// 200 MiB. Further names are refused as too large.
+pub const PRODUCERS_MAX: usize = 1 << 22;
+
+/// The most that a port takes as one item.
+pub const ITEM_BYTES_MAX: usize = 1 << 20;
+/// Leaves room for the envelope. A request that is longer still is split.
+pub const BATCH_BYTES_MAX: usize = ITEM_BYTES_MAX - 256;
+/// Requests share a batch up to this size. Nothing in a batch is output until all of it has arrived.
+pub const BATCH_BYTES_TARGET: usize = 128 << 10;
+/// A checkpoint crosses the mesh in pieces of this size.
+pub const PIECE_BYTES: usize = 256 << 10;
+/// Keeps one commit to a few milliseconds when there is a backlog. The rest waits for the next.
+pub const COMMIT_BYTES_MAX: usize = 4 << 20;
+
+/// Sent and not yet saved: 400 MB/s over a round trip of 160 ms. The rest waits at the sender.
+pub const IN_FLIGHT_BYTES_MAX: usize = 64 << 20;
+/// Refill under way, which live traffic may have to queue behind: 100 MB/s over a round trip of 80 ms.
+pub const REFILL_BYTES_MAX: u64 = 8 << 20;
+/// What one background job reads for the far end, so that the other chores get their turn.
+pub const FETCH_BYTES_MAX: usize = 1 << 20;
+
+/// The log is tended this often, and after each `TEND_BYTES` appended.
+pub const TEND_PERIOD: Duration = Duration::from_millis(100);
+pub const TEND_BYTES: u64 = 16 << 20;
+/// Each tending checks this much of the log for rot: 5 MB/s on an idle stream.
+pub const SCRUB_BYTES: usize = 512 << 10;
+/// Tendings without scrubbing between two passes, or a short log would be read without end.
+pub const SCRUB_REST: u32 = 300;
+/// A start replays the log from the last checkpoint, so this bounds its time.
+pub const CHECKPOINT_PERIOD: Duration = Duration::from_secs(1);
+/// With very many producers, checkpoints are spaced out until they take no more of the disk than this.
+pub const CHECKPOINT_BYTES_PER_S: u64 = 4 << 20;
+
+/// How soon a failed commit is tried again.
+pub const RETRY_PERIOD: Duration = Duration::from_millis(250);
+/// The port loses items only around a restart, so a silence is first taken for a slow mesh.
+pub const PATIENCE_MIN: Duration = Duration::from_secs(2);
+/// Time for the largest item to cross a path of 130 kbit/s.
+pub const PATIENCE_MAX: Duration = Duration::from_secs(64);
+
+const _: () = assert!(PAYLOAD_BYTES_MAX + PRODUCER_NAME_BYTES_MAX + 64 <= BATCH_BYTES_TARGET);
+const _: () = assert!(BATCH_BYTES_TARGET <= BATCH_BYTES_MAX && PIECE_BYTES <= BATCH_BYTES_MAX);
+const _: () = assert!(BATCH_BYTES_MAX <= scree_log::RECORD_BYTES_MAX && BATCH_BYTES_MAX <= COMMIT_BYTES_MAX);

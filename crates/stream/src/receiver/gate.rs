@@ -1,0 +1,64 @@
+//! The receiver's half of the handshake: one sender at a time, and only one that is alive.
+
+use rand::Rng;
+use rand_chacha::ChaCha20Rng;
+
+use crate::job::Term;
+use crate::wire::{Claim, Grant, ReceiverStatus, Session};
+
+pub struct Gate {
+    term: Term,
+    synced: Term,
+    /// Good for one claim, so a claim from before the last session or the last start is worthless.
+    challenge: Session,
+    /// Promised, and not yet granted.
+    waiting: Option<Claim>,
+    sessions: u64,
+    rng: ChaCha20Rng,
+}
+
+impl Gate {
+    pub fn new(term: Term, mut rng: ChaCha20Rng) -> Gate {
+        Gate { term, synced: term, challenge: Session(rng.random()), waiting: None, sessions: 0, rng }
+    }
+
+    /// Says whether the claim wins. If so, nothing more may be taken from any earlier session.
+    pub fn promise(&mut self, claim: Claim) -> bool {
+        let wins = claim.challenge == self.challenge && Some(claim.ballot) >= self.term.ballot;
+        if wins {
+            self.term.ballot = Some(claim.ballot);
+            (self.challenge, self.waiting) = (Session(self.rng.random()), Some(claim));
+        }
+        wins
+    }
+
+    /// The claim to grant, once the promise to it is on disk.
+    pub fn admit(&mut self) -> Option<Claim> {
+        self.waiting.take_if(|_| self.term == self.synced).inspect(|_| self.sessions += 1)
+    }
+
+    /// `None` while a claim waits. The sender would answer the new challenge, and so undo its own claim.
+    pub fn status(&self, grant: Option<Grant>) -> Option<ReceiverStatus> {
+        self.waiting.is_none().then_some(ReceiverStatus {
+            promised: self.term.ballot,
+            challenge: self.challenge,
+            grant,
+        })
+    }
+
+    pub fn unsynced_term(&self) -> Option<Term> {
+        (self.term != self.synced).then_some(self.term)
+    }
+
+    pub fn note_synced(&mut self, term: Term) {
+        self.synced = term;
+    }
+
+    pub fn epoch(&self) -> u64 {
+        self.term.ballot.map_or(0, |ballot| ballot.epoch)
+    }
+
+    pub fn sessions(&self) -> u64 {
+        self.sessions
+    }
+}

@@ -1,0 +1,97 @@
+//! What the receiver has synced and signed for, and what is on its way to the disk.
+
+use std::collections::VecDeque;
+
+use scree_base::{SecretKey, Signed};
+
+use crate::batch::{Batch, chain, commit_group};
+use crate::checkpoint::{Broken, Checkpoint};
+use crate::job::Commit;
+use crate::{Mark, Receipt};
+
+pub struct Ledger {
+    /// `None` on an empty disk.
+    synced: Option<Checkpoint>,
+    receipt: Option<Signed<Receipt>>,
+    /// Goes to disk ahead of `queue`.
+    adoption: Option<Checkpoint>,
+    /// Bounded by what the sender lets be in flight.
+    queue: VecDeque<Batch>,
+    reach: u64,
+}
+
+impl Ledger {
+    /// Goes as far into `batches` as they are without a gap. The sender sends the rest again.
+    pub fn new(mut synced: Option<Checkpoint>, batches: &[Batch], reach: u64, key: &SecretKey) -> Ledger {
+        if let Some(synced) = &mut synced {
+            chain(batches, synced.mark).for_each(|batch| synced.advance(batch));
+        }
+        let mut ledger = Ledger { synced, receipt: None, adoption: None, queue: VecDeque::new(), reach };
+        ledger.sign(key);
+        ledger
+    }
+
+    /// Ignores a repeat, and fails on a gap.
+    pub fn queue(&mut self, batch: Batch) -> Result<(), Broken> {
+        let tip = self.tip().ok_or(Broken)?;
+        if batch.before == tip {
+            self.queue.push_back(batch);
+        } else if batch.end.position > tip.position {
+            return Err(Broken);
+        }
+        Ok(())
+    }
+
+    pub fn queue_adoption(&mut self, checkpoint: Checkpoint) -> Result<(), Broken> {
+        if !self.is_settled() || self.tip().is_some_and(|tip| tip.position >= checkpoint.mark.position) {
+            return Err(Broken);
+        }
+        self.adoption = Some(checkpoint);
+        Ok(())
+    }
+
+    pub fn unsynced(&self) -> Option<Commit> {
+        let adopt = self.adoption.clone().map(|checkpoint| Commit::Adopt { checkpoint, cut_after: None });
+        adopt.or_else(|| (!self.queue.is_empty()).then(|| Commit::Append(commit_group(self.queue.iter()))))
+    }
+
+    pub fn note_adopted(&mut self, checkpoint: Checkpoint, key: &SecretKey) {
+        (self.synced, self.adoption) = (Some(checkpoint), None);
+        self.sign(key);
+    }
+
+    pub fn note_synced(&mut self, count: usize, key: &SecretKey) {
+        let synced = self.synced.as_mut().expect("batches are queued only behind a checkpoint");
+        self.queue.drain(..count).for_each(|batch| synced.advance(&batch));
+        self.sign(key);
+    }
+
+    pub fn is_settled(&self) -> bool {
+        self.adoption.is_none() && self.queue.is_empty()
+    }
+
+    pub fn synced(&self) -> Option<&Checkpoint> {
+        self.synced.as_ref()
+    }
+
+    pub fn position(&self) -> u64 {
+        self.synced.as_ref().map_or(0, |synced| synced.mark.position)
+    }
+
+    pub fn receipt(&self) -> Option<&Signed<Receipt>> {
+        self.receipt.as_ref()
+    }
+
+    pub fn reach(&self) -> u64 {
+        self.reach
+    }
+
+    fn tip(&self) -> Option<Mark> {
+        let checkpoint = self.adoption.as_ref().or(self.synced.as_ref());
+        self.queue.back().map(|batch| batch.end).or(checkpoint.map(|checkpoint| checkpoint.mark))
+    }
+
+    fn sign(&mut self, key: &SecretKey) {
+        self.receipt = self.synced.as_ref().map(|synced| key.sign(synced.receipt()));
+    }
+}

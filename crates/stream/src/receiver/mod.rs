@@ -1,0 +1,273 @@
+//! The end that outputs messages.
+
+mod gate;
+mod ledger;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha20Rng;
+use scree_base::{Charter, Instant, NodeId, SecretKey, Verified, decode};
+use scree_log::Disk;
+
+use self::gate::Gate;
+use self::ledger::Ledger;
+use crate::batch::Batch;
+use crate::checkpoint::{Assembly, Broken};
+use crate::identity::Identity;
+use crate::job::{Commit, Commits, Outcome};
+use crate::keeper::Keeper;
+use crate::outbox::Outbox;
+use crate::wire::{Claim, Grant, Item, Kind, SenderStatus, Standing, Verdict};
+use crate::{Done, Endpoint, Horizon, Job, Lane, OpenError, PortCall, Report, Settings, Stop, Store};
+
+/// Drive it as an [`Endpoint`], and pass its [`Receiver::horizon`] to readers.
+///
+/// A message is readable, and has a receipt, only once its commit is done.
+pub struct Receiver {
+    identity: Identity,
+    gate: Gate,
+    link: Option<Link>,
+    ledger: Ledger,
+    /// The lowest head that a sender has announced to this life. Readers are held until it is reached.
+    target: Option<u64>,
+    reader_ahead: Option<Stop>,
+    commits: Commits,
+    keeper: Keeper,
+    outbox: Outbox,
+}
+
+/// One session.
+struct Link {
+    claim: Claim,
+    assembly: Assembly,
+    has_sent_checkpoint: bool,
+    far_stop: Option<Stop>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ConfirmError {
+    #[error("the receiver's settings name no reader {0:?}")]
+    UnknownReader(String),
+    #[error("the receiver has yet to catch up with that position")]
+    CatchingUp,
+    #[error("the stream has stopped: {0}")]
+    Stopped(Stop),
+}
+
+impl Receiver {
+    /// Blocks while it reads the recent part of the log. `seed` must be fresh randomness at each start.
+    pub fn open(
+        disk: Arc<dyn Disk>,
+        charter: &Verified<Charter>,
+        key: SecretKey,
+        settings: Settings,
+        seed: [u8; 32],
+    ) -> Result<(Receiver, Store), OpenError> {
+        let identity = Identity::new(NodeId::RECEIVER, charter, key)?;
+        let mut rng = ChaCha20Rng::from_seed(seed);
+        let (store, mut recovered) = Store::open(disk, &settings, rng.random())?;
+        let known = std::mem::take(&mut recovered.retention.confirmations);
+        let confirmed = |name: String| (name.clone(), known.get(&name).copied().unwrap_or(0));
+        recovered.retention.confirmations = settings.readers.into_iter().map(confirmed).collect();
+        let mut receiver = Receiver {
+            gate: Gate::new(recovered.term, rng),
+            link: None,
+            ledger: Ledger::new(recovered.checkpoint, &recovered.batches, recovered.reach, &identity.key),
+            identity,
+            target: None,
+            reader_ahead: None,
+            commits: Commits::default(),
+            keeper: Keeper::new(recovered.retention),
+            outbox: Outbox::default(),
+        };
+        receiver.recount_confirmed();
+        Ok((receiver, store))
+    }
+
+    pub fn horizon(&self) -> Horizon {
+        Horizon {
+            through: self.ledger.position(),
+            caught_up: self.is_caught_up(),
+            stop: self.stop(),
+            floor: self.keeper.retention.floor,
+            lost: self.keeper.lost(),
+            refilled_bytes: self.keeper.refilled_bytes(),
+        }
+    }
+
+    /// The named reader is done with all up to `position`. If the stream is shorter than that, both ends have lost
+    /// data, and the receiver stops until it is restarted.
+    pub fn handle_confirm(&mut self, reader: &str, position: u64) -> Result<(), ConfirmError> {
+        let (head, is_caught_up) = (self.ledger.position(), self.is_caught_up());
+        let confirmed = self.keeper.retention.confirmations.get_mut(reader);
+        let confirmed = confirmed.ok_or_else(|| ConfirmError::UnknownReader(reader.to_owned()))?;
+        if position <= head {
+            *confirmed = position.max(*confirmed);
+            self.recount_confirmed();
+            Ok(())
+        } else if is_caught_up {
+            Err(ConfirmError::Stopped(*self.reader_ahead.insert(Stop::ReaderAhead { confirmed: position, head })))
+        } else {
+            Err(ConfirmError::CatchingUp)
+        }
+    }
+
+    fn recount_confirmed(&mut self) {
+        self.keeper.confirmed = self.keeper.retention.confirmations.values().copied().min().unwrap_or(u64::MAX);
+    }
+
+    fn is_caught_up(&self) -> bool {
+        self.target.is_some_and(|target| self.ledger.position() >= target)
+    }
+
+    fn own_stop(&self) -> Option<Stop> {
+        self.reader_ahead.or(self.keeper.stop())
+    }
+
+    fn stop(&self) -> Option<Stop> {
+        self.own_stop().or_else(|| self.link.as_ref()?.far_stop)
+    }
+
+    fn handle_standing(&mut self, standing: Standing) {
+        let Some(link) = self.link.as_mut().filter(|link| link.claim.challenge == standing.session) else { return };
+        match (standing.verdict, self.ledger.synced()) {
+            (Verdict::Behind, Some(synced)) if !link.has_sent_checkpoint => {
+                link.has_sent_checkpoint = true;
+                synced.send(&self.identity.key, standing.session, &mut self.outbox);
+            }
+            (Verdict::Behind, _) => {}
+            (Verdict::Open { head }, _) => {
+                self.target = Some(self.target.map_or(head, |target| target.min(head)));
+                self.keeper.open_exchange();
+                self.keeper.handle_shelf(standing.shelf);
+            }
+            (Verdict::Stopped(stop), _) => link.far_stop = Some(stop),
+        }
+    }
+
+    fn take_item(&mut self, item: Item) -> Result<(), Broken> {
+        let Some(link) = self.link.as_mut().filter(|link| link.claim.challenge == item.session) else { return Ok(()) };
+        match item.kind {
+            Kind::Batch => self.ledger.queue(Batch::parse(item.body).map_err(|_| Broken)?)?,
+            Kind::Piece(piece) => {
+                if let Some(checkpoint) = link.assembly.add(piece, &item.body, self.identity.far_key())? {
+                    self.ledger.queue_adoption(checkpoint)?;
+                }
+            }
+            Kind::Refill(refill) => self.keeper.handle_refill(refill, item.body),
+        }
+        Ok(())
+    }
+
+    fn end_session(&mut self) {
+        self.link = None;
+        self.keeper.set_session(None);
+        self.outbox.clear();
+    }
+
+    /// Waits until all that earlier sessions brought is synced, so that the grant's receipt is their last word.
+    fn begin_session_if_ready(&mut self) {
+        if self.ledger.is_settled()
+            && let Some(claim) = self.gate.admit()
+        {
+            self.keeper.set_session(Some(claim.challenge));
+            self.link = Some(Link { claim, assembly: Assembly::default(), has_sent_checkpoint: false, far_stop: None });
+        }
+    }
+
+    fn handle_committed(&mut self, commit: Commit) {
+        match commit {
+            Commit::Term(term) => self.gate.note_synced(term),
+            Commit::Adopt { checkpoint, .. } => {
+                self.keeper.note_adopted(checkpoint.mark.position);
+                self.ledger.note_adopted(checkpoint, &self.identity.key);
+            }
+            Commit::Append(records) => {
+                self.keeper.note_appended(records.iter().map(|record| record.body.len()).sum());
+                self.ledger.note_synced(records.len(), &self.identity.key);
+            }
+        }
+        self.begin_session_if_ready();
+    }
+
+    fn grant(&self) -> Option<Grant> {
+        let Claim { challenge: session, turn, .. } = self.link.as_ref()?.claim;
+        Some(Grant {
+            session,
+            turn,
+            receipt: self.ledger.receipt().cloned(),
+            reach: self.ledger.reach(),
+            confirmed: self.keeper.confirmed,
+            stop: self.own_stop(),
+            shelf: self.keeper.shelf(),
+        })
+    }
+}
+
+impl Endpoint for Receiver {
+    fn handle_item(&mut self, _: Instant, item: Bytes) {
+        if self.own_stop().is_none() && Item::decode(&item).is_ok_and(|item| self.take_item(item).is_err()) {
+            self.end_session();
+        }
+    }
+
+    fn handle_status(&mut self, _: Instant, status: Bytes) {
+        let Ok(SenderStatus { claim, standing }) = decode(&status) else { return };
+        if claim.is_some_and(|claim| self.gate.promise(claim)) {
+            self.end_session();
+            self.begin_session_if_ready();
+        } else if let Some(standing) = standing {
+            self.handle_standing(standing);
+        }
+    }
+
+    fn handle_done(&mut self, now: Instant, done: Done) {
+        match done.0 {
+            Outcome::Chore(result, inventory) => self.keeper.handle_done(result, inventory, &mut self.outbox),
+            Outcome::Commit(result) => {
+                self.commits.end(now, result).into_iter().for_each(|commit| self.handle_committed(commit));
+            }
+        }
+    }
+
+    fn handle_timeout(&mut self, now: Instant) {
+        self.commits.handle_timeout(now);
+        self.keeper.handle_timeout(now);
+    }
+
+    fn poll_job(&mut self, now: Instant, lane: Lane) -> Option<Job> {
+        match lane {
+            Lane::Commit if self.commits.is_free() => {
+                let commit = self.gate.unsynced_term().map(Commit::Term).or_else(|| self.ledger.unsynced())?;
+                Some(self.commits.begin(commit))
+            }
+            Lane::Commit => None,
+            Lane::Background => self.keeper.poll_job(now, self.ledger.synced()),
+        }
+    }
+
+    fn poll_port(&mut self) -> Option<PortCall> {
+        self.outbox.pop().or_else(|| self.outbox.publish(&self.gate.status(self.grant())?))
+    }
+
+    fn poll_timeout(&self) -> Option<Instant> {
+        [self.commits.retry_at(), self.keeper.poll_timeout()].into_iter().flatten().min()
+    }
+
+    fn report(&self) -> Report {
+        let synced = self.ledger.synced();
+        let report = Report {
+            stream: synced.map(|synced| synced.stream.to_string()),
+            epoch: self.gate.epoch(),
+            sessions: self.gate.sessions(),
+            synced_through: self.ledger.position(),
+            saved_through: self.ledger.position(),
+            confirmed_through: Some(self.keeper.confirmed).filter(|&position| position < u64::MAX),
+            producers: synced.map_or(0, |synced| synced.counts.producers()),
+            ..self.keeper.report()
+        };
+        report.in_state(self.stop(), self.commits.failure(), self.is_caught_up())
+    }
+}

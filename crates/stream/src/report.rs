@@ -1,0 +1,81 @@
+//! What an operator sees of one endpoint.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use scree_log::Spans;
+use serde::Serialize;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Report {
+    pub state: State,
+    #[serde(skip)]
+    pub stop: Option<Stop>,
+    /// Why it is not running, or else the latest failure of background work.
+    pub detail: Option<String>,
+    pub stream: Option<String>,
+    /// Rises with each start of a sender.
+    pub epoch: u64,
+    /// How many handshakes this process has completed.
+    pub sessions: u64,
+    /// The last position on this end's disk.
+    pub synced_through: u64,
+    pub saved_through: u64,
+    /// Every named reader has confirmed this position. Absent if there are none.
+    pub confirmed_through: Option<u64>,
+    pub producers: usize,
+    pub log_bytes: u64,
+    /// One end or both have pruned up to here.
+    pub pruned_through: u64,
+    /// Saved positions that this end lacks, and is refilling unless they are lost.
+    pub missing: Spans,
+    /// Saved positions that both ends lack.
+    pub lost: Spans,
+    /// Some saved data would not survive the loss of one disk, or the far end has not been heard to deny that.
+    pub only_one_copy: bool,
+    pub refilled_bytes: u64,
+}
+
+impl Report {
+    /// Sets the state, from the gravest thing that is true.
+    pub(crate) fn in_state(self, stop: Option<Stop>, failure: Option<&str>, caught_up: bool) -> Report {
+        let (state, detail) = match (stop, failure) {
+            (Some(stop), _) => (State::Stopped, Some(stop.to_string())),
+            (None, Some(failure)) => (State::StorageFailed, Some(failure.to_owned())),
+            (None, None) => (if caught_up { State::Running } else { State::CatchingUp }, self.detail),
+        };
+        Report { state, stop, detail, ..self }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum State {
+    /// It has yet to compare its disk with the far end's, or to make up the difference.
+    #[default]
+    CatchingUp,
+    Running,
+    /// It goes on trying, and resumes by itself.
+    StorageFailed,
+    Stopped,
+}
+
+/// Why carrying on could give a wrong answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
+pub enum Stop {
+    #[error("another sender has taken over this stream; to make this one take it back, empty its data folder")]
+    Fenced,
+    #[error("both data folders are empty, so where the stream stood is unknown; restore one of them")]
+    BothEmpty,
+    #[error("the two data folders belong to different streams")]
+    OtherStream,
+    #[error("the two logs hold different histories at or before position {position}")]
+    Forked { position: u64 },
+    #[error("the receiver once held up to position {last}, but {first} is damaged there and the sender lacks it")]
+    Lost { first: u64, last: u64 },
+    #[error(
+        "the sender's log is damaged within positions {first} to {last}, which the receiver lacks; \
+         to give them up, so that producers resend, empty the sender's data folder"
+    )]
+    Damaged { first: u64, last: u64 },
+    #[error("a reader has confirmed position {confirmed}, but both logs end at {head}")]
+    ReaderAhead { confirmed: u64, head: u64 },
+}

@@ -1,0 +1,109 @@
+//! The batches that are not yet saved, and the state of the stream before them.
+
+use std::collections::VecDeque;
+
+use scree_base::Verified;
+use scree_log::Record;
+
+use super::reconcile::History;
+use crate::batch::{Batch, chain, commit_group};
+use crate::checkpoint::Checkpoint;
+use crate::limits::IN_FLIGHT_BYTES_MAX;
+use crate::{ProducerId, Receipt};
+
+/// Each batch is synced, then sent, then saved. The window bounds how many there are.
+pub struct Backlog {
+    saved: Option<Checkpoint>,
+    batches: VecDeque<Batch>,
+    bytes: usize,
+    /// How many of `batches` are synced, and how many of those were sent in this session.
+    synced: usize,
+    sent: usize,
+    sent_bytes: usize,
+    reach: u64,
+}
+
+impl Backlog {
+    pub fn new(saved: Option<Checkpoint>, batches: Vec<Batch>, reach: u64) -> Backlog {
+        let (bytes, synced) = (batches.iter().map(|batch| batch.bytes.len()).sum(), batches.len());
+        Backlog { saved, batches: batches.into(), bytes, synced, sent: 0, sent_bytes: 0, reach }
+    }
+
+    pub fn push(&mut self, batch: Batch) {
+        self.bytes += batch.bytes.len();
+        self.batches.push_back(batch);
+    }
+
+    /// The next commit, if there is anything to write.
+    pub fn unsynced(&self) -> Option<Vec<Record>> {
+        Some(commit_group(self.batches.range(self.synced..))).filter(|records| !records.is_empty())
+    }
+
+    pub fn note_synced(&mut self, count: usize) -> impl Iterator<Item = &Batch> {
+        self.synced += count;
+        self.batches.range(self.synced - count..self.synced)
+    }
+
+    pub fn next_to_send(&mut self) -> Option<&Batch> {
+        let batch =
+            self.batches.range(self.sent..self.synced).next().filter(|_| self.sent_bytes < IN_FLIGHT_BYTES_MAX)?;
+        self.sent += 1;
+        self.sent_bytes += batch.bytes.len();
+        Some(batch)
+    }
+
+    pub fn rewind(&mut self) {
+        (self.sent, self.sent_bytes) = (0, 0);
+    }
+
+    /// Gives the batches that the receipt newly covers, or `None` if it is not for this history.
+    pub fn save(&mut self, receipt: &Verified<Receipt>) -> Option<Vec<Batch>> {
+        let saved = self.saved.as_mut()?;
+        let count = self.batches.partition_point(|batch| batch.end.position <= receipt.mark.position);
+        let mark = count.checked_sub(1).map_or(saved.mark, |last| self.batches[last].end);
+        if **receipt != (Receipt { stream: saved.stream, mark }) || count > self.synced {
+            return None;
+        }
+        let batches: Vec<Batch> = self.batches.drain(..count).collect();
+        batches.iter().for_each(|batch| saved.advance(batch));
+        let bytes: usize = batches.iter().map(|batch| batch.bytes.len()).sum();
+        (self.bytes, self.synced) = (self.bytes - bytes, self.synced - count);
+        (self.sent, self.sent_bytes) = (self.sent.saturating_sub(count), self.sent_bytes.saturating_sub(bytes));
+        Some(batches)
+    }
+
+    /// Keeps only the batches that follow on from the checkpoint.
+    pub fn adopt(&mut self, checkpoint: Checkpoint) {
+        let batches = chain(self.batches.make_contiguous(), checkpoint.mark).cloned().collect();
+        *self = Backlog::new(Some(checkpoint), batches, 0);
+    }
+
+    pub fn history(&mut self) -> History<'_> {
+        let saved = self.saved.as_ref().map(Checkpoint::receipt);
+        History { saved, batches: &self.batches.make_contiguous()[..self.synced], reach: self.reach }
+    }
+
+    pub fn saved(&self) -> Option<&Checkpoint> {
+        self.saved.as_ref()
+    }
+
+    pub fn saved_seq(&self, producer: ProducerId) -> u64 {
+        self.saved.as_ref().map_or(0, |saved| saved.counts.get(producer))
+    }
+
+    pub fn saved_position(&self) -> u64 {
+        self.saved.as_ref().map_or(0, |saved| saved.mark.position)
+    }
+
+    pub fn synced_position(&self) -> u64 {
+        self.batches.range(..self.synced).next_back().map_or(self.saved_position(), |batch| batch.end.position)
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.batches.is_empty()
+    }
+}

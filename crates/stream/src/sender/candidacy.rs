@@ -1,0 +1,102 @@
+//! The sender's half of the handshake: winning the stream, keeping it, and losing it for good.
+
+use scree_base::Life;
+
+use crate::job::Term;
+use crate::wire::{Ballot, Claim, Grant, ReceiverStatus, Session};
+
+pub struct Candidacy {
+    life: Life,
+    term: Term,
+    /// A bid is on disk before it is made, so that ballots rise as long as either end's disk is current.
+    synced: Term,
+    /// The sessions won in this life. Only a life that has won none may raise its bid.
+    turn: u64,
+    /// The receiver's, as last heard. It may be a replay, in which case claiming it does nothing.
+    challenge: Option<Session>,
+    /// The last status heard was not of the current session.
+    is_out_of_step: bool,
+    is_stalled: bool,
+}
+
+pub enum Heard {
+    /// It answers this very claim, so it was written after this life began and after all others were shut out.
+    NewSession(Grant),
+    SameSession(Grant),
+    Fenced,
+    Nothing,
+}
+
+impl Candidacy {
+    pub fn new(life: Life, term: Term) -> Candidacy {
+        Candidacy { life, term, synced: term, turn: 0, challenge: None, is_out_of_step: true, is_stalled: false }
+    }
+
+    pub fn hear(&mut self, status: ReceiverStatus, session: Option<Session>) -> Heard {
+        if self.term.fenced {
+            return Heard::Nothing;
+        }
+        (self.challenge, self.is_out_of_step) = (Some(status.challenge), true);
+        let ballot = self.own_ballot();
+        if ballot.is_none() || status.promised > ballot {
+            return self.handle_outbid(status.promised);
+        }
+        match status.grant.filter(|_| status.promised == ballot) {
+            Some(grant) if Some(grant.session) == session => {
+                self.is_out_of_step = false;
+                Heard::SameSession(grant)
+            }
+            Some(grant) if grant.turn == self.turn => Heard::NewSession(grant),
+            _ => Heard::Nothing,
+        }
+    }
+
+    pub fn note_won(&mut self) {
+        self.turn += 1;
+        (self.is_out_of_step, self.is_stalled) = (false, false);
+    }
+
+    /// A stalled sender asks for a new session, and stays in the old one until it has that.
+    pub fn set_stalled(&mut self, is_stalled: bool) {
+        self.is_stalled = is_stalled;
+    }
+
+    pub fn claim(&self) -> Option<Claim> {
+        let is_wanted = (self.is_out_of_step || self.is_stalled) && !self.term.fenced && self.term == self.synced;
+        Some(Claim { ballot: self.own_ballot()?, challenge: self.challenge?, turn: self.turn }).filter(|_| is_wanted)
+    }
+
+    pub fn unsynced_term(&self) -> Option<Term> {
+        (self.term != self.synced).then_some(self.term)
+    }
+
+    pub fn note_synced(&mut self, term: Term) {
+        self.synced = term;
+    }
+
+    pub fn is_fenced(&self) -> bool {
+        self.term.fenced
+    }
+
+    pub fn epoch(&self) -> u64 {
+        self.term.ballot.map_or(0, |ballot| ballot.epoch)
+    }
+
+    pub fn turn(&self) -> u64 {
+        self.turn
+    }
+
+    fn own_ballot(&self) -> Option<Ballot> {
+        self.term.ballot.filter(|ballot| ballot.life == self.life)
+    }
+
+    fn handle_outbid(&mut self, promised: Option<Ballot>) -> Heard {
+        if self.turn > 0 {
+            self.term.fenced = true;
+            return Heard::Fenced;
+        }
+        let highest = promised.map_or(0, |ballot| ballot.epoch).max(self.epoch());
+        self.term.ballot = Some(Ballot { epoch: highest.saturating_add(1), life: self.life });
+        Heard::Nothing
+    }
+}

@@ -1,0 +1,175 @@
+//! The sender's course through one session: compare the logs, make up the difference, then stream.
+
+use scree_base::{BadSignature, Verified};
+
+use super::Sender;
+use super::backlog::Backlog;
+use super::intake::Intake;
+use super::reconcile::{Plan, reconcile};
+use crate::checkpoint::{Assembly, Broken, Checkpoint};
+use crate::receipt::self_contained;
+use crate::wire::{Grant, Kind, Piece, Session, Shelf, Standing, Verdict};
+use crate::{Receipt, Stop};
+
+pub struct Link {
+    pub session: Session,
+    /// The highest of this session. `None` while the receiver's disk is empty.
+    receipt: Option<Verified<Receipt>>,
+    far_reach: u64,
+    phase: Phase,
+}
+
+enum Phase {
+    /// Until an adoption has reached the disk.
+    Undecided,
+    Fetching {
+        assembly: Assembly,
+        cut_after: Option<u64>,
+    },
+    Open {
+        head: u64,
+    },
+    Stopped(Stop),
+}
+
+pub struct Adoption {
+    pub checkpoint: Checkpoint,
+    pub cut_after: Option<u64>,
+}
+
+impl Link {
+    pub fn stop(&self) -> Option<Stop> {
+        if let Phase::Stopped(stop) = self.phase { Some(stop) } else { None }
+    }
+
+    pub fn standing(&self, stop: Option<Stop>, shelf: Shelf) -> Option<Standing> {
+        let verdict = match self.phase {
+            Phase::Undecided => return None,
+            Phase::Fetching { .. } => Verdict::Behind,
+            Phase::Open { head } => stop.map_or(Verdict::Open { head }, Verdict::Stopped),
+            Phase::Stopped(stop) => Verdict::Stopped(stop),
+        };
+        Some(Standing { session: self.session, verdict, shelf })
+    }
+
+    /// Whether items are under way, whose loss only a new session would make good.
+    pub fn is_waiting(&self, backlog: &Backlog) -> bool {
+        match self.phase {
+            Phase::Fetching { .. } => true,
+            Phase::Open { .. } => self.position() < Some(backlog.synced_position()),
+            Phase::Undecided | Phase::Stopped(_) => false,
+        }
+    }
+
+    fn position(&self) -> Option<u64> {
+        self.receipt.as_ref().map(|receipt| receipt.mark.position)
+    }
+}
+
+impl Sender {
+    pub(super) fn begin_session(&mut self, grant: Grant) {
+        let Ok(receipt) = self.verify(&grant) else { return };
+        self.candidacy.note_won();
+        self.patience.restart();
+        self.outbox.clear();
+        self.backlog.rewind();
+        self.keeper.set_session(Some(grant.session));
+        self.link = Some(Link { session: grant.session, receipt, far_reach: grant.reach, phase: Phase::Undecided });
+        self.decide();
+        self.handle_grant(grant);
+    }
+
+    pub(super) fn handle_grant(&mut self, grant: Grant) {
+        let Some(link) = &mut self.link else { return };
+        self.keeper.confirmed = grant.confirmed;
+        self.keeper.handle_shelf(grant.shelf);
+        if let Some(stop) = grant.stop {
+            link.phase = Phase::Stopped(stop);
+        }
+        let is_news = grant.receipt.as_ref().map(|receipt| receipt.unverified().mark.position) > link.position();
+        if is_news
+            && matches!(link.phase, Phase::Open { .. })
+            && let Ok(receipt) = self.verify(&grant)
+        {
+            self.link.as_mut().expect("it was there above").receipt = receipt;
+            self.note_progress();
+            self.apply_receipt();
+        }
+    }
+
+    pub(super) fn handle_piece(&mut self, piece: Piece, body: &[u8]) {
+        let Some(Link { phase, receipt: Some(receipt), .. }) = &mut self.link else { return };
+        let Phase::Fetching { assembly, cut_after } = phase else { return };
+        match assembly.add(piece, body, self.identity.far_key()) {
+            Ok(None) => self.patience.note_progress(),
+            Ok(Some(checkpoint)) if checkpoint.receipt() == **receipt => {
+                self.adoption = Some(Adoption { checkpoint, cut_after: *cut_after });
+                *phase = Phase::Undecided;
+                self.note_progress();
+            }
+            Ok(Some(_)) | Err(Broken) => self.candidacy.set_stalled(true),
+        }
+    }
+
+    pub(super) fn handle_adopted(&mut self, checkpoint: Checkpoint) {
+        self.adoption = None;
+        self.keeper.note_adopted(checkpoint.mark.position);
+        self.backlog.adopt(checkpoint);
+        self.decide();
+    }
+
+    pub(super) fn send_batches(&mut self) {
+        let Some(Link { session, phase: Phase::Open { .. }, .. }) = self.link else { return };
+        while let Some(batch) = self.backlog.next_to_send() {
+            self.outbox.send(session, Kind::Batch, &batch.bytes, batch.payload_bytes);
+        }
+    }
+
+    fn verify(&self, grant: &Grant) -> Result<Option<Verified<Receipt>>, BadSignature> {
+        grant.receipt.clone().map(|receipt| receipt.verify(self.identity.far_key())).transpose()
+    }
+
+    fn note_progress(&mut self) {
+        self.patience.note_progress();
+        self.candidacy.set_stalled(false);
+    }
+
+    fn decide(&mut self) {
+        let is_undecided = |link: &&mut Link| matches!(link.phase, Phase::Undecided) && self.adoption.is_none();
+        let Some(link) = self.link.as_mut().filter(is_undecided) else { return };
+        let plan = reconcile(self.backlog.history(), link.receipt.as_deref().copied(), link.far_reach);
+        link.phase = match plan {
+            // This process has given answers, and must not take them back.
+            Ok(Plan::Adopt { .. }) if self.intake.is_some() => {
+                Phase::Stopped(Stop::Forked { position: link.position().unwrap_or(0) })
+            }
+            Ok(Plan::Adopt { cut_after }) => Phase::Fetching { assembly: Assembly::default(), cut_after },
+            Ok(Plan::Resume | Plan::Offer) => Phase::Open { head: self.backlog.synced_position() },
+            Err(stop) => Phase::Stopped(stop),
+        };
+        if let (Ok(Plan::Offer), Some(saved)) = (plan, self.backlog.saved()) {
+            saved.send(&self.identity.key, link.session, &mut self.outbox);
+        }
+        if let Phase::Open { .. } = link.phase {
+            self.keeper.open_exchange();
+            self.apply_receipt();
+        }
+    }
+
+    /// The only place where messages become saved.
+    fn apply_receipt(&mut self) {
+        let Some(Link { receipt: Some(receipt), phase, .. }) = &mut self.link else { return };
+        if self.backlog.saved().is_some_and(|saved| receipt.mark.position < saved.mark.position) {
+            return;
+        }
+        let Some(saved) = self.backlog.save(receipt) else {
+            return *phase = Phase::Stopped(Stop::Forked { position: receipt.mark.position });
+        };
+        let proof = self_contained(&self.identity.certificate, receipt);
+        match &mut self.intake {
+            Some(intake) => intake.note_saved(&saved, proof),
+            None if self.backlog.is_empty() => self.intake = Some(Intake::new(&self.settings, receipt.mark, proof)),
+            None => {}
+        }
+    }
+}

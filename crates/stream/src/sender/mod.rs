@@ -1,0 +1,222 @@
+//! The end that accepts messages.
+
+mod backlog;
+mod candidacy;
+mod intake;
+mod link;
+mod reconcile;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha20Rng;
+use scree_base::{Charter, Instant, Life, NodeId, SecretKey, Verified, decode};
+use scree_log::Disk;
+
+use self::backlog::Backlog;
+use self::candidacy::{Candidacy, Heard};
+use self::intake::Intake;
+pub use self::intake::{Answer, Reason, Refusal};
+use self::link::Link;
+use crate::identity::Identity;
+use crate::job::{Commit, Commits, Outcome};
+use crate::keeper::Keeper;
+use crate::outbox::Outbox;
+use crate::patience::Patience;
+use crate::wire::{Item, Kind, SenderStatus};
+use crate::{Done, Endpoint, Job, Lane, OpenError, PortCall, ProducerId, Report, Settings, Stop, Store};
+
+/// Drive it as an [`Endpoint`], and drain [`Sender::poll_answer`] along with the port's calls.
+///
+/// A message is answered as accepted, and goes to the port, only once its commit is done.
+pub struct Sender {
+    identity: Identity,
+    settings: Settings,
+    candidacy: Candidacy,
+    link: Option<Link>,
+    backlog: Backlog,
+    /// Begins once all that the disk held at the start is saved. Until then no producer's counts are certain.
+    intake: Option<Intake>,
+    /// The receiver's checkpoint, on its way to disk, and where to cut the log.
+    adoption: Option<link::Adoption>,
+    commits: Commits,
+    keeper: Keeper,
+    patience: Patience,
+    outbox: Outbox,
+}
+
+impl Sender {
+    /// Blocks while it reads the recent part of the log. `seed` must be fresh randomness at each start.
+    pub fn open(
+        disk: Arc<dyn Disk>,
+        charter: &Verified<Charter>,
+        key: SecretKey,
+        settings: Settings,
+        seed: [u8; 32],
+    ) -> Result<(Sender, Store), OpenError> {
+        let identity = Identity::new(NodeId::SENDER, charter, key)?;
+        let mut rng = ChaCha20Rng::from_seed(seed);
+        let (store, recovered) = Store::open(disk, &settings, rng.random())?;
+        let sender = Sender {
+            identity,
+            settings,
+            candidacy: Candidacy::new(Life::draw(&mut rng), recovered.term),
+            link: None,
+            backlog: Backlog::new(recovered.checkpoint, recovered.batches, recovered.reach),
+            intake: None,
+            adoption: None,
+            commits: Commits::default(),
+            keeper: Keeper::new(recovered.retention),
+            patience: Patience::default(),
+            outbox: Outbox::default(),
+        };
+        Ok((sender, store))
+    }
+
+    /// Gives an answer at once unless new messages were taken. Theirs comes from [`Sender::poll_answer`].
+    pub fn handle_submit(&mut self, producer: &str, first_seq: u64, payloads: &[impl AsRef<[u8]>]) -> Option<Answer> {
+        let failure = self.commits.failure();
+        match (self.stop(), &mut self.intake) {
+            (Some(stop), _) => Some(Answer::without_counts(Reason::Stopped, stop.to_string())),
+            (None, Some(intake)) => intake.submit(&mut self.backlog, failure, producer, first_seq, payloads),
+            (None, None) => {
+                let detail = failure.unwrap_or("the sender is comparing its log with the receiver's");
+                Some(Answer::without_counts(Reason::CatchingUp, detail.to_owned()))
+            }
+        }
+    }
+
+    /// A producer whose counts have moved, or whose messages the disk has failed to take.
+    pub fn poll_answer(&mut self) -> Option<(ProducerId, Answer)> {
+        let stop = self.stop();
+        let (producer, answer) = self.intake.as_mut()?.poll_answer(&self.backlog, self.commits.failure())?;
+        Some((producer, stop.map_or(answer, |stop| Answer::without_counts(Reason::Stopped, stop.to_string()))))
+    }
+
+    fn stop(&self) -> Option<Stop> {
+        let fenced = self.candidacy.is_fenced().then_some(Stop::Fenced);
+        fenced.or(self.keeper.stop()).or_else(|| self.link.as_ref()?.stop())
+    }
+
+    fn next_commit(&mut self) -> Option<Commit> {
+        if let Some(term) = self.candidacy.unsynced_term() {
+            return Some(Commit::Term(term));
+        }
+        if let Some(adoption) = &self.adoption {
+            return Some(Commit::Adopt { checkpoint: adoption.checkpoint.clone(), cut_after: adoption.cut_after });
+        }
+        if self.candidacy.is_fenced() {
+            return None;
+        }
+        self.intake.as_mut()?.seal(&mut self.backlog);
+        self.backlog.unsynced().map(Commit::Append)
+    }
+
+    fn handle_committed(&mut self, commit: Commit) {
+        match commit {
+            Commit::Term(term) => self.candidacy.note_synced(term),
+            Commit::Adopt { checkpoint, .. } => self.handle_adopted(checkpoint),
+            Commit::Append(records) => {
+                for batch in self.backlog.note_synced(records.len()) {
+                    self.keeper.note_appended(batch.bytes.len());
+                    self.intake.iter_mut().for_each(|intake| intake.note_accepted(batch));
+                }
+            }
+        }
+    }
+
+    /// Ends every input: sends what may be sent, and keeps an eye on what is awaited.
+    fn settle(&mut self, now: Instant) {
+        if self.stop().is_some() {
+            self.keeper.set_session(None);
+            return self.patience.watch(now, false);
+        }
+        self.send_batches();
+        self.patience.watch(now, self.link.as_ref().is_some_and(|link| link.is_waiting(&self.backlog)));
+    }
+
+    fn handle_fenced(&mut self) {
+        self.link = None;
+        self.outbox.clear();
+        self.intake.iter_mut().for_each(Intake::alert_all);
+    }
+}
+
+impl Endpoint for Sender {
+    fn handle_item(&mut self, now: Instant, item: Bytes) {
+        let Ok(Item { session, kind, body }) = Item::decode(&item) else { return };
+        match kind {
+            _ if self.link.as_ref().is_none_or(|link| link.session != session) => {}
+            Kind::Piece(piece) => self.handle_piece(piece, &body),
+            Kind::Refill(refill) => self.keeper.handle_refill(refill, body),
+            Kind::Batch => {}
+        }
+        self.settle(now);
+    }
+
+    fn handle_status(&mut self, now: Instant, status: Bytes) {
+        let Ok(status) = decode(&status) else { return };
+        match self.candidacy.hear(status, self.link.as_ref().map(|link| link.session)) {
+            Heard::NewSession(grant) => self.begin_session(grant),
+            Heard::SameSession(grant) => self.handle_grant(grant),
+            Heard::Fenced => self.handle_fenced(),
+            Heard::Nothing => {}
+        }
+        self.settle(now);
+    }
+
+    fn handle_done(&mut self, now: Instant, done: Done) {
+        match done.0 {
+            Outcome::Chore(result, inventory) => self.keeper.handle_done(result, inventory, &mut self.outbox),
+            Outcome::Commit(result) => match self.commits.end(now, result) {
+                Some(commit) => self.handle_committed(commit),
+                None => self.intake.iter_mut().for_each(Intake::alert_all),
+            },
+        }
+        self.settle(now);
+    }
+
+    fn handle_timeout(&mut self, now: Instant) {
+        self.commits.handle_timeout(now);
+        self.keeper.handle_timeout(now);
+        if self.patience.has_run_out(now) {
+            self.candidacy.set_stalled(true);
+        }
+        self.settle(now);
+    }
+
+    fn poll_job(&mut self, now: Instant, lane: Lane) -> Option<Job> {
+        match lane {
+            Lane::Commit if self.commits.is_free() => self.next_commit().map(|commit| self.commits.begin(commit)),
+            Lane::Commit => None,
+            Lane::Background => self.keeper.poll_job(now, self.backlog.saved()),
+        }
+    }
+
+    fn poll_port(&mut self) -> Option<PortCall> {
+        self.outbox.pop().or_else(|| {
+            let standing = self.link.as_ref().and_then(|link| link.standing(self.keeper.stop(), self.keeper.shelf()));
+            self.outbox.publish(&SenderStatus { claim: self.candidacy.claim(), standing })
+        })
+    }
+
+    fn poll_timeout(&self) -> Option<Instant> {
+        [self.commits.retry_at(), self.keeper.poll_timeout(), self.patience.deadline()].into_iter().flatten().min()
+    }
+
+    fn report(&self) -> Report {
+        let saved = self.backlog.saved();
+        let report = Report {
+            stream: saved.map(|saved| saved.stream.to_string()),
+            epoch: self.candidacy.epoch(),
+            sessions: self.candidacy.turn(),
+            synced_through: self.backlog.synced_position(),
+            saved_through: saved.map_or(0, |saved| saved.mark.position),
+            confirmed_through: Some(self.keeper.confirmed).filter(|&position| position < u64::MAX),
+            producers: saved.map_or(0, |saved| saved.counts.producers()),
+            ..self.keeper.report()
+        };
+        report.in_state(self.stop(), self.commits.failure(), self.intake.is_some())
+    }
+}

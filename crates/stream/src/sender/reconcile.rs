@@ -1,0 +1,67 @@
+//! What to do about the difference between the two logs. Neither end can tell on its own that its disk is old.
+
+use scree_log::{Span, Spans};
+
+use crate::batch::{Batch, chain};
+use crate::{Mark, Receipt, Stop};
+
+/// The sender's log, from its saved mark on.
+#[derive(Clone, Copy)]
+pub struct History<'a> {
+    /// `None` on an empty disk.
+    pub saved: Option<Receipt>,
+    /// Synced and in order, with gaps where the start found damage.
+    pub batches: &'a [Batch],
+    /// The highest position that the start found to have been synced.
+    pub reach: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Plan {
+    /// The receiver stands within the unsaved batches. Send it the rest.
+    Resume,
+    /// The receiver has lost saved data. Send it the checkpoint, then the unsaved batches.
+    Offer,
+    /// The sender cannot work out the counts at the receiver's mark. Take its checkpoint.
+    Adopt { cut_after: Option<u64> },
+}
+
+/// `far` is the receiver's receipt, and `far_reach` the highest position that it knows itself to have had.
+pub fn reconcile(own: History, far: Option<Receipt>, far_reach: u64) -> Result<Plan, Stop> {
+    let (start, plan) = match (own.saved, far) {
+        (None, None) => return Err(Stop::BothEmpty),
+        (None, Some(far)) => (far.mark, Plan::Adopt { cut_after: None }),
+        (Some(saved), None) => (saved.mark, Plan::Offer),
+        (Some(saved), Some(far)) if saved.stream != far.stream => return Err(Stop::OtherStream),
+        (Some(saved), Some(far)) if far.mark.position < saved.mark.position => (saved.mark, Plan::Offer),
+        (Some(saved), Some(far)) => (far.mark, own.plan_to_reach(saved.mark, far.mark)?),
+    };
+    let end = own.chain(start).last().unwrap_or(start).position;
+    if far_reach > end {
+        return Err(Stop::Lost { first: end + 1, last: far_reach });
+    }
+    let held: Spans = own.batches.iter().map(Batch::span).collect();
+    let damage = held.gaps_in(Span::new(start.position + 1, own.reach));
+    match (damage.iter().next(), damage.iter().next_back()) {
+        (Some(first), Some(last)) => Err(Stop::Damaged { first: first.first, last: last.last }),
+        _ => Ok(plan),
+    }
+}
+
+impl History<'_> {
+    fn plan_to_reach(&self, saved: Mark, far: Mark) -> Result<Plan, Stop> {
+        if far == saved || self.chain(saved).any(|mark| mark == far) {
+            return Ok(Plan::Resume);
+        }
+        if far.position == saved.position {
+            return Err(Stop::Forked { position: far.position });
+        }
+        // Unless they lead to the receiver's mark, the unsaved batches may be ones that a later life has replaced.
+        let is_same_history = self.batches.iter().any(|batch| batch.before == far || batch.end == far);
+        Ok(Plan::Adopt { cut_after: (!is_same_history).then_some(saved.position) })
+    }
+
+    fn chain(&self, start: Mark) -> impl Iterator<Item = Mark> {
+        chain(self.batches, start).map(|batch| batch.end)
+    }
+}

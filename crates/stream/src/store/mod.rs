@@ -1,0 +1,169 @@
+//! The blocking half of an endpoint. It decides nothing: it runs jobs against a disk.
+
+mod chores;
+mod kept;
+
+use std::io;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha20Rng;
+use scree_base::NodeId;
+use scree_log::{Appender, Cursor, Disk, Log};
+
+use self::chores::Chores;
+use self::kept::Kept;
+use crate::batch::Batch;
+use crate::checkpoint::Checkpoint;
+use crate::job::{Commit, Outcome, Retention, Task, Term};
+use crate::{Done, Job, Reader, Settings, StreamId};
+
+/// One endpoint's data folder. Clones are handles to it, for the threads of the two lanes and for readers.
+#[derive(Clone)]
+pub struct Store(Arc<Shared>);
+
+struct Shared {
+    log: Log,
+    head: Mutex<Appender>,
+    term: Mutex<Kept<Term>>,
+    checkpoint: Mutex<Kept<Checkpoint>>,
+    chores: Mutex<Chores>,
+    awaited: AtomicU64,
+}
+
+/// What a start finds. All of it is synced.
+pub struct Recovered {
+    pub term: Term,
+    pub retention: Retention,
+    /// `None` on an empty disk.
+    pub checkpoint: Option<Checkpoint>,
+    /// The intact batches after the checkpoint, in order. Damage leaves gaps between them.
+    pub batches: Vec<Batch>,
+    /// The highest position that was ever synced.
+    pub reach: u64,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    #[error("the key and the charter are not the {0}'s")]
+    WrongKey(NodeId),
+    #[error("the data folder already holds a stream")]
+    AlreadyFounded,
+    #[error("the data folder has a log but no checkpoint; empty it to refill from the other end")]
+    NoCheckpoint,
+    #[error("the data folder cannot be used: {0}")]
+    Disk(#[from] io::Error),
+}
+
+/// Starts a new stream in the two endpoints' folders. Nothing else ever does, so that two lost disks cannot pass
+/// for a fresh start.
+pub fn found(disks: [Arc<dyn Disk>; 2], seed: [u8; 32]) -> Result<(), OpenError> {
+    let origin = Checkpoint::origin(StreamId(ChaCha20Rng::from_seed(seed).random()));
+    let [first, second] = disks.map(|disk| Kept::<Checkpoint>::open(disk, "checkpoint"));
+    let mut folders = [first?, second?];
+    if folders.iter().any(|kept| kept.get().is_some()) {
+        return Err(OpenError::AlreadyFounded);
+    }
+    Ok(folders.iter_mut().try_for_each(|kept| kept.set(origin.clone()))?)
+}
+
+impl Store {
+    /// Blocks until the job is done or has failed.
+    pub fn run(&self, job: Job) -> Done {
+        Done(match job.0 {
+            Task::Commit(commit) => Outcome::Commit(self.commit(&commit).map(|()| commit)),
+            Task::Chore(chore) => {
+                let mut chores = lock(&self.0.chores);
+                Outcome::Chore(chores.run(self, chore), chores.inventory(self))
+            }
+        })
+    }
+
+    /// Position 0 is taken for 1.
+    pub fn reader(&self, from_position: u64, allow_behind: bool) -> Reader {
+        Reader::new(self.clone(), from_position.max(1), allow_behind)
+    }
+
+    pub(crate) fn open(
+        disk: Arc<dyn Disk>,
+        settings: &Settings,
+        seed: [u8; 32],
+    ) -> Result<(Store, Recovered), OpenError> {
+        let log = Log::open(disk.clone(), settings.segment_bytes, seed)?;
+        let term = Kept::<Term>::open(disk.clone(), "term")?;
+        let checkpoint = Kept::<Checkpoint>::open(disk.clone(), "checkpoint")?;
+        let retention = Kept::<Retention>::open(disk, "retention")?;
+        let batches = match checkpoint.get() {
+            Some(checkpoint) => batches_after(&log, checkpoint.mark.position)?,
+            None if log.reach() > 0 => return Err(OpenError::NoCheckpoint),
+            None => Vec::new(),
+        };
+        let recovered = Recovered {
+            term: term.get().copied().unwrap_or_default(),
+            retention: retention.get().cloned().unwrap_or_default(),
+            checkpoint: checkpoint.get().cloned(),
+            batches,
+            reach: log.reach(),
+        };
+        let shared = Shared {
+            head: Appender::urgent(&log).into(),
+            term: term.into(),
+            checkpoint: checkpoint.into(),
+            chores: Chores::new(&log, settings.clone(), retention).into(),
+            awaited: AtomicU64::new(0),
+            log,
+        };
+        Ok((Store(Arc::new(shared)), recovered))
+    }
+
+    pub(crate) fn log(&self) -> &Log {
+        &self.0.log
+    }
+
+    /// Has the refill turn to `position` next.
+    pub(crate) fn note_awaited(&self, position: u64) {
+        self.0.awaited.fetch_max(position, Ordering::Relaxed);
+    }
+
+    fn commit(&self, commit: &Commit) -> io::Result<()> {
+        match commit {
+            Commit::Term(term) => lock(&self.0.term).set(*term),
+            Commit::Append(records) => lock(&self.0.head).append(records),
+            Commit::Adopt { checkpoint, cut_after } => {
+                cut_after.map_or(Ok(()), |position| self.0.log.cut_after(position))?;
+                self.keep_checkpoint(checkpoint)
+            }
+        }
+    }
+
+    /// Both lanes write checkpoints, and the one that comes second may have the older.
+    fn keep_checkpoint(&self, checkpoint: &Checkpoint) -> io::Result<()> {
+        let mut kept = lock(&self.0.checkpoint);
+        let is_newer = kept.get().is_none_or(|old| old.mark.position < checkpoint.mark.position);
+        if is_newer { kept.set(checkpoint.clone()) } else { Ok(()) }
+    }
+
+    fn checkpoint_position(&self) -> u64 {
+        lock(&self.0.checkpoint).get().map_or(0, |checkpoint| checkpoint.mark.position)
+    }
+}
+
+fn batches_after(log: &Log, position: u64) -> io::Result<Vec<Batch>> {
+    let (mut cursor, mut batches) = (Cursor::new(log, position + 1), Vec::new());
+    while let Some(held) = log.held().at_or_after(cursor.position()) {
+        cursor.seek(held.first.max(cursor.position()));
+        while let Some(record) = cursor.read()? {
+            batches.push(Batch::parse(record.body).map_err(invalid)?);
+        }
+    }
+    Ok(batches)
+}
+
+pub fn invalid(error: scree_base::Malformed) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, error)
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("a thread panicked while it held the store")
+}

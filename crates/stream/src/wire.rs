@@ -1,0 +1,140 @@
+//! What the two ends say to each other: statuses, of which only the newest matters, and items, which all do.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use scree_base::{Life, Malformed, Signed};
+
+use crate::checkpoint::Seal;
+use crate::{Receipt, Stop};
+
+/// A sender's bid for the stream. The receiver serves only the highest that it has seen.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Ballot {
+    pub epoch: u64,
+    pub life: Life,
+}
+
+/// A random number of the receiver's. It is first a challenge, then the name of the session that answered it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Session(pub u128);
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SenderStatus {
+    pub claim: Option<Claim>,
+    pub standing: Option<Standing>,
+}
+
+/// Asks for a new session.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Claim {
+    pub ballot: Ballot,
+    pub challenge: Session,
+    /// How many sessions this life has had. With the ballot's life it is the sender's nonce.
+    pub turn: u64,
+}
+
+/// The sender's side of a session.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Standing {
+    pub session: Session,
+    pub verdict: Verdict,
+    pub shelf: Shelf,
+}
+
+/// What the sender made of the receiver's log beside its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Verdict {
+    /// The sender is behind, and asks for the receiver's checkpoint.
+    Behind,
+    /// The logs agree. No reader can have seen past `head` before this session.
+    Open {
+        head: u64,
+    },
+    Stopped(Stop),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ReceiverStatus {
+    pub promised: Option<Ballot>,
+    pub challenge: Session,
+    /// To the holder of `promised`.
+    pub grant: Option<Grant>,
+}
+
+/// The receiver's side of a session.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Grant {
+    pub session: Session,
+    pub turn: u64,
+    /// `None` on an empty disk.
+    pub receipt: Option<Signed<Receipt>>,
+    /// The highest position that the receiver found at its start. It is past the receipt if damage lies between.
+    pub reach: u64,
+    /// Every named reader has confirmed this position.
+    pub confirmed: u64,
+    pub stop: Option<Stop>,
+    pub shelf: Shelf,
+}
+
+/// What either end says about the saved part of its log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Shelf {
+    /// Nothing up to here is refilled, because one end has pruned it.
+    pub floor: u64,
+    pub has_holes: bool,
+    pub want: Option<Want>,
+}
+
+/// Asks for the batches that cover some positions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Want {
+    /// Rises with each new want.
+    pub id: u64,
+    pub first: u64,
+    pub last: u64,
+    /// How much may be sent for it in all, so far.
+    pub credit_bytes: u64,
+}
+
+/// An item is a session, a kind and a body.
+pub struct Item {
+    pub session: Session,
+    pub kind: Kind,
+    pub body: Bytes,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Kind {
+    /// The body is the next batch of the stream.
+    Batch,
+    /// The body is part of a checkpoint.
+    Piece(Piece),
+    /// The body is a batch that was wanted, or empty if the far end lacks these positions too.
+    Refill(Refill),
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Piece {
+    pub seal: Signed<Seal>,
+    pub offset: u64,
+}
+
+/// Answers for the positions from `first` to `last` of one want.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Refill {
+    pub want: u64,
+    pub first: u64,
+    pub last: u64,
+}
+
+impl Item {
+    pub fn encode(session: Session, kind: Kind, body: &[u8]) -> Bytes {
+        [&scree_base::encode(&(session, kind)), body].concat().into()
+    }
+
+    pub fn decode(bytes: &Bytes) -> Result<Item, Malformed> {
+        let mut rest = &bytes[..];
+        let (session, kind) = BorshDeserialize::deserialize(&mut rest).map_err(|_| Malformed)?;
+        Ok(Item { session, kind, body: bytes.slice_ref(rest) })
+    }
+}
