@@ -33,6 +33,10 @@ pub struct EndpointConfig {
     pub api: SocketAddr,
     pub admin: SocketAddr,
     pub data: PathBuf,
+    #[serde(default)]
+    pub stream: scree_stream::Settings,
+    #[serde(default)]
+    pub mesh: scree_mesh::Settings,
 }
 
 impl Config {

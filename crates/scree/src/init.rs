@@ -28,6 +28,8 @@ pub struct Plan {
     /// The sender's, then the receiver's.
     pub apis: [SocketAddr; 2],
     pub admins: [SocketAddr; 2],
+    pub stream: scree_stream::Settings,
+    pub mesh: scree_mesh::Settings,
 }
 
 impl Plan {
@@ -49,6 +51,8 @@ impl Plan {
             apis: [local(0)?, local(1)?],
             admins: [local(2)?, local(3)?],
             topology,
+            stream: Default::default(),
+            mesh: Default::default(),
         })
     }
 }
@@ -83,7 +87,14 @@ pub fn init(dir: &Path, plan: &Plan) -> Result<()> {
     key_file::write_secret(&dir.join(ROOT_SECRET), &root)?;
     key_file::write_public(&root_key_path(dir), &root.public().signing)?;
     Founding { dir, plan, root: root.public().signing, keys, authority }.write_nodes()?;
-    Ok(())
+    found_stream(dir)
+}
+
+/// Only here does a stream begin. Two endpoints that later find both their disks empty stop instead.
+fn found_stream(dir: &Path) -> Result<()> {
+    let disk = |node| crate::lock_data(&data_path(dir, node));
+    scree_stream::found([disk(NodeId::SENDER)?, disk(NodeId::RECEIVER)?], rand::random())
+        .context("cannot start the stream")
 }
 
 struct Founding<'a> {
@@ -128,6 +139,8 @@ impl Founding<'_> {
                 api: plan.apis[node.index()],
                 admin: plan.admins[node.index()],
                 data: DATA.into(),
+stream: plan.stream.clone(),
+mesh: plan.mesh.clone(),
             }),
             neighbours: neighbours.iter().map(|&other| (other, plan.addresses[other.index()])).collect(),
         }

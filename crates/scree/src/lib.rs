@@ -2,9 +2,11 @@
 #![forbid(unsafe_code)]
 
 mod config;
+mod endpoint;
 mod init;
 pub mod key_file;
 pub mod process;
 
 pub use config::{Config, EndpointConfig};
+pub use endpoint::{lock_data, run_endpoint};
 pub use init::{Plan, config_path, data_path, init, key_path, root_key_path};

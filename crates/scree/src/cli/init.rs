@@ -1,0 +1,53 @@
+//! `scree init`
+
+use std::fs;
+use std::net::{IpAddr, ToSocketAddrs};
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use scree::Plan;
+use scree_base::{NodeId, Topology};
+
+#[derive(clap::Args)]
+pub struct Init {
+    /// JSON such as {"relays": 1, "links": [["sender", "r0"], ["r0", "receiver"]]}
+    #[arg(long)]
+    topology: PathBuf,
+    /// Gets the root key, and a folder for each node
+    #[arg(long)]
+    dir: PathBuf,
+    /// The sender's host, the receiver's, then those that share the relays
+    #[arg(long, value_delimiter = ',', default_value = "127.0.0.1", value_parser = resolve)]
+    hosts: Vec<IpAddr>,
+    /// The sender's API gets this port, the receiver's the next, their admin addresses two more, and the links the rest
+    #[arg(long, default_value_t = 7400, value_parser = clap::value_parser!(u16).range(1..))]
+    first_port: u16,
+    /// How many messages may be accepted and not yet saved
+    #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
+    window: Option<u64>,
+}
+
+impl Init {
+    pub fn run(self) -> Result<()> {
+        let mut plan = Plan::spread(self.read_topology()?, &self.hosts, self.first_port)?;
+        plan.stream.window_messages = self.window.unwrap_or(plan.stream.window_messages);
+        scree::init(&self.dir, &plan)?;
+        println!("Created a mesh of {} relays. Each node needs only its own folder:", plan.topology.relays);
+        for node in plan.topology.nodes().take(NodeId::relay(1).index()) {
+            let command = if node.is_relay() { "relay".to_owned() } else { node.to_string() };
+            println!("  scree {command} --config {}", scree::config_path(&self.dir, node).display());
+        }
+        println!("No node needs root.key. Keep it off their machines.");
+        Ok(())
+    }
+
+    fn read_topology(&self) -> Result<Topology> {
+        let path = self.topology.display();
+        let json = fs::read(&self.topology).with_context(|| format!("cannot read the topology {path}"))?;
+        serde_json::from_slice(&json).with_context(|| format!("the topology {path} is broken"))
+    }
+}
+
+fn resolve(host: &str) -> Result<IpAddr> {
+    Ok((host, 0).to_socket_addrs()?.next().context("the name has no address")?.ip())
+}

@@ -1,0 +1,65 @@
+//! The subcommands, one module to each kind of user.
+
+mod init;
+mod node;
+mod read;
+mod send;
+mod verify;
+
+use anyhow::Result;
+use clap::{Parser, Subcommand};
+use scree_base::NodeId;
+
+/// Carries one ordered stream of messages across a mesh of relays that may be hostile.
+#[derive(Parser)]
+#[command(name = "scree", version)]
+pub enum Command {
+    /// Create the keys, charters and configs of a new mesh
+    Init(init::Init),
+    /// Run the endpoint that accepts messages
+    Sender(node::Node),
+    /// Run the endpoint that outputs messages
+    Receiver(node::Node),
+    /// Run a relay
+    Relay(node::Node),
+    /// Submit messages from standard input, and wait until all are saved
+    Send(send::Send),
+    /// Print the stream
+    Read(read::Read),
+    /// Work with the receiver's signed receipts
+    #[command(subcommand)]
+    Receipt(Proof),
+    /// Work with the evidence behind exclusions
+    #[command(subcommand)]
+    Evidence(Proof),
+}
+
+#[derive(Subcommand)]
+pub enum Proof {
+    /// Check a file offline, and say what it proves
+    Verify(verify::Verify),
+}
+
+impl Command {
+    pub fn run(self) -> Result<()> {
+        match self {
+            Command::Init(init) => init.run(),
+            Command::Sender(node) => node.run_endpoint(NodeId::SENDER),
+            Command::Receiver(node) => node.run_endpoint(NodeId::RECEIVER),
+            Command::Relay(node) => node.run_relay(),
+            Command::Send(send) => run_client(send.run()),
+            Command::Read(read) => run_client(read.run()),
+            Command::Receipt(Proof::Verify(verify)) => verify.receipt(),
+            Command::Evidence(Proof::Verify(verify)) => verify.evidence(),
+        }
+    }
+}
+
+fn run_client(client: impl Future<Output = Result<()>>) -> Result<()> {
+    scree::process::log_to_stderr();
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+    let outcome = runtime.block_on(client);
+    // A read of standard input cannot be cancelled, and must not hold up the exit.
+    runtime.shutdown_background();
+    outcome
+}

@@ -1,0 +1,79 @@
+//! `scree read`
+
+use std::io::{self, BufWriter, ErrorKind, Write};
+use std::time::Duration;
+
+use anyhow::{Result, anyhow};
+use scree_api::Reader;
+use scree_api::v1::{Message, ReadRequest};
+use tonic::Status;
+
+/// A silence this long, before the end, is worth an explanation.
+const HINT_AFTER: Duration = Duration::from_secs(3);
+
+#[derive(clap::Args)]
+pub struct Read {
+    /// The receiver's API
+    #[arg(long, default_value = "127.0.0.1:7401")]
+    at: String,
+    /// The first position to print
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
+    from: u64,
+    /// Wait for new messages instead of stopping at the end
+    #[arg(long, short)]
+    follow: bool,
+    /// Read what a restarted receiver has, without waiting until it has heard from the sender
+    #[arg(long)]
+    allow_behind: bool,
+    /// Print position, producer, seq and the escaped payload, separated by tabs
+    #[arg(long, short)]
+    long: bool,
+    /// Confirm what was printed as this named reader, which lets the endpoints prune it
+    #[arg(long, value_name = "READER")]
+    confirm_as: Option<String>,
+}
+
+impl Read {
+    pub async fn run(self) -> Result<()> {
+        let request = ReadRequest { from_position: self.from, allow_behind: self.allow_behind, stop_at_end: !self.follow };
+        let mut reader = Reader::new(scree_api::connect(&self.at).await?, request);
+        while let Some(messages) = self.next_batch(&mut reader).await.map_err(refused)? {
+            match self.print(&messages) {
+                // As in `scree read | head`.
+                Err(error) if error.kind() == ErrorKind::BrokenPipe => break,
+                printed => printed?,
+            }
+            if let Some((name, last)) = self.confirm_as.as_ref().zip(messages.last()) {
+                reader.confirm(name, last.position).await.map_err(refused)?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn next_batch(&self, reader: &mut Reader) -> Result<Option<Vec<Message>>, Status> {
+        if !self.follow && !self.allow_behind {
+            match tokio::time::timeout(HINT_AFTER, reader.next_batch()).await {
+                Ok(batch) => return batch,
+                Err(_) => eprintln!("waiting until the receiver has caught up with the sender; see --allow-behind"),
+            }
+        }
+        reader.next_batch().await
+    }
+
+    fn print(&self, messages: &[Message]) -> io::Result<()> {
+        let mut output = BufWriter::with_capacity(64 << 10, io::stdout().lock());
+        for Message { position, producer, seq, payload } in messages {
+            if self.long {
+                write!(output, "{position}\t{}\t{seq}\t{}", producer.escape_debug(), payload.escape_ascii())?;
+            } else {
+                output.write_all(payload)?;
+            }
+            output.write_all(b"\n")?;
+        }
+        output.flush()
+    }
+}
+
+fn refused(status: Status) -> anyhow::Error {
+    anyhow!("the receiver refused: {}", status.message())
+}

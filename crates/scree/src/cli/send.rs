@@ -1,0 +1,114 @@
+//! `scree send`
+
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use scree_api::{PAYLOAD_BYTES_MAX, Producer, Progress};
+use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncReadExt, BufReader};
+use tokio::sync::watch;
+use tokio::time::timeout;
+
+const INPUT_BUFFER_BYTES: usize = 1 << 20;
+
+#[derive(clap::Args)]
+pub struct Send {
+    /// The sender's API
+    #[arg(long, default_value = "127.0.0.1:7400")]
+    to: String,
+    /// Each line of input is the path of a file, which is sent as one message
+    #[arg(long)]
+    files: bool,
+    /// The start of the producer's name. The rest is random, so that no run is taken for a repeat of another
+    #[arg(long, default_value = "send")]
+    label: String,
+    /// Finish a run that failed. Give it the same input again: what the sender already has is skipped
+    #[arg(long, value_name = "PRODUCER", conflicts_with = "label")]
+    resume: Option<String>,
+    /// Write the receipt for the last message to this file
+    #[arg(long)]
+    receipt: Option<PathBuf>,
+    /// Give up when messages have waited this long and none was saved
+    #[arg(long, value_name = "SECONDS", default_value_t = 60)]
+    patience: u32,
+}
+
+impl Send {
+    pub async fn run(self) -> Result<()> {
+        let name = self.resume.clone().unwrap_or_else(|| format!("{}-{:032x}", self.label, rand::random::<u128>()));
+        let producer = Producer::start(scree_api::connect(&self.to).await?, name.clone());
+        let progress = producer.progress();
+        let outcome = tokio::select! {
+            outcome = self.submit(producer) => outcome,
+            stall = stall(progress.clone(), Duration::from_secs(self.patience.into())) => Err(stall),
+            _ = tokio::signal::ctrl_c() => Err(anyhow!("interrupted")),
+        };
+        let Progress { given, skipped, saved_through, receipt, .. } = progress.borrow().clone();
+        outcome.with_context(|| {
+            format!("only {saved_through} messages are known to be saved; to go on, repeat with `--resume {name}`")
+        })?;
+        match skipped.unwrap_or(0).min(given) {
+            0 => eprintln!("saved {given} messages as {name}"),
+            skipped => eprintln!("saved {given} messages as {name}; skipped the first {skipped}, which the sender had"),
+        }
+        match &self.receipt {
+            Some(path) => std::fs::write(path, receipt).with_context(|| format!("cannot write {}", path.display())),
+            None => Ok(()),
+        }
+    }
+
+    /// What precedes a bad line is still saved, so that the count in the error is exact.
+    async fn submit(&self, producer: Producer) -> Result<()> {
+        let fed = self.feed(&producer).await;
+        producer.finish().await?;
+        fed
+    }
+
+    async fn feed(&self, producer: &Producer) -> Result<()> {
+        let mut input = BufReader::with_capacity(INPUT_BUFFER_BYTES, tokio::io::stdin());
+        for number in 1u64.. {
+            let next = self.next_message(&mut input).await.with_context(|| format!("line {number} of the input"))?;
+            let Some(message) = next else { break };
+            producer.send(message.into()).await?;
+        }
+        Ok(())
+    }
+
+    async fn next_message(&self, input: impl AsyncBufRead + Unpin) -> Result<Option<Vec<u8>>> {
+        let mut line = Vec::new();
+        if input.take(PAYLOAD_BYTES_MAX as u64 + 1).read_until(b'\n', &mut line).await? == 0 {
+            return Ok(None);
+        }
+        line.pop_if(|last| *last == b'\n');
+        let message = if self.files { read_file(Path::new(OsStr::from_bytes(&line))).await? } else { line };
+        ensure!(message.len() <= PAYLOAD_BYTES_MAX, "a message may have at most {PAYLOAD_BYTES_MAX} bytes");
+        Ok(Some(message))
+    }
+}
+
+/// Reads no more than it takes to tell that the file is too long.
+async fn read_file(path: &Path) -> Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    let read = async { tokio::fs::File::open(path).await?.take(PAYLOAD_BYTES_MAX as u64 + 1).read_to_end(&mut bytes).await };
+    read.await.with_context(|| format!("cannot read {}", path.display()))?;
+    Ok(bytes)
+}
+
+/// Resolves once the producer has been waiting for the sender for `patience`, with nothing saved.
+async fn stall(mut progress: watch::Receiver<Progress>, patience: Duration) -> anyhow::Error {
+    let waiting = |progress: &Progress| progress.given > progress.saved_through || progress.skipped.is_none();
+    while let Ok(saved) = progress.wait_for(waiting).await.map(|progress| progress.saved_through) {
+        let moved = progress.wait_for(|progress| progress.saved_through > saved || !waiting(progress));
+        match timeout(patience, moved).await.map(|moved| moved.is_ok()) {
+            Ok(true) => {}
+            Ok(false) => break,
+            Err(_) => {
+                let obstacle = progress.borrow().obstacle.clone();
+                return anyhow!("gave up after {patience:?}: {}", obstacle.as_deref().unwrap_or("no receipt came back"));
+            }
+        }
+    }
+    std::future::pending().await
+}

@@ -1,0 +1,134 @@
+//! Gives a stream machine its disk, its port and its clock.
+
+use std::io;
+use std::sync::{Arc, Mutex, MutexGuard, mpsc};
+use std::thread;
+
+use scree_base::Instant;
+use scree_mesh::{Event, Port};
+use scree_net::{Clock, Handle};
+use scree_stream::{Endpoint, Job, Lane, PortCall, Report, Store};
+
+/// A machine together with the clients that wait on it.
+pub trait Role: Send + 'static {
+    fn machine(&mut self) -> &mut impl Endpoint;
+
+    /// Passes on to clients what has changed.
+    fn publish(&mut self);
+}
+
+pub struct Driver<R> {
+    state: Mutex<State<R>>,
+    /// Each lane has at most one job out, which bounds these queues.
+    lanes: [(Lane, mpsc::Sender<Job>); 2],
+    timer: mpsc::Sender<()>,
+    port: Handle<Port>,
+    clock: Clock,
+}
+
+struct State<R> {
+    role: R,
+    /// When the timer will next look at the machine unasked.
+    timer_due: Option<Instant>,
+}
+
+impl<R: Role> Driver<R> {
+    /// Its threads last as long as the process.
+    pub fn start(role: R, store: &Store, port: Handle<Port>, clock: Clock) -> io::Result<Arc<Driver<R>>> {
+        let ((commit, commit_jobs), (background, background_jobs)) = (mpsc::channel(), mpsc::channel());
+        let (timer, nudges) = mpsc::channel();
+        let lanes = [(Lane::Commit, commit), (Lane::Background, background)];
+        let driver = Arc::new(Driver { state: Mutex::new(State { role, timer_due: None }), lanes, timer, port, clock });
+        for (name, jobs) in [("commit", commit_jobs), ("background", background_jobs)] {
+            let (driver, store) = (driver.clone(), store.clone());
+            thread::Builder::new().name(name.into()).spawn(move || driver.run_lane(&store, &jobs))?;
+        }
+        let timed = driver.clone();
+        thread::Builder::new().name("timer".into()).spawn(move || timed.run_timer(&nudges))?;
+        Ok(driver)
+    }
+
+    /// Feeds the machine, then carries out whatever it asks for.
+    pub fn drive<T>(&self, feed: impl FnOnce(&mut R, Instant) -> T) -> T {
+        let mut state = self.lock();
+        let now = self.clock.now();
+        let result = feed(&mut state.role, now);
+        self.start_jobs(state.role.machine(), now);
+        self.call_port(state.role.machine());
+        state.role.publish();
+        if let Some(deadline) = state.role.machine().poll_timeout()
+            && state.timer_due.is_none_or(|due| deadline < due)
+        {
+            state.timer_due = Some(deadline);
+            self.timer.send(()).expect("the timer never ends");
+        }
+        result
+    }
+
+    pub fn handle_events(&self, events: impl Iterator<Item = Event>) {
+        self.drive(|role, now| {
+            for event in events {
+                match event {
+                    Event::Item(item) => role.machine().handle_item(now, item),
+                    Event::Status(status) => role.machine().handle_status(now, status),
+                    Event::Convicted(_) => {}
+                }
+            }
+        });
+    }
+
+    pub fn report(&self) -> Report {
+        self.lock().role.machine().report()
+    }
+
+    fn start_jobs(&self, machine: &mut impl Endpoint, now: Instant) {
+        for (lane, jobs) in &self.lanes {
+            if let Some(job) = machine.poll_job(now, *lane) {
+                jobs.send(job).expect("a lane never ends");
+            }
+        }
+    }
+
+    /// Under the lock, so that calls reach the port in the order that the machine made them.
+    fn call_port(&self, machine: &mut impl Endpoint) {
+        let calls: Vec<PortCall> = std::iter::from_fn(|| machine.poll_port()).collect();
+        if !calls.is_empty() {
+            self.port.call(|port, _| calls.into_iter().for_each(|call| apply(call, port)));
+        }
+    }
+
+    fn run_lane(&self, store: &Store, jobs: &mpsc::Receiver<Job>) {
+        for job in jobs {
+            let done = store.run(job);
+            self.drive(|role, now| role.machine().handle_done(now, done));
+        }
+    }
+
+    fn run_timer(&self, nudges: &mpsc::Receiver<()>) {
+        loop {
+            self.drive(|role, now| {
+                if role.machine().poll_timeout().is_some_and(|deadline| deadline <= now) {
+                    role.machine().handle_timeout(now);
+                }
+            });
+            let due = {
+                let mut state = self.lock();
+                state.timer_due = state.role.machine().poll_timeout();
+                state.timer_due
+            };
+            nudges.recv_timeout(due.map_or(std::time::Duration::MAX, |due| due - self.clock.now())).ok();
+        }
+    }
+
+    fn lock(&self) -> MutexGuard<'_, State<R>> {
+        self.state.lock().expect("a panic in the machine is not survived")
+    }
+}
+
+fn apply(call: PortCall, port: &mut Port) {
+    match call {
+        PortCall::Send { item, payload_bytes } => port.send(item, payload_bytes),
+        PortCall::Clear => port.clear(),
+        PortCall::SetStatus(status) => port.set_status(status),
+    }
+}

@@ -1,0 +1,120 @@
+//! The sender or the receiver as a running process.
+//!
+//! The stream's machine sits behind a lock, and whichever thread has news for it feeds it: the mesh loop, the gRPC
+//! workers, the two disk threads or the timer. So a command crosses no thread that has no work to do for it. Nobody
+//! holds the lock across IO.
+
+mod admin;
+mod driver;
+mod exclusions;
+mod read;
+mod submit;
+mod switchboard;
+
+use std::net::SocketAddr;
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use scree_api::{CONNECTION_WINDOW_BYTES, FRAME_BYTES, STREAM_WINDOW_BYTES};
+use scree_base::NodeId;
+use scree_log::{Disk, Folder};
+use scree_mesh::{Event, Port};
+use scree_net::{EventLoop, Identity, Wire};
+use scree_stream::{Receiver, Sender};
+use tokio::runtime::Runtime;
+use tonic::service::Routes;
+use tonic::transport::Server;
+use tonic::transport::server::TcpIncoming;
+
+use self::admin::Admin;
+use self::driver::{Driver, Role};
+use self::exclusions::Exclusions;
+use crate::config::bind;
+use crate::{Config, EndpointConfig};
+
+/// Each takes about 1 GB/s of requests or responses. More would only wake one another.
+const API_THREADS_MAX: usize = 3;
+/// A client that vanished without closing gives its calls back after twice this.
+const CLIENT_PING_GAP: std::time::Duration = std::time::Duration::from_secs(60);
+
+/// Opens a data folder for this process alone.
+pub fn lock_data(path: &Path) -> Result<Arc<dyn Disk>> {
+    Ok(Arc::new(Folder::lock(path).context("cannot use the data folder")?))
+}
+
+/// Runs the endpoint that `config` describes, with its mesh loop on the calling thread. `on_ready` is called once it
+/// has recovered its log and listens on all its addresses.
+pub fn run_endpoint(
+    config: &Config,
+    identity: Identity,
+    wire: impl Wire,
+    disk: Arc<dyn Disk>,
+    on_ready: impl FnOnce(),
+) -> Result<()> {
+    let (config, Identity { charter, key, .. }) = (config.endpoint()?, identity.clone());
+    let port = Port::new(charter.clone(), key.clone(), config.mesh.clone(), rand::random());
+    let mesh = EventLoop::new(port, wire, identity);
+    let exclusions = Exclusions::start(disk.clone(), mesh.handle())?;
+    let unreadable = || format!("cannot open the log in {}", config.data.display());
+    let (node, settings, seed) = (charter.node, config.stream.clone(), rand::random());
+    if node == NodeId::SENDER {
+        let (sender, store) = Sender::open(disk, &charter, key, settings, seed).with_context(unreadable)?;
+        let driver = Driver::start(submit::Sending::new(sender), &store, mesh.handle(), mesh.clock())?;
+        serve(config, submit::service(driver.clone()), driver, exclusions, mesh, on_ready)
+    } else {
+        let (receiver, store) = Receiver::open(disk, &charter, key, settings, seed).with_context(unreadable)?;
+        let driver = Driver::start(read::Receiving::new(receiver), &store, mesh.handle(), mesh.clock())?;
+        serve(config, read::service(driver.clone(), store), driver, exclusions, mesh, on_ready)
+    }
+}
+
+fn serve<R: Role>(
+    config: &EndpointConfig,
+    api: Routes,
+    driver: Arc<Driver<R>>,
+    exclusions: Exclusions,
+    mesh: EventLoop<Port, impl Wire>,
+    on_ready: impl FnOnce(),
+) -> Result<()> {
+    let admin = Admin { driver: driver.clone(), exclusions: exclusions.clone(), port: mesh.handle() };
+    let _services = start_services(config, api, admin.routes())?;
+    tracing::info!("serving clients on {} and the operator on http://{}", config.api, config.admin);
+    on_ready();
+    let mut events = Vec::new();
+    mesh.run(|port, _| {
+        while let Some(event) = port.poll_event() {
+            match event {
+                Event::Convicted(conviction) => exclusions.record(*conviction),
+                event => events.push(event),
+            }
+        }
+        if !events.is_empty() {
+            driver.handle_events(events.drain(..));
+        }
+    })
+    .context("the mesh loop failed")
+}
+
+fn start_services(config: &EndpointConfig, api: Routes, admin: axum::Router) -> Result<Runtime> {
+    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(4).min(API_THREADS_MAX));
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(threads).thread_name("api").enable_all().build()?;
+    let _context = runtime.enter();
+    let clients = TcpIncoming::from(listen(config.api, "clients")?).with_nodelay(Some(true));
+    let mut server = Server::builder()
+        .initial_stream_window_size(STREAM_WINDOW_BYTES)
+        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+        .max_frame_size(FRAME_BYTES)
+        .http2_keepalive_interval(Some(CLIENT_PING_GAP))
+        .http2_keepalive_timeout(Some(CLIENT_PING_GAP));
+    runtime.spawn(server.add_routes(api).serve_with_incoming(clients));
+    runtime.spawn(axum::serve(listen(config.admin, "the operator")?, admin).into_future());
+    Ok(runtime)
+}
+
+fn listen(address: SocketAddr, callers: &str) -> Result<tokio::net::TcpListener> {
+    let listener = bind(address, callers)?;
+    listener.set_nonblocking(true)?;
+    Ok(tokio::net::TcpListener::from_std(listener)?)
+}

@@ -1,0 +1,146 @@
+//! The receiver's gRPC service.
+
+use std::sync::Arc;
+
+use scree_api::v1::receiver_server::{self, ReceiverServer};
+use scree_api::v1::{self, ConfirmRequest, ConfirmResponse, ReadRequest, ReadResponse};
+use scree_stream::{ConfirmError, Endpoint, Horizon, Message, ReadError, Reader, Receiver, Store};
+use tokio::sync::{Semaphore, mpsc, watch};
+use tokio_stream::wrappers::ReceiverStream;
+use tonic::service::Routes;
+use tonic::{Request, Response, Status};
+
+use super::driver::{Driver, Role};
+
+/// Further calls are turned away until one ends. A stalled one holds about three responses.
+const CALLS_MAX: usize = 256;
+/// Well within the 4 MiB that gRPC clients take by default.
+const RESPONSE_BYTES_MAX: usize = 256 << 10;
+
+pub struct Receiving {
+    receiver: Receiver,
+    horizon: watch::Sender<Horizon>,
+}
+
+impl Receiving {
+    pub fn new(receiver: Receiver) -> Receiving {
+        Receiving { horizon: watch::Sender::new(receiver.horizon()), receiver }
+    }
+}
+
+impl Role for Receiving {
+    fn machine(&mut self) -> &mut impl Endpoint {
+        &mut self.receiver
+    }
+
+    fn publish(&mut self) {
+        let horizon = self.receiver.horizon();
+        if *self.horizon.borrow() != horizon {
+            self.horizon.send_replace(horizon);
+        }
+    }
+}
+
+pub fn service(driver: Arc<Driver<Receiving>>, store: Store) -> Routes {
+    Routes::new(ReceiverServer::new(Service { driver, store, seats: Arc::new(Semaphore::new(CALLS_MAX)) }))
+}
+
+struct Service {
+    driver: Arc<Driver<Receiving>>,
+    store: Store,
+    seats: Arc<Semaphore>,
+}
+
+type Outcome = Result<ReadResponse, Status>;
+
+#[tonic::async_trait]
+impl receiver_server::Receiver for Service {
+    type ReadStream = ReceiverStream<Outcome>;
+
+    async fn read(&self, request: Request<ReadRequest>) -> Result<Response<Self::ReadStream>, Status> {
+        let request = request.into_inner();
+        if request.from_position == 0 {
+            return Err(Status::invalid_argument("positions start at 1"));
+        }
+        let seat = self.seats.clone().try_acquire_owned();
+        let seat = seat.map_err(|_| Status::unavailable(format!("{CALLS_MAX} calls are already open")))?;
+        let reader = self.store.reader(request.from_position, request.allow_behind);
+        let horizon = self.driver.drive(|receiving, _| receiving.horizon.subscribe());
+        let (responses, stream) = mpsc::channel(1);
+        tokio::spawn(async move {
+            tokio::select! {
+                () = responses.closed() => {}
+                outcome = follow(request, reader, horizon, &responses) => {
+                    if let Err(status) = outcome {
+                        responses.send(Err(status)).await.ok();
+                    }
+                }
+            }
+            drop(seat);
+        });
+        Ok(Response::new(ReceiverStream::new(stream)))
+    }
+
+    async fn confirm(&self, request: Request<ConfirmRequest>) -> Result<Response<ConfirmResponse>, Status> {
+        let ConfirmRequest { reader, position } = request.into_inner();
+        let confirmed = self.driver.drive(|receiving, _| receiving.receiver.handle_confirm(&reader, position));
+        confirmed.map_err(|error| match error {
+ConfirmError::UnknownReader(_) => Status::not_found(error.to_string()),
+ConfirmError::CatchingUp => Status::unavailable(error.to_string()),
+ConfirmError::Stopped(_) => Status::failed_precondition(error.to_string()),
+})?;
+        Ok(Response::new(ConfirmResponse {}))
+    }
+}
+
+/// Every reader is served from the log at its own pace, so the receiver buffers nothing for a slow one.
+async fn follow(
+    request: ReadRequest,
+    mut reader: Reader,
+    mut horizons: watch::Receiver<Horizon>,
+    responses: &mpsc::Sender<Outcome>,
+) -> Result<(), Status> {
+    let mut end = None;
+    loop {
+        let slot = responses.reserve().await.map_err(|_| Status::cancelled("the reader is gone"))?;
+        let horizon = horizons.borrow_and_update().clone();
+        if request.stop_at_end && (horizon.caught_up || request.allow_behind) {
+            end.get_or_insert(horizon.through);
+        }
+        let through = horizon.through;
+        let messages;
+        (reader, messages) = read_batch(reader, horizon).await?;
+        let dry = messages.is_empty() || reader.position() > through;
+        if !messages.is_empty() {
+            slot.send(Ok(ReadResponse { messages }));
+        }
+        if end.is_some_and(|end| reader.position() > end) {
+            return Ok(());
+        }
+        if dry {
+            horizons.changed().await.map_err(|_| Status::unavailable("the receiver is stopping"))?;
+        }
+    }
+}
+
+async fn read_batch(mut reader: Reader, horizon: Horizon) -> Result<(Reader, Vec<v1::Message>), Status> {
+    let read = move || {
+        let messages = reader.read(&horizon, RESPONSE_BYTES_MAX).map_err(encode_error)?;
+        Ok((reader, messages.into_iter().map(encode_message).collect()))
+    };
+    tokio::task::spawn_blocking(read).await.map_err(|error| Status::internal(error.to_string()))?
+}
+
+fn encode_message(Message { position, producer, seq, payload }: Message) -> v1::Message {
+    v1::Message { position, producer: String::from_utf8_lossy(&producer).into_owned(), seq, payload }
+}
+
+fn encode_error(error: ReadError) -> Status {
+    let message = error.to_string();
+    match error {
+        ReadError::Pruned { .. } | ReadError::Ahead { .. } => Status::out_of_range(message),
+        ReadError::Lost { .. } => Status::data_loss(message),
+        ReadError::Stopped(..) => Status::failed_precondition(message),
+        ReadError::Disk(..) => Status::unavailable(message),
+    }
+}

@@ -1,0 +1,18 @@
+//! The `scree` command.
+#![forbid(unsafe_code)]
+
+mod cli;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+fn main() -> ExitCode {
+    match cli::Command::parse().run() {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("scree: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}

@@ -1,0 +1,124 @@
+//! Each mistake of an operator gets a clear error, and loses nothing.
+
+use std::fs::{self, Permissions};
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::os::unix::fs::PermissionsExt;
+
+use crate::mesh::Mesh;
+
+const RELAY: &str = "relay --config r0/config.toml";
+const SENDER: &str = "sender --config sender/config.toml";
+
+#[test]
+fn a_broken_topology() {
+    let mesh = Mesh::init();
+    for (json, complaint) in [
+        ("{", "is broken: EOF"),
+        (r#"{"relays": 1, "links": [["sender", "r1"]]}"#, "a link names r1"),
+        (r#"{"relays": 1, "links": [["r0", "r0"]]}"#, "joins r0 to itself"),
+        (r#"{"relays": 1, "links": [["sender", "tarrow"]]}"#, "not a node name"),
+        (r#"{"relays": 4000000000, "links": []}"#, "ports beyond 65535"),
+    ] {
+        fs::write(mesh.path("bad.json"), json).unwrap();
+        mesh.fail("init --topology bad.json --dir other", "", complaint);
+        assert!(!mesh.path("other").exists());
+    }
+    mesh.fail("init --topology topology.json --dir .", "", "already holds a mesh");
+}
+
+#[test]
+fn a_broken_config() {
+    let mesh = Mesh::init();
+    mesh.fail("relay --config missing.toml", "", "cannot read the config missing.toml");
+    mesh.fail("receiver --config sender/config.toml", "", "is the config of sender");
+    let path = mesh.path("sender/config.toml");
+    let good = fs::read_to_string(&path).unwrap();
+    for (from, to, complaint) in [
+        ("listen =", "listen", "line 2"),
+        ("admin =", "amdin =", "unknown field `amdin`"),
+        ("window_messages =", "window_mesages =", "unknown field `window_mesages`"),
+        ("127.0.0.1", "127.0.0", "invalid socket address"),
+        ("\nr0 =", "\n#", "r0, which has no address"),
+        ("[neighbours]", "[neighbours]\nr3 = '127.0.0.1:1'", "does not link sender to it"),
+    ] {
+        fs::write(&path, good.replace(from, to)).unwrap();
+        mesh.fail(SENDER, "", complaint);
+    }
+}
+
+#[test]
+fn a_wrong_key_or_charter() {
+    let (mesh, other) = (Mesh::init(), Mesh::init());
+    for (source, file, complaint) in [
+        (mesh.path("r1/node.key"), "r0/node.key", "is not the key of r0"),
+        (mesh.path("root.pub"), "r0/node.key", "should hold `scree-secret-key`"),
+        (mesh.path("r1/charter"), "r0/charter", "is the charter of r1"),
+        (other.path("r0/charter"), "r0/charter", "is not signed by"),
+        (mesh.path("topology.json"), "r0/charter", "is not a charter"),
+    ] {
+        let good = fs::read(mesh.path(file)).unwrap();
+        fs::write(mesh.path(file), fs::read(source).unwrap()).unwrap();
+        mesh.fail(RELAY, "", complaint);
+        fs::write(mesh.path(file), good).unwrap();
+    }
+    fs::set_permissions(mesh.path("r0/node.key"), Permissions::from_mode(0o644)).unwrap();
+    mesh.fail(RELAY, "", "chmod 600");
+}
+
+#[test]
+fn a_port_in_use() {
+    let mesh = Mesh::init();
+    let config = mesh.config("sender");
+    let endpoint = config.endpoint().unwrap();
+    for address in [config.listen, endpoint.api, endpoint.admin] {
+        let _squatter = TcpListener::bind(address).unwrap();
+        mesh.fail(SENDER, "", &format!("{address}: Address already in use"));
+    }
+}
+
+#[test]
+fn a_second_process_on_a_data_folder() {
+    let mesh = Mesh::running();
+    mesh.succeed("send", "before\n");
+    mesh.fail(SENDER, "", "another process is using this data folder");
+    mesh.succeed("send", "after\n");
+    assert_eq!(mesh.succeed("read", ""), "before\nafter\n");
+}
+
+#[test]
+fn a_stranger_on_every_port() {
+    let mesh = Mesh::running();
+    let endpoint = mesh.config("sender").endpoint.unwrap();
+    for address in [mesh.config("r0").listen, mesh.config("receiver").listen, endpoint.api, endpoint.admin] {
+        let mut stranger = TcpStream::connect(address).unwrap();
+        stranger.write_all(&[0xff; 1000]).unwrap();
+        // Returns once the node has hung up.
+        stranger.read_to_end(&mut Vec::new()).ok();
+    }
+    assert_eq!(mesh.get("sender", "/evidence/unknown").0, 404);
+    mesh.succeed("send", "unharmed\n");
+    assert_eq!(mesh.succeed("read", ""), "unharmed\n");
+}
+
+#[test]
+fn input_that_cannot_be_sent() {
+    let mut mesh = Mesh::init();
+    mesh.fail("send", "line\n", "cannot reach");
+    mesh.fail("read", "", "cannot reach");
+    mesh.start_all();
+    let longest = "x".repeat(scree_api::PAYLOAD_BYTES_MAX);
+    mesh.fail("send", &format!("{longest}\n{longest}x\nlast\n"), "line 2 of the input");
+    mesh.fail("send --files", "missing\n", "cannot read missing");
+    assert_eq!(mesh.succeed("read", ""), longest + "\n");
+}
+
+#[test]
+fn a_proof_that_does_not_hold() {
+    let (mesh, other) = (Mesh::running(), Mesh::init());
+    mesh.succeed("send --receipt receipt", "line\n");
+    fs::copy(other.path("root.pub"), mesh.path("other.pub")).unwrap();
+    mesh.fail("receipt verify --root-key other.pub receipt", "", "not valid as receipt");
+    mesh.fail("evidence verify --root-key root.pub receipt", "", "not valid as evidence");
+    mesh.fail("receipt verify --root-key root.pub missing", "", "cannot read missing");
+}

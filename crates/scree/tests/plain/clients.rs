@@ -1,0 +1,74 @@
+//! gRPC clients that break the rules, or stall.
+
+use bytes::Bytes;
+use scree_api::v1::receiver_client::ReceiverClient;
+use scree_api::v1::refusal::Reason;
+use scree_api::v1::sender_client::SenderClient;
+use scree_api::v1::{ReadRequest, SubmitRequest, SubmitResponse};
+use scree_api::{PAYLOAD_BYTES_MAX, connect};
+use tonic::transport::Channel;
+use tonic::{Code, Status};
+
+use crate::mesh::{Mesh, lines};
+
+/// The sender has caught up, so its refusals are about the request.
+fn ready_mesh() -> Mesh {
+    let mesh = Mesh::running();
+    mesh.succeed("send", "ready\n");
+    mesh
+}
+
+async fn channel(mesh: &Mesh, node: &str) -> Channel {
+    connect(&mesh.api(node).to_string()).await.unwrap()
+}
+
+fn request(producer: &str, first_seq: u64, count: usize, bytes: usize) -> SubmitRequest {
+    SubmitRequest { producer: producer.into(), first_seq, payloads: vec![Bytes::from(vec![b'x'; bytes]); count] }
+}
+
+/// Makes one call, closes the client's side, and collects the answers until the sender closes too.
+async fn submit(mesh: &Mesh, requests: Vec<SubmitRequest>) -> Result<Vec<SubmitResponse>, Status> {
+    let mut client = SenderClient::new(channel(mesh, "sender").await);
+    let (mut call, mut answers) = (client.submit(tokio_stream::iter(requests)).await?.into_inner(), Vec::new());
+    while let Some(answer) = call.message().await? {
+        answers.push(answer);
+    }
+    Ok(answers)
+}
+
+#[tokio::test]
+async fn a_call_stays_open_after_refusals_and_takes_a_full_request() {
+    let requests = vec![
+        request("p", 1, 1, PAYLOAD_BYTES_MAX + 1),
+        request("p", 0, 1, 1),
+        request("p", u64::MAX, 2, 1),
+        request("p", 1, 16, PAYLOAD_BYTES_MAX),
+    ];
+    let answers = submit(&ready_mesh(), requests).await.unwrap();
+    let reasons: Vec<_> = answers.iter().filter_map(|answer| Some(answer.refusal.as_ref()?.reason())).collect();
+    assert_eq!(reasons, [Reason::TooLarge, Reason::OutOfSequence, Reason::OutOfSequence]);
+    assert_eq!(answers.last().unwrap().saved_through, 16);
+}
+
+#[tokio::test]
+async fn a_malformed_call_ends_with_its_reason() {
+    let mesh = ready_mesh();
+    let two_names = submit(&mesh, vec![request("p", 1, 0, 0), request("q", 1, 1, 1)]).await;
+    assert_eq!(two_names.unwrap_err().code(), Code::InvalidArgument);
+    let huge = submit(&mesh, vec![request("p", 1, 100, PAYLOAD_BYTES_MAX)]).await;
+    assert_eq!(huge.unwrap_err().code(), Code::OutOfRange);
+    let from_zero = ReceiverClient::new(channel(&mesh, "receiver").await).read(ReadRequest::default()).await;
+    assert_eq!(from_zero.unwrap_err().code(), Code::InvalidArgument);
+    assert_eq!(mesh.succeed("read", ""), "ready\n");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn clients_that_take_no_answers_hold_up_nobody() {
+    let mesh = ready_mesh();
+    let follow = ReadRequest { from_position: 1, ..ReadRequest::default() };
+    let _reader = ReceiverClient::new(channel(&mesh, "receiver").await).read(follow).await.unwrap();
+    let asks = tokio_stream::iter(std::iter::repeat(request("p", 1, 0, 0)));
+    let _producer = SenderClient::new(channel(&mesh, "sender").await).submit(asks).await.unwrap();
+    mesh.succeed("send", &lines(1..=20_000));
+    assert!(mesh.succeed("read --from 2", "") == lines(1..=20_000));
+}

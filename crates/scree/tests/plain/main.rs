@@ -1,0 +1,7 @@
+//! The `scree` binary as an operator uses it, with no lab code involved.
+
+mod bad_input;
+mod clients;
+mod mesh;
+mod storage;
+mod stream;

@@ -1,0 +1,167 @@
+//! A small mesh of real processes.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::io::{Read, Seek, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::ops::RangeInclusive;
+use std::path::PathBuf;
+use std::process::{Child, Command, Output, Stdio};
+use std::sync::atomic::{AtomicU16, Ordering};
+use std::time::{Duration, Instant};
+
+use scree::Config;
+use tempfile::TempDir;
+
+/// Two routes of two relays each.
+const TOPOLOGY: &str = r#"{"relays": 4, "links": [
+    ["sender", "r0"], ["r0", "r1"], ["r1", "receiver"], ["sender", "r2"], ["r2", "r3"], ["r3", "receiver"]]}"#;
+pub const NODES: [&str; 6] = ["r0", "r1", "r2", "r3", "receiver", "sender"];
+const PORTS: u16 = 10;
+/// Only a failing test waits this long.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+pub struct Mesh {
+    nodes: BTreeMap<&'static str, Process>,
+    dir: TempDir,
+}
+
+impl Mesh {
+    pub fn init() -> Mesh {
+        let mesh = Mesh { nodes: BTreeMap::new(), dir: tempfile::tempdir().unwrap() };
+        fs::write(mesh.path("topology.json"), TOPOLOGY).unwrap();
+        mesh.succeed(&format!("init --topology topology.json --dir . --first-port {}", free_ports()), "");
+        mesh
+    }
+
+    pub fn running() -> Mesh {
+        let mut mesh = Mesh::init();
+        mesh.start_all();
+        mesh
+    }
+
+    pub fn start_all(&mut self) {
+        NODES.into_iter().for_each(|node| self.start(node));
+    }
+
+    pub fn start(&mut self, node: &'static str) {
+        let (config, role) = (self.config(node), if node.ends_with("er") { node } else { "relay" });
+        let mut command = self.command(&format!("{role} --config {node}/config.toml"));
+        self.nodes.insert(node, Process(command.spawn().unwrap()));
+        let address = config.endpoint.map_or(config.listen, |endpoint| endpoint.admin);
+        wait_until(&format!("{node} listens"), || TcpStream::connect(address).is_ok());
+    }
+
+    pub fn kill(&mut self, node: &str) {
+        self.nodes.remove(node).unwrap();
+    }
+
+    pub fn process(&mut self, node: &str) -> &mut Child {
+        &mut self.nodes.get_mut(node).unwrap().0
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.dir.path().join(name)
+    }
+
+    pub fn config(&self, node: &str) -> Config {
+        Config::load(&self.path(&format!("{node}/config.toml"))).unwrap()
+    }
+
+    pub fn configure(&self, node: &str, change: impl FnOnce(&mut Config)) {
+        let mut config = self.config(node);
+        change(&mut config);
+        fs::write(self.path(&format!("{node}/config.toml")), toml::to_string(&config).unwrap()).unwrap();
+    }
+
+    pub fn configure_stream(&self, change: impl Fn(&mut scree_stream::Settings)) {
+        for node in ["sender", "receiver"] {
+            self.configure(node, |config| change(&mut config.endpoint.as_mut().unwrap().stream));
+        }
+    }
+
+    pub fn api(&self, node: &str) -> SocketAddr {
+        self.config(node).endpoint.unwrap().api
+    }
+
+    /// Returns the status code and the body.
+    pub fn get(&self, node: &str, path: &str) -> (u16, String) {
+        let mut admin = TcpStream::connect(self.config(node).endpoint.unwrap().admin).unwrap();
+        let mut response = String::new();
+        admin.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).unwrap();
+        admin.read_to_string(&mut response).unwrap();
+        let (head, body) = response.split_once("\r\n\r\n").unwrap();
+        (head.split(' ').nth(1).unwrap().parse().unwrap(), body.to_owned())
+    }
+
+    pub fn status(&self, node: &str) -> serde_json::Value {
+        serde_json::from_str(&self.get(node, "/status").1).unwrap()
+    }
+
+    /// Runs in the mesh's folder. `send` and `read` are pointed at the mesh.
+    pub fn command(&self, arguments: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_scree"));
+        command.current_dir(self.dir.path()).args(arguments.split(' ')).stdin(Stdio::null());
+        match arguments.split(' ').next() {
+            Some("send") => command.arg(format!("--to={}", self.api("sender"))),
+            Some("read") => command.arg(format!("--at={}", self.api("receiver"))),
+            _ => &mut command,
+        };
+        command
+    }
+
+    /// Returns the standard output.
+    #[track_caller]
+    pub fn succeed(&self, arguments: &str, input: &str) -> String {
+        let output = self.run(arguments, input);
+        assert!(output.status.success(), "{arguments}: {}", String::from_utf8_lossy(&output.stderr));
+        String::from_utf8(output.stdout).unwrap()
+    }
+
+    /// Returns the whole complaint.
+    #[track_caller]
+    pub fn fail(&self, arguments: &str, input: &str, complaint: &str) -> String {
+        let output = self.run(arguments, input);
+        let stderr = String::from_utf8(output.stderr).unwrap();
+        assert!(output.status.code() == Some(1) && stderr.contains(complaint), "{arguments}: {stderr}");
+        stderr
+    }
+
+    pub fn run(&self, arguments: &str, input: &str) -> Output {
+        let mut stdin = tempfile::tempfile().unwrap();
+        stdin.write_all(input.as_bytes()).and_then(|()| stdin.rewind()).unwrap();
+        self.command(arguments).stdin(stdin).output().unwrap()
+    }
+}
+
+/// Killed when dropped.
+pub struct Process(pub Child);
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        self.0.kill().and_then(|()| self.0.wait()).unwrap();
+    }
+}
+
+/// One line of about a kilobyte for each number.
+pub fn lines(numbers: RangeInclusive<u32>) -> String {
+    numbers.map(|number| format!("{number:09} ").repeat(100) + "\n").collect()
+}
+
+#[track_caller]
+pub fn wait_until(what: &str, mut holds: impl FnMut() -> bool) {
+    let start = Instant::now();
+    while !holds() {
+        assert!(start.elapsed() < PATIENCE, "gave up waiting until {what}");
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}
+
+/// Below the range that the kernel deals out, so that the ports stay free while a node is down.
+fn free_ports() -> u16 {
+    static TAKEN: AtomicU16 = AtomicU16::new(0);
+    let own_range = 10_000 + (std::process::id() % 40) as u16 * 500;
+    let candidates = std::iter::repeat_with(|| own_range + TAKEN.fetch_add(PORTS, Ordering::Relaxed));
+    let is_free = |port| TcpListener::bind(("127.0.0.1", port)).is_ok();
+    { candidates }.find(|&first| (first..first + PORTS).all(is_free)).unwrap()
+}

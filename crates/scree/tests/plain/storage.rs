@@ -1,0 +1,70 @@
+//! Disks that are replaced, full, pruned or cloned.
+
+use std::fs;
+
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
+
+use crate::mesh::{Mesh, lines, wait_until};
+
+fn replace_disk(mesh: &mut Mesh, node: &'static str) {
+    mesh.kill(node);
+    fs::remove_dir_all(mesh.path(node).join("data")).unwrap();
+    mesh.start(node);
+}
+
+/// Makes every write to a file fail, as a full disk does, but needs no privileges.
+fn fail_writes(mesh: &mut Mesh, node: &str, fail: bool) {
+    let limit = Rlimit { current: fail.then_some(0), maximum: None };
+    prlimit(Some(Pid::from_child(mesh.process(node))), Resource::Fsize, limit).unwrap();
+}
+
+#[test]
+fn each_endpoint_refills_the_empty_disk_of_the_other() {
+    let mut mesh = Mesh::running();
+    mesh.succeed("send", &lines(1..=3000));
+    replace_disk(&mut mesh, "sender");
+    mesh.succeed("send", &lines(3001..=4000));
+    wait_until("the sender is refilled", || mesh.status("sender")["only_one_copy"] == false);
+    replace_disk(&mut mesh, "receiver");
+    assert!(mesh.succeed("read", "") == lines(1..=4000));
+}
+
+#[test]
+fn two_empty_disks_do_not_start_the_stream_again() {
+    let mut mesh = Mesh::running();
+    mesh.succeed("send", "lost\n");
+    mesh.kill("receiver");
+    fs::remove_dir_all(mesh.path("receiver/data")).unwrap();
+    replace_disk(&mut mesh, "sender");
+    mesh.start("receiver");
+    mesh.fail("send", "again\n", "the sender refused");
+    mesh.fail("read", "", "the receiver refused");
+}
+
+#[test]
+fn a_disk_that_takes_no_writes_saves_nothing_until_it_does_again() {
+    let mut mesh = Mesh::running();
+    mesh.succeed("send", "first\n");
+    for (node, complaint) in [("sender", "STORAGE_FAILED"), ("receiver", "gave up")] {
+        fail_writes(&mut mesh, node, true);
+        mesh.fail(&format!("send --patience 2 --resume {node}"), node, complaint);
+        fail_writes(&mut mesh, node, false);
+        mesh.succeed(&format!("send --resume {node}"), node);
+    }
+    assert_eq!(mesh.succeed("read", ""), "first\nsender\nreceiver\n");
+}
+
+#[test]
+fn only_what_a_named_reader_has_confirmed_is_pruned() {
+    let mut mesh = Mesh::init();
+    mesh.configure_stream(|stream| {
+        (stream.segment_bytes, stream.keep_bytes, stream.readers) = (1 << 20, Some(2 << 20), vec!["scada".into()]);
+    });
+    mesh.start_all();
+    mesh.succeed("send", &lines(1..=20_000));
+    mesh.fail("read --confirm-as nobody", "", "nobody");
+    assert!(mesh.succeed("read --confirm-as scada", "") == lines(1..=20_000));
+    wait_until("the start is pruned", || !mesh.run("read", "").status.success());
+    mesh.fail("read", "", "position 1 is no longer kept");
+    assert_eq!(mesh.succeed("read --from 20000", ""), lines(20_000..=20_000));
+}
