@@ -43,7 +43,8 @@ fn usage() -> (f64, f64) {
 
 fn start_ring() -> Vec<Handle<Forwarder>> {
     let (root, key) = (SecretKey::from_seed([255; 32]), |node: NodeId| SecretKey::from_seed([node.index() as u8; 32]));
-    let links: Vec<_> = (0..RELAYS).map(|number| (NodeId::relay(number), NodeId::relay((number + 1) % RELAYS))).collect();
+    let links: Vec<_> =
+        (0..RELAYS).map(|number| (NodeId::relay(number), NodeId::relay((number + 1) % RELAYS))).collect();
     let topology = Topology { relays: RELAYS, links: links.clone() };
     let listeners: Vec<_> = topology.nodes().map(|_| TcpListener::bind("127.0.0.1:0").unwrap()).collect();
     let authority = Authority::new(root.clone(), topology, |node| key(node).public()).unwrap();

@@ -139,8 +139,8 @@ impl Founding<'_> {
                 api: plan.apis[node.index()],
                 admin: plan.admins[node.index()],
                 data: DATA.into(),
-stream: plan.stream.clone(),
-mesh: plan.mesh.clone(),
+                stream: plan.stream.clone(),
+                mesh: plan.mesh.clone(),
             }),
             neighbours: neighbours.iter().map(|&other| (other, plan.addresses[other.index()])).collect(),
         }

@@ -31,13 +31,18 @@ impl Node {
         let wire = Tcp::new(config.listen()?, &identity)?;
         tracing::info!("{} is relaying on {}", config.node, config.listen);
         let relay = Relay::new(identity.charter.clone(), identity.key.clone(), rand::random());
-EventLoop::new(relay, wire, identity).run(|_, _| {}).context("the mesh loop failed")
+        EventLoop::new(relay, wire, identity).run(|_, _| {}).context("the mesh loop failed")
     }
 
     fn start(&self, fits: impl Fn(NodeId) -> bool) -> Result<Config> {
         scree::process::prepare()?;
         let config = Config::load(&self.config)?;
-        ensure!(fits(config.node), "{} is the config of {}, which this command does not run", self.config.display(), config.node);
+        ensure!(
+            fits(config.node),
+            "{} is the config of {}, which this command does not run",
+            self.config.display(),
+            config.node
+        );
         Ok(config)
     }
 }

@@ -35,7 +35,8 @@ pub struct Read {
 
 impl Read {
     pub async fn run(self) -> Result<()> {
-        let request = ReadRequest { from_position: self.from, allow_behind: self.allow_behind, stop_at_end: !self.follow };
+        let request =
+            ReadRequest { from_position: self.from, allow_behind: self.allow_behind, stop_at_end: !self.follow };
         let mut reader = Reader::new(scree_api::connect(&self.at).await?, request);
         while let Some(messages) = self.next_batch(&mut reader).await.map_err(refused)? {
             match self.print(&messages) {

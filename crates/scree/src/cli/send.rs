@@ -91,7 +91,8 @@ impl Send {
 /// Reads no more than it takes to tell that the file is too long.
 async fn read_file(path: &Path) -> Result<Vec<u8>> {
     let mut bytes = Vec::new();
-    let read = async { tokio::fs::File::open(path).await?.take(PAYLOAD_BYTES_MAX as u64 + 1).read_to_end(&mut bytes).await };
+    let read =
+        async { tokio::fs::File::open(path).await?.take(PAYLOAD_BYTES_MAX as u64 + 1).read_to_end(&mut bytes).await };
     read.await.with_context(|| format!("cannot read {}", path.display()))?;
     Ok(bytes)
 }
@@ -106,7 +107,10 @@ async fn stall(mut progress: watch::Receiver<Progress>, patience: Duration) -> a
             Ok(false) => break,
             Err(_) => {
                 let obstacle = progress.borrow().obstacle.clone();
-                return anyhow!("gave up after {patience:?}: {}", obstacle.as_deref().unwrap_or("no receipt came back"));
+                return anyhow!(
+                    "gave up after {patience:?}: {}",
+                    obstacle.as_deref().unwrap_or("no receipt came back")
+                );
             }
         }
     }

@@ -19,7 +19,10 @@ impl Verify {
         let (bytes, root) = self.read()?;
         let receipt = scree_stream::verify_receipt(&bytes, &root).with_context(|| self.is_no("receipt"))?;
         println!("position {}", receipt.mark.position);
-        eprintln!("The receiver has synced stream {} up to there. Its digest is {}.", receipt.stream, receipt.mark.digest);
+        eprintln!(
+            "The receiver has synced stream {} up to there. Its digest is {}.",
+            receipt.stream, receipt.mark.digest
+        );
         Ok(())
     }
 

@@ -85,10 +85,10 @@ impl receiver_server::Receiver for Service {
         let ConfirmRequest { reader, position } = request.into_inner();
         let confirmed = self.driver.drive(|receiving, _| receiving.receiver.handle_confirm(&reader, position));
         confirmed.map_err(|error| match error {
-ConfirmError::UnknownReader(_) => Status::not_found(error.to_string()),
-ConfirmError::CatchingUp => Status::unavailable(error.to_string()),
-ConfirmError::Stopped(_) => Status::failed_precondition(error.to_string()),
-})?;
+            ConfirmError::UnknownReader(_) => Status::not_found(error.to_string()),
+            ConfirmError::CatchingUp => Status::unavailable(error.to_string()),
+            ConfirmError::Stopped(_) => Status::failed_precondition(error.to_string()),
+        })?;
         Ok(Response::new(ConfirmResponse {}))
     }
 }

@@ -66,7 +66,8 @@ impl sender_server::Sender for Service {
             requests: Some(request.into_inner()),
             mailbox: Arc::default(),
             producer: None,
-            taken_through: 0, saved_through: 0,
+            taken_through: 0,
+            saved_through: 0,
         }))
     }
 }

@@ -1,0 +1,86 @@
+//! Applies each command of the stream exactly once, however often it crashes.
+//!
+//! A command is `FEEDER CHANGE`, such as `north -5`, and moves that feeder's setpoint. Applying one twice, or not at
+//! all, leaves the setpoint wrong for good. So the position is committed in the same transaction as the effect, and
+//! each start reads on from the position that the database holds.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use clap::Parser;
+use rusqlite::{Connection, Transaction, TransactionBehavior};
+use scree_api::Reader;
+use scree_api::v1::{Message, ReadRequest};
+
+const SCHEMA: &str = "
+    PRAGMA journal_mode = WAL;
+    PRAGMA synchronous = FULL;
+    CREATE TABLE IF NOT EXISTS applied (only INTEGER PRIMARY KEY, position INTEGER NOT NULL);
+    CREATE TABLE IF NOT EXISTS setpoints (feeder TEXT PRIMARY KEY, value INTEGER NOT NULL);
+    CREATE TABLE IF NOT EXISTS rejected (position INTEGER PRIMARY KEY, payload BLOB NOT NULL);
+    INSERT OR IGNORE INTO applied VALUES (0, 0);";
+
+/// Applies each command of the stream to a SQLite database, exactly once.
+#[derive(Parser)]
+struct Arguments {
+    /// The receiver's API
+    #[arg(long, default_value = "127.0.0.1:7401")]
+    at: String,
+    #[arg(long)]
+    database: PathBuf,
+    /// This consumer's name among the receiver's `readers`. The stream is kept until it has been applied
+    #[arg(long)]
+    name: Option<String>,
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn main() -> Result<()> {
+    let arguments = Arguments::parse();
+    let mut database = Connection::open(&arguments.database)?;
+    database.execute_batch(SCHEMA)?;
+    let request = ReadRequest { from_position: applied(&database)? + 1, ..ReadRequest::default() };
+    let mut reader = Reader::new(scree_api::connect(&arguments.at).await?, request);
+    while let Some(messages) = reader.next_batch().await? {
+        let position = apply_batch(&mut database, &messages)?;
+        println!("applied through {position}");
+        // Only after the commit. A confirmation that is lost merely delays pruning until the next.
+        if let Some(name) = &arguments.name
+            && let Err(status) = reader.confirm(name, position).await
+        {
+            eprintln!("could not confirm: {}", status.message());
+        }
+    }
+    Ok(())
+}
+
+fn applied(database: &Connection) -> Result<u64> {
+    Ok(database.query_row("SELECT position FROM applied", (), |row| row.get(0))?)
+}
+
+fn apply_batch(database: &mut Connection, messages: &[Message]) -> Result<u64> {
+    let transaction = database.transaction_with_behavior(TransactionBehavior::Immediate)?;
+    let mut position = applied(&transaction)?;
+    for message in messages {
+        position += 1;
+        ensure!(message.position == position, "another consumer is writing to this database");
+        apply(&transaction, message)?;
+    }
+    transaction.execute("UPDATE applied SET position = ?", [position])?;
+    transaction.commit()?;
+    Ok(position)
+}
+
+/// A command that makes no sense is set aside, or it would block the stream at every start.
+fn apply(transaction: &Transaction, message: &Message) -> Result<()> {
+    const MOVE: &str = "INSERT INTO setpoints VALUES (?1, ?2) ON CONFLICT DO UPDATE SET value = value + ?2";
+    match parse(&message.payload) {
+        Some(command) => transaction.prepare_cached(MOVE)?.execute(command)?,
+        None => transaction.execute("INSERT INTO rejected VALUES (?, ?)", (message.position, &message.payload[..]))?,
+    };
+    Ok(())
+}
+
+fn parse(payload: &[u8]) -> Option<(&str, i32)> {
+    let (feeder, change) = str::from_utf8(payload).ok()?.split_once(' ')?;
+    Some((feeder, change.trim().parse().ok()?))
+}

@@ -1,0 +1,77 @@
+//! The consumer is killed again and again while it reads from a real receiver.
+
+use std::io::{BufRead, BufReader};
+use std::net::{SocketAddr, TcpListener};
+use std::path::Path;
+use std::process::{Command, Stdio};
+use std::sync::mpsc;
+use std::time::Duration;
+
+use scree::{Config, Plan};
+use scree_api::Producer;
+use scree_base::{NodeId, Topology};
+use scree_net::Tcp;
+
+const ROUNDS: u64 = 40;
+const COMMANDS_PER_ROUND: u64 = 2000;
+
+#[tokio::test]
+async fn each_command_takes_effect_once() {
+    let dir = tempfile::tempdir().unwrap();
+    let ([sender, receiver], path) = (start_endpoints(dir.path()), dir.path().join("grid.db"));
+    let channel = scree_api::connect(&sender.to_string()).await.unwrap();
+    for round in 0..ROUNDS {
+        let producer = Producer::start(channel.clone(), format!("round {round}"));
+        for change in 1..COMMANDS_PER_ROUND {
+            producer.send(format!("north {change:<500}").into()).await.unwrap();
+        }
+        producer.send("nonsense".into()).await.unwrap();
+        producer.finish().await.unwrap();
+        // Each kill comes a little later after the first commit, so they land all over the next transactions.
+        consume(receiver, &path, 0, Duration::from_micros(50 * round));
+    }
+    let last = Producer::start(channel, "last".into());
+    last.send("north 0".into()).await.unwrap();
+    last.finish().await.unwrap();
+    consume(receiver, &path, ROUNDS * COMMANDS_PER_ROUND + 1, Duration::ZERO);
+
+    let database = rusqlite::Connection::open(&path).unwrap();
+    let ask = |query| database.query_row(query, (), |row| row.get::<_, u64>(0)).unwrap();
+    assert_eq!(ask("SELECT value FROM setpoints"), ROUNDS * (1..COMMANDS_PER_ROUND).sum::<u64>());
+    assert_eq!(ask("SELECT count(*) FROM rejected"), ROUNDS);
+}
+
+/// Kills the consumer `delay` after it has reported `position` or a later one.
+fn consume(receiver: SocketAddr, database: &Path, position: u64, delay: Duration) {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_scree-consumer"));
+    command.arg(format!("--at={receiver}")).arg("--database").arg(database).stdout(Stdio::piped());
+    let mut consumer = command.spawn().unwrap();
+    let mut reports = BufReader::new(consumer.stdout.take().unwrap()).lines().map(Result::unwrap);
+    assert!(reports.any(|report| report.rsplit(' ').next().unwrap().parse::<u64>().unwrap() >= position));
+    std::thread::sleep(delay);
+    consumer.kill().and_then(|()| consumer.wait()).unwrap();
+}
+
+/// Runs two directly linked endpoints on threads of this process, and returns their APIs.
+fn start_endpoints(dir: &Path) -> [SocketAddr; 2] {
+    let free = [(); 6].map(|()| TcpListener::bind("127.0.0.1:0").unwrap()).map(|port| port.local_addr().unwrap());
+    let plan = Plan {
+        topology: Topology { relays: 0, links: vec![(NodeId::SENDER, NodeId::RECEIVER)] },
+        addresses: free[..2].to_vec(),
+        apis: [free[2], free[3]],
+        admins: [free[4], free[5]],
+        stream: Default::default(),
+        mesh: Default::default(),
+    };
+    scree::init(dir, &plan).unwrap();
+    for node in plan.topology.nodes() {
+        let (config, (ready, is_ready)) = (Config::load(&scree::config_path(dir, node)).unwrap(), mpsc::channel());
+        std::thread::spawn(move || {
+            let identity = config.identity()?;
+            let (wire, disk) = (Tcp::new(config.listen()?, &identity)?, scree::lock_data(&config.endpoint()?.data)?);
+            scree::run_endpoint(&config, identity, wire, disk, || ready.send(()).unwrap())
+        });
+        is_ready.recv().unwrap();
+    }
+    plan.apis
+}
