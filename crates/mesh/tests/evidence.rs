@@ -1,0 +1,164 @@
+//! Honest books convict nobody, whatever the neighbours sign. Each way of lying in them convicts.
+
+use proptest::prelude::*;
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
+use scree_base::{Certificate, Life, NodeId, SecretKey, Signed};
+use scree_mesh::account::{Custody, Discard, Ledger, Offence, Proof, Record, Statement, Tally};
+use scree_mesh::wire::PacketId;
+use scree_mesh::{BadEvidence, Conviction, Docket, Evidence, Verdict};
+
+const RELAY: NodeId = NodeId::relay(0);
+const GIVER: NodeId = NodeId::relay(1);
+const TAKER: NodeId = NodeId::relay(2);
+
+fn root() -> SecretKey {
+    SecretKey::from_seed([255; 32])
+}
+
+fn key(node: NodeId) -> SecretKey {
+    SecretKey::from_seed([node.index() as u8; 32])
+}
+
+fn certificate(node: NodeId) -> Signed<Certificate> {
+    root().sign(Certificate { node, keys: key(node).public() })
+}
+
+fn life(number: u64) -> Life {
+    Life::draw(&mut ChaCha20Rng::seed_from_u64(number))
+}
+
+fn evidence(proof: Proof) -> Evidence {
+    Evidence { accused: certificate(RELAY), proof }
+}
+
+fn of_record(record: Record) -> Evidence {
+    evidence(Proof::Record(Box::new(key(RELAY).sign(record))))
+}
+
+fn of_pair(earlier: Statement, later: Statement) -> Evidence {
+    evidence(Proof::Pair(Box::new([earlier, later])))
+}
+
+fn judge(evidence: &Evidence) -> Result<Verdict, BadEvidence> {
+    evidence.verify(&root().public().signing)
+}
+
+fn offence(evidence: &Evidence) -> Offence {
+    judge(evidence).unwrap().offence
+}
+
+/// A relay that takes packets 1 to 3 and passes on those in `passed`. Returns its last custody statement too.
+fn books(relay_life: Life, passed: &[u128]) -> (Ledger, Custody) {
+    let (mut ledger, mut next_hop) = (Ledger::new(RELAY, relay_life), Ledger::new(TAKER, life(2)));
+    let custodies = [1, 2, 3].map(|packet| ledger.take(GIVER, life(1), PacketId(packet)));
+    for &packet in passed {
+        let custody = key(TAKER).sign(next_hop.take(RELAY, relay_life, PacketId(packet)));
+        ledger.pass(&custody, &certificate(TAKER)).unwrap();
+    }
+    (ledger, custodies[2].clone())
+}
+
+fn record(passed: &[u128]) -> Record {
+    books(life(0), passed).0.record()
+}
+
+#[test]
+fn a_dropped_or_substituted_packet_unbalances_the_record() {
+    assert_eq!(judge(&of_record(record(&[1, 2, 3]))), Err(BadEvidence::Innocent));
+    assert!(matches!(offence(&of_record(record(&[1, 3]))), Offence::Unbalanced { .. }));
+    assert!(matches!(offence(&of_record(record(&[1, 1, 3]))), Offence::Unbalanced { .. }));
+}
+
+#[test]
+fn each_way_of_cooking_the_record_convicts() {
+    let mut inflated = record(&[1, 3]);
+    inflated.links[0].passed += PacketId(2).into();
+    assert_eq!(offence(&of_record(inflated)), Offence::Unvouched { neighbour: TAKER });
+
+    let mut absorbed = record(&[1, 1, 3]);
+    absorbed.retired.digest = 1;
+    assert_eq!(offence(&of_record(absorbed)), Offence::PhantomDigest);
+
+    let (mut ledger, custody) = books(life(0), &[1, 3]);
+    let mut understated = ledger.record();
+    understated.taken = understated.outgoings().sum();
+    let (signed_for, denied) = (key(RELAY).sign(custody.clone()), key(RELAY).sign(understated.clone()));
+    let pair = of_pair(Statement::Custody(signed_for.clone()), Statement::Record(denied));
+    assert!(matches!(offence(&pair), Offence::IntakeDenied { .. }));
+
+    understated.serial = custody.serial;
+    let pair = of_pair(Statement::Custody(signed_for), Statement::Record(key(RELAY).sign(understated)));
+    assert!(matches!(offence(&pair), Offence::SerialReused { .. }));
+}
+
+#[test]
+fn evidence_never_spans_two_lives() {
+    let before_crash = key(RELAY).sign(books(life(0), &[]).1);
+    let mut reborn = Ledger::new(RELAY, life(9));
+    for _ in 0..5 {
+        let after_crash = Statement::Record(key(RELAY).sign(reborn.record()));
+        assert_eq!(judge(&of_pair(Statement::Custody(before_crash.clone()), after_crash)), Err(BadEvidence::Innocent));
+    }
+}
+
+#[test]
+fn only_the_accuseds_own_key_convicts_it() {
+    let forged = evidence(Proof::Record(Box::new(key(GIVER).sign(record(&[1])))));
+    assert_eq!(judge(&forged), Err(BadEvidence::NotTheirs));
+    let accused = key(GIVER).sign(Certificate { node: RELAY, keys: key(GIVER).public() });
+    assert_eq!(judge(&Evidence { accused, ..forged }), Err(BadEvidence::UnknownAccused));
+}
+
+#[test]
+fn any_flipped_bit_makes_a_file_invalid() {
+    let file = of_record(record(&[1, 3])).to_bytes();
+    assert!(Evidence::from_bytes(&file).and_then(|evidence| judge(&evidence)).is_ok());
+    for bit in 0..file.len() * 8 {
+        let mut damaged = file.clone();
+        damaged[bit / 8] ^= 1 << (bit % 8);
+        assert!(Evidence::from_bytes(&damaged).and_then(|evidence| judge(&evidence)).is_err(), "bit {bit}");
+    }
+}
+
+#[test]
+fn one_offence_gives_one_term_and_terms_grow_to_a_cap() {
+    let convict = |record| {
+        let evidence = of_record(record);
+        Conviction { verdict: judge(&evidence).unwrap(), evidence }
+    };
+    let (mut docket, mut now_s, mut terms_s) = (Docket::default(), 1000, Vec::new());
+    for number in 0..15 {
+        let mut ledger = books(life(number), &[1, 3]).0;
+        let exclusion = docket.sentence(convict(ledger.record()), now_s).unwrap();
+        terms_s.push(exclusion.until_unix_s - exclusion.since_unix_s);
+        now_s = exclusion.until_unix_s;
+        assert!(docket.sentence(convict(ledger.record()), now_s).is_none());
+    }
+    assert_eq!((&terms_s[..3], &terms_s[13..]), (&[30, 60, 120][..], &[86_400; 2][..]));
+}
+
+proptest! {
+    /// The neighbours sign whatever tallies they like, under whatever lives.
+    #[test]
+    fn honest_books_never_convict(
+        steps in prop::collection::vec((1u32..40, 0u64..2, prop_oneof![0u64..4, Just(u64::MAX)], 0u128..6, 0u128..4), 1..60),
+    ) {
+        let (mut ledger, mut statements) = (Ledger::new(RELAY, life(0)), Vec::new());
+        for (neighbour, its_life, count, digest, packet) in steps {
+            let (taker, its_life, packet) = (NodeId::relay(neighbour), life(its_life), PacketId(packet));
+            statements.push(Statement::Custody(key(RELAY).sign(ledger.take(taker, its_life, packet))));
+            let link = Tally { count, digest };
+            let claim = Custody { taker, life: its_life, serial: 0, giver: RELAY, giver_life: life(0), packet, link, taken: link };
+            if ledger.pass(&key(taker).sign(claim), &certificate(taker)).is_err() {
+                ledger.discard(packet, Discard::Refused);
+            }
+        }
+        let record = ledger.record();
+        prop_assert_eq!(judge(&of_record(record.clone())), Err(BadEvidence::Innocent));
+        statements.push(Statement::Record(key(RELAY).sign(record)));
+        for (one, other) in statements.iter().flat_map(|one| statements.iter().map(move |other| (one, other))) {
+            prop_assert_eq!(Offence::between(one, other), None);
+        }
+    }
+}

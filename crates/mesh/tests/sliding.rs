@@ -1,0 +1,172 @@
+//! Relays slide by their own decisions. The map is frozen, nothing is resent, and no endpoint reacts to anything.
+//!
+//! ```text
+//! sender - r0 - r1 - r2 - receiver
+//!                \   /
+//!                 r3
+//! ```
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
+use scree_base::{Authority, Charter, Instant, Life, NodeId, SecretKey, Topology, Verified};
+use scree_mesh::slide::{Arrival, Slide};
+use scree_mesh::wire::{Course, Exit, Header, Map, Micros, VerifiedPacket};
+use scree_mesh::{Input, Machine, Output, Relay};
+
+const R: [NodeId; 4] = [NodeId::relay(0), NodeId::relay(1), NodeId::relay(2), NodeId::relay(3)];
+/// From, to, and elevation in milliseconds.
+const EXITS: [(NodeId, NodeId, u32); 6] = [
+    (NodeId::SENDER, R[0], 8),
+    (R[0], R[1], 6),
+    (R[1], R[2], 4),
+    (R[2], NodeId::RECEIVER, 2),
+    (R[1], R[3], 12),
+    (R[3], R[2], 10),
+];
+const STEP: Duration = Duration::from_micros(500);
+const DELAY: Duration = Duration::from_millis(2);
+const PACKETS: u64 = 500;
+const BODY_BYTES: usize = 20_000;
+
+#[derive(Clone, Copy)]
+enum Middle {
+    Healthy,
+    Cut,
+    Narrow { bytes_per_s: f64 },
+}
+
+struct Bench {
+    now: Instant,
+    ends: [Slide; 2],
+    relays: Vec<Relay>,
+    under_way: BTreeMap<(Instant, u64), (NodeId, Input)>,
+    sent: u64,
+    /// The link from r1 to r2.
+    middle: Middle,
+    middle_busy_until: Instant,
+    delivered: BTreeSet<u64>,
+    by_detour: u64,
+}
+
+impl Bench {
+    fn new() -> Bench {
+        let key = |node: NodeId| SecretKey::from_seed([node.index() as u8; 32]);
+        let root = SecretKey::from_seed([255; 32]);
+        let topology = Topology { relays: 4, links: EXITS.iter().map(|&(from, to, _)| (from, to)).collect() };
+        let authority = Authority::new(root.clone(), topology, |node| key(node).public()).unwrap();
+        let charter = |node| -> Verified<Charter> { authority.charter(node).verify(&root.public().signing).unwrap() };
+        let mut rng = ChaCha20Rng::seed_from_u64(1);
+        Bench {
+            now: Instant::START,
+            ends: [NodeId::SENDER, NodeId::RECEIVER]
+                .map(|end| Slide::new(charter(end), key(end), Life::draw(&mut rng))),
+            relays: R.iter().map(|&relay| Relay::new(charter(relay), key(relay), [relay.index() as u8; 32])).collect(),
+            under_way: BTreeMap::new(),
+            sent: 0,
+            middle: Middle::Healthy,
+            middle_busy_until: Instant::START,
+            delivered: BTreeSet::new(),
+            by_detour: 0,
+        }
+    }
+
+    /// Sends each packet once, 10 MB/s in all, and changes the middle link after the first fifth.
+    fn run(middle: Middle) -> Bench {
+        let mut bench = Bench::new();
+        for serial in 1..=PACKETS {
+            if serial == PACKETS / 5 {
+                (bench.middle, bench.by_detour) = (middle, 0);
+            }
+            bench.inject(serial);
+            (0..4).for_each(|_| bench.step());
+        }
+        (0..1000).for_each(|_| bench.step());
+        bench
+    }
+
+    fn inject(&mut self, serial: u64) {
+        let exits = EXITS.iter().map(|&(from, to, ms)| Exit { from, to, elevation: Micros(ms * 1000) }).collect();
+        let map =
+            Map { goal: NodeId::RECEIVER, exits, link_rtt: Micros(4000), patience: Micros(200_000), note_bytes: 0 };
+        let (sender, body) = (&mut self.ends[0], Bytes::from(vec![0; BODY_BYTES]));
+        let (life, course, body_hash) = (sender.ledger.life(), Course::Shaped(map), blake3::hash(&body).into());
+        let header = Header { origin: NodeId::SENDER, life, serial, course, body_hash, payload_bytes: 1 };
+        let packet = VerifiedPacket::sign(&sender.key, header, body);
+        sender.hold(self.now, packet, None);
+    }
+
+    fn step(&mut self) {
+        self.now += STEP;
+        let now = self.now;
+        while let Some((node, input)) =
+            self.under_way.first_entry().filter(|due| due.key().0 <= now).map(|due| due.remove())
+        {
+            if node.is_relay() {
+                self.relays[node.index() - 2].handle_input(now, input);
+            } else if let Some(Arrival::Packet { packet, .. }) = self.ends[node.index()].handle_input(now, input) {
+                assert!(self.delivered.insert(packet.serial));
+            }
+        }
+        let mut outputs = Vec::new();
+        for end in &mut self.ends {
+            end.handle_timeout(now);
+            let node = end.charter.node;
+            outputs.extend(std::iter::from_fn(|| Some((node, end.poll_output()?))));
+        }
+        for (relay, node) in self.relays.iter_mut().zip(R) {
+            relay.handle_timeout(now);
+            outputs.extend(std::iter::from_fn(|| Some((node, relay.poll_output(now)?))));
+        }
+        outputs.into_iter().for_each(|(node, output)| self.carry(node, output));
+    }
+
+    fn carry(&mut self, from: NodeId, output: Output) {
+        let (Output::Dial(to) | Output::Close(to) | Output::Send(to, _)) = output;
+        let middle = if [from.min(to), from.max(to)] == [R[1], R[2]] { self.middle } else { Middle::Healthy };
+        match (output, middle) {
+            (_, Middle::Cut) | (Output::Close(_), _) => {}
+            (Output::Dial(_), _) => {
+                self.deliver(self.now + DELAY, from, Input::Connected(to));
+                self.deliver(self.now + DELAY, to, Input::Connected(from));
+            }
+            (Output::Send(_, transmit), middle) => {
+                let (frame, mut leaves_at) = (Bytes::from([transmit.head, transmit.body].concat()), self.now);
+                if let (Middle::Narrow { bytes_per_s }, true) = (middle, from == R[1]) {
+                    leaves_at = leaves_at.max(self.middle_busy_until)
+                        + Duration::from_secs_f64(frame.len() as f64 / bytes_per_s);
+                    self.middle_busy_until = leaves_at;
+                }
+                self.by_detour += u64::from(from == R[3]) * u64::from(transmit.payload_bytes);
+                self.deliver(leaves_at + DELAY, to, Input::Frame(from, frame));
+            }
+        }
+    }
+
+    fn deliver(&mut self, at: Instant, node: NodeId, input: Input) {
+        self.sent += 1;
+        self.under_way.insert((at, self.sent), (node, input));
+    }
+}
+
+#[test]
+fn packets_keep_to_the_lowest_way() {
+    let bench = Bench::run(Middle::Healthy);
+    assert_eq!((bench.delivered.len() as u64, bench.by_detour), (PACKETS, 0));
+}
+
+#[test]
+fn packets_get_round_a_cut_link() {
+    let bench = Bench::run(Middle::Cut);
+    assert_eq!(bench.delivered.len() as u64, PACKETS);
+}
+
+#[test]
+fn packets_spill_round_a_narrow_link_and_still_use_it() {
+    let bench = Bench::run(Middle::Narrow { bytes_per_s: 4e6 });
+    assert_eq!(bench.delivered.len() as u64, PACKETS);
+    assert!((200..300).contains(&bench.by_detour), "{} of 400 took the detour", bench.by_detour);
+}
