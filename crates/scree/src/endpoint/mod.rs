@@ -14,6 +14,7 @@ mod switchboard;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use scree_api::{CONNECTION_WINDOW_BYTES, FRAME_BYTES, STREAM_WINDOW_BYTES};
@@ -21,7 +22,7 @@ use scree_base::NodeId;
 use scree_log::{Disk, Folder};
 use scree_mesh::{Event, Port};
 use scree_net::{EventLoop, Identity, Wire};
-use scree_stream::{Receiver, Sender};
+use scree_stream::{Receiver, Report, Sender};
 use tokio::runtime::Runtime;
 use tonic::service::Routes;
 use tonic::transport::Server;
@@ -36,7 +37,8 @@ use crate::{Config, EndpointConfig};
 /// Each takes about 1 GB/s of requests or responses. More would only wake one another.
 const API_THREADS_MAX: usize = 3;
 /// A client that vanished without closing gives its calls back after twice this.
-const CLIENT_PING_GAP: std::time::Duration = std::time::Duration::from_secs(60);
+const CLIENT_PING_GAP: Duration = Duration::from_secs(60);
+const STATE_CHECK_GAP: Duration = Duration::from_millis(500);
 
 /// Opens a data folder for this process alone.
 pub fn lock_data(path: &Path) -> Result<Arc<dyn Disk>> {
@@ -78,7 +80,8 @@ fn serve<R: Role>(
     on_ready: impl FnOnce(),
 ) -> Result<()> {
     let admin = Admin { driver: driver.clone(), exclusions: exclusions.clone(), port: mesh.handle() };
-    let _services = start_services(config, api, admin.routes())?;
+    let services = start_services(config, api, admin.routes())?;
+    services.spawn(log_changes_of_state(driver.clone()));
     tracing::info!("serving clients on {} and the operator on http://{}", config.api, config.admin);
     on_ready();
     let mut events = Vec::new();
@@ -111,6 +114,20 @@ fn start_services(config: &EndpointConfig, api: Routes, admin: axum::Router) -> 
     runtime.spawn(server.add_routes(api).serve_with_incoming(clients));
     runtime.spawn(axum::serve(listen(config.admin, "the operator")?, admin).into_future());
     Ok(runtime)
+}
+
+async fn log_changes_of_state<R: Role>(driver: Arc<Driver<R>>) {
+    let mut logged = None;
+    loop {
+        let Report { state, detail, .. } = driver.report();
+        if logged.replace((state, detail.clone())) != Some((state, detail.clone())) {
+            match detail {
+                Some(detail) => tracing::warn!(?state, "{detail}"),
+                None => tracing::info!(?state),
+            }
+        }
+        tokio::time::sleep(STATE_CHECK_GAP).await;
+    }
 }
 
 fn listen(address: SocketAddr, callers: &str) -> Result<tokio::net::TcpListener> {

@@ -1,8 +1,10 @@
 //! Disks that are replaced, full, pruned or cloned.
 
 use std::fs;
+use std::process::Command;
 
-use rustix::process::{Pid, Resource, Rlimit, prlimit};
+use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, prlimit};
+use scree::Config;
 
 use crate::mesh::{Mesh, lines, wait_until};
 
@@ -67,4 +69,27 @@ fn only_what_a_named_reader_has_confirmed_is_pruned() {
     wait_until("the start is pruned", || !mesh.run("read", "").status.success());
     mesh.fail("read", "", "position 1 is no longer kept");
     assert_eq!(mesh.succeed("read --from 20000", ""), lines(20_000..=20_000));
+}
+
+#[test]
+fn a_sender_is_fenced_once_a_copy_of_its_disk_has_taken_over() {
+    let mut mesh = Mesh::running();
+    mesh.succeed("send", "first\n");
+    // A second mesh lends the clone its folder and its ports.
+    let (original, mut clone) = (mesh.config("sender"), Mesh::init());
+    kill_process(Pid::from_child(mesh.process("sender")), Signal::STOP).unwrap();
+    let spare = clone.config("sender");
+    fs::remove_dir_all(clone.path("sender/data")).unwrap();
+    assert!(
+        Command::new("cp").arg("-r").args([mesh.path("sender/data"), clone.path("sender")]).status().unwrap().success()
+    );
+    clone.configure("sender", |config| *config = Config { listen: spare.listen, endpoint: spare.endpoint, ..original });
+    clone.start("sender");
+    clone.succeed("send", "second\n");
+    clone.kill("sender");
+
+    kill_process(Pid::from_child(mesh.process("sender")), Signal::CONT).unwrap();
+    mesh.fail("send", "forked\n", "another sender has taken over");
+    assert_eq!(mesh.status("sender")["state"], "stopped");
+    assert_eq!(mesh.succeed("read", ""), "first\nsecond\n");
 }
