@@ -1,0 +1,112 @@
+//! The main job in one command, sized to the machine.
+
+use std::path::Path;
+
+use anyhow::Result;
+use scree_faults::{Attack, Layout, Load, Recipe, Workload};
+
+use crate::{Interrupt, run};
+
+const SECONDS: f64 = 20.0;
+const MESSAGE_BYTES: f64 = 1024.0;
+/// The kinds of attack that pick packets pick one in this many.
+const ONE_IN: u32 = 200;
+
+/// From the largest down, with what each needs.
+const SCALES: [Scale; 4] = [
+    Scale { relays: 600, rate: 40_000.0, cores: 16, memory_gib: 6.0 },
+    Scale { relays: 300, rate: 15_000.0, cores: 8, memory_gib: 3.0 },
+    Scale { relays: 150, rate: 5_000.0, cores: 4, memory_gib: 1.5 },
+    Scale { relays: 60, rate: 2_000.0, cores: 0, memory_gib: 0.0 },
+];
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+struct Scale {
+    relays: u32,
+    rate: f64,
+    cores: usize,
+    memory_gib: f64,
+}
+
+#[derive(Clone, Copy)]
+struct Machine {
+    cores: usize,
+    memory_gib: f64,
+    disk_gib: f64,
+}
+
+/// Returns whether all promises held.
+pub fn show(program: &Path) -> Result<bool> {
+    let machine = Machine::measure()?;
+    let scale = machine.largest_scale();
+    if scale != SCALES[0] {
+        let (Machine { cores, memory_gib, disk_gib }, full) = (machine, SCALES[0]);
+        println!(
+            "This machine has {cores} cores, {memory_gib:.1} GiB of free memory and {disk_gib:.1} GiB of free disk."
+        );
+        print!("The full demo of {} relays needs {}, ", full.relays, full.cores);
+        println!("{:.1} and {:.1}, so this one is smaller.\n", full.memory_gib, full.disk_gib());
+    }
+    println!("Starting {} relays, a sender and a receiver, each in its own process.", scale.relays);
+    println!("For {SECONDS} s, {} messages of 1 KiB a second cross the mesh while every link flaps.", scale.rate);
+    println!(
+        "{} relays are corrupt, and every second {} more turn as others are healed.",
+        scale.corrupt(),
+        scale.swaps_per_s()
+    );
+    println!("A message is saved once the sender holds the receiver's signed receipt. Its wait runs until then.\n");
+    let report = run::play(program, &scale.workload(), &Interrupt::catch()?, |progress| println!("{progress}"))?;
+    print!("\n{report}");
+    Ok(report.violations.is_empty())
+}
+
+impl Scale {
+    fn workload(self) -> Workload {
+        let recipe = Recipe::new(rand::random(), Layout::Layered, self.relays, Load::steady(SECONDS, self.rate));
+        recipe.flap().siege(self.corrupt(), self.swaps_per_s().into(), &Attack::catalogue(ONE_IN)).build()
+    }
+
+    fn corrupt(self) -> usize {
+        self.relays as usize * 2 / 3
+    }
+
+    fn swaps_per_s(self) -> u32 {
+        self.relays / 60
+    }
+
+    /// Both endpoints keep the stream, and as much again leaves room for their spare segments.
+    fn disk_gib(self) -> f64 {
+        gib(4.0 * SECONDS * self.rate * MESSAGE_BYTES)
+    }
+}
+
+impl Machine {
+    fn measure() -> Result<Machine> {
+        let disk = rustix::fs::statvfs(std::env::temp_dir())?;
+        Ok(Machine {
+            cores: std::thread::available_parallelism()?.get(),
+            memory_gib: gib(free_memory_bytes().unwrap_or_default()),
+            disk_gib: gib(disk.f_bavail as f64 * disk.f_frsize as f64),
+        })
+    }
+
+    fn largest_scale(self) -> Scale {
+        let [larger @ .., smallest] = SCALES;
+        let fits = |scale: &Scale| {
+            scale.cores <= self.cores && scale.memory_gib <= self.memory_gib && scale.disk_gib() <= self.disk_gib
+        };
+        larger.into_iter().find(fits).unwrap_or(smallest)
+    }
+}
+
+/// A container's limit counts, if there is one.
+fn free_memory_bytes() -> Option<f64> {
+    let info = std::fs::read_to_string("/proc/meminfo").ok()?;
+    let kib: f64 = info.split_once("MemAvailable:")?.1.split_whitespace().next()?.parse().ok()?;
+    let limit = std::fs::read_to_string("/sys/fs/cgroup/memory.max").ok().and_then(|text| text.trim().parse().ok());
+    Some(f64::min(1024.0 * kib, limit.unwrap_or(f64::INFINITY)))
+}
+
+fn gib(bytes: f64) -> f64 {
+    bytes / f64::from(1 << 30)
+}

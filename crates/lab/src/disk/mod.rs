@@ -1,0 +1,223 @@
+//! A disk that can lose power.
+//!
+//! SIGKILL leaves unsynced writes safe in the kernel's cache. So this wrapper passes every call on to the real disk,
+//! and first notes how to undo it; a finished sync drops the notes. After the kill, the injector undoes what is left.
+
+mod journal;
+mod undo;
+
+use std::collections::BTreeMap;
+use std::os::unix::fs::MetadataExt;
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
+use std::time::Duration;
+use std::{fs, io};
+
+use scree_log::{Disk, File};
+
+use journal::Journal;
+use undo::{Before, NameChange};
+pub use undo::{Undo, if_present};
+
+pub struct VolatileDisk<D> {
+    real: D,
+    undo: Undo,
+    names: Mutex<Journal>,
+    /// By inode. A sync through one handle covers the writes through all.
+    open_files: Mutex<BTreeMap<u64, Weak<Mutex<Journal>>>>,
+}
+
+struct VolatileFile {
+    real: Box<dyn File>,
+    writes: Arc<Mutex<Journal>>,
+}
+
+impl<D: Disk> VolatileDisk<D> {
+    pub fn new(real: D, undo: Undo) -> io::Result<VolatileDisk<D>> {
+        Ok(VolatileDisk { real, names: Mutex::new(undo.names()?), undo, open_files: Mutex::default() })
+    }
+
+    fn wrap(&self, name: &str, real: Box<dyn File>) -> io::Result<Box<dyn File>> {
+        let inode = self.inode(name).ok_or(io::ErrorKind::NotFound)?;
+        let mut open_files = lock(&self.open_files);
+        open_files.retain(|_, writes| writes.strong_count() > 0);
+        let writes = match open_files.get(&inode).and_then(Weak::upgrade) {
+            Some(writes) => writes,
+            None => Arc::new(Mutex::new(Journal::open(&self.undo.writes(inode))?)),
+        };
+        open_files.insert(inode, Arc::downgrade(&writes));
+        Ok(Box::new(VolatileFile { real, writes }))
+    }
+
+    /// Keeps the file, if there is one, beyond the loss of its name. Returns its inode.
+    fn keep_in_limbo(&self, name: &str) -> io::Result<Option<u64>> {
+        let Some(inode) = self.inode(name) else { return Ok(None) };
+        if !self.undo.limbo(inode).exists() {
+            fs::hard_link(self.undo.data.join(name), self.undo.limbo(inode))?;
+        }
+        Ok(Some(inode))
+    }
+
+    fn inode(&self, name: &str) -> Option<u64> {
+        fs::metadata(self.undo.data.join(name)).ok().map(|metadata| metadata.ino())
+    }
+}
+
+impl<D: Disk> Disk for VolatileDisk<D> {
+    fn list(&self) -> io::Result<Vec<String>> {
+        self.real.list()
+    }
+
+    fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
+        let mut names = lock(&self.names);
+        if self.inode(name).is_none() {
+            names.push(&NameChange::Created(name.to_owned()))?;
+        }
+        self.wrap(name, self.real.create(name)?)
+    }
+
+    fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
+        let _no_renames = lock(&self.names);
+        self.wrap(name, self.real.open(name)?)
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        let mut names = lock(&self.names);
+        if self.inode(from).is_some() {
+            let replaced_inode = self.keep_in_limbo(to)?;
+            names.push(&NameChange::Renamed { from: from.to_owned(), to: to.to_owned(), replaced_inode })?;
+        }
+        self.real.rename(from, to)
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        let mut names = lock(&self.names);
+        if let Some(inode) = self.keep_in_limbo(name)? {
+            names.push(&NameChange::Removed { name: name.to_owned(), inode })?;
+        }
+        self.real.remove(name)
+    }
+
+    fn age(&self, name: &str) -> io::Result<Duration> {
+        self.real.age(name)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        let names = lock(&self.names);
+        let (mark, changes) = (names.mark(), names.notes()?);
+        drop(names);
+        self.real.sync()?;
+        lock(&self.names).forget_before(mark)?;
+        for change in changes {
+            if let NameChange::Removed { inode, .. } | NameChange::Renamed { replaced_inode: Some(inode), .. } = change
+            {
+                if_present(fs::remove_file(self.undo.writes(inode)))?;
+                if_present(fs::remove_file(self.undo.limbo(inode)))?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl VolatileFile {
+    fn before(&self, offset: u64, length: u64) -> io::Result<Before> {
+        let size = self.real.size()?;
+        let mut bytes = vec![0; length.min(size.saturating_sub(offset)) as usize];
+        self.real.read_at(offset, &mut bytes)?;
+        // A log mostly overwrites zeros. Folding has no early exit, which lets it run many bytes at a time.
+        if bytes.iter().fold(0, |any, byte| any | byte) == 0 {
+            bytes.clear();
+        }
+        Ok(Before { size, offset, length, bytes })
+    }
+}
+
+impl File for VolatileFile {
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
+        self.real.read_at(offset, buffer)
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let mut writes = lock(&self.writes);
+        writes.push(&self.before(offset, bytes.len() as u64)?)?;
+        self.real.write_at(offset, bytes)
+    }
+
+    fn size(&self) -> io::Result<u64> {
+        self.real.size()
+    }
+
+    fn truncate(&self, size: u64) -> io::Result<()> {
+        let mut writes = lock(&self.writes);
+        writes.push(&self.before(size, self.real.size()?.saturating_sub(size))?)?;
+        self.real.truncate(size)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        let mark = lock(&self.writes).mark();
+        self.real.sync()?;
+        lock(&self.writes).forget_before(mark)
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no thread panics while it holds the lock")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use scree_log::Folder;
+
+    use super::*;
+
+    const CUTS: usize = 200;
+
+    /// The distinct states in which power cuts leave the files `a` and `b` after `work`.
+    fn outcomes(work: impl Fn(&dyn Disk) -> io::Result<()>) -> BTreeSet<[Option<Vec<u8>>; 2]> {
+        let outcome = |_| {
+            let dir = tempfile::tempdir().unwrap();
+            let undo = Undo::beside(&dir.path().join("data"));
+            fs::create_dir(&undo.data).unwrap();
+            fs::write(undo.data.join("a"), [1; 1024]).unwrap();
+            work(&VolatileDisk::new(Folder::lock(&undo.data).unwrap(), undo.clone()).unwrap()).unwrap();
+            undo.cut_power(&mut rand::rng()).unwrap();
+            ["a", "b"].map(|name| fs::read(undo.data.join(name)).ok())
+        };
+        (0..CUTS).map(outcome).collect()
+    }
+
+    fn sectors(fill: &[u8]) -> Option<Vec<u8>> {
+        Some(fill.iter().flat_map(|&byte| [byte; 512]).collect())
+    }
+
+    #[test]
+    fn synced_writes_stay_and_later_ones_tear_by_sector() {
+        let found = outcomes(|disk| {
+            disk.open("a")?.write_at(0, &[2; 1024])?;
+            disk.open("a")?.sync()?;
+            disk.open("a")?.write_at(0, &[3; 1024])
+        });
+        assert_eq!(found, [[2, 2], [2, 3], [3, 2], [3, 3]].map(|fill| [sectors(&fill), None]).into());
+    }
+
+    #[test]
+    fn an_unsynced_append_may_leave_nothing_or_a_hole() {
+        let found = outcomes(|disk| disk.open("a")?.write_at(1024, &[2; 512]));
+        assert_eq!(found, [&[1, 1][..], &[1, 1, 0], &[1, 1, 2]].map(|fill| [sectors(fill), None]).into());
+    }
+
+    #[test]
+    fn names_go_back_in_order_until_the_folder_is_synced() {
+        let replace = |disk: &dyn Disk| {
+            disk.create("b")?;
+            disk.rename("b", "a")
+        };
+        let found = outcomes(replace);
+        for state in [[sectors(&[1, 1]), None], [sectors(&[1, 1]), sectors(&[])], [sectors(&[]), None]] {
+            assert!(found.contains(&state));
+        }
+        assert!(found.iter().all(|[a, _]| a.is_some()), "a rename is atomic");
+        assert_eq!(outcomes(|disk| replace(disk).and_then(|()| disk.sync())), [[sectors(&[]), None]].into());
+    }
+}

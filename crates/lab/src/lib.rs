@@ -1,0 +1,21 @@
+//! The test rig: runs a mesh of real processes, injects faults and checks the stream.
+//!
+//! The [`Mesh`] launcher starts the [`injector`], which starts each [`node`]. A node is the product's code with a faulty
+//! wire below it, and either a disk that can lose power or a relay that can be corrupted. [`run`] plays a workload from
+//! the outside, through the same interfaces that any other checker has.
+
+mod board;
+mod clock;
+pub mod demo;
+mod disk;
+pub mod injector;
+mod interrupt;
+mod launcher;
+pub mod node;
+mod puppet;
+pub mod run;
+mod tether;
+mod wire;
+
+pub use interrupt::Interrupt;
+pub use launcher::{Addresses, Mesh, read_topology};

@@ -1,0 +1,47 @@
+//! One node's process: the product's code, inside the lab's three wrappers.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::Result;
+use scree::Config;
+use scree_base::NodeId;
+use scree_log::Folder;
+use scree_net::{EventLoop, Tcp};
+
+use crate::board::{Board, Gauge};
+use crate::disk::{Undo, VolatileDisk};
+use crate::puppet::Puppet;
+use crate::tether::Tether;
+use crate::wire::FaultyWire;
+
+/// Standard input is the doorbell, by which the injector wakes an idle relay.
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct Args {
+    #[command(flatten)]
+    tether: Tether,
+    #[arg(long)]
+    dir: PathBuf,
+    #[arg(long)]
+    board: PathBuf,
+    node: NodeId,
+}
+
+pub fn run(args: &Args) -> Result<()> {
+    args.tether.fasten()?;
+    scree::process::prepare()?;
+    let config = Config::load(&scree::config_path(&args.dir, args.node))?;
+    let (identity, board) = (config.identity()?, Arc::new(Board::open(&args.board)?));
+    let tcp = Tcp::new(config.listen()?, &identity)?;
+    tcp.wake_on(&std::io::stdin())?;
+    let wire = FaultyWire::new(tcp, &identity.charter, board.clone());
+
+    let Some(endpoint) = &config.endpoint else {
+        let relay = Puppet::new(&identity, args.dir.clone(), board.clone());
+        board.add(Gauge::Starts, 1);
+        return Ok(EventLoop::new(relay, wire, identity).run(|_, _| {})?);
+    };
+    let disk = Arc::new(VolatileDisk::new(Folder::lock(&endpoint.data)?, Undo::beside(&endpoint.data))?);
+    scree::run_endpoint(&config, identity, wire, disk, || board.add(Gauge::Starts, 1))
+}

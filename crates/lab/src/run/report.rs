@@ -1,0 +1,87 @@
+//! What a run says while it lasts, and when it is over.
+
+use std::fmt;
+
+use serde::Serialize;
+
+use super::costs::CostFigures;
+use super::meter::{Slice, StreamFigures, WaitFigures};
+use super::proofs::ProofFigures;
+use super::violations::Violation;
+
+#[derive(Debug, Serialize)]
+pub struct Report {
+    pub violations: Vec<Violation>,
+    #[serde(flatten)]
+    pub stream: StreamFigures,
+    #[serde(flatten)]
+    pub costs: CostFigures,
+    #[serde(flatten)]
+    pub proofs: ProofFigures,
+    pub startup_s: f64,
+    pub drain_s: f64,
+    pub fault_lag_max_s: f64,
+    pub waits_over_time: Vec<Slice>,
+}
+
+/// The last second.
+pub struct Progress {
+    pub at_s: f64,
+    pub saved_per_s: f64,
+    pub waits: WaitFigures,
+    pub unsaved: u64,
+    pub corrupt: usize,
+    pub violations: usize,
+}
+
+impl fmt::Display for Progress {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let Progress { at_s, saved_per_s, waits, unsaved, corrupt, violations } = self;
+        let (p50, p99) = (waits.wait_p50_ms, waits.wait_p99_ms);
+        write!(f, "{at_s:4.0} s {saved_per_s:7.0} saved/s   wait p50 {p50:6.1} ms, p99 {p99:6.1} ms ")?;
+        write!(f, "{unsaved:7} under way {corrupt:5} corrupt   {}", if *violations == 0 { "ok" } else { "BROKEN" })
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.write_stream(f)?;
+        self.write_mesh(f)?;
+        for Violation { check, count, at_s, detail } in &self.violations {
+            writeln!(f, "BROKEN    {check:?}, {count} times, first at {at_s:.2} s: {detail}")?;
+        }
+        if self.violations.is_empty() {
+            writeln!(f, "Every message was output once, in order and unaltered, and no honest relay was blamed.")?;
+        }
+        Ok(())
+    }
+}
+
+impl Report {
+    fn write_stream(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let stream = &self.stream;
+        let StreamFigures { messages_due: due, messages_saved: saved, messages_output: output, refusals, .. } = stream;
+        writeln!(f, "Messages  {due} due, {saved} saved, {output} output; {refusals} refusals")?;
+        write!(f, "Rate      {:.0} saved a second, {:.1} Mbit/s", stream.saved_per_s, stream.saved_mbit_s)?;
+        if let Some(share) = stream.saved_share_of_capacity {
+            write!(f, ", {:.0}% of the honest path's capacity", 100.0 * share)?;
+        }
+        let WaitFigures { wait_p50_ms: p50, wait_p99_ms: p99, wait_p999_ms: p999, wait_max_ms: max } = stream.waits;
+        write!(f, "\nWait      p50 {p50:.1} ms, p99 {p99:.1} ms, p99.9 {p999:.1} ms, longest {max:.1} ms")?;
+        if let Some(round_trip) = stream.honest_rtt_ms {
+            write!(f, "; the best honest round trip is {round_trip:.0} ms")?;
+        }
+        writeln!(f, "\nGaps      the output never stood still for more than {:.2} s", stream.longest_gap_s)
+    }
+
+    fn write_mesh(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let (costs, ProofFigures { relays_corrupted, relays_excluded, .. }) = (&self.costs, &self.proofs);
+        write!(f, "Relays    {} ran, {} carried payload, ", costs.relays, costs.relays_that_carried_payload)?;
+        writeln!(f, "{relays_corrupted} were corrupt at some time, {relays_excluded} were excluded on evidence")?;
+        write!(f, "Memory    at most {:.1} MiB for an honest relay, ", costs.honest_relay_rss_max_mib)?;
+        writeln!(f, "{:.0} MiB for an endpoint", costs.endpoint_rss_max_mib)?;
+        write!(f, "Cost      {:.0} s of CPU, ", costs.mesh_cpu_s)?;
+        write!(f, "{:.1} link crossings a message, ", costs.link_payload_per_delivered_byte)?;
+        writeln!(f, "{:.1}% of the traffic was not payload", 100.0 * costs.control_share)
+    }
+}

@@ -1,0 +1,203 @@
+//! Link faults, below TLS.
+//!
+//! Bytes cross loopback at once, each write with a stamp of its time. The reading end holds them until the link would
+//! have delivered them. So what is under way does not depend on the writer's process, and the time that loopback takes
+//! is part of the delay instead of an addition to it.
+
+mod links;
+mod socket;
+mod stamp;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind, IoSlice};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::task::Waker;
+use std::time::{Duration, Instant};
+
+use scree_base::{Charter, NodeId};
+use scree_faults::Dial;
+use scree_net::{PREAMBLE_BYTES, Ready, SocketId, Wire};
+
+use crate::board::{Board, Gauge};
+use crate::clock;
+use links::Links;
+use socket::Socket;
+use stamp::STAMP_BYTES;
+
+/// Takes a full packet from the kernel in one call.
+const SCRATCH_BYTES: usize = 96 << 10;
+
+pub struct FaultyWire<W> {
+    real: W,
+    board: Arc<Board>,
+    links: Links,
+    connections: BTreeMap<SocketId, Connection>,
+    by_real_id: BTreeMap<SocketId, SocketId>,
+    /// When each connection that has something under way needs attention. An idle node has no timer.
+    alarms: BTreeMap<SocketId, Duration>,
+    next_id: SocketId,
+    real_ready: Vec<Ready>,
+    scratch: Box<[u8]>,
+}
+
+struct Connection {
+    peer: NodeId,
+    stage: Stage,
+    /// The real wire sends a preamble with a dialler's first write.
+    uncounted_bytes: usize,
+    /// The node learns of a call only when the caller's first bytes have crossed the link.
+    unannounced: bool,
+}
+
+enum Stage {
+    /// The real dial, which takes no time, is put off until this one has got through.
+    Dialling(Dial, SocketAddr),
+    Open(Socket),
+    Failed,
+}
+
+impl<W: Wire> FaultyWire<W> {
+    pub fn new(real: W, charter: &Charter, board: Arc<Board>) -> FaultyWire<W> {
+        FaultyWire {
+            real,
+            links: Links::new(charter.node, charter.neighbours.clone(), board.clone()),
+            board,
+            connections: BTreeMap::new(),
+            by_real_id: BTreeMap::new(),
+            alarms: BTreeMap::new(),
+            next_id: SocketId(0),
+            real_ready: Vec::new(),
+            scratch: vec![0; SCRATCH_BYTES].into(),
+        }
+    }
+
+    fn add(&mut self, connection: Connection) -> SocketId {
+        self.next_id.0 += 1;
+        self.connections.insert(self.next_id, connection);
+        self.alarms.insert(self.next_id, Duration::ZERO);
+        self.next_id
+    }
+
+    fn handle_real(&mut self, event: Ready, ready: &mut Vec<Ready>) -> Option<()> {
+        match event {
+            Ready::Accepted(real, peer) => {
+                let stage = Stage::Open(Socket::new(real));
+                let id = self.add(Connection { peer, stage, uncounted_bytes: 0, unannounced: true });
+                self.by_real_id.insert(real, id);
+            }
+            Ready::Readable(real) => {
+                let id = *self.by_real_id.get(&real)?;
+                self.connections.get_mut(&id)?.socket().ok()?.note_readable();
+                self.alarms.insert(id, Duration::ZERO);
+            }
+            Ready::Writable(real) => {
+                let id = *self.by_real_id.get(&real)?;
+                let connection = self.connections.get_mut(&id)?;
+                if connection.socket().ok()?.flush(&mut self.real) && !connection.unannounced {
+                    ready.push(Ready::Writable(id));
+                }
+            }
+        }
+        Some(())
+    }
+
+    /// Returns when the connection next needs attention.
+    fn advance(&mut self, id: SocketId, now: Duration, ready: &mut Vec<Ready>) -> Option<Duration> {
+        let connection = self.connections.get_mut(&id)?;
+        let link = self.links.from(connection.peer);
+        match &mut connection.stage {
+            Stage::Dialling(dial, address) => {
+                if !dial.poll(now, link) {
+                    return Some(dial.wake_at());
+                }
+                match self.real.dial(connection.peer, *address) {
+                    Ok(real) => {
+                        self.by_real_id.insert(real, id);
+                        connection.stage = Stage::Open(Socket::new(real));
+                    }
+                    Err(_) => {
+                        connection.stage = Stage::Failed;
+                        ready.push(Ready::Readable(id));
+                    }
+                }
+                None
+            }
+            Stage::Open(socket) => {
+                if socket.advance(&mut self.real, link, now, &mut self.scratch) {
+                    let call = std::mem::take(&mut connection.unannounced);
+                    ready.push(if call { Ready::Accepted(id, connection.peer) } else { Ready::Readable(id) });
+                }
+                socket.wake_at(link)
+            }
+            Stage::Failed => None,
+        }
+    }
+}
+
+impl<W: Wire> Wire for FaultyWire<W> {
+    fn dial(&mut self, peer: NodeId, address: SocketAddr) -> io::Result<SocketId> {
+        let stage = Stage::Dialling(Dial::new(clock::now(), self.links.from(peer)), address);
+        Ok(self.add(Connection { peer, stage, uncounted_bytes: PREAMBLE_BYTES, unannounced: false }))
+    }
+
+    fn read(&mut self, id: SocketId, buffer: &mut [u8]) -> io::Result<usize> {
+        let socket = self.connections.get_mut(&id).ok_or(ErrorKind::NotConnected)?.socket()?;
+        let count = socket.read(buffer)?;
+        if socket.wants_input() {
+            self.alarms.insert(id, Duration::ZERO);
+        }
+        Ok(count)
+    }
+
+    fn write(&mut self, id: SocketId, buffers: &[IoSlice]) -> io::Result<usize> {
+        let connection = self.connections.get_mut(&id).ok_or(ErrorKind::NotConnected)?;
+        let count = connection.socket()?.write(&mut self.real, buffers)?;
+        self.board.add(Gauge::BytesOut, (count + std::mem::take(&mut connection.uncounted_bytes)) as u64);
+        self.board.add(Gauge::StampBytesOut, STAMP_BYTES as u64);
+        Ok(count)
+    }
+
+    fn close(&mut self, id: SocketId) {
+        self.alarms.remove(&id);
+        if let Some(Connection { stage: Stage::Open(socket), .. }) = self.connections.remove(&id) {
+            self.by_real_id.remove(&socket.real);
+            self.real.close(socket.real);
+        }
+    }
+
+    fn wait(&mut self, deadline: Option<Instant>, ready: &mut Vec<Ready>) -> io::Result<()> {
+        let alarm = self.alarms.values().min().copied().map(clock::instant);
+        let mut events = std::mem::take(&mut self.real_ready);
+        self.real.wait(alarm.into_iter().chain(deadline).min(), &mut events)?;
+        for event in events.drain(..) {
+            self.handle_real(event, ready);
+        }
+        self.real_ready = events;
+
+        let (now, mut alarms) = (clock::now(), std::mem::take(&mut self.alarms));
+        alarms.retain(|&id, alarm| *alarm > now || self.advance(id, now, ready).map(|next| *alarm = next).is_some());
+        self.alarms = alarms;
+        Ok(())
+    }
+
+    fn waker(&self) -> Waker {
+        self.real.waker()
+    }
+
+    fn note_payload(&mut self, bytes: u64) {
+        self.board.add(Gauge::PayloadBytesOut, bytes);
+    }
+}
+
+impl Connection {
+    fn socket(&mut self) -> io::Result<&mut Socket> {
+        match &mut self.stage {
+            Stage::Dialling(..) => Err(ErrorKind::WouldBlock.into()),
+            Stage::Open(socket) => Ok(socket),
+            Stage::Failed => Err(ErrorKind::ConnectionRefused.into()),
+        }
+    }
+}

@@ -1,0 +1,149 @@
+//! One real connection: stamps what goes out, and holds what comes in until the link would have delivered it.
+
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind, IoSlice};
+use std::time::Duration;
+
+use bytes::{Buf, Bytes};
+use scree_faults::{Link, Pipe};
+use scree_net::{SocketId, Wire};
+
+use super::stamp::{STAMP_BYTES, Unstamper, WRITE_BYTES_MAX, stamp};
+use crate::clock;
+
+/// The rest waits in the kernel, which in the end blocks the writer. Its stamps keep it from being late.
+const HELD_BYTES_MAX: usize = 256 << 10;
+
+pub struct Socket {
+    pub real: SocketId,
+    /// The end of a write that the kernel had no room for.
+    unsent: Vec<u8>,
+    unstamper: Unstamper,
+    inflow: Inflow,
+    travelling: Pipe<Piece>,
+    arrived: VecDeque<Piece>,
+    held_bytes: usize,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Inflow {
+    Waiting,
+    Dry,
+    Ended,
+}
+
+enum Piece {
+    Data(Bytes),
+    /// A close or a reset, which has to cross the link like anything else.
+    End,
+}
+
+impl Socket {
+    pub fn new(real: SocketId) -> Socket {
+        Socket {
+            real,
+            unsent: Vec::new(),
+            unstamper: Unstamper::default(),
+            inflow: Inflow::Waiting,
+            travelling: Pipe::default(),
+            arrived: VecDeque::new(),
+            held_bytes: 0,
+        }
+    }
+
+    pub fn note_readable(&mut self) {
+        if self.inflow == Inflow::Dry {
+            self.inflow = Inflow::Waiting;
+        }
+    }
+
+    /// Moves bytes from the kernel onto the link, and off the link once they are due. Returns whether any arrived.
+    pub fn advance(&mut self, wire: &mut impl Wire, link: &mut Link, now: Duration, scratch: &mut [u8]) -> bool {
+        while self.wants_input() {
+            self.take_input(wire, link, now, scratch);
+        }
+        let before = self.arrived.len();
+        self.arrived.extend(std::iter::from_fn(|| self.travelling.pop(now, link)));
+        self.arrived.len() > before
+    }
+
+    /// When `advance` next has something to do.
+    pub fn wake_at(&self, link: &Link) -> Option<Duration> {
+        if self.wants_input() { Some(Duration::ZERO) } else { self.travelling.wake_at(link) }
+    }
+
+    pub fn wants_input(&self) -> bool {
+        self.inflow == Inflow::Waiting && self.held_bytes < HELD_BYTES_MAX
+    }
+
+    pub fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let data = match self.arrived.front_mut() {
+            None => return Err(ErrorKind::WouldBlock.into()),
+            Some(Piece::End) => return Ok(0),
+            Some(Piece::Data(data)) => data,
+        };
+        let count = data.len().min(buffer.len());
+        data.copy_to_slice(&mut buffer[..count]);
+        if data.is_empty() {
+            self.arrived.pop_front();
+        }
+        self.held_bytes -= count;
+        Ok(count)
+    }
+
+    /// Fails only with `WouldBlock`: loopback reports a dead peer at once, and a real link would not.
+    pub fn write(&mut self, wire: &mut impl Wire, buffers: &[IoSlice]) -> io::Result<usize> {
+        if !self.flush(wire) {
+            return Err(ErrorKind::WouldBlock.into());
+        }
+        let mut length = 0;
+        let mut parts = vec![IoSlice::new(&[])];
+        for buffer in buffers {
+            let part = &buffer[..buffer.len().min(WRITE_BYTES_MAX - length)];
+            length += part.len();
+            parts.push(IoSlice::new(part));
+        }
+        let stamp = stamp(clock::now(), length);
+        parts[0] = IoSlice::new(&stamp);
+        let mut rest = &mut parts[..];
+        let written = write_quietly(wire, self.real, rest, STAMP_BYTES + length);
+        IoSlice::advance_slices(&mut rest, written);
+        rest.iter().for_each(|part| self.unsent.extend_from_slice(part));
+        self.flush(wire);
+        Ok(length)
+    }
+
+    /// Returns whether the kernel now has all that was written.
+    pub fn flush(&mut self, wire: &mut impl Wire) -> bool {
+        while !self.unsent.is_empty() {
+            match write_quietly(wire, self.real, &[IoSlice::new(&self.unsent)], self.unsent.len()) {
+                0 => return false,
+                written => self.unsent = self.unsent.split_off(written),
+            }
+        }
+        true
+    }
+
+    fn take_input(&mut self, wire: &mut impl Wire, link: &mut Link, now: Duration, scratch: &mut [u8]) {
+        match wire.read(self.real, scratch) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => self.inflow = Inflow::Dry,
+            Ok(0) | Err(_) => {
+                self.inflow = Inflow::Ended;
+                self.travelling.push(now, link, Piece::End, 0);
+            }
+            Ok(count) => {
+                let mut input = &scratch[..count];
+                while let Some((sent, data)) = self.unstamper.next(&mut input) {
+                    let length = data.len();
+                    self.held_bytes += length;
+                    self.travelling.push(sent.min(now), link, Piece::Data(data.into()), length);
+                }
+            }
+        }
+    }
+}
+
+/// What is written to a broken connection vanishes.
+fn write_quietly(wire: &mut impl Wire, socket: SocketId, parts: &[IoSlice], length: usize) -> usize {
+    wire.write(socket, parts).unwrap_or_else(|error| if error.kind() == ErrorKind::WouldBlock { 0 } else { length })
+}

@@ -1,0 +1,6 @@
+//! The lab against small meshes of real processes.
+
+mod events;
+mod launcher;
+mod rig;
+mod run;

@@ -1,0 +1,118 @@
+//! A chain of sender, r0, r1 and receiver, with one producer.
+
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use scree_api::v1::receiver_client::ReceiverClient;
+use scree_api::v1::sender_client::SenderClient;
+use scree_api::v1::{ReadRequest, SubmitRequest, SubmitResponse};
+use scree_base::Topology;
+use scree_lab::Mesh;
+use scree_lab::injector::{Client, NodeReport};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+use tokio::runtime::{self, Runtime};
+use tokio_stream::StreamExt;
+
+pub const PROGRAM: &str = env!("CARGO_BIN_EXE_scree-lab");
+pub const MESSAGE_BYTES: usize = 1024;
+/// Only a hang takes this long.
+const PATIENCE: Duration = Duration::from_secs(60);
+/// Many times what an unharmed chain takes to deliver.
+const QUIET: Duration = Duration::from_millis(700);
+
+pub struct Rig {
+    pub injector: Client,
+    mesh: Mesh,
+    runtime: Runtime,
+    submitted: u64,
+    _dir: TempDir,
+}
+
+pub fn chain() -> Value {
+    json!({"relays": 2, "links": [["sender", "r0"], ["r0", "r1"], ["r1", "receiver"]]})
+}
+
+#[track_caller]
+pub fn eventually(mut condition: impl FnMut() -> bool) {
+    let began = Instant::now();
+    while !condition() {
+        assert!(began.elapsed() < PATIENCE, "it never happened");
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}
+
+/// The letter by which the kernel describes a process, unless it has ended.
+pub fn state(pid: u32) -> Option<char> {
+    let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    stat.rsplit_once(") ")?.1.chars().next().filter(|&state| state != 'Z')
+}
+
+impl Rig {
+    /// The chain has already carried one message.
+    pub fn start() -> Rig {
+        let (dir, topology) = (tempfile::tempdir().unwrap(), serde_json::from_value::<Topology>(chain()).unwrap());
+        let mesh = Mesh::start(Path::new(PROGRAM), &topology, dir.path(), 100_000).unwrap();
+        let runtime = runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let mut rig = Rig { injector: Client::new(&mesh.addresses.injector), mesh, runtime, submitted: 0, _dir: dir };
+        rig.deliver(1);
+        rig
+    }
+
+    #[track_caller]
+    pub fn inject(&self, event: Value) {
+        self.injector.post("/events", json!([event]).to_string().as_bytes()).unwrap();
+    }
+
+    pub fn node(&self, name: &str) -> NodeReport {
+        self.injector.nodes().unwrap()[&name.parse().unwrap()]
+    }
+
+    /// Returns how long it took until they were saved.
+    #[track_caller]
+    pub fn deliver(&mut self, count: usize) -> Duration {
+        let began = Instant::now();
+        self.submit(count);
+        eventually(|| self.all_saved());
+        began.elapsed()
+    }
+
+    #[track_caller]
+    pub fn assert_blocked(&mut self) {
+        self.submit(1);
+        std::thread::sleep(QUIET);
+        assert!(!self.all_saved());
+    }
+
+    /// How many messages the receiver has on its own disk.
+    pub fn held_by_receiver(&self) -> usize {
+        self.runtime.block_on(async {
+            let channel = scree_api::connect(&self.mesh.addresses.receiver_api.to_string()).await.unwrap();
+            let request = ReadRequest { from_position: 1, allow_behind: true, stop_at_end: true };
+            let responses = ReceiverClient::new(channel).read(request).await.unwrap().into_inner();
+            responses.fold(0, |count, response| count + response.unwrap().messages.len()).await
+        })
+    }
+
+    #[track_caller]
+    fn submit(&mut self, count: usize) {
+        let first_seq = self.submitted + 1;
+        self.submitted += count as u64;
+        eventually(|| self.ask(first_seq, count).accepted_through == self.submitted);
+    }
+
+    fn all_saved(&self) -> bool {
+        self.ask(1, 0).saved_through == self.submitted
+    }
+
+    fn ask(&self, first_seq: u64, count: usize) -> SubmitResponse {
+        let payloads = vec![vec![7; MESSAGE_BYTES].into(); count];
+        let request = SubmitRequest { producer: "rig".into(), first_seq, payloads };
+        self.runtime.block_on(async {
+            let channel = scree_api::connect(&self.mesh.addresses.sender_api.to_string()).await.unwrap();
+            let requests = tokio_stream::once(request).chain(tokio_stream::pending());
+            let mut answers = SenderClient::new(channel).submit(requests).await.unwrap().into_inner();
+            answers.message().await.unwrap().unwrap()
+        })
+    }
+}
