@@ -44,16 +44,27 @@ impl Register {
 
     /// After an error, the next start finds either value.
     pub fn store(&mut self, value: &[u8]) -> io::Result<()> {
-        let mut bytes = Vec::with_capacity(value.len() + 12);
-        bytes.put_u64_le(value.len() as u64);
-        bytes.put_slice(value);
-        bytes.put_u32_le(crc32fast::hash(&bytes));
+        let bytes = encode(value);
         for _ in 0..2 {
             self.write(&self.copies[self.first], &bytes)?;
             self.first = 1 - self.first;
         }
         self.names_synced = true;
         Ok(())
+    }
+
+    /// Rewrites a copy that has rotted, before the other can.
+    pub fn mend(&mut self) -> io::Result<()> {
+        match [read(&*self.disk, &self.copies[0])?, read(&*self.disk, &self.copies[1])?] {
+            [Found::Intact(value), Found::Damaged] => self.store_starting_with(1, &value),
+            [Found::Damaged, Found::Intact(value)] => self.store_starting_with(0, &value),
+            _ => Ok(()),
+        }
+    }
+
+    fn store_starting_with(&mut self, copy: usize, value: &[u8]) -> io::Result<()> {
+        self.first = copy;
+        self.store(value)
     }
 
     fn write(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
@@ -72,6 +83,14 @@ fn read(disk: &dyn Disk, name: &str) -> io::Result<Found> {
     let mut bytes = vec![0; file.size()? as usize];
     file.read_at(0, &mut bytes)?;
     Ok(decode(&bytes).map_or(Found::Damaged, |value| Found::Intact(value.to_vec())))
+}
+
+fn encode(value: &[u8]) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(8 + value.len() + 4);
+    bytes.put_u64_le(value.len() as u64);
+    bytes.put_slice(value);
+    bytes.put_u32_le(crc32fast::hash(&bytes));
+    bytes
 }
 
 fn decode(bytes: &[u8]) -> Option<&[u8]> {

@@ -23,9 +23,9 @@ mod report;
 mod sender;
 mod settings;
 mod store;
-mod wire;
+pub mod wire;
 
-pub use batch::Message;
+pub use batch::{Batch, Message};
 pub use endpoint::{Endpoint, PortCall};
 pub use job::{Done, Job, Lane};
 pub use limits::{PAYLOAD_BYTES_MAX, PRODUCER_NAME_BYTES_MAX, PRODUCERS_MAX};

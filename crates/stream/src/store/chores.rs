@@ -61,7 +61,7 @@ impl Chores {
             tend.checkpoint.map_or(Ok(()), |checkpoint| store.keep_checkpoint(&checkpoint)),
             self.keep_retention(tend.retention),
             self.prune(confirmed.min(store.checkpoint_position())),
-            self.scrub(),
+            self.scrub(store),
         ];
         let spare_is_unfinished = self.log.tend()?;
         outcomes.into_iter().collect::<io::Result<()>>().map(|()| Yield::Tended { spare_is_unfinished })
@@ -91,7 +91,7 @@ impl Chores {
     }
 
     /// Reads on through the log. The cursor notes any damage, which then shows in the inventory.
-    fn scrub(&mut self) -> io::Result<()> {
+    fn scrub(&mut self, store: &Store) -> io::Result<()> {
         self.scrub_rest = self.scrub_rest.saturating_sub(1);
         let mut bytes = 0;
         while self.scrub_rest == 0 && bytes < SCRUB_BYTES {
@@ -101,6 +101,8 @@ impl Chores {
                 self.scrubber.seek(held.first.max(self.scrubber.position()));
             } else {
                 (self.scrubber, self.scrub_rest) = (Cursor::new(&self.log, 1), SCRUB_REST);
+                self.retention.mend()?;
+                store.mend_registers()?;
             }
         }
         Ok(())

@@ -25,6 +25,10 @@ impl<T: BorshSerialize + BorshDeserialize> Kept<T> {
         self.value.as_ref()
     }
 
+    pub fn mend(&mut self) -> io::Result<()> {
+        self.register.mend()
+    }
+
     pub fn set(&mut self, value: T) -> io::Result<()> {
         self.register.store(&encode(&value))?;
         self.value = Some(value);

@@ -144,6 +144,11 @@ impl Store {
         if is_newer { kept.set(checkpoint.clone()) } else { Ok(()) }
     }
 
+    fn mend_registers(&self) -> io::Result<()> {
+        lock(&self.0.term).mend()?;
+        lock(&self.0.checkpoint).mend()
+    }
+
     fn checkpoint_position(&self) -> u64 {
         lock(&self.0.checkpoint).get().map_or(0, |checkpoint| checkpoint.mark.position)
     }

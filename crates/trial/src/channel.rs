@@ -1,0 +1,96 @@
+//! One direction of a stand-in for the mesh, which keeps none of a port's promises unless the weather is fair.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use scree_base::Instant;
+
+use crate::Dice;
+
+const DELAY: Duration = Duration::from_millis(10);
+
+/// Chances are per item or status, but `replay` is per step.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Weather {
+    pub loss: f64,
+    pub repeat: f64,
+    /// Of being held for up to `hold_max`, while others pass.
+    pub hold: f64,
+    pub hold_max: Duration,
+    /// Of anything that was ever sent turning up again.
+    pub replay: f64,
+    /// Nothing arrives, and nothing is lost.
+    pub is_blocked: bool,
+}
+
+impl Weather {
+    pub fn draw(dice: &mut Dice) -> Weather {
+        let mut chance = || *[0.0, 0.0, 0.0, 0.02, 0.2].choose(dice).expect("there are choices");
+        let (loss, repeat, hold, replay) = (chance(), chance(), chance(), chance());
+        let hold_max = Duration::from_millis(1 << dice.random_range(4..12));
+        Weather { loss, repeat, hold, hold_max, replay, is_blocked: dice.random_bool(0.1) }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub enum Parcel {
+    Item(Bytes),
+    Status(Bytes),
+}
+
+#[derive(Default)]
+pub struct Channel {
+    pub weather: Weather,
+    /// In order of arrival.
+    under_way: VecDeque<(Instant, Parcel)>,
+    history: Vec<Parcel>,
+}
+
+impl Channel {
+    pub fn send(&mut self, now: Instant, parcel: Parcel, dice: &mut Dice) {
+        self.history.push(parcel.clone());
+        self.carry(now, parcel, dice);
+    }
+
+    /// Like `send`, for what is not worth remembering.
+    pub fn carry(&mut self, now: Instant, parcel: Parcel, dice: &mut Dice) {
+        let Weather { loss, repeat, hold, hold_max, .. } = self.weather;
+        let copies = usize::from(!dice.random_bool(loss)) + usize::from(dice.random_bool(repeat));
+        for _ in 0..copies {
+            let held = if dice.random_bool(hold) { hold_max.mul_f64(dice.random()) } else { Duration::ZERO };
+            let due = now + DELAY + held;
+            self.under_way.insert(self.under_way.partition_point(|&(at, _)| at <= due), (due, parcel.clone()));
+        }
+    }
+
+    pub fn take_arrivals(&mut self, now: Instant, dice: &mut Dice) -> Vec<Parcel> {
+        if self.weather.is_blocked {
+            return Vec::new();
+        }
+        let due = self.under_way.partition_point(|&(at, _)| at <= now);
+        let mut arrivals: Vec<Parcel> = self.under_way.drain(..due).map(|(_, parcel)| parcel).collect();
+        if dice.random_bool(self.weather.replay) {
+            arrivals.extend(self.recall(dice));
+        }
+        arrivals
+    }
+
+    /// Something that was sent. The recent past is the likelier to do harm, so it gets half of the draws.
+    pub fn recall(&self, dice: &mut Dice) -> Option<Parcel> {
+        let start = if dice.random() { self.history.len().saturating_sub(16) } else { 0 };
+        self.history[start..].choose(dice).cloned()
+    }
+
+    /// All that was ever sent, oldest first.
+    pub fn history(&self) -> &[Parcel] {
+        &self.history
+    }
+
+    /// Loses what is under way. It can still be replayed.
+    pub fn flush(&mut self) {
+        self.under_way.clear();
+    }
+}

@@ -1,0 +1,167 @@
+//! The promises, checked against one slow and obvious record of the run.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use scree_base::PublicKey;
+use scree_stream::{Answer, Horizon, Message, verify_receipt};
+
+use super::{payload, producer_name};
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{check}: {detail}")]
+pub struct Violation {
+    pub check: &'static str,
+    pub detail: String,
+}
+
+/// Returns a [`Violation`] of `$check` unless `$holds`.
+#[macro_export]
+macro_rules! require {
+    ($holds:expr, $check:literal, $($detail:tt)+) => {
+        if !$holds {
+            return Err($crate::clients::Violation { check: $check, detail: format!($($detail)+) });
+        }
+    };
+}
+
+pub struct Checker {
+    root: PublicKey,
+    window: u64,
+    producers: Vec<Producer>,
+    /// Producer and seq, by position.
+    stream: Vec<(usize, u64)>,
+    /// The highest position that the receiver has really signed for.
+    signed: u64,
+    /// Spares verifying one receipt again for each producer.
+    receipt: (Bytes, u64),
+    /// Orders submissions and acceptances.
+    tick: u64,
+}
+
+#[derive(Default)]
+struct Producer {
+    /// When each message was first submitted.
+    submitted: Vec<u64>,
+    /// For each disk that a sender has run on, when each message was first answered as accepted.
+    accepted: BTreeMap<u32, Vec<u64>>,
+    /// For each saved message, the position of the receipt that it first came with.
+    saved: Vec<u64>,
+    output: u64,
+}
+
+impl Checker {
+    pub fn new(root: PublicKey, producers: usize, window: u64) -> Checker {
+        let producers = (0..producers).map(|_| Producer::default()).collect();
+        Checker { root, window, producers, stream: Vec::new(), signed: 0, receipt: (Bytes::new(), 0), tick: 0 }
+    }
+
+    pub fn producers(&self) -> usize {
+        self.producers.len()
+    }
+
+    pub fn submitted(&self, producer: usize) -> u64 {
+        self.producers[producer].submitted.len() as u64
+    }
+
+    pub fn saved(&self, producer: usize) -> u64 {
+        self.producers[producer].saved.len() as u64
+    }
+
+    /// The last position that any reader has seen.
+    pub fn output(&self) -> u64 {
+        self.stream.len() as u64
+    }
+
+    pub fn signed(&self) -> u64 {
+        self.signed
+    }
+
+    /// All that was ever submitted is saved and output.
+    pub fn is_drained(&self) -> bool {
+        self.producers.iter().all(|p| p.saved.len() == p.submitted.len() && p.output == p.submitted.len() as u64)
+    }
+
+    pub fn note_submitted(&mut self, producer: usize, through: u64) {
+        self.tick += 1;
+        extend_to(&mut self.producers[producer].submitted, through, self.tick);
+    }
+
+    /// Tell it whenever the receiver may have given a receipt, before the sender can have heard of it.
+    pub fn note_signed(&mut self, position: u64) {
+        self.signed = self.signed.max(position);
+    }
+
+    /// `disk` changes whenever the sender's is replaced. `saved_floor` is the least that this process may report.
+    pub fn check_answer(&mut self, disk: u32, id: usize, saved_floor: u64, answer: &Answer) -> Result<(), Violation> {
+        let Answer { accepted_through: accepted, saved_through: saved, .. } = *answer;
+        let position = self.check_receipt(&answer.receipt)?;
+        let producer = &mut self.producers[id];
+        let acceptances = producer.accepted.entry(disk).or_default();
+        let was_accepted = acceptances.len() as u64;
+        require!(accepted >= was_accepted, "accepted went back", "p{id} from {was_accepted} to {accepted}");
+        require!(accepted <= producer.submitted.len() as u64, "accepted unsubmitted", "p{id} #{accepted}");
+        require!(saved >= saved_floor, "saved went back", "p{id} from {saved_floor} to {saved}");
+        require!(saved <= accepted, "saved over accepted", "p{id} has {saved} and {accepted}");
+        require!(accepted - saved <= self.window, "window", "p{id} has {saved} saved and {accepted} accepted");
+        require!(answer.refusal.as_ref().is_none_or(|refusal| refusal.next_seq > accepted), "refusal", "{answer:?}");
+        self.tick += 1;
+        extend_to(acceptances, accepted, self.tick);
+        extend_to(&mut producer.saved, saved, position);
+        Ok(())
+    }
+
+    pub fn check_horizon(&self, horizon: &Horizon) -> Result<(), Violation> {
+        let (through, output) = (horizon.through, self.output());
+        require!(!horizon.caught_up || through >= output, "answered behind", "at {through}, after output of {output}");
+        Ok(())
+    }
+
+    /// A message that any reader got, for the first time or again.
+    pub fn check_message(&mut self, message: &Message) -> Result<(), Violation> {
+        let Message { position, seq, .. } = *message;
+        let id = (0..self.producers.len()).find(|&id| producer_name(id).as_bytes() == message.producer);
+        let id = id.filter(|&id| (1..=self.submitted(id)).contains(&seq));
+        let id = id.ok_or_else(|| Violation { check: "forged", detail: format!("{message:?}") })?;
+        require!(message.payload == payload(id, seq), "altered", "p{id} #{seq} at {position}");
+        if let Some(&earlier) = self.stream.get(position as usize - 1) {
+            require!(earlier == (id, seq), "position changed", "{position} was {earlier:?}, and is now p{id} #{seq}");
+            return Ok(());
+        }
+        let last = self.producers[id].output;
+        require!(position == self.output() + 1, "gap", "position {position} follows {}", self.output());
+        require!(seq == last + 1, "not once and in order", "p{id} #{seq} follows #{last}, at {position}");
+        self.producers[id].output = seq;
+        self.stream.push((id, seq));
+        Ok(())
+    }
+
+    /// What can be judged only once positions are known. `disk` is the sender's last.
+    pub fn check_stream(&self, disk: u32) -> Result<(), Violation> {
+        let mut youngest = 0;
+        for (position, &(id, seq)) in (1..).zip(&self.stream) {
+            let (producer, index) = (&self.producers[id], seq as usize - 1);
+            let is_covered = producer.saved.get(index).is_none_or(|&receipt| receipt >= position);
+            require!(is_covered, "receipt too short", "p{id} #{seq} was reported saved, and is at {position}");
+            let accepted = producer.accepted.get(&disk).and_then(|ticks| ticks.get(index));
+            let is_in_time = accepted.is_none_or(|&accepted| accepted > youngest);
+            require!(is_in_time, "overtaken", "p{id} #{seq} follows one that was submitted after it was accepted");
+            youngest = youngest.max(producer.submitted[index]);
+        }
+        Ok(())
+    }
+
+    fn check_receipt(&mut self, receipt: &Bytes) -> Result<u64, Violation> {
+        if receipt.is_empty() || *receipt != self.receipt.0 {
+            let invalid = |error| Violation { check: "invalid receipt", detail: format!("{error}") };
+            self.receipt = (receipt.clone(), verify_receipt(receipt, &self.root).map_err(invalid)?.mark.position);
+        }
+        let position = self.receipt.1;
+        require!(position <= self.signed, "saved early", "through {position}; the receiver signed {}", self.signed);
+        Ok(position)
+    }
+}
+
+fn extend_to(list: &mut Vec<u64>, length: u64, value: u64) {
+    list.resize(list.len().max(length as usize), value);
+}

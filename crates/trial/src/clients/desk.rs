@@ -1,0 +1,74 @@
+//! The producers' calls to one sender process.
+
+use rand::Rng;
+use scree_stream::{Answer, ProducerId, Reason, Sender};
+
+use super::{Checker, Violation, payload, producer_name};
+use crate::require;
+
+/// Make a new one whenever the sender starts. Producers ask where they stand, then send on from there.
+pub struct Desk {
+    disk: u32,
+    calls: Vec<Call>,
+    /// Why requests were refused, for the owner to drain.
+    pub refusals: Vec<Reason>,
+}
+
+struct Call {
+    producer: ProducerId,
+    /// `None` until the sender has said.
+    next_seq: Option<u64>,
+    saved: u64,
+}
+
+impl Desk {
+    /// `disk` must change whenever the sender's disk is replaced, and only then.
+    pub fn new(checker: &Checker, disk: u32) -> Desk {
+        let call = |id| Call { producer: ProducerId::of(&producer_name(id)), next_seq: None, saved: checker.saved(id) };
+        Desk { disk, calls: (0..checker.producers()).map(call).collect(), refusals: Vec::new() }
+    }
+
+    /// One producer makes one request: what it has to resend, and up to `fresh` messages that are new.
+    pub fn submit(
+        &mut self,
+        sender: &mut Sender,
+        checker: &mut Checker,
+        fresh: u64,
+        dice: &mut impl Rng,
+    ) -> Result<(), Violation> {
+        let id = dice.random_range(0..self.calls.len());
+        let (first, last) = self.calls[id].next_seq.map_or((1, 0), |next| {
+            let repeats = if dice.random_bool(0.1) { dice.random_range(0..next.min(4)) } else { 0 };
+            (next - repeats, (checker.submitted(id) + fresh).min(next + dice.random_range(0..6)))
+        });
+        checker.note_submitted(id, last);
+        self.calls[id].next_seq.iter_mut().for_each(|next| *next = (last + 1).max(*next));
+        let payloads: Vec<_> = (first..=last).map(|seq| payload(id, seq)).collect();
+        let answer = sender.handle_submit(&producer_name(id), first, &payloads);
+        answer.map_or(Ok(()), |answer| self.handle_answer(id, answer, checker))
+    }
+
+    /// Takes all the answers that the sender has.
+    pub fn collect(&mut self, sender: &mut Sender, checker: &mut Checker) -> Result<(), Violation> {
+        while let Some((producer, answer)) = sender.poll_answer() {
+            let id = self.calls.iter().position(|call| call.producer == producer);
+            self.handle_answer(id.expect("only this desk submits"), answer, checker)?;
+        }
+        Ok(())
+    }
+
+    fn handle_answer(&mut self, id: usize, answer: Answer, checker: &mut Checker) -> Result<(), Violation> {
+        let (call, reason) = (&mut self.calls[id], answer.refusal.as_ref().map(|refusal| refusal.reason));
+        self.refusals.extend(reason);
+        if matches!(reason, Some(Reason::CatchingUp | Reason::Stopped)) {
+            return Ok(());
+        }
+        let is_fair = !matches!(reason, Some(Reason::TooLarge | Reason::OutOfSequence));
+        require!(is_fair, "refusal", "p{id} made a legal request, and got {:?}", answer.refusal);
+        checker.check_answer(self.disk, id, call.saved, &answer)?;
+        call.saved = answer.saved_through;
+        let told = answer.refusal.map(|refusal| refusal.next_seq);
+        call.next_seq = told.or(call.next_seq).or(Some(answer.accepted_through + 1));
+        Ok(())
+    }
+}

@@ -1,0 +1,56 @@
+//! A reader that carries on across the receiver's restarts.
+
+use scree_stream::{Horizon, ReadError, Reader, Store};
+
+use super::{Checker, Violation};
+use crate::require;
+
+pub struct Follower {
+    position: u64,
+    allow_behind: bool,
+    /// Positions up to here may have been pruned. The follower skips those that are.
+    pub expendable: u64,
+    reader: Option<Reader>,
+}
+
+impl Follower {
+    pub fn new(position: u64, allow_behind: bool) -> Follower {
+        Follower { position, allow_behind, expendable: 0, reader: None }
+    }
+
+    /// The next to be read.
+    pub fn position(&self) -> u64 {
+        self.position
+    }
+
+    /// Call when the receiver's process ends.
+    pub fn hang_up(&mut self) {
+        self.reader = None;
+    }
+
+    /// Reads about `bytes_max`, if it can.
+    pub fn read(
+        &mut self,
+        store: &Store,
+        horizon: &Horizon,
+        bytes_max: usize,
+        checker: &mut Checker,
+    ) -> Result<(), Violation> {
+        checker.check_horizon(horizon)?;
+        let reader = self.reader.get_or_insert_with(|| store.reader(self.position, self.allow_behind));
+        match reader.read(horizon, bytes_max) {
+            Ok(messages) => messages.iter().try_for_each(|message| {
+                require!(message.position == self.position, "gap", "{} came for {}", message.position, self.position);
+                self.position += 1;
+                checker.check_message(message)
+            }),
+            Err(ReadError::Pruned { first_kept, .. }) if first_kept <= self.expendable + 1 => {
+                (self.position, self.reader) = (first_kept, None);
+                Ok(())
+            }
+            // The sender's stops are judged at the sender.
+            Err(ReadError::Stopped(_)) => Ok(()),
+            Err(error) => Err(Violation { check: "unreadable", detail: error.to_string() }),
+        }
+    }
+}

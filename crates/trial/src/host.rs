@@ -1,0 +1,161 @@
+//! A machine with a simulated disk, on which one endpoint is started, stepped and killed.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::Rng;
+use scree_base::{Instant, NodeId};
+use scree_log::SimDisk;
+use scree_stream::{Done, Endpoint, Job, Lane, OpenError, PortCall, Receiver, Report, Sender, Settings, Store};
+
+use crate::{Channel, Dice, Keys, Parcel};
+
+/// A port repeats its status for ever.
+const STATUS_PERIOD: Duration = Duration::from_millis(100);
+const STATUS_BYTES_MAX: usize = 512;
+
+pub trait Role: Endpoint + Sized {
+    fn start(disk: &SimDisk, keys: &Keys, settings: Settings, seed: [u8; 32]) -> Result<(Self, Store), OpenError>;
+}
+
+impl Role for Sender {
+    fn start(disk: &SimDisk, keys: &Keys, settings: Settings, seed: [u8; 32]) -> Result<(Self, Store), OpenError> {
+        let (charter, key) = keys.of(NodeId::SENDER);
+        Sender::open(Arc::new(disk.clone()), charter, key, settings, seed)
+    }
+}
+
+impl Role for Receiver {
+    fn start(disk: &SimDisk, keys: &Keys, settings: Settings, seed: [u8; 32]) -> Result<(Self, Store), OpenError> {
+        let (charter, key) = keys.of(NodeId::RECEIVER);
+        Receiver::open(Arc::new(disk.clone()), charter, key, settings, seed)
+    }
+}
+
+pub struct Host<E> {
+    pub disk: SimDisk,
+    pub process: Option<Process<E>>,
+    pub paused_until: Instant,
+    /// The chance, in each step, that a job moves on.
+    pub disk_speed: f64,
+}
+
+pub struct Process<E> {
+    pub endpoint: E,
+    pub store: Store,
+    pub inbox: Vec<Parcel>,
+    /// As last given to the port.
+    pub status: Option<Bytes>,
+    repeat_at: Instant,
+    heard: Option<Bytes>,
+    lanes: [(Lane, Stage); 2],
+}
+
+/// Time passes before a job runs and after, so a crash can fall on either side of it.
+#[derive(Default)]
+enum Stage {
+    #[default]
+    Idle,
+    Queued(Job),
+    Finished(Done),
+}
+
+impl<E: Role> Host<E> {
+    pub fn new(disk: SimDisk) -> Host<E> {
+        Host { disk, process: None, paused_until: Instant::START, disk_speed: 0.8 }
+    }
+
+    pub fn start(&mut self, keys: &Keys, settings: &Settings, dice: &mut Dice) -> Result<(), OpenError> {
+        let (endpoint, store) = E::start(&self.disk, keys, settings.clone(), dice.random())?;
+        let lanes = [(Lane::Commit, Stage::Idle), (Lane::Background, Stage::Idle)];
+        let (inbox, repeat_at) = (Vec::new(), Instant::START);
+        self.process = Some(Process { endpoint, store, inbox, status: None, repeat_at, heard: None, lanes });
+        Ok(())
+    }
+
+    /// Like SIGKILL: the page cache survives.
+    pub fn kill(&mut self) {
+        self.process = None;
+        self.disk.crash_after(None);
+    }
+
+    pub fn cut_power(&mut self, dice: &mut Dice) {
+        self.kill();
+        self.disk.cut_power(dice);
+    }
+
+    pub fn report(&self) -> Option<Report> {
+        self.process.as_ref().map(|process| process.endpoint.report())
+    }
+
+    pub fn deliver(&mut self, parcels: &[Parcel]) {
+        self.process.iter_mut().for_each(|process| process.inbox.extend_from_slice(parcels));
+    }
+
+    /// The process, unless it is down or paused.
+    pub fn running(&mut self, now: Instant) -> Option<&mut Process<E>> {
+        self.process.as_mut().filter(|_| self.paused_until <= now)
+    }
+
+    pub fn step(&mut self, now: Instant, out: &mut Channel, dice: &mut Dice) {
+        self.disk.set_time(now.since_start());
+        let disk_speed = self.disk_speed;
+        let Some(process) = self.running(now) else { return };
+        process.take_inputs(now);
+        process.work_disk(now, disk_speed, dice);
+        if self.disk.has_crashed() {
+            return if dice.random() { self.kill() } else { self.cut_power(dice) };
+        }
+        self.process.iter_mut().for_each(|process| process.call_port(now, out, dice));
+    }
+}
+
+impl<E: Endpoint> Process<E> {
+    fn take_inputs(&mut self, now: Instant) {
+        for parcel in std::mem::take(&mut self.inbox) {
+            match parcel {
+                Parcel::Item(item) => self.endpoint.handle_item(now, item),
+                Parcel::Status(status) if self.heard.as_ref() == Some(&status) => {}
+                Parcel::Status(status) => self.endpoint.handle_status(now, self.heard.insert(status).clone()),
+            }
+        }
+        if self.endpoint.poll_timeout().is_some_and(|timeout| timeout <= now) {
+            self.endpoint.handle_timeout(now);
+        }
+    }
+
+    fn work_disk(&mut self, now: Instant, speed: f64, dice: &mut Dice) {
+        for (lane, stage) in &mut self.lanes {
+            *stage = match std::mem::take(stage) {
+                Stage::Queued(job) if dice.random_bool(speed) => Stage::Finished(self.store.run(job)),
+                Stage::Finished(done) if dice.random_bool(speed) => {
+                    self.endpoint.handle_done(now, done);
+                    Stage::Idle
+                }
+                stage => stage,
+            };
+            if let Stage::Idle = stage {
+                *stage = self.endpoint.poll_job(now, *lane).map_or(Stage::Idle, Stage::Queued);
+            }
+        }
+    }
+
+    fn call_port(&mut self, now: Instant, out: &mut Channel, dice: &mut Dice) {
+        while let Some(call) = self.endpoint.poll_port() {
+            match call {
+                PortCall::Send { item, .. } => out.send(now, Parcel::Item(item), dice),
+                // Whatever has left the port arrives all the same, and here all has.
+                PortCall::Clear => {}
+                PortCall::SetStatus(status) => {
+                    assert!(status.len() <= STATUS_BYTES_MAX);
+                    out.send(now, Parcel::Status(self.status.insert(status).clone()), dice);
+                }
+            }
+        }
+        if let Some(status) = self.status.as_ref().filter(|_| self.repeat_at <= now) {
+            self.repeat_at = now + STATUS_PERIOD;
+            out.carry(now, Parcel::Status(status.clone()), dice);
+        }
+    }
+}

@@ -1,0 +1,25 @@
+//! Seeded fault simulation of the two ends of the stream.
+//!
+//! A [`World`] runs the product's sender and receiver on simulated disks, over a [`Channel`] that is worse than any
+//! port. [`run_trial`] sets every fault on it, then leaves it alone and demands that it finishes.
+//! The [`clients`] and their checker know nothing of the channel, and serve other simulations too.
+#![forbid(unsafe_code)]
+
+mod channel;
+pub mod clients;
+mod host;
+mod keys;
+mod nemesis;
+mod tally;
+mod trial;
+mod world;
+
+pub use channel::{Channel, Parcel, Weather};
+pub use host::{Host, Process, Role};
+pub use keys::Keys;
+pub use tally::Tally;
+pub use trial::run_trial;
+pub use world::{Post, World};
+
+/// The one source of chance, so that a seed replays a run.
+pub type Dice = rand_chacha::ChaCha8Rng;

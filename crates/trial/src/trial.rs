@@ -1,0 +1,83 @@
+//! One seed's run: a storm of faults, then a calm in which all must finish.
+
+use std::time::Duration;
+
+use rand::{Rng, SeedableRng};
+use scree_log::SimDisk;
+use scree_stream::Settings;
+
+use crate::clients::{Follower, Violation};
+use crate::nemesis::Nemesis;
+use crate::{Dice, Host, Tally, World, require};
+
+const STORM: Duration = Duration::from_secs(20);
+const CALM_MAX: Duration = Duration::from_secs(600);
+/// The chance, in each step, that the operator looks in.
+const ATTENTION: f64 = 0.04;
+
+pub fn run_trial(seed: u64) -> Result<Tally, Violation> {
+    let mut dice = Dice::seed_from_u64(!seed);
+    let mut world = World::new(seed, draw_settings(&mut dice), dice.random_range(1..6));
+    let mut nemesis = Nemesis::default();
+    world.load = dice.random_range(0.02..0.2);
+    storm(&mut world, &mut nemesis, dice.random_range(0.003..0.04))?;
+    world.load = 0.0;
+    calm(&mut world, &mut nemesis)?;
+    read_again(&mut world)?;
+    read_the_senders_copy(&mut world)?;
+    world.checker.check_stream(world.posts[0].disk_id)?;
+    world.tally.add("messages", world.checker.output());
+    world.tally.add("runs that pruned", world.receiver.report().is_some_and(|report| report.pruned_through > 0).into());
+    Ok(world.tally)
+}
+
+/// Small enough that windows fill, segments roll and pruning bites.
+fn draw_settings(dice: &mut Dice) -> Settings {
+    let prunes = dice.random_bool(0.3);
+    Settings {
+        window_messages: 1 << dice.random_range(3..9),
+        segment_bytes: 1 << dice.random_range(9..15),
+        keep_bytes: (prunes && dice.random()).then(|| dice.random_range(0..20_000)),
+        keep_seconds: (prunes && dice.random()).then(|| dice.random_range(0..8)),
+        readers: prunes.then(|| "reader".to_owned()).into_iter().collect(),
+        ..Settings::default()
+    }
+}
+
+fn storm(world: &mut World, nemesis: &mut Nemesis, violence: f64) -> Result<(), Violation> {
+    while world.now.since_start() < STORM {
+        if world.dice.random_bool(violence) {
+            nemesis.strike(world);
+        }
+        if world.dice.random_bool(ATTENTION) {
+            nemesis.attend(world)?;
+        }
+        world.step()?;
+    }
+    Ok(())
+}
+
+fn calm(world: &mut World, nemesis: &mut Nemesis) -> Result<(), Violation> {
+    let deadline = world.now + CALM_MAX;
+    loop {
+        nemesis.attend(world)?;
+        nemesis.relent(world);
+        if !nemesis.is_impaired() && world.checker.is_drained() && world.is_healthy() {
+            return Ok(());
+        }
+        require!(world.now < deadline, "stalled", "{:#?}", world.reports());
+        world.run_for(Duration::from_millis(200))?;
+    }
+}
+
+fn read_again(world: &mut World) -> Result<(), Violation> {
+    world.followers.truncate(1);
+    world.followers.push(Follower::new(1, false));
+    world.run_until("a second read", |world| world.followers[1].position() > world.checker.output())
+}
+
+fn read_the_senders_copy(world: &mut World) -> Result<(), Violation> {
+    world.receiver = Host::new(SimDisk::default());
+    world.start_receiver().expect("an empty disk has no faults");
+    read_again(world)
+}

@@ -1,0 +1,177 @@
+//! Both ends, the channel between them and their clients, on one clock.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::{Rng, SeedableRng};
+use scree_base::{Instant, decode};
+use scree_log::SimDisk;
+use scree_stream::wire::ReceiverStatus;
+use scree_stream::{OpenError, Reason, Receiver, Report, Sender, Settings, State, found};
+
+use crate::clients::{Checker, Desk, Follower, Violation};
+use crate::{Channel, Dice, Host, Keys, Tally, require};
+
+const STEP: Duration = Duration::from_millis(5);
+/// Several times the longest patience of an endpoint.
+const WAIT_MAX: Duration = Duration::from_secs(600);
+
+pub struct World {
+    pub now: Instant,
+    pub dice: Dice,
+    pub keys: Keys,
+    pub settings: Settings,
+    /// More than one while a clone runs.
+    pub posts: Vec<Post>,
+    pub receiver: Host<Receiver>,
+    pub forward: Channel,
+    pub back: Channel,
+    pub checker: Checker,
+    /// The first reads the whole stream once, and confirms as the first named reader if there is one.
+    pub followers: Vec<Follower>,
+    pub confirmed: u64,
+    /// The chance, in each step, of a request with new messages. Resends go on regardless.
+    pub load: f64,
+    pub tally: Tally,
+    disks: u32,
+}
+
+/// A sender's machine, and its producers.
+pub struct Post {
+    pub host: Host<Sender>,
+    pub disk_id: u32,
+    desk: Option<Desk>,
+}
+
+impl World {
+    /// A newly founded stream, with both ends running.
+    pub fn new(seed: u64, settings: Settings, producers: usize) -> World {
+        let (mut dice, keys) = (Dice::seed_from_u64(seed), Keys::default());
+        let [sender_disk, receiver_disk] = [SimDisk::default(), SimDisk::default()];
+        found([Arc::new(sender_disk.clone()), Arc::new(receiver_disk.clone())], dice.random()).expect("they are new");
+        let mut world = World {
+            now: Instant::START,
+            dice,
+            checker: Checker::new(keys.root, producers, settings.window_messages),
+            keys,
+            settings,
+            posts: Vec::new(),
+            receiver: Host::new(receiver_disk),
+            forward: Channel::default(),
+            back: Channel::default(),
+            followers: vec![Follower::new(1, false)],
+            confirmed: 0,
+            load: 0.0,
+            tally: Tally::default(),
+            disks: 0,
+        };
+        world.add_post(sender_disk);
+        world.start_sender(0).and(world.start_receiver()).expect("nothing has failed yet");
+        world
+    }
+
+    /// Its sender is not started.
+    pub fn add_post(&mut self, disk: SimDisk) {
+        self.disks += 1;
+        self.posts.push(Post { host: Host::new(disk), disk_id: self.disks, desk: None });
+    }
+
+    pub fn replace_sender_disk(&mut self, post: usize, disk: SimDisk) {
+        self.add_post(disk);
+        self.posts.swap_remove(post);
+    }
+
+    pub fn start_sender(&mut self, post: usize) -> Result<(), OpenError> {
+        let post = &mut self.posts[post];
+        post.desk = Some(Desk::new(&self.checker, post.disk_id));
+        post.host.start(&self.keys, &self.settings, &mut self.dice)
+    }
+
+    pub fn start_receiver(&mut self) -> Result<(), OpenError> {
+        self.followers.iter_mut().for_each(Follower::hang_up);
+        self.receiver.start(&self.keys, &self.settings, &mut self.dice)
+    }
+
+    pub fn step(&mut self) -> Result<(), Violation> {
+        self.now += STEP;
+        let arrivals = self.back.take_arrivals(self.now, &mut self.dice);
+        for post in 0..self.posts.len() {
+            self.posts[post].host.deliver(&arrivals);
+            self.posts[post].host.step(self.now, &mut self.forward, &mut self.dice);
+            self.produce(post)?;
+        }
+        self.receiver.deliver(&self.forward.take_arrivals(self.now, &mut self.dice));
+        self.receiver.step(self.now, &mut self.back, &mut self.dice);
+        let receipt = self.receiver_status().and_then(|status| status.grant?.receipt);
+        self.checker.note_signed(receipt.map_or(0, |receipt| receipt.unverified().mark.position));
+        self.consume()
+    }
+
+    pub fn run_for(&mut self, span: Duration) -> Result<(), Violation> {
+        let end = self.now + span;
+        self.run_until("the time to pass", |world| world.now >= end)
+    }
+
+    pub fn run_until(&mut self, goal: &str, mut is_reached: impl FnMut(&mut World) -> bool) -> Result<(), Violation> {
+        let deadline = self.now + WAIT_MAX;
+        while !is_reached(self) {
+            require!(self.now < deadline, "stalled", "waiting for {goal}: {:#?}", self.reports());
+            self.step()?;
+        }
+        Ok(())
+    }
+
+    /// The senders' and then the receiver's.
+    pub fn reports(&self) -> Vec<Option<Report>> {
+        self.posts.iter().map(|post| post.host.report()).chain([self.receiver.report()]).collect()
+    }
+
+    /// By their own account, all ends are running and have a whole copy.
+    pub fn is_healthy(&self) -> bool {
+        let is_healthy = |report: Report| report.state == State::Running && !report.only_one_copy;
+        self.reports().into_iter().all(|report| report.is_some_and(is_healthy))
+    }
+
+    pub fn receiver_status(&self) -> Option<ReceiverStatus> {
+        decode(self.receiver.process.as_ref()?.status.as_ref()?).ok()
+    }
+
+    fn produce(&mut self, post: usize) -> Result<(), Violation> {
+        let Post { host, desk: Some(desk), .. } = &mut self.posts[post] else { return Ok(()) };
+        let Some(process) = host.running(self.now) else { return Ok(()) };
+        desk.collect(&mut process.endpoint, &mut self.checker)?;
+        let fresh = if self.dice.random_bool(self.load) { self.dice.random_range(1..5) } else { 0 };
+        if fresh > 0 || self.dice.random_bool(0.1) {
+            desk.submit(&mut process.endpoint, &mut self.checker, fresh, &mut self.dice)?;
+        }
+        desk.refusals.drain(..).for_each(|reason| self.tally.note(refusal_event(reason)));
+        Ok(())
+    }
+
+    fn consume(&mut self) -> Result<(), Violation> {
+        let Some(process) = self.receiver.running(self.now) else { return Ok(()) };
+        let horizon = process.endpoint.horizon();
+        for follower in &mut self.followers {
+            follower.expendable = self.confirmed;
+            follower.read(&process.store, &horizon, self.dice.random_range(1..2000), &mut self.checker)?;
+        }
+        if let (Some(name), Some(follower)) = (self.settings.readers.first(), self.followers.first())
+            && self.dice.random_bool(0.01)
+        {
+            self.confirmed = follower.position() - 1;
+            // A stop shows in the report.
+            let _ = process.endpoint.handle_confirm(name, self.confirmed);
+        }
+        Ok(())
+    }
+}
+
+fn refusal_event(reason: Reason) -> &'static str {
+    match reason {
+        Reason::WindowFull => "refused: window full",
+        Reason::OutOfSequence | Reason::TooLarge => "refused: bad request",
+        Reason::CatchingUp => "refused: catching up",
+        Reason::StorageFailed => "refused: storage failed",
+        Reason::Stopped => "refused: stopped",
+    }
+}
