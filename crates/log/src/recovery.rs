@@ -30,6 +30,7 @@ pub(crate) fn recover(disk: &dyn Disk, salt: u64) -> io::Result<Option<Segment>>
 struct Trace {
     span: Span,
     synced_through: u64,
+    offset: u64,
     end: u64,
 }
 
@@ -37,7 +38,8 @@ fn scan(file: Box<dyn File>, salt: u64) -> io::Result<Vec<Trace>> {
     let size = file.size()?;
     let (mut scanner, mut traces) = (Scanner::new(file, salt), Vec::new());
     while let Some(entry) = scanner.next(size)? {
-        traces.push(Trace { span: entry.record.span, synced_through: entry.synced_through, end: entry.end() });
+        let (span, end) = (entry.record.span, entry.end());
+        traces.push(Trace { span, synced_through: entry.synced_through, offset: entry.offset, end });
     }
     Ok(traces)
 }
@@ -53,6 +55,10 @@ struct Extent {
 impl Extent {
     fn of(traces: &[Trace]) -> Option<Extent> {
         let synced = traces.iter().map(|trace| trace.synced_through).max()?;
+        if synced == 0 && traces[0].offset > 0 {
+            // The file's first commit was torn at its start.
+            return None;
+        }
         let first = traces[0].span.first;
         let span = if synced > 0 { Span::new(first.min(synced), synced) } else { Span::new(first, first - 1) };
         let mut extent = Extent { span, bytes: 0, synced_bytes: 0 };

@@ -34,6 +34,8 @@ pub struct World {
     pub load: f64,
     pub tally: Tally,
     disks: u32,
+    /// The disk of the sender that won the stream last.
+    holder: u32,
 }
 
 /// A sender's machine, and its producers.
@@ -41,6 +43,7 @@ pub struct Post {
     pub host: Host<Sender>,
     pub disk_id: u32,
     desk: Option<Desk>,
+    has_won: bool,
 }
 
 impl World {
@@ -64,6 +67,7 @@ impl World {
             load: 0.0,
             tally: Tally::default(),
             disks: 0,
+            holder: 0,
         };
         world.add_post(sender_disk);
         world.start_sender(0).and(world.start_receiver()).expect("nothing has failed yet");
@@ -73,7 +77,7 @@ impl World {
     /// Its sender is not started.
     pub fn add_post(&mut self, disk: SimDisk) {
         self.disks += 1;
-        self.posts.push(Post { host: Host::new(disk), disk_id: self.disks, desk: None });
+        self.posts.push(Post { host: Host::new(disk), disk_id: self.disks, desk: None, has_won: false });
     }
 
     pub fn replace_sender_disk(&mut self, post: usize, disk: SimDisk) {
@@ -83,7 +87,7 @@ impl World {
 
     pub fn start_sender(&mut self, post: usize) -> Result<(), OpenError> {
         let post = &mut self.posts[post];
-        post.desk = Some(Desk::new(&self.checker, post.disk_id));
+        (post.desk, post.has_won) = (Some(Desk::new(&self.checker, post.disk_id)), false);
         post.host.start(&self.keys, &self.settings, &mut self.dice)
     }
 
@@ -98,6 +102,7 @@ impl World {
         for post in 0..self.posts.len() {
             self.posts[post].host.deliver(&arrivals);
             self.posts[post].host.step(self.now, &mut self.forward, &mut self.dice);
+            self.note_holder(post);
             self.produce(post)?;
         }
         self.receiver.deliver(&self.forward.take_arrivals(self.now, &mut self.dice));
@@ -134,6 +139,20 @@ impl World {
 
     pub fn receiver_status(&self) -> Option<ReceiverStatus> {
         decode(self.receiver.process.as_ref()?.status.as_ref()?).ok()
+    }
+
+    /// A disk that takes the stream back from another sender is as old as a backup, and counts as replaced.
+    fn note_holder(&mut self, post: usize) {
+        let post = &mut self.posts[post];
+        if post.has_won || post.host.report().is_none_or(|report| report.sessions == 0) {
+            return;
+        }
+        if post.disk_id != self.holder {
+            self.disks += 1;
+            post.disk_id = self.disks;
+            post.desk.iter_mut().for_each(|desk| desk.disk = self.disks);
+        }
+        (post.has_won, self.holder) = (true, post.disk_id);
     }
 
     fn produce(&mut self, post: usize) -> Result<(), Violation> {

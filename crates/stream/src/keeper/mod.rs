@@ -66,7 +66,8 @@ struct Exchange {
 
 impl Keeper {
     pub fn new(retention: Retention) -> Keeper {
-        Keeper { retention, ..Keeper::default() }
+        let inventory = Inventory { floor: retention.floor, ..Inventory::default() };
+        Keeper { retention, inventory, ..Keeper::default() }
     }
 
     pub fn set_session(&mut self, session: Option<Session>) {
@@ -99,9 +100,8 @@ impl Keeper {
         let Some(exchange) = &mut self.exchange else { return };
         exchange.far_has_holes = shelf.has_holes;
         exchange.supply.handle_want(shelf.want);
-        if exchange.is_open && shelf.floor > self.retention.floor {
-            self.retention.floor = shelf.floor;
-            self.find_holes();
+        if exchange.is_open {
+            self.retention.floor = self.retention.floor.max(shelf.floor);
         }
     }
 
@@ -171,7 +171,7 @@ impl Keeper {
         Report {
             detail: self.failure.clone(),
             log_bytes: self.inventory.bytes,
-            pruned_through: self.retention.floor,
+            pruned_through: self.inventory.floor,
             missing: self.holes.clone(),
             lost: self.lost(),
             only_one_copy: self.has_holes() || self.exchange.as_ref().is_none_or(|exchange| exchange.far_has_holes),
@@ -188,8 +188,9 @@ impl Keeper {
         self.exchange.as_ref()?.pull.as_ref()
     }
 
+    /// A hole that the far end has pruned still counts until the disk knows of that.
     fn find_holes(&mut self) {
-        self.holes = self.inventory.held.gaps_in(Span::new(self.retention.floor + 1, self.surveyed_through));
+        self.holes = self.inventory.held.gaps_in(Span::new(self.inventory.floor + 1, self.surveyed_through));
     }
 
     fn handle_yield(&mut self, outcome: Yield, outbox: &mut Outbox) {
@@ -213,6 +214,7 @@ impl Keeper {
     fn choose_pull(&mut self) {
         let Some(exchange) = self.exchange.as_mut().filter(|exchange| exchange.is_open) else { return };
         let mut holes = self.holes.clone();
+        holes.remove(Span::new(1, self.retention.floor));
         exchange.absent.iter().for_each(|span| holes.remove(span));
         let urgent = holes.around(self.awaited).map(|hole| Span::new(self.awaited, hole.last));
         exchange.pull.take_if(|pull| pull.is_over() || urgent.is_some_and(|urgent| pull.is_short_of(urgent.first)));

@@ -57,10 +57,13 @@ impl Chores {
             self.filler.finish();
         }
         let confirmed = if self.settings.drop_unconfirmed { u64::MAX } else { tend.confirmed };
+        let checkpointed = tend.checkpoint.map_or(Ok(()), |checkpoint| store.keep_checkpoint(&checkpoint));
+        // The next start needs all that follows the checkpoint.
+        let needless = store.checkpoint_position();
         let outcomes = [
-            tend.checkpoint.map_or(Ok(()), |checkpoint| store.keep_checkpoint(&checkpoint)),
-            self.keep_retention(tend.retention),
-            self.prune(confirmed.min(store.checkpoint_position())),
+            checkpointed,
+            self.keep_retention(Retention { floor: tend.retention.floor.min(needless), ..tend.retention }),
+            self.prune(confirmed.min(needless)),
             self.scrub(store),
         ];
         let spare_is_unfinished = self.log.tend()?;

@@ -8,7 +8,7 @@ use crate::require;
 
 /// Make a new one whenever the sender starts. Producers ask where they stand, then send on from there.
 pub struct Desk {
-    disk: u32,
+    pub(crate) disk: u32,
     calls: Vec<Call>,
     /// Why requests were refused, for the owner to drain.
     pub refusals: Vec<Reason>,
