@@ -138,10 +138,6 @@ impl Network {
         }
     }
 
-    pub fn neighbours(&self, node: NodeId) -> &[NodeId] {
-        &self.hosts[node.index()].neighbours
-    }
-
     pub fn traffic(&self, node: NodeId) -> Traffic {
         self.hosts[node.index()].traffic
     }

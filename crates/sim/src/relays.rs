@@ -14,7 +14,7 @@ struct Slot {
     machine: Option<Corruptible>,
     /// The adversary's hold outlasts a restart.
     held: Option<(Duration, Corruption)>,
-    /// What corrupt neighbours know of it, once it has been corrupt.
+    /// What the adversary knows of it, once it has been corrupt.
     member: Option<Member>,
 }
 
@@ -23,9 +23,8 @@ impl Relays {
         Relays(std::iter::repeat_with(Slot::default).take(nodes).collect())
     }
 
-    pub fn start(&mut self, relay: NodeId, mut machine: Corruptible, neighbours: &[NodeId]) {
-        let members = neighbours.iter().filter_map(|peer| self.0[peer.index()].member.clone());
-        members.for_each(|member| machine.learn(member));
+    pub fn start(&mut self, relay: NodeId, mut machine: Corruptible) {
+        self.0.iter().filter_map(|slot| slot.member.clone()).for_each(|member| machine.learn(member));
         let slot = &mut self.0[relay.index()];
         if let Some((_, corruption)) = slot.held {
             machine.corrupt(Instant::START, corruption);
@@ -53,12 +52,8 @@ impl Relays {
         }
     }
 
-    pub fn spread(&mut self, member: Member, neighbours: &[NodeId]) {
-        for peer in neighbours {
-            if let Some(machine) = &mut self.0[peer.index()].machine {
-                machine.learn(member.clone());
-            }
-        }
+    pub fn spread(&mut self, member: Member) {
+        self.0.iter_mut().filter_map(|slot| slot.machine.as_mut()).for_each(|machine| machine.learn(member.clone()));
         let place = member.relay.index();
         self.0[place].member = Some(member);
     }

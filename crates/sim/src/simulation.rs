@@ -181,10 +181,6 @@ impl<E: Ends> Simulation<E> {
         (0..self.keys.len()).map(NodeId::from_index)
     }
 
-    pub fn neighbours(&self, node: NodeId) -> &[NodeId] {
-        self.network.neighbours(node)
-    }
-
     fn begin(&mut self, timeline: Vec<Timed>) {
         self.nodes().for_each(|node| self.apply(&Fault::Start { nodes: vec![node], disk: Disk::Empty }));
         for Timed { at, fault } in timeline {
@@ -270,11 +266,11 @@ impl<E: Ends> Simulation<E> {
             Fault::Corrupt { corruption, .. } => {
                 self.relays.corrupt(node, self.now, self.clock(node), corruption);
                 self.score.note_corrupt(node);
-                self.tell_neighbours(node, true);
+                self.tell_gang(node, true);
             }
             Fault::Heal { .. } if self.relays.corrupt_since(node).is_some() => {
                 self.relays.heal(node, self.clock(node));
-                self.tell_neighbours(node, false);
+                self.tell_gang(node, false);
             }
             Fault::Kill { unsynced, .. } if running => {
                 self.processes[node.index()] = None;
@@ -295,7 +291,7 @@ impl<E: Ends> Simulation<E> {
         let charter = self.authority.charter(node).verify(&self.root).expect("the root has just signed it");
         let (key, seed) = (self.keys[node.index()].clone(), self.rng.random());
         if node.is_relay() {
-            self.relays.start(node, Corruptible::new(charter, key, seed), self.network.neighbours(node));
+            self.relays.start(node, Corruptible::new(charter, key, seed));
         } else {
             self.ends.start(Boot { charter, key, settings: self.options.settings.clone(), seed }, disk);
         }
@@ -310,9 +306,8 @@ impl<E: Ends> Simulation<E> {
         }
     }
 
-    fn tell_neighbours(&mut self, relay: NodeId, corrupt: bool) {
-        let member = Member { relay, key: self.keys[relay.index()].clone(), corrupt };
-        self.relays.spread(member, self.network.neighbours(relay));
+    fn tell_gang(&mut self, relay: NodeId, corrupt: bool) {
+        self.relays.spread(Member { relay, key: self.keys[relay.index()].clone(), corrupt });
     }
 
     fn hunt(&mut self) {

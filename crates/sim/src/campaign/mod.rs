@@ -1,5 +1,7 @@
 //! Experiments that are run over a few seeds by the tests, and over thousands by `scree-sim`.
 
 mod chaos;
+mod pursuit;
 
 pub use chaos::{Chaos, chaos};
+pub use pursuit::{Pursuit, droppers, pursue};

@@ -1,23 +1,15 @@
-//! `scree-sim`: runs workloads and campaigns on the virtual clock.
+//! One workload, in detail.
 
 use std::path::PathBuf;
-use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use clap::{Args, Parser};
+use clap::Args;
 use scree_faults::Workload;
-use scree_sim::{Ends, Options, Ports, Simulation};
-
-#[derive(Parser)]
-#[command(about = "Runs Scree's protocol code on a virtual clock. The same seed gives the same run.")]
-enum Command {
-    /// Plays one workload folder and prints its figures as JSON
-    Run(Run),
-}
+use scree_sim::{Ends, Options, Simulation};
 
 #[derive(Args)]
-struct Run {
+pub struct Run {
     /// A folder with topology.json, faults.jsonl and load.json
     workload: PathBuf,
     #[arg(long, default_value_t = 1)]
@@ -45,15 +37,8 @@ struct Run {
     survey: Option<PathBuf>,
 }
 
-fn main() -> Result<ExitCode> {
-    let held = match Command::parse() {
-        Command::Run(run) => run.play::<Ports>()?,
-    };
-    Ok(if held { ExitCode::SUCCESS } else { ExitCode::FAILURE })
-}
-
 impl Run {
-    fn play<E: Ends>(&self) -> Result<bool> {
+    pub fn play<E: Ends>(&self) -> Result<bool> {
         let workload = self.workload()?;
         let seconds = workload.load.seconds;
         let mut simulation = Simulation::<E>::new(workload, self.options()?);
@@ -106,6 +91,6 @@ fn report_second<E: Ends>(simulation: &Simulation<E>, second: usize, exclusions_
         figures.wait_max_ms,
     );
     for exclusion in &score.exclusions()[exclusions_before..] {
-        eprintln!("        {:.3} s  {}", exclusion.at_s, exclusion.verdict);
+        eprintln!("        {:.3} s  {}", exclusion.at_s, exclusion.verdict.replace('\n', ": "));
     }
 }

@@ -1,0 +1,69 @@
+//! The long runs, spread over all cores.
+
+use clap::Args;
+use rayon::prelude::*;
+use scree_sim::Ends;
+use scree_sim::campaign::{self, Pursuit};
+
+#[derive(Args)]
+pub struct Chaos {
+    #[arg(long, default_value_t = 0)]
+    first_seed: u64,
+    #[arg(long, default_value_t = 2000)]
+    seeds: u64,
+}
+
+#[derive(Args)]
+pub struct Droppers {
+    #[arg(long, default_value_t = 2000, value_parser = clap::value_parser!(u32).range(1..))]
+    one_in: u32,
+    #[arg(long, default_value_t = 600.0)]
+    seconds: f64,
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+}
+
+impl Chaos {
+    pub fn play<E: Ends>(&self) -> bool {
+        let play = |seed| {
+            let trial = campaign::chaos::<E>(seed);
+            trial.figures.violations.iter().for_each(|violation| println!("seed {seed}: {violation}"));
+            (seed, trial)
+        };
+        let mut trials: Vec<_> = (self.first_seed..self.first_seed + self.seeds).into_par_iter().map(play).collect();
+        let total = |count: fn(&campaign::Chaos) -> u64| trials.iter().map(|(_, trial)| count(trial)).sum::<u64>();
+        let failed = total(|trial| u64::from(!trial.figures.violations.is_empty()));
+        println!(
+            "{} seeds, {failed} failed: {} faults, {} messages, {} relays corrupted, {} exclusions verified",
+            self.seeds,
+            total(|trial| trial.faults.into()),
+            total(|trial| trial.figures.messages_due),
+            total(|trial| trial.figures.relays_corrupted as u64),
+            total(|trial| trial.figures.exclusions as u64),
+        );
+        trials.sort_by(|a, b| a.1.drain_s.total_cmp(&b.1.drain_s));
+        for percent in [50, 90, 99, 100] {
+            if let Some((seed, trial)) = trials.get((trials.len() * percent).saturating_sub(1) / 100) {
+                println!("{percent}% finished within {:.2} s of having a path (seed {seed})", trial.drain_s);
+            }
+        }
+        failed == 0
+    }
+}
+
+impl Droppers {
+    pub fn play(&self) -> bool {
+        let pursue = |&attack| (attack, campaign::pursue(attack, self.seed, self.seconds));
+        let pursuits: Vec<_> = campaign::droppers(self.one_in).par_iter().map(pursue).collect();
+        println!("| kind | lost until avoided | lost until excluded | lost a minute | wait p99, ms |");
+        println!("|---|---|---|---|---|");
+        let count = |lost: Option<u64>| lost.map_or("never".to_owned(), |lost| lost.to_string());
+        for (attack, Pursuit { lost_until_avoided, lost_until_excluded, lost, figures }) in &pursuits {
+            let (avoided, excluded) = (count(*lost_until_avoided), count(*lost_until_excluded));
+            let rate = *lost as f64 * 60.0 / self.seconds;
+            println!("| `{}` | {avoided} | {excluded} | {rate:.1} | {:.0} |", attack.kind(), figures.wait_p99_ms);
+            figures.violations.iter().for_each(|violation| eprintln!("{}: {violation}", attack.kind()));
+        }
+        pursuits.iter().all(|(_, pursuit)| pursuit.lost_until_avoided.is_some() && pursuit.figures.violations.is_empty())
+    }
+}

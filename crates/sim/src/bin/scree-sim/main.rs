@@ -1,0 +1,30 @@
+//! `scree-sim`: runs workloads and campaigns on the virtual clock.
+
+mod campaigns;
+mod run;
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::Parser;
+use scree_sim::Ports;
+
+#[derive(Parser)]
+#[command(about = "Runs Scree's protocol code on a virtual clock. The same seed gives the same run.")]
+enum Command {
+    /// Plays one workload folder and prints its figures as JSON
+    Run(run::Run),
+    /// Throws every fault at small meshes, one for each seed, and checks the promises
+    Chaos(campaigns::Chaos),
+    /// Puts a lone, slow dropper of each kind on the busiest route
+    Droppers(campaigns::Droppers),
+}
+
+fn main() -> Result<ExitCode> {
+    let held = match Command::parse() {
+        Command::Run(run) => run.play::<Ports>()?,
+        Command::Chaos(chaos) => chaos.play::<Ports>(),
+        Command::Droppers(droppers) => droppers.play(),
+    };
+    Ok(if held { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}

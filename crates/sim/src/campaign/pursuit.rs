@@ -1,0 +1,70 @@
+//! One relay on the busiest route of a calm mesh starts to lose a packet now and then.
+
+use scree_base::NodeId;
+use scree_faults::{Attack, Fault, Layout, Load, Recipe};
+use scree_mesh::Survey;
+use scree_mesh::port::Standing;
+
+use crate::{Figures, Options, Ports, Simulation};
+
+const RELAYS: u32 = 24;
+/// Enough small messages to make packets as often as the full stream does.
+const RATE: f64 = 2000.0;
+const SETTLE_S: f64 = 2.0;
+const LOOK_INTERVAL_S: f64 = 0.02;
+
+/// All counts are of packets that the dropper lost, or held until they counted as lost.
+pub struct Pursuit {
+    /// Until the sender named it and had no lane through it. Where it can shift the blame, naming the relay after it
+    /// and leaving that link counts too.
+    pub lost_until_avoided: Option<u64>,
+    pub lost_until_excluded: Option<u64>,
+    pub lost: u64,
+    pub figures: Figures,
+}
+
+/// The kinds that harm only one packet in `one_in`, and try to get away with it.
+pub fn droppers(one_in: u32) -> Vec<Attack> {
+    let hides = |attack: &Attack| attack.one_in().is_some() && !matches!(attack, Attack::Tamper { .. });
+    Attack::catalogue(one_in).into_iter().filter(hides).collect()
+}
+
+pub fn pursue(attack: Attack, seed: u64, seconds: f64) -> Pursuit {
+    let load = Load { sizes: vec![(64, 1.0)], ..Load::steady(SETTLE_S + seconds, RATE) };
+    let workload = Recipe::new(seed, Layout::Layered, RELAYS, load).build();
+    let mut simulation = Simulation::<Ports>::new(workload, Options::new(seed));
+    simulation.run_until(SETTLE_S);
+    let busiest = &survey(&simulation).lanes[0];
+    let pair @ [dropper, next] = [busiest[busiest.len() / 2 - 1], busiest[busiest.len() / 2]];
+    simulation.apply(&Fault::Corrupt { relays: vec![dropper], corruption: attack.into() });
+    if let Attack::Collude { .. } = attack {
+        simulation.apply(&Fault::Corrupt { relays: vec![next], corruption: Attack::Collude { one_in: u32::MAX }.into() });
+    }
+
+    let (mut lost_until_avoided, mut lost_until_excluded, mut lost) = (None, None, 0);
+    while simulation.seconds() < SETTLE_S + seconds {
+        simulation.run_until(simulation.seconds() + LOOK_INTERVAL_S);
+        lost = simulation.relay(dropper).expect("nothing kills it").packets_harmed();
+        if lost_until_avoided.is_none() && is_avoided(&survey(&simulation), attack, pair) {
+            lost_until_avoided = Some(lost);
+        }
+        if simulation.score().exclusions().iter().any(|exclusion| exclusion.relay == dropper) {
+            lost_until_excluded.get_or_insert(lost);
+        }
+    }
+    Pursuit { lost_until_avoided, lost_until_excluded, lost, figures: simulation.run(10.0) }
+}
+
+fn survey(simulation: &Simulation<Ports>) -> Survey {
+    simulation.survey().expect("nothing kills the sender")
+}
+
+fn is_avoided(survey: &Survey, attack: Attack, pair @ [dropper, next]: [NodeId; 2]) -> bool {
+    let is_named = |relay| {
+        survey.relays.iter().any(|it| it.relay == relay && matches!(it.standing, Standing::Avoided | Standing::Excluded))
+    };
+    let shifts_blame = matches!(attack, Attack::Frame { .. } | Attack::Collude { .. });
+    let uses_link = survey.lanes.iter().any(|lane| lane.windows(2).any(|hop| hop == pair));
+    let uses_dropper = survey.lanes.iter().any(|lane| lane.contains(&dropper));
+    (is_named(dropper) && !uses_dropper) || (shifts_blame && is_named(next) && !uses_link)
+}

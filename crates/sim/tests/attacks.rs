@@ -1,0 +1,124 @@
+//! Each attack really does its harm. The mesh is a chain, so no defence can lead round the attacker.
+
+use scree_base::{NodeId, Topology};
+use scree_faults::{Attack, Corruption, Fault, Links, Load, Shape, Workload};
+use scree_sim::{Figures, Options, Ports, Simulation};
+
+const SECONDS: f64 = 3.0;
+const RATE: f64 = 1000.0;
+const ONE_IN: u32 = 25;
+const ATTACKER: NodeId = NodeId::relay(1);
+const NEXT: NodeId = NodeId::relay(2);
+/// Over four links of 2 ms, and the wait for a packet to fill.
+const CALM_WAIT_MS_MAX: f64 = 19.0;
+
+fn chain(faults: impl IntoIterator<Item = Fault>) -> Simulation<Ports> {
+    let nodes = [NodeId::SENDER, NodeId::relay(0), ATTACKER, NEXT, NodeId::RECEIVER];
+    let topology = Topology { relays: 3, links: nodes.windows(2).map(|hop| (hop[0], hop[1])).collect() };
+    let mut workload = Workload { topology, faults: Vec::new(), load: Load::steady(SECONDS, RATE) };
+    workload.add(0.0, Fault::Shape { links: Links::All, shape: Shape { delay_ms: 2.0, ..Shape::default() } });
+    faults.into_iter().for_each(|fault| workload.add(0.5, fault));
+    let mut simulation = Simulation::new(workload, Options::new(1));
+    assert_eq!(simulation.run(0.0).violations, [""; 0]);
+    simulation
+}
+
+fn corrupt(relay: NodeId, corruption: impl Into<Corruption>) -> Fault {
+    Fault::Corrupt { relays: vec![relay], corruption: corruption.into() }
+}
+
+fn under(attack: Attack) -> Figures {
+    chain([corrupt(ATTACKER, attack)]).figures()
+}
+
+fn excluded(simulation: &Simulation<Ports>) -> Vec<NodeId> {
+    let mut relays: Vec<_> = simulation.score().exclusions().iter().map(|exclusion| exclusion.relay).collect();
+    relays.dedup();
+    relays
+}
+
+/// How many packets the sender believes that the relay lost, with no excuse.
+fn blamed(simulation: &Simulation<Ports>, relay: NodeId) -> u64 {
+    simulation.survey().unwrap().relays.iter().find(|it| it.relay == relay).unwrap().counts.lost
+}
+
+#[test]
+fn left_alone_or_healed_the_chain_is_quick() {
+    let healed = [corrupt(ATTACKER, Attack::Blackhole), Fault::Heal { relays: vec![ATTACKER] }];
+    assert!(chain([]).figures().wait_max_ms < CALM_WAIT_MS_MAX);
+    assert!(chain(healed).score().second(2).wait_max_ms < CALM_WAIT_MS_MAX);
+}
+
+#[test]
+fn holes_and_the_censor_stop_the_stream() {
+    for attack in [Attack::Silent, Attack::Blackhole, Attack::Sinkhole, Attack::Censor] {
+        assert_eq!(under(attack).saved_per_s, 0.0, "{attack:?}");
+    }
+    assert!(under(Attack::Censor).longest_gap_s < under(Attack::Blackhole).longest_gap_s, "a censor carries data");
+}
+
+#[test]
+fn a_sleeper_behaves_until_it_wakes() {
+    let simulation = chain([corrupt(ATTACKER, Corruption { attack: Attack::Blackhole, after_packets: 500 })]);
+    assert!(simulation.score().second(0).wait_max_ms < CALM_WAIT_MS_MAX);
+    assert!(simulation.score().second(1).saved > 0);
+    assert_eq!(simulation.score().second(2).saved, 0);
+}
+
+#[test]
+fn a_throttle_carries_a_trickle() {
+    let figures = under(Attack::Throttle { mbit_s: 2.0 });
+    assert!(0.0 < figures.saved_mbit_s && figures.saved_mbit_s <= 2.2, "{figures:?}");
+}
+
+#[test]
+fn droppers_without_an_excuse_hurt_and_are_convicted() {
+    for attack in [Attack::Drop { one_in: ONE_IN }, Attack::Cook { one_in: ONE_IN }, Attack::Substitute { one_in: ONE_IN }] {
+        let simulation = chain([corrupt(ATTACKER, attack)]);
+        assert!(simulation.figures().wait_max_ms > CALM_WAIT_MS_MAX, "{attack:?}");
+        assert_eq!(excluded(&simulation), [ATTACKER], "{attack:?}");
+    }
+}
+
+#[test]
+fn careful_droppers_hurt_and_leave_no_proof() {
+    let one_in = ONE_IN;
+    for attack in [Attack::Mute { one_in }, Attack::Alibi { one_in }, Attack::Frame { one_in }, Attack::Delay { ms: 400, one_in }] {
+        let figures = under(attack);
+        assert!(figures.wait_max_ms > CALM_WAIT_MS_MAX && figures.exclusions == 0, "{attack:?}: {figures:?}");
+    }
+}
+
+#[test]
+fn a_framer_and_a_colluder_put_their_losses_on_the_next_relay() {
+    let framed = chain([corrupt(ATTACKER, Attack::Frame { one_in: ONE_IN })]);
+    let accomplice = corrupt(NEXT, Attack::Collude { one_in: u32::MAX });
+    let covered = chain([accomplice, corrupt(ATTACKER, Attack::Collude { one_in: ONE_IN })]);
+    for simulation in [framed, covered] {
+        assert!(blamed(&simulation, NEXT) > blamed(&simulation, ATTACKER));
+        assert_eq!(excluded(&simulation), []);
+    }
+}
+
+#[test]
+fn altered_and_forged_packets_cost_connections() {
+    let calm = chain([]).figures();
+    for attack in [Attack::Tamper { one_in: ONE_IN }, Attack::Forge] {
+        assert!(under(attack).connections > calm.connections, "{attack:?}");
+    }
+}
+
+#[test]
+fn replays_and_floods_waste_bandwidth() {
+    let sent = |simulation: Simulation<Ports>| simulation.traffic(ATTACKER);
+    let calm = sent(chain([]));
+    assert!(sent(chain([corrupt(ATTACKER, Attack::Replay)])).payload_bytes > calm.payload_bytes * 11 / 10);
+    let flood = sent(chain([corrupt(ATTACKER, Attack::Flood { mbit_s: 20.0 })]));
+    assert!(flood.bytes - flood.payload_bytes > 5_000_000);
+}
+
+#[test]
+fn a_ghost_gets_a_healed_relay_excluded() {
+    let healed = [corrupt(NEXT, Attack::Silent), Fault::Heal { relays: vec![NEXT] }];
+    assert_eq!(excluded(&chain(healed.into_iter().chain([corrupt(ATTACKER, Attack::Ghost)]))), [NEXT]);
+}
