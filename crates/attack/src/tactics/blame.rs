@@ -101,8 +101,9 @@ impl Tactic for Collude {
     }
 }
 
-/// An honest neighbour signs only for what it really got. So each loss is laid at its door by a claim that it refused
-/// the packet, and the next packet is handed over for a true signature, after which all word of it is suppressed.
+/// An honest neighbour signs only for what it really got. So each loss is booked as that neighbour's refusal, and the
+/// next packet is handed over for a true signature, after which all word of it is suppressed. It never calls the link
+/// down, since that would excuse the neighbour.
 pub struct Framer {
     one_in: u32,
     gag_next: bool,
@@ -127,9 +128,7 @@ impl Tactic for Framer {
     fn handle_packet(&mut self, host: &mut Host, now: Instant, giver: NodeId, packet: VerifiedPacket) {
         if host.picks(&packet, self.one_in) {
             self.gag_next = true;
-            let scapegoats = host.exits(&packet).into_iter().filter(|&peer| !host.gang.is_corrupt(peer));
-            let news = scapegoats.take(1).map(|peer| LinkNews::Down { peer }).collect();
-            host.report(giver, &packet, Outcome::Holding, news);
+            host.report(giver, &packet, Outcome::Holding, Vec::new());
             return host.write_off(&packet, Discard::Refused);
         }
         if std::mem::take(&mut self.gag_next) {

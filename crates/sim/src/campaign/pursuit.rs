@@ -38,7 +38,8 @@ pub fn pursue(attack: Attack, seed: u64, seconds: f64) -> Pursuit {
     let pair @ [dropper, next] = [busiest[busiest.len() / 2 - 1], busiest[busiest.len() / 2]];
     simulation.apply(&Fault::Corrupt { relays: vec![dropper], corruption: attack.into() });
     if let Attack::Collude { .. } = attack {
-        simulation.apply(&Fault::Corrupt { relays: vec![next], corruption: Attack::Collude { one_in: u32::MAX }.into() });
+        simulation
+            .apply(&Fault::Corrupt { relays: vec![next], corruption: Attack::Collude { one_in: u32::MAX }.into() });
     }
 
     let (mut lost_until_avoided, mut lost_until_excluded, mut lost) = (None, None, 0);
@@ -61,7 +62,10 @@ fn survey(simulation: &Simulation<Ports>) -> Survey {
 
 fn is_avoided(survey: &Survey, attack: Attack, pair @ [dropper, next]: [NodeId; 2]) -> bool {
     let is_named = |relay| {
-        survey.relays.iter().any(|it| it.relay == relay && matches!(it.standing, Standing::Avoided | Standing::Excluded))
+        survey
+            .relays
+            .iter()
+            .any(|it| it.relay == relay && matches!(it.standing, Standing::Avoided | Standing::Excluded))
     };
     let shifts_blame = matches!(attack, Attack::Frame { .. } | Attack::Collude { .. });
     let uses_link = survey.lanes.iter().any(|lane| lane.windows(2).any(|hop| hop == pair));

@@ -64,6 +64,8 @@ impl Droppers {
             println!("| `{}` | {avoided} | {excluded} | {rate:.1} | {:.0} |", attack.kind(), figures.wait_p99_ms);
             figures.violations.iter().for_each(|violation| eprintln!("{}: {violation}", attack.kind()));
         }
-        pursuits.iter().all(|(_, pursuit)| pursuit.lost_until_avoided.is_some() && pursuit.figures.violations.is_empty())
+        pursuits
+            .iter()
+            .all(|(_, pursuit)| pursuit.lost_until_avoided.is_some() && pursuit.figures.violations.is_empty())
     }
 }
