@@ -10,6 +10,8 @@ use crate::{SocketId, Wire};
 
 /// Encrypted ahead of the socket, plus one frame. It is a copy, which a stalled neighbour makes us hold.
 const ENCRYPT_AHEAD_BYTES: usize = 64 << 10;
+/// One TLS record. From here on, sharing a system call saves little.
+const SEND_AT_ONCE_BYTES: usize = 16 << 10;
 
 /// Why a connection ends.
 #[derive(Debug, thiserror::Error)]
@@ -55,8 +57,11 @@ impl Connection {
         Ok(true)
     }
 
-    pub fn queue(&mut self, transmit: Transmit) -> Result<(), Broken> {
-        Ok(self.outbox.push(transmit)?)
+    /// A small frame waits for the next flush, and so for company. A packet does not wait for the next to be signed.
+    pub fn send(&mut self, wire: &mut impl Wire, transmit: Transmit) -> Result<(), Broken> {
+        let large = transmit.body.len() >= SEND_AT_ONCE_BYTES;
+        self.outbox.push(transmit)?;
+        if large { self.flush(wire) } else { Ok(()) }
     }
 
     /// Writes until nothing is left or the socket is full.

@@ -33,7 +33,7 @@ impl<M: Machine, W: Wire> EventLoop<M, W> {
         self.clock
     }
 
-    /// Runs until [`Handle::stop`]. `tend` sees the machine after each change and before the loop sleeps. It must not
+    /// Runs until [`Handle::stop`]. Each turn, `tend` sees the machine between its inputs and its outputs. It must not
     /// block.
     pub fn run(mut self, mut tend: impl FnMut(&mut M, Instant)) -> io::Result<()> {
         loop {
@@ -49,15 +49,11 @@ impl<M: Machine, W: Wire> EventLoop<M, W> {
     }
 
     fn transmit(&mut self, tend: &mut impl FnMut(&mut M, Instant)) {
-        let mut changed = true;
-        while std::mem::take(&mut changed) {
-            let real_now = std::time::Instant::now();
-            let now = self.clock.reading(real_now);
-            tend(&mut self.machine, now);
-            while let Some(output) = self.machine.poll_output(now) {
-                self.links.handle_output(real_now, output);
-                changed = true;
-            }
+        let real_now = std::time::Instant::now();
+        let now = self.clock.reading(real_now);
+        tend(&mut self.machine, now);
+        while let Some(output) = self.machine.poll_output(now) {
+            self.links.handle_output(real_now, output);
         }
         self.links.flush();
     }

@@ -197,7 +197,7 @@ impl<W: Wire> Links<W> {
         let Some(socket) = peer.connection else { return };
         peer.last_used = now;
         let (_, connection) = self.sockets.get_mut(&socket).expect("a peer's connection is open");
-        match connection.queue(transmit) {
+        match connection.send(&mut self.wire, transmit) {
             Ok(()) => drop(self.unflushed.insert(socket)),
             Err(broken) => self.fail(socket, &broken),
         }

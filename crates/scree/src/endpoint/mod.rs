@@ -1,7 +1,7 @@
 //! The sender or the receiver as a running process.
 //!
 //! The stream's machine sits behind a lock, and whichever thread has news for it feeds it: the mesh loop, the gRPC
-//! workers, the two disk threads or the timer. So a command crosses no thread that has no work to do for it. Nobody
+//! thread, the two disk threads or the timer. So a command crosses no thread that has no work to do for it. Nobody
 //! holds the lock across IO.
 
 mod admin;
@@ -23,7 +23,8 @@ use scree_log::{Disk, Folder};
 use scree_mesh::{Event, Port};
 use scree_net::{EventLoop, Identity, Wire};
 use scree_stream::{Receiver, Report, Sender};
-use tokio::runtime::Runtime;
+use tokio::net::TcpListener;
+use tokio::runtime::{Builder, Runtime};
 use tonic::service::Routes;
 use tonic::transport::Server;
 use tonic::transport::server::TcpIncoming;
@@ -34,8 +35,6 @@ use self::exclusions::Exclusions;
 use crate::config::bind;
 use crate::{Config, EndpointConfig};
 
-/// Each takes about 1 GB/s of requests or responses. More would only wake one another.
-const API_THREADS_MAX: usize = 3;
 /// A client that vanished without closing gives its calls back after twice this.
 const CLIENT_PING_GAP: Duration = Duration::from_secs(60);
 const STATE_CHECK_GAP: Duration = Duration::from_millis(500);
@@ -80,8 +79,10 @@ fn serve<R: Role>(
     on_ready: impl FnOnce(),
 ) -> Result<()> {
     let admin = Admin { driver: driver.clone(), exclusions: exclusions.clone(), port: mesh.handle() };
-    let services = start_services(config, api, admin.routes())?;
-    services.spawn(log_changes_of_state(driver.clone()));
+    let _clients = start_service(config.api, "clients", |listener| serve_grpc(listener, api))?;
+    let operators =
+        start_service(config.admin, "operators", |listener| axum::serve(listener, admin.routes()).into_future())?;
+    operators.spawn(log_changes_of_state(driver.clone()));
     tracing::info!("serving clients on {} and the operator on http://{}", config.api, config.admin);
     on_ready();
     let mut events = Vec::new();
@@ -99,21 +100,32 @@ fn serve<R: Role>(
     .context("the mesh loop failed")
 }
 
-fn start_services(config: &EndpointConfig, api: Routes, admin: axum::Router) -> Result<Runtime> {
-    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(4).min(API_THREADS_MAX));
-    let runtime =
-        tokio::runtime::Builder::new_multi_thread().worker_threads(threads).thread_name("api").enable_all().build()?;
+/// Serves on a thread of its own. One is enough at ten times the rated load; a second costs half as much CPU again and
+/// shortens no wait (`journal/endpoint-threads.md`).
+fn start_service<F: Future<Output: Send> + Send + 'static>(
+    address: SocketAddr,
+    callers: &str,
+    serve: impl FnOnce(TcpListener) -> F,
+) -> Result<Runtime> {
+    let runtime = Builder::new_multi_thread().worker_threads(1).thread_name(callers).enable_all().build()?;
     let _context = runtime.enter();
-    let clients = TcpIncoming::from(listen(config.api, "clients")?).with_nodelay(Some(true));
+    let listener = bind(address, callers)?;
+    listener.set_nonblocking(true)?;
+    runtime.spawn(serve(TcpListener::from_std(listener)?));
+    Ok(runtime)
+}
+
+async fn serve_grpc(listener: TcpListener, api: Routes) {
     let mut server = Server::builder()
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
         .max_frame_size(FRAME_BYTES)
         .http2_keepalive_interval(Some(CLIENT_PING_GAP))
         .http2_keepalive_timeout(Some(CLIENT_PING_GAP));
-    runtime.spawn(server.add_routes(api).serve_with_incoming(clients));
-    runtime.spawn(axum::serve(listen(config.admin, "the operator")?, admin).into_future());
-    Ok(runtime)
+    let clients = TcpIncoming::from(listener).with_nodelay(Some(true));
+    if let Err(error) = server.add_routes(api).serve_with_incoming(clients).await {
+        tracing::error!("the API has failed: {error}");
+    }
 }
 
 async fn log_changes_of_state<R: Role>(driver: Arc<Driver<R>>) {
@@ -128,10 +140,4 @@ async fn log_changes_of_state<R: Role>(driver: Arc<Driver<R>>) {
         }
         tokio::time::sleep(STATE_CHECK_GAP).await;
     }
-}
-
-fn listen(address: SocketAddr, callers: &str) -> Result<tokio::net::TcpListener> {
-    let listener = bind(address, callers)?;
-    listener.set_nonblocking(true)?;
-    Ok(tokio::net::TcpListener::from_std(listener)?)
 }
