@@ -12,6 +12,7 @@ use super::route::{Fading, Route};
 use super::seal::{Envelope, FloodAnswer};
 use super::{Ground, Port};
 use crate::limits::{FLOOD_DATA_BYTES_MAX, MAP_EXITS_MAX, PACKET_DATA_BYTES_MAX};
+use crate::slide::JITTER;
 use crate::wire::{Course, Header, VerifiedPacket};
 
 /// An idle stream sends empty packets, so that routes stay known and statuses keep flowing.
@@ -24,6 +25,9 @@ const LANES_MAX: usize = 8;
 const LOSS_CHANCE_MAX: f32 = 1e-4;
 /// A lane fails about this much less often than a scout does. It lets scouts warn of an attack before it hurts.
 const SCOUT_WARNING: f32 = 0.05;
+/// The more lanes fail, the more they keep to relays that have carried lanes before.
+const NOVICE_GAIN: f32 = 5.0;
+const NOVICE_RTTS_MAX: f32 = 0.5;
 /// One packet in this many is copied onto a scout's route.
 const SCOUT_PACKETS: u32 = 5;
 const SCOUT_INTERVAL_MIN: Duration = Duration::from_millis(8);
@@ -69,7 +73,9 @@ impl Port {
             self.search.handle_progress(now);
             return;
         }
-        self.terrain.demand_bytes = self.pace.acked_bytes.get(now, self.rtt_scale());
+        let backlog_bytes = (self.outbox.unacked_bytes() as f32).min(WINDOW_BYTES_MIN);
+        self.terrain.demand_bytes = self.pace.acked_bytes.get(now, self.rtt_scale()).max(backlog_bytes);
+        self.terrain.novice_rtts = (NOVICE_GAIN * self.failure_share(now)).min(NOVICE_RTTS_MAX);
         while self.send_packet(now) {}
         if self.settings.ground == Ground::Shaped {
             self.send_lone_scout(now);
@@ -87,9 +93,13 @@ impl Port {
     }
 
     pub(super) fn copies(&self, now: Instant) -> usize {
-        let failure = self.flights.lane_failures.get(now).max(SCOUT_WARNING * self.flights.scout_failures.get(now));
+        let failure = self.failure_share(now);
         let enough = (1..COPIES_MAX).find(|&copies| failure.powi(copies as i32) < LOSS_CHANCE_MAX);
         self.settings.copies.map_or(enough.unwrap_or(COPIES_MAX), |fixed| fixed.get().into())
+    }
+
+    fn failure_share(&self, now: Instant) -> f32 {
+        self.flights.lane_failures.get(now).max(SCOUT_WARNING * self.flights.scout_failures.get(now))
     }
 
     /// Returns false if nothing more can go now.
@@ -150,9 +160,13 @@ impl Port {
         let routes: Vec<_> = [&self.lanes.routes[first]].into_iter().chain(others).cloned().collect();
 
         let body = self.take_body(range);
+        let expected = routes.iter().map(|route| route.transit(now, &self.terrain)).min().unwrap_or_default();
         for route in routes {
             self.launch(now, &body, Role::Lane, route);
             self.traffic.on_lanes += 1;
+        }
+        if !(is_tight && any_narrow) {
+            self.flights.hedge(&body.cargo, now + expected + expected / 4 + 2 * JITTER);
         }
         self.pace.packets_since_scout += 1;
         if with_scout {
@@ -181,7 +195,7 @@ impl Port {
         let Some(range) = self.outbox.next_unsent(bytes_max).filter(|_| self.ticket.is_some()) else {
             return Some(self.outbox.oldest_unacked(0));
         };
-        let window_bytes = WINDOW_BYTES_MIN + WINDOW_GAIN * self.terrain.demand_bytes;
+        let window_bytes = WINDOW_BYTES_MIN + WINDOW_GAIN * self.pace.acked_bytes.get(now, self.rtt_scale());
         let fits = (self.outbox.in_flight_bytes() as f32) < window_bytes;
         (fits && route.is_none_or(|route| self.has_room(now, route, length(&range)))).then_some(range)
     }

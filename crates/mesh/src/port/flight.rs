@@ -1,28 +1,16 @@
-//! One packet from the moment it leaves until its fate is known, and who answers for it.
+//! One packet from the moment it leaves until its fate is known.
 
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use scree_base::{Charter, Instant, NodeId, Signed};
+use scree_base::{Instant, NodeId, Signed};
 
-use super::route::{LinkIndex, Route, Terrain};
+use super::route::{LinkIndex, Route, Terrain, queue_target};
 use super::seal::Ticket;
 use crate::account::Custody;
 use crate::slide::JITTER;
 use crate::wire::{LinkNews, Outcome, PacketId, Report};
-
-/// How the blame for a loss is shared. The last custodian takes most. But a relay can hide the reports of those after
-/// it, so each before it takes a little, and one that keeps turning up there is avoided too.
-const CUSTODIAN_SHARE: f32 = 1.0;
-const LAST_LINK_SHARE: f32 = 0.3;
-const GIVER_SHARE: f32 = 0.15;
-const UPSTREAM_SHARE: f32 = 0.02;
-/// An excuse is usually true, and cannot be checked. It lessens the blame and does not lift it.
-const EXCUSED_SHARE: f32 = 0.2;
-const LATE_SHARE: f32 = 0.1;
-/// How much doubt falls on a relay the moment a packet is overdue there. A delivery takes it back.
-const OVERDUE_DOUBT: f32 = 0.75;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
@@ -108,97 +96,58 @@ impl Flight {
         self.deadline = now + 2 * transit + JITTER + delay + (2 * JITTER).max(2 * terrain.rtt().deviation);
     }
 
-    pub fn handle_report(&mut self, now: Instant, terrain: &mut Terrain, reporter: NodeId, report: &Report) {
-        let Some(route) = self.route.clone().filter(|route| route.next(reporter).is_some()) else { return };
-        let is_holder = self.path().last() == Some(&reporter);
+    /// Returns the link of the spine that the packet could not take in good time, if that is what the report says.
+    pub fn handle_report(
+        &mut self,
+        now: Instant,
+        terrain: &mut Terrain,
+        reporter: NodeId,
+        report: &Report,
+    ) -> Option<LinkIndex> {
+        let route = self.route.clone()?;
+        let next = route.next(reporter)?;
+        let (link, is_holder) = (terrain.graph.link(reporter, next)?, self.path().last() == Some(&reporter));
+        let news = report.news.iter().find(|news| news.peer() == next);
+        // A neighbour that refuses packets causes no lag on the link, but the time still passes.
+        let waited = (now - self.moved_at).saturating_sub(terrain.transit(now, link));
+        let lag = if let Some(&LinkNews::Up { lag, .. }) = news { waited.max(lag.into()) } else { Duration::ZERO };
         match &report.outcome {
             Outcome::Passed { custody, queued } => {
                 let claim = custody.unverified();
                 let fits = (claim.packet, claim.giver) == (self.id, reporter) && route.has_exit(reporter, claim.taker);
-                if fits && self.hop_from(reporter).is_none() {
-                    self.hops.push(custody.clone());
-                    self.handle_hop(now, terrain, [reporter, claim.taker], (*queued).into(), is_holder);
+                if !fits || self.hop_from(reporter).is_some() {
+                    return None;
+                }
+                self.hops.push(custody.clone());
+                self.handle_hop(now, terrain, [reporter, claim.taker], (*queued).into(), is_holder);
+                if claim.taker == next {
+                    return None;
                 }
             }
-            Outcome::Holding if !self.excuses.contains(&reporter) => {
-                self.excuses.push(reporter);
-                let lag = self.handle_lag(now, terrain, reporter, report);
-                if is_holder {
-                    self.expect_step(now, terrain, reporter, 2 * terrain.link_rtt() + lag);
+            Outcome::Holding | Outcome::Discarded(_) => {
+                let is_repeat = self.has_excuse(reporter);
+                let gave_up = matches!(report.outcome, Outcome::Discarded(_));
+                if !is_holder || (is_repeat && !gave_up) {
+                    return None;
                 }
-            }
-            Outcome::Holding => {}
-            Outcome::Discarded(_) => {
-                self.excuses.extend(Some(reporter).filter(|relay| !self.excuses.contains(relay)));
-                self.handle_lag(now, terrain, reporter, report);
-                if is_holder && self.state == State::Moving {
+                self.excuses.extend(Some(reporter).filter(|_| !is_repeat));
+                self.expect_step(now, terrain, reporter, 2 * terrain.link_rtt() + lag.min(terrain.rtt().smoothed));
+                if gave_up && self.state == State::Moving {
                     self.deadline = now;
                 }
             }
         }
+        // Without news the link is still being dialled, which says nothing against it.
+        let is_down = matches!(news?, LinkNews::Down { .. });
+        if !is_down && self.role == Role::Lane {
+            terrain.handle_queue(now, (link, next), lag.max(queue_target(terrain.rtt().smoothed)), 0);
+        }
+        terrain.handle_hindrance(now, [reporter, next], link, is_down);
+        Some(link)
     }
 
-    /// Returns the relay that it now doubts.
-    pub fn handle_overdue(&mut self, now: Instant, terrain: &mut Terrain) -> Option<NodeId> {
-        let path = self.path();
-        let holder = path.last().copied().filter(|holder| holder.is_relay() && self.role != Role::Audit);
-        let suspect = holder.filter(|_| self.excused(terrain, &path).is_none());
-        self.state = State::Overdue { suspect };
-        suspect.inspect(|&relay| terrain.raise_doubt(now, relay, OVERDUE_DOUBT))
-    }
-
-    /// Credits the relays that carried it, and returns whether one of them was not proven before.
-    pub fn handle_ack(&mut self, now: Instant, terrain: &mut Terrain, on_trial: bool) -> bool {
-        let path = self.path();
-        let carriers = path.iter().take(path.len().saturating_sub(1)).filter(|node| node.is_relay());
-        let mut news = false;
-        for &relay in carriers {
-            news |= !terrain.relays[relay.index()].is_proven();
-            terrain.credit(now, relay, on_trial);
-        }
-        if let State::Overdue { suspect: Some(relay) } = self.state {
-            terrain.relays[relay.index()].counts.late += 1;
-            terrain.relays[relay.index()].strike(now, self.sent_at, LATE_SHARE);
-        }
-        self.state = State::Acknowledged;
-        news
-    }
-
-    /// Shares out the blame. Returns the custody statement of the relay whose books should be looked at.
-    pub fn handle_loss(&self, now: Instant, terrain: &mut Terrain, charter: &Charter) -> Option<Signed<Custody>> {
-        let mut path = self.path();
-        // Only now is the signature worth checking. A false one leaves the packet with the relay that showed it.
-        let is_genuine = |custody: &Signed<Custody>| {
-            charter.keys(custody.unverified().taker).is_some_and(|keys| custody.clone().verify(&keys.signing).is_ok())
-        };
-        let custody_of_last = |path: &[NodeId]| self.hop_from(path[path.len().checked_sub(2)?]);
-        if !is_genuine(custody_of_last(&path)?) {
-            path.pop();
-        }
-        let custody = custody_of_last(&path)?;
-        if let Some(excused) = self.excused(terrain, &path) {
-            return self.blame_excused(now, terrain, excused);
-        }
-        let shares = [CUSTODIAN_SHARE, GIVER_SHARE].into_iter().chain(std::iter::repeat(UPSTREAM_SHARE));
-        for (relay, share) in path.iter().rev().zip(shares).filter(|(node, _)| node.is_relay()) {
-            terrain.relays[relay.index()].strike(now, self.sent_at, share);
-        }
-        let &[.., giver, holder] = &path[..] else { return None };
-        let trust = terrain.relays.get_mut(holder.index()).filter(|_| holder.is_relay())?;
-        trust.counts.lost += 1;
-        trust.end_parole();
-        terrain.strike_link(now, terrain.graph.link(giver, holder)?, LAST_LINK_SHARE);
-        (!self.arrived).then(|| custody.clone())
-    }
-
-    fn blame_excused(&self, now: Instant, terrain: &mut Terrain, node: NodeId) -> Option<Signed<Custody>> {
-        if node.is_relay() && !self.arrived {
-            terrain.relays[node.index()].counts.excused += 1;
-            if terrain.relays[node.index()].strike(now, self.sent_at, EXCUSED_SHARE) {
-                terrain.raise_doubt(now, node, EXCUSED_SHARE);
-            }
-        }
-        None
+    pub fn has_excuse(&self, relay: NodeId) -> bool {
+        self.excuses.contains(&relay)
     }
 
     fn handle_hop(
@@ -211,12 +160,12 @@ impl Flight {
     ) {
         terrain.relays[giver.index()].counts.passed += 1;
         terrain.relays[taker.index()].counts.taken += 1;
-        let Some(link) = terrain.graph.link(giver, taker) else { return };
-        if self.role == Role::Lane && self.links().contains(&link) {
-            let rtt = terrain.rtt().smoothed;
-            terrain.link_mut(link).window.handle_queue(now, queued, self.bytes(), rtt);
+        if let Some(link) = terrain.graph.link(giver, taker).filter(|link| self.links().contains(link)) {
+            if self.role == Role::Lane {
+                terrain.handle_queue(now, (link, taker), queued, self.bytes());
+            }
             if moved && !terrain.was_down_since(link, self.sent_at) {
-                terrain.handle_transit(now, link, now - self.moved_at);
+                terrain.handle_transit(now, link, now - self.moved_at, self.role == Role::Lane);
             }
         }
         if moved {
@@ -226,38 +175,14 @@ impl Flight {
         }
     }
 
-    /// Returns how far behind the link is that the packet waits for.
-    fn handle_lag(&self, now: Instant, terrain: &mut Terrain, reporter: NodeId, report: &Report) -> Duration {
-        let next = self.route.as_ref().and_then(|route| route.next(reporter));
-        let lagging = report.news.iter().find_map(|news| match *news {
-            LinkNews::Up { peer, lag, .. } if Some(peer) == next => {
-                Some((terrain.graph.link(reporter, peer)?, lag.into()))
-            }
-            _ => None,
-        });
-        let Some((link, lag)) = lagging else { return Duration::ZERO };
-        let rtt = terrain.rtt().smoothed;
-        terrain.link_mut(link).window.handle_queue(now, lag, 0, rtt);
-        rtt.min(lag)
-    }
-
-    /// The node that says the packet, or the way back from it, was stopped by a link.
-    fn excused(&self, terrain: &Terrain, path: &[NodeId]) -> Option<NodeId> {
-        let was_down = |pair: &&[NodeId]| {
-            terrain.graph.link(pair[0], pair[1]).is_some_and(|link| terrain.was_down_since(link, self.sent_at))
-        };
-        let holder = path.last().copied().filter(|holder| self.excuses.contains(holder));
-        holder.or_else(|| path.windows(2).find(was_down).map(|pair| pair[0]))
-    }
-
     /// From the origin to the last known custodian.
-    fn path(&self) -> Vec<NodeId> {
+    pub fn path(&self) -> Vec<NodeId> {
         let origin = self.route.as_ref().map(|route| route.spine[0]);
         let next = |&node: &NodeId| self.hop_from(node).map(|custody| custody.unverified().taker);
         std::iter::successors(origin, next).take(self.hops.len() + 1).collect()
     }
 
-    fn hop_from(&self, giver: NodeId) -> Option<&Signed<Custody>> {
+    pub fn hop_from(&self, giver: NodeId) -> Option<&Signed<Custody>> {
         self.hops.iter().find(|custody| custody.unverified().giver == giver)
     }
 }

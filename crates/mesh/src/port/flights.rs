@@ -4,14 +4,15 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use scree_base::{Charter, Instant, NodeId, Signed};
+use scree_base::{Charter, Instant, Signed};
 
-use super::flight::{Flight, Role, State};
+use super::flight::{Cargo, Flight, Role, State};
 use super::route::{FailureShare, Lanes, Terrain};
 use super::seal::Ack;
 use crate::account::Custody;
 use crate::limits::HOLD_TIME_MAX;
-use crate::wire::{PacketId, Report};
+use crate::slide::JITTER;
+use crate::wire::PacketId;
 
 /// A packet that is overdue by this much more counts as lost, whether or not it turns up.
 const LOSS_DELAY_MIN: Duration = Duration::from_millis(150);
@@ -24,16 +25,24 @@ const FLAT_TIMEOUT_MIN: Duration = Duration::from_millis(100);
 pub struct Flights {
     by_serial: BTreeMap<u64, Flight>,
     serials: BTreeMap<PacketId, u64>,
-    /// For each cargo, how many of its copies on lanes are still moving.
-    moving_copies: BTreeMap<u64, u32>,
+    /// By cargo, until no copy on a lane is moving any more, or it has to go again anyway.
+    shipments: BTreeMap<u64, Shipment>,
     pub lane_failures: FailureShare,
     pub scout_failures: FailureShare,
     pub lost_on_lanes: u64,
 }
 
+#[derive(Debug)]
+struct Shipment {
+    range: Range<u64>,
+    moving_copies: u32,
+    resend_at: Option<Instant>,
+}
+
 /// What the passing of deadlines calls for.
 #[derive(Debug, Default)]
 pub struct Mishaps {
+    /// What is acknowledged meanwhile is not sent again.
     pub resend: Vec<Range<u64>>,
     pub exhibits: Vec<Signed<Custody>>,
 }
@@ -48,7 +57,8 @@ impl Flights {
         }
         flight.links().iter().for_each(|&link| terrain.link_mut(link).window.occupy(flight.bytes()));
         if flight.role == Role::Lane {
-            *self.moving_copies.entry(flight.cargo.number).or_default() += 1;
+            let shipment = Shipment { range: flight.cargo.range.clone(), moving_copies: 0, resend_at: None };
+            self.shipments.entry(flight.cargo.number).or_insert(shipment).moving_copies += 1;
         }
         self.serials.insert(flight.id, serial);
         self.by_serial.insert(serial, flight);
@@ -62,16 +72,14 @@ impl Flights {
         self.by_serial.values().rev().any(|flight| flight.state == State::Moving && flight.role != Role::Flood)
     }
 
-    pub fn handle_report(
-        &mut self,
-        now: Instant,
-        terrain: &mut Terrain,
-        packet: PacketId,
-        from: NodeId,
-        report: &Report,
-    ) {
-        if let Some(flight) = self.serials.get(&packet).and_then(|serial| self.by_serial.get_mut(serial)) {
-            flight.handle_report(now, terrain, from, report);
+    pub fn get_mut(&mut self, packet: PacketId) -> Option<&mut Flight> {
+        self.by_serial.get_mut(self.serials.get(&packet)?)
+    }
+
+    /// Has the cargo sent again at `at` if it is not acknowledged by then, even though copies of it are still moving.
+    pub fn hedge(&mut self, cargo: &Cargo, at: Instant) {
+        if let Some(shipment) = self.shipments.get_mut(&cargo.number) {
+            shipment.resend_at = Some(at);
         }
     }
 
@@ -112,9 +120,8 @@ impl Flights {
         let due: Vec<_> = self.by_serial.extract_if(.., |_, flight| flight.deadline <= now).collect();
         for (serial, mut flight) in due {
             if flight.state == State::Moving {
-                let was_last_copy = self.ground(terrain, &flight);
-                mishaps.resend.extend(was_last_copy.then(|| flight.cargo.range.clone()));
-                if flight.handle_overdue(now, terrain).is_some_and(|suspect| lanes.uses_relay(suspect)) {
+                self.ground(terrain, &flight);
+                if flight.handle_overdue(now, terrain).into_iter().any(|relay| lanes.uses_relay(relay)) {
                     lanes.invalidate();
                 }
                 let is_routed = flight.route.is_some() && flight.role != Role::Audit;
@@ -129,6 +136,10 @@ impl Flights {
                 mishaps.exhibits.extend(flight.handle_loss(now, terrain, charter));
             }
         }
+        let is_due =
+            |shipment: &Shipment| shipment.moving_copies == 0 || shipment.resend_at.is_some_and(|at| at <= now);
+        mishaps.resend =
+            self.shipments.extract_if(.., |_, shipment| is_due(shipment)).map(|(_, due)| due.range).collect();
         mishaps
     }
 
@@ -138,25 +149,24 @@ impl Flights {
         }
         let has_lanes = !lanes.routes.is_empty();
         if flight.role == Role::Lane || (flight.role == Role::Scout && !has_lanes) {
-            terrain.handle_rtt(now - flight.sent_at);
+            // Queues are left out. Or a throttled route would stretch every timeout, and so make room for more queue.
+            let ceiling =
+                flight.route.as_ref().map_or(Duration::MAX, |route| terrain.idle_rtt(&route.links) * 3 / 2 + JITTER);
+            terrain.handle_rtt(ceiling.min(now - flight.sent_at));
         }
         self.note_fate(now, flight, false);
-        let on_trial = flight.role == Role::Scout;
-        if flight.handle_ack(now, terrain, on_trial) && !has_lanes {
+        if flight.handle_ack(now, terrain) && !has_lanes {
             lanes.invalidate();
         }
         flight.deadline = now + AFTERLIFE;
     }
 
-    /// Ends a flight's claim on windows. Returns whether its cargo has no other copy moving on a lane.
-    fn ground(&mut self, terrain: &mut Terrain, flight: &Flight) -> bool {
+    /// Ends a flight's claim on windows, and its part in its shipment.
+    fn ground(&mut self, terrain: &mut Terrain, flight: &Flight) {
         flight.links().iter().for_each(|&link| terrain.link_mut(link).window.vacate(flight.bytes()));
-        let Some(copies) = self.moving_copies.get_mut(&flight.cargo.number).filter(|_| flight.role == Role::Lane)
-        else {
-            return false;
-        };
-        *copies -= 1;
-        *copies == 0 && self.moving_copies.remove(&flight.cargo.number).is_some()
+        if let (Role::Lane, Some(shipment)) = (flight.role, self.shipments.get_mut(&flight.cargo.number)) {
+            shipment.moving_copies -= 1;
+        }
     }
 
     fn note_fate(&mut self, now: Instant, flight: &Flight, lost: bool) {

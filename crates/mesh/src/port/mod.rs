@@ -2,6 +2,7 @@
 
 mod acks;
 mod auditor;
+mod blame;
 mod dispatch;
 mod flight;
 mod flights;

@@ -64,9 +64,12 @@ impl Outbox {
         self.unacked.first().map_or(self.end, |range| range.start)
     }
 
+    pub fn unacked_bytes(&self) -> usize {
+        size(&self.unacked)
+    }
+
     pub fn in_flight_bytes(&self) -> usize {
-        let size = |set: &RangeSet<u64>| set.iter().map(|range| range.end - range.start).sum::<u64>();
-        (size(&self.unacked) - size(&self.unsent)) as usize
+        size(&self.unacked) - size(&self.unsent)
     }
 
     pub fn has_unsent(&self) -> bool {
@@ -136,6 +139,10 @@ impl Item {
     fn end(&self) -> u64 {
         self.start + (LENGTH_BYTES + self.bytes.len()) as u64
     }
+}
+
+fn size(set: &RangeSet<u64>) -> usize {
+    set.iter().map(|range| (range.end - range.start) as usize).sum()
 }
 
 fn head(range: &Range<u64>, bytes_max: usize) -> Range<u64> {

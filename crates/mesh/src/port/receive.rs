@@ -130,7 +130,13 @@ impl Port {
         for &news in report.news.iter().filter(|news| route.has_exit(reporter, news.peer())) {
             self.handle_news(now, reporter, news);
         }
-        self.flights.handle_report(now, &mut self.terrain, packet, reporter, report);
+        let hindered = self
+            .flights
+            .get_mut(packet)
+            .and_then(|flight| flight.handle_report(now, &mut self.terrain, reporter, report));
+        if hindered.is_some_and(|link| self.lanes.uses_link(link)) {
+            self.lanes.invalidate();
+        }
         if let (Outcome::Passed { custody, .. }, Some(auditor)) = (&report.outcome, &mut self.auditor) {
             let conviction = auditor.handle_custody(&self.slide.charter, custody);
             self.announce(now, conviction);

@@ -11,6 +11,8 @@ use super::valley::{Detours, Route};
 
 /// Beliefs drift, so a plan is renewed even when nothing has happened.
 const PLAN_LIFE: Duration = Duration::from_millis(30);
+/// Bad news comes in bursts, and one plan serves for all of it.
+const PLAN_LIFE_MIN: Duration = Duration::from_millis(3);
 const DETOURS_PER_NODE: usize = 2;
 /// What a lane pays for a relay or link that an earlier lane has too: they would fail together.
 const SHARED_RTTS: f32 = 1.0;
@@ -26,12 +28,13 @@ pub struct Lanes {
     /// Whether there were as many lanes as wanted, with no relay in common.
     pub is_ample: bool,
     wanted: usize,
+    is_stale: bool,
     planned_at: Option<Instant>,
 }
 
 impl Lanes {
     pub fn invalidate(&mut self) {
-        self.planned_at = None;
+        self.is_stale = true;
     }
 
     pub fn uses_link(&self, link: LinkIndex) -> bool {
@@ -43,7 +46,8 @@ impl Lanes {
     }
 
     pub fn refresh(&mut self, now: Instant, terrain: &Terrain, [origin, goal]: [NodeId; 2], wanted: usize) {
-        if wanted <= self.wanted && self.planned_at.is_some_and(|at| now - at < PLAN_LIFE) {
+        let life = if self.is_stale { PLAN_LIFE_MIN } else { PLAN_LIFE };
+        if wanted <= self.wanted && self.planned_at.is_some_and(|at| now - at < life) {
             return;
         }
         *self = Lanes { wanted, planned_at: Some(now), is_ample: true, ..Lanes::default() };

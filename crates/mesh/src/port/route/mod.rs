@@ -16,3 +16,4 @@ pub use scouts::Scouts;
 pub use terrain::Terrain;
 pub use trust::{Counts, Standing};
 pub use valley::Route;
+pub use window::queue_target;

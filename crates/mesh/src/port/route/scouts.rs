@@ -105,7 +105,8 @@ fn experiment(
         let trust = &terrain.relays[node.index()];
         let blamed = (trust.doubt(now, terrain.average_doubt) - terrain.average_doubt).max(0.0) + trust.strikes(now);
         // The noise keeps an attacker from knowing what is tried next.
-        let own = unit * (blamed + rest_rtts(now, trust)) + link_rtt_ms * rng.random::<f32>() / 4.0;
+        let own = unit * (blamed + rest_rtts(now, trust) + terrain.intake_rtts(now, trust))
+            + link_rtt_ms * rng.random::<f32>() / 4.0;
         let open = costs.nodes[node.index()].is_finite() && (node.is_relay() || onward.distance(node) == 0.0);
         if open { own + onward.distance(node) } else { f32::INFINITY }
     };

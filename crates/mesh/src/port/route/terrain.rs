@@ -9,7 +9,7 @@ use scree_base::{Instant, NodeId, Topology};
 use super::fading::{Fading, weight};
 use super::graph::{Costs, Graph, LinkIndex};
 use super::trust::Trust;
-use super::window::Window;
+use super::window::{Finding, Window};
 use crate::slide::Rtt;
 use crate::wire::LinkNews;
 
@@ -20,6 +20,13 @@ const BARRED_RTTS: f32 = 1e4;
 const DOWN_RTTS: f32 = 3.0;
 /// What it costs to run into a link that turns out to be down, and go round it.
 const DETOUR_RTTS: f32 = 0.5;
+/// For a link that is up and yet held a packet back.
+const HINDRANCE_RTTS: f32 = 1.0;
+/// What a hindrance adds to the doubt about the link's ends. By itself it never costs a relay its lane.
+const HINDRANCE_DOUBT: f32 = 0.15;
+const HINDRANCE_DOUBT_MAX: f32 = 0.5;
+/// A claim that a link is faster than this share of the usual counts only as far as packets have borne it out.
+const PLAUSIBLE_RTT_SHARE: f32 = 0.6;
 const NARROW_RTTS_MAX: f32 = 10.0;
 /// On a mesh without delays, losses still cost a timeout.
 const PENALTY_UNIT_MIN: Duration = Duration::from_millis(10);
@@ -27,6 +34,7 @@ const PENALTY_UNIT_MIN: Duration = Duration::from_millis(10);
 const DOWN_HALF_LIFE: Duration = Duration::from_millis(700);
 const UP_HALF_LIFE: Duration = Duration::from_millis(1500);
 const EXCESS_HALF_LIFE: Duration = Duration::from_secs(2);
+const INTAKE_HALF_LIFE: Duration = Duration::from_secs(30);
 const LINK_STRIKE_HALF_LIFE: Duration = Duration::from_secs(8);
 /// How much one sample moves an average over the mesh.
 const AVERAGE_GAIN: f32 = 1.0 / 32.0;
@@ -43,18 +51,23 @@ pub struct Terrain {
     link_rtt_ms: f32,
     down_share: f32,
     pub average_doubt: f32,
-    /// How much the stream has under way, to judge narrow links by.
+    /// How much the stream would have under way if it could, to judge narrow links by.
     pub demand_bytes: f32,
+    /// What a relay costs that has carried only scouts. A sleeper or a throttle shows only under load.
+    pub novice_rtts: f32,
 }
 
 #[derive(Clone, Debug, Default)]
 pub struct LinkBelief {
     is_known: bool,
+    /// What its relay says.
     rtt_ms: Option<f32>,
+    fastest_seen_ms: Option<f32>,
     /// How much longer than `rtt_ms` packets are seen to take. No relay can talk this down.
     excess_ms: Fading,
     up_at: Option<Instant>,
     down_at: Option<Instant>,
+    hindrance: Fading,
     strikes: Fading,
     pub scouted: Fading,
     pub window: Window,
@@ -73,6 +86,7 @@ impl Terrain {
             down_share: 0.0,
             average_doubt: 0.3,
             demand_bytes: 0.0,
+            novice_rtts: 0.0,
         }
     }
 
@@ -94,6 +108,11 @@ impl Terrain {
         from_ms(self.transit_ms(now, link))
     }
 
+    /// The round trip over these links with nothing queued.
+    pub fn idle_rtt(&self, links: &[LinkIndex]) -> Duration {
+        from_ms(links.iter().map(|&link| self.idle_rtt_ms(link)).sum())
+    }
+
     pub fn was_down_since(&self, link: LinkIndex, since: Instant) -> bool {
         self.links[link].down_at.is_some_and(|at| at >= since)
     }
@@ -113,33 +132,62 @@ impl Terrain {
     /// Returns the link if the news is that it has just gone down.
     pub fn handle_news(&mut self, now: Instant, reporter: NodeId, news: LinkNews) -> Option<LinkIndex> {
         let index = self.graph.link(reporter, news.peer())?;
-        let rtt_ms_max = 4.0 * self.link_rtt_ms + 1.0;
         let link = self.link_mut(index);
         let was_down = link.down_at > link.up_at;
         let is_stranger = link.up_at.max(link.down_at).is_none_or(|at| now - at > UP_HALF_LIFE);
-        let rtt_ms = match news {
-            LinkNews::Up { rtt, .. } => {
-                (link.up_at, link.rtt_ms) = (Some(now), Some(to_ms(rtt.into())));
-                link.rtt_ms
-            }
-            LinkNews::Down { .. } => {
-                link.down_at = Some(now);
-                None
-            }
-        };
-        if is_stranger {
-            self.down_share += (f32::from(u8::from(rtt_ms.is_none())) - self.down_share) * AVERAGE_GAIN;
-            // Capped, so that a few liars cannot stretch everybody's deadlines.
-            self.link_rtt_ms += rtt_ms.map_or(0.0, |ms| (ms.min(rtt_ms_max) - self.link_rtt_ms) * AVERAGE_GAIN);
+        match news {
+            LinkNews::Up { rtt, .. } => (link.up_at, link.rtt_ms) = (Some(now), Some(to_ms(rtt.into()))),
+            LinkNews::Down { .. } => link.down_at = Some(now),
         }
-        (rtt_ms.is_none() && (is_stranger || !was_down)).then_some(index)
+        let is_down = matches!(news, LinkNews::Down { .. });
+        if is_stranger {
+            self.down_share += (f32::from(u8::from(is_down)) - self.down_share) * AVERAGE_GAIN;
+        }
+        // An endpoint's own links are the only ones that it can time before any packet has crossed.
+        if let (LinkNews::Up { rtt, .. }, false) = (news, reporter.is_relay()) {
+            self.sample_link_rtt(to_ms(rtt.into()), AVERAGE_GAIN / 16.0);
+        }
+        (is_down && (is_stranger || !was_down)).then_some(index)
     }
 
-    pub fn handle_transit(&mut self, now: Instant, index: LinkIndex, observed: Duration) {
+    /// Only a lane's links are sure to have been connected, so only their slowness is held against them.
+    pub fn handle_transit(&mut self, now: Instant, index: LinkIndex, observed: Duration, on_lane: bool) {
+        let observed_ms = to_ms(observed);
         let link = self.link_mut(index);
-        let Some(rtt_ms) = link.rtt_ms else { return };
-        let excess = link.excess_ms.get(now, EXCESS_HALF_LIFE);
-        link.excess_ms.set(now, excess + ((to_ms(observed) - rtt_ms).max(0.0) - excess) / 8.0);
+        let fastest_ms = link.fastest_seen_ms.map_or(observed_ms, |ms| observed_ms.min(ms));
+        link.fastest_seen_ms = Some(if on_lane { fastest_ms + (observed_ms - fastest_ms) / 8.0 } else { fastest_ms });
+        let rtt_ms = self.idle_rtt_ms(index);
+        if on_lane {
+            let excess = self.links[index].excess_ms.get(now, EXCESS_HALF_LIFE);
+            self.links[index].excess_ms.set(now, excess + ((observed_ms - rtt_ms).max(0.0) - excess) / 8.0);
+        } else {
+            self.sample_link_rtt(rtt_ms.max(observed_ms / 3.0), AVERAGE_GAIN);
+        }
+    }
+
+    /// A packet of `bytes` waited `queued` to cross `link` into `taker`.
+    pub fn handle_queue(&mut self, now: Instant, (link, taker): (LinkIndex, NodeId), queued: Duration, bytes: usize) {
+        let rtt = self.rtt().smoothed;
+        match self.link_mut(link).window.handle_queue(now, queued, bytes, rtt) {
+            Some(Finding::Narrow { limit_bytes }) => self.relays[taker.index()].intake = Some((limit_bytes, now)),
+            Some(Finding::Carries { bytes }) => {
+                _ = self.relays[taker.index()].intake.take_if(|(limit, _)| bytes > 2.0 * *limit)
+            }
+            None => {}
+        }
+    }
+
+    /// A packet did not cross `link` in good time. There is no telling which end is at fault, if either.
+    pub fn handle_hindrance(&mut self, now: Instant, ends: [NodeId; 2], link: LinkIndex, is_down: bool) {
+        if !is_down {
+            self.link_mut(link).hindrance.set(now, 1.0);
+        }
+        for end in ends {
+            let trust = &mut self.relays[end.index()];
+            if trust.doubt(now, self.average_doubt) < HINDRANCE_DOUBT_MAX - HINDRANCE_DOUBT {
+                trust.raise_doubt(now, self.average_doubt, HINDRANCE_DOUBT);
+            }
+        }
     }
 
     pub fn strike_link(&mut self, now: Instant, index: LinkIndex, share: f32) {
@@ -168,13 +216,15 @@ impl Terrain {
         self.costs(now, |trust| {
             let unproven = if trust.is_proven() { 0.0 } else { UNPROVEN_RTTS };
             let excluded = if trust.is_barred(now) { BARRED_RTTS } else { f32::from(u8::from(trust.is_excluded(now))) };
-            trust.doubt(now, self.average_doubt) + saturate(trust.strikes(now)) + unproven + excluded
+            let novice = self.novice_rtts * trust.novelty(now);
+            trust.doubt(now, self.average_doubt) + novice + saturate(trust.strikes(now)) + unproven + excluded
         })
     }
 
     pub fn costs(&self, now: Instant, relay_rtts: impl Fn(&Trust) -> f32) -> Costs {
         let unit = self.penalty_unit_ms();
-        let mut nodes: Vec<f32> = self.relays.iter().map(|trust| unit * relay_rtts(trust)).collect();
+        let mut nodes: Vec<f32> =
+            self.relays.iter().map(|trust| unit * (relay_rtts(trust) + self.intake_rtts(now, trust))).collect();
         (nodes[NodeId::SENDER.index()], nodes[NodeId::RECEIVER.index()]) = (0.0, 0.0);
         let mut links = vec![self.link_rtt_ms + unit * DETOUR_RTTS * self.down_share; self.links.len()];
         for &index in &self.known_links {
@@ -184,8 +234,18 @@ impl Terrain {
     }
 
     fn transit_ms(&self, now: Instant, index: LinkIndex) -> f32 {
+        self.idle_rtt_ms(index) + self.links[index].excess_ms.get(now, EXCESS_HALF_LIFE)
+    }
+
+    fn idle_rtt_ms(&self, index: LinkIndex) -> f32 {
         let link = &self.links[index];
-        link.rtt_ms.unwrap_or(self.link_rtt_ms) + link.excess_ms.get(now, EXCESS_HALF_LIFE)
+        let plausible_ms = link.fastest_seen_ms.into_iter().fold(PLAUSIBLE_RTT_SHARE * self.link_rtt_ms, f32::min);
+        link.rtt_ms.map_or(self.link_rtt_ms, |claimed_ms| claimed_ms.max(plausible_ms))
+    }
+
+    /// Capped, so that a few liars cannot stretch everybody's deadlines.
+    fn sample_link_rtt(&mut self, sample_ms: f32, gain: f32) {
+        self.link_rtt_ms += (sample_ms.min(4.0 * self.link_rtt_ms + 1.0) - self.link_rtt_ms) * gain;
     }
 
     fn link_penalty_rtts(&self, now: Instant, link: &LinkBelief) -> f32 {
@@ -195,8 +255,18 @@ impl Terrain {
             (Some(at), _) => unknown * (1.0 - weight(now - at, UP_HALF_LIFE)),
             _ => unknown,
         };
-        let narrow = link.window.limit_bytes(now).map_or(0.0, |limit| (self.demand_bytes / limit - 1.0).max(0.0));
-        outage + narrow.min(NARROW_RTTS_MAX) + saturate(link.strikes.get(now, LINK_STRIKE_HALF_LIFE))
+        let narrow = link.window.limit_bytes(now).map_or(0.0, |limit| self.narrow_rtts(limit));
+        let hindrance = HINDRANCE_RTTS * link.hindrance.get(now, DOWN_HALF_LIFE);
+        outage + hindrance + narrow + saturate(link.strikes.get(now, LINK_STRIKE_HALF_LIFE))
+    }
+
+    /// A relay that took little over one link is presumed to take little over the others.
+    pub fn intake_rtts(&self, now: Instant, trust: &Trust) -> f32 {
+        trust.intake.map_or(0.0, |(limit, at)| self.narrow_rtts(limit) * weight(now - at, INTAKE_HALF_LIFE) / 2.0)
+    }
+
+    fn narrow_rtts(&self, limit_bytes: f32) -> f32 {
+        (self.demand_bytes / limit_bytes - 1.0).clamp(0.0, NARROW_RTTS_MAX)
     }
 
     fn sample_doubt(&mut self, now: Instant, relay: NodeId, sample: f32) {

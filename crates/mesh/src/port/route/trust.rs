@@ -14,6 +14,7 @@ use super::fading::{Fading, weight};
 const DOUBT_HALF_LIFE: Duration = Duration::from_secs(8);
 /// Above this a relay has to carry a scout before it is given a lane again.
 const PROVEN_DOUBT_MAX: f32 = 0.6;
+const NOVICE_DELIVERIES: f32 = 30.0;
 /// Each offence adds this much again to the time that strikes take to halve.
 const STRIKE_HALF_LIFE: Duration = Duration::from_secs(4);
 const STRIKE_HALF_LIVES_MAX: f32 = 12.0;
@@ -27,13 +28,15 @@ const AVOIDED_STRIKES_MIN: f32 = 0.1;
 pub struct Trust {
     /// The doubt that the latest news left, and when.
     judged: Option<(f32, Instant)>,
-    has_delivered: bool,
+    deliveries: Fading,
     strikes: Fading,
     offences: Fading,
     /// Packets that were already under way then are part of the same mishap.
     struck_at: Option<Instant>,
     excluded_until: Instant,
     parole_until: Instant,
+    /// The limit last found on a link into it, in bytes under way, and when.
+    pub intake: Option<(f32, Instant)>,
     pub scouted: Fading,
     pub counts: Counts,
 }
@@ -47,7 +50,7 @@ pub struct Counts {
     pub late: u64,
     /// It was the last to sign for them and gave no reason.
     pub lost: u64,
-    /// It said that it could not pass them on.
+    /// They were lost at one of its links, which was said to be down or full.
     pub excused: u64,
 }
 
@@ -73,7 +76,12 @@ impl Trust {
     }
 
     pub fn is_proven(&self) -> bool {
-        self.has_delivered && self.judged.is_some_and(|(doubt, _)| doubt < PROVEN_DOUBT_MAX)
+        self.counts.delivered > 0 && self.judged.is_some_and(|(doubt, _)| doubt < PROVEN_DOUBT_MAX)
+    }
+
+    /// 1 for a relay that has carried nothing lately, and near 0 for one that has carried a lane.
+    pub fn novelty(&self, now: Instant) -> f32 {
+        1.0 / (1.0 + self.deliveries.get(now, DOUBT_HALF_LIFE) / NOVICE_DELIVERIES)
     }
 
     pub fn strikes(&self, now: Instant) -> f32 {
@@ -100,7 +108,8 @@ impl Trust {
 
     /// `on_trial` says that the packet was a scout or that the relay was the only way.
     pub fn credit(&mut self, now: Instant, on_trial: bool) {
-        (self.judged, self.has_delivered) = (Some((0.0, now)), true);
+        self.judged = Some((0.0, now));
+        self.deliveries.add(now, DOUBT_HALF_LIFE, 1.0);
         if self.is_excluded(now) && (on_trial || now < self.parole_until) {
             self.parole_until = now + PAROLE_TIME;
         }

@@ -60,6 +60,11 @@ impl Route {
         &self.spine[1..self.spine.len() - 1]
     }
 
+    /// The round trip to expect along the spine.
+    pub fn transit(&self, now: Instant, terrain: &Terrain) -> Duration {
+        self.links.iter().map(|&link| terrain.transit(now, link)).sum()
+    }
+
     pub fn with_detours(mut self, now: Instant, terrain: &Terrain, detours: &Detours) -> Route {
         let along_spine: Vec<Exit> = self.map.exits.iter().rev().copied().collect();
         for (position, exit) in along_spine.into_iter().enumerate() {

@@ -21,6 +21,11 @@ pub struct Window {
     queue_since: Option<Instant>,
 }
 
+pub enum Finding {
+    Narrow { limit_bytes: f32 },
+    Carries { bytes: f32 },
+}
+
 impl Window {
     pub fn limit_bytes(&self, now: Instant) -> Option<f32> {
         self.limit_bytes.filter(|_| now - self.cut_at < LIMIT_LIFE)
@@ -45,8 +50,8 @@ impl Window {
     }
 
     /// A packet of `bytes` was `queued` on this link. `rtt` is the whole route's.
-    pub fn handle_queue(&mut self, now: Instant, queued: Duration, bytes: usize, rtt: Duration) {
-        let target = QUEUE_TARGET_MIN.max(rtt / 4);
+    pub fn handle_queue(&mut self, now: Instant, queued: Duration, bytes: usize, rtt: Duration) -> Option<Finding> {
+        let target = queue_target(rtt);
         if queued < target {
             self.queue_since = None;
             if self.is_saturated(now) {
@@ -54,15 +59,24 @@ impl Window {
                 let gain = if queued < target / 2 { (0.03 * calm_rtts).clamp(0.05, 1.0) } else { 0.02 };
                 self.limit_bytes = self.limit_bytes.map(|limit| limit + gain * bytes as f32);
             }
-            return;
+            return Some(Finding::Carries { bytes: self.in_flight_bytes as f32 })
+                .filter(|_| now - self.cut_at > 4 * rtt);
         }
         let standing = now - *self.queue_since.get_or_insert(now) >= 2 * target;
-        if standing && now - self.cut_at > rtt + target {
-            let factor = (rtt + target / 2).div_duration_f32(rtt + queued).clamp(0.3, 0.9);
-            // What is under way says little if it is about to be given up, so the last limit counts too.
-            let in_flight = self.in_flight_bytes as f32;
-            let base = self.limit_bytes(now).map_or(in_flight, |limit| in_flight.clamp(limit / 2.0, limit));
-            (self.limit_bytes, self.cut_at) = (Some((base * factor).max(LIMIT_BYTES_MIN)), now);
+        if !standing || now - self.cut_at < rtt + target {
+            return None;
         }
+        let factor = (rtt + target / 2).div_duration_f32(rtt + queued).clamp(0.3, 0.9);
+        // What is under way says little if it is about to be given up, so the last limit counts too.
+        let in_flight = self.in_flight_bytes as f32;
+        let base = self.limit_bytes(now).map_or(in_flight, |limit| in_flight.clamp(limit / 2.0, limit));
+        let limit_bytes = (base * factor).max(LIMIT_BYTES_MIN);
+        (self.limit_bytes, self.cut_at) = (Some(limit_bytes), now);
+        Some(Finding::Narrow { limit_bytes })
     }
+}
+
+/// A longer queue than this means that the link is being given too much.
+pub fn queue_target(rtt: Duration) -> Duration {
+    QUEUE_TARGET_MIN.max(rtt / 4)
 }
