@@ -4,9 +4,12 @@ use std::time::Duration;
 
 use scree_base::{Charter, Instant, NodeId, SecretKey, Verified};
 use scree_faults::{Disk, Due, Unsynced};
-use scree_mesh::{Machine, Port, Settings};
+use scree_mesh::{Conviction, Machine, Port, Settings};
 
 use crate::Score;
+
+/// A first offender's term.
+const EXCLUSION_TERM: Duration = Duration::from_secs(60);
 
 /// All that a node is started with.
 pub struct Boot {
@@ -30,8 +33,17 @@ pub trait Ends {
     fn tend(&mut self, node: NodeId, now: Duration, clock: Instant, score: &mut Score);
     /// When `tend` has work that no input brings.
     fn wake_at(&self, node: NodeId) -> Option<Duration>;
+    /// False while the clients have checks left to make, although all is saved and output.
+    fn is_settled(&self) -> bool {
+        true
+    }
 
     /// `None` while the node is down.
     fn machine(&mut self, node: NodeId) -> Option<&mut dyn Machine>;
     fn port(&self, node: NodeId) -> Option<&Port>;
+}
+
+pub fn exclude(port: &mut Port, conviction: &Conviction, now: Duration, clock: Instant, score: &mut Score) {
+    score.note_exclusion(now, conviction.verdict.relay, &conviction.evidence.to_bytes());
+    port.exclude(conviction.verdict.relay, clock + EXCLUSION_TERM);
 }

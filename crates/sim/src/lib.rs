@@ -13,9 +13,11 @@ mod process;
 mod relays;
 mod score;
 mod simulation;
+mod streams;
 
 pub use ends::{Boot, Ends};
 pub use network::Traffic;
 pub use ports::Ports;
 pub use score::{Exclusion, Figures, Score, Second};
 pub use simulation::{Options, Simulation};
+pub use streams::Streams;

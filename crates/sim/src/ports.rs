@@ -9,12 +9,12 @@ use scree_base::{Instant, NodeId, decode, encode};
 use scree_faults::{Disk, Due, Unsynced};
 use scree_mesh::{Event, Machine, Port};
 
+use crate::ends::exclude;
 use crate::{Boot, Ends, Score};
 
 const ITEM_BYTES_MAX: usize = 256 << 10;
 /// As in the stream layer.
 const UNDER_WAY_BYTES_MAX: u64 = 64 << 20;
-const EXCLUSION_TERM: Duration = Duration::from_secs(60);
 
 /// Checks that items arrive unaltered, once and in order for as long as neither end restarts.
 pub struct Ports {
@@ -74,10 +74,7 @@ impl Ends for Ports {
                 Event::Item(item) => self.receive(now, &item, score),
                 Event::Status(status) if node == NodeId::SENDER => self.hear(now, &status, &mut port, score),
                 Event::Status(_) => {}
-                Event::Convicted(conviction) => {
-                    score.note_exclusion(now, conviction.verdict.relay, &conviction.evidence.to_bytes());
-                    port.exclude(conviction.verdict.relay, clock + EXCLUSION_TERM);
-                }
+                Event::Convicted(conviction) => exclude(&mut port, &conviction, now, clock, score),
             }
         }
         if node == NodeId::SENDER {

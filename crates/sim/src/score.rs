@@ -126,6 +126,10 @@ impl Score {
         })
     }
 
+    pub(crate) fn is_complete(&self) -> bool {
+        self.saved == self.due && self.output == self.due
+    }
+
     pub(crate) fn note_due(&mut self, due: Due) {
         self.due += 1;
         self.waiting_since_s.get_or_insert(due.at.as_secs_f64());

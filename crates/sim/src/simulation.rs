@@ -115,13 +115,13 @@ impl<E: Ends> Simulation<E> {
         self.now = self.now.max(end);
     }
 
-    /// Runs until all that is due has been saved, and returns whether that came about within `seconds_max`.
+    /// Runs until all that is due has been saved and output, and returns whether that came about within `seconds_max`.
     pub fn drain(&mut self, seconds_max: f64) -> bool {
         let deadline = self.seconds() + seconds_max;
-        while self.score.unsaved() > 0 && self.seconds() < deadline {
+        while !self.is_drained() && self.seconds() < deadline {
             self.run_until(self.seconds() + 0.01);
         }
-        self.score.unsaved() == 0
+        self.is_drained()
     }
 
     pub fn apply(&mut self, fault: &Fault) {
@@ -173,16 +173,12 @@ impl<E: Ends> Simulation<E> {
         self.relays.get(relay)
     }
 
-    pub fn ends(&mut self) -> &mut E {
-        &mut self.ends
-    }
-
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> + use<E> {
         (0..self.keys.len()).map(NodeId::from_index)
     }
 
     fn begin(&mut self, timeline: Vec<Timed>) {
-        self.nodes().for_each(|node| self.apply(&Fault::Start { nodes: vec![node], disk: Disk::Empty }));
+        self.nodes().for_each(|node| self.apply(&Fault::Start { nodes: vec![node], disk: Disk::Kept }));
         for Timed { at, fault } in timeline {
             if at <= 0.0 { self.apply(&fault) } else { self.schedule(at, fault) }
         }
@@ -319,6 +315,10 @@ impl<E: Ends> Simulation<E> {
         }
         let faults = self.load.hunter.as_ref().map(|hunter| hunter.strike(seen));
         faults.iter().flatten().for_each(|fault| self.apply(fault));
+    }
+
+    fn is_drained(&self) -> bool {
+        self.score.is_complete() && self.ends.is_settled()
     }
 
     fn time(&self, seconds: f64) -> Duration {

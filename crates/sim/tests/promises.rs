@@ -5,7 +5,7 @@ use scree_base::{NodeId, Topology};
 use scree_faults::{Attack, Disk, Fault, Layout, Links, Load, Recipe, Shape, Unsynced, Workload};
 use scree_mesh::port::Standing;
 use scree_sim::campaign::{chaos, droppers, pursue};
-use scree_sim::{Options, Ports, Simulation};
+use scree_sim::{Options, Ports, Simulation, Streams};
 
 fn simulate(workload: Workload) -> Simulation<Ports> {
     Simulation::new(workload, Options::new(1))
@@ -18,6 +18,7 @@ fn light_load(seconds: f64) -> Load {
 #[test]
 fn the_same_seed_gives_the_same_run() {
     assert_eq!(chaos::<Ports>(3).figures, chaos::<Ports>(3).figures);
+    assert_eq!(chaos::<Streams>(3).figures, chaos::<Streams>(3).figures);
     assert_ne!(chaos::<Ports>(3).figures.history, chaos::<Ports>(4).figures.history);
 }
 
@@ -29,6 +30,13 @@ fn chaos_excludes_no_innocent_and_ends_in_delivery() {
         figures.exclusions
     });
     assert!(exclusions.sum::<usize>() > 0, "no evidence was put to the test");
+}
+
+#[test]
+fn the_whole_system_survives_chaos_and_lost_disks() {
+    (100..116).into_par_iter().for_each(|seed| {
+        assert_eq!(chaos::<Streams>(seed).figures.violations, [""; 0], "seed {seed}");
+    });
 }
 
 #[test]

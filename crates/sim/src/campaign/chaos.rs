@@ -54,7 +54,7 @@ pub fn chaos<E: Ends>(seed: u64) -> Chaos {
     let finished = storm.simulation.drain(DRAIN_S_MAX);
     let mut figures = storm.simulation.figures();
     if !finished {
-        figures.violations.push(format!("{} messages are unsaved, though {core:?} works", figures.messages_unsaved));
+        figures.violations.push(format!("unfinished with {} unsaved, though {core:?} works", figures.messages_unsaved));
     }
     Chaos { figures, faults, drain_s: storm.simulation.seconds() - CHAOS_S }
 }

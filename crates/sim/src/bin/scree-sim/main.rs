@@ -6,11 +6,20 @@ mod run;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use clap::Parser;
-use scree_sim::Ports;
+use clap::{Parser, Subcommand};
+use scree_sim::{Ports, Streams};
 
 #[derive(Parser)]
 #[command(about = "Runs Scree's protocol code on a virtual clock. The same seed gives the same run.")]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    /// Runs the real endpoints on simulated disks too, and not the mesh layer alone. Their logs are held in memory
+    #[arg(long, global = true)]
+    whole: bool,
+}
+
+#[derive(Subcommand)]
 enum Command {
     /// Plays one workload folder and prints its figures as JSON
     Run(run::Run),
@@ -21,8 +30,11 @@ enum Command {
 }
 
 fn main() -> Result<ExitCode> {
-    let held = match Command::parse() {
+    let Arguments { command, whole } = Arguments::parse();
+    let held = match command {
+        Command::Run(run) if whole => run.play::<Streams>()?,
         Command::Run(run) => run.play::<Ports>()?,
+        Command::Chaos(chaos) if whole => chaos.play::<Streams>(),
         Command::Chaos(chaos) => chaos.play::<Ports>(),
         Command::Droppers(droppers) => droppers.play(),
     };

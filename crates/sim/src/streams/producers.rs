@@ -1,0 +1,111 @@
+//! Producers that follow the load's schedule, and resend until each message is saved.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use scree_faults::Due;
+use scree_stream::{Answer, ProducerId, Reason, Sender};
+
+use crate::Score;
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(5);
+/// Of the largest payloads, this many still fit in one request.
+const REQUEST_MESSAGES_MAX: u64 = 15;
+
+pub struct Producers {
+    by_id: BTreeMap<ProducerId, Producer>,
+    request_messages_max: u64,
+    /// After a refusal all hold back until then.
+    pub retry_at: Option<Duration>,
+}
+
+struct Producer {
+    name: String,
+    /// By seq, from 1.
+    messages: Vec<Due>,
+    saved: u64,
+    /// `None` until this start of the sender has said.
+    next_seq: Option<u64>,
+}
+
+impl Producers {
+    pub fn new(window: u64) -> Producers {
+        Producers { by_id: BTreeMap::new(), request_messages_max: REQUEST_MESSAGES_MAX.min(window), retry_at: None }
+    }
+
+    pub fn offer(&mut self, due: Due) {
+        let name = format!("p{}", due.producer);
+        let entry = self.by_id.entry(ProducerId::of(&name));
+        entry.or_insert(Producer { name, messages: Vec::new(), saved: 0, next_seq: None }).messages.push(due);
+    }
+
+    pub fn reconnect(&mut self) {
+        self.by_id.values_mut().for_each(|producer| producer.next_seq = None);
+    }
+
+    /// Takes the sender's answers, and submits what it has yet to accept.
+    pub fn call(&mut self, now: Duration, sender: &mut Sender, score: &mut Score) -> Result<(), String> {
+        while let Some((id, answer)) = sender.poll_answer() {
+            self.by_id.get_mut(&id).ok_or("an answer came for a stranger")?.handle_answer(now, &answer, score)?;
+        }
+        self.retry_at.take_if(|at| *at <= now);
+        if self.retry_at.is_some() {
+            return Ok(());
+        }
+        for producer in self.by_id.values_mut() {
+            while let Some((first_seq, payloads)) = producer.next_request(self.request_messages_max) {
+                let Some(answer) = sender.handle_submit(&producer.name, first_seq, &payloads) else { continue };
+                if answer.refusal.is_some() {
+                    self.retry_at = Some(now + RETRY_INTERVAL);
+                }
+                producer.handle_answer(now, &answer, score)?;
+                if answer.refusal.is_some() {
+                    break;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// What a reader should get, if there is such a message.
+    pub fn payload(&self, id: ProducerId, seq: u64) -> Option<Vec<u8>> {
+        self.by_id.get(&id)?.payload(seq)
+    }
+}
+
+impl Producer {
+    /// A request without payloads asks where the producer stands.
+    fn next_request(&mut self, messages_max: u64) -> Option<(u64, Vec<Vec<u8>>)> {
+        let Some(first_seq) = self.next_seq else { return Some((1, Vec::new())) };
+        let payloads: Vec<_> = (first_seq..first_seq + messages_max).map_while(|seq| self.payload(seq)).collect();
+        self.next_seq = Some(first_seq + payloads.len() as u64);
+        (!payloads.is_empty()).then_some((first_seq, payloads))
+    }
+
+    fn handle_answer(&mut self, now: Duration, answer: &Answer, score: &mut Score) -> Result<(), String> {
+        let (name, saved) = (&self.name, self.saved);
+        match answer.refusal.as_ref().map(|refusal| (refusal.reason, refusal.next_seq)) {
+            None => self.next_seq = self.next_seq.or(Some(answer.accepted_through + 1)),
+            Some((Reason::WindowFull, next_seq)) => self.next_seq = Some(next_seq),
+            Some((Reason::CatchingUp, _)) => {
+                self.next_seq = None;
+                return Ok(());
+            }
+            Some(_) => return Err(format!("{name} made a fair request, and got {:?}", answer.refusal)),
+        }
+        if ![saved, answer.saved_through, answer.accepted_through, self.messages.len() as u64].is_sorted() {
+            return Err(format!("{name} has {saved} of {} saved, and got {answer:?}", self.messages.len()));
+        }
+        self.saved = answer.saved_through;
+        self.messages[saved as usize..self.saved as usize].iter().for_each(|&due| score.note_saved(now, due));
+        Ok(())
+    }
+
+    /// A message's time tells it from all others.
+    fn payload(&self, seq: u64) -> Option<Vec<u8>> {
+        let due = self.messages.get(seq.checked_sub(1)? as usize)?;
+        let mut bytes = (due.at.as_nanos() as u64).to_le_bytes().repeat((due.bytes as usize).div_ceil(8));
+        bytes.truncate(due.bytes as usize);
+        Some(bytes)
+    }
+}
