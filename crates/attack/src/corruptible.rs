@@ -100,7 +100,8 @@ impl Machine for Corruptible {
                 return Some(output);
             };
             if let Some(frame) = tactic.rewrite(&mut self.host, now, *peer, reopen(transmit)) {
-                return Some(Output::Send(*peer, frame.encode()));
+                // The count is the rig's, and must not follow a header that has been tampered with.
+                return Some(Output::Send(*peer, Transmit { payload_bytes: transmit.payload_bytes, ..frame.encode() }));
             }
         }
         self.host.poll_injected()
