@@ -72,7 +72,6 @@ fn a_throttle_carries_a_trickle() {
 }
 
 #[test]
-#[ignore = "fails: a relay that stays busy never gives its record"]
 fn droppers_without_an_excuse_hurt_and_are_convicted() {
     for attack in
         [Attack::Drop { one_in: ONE_IN }, Attack::Cook { one_in: ONE_IN }, Attack::Substitute { one_in: ONE_IN }]

@@ -59,7 +59,6 @@ fn a_besieged_mesh_of_600_keeps_delivering() {
 }
 
 #[test]
-#[ignore = "fails: throttles stretch the round trip that every timer follows"]
 fn a_lone_honest_path_is_found_in_every_layout() {
     Layout::ALL.into_par_iter().for_each(|layout| {
         let lures = [Attack::Sinkhole, Attack::Throttle { mbit_s: 0.2 }];
@@ -69,7 +68,6 @@ fn a_lone_honest_path_is_found_in_every_layout() {
 }
 
 #[test]
-#[ignore = "fails: lanes are slow to return to the best route"]
 fn a_sweep_through_all_relays_leaves_the_mesh_as_it_was() {
     let recipe = Recipe::new(1, Layout::Layered, 40, light_load(20.0));
     let attacks = [Attack::Drop { one_in: 2 }, Attack::Sinkhole, Attack::Ghost];

@@ -1,6 +1,6 @@
 //! Who answers for a packet that is held up, late or lost. All of it is avoidance: it accuses nobody, and fades.
 
-use scree_base::{Charter, Instant, NodeId, Signed};
+use scree_base::{Instant, NodeId, Signed};
 
 use super::flight::{Flight, Role, State};
 use super::route::Terrain;
@@ -15,6 +15,8 @@ const EXCUSED_DOUBT: f32 = 0.4;
 /// before it takes a little, and one that keeps turning up there is avoided too.
 const CUSTODIAN_STRIKES: f32 = 1.0;
 const GIVER_STRIKES: f32 = 0.15;
+/// If the packet arrived, only word of it was lost, and the last two could equally have suppressed that.
+const SILENCE_STRIKES: f32 = 0.5;
 const UPSTREAM_STRIKES: f32 = 0.02;
 const LAST_LINK_STRIKES: f32 = 0.3;
 const EXCUSED_STRIKES: f32 = 0.25;
@@ -53,26 +55,20 @@ impl Flight {
     }
 
     /// Shares out strikes. Returns the custody statement of the relay whose books should be looked at.
-    pub fn handle_loss(&self, now: Instant, terrain: &mut Terrain, charter: &Charter) -> Option<Signed<Custody>> {
-        let mut path = self.path();
-        // Only now is the signature worth checking. A false one leaves the packet with the relay that showed it.
-        let is_genuine = |custody: &Signed<Custody>| {
-            charter.keys(custody.unverified().taker).is_some_and(|keys| custody.clone().verify(&keys.signing).is_ok())
-        };
-        let custody_of_last = |path: &[NodeId]| self.hop_from(path[path.len().checked_sub(2)?]);
-        let is_forged = !is_genuine(custody_of_last(&path)?);
-        path.truncate(path.len() - usize::from(is_forged));
-        let custody = custody_of_last(&path)?;
-        match self.excused(terrain, &path).filter(|_| !is_forged) {
+    pub fn handle_loss(&mut self, now: Instant, terrain: &mut Terrain) -> Option<Signed<Custody>> {
+        self.state = State::Lost;
+        let path = self.path();
+        match self.excused(terrain, &path) {
             Some(excused) => self.strike_excused(now, terrain, excused),
             None => self.strike_path(now, terrain, &path),
         }
-        let holder = path.last().filter(|holder| holder.is_relay() && !self.arrived)?;
-        (!self.has_excuse(*holder)).then(|| custody.clone())
+        let &[.., giver, holder] = &path[..] else { return None };
+        self.hop_from(giver).filter(|_| holder.is_relay() && !self.arrived && !self.has_excuse(holder)).cloned()
     }
 
     fn strike_path(&self, now: Instant, terrain: &mut Terrain, path: &[NodeId]) {
-        let shares = [CUSTODIAN_STRIKES, GIVER_STRIKES].into_iter().chain(std::iter::repeat(UPSTREAM_STRIKES));
+        let last_two = if self.arrived { [SILENCE_STRIKES; 2] } else { [CUSTODIAN_STRIKES, GIVER_STRIKES] };
+        let shares = last_two.into_iter().chain(std::iter::repeat(UPSTREAM_STRIKES));
         for (relay, share) in path.iter().rev().zip(shares).filter(|(node, _)| node.is_relay()) {
             terrain.relays[relay.index()].strike(now, self.sent_at, share);
         }

@@ -4,8 +4,9 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use scree_base::{Instant, NodeId, Signed};
+use scree_base::{Charter, Instant, NodeId, Signed};
 
+use super::outbox::length;
 use super::route::{LinkIndex, Route, Terrain, queue_target};
 use super::seal::Ticket;
 use crate::account::Custody;
@@ -25,7 +26,8 @@ pub enum Role {
 /// The data that all copies of one body carry.
 #[derive(Clone, Debug)]
 pub struct Cargo {
-    pub number: u64,
+    /// Of the first packet made of it, which also names it.
+    pub first_serial: u64,
     pub range: Range<u64>,
     pub ticket: Option<Ticket>,
 }
@@ -46,6 +48,7 @@ pub struct Flight {
     /// Relays that said they could not pass it on.
     excuses: Vec<NodeId>,
     moved_at: Instant,
+    genuine_holder: Option<NodeId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,6 +58,8 @@ pub enum State {
     Overdue {
         suspect: Option<NodeId>,
     },
+    /// Blame has been shared out. It is kept for what it can still teach if it was only in a long queue.
+    Lost,
     /// Kept a little longer, because the far end may acknowledge it again with a newer status.
     Acknowledged,
 }
@@ -75,11 +80,12 @@ impl Flight {
             hops,
             excuses,
             moved_at,
+            genuine_holder: None,
         }
     }
 
     pub fn bytes(&self) -> usize {
-        (self.cargo.range.end - self.cargo.range.start) as usize
+        length(&self.cargo.range)
     }
 
     /// The links on whose windows it counts.
@@ -146,6 +152,21 @@ impl Flight {
         Some(link)
     }
 
+    /// Forgets the last step if the custody statement for it is forged, which leaves the packet with whoever showed it.
+    /// Signatures are worth checking only once somebody is to be blamed.
+    pub fn check_custody(&mut self, charter: &Charter) {
+        let &[.., giver, holder] = &self.path()[..] else { return };
+        let is_genuine = |custody: &Signed<Custody>| {
+            charter.keys(holder).is_some_and(|keys| custody.clone().verify(&keys.signing).is_ok())
+        };
+        if self.genuine_holder != Some(holder) && !self.hop_from(giver).is_some_and(is_genuine) {
+            self.hops.retain(|custody| custody.unverified().giver != giver);
+            self.excuses.retain(|&relay| relay != giver);
+            return;
+        }
+        self.genuine_holder = Some(holder);
+    }
+
     pub fn has_excuse(&self, relay: NodeId) -> bool {
         self.excuses.contains(&relay)
     }
@@ -161,9 +182,7 @@ impl Flight {
         terrain.relays[giver.index()].counts.passed += 1;
         terrain.relays[taker.index()].counts.taken += 1;
         if let Some(link) = terrain.graph.link(giver, taker).filter(|link| self.links().contains(link)) {
-            if self.role == Role::Lane {
-                terrain.handle_queue(now, (link, taker), queued, self.bytes());
-            }
+            terrain.handle_queue(now, (link, taker), queued, self.bytes());
             if moved && !terrain.was_down_since(link, self.sent_at) {
                 terrain.handle_transit(now, link, now - self.moved_at, self.role == Role::Lane);
             }

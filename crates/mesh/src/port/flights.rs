@@ -7,8 +7,9 @@ use std::time::Duration;
 use scree_base::{Charter, Instant, Signed};
 
 use super::flight::{Cargo, Flight, Role, State};
-use super::route::{FailureShare, Lanes, Terrain};
+use super::route::{Lanes, Terrain};
 use super::seal::Ack;
+use super::threat::Threat;
 use crate::account::Custody;
 use crate::limits::HOLD_TIME_MAX;
 use crate::slide::JITTER;
@@ -27,8 +28,7 @@ pub struct Flights {
     serials: BTreeMap<PacketId, u64>,
     /// By cargo, until no copy on a lane is moving any more, or it has to go again anyway.
     shipments: BTreeMap<u64, Shipment>,
-    pub lane_failures: FailureShare,
-    pub scout_failures: FailureShare,
+    pub threat: Threat,
     pub lost_on_lanes: u64,
 }
 
@@ -58,7 +58,7 @@ impl Flights {
         flight.links().iter().for_each(|&link| terrain.link_mut(link).window.occupy(flight.bytes()));
         if flight.role == Role::Lane {
             let shipment = Shipment { range: flight.cargo.range.clone(), moving_copies: 0, resend_at: None };
-            self.shipments.entry(flight.cargo.number).or_insert(shipment).moving_copies += 1;
+            self.shipments.entry(flight.cargo.first_serial).or_insert(shipment).moving_copies += 1;
         }
         self.serials.insert(flight.id, serial);
         self.by_serial.insert(serial, flight);
@@ -78,7 +78,7 @@ impl Flights {
 
     /// Has the cargo sent again at `at` if it is not acknowledged by then, even though copies of it are still moving.
     pub fn hedge(&mut self, cargo: &Cargo, at: Instant) {
-        if let Some(shipment) = self.shipments.get_mut(&cargo.number) {
+        if let Some(shipment) = self.shipments.get_mut(&cargo.first_serial) {
             shipment.resend_at = Some(at);
         }
     }
@@ -119,22 +119,30 @@ impl Flights {
         let mut mishaps = Mishaps::default();
         let due: Vec<_> = self.by_serial.extract_if(.., |_, flight| flight.deadline <= now).collect();
         for (serial, mut flight) in due {
-            if flight.state == State::Moving {
-                self.ground(terrain, &flight);
-                if flight.handle_overdue(now, terrain).into_iter().any(|relay| lanes.uses_relay(relay)) {
-                    lanes.invalidate();
+            let is_routed = flight.route.is_some() && flight.role != Role::Audit;
+            let kept_for = match flight.state {
+                State::Moving => {
+                    self.ground(terrain, &flight);
+                    flight.check_custody(charter);
+                    if flight.handle_overdue(now, terrain).into_iter().any(|relay| lanes.uses_relay(relay)) {
+                        lanes.invalidate();
+                    }
+                    if is_routed { LOSS_DELAY_MIN.max(2 * terrain.rtt().smoothed) } else { HOLD_TIME_MAX }
                 }
-                let is_routed = flight.route.is_some() && flight.role != Role::Audit;
-                flight.deadline =
-                    now + if is_routed { LOSS_DELAY_MIN.max(2 * terrain.rtt().smoothed) } else { HOLD_TIME_MAX };
-                self.by_serial.insert(serial, flight);
-                continue;
-            }
-            self.serials.remove(&flight.id);
-            if flight.state != State::Acknowledged && flight.role != Role::Audit {
-                self.note_fate(now, &flight, true);
-                mishaps.exhibits.extend(flight.handle_loss(now, terrain, charter));
-            }
+                State::Overdue { .. } if is_routed => {
+                    self.threat.note(now, flight.role, true);
+                    self.lost_on_lanes += u64::from(flight.role == Role::Lane);
+                    flight.check_custody(charter);
+                    mishaps.exhibits.extend(flight.handle_loss(now, terrain));
+                    HOLD_TIME_MAX
+                }
+                _ => {
+                    self.serials.remove(&flight.id);
+                    continue;
+                }
+            };
+            flight.deadline = now + kept_for;
+            self.by_serial.insert(serial, flight);
         }
         let is_due =
             |shipment: &Shipment| shipment.moving_copies == 0 || shipment.resend_at.is_some_and(|at| at <= now);
@@ -154,7 +162,9 @@ impl Flights {
                 flight.route.as_ref().map_or(Duration::MAX, |route| terrain.idle_rtt(&route.links) * 3 / 2 + JITTER);
             terrain.handle_rtt(ceiling.min(now - flight.sent_at));
         }
-        self.note_fate(now, flight, false);
+        if flight.state != State::Lost {
+            self.threat.note(now, flight.role, false);
+        }
         if flight.handle_ack(now, terrain) && !has_lanes {
             lanes.invalidate();
         }
@@ -164,19 +174,8 @@ impl Flights {
     /// Ends a flight's claim on windows, and its part in its shipment.
     fn ground(&mut self, terrain: &mut Terrain, flight: &Flight) {
         flight.links().iter().for_each(|&link| terrain.link_mut(link).window.vacate(flight.bytes()));
-        if let (Role::Lane, Some(shipment)) = (flight.role, self.shipments.get_mut(&flight.cargo.number)) {
+        if let (Role::Lane, Some(shipment)) = (flight.role, self.shipments.get_mut(&flight.cargo.first_serial)) {
             shipment.moving_copies -= 1;
-        }
-    }
-
-    fn note_fate(&mut self, now: Instant, flight: &Flight, lost: bool) {
-        match flight.role {
-            Role::Lane => {
-                self.lane_failures.note(now, lost);
-                self.lost_on_lanes += u64::from(lost);
-            }
-            Role::Scout => self.scout_failures.note(now, lost),
-            Role::Flood | Role::Audit => {}
         }
     }
 }

@@ -7,12 +7,15 @@ mod dispatch;
 mod flight;
 mod flights;
 mod inbox;
+mod launch;
 mod outbox;
+mod pace;
 mod receive;
 mod route;
 mod seal;
 mod search;
 mod survey;
+mod threat;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::num::NonZeroU8;
@@ -21,10 +24,11 @@ use std::time::Duration;
 use acks::Acks;
 use auditor::Auditor;
 use bytes::Bytes;
-use dispatch::{IDLE_INTERVAL, Pace};
+use dispatch::{IDLE_INTERVAL, Rhythm};
 use flights::Flights;
 use inbox::Inbox;
 use outbox::Outbox;
+use pace::Pace;
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 pub use route::{Counts, Standing};
@@ -65,7 +69,9 @@ pub struct Port {
     outbox: Outbox,
     status: Status,
     ticket: Option<Ticket>,
+    serial: u64,
     pace: Pace,
+    rhythm: Rhythm,
     flights: Flights,
     terrain: Terrain,
     lanes: Lanes,
@@ -139,7 +145,9 @@ impl Port {
             outbox: Outbox::default(),
             status: Status::default(),
             ticket: None,
+            serial: 0,
             pace: Pace::default(),
+            rhythm: Rhythm::default(),
             flights: Flights::default(),
             lanes: Lanes::default(),
             scouts: Scouts::default(),
@@ -166,7 +174,7 @@ impl Port {
         assert!(bytes.len() <= STATUS_BYTES_MAX, "a status of {} bytes is too long", bytes.len());
         if self.status.version == 0 || bytes != self.status.bytes {
             self.status = Status { version: self.status.version + 1, bytes };
-            self.pace.status_changed = true;
+            self.rhythm.status_changed = true;
             self.acks.handle_status_change();
         }
     }
@@ -258,7 +266,7 @@ impl Machine for Port {
 
     fn poll_timeout(&self) -> Option<Instant> {
         let timeouts =
-            [Some(self.tick_at), self.pace.next_packet_at, self.acks.poll_timeout(), self.slide.poll_timeout()];
+            [Some(self.tick_at), self.rhythm.next_packet_at, self.acks.poll_timeout(), self.slide.poll_timeout()];
         timeouts.into_iter().flatten().min()
     }
 }

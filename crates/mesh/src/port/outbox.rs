@@ -6,6 +6,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use rangemap::RangeSet;
 
+use super::seal::TAG_BYTES;
 use crate::limits::REORDER_BYTES_MAX;
 
 /// Each item is preceded by its length.
@@ -59,6 +60,10 @@ impl Outbox {
         self.items.front().map_or(self.end, |item| item.start)
     }
 
+    pub fn end(&self) -> u64 {
+        self.end
+    }
+
     /// All before this is acknowledged.
     pub fn through(&self) -> u64 {
         self.unacked.first().map_or(self.end, |range| range.start)
@@ -70,10 +75,6 @@ impl Outbox {
 
     pub fn in_flight_bytes(&self) -> usize {
         size(&self.unacked) - size(&self.unsent)
-    }
-
-    pub fn has_unsent(&self) -> bool {
-        !self.unsent.is_empty()
     }
 
     /// The oldest data that is not on its way, if the far end has room for it.
@@ -88,7 +89,7 @@ impl Outbox {
     }
 
     pub fn is_resend(&self, range: &Range<u64>) -> bool {
-        range.start < self.sent_end
+        !range.is_empty() && range.start < self.sent_end
     }
 
     pub fn handle_sent(&mut self, range: Range<u64>) {
@@ -119,12 +120,12 @@ impl Outbox {
 
     /// Appends unacknowledged data to `out`, and returns how much of it is client payload.
     pub fn read(&self, range: &Range<u64>, out: &mut Vec<u8>) -> u32 {
-        out.reserve((range.end - range.start) as usize + 16);
+        out.reserve(length(range) + TAG_BYTES);
         let first = self.items.partition_point(|item| item.end() <= range.start);
         let mut payload_bytes = 0;
         for item in self.items.range(first..).take_while(|item| item.start < range.end) {
-            let length = (item.bytes.len() as u32).to_le_bytes();
-            for (start, part) in [(item.start, &length[..]), (item.start + LENGTH_BYTES as u64, &item.bytes[..])] {
+            let prefix = (item.bytes.len() as u32).to_le_bytes();
+            for (start, part) in [(item.start, &prefix[..]), (item.start + LENGTH_BYTES as u64, &item.bytes[..])] {
                 let index = |offset: u64| (offset.saturating_sub(start) as usize).min(part.len());
                 out.extend_from_slice(&part[index(range.start)..index(range.end)]);
             }
@@ -141,8 +142,12 @@ impl Item {
     }
 }
 
+pub fn length(range: &Range<u64>) -> usize {
+    (range.end - range.start) as usize
+}
+
 fn size(set: &RangeSet<u64>) -> usize {
-    set.iter().map(|range| (range.end - range.start) as usize).sum()
+    set.iter().map(length).sum()
 }
 
 fn head(range: &Range<u64>, bytes_max: usize) -> Range<u64> {

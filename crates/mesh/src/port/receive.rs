@@ -60,11 +60,9 @@ impl Port {
                 self.handle_ack(now, answer.packet, packet.life, answer.ack);
             }
             Some(_) => {}
-            None => self.send_flood(
-                now,
-                *reach,
-                Some(FloodAnswer { packet: packet.id(), ack: self.ack(packet.life), trail }),
-            ),
+            None => {
+                self.flood(now, *reach, Some(FloodAnswer { packet: packet.id(), ack: self.ack(packet.life), trail }))
+            }
         }
     }
 
@@ -149,7 +147,7 @@ impl Port {
         if is_current && self.ticket != Some(ack.ticket) {
             self.ticket = Some(ack.ticket);
             self.outbox.rewind();
-            self.pace.status_changed = true;
+            self.rhythm.status_changed = true;
         }
         let arrived = self.flights.handle_ack(now, (&mut self.terrain, &mut self.lanes), packet, &ack);
         if self.ticket != Some(ack.ticket) {
@@ -158,7 +156,7 @@ impl Port {
         let through = self.outbox.through();
         let fresh_bytes: u64 =
             arrived.into_iter().chain(Some(0..ack.through)).map(|range| self.outbox.handle_ack(range)).sum();
-        self.pace.acked_bytes.add(now, self.rtt_scale(), fresh_bytes as f32);
+        self.pace.handle_acked(now, self.rtt_scale(), fresh_bytes);
         if self.outbox.is_empty() || self.outbox.through() > through {
             self.search.handle_progress(now);
         }

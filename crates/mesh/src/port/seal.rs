@@ -9,6 +9,9 @@ use scree_base::{Life, NodeId, PublicKeys, SecretKey};
 
 use crate::wire::PacketId;
 
+/// What sealing appends.
+pub const TAG_BYTES: usize = ring::aead::MAX_TAG_LEN;
+
 /// Stands before the data in a packet's body.
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 pub struct Envelope {

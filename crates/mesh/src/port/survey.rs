@@ -3,6 +3,7 @@
 use scree_base::{Instant, NodeId};
 use serde::Serialize;
 
+use super::flight::Role;
 use super::route::{Counts, Standing, Terrain};
 
 #[derive(Clone, Debug, Serialize)]
@@ -27,6 +28,17 @@ pub struct Traffic {
     pub scouts: u64,
     pub floods: u64,
     pub audits: u64,
+}
+
+impl Traffic {
+    pub(super) fn count(&mut self, role: Role) {
+        *match role {
+            Role::Lane => &mut self.on_lanes,
+            Role::Scout => &mut self.scouts,
+            Role::Flood => &mut self.floods,
+            Role::Audit => &mut self.audits,
+        } += 1;
+    }
 }
 
 #[derive(Clone, Debug, Serialize)]

@@ -60,7 +60,8 @@ impl Relay {
         self.crumbs.insert(packet.id(), giver, map.map_or(FLAT_NOTE_BYTES, |map| map.note_bytes));
         if map.is_some_and(|map| map.goal == self.slide.charter.node) {
             self.slide.ledger.discard(packet.id(), Discard::Arrived);
-            self.audit = Some(packet.id());
+            // Asked twice and never idle in between, it pauses for the moment that its buffer needs to run empty.
+            self.slide.draining = self.audit.replace(packet.id()).is_some();
         } else {
             self.slide.hold(now, packet, Some(giver));
         }
@@ -83,6 +84,7 @@ impl Relay {
 
     fn answer_audit(&mut self, now: Instant) {
         if let Some(request) = self.audit.take_if(|_| self.slide.is_empty()) {
+            self.slide.draining = false;
             let record = self.slide.key.sign(self.slide.ledger.record());
             self.pass_back(now, request, Note::Record(record));
         }

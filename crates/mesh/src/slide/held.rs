@@ -94,7 +94,7 @@ impl Held {
         let elevation = live().map(|way| way.elevation).min()? + self.slope;
         let own_height = elevation + PACKET_HEIGHT * backlog + (now - self.queued_since);
         let heights = live().filter_map(|way| {
-            let link = links.get(way.peer).filter(|link| link.has_room(self.weight_bytes()))?;
+            let link = links.get(way.peer).filter(|link| link.has_room(now, self.weight_bytes()))?;
             Some((way.elevation + PACKET_HEIGHT * link.backlog() + link.lag(now), way.peer))
         });
         heights.min_by_key(|&(height, _)| height).filter(|&(height, _)| height < own_height).map(|(_, peer)| peer)

@@ -13,6 +13,7 @@ use crate::wire::{Level, LinkNews, PacketId};
 
 /// What a busy machine's scheduler may add to an answer.
 pub const JITTER: Duration = Duration::from_millis(5);
+const FULL_PAUSE: Duration = Duration::from_millis(25);
 const REDIAL_INTERVAL: Duration = Duration::from_millis(100);
 /// By then TCP is backing off, and a new connection will notice the link's return sooner.
 const SILENCE_BEFORE_CLOSE: Duration = Duration::from_millis(250);
@@ -34,6 +35,9 @@ pub struct Link {
     /// The round trip with nothing queued, or the origin's guess until there is a sample.
     idle_rtt: Duration,
     level: Level,
+    /// Our own bound on what is unanswered. It collapses when the neighbour refuses what it claimed to have room for.
+    trusted_room_bytes: usize,
+    refused_until: Instant,
     /// The neighbour misbehaved, and is not listened to until then.
     pub muted_until: Instant,
     pub control: RateCap,
@@ -73,6 +77,8 @@ impl Link {
             rtt: None,
             idle_rtt: Duration::from_millis(50),
             level: Link::EMPTY,
+            trusted_room_bytes: LINK_BUFFER_BYTES_MAX,
+            refused_until: Instant::START,
             muted_until: Instant::START,
             control: RateCap::new(CONTROL_BYTES_PER_S_MAX),
             floods: RateCap::new(FLOODS_PER_S_MAX),
@@ -126,10 +132,19 @@ impl Link {
         due
     }
 
-    pub fn has_room(&self, weight_bytes: usize) -> bool {
+    pub fn has_room(&self, now: Instant, weight_bytes: usize) -> bool {
         let offered: usize = self.questions.iter().map(|question| question.weight_bytes).sum();
-        let room = (self.level.room_bytes as usize).min(LINK_BUFFER_BYTES_MAX);
-        self.connected && !self.down && offered + weight_bytes <= room
+        let is_trusted = now >= self.refused_until && offered <= self.trusted_room_bytes;
+        self.connected && !self.down && is_trusted && offered + weight_bytes <= self.level.room_bytes as usize
+    }
+
+    /// Or a neighbour could have the same packets sent to it without pause.
+    pub fn handle_full(&mut self, now: Instant) {
+        (self.trusted_room_bytes, self.refused_until) = (0, now + FULL_PAUSE);
+    }
+
+    pub fn handle_taken(&mut self, weight_bytes: usize) {
+        self.trusted_room_bytes = (self.trusted_room_bytes + weight_bytes / 2).min(LINK_BUFFER_BYTES_MAX);
     }
 
     pub fn ask(&mut self, now: Instant, packet: Option<PacketId>, weight_bytes: usize) {

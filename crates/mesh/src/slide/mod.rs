@@ -41,6 +41,8 @@ pub struct Slide {
     pub ledger: Ledger,
     pub links: Links,
     pub seen: Seen,
+    /// While set, neighbours are told that there is no room, so that the buffer runs empty.
+    pub draining: bool,
     /// Oldest first.
     buffer: VecDeque<Held>,
     flooder: Flooder,
@@ -81,6 +83,7 @@ impl Slide {
             key,
             links: Links::default(),
             seen: Seen::default(),
+            draining: false,
             buffer: VecDeque::new(),
             flooder: Flooder::default(),
             reports: VecDeque::new(),
@@ -185,11 +188,11 @@ impl Slide {
         packet: Packet,
     ) -> Result<Option<Arrival>, Misbehavior> {
         let mut level = self.level(giver);
-        if let Some(reason) = self.refusal(giver, &packet, level)? {
+        if let Some(reason) = self.refusal(giver, &packet)? {
             self.answer(now, giver, &Frame::Refusal { packet: packet.header.unverified().id(), reason, level });
             return Ok(None);
         }
-        level.room_bytes -= packet.weight_bytes() as u32;
+        level.room_bytes = level.room_bytes.saturating_sub(packet.weight_bytes() as u32);
         let packet = packet.verify(&self.charter)?;
         self.seen.insert(&packet);
         let custody = self.key.sign(self.ledger.take(giver, giver_life, packet.id()));
@@ -198,7 +201,7 @@ impl Slide {
     }
 
     /// The checks that come before any signature.
-    fn refusal(&self, giver: NodeId, packet: &Packet, level: Level) -> Result<Option<Refusal>, Misbehavior> {
+    fn refusal(&self, giver: NodeId, packet: &Packet) -> Result<Option<Refusal>, Misbehavior> {
         let (header, node) = (packet.header.unverified(), self.charter.node);
         let is_new = match &header.course {
             Course::Shaped(map) if map.exits.iter().any(|exit| (exit.from, exit.to) == (giver, node)) => {
@@ -211,7 +214,7 @@ impl Slide {
         if !is_new || self.find(header.id()).is_some() {
             return Ok(Some(Refusal::Duplicate));
         }
-        Ok((packet.weight_bytes() > level.room_bytes as usize).then_some(Refusal::Full))
+        Ok((packet.weight_bytes() > self.room_bytes(giver)).then_some(Refusal::Full))
     }
 
     fn handle_flood(
@@ -248,6 +251,7 @@ impl Slide {
         // It is gone if another neighbour signed first, or if it expired.
         if let Some(index) = self.find(packet) {
             self.ledger.pass(&custody, self.charter.certificate(taker).ok_or(Misbehavior::ForgedCustody)?)?;
+            self.links.entry(taker).handle_taken(self.buffer[index].weight_bytes());
             let queued = (now - (self.buffer[index].queued_since + idle_rtt)).into();
             self.report(now, index, Outcome::Passed { custody, queued });
             self.buffer.remove(index);
@@ -256,13 +260,12 @@ impl Slide {
         Ok(())
     }
 
-    fn handle_refusal(&mut self, now: Instant, peer: NodeId, packet: PacketId, reason: Refusal, mut level: Level) {
-        if reason == Refusal::Full {
-            // Or a liar could have the same packet sent to it without pause.
-            level.room_bytes = 0;
-        }
+    fn handle_refusal(&mut self, now: Instant, peer: NodeId, packet: PacketId, reason: Refusal, level: Level) {
         if !self.links.entry(peer).handle_answer(now, Some(packet), level) {
             return;
+        }
+        if reason == Refusal::Full {
+            self.links.entry(peer).handle_full(now);
         }
         if let Some(index) = self.find(packet) {
             let state = if reason == Refusal::Full { WayState::Open } else { WayState::Refused };
@@ -359,13 +362,16 @@ impl Slide {
         }
     }
 
-    /// A link may fill no more than is left free, so there is always room for another.
     fn level(&self, giver: NodeId) -> Level {
+        let backlog = if self.charter.node.is_relay() { self.backlog() } else { 0 };
+        Level { backlog, room_bytes: if self.draining { 0 } else { self.room_bytes(giver) as u32 } }
+    }
+
+    /// A link may fill no more than is left free, so there is always room for another.
+    fn room_bytes(&self, giver: NodeId) -> usize {
         let weight = |of: &dyn Fn(&&Held) -> bool| self.buffer.iter().filter(of).map(Held::weight_bytes).sum::<usize>();
         let free = BUFFER_BYTES_MAX.saturating_sub(weight(&|held| held.giver.is_some()));
-        let room = free.min(LINK_BUFFER_BYTES_MAX).saturating_sub(weight(&|held| held.giver == Some(giver)));
-        let backlog = if self.charter.node.is_relay() { self.backlog() } else { 0 };
-        Level { backlog, room_bytes: room as u32 }
+        free.min(LINK_BUFFER_BYTES_MAX).saturating_sub(weight(&|held| held.giver == Some(giver)))
     }
 
     fn backlog(&self) -> u32 {

@@ -19,8 +19,8 @@ const LINK_REST_HALF_LIFE: Duration = Duration::from_secs(4);
 const RELAY_REST_RTTS: f32 = 0.5;
 const LINK_REST_RTTS: f32 = 1.0;
 const STRANGER_RTTS: f32 = 0.5;
-/// Scouts over a saturated link take the place of data, so they are this far apart.
-const CROWDING_INTERVAL: Duration = Duration::from_millis(50);
+/// Scouts over a saturated link take the place of data, so they are this many round trips apart.
+const CROWDING_RTTS: f32 = 4.0;
 const HINTS_MAX: usize = 4;
 /// Experiments whose route has a loop are passed over, up to this many at a time.
 const ATTEMPTS_MAX: usize = 8;
@@ -85,7 +85,7 @@ impl Scouts {
                 if trust.is_proven() { 0.0 } else { STRANGER_RTTS + trust.strikes(now) + rest_rtts(now, trust) };
             trust.doubt(now, terrain.average_doubt) + trust.strikes(now).min(1.0) + stranger
         });
-        if now - self.crowded_at < CROWDING_INTERVAL {
+        if to_ms(now - self.crowded_at) < CROWDING_RTTS * terrain.penalty_unit_ms() {
             terrain.saturated_links(now).for_each(|link| costs.links[link] = f32::INFINITY);
         }
         costs

@@ -65,6 +65,15 @@ impl Route {
         self.links.iter().map(|&link| terrain.transit(now, link)).sum()
     }
 
+    /// The narrowest limit along the spine, if any link has one.
+    pub fn limit_bytes(&self, now: Instant, terrain: &Terrain) -> Option<usize> {
+        self.links.iter().filter_map(|&link| Some(terrain.links[link].window.limit_bytes(now)? as usize)).min()
+    }
+
+    pub fn has_room(&self, now: Instant, terrain: &Terrain, bytes: usize) -> bool {
+        self.links.iter().all(|&link| terrain.links[link].window.has_room(now, bytes))
+    }
+
     pub fn with_detours(mut self, now: Instant, terrain: &Terrain, detours: &Detours) -> Route {
         let along_spine: Vec<Exit> = self.map.exits.iter().rev().copied().collect();
         for (position, exit) in along_spine.into_iter().enumerate() {

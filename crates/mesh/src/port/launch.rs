@@ -1,0 +1,64 @@
+//! Turns a range of the outbox into signed packets, and starts to follow them.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use scree_base::Instant;
+
+use super::Port;
+use super::flight::{Cargo, Flight, Role};
+use super::route::Route;
+use super::seal::{Envelope, FloodAnswer};
+use crate::limits::FLOOD_DATA_BYTES_MAX;
+use crate::wire::{Course, Header, VerifiedPacket};
+
+/// Sealed data, of which any number of packets can be made.
+pub struct Body {
+    pub cargo: Cargo,
+    bytes: Bytes,
+    hash: [u8; 32],
+    payload_bytes: u32,
+}
+
+impl Port {
+    pub(super) fn seal_body(&mut self, range: Range<u64>, answer: Option<FloodAnswer>) -> Body {
+        let (ticket, floor, status) = (self.ticket, self.outbox.floor(), self.status.clone());
+        let envelope = Envelope { ticket, floor, offset: range.start, status, answer };
+        let mut payload_bytes = 0;
+        let bytes = self.seal.seal(None, &envelope, |plain| payload_bytes = self.outbox.read(&range, plain));
+        let cargo = Cargo { first_serial: self.serial + 1, range, ticket };
+        Body { cargo, hash: blake3::hash(&bytes).into(), bytes, payload_bytes }
+    }
+
+    pub(super) fn launch(&mut self, now: Instant, body: &Body, role: Role, route: Arc<Route>) {
+        let packet = self.sign(now, body, role, Course::Shaped(route.map.clone()), Some(route));
+        self.slide.hold(now, packet, None);
+    }
+
+    pub(super) fn flood(&mut self, now: Instant, reach: u16, answer: Option<FloodAnswer>) {
+        let data_bytes_max = if answer.is_some() { 0 } else { FLOOD_DATA_BYTES_MAX };
+        let body = self.seal_body(self.outbox.oldest_unacked(data_bytes_max), answer);
+        let packet = self.sign(now, &body, Role::Flood, Course::Flood { reach }, None);
+        self.slide.seen.insert(&packet);
+        self.slide.spread(now, &packet, Vec::new(), None);
+    }
+
+    pub(super) fn sign(
+        &mut self,
+        now: Instant,
+        body: &Body,
+        role: Role,
+        course: Course,
+        route: Option<Arc<Route>>,
+    ) -> VerifiedPacket {
+        self.serial += 1;
+        let (origin, life, serial) = (self.slide.charter.node, self.slide.ledger.life(), self.serial);
+        let header = Header { origin, life, serial, course, body_hash: body.hash, payload_bytes: body.payload_bytes };
+        let packet = VerifiedPacket::sign(&self.slide.key, header, body.bytes.clone());
+        self.traffic.count(role);
+        let flight = Flight::new(now, packet.id(), role, body.cargo.clone(), route);
+        self.flights.launch(now, &mut self.terrain, serial, flight);
+        packet
+    }
+}

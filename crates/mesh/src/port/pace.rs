@@ -1,0 +1,79 @@
+//! How much an endpoint may have under way in all, and whether the mesh keeps up with what it is offered.
+
+use std::time::Duration;
+
+use scree_base::Instant;
+
+use super::outbox::Outbox;
+use super::route::Fading;
+
+/// What may be under way before anything is known. Little, in case the only path is narrow.
+const WINDOW_BYTES_MIN: f32 = 128e3;
+/// On top of that, this many times what is acknowledged in about a round trip.
+const WINDOW_GAIN: f32 = 2.5;
+/// A rate that the mesh has carried is trusted again after a lull or a stall, so a burst need not start slowly.
+const PEAK_HALF_LIFE: Duration = Duration::from_secs(30);
+/// A backlog counts as demand up to here. Beyond it, all but the widest links would look alike.
+const BACKLOG_DEMAND_BYTES_MAX: f32 = 1e6;
+/// Capacity counts as short for this long after data had to wait for room.
+const TIGHT_TIME: Duration = Duration::from_secs(1);
+const BEHIND_TIME_MIN: Duration = Duration::from_millis(150);
+
+#[derive(Debug, Default)]
+pub struct Pace {
+    acked_bytes: Fading,
+    peak_bytes: Fading,
+    tight_until: Instant,
+    /// The end of the outbox at some moment, for as long as the data up to there is not all acknowledged.
+    mark: Option<(u64, Instant)>,
+    was_behind: bool,
+}
+
+impl Pace {
+    pub fn handle_acked(&mut self, now: Instant, rtt: Duration, bytes: u64) {
+        self.acked_bytes.add(now, rtt, bytes as f32);
+        let acked_bytes = self.acked_bytes.get(now, rtt);
+        if acked_bytes > self.peak_bytes.get(now, PEAK_HALF_LIFE) {
+            self.peak_bytes.set(now, acked_bytes);
+        }
+    }
+
+    pub fn handle_blocked(&mut self, now: Instant) {
+        self.tight_until = now + TIGHT_TIME;
+    }
+
+    /// Times how long the data that is in the outbox now takes to get through.
+    pub fn observe(&mut self, now: Instant, rtt: Duration, outbox: &Outbox) {
+        if let Some((_, at)) = self.mark.take_if(|(end, _)| *end <= outbox.through()) {
+            self.was_behind = is_late(now - at, rtt);
+        }
+        if outbox.is_empty() {
+            self.was_behind = false;
+        } else {
+            self.mark.get_or_insert((outbox.end(), now));
+        }
+    }
+
+    /// Data is waiting much longer than a round trip. A trickle of deliveries does not hide it.
+    pub fn is_behind(&self, now: Instant, rtt: Duration) -> bool {
+        self.was_behind || self.mark.is_some_and(|(_, at)| is_late(now - at, rtt))
+    }
+
+    pub fn is_tight(&self, now: Instant) -> bool {
+        now < self.tight_until
+    }
+
+    pub fn window_bytes(&self, now: Instant, rtt: Duration) -> usize {
+        let proven_bytes = (WINDOW_GAIN * self.acked_bytes.get(now, rtt)).max(self.peak_bytes.get(now, PEAK_HALF_LIFE));
+        (WINDOW_BYTES_MIN + proven_bytes) as usize
+    }
+
+    /// How much the stream would have under way if it could.
+    pub fn demand_bytes(&self, now: Instant, rtt: Duration, outbox: &Outbox) -> f32 {
+        self.acked_bytes.get(now, rtt).max((outbox.unacked_bytes() as f32).min(BACKLOG_DEMAND_BYTES_MAX))
+    }
+}
+
+fn is_late(waited: Duration, rtt: Duration) -> bool {
+    waited > BEHIND_TIME_MIN.max(4 * rtt)
+}

@@ -1,0 +1,45 @@
+//! How many lanes carry each packet. It follows the threat, so a calm mesh pays for one.
+
+use scree_base::Instant;
+
+use super::flight::Role;
+use super::route::FailureShare;
+
+/// With three lanes that each fail one time in twenty, a packet misses all of them about once in ten thousand.
+pub const COPIES_MAX: usize = 3;
+/// Copies are added until the chance of losing them all is below this.
+const LOSS_CHANCE_MAX: f32 = 1e-4;
+/// A lane fails about this much less often than a scout does. It lets scouts warn of an attack before it hurts.
+const SCOUT_WARNING: f32 = 0.05;
+/// The more lanes fail, the more they keep to relays that have carried lanes before.
+const NOVICE_GAIN: f32 = 5.0;
+const NOVICE_RTTS_MAX: f32 = 0.5;
+
+#[derive(Debug, Default)]
+pub struct Threat {
+    lanes: FailureShare,
+    scouts: FailureShare,
+}
+
+impl Threat {
+    pub fn note(&mut self, now: Instant, role: Role, lost: bool) {
+        match role {
+            Role::Lane => self.lanes.note(now, lost),
+            Role::Scout => self.scouts.note(now, lost),
+            Role::Flood | Role::Audit => {}
+        }
+    }
+
+    pub fn copies(&self, now: Instant) -> usize {
+        let failure = self.lane_failure(now);
+        (1..COPIES_MAX).find(|&copies| failure.powi(copies as i32) < LOSS_CHANCE_MAX).unwrap_or(COPIES_MAX)
+    }
+
+    pub fn novice_rtts(&self, now: Instant) -> f32 {
+        (NOVICE_GAIN * self.lane_failure(now)).min(NOVICE_RTTS_MAX)
+    }
+
+    fn lane_failure(&self, now: Instant) -> f32 {
+        self.lanes.get(now).max(SCOUT_WARNING * self.scouts.get(now))
+    }
+}
