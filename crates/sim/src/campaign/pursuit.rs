@@ -34,18 +34,19 @@ pub fn pursue(attack: Attack, seed: u64, seconds: f64) -> Pursuit {
     let workload = Recipe::new(seed, Layout::Layered, RELAYS, load).build();
     let mut simulation = Simulation::<Ports>::new(workload, Options::new(seed));
     simulation.run_until(SETTLE_S);
-    let busiest = &survey(&simulation).lanes[0];
-    let pair @ [dropper, next] = [busiest[busiest.len() / 2 - 1], busiest[busiest.len() / 2]];
-    simulation.apply(&Fault::Corrupt { relays: vec![dropper], corruption: attack.into() });
-    if let Attack::Collude { .. } = attack {
-        simulation
-            .apply(&Fault::Corrupt { relays: vec![next], corruption: Attack::Collude { one_in: u32::MAX }.into() });
-    }
+    let mut pair = ambush(&mut simulation, attack);
 
     let (mut lost_until_avoided, mut lost_until_excluded, mut lost) = (None, None, 0);
     while simulation.seconds() < SETTLE_S + seconds {
         simulation.run_until(simulation.seconds() + LOOK_INTERVAL_S);
+        let dropper = pair[0];
         lost = simulation.relay(dropper).expect("nothing kills it").packets_harmed();
+        if lost == 0 && survey(&simulation).lanes.first().is_some_and(|busiest| !busiest.contains(&dropper)) {
+            // The route has moved on by itself, and a dropper that carries nothing tests nothing.
+            simulation.apply(&Fault::Heal { relays: pair.into() });
+            pair = ambush(&mut simulation, attack);
+            continue;
+        }
         if lost_until_avoided.is_none() && is_avoided(&survey(&simulation), attack, pair) {
             lost_until_avoided = Some(lost);
         }
@@ -54,6 +55,18 @@ pub fn pursue(attack: Attack, seed: u64, seconds: f64) -> Pursuit {
         }
     }
     Pursuit { lost_until_avoided, lost_until_excluded, lost, figures: simulation.run(10.0) }
+}
+
+/// Corrupts a relay in the middle of the busiest route. Returns it and the next, which a colluder needs too.
+fn ambush(simulation: &mut Simulation<Ports>, attack: Attack) -> [NodeId; 2] {
+    let busiest = &survey(simulation).lanes[0];
+    let pair @ [dropper, next] = [busiest[busiest.len() / 2 - 1], busiest[busiest.len() / 2]];
+    simulation.apply(&Fault::Corrupt { relays: vec![dropper], corruption: attack.into() });
+    if let Attack::Collude { .. } = attack {
+        let corruption = Attack::Collude { one_in: u32::MAX }.into();
+        simulation.apply(&Fault::Corrupt { relays: vec![next], corruption });
+    }
+    pair
 }
 
 fn survey(simulation: &Simulation<Ports>) -> Survey {
