@@ -137,6 +137,19 @@ impl Tactic for Framer {
         }
         host.behave(now, Arrival::Packet { giver, packet });
     }
+
+    /// It also misstates what the giver has passed to it, so that the giver's record may seem to claim too much.
+    fn rewrite(&mut self, host: &mut Host, _: Instant, _: NodeId, mut frame: Frame) -> Option<Frame> {
+        if let Frame::Custody { custody, .. } = &mut frame
+            && host.rng.random_ratio(1, self.one_in)
+        {
+            let mut statement = custody.unverified().clone();
+            statement.link.count = [2, statement.link.count / 2 + 2, u64::MAX][host.rng.random_range(0..3)];
+            statement.link.digest = host.rng.random();
+            *custody = host.key.sign(statement);
+        }
+        Some(frame)
+    }
 }
 
 /// The relay proper sees the packet only when its time is up, so its report shows no wait.

@@ -15,8 +15,9 @@ use crate::host::Host;
 
 /// Lies ride on real packets, since a note about any other has no way back. This often at most.
 const LIE_INTERVAL: Duration = Duration::from_millis(10);
-/// A forged packet costs the forger its connection, and with it the chance to do more.
+/// A forged packet or signature costs the forger a connection, and with it the chance to do more.
 const FORGED_PACKET_ONE_IN: u32 = 8;
+const FORGED_CUSTODY_ONE_IN: u32 = 32;
 
 #[derive(Default)]
 pub struct Forge {
@@ -37,11 +38,18 @@ impl Tactic for Forge {
         host.behave(now, Arrival::Packet { giver, packet });
     }
 
-    /// Nobody signs a trail, so the forger makes up the way that a flood came.
     fn rewrite(&mut self, host: &mut Host, _: Instant, _: NodeId, mut frame: Frame) -> Option<Frame> {
-        if let Frame::Flood { trail, .. } = &mut frame {
-            let invented = host.charter.neighbours.choose(&mut host.rng).copied();
-            *trail = invented.into_iter().chain([host.name()]).collect();
+        match &mut frame {
+            // Nobody signs a trail, so the forger makes up the way that a flood came.
+            Frame::Flood { trail, .. } => {
+                let invented = host.charter.neighbours.choose(&mut host.rng).copied();
+                *trail = invented.into_iter().chain([host.name()]).collect();
+            }
+            // A giver that booked this would have a false record.
+            Frame::Custody { custody, .. } if host.rng.random_ratio(1, FORGED_CUSTODY_ONE_IN) => {
+                *custody = Signed::from_parts(custody.unverified().clone(), host.rng.random());
+            }
+            _ => {}
         }
         Some(frame)
     }
