@@ -220,4 +220,32 @@ mod tests {
         assert!(found.iter().all(|[a, _]| a.is_some()), "a rename is atomic");
         assert_eq!(outcomes(|disk| replace(disk).and_then(|()| disk.sync())), [[sectors(&[]), None]].into());
     }
+
+    #[test]
+    #[ignore = "a benchmark: run it with --release and --nocapture"]
+    fn what_the_notes_add_to_a_commit() {
+        const COMMITS: usize = 1500;
+        let (dir, batch) = (tempfile::tempdir().unwrap(), vec![7; 40 << 10]);
+        let real = |name| Folder::lock(&dir.path().join(name)).unwrap();
+        let wrapped = VolatileDisk::new(real("wrapped"), Undo::beside(&dir.path().join("wrapped"))).unwrap();
+        let files = [real("plain").create("log").unwrap(), wrapped.create("log").unwrap()];
+        for file in &files {
+            file.write_at(0, &vec![0; COMMITS * batch.len()]).and_then(|()| file.sync()).unwrap();
+        }
+        let mut spans = [Vec::new(), Vec::new()];
+        for offset in (0..COMMITS).map(|commit| (commit * batch.len()) as u64) {
+            for (file, spans) in files.iter().zip(&mut spans) {
+                let began = std::time::Instant::now();
+                file.write_at(offset, &batch).unwrap();
+                let written = began.elapsed();
+                file.sync().unwrap();
+                spans.push((began.elapsed(), written));
+            }
+        }
+        for (name, mut spans) in ["plain", "wrapped"].into_iter().zip(spans) {
+            spans.sort_unstable();
+            let [(p50, write), (p99, _)] = [50, 99].map(|percent| spans[COMMITS * percent / 100]);
+            println!("{name}: {p50:?} at p50, of which {write:?} to write; {p99:?} at p99");
+        }
+    }
 }
