@@ -50,7 +50,7 @@ pub fn show(program: &Path) -> Result<bool> {
     println!("Starting {} relays, a sender and a receiver, each in its own process.", scale.relays);
     println!("For {SECONDS} s, {} messages of 1 KiB a second cross the mesh while every link flaps.", scale.rate);
     println!(
-        "{} relays are corrupt, and every second {} more turn as others are healed.",
+        "{} relays are corrupt at any time. The adversary lets go of {} a second, and takes as many others.",
         scale.corrupt(),
         scale.swaps_per_s()
     );

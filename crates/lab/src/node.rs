@@ -1,5 +1,6 @@
 //! One node's process: the product's code, inside the lab's three wrappers.
 
+use std::ffi::CString;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -30,6 +31,7 @@ pub struct Args {
 
 pub fn run(args: &Args) -> Result<()> {
     args.tether.fasten()?;
+    rustix::thread::set_name(&CString::new(format!("scree {}", args.node))?)?;
     scree::process::prepare()?;
     let config = Config::load(&scree::config_path(&args.dir, args.node))?;
     let (identity, board) = (config.identity()?, Arc::new(Board::open(&args.board)?));
