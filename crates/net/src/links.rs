@@ -92,7 +92,10 @@ impl<W: Wire> Links<W> {
                 }
             }
             Output::Close(node) => {
-                self.peers.get(&node).and_then(|peer| peer.connection).map(|socket| self.close(socket));
+                tracing::debug!("gave up the connection to {node}");
+                if let Some(socket) = self.peers.get(&node).and_then(|peer| peer.connection) {
+                    self.close(socket);
+                }
                 self.inputs.retain(|input| !matches!(input, Input::Disconnected(lost) if *lost == node));
             }
         }
@@ -181,6 +184,7 @@ impl<W: Wire> Links<W> {
         for superseded in self.peer(now, node).adopt(socket) {
             self.close(superseded);
         }
+        tracing::debug!("connected to {node}");
         self.inputs.push_back(Input::Connected(node));
         let limit =
             if self.identity.charter.node.is_relay() { RELAY_CONNECTIONS_MAX } else { ENDPOINT_CONNECTIONS_MAX };
