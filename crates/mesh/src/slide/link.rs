@@ -17,6 +17,8 @@ const FULL_PAUSE: Duration = Duration::from_millis(25);
 const REDIAL_INTERVAL: Duration = Duration::from_millis(100);
 /// By then TCP is backing off, and a new connection will notice the link's return sooner.
 const SILENCE_BEFORE_CLOSE: Duration = Duration::from_millis(250);
+/// Each close doubles that, this often at most, or a link that has become slower would never be heard again.
+const SILENCE_DOUBLINGS_MAX: u32 = 4;
 /// A connection is not given up while its oldest packet could still be crossing at this rate.
 const SLOWEST_BYTES_PER_S: f64 = 250e3;
 /// A new connection needs two round trips before it carries anything.
@@ -27,6 +29,8 @@ pub struct Link {
     connected: bool,
     /// It has left a question or a dial unanswered for too long.
     down: bool,
+    /// Since it last answered in time.
+    closes: u32,
     dialing: Option<Dialing>,
     /// Offers, or one ping, oldest first.
     questions: VecDeque<Question>,
@@ -71,6 +75,7 @@ impl Link {
         Link {
             connected: false,
             down: false,
+            closes: 0,
             dialing: None,
             questions: VecDeque::new(),
             answered_at: None,
@@ -164,6 +169,9 @@ impl Link {
             self.idle_rtt += (sample - self.idle_rtt) / 2;
         }
         self.rtt.get_or_insert(Rtt::new(sample)).update(sample);
+        if !self.down {
+            self.closes = 0;
+        }
         (self.answered_at, self.down, self.level) = (Some(now), false, level);
         true
     }
@@ -196,16 +204,43 @@ impl Link {
             return Some(silent_since + self.patience());
         }
         let crossing = Duration::from_secs_f64(oldest.weight_bytes as f64 / SLOWEST_BYTES_PER_S);
-        Some(silent_since + SILENCE_BEFORE_CLOSE.max(4 * self.patience()) + crossing)
+        Some(silent_since + (SILENCE_BEFORE_CLOSE * (1 << self.closes)).max(4 * self.patience()) + crossing)
     }
 
     pub fn handle_timeout(&mut self, now: Instant) -> Option<Alarm> {
         self.poll_timeout().filter(|&due| due <= now)?;
-        Some(if std::mem::replace(&mut self.down, true) { Alarm::Close } else { Alarm::Down })
+        if !std::mem::replace(&mut self.down, true) {
+            return Some(Alarm::Down);
+        }
+        self.closes = (self.closes + 1).min(SILENCE_DOUBLINGS_MAX);
+        Some(Alarm::Close)
     }
 
     /// How long an answer may take before the link counts as down.
     fn patience(&self) -> Duration {
         self.rtt.map_or(2 * self.idle_rtt + JITTER, |rtt| rtt.smoothed + (4 * rtt.deviation).max(JITTER))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Pings once on a new connection. Returns whether the link waited for the answer.
+    fn ping(link: &mut Link, now: &mut Instant, round_trip: Duration) -> bool {
+        link.set_connected(true);
+        link.ask(*now, None, 0);
+        *now += round_trip;
+        let closed = std::iter::from_fn(|| link.handle_timeout(*now)).any(|alarm| matches!(alarm, Alarm::Close));
+        !closed && link.handle_answer(*now, None, Link::EMPTY)
+    }
+
+    #[test]
+    fn a_link_that_has_become_much_slower_is_heard_again() {
+        let (mut link, mut now) = (Link::new(), Instant::START);
+        assert!(ping(&mut link, &mut now, Duration::from_millis(1)));
+        let heard: Vec<bool> = (0..20).map(|_| ping(&mut link, &mut now, Duration::from_millis(600))).collect();
+        assert_eq!(heard[..2], [false; 2]);
+        assert_eq!(heard[2..], [true; 18]);
     }
 }
