@@ -16,7 +16,7 @@ pub const FRAME_BYTES_MAX: usize = 136 << 10;
 
 /// All that a relay holds for others. Beyond it packets are refused, and stay with their giver.
 pub const BUFFER_BYTES_MAX: usize = 8 << 20;
-/// The most that one link can fill: 100 ms of the stream, which covers a wide-area round trip.
+/// The most that one link can fill: 100 ms of the stream, enough for full rate over links with a round trip of 50 ms.
 pub const LINK_BUFFER_BYTES_MAX: usize = 4 << 20;
 /// A packet counts as at least this much, so that the bounds on bytes also bound the number of packets.
 pub const PACKET_WEIGHT_BYTES_MIN: usize = 8 << 10;

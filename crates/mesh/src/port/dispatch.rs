@@ -108,7 +108,8 @@ impl Port {
         let copies_max = self.copies(now).max(COPIES_MAX) - usize::from(with_scout);
         let copies = copies_max.min(self.copies(now) + usize::from(is_resend));
         let is_spare = |route: &&Arc<Route>| {
-            route.has_room(now, &self.terrain, length(&range)) && !(is_scarce && self.is_narrow(now, route))
+            route.has_room(now, &self.terrain, length(&range))
+                && (is_resend || !is_scarce || !self.is_narrow(now, route))
         };
         let others = self.lanes.routes[first + 1..].iter().filter(is_spare).take(copies - 1);
         let routes: Vec<_> = [&self.lanes.routes[first]].into_iter().chain(others).cloned().collect();
@@ -116,9 +117,8 @@ impl Port {
 
         let body = self.take_body(range);
         routes.into_iter().for_each(|route| self.launch(now, &body, Role::Lane, route));
-        if !is_scarce {
-            self.flights.hedge(&body.cargo, now + expected + expected / 4 + 2 * JITTER);
-        }
+        let margin = if is_scarce { expected } else { expected / 4 };
+        self.flights.hedge(&body.cargo, now + expected + margin + 2 * JITTER);
         self.rhythm.packets_since_scout += 1;
         if with_scout
             && let Some(route) = self.plan_scout(now)

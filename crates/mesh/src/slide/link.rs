@@ -162,7 +162,7 @@ impl Link {
         let Some(question) = self.questions.pop_front_if(|question| question.packet == packet) else { return false };
         let sample = now - question.asked_at;
         // An answer that sat out an outage measures the outage.
-        let sample = if self.down { sample.min(2 * self.patience()) } else { sample };
+        let sample = if self.down && self.rtt.is_some() { sample.min(2 * self.patience()) } else { sample };
         if self.rtt.is_none() || sample < self.idle_rtt {
             self.idle_rtt = sample;
         } else if question.alone {

@@ -18,7 +18,8 @@ pub struct Window {
     in_flight_bytes: usize,
     limit_bytes: Option<f32>,
     cut_at: Instant,
-    queue_since: Option<Instant>,
+    /// When the present run of long waits began, and the latest of them.
+    queue: Option<(Instant, Instant)>,
 }
 
 pub enum Finding {
@@ -53,17 +54,18 @@ impl Window {
     pub fn handle_queue(&mut self, now: Instant, queued: Duration, bytes: usize, rtt: Duration) -> Option<Finding> {
         let target = queue_target(rtt);
         if queued < target {
-            self.queue_since = None;
+            self.queue = None;
             if self.is_saturated(now) {
                 let calm_rtts = (now - self.cut_at).div_duration_f32(rtt + target);
-                let gain = if queued < target / 2 { (0.03 * calm_rtts).clamp(0.05, 1.0) } else { 0.02 };
+                let gain = if queued < target / 2 { (0.06 * calm_rtts).clamp(0.05, 1.0) } else { 0.02 };
                 self.limit_bytes = self.limit_bytes.map(|limit| limit + gain * bytes as f32);
             }
             return Some(Finding::Carries { bytes: self.in_flight_bytes as f32 })
                 .filter(|_| now - self.cut_at > 4 * rtt);
         }
-        let standing = now - *self.queue_since.get_or_insert(now) >= 2 * target;
-        if !standing || now - self.cut_at < rtt + target {
+        let since = self.queue.filter(|&(_, latest)| now - latest < queued + rtt).map_or(now, |(since, _)| since);
+        self.queue = Some((since, now));
+        if now - since < 2 * target || now - self.cut_at < rtt + target {
             return None;
         }
         let factor = (rtt + target / 2).div_duration_f32(rtt + queued).clamp(0.3, 0.9);
