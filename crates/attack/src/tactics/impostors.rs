@@ -22,13 +22,19 @@ const FORGED_CUSTODY_ONE_IN: u32 = 32;
 #[derive(Default)]
 pub struct Forge {
     next_lie: Instant,
+    overheard: Overheard,
 }
 
 impl Tactic for Forge {
+    fn admits(&mut self, _: &mut Host, _: Instant, _: NodeId, frame: &Frame) -> bool {
+        self.overheard.listen(frame);
+        true
+    }
+
     fn handle_packet(&mut self, host: &mut Host, now: Instant, giver: NodeId, packet: VerifiedPacket) {
         if self.next_lie <= now {
             self.next_lie = now + LIE_INTERVAL;
-            for note in forged_notes(host, &packet) {
+            for note in forged_notes(host, &self.overheard, &packet) {
                 host.inject(giver, &Frame::Note { packet: packet.id(), note });
             }
             if host.rng.random_ratio(1, FORGED_PACKET_ONE_IN) {
@@ -56,11 +62,11 @@ impl Tactic for Forge {
 }
 
 /// A receipt, and a report, a custody statement and a damning record in the name of some relay on the map.
-fn forged_notes(host: &mut Host, packet: &VerifiedPacket) -> [Note; 4] {
+fn forged_notes(host: &mut Host, overheard: &Overheard, packet: &VerifiedPacket) -> [Note; 4] {
     let victim = on_map(packet).choose(&mut host.rng).unwrap_or(host.charter.neighbours[0]);
-    let life = Life::draw(&mut host.rng);
+    let (life, serial) = overheard.occasion(host, victim);
     let confession = Report { outcome: Outcome::Discarded(Discard::Expired), news: links_down(packet, victim) };
-    let custody = Signed::from_parts(false_custody(host, victim, life, 1, packet), host.rng.random());
+    let custody = Signed::from_parts(false_custody(host, victim, life, serial, packet), host.rng.random());
     let handed_over = Report { outcome: Outcome::Passed { custody, queued: Micros(0) }, news: Vec::new() };
     [
         Note::Ack(host.random_bytes(120)),
@@ -92,16 +98,14 @@ fn forge_packet(host: &mut Host, model: &VerifiedPacket) {
 #[derive(Default)]
 pub struct Ghost {
     next_lie: Instant,
-    /// The newest true statement overheard from each victim. A lie about that very life is the hardest to dismiss.
-    overheard: BTreeMap<NodeId, (Life, u64)>,
+    overheard: Overheard,
 }
 
 impl Ghost {
     fn haunt(&mut self, host: &mut Host, giver: NodeId, packet: &VerifiedPacket) {
         let carrying = on_map(packet).filter(|&relay| host.gang.is_healed(relay)).choose(&mut host.rng);
         let Some(victim) = carrying.or_else(|| host.gang.healed().choose(&mut host.rng)) else { return };
-        let overheard = self.overheard.get(&victim).copied().filter(|_| host.rng.random());
-        let (life, serial) = overheard.unwrap_or_else(|| (Life::draw(&mut host.rng), 1));
+        let (life, serial) = self.overheard.occasion(host, victim);
         let key = host.gang.key(victim);
         let custody = key.sign(false_custody(host, victim, life, serial, packet));
         let handed_over = Report { outcome: Outcome::Passed { custody, queued: Micros(0) }, news: Vec::new() };
@@ -113,24 +117,11 @@ impl Ghost {
         ];
         notes.into_iter().for_each(|note| host.inject(giver, &Frame::Note { packet: packet.id(), note }));
     }
-
-    fn overhear(&mut self, host: &Host, custody: &Custody) {
-        if host.gang.is_healed(custody.taker) {
-            self.overheard.insert(custody.taker, (custody.life, custody.serial));
-        }
-    }
 }
 
 impl Tactic for Ghost {
-    fn admits(&mut self, host: &mut Host, _: Instant, _: NodeId, frame: &Frame) -> bool {
-        if let Frame::Custody { custody, .. }
-        | Frame::Note {
-            note: Note::Report(SealedReport { report: Report { outcome: Outcome::Passed { custody, .. }, .. }, .. }),
-            ..
-        } = frame
-        {
-            self.overhear(host, custody.unverified());
-        }
+    fn admits(&mut self, _: &mut Host, _: Instant, _: NodeId, frame: &Frame) -> bool {
+        self.overheard.listen(frame);
         true
     }
 
@@ -152,6 +143,30 @@ impl Tactic for Ghost {
             *signed = host.gang.key(record.relay).sign(record);
         }
         Some(frame)
+    }
+}
+
+/// The life and number of the newest true statement of each relay that has been overheard.
+#[derive(Default)]
+struct Overheard(BTreeMap<NodeId, (Life, u64)>);
+
+impl Overheard {
+    fn listen(&mut self, frame: &Frame) {
+        let custody = match frame {
+            Frame::Custody { custody, .. } => custody,
+            Frame::Note { note: Note::Report(sealed), .. } => match &sealed.report.outcome {
+                Outcome::Passed { custody, .. } => custody,
+                _ => return,
+            },
+            _ => return,
+        };
+        let Custody { taker, life, serial, .. } = *custody.unverified();
+        self.0.insert(taker, (life, serial));
+    }
+
+    /// What to lie about. A real occasion contradicts what the victim really said; an invented one it cannot answer.
+    fn occasion(&self, host: &mut Host, victim: NodeId) -> (Life, u64) {
+        self.0.get(&victim).copied().filter(|_| host.rng.random()).unwrap_or_else(|| (Life::draw(&mut host.rng), 1))
     }
 }
 
