@@ -54,6 +54,9 @@ pub enum Commit {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Term {
     pub ballot: Option<Ballot>,
+    /// The last ballot under which the logs were found to agree. The receiver syncs it first, so a sender that has
+    /// a higher one knows that the receiver's disk has gone back.
+    pub agreed: Option<Ballot>,
     pub fenced: bool,
 }
 

@@ -46,6 +46,8 @@ pub struct Standing {
 pub enum Verdict {
     /// The sender is behind, and asks for the receiver's checkpoint.
     Behind,
+    /// The receiver's disk is a backup. It is to drop its doubtful tail, and start over.
+    Rewind,
     /// The logs agree. No reader can have seen past `head` before this session.
     Open {
         head: u64,
@@ -70,6 +72,11 @@ pub struct Grant {
     pub receipt: Option<Signed<Receipt>>,
     /// The highest position that the receiver found at its start. It is past the receipt if damage lies between.
     pub reach: u64,
+    /// Its log goes past its checkpoint, and no sender has agreed with that tail since the start. A backup can hold
+    /// a write that the original lost in a power cut, and that the stream then went on without.
+    pub has_doubtful_tail: bool,
+    /// The last sender that it is known to have agreed with.
+    pub agreed: Option<Ballot>,
     /// Every named reader has confirmed this position.
     pub confirmed: u64,
     pub stop: Option<Stop>,
@@ -125,6 +132,8 @@ pub struct Refill {
     pub want: u64,
     pub first: u64,
     pub last: u64,
+    /// The giver's. An item can overtake the status, and what was pruned must not be taken for lost.
+    pub floor: u64,
 }
 
 impl Item {

@@ -238,7 +238,7 @@ fn has_intact_log(disk: &SimDisk, pruned: u64, synced: u64) -> bool {
     let log = Log::open(Arc::new(disk.snapshot()), 0, [0; 32]).expect("a snapshot has no faults");
     let mut cursor = Cursor::new(&log, pruned + 1);
     while let Ok(Some(_)) = cursor.read() {}
-    cursor.position() > synced
+    cursor.position() > synced.max(log.reach())
 }
 
 fn has_intact_registers(disk: &SimDisk) -> bool {

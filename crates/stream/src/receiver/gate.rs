@@ -4,7 +4,7 @@ use rand::Rng;
 use rand_chacha::ChaCha20Rng;
 
 use crate::job::Term;
-use crate::wire::{Claim, Grant, ReceiverStatus, Session};
+use crate::wire::{Ballot, Claim, Grant, ReceiverStatus, Session};
 
 pub struct Gate {
     term: Term,
@@ -44,6 +44,15 @@ impl Gate {
             challenge: self.challenge,
             grant,
         })
+    }
+
+    /// The holder of the promise has found that the logs agree. That goes to disk ahead of its first batch.
+    pub fn note_agreed(&mut self) {
+        self.term.agreed = self.term.ballot;
+    }
+
+    pub fn agreed(&self) -> Option<Ballot> {
+        self.synced.agreed
     }
 
     pub fn unsynced_term(&self) -> Option<Term> {

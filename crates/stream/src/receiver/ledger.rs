@@ -13,6 +13,8 @@ pub struct Ledger {
     /// `None` on an empty disk.
     synced: Option<Checkpoint>,
     receipt: Option<Signed<Receipt>>,
+    /// The checkpoint found at the start, for as long as the tail after it is in doubt.
+    base: Option<Checkpoint>,
     /// Goes to disk ahead of `queue`.
     adoption: Option<Checkpoint>,
     /// Bounded by what the sender lets be in flight.
@@ -23,10 +25,11 @@ pub struct Ledger {
 impl Ledger {
     /// Goes as far into `batches` as they are without a gap. The sender sends the rest again.
     pub fn new(mut synced: Option<Checkpoint>, batches: &[Batch], reach: u64, key: &SecretKey) -> Ledger {
+        let base = synced.clone().filter(|base| base.mark.position < reach);
         if let Some(synced) = &mut synced {
             chain(batches, synced.mark).for_each(|batch| synced.advance(batch));
         }
-        let mut ledger = Ledger { synced, receipt: None, adoption: None, queue: VecDeque::new(), reach };
+        let mut ledger = Ledger { synced, receipt: None, base, adoption: None, queue: VecDeque::new(), reach };
         ledger.sign(key);
         ledger
     }
@@ -50,13 +53,25 @@ impl Ledger {
         Ok(())
     }
 
+    pub fn trust_tail(&mut self) {
+        self.base = None;
+    }
+
+    pub fn queue_rewind(&mut self) {
+        self.adoption = self.adoption.take().or(self.base.clone());
+    }
+
     pub fn unsynced(&self) -> Option<Commit> {
-        let adopt = self.adoption.clone().map(|checkpoint| Commit::Adopt { checkpoint, cut_after: None });
+        let cut_after = self.base.as_ref().map(|base| base.mark.position);
+        let adopt = self.adoption.clone().map(|checkpoint| Commit::Adopt { checkpoint, cut_after });
         adopt.or_else(|| (!self.queue.is_empty()).then(|| Commit::Append(commit_group(self.queue.iter()))))
     }
 
     pub fn note_adopted(&mut self, checkpoint: Checkpoint, key: &SecretKey) {
         (self.synced, self.adoption) = (Some(checkpoint), None);
+        if self.base.take().is_some() {
+            self.reach = 0;
+        }
         self.sign(key);
     }
 
@@ -72,6 +87,15 @@ impl Ledger {
 
     pub fn synced(&self) -> Option<&Checkpoint> {
         self.synced.as_ref()
+    }
+
+    /// What may be kept as a checkpoint.
+    pub fn trusted(&self) -> Option<&Checkpoint> {
+        self.base.as_ref().or(self.synced.as_ref())
+    }
+
+    pub fn has_doubtful_tail(&self) -> bool {
+        self.base.is_some()
     }
 
     pub fn position(&self) -> u64 {

@@ -138,7 +138,13 @@ impl Receiver {
                 synced.send(&self.identity.key, standing.session, &mut self.outbox);
             }
             (Verdict::Behind, _) => {}
+            (Verdict::Rewind, _) => {
+                self.ledger.queue_rewind();
+                self.end_session();
+            }
             (Verdict::Open { head }, _) => {
+                self.gate.note_agreed();
+                self.ledger.trust_tail();
                 self.target = Some(self.target.map_or(head, |target| target.min(head)));
                 self.keeper.open_exchange();
                 self.keeper.handle_shelf(standing.shelf);
@@ -149,6 +155,9 @@ impl Receiver {
 
     fn take_item(&mut self, item: Item) -> Result<(), Broken> {
         let Some(link) = self.link.as_mut().filter(|link| link.claim.challenge == item.session) else { return Ok(()) };
+        // Only an open session has items, and they can overtake the status that says so.
+        self.gate.note_agreed();
+        self.ledger.trust_tail();
         match item.kind {
             Kind::Batch => self.ledger.queue(Batch::parse(item.body).map_err(|_| Broken)?)?,
             Kind::Piece(piece) => {
@@ -199,6 +208,8 @@ impl Receiver {
             turn,
             receipt: self.ledger.receipt().cloned(),
             reach: self.ledger.reach(),
+            has_doubtful_tail: self.ledger.has_doubtful_tail(),
+            agreed: self.gate.agreed(),
             confirmed: self.keeper.confirmed,
             stop: self.own_stop(),
             shelf: self.keeper.shelf(),
@@ -244,7 +255,7 @@ impl Endpoint for Receiver {
                 Some(self.commits.begin(commit))
             }
             Lane::Commit => None,
-            Lane::Background => self.keeper.poll_job(now, self.ledger.synced()),
+            Lane::Background => self.keeper.poll_job(now, self.ledger.trusted()),
         }
     }
 

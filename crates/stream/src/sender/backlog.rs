@@ -102,8 +102,4 @@ impl Backlog {
     pub fn bytes(&self) -> usize {
         self.bytes
     }
-
-    pub fn is_empty(&self) -> bool {
-        self.batches.is_empty()
-    }
 }

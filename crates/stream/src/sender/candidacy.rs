@@ -56,13 +56,26 @@ impl Candidacy {
         (self.is_out_of_step, self.is_stalled) = (false, false);
     }
 
+    pub fn agreed(&self) -> Option<Ballot> {
+        self.term.agreed
+    }
+
+    /// Says whether the receiver has agreed with this life. That goes to disk ahead of the first new batch.
+    pub fn note_agreed(&mut self, far_agreed: Option<Ballot>) -> bool {
+        if far_agreed == self.own_ballot() {
+            self.term.agreed = far_agreed;
+        }
+        self.term.agreed == self.own_ballot()
+    }
+
     /// A stalled sender asks for a new session, and stays in the old one until it has that.
     pub fn set_stalled(&mut self, is_stalled: bool) {
         self.is_stalled = is_stalled;
     }
 
     pub fn claim(&self) -> Option<Claim> {
-        let is_wanted = (self.is_out_of_step || self.is_stalled) && !self.term.fenced && self.term == self.synced;
+        let is_wanted =
+            (self.is_out_of_step || self.is_stalled) && !self.term.fenced && self.term.ballot == self.synced.ballot;
         Some(Claim { ballot: self.own_ballot()?, challenge: self.challenge?, turn: self.turn }).filter(|_| is_wanted)
     }
 

@@ -5,7 +5,7 @@ use scree_base::{BadSignature, Verified};
 use super::Sender;
 use super::backlog::Backlog;
 use super::intake::Intake;
-use super::reconcile::{Plan, reconcile};
+use super::reconcile::{Far, Plan, reconcile};
 use crate::checkpoint::{Assembly, Broken, Checkpoint};
 use crate::receipt::self_contained;
 use crate::wire::{Grant, Kind, Piece, Session, Shelf, Standing, Verdict};
@@ -15,13 +15,15 @@ pub struct Link {
     pub session: Session,
     /// The highest of this session. `None` while the receiver's disk is empty.
     receipt: Option<Verified<Receipt>>,
-    far_reach: u64,
+    /// As it was when the session began.
+    far: Far,
     phase: Phase,
 }
 
 enum Phase {
     /// Until an adoption has reached the disk.
     Undecided,
+    Rewinding,
     Fetching {
         assembly: Assembly,
         cut_after: Option<u64>,
@@ -45,6 +47,7 @@ impl Link {
     pub fn standing(&self, stop: Option<Stop>, shelf: Shelf) -> Option<Standing> {
         let verdict = match self.phase {
             Phase::Undecided => return None,
+            Phase::Rewinding => Verdict::Rewind,
             Phase::Fetching { .. } => Verdict::Behind,
             Phase::Open { head } => stop.map_or(Verdict::Open { head }, Verdict::Stopped),
             Phase::Stopped(stop) => Verdict::Stopped(stop),
@@ -57,7 +60,7 @@ impl Link {
         match self.phase {
             Phase::Fetching { .. } => true,
             Phase::Open { .. } => self.position() < Some(backlog.synced_position()),
-            Phase::Undecided | Phase::Stopped(_) => false,
+            Phase::Undecided | Phase::Rewinding | Phase::Stopped(_) => false,
         }
     }
 
@@ -74,7 +77,13 @@ impl Sender {
         self.outbox.clear();
         self.backlog.rewind();
         self.keeper.set_session(Some(grant.session));
-        self.link = Some(Link { session: grant.session, receipt, far_reach: grant.reach, phase: Phase::Undecided });
+        let far = Far {
+            receipt: receipt.as_deref().copied(),
+            reach: grant.reach,
+            has_doubtful_tail: grant.has_doubtful_tail,
+            has_gone_back: grant.agreed < self.candidacy.agreed(),
+        };
+        self.link = Some(Link { session: grant.session, receipt, far, phase: Phase::Undecided });
         self.decide();
         self.handle_grant(grant);
     }
@@ -94,6 +103,9 @@ impl Sender {
             self.link.as_mut().expect("it was there above").receipt = receipt;
             self.note_progress();
             self.apply_receipt();
+        }
+        if self.candidacy.note_agreed(grant.agreed) && self.intake.is_none() {
+            self.begin_intake();
         }
     }
 
@@ -137,13 +149,14 @@ impl Sender {
     fn decide(&mut self) {
         let is_undecided = |link: &&mut Link| matches!(link.phase, Phase::Undecided) && self.adoption.is_none();
         let Some(link) = self.link.as_mut().filter(is_undecided) else { return };
-        let plan = reconcile(self.backlog.history(), link.receipt.as_deref().copied(), link.far_reach);
+        let plan = reconcile(self.backlog.history(), link.far);
         link.phase = match plan {
             // This process has given answers, and must not take them back.
             Ok(Plan::Adopt { .. }) if self.intake.is_some() => {
                 Phase::Stopped(Stop::Forked { position: link.position().unwrap_or(0) })
             }
             Ok(Plan::Adopt { cut_after }) => Phase::Fetching { assembly: Assembly::default(), cut_after },
+            Ok(Plan::Rewind) => Phase::Rewinding,
             Ok(Plan::Resume | Plan::Offer) => Phase::Open { head: self.backlog.synced_position() },
             Err(stop) => Phase::Stopped(stop),
         };
@@ -165,11 +178,17 @@ impl Sender {
         let Some(saved) = self.backlog.save(receipt) else {
             return *phase = Phase::Stopped(Stop::Forked { position: receipt.mark.position });
         };
-        let proof = self_contained(&self.identity.certificate, receipt);
-        match &mut self.intake {
-            Some(intake) => intake.note_saved(&saved, proof),
-            None if self.backlog.is_empty() => self.intake = Some(Intake::new(&self.settings, receipt.mark, proof)),
-            None => {}
+        if let Some(intake) = &mut self.intake {
+            intake.note_saved(&saved, self_contained(&self.identity.certificate, receipt));
+        }
+    }
+
+    fn begin_intake(&mut self) {
+        if let Some(Link { receipt: Some(receipt), phase: Phase::Open { .. }, .. }) = &self.link
+            && receipt.mark.position == self.backlog.synced_position()
+        {
+            let proof = self_contained(&self.identity.certificate, receipt);
+            self.intake = Some(Intake::new(&self.settings, receipt.mark, proof));
         }
     }
 }

@@ -16,8 +16,21 @@ pub struct History<'a> {
     pub reach: u64,
 }
 
+/// The receiver's log, as its grant describes it.
+#[derive(Clone, Copy, Default)]
+pub struct Far {
+    pub receipt: Option<Receipt>,
+    /// The highest position that it knows itself to have had.
+    pub reach: u64,
+    pub has_doubtful_tail: bool,
+    /// It has forgotten an agreement that the sender remembers.
+    pub has_gone_back: bool,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Plan {
+    /// Have the receiver drop its doubtful tail, and compare again.
+    Rewind,
     /// The receiver stands within the unsaved batches. Send it the rest.
     Resume,
     /// The receiver has lost saved data. Send it the checkpoint, then the unsaved batches.
@@ -26,26 +39,18 @@ pub enum Plan {
     Adopt { cut_after: Option<u64> },
 }
 
-/// `far` is the receiver's receipt, and `far_reach` the highest position that it knows itself to have had.
-pub fn reconcile(own: History, far: Option<Receipt>, far_reach: u64) -> Result<Plan, Stop> {
-    let (start, plan) = match (own.saved, far) {
+pub fn reconcile(own: History, far: Far) -> Result<Plan, Stop> {
+    let (start, plan) = match (own.saved, far.receipt) {
         (None, None) => return Err(Stop::BothEmpty),
-        (None, Some(far)) => (far.mark, Plan::Adopt { cut_after: None }),
+        (None, Some(receipt)) => (receipt.mark, Plan::Adopt { cut_after: None }),
         (Some(saved), None) => (saved.mark, Plan::Offer),
-        (Some(saved), Some(far)) if saved.stream != far.stream => return Err(Stop::OtherStream),
-        (Some(saved), Some(far)) if far.mark.position < saved.mark.position => (saved.mark, Plan::Offer),
-        (Some(saved), Some(far)) => (far.mark, own.plan_to_reach(saved.mark, far.mark)?),
+        (Some(saved), Some(receipt)) if saved.stream != receipt.stream => return Err(Stop::OtherStream),
+        _ if far.has_doubtful_tail && far.has_gone_back => return Ok(Plan::Rewind),
+        (Some(saved), Some(receipt)) if receipt.mark.position < saved.mark.position => (saved.mark, Plan::Offer),
+        (Some(saved), Some(receipt)) => (receipt.mark, own.plan_to_reach(saved.mark, receipt.mark)?),
     };
-    let end = own.chain(start).last().unwrap_or(start).position;
-    if far_reach > end {
-        return Err(Stop::Lost { first: end + 1, last: far_reach });
-    }
-    let held: Spans = own.batches.iter().map(Batch::span).collect();
-    let damage = held.gaps_in(Span::new(start.position + 1, own.reach));
-    match (damage.iter().next(), damage.iter().next_back()) {
-        (Some(first), Some(last)) => Err(Stop::Damaged { first: first.first, last: last.last }),
-        _ => Ok(plan),
-    }
+    own.check_whole(start, far.reach)?;
+    Ok(plan)
 }
 
 impl History<'_> {
@@ -59,6 +64,20 @@ impl History<'_> {
         // Unless they lead to the receiver's mark, the unsaved batches may be ones that a later life has replaced.
         let is_same_history = self.batches.iter().any(|batch| batch.before == far || batch.end == far);
         Ok(Plan::Adopt { cut_after: (!is_same_history).then_some(saved.position) })
+    }
+
+    /// Fails if carrying on from `start` would drop something that either end has synced.
+    fn check_whole(&self, start: Mark, far_reach: u64) -> Result<(), Stop> {
+        let end = self.chain(start).last().unwrap_or(start).position;
+        if far_reach > end {
+            return Err(Stop::Lost { first: end + 1, last: far_reach });
+        }
+        let held: Spans = self.batches.iter().map(Batch::span).collect();
+        let damage = held.gaps_in(Span::new(start.position + 1, self.reach));
+        match (damage.iter().next(), damage.iter().next_back()) {
+            (Some(first), Some(last)) => Err(Stop::Damaged { first: first.first, last: last.last }),
+            _ => Ok(()),
+        }
     }
 
     fn chain(&self, start: Mark) -> impl Iterator<Item = Mark> {

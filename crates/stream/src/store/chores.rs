@@ -112,17 +112,17 @@ impl Chores {
     }
 
     fn fetch(&mut self, want: u64, span: Span) -> io::Result<Vec<(Refill, Bytes)>> {
-        let (mut found, mut bytes) = (Vec::new(), 0);
+        let (mut found, mut bytes, floor) = (Vec::new(), 0, self.floor());
         self.fetcher.seek(span.first);
         while bytes < FETCH_BYTES_MAX && span.contains(self.fetcher.position()) {
             let first = self.fetcher.position();
             let Some(record) = self.fetcher.read()? else {
                 let last = self.log.held().at_or_after(first).map_or(span.last, |held| span.last.min(held.first - 1));
-                found.extend((first <= last).then_some((Refill { want, first, last }, Bytes::new())));
+                found.extend((first <= last).then_some((Refill { want, first, last, floor }, Bytes::new())));
                 break;
             };
             bytes += record.body.len();
-            found.push((Refill { want, first, last: record.span.last }, record.body));
+            found.push((Refill { want, first, last: record.span.last, floor }, record.body));
         }
         Ok(found)
     }

@@ -1,0 +1,156 @@
+//! The log's promises, on a disk that breaks them wherever it may.
+
+use std::io;
+use std::sync::Arc;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use scree_log::{Appender, Cursor, Disk, Folder, Log, Record, Register, SimDisk, Span, Spans};
+
+const SEGMENT_BYTES: u64 = 400;
+
+/// Record `n` covers positions `2n - 1` and `2n`.
+fn record(n: u64) -> Record {
+    Record { span: Span::new(2 * n - 1, 2 * n), body: vec![n as u8; 20 + n as usize % 50].into() }
+}
+
+fn records(range: std::ops::RangeInclusive<u64>) -> Vec<Record> {
+    range.map(record).collect()
+}
+
+fn open(disk: &SimDisk, life: u8) -> Log {
+    Log::open(Arc::new(disk.clone()), SEGMENT_BYTES, [life; 32]).unwrap()
+}
+
+fn read_from(log: &Log, position: u64) -> Vec<Record> {
+    let mut cursor = Cursor::new(log, position);
+    std::iter::from_fn(|| cursor.read().unwrap()).collect()
+}
+
+/// Appends groups of three until the disk fails, and counts the records that were acknowledged.
+fn write(log: &Log, groups: u64) -> u64 {
+    let mut appender = Appender::urgent(log);
+    let append = |group: &u64| log.tend().is_ok() && appender.append(&records(3 * group + 1..=3 * group + 3)).is_ok();
+    3 * (0..groups).take_while(append).count() as u64
+}
+
+#[test]
+fn a_power_cut_at_any_step_leaves_a_prefix_with_all_that_was_acknowledged() {
+    for (changes, seed) in (0..70).flat_map(|changes| (0..40).map(move |seed| (changes, seed))) {
+        let (disk, mut rng) = (SimDisk::default(), ChaCha8Rng::seed_from_u64(seed));
+        let log = open(&disk, 0);
+        disk.crash_after(Some(changes));
+        let acknowledged = write(&log, 8);
+        disk.cut_power(&mut rng);
+        disk.crash_after(Some(rng.random_range(0..12)));
+        let _ = Log::open(Arc::new(disk.clone()), SEGMENT_BYTES, [1; 32]);
+        disk.cut_power(&mut rng);
+        disk.crash_after(None);
+
+        let log = open(&disk, 2);
+        let found = read_from(&log, 1);
+        assert!(found.len() as u64 >= acknowledged);
+        assert_eq!(found, records(1..=found.len() as u64));
+        assert_eq!(log.reach(), 2 * found.len() as u64, "a torn tail must not look like damage");
+    }
+}
+
+#[test]
+fn any_flipped_bit_is_harmless_or_shows_as_a_hole_and_never_shortens_the_log() {
+    let original = SimDisk::default();
+    let count = write(&open(&original, 0), 3);
+    for name in original.list().unwrap() {
+        for bit in 0..original.open(&name).unwrap().size().unwrap() * 8 {
+            let disk = original.snapshot();
+            disk.flip_bit(&name, bit);
+            drop(open(&disk, 1));
+            let log = open(&disk, 2);
+            assert_eq!(log.reach(), 2 * count);
+            let found: Vec<_> = (1..=count).filter_map(|n| Cursor::new(&log, 2 * n - 1).read().unwrap()).collect();
+            let held = records(1..=count).into_iter().filter(|record| log.held().around(record.span.last).is_some());
+            assert_eq!(found, held.collect::<Vec<_>>());
+            assert!(found.len() as u64 >= count - 1);
+        }
+    }
+}
+
+#[test]
+fn a_mended_hole_stays_mended_across_a_restart() {
+    let disk = SimDisk::default();
+    write(&open(&disk, 0), 4);
+    let log = open(&disk, 1);
+    disk.flip_bit(&disk.list().unwrap()[0], 8 * 100);
+    assert_eq!(read_from(&log, 1), [record(1)]);
+    assert_eq!(log.held().gaps_in(Span::new(1, 24)), Spans::from_iter([record(2).span]));
+
+    Appender::background(&log).append(&[record(2)]).unwrap();
+    assert_eq!(read_from(&log, 1), records(1..=12));
+    assert_eq!(read_from(&open(&disk, 2), 1), records(1..=12));
+}
+
+#[test]
+fn what_a_start_finds_after_a_failed_sync_is_really_on_disk() {
+    for seed in 0..20 {
+        let disk = SimDisk::default();
+        let mut appender = Appender::urgent(&open(&disk, 0));
+        appender.append(&[record(1)]).unwrap();
+        disk.fail_syncs(1);
+        appender.append(&[record(2)]).unwrap_err();
+        assert_eq!(read_from(&open(&disk, 1), 1), records(1..=2));
+        disk.cut_power(&mut ChaCha8Rng::seed_from_u64(seed));
+        assert_eq!(read_from(&open(&disk, 2), 1), records(1..=2));
+    }
+}
+
+#[test]
+fn a_cut_and_a_prune_last() {
+    let disk = SimDisk::default();
+    write(&open(&disk, 0), 8);
+    let log = open(&disk, 1);
+    let first = log.oldest().unwrap().unwrap().last + 1;
+    log.drop_oldest().unwrap();
+    log.cut_after(28).unwrap();
+    disk.cut_power(&mut ChaCha8Rng::seed_from_u64(0));
+    let log = open(&disk, 2);
+    assert_eq!(log.held(), Spans::from_iter([Span::new(first, 28)]));
+    assert_eq!(read_from(&log, first), records(first.div_ceil(2)..=14));
+}
+
+#[test]
+fn readers_follow_a_writer_on_a_real_disk() -> io::Result<()> {
+    let scratch = tempfile::tempdir()?;
+    let log = Log::open(Arc::new(Folder::lock(scratch.path())?), SEGMENT_BYTES, [0; 32])?;
+    let follow = || {
+        let mut cursor = Cursor::new(&log, 1);
+        let found = std::iter::repeat_with(|| cursor.read().unwrap()).inspect(|_| std::thread::yield_now()).flatten();
+        assert_eq!(found.take(150).collect::<Vec<_>>(), records(1..=150));
+    };
+    std::thread::scope(|scope| {
+        let _readers = [scope.spawn(follow), scope.spawn(follow)];
+        assert_eq!(write(&log, 50), 150);
+    });
+    Ok(())
+}
+
+#[test]
+fn a_register_keeps_the_old_value_or_the_new_through_two_crashes() {
+    for seed in 0..3000 {
+        let (disk, mut rng) = (SimDisk::default(), ChaCha8Rng::seed_from_u64(seed));
+        let reopen = || Register::open(Arc::new(disk.clone()), "value");
+        let (old, new) = (rng.random::<bool>().then_some(vec![1; 100]), vec![2; 150]);
+        let mut register = reopen().unwrap().0;
+        old.iter().for_each(|old| register.store(old).unwrap());
+        disk.fail_syncs(rng.random_range(0..2));
+        disk.crash_after(Some(rng.random_range(0..10)));
+        let is_stored = register.store(&new).is_ok();
+        disk.crash_after(Some(rng.random_range(0..8)));
+        let seen = reopen().ok().map(|(_, value)| value);
+        disk.cut_power(&mut rng);
+        disk.crash_after(None);
+        disk.fail_syncs(0);
+
+        let value = reopen().unwrap().1;
+        assert!(value == Some(new) || (value == old && !is_stored));
+        assert!(seen.flatten().is_none_or(|seen| Some(seen) == value));
+    }
+}
