@@ -28,6 +28,8 @@ pub struct Nemesis {
     impaired: Option<End>,
     /// Whether a disk has ever rotted or lost a file. Without that, no report of damage is true.
     has_damaged: bool,
+    /// A stated limit: until a sender has checked it, such a disk can show `allow_behind` readers a dead branch.
+    receiver_is_on_backup: bool,
     sender_backups: Vec<SimDisk>,
     receiver_backups: Vec<SimDisk>,
 }
@@ -41,7 +43,7 @@ impl Nemesis {
             (0..7, End::Receiver) => Some(upset(&mut world.receiver, world.now, &mut world.dice)),
             (7..10, _) => Some(change_weather(world, end)),
             (10, _) => forge_receipt(world),
-            (11, _) => Some(browse(world)),
+            (11, _) => Some(self.browse(world)),
             (12..14, _) => self.back_up(world, end),
             (14..17, _) => self.replace_disk(world, end, post),
             (17..19, _) => self.rot(world, end, post),
@@ -74,7 +76,7 @@ impl Nemesis {
             Some(Some(stop)) => require!(matches!(stop, Stop::Damaged { .. }), "stopped", "the receiver: {stop}"),
         }
         if self.impaired.is_some() && is_whole(world) {
-            self.impaired = None;
+            (self.impaired, self.receiver_is_on_backup) = (None, false);
             world.tally.note("recoveries completed");
         }
         Ok(())
@@ -147,7 +149,12 @@ impl Nemesis {
         self.impair(end)?;
         let backup = self.backups(end).choose(&mut world.dice).filter(|_| world.dice.random_bool(0.7));
         install(world, end, post, backup.map(SimDisk::snapshot).unwrap_or_default());
-        Some(if backup.is_some() { "disks rolled back" } else { "disks emptied" })
+        let is_backup = backup.is_some();
+        if end == End::Receiver && is_backup {
+            self.receiver_is_on_backup = true;
+            world.followers.iter_mut().for_each(|follower| follower.allow_behind = false);
+        }
+        Some(if is_backup { "disks rolled back" } else { "disks emptied" })
     }
 
     /// Rot takes longer than the kernel's writeback, and one flip is mended before the next.
@@ -160,6 +167,14 @@ impl Nemesis {
         (self.impaired, self.has_damaged) = (Some(end), true);
         disk.flip_bit(&name, world.dice.random_range(0..bits));
         Some("bits flipped")
+    }
+
+    /// Sets a second reader going, somewhere in what has been output.
+    fn browse(&self, world: &mut World) -> &'static str {
+        let (position, allow_behind) = (world.dice.random_range(1..=world.checker.output() + 1), world.dice.random());
+        world.followers.truncate(1);
+        world.followers.push(Follower::new(position, allow_behind && !self.receiver_is_on_backup));
+        "second readers"
     }
 
     fn clone_sender(&mut self, world: &mut World) -> Option<&'static str> {
@@ -203,13 +218,6 @@ fn forge_receipt(world: &mut World) -> Option<&'static str> {
     let forgery = [Parcel::Status(encode(&status).into())];
     world.posts.iter_mut().for_each(|post| post.host.deliver(&forgery));
     Some("receipts forged")
-}
-
-/// Sets a second reader going, somewhere in what has been output.
-fn browse(world: &mut World) -> &'static str {
-    world.followers.truncate(1);
-    world.followers.push(Follower::new(world.dice.random_range(1..=world.checker.output() + 1), world.dice.random()));
-    "second readers"
 }
 
 fn disk_of(world: &World, end: End, post: usize) -> SimDisk {

@@ -160,7 +160,7 @@ impl World {
         let Some(process) = host.running(self.now) else { return Ok(()) };
         desk.collect(&mut process.endpoint, &mut self.checker)?;
         let fresh = if self.dice.random_bool(self.load) { self.dice.random_range(1..5) } else { 0 };
-        if fresh > 0 || self.dice.random_bool(0.1) {
+        if self.checker.producers() > 0 && (fresh > 0 || self.dice.random_bool(0.1)) {
             desk.submit(&mut process.endpoint, &mut self.checker, fresh, &mut self.dice)?;
         }
         desk.refusals.drain(..).for_each(|reason| self.tally.note(refusal_event(reason)));

@@ -143,8 +143,7 @@ impl Receiver {
                 self.end_session();
             }
             (Verdict::Open { head }, _) => {
-                self.gate.note_agreed();
-                self.ledger.trust_tail();
+                agree(&mut self.gate, &mut self.ledger);
                 self.target = Some(self.target.map_or(head, |target| target.min(head)));
                 self.keeper.open_exchange();
                 self.keeper.handle_shelf(standing.shelf);
@@ -156,8 +155,7 @@ impl Receiver {
     fn take_item(&mut self, item: Item) -> Result<(), Broken> {
         let Some(link) = self.link.as_mut().filter(|link| link.claim.challenge == item.session) else { return Ok(()) };
         // Only an open session has items, and they can overtake the status that says so.
-        self.gate.note_agreed();
-        self.ledger.trust_tail();
+        agree(&mut self.gate, &mut self.ledger);
         match item.kind {
             Kind::Batch => self.ledger.queue(Batch::parse(item.body).map_err(|_| Broken)?)?,
             Kind::Piece(piece) => {
@@ -215,6 +213,11 @@ impl Receiver {
             shelf: self.keeper.shelf(),
         })
     }
+}
+
+fn agree(gate: &mut Gate, ledger: &mut Ledger) {
+    gate.note_agreed();
+    ledger.trust_tail();
 }
 
 impl Endpoint for Receiver {

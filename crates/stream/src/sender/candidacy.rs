@@ -10,7 +10,7 @@ pub struct Candidacy {
     term: Term,
     /// A bid is on disk before it is made, so that ballots rise as long as either end's disk is current.
     synced: Term,
-    /// The sessions won in this life. Only a life that has won none may raise its bid.
+    /// The sessions won in this life.
     turn: u64,
     /// The receiver's, as last heard. It may be a replay, in which case claiming it does nothing.
     challenge: Option<Session>,
@@ -65,7 +65,7 @@ impl Candidacy {
         if far_agreed == self.own_ballot() {
             self.term.agreed = far_agreed;
         }
-        self.term.agreed == self.own_ballot()
+        self.has_served()
     }
 
     /// A stalled sender asks for a new session, and stays in the old one until it has that.
@@ -103,8 +103,13 @@ impl Candidacy {
         self.term.ballot.filter(|ballot| ballot.life == self.life)
     }
 
+    /// Until then this life has given no answer, and may raise its bid like any newcomer.
+    fn has_served(&self) -> bool {
+        self.term.agreed.is_some_and(|ballot| ballot.life == self.life)
+    }
+
     fn handle_outbid(&mut self, promised: Option<Ballot>) -> Heard {
-        if self.turn > 0 {
+        if self.has_served() {
             self.term.fenced = true;
             return Heard::Fenced;
         }

@@ -7,7 +7,8 @@ use crate::require;
 
 pub struct Follower {
     position: u64,
-    allow_behind: bool,
+    /// Takes effect with the next call.
+    pub allow_behind: bool,
     /// Positions up to here may have been pruned. The follower skips those that are.
     pub expendable: u64,
     reader: Option<Reader>,

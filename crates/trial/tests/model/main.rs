@@ -1,0 +1,199 @@
+//! An exhaustive check of the accept, receipt and recovery handshake, within small bounds.
+//!
+//! It is a model, not the product's code. A log is a short list that crosses in one message, so checkpoints and
+//! refill are one step. The network keeps every message for ever, and delivers any of them at any time.
+
+mod protocol;
+
+use std::thread;
+
+use stateright::{Checker, HasDiscoveries, Model, Property};
+
+use self::protocol::{Disk, Flaw, Message, State};
+
+const MESSAGES: u8 = 2;
+const FAULTS: [Fault; 7] = [
+    Fault::Crash(End::Sender),
+    Fault::Crash(End::Receiver),
+    Fault::Empty(End::Sender),
+    Fault::Empty(End::Receiver),
+    Fault::Restore(End::Sender),
+    Fault::Restore(End::Receiver),
+    Fault::Clone,
+];
+/// The shortest way to a backup that holds a write which the stream went on without.
+const DEAD_BRANCH: [Fault; 3] = [Fault::Crash(End::Receiver), Fault::Empty(End::Sender), Fault::Restore(End::Receiver)];
+
+struct Handshake {
+    flaw: Option<Flaw>,
+    /// They strike in this order, at every possible moment.
+    faults: Vec<Fault>,
+    sessions: u8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum End {
+    Sender,
+    Receiver,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Fault {
+    Crash(End),
+    Empty(End),
+    Restore(End),
+    Clone,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+enum Action {
+    Submit(usize),
+    ToSender(usize, Message),
+    ToReceiver(Message),
+    Sync,
+    BackUp(End),
+    Strike(Fault),
+}
+
+impl Model for Handshake {
+    type State = State;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State> {
+        vec![State::founded(self.flaw)]
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+        for sender in 0..state.senders.len() {
+            actions.extend((state.messages < MESSAGES).then_some(Action::Submit(sender)));
+            actions.extend(state.network.iter().map(|&message| Action::ToSender(sender, message)));
+        }
+        let is_allowed =
+            |message: &&Message| state.sessions < self.sessions || !matches!(message, Message::Claim { .. });
+        actions.extend(state.network.iter().filter(is_allowed).map(|&message| Action::ToReceiver(message)));
+        actions.push(Action::Sync);
+        let faults = &self.faults[state.faults.into()..];
+        actions.extend(faults.first().copied().map(Action::Strike));
+        let restored = |fault: &Fault| if let Fault::Restore(end) = *fault { Some(end) } else { None };
+        actions.extend(faults.iter().find_map(restored).map(Action::BackUp));
+    }
+
+    fn next_state(&self, state: &State, action: Action) -> Option<State> {
+        let mut next = state.clone();
+        match action {
+            Action::Submit(sender) => next.submit(sender)?,
+            Action::ToSender(sender, message) => next.handle_at_sender(sender, message)?,
+            Action::ToReceiver(message) => next.handle_at_receiver(message)?,
+            Action::Sync => next.sync()?,
+            Action::BackUp(end) => back_up(&mut next, end)?,
+            Action::Strike(fault) => strike(&mut next, fault)?,
+        }
+        next.settle();
+        Some(next)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always("a position never changes", |_, state: &State| {
+                !state.receiver.is_caught_up || state.output.is_prefix_of(state.receiver.disk.log())
+            }),
+            Property::always("what is saved is on a disk", |_, state: &State| match state.impaired {
+                Some(End::Receiver) => state.holder().is_some_and(|s| state.saved.is_prefix_of(s.disk.log())),
+                _ => state.saved.is_prefix_of(state.receiver.disk.log()),
+            }),
+            Property::always("a sender's counts never go back", |_, state: &State| {
+                state.senders.iter().all(|sender| !sender.is_ready || sender.owed.is_prefix_of(sender.disk.log()))
+            }),
+            Property::always("nothing stops within the stated limits", |_, state: &State| {
+                !state.has_stopped && state.holder().is_some()
+            }),
+            Property::sometimes("all is saved after the last fault", |model: &Handshake, state: &State| {
+                usize::from(state.faults) == model.faults.len() && state.impaired.is_none() && state.saved.len() > 0
+            }),
+        ]
+    }
+}
+
+fn back_up(state: &mut State, end: End) -> Option<()> {
+    (state.backup.is_none() && state.senders.len() == 1).then_some(())?;
+    let disk = if end == End::Sender { state.senders[0].disk } else { state.receiver.cached_disk() };
+    state.backup = Some((end, disk));
+    Some(())
+}
+
+fn strike(state: &mut State, fault: Fault) -> Option<()> {
+    state.faults += 1;
+    match fault {
+        Fault::Crash(End::Sender) => state.restart_sender(),
+        Fault::Crash(End::Receiver) => state.restart_receiver(state.receiver.disk),
+        Fault::Empty(end) => replace(state, end, Disk::default())?,
+        Fault::Restore(end) => {
+            let (_, disk) = state.backup.take().filter(|backup| backup.0 == end)?;
+            replace(state, end, disk)?;
+        }
+        Fault::Clone => {
+            (state.senders.len() == 1).then(|| impair(state, End::Sender))??;
+            state.add_sender(state.senders[0].disk);
+        }
+    }
+    Some(())
+}
+
+fn replace(state: &mut State, end: End, disk: Disk) -> Option<()> {
+    impair(state, end)?;
+    if end == End::Sender {
+        state.senders.clear();
+        state.add_sender(disk);
+    } else {
+        state.restart_receiver(disk);
+    }
+    Some(())
+}
+
+/// A disk is replaced only while the other end's is current.
+fn impair(state: &mut State, end: End) -> Option<()> {
+    (*state.impaired.get_or_insert(end) == end).then_some(())
+}
+
+fn check(model: Handshake) -> impl Checker<Handshake> {
+    let threads = thread::available_parallelism().map_or(1, usize::from).min(8);
+    model.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join()
+}
+
+/// Gives the number of distinct states.
+fn assert_holds(faults: &[Fault], sessions: u8) -> usize {
+    let checker = check(Handshake { flaw: None, faults: faults.to_vec(), sessions });
+    println!("{faults:?}, {sessions} sessions: {} states", checker.unique_state_count());
+    checker.assert_properties();
+    checker.unique_state_count()
+}
+
+#[test]
+fn the_handshake_survives_any_fault() {
+    FAULTS.iter().for_each(|&fault| _ = assert_holds(&[fault], 3));
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn the_handshake_survives_any_two_faults_and_a_dead_branch() {
+    let pairs = FAULTS.iter().flat_map(|&first| FAULTS.map(|second| [first, second]));
+    let pairs = pairs.filter(|pair| *pair != [Fault::Clone; 2]);
+    let states = pairs.map(|pair| assert_holds(&pair, 3)).sum::<usize>() + assert_holds(&DEAD_BRANCH, 4);
+    println!("{states} states in all");
+}
+
+#[test]
+fn each_rule_is_needed() {
+    let flaws: [(Flaw, &[Fault]); 5] = [
+        (Flaw::ReceiptBeforeSync, &[]),
+        (Flaw::NoChallenge, &[Fault::Empty(End::Sender)]),
+        (Flaw::NoFence, &[Fault::Empty(End::Sender)]),
+        (Flaw::ReadyAtOnce, &[Fault::Restore(End::Sender)]),
+        (Flaw::NoRewind, &DEAD_BRANCH),
+    ];
+    for (flaw, faults) in flaws {
+        let checker = check(Handshake { flaw: Some(flaw), faults: faults.to_vec(), sessions: 3 });
+        let is_failure = |name: &&str| checker.discovery_classification(name).to_string() == "counterexample";
+        assert!(checker.discoveries().keys().any(is_failure), "{flaw:?} went unnoticed");
+    }
+}

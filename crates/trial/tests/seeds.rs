@@ -1,0 +1,44 @@
+//! The seeds that every change must pass.
+
+use scree_trial::{Tally, run_trial};
+
+/// Every seed that has ever failed. A change of the protocol gives a seed another course, so each bug that they
+/// found also has a test of its own, in `recovery.rs` or with the log.
+const ONCE_FAILED: [u64; 20] = [
+    30, 40, 292, 505, 2110, 3323, 5368, 5879, 6277, 7889, 8186, 9344, 12307, 13745, 15012, 17498, 17625, 18576, 20456,
+    22988,
+];
+
+fn run(seed: u64) -> Tally {
+    run_trial(seed).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"))
+}
+
+#[test]
+fn a_fixed_set_passes_and_reaches_the_rare_branches() {
+    let mut total = Tally::default();
+    (0..200).for_each(|seed| total.merge(&run(seed)));
+    for event in [
+        "bits flipped",
+        "clones fenced",
+        "disks emptied",
+        "disks rolled back",
+        "receipts forged",
+        "recoveries completed",
+        "refused: storage failed",
+        "refused: window full",
+        "runs that pruned",
+        "starts cut short",
+    ] {
+        assert!(total.get(event) > 10, "{event}:\n{total}");
+    }
+}
+
+#[test]
+fn seeds_that_once_failed_pass() {
+    ONCE_FAILED.into_iter().map(run).for_each(drop);
+}
+
+#[test]
+fn a_seed_replays() {
+    assert_eq!(run(7), run(7));
+}
