@@ -17,7 +17,7 @@ with a timerfd, set only when the new deadline is sooner than the one it has. I 
 | 80 KB | 1 | 76 µs | 70 µs |
 | 80 KB | 24 | 330 µs | 62 µs |
 
-Half of a full packet's hop is the cost of waking a thread at all. An idle relay was not scheduled once in three
+Half of a full packet's hop is paid by any frame, however small. An idle relay was not scheduled once in three
 seconds. It had 7.4 MiB resident, of which 6.5 are the program's and libc's shared pages.
 
 Three things looked promising and were left alone:
