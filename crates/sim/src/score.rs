@@ -19,6 +19,8 @@ pub struct Score {
     load_start: Duration,
     root: PublicKey,
     due: u64,
+    /// When each unsaved message was due.
+    unsaved: BTreeSet<Duration>,
     saved: u64,
     output: u64,
     output_bytes: u64,
@@ -52,7 +54,7 @@ pub struct Second {
     pub wait_max_ms: f64,
 }
 
-/// Waits run from due to saved. They and the saved rate leave out the warm-up.
+/// Waits run from due to saved, or to the end for what is unsaved. They and the saved rate leave out the warm-up.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Figures {
     pub messages_due: u64,
@@ -85,6 +87,7 @@ impl Score {
             load_start,
             root,
             due: 0,
+            unsaved: BTreeSet::new(),
             saved: 0,
             output: 0,
             output_bytes: 0,
@@ -101,20 +104,12 @@ impl Score {
         }
     }
 
-    pub fn saved(&self) -> u64 {
-        self.saved
-    }
-
     pub fn unsaved(&self) -> u64 {
         self.due - self.saved
     }
 
     pub fn exclusions(&self) -> &[Exclusion] {
         &self.exclusions
-    }
-
-    pub fn violations(&self) -> &[String] {
-        &self.violations
     }
 
     pub fn second(&self, second: usize) -> Second {
@@ -132,6 +127,7 @@ impl Score {
 
     pub(crate) fn note_due(&mut self, due: Due) {
         self.due += 1;
+        self.unsaved.insert(due.at);
         self.waiting_since_s.get_or_insert(due.at.as_secs_f64());
     }
 
@@ -149,6 +145,7 @@ impl Score {
         let now_s = self.seconds(now);
         let wait_us = (now - self.load_start - due.at).as_micros() as u64;
         self.saved += 1;
+        self.unsaved.remove(&due.at);
         if (self.load.warmup_s..self.load.seconds).contains(&now_s) {
             self.saved_in_span = (self.saved_in_span.0 + 1, self.saved_in_span.1 + u64::from(due.bytes));
         }
@@ -186,15 +183,19 @@ impl Score {
         let (bytes, payload_bytes, frames) =
             traffic.fold((0, 0, 0), |sum, node| (sum.0 + node.bytes, sum.1 + node.payload_bytes, sum.2 + node.frames));
         let span_s = self.load.seconds.min(self.seconds(now)) - self.load.warmup_s;
+        let mut waits_us = self.waits_us.clone();
+        for &at in self.unsaved.range(Duration::from_secs_f64(self.load.warmup_s)..) {
+            waits_us += (now - self.load_start - at).as_micros() as u64;
+        }
         Figures {
             messages_due: self.due,
             messages_unsaved: self.unsaved(),
             saved_per_s: self.saved_in_span.0 as f64 / span_s,
             saved_mbit_s: self.saved_in_span.1 as f64 * 8e-6 / span_s,
-            wait_p50_ms: quantile_ms(&self.waits_us, 0.5),
-            wait_p99_ms: quantile_ms(&self.waits_us, 0.99),
-            wait_p999_ms: quantile_ms(&self.waits_us, 0.999),
-            wait_max_ms: quantile_ms(&self.waits_us, 1.0),
+            wait_p50_ms: quantile_ms(&waits_us, 0.5),
+            wait_p99_ms: quantile_ms(&waits_us, 0.99),
+            wait_p999_ms: quantile_ms(&waits_us, 0.999),
+            wait_max_ms: quantile_ms(&waits_us, 1.0),
             honest_rtt_ms: self.load.honest_rtt_ms,
             longest_gap_s: self.longest_gap_s.max(self.gap_s(self.seconds(now))),
             first_delivery_s: self.first_output_s,
