@@ -1,0 +1,20 @@
+#!/bin/sh
+# Plants each bug in a scratch copy of HEAD, and fails unless the simulation catches it.
+set -eu
+seeds=${1:-200}
+here=$(cd "$(dirname "$0")" && pwd)
+scratch=$(mktemp -d)
+trap 'rm -rf "$scratch"' EXIT
+git -C "$here/../../.." archive HEAD | tar -x -C "$scratch"
+cd "$scratch"
+
+for patch in "$here"/*.patch; do
+    git apply "$patch"
+    RUSTFLAGS=-Awarnings cargo build --quiet --package scree-trial --target-dir target
+    if target/debug/scree-trial --seeds "$seeds" > outcome 2>&1; then
+        echo "$(basename "$patch" .patch): NOT CAUGHT in $seeds seeds"
+        exit 1
+    fi
+    echo "$(basename "$patch" .patch): $(tail -n 1 outcome), such as $(grep -m 1 '^seed' outcome)"
+    git apply --reverse "$patch"
+done
