@@ -35,10 +35,11 @@ pub const TEND_BYTES: u64 = 16 << 20;
 pub const SCRUB_BYTES: usize = 512 << 10;
 /// Tendings without scrubbing between two passes, or a short log would be read without end.
 pub const SCRUB_REST: u32 = 300;
-/// A start replays the log from the last checkpoint, so this bounds its time.
+/// A start replays the log from the last checkpoint. One is taken after this long, or after this much was appended.
 pub const CHECKPOINT_PERIOD: Duration = Duration::from_secs(1);
-/// With very many producers, checkpoints are spaced out until they take no more of the disk than this.
-pub const CHECKPOINT_BYTES_PER_S: u64 = 4 << 20;
+pub const REPLAY_BYTES: u64 = 32 << 20;
+/// Each further this much in a checkpoint puts off the next by one more period, or one more `REPLAY_BYTES`.
+pub const CHECKPOINT_STEP_BYTES: usize = 4 << 20;
 
 /// How soon a failed commit is tried again.
 pub const RETRY_PERIOD: Duration = Duration::from_millis(250);

@@ -2,23 +2,22 @@
 //! this end's holes from the far end, and serves the far end's.
 
 mod pull;
+mod schedule;
 mod supply;
 
 use std::io;
-use std::time::Duration;
 
 use bytes::Bytes;
 use scree_base::Instant;
 use scree_log::{Span, Spans};
 
 use self::pull::Pull;
+use self::schedule::Schedule;
 use self::supply::Supply;
 use crate::checkpoint::Checkpoint;
 use crate::job::{Chore, Inventory, Retention, Task, Tend, Yield};
-use crate::limits::{CHECKPOINT_BYTES_PER_S, CHECKPOINT_PERIOD, TEND_BYTES, TEND_PERIOD};
 use crate::outbox::Outbox;
 use crate::patience::Patience;
-use crate::producers::Counts;
 use crate::wire::{Refill, Session, Shelf};
 use crate::{Job, Report, Stop};
 
@@ -34,6 +33,7 @@ pub struct Keeper {
     /// The saved position when the job that is out began.
     job: Option<u64>,
     schedule: Schedule,
+    spare_is_unfinished: bool,
     exchange: Option<Exchange>,
     patience: Patience,
     /// Where a reader is waiting.
@@ -42,14 +42,6 @@ pub struct Keeper {
     refilled_bytes: u64,
     failure: Option<String>,
     fork: Option<u64>,
-}
-
-#[derive(Default)]
-struct Schedule {
-    tend_at: Instant,
-    checkpoint_at: Instant,
-    untended_bytes: u64,
-    spare_is_unfinished: bool,
 }
 
 /// The refill of one session, in both directions.
@@ -87,12 +79,13 @@ impl Keeper {
     }
 
     pub fn note_appended(&mut self, bytes: usize) {
-        self.schedule.untended_bytes += bytes as u64;
+        self.schedule.note_appended(bytes as u64);
     }
 
     /// The saved position has jumped, and left a hole behind.
     pub fn note_adopted(&mut self, position: u64) {
-        (self.surveyed_through, self.schedule.tend_at) = (position, Instant::START);
+        self.surveyed_through = position;
+        self.schedule.hurry();
         self.find_holes();
     }
 
@@ -123,7 +116,7 @@ impl Keeper {
             Ok(outcome) => self.handle_yield(outcome, outbox),
             Err(error) => {
                 self.failure = Some(format!("background work failed: {error}"));
-                self.schedule.spare_is_unfinished = false;
+                self.spare_is_unfinished = false;
             }
         }
     }
@@ -147,7 +140,7 @@ impl Keeper {
 
     /// Patience is looked at with each tending, and needs no timer of its own.
     pub fn poll_timeout(&self) -> Option<Instant> {
-        self.job.is_none().then_some(self.schedule.tend_at)
+        self.job.is_none().then_some(self.schedule.tend_at())
     }
 
     pub fn shelf(&self) -> Shelf {
@@ -197,7 +190,7 @@ impl Keeper {
     fn handle_yield(&mut self, outcome: Yield, outbox: &mut Outbox) {
         match outcome {
             Yield::Tended { spare_is_unfinished } => {
-                (self.schedule.spare_is_unfinished, self.failure) = (spare_is_unfinished, None);
+                (self.spare_is_unfinished, self.failure) = (spare_is_unfinished, None);
             }
             Yield::Fetched(found) => {
                 let Some(exchange) = &mut self.exchange else { return };
@@ -226,19 +219,10 @@ impl Keeper {
     }
 
     fn tend(&mut self, now: Instant, saved: Option<&Checkpoint>) -> Option<Chore> {
-        if now < self.schedule.tend_at && self.schedule.untended_bytes < TEND_BYTES {
-            return None;
-        }
-        (self.schedule.tend_at, self.schedule.untended_bytes) = (now + TEND_PERIOD, 0);
+        self.schedule.take_tending(now).then_some(())?;
         self.exchange.iter_mut().for_each(|exchange| exchange.supply.allow_retry());
-        let is_due = |saved: &&Checkpoint| {
-            now >= self.schedule.checkpoint_at && saved.mark.position > self.inventory.checkpoint_position
-        };
-        let checkpoint = saved.filter(is_due).cloned();
-        if let Some(checkpoint) = &checkpoint {
-            let bytes = (checkpoint.counts.producers() * Counts::ENTRY_BYTES) as u64;
-            self.schedule.checkpoint_at = now + CHECKPOINT_PERIOD + Duration::from_secs(bytes / CHECKPOINT_BYTES_PER_S);
-        }
+        let moved = saved.filter(|saved| saved.mark.position > self.inventory.checkpoint_position);
+        let checkpoint = moved.filter(|saved| self.schedule.take_checkpoint(now, saved.counts.producers())).cloned();
         let (retention, is_filling) = (self.retention.clone(), self.pull().is_some());
         Some(Chore::Tend(Tend { checkpoint, retention, confirmed: self.confirmed, is_filling }))
     }
@@ -250,6 +234,6 @@ impl Keeper {
     }
 
     fn prepare(&self) -> Option<Chore> {
-        self.schedule.spare_is_unfinished.then_some(Chore::Prepare)
+        self.spare_is_unfinished.then_some(Chore::Prepare)
     }
 }

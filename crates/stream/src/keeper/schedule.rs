@@ -1,0 +1,56 @@
+//! When the log is tended, and when that includes a checkpoint.
+
+use scree_base::Instant;
+
+use crate::limits::{CHECKPOINT_PERIOD, CHECKPOINT_STEP_BYTES, REPLAY_BYTES, TEND_BYTES, TEND_PERIOD};
+use crate::producers::Counts;
+
+#[derive(Default)]
+pub struct Schedule {
+    appended_bytes: u64,
+    tending: Due,
+    checkpoint: Due,
+}
+
+/// At a time or at a count of bytes appended, whichever comes first.
+#[derive(Default)]
+struct Due {
+    at: Instant,
+    bytes: u64,
+}
+
+impl Schedule {
+    pub fn note_appended(&mut self, bytes: u64) {
+        self.appended_bytes += bytes;
+    }
+
+    pub fn hurry(&mut self) {
+        self.tending = Due::default();
+    }
+
+    pub fn tend_at(&self) -> Instant {
+        self.tending.at
+    }
+
+    pub fn take_tending(&mut self, now: Instant) -> bool {
+        let next = Due { at: now + TEND_PERIOD, bytes: self.appended_bytes + TEND_BYTES };
+        self.tending.take(now, self.appended_bytes, next)
+    }
+
+    pub fn take_checkpoint(&mut self, now: Instant, producers: usize) -> bool {
+        let steps = 1 + (producers * Counts::ENTRY_BYTES / CHECKPOINT_STEP_BYTES) as u32;
+        let next =
+            Due { at: now + CHECKPOINT_PERIOD * steps, bytes: self.appended_bytes + REPLAY_BYTES * u64::from(steps) };
+        self.checkpoint.take(now, self.appended_bytes, next)
+    }
+}
+
+impl Due {
+    fn take(&mut self, now: Instant, bytes: u64, next: Due) -> bool {
+        let is_due = now >= self.at || bytes >= self.bytes;
+        if is_due {
+            *self = next;
+        }
+        is_due
+    }
+}
