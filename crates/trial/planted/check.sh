@@ -8,6 +8,9 @@ trap 'rm -rf "$scratch"' EXIT
 git -C "$here/../../.." archive HEAD | tar -x -C "$scratch"
 cd "$scratch"
 
+cargo run --quiet --package scree-trial --target-dir target -- --seeds "$seeds" > outcome
+echo "no bug: $(tail -n 1 outcome)"
+
 for patch in "$here"/*.patch; do
     git apply "$patch"
     RUSTFLAGS=-Awarnings cargo build --quiet --package scree-trial --target-dir target

@@ -43,7 +43,8 @@ pub struct Post {
     pub host: Host<Sender>,
     pub disk_id: u32,
     desk: Option<Desk>,
-    has_won: bool,
+    /// How many the process had won when last looked at.
+    sessions: u64,
 }
 
 impl World {
@@ -77,7 +78,7 @@ impl World {
     /// Its sender is not started.
     pub fn add_post(&mut self, disk: SimDisk) {
         self.disks += 1;
-        self.posts.push(Post { host: Host::new(disk), disk_id: self.disks, desk: None, has_won: false });
+        self.posts.push(Post { host: Host::new(disk), disk_id: self.disks, desk: None, sessions: 0 });
     }
 
     pub fn replace_sender_disk(&mut self, post: usize, disk: SimDisk) {
@@ -87,7 +88,7 @@ impl World {
 
     pub fn start_sender(&mut self, post: usize) -> Result<(), OpenError> {
         let post = &mut self.posts[post];
-        (post.desk, post.has_won) = (Some(Desk::new(&self.checker, post.disk_id)), false);
+        (post.desk, post.sessions) = (Some(Desk::new(&self.checker, post.disk_id)), 0);
         post.host.start(&self.keys, &self.settings, &mut self.dice)
     }
 
@@ -144,15 +145,14 @@ impl World {
     /// A disk that takes the stream back from another sender is as old as a backup, and counts as replaced.
     fn note_holder(&mut self, post: usize) {
         let post = &mut self.posts[post];
-        if post.has_won || post.host.report().is_none_or(|report| report.sessions == 0) {
-            return;
-        }
+        let has_won = |report: &Report| report.state == State::CatchingUp && report.sessions > post.sessions;
+        let Some(report) = post.host.report().filter(has_won) else { return };
         if post.disk_id != self.holder {
             self.disks += 1;
             post.disk_id = self.disks;
             post.desk.iter_mut().for_each(|desk| desk.disk = self.disks);
         }
-        (post.has_won, self.holder) = (true, post.disk_id);
+        (post.sessions, self.holder) = (report.sessions, post.disk_id);
     }
 
     fn produce(&mut self, post: usize) -> Result<(), Violation> {

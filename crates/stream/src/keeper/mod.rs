@@ -30,6 +30,7 @@ pub struct Keeper {
     /// How far the inventory is to be searched for holes. It knows nothing of what was saved after its job began.
     surveyed_through: u64,
     holes: Spans,
+    has_looked_for_holes: bool,
     /// The saved position when the job that is out began.
     job: Option<u64>,
     schedule: Schedule,
@@ -110,7 +111,7 @@ impl Keeper {
         self.surveyed_through = self.surveyed_through.max(self.job.take().expect("a chore was out"));
         self.retention.floor = self.retention.floor.max(inventory.floor);
         self.awaited = if inventory.awaited > 0 { inventory.awaited } else { self.awaited };
-        self.inventory = inventory;
+        (self.inventory, self.has_looked_for_holes) = (inventory, true);
         self.find_holes();
         match result {
             Ok(outcome) => self.handle_yield(outcome, outbox),
@@ -144,7 +145,7 @@ impl Keeper {
     }
 
     pub fn shelf(&self) -> Shelf {
-        Shelf { floor: self.retention.floor, has_holes: self.has_holes(), want: self.pull().map(Pull::want) }
+        Shelf { floor: self.retention.floor, has_holes: self.may_have_holes(), want: self.pull().map(Pull::want) }
     }
 
     pub fn stop(&self) -> Option<Stop> {
@@ -168,14 +169,15 @@ impl Keeper {
             pruned_through: self.inventory.floor,
             missing: self.holes.clone(),
             lost: self.lost(),
-            only_one_copy: self.has_holes() || self.exchange.as_ref().is_none_or(|exchange| exchange.far_has_holes),
+            only_one_copy: self.may_have_holes()
+                || self.exchange.as_ref().is_none_or(|exchange| exchange.far_has_holes),
             refilled_bytes: self.refilled_bytes,
             ..Report::default()
         }
     }
 
-    fn has_holes(&self) -> bool {
-        !self.holes.is_empty()
+    fn may_have_holes(&self) -> bool {
+        !self.has_looked_for_holes || !self.holes.is_empty()
     }
 
     fn pull(&self) -> Option<&Pull> {
