@@ -86,3 +86,48 @@ impl Assembly {
         decode(&bytes).map(Some).map_err(|_| Broken)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+
+    use super::*;
+    use crate::wire::Item;
+    use crate::{PortCall, ProducerId};
+
+    fn key() -> SecretKey {
+        SecretKey::from_seed([1; 32])
+    }
+
+    fn in_three_pieces() -> (Checkpoint, Vec<(Piece, Bytes)>) {
+        let (mut checkpoint, mut outbox) = (Checkpoint::origin(StreamId([2; 16])), Outbox::default());
+        (1..25_000).for_each(|n| checkpoint.counts.set(ProducerId::of(&n.to_string()), n));
+        checkpoint.send(&key(), Session(0), &mut outbox);
+        let piece = |call| {
+            let PortCall::Send { item, .. } = call else { return None };
+            let Item { kind: Kind::Piece(piece), body, .. } = Item::decode(&item).ok()? else { return None };
+            Some((piece, body))
+        };
+        (checkpoint, std::iter::from_fn(|| piece(outbox.pop()?)).collect())
+    }
+
+    fn assemble(pieces: &[(Piece, Bytes)], order: &[usize], signer: &SecretKey) -> Result<Vec<Checkpoint>, Broken> {
+        let (mut assembly, signer) = (Assembly::default(), signer.public().signing);
+        order.iter().filter_map(|&at| assembly.add(pieces[at].0.clone(), &pieces[at].1, &signer).transpose()).collect()
+    }
+
+    #[test]
+    fn repeats_are_ignored_and_a_gap_is_not() {
+        let (checkpoint, pieces) = in_three_pieces();
+        assert_eq!(assemble(&pieces, &[0, 0, 1, 0, 2, 0, 1, 2], &key()), Ok(vec![checkpoint]));
+        assert_eq!(assemble(&pieces, &[0, 2], &key()), Err(Broken));
+    }
+
+    #[test]
+    fn only_what_the_far_end_signed_is_adopted() {
+        let (_, mut pieces) = in_three_pieces();
+        assert_eq!(assemble(&pieces, &[0, 1, 2], &SecretKey::from_seed([3; 32])), Err(Broken));
+        pieces[1].1 = vec![0; PIECE_BYTES].into();
+        assert_eq!(assemble(&pieces, &[0, 1, 2], &key()), Err(Broken));
+    }
+}
