@@ -42,7 +42,7 @@ impl Report {
             (None, Some(failure)) => (State::StorageFailed, Some(failure.to_owned())),
             (None, None) => (if caught_up { State::Running } else { State::CatchingUp }, self.detail),
         };
-        Report { state, stop, detail, ..self }
+        Report { state, stop, detail, only_one_copy: self.only_one_copy || !caught_up, ..self }
     }
 }
 

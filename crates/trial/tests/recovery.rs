@@ -137,6 +137,17 @@ fn either_end_resumes_on_an_empty_disk_before_it_has_refilled() -> Outcome {
 }
 
 #[test]
+fn the_sender_shows_one_copy_for_as_long_as_the_receiver_refills() -> Outcome {
+    let world = &mut world()?;
+    restart_receiver_on(world, SimDisk::default());
+    world.run_until("a new session", |world| sender_report(world).sessions == 2)?;
+    world.run_until("two copies", |world| !sender_report(world).only_one_copy)?;
+    let report = receiver(world).report();
+    assert!(report.refilled_bytes > 0 && report.missing.is_empty());
+    Ok(())
+}
+
+#[test]
 fn two_empty_disks_stop_until_one_is_restored() -> Outcome {
     let world = &mut world()?;
     let backup = world.receiver.disk.snapshot();

@@ -64,6 +64,11 @@ impl Link {
         }
     }
 
+    /// The receiver has lost saved data, and has yet to adopt the checkpoint.
+    pub fn is_behind(&self, backlog: &Backlog) -> bool {
+        self.position() < Some(backlog.saved_position())
+    }
+
     fn position(&self) -> Option<u64> {
         self.receipt.as_ref().map(|receipt| receipt.mark.position)
     }

@@ -207,7 +207,7 @@ impl Endpoint for Sender {
 
     fn report(&self) -> Report {
         let saved = self.backlog.saved();
-        let report = Report {
+        let mut report = Report {
             stream: saved.map(|saved| saved.stream.to_string()),
             epoch: self.candidacy.epoch(),
             sessions: self.candidacy.turn(),
@@ -217,6 +217,7 @@ impl Endpoint for Sender {
             producers: saved.map_or(0, |saved| saved.counts.producers()),
             ..self.keeper.report()
         };
+        report.only_one_copy |= self.link.as_ref().is_none_or(|link| link.is_behind(&self.backlog));
         report.in_state(self.stop(), self.commits.failure(), self.intake.is_some())
     }
 }
