@@ -7,22 +7,23 @@ use std::task::Waker;
 use scree_base::Instant;
 use scree_mesh::Machine;
 
-use crate::links::Links;
-use crate::{Identity, Wire};
+use crate::network::Transport;
+use crate::{Identity, Network};
 
-pub struct EventLoop<M, W> {
+pub struct EventLoop<M, N: Network> {
     machine: M,
-    links: Links<W>,
+    links: N::Links,
     clock: Clock,
     commands: mpsc::Receiver<Command<M>>,
     handle: Handle<M>,
 }
 
-impl<M: Machine, W: Wire> EventLoop<M, W> {
-    pub fn new(machine: M, wire: W, identity: Identity) -> EventLoop<M, W> {
+impl<M: Machine, N: Network> EventLoop<M, N> {
+    pub fn new(machine: M, network: N, identity: Identity) -> EventLoop<M, N> {
         let (sender, commands) = mpsc::channel();
-        let handle = Handle { commands: sender, waker: wire.waker() };
-        EventLoop { machine, links: Links::new(wire, identity), clock: Clock::start(), commands, handle }
+        let links = network.into_links(identity);
+        let handle = Handle { commands: sender, waker: links.waker() };
+        EventLoop { machine, links, clock: Clock::start(), commands, handle }
     }
 
     pub fn handle(&self) -> Handle<M> {

@@ -1,6 +1,7 @@
 //! All of a node's connections: turns the machine's outputs into bytes, and bytes into its inputs.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::task::Waker;
 use std::time::{Duration, Instant};
 use std::{io, mem};
 
@@ -8,6 +9,7 @@ use scree_base::NodeId;
 use scree_mesh::{Input, Output, Transmit};
 
 use crate::connection::{Broken, Connection};
+use crate::network::Transport;
 use crate::peer::{Direction, Peer};
 use crate::rate::Warnings;
 use crate::tls::Tls;
@@ -24,7 +26,7 @@ const READ_BYTES_PER_TURN: usize = 192 << 10;
 /// How often stuck handshakes are looked for, while there are any.
 const SWEEP_GAP: Duration = Duration::from_secs(1);
 
-pub(crate) struct Links<W> {
+pub struct Links<W> {
     wire: W,
     identity: Identity,
     tls: Tls,
@@ -58,9 +60,14 @@ impl<W: Wire> Links<W> {
             warnings: Warnings::new(),
         }
     }
+}
 
-    /// Sleeps until there is work or the deadline has come. Returns the time of waking.
-    pub fn wait(&mut self, deadline: Option<Instant>) -> io::Result<Instant> {
+impl<W: Wire> Transport for Links<W> {
+    fn waker(&self) -> Waker {
+        self.wire.waker()
+    }
+
+    fn wait(&mut self, deadline: Option<Instant>) -> io::Result<Instant> {
         let at_once = (!self.unread.is_empty() || !self.inputs.is_empty()).then(Instant::now);
         let sweep = (!self.handshakes.is_empty()).then_some(self.next_sweep);
         let mut ready = mem::take(&mut self.ready);
@@ -75,7 +82,7 @@ impl<W: Wire> Links<W> {
     }
 
     /// Gives each socket that has something to say one turn.
-    pub fn receive(&mut self, now: Instant, mut deliver: impl FnMut(Input)) {
+    fn receive(&mut self, now: Instant, mut deliver: impl FnMut(Input)) {
         self.inputs.drain(..).for_each(&mut deliver);
         for socket in mem::take(&mut self.unread) {
             self.read(now, socket);
@@ -83,7 +90,7 @@ impl<W: Wire> Links<W> {
         }
     }
 
-    pub fn handle_output(&mut self, now: Instant, output: Output) {
+    fn handle_output(&mut self, now: Instant, output: Output) {
         match output {
             Output::Send(node, transmit) => self.send(now, node, transmit),
             Output::Dial(node) => {
@@ -101,7 +108,7 @@ impl<W: Wire> Links<W> {
         }
     }
 
-    pub fn flush(&mut self) {
+    fn flush(&mut self) {
         while let Some(socket) = self.unflushed.pop_first() {
             if let Some((_, connection)) = self.sockets.get_mut(&socket)
                 && let Err(broken) = connection.flush(&mut self.wire)
@@ -110,7 +117,9 @@ impl<W: Wire> Links<W> {
             }
         }
     }
+}
 
+impl<W: Wire> Links<W> {
     fn handle_ready(&mut self, now: Instant, ready: Ready) {
         match ready {
             Ready::Accepted(socket, node) => self.accept(now, socket, node),

@@ -55,7 +55,7 @@ impl Preambles {
         holds.then_some(caller).ok_or(Stranger::WrongKey(caller))
     }
 
-    fn pass(&mut self, peer: NodeId) -> Result<Pass, Stranger> {
+    pub fn pass(&mut self, peer: NodeId) -> Result<Pass, Stranger> {
         let keys = self.identity.neighbour_keys(peer).ok_or(Stranger::NoLink(peer))?;
         Ok(*self.passes.entry(peer).or_insert_with(|| self.identity.key.agree(keys, "scree 1 link pass")))
     }

@@ -232,7 +232,7 @@ impl Wire for Tcp {
     }
 }
 
-struct PollWaker(mio::Waker);
+pub(crate) struct PollWaker(pub mio::Waker);
 
 impl Wake for PollWaker {
     fn wake(self: Arc<Self>) {

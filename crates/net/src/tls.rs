@@ -40,24 +40,32 @@ impl Tls {
     }
 
     pub fn client(&self, server: &PublicKey) -> Result<Connection, Error> {
+        // A name is required, though the key alone identifies the server. An address is not sent as one.
+        Ok(ClientConnection::new(Arc::new(self.client_config(server)?), Ipv4Addr::UNSPECIFIED.into())?.into())
+    }
+
+    pub fn server(&self, client: &PublicKey) -> Result<Connection, Error> {
+        Ok(ServerConnection::new(Arc::new(self.server_config(client)?))?.into())
+    }
+
+    pub fn client_config(&self, server: &PublicKey) -> Result<ClientConfig, Error> {
         let mut config = ClientConfig::builder_with_provider(self.provider.clone())
             .with_protocol_versions(&[&TLS13])?
             .dangerous()
             .with_custom_certificate_verifier(self.pin(server))
             .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(self.own_key.clone())));
         config.resumption = Resumption::disabled();
-        // A name is required, though the key alone identifies the server. An address is not sent as one.
-        Ok(ClientConnection::new(Arc::new(config), Ipv4Addr::UNSPECIFIED.into())?.into())
+        Ok(config)
     }
 
-    pub fn server(&self, client: &PublicKey) -> Result<Connection, Error> {
+    pub fn server_config(&self, client: &PublicKey) -> Result<ServerConfig, Error> {
         let mut config = ServerConfig::builder_with_provider(self.provider.clone())
             .with_protocol_versions(&[&TLS13])?
             .with_client_cert_verifier(self.pin(client))
             .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(self.own_key.clone())));
         config.session_storage = Arc::new(NoServerSessionStorage {});
         config.send_tls13_tickets = 0;
-        Ok(ServerConnection::new(Arc::new(config))?.into())
+        Ok(config)
     }
 
     fn pin(&self, key: &PublicKey) -> Arc<Pinned> {

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use scree_base::{Authority, Instant, NodeId, SecretKey, Topology};
 use scree_mesh::{FRAME_BYTES_MAX, Input, Machine, Output, Transmit};
-use scree_net::{EventLoop, Handle, Identity, Tcp};
+use scree_net::{Congestion, EventLoop, Handle, Identity, Network, Quic, Tcp};
 
 const HUB: NodeId = NodeId::relay(0);
 const SPOKE: NodeId = NodeId::relay(1);
@@ -18,7 +18,25 @@ const PATIENCE: Duration = Duration::from_secs(30);
 
 #[test]
 fn frames_arrive_whole_and_in_order_and_the_end_is_reported() {
-    let (hub, spoke) = Star::new(2).connected_pair();
+    check_frames_and_end(Star::new(2).connected_pair());
+}
+
+#[test]
+fn quic_carries_frames_too_and_turns_an_impostor_away() {
+    let star = Star::new(3);
+    let start = |identity: Identity| {
+        let quic = Quic::bind(star.address(identity.charter.node), identity.clone(), Congestion::Bbr).unwrap();
+        Node::start(quic, identity)
+    };
+    let (hub, spoke) = (start(star.identity(HUB)), start(star.identity(SPOKE)));
+    let impostor = start(Identity { key: key(SPOKE), ..star.identity(NodeId::relay(2)) });
+    impostor.output(Output::Dial(HUB));
+    spoke.output(Output::Dial(HUB));
+    assert!(matches!([hub.next(), spoke.next()], [Input::Connected(SPOKE), Input::Connected(HUB)]));
+    check_frames_and_end((hub, spoke));
+}
+
+fn check_frames_and_end((hub, spoke): (Node, Node)) {
     let frames: Vec<Bytes> = (0..=40).map(|index| vec![index as u8; FRAME_BYTES_MAX * index / 40].into()).collect();
     frames.iter().for_each(|frame| spoke.send(HUB, frame.clone()));
     for frame in &frames {
@@ -123,11 +141,7 @@ impl Star {
 
     fn start_as(&self, identity: Identity) -> Node {
         let wire = Tcp::new(self.listeners[identity.charter.node.index()].try_clone().unwrap(), &identity).unwrap();
-        let (sender, inputs) = mpsc::channel();
-        let event_loop = EventLoop::new(Puppet { inputs: sender, outputs: VecDeque::new() }, wire, identity);
-        let handle = event_loop.handle();
-        std::thread::spawn(|| event_loop.run(|_, _| {}).unwrap());
-        Node { handle, inputs }
+        Node::start(wire, identity)
     }
 
     fn connected_pair(&self) -> (Node, Node) {
@@ -144,6 +158,14 @@ struct Node {
 }
 
 impl Node {
+    fn start(wire: impl Network<Links: Send> + 'static, identity: Identity) -> Node {
+        let (sender, inputs) = mpsc::channel();
+        let event_loop = EventLoop::new(Puppet { inputs: sender, outputs: VecDeque::new() }, wire, identity);
+        let handle = event_loop.handle();
+        std::thread::spawn(|| event_loop.run(|_, _| {}).unwrap());
+        Node { handle, inputs }
+    }
+
     fn output(&self, output: Output) {
         self.handle.call(|puppet, _| puppet.outputs.push_back(output));
     }

@@ -6,13 +6,23 @@ use anyhow::{Context, Result, ensure};
 use scree::Config;
 use scree_base::NodeId;
 use scree_mesh::Relay;
-use scree_net::{EventLoop, Tcp};
+use scree_net::{Congestion, EventLoop, Identity, Network, Quic, Tcp};
 
 #[derive(clap::Args)]
 pub struct Node {
     /// The node's config.toml, as `scree init` wrote it
     #[arg(long)]
     config: PathBuf,
+    /// Every node of a mesh must be given the same
+    #[arg(long, value_enum, default_value = "tcp")]
+    links: Links,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Links {
+    Tcp,
+    QuicCubic,
+    QuicBbr,
 }
 
 impl Node {
@@ -21,17 +31,29 @@ impl Node {
         let identity = config.identity()?;
         // Before any port, so that a second process on the same folder is told just that.
         let disk = scree::lock_data(&config.endpoint()?.data)?;
-        let wire = Tcp::new(config.listen()?, &identity)?;
-        scree::run_endpoint(&config, identity, wire, disk, || {})
+        match self.quic(&config, &identity)? {
+            Some(quic) => scree::run_endpoint(&config, identity, quic, disk, || {}),
+            None => scree::run_endpoint(&config, identity.clone(), Tcp::new(config.listen()?, &identity)?, disk, || {}),
+        }
     }
 
     pub fn run_relay(self) -> Result<()> {
         let config = self.start(NodeId::is_relay)?;
         let identity = config.identity()?;
-        let wire = Tcp::new(config.listen()?, &identity)?;
-        tracing::info!("{} is relaying on {}", config.node, config.listen);
-        let relay = Relay::new(identity.charter.clone(), identity.key.clone(), rand::random());
-        EventLoop::new(relay, wire, identity).run(|_, _| {}).context("the mesh loop failed")
+        match self.quic(&config, &identity)? {
+            Some(quic) => relay(&config, quic, identity),
+            None => relay(&config, Tcp::new(config.listen()?, &identity)?, identity),
+        }
+    }
+
+    fn quic(&self, config: &Config, identity: &Identity) -> Result<Option<Quic>> {
+        let congestion = match self.links {
+            Links::Tcp => return Ok(None),
+            Links::QuicCubic => Congestion::Cubic,
+            Links::QuicBbr => Congestion::Bbr,
+        };
+        let quic = Quic::bind(config.listen, identity.clone(), congestion);
+        quic.map(Some).with_context(|| format!("cannot listen for neighbours on {}", config.listen))
     }
 
     fn start(&self, fits: impl Fn(NodeId) -> bool) -> Result<Config> {
@@ -45,4 +67,10 @@ impl Node {
         );
         Ok(config)
     }
+}
+
+fn relay(config: &Config, network: impl Network, identity: Identity) -> Result<()> {
+    tracing::info!("{} is relaying on {}", config.node, config.listen);
+    let relay = Relay::new(identity.charter.clone(), identity.key.clone(), rand::random());
+    EventLoop::new(relay, network, identity).run(|_, _| {}).context("the mesh loop failed")
 }

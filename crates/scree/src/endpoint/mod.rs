@@ -21,7 +21,7 @@ use scree_api::{CONNECTION_WINDOW_BYTES, FRAME_BYTES, STREAM_WINDOW_BYTES};
 use scree_base::NodeId;
 use scree_log::{Disk, Folder};
 use scree_mesh::{Event, Port};
-use scree_net::{EventLoop, Identity, Wire};
+use scree_net::{EventLoop, Identity, Network};
 use scree_stream::{Receiver, Report, Sender};
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
@@ -49,7 +49,7 @@ pub fn lock_data(path: &Path) -> Result<Arc<dyn Disk>> {
 pub fn run_endpoint(
     config: &Config,
     identity: Identity,
-    wire: impl Wire,
+    wire: impl Network,
     disk: Arc<dyn Disk>,
     on_ready: impl FnOnce(),
 ) -> Result<()> {
@@ -75,7 +75,7 @@ fn serve<R: Role>(
     api: Routes,
     driver: Arc<Driver<R>>,
     exclusions: Exclusions,
-    mesh: EventLoop<Port, impl Wire>,
+    mesh: EventLoop<Port, impl Network>,
     on_ready: impl FnOnce(),
 ) -> Result<()> {
     let admin = Admin { driver: driver.clone(), exclusions: exclusions.clone(), port: mesh.handle() };

@@ -1,0 +1,46 @@
+//! What the event loop needs of a node's connections, whichever protocol carries them.
+
+use std::io;
+use std::task::Waker;
+use std::time::Instant;
+
+use scree_mesh::{Input, Output};
+
+use crate::links::Links;
+use crate::{Identity, Quic, Wire};
+
+/// Any [`Wire`], with TLS on top, or [`Quic`].
+pub trait Network {
+    type Links: Transport;
+
+    fn into_links(self, identity: Identity) -> Self::Links;
+}
+
+pub trait Transport {
+    fn waker(&self) -> Waker;
+
+    /// Sleeps until there is work or the deadline has come. Returns the time of waking.
+    fn wait(&mut self, deadline: Option<Instant>) -> io::Result<Instant>;
+
+    fn receive(&mut self, now: Instant, deliver: impl FnMut(Input));
+
+    fn handle_output(&mut self, now: Instant, output: Output);
+
+    fn flush(&mut self);
+}
+
+impl<W: Wire> Network for W {
+    type Links = Links<W>;
+
+    fn into_links(self, identity: Identity) -> Links<W> {
+        Links::new(self, identity)
+    }
+}
+
+impl Network for Quic {
+    type Links = Quic;
+
+    fn into_links(self, _: Identity) -> Quic {
+        self
+    }
+}
