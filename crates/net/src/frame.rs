@@ -15,7 +15,7 @@ const IDLE_FRAMES_MAX: usize = 16;
 const PREFIX_BYTES: usize = size_of::<u32>();
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
-pub(crate) enum FrameError {
+pub enum FrameError {
     #[error("it announced a frame of {0} bytes, and the limit is {FRAME_BYTES_MAX}")]
     TooLong(usize),
     #[error("it does not read what is sent to it")]
@@ -24,7 +24,7 @@ pub(crate) enum FrameError {
 
 /// Cuts a stream into frames. Each gets an allocation of its own, so that keeping one does not pin others.
 #[derive(Default)]
-pub(crate) struct Deframer {
+pub struct Deframer {
     prefix: Vec<u8>,
     frame: Vec<u8>,
 }

@@ -20,9 +20,10 @@ mod tls;
 mod wire;
 
 pub use event_loop::{Clock, EventLoop, Handle};
+pub use frame::{Deframer, FrameError};
 pub use identity::Identity;
 pub use network::Network;
-pub use preamble::PREAMBLE_BYTES;
+pub use preamble::{PREAMBLE_BYTES, Preambles, Stranger};
 pub use quic::{Congestion, Quic};
 pub use tcp::Tcp;
 pub use wire::{Ready, SocketId, Wire};

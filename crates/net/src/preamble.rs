@@ -18,7 +18,7 @@ pub const PREAMBLE_BYTES: usize = MAGIC.len() + size_of::<u8>() + size_of::<Node
 type Pass = [u8; 32];
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
-pub(crate) enum Stranger {
+pub enum Stranger {
     #[error("it does not speak Scree")]
     Protocol,
     #[error("it speaks version {0} of the link protocol, and this node version {VERSION}")]
@@ -29,7 +29,7 @@ pub(crate) enum Stranger {
     WrongKey(NodeId),
 }
 
-pub(crate) struct Preambles {
+pub struct Preambles {
     identity: Identity,
     /// Derived on first use, since most links of a dense mesh never carry anything.
     passes: BTreeMap<NodeId, Pass>,

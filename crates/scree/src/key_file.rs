@@ -9,8 +9,8 @@ use anyhow::{Context, Result, ensure};
 use hex::FromHex;
 use scree_base::{PublicKey, SecretKey};
 
-const SECRET: &str = "scree-secret-key";
-const PUBLIC: &str = "scree-public-key";
+pub const SECRET: &str = "scree-secret-key";
+pub const PUBLIC: &str = "scree-public-key";
 
 pub fn read_secret(path: &Path) -> Result<SecretKey> {
     let seed = read(path, SECRET)?;
@@ -23,6 +23,11 @@ pub fn read_public(path: &Path) -> Result<PublicKey> {
     read(path, PUBLIC).map(PublicKey)
 }
 
+/// The key in a file's content, if it is of this kind.
+pub fn parse(line: &[u8], kind: &str) -> Option<[u8; 32]> {
+    FromHex::from_hex(line.strip_prefix(kind.as_bytes())?.trim_ascii()).ok()
+}
+
 pub(crate) fn write_secret(path: &Path, key: &SecretKey) -> Result<()> {
     write(path, SECRET, key.seed(), 0o600)
 }
@@ -33,10 +38,7 @@ pub(crate) fn write_public(path: &Path, key: &PublicKey) -> Result<()> {
 
 fn read(path: &Path, kind: &str) -> Result<[u8; 32]> {
     let line = fs::read(path).with_context(|| format!("cannot read the key {}", path.display()))?;
-    let digits = line.strip_prefix(kind.as_bytes()).map(<[u8]>::trim_ascii);
-    digits
-        .and_then(|digits| FromHex::from_hex(digits).ok())
-        .with_context(|| format!("{} should hold `{kind}` and 64 hexadecimal digits", path.display()))
+    parse(&line, kind).with_context(|| format!("{} should hold `{kind}` and 64 hexadecimal digits", path.display()))
 }
 
 /// Never overwrites a key.
