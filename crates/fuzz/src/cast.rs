@@ -1,0 +1,56 @@
+//! The keys, charters and signed material that all inputs share, so that none pays for making them.
+
+use bytes::Bytes;
+use scree_base::{Authority, Certificate, Charter, Life, NodeId, PublicKey, SecretKey, Signed, Topology, Verified};
+use scree_mesh::Transmit;
+use scree_mesh::wire::{Course, Exit, Header, Map, Micros, Packet, VerifiedPacket};
+
+/// One mesh, with every key in it.
+pub struct Cast {
+    pub root: PublicKey,
+    keys: Vec<SecretKey>,
+    charters: Vec<Verified<Charter>>,
+}
+
+impl Cast {
+    pub fn new(relays: u32, links: Vec<(NodeId, NodeId)>) -> Cast {
+        let (topology, root_key) = (Topology { relays, links }, SecretKey::from_seed([255; 32]));
+        let (root, nodes) = (root_key.public().signing, topology.nodes());
+        let keys: Vec<_> = topology.nodes().map(|node| SecretKey::from_seed([node.index() as u8; 32])).collect();
+        let authority = Authority::new(root_key, topology, |node| keys[node.index()].public()).expect("it is valid");
+        let charters = nodes.map(|node| authority.charter(node).verify(&root).expect("it was just signed")).collect();
+        Cast { root, keys, charters }
+    }
+
+    pub fn key(&self, node: NodeId) -> &SecretKey {
+        &self.keys[node.index()]
+    }
+
+    pub fn charter(&self, node: NodeId) -> &Verified<Charter> {
+        &self.charters[node.index()]
+    }
+
+    pub fn certificate(&self, node: NodeId) -> &Signed<Certificate> {
+        self.charter(node).certificate(node).expect("a charter lists its own node")
+    }
+
+    pub fn packet(&self, (origin, life): (NodeId, Life), serial: u64, course: Course, body: Bytes) -> Packet {
+        let header = Header { origin, life, serial, course, body_hash: blake3::hash(&body).into(), payload_bytes: 0 };
+        VerifiedPacket::sign(self.key(origin), header, body).packet().clone()
+    }
+}
+
+pub fn life(number: u8) -> Life {
+    scree_base::decode(&[number; 16]).expect("any 16 bytes are a life")
+}
+
+/// Each exit lies a little higher than the one before it.
+pub fn shaped(goal: NodeId, links: impl IntoIterator<Item = (NodeId, NodeId)>) -> Course {
+    let exits = (0..).zip(links).map(|(rank, (from, to))| Exit { from, to, elevation: Micros(3000 * rank) }).collect();
+    Course::Shaped(Map { goal, exits, link_rtt: Micros(4000), patience: Micros(200_000), note_bytes: 16 << 10 })
+}
+
+/// In an allocation of its own, as a connection delivers it.
+pub fn on_the_wire(transmit: &Transmit) -> Bytes {
+    [&transmit.head[..], &transmit.body].concat().into()
+}

@@ -1,0 +1,88 @@
+//! Records, evidence and the docket.
+
+use std::sync::LazyLock;
+
+use scree_base::{NodeId, decode, encode};
+use scree_mesh::account::{Custody, Discard, Ledger, Proof, Record, Statement};
+use scree_mesh::wire::PacketId;
+use scree_mesh::{Conviction, Docket, Evidence};
+
+use super::{CAST, CORRUPT, HONEST, decode_exactly};
+use crate::cast::life;
+
+/// A corrupt relay signs any record that it likes. That can convict nobody else, and one offence gets one term.
+pub fn record(input: &[u8]) {
+    let Some(record) = decode_exactly::<Record>(input).filter(|record| record.relay == CORRUPT) else { return };
+    let evidence = accuse(CORRUPT, Proof::Record(CAST.key(CORRUPT).sign(record).into()));
+    let Ok(verdict) = evidence.verify(&CAST.root) else { return };
+    assert_eq!(verdict.to_string().lines().next(), Some("r1"));
+    let (mut docket, conviction) = (Docket::default(), Conviction { evidence, verdict });
+    let until_unix_s = docket.sentence(conviction.clone(), 0).expect("it is a first offence").until_unix_s;
+    assert!(docket.sentence(conviction, until_unix_s).is_none());
+}
+
+pub fn record_seeds() -> Vec<Vec<u8>> {
+    vec![encode(&books(CORRUPT, HONEST).1), encode(&Ledger::new(CORRUPT, life(0)).record())]
+}
+
+/// However the signed statements of both relays are spliced, only the corrupt one is convicted.
+pub fn evidence(input: &[u8]) {
+    let Ok(evidence) = Evidence::from_bytes(input) else { return };
+    assert_eq!(evidence.to_bytes(), input);
+    if let Ok(verdict) = evidence.verify(&CAST.root) {
+        assert_eq!(verdict.relay, CORRUPT, "{verdict}");
+    }
+}
+
+pub fn evidence_seeds() -> Vec<Vec<u8>> {
+    accusations().iter().map(Evidence::to_bytes).collect()
+}
+
+static CONVICTION: LazyLock<Conviction> = LazyLock::new(|| {
+    let convict = |evidence: Evidence| Some(Conviction { verdict: evidence.verify(&CAST.root).ok()?, evidence });
+    accusations().into_iter().find_map(convict).expect("the corrupt relay has lied")
+});
+
+/// Whatever list is found on disk can be shown and added to.
+pub fn docket(input: &[u8]) {
+    let Some((now_unix_s, mut docket)) = decode_exactly::<(u32, Docket)>(input) else { return };
+    docket.sentence(CONVICTION.clone(), now_unix_s.into());
+    for exclusion in docket.exclusions() {
+        assert!(docket.evidence(&exclusion.id()).is_some());
+        assert!(exclusion.remaining_s(now_unix_s.into()) <= exclusion.remaining_s(0));
+    }
+    assert!(decode::<Docket>(&encode(&docket)).is_ok());
+}
+
+pub fn docket_seeds() -> Vec<Vec<u8>> {
+    let mut docket = Docket::default();
+    docket.sentence(CONVICTION.clone(), 1000);
+    vec![encode(&(1010u32, &docket))]
+}
+
+/// True books in which two packets came in and one was passed on: the first custody statement, and the last record.
+pub fn books(relay: NodeId, taker: NodeId) -> (Custody, Record) {
+    let mut ledger = Ledger::new(relay, life(0));
+    let [first, _] = [1, 2].map(|packet| ledger.take(NodeId::SENDER, life(2), PacketId(packet)));
+    let passed = CAST.key(taker).sign(Ledger::new(taker, life(1)).take(relay, life(0), PacketId(1)));
+    ledger.pass(&passed, CAST.certificate(taker)).expect("the taker signed it");
+    ledger.discard(PacketId(2), Discard::Expired);
+    (first, ledger.record())
+}
+
+fn accusations() -> Vec<Evidence> {
+    let (custody, record) = books(CORRUPT, HONEST);
+    let short = Record { discards: Default::default(), ..record };
+    let blank = Record { serial: 9, ..Ledger::new(CORRUPT, life(0)).record() };
+    let cases = [(HONEST, books(HONEST, CORRUPT)), (CORRUPT, (custody.clone(), short)), (CORRUPT, (custody, blank))];
+    let both_ways = |(relay, (custody, record)): (NodeId, (Custody, Record))| {
+        let (custody, record) = (CAST.key(relay).sign(custody), CAST.key(relay).sign(record));
+        let pair = [Statement::Custody(custody), Statement::Record(record.clone())];
+        [accuse(relay, Proof::Record(record.into())), accuse(relay, Proof::Pair(pair.into()))]
+    };
+    cases.into_iter().flat_map(both_ways).collect()
+}
+
+fn accuse(relay: NodeId, proof: Proof) -> Evidence {
+    Evidence { accused: CAST.certificate(relay).clone(), proof }
+}

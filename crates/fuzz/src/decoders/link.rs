@@ -1,0 +1,100 @@
+//! What arrives on a link: the preamble, the framing and the frames.
+
+use std::cell::RefCell;
+use std::sync::LazyLock;
+
+use bytes::Bytes;
+use scree_base::{NodeId, encode};
+use scree_mesh::FRAME_BYTES_MAX;
+use scree_mesh::account::Ledger;
+use scree_mesh::wire::{
+    Course, Frame, Level, LinkNews, Micros, Note, Outcome, Packet, PacketId, Refusal, Report, ReportKey,
+};
+use scree_net::{Deframer, Identity, PREAMBLE_BYTES, Preambles};
+
+use super::{CAST, CORRUPT, HONEST, account};
+use crate::cast::{life, on_the_wire, shaped};
+
+static SIGNED_PACKETS: LazyLock<[Packet; 3]> = LazyLock::new(|| {
+    let map = shaped(NodeId::RECEIVER, [(NodeId::SENDER, HONEST), (HONEST, CORRUPT)]);
+    [map, Course::Flat { barred: vec![CORRUPT] }, Course::Flood { reach: 4 }]
+        .map(|course| CAST.packet((NodeId::SENDER, life(0)), 1, course, Bytes::from_static(b"body")))
+});
+
+/// A frame has one encoding, and no packet passes that an endpoint did not sign just so.
+pub fn frame(input: &[u8]) {
+    let Ok(frame) = Frame::decode(Bytes::copy_from_slice(input)) else { return };
+    assert_eq!(on_the_wire(&frame.encode()), input);
+    if let Frame::Offer { packet, .. } | Frame::Flood { packet, .. } = frame
+        && packet.clone().verify(CAST.charter(HONEST)).is_ok()
+    {
+        assert!(SIGNED_PACKETS.iter().any(|signed| encode(signed) == encode(&packet) && signed.body == packet.body));
+    }
+}
+
+pub fn frame_seeds() -> Vec<Vec<u8>> {
+    let (packet, level) = (PacketId(7), Level { backlog: 1, room_bytes: 1 << 20 });
+    let custody = CAST.key(CORRUPT).sign(Ledger::new(CORRUPT, life(1)).take(HONEST, life(0), packet));
+    let report = Report {
+        outcome: Outcome::Passed { custody: custody.clone(), queued: Micros(5) },
+        news: vec![LinkNews::Up { peer: CORRUPT, rtt: Micros(4000), lag: Micros(0) }, LinkNews::Down { peer: HONEST }],
+    };
+    let report_key = ReportKey::new(CAST.key(HONEST), &CAST.key(NodeId::SENDER).public());
+    let notes = [
+        Note::Report(report_key.seal(packet, HONEST, report)),
+        Note::Ack(Bytes::from_static(b"sealed")),
+        Note::Record(CAST.key(HONEST).sign(account::books(HONEST, CORRUPT).1)),
+    ];
+    let others = [
+        Frame::Flood { trail: vec![HONEST], packet: SIGNED_PACKETS[2].clone() },
+        Frame::Custody { custody, level },
+        Frame::Refusal { packet, reason: Refusal::Full, level },
+        Frame::Pong { level },
+    ];
+    let offers = SIGNED_PACKETS.clone().map(|packet| Frame::Offer { giver_life: life(0), packet });
+    let frames = offers.into_iter().chain(notes.map(|note| Frame::Note { packet, note })).chain(others);
+    frames.map(|frame| on_the_wire(&frame.encode()).into()).collect()
+}
+
+thread_local! {
+    /// Kept between inputs for the passes that it has derived.
+    static CALLEE: RefCell<Preambles> = RefCell::new(preambles(HONEST));
+}
+
+static CALLS: LazyLock<[Vec<u8>; 2]> = LazyLock::new(|| {
+    [NodeId::SENDER, CORRUPT].map(|caller| preambles(caller).write(HONEST).expect("they are neighbours"))
+});
+
+/// Only a neighbour's own preamble is let in, and the frames after it do not depend on how the stream is cut.
+pub fn connection(input: &[u8]) {
+    let Some((&cut, input)) = input.split_first() else { return };
+    let (preamble, stream) = input.split_at(PREAMBLE_BYTES.min(input.len()));
+    let is_admitted = CALLEE.with_borrow_mut(|callee| callee.check(preamble).is_ok());
+    assert_eq!(is_admitted, CALLS.iter().any(|call| call == preamble));
+
+    let (mut deframer, mut frames) = (Deframer::default(), Vec::new());
+    let mut pieces = stream.chunks(usize::from(cut) + 1);
+    let outcome = pieces.try_for_each(|piece| deframer.feed(piece, &mut |frame| frames.push(frame)));
+    let (expected, is_overlong) = deframe_at_once(stream);
+    assert_eq!(frames, expected);
+    assert_eq!(outcome.is_err(), is_overlong);
+}
+
+pub fn connection_seeds() -> Vec<Vec<u8>> {
+    CALLS.iter().map(|call| encode(&(3u8, call.first_chunk::<PREAMBLE_BYTES>().unwrap(), "one", "", "three"))).collect()
+}
+
+fn deframe_at_once(mut stream: &[u8]) -> (Vec<&[u8]>, bool) {
+    let mut frames = Vec::new();
+    while let Some((&prefix, rest)) = stream.split_first_chunk() {
+        let length = u32::from_le_bytes(prefix) as usize;
+        let Some((frame, rest)) = rest.split_at_checked(length) else { return (frames, length > FRAME_BYTES_MAX) };
+        frames.push(frame);
+        stream = rest;
+    }
+    (frames, false)
+}
+
+fn preambles(node: NodeId) -> Preambles {
+    Preambles::new(Identity { charter: CAST.charter(node).clone(), key: CAST.key(node).clone(), addresses: [].into() })
+}

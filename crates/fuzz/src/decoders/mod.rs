@@ -1,0 +1,26 @@
+//! Everything that turns bytes from a neighbour, a disk or an operator into values.
+
+pub mod account;
+pub mod files;
+pub mod link;
+pub mod log;
+pub mod stream;
+
+use std::sync::LazyLock;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use scree_base::{NodeId, decode, encode};
+
+use crate::cast::Cast;
+
+/// Its key signs nothing but the truth.
+const HONEST: NodeId = NodeId::relay(0);
+const CORRUPT: NodeId = NodeId::relay(1);
+
+static CAST: LazyLock<Cast> =
+    LazyLock::new(|| Cast::new(2, vec![(NodeId::SENDER, HONEST), (HONEST, CORRUPT), (CORRUPT, NodeId::RECEIVER)]));
+
+/// Also checks that no other bytes decode to the same value, without which a signature would not cover every bit.
+fn decode_exactly<T: BorshSerialize + BorshDeserialize>(input: &[u8]) -> Option<T> {
+    decode(input).ok().inspect(|value| assert_eq!(encode(value), input))
+}

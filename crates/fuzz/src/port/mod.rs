@@ -1,0 +1,136 @@
+//! The two ports among relays that hold their own real keys and say what they like.
+//!
+//! Whatever they claim, neither port panics, spins or grows, the one honest relay is never convicted, and the path
+//! through it carries the data in the end.
+
+mod mesh;
+mod relays;
+#[cfg(test)]
+mod tests;
+
+use std::time::Duration;
+
+use arbitrary::{Arbitrary, Unstructured};
+use mesh::{Mesh, Passage};
+use relays::{CORRUPT, Conduct, HONEST};
+use scree_base::NodeId;
+use scree_mesh::account::Discard;
+use scree_mesh::wire::{Frame, Note, Outcome};
+
+use crate::cast::life;
+use crate::clock::Magnitude;
+
+pub const HEAP_BYTES_MAX: usize = 16 << 20;
+const WAIT_MAX: Duration = Duration::from_millis(400);
+const ITEM_BYTES_MAX: u32 = 200 << 10;
+/// More than floods alone could carry in the time allowed.
+const LAST_ITEM_BYTES: usize = 100 << 10;
+const DELIVERY_TIME_MAX: Duration = Duration::from_secs(10);
+
+#[derive(Debug, Arbitrary)]
+enum Step {
+    Wait(Magnitude),
+    /// Both processes stand still, and their timers fire late.
+    Pause(Magnitude),
+    Send {
+        by_receiver: bool,
+        bytes: Magnitude,
+    },
+    Behave(Liar, Conduct),
+    Trail(Option<Vec<u8>>),
+    Exclude(Liar, Magnitude),
+    Disconnect(Liar, bool),
+    /// Something more about a recent packet.
+    Add {
+        age: u8,
+        liar: Liar,
+        extra: Extra,
+    },
+}
+
+#[derive(Debug, Arbitrary)]
+enum Extra {
+    Replay,
+    Record,
+    Holding { peer: u8 },
+    Discarded { peer: u8 },
+    Passed { taker: Liar },
+}
+
+#[derive(Clone, Copy, Debug, Arbitrary)]
+struct Liar(u8);
+
+pub fn run(input: &[u8]) {
+    let (mut input, mut mesh, mut items_sent) = (Unstructured::new(input), Mesh::new(), 0);
+    while !input.is_empty()
+        && let Ok(step) = input.arbitrary::<Step>()
+    {
+        items_sent += usize::from(matches!(step, Step::Send { .. }));
+        step.take(&mut mesh);
+        mesh.wait(Duration::ZERO);
+    }
+    check_delivery(&mut mesh, items_sent);
+    assert!(!mesh.convicted.contains(&HONEST));
+}
+
+fn check_delivery(mesh: &mut Mesh, items_sent: usize) {
+    mesh.ports[0].send(vec![0; LAST_ITEM_BYTES].into(), 0);
+    let deadline = mesh.clock.now + DELIVERY_TIME_MAX;
+    while mesh.items_delivered <= items_sent {
+        assert!(mesh.clock.now < deadline, "the honest path is not used: {:?}", mesh.ports[0].survey(deadline));
+        mesh.wait(Duration::from_millis(2));
+    }
+}
+
+impl Step {
+    fn take(self, mesh: &mut Mesh) {
+        let now = mesh.clock.now;
+        match self {
+            Step::Wait(span) => mesh.wait(WAIT_MAX.min(span.into())),
+            Step::Pause(span) => _ = mesh.clock.advance(None, now + span.into()),
+            Step::Send { by_receiver, bytes } => {
+                let item = vec![0; u32::from(bytes).clamp(1, ITEM_BYTES_MAX) as usize];
+                mesh.ports[usize::from(by_receiver)].send(item.into(), 0);
+            }
+            Step::Behave(liar, conduct) => mesh.puppet(liar.node()).conduct = conduct,
+            Step::Trail(trail) => mesh.trail = trail.map(|trail| trail.into_iter().take(8).map(node).collect()),
+            Step::Exclude(liar, term) => mesh.ports[0].exclude(liar.node(), now + term.into()),
+            Step::Disconnect(liar, end) => mesh.disconnect(liar.node(), node(end.into())),
+            Step::Add { age, liar, extra } => {
+                let passage = mesh.recent.get(usize::from(age)).cloned();
+                passage.into_iter().for_each(|passage| extra.add(mesh, liar.node(), passage));
+            }
+        }
+    }
+}
+
+impl Extra {
+    fn add(&self, mesh: &mut Mesh, liar: NodeId, passage: Passage) {
+        let about = (passage.origin, passage.id);
+        let note = match *self {
+            Extra::Replay => return mesh.carry(passage),
+            Extra::Record => Note::Record(mesh.puppet(liar).record()),
+            Extra::Holding { peer } => mesh.puppet(liar).report(about, Outcome::Holding, node(peer)),
+            Extra::Discarded { peer } => {
+                mesh.puppet(liar).report(about, Outcome::Discarded(Discard::Refused), node(peer))
+            }
+            Extra::Passed { taker } => {
+                let custody = mesh.puppet(taker.node()).take(liar, life(0), passage.id);
+                let liar = mesh.puppet(liar);
+                liar.report(about, liar.passed(custody), taker.node())
+            }
+        };
+        mesh.send(passage.first_hop, passage.origin, &Frame::Note { packet: passage.id, note });
+    }
+}
+
+impl Liar {
+    fn node(self) -> NodeId {
+        CORRUPT[usize::from(self.0) % CORRUPT.len()]
+    }
+}
+
+/// Most of these do not exist.
+fn node(index: u8) -> NodeId {
+    NodeId::from_index(index.into())
+}

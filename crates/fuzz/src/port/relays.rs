@@ -1,0 +1,119 @@
+//! The relays between the two ports, each lying as it has been told to.
+
+use std::sync::LazyLock;
+
+use arbitrary::Arbitrary;
+use scree_base::{Life, NodeId, Signed};
+use scree_mesh::account::{Custody, Discard, Ledger, Record, Tally};
+use scree_mesh::wire::{Level, LinkNews, Micros, Note, Outcome, PacketId, Report, ReportKey};
+
+use crate::cast::{Cast, life};
+use crate::clock::Magnitude;
+
+/// It links the two ends by itself, and never lies.
+pub const HONEST: NodeId = NodeId::relay(0);
+pub const CORRUPT: [NodeId; 3] = [NodeId::relay(1), NodeId::relay(2), NodeId::relay(3)];
+const ENDS: [NodeId; 2] = [NodeId::SENDER, NodeId::RECEIVER];
+
+pub static CAST: LazyLock<Cast> = LazyLock::new(|| {
+    let ([a, b, c], [sender, receiver]) = (CORRUPT, ENDS);
+    let corrupt_links = [(sender, a), (sender, b), (a, b), (a, c), (b, receiver), (c, receiver), (c, HONEST)];
+    Cast::new(4, [(sender, HONEST), (HONEST, receiver)].into_iter().chain(corrupt_links).collect())
+});
+
+/// By node, then by endpoint.
+static REPORT_KEYS: LazyLock<Vec<[ReportKey; 2]>> = LazyLock::new(|| {
+    let keys = |index| ENDS.map(|end| ReportKey::new(CAST.key(NodeId::from_index(index)), &CAST.key(end).public()));
+    (0..CAST.charter(NodeId::SENDER).certificates.len()).map(keys).collect()
+});
+
+/// The default is the truth about an idle mesh without delays.
+#[derive(Clone, Copy, Debug, Default, Arbitrary)]
+pub struct Conduct {
+    pub fate: Fate,
+    pub books: Books,
+    pub rtt: Magnitude,
+    pub lag: Magnitude,
+    pub queued: Magnitude,
+    pub backlog: Magnitude,
+    pub room: Option<Magnitude>,
+    pub says_down: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Arbitrary)]
+pub enum Fate {
+    #[default]
+    Passed,
+    PassedSilently,
+    Dropped,
+    Held,
+    Discarded,
+    Refused,
+    Ignored,
+}
+
+#[derive(Clone, Copy, Debug, Default, Arbitrary)]
+pub enum Books {
+    #[default]
+    True,
+    Forged,
+    OneSerial,
+    Huge,
+    Blank,
+    InTheNameOf(u8),
+}
+
+pub struct Puppet {
+    node: NodeId,
+    ledger: Ledger,
+    pub conduct: Conduct,
+}
+
+impl Puppet {
+    pub fn new(node: NodeId) -> Puppet {
+        Puppet { node, ledger: Ledger::new(node, life(0)), conduct: Conduct::default() }
+    }
+
+    pub fn level(&self) -> Level {
+        Level { backlog: self.conduct.backlog.into(), room_bytes: self.conduct.room.map_or(u32::MAX, u32::from) }
+    }
+
+    /// It books each packet out at once, so that true books are always in balance.
+    pub fn take(&mut self, giver: NodeId, giver_life: Life, packet: PacketId) -> Signed<Custody> {
+        let mut custody = self.ledger.take(giver, giver_life, packet);
+        self.ledger.discard(packet, Discard::Expired);
+        match self.conduct.books {
+            Books::True => {}
+            Books::Forged => return Signed::from_parts(custody, [0; 64]),
+            Books::OneSerial => custody.serial = 1,
+            Books::Huge => (custody.serial, custody.taken.count) = (u64::MAX, u64::MAX),
+            Books::Blank => custody.taken = Tally::EMPTY,
+            Books::InTheNameOf(index) => custody.taker = NodeId::from_index(index.into()),
+        }
+        CAST.key(self.node).sign(custody)
+    }
+
+    pub fn record(&mut self) -> Signed<Record> {
+        let mut record = self.ledger.record();
+        match self.conduct.books {
+            Books::True => {}
+            Books::Forged => return Signed::from_parts(record, [0; 64]),
+            Books::OneSerial => record.serial = 1,
+            Books::Huge => record.retired.count = u64::MAX,
+            Books::Blank => (record.taken, record.discards) = Default::default(),
+            Books::InTheNameOf(index) => record.relay = NodeId::from_index(index.into()),
+        }
+        CAST.key(self.node).sign(record)
+    }
+
+    pub fn passed(&self, custody: Signed<Custody>) -> Outcome {
+        Outcome::Passed { custody, queued: self.conduct.queued.into() }
+    }
+
+    pub fn report(&self, (origin, packet): (NodeId, PacketId), outcome: Outcome, peer: NodeId) -> Note {
+        let (rtt, lag): (Micros, Micros) = (self.conduct.rtt.into(), self.conduct.lag.into());
+        let news = if self.conduct.says_down { LinkNews::Down { peer } } else { LinkNews::Up { peer, rtt, lag } };
+        let report = Report { outcome, news: vec![news] };
+        Note::Report(REPORT_KEYS[self.node.index()][origin.index()].seal(packet, self.node, report))
+    }
+}

@@ -1,0 +1,192 @@
+//! One honest relay among hostile neighbours that hold their own real keys and a stock of signed packets.
+//!
+//! Whatever they do, it stays within its memory and its caps, never signs anything that convicts it, carries an honest
+//! neighbour's packet at once, and falls silent when they leave it alone.
+
+mod step;
+mod stock;
+mod watch;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use arbitrary::Unstructured;
+use scree_base::{Life, NodeId};
+use scree_mesh::account::{Custody, Ledger};
+use scree_mesh::limits::{BUFFER_BYTES_MAX, HOLD_TIME_MAX};
+use scree_mesh::wire::{Frame, Note, Packet, PacketId};
+use scree_mesh::{Input, Machine, Output, Relay};
+use step::Step;
+use stock::{CAST, GIVER, HOSTILE, RELAY, STOCK, TAKER};
+use watch::Watch;
+
+use crate::cast::{life, on_the_wire};
+use crate::clock::{Clock, Magnitude};
+
+/// The buffer, and a quarter as much for headers, crumbs, replay windows and this bench.
+pub const HEAP_BYTES_MAX: usize = BUFFER_BYTES_MAX + BUFFER_BYTES_MAX / 4;
+const SIEGE_STEPS_MAX: usize = 6000;
+/// A waiting packet is looked at each millisecond. Beyond that, timers come only from what neighbours did.
+const TIMEOUTS_PER_S_MAX: f64 = 1000.0;
+const TIMEOUTS_PER_INPUT_MAX: usize = 8;
+
+/// A few steps, so that millions of inputs can be tried.
+pub fn skirmish(input: &[u8]) {
+    let (mut input, mut bench) = (Unstructured::new(input), Bench::new());
+    while !input.is_empty()
+        && let Ok(step) = input.arbitrary::<Step>()
+    {
+        step.take(&mut bench, 0);
+    }
+    bench.finish();
+}
+
+/// Pairs of steps, each repeated up to thousands of times, so that every bound is reached.
+pub fn siege(input: &[u8]) {
+    let (mut input, mut bench, mut steps_left) = (Unstructured::new(input), Bench::new(), SIEGE_STEPS_MAX);
+    while !input.is_empty()
+        && let Ok((rounds, steps)) = input.arbitrary::<(u8, [Step; 2])>()
+    {
+        let rounds = (u32::from(Magnitude(rounds / 3)) as usize + 1).min(steps_left / steps.len());
+        (0..rounds).for_each(|round| steps.iter().for_each(|step| step.take(&mut bench, round)));
+        steps_left -= rounds * steps.len();
+    }
+    bench.finish();
+}
+
+struct Bench {
+    relay: Relay,
+    /// Known from its first offer.
+    relay_life: Life,
+    clock: Clock,
+    watch: Watch,
+    /// For each open connection, the offers and pings that await an answer.
+    connections: BTreeMap<NodeId, VecDeque<Option<PacketId>>>,
+    ledgers: BTreeMap<NodeId, Ledger>,
+    to_honest: Vec<(NodeId, Frame)>,
+    inputs: usize,
+    timeouts: usize,
+}
+
+impl Bench {
+    fn new() -> Bench {
+        let mut bench = Bench {
+            relay: Relay::new(CAST.charter(RELAY).clone(), CAST.key(RELAY).clone(), [0; 32]),
+            relay_life: life(0),
+            clock: Clock::default(),
+            watch: Watch::default(),
+            connections: BTreeMap::new(),
+            ledgers: BTreeMap::new(),
+            to_honest: Vec::new(),
+            inputs: 0,
+            timeouts: 0,
+        };
+        HOSTILE[..2].iter().for_each(|&peer| bench.connect(peer));
+        bench
+    }
+
+    fn connect(&mut self, peer: NodeId) {
+        self.connections.insert(peer, VecDeque::new());
+        self.input(Input::Connected(peer));
+    }
+
+    fn disconnect(&mut self, peer: NodeId) {
+        if self.connections.remove(&peer).is_some() {
+            self.input(Input::Disconnected(peer));
+        }
+    }
+
+    fn send(&mut self, peer: NodeId, frame: &Frame) {
+        self.input(Input::Frame(peer, on_the_wire(&frame.encode())));
+    }
+
+    fn input(&mut self, input: Input) {
+        self.inputs += 1;
+        self.relay.handle_input(self.clock.now, input);
+        self.drain();
+    }
+
+    fn wait(&mut self, span: Duration) {
+        let end = self.clock.now + span;
+        while self.clock.advance(self.relay.poll_timeout(), end) {
+            self.timeouts += 1;
+            self.relay.handle_timeout(self.clock.now);
+            self.drain();
+        }
+        let timeouts_max = (self.clock.now.since_start().as_secs_f64() * TIMEOUTS_PER_S_MAX) as usize;
+        assert!(self.timeouts <= timeouts_max + self.inputs * TIMEOUTS_PER_INPUT_MAX, "timers fire too often");
+    }
+
+    fn pause(&mut self, span: Duration) {
+        self.clock.advance(None, self.clock.now + span);
+    }
+
+    fn next_question(&mut self, peer: NodeId) -> Option<PacketId> {
+        self.connections.get_mut(&peer)?.pop_front()?
+    }
+
+    fn true_custody(&mut self, taker: NodeId, packet: PacketId) -> Custody {
+        self.ledgers.entry(taker).or_insert_with(|| Ledger::new(taker, life(0))).take(RELAY, self.relay_life, packet)
+    }
+
+    fn drain(&mut self) {
+        while let Some(output) = self.relay.poll_output(self.clock.now) {
+            match output {
+                Output::Dial(peer) => assert!(CAST.charter(RELAY).is_neighbour(peer)),
+                Output::Close(peer) => _ = self.connections.remove(&peer),
+                Output::Send(peer, transmit) => {
+                    let bytes = transmit.head.len() + transmit.body.len();
+                    let frame = Frame::decode(transmit.head).expect("the relay's frames parse");
+                    self.watch.handle_frame(self.clock.now, peer, &frame, bytes);
+                    self.deliver(peer, frame);
+                }
+            }
+        }
+    }
+
+    fn deliver(&mut self, peer: NodeId, frame: Frame) {
+        let questions = self.connections.get_mut(&peer).expect("the relay sends only on open connections");
+        match &frame {
+            Frame::Ping => questions.push_back(None),
+            Frame::Offer { giver_life, packet } => {
+                self.relay_life = *giver_life;
+                questions.push_back(Some(packet.header.unverified().id()));
+            }
+            _ => {}
+        }
+        if !HOSTILE.contains(&peer) {
+            self.to_honest.push((peer, frame));
+        }
+    }
+
+    /// Each check costs signatures, so an input that never got the relay to sign is spared them.
+    fn finish(mut self) {
+        if self.watch.taken(0).is_some() {
+            self.check_honest_links();
+            self.check_record();
+        }
+        // Long enough for a link whose neighbour has stretched its round trip with every answer.
+        self.wait(Duration::from_secs(60) + self.clock.now.since_start() * 32);
+        assert_eq!(self.relay.poll_timeout(), None, "the relay never comes to rest");
+    }
+
+    fn check_honest_links(&mut self) {
+        self.connect(TAKER);
+        self.offer_honestly(&STOCK.probe);
+        let is_passed_on = self.to_honest.iter().any(|sent| matches!(sent, (TAKER, Frame::Offer { .. })));
+        assert!(is_passed_on, "hostile neighbours have starved an honest link");
+    }
+
+    fn check_record(&mut self) {
+        self.pause(HOLD_TIME_MAX);
+        self.wait(Duration::ZERO);
+        self.offer_honestly(&STOCK.audit);
+        let is_record = |sent: &_| matches!(sent, (GIVER, Frame::Note { note: Note::Record(_), .. }));
+        assert!(self.to_honest.iter().any(is_record), "the relay holds a packet for too long to give its record");
+    }
+
+    fn offer_honestly(&mut self, packet: &Packet) {
+        self.connect(GIVER);
+        self.send(GIVER, &Frame::Offer { giver_life: life(0), packet: packet.clone() });
+    }
+}

@@ -1,0 +1,75 @@
+//! The relay's neighbours, and the signed packets that the hostile ones have to work with.
+
+use std::sync::LazyLock;
+
+use bytes::Bytes;
+use scree_base::NodeId;
+use scree_mesh::limits::{FLOOD_DATA_BYTES_MAX, LIVES_MAX, PACKET_DATA_BYTES_MAX, PACKET_WEIGHT_BYTES_MIN};
+use scree_mesh::wire::{Course, Packet};
+
+use crate::cast::{Cast, life, shaped};
+
+pub const RELAY: NodeId = NodeId::relay(0);
+pub const HOSTILE: [NodeId; 4] = [NodeId::relay(1), NodeId::relay(2), NodeId::relay(3), NodeId::RECEIVER];
+/// Two honest neighbours, which keep out of it until the end.
+pub const GIVER: NodeId = NodeId::relay(4);
+pub const TAKER: NodeId = NodeId::relay(5);
+
+/// Enough to overfill the buffer several times.
+const PACKETS: u64 = 4096;
+/// More than a relay can remember, so that replays get through.
+const LIVES: u64 = 2 * LIVES_MAX as u64 + 3;
+
+pub static CAST: LazyLock<Cast> =
+    LazyLock::new(|| Cast::new(6, HOSTILE.into_iter().chain([GIVER, TAKER]).map(|peer| (RELAY, peer)).collect()));
+
+pub static STOCK: LazyLock<Stock> = LazyLock::new(|| allocation_free(Stock::new));
+
+pub struct Stock {
+    /// Runs of 256 are alike in size.
+    pub packets: Vec<Packet>,
+    pub floods: Vec<Packet>,
+    /// From the honest giver to the honest taker.
+    pub probe: Packet,
+    /// From the honest giver, for the relay's record.
+    pub audit: Packet,
+}
+
+impl Stock {
+    fn new() -> Stock {
+        let bodies = [64, PACKET_DATA_BYTES_MAX, PACKET_WEIGHT_BYTES_MIN, 64].map(|bytes| Bytes::from(vec![0; bytes]));
+        let origin = |index: u64| (NodeId::from_index(index as usize % 2), life((index % LIVES) as u8));
+        let packet = |index: u64| {
+            let serial = if index % 61 == 60 { index << 52 } else { index };
+            CAST.packet(origin(index), serial, course(index), bodies[index as usize / 256 % bodies.len()].clone())
+        };
+        let flood = |index: u64| {
+            let course = Course::Flood { reach: [0, 2, u16::MAX][index as usize % 3] };
+            CAST.packet(origin(index), PACKETS + index, course, vec![0; FLOOD_DATA_BYTES_MAX].into())
+        };
+        let honest = |serial, course| CAST.packet((NodeId::SENDER, life(u8::MAX)), serial, course, bodies[0].clone());
+        Stock {
+            packets: (0..PACKETS).map(packet).collect(),
+            floods: (0..256).map(flood).collect(),
+            probe: honest(1, shaped(NodeId::RECEIVER, [(RELAY, TAKER), (GIVER, RELAY)])),
+            audit: honest(2, shaped(RELAY, [(GIVER, RELAY)])),
+        }
+    }
+}
+
+/// Most may come from any hostile neighbour, and go on to some of the others.
+fn course(index: u64) -> Course {
+    let ways_in = HOSTILE.map(|peer| (peer, RELAY));
+    let ways_out = HOSTILE.into_iter().enumerate().filter(|(bit, _)| index >> bit & 1 == 1).map(|(_, to)| (RELAY, to));
+    match index / 16 % 16 {
+        13 => shaped(RELAY, ways_in),
+        14 => Course::Flat { barred: vec![GIVER, TAKER] },
+        15 => shaped(NodeId::RECEIVER, ways_out.chain([ways_in[0], (RELAY, NodeId::relay(99))])),
+        _ => shaped(NodeId::RECEIVER, ways_out.chain(ways_in)),
+    }
+}
+
+/// Keeps what is made once off the account of the input that happens to come first.
+fn allocation_free(make: fn() -> Stock) -> Stock {
+    std::thread::spawn(make).join().expect("making the stock does not panic")
+}
