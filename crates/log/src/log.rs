@@ -41,7 +41,11 @@ impl Log {
                 Some(salt) => recover(&*disk, salt)?,
                 None => Segment::from_sealed_name(&name),
             };
-            segment.into_iter().for_each(|segment| index.insert(segment));
+            let Some(segment) = segment else { continue };
+            if let Some(twin) = index.get(segment.id).filter(|twin| twin.sealed_name() != segment.sealed_name()) {
+                return Err(two_versions(twin, &segment));
+            }
+            index.insert(segment);
         }
         disk.sync()?;
         let spares = Spares::new(disk.clone(), segment_bytes, seed);
@@ -147,6 +151,13 @@ impl Log {
 
 pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("a thread panicked while it held the log")
+}
+
+/// Either could hold what the stream has since cut, so the log does not choose between them.
+fn two_versions(one: &Segment, other: &Segment) -> io::Error {
+    let (one, other) = (one.sealed_name(), other.sealed_name());
+    let advice = "restore a backup into an empty folder, not over another";
+    io::Error::new(ErrorKind::InvalidData, format!("{one} and {other} are two versions of one file: {advice}"))
 }
 
 /// An operator may have deleted a file to make room.

@@ -154,3 +154,23 @@ fn a_register_keeps_the_old_value_or_the_new_through_two_crashes() {
         assert!(seen.flatten().is_none_or(|seen| Some(seen) == value));
     }
 }
+
+#[test]
+fn a_backup_unpacked_over_a_newer_folder_is_refused() {
+    let disk = SimDisk::default();
+    let log = open(&disk, 0);
+    let mut appender = Appender::urgent(&log);
+    appender.append(&records(1..=1)).unwrap();
+    let backup = disk.snapshot();
+    appender.append(&records(2..=2)).unwrap();
+    open(&disk, 1);
+
+    for name in backup.list().unwrap() {
+        let file = backup.open(&name).unwrap();
+        let mut bytes = vec![0; file.size().unwrap() as usize];
+        file.read_at(0, &mut bytes).unwrap();
+        disk.create(&name).unwrap().write_at(0, &bytes).unwrap();
+    }
+    let refusal = Log::open(Arc::new(disk), SEGMENT_BYTES, [2; 32]).err().expect("it would hold what it cannot read");
+    assert_eq!(refusal.kind(), io::ErrorKind::InvalidData);
+}

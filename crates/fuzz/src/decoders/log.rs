@@ -71,7 +71,7 @@ pub fn folder(input: &[u8]) {
     match opener {
         0 => _ = Sender::open(disk, charter(NodeId::SENDER), key(NodeId::SENDER), settings, [0; 32]).map(report),
         1 => _ = Receiver::open(disk, charter(NodeId::RECEIVER), key(NodeId::RECEIVER), settings, [0; 32]).map(report),
-        _ => read_all(&Log::open(disk, SEGMENT_BYTES, [0; 32]).expect("the disk works")),
+        _ => _ = Log::open(disk, SEGMENT_BYTES, [0; 32]).map(|log| read_all(&log)),
     }
 }
 
