@@ -12,6 +12,8 @@ use crate::{SocketId, Wire};
 const ENCRYPT_AHEAD_BYTES: usize = 64 << 10;
 /// One TLS record. From here on, sharing a system call saves little.
 const SEND_AT_ONCE_BYTES: usize = 16 << 10;
+/// Each frame costs memory and time however short it is. An honest neighbour's turn has 3,000 notes at most.
+const FRAMES_PER_TURN_MAX: usize = 4096;
 
 /// Why a connection ends.
 #[derive(Debug, thiserror::Error)]
@@ -90,6 +92,10 @@ impl Connection {
                 let plaintext = reader.fill_buf()?;
                 let count = plaintext.len();
                 self.deframer.feed(plaintext, &mut |frame| frames.push(frame))?;
+                if frames.len() > FRAMES_PER_TURN_MAX {
+                    frames.clear();
+                    return Err(FrameError::TooMany.into());
+                }
                 reader.consume(count);
                 unread -= count;
             }

@@ -18,6 +18,8 @@ const PREFIX_BYTES: usize = size_of::<u32>();
 pub enum FrameError {
     #[error("it announced a frame of {0} bytes, and the limit is {FRAME_BYTES_MAX}")]
     TooLong(usize),
+    #[error("it sends far more tiny frames than the protocol has a use for")]
+    TooMany,
     #[error("it does not read what is sent to it")]
     OutboxFull,
 }

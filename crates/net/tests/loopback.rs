@@ -54,6 +54,15 @@ fn an_overlong_frame_cuts_its_sender_off() {
 }
 
 #[test]
+fn a_hail_of_tiny_frames_cuts_its_sender_off() {
+    let (hub, spoke) = Star::new(2).connected_pair();
+    let hail = Output::Send(HUB, Transmit { head: Bytes::new(), body: Bytes::new(), payload_bytes: 0 });
+    spoke.handle.call(move |puppet, _| puppet.outputs.extend(std::iter::repeat_n(hail, 10_000)));
+    let frames = std::iter::repeat_with(|| hub.next()).take_while(|input| matches!(input, Input::Frame(..)));
+    assert!(frames.take(10_000).count() < 10_000);
+}
+
+#[test]
 fn a_neighbour_that_does_not_read_is_cut_off() {
     let (hub, spoke) = Star::new(2).connected_pair();
     let (_resume, pause) = mpsc::channel::<()>();
