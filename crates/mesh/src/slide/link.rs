@@ -42,7 +42,7 @@ pub struct Link {
     /// Our own bound on what is unanswered. It collapses when the neighbour refuses what it claimed to have room for.
     trusted_room_bytes: usize,
     refused_until: Instant,
-    /// The neighbour misbehaved, and is not listened to until then.
+    /// The neighbour misbehaved, and is neither listened to nor dialled until then.
     pub muted_until: Instant,
     pub control: RateCap,
     pub floods: RateCap,
@@ -117,7 +117,7 @@ impl Link {
     /// Whether a dial is due. If so, it counts as made.
     pub fn start_dial(&mut self, now: Instant) -> bool {
         let since_latest = self.dialing.as_ref().map(|dialing| now - dialing.latest);
-        if self.connected || since_latest.is_some_and(|span| span < REDIAL_INTERVAL) {
+        if self.connected || now < self.muted_until || since_latest.is_some_and(|span| span < REDIAL_INTERVAL) {
             return false;
         }
         // After a pause in dialling, the old failure says nothing about the link.

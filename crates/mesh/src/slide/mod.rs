@@ -170,7 +170,7 @@ impl Slide {
             Frame::Note { packet, note } => return Ok(Some(Arrival::Note { packet, note })),
             Frame::Custody { custody, level } => self.handle_custody(now, peer, custody, level)?,
             Frame::Refusal { packet, reason, level } => self.handle_refusal(now, peer, packet, reason, level),
-            Frame::Ping => self.answer(now, peer, &Frame::Pong { level: self.level(peer) }),
+            Frame::Ping => self.answer(now, peer, |level| Frame::Pong { level }),
             Frame::Pong { level } => {
                 if self.links.entry(peer).handle_answer(now, None, level) {
                     self.slide(now);
@@ -187,11 +187,11 @@ impl Slide {
         giver_life: Life,
         packet: Packet,
     ) -> Result<Option<Arrival>, Misbehavior> {
-        let mut level = self.level(giver);
         if let Some(reason) = self.refusal(giver, &packet)? {
-            self.answer(now, giver, &Frame::Refusal { packet: packet.header.unverified().id(), reason, level });
+            self.answer(now, giver, |level| Frame::Refusal { packet: packet.header.unverified().id(), reason, level });
             return Ok(None);
         }
+        let mut level = self.level(giver);
         level.room_bytes = level.room_bytes.saturating_sub(packet.weight_bytes() as u32);
         let packet = packet.verify(&self.charter)?;
         self.seen.insert(&packet);
@@ -340,9 +340,10 @@ impl Slide {
         }
     }
 
-    fn answer(&mut self, now: Instant, peer: NodeId, frame: &Frame) {
+    /// The level takes a walk through the buffer, so it is worked out only for an answer that may be sent.
+    fn answer(&mut self, now: Instant, peer: NodeId, frame: impl FnOnce(Level) -> Frame) {
         if self.links.entry(peer).answers.allow(now, 1) {
-            self.links.send(peer, frame);
+            self.links.send(peer, &frame(self.level(peer)));
         }
     }
 
