@@ -155,7 +155,8 @@ impl Store {
 }
 
 fn batches_after(log: &Log, position: u64) -> io::Result<Vec<Batch>> {
-    let (mut cursor, mut batches) = (Cursor::new(log, position + 1), Vec::new());
+    let next = position.checked_add(1).ok_or(scree_base::Malformed).map_err(invalid)?;
+    let (mut cursor, mut batches) = (Cursor::new(log, next), Vec::new());
     while let Some(held) = log.held().at_or_after(cursor.position()) {
         cursor.seek(held.first.max(cursor.position()));
         while let Some(record) = cursor.read()? {
