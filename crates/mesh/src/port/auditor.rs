@@ -8,6 +8,7 @@ use scree_base::{Charter, Instant, NodeId, PublicKey, Signed};
 use super::route::{Route, Terrain};
 use crate::account::{Conviction, Custody, Evidence, Offence, Proof, Record, Statement};
 use crate::limits::RECORD_LINKS_MAX;
+use crate::slide::RateCap;
 
 /// The budget for records: one request in this time, whatever the churn.
 const REQUEST_INTERVAL: Duration = Duration::from_millis(100);
@@ -17,11 +18,15 @@ const ATTEMPTS_MAX: u32 = 6;
 const RECORD_NOTE_BYTES: u32 = 1024 + 360 * RECORD_LINKS_MAX as u32;
 /// What a request pays for a relay through which an earlier one got no answer.
 const TRIED_RTTS: f32 = 5.0;
+/// Clashes that one relay can have looked into. Each takes up to three signature checks, on the thread that sends.
+const CHECKS_PER_S_MAX: f64 = 4.0;
 
 pub struct Auditor {
     root: PublicKey,
     /// Unverified. A signature is checked only when two statements clash.
     latest: BTreeMap<NodeId, Signed<Custody>>,
+    /// By reporter, so that a liar uses up nobody else's.
+    checks: BTreeMap<NodeId, RateCap>,
     cases: BTreeMap<NodeId, Case>,
     requested_at: Instant,
 }
@@ -31,23 +36,39 @@ struct Case {
     exhibit: Signed<Custody>,
     due_at: Instant,
     attempts: u32,
+    /// Each request pays for checking one answer, so that forged ones cannot keep the sender busy.
+    answers: u32,
     tried: Vec<NodeId>,
 }
 
 impl Auditor {
     pub fn new(root: PublicKey) -> Auditor {
-        Auditor { root, latest: BTreeMap::new(), cases: BTreeMap::new(), requested_at: Instant::START }
+        Auditor {
+            root,
+            latest: BTreeMap::new(),
+            checks: BTreeMap::new(),
+            cases: BTreeMap::new(),
+            requested_at: Instant::START,
+        }
     }
 
-    pub fn handle_custody(&mut self, charter: &Charter, custody: &Signed<Custody>) -> Option<Conviction> {
+    pub fn handle_custody(
+        &mut self,
+        now: Instant,
+        charter: &Charter,
+        reporter: NodeId,
+        custody: &Signed<Custody>,
+    ) -> Option<Conviction> {
         let taker = Some(custody.unverified().taker).filter(|&node| node.is_relay() && charter.keys(node).is_some())?;
         let earlier = self.latest.insert(taker, custody.clone())?;
-        self.compare(charter, Statement::Custody(earlier), Statement::Custody(custody.clone()))
+        let proof = clash(Statement::Custody(earlier), Statement::Custody(custody.clone()))?;
+        let checks = self.checks.entry(reporter).or_insert_with(|| RateCap::new(CHECKS_PER_S_MAX));
+        checks.allow(now, 1).then(|| self.convict(charter, taker, proof))?
     }
 
     pub fn open_case(&mut self, now: Instant, exhibit: Signed<Custody>) {
         let (suspect, due_at) = (exhibit.unverified().taker, now + RETRY_INTERVAL);
-        self.cases.entry(suspect).or_insert(Case { exhibit, due_at, attempts: 0, tried: Vec::new() });
+        self.cases.entry(suspect).or_insert(Case { exhibit, due_at, attempts: 0, answers: 0, tried: Vec::new() });
     }
 
     /// The route for a request that is due. Each attempt keeps away from the ways of those before it.
@@ -74,21 +95,16 @@ impl Auditor {
 
     pub fn handle_record(&mut self, charter: &Charter, record: Signed<Record>) -> Option<Conviction> {
         let suspect = record.unverified().relay;
-        let keys = charter.keys(suspect).filter(|_| self.cases.contains_key(&suspect))?;
+        self.cases.get_mut(&suspect).filter(|case| case.answers < case.attempts)?.answers += 1;
+        // A longer record than any ledger writes would only be a way to fill the docket.
+        let keys = charter.keys(suspect).filter(|_| record.unverified().links.len() <= RECORD_LINKS_MAX)?;
         record.clone().verify(&keys.signing).ok()?;
         let case = self.cases.remove(&suspect)?;
         let custodies = [case.exhibit].into_iter().chain(self.latest.get(&suspect).cloned());
-        let mut clashes = custodies.filter_map(|custody| {
-            self.compare(charter, Statement::Custody(custody), Statement::Record(record.clone()))
-        });
-        clashes.next().or_else(|| self.convict(charter, suspect, Proof::Record(Box::new(record.clone()))))
-    }
-
-    fn compare(&self, charter: &Charter, one: Statement, other: Statement) -> Option<Conviction> {
-        let mut pair = [one, other];
-        pair.sort_by_key(Statement::serial);
-        Offence::between(&pair[0], &pair[1])?;
-        self.convict(charter, pair[0].signer().0, Proof::Pair(Box::new(pair)))
+        let clashes =
+            custodies.filter_map(|custody| clash(Statement::Custody(custody), Statement::Record(record.clone())));
+        let mut proofs = clashes.chain([Proof::Record(Box::new(record.clone()))]);
+        proofs.find_map(|proof| self.convict(charter, suspect, proof))
     }
 
     /// Passes through the same check as anybody's offline.
@@ -96,4 +112,10 @@ impl Auditor {
         let evidence = Evidence { accused: charter.certificate(relay)?.clone(), proof };
         Some(Conviction { verdict: evidence.verify(&self.root).ok()?, evidence })
     }
+}
+
+fn clash(one: Statement, other: Statement) -> Option<Proof> {
+    let mut pair = [one, other];
+    pair.sort_by_key(Statement::serial);
+    Offence::between(&pair[0], &pair[1]).map(|_| Proof::Pair(Box::new(pair)))
 }

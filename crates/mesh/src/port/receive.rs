@@ -3,7 +3,6 @@
 use scree_base::{Instant, Life, NodeId};
 
 use super::acks::WayBack;
-use super::flight::Role;
 use super::seal::{Ack, Arrivals, Envelope, FloodAnswer, Status};
 use super::{Event, Port};
 use crate::account::{Conviction, Discard};
@@ -106,7 +105,9 @@ impl Port {
                     self.handle_ack(now, packet, life, ack);
                 }
             }
-            Note::Record(record) if flight.role == Role::Audit => {
+            Note::Record(record)
+                if flight.route.as_ref().is_some_and(|route| route.map.goal == record.unverified().relay) =>
+            {
                 let conviction =
                     self.auditor.as_mut().and_then(|auditor| auditor.handle_record(&self.slide.charter, record));
                 self.announce(now, conviction);
@@ -136,7 +137,7 @@ impl Port {
             self.lanes.invalidate();
         }
         if let (Outcome::Passed { custody, .. }, Some(auditor)) = (&report.outcome, &mut self.auditor) {
-            let conviction = auditor.handle_custody(&self.slide.charter, custody);
+            let conviction = auditor.handle_custody(now, &self.slide.charter, reporter, custody);
             self.announce(now, conviction);
         }
     }

@@ -10,6 +10,7 @@ use super::fading::{Fading, weight};
 use super::graph::{Costs, Graph, LinkIndex};
 use super::trust::Trust;
 use super::window::{Finding, Window};
+use crate::limits::HOLD_TIME_MAX;
 use crate::slide::Rtt;
 use crate::wire::LinkNews;
 
@@ -136,7 +137,10 @@ impl Terrain {
         let was_down = link.down_at > link.up_at;
         let is_stranger = link.up_at.max(link.down_at).is_none_or(|at| now - at > UP_HALF_LIFE);
         match news {
-            LinkNews::Up { rtt, .. } => (link.up_at, link.rtt_ms) = (Some(now), Some(to_ms(rtt.into()))),
+            // A slower link could carry nothing, and to believe it would put off every deadline that depends on it.
+            LinkNews::Up { rtt, .. } => {
+                (link.up_at, link.rtt_ms) = (Some(now), Some(to_ms(HOLD_TIME_MAX.min(rtt.into()))))
+            }
             LinkNews::Down { .. } => link.down_at = Some(now),
         }
         let is_down = matches!(news, LinkNews::Down { .. });
