@@ -98,7 +98,8 @@ impl Mesh {
 
     fn hop(&mut self, about: (NodeId, PacketId), map: &Map, holder: NodeId) -> (Option<Note>, Option<NodeId>) {
         let Some(next) = map.exits.iter().find(|exit| exit.from == holder).map(|exit| exit.to) else {
-            return (Some(Note::Record(self.puppet(holder).record())), None);
+            let asked = self.puppet(holder);
+            return ((!asked.conduct.keeps_record).then(|| Note::Record(asked.record())), None);
         };
         let outcome = match self.puppet(holder).conduct.fate {
             Fate::Passed if next.is_relay() => {

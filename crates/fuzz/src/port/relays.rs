@@ -38,6 +38,7 @@ pub struct Conduct {
     pub backlog: Magnitude,
     pub room: Option<Magnitude>,
     pub says_down: bool,
+    pub keeps_record: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Arbitrary)]

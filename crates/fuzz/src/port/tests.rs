@@ -1,5 +1,7 @@
 //! Lies that once cost the sender more than they should.
 
+use scree_mesh::wire::{Course, Map};
+
 use super::relays::{Books, Fate};
 use super::*;
 
@@ -10,7 +12,7 @@ const SECOND: Duration = Duration::from_secs(1);
 #[test]
 fn repeating_a_report_does_not_repeat_the_signature_checks() {
     let (mut mesh, passage) = packet_with_the_liar();
-    let accomplice = passage.exit_from(LIAR);
+    let accomplice = passage.map().exits.iter().find(|exit| exit.from == LIAR).unwrap().to;
     mesh.puppet(accomplice).conduct.books = Books::OneSerial;
     let taker = Liar(CORRUPT.iter().position(|&relay| relay == accomplice).unwrap() as u8);
     (0..1000).for_each(|_| Extra::Passed { taker }.add(&mut mesh, LIAR, passage.clone()));
@@ -31,13 +33,23 @@ fn claiming_an_endless_round_trip_does_not_put_off_the_blame() {
 }
 
 #[test]
-fn claiming_endless_round_trips_does_not_keep_the_honest_path_from_being_used() {
+fn a_request_for_a_record_pays_for_checking_one_answer() {
+    let (mut mesh, _) = packet_with_the_liar();
+    mesh.puppet(LIAR).conduct.keeps_record = true;
+    let request = wait_for(&mut mesh, |passage| passage.map().goal == LIAR);
+    for books in [Books::Forged, Books::Huge] {
+        mesh.puppet(LIAR).conduct.books = books;
+        Extra::Record.add(&mut mesh, LIAR, request.clone());
+    }
+    mesh.wait(Duration::ZERO);
+    assert_eq!(mesh.convicted, []);
+}
+
+#[test]
+fn a_neighbour_that_forges_custody_is_not_redialled_without_pause() {
     let mut mesh = Mesh::new();
-    CORRUPT.into_iter().for_each(|relay| mesh.puppet(relay).conduct.rtt = Magnitude(u8::MAX));
-    mesh.puppet(HONEST).conduct.fate = Fate::Ignored;
-    mesh.wait(30 * SECOND);
-    CORRUPT.into_iter().for_each(|relay| mesh.puppet(relay).conduct.fate = Fate::Dropped);
-    mesh.puppet(HONEST).conduct.fate = Fate::Passed;
+    mesh.puppet(LIAR).conduct.books = Books::Forged;
+    mesh.wait(SECOND);
     check_delivery(&mut mesh, 0);
 }
 
@@ -45,18 +57,24 @@ fn packet_with_the_liar() -> (Mesh, Passage) {
     let mut mesh = Mesh::new();
     mesh.wait(SECOND);
     mesh.puppet(LIAR).conduct.fate = Fate::Dropped;
+    let passage = wait_for(&mut mesh, |passage| passage.first_hop == LIAR);
+    (mesh, passage)
+}
+
+fn wait_for(mesh: &mut Mesh, is_wanted: impl Fn(&Passage) -> bool) -> Passage {
     mesh.recent.clear();
-    loop {
+    for _ in 0..60_000 {
         mesh.wait(Duration::from_millis(1));
-        if let Some(passage) = mesh.recent.iter().find(|passage| passage.first_hop == LIAR).cloned() {
-            return (mesh, passage);
+        if let Some(passage) = mesh.recent.iter().find(|passage| is_wanted(passage)) {
+            return passage.clone();
         }
     }
+    panic!("no such packet is sent");
 }
 
 impl Passage {
-    fn exit_from(&self, relay: NodeId) -> NodeId {
-        let scree_mesh::wire::Course::Shaped(map) = &self.packet.header.unverified().course else { unreachable!() };
-        map.exits.iter().find(|exit| exit.from == relay).unwrap().to
+    fn map(&self) -> &Map {
+        let Course::Shaped(map) = &self.packet.header.unverified().course else { unreachable!() };
+        map
     }
 }

@@ -140,3 +140,24 @@ impl Lie {
         CAST.key(peer).sign(custody)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use scree_mesh::limits::BUFFER_BYTES_MAX;
+
+    use super::*;
+
+    /// Or the bound on memory would go untested.
+    #[test]
+    fn the_stock_can_all_but_fill_the_buffer() {
+        let (mut bench, offer) = (Bench::new(), Act::Offer { packet: 256, giver_life: false, tampered: false });
+        let heap = allocation_counter::measure(|| {
+            for peer in HOSTILE {
+                bench.connect(peer);
+                (0..256).for_each(|round| Step { peer, act: offer }.take(&mut bench, round));
+            }
+        });
+        assert!(heap.bytes_max as usize > BUFFER_BYTES_MAX / 8 * 7, "{heap:?}");
+        bench.finish();
+    }
+}
