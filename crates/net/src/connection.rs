@@ -44,6 +44,10 @@ impl Connection {
         !self.tls.is_handshaking()
     }
 
+    pub fn queued_bytes(&self) -> usize {
+        self.outbox.bytes()
+    }
+
     /// Reads until the socket is dry or `scratch` has been filled once. Returns whether more may be waiting.
     pub fn read(&mut self, wire: &mut impl Wire, scratch: &mut [u8], frames: &mut Vec<Bytes>) -> Result<bool, Broken> {
         let mut allowance = scratch.len();

@@ -86,6 +86,10 @@ impl Outbox {
         self.frames.is_empty()
     }
 
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
     /// Takes frames until they come to `bytes`.
     pub fn take(&mut self, bytes: usize) -> Vec<Framed> {
         let (floor, mut taken) = (self.bytes.saturating_sub(bytes), Vec::new());

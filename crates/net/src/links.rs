@@ -6,10 +6,12 @@ use std::time::{Duration, Instant};
 use std::{io, mem};
 
 use scree_base::NodeId;
+use scree_mesh::limits::BUFFER_BYTES_MAX;
 use scree_mesh::{Input, Output, Transmit};
 
 use crate::connection::{Broken, Connection};
 use crate::network::Transport;
+use crate::frame::FrameError;
 use crate::peer::{Direction, Peer};
 use crate::rate::Warnings;
 use crate::tls::Tls;
@@ -19,6 +21,10 @@ use crate::{Identity, Ready, SocketId, Wire};
 const RELAY_CONNECTIONS_MAX: usize = 64;
 /// An endpoint keeps many routes warm, and stays within the usual limit of 1,024 open files.
 const ENDPOINT_CONNECTIONS_MAX: usize = 640;
+/// On all of a relay's connections together: its whole buffer, and half again for copies. The longest queue makes way.
+const RELAY_QUEUED_BYTES_MAX: usize = BUFFER_BYTES_MAX + BUFFER_BYTES_MAX / 2;
+/// Short queues are the usual case, and all of them together come to a few MiB.
+const QUEUE_UNCHECKED_BYTES: usize = 64 << 10;
 /// Of all neighbours together. The oldest makes way.
 const HANDSHAKES_MAX: usize = 192;
 /// What one connection may deliver before the others have had their turn: two packets.
@@ -212,7 +218,19 @@ impl<W: Wire> Links<W> {
         let (_, connection) = self.sockets.get_mut(&socket).expect("a peer's connection is open");
         match connection.send(&mut self.wire, transmit) {
             Ok(()) => drop(self.unflushed.insert(socket)),
-            Err(broken) => self.fail(socket, &broken),
+            Err(broken) => return self.fail(socket, &broken),
+        }
+        if connection.queued_bytes() > QUEUE_UNCHECKED_BYTES && self.identity.charter.node.is_relay() {
+            self.shed_longest_queue();
+        }
+    }
+
+    fn shed_longest_queue(&mut self) {
+        let queues = || self.sockets.iter().map(|(&socket, (_, connection))| (connection.queued_bytes(), socket));
+        if queues().map(|(bytes, _)| bytes).sum::<usize>() > RELAY_QUEUED_BYTES_MAX
+            && let Some((_, longest)) = queues().max()
+        {
+            self.fail(longest, &FrameError::OutboxFull.into());
         }
     }
 

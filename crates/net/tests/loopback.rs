@@ -73,6 +73,23 @@ fn a_neighbour_that_does_not_read_is_cut_off() {
 }
 
 #[test]
+fn neighbours_that_do_not_read_share_one_bound() {
+    let star = Star::new(21);
+    let (hub, frame) = (star.start(HUB), Bytes::from(vec![0; FRAME_BYTES_MAX]));
+    let stall = |number| {
+        let (spoke, (resume, pause)) = (star.start(NodeId::relay(number)), mpsc::channel::<()>());
+        spoke.output(Output::Dial(HUB));
+        assert!(matches!([hub.next(), spoke.next()], [Input::Connected(_), Input::Connected(HUB)]));
+        spoke.handle.call(move |_, _| pause.recv().unwrap_or_default());
+        (spoke, resume)
+    };
+    let _stalled: Vec<_> = (1..21).map(stall).collect();
+    // Not quite enough to have any one of them cut off.
+    (1..21).for_each(|number| (0..44).for_each(|_| hub.send(NodeId::relay(number), frame.clone())));
+    assert!(matches!(hub.next(), Input::Disconnected(_)));
+}
+
+#[test]
 fn a_restarted_neighbour_replaces_its_old_connection() {
     let star = Star::new(2);
     let (hub, _old) = star.connected_pair();
