@@ -10,8 +10,8 @@ use scree_mesh::limits::BUFFER_BYTES_MAX;
 use scree_mesh::{Input, Output, Transmit};
 
 use crate::connection::{Broken, Connection};
-use crate::network::Transport;
 use crate::frame::FrameError;
+use crate::network::Transport;
 use crate::peer::{Direction, Peer};
 use crate::rate::Warnings;
 use crate::tls::Tls;
