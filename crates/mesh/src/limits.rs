@@ -27,6 +27,8 @@ pub const HOLD_TIME_MAX: Duration = Duration::from_secs(3);
 pub const CRUMBS_MAX: usize = 4096;
 /// Lives of one endpoint whose packets a node can tell from replays. The least recently heard gives way.
 pub const LIVES_MAX: usize = 16;
+/// Lives that have given way, of which a node keeps the highest serial. Or a few dozen could be replayed for ever.
+pub const RETIRED_LIVES_MAX: usize = 4096;
 /// Links that a record lists one by one. The others are summed.
 pub const RECORD_LINKS_MAX: usize = 32;
 

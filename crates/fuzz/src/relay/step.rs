@@ -143,8 +143,11 @@ impl Lie {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use scree_mesh::limits::BUFFER_BYTES_MAX;
 
+    use super::super::stock::TAKER;
     use super::*;
 
     /// Or the bound on memory would go untested.
@@ -159,5 +162,32 @@ mod tests {
         });
         assert!(heap.bytes_max as usize > BUFFER_BYTES_MAX / 8 * 7, "{heap:?}");
         bench.finish();
+    }
+
+    /// Or the cap on control traffic would go untested.
+    #[test]
+    fn notes_can_exceed_the_cap_on_control_traffic() {
+        let (mut bench, peer) = (Bench::new(), HOSTILE[0]);
+        for act in
+            [Act::Offer { packet: 0, giver_life: false, tampered: false }, Act::Note { age: 0, bytes: Magnitude(110) }]
+        {
+            (0..256).for_each(|round| Step { peer, act }.take(&mut bench, round));
+        }
+        bench.finish();
+    }
+
+    #[test]
+    fn floods_of_many_past_lives_are_passed_on_only_once() {
+        let (mut bench, peer) = (Bench::new(), HOSTILE[0]);
+        bench.connect(TAKER);
+        let mut replay_all = || {
+            for round in 0..STOCK.floods.len() {
+                bench.pause(Duration::from_millis(50));
+                Step { peer, act: Act::Flood { flood: 0, trail: 0 } }.take(&mut bench, round);
+            }
+            bench.to_honest.drain(..).filter(|(_, frame)| matches!(frame, Frame::Flood { .. })).count()
+        };
+        assert!(replay_all() > 0);
+        assert_eq!(replay_all(), 0);
     }
 }

@@ -17,7 +17,7 @@ pub const TAKER: NodeId = NodeId::relay(5);
 
 /// Enough to overfill the buffer several times.
 const PACKETS: u64 = 4096;
-/// More than a relay can remember, so that replays get through.
+/// More than a relay keeps a window for.
 const LIVES: u64 = 2 * LIVES_MAX as u64 + 3;
 
 pub static CAST: LazyLock<Cast> =

@@ -1,10 +1,10 @@
 //! Tells new packets from ones seen before.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use scree_base::Life;
 
-use crate::limits::LIVES_MAX;
+use crate::limits::{LIVES_MAX, RETIRED_LIVES_MAX};
 use crate::wire::{Header, VerifiedPacket};
 
 /// Several seconds of packets at the highest rate, which is longer than any is of use.
@@ -15,12 +15,15 @@ const WINDOW_SERIALS: u64 = 16_384;
 pub struct Seen {
     /// The most recently heard first.
     lives: VecDeque<(Life, SerialWindow)>,
+    /// The highest serial of each life that has lost its window. Nothing up to it counts as new again.
+    retired: BTreeMap<Life, u64>,
 }
 
 impl Seen {
     /// Cheap, and so asked before the signature is checked.
     pub fn is_new(&self, header: &Header) -> bool {
-        self.window(header.life).is_none_or(|window| window.is_new(header.serial))
+        self.retired.get(&header.life).is_none_or(|&highest| header.serial > highest)
+            && self.window(header.life).is_none_or(|window| window.is_new(header.serial))
     }
 
     pub fn insert(&mut self, packet: &VerifiedPacket) {
@@ -29,11 +32,23 @@ impl Seen {
             known.and_then(|at| self.lives.remove(at)).unwrap_or_else(|| (packet.life, SerialWindow::new()));
         entry.1.insert(packet.serial);
         self.lives.push_front(entry);
-        self.lives.truncate(2 * LIVES_MAX);
+        if self.lives.len() > 2 * LIVES_MAX {
+            self.retire_last();
+        }
     }
 
     pub fn window(&self, life: Life) -> Option<&SerialWindow> {
         self.lives.iter().find(|(known, _)| *known == life).map(|(_, window)| window)
+    }
+
+    fn retire_last(&mut self) {
+        let Some((life, window)) = self.lives.pop_back() else { return };
+        if self.retired.len() == RETIRED_LIVES_MAX {
+            // Lives are drawn at random, so the lowest is as good as any.
+            self.retired.pop_first();
+        }
+        let highest = self.retired.entry(life).or_default();
+        *highest = window.highest.max(*highest);
     }
 }
 
