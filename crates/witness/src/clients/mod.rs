@@ -1,0 +1,160 @@
+//! Producers and readers, written from the .proto file alone. They note what happens and judge nothing.
+
+mod crowd;
+mod producer;
+mod reader;
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use tokio::runtime::Runtime;
+use tonic::transport::{Channel, Endpoint};
+
+use crate::record::{Entry, Event, Name, ReadEnd, Recorder};
+use crate::system::{Verifier, wait_until};
+use producer::Producer;
+
+mod api {
+    tonic::include_proto!("scree.v1");
+}
+
+/// A call that is silent for this long is made again, since a machine that loses power sends no reset.
+const SILENCE_MAX: Duration = Duration::from_secs(4);
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+/// Each check starts a process, so only this many receipts of a run are checked, spread evenly over it.
+const RECEIPTS_CHECKED_MAX: usize = 200;
+
+pub struct Clients {
+    runtime: Runtime,
+    shared: Arc<Shared>,
+}
+
+struct Shared {
+    recorder: Recorder,
+    receiver: String,
+    /// Producers make no new messages, and end once theirs are saved.
+    draining: AtomicBool,
+    producers_started: AtomicU64,
+    producers_done: AtomicU64,
+    calls: AtomicU64,
+    saved_messages: AtomicU64,
+    /// The highest position that the following reader has got.
+    followed_through: AtomicU64,
+    receipts: Mutex<Vec<(Name, u64, Vec<u8>)>>,
+}
+
+impl Clients {
+    /// Starts a reader that follows the stream from a position, and one that keeps asking where the stream ends.
+    pub fn start(receiver: &str, from: u64) -> Result<Clients> {
+        let shared = Arc::new(Shared {
+            recorder: Recorder::new(),
+            receiver: receiver.to_owned(),
+            draining: AtomicBool::default(),
+            producers_started: AtomicU64::default(),
+            producers_done: AtomicU64::default(),
+            calls: AtomicU64::default(),
+            saved_messages: AtomicU64::default(),
+            followed_through: AtomicU64::new(from - 1),
+            receipts: Mutex::default(),
+        });
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
+        runtime.spawn(reader::follow(shared.clone()));
+        runtime.spawn(reader::probe(shared.clone(), from));
+        Ok(Clients { runtime, shared })
+    }
+
+    /// Adds producers with this rate in all. Each turns to the next sender whenever a call ends.
+    pub fn produce(&self, senders: &[&str], producers: u32, messages_per_s: f64) {
+        self.shared.draining.store(false, SeqCst);
+        for _ in 0..producers {
+            self.shared.producers_started.fetch_add(1, SeqCst);
+            let producer = Producer::new(self.shared.clone(), messages_per_s / f64::from(producers));
+            self.runtime.spawn(producer.run(senders.iter().map(|&sender| sender.to_owned()).collect()));
+        }
+    }
+
+    /// Has the first message of each of these numbered producers saved, on one call for each.
+    pub fn crowd(&self, sender: &str, numbers: impl Iterator<Item = u64>) -> Result<()> {
+        self.runtime.block_on(crowd::submit_once_each(&self.shared, sender, numbers))
+    }
+
+    /// Opens calls that never take an answer: readers from position 1, and producers that ask without end.
+    pub fn stall(&self, sender: &str, calls: u32) {
+        for _ in 0..calls {
+            self.runtime.spawn(reader::stall(self.shared.receiver.clone()));
+            self.runtime.spawn(crowd::stall(sender.to_owned()));
+        }
+    }
+
+    /// Reads to the end of the stream once. Also gives the position after the last one read.
+    pub fn read(&self, from: u64) -> (ReadEnd, u64) {
+        self.runtime.block_on(reader::read_to_end(&self.shared, from))
+    }
+
+    /// Reads to the end of the stream, through broken calls.
+    pub fn reread(&self, mut from: u64) -> Result<()> {
+        let mut end = ReadEnd::Broken;
+        wait_until("a read reaches the end of the stream", || {
+            (end, from) = self.read(from);
+            end != ReadEnd::Broken
+        })?;
+        ensure!(end == ReadEnd::Complete, "a read ended at {from} with {end:?}");
+        Ok(())
+    }
+
+    pub fn confirm(&self, reader: &str, position: u64) -> Result<()> {
+        let confirm = || self.runtime.block_on(reader::confirm(&self.shared.receiver, reader, position));
+        wait_until("a confirmation is taken", || confirm().is_ok())
+    }
+
+    pub fn note(&self, event: Event) {
+        self.shared.recorder.note(event);
+    }
+
+    pub fn await_event(&self, what: &str, wanted: impl Fn(&Event) -> bool) -> Result<()> {
+        wait_until(what, || self.shared.recorder.has(&wanted))
+    }
+
+    pub fn saved_messages(&self) -> u64 {
+        self.shared.saved_messages.load(SeqCst)
+    }
+
+    pub fn followed_through(&self) -> u64 {
+        self.shared.followed_through.load(SeqCst)
+    }
+
+    /// Waits until this many more messages are saved, and as many more are output.
+    pub fn await_progress(&self, messages: u64) -> Result<()> {
+        let (saved, output) = (self.saved_messages() + messages, self.followed_through() + messages);
+        wait_until("the stream moves on", || self.saved_messages() >= saved && self.followed_through() >= output)
+    }
+
+    /// Ends the producers, once all that they ever submitted is saved.
+    pub fn drain(&self) -> Result<()> {
+        let Shared { draining, producers_started, producers_done, .. } = &*self.shared;
+        draining.store(true, SeqCst);
+        wait_until("all that was submitted is saved", || producers_done.load(SeqCst) == producers_started.load(SeqCst))
+    }
+
+    pub fn into_record(self, verifier: &Verifier) -> Result<Vec<Entry>> {
+        drop(self.runtime);
+        let receipts = self.shared.receipts.lock().unwrap();
+        for (producer, saved, receipt) in receipts.iter().step_by(receipts.len() / RECEIPTS_CHECKED_MAX + 1) {
+            let printed = verifier.verify("receipt", receipt)?;
+            let covers = printed.and_then(|text| text.strip_prefix("position ")?.split_whitespace().next()?.parse().ok());
+            self.shared.recorder.note(Event::ReceiptChecked { producer: producer.clone(), saved: *saved, covers });
+        }
+        Ok(self.shared.recorder.take())
+    }
+}
+
+async fn connect(address: &str) -> Result<Channel> {
+    let endpoint = Endpoint::from_shared(format!("http://{address}"))?.connect_timeout(Duration::from_secs(1));
+    Ok(endpoint.connect().await?)
+}
+
+fn digest(payload: &[u8]) -> u64 {
+    u64::from_le_bytes(*blake3::hash(payload).as_bytes().first_chunk().expect("a hash has 32 bytes"))
+}

@@ -1,0 +1,85 @@
+//! Readers. None sets `allow_behind`, so all that they are told must be current.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+
+use anyhow::Result;
+use tokio::time::{sleep, timeout};
+use tonic::{Code, Status};
+
+use super::api::receiver_client::ReceiverClient;
+use super::api::{ConfirmRequest, Message, ReadRequest};
+use super::{RETRY_PAUSE, SILENCE_MAX, Shared, connect, digest};
+use crate::record::{Event, ReadEnd, Run};
+
+/// How far behind the follower a probe begins, so that it rereads what a restart puts most at risk.
+const PROBE_OVERLAP: u64 = 100;
+
+pub async fn follow(shared: Arc<Shared>) {
+    loop {
+        let from = shared.followed_through.load(SeqCst) + 1;
+        read(&shared, from, false, |last| shared.followed_through.store(last, SeqCst)).await;
+        sleep(RETRY_PAUSE).await;
+    }
+}
+
+/// A receiver that answers before it has caught up ends one of these reads too early.
+pub async fn probe(shared: Arc<Shared>, first: u64) {
+    loop {
+        read_to_end(&shared, shared.followed_through.load(SeqCst).saturating_sub(PROBE_OVERLAP).max(first)).await;
+        sleep(RETRY_PAUSE).await;
+    }
+}
+
+pub async fn read_to_end(shared: &Shared, from: u64) -> (ReadEnd, u64) {
+    let mut next = from;
+    (read(shared, from, true, |last| next = last + 1).await, next)
+}
+
+pub async fn stall(receiver: String) -> Result<()> {
+    let request = ReadRequest { from_position: 1, ..ReadRequest::default() };
+    let _unread = ReceiverClient::new(connect(&receiver).await?).read(request).await?;
+    std::future::pending().await
+}
+
+pub async fn confirm(receiver: &str, reader: &str, position: u64) -> Result<()> {
+    let request = ConfirmRequest { reader: reader.to_owned(), position };
+    ReceiverClient::new(connect(receiver).await?).confirm(request).await?;
+    Ok(())
+}
+
+async fn read(shared: &Shared, from: u64, stop_at_end: bool, mut on_progress: impl FnMut(u64)) -> ReadEnd {
+    let call = shared.calls.fetch_add(1, SeqCst);
+    shared.recorder.note(Event::ReadAsked { call, from });
+    let outcome: Result<()> = async {
+        let mut client = ReceiverClient::new(connect(&shared.receiver).await?);
+        let request = ReadRequest { from_position: from, stop_at_end, ..ReadRequest::default() };
+        let mut responses = timeout(SILENCE_MAX, client.read(request)).await??.into_inner();
+        while let Some(response) = timeout(SILENCE_MAX, responses.message()).await?? {
+            note_output(shared, call, &response.messages);
+            response.messages.last().into_iter().for_each(|last| on_progress(last.position));
+        }
+        Ok(())
+    }
+    .await;
+    let end = outcome.map_or_else(|error| error.downcast().map_or(ReadEnd::Broken, end_of), |()| ReadEnd::Complete);
+    shared.recorder.note(Event::ReadEnded { call, end: end.clone() });
+    end
+}
+
+fn end_of(status: Status) -> ReadEnd {
+    match status.code() {
+        Code::OutOfRange => ReadEnd::OutOfRange(status.message().to_owned()),
+        Code::DataLoss | Code::FailedPrecondition => ReadEnd::Fatal(status.message().to_owned()),
+        _ => ReadEnd::Broken,
+    }
+}
+
+fn note_output(shared: &Shared, call: u64, messages: &[Message]) {
+    let continues = |a: &Message, b: &Message| (a.position + 1, &a.producer, a.seq + 1) == (b.position, &b.producer, b.seq);
+    for run in messages.chunk_by(continues) {
+        let (first, digests) = (&run[0], run.iter().map(|message| digest(&message.payload)).collect());
+        let run = Run { producer: first.producer.as_str().into(), first_seq: first.seq, digests };
+        shared.recorder.note(Event::Output { call, position: first.position, run });
+    }
+}

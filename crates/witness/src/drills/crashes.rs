@@ -1,0 +1,176 @@
+//! Processes that die, freeze or are cloned, and disks that are old or empty.
+
+use anyhow::{Result, ensure};
+use rand::seq::IndexedRandom;
+
+use super::{MESSAGES_PER_S, Scene, finish, replace_disk};
+use crate::clients::Clients;
+use crate::plain::{ENDPOINTS, Mesh, RECEIVER, RELAYS, SENDER};
+use crate::record::{Event, ReadEnd, Refusal};
+use crate::system::{sleep_s, wait_until};
+
+/// Faults follow each other so closely that many strike during the recovery from the last.
+pub fn crashes(scene: &mut Scene) -> Result<()> {
+    let mut mesh = scene.mesh()?;
+    let clients = scene.load(&mut mesh)?;
+    let victims: [&[&str]; 6] = [&[SENDER], &[RECEIVER], &ENDPOINTS, &["r0"], &["r1", "r2"], &[SENDER, "r3"]];
+    for round in 0..40 {
+        let nodes = victims.choose(&mut rand::rng()).expect("there are victims");
+        let freeze = rand::random_ratio(1, 4);
+        nodes.iter().try_for_each(|node| if freeze { mesh.signal(node, "STOP") } else { mesh.kill(node) })?;
+        sleep_s(rand::random_range(0.0..0.3));
+        nodes.iter().try_for_each(|node| if freeze { mesh.signal(node, "CONT") } else { mesh.start(node) })?;
+        sleep_s(rand::random_range(0.0..0.3));
+        if round % 4 == 0 {
+            clients.await_progress(500)?;
+        }
+    }
+    finish(&clients, 1)
+}
+
+/// Without a path the sender fills its window, refuses, and saves nothing.
+pub fn cut_off(scene: &mut Scene) -> Result<()> {
+    const WINDOW: u64 = 8000;
+    let mut mesh = scene.mesh()?;
+    mesh.configure_both("window_messages", WINDOW as i64)?;
+    let clients = scene.load(&mut mesh)?;
+    clients.note(Event::Window { messages: WINDOW });
+    ["r1", "r2"].iter().try_for_each(|relay| mesh.kill(relay))?;
+    clients.note(Event::ReceiverAway(true));
+    sleep_s(3.0);
+    let is_full = |event: &Event| matches!(event, Event::Answered { refusal: Some(Refusal::WindowFull { .. }), .. });
+    clients.await_event("the sender refuses", is_full)?;
+    let status = mesh.status(SENDER);
+    let unsaved = status["synced_through"].as_u64().zip(status["saved_through"].as_u64()).map(|(all, saved)| all - saved);
+    ensure!(unsaved.is_some_and(|unsaved| unsaved <= WINDOW), "the window is overfull: {status}");
+    clients.note(Event::ReceiverAway(false));
+    mesh.start("r2")?;
+    finish(&clients, 1)
+}
+
+pub fn old_disks(scene: &mut Scene) -> Result<()> {
+    let mut mesh = scene.mesh()?;
+    let clients = scene.load(&mut mesh)?;
+    back_up_both(&mut mesh)?;
+    for (node, copy) in [(SENDER, Some("old-sender")), (RECEIVER, Some("old-receiver")), (SENDER, None), (RECEIVER, None)]
+        .repeat(2)
+    {
+        clients.await_progress(5000)?;
+        replace_disk(&mut mesh, &clients, node, copy)?;
+    }
+    // The refill itself is cut short again and again.
+    for node in ENDPOINTS {
+        mesh.await_two_copies()?;
+        clients.note(Event::SenderDiskDoubted(node == SENDER));
+        mesh.kill(node)?;
+        mesh.wipe(node)?;
+        mesh.start(node)?;
+        for victim in ENDPOINTS.repeat(4) {
+            sleep_s(rand::random_range(0.0..0.4));
+            mesh.kill(victim)?;
+            mesh.start(victim)?;
+        }
+        clients.await_progress(5000)?;
+    }
+    finish(&clients, 1)
+}
+
+/// The twin has a copy of the sender's disk, one of its two paths, and producers of its own.
+pub fn two_senders(scene: &mut Scene) -> Result<()> {
+    const TWIN: &str = "twin";
+    let mut mesh = scene.mesh()?;
+    let [listen, api, admin, nowhere] = mesh.spare_addresses();
+    let clients = scene.load(&mut mesh)?;
+    clients.drain()?;
+    [SENDER, "r2"].iter().try_for_each(|node| mesh.kill(node))?;
+    mesh.copy(SENDER, TWIN)?;
+    mesh.configure("r2", "neighbours.sender", &*listen)?;
+    mesh.configure(SENDER, "neighbours.r2", &*nowhere)?;
+    for (key, value) in [("listen", listen), ("endpoint.api", api), ("endpoint.admin", admin), ("neighbours.r0", nowhere)] {
+        mesh.configure(TWIN, key, value)?;
+    }
+    clients.note(Event::SenderDiskDoubted(true));
+    ["r2", SENDER, TWIN].iter().try_for_each(|node| mesh.start(node))?;
+    clients.produce(&[&mesh.api(SENDER), &mesh.api(TWIN)], 3, MESSAGES_PER_S / 2.0);
+    clients.produce(&[&mesh.api(TWIN), &mesh.api(SENDER)], 3, MESSAGES_PER_S / 2.0);
+    for _ in 0..4 {
+        let fenced = || [SENDER, TWIN].into_iter().find(|node| mesh.status(node)["state"] == "stopped");
+        wait_until("one sender is fenced", || fenced().is_some())?;
+        let loser = fenced().unwrap_or(SENDER);
+        let winner = if loser == SENDER { TWIN } else { SENDER };
+        clients.await_progress(5000)?;
+        replace_receiver_beside(&mut mesh, winner)?;
+        mesh.kill(loser)?;
+        mesh.start(loser)?;
+        clients.await_progress(5000)?;
+        mesh.await_status(loser, "is still fenced", |status| status["state"] == "stopped")?;
+        mesh.kill(loser)?;
+        mesh.wipe(loser)?;
+        mesh.start(loser)?;
+        mesh.await_status(loser, "takes the stream back", crate::system::is_whole)?;
+    }
+    finish(&clients, 1)
+}
+
+/// The fenced sender is still running, with a stale log that it must not offer.
+fn replace_receiver_beside(mesh: &mut Mesh, winner: &str) -> Result<()> {
+    mesh.await_status(winner, "holds the stream", crate::system::is_whole)?;
+    mesh.kill(RECEIVER)?;
+    mesh.wipe(RECEIVER)?;
+    mesh.start(RECEIVER)?;
+    mesh.await_status(RECEIVER, "has refilled", crate::system::is_whole)
+}
+
+pub fn two_empty_disks(scene: &mut Scene) -> Result<()> {
+    let mut mesh = scene.mesh()?;
+    let clients = scene.load(&mut mesh)?;
+    mesh.await_two_copies()?;
+    clients.note(Event::BothCopiesHarmed);
+    clients.note(Event::SenderDiskDoubted(true));
+    ENDPOINTS.iter().try_for_each(|node| mesh.kill(node))?;
+    mesh.copy(RECEIVER, "last-receiver")?;
+    ENDPOINTS.iter().try_for_each(|node| mesh.wipe(node).and_then(|()| mesh.start(node)))?;
+    for node in ENDPOINTS {
+        mesh.await_status(node, "stops", |status| status["state"] == "stopped")?;
+    }
+    expect_fatal_read(&clients, 1)?;
+    // Restoring either folder must be enough.
+    mesh.kill(RECEIVER)?;
+    mesh.copy("last-receiver", RECEIVER)?;
+    mesh.start(RECEIVER)?;
+    finish(&clients, 1)
+}
+
+/// No endpoint can tell that both went back. But a reader's position shows it, and must not be served in silence.
+pub fn two_old_disks(scene: &mut Scene) -> Result<()> {
+    let mut mesh = scene.mesh()?;
+    let clients = scene.load(&mut mesh)?;
+    back_up_both(&mut mesh)?;
+    finish(&clients, 1)?;
+    let (_, next) = clients.read(1);
+    // The judge would rightly call any later read stale, so this one is made by clients of its own.
+    ENDPOINTS.iter().chain(&RELAYS).try_for_each(|node| mesh.kill(node))?;
+    let [_, api, ..] = mesh.spare_addresses();
+    ENDPOINTS.iter().try_for_each(|node| mesh.copy(&format!("old-{node}"), node))?;
+    mesh.configure(RECEIVER, "endpoint.api", &*api)?;
+    mesh.start_all()?;
+    mesh.await_two_copies()?;
+    let (end, _) = Clients::start(&api, next)?.read(next);
+    ensure!(matches!(end, ReadEnd::OutOfRange(_) | ReadEnd::Fatal(_)), "a reader ahead of the stream got {end:?}");
+    Ok(())
+}
+
+pub fn expect_fatal_read(clients: &Clients, from: u64) -> Result<()> {
+    let mut end = ReadEnd::Broken;
+    wait_until("a read is told of the loss", || {
+        (end, _) = clients.read(from);
+        end != ReadEnd::Broken
+    })?;
+    ensure!(matches!(end, ReadEnd::Fatal(_)), "a read across a loss ended with {end:?}");
+    Ok(())
+}
+
+fn back_up_both(mesh: &mut Mesh) -> Result<()> {
+    ENDPOINTS.iter().try_for_each(|node| mesh.kill(node))?;
+    ENDPOINTS.iter().try_for_each(|node| mesh.copy(node, &format!("old-{node}")).and_then(|()| mesh.start(node)))
+}

@@ -1,0 +1,137 @@
+//! Disks that rot or fill up.
+
+use std::fs;
+
+use anyhow::{Context, Result, ensure};
+
+use super::crashes::expect_fatal_read;
+use super::{Scene, finish, replace_disk};
+use crate::plain::{ENDPOINTS, Mesh, RECEIVER, SENDER, flip_bit};
+use crate::record::{Event, Refusal};
+use crate::system::{sleep_s, wait_until};
+
+/// Each log must be mended from the other, which is proved by then destroying that other.
+pub fn bit_rot(scene: &mut Scene) -> Result<()> {
+    let mut mesh = scene.mesh()?;
+    let clients = scene.load(&mut mesh)?;
+    for (rotten, other) in [(RECEIVER, SENDER), (SENDER, RECEIVER)] {
+        clients.await_progress(20_000)?;
+        mesh.await_two_copies()?;
+        mesh.kill(rotten)?;
+        rot_sealed_file(&mesh, rotten, 2)?;
+        mesh.start(rotten)?;
+        // Nobody reads the sender's log, so its damage must be found without help.
+        if rotten == RECEIVER {
+            clients.reread(1)?;
+        }
+        mesh.await_status(rotten, "mends its log", |status| status["refilled_bytes"].as_u64() > Some(0))?;
+        replace_disk(&mut mesh, &clients, other, None)?;
+        clients.reread(1)?;
+    }
+    // Whatever else is in the folder, such as checkpoints, can rot as well.
+    for node in ENDPOINTS {
+        mesh.await_two_copies()?;
+        clients.drain()?;
+        mesh.kill(node)?;
+        rot_all_but_sealed_files(&mesh, node)?;
+        mesh.start(node)?;
+        clients.produce(&[&mesh.api(SENDER)], 4, super::MESSAGES_PER_S);
+        clients.await_progress(5000)?;
+        clients.reread(1)?;
+    }
+    finish(&clients, 1)
+}
+
+/// The loss must be named to a reader that reaches it, and never skipped.
+pub fn rot_in_both_copies(scene: &mut Scene) -> Result<()> {
+    let mut mesh = scene.mesh()?;
+    let clients = scene.load(&mut mesh)?;
+    clients.await_progress(20_000)?;
+    clients.drain()?;
+    clients.reread(1)?;
+    clients.note(Event::BothCopiesHarmed);
+    ENDPOINTS.iter().try_for_each(|node| mesh.kill(node))?;
+    let sealed = mesh.files(SENDER, "log")?;
+    let middle = fs::read(&sealed[2])?;
+    // Payloads are random, so these bytes mark the same message in both logs, unless they straddle two.
+    let marks = middle[middle.len() / 2..].chunks(32).take(20);
+    let mark = marks.into_iter().find(|mark| rot_at_mark(&mesh, RECEIVER, mark).is_ok()).context("no common bytes")?;
+    rot_at_mark(&mesh, SENDER, mark)?;
+    ENDPOINTS.iter().try_for_each(|node| mesh.start(node))?;
+    expect_fatal_read(&clients, 1)
+}
+
+/// Accepted messages that the receiver never got are damaged. The sender must say so, and not forget them in silence.
+pub fn rot_in_the_only_copy(scene: &mut Scene) -> Result<()> {
+    let mut mesh = scene.mesh()?;
+    let clients = scene.load(&mut mesh)?;
+    mesh.kill(RECEIVER)?;
+    let sealed = mesh.files(SENDER, "log")?.len();
+    wait_until("unsaved files are sealed", || mesh.files(SENDER, "log").is_ok_and(|files| files.len() > sealed + 4))?;
+    clients.note(Event::BothCopiesHarmed);
+    mesh.kill(SENDER)?;
+    rot_sealed_file(&mesh, SENDER, sealed + 3)?;
+    ENDPOINTS.iter().try_for_each(|node| mesh.start(node))?;
+    mesh.await_status(SENDER, "reports the damage", |status| status["state"] == "stopped")?;
+    scene.figures.push(format!("the sender says {}", mesh.status(SENDER)["detail"]));
+    clients.note(Event::SenderDiskDoubted(true));
+    mesh.kill(SENDER)?;
+    mesh.wipe(SENDER)?;
+    mesh.start(SENDER)?;
+    finish(&clients, 1)
+}
+
+/// Each endpoint in turn runs out of room, is killed while full, and is given room again.
+pub fn full_disks(scene: &mut Scene) -> Result<()> {
+    const ROOMY_MIB: u64 = 1024;
+    let mut mesh = scene.mesh()?;
+    ENDPOINTS.iter().try_for_each(|node| mesh.mount_small_disk(node, ROOMY_MIB))?;
+    let clients = scene.load(&mut mesh)?;
+    for (node, restart) in [(SENDER, false), (RECEIVER, false), (SENDER, true), (RECEIVER, true)] {
+        let ballast = mesh.path(node, "data").join("ballast");
+        let mut file = fs::File::create(&ballast)?;
+        // The endpoint gives back room that it cannot use, which is taken too.
+        wait_until(&format!("the {node} finds its disk full"), || {
+            std::io::copy(&mut std::io::repeat(1), &mut file).ok();
+            mesh.status(node)["state"] == "storage_failed"
+        })?;
+        if restart {
+            mesh.kill(node)?;
+            mesh.start(node)?;
+        }
+        sleep_s(1.0);
+        drop(file);
+        fs::remove_file(ballast)?;
+        clients.await_progress(10_000)?;
+    }
+    let failed = |event: &Event| matches!(event, Event::Answered { refusal: Some(Refusal::StorageFailed { .. }), .. });
+    clients.await_event("a producer is told of the full disk", failed)?;
+    finish(&clients, 1)
+}
+
+fn rot_sealed_file(mesh: &Mesh, node: &str, index: usize) -> Result<()> {
+    let files = mesh.files(node, "log")?;
+    ensure!(index < files.len(), "the {node} has sealed only {} files", files.len());
+    flip_bit(&files[index], rand::random_range(0..fs::metadata(&files[index])?.len() / 2))
+}
+
+fn rot_all_but_sealed_files(mesh: &Mesh, node: &str) -> Result<()> {
+    let sealed = mesh.files(node, "log")?;
+    for entry in fs::read_dir(mesh.path(node, "data"))? {
+        let path = entry?.path();
+        if path.is_file() && !sealed.contains(&path) {
+            let used = fs::read(&path)?.iter().rposition(|&byte| byte != 0);
+            used.into_iter().try_for_each(|last| flip_bit(&path, rand::random_range(0..=last as u64)))?;
+        }
+    }
+    Ok(())
+}
+
+fn rot_at_mark(mesh: &Mesh, node: &str, mark: &[u8]) -> Result<()> {
+    for path in mesh.files(node, "log")? {
+        if let Some(offset) = fs::read(&path)?.windows(mark.len()).position(|bytes| bytes == mark) {
+            return flip_bit(&path, offset as u64);
+        }
+    }
+    anyhow::bail!("the {node}'s log lacks the mark")
+}

@@ -1,0 +1,141 @@
+//! Each drill harms a mesh of its own. It demands what is special to its case, and the judge checks all the rest.
+
+mod burdens;
+mod crashes;
+mod damage;
+mod retention;
+mod siege;
+
+use std::path::Path;
+use std::sync::{Arc, Mutex};
+use std::time::Instant;
+
+use anyhow::{Context, Result, ensure};
+
+use crate::clients::Clients;
+use crate::judge::judge;
+use crate::plain::{Mesh, RECEIVER, SENDER};
+use crate::record::{self, Event};
+use crate::system::Verifier;
+pub use siege::refill;
+
+type Drill = fn(&mut Scene) -> Result<()>;
+
+/// The longest come first, so that the others run beside them.
+const DRILLS: [(&str, Drill); 15] = [
+    ("million-names", burdens::million_names),
+    ("siege", siege::siege),
+    ("crashes", crashes::crashes),
+    ("old-disks", crashes::old_disks),
+    ("two-senders", crashes::two_senders),
+    ("stalled-clients", burdens::stalled_clients),
+    ("full-disks", damage::full_disks),
+    ("bit-rot", damage::bit_rot),
+    ("empty-after-pruning", retention::empty_after_pruning),
+    ("named-readers", retention::named_readers),
+    ("cut-off", crashes::cut_off),
+    ("two-empty-disks", crashes::two_empty_disks),
+    ("two-old-disks", crashes::two_old_disks),
+    ("rot-in-both-copies", damage::rot_in_both_copies),
+    ("rot-in-the-only-copy", damage::rot_in_the_only_copy),
+];
+
+/// Small log files, so that a few seconds of load seal and prune many.
+const SEGMENT_BYTES: i64 = 2 << 20;
+const MESSAGES_PER_S: f64 = 10_000.0;
+
+/// What a drill leaves to be judged, also when it fails half way.
+pub struct Scene<'a> {
+    dir: &'a Path,
+    clients: Option<(Arc<Clients>, Verifier)>,
+    figures: Vec<String>,
+}
+
+pub fn run_all(names: &[String], jobs: usize) -> Result<bool> {
+    let all = DRILLS.map(|(name, _)| name);
+    ensure!(names.iter().all(|name| all.contains(&name.as_str())), "the drills are {}", all.join(", "));
+    let queue = Mutex::new(DRILLS.iter().filter(|(name, _)| names.is_empty() || names.iter().any(|n| n == name)));
+    let next = || queue.lock().unwrap().next();
+    let work = || std::iter::from_fn(next).filter(|(name, drill)| !run_one(name, drill)).count();
+    let failures: usize = std::thread::scope(|scope| {
+        let workers: Vec<_> = (0..jobs).map(|_| scope.spawn(work)).collect();
+        workers.into_iter().map(|worker| worker.join().unwrap_or(1)).sum()
+    });
+    println!("{failures} drills failed");
+    Ok(failures == 0)
+}
+
+/// Prints the outcome. A drill that fails leaves its folder, with the record and each node's log and data.
+pub fn run_one(name: &str, drill: impl FnOnce(&mut Scene) -> Result<()>) -> bool {
+    let start = Instant::now();
+    let mut dir = tempfile::Builder::new().prefix(&format!("scree-{name}-")).tempdir().expect("a temporary folder");
+    let outcome = Scene { dir: dir.path(), clients: None, figures: Vec::new() }.play(drill);
+    let seconds = start.elapsed().as_secs();
+    match &outcome {
+        Ok(summary) => println!("ok {name} ({seconds} s): {summary}"),
+        Err(error) => println!("FAILED {name} ({seconds} s, kept in {}): {error:#}", dir.path().display()),
+    }
+    dir.disable_cleanup(outcome.is_err());
+    outcome.is_ok()
+}
+
+impl Scene<'_> {
+    fn play(mut self, drill: impl FnOnce(&mut Scene) -> Result<()>) -> Result<String> {
+        let outcome = drill(&mut self);
+        let Some((clients, verifier)) = self.clients else { return outcome.map(|()| String::new()) };
+        let record = Arc::into_inner(clients).context("the drill still holds its clients")?.into_record(&verifier)?;
+        let verdict = judge(&record);
+        let summary = [verdict.to_string()].into_iter().chain(self.figures).collect::<Vec<_>>().join("\n  ");
+        if outcome.is_err() || !verdict.is_clean() {
+            record::write(&self.dir.join("record.jsonl"), &record)?;
+        }
+        outcome.with_context(|| format!("{summary}\n  it ended early"))?;
+        ensure!(verdict.is_clean(), summary);
+        Ok(summary)
+    }
+
+    /// A mesh of plain processes, not yet started.
+    fn mesh(&self) -> Result<Mesh> {
+        let mesh = Mesh::init(self.dir)?;
+        mesh.configure_both("segment_bytes", SEGMENT_BYTES)?;
+        Ok(mesh)
+    }
+
+    /// Starts the mesh and a steady load, and waits until some of that is saved.
+    fn load(&mut self, mesh: &mut Mesh) -> Result<Arc<Clients>> {
+        mesh.start_all()?;
+        let clients = self.attend(&mesh.api(RECEIVER), Verifier { root_key: self.dir.join("root.pub") })?;
+        clients.produce(&[&mesh.api(SENDER)], 4, MESSAGES_PER_S);
+        clients.await_progress(5000)?;
+        Ok(clients)
+    }
+
+    fn attend(&mut self, receiver: &str, verifier: Verifier) -> Result<Arc<Clients>> {
+        let clients = Arc::new(Clients::start(receiver, 1)?);
+        self.clients = Some((clients.clone(), verifier));
+        Ok(clients)
+    }
+}
+
+/// Restarts an endpoint on an empty disk, or on a copy of its folder, and waits until it has refilled.
+fn replace_disk(mesh: &mut Mesh, clients: &Clients, node: &str, copy: Option<&str>) -> Result<()> {
+    mesh.await_two_copies()?;
+    if node == SENDER {
+        clients.note(Event::SenderDiskDoubted(true));
+    }
+    mesh.kill(node)?;
+    copy.map_or_else(|| mesh.wipe(node), |copy| mesh.copy(copy, node))?;
+    mesh.start(node)?;
+    mesh.await_two_copies()?;
+    if node == SENDER {
+        clients.note(Event::SenderDiskDoubted(false));
+    }
+    Ok(())
+}
+
+/// The stream must still move, drain, and read the same from this position on.
+fn finish(clients: &Clients, from: u64) -> Result<()> {
+    clients.await_progress(2000)?;
+    clients.drain()?;
+    clients.reread(from)
+}

@@ -1,0 +1,63 @@
+//! Pruning, and what must survive it.
+
+use anyhow::{Result, ensure};
+
+use super::{SEGMENT_BYTES, Scene, finish, replace_disk};
+use crate::clients::Clients;
+use crate::plain::{ENDPOINTS, Mesh, RECEIVER, SENDER};
+use crate::record::{Event, ReadEnd};
+use crate::system::{sleep_s, wait_until};
+
+/// About 30,000 messages.
+const KEEP_BYTES: i64 = 16 * SEGMENT_BYTES;
+
+/// The producers' counts must outlive both the messages that they came from and each disk.
+pub fn empty_after_pruning(scene: &mut Scene) -> Result<()> {
+    const CROWD: u64 = 500;
+    let mut mesh = scene.mesh()?;
+    mesh.configure_both("keep_bytes", KEEP_BYTES)?;
+    let clients = scene.load(&mut mesh)?;
+    clients.crowd(&mesh.api(SENDER), 0..CROWD)?;
+    clients.note(Event::Released { through: clients.followed_through() });
+    clients.await_progress(60_000)?;
+    await_pruning(&mesh, &clients, 1)?;
+    for node in ENDPOINTS.repeat(2) {
+        replace_disk(&mut mesh, &clients, node, None)?;
+        clients.await_progress(5000)?;
+        clients.crowd(&mesh.api(SENDER), 0..CROWD)?;
+        await_pruning(&mesh, &clients, 1)?;
+    }
+    clients.await_progress(2000)?;
+    clients.drain()?;
+    clients.reread(clients.followed_through() - 10_000)
+}
+
+/// What the slower of two named readers has not confirmed outlasts the size limit, and the loss of each disk.
+pub fn named_readers(scene: &mut Scene) -> Result<()> {
+    const SLOW_THROUGH: u64 = 20_000;
+    let mut mesh = scene.mesh()?;
+    mesh.configure_both("keep_bytes", KEEP_BYTES / 4)?;
+    mesh.configure(RECEIVER, "endpoint.stream.readers", vec!["quick", "slow"])?;
+    let clients = scene.load(&mut mesh)?;
+    clients.await_progress(40_000)?;
+    clients.confirm("quick", clients.followed_through())?;
+    sleep_s(1.5);
+    clients.reread(1)?;
+    clients.note(Event::Released { through: SLOW_THROUGH });
+    clients.confirm("slow", SLOW_THROUGH)?;
+    await_pruning(&mesh, &clients, 1)?;
+    for node in [RECEIVER, SENDER, RECEIVER] {
+        replace_disk(&mut mesh, &clients, node, None)?;
+        clients.confirm("quick", clients.followed_through())?;
+        clients.await_progress(10_000)?;
+        clients.reread(SLOW_THROUGH + 1)?;
+    }
+    finish(&clients, SLOW_THROUGH + 1)
+}
+
+fn await_pruning(mesh: &Mesh, clients: &Clients, position: u64) -> Result<()> {
+    wait_until("a read of a pruned position is refused", || matches!(clients.read(position).0, ReadEnd::OutOfRange(_)))?;
+    let status = mesh.status(RECEIVER);
+    ensure!(status["pruned_through"].as_u64() >= Some(position), "the receiver does not show its pruning: {status}");
+    Ok(())
+}

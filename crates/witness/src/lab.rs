@@ -1,0 +1,81 @@
+//! A mesh under `scree-lab up`, for what plain processes cannot do: corrupt relays, bad links and power cuts.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Stdio};
+
+use anyhow::{Context, Result};
+use serde_json::{Value, json};
+
+use crate::clients::Clients;
+use crate::record::Event;
+use crate::system::{self, Verifier, get, is_whole, program, wait_until};
+
+pub struct Lab {
+    launcher: Child,
+    addresses: Value,
+}
+
+impl Lab {
+    pub fn up(topology: &Path, dir: &Path) -> Result<Lab> {
+        let mut command = program("scree-lab")?;
+        command.args(["up", "--topology"]).arg(topology).arg("--dir").arg(dir).stdout(Stdio::null());
+        let mut lab = Lab { launcher: command.spawn()?, addresses: Value::Null };
+        wait_until("the lab is up", || dir.join("mesh.json").exists())?;
+        lab.addresses = serde_json::from_slice(&fs::read(dir.join("mesh.json"))?)?;
+        Ok(lab)
+    }
+
+    pub fn address(&self, key: &str) -> &str {
+        self.addresses[key].as_str().expect("mesh.json names it")
+    }
+
+    pub fn verifier(&self) -> Verifier {
+        Verifier { root_key: PathBuf::from(self.address("root_key")) }
+    }
+
+    pub fn status(&self, endpoint: &str) -> Value {
+        system::status(self.address(&format!("{endpoint}_admin")))
+    }
+
+    pub fn await_two_copies(&self) -> Result<()> {
+        wait_until("both endpoints hold the stream", || ["sender", "receiver"].iter().all(|end| is_whole(&self.status(end))))
+    }
+
+    pub fn inject(&self, clients: &Clients, events: &[Value]) -> Result<()> {
+        let corruptions = events.iter().filter(|event| event["do"] == "corrupt");
+        for relay in corruptions.filter_map(|event| event["relays"].as_array()).flatten().filter_map(Value::as_str) {
+            clients.note(Event::Corrupted { relay: relay.into() });
+        }
+        let posted = ureq::post(format!("{}/events", self.address("injector"))).send(json!(events).to_string());
+        posted.map(drop).context("the injector refused")
+    }
+
+    /// Cuts the endpoint's power, and starts it on a `kept`, `empty` or `snapshot` disk.
+    pub fn cut_power(&self, clients: &Clients, endpoint: &str, disk: &str) -> Result<()> {
+        if endpoint == "sender" && disk != "kept" {
+            self.note_exclusions(clients)?;
+            clients.note(Event::SenderDiskDoubted(true));
+        }
+        self.inject(clients, &[json!({"do": "kill", "nodes": [endpoint], "unsynced": "lost"})])?;
+        self.inject(clients, &[json!({"do": "start", "nodes": [endpoint], "disk": disk})])
+    }
+
+    pub fn note_exclusions(&self, clients: &Clients) -> Result<()> {
+        let fetch = |path: &str| get(&format!("{}{path}", self.address("sender_admin")));
+        for exclusion in serde_json::from_slice::<Vec<Value>>(&fetch("/exclusions")?)? {
+            let text = |key: &str| exclusion[key].as_str().with_context(|| format!("an exclusion lacks its {key}"));
+            let term_s = exclusion["until"].as_f64().zip(exclusion["since"].as_f64()).map(|(until, since)| until - since);
+            let convicts = self.verifier().verify("evidence", &fetch(text("evidence")?)?)?;
+            clients.note(Event::Excluded { relay: text("relay")?.into(), term_s, convicts });
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Lab {
+    fn drop(&mut self) {
+        system::signal(self.launcher.id(), "TERM").ok();
+        self.launcher.wait().ok();
+    }
+}

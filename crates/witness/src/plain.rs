@@ -1,0 +1,181 @@
+//! A small mesh of plain `scree` processes on loopback: two paths, through r0 and r1 or through r2 and r3.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::net::TcpListener;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command};
+use std::sync::atomic::{AtomicU16, Ordering::SeqCst};
+
+use anyhow::{Context, Result, ensure};
+use serde_json::{Value, json};
+
+use crate::system::{self, is_whole, program, run, wait_until};
+
+pub const SENDER: &str = "sender";
+pub const RECEIVER: &str = "receiver";
+pub const ENDPOINTS: [&str; 2] = [SENDER, RECEIVER];
+pub const RELAYS: [&str; 4] = ["r0", "r1", "r2", "r3"];
+/// Ten for the mesh, and the rest for a second sender.
+const PORTS: u16 = 16;
+
+pub struct Mesh {
+    dir: PathBuf,
+    first_port: u16,
+    processes: BTreeMap<String, Child>,
+    mounts: Vec<PathBuf>,
+}
+
+impl Mesh {
+    pub fn init(dir: &Path) -> Result<Mesh> {
+        let links = [[SENDER, "r0"], ["r0", "r1"], ["r1", RECEIVER], [SENDER, "r2"], ["r2", "r3"], ["r3", RECEIVER]];
+        let (topology, first_port) = (dir.join("topology.json"), free_ports());
+        fs::write(&topology, json!({"relays": RELAYS.len(), "links": links}).to_string())?;
+        let mut init = program("scree")?;
+        init.args(["init", "--first-port", &first_port.to_string(), "--topology"]).arg(topology).arg("--dir").arg(dir);
+        run(&mut init)?;
+        Ok(Mesh { dir: dir.to_owned(), first_port, processes: BTreeMap::new(), mounts: Vec::new() })
+    }
+
+    /// Addresses that `init` left unused.
+    pub fn spare_addresses(&self) -> [String; 4] {
+        [1, 2, 3, 4].map(|back| format!("127.0.0.1:{}", self.first_port + PORTS - back))
+    }
+
+    pub fn api(&self, node: &str) -> String {
+        self.service(node, "api")
+    }
+
+    pub fn status(&self, node: &str) -> Value {
+        system::status(&format!("http://{}", self.service(node, "admin")))
+    }
+
+    pub fn await_status(&self, node: &str, what: &str, holds: impl Fn(&Value) -> bool) -> Result<()> {
+        wait_until(&format!("the {node} {what}"), || holds(&self.status(node)))
+    }
+
+    pub fn await_two_copies(&self) -> Result<()> {
+        wait_until("both endpoints hold the stream", || ENDPOINTS.iter().all(|node| is_whole(&self.status(node))))
+    }
+
+    /// Sets a dotted key in a node's config, for its next start.
+    pub fn configure(&self, node: &str, key: &str, value: impl Into<toml::Value>) -> Result<()> {
+        let mut config = self.config(node)?;
+        let (tables, last) = key.rsplit_once('.').unwrap_or(("", key));
+        let mut table = &mut config;
+        for name in tables.split_terminator('.') {
+            table = table.get_mut(name).and_then(toml::Value::as_table_mut).with_context(|| format!("no {key}"))?;
+        }
+        table.insert(last.to_owned(), value.into());
+        Ok(fs::write(self.path(node, "config.toml"), config.to_string())?)
+    }
+
+    pub fn configure_both(&self, setting: &str, value: i64) -> Result<()> {
+        ENDPOINTS.iter().try_for_each(|node| self.configure(node, &format!("endpoint.stream.{setting}"), value))
+    }
+
+    pub fn start_all(&mut self) -> Result<()> {
+        RELAYS.iter().chain(&ENDPOINTS).try_for_each(|node| self.start(node))
+    }
+
+    pub fn start(&mut self, node: &str) -> Result<()> {
+        let config = self.config(node)?;
+        let role = config["node"].as_str().filter(|name| ENDPOINTS.contains(name)).unwrap_or("relay");
+        let log = File::options().create(true).append(true).open(self.path(node, "log"))?;
+        let child = program("scree")?.args([role, "--config"]).arg(self.path(node, "config.toml")).stderr(log).spawn()?;
+        self.processes.insert(node.to_owned(), child);
+        Ok(())
+    }
+
+    pub fn kill(&mut self, node: &str) -> Result<()> {
+        let mut child = self.processes.remove(node).with_context(|| format!("{node} is not running"))?;
+        ensure!(child.try_wait()?.is_none(), "{node} had died by itself");
+        child.kill()?;
+        child.wait()?;
+        Ok(())
+    }
+
+    pub fn signal(&self, node: &str, signal: &str) -> Result<()> {
+        system::signal(self.processes[node].id(), signal)
+    }
+
+    /// The most memory that the process has held so far.
+    pub fn peak_mib(&self, node: &str) -> Result<u64> {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.processes[node].id()))?;
+        let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).context("the process is dead")?;
+        Ok(line.trim_end_matches("kB").trim().parse::<u64>()? >> 10)
+    }
+
+    pub fn path(&self, node: &str, name: &str) -> PathBuf {
+        self.dir.join(node).join(name)
+    }
+
+    /// Copies a dead node's whole folder to another name, in place of what was there.
+    pub fn copy(&self, from: &str, to: &str) -> Result<()> {
+        run(Command::new("rm").arg("-rf").arg(self.dir.join(to)))?;
+        run(Command::new("cp").arg("-a").arg(self.dir.join(from)).arg(self.dir.join(to)))
+    }
+
+    pub fn wipe(&self, node: &str) -> Result<()> {
+        fs::remove_dir_all(self.path(node, "data"))?;
+        Ok(fs::create_dir(self.path(node, "data"))?)
+    }
+
+    /// The data files with this extension, in order of name.
+    pub fn files(&self, node: &str, extension: &str) -> Result<Vec<PathBuf>> {
+        let all = fs::read_dir(self.path(node, "data"))?.filter_map(|entry| Some(entry.ok()?.path()));
+        let mut files: Vec<_> = all.filter(|path| path.extension().is_some_and(|found| found == extension)).collect();
+        files.sort();
+        Ok(files)
+    }
+
+    /// Moves a dead node's data to a file system of its own.
+    pub fn mount_small_disk(&mut self, node: &str, mib: u64) -> Result<()> {
+        let (data, aside) = (self.path(node, "data"), self.path(node, "aside"));
+        fs::rename(&data, &aside)?;
+        fs::create_dir(&data)?;
+        run(Command::new("mount").args(["-t", "tmpfs", "-o", &format!("size={mib}m"), "tmpfs"]).arg(&data))
+            .context("this drill mounts a file system: run it as root, or under `unshare -rm`")?;
+        self.mounts.push(data.clone());
+        run(Command::new("cp").arg("-aT").arg(aside).arg(data))
+    }
+
+    fn config(&self, node: &str) -> Result<toml::Table> {
+        Ok(fs::read_to_string(self.path(node, "config.toml"))?.parse()?)
+    }
+
+    fn service(&self, node: &str, key: &str) -> String {
+        let config = self.config(node).expect("init wrote a config");
+        config["endpoint"][key].as_str().expect("an address is a string").to_owned()
+    }
+}
+
+impl Drop for Mesh {
+    fn drop(&mut self) {
+        for child in self.processes.values_mut() {
+            child.kill().and_then(|()| child.wait()).ok();
+        }
+        for mount in &self.mounts {
+            run(Command::new("umount").arg(mount)).ok();
+        }
+    }
+}
+
+pub fn flip_bit(path: &Path, offset: u64) -> Result<()> {
+    let (file, mut byte) = (File::options().read(true).write(true).open(path)?, [0]);
+    file.read_exact_at(&mut byte, offset)?;
+    Ok(file.write_all_at(&[byte[0] ^ 1 << rand::random_range(0..8)], offset)?)
+}
+
+/// Below the ephemeral range, so that no outgoing connection takes the port of a node that is down.
+fn free_ports() -> u16 {
+    static BLOCKS_TRIED: AtomicU16 = AtomicU16::new(0);
+    let own_range = 20_000 + (std::process::id() % 20) as u16 * 500;
+    loop {
+        let first = own_range + BLOCKS_TRIED.fetch_add(1, SeqCst) * PORTS;
+        if (first..first + PORTS).all(|port| TcpListener::bind(("127.0.0.1", port)).is_ok()) {
+            return first;
+        }
+    }
+}

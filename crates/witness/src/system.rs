@@ -1,0 +1,71 @@
+//! The product's programs and admin address, used as an operator would.
+
+use std::path::PathBuf;
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use serde_json::Value;
+
+/// Far longer than anything waited for should take, so that only a real stall reaches it.
+pub const PATIENCE: Duration = Duration::from_secs(90);
+
+pub fn wait_until(what: &str, mut holds: impl FnMut() -> bool) -> Result<()> {
+    let start = Instant::now();
+    while !holds() {
+        ensure!(start.elapsed() < PATIENCE, "waited {PATIENCE:?} in vain until {what}");
+        sleep_s(0.02);
+    }
+    Ok(())
+}
+
+pub fn sleep_s(seconds: f64) {
+    std::thread::sleep(Duration::from_secs_f64(seconds));
+}
+
+/// The programs under test lie beside the witness.
+pub fn program(name: &str) -> Result<Command> {
+    let path = std::env::current_exe()?.with_file_name(name);
+    ensure!(path.exists(), "{} is missing: run cargo build --release", path.display());
+    Ok(Command::new(path))
+}
+
+pub fn run(command: &mut Command) -> Result<()> {
+    let output = command.output().with_context(|| format!("cannot run {command:?}"))?;
+    ensure!(output.status.success(), "{command:?} failed: {}", String::from_utf8_lossy(&output.stderr));
+    Ok(())
+}
+
+pub fn signal(pid: u32, signal: &str) -> Result<()> {
+    run(Command::new("sh").args(["-c", &format!("kill -{signal} {pid}")]))
+}
+
+pub fn get(url: &str) -> Result<Vec<u8>> {
+    let request = ureq::get(url).config().timeout_global(Some(Duration::from_secs(5))).build();
+    Ok(request.call()?.body_mut().read_to_vec()?)
+}
+
+/// Null while the endpoint does not answer.
+pub fn status(admin: &str) -> Value {
+    get(&format!("{admin}/status")).ok().and_then(|body| serde_json::from_slice(&body).ok()).unwrap_or_default()
+}
+
+/// Whether the endpoint runs, and says that every saved message is on both disks.
+pub fn is_whole(status: &Value) -> bool {
+    status["state"] == "running" && status["only_one_copy"] == false
+}
+
+/// Checks proofs offline, with the mesh's public root key.
+pub struct Verifier {
+    pub root_key: PathBuf,
+}
+
+impl Verifier {
+    /// What `scree KIND verify` prints, if it takes the proof.
+    pub fn verify(&self, kind: &str, proof: &[u8]) -> Result<Option<String>> {
+        let file = tempfile::NamedTempFile::new()?;
+        std::fs::write(&file, proof)?;
+        let output = program("scree")?.args([kind, "verify", "--root-key"]).arg(&self.root_key).arg(file.path()).output()?;
+        Ok(output.status.success().then(|| String::from_utf8_lossy(&output.stdout).into_owned()))
+    }
+}
