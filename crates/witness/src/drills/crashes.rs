@@ -1,9 +1,9 @@
-//! Processes that die, freeze or are cloned, and disks that are old or empty.
+//! Processes that die or freeze, and disks that are old or empty.
 
 use anyhow::{Result, ensure};
 use rand::seq::IndexedRandom;
 
-use super::{MESSAGES_PER_S, Scene, finish, replace_disk};
+use super::{Scene, finish, replace_disk};
 use crate::clients::Clients;
 use crate::plain::{ENDPOINTS, Mesh, RECEIVER, RELAYS, SENDER};
 use crate::record::{Event, ReadEnd, Refusal};
@@ -73,52 +73,6 @@ pub fn old_disks(scene: &mut Scene) -> Result<()> {
         clients.await_progress(5000)?;
     }
     finish(&clients, 1)
-}
-
-/// The twin has a copy of the sender's disk, one of its two paths, and producers of its own.
-pub fn two_senders(scene: &mut Scene) -> Result<()> {
-    const TWIN: &str = "twin";
-    let mut mesh = scene.mesh()?;
-    let [listen, api, admin, nowhere] = mesh.spare_addresses();
-    let clients = scene.load(&mut mesh)?;
-    clients.drain()?;
-    [SENDER, "r2"].iter().try_for_each(|node| mesh.kill(node))?;
-    mesh.copy(SENDER, TWIN)?;
-    mesh.configure("r2", "neighbours.sender", &*listen)?;
-    mesh.configure(SENDER, "neighbours.r2", &*nowhere)?;
-    for (key, value) in [("listen", listen), ("endpoint.api", api), ("endpoint.admin", admin), ("neighbours.r0", nowhere)] {
-        mesh.configure(TWIN, key, value)?;
-    }
-    clients.note(Event::SenderDiskDoubted(true));
-    ["r2", SENDER, TWIN].iter().try_for_each(|node| mesh.start(node))?;
-    clients.produce(&[&mesh.api(SENDER), &mesh.api(TWIN)], 3, MESSAGES_PER_S / 2.0);
-    clients.produce(&[&mesh.api(TWIN), &mesh.api(SENDER)], 3, MESSAGES_PER_S / 2.0);
-    for _ in 0..4 {
-        let fenced = || [SENDER, TWIN].into_iter().find(|node| mesh.status(node)["state"] == "stopped");
-        wait_until("one sender is fenced", || fenced().is_some())?;
-        let loser = fenced().unwrap_or(SENDER);
-        let winner = if loser == SENDER { TWIN } else { SENDER };
-        clients.await_progress(5000)?;
-        replace_receiver_beside(&mut mesh, winner)?;
-        mesh.kill(loser)?;
-        mesh.start(loser)?;
-        clients.await_progress(5000)?;
-        mesh.await_status(loser, "is still fenced", |status| status["state"] == "stopped")?;
-        mesh.kill(loser)?;
-        mesh.wipe(loser)?;
-        mesh.start(loser)?;
-        mesh.await_status(loser, "takes the stream back", crate::system::is_whole)?;
-    }
-    finish(&clients, 1)
-}
-
-/// The fenced sender is still running, with a stale log that it must not offer.
-fn replace_receiver_beside(mesh: &mut Mesh, winner: &str) -> Result<()> {
-    mesh.await_status(winner, "holds the stream", crate::system::is_whole)?;
-    mesh.kill(RECEIVER)?;
-    mesh.wipe(RECEIVER)?;
-    mesh.start(RECEIVER)?;
-    mesh.await_status(RECEIVER, "has refilled", crate::system::is_whole)
 }
 
 pub fn two_empty_disks(scene: &mut Scene) -> Result<()> {

@@ -28,12 +28,12 @@ pub fn bit_rot(scene: &mut Scene) -> Result<()> {
         replace_disk(&mut mesh, &clients, other, None)?;
         clients.reread(1)?;
     }
-    // Whatever else is in the folder, such as checkpoints, can rot as well.
-    for node in ENDPOINTS {
+    // The open files can rot as well, and so can either copy of the small files that are kept twice.
+    for (node, copy) in [(SENDER, "0"), (RECEIVER, "0"), (SENDER, "1"), (RECEIVER, "1")] {
         mesh.await_two_copies()?;
         clients.drain()?;
         mesh.kill(node)?;
-        rot_all_but_sealed_files(&mesh, node)?;
+        ["open", copy].iter().try_for_each(|extension| rot_each_file(&mesh, node, extension))?;
         mesh.start(node)?;
         clients.produce(&[&mesh.api(SENDER)], 4, super::MESSAGES_PER_S);
         clients.await_progress(5000)?;
@@ -115,14 +115,10 @@ fn rot_sealed_file(mesh: &Mesh, node: &str, index: usize) -> Result<()> {
     flip_bit(&files[index], rand::random_range(0..fs::metadata(&files[index])?.len() / 2))
 }
 
-fn rot_all_but_sealed_files(mesh: &Mesh, node: &str) -> Result<()> {
-    let sealed = mesh.files(node, "log")?;
-    for entry in fs::read_dir(mesh.path(node, "data"))? {
-        let path = entry?.path();
-        if path.is_file() && !sealed.contains(&path) {
-            let used = fs::read(&path)?.iter().rposition(|&byte| byte != 0);
-            used.into_iter().try_for_each(|last| flip_bit(&path, rand::random_range(0..=last as u64)))?;
-        }
+fn rot_each_file(mesh: &Mesh, node: &str, extension: &str) -> Result<()> {
+    for path in mesh.files(node, extension)? {
+        let used = fs::read(&path)?.iter().rposition(|&byte| byte != 0);
+        used.into_iter().try_for_each(|last| flip_bit(&path, rand::random_range(0..=last as u64)))?;
     }
     Ok(())
 }

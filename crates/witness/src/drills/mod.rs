@@ -5,6 +5,7 @@ mod crashes;
 mod damage;
 mod retention;
 mod siege;
+mod twins;
 
 use std::path::Path;
 use std::sync::{Arc, Mutex};
@@ -22,12 +23,13 @@ pub use siege::refill;
 type Drill = fn(&mut Scene) -> Result<()>;
 
 /// The longest come first, so that the others run beside them.
-const DRILLS: [(&str, Drill); 15] = [
+const DRILLS: [(&str, Drill); 16] = [
     ("million-names", burdens::million_names),
     ("siege", siege::siege),
     ("crashes", crashes::crashes),
     ("old-disks", crashes::old_disks),
-    ("two-senders", crashes::two_senders),
+    ("twins-on-own-paths", twins::on_own_paths),
+    ("twins-on-shared-links", twins::on_shared_links),
     ("stalled-clients", burdens::stalled_clients),
     ("full-disks", damage::full_disks),
     ("bit-rot", damage::bit_rot),

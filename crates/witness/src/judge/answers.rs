@@ -1,14 +1,28 @@
 //! The second pass: with the whole stream known, each answer must have been true when it was given.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 
 use super::output::Stream;
 use super::{Breach, Verdict};
 use crate::record::{Entry, Event, Name, ReadEnd, Refusal, Run};
 
 pub fn check<'a>(record: &'a [Entry], stream: &'a Stream<'a>, verdict: &'a mut Verdict) {
-    let mut replay = Replay { stream, verdict, producers: HashMap::new(), reads: HashMap::new(), known: Known::default() };
+    let (producers, reads, known) = Default::default();
+    let mut replay = Replay { stream, verdict, producers, reads, known, survivors: survivors_of_disk_losses(record) };
     record.iter().for_each(|entry| replay.step(entry));
+}
+
+/// For each time that the sender's disk came into doubt, how far each producer was saved by then.
+fn survivors_of_disk_losses(record: &[Entry]) -> VecDeque<HashMap<&Name, u64>> {
+    let (mut survivors, mut saved_so_far) = (VecDeque::new(), HashMap::new());
+    for entry in record {
+        match &entry.event {
+            Event::Answered { producer, saved, refusal: None, .. } => drop(saved_so_far.insert(producer, *saved)),
+            Event::SenderDiskDoubted(true) => survivors.push_back(saved_so_far.clone()),
+            _ => {}
+        }
+    }
+    survivors
 }
 
 struct Replay<'a> {
@@ -17,6 +31,8 @@ struct Replay<'a> {
     producers: HashMap<&'a Name, Counts>,
     reads: HashMap<u64, Read>,
     known: Known,
+    /// For the losses still to come. What one of them takes is resent, and gets a later place than it was accepted at.
+    survivors: VecDeque<HashMap<&'a Name, u64>>,
 }
 
 /// What the clients knew at this point of the record.
@@ -112,7 +128,8 @@ impl<'a> Replay<'a> {
         known.settled_through = known.settled_through.max(position_of(saved).unwrap_or(0));
         if !known.sender_disk_doubted {
             counts.accepted = counts.accepted.max(accepted);
-            known.accepted_through = known.accepted_through.max(position_of(accepted).unwrap_or(0));
+            let survives = self.survivors.front().map_or(accepted, |saved| saved.get(producer).copied().unwrap_or(0));
+            known.accepted_through = known.accepted_through.max(position_of(accepted.min(survives)).unwrap_or(0));
         }
     }
 
@@ -140,7 +157,8 @@ impl<'a> Replay<'a> {
 
     #[expect(clippy::iter_over_hash_type, reason = "each producer is treated alike")]
     fn doubt_sender_disk(&mut self, doubted: bool) {
-        (self.known.sender_disk_doubted, self.known.accepted_through) = (doubted, 0);
+        self.known.sender_disk_doubted = doubted;
+        self.survivors.pop_front_if(|_| doubted);
         for counts in self.producers.values_mut() {
             counts.accepted = 0;
         }

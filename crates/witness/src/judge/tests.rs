@@ -68,7 +68,11 @@ fn wrong_output_is_caught() {
 fn overtaking_an_accepted_message_is_caught() {
     let mut events = clean();
     events.splice(5.., [output(0, 1, run("b", 1, &[21])), output(0, 2, run("a", 1, &[11, 12]))]);
-    assert_eq!(breaches(events), [Overtaken]);
+    assert_eq!(breaches(events.clone()), [Overtaken]);
+    let doubt = || Event::SenderDiskDoubted(true);
+    assert_eq!(breaches([events.clone(), vec![answer("a", 2, 2), doubt()]].concat()), [Overtaken]);
+    events.insert(5, doubt());
+    assert_eq!(breaches(events), [], "the disk took the accepted messages with it, so they were sent again");
 }
 
 #[test]

@@ -1,0 +1,65 @@
+//! Two senders from copies of one disk, each with producers of its own that turn to the other when refused.
+
+use anyhow::Result;
+
+use super::{MESSAGES_PER_S, Scene, finish};
+use crate::clients::Clients;
+use crate::plain::{Mesh, RECEIVER, SENDER};
+use crate::record::Event;
+use crate::system::{is_whole, wait_until};
+
+const TWIN: &str = "twin";
+
+/// Each has one of the two paths to itself, so both are in the mesh at once.
+pub fn on_own_paths(scene: &mut Scene) -> Result<()> {
+    duel(scene, |mesh| {
+        let [listen, .., nowhere] = mesh.spare_addresses();
+        mesh.configure("r2", "neighbours.sender", listen)?;
+        mesh.configure(SENDER, "neighbours.r2", &*nowhere)?;
+        mesh.configure(TWIN, "neighbours.r0", nowhere)
+    })
+}
+
+/// Both dial the same relays, which keep one connection for each neighbour.
+pub fn on_shared_links(scene: &mut Scene) -> Result<()> {
+    duel(scene, |_| Ok(()))
+}
+
+fn duel(scene: &mut Scene, rewire: fn(&Mesh) -> Result<()>) -> Result<()> {
+    let mut mesh = scene.mesh()?;
+    let clients = scene.load(&mut mesh)?;
+    clients.drain()?;
+    [SENDER, "r2"].iter().try_for_each(|node| mesh.kill(node))?;
+    mesh.copy(SENDER, TWIN)?;
+    let mut addresses = ["listen", "endpoint.api", "endpoint.admin"].into_iter().zip(mesh.spare_addresses());
+    addresses.try_for_each(|(key, address)| mesh.configure(TWIN, key, address))?;
+    rewire(&mesh)?;
+    clients.note(Event::SenderDiskDoubted(true));
+    ["r2", SENDER, TWIN].iter().try_for_each(|node| mesh.start(node))?;
+    clients.produce(&[&mesh.api(SENDER), &mesh.api(TWIN)], 3, MESSAGES_PER_S / 2.0);
+    clients.produce(&[&mesh.api(TWIN), &mesh.api(SENDER)], 3, MESSAGES_PER_S / 2.0);
+    (0..4).try_for_each(|_| swap_roles(&mut mesh, &clients))?;
+    finish(&clients, 1)
+}
+
+fn swap_roles(mesh: &mut Mesh, clients: &Clients) -> Result<()> {
+    let is_fenced = |mesh: &Mesh, node| mesh.status(node)["state"] == "stopped";
+    wait_until("one sender is fenced", || is_fenced(mesh, SENDER) || is_fenced(mesh, TWIN))?;
+    let (loser, winner) = if is_fenced(mesh, SENDER) { (SENDER, TWIN) } else { (TWIN, SENDER) };
+    clients.await_progress(5000)?;
+    mesh.await_status(winner, "holds the stream", is_whole)?;
+    // The loser still runs, with a stale log that it must not offer to an empty receiver.
+    restart_empty(mesh, RECEIVER)?;
+    mesh.kill(loser)?;
+    mesh.start(loser)?;
+    clients.await_progress(5000)?;
+    mesh.await_status(loser, "is still fenced", |status| status["state"] == "stopped")?;
+    restart_empty(mesh, loser)
+}
+
+fn restart_empty(mesh: &mut Mesh, node: &str) -> Result<()> {
+    mesh.kill(node)?;
+    mesh.wipe(node)?;
+    mesh.start(node)?;
+    mesh.await_status(node, "has refilled", is_whole)
+}
