@@ -39,7 +39,9 @@ impl Lab {
     }
 
     pub fn await_two_copies(&self) -> Result<()> {
-        wait_until("both endpoints hold the stream", || ["sender", "receiver"].iter().all(|end| is_whole(&self.status(end))))
+        wait_until("both endpoints hold the stream", || {
+            ["sender", "receiver"].iter().all(|end| is_whole(&self.status(end)))
+        })
     }
 
     pub fn inject(&self, clients: &Clients, events: &[Value]) -> Result<()> {
@@ -65,7 +67,8 @@ impl Lab {
         let fetch = |path: &str| get(&format!("{}{path}", self.address("sender_admin")));
         for exclusion in serde_json::from_slice::<Vec<Value>>(&fetch("/exclusions")?)? {
             let text = |key: &str| exclusion[key].as_str().with_context(|| format!("an exclusion lacks its {key}"));
-            let term_s = exclusion["until"].as_f64().zip(exclusion["since"].as_f64()).map(|(until, since)| until - since);
+            let term_s =
+                exclusion["until"].as_f64().zip(exclusion["since"].as_f64()).map(|(until, since)| until - since);
             let convicts = self.verifier().verify("evidence", &fetch(text("evidence")?)?)?;
             clients.note(Event::Excluded { relay: text("relay")?.into(), term_s, convicts });
         }

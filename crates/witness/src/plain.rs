@@ -83,7 +83,8 @@ impl Mesh {
         let config = self.config(node)?;
         let role = config["node"].as_str().filter(|name| ENDPOINTS.contains(name)).unwrap_or("relay");
         let log = File::options().create(true).append(true).open(self.path(node, "log"))?;
-        let child = program("scree")?.args([role, "--config"]).arg(self.path(node, "config.toml")).stderr(log).spawn()?;
+        let child =
+            program("scree")?.args([role, "--config"]).arg(self.path(node, "config.toml")).stderr(log).spawn()?;
         self.processes.insert(node.to_owned(), child);
         Ok(())
     }

@@ -24,24 +24,54 @@ pub struct Entry {
 #[serde(rename_all = "snake_case")]
 pub enum Event {
     Submitted(Run),
-    Answered { producer: Name, accepted: u64, saved: u64, refusal: Option<Refusal>, has_receipt: bool },
+    Answered {
+        producer: Name,
+        accepted: u64,
+        saved: u64,
+        refusal: Option<Refusal>,
+        has_receipt: bool,
+    },
     /// What `scree receipt verify` made of the receipt that came with this saved count.
-    ReceiptChecked { producer: Name, saved: u64, covers: Option<u64> },
-    ReadAsked { call: u64, from: u64 },
-    Output { call: u64, position: u64, run: Run },
-    ReadEnded { call: u64, end: ReadEnd },
+    ReceiptChecked {
+        producer: Name,
+        saved: u64,
+        covers: Option<u64>,
+    },
+    ReadAsked {
+        call: u64,
+        from: u64,
+    },
+    Output {
+        call: u64,
+        position: u64,
+        run: Run,
+    },
+    ReadEnded {
+        call: u64,
+        end: ReadEnd,
+    },
     /// Retention may drop the stream up to here.
-    Released { through: u64 },
+    Released {
+        through: u64,
+    },
     /// While true, the sender's disk may be swapped or cloned, which voids what is accepted and not saved.
     SenderDiskDoubted(bool),
     /// While true, the receiver is known to be dead, frozen or cut off.
     ReceiverAway(bool),
     /// Both copies of some data were destroyed, so an error is now a right answer.
     BothCopiesHarmed,
-    Window { messages: u64 },
-    Corrupted { relay: Name },
+    Window {
+        messages: u64,
+    },
+    Corrupted {
+        relay: Name,
+    },
     /// `convicts` is what `scree evidence verify` printed, if it took the file.
-    Excluded { relay: Name, term_s: Option<f64>, convicts: Option<String> },
+    Excluded {
+        relay: Name,
+        term_s: Option<f64>,
+        convicts: Option<String>,
+    },
 }
 
 /// Consecutive messages of one producer, each payload stood for by its digest.
@@ -55,9 +85,15 @@ pub struct Run {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Refusal {
-    WindowFull { next_seq: u64 },
-    OutOfSequence { next_seq: u64 },
-    StorageFailed { next_seq: u64 },
+    WindowFull {
+        next_seq: u64,
+    },
+    OutOfSequence {
+        next_seq: u64,
+    },
+    StorageFailed {
+        next_seq: u64,
+    },
     /// The counts that come with it mean nothing.
     CatchingUp,
     /// No client of the witness gives cause for any other.

@@ -65,7 +65,8 @@ impl Verifier {
     pub fn verify(&self, kind: &str, proof: &[u8]) -> Result<Option<String>> {
         let file = tempfile::NamedTempFile::new()?;
         std::fs::write(&file, proof)?;
-        let output = program("scree")?.args([kind, "verify", "--root-key"]).arg(&self.root_key).arg(file.path()).output()?;
+        let output =
+            program("scree")?.args([kind, "verify", "--root-key"]).arg(&self.root_key).arg(file.path()).output()?;
         Ok(output.status.success().then(|| String::from_utf8_lossy(&output.stdout).into_owned()))
     }
 }

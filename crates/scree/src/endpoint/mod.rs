@@ -21,8 +21,8 @@ use scree_api::{CONNECTION_WINDOW_BYTES, FRAME_BYTES, STREAM_WINDOW_BYTES};
 use scree_base::NodeId;
 use scree_log::{Disk, Folder};
 use scree_mesh::{Event, Port};
-use scree_net::{EventLoop, Identity, Network};
-use scree_stream::{Receiver, Report, Sender};
+use scree_net::{EventLoop, Handle, Identity, Network};
+use scree_stream::{Receiver, Report, Sender, Stop};
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
 use tonic::service::Routes;
@@ -83,6 +83,7 @@ fn serve<R: Role>(
     let operators =
         start_service(config.admin, "operators", |listener| axum::serve(listener, admin.routes()).into_future())?;
     operators.spawn(log_changes_of_state(driver.clone()));
+    operators.spawn(leave_mesh_once_fenced(driver.clone(), mesh.handle()));
     tracing::info!("serving clients on {} and the operator on http://{}", config.api, config.admin);
     on_ready();
     let mut events = Vec::new();
@@ -97,7 +98,11 @@ fn serve<R: Role>(
             driver.handle_events(events.drain(..));
         }
     })
-    .context("the mesh loop failed")
+    .context("the mesh loop failed")?;
+    // Only a fenced sender gets here. It stays to tell its clients and its operator why.
+    loop {
+        std::thread::park();
+    }
 }
 
 /// Serves on a thread of its own. One is enough at ten times the rated load; a second costs half as much CPU again and
@@ -140,4 +145,12 @@ async fn log_changes_of_state<R: Role>(driver: Arc<Driver<R>>) {
         }
         tokio::time::sleep(STATE_CHECK_GAP).await;
     }
+}
+
+/// Relays cannot tell a fenced sender from its successor, whose links and packets it would otherwise go on taking.
+async fn leave_mesh_once_fenced<R: Role>(driver: Arc<Driver<R>>, mesh: Handle<Port>) {
+    while driver.report().stop != Some(Stop::Fenced) {
+        tokio::time::sleep(STATE_CHECK_GAP).await;
+    }
+    mesh.stop();
 }

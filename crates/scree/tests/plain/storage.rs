@@ -1,6 +1,7 @@
 //! Disks that are replaced, full, pruned or cloned.
 
 use std::fs;
+use std::net::TcpStream;
 use std::process::Command;
 
 use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, prlimit};
@@ -92,4 +93,7 @@ fn a_sender_is_fenced_once_a_copy_of_its_disk_has_taken_over() {
     mesh.fail("send", "forked\n", "another sender has taken over");
     assert_eq!(mesh.status("sender")["state"], "stopped");
     assert_eq!(mesh.succeed("read", ""), "first\nsecond\n");
+    let link_address = mesh.config("sender").listen;
+    wait_until("the fenced sender has left the mesh", || TcpStream::connect(link_address).is_err());
+    assert_eq!(mesh.status("sender")["state"], "stopped");
 }

@@ -143,7 +143,8 @@ impl Clients {
         let receipts = self.shared.receipts.lock().unwrap();
         for (producer, saved, receipt) in receipts.iter().step_by(receipts.len() / RECEIPTS_CHECKED_MAX + 1) {
             let printed = verifier.verify("receipt", receipt)?;
-            let covers = printed.and_then(|text| text.strip_prefix("position ")?.split_whitespace().next()?.parse().ok());
+            let covers =
+                printed.and_then(|text| text.strip_prefix("position ")?.split_whitespace().next()?.parse().ok());
             self.shared.recorder.note(Event::ReceiptChecked { producer: producer.clone(), saved: *saved, covers });
         }
         Ok(self.shared.recorder.take())

@@ -76,7 +76,8 @@ fn end_of(status: Status) -> ReadEnd {
 }
 
 fn note_output(shared: &Shared, call: u64, messages: &[Message]) {
-    let continues = |a: &Message, b: &Message| (a.position + 1, &a.producer, a.seq + 1) == (b.position, &b.producer, b.seq);
+    let continues =
+        |a: &Message, b: &Message| (a.position + 1, &a.producer, a.seq + 1) == (b.position, &b.producer, b.seq);
     for run in messages.chunk_by(continues) {
         let (first, digests) = (&run[0], run.iter().map(|message| digest(&message.payload)).collect());
         let run = Run { producer: first.producer.as_str().into(), first_seq: first.seq, digests };

@@ -41,7 +41,8 @@ pub fn cut_off(scene: &mut Scene) -> Result<()> {
     let is_full = |event: &Event| matches!(event, Event::Answered { refusal: Some(Refusal::WindowFull { .. }), .. });
     clients.await_event("the sender refuses", is_full)?;
     let status = mesh.status(SENDER);
-    let unsaved = status["synced_through"].as_u64().zip(status["saved_through"].as_u64()).map(|(all, saved)| all - saved);
+    let unsaved =
+        status["synced_through"].as_u64().zip(status["saved_through"].as_u64()).map(|(all, saved)| all - saved);
     ensure!(unsaved.is_some_and(|unsaved| unsaved <= WINDOW), "the window is overfull: {status}");
     clients.note(Event::ReceiverAway(false));
     mesh.start("r2")?;
@@ -52,8 +53,8 @@ pub fn old_disks(scene: &mut Scene) -> Result<()> {
     let mut mesh = scene.mesh()?;
     let clients = scene.load(&mut mesh)?;
     back_up_both(&mut mesh)?;
-    for (node, copy) in [(SENDER, Some("old-sender")), (RECEIVER, Some("old-receiver")), (SENDER, None), (RECEIVER, None)]
-        .repeat(2)
+    for (node, copy) in
+        [(SENDER, Some("old-sender")), (RECEIVER, Some("old-receiver")), (SENDER, None), (RECEIVER, None)].repeat(2)
     {
         clients.await_progress(5000)?;
         replace_disk(&mut mesh, &clients, node, copy)?;

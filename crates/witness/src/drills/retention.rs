@@ -56,7 +56,9 @@ pub fn named_readers(scene: &mut Scene) -> Result<()> {
 }
 
 fn await_pruning(mesh: &Mesh, clients: &Clients, position: u64) -> Result<()> {
-    wait_until("a read of a pruned position is refused", || matches!(clients.read(position).0, ReadEnd::OutOfRange(_)))?;
+    wait_until("a read of a pruned position is refused", || {
+        matches!(clients.read(position).0, ReadEnd::OutOfRange(_))
+    })?;
     let status = mesh.status(RECEIVER);
     ensure!(status["pruned_through"].as_u64() >= Some(position), "the receiver does not show its pruning: {status}");
     Ok(())

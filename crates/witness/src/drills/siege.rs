@@ -45,7 +45,8 @@ pub fn siege(scene: &mut Scene) -> Result<()> {
 
 fn layered_topology() -> Value {
     let relays = (0..LAYERS).map(|layer| (0..WIDTH).map(|place| format!("r{}", layer * WIDTH + place)).collect());
-    let layers: Vec<Vec<String>> = [vec![SENDER.into()]].into_iter().chain(relays).chain([vec![RECEIVER.into()]]).collect();
+    let layers: Vec<Vec<String>> =
+        [vec![SENDER.into()]].into_iter().chain(relays).chain([vec![RECEIVER.into()]]).collect();
     let links = layers.windows(2).flat_map(|pair| pair[0].iter().flat_map(|a| pair[1].iter().map(move |b| [a, b])));
     json!({"relays": LAYERS * WIDTH, "links": links.collect::<Vec<_>>()})
 }
@@ -90,7 +91,9 @@ fn time_refills(scene: &mut Scene, lab: &Lab, clients: &Clients, messages: u64) 
         let outage = start.elapsed();
         wait_until("the endpoint is whole", || is_whole(&lab.status(endpoint)))?;
         let rate = megabytes / start.elapsed().as_secs_f64();
-        scene.figures.push(format!("{endpoint}: served after {outage:.2?}, refilled {megabytes:.0} MB at {rate:.1} MB/s"));
+        scene
+            .figures
+            .push(format!("{endpoint}: served after {outage:.2?}, refilled {megabytes:.0} MB at {rate:.1} MB/s"));
     }
     finish(clients, 1)?;
     lab.note_exclusions(clients)
@@ -102,7 +105,8 @@ fn play_faults(lab: &Lab, clients: &Clients, faults: Vec<Value>, over: &AtomicBo
     while !over.load(SeqCst) {
         let now_s = start.elapsed().as_secs_f64();
         ensure!(last_s <= 0.0 || now_s < last_s + 2.0, "the workload's faults ran out before the refills ended");
-        let mut due: Vec<_> = std::iter::from_fn(|| faults.next_if(|fault| fault["at"].as_f64() <= Some(now_s))).collect();
+        let mut due: Vec<_> =
+            std::iter::from_fn(|| faults.next_if(|fault| fault["at"].as_f64() <= Some(now_s))).collect();
         due.iter_mut().filter_map(Value::as_object_mut).for_each(|fault| drop(fault.remove("at")));
         lab.inject(clients, &due)?;
         sleep_s(0.1);
