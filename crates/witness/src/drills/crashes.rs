@@ -76,6 +76,29 @@ pub fn old_disks(scene: &mut Scene) -> Result<()> {
     finish(&clients, 1)
 }
 
+/// The only copy goes while the other is being refilled. The loss must be named, and no message output twice.
+pub fn second_loss_in_refill(scene: &mut Scene) -> Result<()> {
+    let mut mesh = scene.mesh()?;
+    let clients = scene.load(&mut mesh)?;
+    clients.produce(&[&mesh.api(SENDER)], 4, 30_000.0);
+    clients.await_progress(200_000)?;
+    clients.drain()?;
+    clients.reread(1)?;
+    clients.note(Event::BothCopiesHarmed);
+    clients.note(Event::SenderDiskDoubted(true));
+    mesh.kill(RECEIVER)?;
+    mesh.wipe(RECEIVER)?;
+    clients.produce(&[&mesh.api(SENDER)], 4, 2000.0);
+    mesh.start(RECEIVER)?;
+    mesh.await_status(RECEIVER, "runs", |status| status["state"] == "running")?;
+    mesh.kill(SENDER)?;
+    mesh.wipe(SENDER)?;
+    mesh.start(SENDER)?;
+    expect_fatal_read(&clients, 1)?;
+    scene.figures.push(format!("the receiver reports as lost {}", mesh.status(RECEIVER)["lost"]));
+    finish(&clients, clients.followed_through() + 1)
+}
+
 pub fn two_empty_disks(scene: &mut Scene) -> Result<()> {
     let mut mesh = scene.mesh()?;
     let clients = scene.load(&mut mesh)?;
@@ -125,7 +148,7 @@ pub fn expect_fatal_read(clients: &Clients, from: u64) -> Result<()> {
     Ok(())
 }
 
-fn back_up_both(mesh: &mut Mesh) -> Result<()> {
+pub fn back_up_both(mesh: &mut Mesh) -> Result<()> {
     ENDPOINTS.iter().try_for_each(|node| mesh.kill(node))?;
     ENDPOINTS.iter().try_for_each(|node| mesh.copy(node, &format!("old-{node}")).and_then(|()| mesh.start(node)))
 }

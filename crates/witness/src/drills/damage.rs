@@ -3,9 +3,10 @@
 use std::fs;
 
 use anyhow::{Context, Result, ensure};
+use serde_json::Value;
 
 use super::crashes::expect_fatal_read;
-use super::{Scene, finish, replace_disk};
+use super::{SEGMENT_BYTES, Scene, finish, replace_disk};
 use crate::plain::{ENDPOINTS, Mesh, RECEIVER, SENDER, flip_bit};
 use crate::record::{Event, Refusal};
 use crate::system::{sleep_s, wait_until};
@@ -42,6 +43,29 @@ pub fn bit_rot(scene: &mut Scene) -> Result<()> {
     finish(&clients, 1)
 }
 
+/// One file of a log is gone and another is cut short, while the endpoint runs or while it is down.
+pub fn missing_files(scene: &mut Scene) -> Result<()> {
+    let mut mesh = scene.mesh()?;
+    let clients = scene.load(&mut mesh)?;
+    clients.await_progress(20_000)?;
+    for (harmed, other, restart) in [(RECEIVER, SENDER, false), (SENDER, RECEIVER, true), (RECEIVER, SENDER, true)] {
+        let files = mesh.files(harmed, "log")?;
+        let refilled = if restart { Some(0) } else { mesh.status(harmed)["refilled_bytes"].as_u64() };
+        fs::remove_file(&files[1])?;
+        fs::File::options().write(true).open(&files[2])?.set_len(fs::metadata(&files[2])?.len() / 2)?;
+        if restart {
+            mesh.kill(harmed)?;
+            mesh.start(harmed)?;
+        }
+        clients.reread(1)?;
+        // Half a file more than the missing one shows that the short one was noticed too.
+        let needed = refilled.map(|refilled| refilled + SEGMENT_BYTES as u64 * 5 / 4);
+        mesh.await_status(harmed, "mends its log", |status| status["refilled_bytes"].as_u64() > needed)?;
+        replace_disk(&mut mesh, &clients, other, None)?;
+    }
+    finish(&clients, 1)
+}
+
 /// The loss must be named to a reader that reaches it, and never skipped.
 pub fn rot_in_both_copies(scene: &mut Scene) -> Result<()> {
     let mut mesh = scene.mesh()?;
@@ -65,19 +89,28 @@ pub fn rot_in_both_copies(scene: &mut Scene) -> Result<()> {
 pub fn rot_in_the_only_copy(scene: &mut Scene) -> Result<()> {
     let mut mesh = scene.mesh()?;
     let clients = scene.load(&mut mesh)?;
-    mesh.kill(RECEIVER)?;
-    let sealed = mesh.files(SENDER, "log")?.len();
-    wait_until("unsaved files are sealed", || mesh.files(SENDER, "log").is_ok_and(|files| files.len() > sealed + 4))?;
-    clients.note(Event::BothCopiesHarmed);
-    mesh.kill(SENDER)?;
-    rot_sealed_file(&mesh, SENDER, sealed + 3)?;
-    ENDPOINTS.iter().try_for_each(|node| mesh.start(node))?;
-    mesh.await_status(SENDER, "reports the damage", |status| status["state"] == "stopped")?;
-    scene.figures.push(format!("the sender says {}", mesh.status(SENDER)["detail"]));
-    clients.note(Event::SenderDiskDoubted(true));
-    mesh.kill(SENDER)?;
-    mesh.wipe(SENDER)?;
-    mesh.start(SENDER)?;
+    for in_open_file in [false, true] {
+        mesh.kill(RECEIVER)?;
+        let sealed = mesh.files(SENDER, "log")?.len();
+        wait_until("unsaved files are sealed", || mesh.files(SENDER, "log").is_ok_and(|all| all.len() > sealed + 4))?;
+        sleep_s(0.1);
+        mesh.kill(SENDER)?;
+        if in_open_file { rot_each_file(&mesh, SENDER, "open") } else { rot_sealed_file(&mesh, SENDER, sealed + 3) }?;
+        clients.note(Event::BothCopiesHarmed);
+        ENDPOINTS.iter().try_for_each(|node| mesh.start(node))?;
+        // The bit may have been in a write that was never synced. Then the judge sees to it that nothing is missing.
+        let has_decided = |status: &Value| status["state"] == "stopped" || in_open_file && status["state"] == "running";
+        mesh.await_status(SENDER, "reports the damage", has_decided)?;
+        scene.figures.push(format!("the sender says {}", mesh.status(SENDER)["detail"]));
+        sleep_s(0.3);
+        clients.note(Event::SenderDiskDoubted(true));
+        mesh.kill(SENDER)?;
+        mesh.wipe(SENDER)?;
+        mesh.start(SENDER)?;
+        mesh.await_two_copies()?;
+        clients.note(Event::SenderDiskDoubted(false));
+        clients.await_progress(2000)?;
+    }
     finish(&clients, 1)
 }
 

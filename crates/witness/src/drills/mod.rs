@@ -17,13 +17,13 @@ use crate::clients::Clients;
 use crate::judge::judge;
 use crate::plain::{Mesh, RECEIVER, SENDER};
 use crate::record::{self, Event};
-use crate::system::Verifier;
+use crate::system::{Verifier, sleep_s};
 pub use siege::refill;
 
 type Drill = fn(&mut Scene) -> Result<()>;
 
 /// The longest come first, so that the others run beside them.
-const DRILLS: [(&str, Drill); 16] = [
+const DRILLS: [(&str, Drill); 20] = [
     ("million-names", burdens::million_names),
     ("siege", siege::siege),
     ("crashes", crashes::crashes),
@@ -35,6 +35,10 @@ const DRILLS: [(&str, Drill); 16] = [
     ("bit-rot", damage::bit_rot),
     ("empty-after-pruning", retention::empty_after_pruning),
     ("named-readers", retention::named_readers),
+    ("unsaved-outlasts-pruning", retention::unsaved_outlasts_pruning),
+    ("old-after-pruning", retention::old_after_pruning),
+    ("second-loss-in-refill", crashes::second_loss_in_refill),
+    ("missing-files", damage::missing_files),
     ("cut-off", crashes::cut_off),
     ("two-empty-disks", crashes::two_empty_disks),
     ("two-old-disks", crashes::two_old_disks),
@@ -127,7 +131,12 @@ fn replace_disk(mesh: &mut Mesh, clients: &Clients, node: &str, copy: Option<&st
     }
     mesh.kill(node)?;
     copy.map_or_else(|| mesh.wipe(node), |copy| mesh.copy(copy, node))?;
+    // For a while it has nobody to ask, and must give no answer.
+    let other = if node == SENDER { RECEIVER } else { SENDER };
+    mesh.signal(other, "STOP")?;
     mesh.start(node)?;
+    sleep_s(0.3);
+    mesh.signal(other, "CONT")?;
     mesh.await_two_copies()?;
     if node == SENDER {
         clients.note(Event::SenderDiskDoubted(false));

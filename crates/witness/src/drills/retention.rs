@@ -2,6 +2,7 @@
 
 use anyhow::{Result, ensure};
 
+use super::crashes::back_up_both;
 use super::{SEGMENT_BYTES, Scene, finish, replace_disk};
 use crate::clients::Clients;
 use crate::plain::{ENDPOINTS, Mesh, RECEIVER, SENDER};
@@ -53,6 +54,40 @@ pub fn named_readers(scene: &mut Scene) -> Result<()> {
         clients.reread(SLOW_THROUGH + 1)?;
     }
     finish(&clients, SLOW_THROUGH + 1)
+}
+
+/// The sender prunes by age as soon as it may, and must still deliver all that it took while the receiver was away.
+pub fn unsaved_outlasts_pruning(scene: &mut Scene) -> Result<()> {
+    let mut mesh = scene.mesh()?;
+    mesh.configure(SENDER, "endpoint.stream.keep_seconds", 1)?;
+    let clients = scene.load(&mut mesh)?;
+    mesh.await_status(SENDER, "prunes", |status| status["pruned_through"].as_u64() > Some(0))?;
+    mesh.kill(RECEIVER)?;
+    clients.note(Event::ReceiverAway(true));
+    sleep_s(4.0);
+    mesh.kill(SENDER)?;
+    mesh.start(SENDER)?;
+    sleep_s(2.0);
+    clients.note(Event::ReceiverAway(false));
+    mesh.start(RECEIVER)?;
+    // The receiver has no limit, so it keeps what the sender has dropped.
+    finish(&clients, 1)
+}
+
+/// A backup holds the start of the stream, and the other end only the end. No read may jump from one to the other.
+pub fn old_after_pruning(scene: &mut Scene) -> Result<()> {
+    let mut mesh = scene.mesh()?;
+    mesh.configure_both("keep_bytes", KEEP_BYTES)?;
+    let clients = scene.load(&mut mesh)?;
+    back_up_both(&mut mesh)?;
+    clients.await_progress(20_000)?;
+    clients.note(Event::Released { through: clients.followed_through() });
+    clients.await_progress(40_000)?;
+    for node in ENDPOINTS {
+        replace_disk(&mut mesh, &clients, node, Some(&format!("old-{node}")))?;
+        await_pruning(&mesh, &clients, 1)?;
+    }
+    finish(&clients, clients.followed_through() - 5000)
 }
 
 fn await_pruning(mesh: &Mesh, clients: &Clients, position: u64) -> Result<()> {
