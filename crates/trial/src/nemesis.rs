@@ -2,15 +2,14 @@
 //!
 //! The one rule it keeps is the stated limit: it does lasting harm to one end's disk only while the other's is current.
 
-use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use scree_base::{Signed, encode};
+use scree_base::{Signed, decode, encode};
 use scree_log::{Cursor, Disk, Log, SimDisk};
-use scree_stream::wire::{Item, Kind};
+use scree_stream::wire::{Item, Kind, SenderStatus};
 use scree_stream::{Batch, OpenError, Receipt, Stop};
 
 use crate::clients::{Follower, Violation};
@@ -90,13 +89,16 @@ impl Nemesis {
         let disk = disk_of(world, end, post);
         disk.crash_after(world.dice.random_bool(0.1).then(|| world.dice.random_range(1..20)));
         let started = if end == End::Sender { world.start_sender(post) } else { world.start_receiver() };
+        if end == End::Receiver && world.dice.random_bool(0.3) {
+            replay_handshake(world);
+        }
         match started {
             Ok(()) if end == End::Receiver && self.impaired != Some(End::Receiver) => {
                 let (found, signed) = (world.receiver.report().map_or(0, |r| r.synced_through), world.checker.signed());
                 require!(found >= signed, "receipt not kept", "the receiver signed for {signed}, and has {found}");
             }
             Ok(()) => {}
-            Err(OpenError::Disk(error)) if error.kind() != ErrorKind::InvalidData => {
+            Err(OpenError::Disk(_)) => {
                 world.tally.note("starts cut short");
                 disk.cut_power(&mut world.dice);
             }
@@ -218,6 +220,18 @@ fn forge_receipt(world: &mut World) -> Option<&'static str> {
     let forgery = [Parcel::Status(encode(&status).into())];
     world.posts.iter_mut().for_each(|post| post.host.deliver(&forgery));
     Some("receipts forged")
+}
+
+/// Greets a receiver that has just started with an old claim, and then, in order, with what followed that.
+fn replay_handshake(world: &mut World) {
+    let is_claim = |parcel: &Parcel| matches!(parcel, Parcel::Status(status) if decode(status).is_ok_and(|s: SenderStatus| s.claim.is_some()));
+    let history = world.forward.history();
+    let before = &history[..world.dice.random_range(0..=history.len())];
+    let Some(start) = before.iter().rposition(is_claim) else { return };
+    let parcels: Vec<Parcel> = history[start..].iter().take(8).cloned().collect();
+    world.receiver.deliver(&parcels[..1]);
+    parcels.into_iter().skip(1).for_each(|parcel| world.forward.carry(world.now, parcel, &mut world.dice));
+    world.tally.note("handshakes replayed");
 }
 
 fn disk_of(world: &World, end: End, post: usize) -> SimDisk {

@@ -22,6 +22,7 @@ fn a_fixed_set_passes_and_reaches_the_rare_branches() {
         "clones fenced",
         "disks emptied",
         "disks rolled back",
+        "handshakes replayed",
         "receipts forged",
         "recoveries completed",
         "refused: storage failed",

@@ -52,8 +52,16 @@ pub enum OpenError {
     AlreadyFounded,
     #[error("the data folder has a log but no checkpoint; empty it to refill from the other end")]
     NoCheckpoint,
+    #[error("{0}; empty the data folder to refill it from the other end")]
+    Damaged(io::Error),
     #[error("the data folder cannot be used: {0}")]
-    Disk(#[from] io::Error),
+    Disk(io::Error),
+}
+
+impl From<io::Error> for OpenError {
+    fn from(error: io::Error) -> OpenError {
+        if error.kind() == io::ErrorKind::InvalidData { OpenError::Damaged(error) } else { OpenError::Disk(error) }
+    }
 }
 
 /// Starts a new stream in the two endpoints' folders. Nothing else ever does, so that two lost disks cannot pass
