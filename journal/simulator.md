@@ -1,0 +1,36 @@
+# A simulator that runs the real code
+
+## The problem
+
+Routing under attack has to be tuned on 600 relays, and the soundness of blame needs thousands of runs. A mesh of real
+processes takes 7 or 8 cores, runs one at a time, and never does the same thing twice.
+
+## Choices
+
+**Real signatures.** I expected Ed25519 to make the simulator too slow, and considered a build in which a keyed hash
+stands in for it. I measured first:
+
+| workload, 40,000 messages a second | CPU for each simulated second |
+|---|---|
+| 600 calm relays | 0.8 s |
+| 600 relays, 400 corrupt, all links flapping | 2.0 s |
+| one seed of chaos (6 s on up to 24 relays, then the drain) | about 1 s in all |
+
+That is fast enough, so the product has no switch that weakens a signature, and forgeries meet the real check.
+
+**TCP as a state machine, not a formula.** A formula from the time of a write to the time of its arrival is cheaper, but
+an outage may have no known end when the write is made. So each direction of a connection is a queue with a
+retransmission timer, and it looks at the link again at each retry. The lab uses the same code between real processes.
+
+**No slow start, and no time for computing.** Both make the simulator kinder than a network. On a calm mesh with a round
+trip of 24 ms it gave a p99 of 26 ms where real processes, with disks and clients, gave 32.5 ms. So its figures rank
+designs, and are not results.
+
+**Two kinds of ends.** Bare ports keep nothing and can play minutes at the full rate. The real endpoints hold both logs in
+memory, 80 MB for each second at the full rate, and serve the fault campaigns.
+
+## What went wrong
+
+- The waits left out messages that were never saved. An overloaded run showed a p99 of 0. They now count until the end.
+- The first hunt for a lone dropper reported that a cook was never caught. It had lost nothing: the route had moved on
+  by itself before its first drop. The dropper now follows the busiest route until it has lost a packet.
