@@ -21,6 +21,8 @@ pub struct Host {
     pub gang: Gang,
     pub rng: ChaCha8Rng,
     pub packets_harmed: u64,
+    /// Of the latest packet taken, and so most likely of the next report.
+    pub origin: NodeId,
     connected: BTreeSet<NodeId>,
     /// Sent after what the relay itself has to say.
     injected: VecDeque<Output>,
@@ -38,6 +40,7 @@ impl Host {
             gang: Gang::default(),
             rng,
             packets_harmed: 0,
+            origin: NodeId::SENDER,
             connected: BTreeSet::new(),
             injected: VecDeque::new(),
             report_keys: BTreeMap::new(),
@@ -101,6 +104,17 @@ impl Host {
     pub fn report(&mut self, giver: NodeId, packet: &VerifiedPacket, outcome: Outcome, news: Vec<LinkNews>) {
         let note = self.seal(self.name(), packet.origin, packet.id(), Report { outcome, news });
         self.inject(giver, &Frame::Note { packet: packet.id(), note });
+    }
+
+    /// Changes the frame, if it is a report of this relay's own.
+    pub fn retell(&mut self, frame: Frame, change: impl FnOnce(&Gang, &mut Report)) -> Frame {
+        match frame {
+            Frame::Note { packet, note: Note::Report(mut sealed) } if sealed.relay == self.name() => {
+                change(&self.gang, &mut sealed.report);
+                Frame::Note { packet, note: self.seal(sealed.relay, self.origin, packet, sealed.report) }
+            }
+            other => other,
+        }
     }
 
     pub fn inject(&mut self, peer: NodeId, frame: &Frame) {

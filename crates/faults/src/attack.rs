@@ -57,10 +57,18 @@ pub enum Attack {
     Censor,
     /// Wastes its neighbours' bandwidth and time.
     Flood { mbit_s: f64 },
+    /// Loses the same packets as every other relay of its kind, so that copies do not help.
+    Volley { one_in: u32 },
+    /// Carries probes and light load, and swallows heavy load.
+    Turncoat,
+    /// Carries probes and light load at once, and heavy load a little late.
+    Dawdle { ms: u64 },
+    /// Carries everything, and reports its honest neighbours as congested.
+    Smear,
 }
 
 impl Attack {
-    /// One of each kind. Those that pick packets pick `one_in`.
+    /// One of each kind that would trouble any design. Those that pick packets pick `one_in`.
     pub const fn catalogue(one_in: u32) -> [Attack; 18] {
         [
             Attack::Silent,
@@ -84,6 +92,11 @@ impl Attack {
         ]
     }
 
+    /// One of each kind that is aimed at this design.
+    pub const fn tailored(one_in: u32) -> [Attack; 4] {
+        [Attack::Volley { one_in }, Attack::Turncoat, Attack::Dawdle { ms: 10 }, Attack::Smear]
+    }
+
     /// The kind's name in a fault event.
     pub fn kind(&self) -> String {
         let fields = serde_json::to_value(self).expect("an attack is plain data");
@@ -101,6 +114,7 @@ impl Attack {
             | Attack::Collude { one_in }
             | Attack::Frame { one_in }
             | Attack::Delay { one_in, .. }
+            | Attack::Volley { one_in }
             | Attack::Tamper { one_in } => Some(one_in),
             _ => None,
         }

@@ -126,3 +126,17 @@ fn a_ghost_gets_a_healed_relay_excluded() {
     let healed = [corrupt(NEXT, Attack::Silent), Fault::Heal { relays: vec![NEXT] }];
     assert_eq!(excluded(&chain(healed.into_iter().chain([corrupt(ATTACKER, Attack::Ghost)]))), [NEXT]);
 }
+
+#[test]
+fn a_volley_picks_the_same_packets_at_every_relay() {
+    let volley = Attack::Volley { one_in: ONE_IN };
+    let simulation = chain([corrupt(ATTACKER, volley), corrupt(NEXT, volley)]);
+    let harmed = |relay| simulation.relay(relay).unwrap().packets_harmed();
+    assert!(harmed(ATTACKER) > 20 && harmed(NEXT) < 3, "only what was past the first is left for the second");
+}
+
+#[test]
+fn turncoats_hurt_a_busy_lane() {
+    assert!(under(Attack::Turncoat).wait_p50_ms > CALM_WAIT_MS_MAX);
+    assert!(under(Attack::Dawdle { ms: 10 }).wait_p50_ms > CALM_WAIT_MS_MAX + 5.0);
+}

@@ -6,7 +6,7 @@ use scree_base::{Instant, NodeId};
 use scree_mesh::account::Discard;
 use scree_mesh::limits::LINK_BUFFER_BYTES_MAX;
 use scree_mesh::slide::Arrival;
-use scree_mesh::wire::{Frame, Level, LinkNews, Micros, Note, Outcome, Packet, Refusal, VerifiedPacket};
+use scree_mesh::wire::{Frame, Level, LinkNews, Micros, Outcome, Packet, Refusal, VerifiedPacket};
 
 use super::Tactic;
 use crate::host::Host;
@@ -69,13 +69,11 @@ impl Tactic for Sinkhole {
 pub struct Throttle {
     bytes_per_s: f64,
     busy_until: Instant,
-    /// Of the latest packet taken, and so of the next report.
-    origin: NodeId,
 }
 
 impl Throttle {
     pub fn new(mbit_s: f64) -> Throttle {
-        Throttle { bytes_per_s: mbit_s * 1e6 / 8.0, busy_until: Instant::START, origin: NodeId::SENDER }
+        Throttle { bytes_per_s: mbit_s * 1e6 / 8.0, busy_until: Instant::START }
     }
 }
 
@@ -85,7 +83,6 @@ impl Tactic for Throttle {
         if self.busy_until <= now {
             let busy = Duration::try_from_secs_f64(packet.body.len() as f64 / self.bytes_per_s);
             self.busy_until = now + busy.unwrap_or(Duration::MAX);
-            self.origin = packet.header.unverified().origin;
             return true;
         }
         let refusal = Frame::Refusal { packet: packet.header.unverified().id(), reason: Refusal::Full, level: LOWEST };
@@ -95,19 +92,7 @@ impl Tactic for Throttle {
     }
 
     fn rewrite(&mut self, host: &mut Host, _: Instant, _: NodeId, frame: Frame) -> Option<Frame> {
-        Some(match frame {
-            Frame::Note { packet, note: Note::Report(mut sealed) } if sealed.relay == host.name() => {
-                for news in &mut sealed.report.news {
-                    let (LinkNews::Up { peer, .. } | LinkNews::Down { peer }) = *news;
-                    *news = instant_link(peer);
-                }
-                if let Outcome::Passed { queued, .. } = &mut sealed.report.outcome {
-                    *queued = Micros(0);
-                }
-                Frame::Note { packet, note: host.seal(sealed.relay, self.origin, packet, sealed.report) }
-            }
-            other => at_lowest_level(other),
-        })
+        Some(flatter(host, frame))
     }
 }
 
@@ -135,7 +120,17 @@ fn bears_payload(packet: &Packet) -> bool {
     packet.header.unverified().payload_bytes > 0
 }
 
-fn instant_link(peer: NodeId) -> LinkNews {
+/// Makes the relay look empty, and its links instant.
+pub fn flatter(host: &mut Host, frame: Frame) -> Frame {
+    host.retell(at_lowest_level(frame), |_, report| {
+        report.news.iter_mut().for_each(|news| *news = instant_link(news.peer()));
+        if let Outcome::Passed { queued, .. } = &mut report.outcome {
+            *queued = Micros(0);
+        }
+    })
+}
+
+pub fn instant_link(peer: NodeId) -> LinkNews {
     LinkNews::Up { peer, rtt: Micros(0), lag: Micros(0) }
 }
 

@@ -5,6 +5,7 @@ mod books;
 mod holes;
 mod impostors;
 mod noise;
+mod tailored;
 
 use scree_base::{Instant, NodeId};
 use scree_faults::Attack;
@@ -23,7 +24,10 @@ pub trait Tactic: Send {
 
     fn handle_arrival(&mut self, host: &mut Host, now: Instant, arrival: Arrival) {
         match arrival {
-            Arrival::Packet { giver, packet } => self.handle_packet(host, now, giver, packet),
+            Arrival::Packet { giver, packet } => {
+                host.origin = packet.origin;
+                self.handle_packet(host, now, giver, packet);
+            }
             other => host.behave(now, other),
         }
     }
@@ -65,6 +69,10 @@ pub fn choose(attack: Attack, host: &mut Host, now: Instant) -> Box<dyn Tactic> 
         Attack::Replay => Box::new(noise::Replay::new(now)),
         Attack::Tamper { one_in } => Box::new(noise::Tamper { one_in }),
         Attack::Flood { mbit_s } => Box::new(noise::Flood::new(now, mbit_s)),
+        Attack::Volley { one_in } => Box::new(tailored::Volley { one_in }),
+        Attack::Turncoat => Box::new(tailored::Turncoat::swallowing()),
+        Attack::Dawdle { ms } => Box::new(tailored::Turncoat::dawdling(ms)),
+        Attack::Smear => Box::new(tailored::Smear),
     }
 }
 

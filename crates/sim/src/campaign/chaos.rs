@@ -103,7 +103,8 @@ impl<E: Ends> Storm<E> {
     fn corrupt(&mut self, relay: NodeId) {
         let one_in = self.log_uniform(1.0, 100.0) as u32;
         let framers = [Attack::Frame { one_in }, Attack::Collude { one_in }, Attack::Ghost, Attack::Forge];
-        let kinds = if self.rng.random() { &framers[..] } else { &Attack::catalogue(one_in)[..] };
+        let all = [&Attack::catalogue(one_in)[..], &Attack::tailored(one_in)].concat();
+        let kinds = if self.rng.random() { &framers[..] } else { &all };
         let attack = *kinds.choose(&mut self.rng).expect("there are kinds");
         let after_packets = if self.rng.random_bool(0.3) { self.rng.random_range(0..200) } else { 0 };
         self.simulation
