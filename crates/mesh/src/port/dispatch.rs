@@ -18,8 +18,6 @@ use crate::wire::Course;
 
 /// An idle stream sends empty packets, so that routes stay known and statuses keep flowing.
 pub const IDLE_INTERVAL: Duration = Duration::from_millis(40);
-/// When capacity is short, lanes carry different packets, and there may be this many.
-const LANES_MAX: usize = 8;
 /// One packet in this many is copied onto a scout's route.
 const SCOUT_PACKETS: u32 = 5;
 const SCOUT_INTERVAL_MIN: Duration = Duration::from_millis(8);
@@ -27,6 +25,9 @@ const SEARCH_SCOUT_INTERVAL: Duration = Duration::from_millis(4);
 const SEARCH_SCOUT_BYTES_MAX: usize = 32 << 10;
 /// A window holds at least this many packets, so that it can be kept full and one loss does not empty it.
 const WINDOW_PACKETS_MIN: usize = 4;
+/// Each relay waits for a whole packet before it passes it on, so a narrow route gets many small ones.
+const NARROW_PACKETS: usize = 8;
+const SMALL_PACKET_BYTES: usize = 16 << 10;
 const PACKET_DATA_BYTES_MIN: usize = 4 << 10;
 
 /// When things were last sent.
@@ -38,6 +39,8 @@ pub struct Rhythm {
     pub status_changed: bool,
     scout_at: Instant,
     packets_since_scout: u32,
+    /// The route of the last scout, if the next packet is to follow it closely.
+    scout_to_follow: Option<Arc<Route>>,
     candidate_at: Instant,
 }
 
@@ -45,11 +48,12 @@ impl Port {
     pub(super) fn dispatch(&mut self, now: Instant) {
         let rtt = self.rtt_scale();
         self.rhythm.next_packet_at = None;
-        self.pace.observe(now, rtt, &self.outbox);
+        self.pace.observe(now, &self.outbox);
         if !self.is_active() {
             return self.search.handle_progress(now);
         }
         self.terrain.demand_bytes = self.pace.demand_bytes(now, rtt, &self.outbox);
+        self.terrain.is_famine = self.pace.is_famine(now, rtt);
         self.terrain.novice_rtts = self.flights.threat.novice_rtts(now);
         while self.is_packet_due(now) && self.send_packet(now) {}
         if self.settings.ground == Ground::Shaped {
@@ -96,35 +100,33 @@ impl Port {
     }
 
     fn send_on_lanes(&mut self, now: Instant) -> bool {
-        let is_scarce = self.pace.is_tight(now) && self.lanes.routes.iter().any(|route| self.is_narrow(now, route));
-        let (wanted, ends) = (if is_scarce { LANES_MAX } else { self.copies(now) }, self.ends());
-        self.lanes.refresh(now, &self.terrain, ends, wanted);
+        let (copies, ends) = (self.copies(now), self.ends());
+        self.lanes.refresh(now, &self.terrain, ends, copies);
+        let is_resend = self.unsent(1).is_some_and(|range| self.outbox.is_resend(&range));
+        let order = if is_resend { self.lanes.routes.clone() } else { self.lanes.in_order_of_use(now, &self.terrain) };
         let fitting = |(index, route): (usize, &Arc<Route>)| Some((index, self.range_for(now, Some(route))?));
-        let Some((first, range)) = self.lanes.routes.iter().enumerate().find_map(fitting) else { return false };
+        let Some((first, range)) = order.iter().enumerate().find_map(fitting) else { return false };
 
-        let is_resend = self.outbox.is_resend(&range);
-        let with_scout = !is_resend && self.is_scout_due(now);
+        let follower = self.rhythm.scout_to_follow.take();
+        let with_scout = !is_resend && (follower.is_some() || self.is_scout_due(now));
         // A scout takes the place of a third copy, so that the cost has one ceiling.
-        let copies_max = self.copies(now).max(COPIES_MAX) - usize::from(with_scout);
-        let copies = copies_max.min(self.copies(now) + usize::from(is_resend));
+        let copies_max = copies.max(COPIES_MAX) - usize::from(with_scout);
         let is_spare = |route: &&Arc<Route>| {
-            route.has_room(now, &self.terrain, length(&range))
-                && (is_resend || !is_scarce || !self.is_narrow(now, route))
+            let crowds = !is_resend && self.pace.is_tight(now) && route.is_narrow(now, &self.terrain);
+            !crowds && route.has_room(now, &self.terrain, length(&range))
         };
-        let others = self.lanes.routes[first + 1..].iter().filter(is_spare).take(copies - 1);
-        let routes: Vec<_> = [&self.lanes.routes[first]].into_iter().chain(others).cloned().collect();
+        let others =
+            order[first + 1..].iter().filter(is_spare).take(copies_max.min(copies + usize::from(is_resend)) - 1);
+        let routes: Vec<_> = [&order[first]].into_iter().chain(others).cloned().collect();
         let expected = routes.iter().map(|route| route.transit(now, &self.terrain)).min().unwrap_or_default();
 
         let body = self.take_body(range);
         routes.into_iter().for_each(|route| self.launch(now, &body, Role::Lane, route));
-        let margin = if is_scarce { expected } else { expected / 4 };
+        let margin = if self.lanes.is_scarce { expected } else { expected / 4 };
         self.flights.hedge(&body.cargo, now + expected + margin + 2 * JITTER);
         self.rhythm.packets_since_scout += 1;
-        if with_scout
-            && let Some(route) = self.plan_scout(now)
-            && route.has_room(now, &self.terrain, length(&body.cargo.range))
-        {
-            self.launch(now, &body, Role::Scout, route);
+        if with_scout {
+            self.send_scout(now, &body, follower);
         }
         true
     }
@@ -155,11 +157,9 @@ impl Port {
     fn packet_bytes_max(&self, now: Instant, route: Option<&Route>) -> usize {
         let narrowest = route.and_then(|route| route.limit_bytes(now, &self.terrain));
         let window_bytes = narrowest.into_iter().fold(self.pace.window_bytes(now, self.rtt_scale()), usize::min);
-        (window_bytes / WINDOW_PACKETS_MIN).clamp(PACKET_DATA_BYTES_MIN, PACKET_DATA_BYTES_MAX)
-    }
-
-    fn is_narrow(&self, now: Instant, route: &Route) -> bool {
-        route.limit_bytes(now, &self.terrain).is_some()
+        let small = (window_bytes / WINDOW_PACKETS_MIN).min(SMALL_PACKET_BYTES);
+        let bytes_max = narrowest.map_or(window_bytes / WINDOW_PACKETS_MIN, |limit| small.max(limit / NARROW_PACKETS));
+        bytes_max.clamp(PACKET_DATA_BYTES_MIN, PACKET_DATA_BYTES_MAX)
     }
 
     fn take_body(&mut self, range: Range<u64>) -> Body {
@@ -171,6 +171,16 @@ impl Port {
     fn is_scout_due(&self, now: Instant) -> bool {
         let rested = now - self.rhythm.scout_at >= SCOUT_INTERVAL_MIN;
         rested && self.rhythm.packets_since_scout + 1 >= SCOUT_PACKETS && !self.is_starved(now)
+    }
+
+    /// Where relays throttle, scouts go in pairs: a throttle lets the first through, and holds up the second.
+    fn send_scout(&mut self, now: Instant, body: &Body, follower: Option<Arc<Route>>) {
+        let is_leader = follower.is_none();
+        let route = follower.or_else(|| self.plan_scout(now));
+        if let Some(route) = route.filter(|route| route.has_room(now, &self.terrain, length(&body.cargo.range))) {
+            self.rhythm.scout_to_follow = (is_leader && self.terrain.has_throttles(now)).then(|| route.clone());
+            self.launch(now, body, Role::Scout, route);
+        }
     }
 
     /// While the stream is starved or idle, scouts go by themselves, with the data that is needed most.

@@ -137,7 +137,7 @@ impl Flight {
                     return None;
                 }
                 self.excuses.extend(Some(reporter).filter(|_| !is_repeat));
-                self.expect_step(now, terrain, reporter, 2 * terrain.link_rtt() + lag.min(terrain.rtt().smoothed));
+                self.expect_step(now, terrain, reporter, 2 * terrain.slow_link_rtt() + lag.min(terrain.rtt().smoothed));
                 if gave_up && self.state == State::Moving {
                     self.deadline = now;
                 }

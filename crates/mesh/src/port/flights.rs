@@ -157,13 +157,16 @@ impl Flights {
         }
         let has_lanes = !lanes.routes.is_empty();
         if flight.role == Role::Lane || (flight.role == Role::Scout && !has_lanes) {
-            // Queues are left out. Or a throttled route would stretch every timeout, and so make room for more queue.
-            let ceiling =
-                flight.route.as_ref().map_or(Duration::MAX, |route| terrain.idle_rtt(&route.links) * 3 / 2 + JITTER);
+            // Queues and spare lanes are left out. Or a slow route would stretch every timeout and every penalty, and so
+            // make room for slower ones.
+            let best = lanes.routes.first().or(flight.route.as_ref());
+            let ceiling = best.map_or(Duration::MAX, |route| terrain.idle_rtt(&route.links) * 3 / 2 + JITTER);
             terrain.handle_rtt(ceiling.min(now - flight.sent_at));
         }
         if flight.state != State::Lost {
             self.threat.note(now, flight.role, false);
+        } else if flight.role == Role::Scout {
+            self.threat.forgive_scout(now);
         }
         if flight.handle_ack(now, terrain) && !has_lanes {
             lanes.invalidate();

@@ -18,6 +18,7 @@ const BACKLOG_DEMAND_BYTES_MAX: f32 = 1e6;
 /// Capacity counts as short for this long after data had to wait for room.
 const TIGHT_TIME: Duration = Duration::from_secs(1);
 const BEHIND_TIME_MIN: Duration = Duration::from_millis(150);
+const FAMINE_FACTOR: u32 = 5;
 
 #[derive(Debug, Default)]
 pub struct Pace {
@@ -26,7 +27,8 @@ pub struct Pace {
     tight_until: Instant,
     /// The end of the outbox at some moment, for as long as the data up to there is not all acknowledged.
     mark: Option<(u64, Instant)>,
-    was_behind: bool,
+    /// How long the data of the last mark waited.
+    last_wait: Duration,
 }
 
 impl Pace {
@@ -43,12 +45,12 @@ impl Pace {
     }
 
     /// Times how long the data that is in the outbox now takes to get through.
-    pub fn observe(&mut self, now: Instant, rtt: Duration, outbox: &Outbox) {
+    pub fn observe(&mut self, now: Instant, outbox: &Outbox) {
         if let Some((_, at)) = self.mark.take_if(|(end, _)| *end <= outbox.through()) {
-            self.was_behind = is_late(now - at, rtt);
+            self.last_wait = now - at;
         }
         if outbox.is_empty() {
-            self.was_behind = false;
+            self.last_wait = Duration::ZERO;
         } else {
             self.mark.get_or_insert((outbox.end(), now));
         }
@@ -56,7 +58,11 @@ impl Pace {
 
     /// Data is waiting much longer than a round trip. A trickle of deliveries does not hide it.
     pub fn is_behind(&self, now: Instant, rtt: Duration) -> bool {
-        self.was_behind || self.mark.is_some_and(|(_, at)| is_late(now - at, rtt))
+        self.wait(now) > BEHIND_TIME_MIN.max(4 * rtt)
+    }
+
+    pub fn is_famine(&self, now: Instant, rtt: Duration) -> bool {
+        self.wait(now) > FAMINE_FACTOR * BEHIND_TIME_MIN.max(4 * rtt)
     }
 
     pub fn is_tight(&self, now: Instant) -> bool {
@@ -72,8 +78,8 @@ impl Pace {
     pub fn demand_bytes(&self, now: Instant, rtt: Duration, outbox: &Outbox) -> f32 {
         self.acked_bytes.get(now, rtt).max((outbox.unacked_bytes() as f32).min(BACKLOG_DEMAND_BYTES_MAX))
     }
-}
 
-fn is_late(waited: Duration, rtt: Duration) -> bool {
-    waited > BEHIND_TIME_MIN.max(4 * rtt)
+    fn wait(&self, now: Instant) -> Duration {
+        self.mark.map_or(self.last_wait, |(_, at)| self.last_wait.max(now - at))
+    }
 }

@@ -15,7 +15,7 @@ impl Port {
         match arrival {
             Arrival::Packet { giver, packet } => self.handle_packet(now, giver, &packet),
             Arrival::Flood { trail, packet, .. } => self.handle_flood(now, trail, &packet),
-            Arrival::Note { packet, note } => self.handle_note(now, packet, note),
+            Arrival::Note { packet, note, .. } => self.handle_note(now, packet, note),
         }
     }
 

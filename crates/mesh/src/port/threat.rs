@@ -30,6 +30,11 @@ impl Threat {
         }
     }
 
+    /// A scout that was given up has come through after all. On links never dialled before, that is no sign of attack.
+    pub fn forgive_scout(&mut self, now: Instant) {
+        self.scouts.forgive(now);
+    }
+
     pub fn copies(&self, now: Instant) -> usize {
         let failure = self.lane_failure(now);
         (1..COPIES_MAX).find(|&copies| failure.powi(copies as i32) < LOSS_CHANCE_MAX).unwrap_or(COPIES_MAX)

@@ -12,11 +12,11 @@ use scree_base::{Charter, Instant, Life, NodeId, SecretKey, Verified};
 use crate::account::Discard;
 use crate::limits::TRAIL_HOPS_MAX;
 use crate::slide::{Arrival, Progress, Slide};
-use crate::wire::{Course, Frame, Note, PacketId, ReportKey, VerifiedPacket};
+use crate::wire::{Course, Frame, Note, Outcome, PacketId, ReportKey, VerifiedPacket};
 use crate::{Input, Machine, Output};
 
-/// Flat ground has no reports, so this has to pay for acknowledgements only.
-const FLAT_NOTE_BYTES: u32 = 4 << 10;
+/// Flat ground has no reports, so no taker is known and a quarter of this has to pay for the acknowledgements.
+const FLAT_NOTE_BYTES: u32 = 12 << 10;
 
 /// It keeps nothing on disk: each start is a new life with empty books.
 pub struct Relay {
@@ -51,7 +51,7 @@ impl Relay {
                 trail.truncate(TRAIL_HOPS_MAX);
                 self.slide.spread(now, &packet, trail, Some(giver));
             }
-            Arrival::Note { packet, note } => self.pass_back(now, packet, note),
+            Arrival::Note { from, packet, note } => self.pass_back(now, packet, Some(from), note),
         }
     }
 
@@ -67,26 +67,29 @@ impl Relay {
         }
     }
 
-    fn pass_back(&mut self, now: Instant, packet: PacketId, note: Note) {
+    fn pass_back(&mut self, now: Instant, packet: PacketId, from: Option<NodeId>, note: Note) {
         let note_bytes = borsh::object_length(&note).unwrap_or(usize::MAX);
-        if let Some(giver) = self.crumbs.spend(packet, note_bytes) {
+        if let Some(giver) = self.crumbs.spend(packet, from, note_bytes) {
             self.slide.links.send_control(now, giver, &Frame::Note { packet, note });
         }
     }
 
     fn send_report(&mut self, now: Instant, Progress { packet, origin, report }: Progress) {
+        if let Outcome::Passed { custody, .. } = &report.outcome {
+            self.crumbs.handle_passed(packet, custody.unverified().taker);
+        }
         let Slide { charter, key, .. } = &self.slide;
         let origin_keys = charter.keys(origin).expect("the packet was verified with them");
         let report_key = self.report_keys.entry(origin).or_insert_with(|| ReportKey::new(key, origin_keys));
         let sealed = report_key.seal(packet, charter.node, report);
-        self.pass_back(now, packet, Note::Report(sealed));
+        self.pass_back(now, packet, None, Note::Report(sealed));
     }
 
     fn answer_audit(&mut self, now: Instant) {
         if let Some(request) = self.audit.take_if(|_| self.slide.is_empty()) {
             self.slide.draining = false;
             let record = self.slide.key.sign(self.slide.ledger.record());
-            self.pass_back(now, request, Note::Record(record));
+            self.pass_back(now, request, None, Note::Record(record));
         }
     }
 }

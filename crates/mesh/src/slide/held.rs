@@ -126,8 +126,13 @@ impl Held {
         (self.expires_at(waiting) <= now).then_some(Discard::Expired)
     }
 
+    /// An exit that has had the packet before is left out, since it is neither down nor slow.
     pub fn news(&self, now: Instant, links: &Links) -> Vec<LinkNews> {
-        self.exits.iter().filter_map(|way| links.get(way.peer)?.news(now, way.peer)).collect()
+        self.exits
+            .iter()
+            .filter(|way| way.state != WayState::Refused)
+            .filter_map(|way| links.get(way.peer)?.news(now, way.peer))
+            .collect()
     }
 }
 

@@ -63,6 +63,7 @@ pub enum Arrival {
         packet: VerifiedPacket,
     },
     Note {
+        from: NodeId,
         packet: PacketId,
         note: Note,
     },
@@ -167,7 +168,7 @@ impl Slide {
         match frame {
             Frame::Offer { giver_life, packet } => return self.handle_offer(now, peer, giver_life, packet),
             Frame::Flood { trail, packet } => return self.handle_flood(now, peer, trail, packet),
-            Frame::Note { packet, note } => return Ok(Some(Arrival::Note { packet, note })),
+            Frame::Note { packet, note } => return Ok(Some(Arrival::Note { from: peer, packet, note })),
             Frame::Custody { custody, level } => self.handle_custody(now, peer, custody, level)?,
             Frame::Refusal { packet, reason, level } => self.handle_refusal(now, peer, packet, reason, level),
             Frame::Ping => self.answer(now, peer, |level| Frame::Pong { level }),

@@ -46,6 +46,10 @@ impl FailureShare {
         self.failures.add(now, Self::HALF_LIFE, f32::from(u8::from(failed)));
     }
 
+    pub fn forgive(&mut self, now: Instant) {
+        self.failures.set(now, (self.failures.get(now, Self::HALF_LIFE) - 1.0).max(0.0));
+    }
+
     pub fn get(&self, now: Instant) -> f32 {
         self.failures.get(now, Self::HALF_LIFE) / (self.trials.get(now, Self::HALF_LIFE) + 1.0)
     }

@@ -1,5 +1,6 @@
 //! The routes that carry the stream: the best one, then each further one on ground that avoids those before it.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,15 +10,22 @@ use super::graph::{Costs, LinkIndex};
 use super::terrain::Terrain;
 use super::valley::{Detours, Route};
 
+/// When capacity is short, lanes carry different packets, and there may be this many.
+const LANES_MAX: usize = 8;
 /// Beliefs drift, so a plan is renewed even when nothing has happened.
 const PLAN_LIFE: Duration = Duration::from_millis(30);
 /// Bad news comes in bursts, and one plan serves for all of it.
 const PLAN_LIFE_MIN: Duration = Duration::from_millis(3);
 const DETOURS_PER_NODE: usize = 2;
+const DETOUR_RISE: Duration = Duration::from_millis(1);
 /// What a lane pays for a relay or link that an earlier lane has too: they would fail together.
 const SHARED_RTTS: f32 = 1.0;
 /// A lane over a link that an earlier lane can fill by itself adds no capacity.
-const SHARED_NARROW_RTTS: f32 = 12.0;
+const SHARED_NARROW_RTTS: f32 = 100.0;
+/// A full lane is as attractive as an empty one that takes this many more round trips.
+const LOAD_WEIGHT: f32 = 2.0;
+/// A lane that carries less than this share of the demand makes way for an untried one, unless it is the widest.
+const USEFUL_SHARE: f32 = 0.25 / LANES_MAX as f32;
 
 #[derive(Debug, Default)]
 pub struct Lanes {
@@ -27,7 +35,9 @@ pub struct Lanes {
     pub candidate: Option<Vec<NodeId>>,
     /// Whether there were as many lanes as wanted, with no relay in common.
     pub is_ample: bool,
-    wanted: usize,
+    /// No lane can carry the stream by itself, so there are many and they share it.
+    pub is_scarce: bool,
+    copies: usize,
     is_stale: bool,
     planned_at: Option<Instant>,
 }
@@ -45,33 +55,73 @@ impl Lanes {
         self.routes.iter().any(|route| route.spine.contains(&relay))
     }
 
-    pub fn refresh(&mut self, now: Instant, terrain: &Terrain, [origin, goal]: [NodeId; 2], wanted: usize) {
+    /// Best first. Lanes that share the stream are filled evenly, so that none has a queue while another is idle.
+    pub fn in_order_of_use(&self, now: Instant, terrain: &Terrain) -> Vec<Arc<Route>> {
+        let mut routes = self.routes.clone();
+        let widest_bytes = routes.iter().filter_map(|route| route.limit_bytes(now, terrain)).max();
+        if let Some(widest_bytes) = widest_bytes.filter(|_| self.is_scarce) {
+            routes.sort_by_cached_key(|route| {
+                let load = route.links.iter().map(|&link| terrain.links[link].window.load(now, widest_bytes as f32));
+                route.transit(now, terrain).mul_f32(1.0 + LOAD_WEIGHT * load.fold(0.0, f32::max))
+            });
+        }
+        routes
+    }
+
+    pub fn refresh(&mut self, now: Instant, terrain: &Terrain, ends: [NodeId; 2], copies: usize) {
         let life = if self.is_stale { PLAN_LIFE_MIN } else { PLAN_LIFE };
-        if wanted <= self.wanted && self.planned_at.is_some_and(|at| now - at < life) {
+        if copies <= self.copies && self.planned_at.is_some_and(|at| now - at < life) {
             return;
         }
-        *self = Lanes { wanted, planned_at: Some(now), is_ample: true, ..Lanes::default() };
+        let kept = self.worth_keeping(now, terrain);
+        let is_scarce = kept.iter().any(|route| route.is_narrow(now, terrain))
+            && !kept.iter().any(|route| route.is_wide(now, terrain));
+        let (routes, wanted) = if is_scarce { (kept, LANES_MAX) } else { (Vec::new(), copies) };
+        *self = Lanes { routes, copies, is_scarce, planned_at: Some(now), is_ample: true, ..Lanes::default() };
         let mut costs = terrain.lane_costs(now);
-        while self.routes.len() < wanted {
-            let tree = terrain.graph.tree(goal, &costs);
-            let Some(route) = tree.path(origin).and_then(|spine| Route::new(now, terrain, spine)) else { break };
-            if !route.relays().iter().all(|relay| terrain.relays[relay.index()].is_proven()) {
-                self.candidate = Some(route.spine);
-                break;
-            }
-            let is_barred = |relay: &NodeId| terrain.relays[relay.index()].is_barred(now);
-            let needless = !self.routes.is_empty() && route.relays().iter().any(is_barred);
-            if needless || route.links.iter().all(|&link| self.uses_link(link)) {
-                break;
-            }
+        self.routes.iter().for_each(|route| discourage(now, terrain, route, &mut costs));
+        while self.routes.len() < wanted
+            && let Some(route) = self.next_route(now, terrain, ends, &costs)
+        {
             self.is_ample &= !route.relays().iter().any(|&relay| self.uses_relay(relay));
-            let detours =
-                Detours { tree: &tree, costs: &costs, per_node: DETOURS_PER_NODE, rise: Duration::from_millis(1) };
-            let route = route.with_detours(now, terrain, &detours);
             discourage(now, terrain, &route, &mut costs);
             self.routes.push(Arc::new(route));
         }
         self.is_ample &= self.routes.len() == wanted;
+    }
+
+    /// A link that has not been loaded always looks wider than one that has. Where all are narrow, planning afresh
+    /// would therefore move the lanes for ever, and flood each new link before finding its limit.
+    fn worth_keeping(&self, now: Instant, terrain: &Terrain) -> Vec<Arc<Route>> {
+        let is_working =
+            |route: &&Arc<Route>| route.is_proven(terrain) && !route.links.iter().any(|&link| terrain.is_down(link));
+        let mut routes: Vec<_> = self.routes.iter().filter(is_working).cloned().collect();
+        routes.sort_by_cached_key(|route| Reverse(route.capacity_bytes(now, terrain) as usize));
+        let useful =
+            routes.iter().filter(|route| route.capacity_bytes(now, terrain) >= USEFUL_SHARE * terrain.demand_bytes);
+        // The widest always stays. One place stays open, so that the search for a wider one never ends.
+        routes.truncate(useful.count().clamp(1, LANES_MAX - 1));
+        routes
+    }
+
+    fn next_route(
+        &mut self,
+        now: Instant,
+        terrain: &Terrain,
+        [origin, goal]: [NodeId; 2],
+        costs: &Costs,
+    ) -> Option<Route> {
+        let tree = terrain.graph.tree(goal, costs);
+        let route = Route::new(now, terrain, tree.path(origin)?)?;
+        if !route.is_proven(terrain) {
+            self.candidate = Some(route.spine);
+            return None;
+        }
+        let is_barred = |relay: &NodeId| terrain.relays[relay.index()].is_barred(now);
+        let is_needless = !self.routes.is_empty() && route.relays().iter().any(is_barred);
+        let is_new = !route.links.iter().all(|&link| self.uses_link(link));
+        let detours = Detours { tree: &tree, costs, per_node: DETOURS_PER_NODE, rise: DETOUR_RISE };
+        (is_new && !is_needless).then(|| route.with_detours(now, terrain, &detours))
     }
 }
 

@@ -71,7 +71,7 @@ impl Scouts {
             self.crowded_at = now;
         }
         // High enough that the packet waits for the link under test to be dialled.
-        let detours = Detours { tree: &onward, costs: &costs, per_node: 1, rise: 4 * terrain.link_rtt() };
+        let detours = Detours { tree: &onward, costs: &costs, per_node: 1, rise: 3 * terrain.slow_link_rtt() };
         Some(route.with_detours(now, terrain, &detours))
     }
 

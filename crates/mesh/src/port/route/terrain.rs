@@ -8,34 +8,37 @@ use scree_base::{Instant, NodeId, Topology};
 
 use super::fading::{Fading, weight};
 use super::graph::{Costs, Graph, LinkIndex};
-use super::trust::Trust;
+use super::trust::{Intake, Trust};
 use super::window::{Finding, Window};
 use crate::limits::HOLD_TIME_MAX;
 use crate::slide::Rtt;
 use crate::wire::LinkNews;
 
-/// A lane takes almost any way of proven relays before one with a stranger on it.
-const UNPROVEN_RTTS: f32 = 30.0;
+/// A lane takes any way of proven relays, however narrow, before one with a stranger on it.
+const UNPROVEN_RTTS: f32 = 1e3;
 /// An excluded relay is used only where there is no other way at all.
-const BARRED_RTTS: f32 = 1e4;
+const BARRED_RTTS: f32 = 1e5;
 const DOWN_RTTS: f32 = 3.0;
 /// What it costs to run into a link that turns out to be down, and go round it.
 const DETOUR_RTTS: f32 = 0.5;
 /// For a link that is up and yet held a packet back.
 const HINDRANCE_RTTS: f32 = 1.0;
+/// Once a round trip, for the relay that did not take the packet.
+const HINDRANCE_STRIKES: f32 = 0.5;
 /// What a hindrance adds to the doubt about the link's ends. By itself it never costs a relay its lane.
 const HINDRANCE_DOUBT: f32 = 0.15;
 const HINDRANCE_DOUBT_MAX: f32 = 0.5;
 /// A claim that a link is faster than this share of the usual counts only as far as packets have borne it out.
 const PLAUSIBLE_RTT_SHARE: f32 = 0.6;
-const NARROW_RTTS_MAX: f32 = 10.0;
+/// One throttled link has to outweigh all the suspicion that a long honest path collects from its neighbours.
+const NARROW_RTTS_MAX: f32 = 60.0;
 /// On a mesh without delays, losses still cost a timeout.
 const PENALTY_UNIT_MIN: Duration = Duration::from_millis(10);
 
 const DOWN_HALF_LIFE: Duration = Duration::from_millis(700);
 const UP_HALF_LIFE: Duration = Duration::from_millis(1500);
 const EXCESS_HALF_LIFE: Duration = Duration::from_secs(2);
-const INTAKE_HALF_LIFE: Duration = Duration::from_secs(30);
+const THROTTLE_MEMORY: Duration = Duration::from_secs(10);
 const LINK_STRIKE_HALF_LIFE: Duration = Duration::from_secs(8);
 /// How much one sample moves an average over the mesh.
 const AVERAGE_GAIN: f32 = 1.0 / 32.0;
@@ -48,14 +51,18 @@ pub struct Terrain {
     /// Links that anything is known about. The others all cost the same.
     known_links: Vec<LinkIndex>,
     rtt: Option<Rtt>,
-    /// Over the links and relays tried afresh: their round trip, how often they were down, how often they lost a packet.
+    /// Over the links and relays tried afresh: their usual and their longest round trip, how often they were down, how often they lost a packet.
     link_rtt_ms: f32,
+    slow_link_rtt_ms: f32,
     down_share: f32,
     pub average_doubt: f32,
     /// How much the stream would have under way if it could, to judge narrow links by.
     pub demand_bytes: f32,
     /// What a relay costs that has carried only scouts. A sleeper or a throttle shows only under load.
     pub novice_rtts: f32,
+    /// The stream has been starved for longer than any one mishap lasts.
+    pub is_famine: bool,
+    narrow_found_at: Option<Instant>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -84,10 +91,13 @@ impl Terrain {
             known_links: Vec::new(),
             rtt: None,
             link_rtt_ms: 10.0,
+            slow_link_rtt_ms: 10.0,
             down_share: 0.0,
             average_doubt: 0.3,
             demand_bytes: 0.0,
             novice_rtts: 0.0,
+            is_famine: false,
+            narrow_found_at: None,
         }
     }
 
@@ -100,18 +110,32 @@ impl Terrain {
         from_ms(self.link_rtt_ms)
     }
 
+    /// What to allow for a link that has not been measured.
+    pub fn slow_link_rtt(&self) -> Duration {
+        from_ms(self.slow_link_rtt_ms)
+    }
+
     pub fn penalty_unit_ms(&self) -> f32 {
         to_ms(self.rtt().smoothed.max(PENALTY_UNIT_MIN))
     }
 
     /// How long a packet should take to be signed for across this link.
     pub fn transit(&self, now: Instant, link: LinkIndex) -> Duration {
-        from_ms(self.transit_ms(now, link))
+        if self.is_measured(link) { from_ms(self.transit_ms(now, link)) } else { self.slow_link_rtt() }
     }
 
     /// The round trip over these links with nothing queued.
     pub fn idle_rtt(&self, links: &[LinkIndex]) -> Duration {
         from_ms(links.iter().map(|&link| self.idle_rtt_ms(link)).sum())
+    }
+
+    /// Whether a link has lately turned out narrow, so that one packet getting through proves too little.
+    pub fn has_throttles(&self, now: Instant) -> bool {
+        self.narrow_found_at.is_some_and(|at| now - at < THROTTLE_MEMORY)
+    }
+
+    pub fn is_down(&self, link: LinkIndex) -> bool {
+        self.links[link].down_at > self.links[link].up_at
     }
 
     pub fn was_down_since(&self, link: LinkIndex, since: Instant) -> bool {
@@ -165,17 +189,20 @@ impl Terrain {
             let excess = self.links[index].excess_ms.get(now, EXCESS_HALF_LIFE);
             self.links[index].excess_ms.set(now, excess + ((observed_ms - rtt_ms).max(0.0) - excess) / 8.0);
         } else {
-            self.sample_link_rtt(rtt_ms.max(observed_ms / 3.0), AVERAGE_GAIN);
+            self.sample_link_rtt(rtt_ms.min(observed_ms), AVERAGE_GAIN);
         }
     }
 
     /// A packet of `bytes` waited `queued` to cross `link` into `taker`.
     pub fn handle_queue(&mut self, now: Instant, (link, taker): (LinkIndex, NodeId), queued: Duration, bytes: usize) {
-        let rtt = self.rtt().smoothed;
-        match self.link_mut(link).window.handle_queue(now, queued, bytes, rtt) {
-            Some(Finding::Narrow { limit_bytes }) => self.relays[taker.index()].intake = Some((limit_bytes, now)),
+        let (rtt, is_famine) = (self.rtt().smoothed, self.is_famine);
+        match self.link_mut(link).window.handle_queue(now, queued, bytes, rtt, is_famine) {
+            Some(Finding::Narrow { limit_bytes, life }) => {
+                self.relays[taker.index()].intake = Some(Intake { limit_bytes, found_at: now, half_life: life });
+                self.narrow_found_at = Some(now);
+            }
             Some(Finding::Carries { bytes }) => {
-                _ = self.relays[taker.index()].intake.take_if(|(limit, _)| bytes > 2.0 * *limit)
+                self.relays[taker.index()].intake.take_if(|intake| bytes > 2.0 * intake.limit_bytes);
             }
             None => {}
         }
@@ -185,6 +212,8 @@ impl Terrain {
     pub fn handle_hindrance(&mut self, now: Instant, ends: [NodeId; 2], link: LinkIndex, is_down: bool) {
         if !is_down {
             self.link_mut(link).hindrance.set(now, 1.0);
+            let since = Instant::START + now.since_start().saturating_sub(self.rtt().smoothed);
+            self.relays[ends[1].index()].strike(now, since, HINDRANCE_STRIKES);
         }
         for end in ends {
             let trust = &mut self.relays[end.index()];
@@ -249,7 +278,10 @@ impl Terrain {
 
     /// Capped, so that a few liars cannot stretch everybody's deadlines.
     fn sample_link_rtt(&mut self, sample_ms: f32, gain: f32) {
-        self.link_rtt_ms += (sample_ms.min(4.0 * self.link_rtt_ms + 1.0) - self.link_rtt_ms) * gain;
+        let sample_ms = sample_ms.min(2.0 * self.slow_link_rtt_ms + 1.0);
+        self.link_rtt_ms += (sample_ms - self.link_rtt_ms) * gain;
+        let gain = if sample_ms > self.slow_link_rtt_ms { 8.0 * gain } else { gain / 4.0 };
+        self.slow_link_rtt_ms += (sample_ms - self.slow_link_rtt_ms) * gain;
     }
 
     fn link_penalty_rtts(&self, now: Instant, link: &LinkBelief) -> f32 {
@@ -266,7 +298,9 @@ impl Terrain {
 
     /// A relay that took little over one link is presumed to take little over the others.
     pub fn intake_rtts(&self, now: Instant, trust: &Trust) -> f32 {
-        trust.intake.map_or(0.0, |(limit, at)| self.narrow_rtts(limit) * weight(now - at, INTAKE_HALF_LIFE) / 2.0)
+        trust.intake.map_or(0.0, |intake| {
+            self.narrow_rtts(intake.limit_bytes) * weight(now - intake.found_at, intake.half_life) / 2.0
+        })
     }
 
     fn narrow_rtts(&self, limit_bytes: f32) -> f32 {

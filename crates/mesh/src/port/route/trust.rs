@@ -35,10 +35,17 @@ pub struct Trust {
     struck_at: Option<Instant>,
     excluded_until: Instant,
     parole_until: Instant,
-    /// The limit last found on a link into it, in bytes under way, and when.
-    pub intake: Option<(f32, Instant)>,
+    pub intake: Option<Intake>,
     pub scouted: Fading,
     pub counts: Counts,
+}
+
+/// The limit last found on a link into a relay.
+#[derive(Clone, Copy, Debug)]
+pub struct Intake {
+    pub limit_bytes: f32,
+    pub found_at: Instant,
+    pub half_life: Duration,
 }
 
 /// Packets, as reports and acknowledgements have shown them.

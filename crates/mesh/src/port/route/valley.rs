@@ -15,6 +15,7 @@ const DETOUR_LINKS_MAX: usize = 5;
 /// Two reports of one relay, one of them with a custody statement.
 const HOP_NOTE_BYTES: u32 = 400;
 const ACK_NOTE_BYTES: u32 = STATUS_BYTES_MAX as u32 + 160;
+const WIDE_SHARE: f32 = 0.6;
 const PATIENCE_MIN: Duration = Duration::from_millis(100);
 
 #[derive(Debug)]
@@ -49,7 +50,7 @@ impl Route {
         let map = Map {
             goal: *goal,
             exits: spine.windows(2).zip(&links).rev().map(exit).collect(),
-            link_rtt: terrain.link_rtt().into(),
+            link_rtt: terrain.slow_link_rtt().into(),
             patience: PATIENCE_MIN.max(3 * terrain.rtt().smoothed).into(),
             note_bytes: (spine.len() + DETOUR_LINKS_MAX) as u32 * HOP_NOTE_BYTES + ACKS_PER_PACKET_MAX * ACK_NOTE_BYTES,
         };
@@ -60,6 +61,10 @@ impl Route {
         &self.spine[1..self.spine.len() - 1]
     }
 
+    pub fn is_proven(&self, terrain: &Terrain) -> bool {
+        self.relays().iter().all(|relay| terrain.relays[relay.index()].is_proven())
+    }
+
     /// The round trip to expect along the spine.
     pub fn transit(&self, now: Instant, terrain: &Terrain) -> Duration {
         self.links.iter().map(|&link| terrain.transit(now, link)).sum()
@@ -68,6 +73,23 @@ impl Route {
     /// The narrowest limit along the spine, if any link has one.
     pub fn limit_bytes(&self, now: Instant, terrain: &Terrain) -> Option<usize> {
         self.links.iter().filter_map(|&link| Some(terrain.links[link].window.limit_bytes(now)? as usize)).min()
+    }
+
+    /// Whether it has a limit that the whole stream could run into.
+    pub fn is_narrow(&self, now: Instant, terrain: &Terrain) -> bool {
+        self.limit_bytes(now, terrain).is_some_and(|limit_bytes| (limit_bytes as f32) < terrain.demand_bytes)
+    }
+
+    /// Whether it is carrying much of the stream, and has shown no limit that matters.
+    pub fn is_wide(&self, now: Instant, terrain: &Terrain) -> bool {
+        !self.is_narrow(now, terrain) && self.capacity_bytes(now, terrain) >= WIDE_SHARE * terrain.demand_bytes
+    }
+
+    /// Its limit if it has one, and otherwise what it has lately been seen to carry.
+    pub fn capacity_bytes(&self, now: Instant, terrain: &Terrain) -> f32 {
+        let carried =
+            self.links.iter().map(|&link| terrain.links[link].window.carried_bytes(now, terrain.rtt().smoothed));
+        self.limit_bytes(now, terrain).map_or_else(|| carried.fold(f32::INFINITY, f32::min), |limit| limit as f32)
     }
 
     pub fn has_room(&self, now: Instant, terrain: &Terrain, bytes: usize) -> bool {

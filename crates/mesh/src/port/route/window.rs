@@ -7,9 +7,13 @@ use std::time::Duration;
 
 use scree_base::Instant;
 
+use super::fading::Fading;
+
 const LIMIT_BYTES_MIN: f32 = 16e3;
-/// A limit that has not been confirmed for this long is forgotten, since links and relays change.
-const LIMIT_LIFE: Duration = Duration::from_secs(30);
+/// Links and relays change, so a limit is forgotten. It lasts this long for each time that it was found.
+const LIMIT_LIFE: Duration = Duration::from_secs(5);
+/// While the stream is starved, a search has to get through all the narrow ways before it forgets the first.
+const LIMIT_LIFE_MAX: Duration = Duration::from_secs(60);
 /// Shorter queues are a busy machine's noise.
 const QUEUE_TARGET_MIN: Duration = Duration::from_millis(10);
 
@@ -17,19 +21,31 @@ const QUEUE_TARGET_MIN: Duration = Duration::from_millis(10);
 pub struct Window {
     in_flight_bytes: usize,
     limit_bytes: Option<f32>,
+    /// Without a queue, in about the last round trip.
+    carried_bytes: Fading,
     cut_at: Instant,
+    life: Duration,
     /// When the present run of long waits began, and the latest of them.
     queue: Option<(Instant, Instant)>,
 }
 
 pub enum Finding {
-    Narrow { limit_bytes: f32 },
+    Narrow { limit_bytes: f32, life: Duration },
     Carries { bytes: f32 },
 }
 
 impl Window {
     pub fn limit_bytes(&self, now: Instant) -> Option<f32> {
-        self.limit_bytes.filter(|_| now - self.cut_at < LIMIT_LIFE)
+        self.limit_bytes.filter(|_| now - self.cut_at < self.life)
+    }
+
+    pub fn carried_bytes(&self, now: Instant, rtt: Duration) -> f32 {
+        self.carried_bytes.get(now, rtt)
+    }
+
+    /// The share of its limit that is in use, or of `presumed_bytes` if it has none.
+    pub fn load(&self, now: Instant, presumed_bytes: f32) -> f32 {
+        self.in_flight_bytes as f32 / self.limit_bytes(now).unwrap_or(presumed_bytes)
     }
 
     pub fn has_room(&self, now: Instant, bytes: usize) -> bool {
@@ -51,16 +67,24 @@ impl Window {
     }
 
     /// A packet of `bytes` was `queued` on this link. `rtt` is the whole route's.
-    pub fn handle_queue(&mut self, now: Instant, queued: Duration, bytes: usize, rtt: Duration) -> Option<Finding> {
+    pub fn handle_queue(
+        &mut self,
+        now: Instant,
+        queued: Duration,
+        bytes: usize,
+        rtt: Duration,
+        is_famine: bool,
+    ) -> Option<Finding> {
         let target = queue_target(rtt);
         if queued < target {
             self.queue = None;
+            self.carried_bytes.add(now, rtt, bytes as f32);
             if self.is_saturated(now) {
                 let calm_rtts = (now - self.cut_at).div_duration_f32(rtt + target);
                 let gain = if queued < target / 2 { (0.06 * calm_rtts).clamp(0.05, 1.0) } else { 0.02 };
                 self.limit_bytes = self.limit_bytes.map(|limit| limit + gain * bytes as f32);
             }
-            return Some(Finding::Carries { bytes: self.in_flight_bytes as f32 })
+            return Some(Finding::Carries { bytes: self.carried_bytes(now, rtt) })
                 .filter(|_| now - self.cut_at > 4 * rtt);
         }
         let since = self.queue.filter(|&(_, latest)| now - latest < queued + rtt).map_or(now, |(since, _)| since);
@@ -70,11 +94,13 @@ impl Window {
         }
         let factor = (rtt + target / 2).div_duration_f32(rtt + queued).clamp(0.3, 0.9);
         // What is under way says little if it is about to be given up, so the last limit counts too.
-        let in_flight = self.in_flight_bytes as f32;
+        let in_flight = self.carried_bytes(now, rtt).max(self.in_flight_bytes as f32);
         let base = self.limit_bytes(now).map_or(in_flight, |limit| in_flight.clamp(limit / 2.0, limit));
         let limit_bytes = (base * factor).max(LIMIT_BYTES_MIN);
+        let life = LIMIT_LIFE + self.limit_bytes(now).map_or(Duration::ZERO, |_| self.life);
+        self.life = if is_famine { LIMIT_LIFE_MAX } else { life.min(LIMIT_LIFE_MAX) };
         (self.limit_bytes, self.cut_at) = (Some(limit_bytes), now);
-        Some(Finding::Narrow { limit_bytes })
+        Some(Finding::Narrow { limit_bytes, life: self.life })
     }
 }
 
