@@ -11,9 +11,9 @@ use crate::{SocketId, Wire};
 /// Encrypted ahead of the socket, plus one frame. It is a copy, which a stalled neighbour makes us hold.
 const ENCRYPT_AHEAD_BYTES: usize = 64 << 10;
 /// One TLS record. From here on, sharing a system call saves little.
-const SEND_AT_ONCE_BYTES: usize = 16 << 10;
+pub(crate) const SEND_AT_ONCE_BYTES: usize = 16 << 10;
 /// Each frame costs memory and time however short it is. An honest neighbour's turn has 3,000 notes at most.
-const FRAMES_PER_TURN_MAX: usize = 4096;
+pub(crate) const FRAMES_PER_TURN_MAX: usize = 4096;
 
 /// Why a connection ends.
 #[derive(Debug, thiserror::Error)]

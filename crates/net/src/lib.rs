@@ -1,7 +1,7 @@
 //! Runs a [`scree_mesh::Machine`] over real connections, on one thread.
 //!
 //! From the bottom: a [`Wire`] moves bytes, TLS proves who is at the other end, frames are cut from the plaintext,
-//! and the [`EventLoop`] hands them to the machine.
+//! and the [`EventLoop`] hands them to the machine. [`Quic`] stands in for the first two on links that lose packets.
 #![forbid(unsafe_code)]
 
 mod alarm;
@@ -24,6 +24,6 @@ pub use frame::{Deframer, FrameError};
 pub use identity::Identity;
 pub use network::Network;
 pub use preamble::{PREAMBLE_BYTES, Preambles, Stranger};
-pub use quic::{Congestion, Quic};
+pub use quic::Quic;
 pub use tcp::Tcp;
 pub use wire::{Ready, SocketId, Wire};

@@ -26,11 +26,15 @@ const RELAY_QUEUED_BYTES_MAX: usize = BUFFER_BYTES_MAX + BUFFER_BYTES_MAX / 2;
 /// Short queues are the usual case, and all of them together come to a few MiB.
 const QUEUE_UNCHECKED_BYTES: usize = 64 << 10;
 /// Of all neighbours together. The oldest makes way.
-const HANDSHAKES_MAX: usize = 192;
+pub(crate) const HANDSHAKES_MAX: usize = 192;
 /// What one connection may deliver before the others have had their turn: two packets.
-const READ_BYTES_PER_TURN: usize = 192 << 10;
+pub(crate) const READ_BYTES_PER_TURN: usize = 192 << 10;
 /// How often stuck handshakes are looked for, while there are any.
 const SWEEP_GAP: Duration = Duration::from_secs(1);
+
+pub(crate) fn connections_max(node: NodeId) -> usize {
+    if node.is_relay() { RELAY_CONNECTIONS_MAX } else { ENDPOINT_CONNECTIONS_MAX }
+}
 
 pub struct Links<W> {
     wire: W,
@@ -201,9 +205,7 @@ impl<W: Wire> Links<W> {
         }
         tracing::debug!("connected to {node}");
         self.inputs.push_back(Input::Connected(node));
-        let limit =
-            if self.identity.charter.node.is_relay() { RELAY_CONNECTIONS_MAX } else { ENDPOINT_CONNECTIONS_MAX };
-        if self.sockets.len() - self.handshakes.len() > limit {
+        if self.sockets.len() - self.handshakes.len() > connections_max(self.identity.charter.node) {
             let connections = self.peers.values().filter_map(|peer| Some((peer.last_used, peer.connection?)));
             if let Some((_, idlest)) = connections.filter(|&(_, other)| other != socket).min() {
                 self.disconnect(idlest);

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use scree_base::{Authority, Instant, NodeId, SecretKey, Topology};
 use scree_mesh::{FRAME_BYTES_MAX, Input, Machine, Output, Transmit};
-use scree_net::{Congestion, EventLoop, Handle, Identity, Network, Quic, Tcp};
+use scree_net::{EventLoop, Handle, Identity, Network, Quic, Tcp};
 
 const HUB: NodeId = NodeId::relay(0);
 const SPOKE: NodeId = NodeId::relay(1);
@@ -24,16 +24,19 @@ fn frames_arrive_whole_and_in_order_and_the_end_is_reported() {
 #[test]
 fn quic_carries_frames_too_and_turns_an_impostor_away() {
     let star = Star::new(3);
-    let start = |identity: Identity| {
-        let quic = Quic::bind(star.address(identity.charter.node), identity.clone(), Congestion::Bbr).unwrap();
-        Node::start(quic, identity)
-    };
+    let start = |identity| Node::start_quic(&star, identity);
     let (hub, spoke) = (start(star.identity(HUB)), start(star.identity(SPOKE)));
     let impostor = start(Identity { key: key(SPOKE), ..star.identity(NodeId::relay(2)) });
     impostor.output(Output::Dial(HUB));
     spoke.output(Output::Dial(HUB));
     assert!(matches!([hub.next(), spoke.next()], [Input::Connected(SPOKE), Input::Connected(HUB)]));
     check_frames_and_end((hub, spoke));
+}
+
+#[test]
+fn a_relay_drops_its_idlest_quic_connection_too() {
+    let star = Star::new(66);
+    check_idlest_makes_way(|node| Node::start_quic(&star, star.identity(node)));
 }
 
 fn check_frames_and_end((hub, spoke): (Node, Node)) {
@@ -119,9 +122,13 @@ fn strangers_are_turned_away() {
 #[test]
 fn a_relay_drops_its_idlest_connection_when_it_has_too_many() {
     let star = Star::new(66);
-    let hub = star.start(HUB);
+    check_idlest_makes_way(|node| star.start(node));
+}
+
+fn check_idlest_makes_way(start: impl Fn(NodeId) -> Node) {
+    let hub = start(HUB);
     let connect = |number| {
-        let spoke = star.start(NodeId::relay(number));
+        let spoke = start(NodeId::relay(number));
         spoke.output(Output::Dial(HUB));
         assert!(matches!(hub.next(), Input::Connected(_)));
         spoke
@@ -190,6 +197,10 @@ impl Node {
         let handle = event_loop.handle();
         std::thread::spawn(|| event_loop.run(|_, _| {}).unwrap());
         Node { handle, inputs }
+    }
+
+    fn start_quic(star: &Star, identity: Identity) -> Node {
+        Node::start(Quic::bind(star.address(identity.charter.node), identity.clone()).unwrap(), identity)
     }
 
     fn output(&self, output: Output) {

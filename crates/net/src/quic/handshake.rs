@@ -7,7 +7,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use quinn_proto::congestion::{BbrConfig, CubicConfig};
+use quinn_proto::congestion::BbrConfig;
 use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use quinn_proto::{ClientConfig, ConnectionId, ServerConfig, TransportConfig, VarInt};
 use scree_base::{NodeId, PublicKey, decode, encode};
@@ -24,12 +24,6 @@ const DATAGRAM_BYTES: u16 = 1452;
 /// QUIC's own guess is 333 ms, which makes a lost first packet cost a second.
 const FIRST_RTT: Duration = Duration::from_millis(30);
 
-#[derive(Clone, Copy, Debug)]
-pub enum Congestion {
-    Cubic,
-    Bbr,
-}
-
 type ShortPass = [u8; 8];
 type Nonce = [u8; 8];
 
@@ -41,9 +35,9 @@ pub(super) struct Handshakes {
 }
 
 impl Handshakes {
-    pub fn new(identity: Identity, congestion: Congestion) -> Handshakes {
+    pub fn new(identity: Identity) -> Handshakes {
         let (tls, preambles) = (Tls::new(&identity.key), Preambles::new(identity.clone()));
-        Handshakes { identity, tls, preambles, transport: Arc::new(transport(congestion)) }
+        Handshakes { identity, tls, preambles, transport: Arc::new(transport()) }
     }
 
     pub fn client(&mut self, callee: NodeId) -> io::Result<ClientConfig> {
@@ -77,7 +71,8 @@ impl Handshakes {
     }
 }
 
-fn transport(congestion: Congestion) -> TransportConfig {
+/// BBR is the reason for having QUIC at all: CUBIC takes every lost packet for congestion (`journal/tcp-or-quic.md`).
+fn transport() -> TransportConfig {
     let mut config = TransportConfig::default();
     config
         .max_concurrent_bidi_streams(VarInt::from_u32(0))
@@ -86,11 +81,8 @@ fn transport(congestion: Congestion) -> TransportConfig {
         .stream_receive_window(WINDOW_BYTES.into())
         .send_window(WINDOW_BYTES.into())
         .max_idle_timeout(None)
+        .congestion_controller_factory(Arc::new(BbrConfig::default()))
         .initial_rtt(FIRST_RTT)
         .initial_mtu(DATAGRAM_BYTES);
-    match congestion {
-        Congestion::Cubic => config.congestion_controller_factory(Arc::new(CubicConfig::default())),
-        Congestion::Bbr => config.congestion_controller_factory(Arc::new(BbrConfig::default())),
-    };
     config
 }

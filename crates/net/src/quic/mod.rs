@@ -1,4 +1,4 @@
-//! Links over QUIC, to be measured against TCP. Unlike those, they have no bound on the number of connections.
+//! Links over QUIC, for networks that lose packets. Calls cross and connections make way as they do over TCP.
 
 mod handshake;
 mod session;
@@ -15,16 +15,15 @@ use quinn_proto::{Connection, ConnectionHandle, DatagramEvent, Endpoint, Endpoin
 use scree_base::NodeId;
 use scree_mesh::{Input, Output, Transmit};
 
-pub use self::handshake::Congestion;
 use self::handshake::Handshakes;
 use self::session::{Broken, Session};
 use self::socket::Socket;
+use crate::connection::SEND_AT_ONCE_BYTES;
+use crate::links::{HANDSHAKES_MAX, connections_max};
 use crate::network::Transport;
 use crate::peer::{Direction, Peer};
+use crate::rate::Warnings;
 use crate::{Identity, SocketId};
-
-/// As over TCP, a packet does not wait for the next to be signed.
-const SEND_AT_ONCE_BYTES: usize = 16 << 10;
 
 pub struct Quic {
     socket: Socket,
@@ -33,15 +32,19 @@ pub struct Quic {
     peers: BTreeMap<NodeId, Peer>,
     /// By the number of their [`ConnectionHandle`].
     sessions: BTreeMap<SocketId, Box<Session>>,
+    /// Sessions whose handshake is not done, oldest first.
+    attempts: VecDeque<SocketId>,
+    unread: BTreeSet<SocketId>,
     unflushed: BTreeSet<SocketId>,
     inputs: VecDeque<Input>,
     buffer: Vec<u8>,
+    warnings: Warnings,
 }
 
 impl Quic {
-    pub fn bind(address: SocketAddr, identity: Identity, congestion: Congestion) -> io::Result<Quic> {
+    pub fn bind(address: SocketAddr, identity: Identity) -> io::Result<Quic> {
         let node = identity.charter.node;
-        let handshakes = Handshakes::new(identity, congestion);
+        let handshakes = Handshakes::new(identity);
         // Only opens first packets. Each call is then accepted with its own caller's key pinned.
         let doorman = handshakes.server(node)?;
         Ok(Quic {
@@ -50,9 +53,12 @@ impl Quic {
             handshakes,
             peers: BTreeMap::new(),
             sessions: BTreeMap::new(),
+            attempts: VecDeque::new(),
+            unread: BTreeSet::new(),
             unflushed: BTreeSet::new(),
             inputs: VecDeque::new(),
             buffer: Vec::new(),
+            warnings: Warnings::new(),
         })
     }
 }
@@ -63,7 +69,7 @@ impl Transport for Quic {
     }
 
     fn wait(&mut self, deadline: Option<Instant>) -> io::Result<Instant> {
-        let at_once = (!self.inputs.is_empty()).then(Instant::now);
+        let at_once = (!self.unread.is_empty() || !self.inputs.is_empty()).then(Instant::now);
         let timers = self.sessions.values_mut().filter_map(|session| session.connection.poll_timeout());
         self.socket.wait(timers.chain(at_once).chain(deadline).min())?;
         Ok(Instant::now())
@@ -76,10 +82,12 @@ impl Transport for Quic {
         for (&id, session) in &mut self.sessions {
             if session.connection.poll_timeout().is_some_and(|due| due <= now) {
                 session.connection.handle_timeout(now);
-                self.unflushed.insert(id);
+                self.unread.insert(id);
             }
         }
-        for id in self.unflushed.clone() {
+        self.close_stuck_attempts(now);
+        for id in mem::take(&mut self.unread) {
+            self.unflushed.insert(id);
             self.read(now, id);
         }
         self.inputs.drain(..).for_each(deliver);
@@ -89,7 +97,7 @@ impl Transport for Quic {
         match output {
             Output::Send(node, transmit) => self.send(now, node, transmit),
             Output::Dial(node) => {
-                self.dial(now, node).unwrap_or_else(|why| tracing::debug!("cannot dial {node}: {why}"))
+                self.dial(now, node).unwrap_or_else(|why| self.warnings.warn(format_args!("cannot dial {node}: {why}")))
             }
             Output::Close(node) => {
                 if let Some(id) = self.peer(now, node).connection {
@@ -114,7 +122,7 @@ impl Quic {
             Some(DatagramEvent::ConnectionEvent(ConnectionHandle(number), event)) => {
                 if let Some(session) = self.sessions.get_mut(&SocketId(number)) {
                     session.connection.handle_event(event);
-                    self.unflushed.insert(SocketId(number));
+                    self.unread.insert(SocketId(number));
                 }
             }
             Some(DatagramEvent::NewConnection(call)) => self.accept(now, call),
@@ -126,7 +134,6 @@ impl Quic {
     fn dial(&mut self, now: Instant, node: NodeId) -> io::Result<()> {
         let address = self.handshakes.identity.addresses.get(&node).copied();
         let address = address.ok_or_else(|| io::Error::other("it has no address"))?;
-        self.peer(now, node).expired(now).collect::<Vec<_>>().into_iter().for_each(|id| self.disconnect(id));
         if self.peer(now, node).may_dial(now) {
             let config = self.handshakes.client(node)?;
             let call = self.endpoint.connect(now, config, address, "0.0.0.0").map_err(io::Error::other)?;
@@ -149,8 +156,20 @@ impl Quic {
         let id = SocketId(call.0.0);
         self.sessions.insert(id, Box::new(Session::new(node, call.1)));
         self.unflushed.insert(id);
-        if let Some(surplus) = self.peer(now, node).begin(now, id, direction) {
-            self.close(surplus);
+        self.attempts.push_back(id);
+        let surplus = self.peer(now, node).begin(now, id, direction);
+        let oldest = self.attempts.front().copied().filter(|_| self.attempts.len() > HANDSHAKES_MAX);
+        if let Some(id) = surplus.or(oldest) {
+            self.close(id);
+        }
+    }
+
+    /// It needs no timer: an attempt that repeats its packets has one, and a quiet one costs nothing until the next turn.
+    fn close_stuck_attempts(&mut self, now: Instant) {
+        while let Some(&oldest) = self.attempts.front()
+            && self.peers[&self.sessions[&oldest].node].expired(now).any(|id| id == oldest)
+        {
+            self.close(oldest);
         }
     }
 
@@ -170,11 +189,20 @@ impl Quic {
                 }
                 Some(_) => {}
                 None if session.connection.is_handshaking() => return,
-                None => {
-                    let outcome = session.read(&mut |frame| self.inputs.push_back(Input::Frame(node, frame)));
-                    return outcome.unwrap_or_else(|broken| self.fail(id, &broken));
-                }
+                None => return self.read_frames(now, id),
             }
+        }
+    }
+
+    fn read_frames(&mut self, now: Instant, id: SocketId) {
+        let session = self.sessions.get_mut(&id).expect("it was just polled");
+        let (node, mut frames) = (session.node, Vec::new());
+        let outcome = session.read(&mut frames);
+        self.peer(now, node).last_used = now;
+        self.inputs.extend(frames.into_iter().map(|frame| Input::Frame(node, frame)));
+        match outcome {
+            Ok(more) => self.unread.extend(more.then_some(id)),
+            Err(broken) => self.fail(id, &broken),
         }
     }
 
@@ -184,10 +212,18 @@ impl Quic {
         }
         tracing::debug!("connected to {node}");
         self.inputs.push_back(Input::Connected(node));
+        self.attempts.retain(|&attempt| attempt != id);
+        if self.sessions.len() - self.attempts.len() > connections_max(self.handshakes.identity.charter.node) {
+            let connections = self.peers.values().filter_map(|peer| Some((peer.last_used, peer.connection?)));
+            if let Some((_, idlest)) = connections.filter(|&(_, other)| other != id).min() {
+                self.disconnect(idlest);
+            }
+        }
     }
 
     fn send(&mut self, now: Instant, node: NodeId, transmit: Transmit) {
         let Some(id) = self.peer(now, node).connection else { return };
+        self.peer(now, node).last_used = now;
         let large = transmit.body.len() >= SEND_AT_ONCE_BYTES;
         match self.sessions.get_mut(&id).expect("a peer's connection is open").outbox.push(transmit) {
             Ok(()) if large => self.write(id),
@@ -214,7 +250,7 @@ impl Quic {
     }
 
     fn fail(&mut self, id: SocketId, broken: &Broken) {
-        tracing::debug!("cut off {}: {broken}", self.sessions[&id].node);
+        self.warnings.warn(format_args!("cut off {}: {broken}", self.sessions[&id].node));
         self.disconnect(id);
     }
 
@@ -229,6 +265,7 @@ impl Quic {
         self.sessions.get_mut(&id)?.connection.close(Instant::now(), VarInt::from_u32(0), Bytes::new());
         self.transmit(id);
         let session = self.sessions.remove(&id)?;
+        self.attempts.retain(|&attempt| attempt != id);
         if !session.connection.is_drained() {
             self.endpoint.handle_event(ConnectionHandle(id.0), EndpointEvent::drained());
         }

@@ -6,7 +6,9 @@ use bytes::Bytes;
 use quinn_proto::{Connection, Dir, ReadError, StreamId, WriteError};
 use scree_base::NodeId;
 
+use crate::connection::FRAMES_PER_TURN_MAX;
 use crate::frame::{Deframer, FrameError, Outbox};
+use crate::links::READ_BYTES_PER_TURN;
 
 #[derive(Debug, thiserror::Error)]
 pub(super) enum Broken {
@@ -33,18 +35,27 @@ impl Session {
         Session { node, connection, outbox, unwritten, deframer, incoming: None, outgoing: None }
     }
 
-    pub fn read(&mut self, deliver: &mut impl FnMut(Bytes)) -> Result<(), Broken> {
+    /// Reads one turn's worth. Returns whether more may be waiting.
+    pub fn read(&mut self, frames: &mut Vec<Bytes>) -> Result<bool, Broken> {
         self.incoming = self.incoming.or_else(|| self.connection.streams().accept(Dir::Uni));
-        let Some(id) = self.incoming else { return Ok(()) };
+        let Some(id) = self.incoming else { return Ok(false) };
         let mut stream = self.connection.recv_stream(id);
         let mut chunks = stream.read(true).map_err(|_| Broken::StreamEnded)?;
-        loop {
-            match chunks.next(usize::MAX) {
-                Ok(Some(chunk)) => self.deframer.feed(&chunk.bytes, deliver)?,
-                Err(ReadError::Blocked) => return Ok(()),
+        let mut allowance = READ_BYTES_PER_TURN;
+        while allowance > 0 {
+            let bytes = match chunks.next(allowance) {
+                Ok(Some(chunk)) => chunk.bytes,
+                Err(ReadError::Blocked) => return Ok(false),
                 Ok(None) | Err(ReadError::Reset(_)) => return Err(Broken::StreamEnded),
+            };
+            self.deframer.feed(&bytes, &mut |frame| frames.push(frame))?;
+            if frames.len() > FRAMES_PER_TURN_MAX {
+                frames.clear();
+                return Err(FrameError::TooMany.into());
             }
+            allowance -= bytes.len();
         }
+        Ok(true)
     }
 
     /// Bodies are handed over, not copied.

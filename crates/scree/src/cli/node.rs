@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use scree::Config;
 use scree_base::NodeId;
 use scree_mesh::Relay;
-use scree_net::{Congestion, EventLoop, Identity, Network, Quic, Tcp};
+use scree_net::{EventLoop, Identity, Network, Quic, Tcp};
 
 #[derive(clap::Args)]
 pub struct Node {
@@ -18,11 +18,11 @@ pub struct Node {
     links: Links,
 }
 
-#[derive(Clone, Copy, clap::ValueEnum)]
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 enum Links {
     Tcp,
-    QuicCubic,
-    QuicBbr,
+    /// For links that lose packets
+    Quic,
 }
 
 impl Node {
@@ -47,13 +47,9 @@ impl Node {
     }
 
     fn quic(&self, config: &Config, identity: &Identity) -> Result<Option<Quic>> {
-        let congestion = match self.links {
-            Links::Tcp => return Ok(None),
-            Links::QuicCubic => Congestion::Cubic,
-            Links::QuicBbr => Congestion::Bbr,
-        };
-        let quic = Quic::bind(config.listen, identity.clone(), congestion);
-        quic.map(Some).with_context(|| format!("cannot listen for neighbours on {}", config.listen))
+        let bind = || Quic::bind(config.listen, identity.clone());
+        let quic = (self.links == Links::Quic).then(bind).transpose();
+        quic.with_context(|| format!("cannot listen for neighbours on {}", config.listen))
     }
 
     fn start(&self, fits: impl Fn(NodeId) -> bool) -> Result<Config> {
