@@ -60,7 +60,12 @@ fn an_overlong_frame_cuts_its_sender_off() {
 fn a_hail_of_tiny_frames_cuts_its_sender_off() {
     let (hub, spoke) = Star::new(2).connected_pair();
     let hail = Output::Send(HUB, Transmit { head: Bytes::new(), body: Bytes::new(), payload_bytes: 0 });
+    // The bound is on one turn, so a hub that keeps up with the hail never meets it.
+    let (resume, pause) = mpsc::channel::<()>();
+    hub.handle.call(move |_, _| pause.recv().unwrap_or_default());
     spoke.handle.call(move |puppet, _| puppet.outputs.extend(std::iter::repeat_n(hail, 10_000)));
+    while !spoke.has_sent_all() {}
+    drop(resume);
     let frames = std::iter::repeat_with(|| hub.next()).take_while(|input| matches!(input, Input::Frame(..)));
     assert!(frames.take(10_000).count() < 10_000);
 }
@@ -209,6 +214,12 @@ impl Node {
 
     fn send(&self, to: NodeId, mut body: Bytes) {
         self.output(Output::Send(to, Transmit { head: body.split_to(body.len() / 9), body, payload_bytes: 0 }));
+    }
+
+    fn has_sent_all(&self) -> bool {
+        let (answer, answers) = mpsc::channel();
+        self.handle.call(move |puppet, _| answer.send(puppet.outputs.is_empty()).unwrap());
+        answers.recv_timeout(PATIENCE).unwrap()
     }
 
     fn next(&self) -> Input {
