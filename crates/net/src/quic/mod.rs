@@ -198,7 +198,10 @@ impl Quic {
         let session = self.sessions.get_mut(&id).expect("it was just polled");
         let (node, mut frames) = (session.node, Vec::new());
         let outcome = session.read(&mut frames);
-        self.peer(now, node).last_used = now;
+        // QUIC's own acknowledgements and probes do not count as use.
+        if !frames.is_empty() {
+            self.peer(now, node).last_used = now;
+        }
         self.inputs.extend(frames.into_iter().map(|frame| Input::Frame(node, frame)));
         match outcome {
             Ok(more) => self.unread.extend(more.then_some(id)),
@@ -213,6 +216,7 @@ impl Quic {
         tracing::debug!("connected to {node}");
         self.inputs.push_back(Input::Connected(node));
         self.attempts.retain(|&attempt| attempt != id);
+        self.peer(now, node).last_used = now;
         if self.sessions.len() - self.attempts.len() > connections_max(self.handshakes.identity.charter.node) {
             let connections = self.peers.values().filter_map(|peer| Some((peer.last_used, peer.connection?)));
             if let Some((_, idlest)) = connections.filter(|&(_, other)| other != id).min() {
