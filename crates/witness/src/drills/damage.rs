@@ -49,17 +49,19 @@ pub fn missing_files(scene: &mut Scene) -> Result<()> {
     let clients = scene.load(&mut mesh)?;
     clients.await_progress(20_000)?;
     for (harmed, other, restart) in [(RECEIVER, SENDER, false), (SENDER, RECEIVER, true), (RECEIVER, SENDER, true)] {
-        let files = mesh.files(harmed, "log")?;
+        let sized = mesh.files(harmed, "log")?.into_iter().filter_map(|path| Some((path.metadata().ok()?.len(), path)));
+        let full: Vec<_> = sized.filter(|(bytes, _)| *bytes >= SEGMENT_BYTES as u64).collect();
+        let ((gone_bytes, gone), (short_bytes, short)) = (&full[1], &full[2]);
         let refilled = if restart { Some(0) } else { mesh.status(harmed)["refilled_bytes"].as_u64() };
-        fs::remove_file(&files[1])?;
-        fs::File::options().write(true).open(&files[2])?.set_len(fs::metadata(&files[2])?.len() / 2)?;
+        fs::remove_file(gone)?;
+        fs::File::options().write(true).open(short)?.set_len(short_bytes / 2)?;
         if restart {
             mesh.kill(harmed)?;
             mesh.start(harmed)?;
         }
         clients.reread(1)?;
-        // Half a file more than the missing one shows that the short one was noticed too.
-        let needed = refilled.map(|refilled| refilled + SEGMENT_BYTES as u64 * 5 / 4);
+        // Refilling more than the missing file shows that the short one was noticed too.
+        let needed = refilled.map(|refilled| refilled + gone_bytes + short_bytes / 4);
         mesh.await_status(harmed, "mends its log", |status| status["refilled_bytes"].as_u64() > needed)?;
         replace_disk(&mut mesh, &clients, other, None)?;
     }

@@ -1,6 +1,6 @@
 //! Pruning, and what must survive it.
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 
 use super::crashes::back_up_both;
 use super::{SEGMENT_BYTES, Scene, finish, replace_disk};
@@ -94,7 +94,5 @@ fn await_pruning(mesh: &Mesh, clients: &Clients, position: u64) -> Result<()> {
     wait_until("a read of a pruned position is refused", || {
         matches!(clients.read(position).0, ReadEnd::OutOfRange(_))
     })?;
-    let status = mesh.status(RECEIVER);
-    ensure!(status["pruned_through"].as_u64() >= Some(position), "the receiver does not show its pruning: {status}");
-    Ok(())
+    mesh.await_status(RECEIVER, "shows its pruning", |status| status["pruned_through"].as_u64() >= Some(position))
 }
