@@ -1,0 +1,25 @@
+# Checking from outside
+
+**Problem.** The simulators and the lab's checker were written with the product, and could share its blind spots. None of
+them ran two senders at once on real sockets, or filled a real file system.
+
+**Record first, judge afterwards.** Whether a receipt covers a message, or one message overtook another, depends on
+positions that are known only once the stream is read. So the clients only record, and the judge makes two passes. That
+also makes each check testable with a dozen hand-written events. The cost is memory that grows with the run, so it suits
+minutes and not a soak.
+
+**Would it notice?** With `fsync` made a no-op and the power of both endpoints cut, it raised seven kinds of breach.
+
+**The fenced sender.** The twins' drills stalled in three runs of three. The receiver addresses its packets to "the sender",
+and a fenced one still answered for that name. Addressing packets to one life would have changed the wire format for a rare
+case. Ending the fenced sender's mesh loop took a dozen lines, after which the two drills took 16 and 18 s.
+
+**Where the witness was wrong.** Each of these failed a drill although the product had kept its promise.
+
+- It held a message's place in the order from its acceptance, even if the sender's disk was lost before it was saved. Such a
+  message is resent and goes later. Now only those lose their place, and a test covers both sides of that line.
+- It damaged both copies of a state file and expected a start. Refusing is right, so it now damages each copy in turn.
+- It expected `/status` to show pruning the instant that a read did. The status follows when the pruning job ends.
+- It took a fixed count of refilled bytes to mean that two harmed files were mended, but files differ in size. Twice it
+  waited for bytes that were never due. Twice it wiped the other end too early, before the scrubber had reached the file
+  that was cut short, while the status said that there were two copies. That limit is now in `docs/stream.md`.
