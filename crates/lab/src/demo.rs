@@ -55,7 +55,7 @@ pub fn show(program: &Path) -> Result<bool> {
         scale.swaps_per_s()
     );
     println!("A message is saved once the sender holds the receiver's signed receipt. Its wait runs until then.\n");
-    let report = run::play(program, &scale.workload(), &Interrupt::catch()?, |progress| println!("{progress}"))?;
+    let report = run::play(program, &scale.workload(), None, &Interrupt::catch()?, |progress| println!("{progress}"))?;
     print!("\n{report}");
     Ok(report.violations.is_empty())
 }

@@ -48,14 +48,20 @@ struct Ports(Vec<OwnedFd>);
 
 impl Mesh {
     /// `program` is the `scree-lab` binary. Returns once every node listens.
-    pub fn start(program: &Path, topology: &Topology, dir: &Path, window: u64) -> Result<Mesh> {
+    pub fn start(
+        program: &Path,
+        topology: &Topology,
+        dir: &Path,
+        window: u64,
+        keep_bytes: Option<u64>,
+    ) -> Result<Mesh> {
         raise_file_limit()?;
         let (dir, mut ports) = (std::path::absolute(dir)?, Ports::default());
         let plan = scree::Plan {
             addresses: topology.nodes().map(|_| ports.reserve()).collect::<Result<_>>()?,
             apis: [ports.reserve()?, ports.reserve()?],
             admins: [ports.reserve()?, ports.reserve()?],
-            stream: scree_stream::Settings { window_messages: window, ..Default::default() },
+            stream: scree_stream::Settings { window_messages: window, keep_bytes, ..Default::default() },
             mesh: scree_mesh::Settings::default(),
             topology: topology.clone(),
         };

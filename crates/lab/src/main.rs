@@ -21,9 +21,12 @@ enum Command {
         /// Holds topology.json, faults.jsonl and load.json.
         #[arg(long, value_name = "DIR")]
         workload: PathBuf,
-        /// Also writes the figures here, with the waits of each 100 ms.
+        /// Also writes the figures here, with the waits of each 100 ms and the use of the machine every 10 s.
         #[arg(long, value_name = "FILE")]
         json: Option<PathBuf>,
+        /// Each endpoint prunes its log beyond this size. Without it, all is kept.
+        #[arg(long, value_name = "BYTES")]
+        keep_bytes: Option<u64>,
     },
     /// Starts a mesh and its fault injector, writes DIR/mesh.json, and stays until SIGTERM or SIGINT.
     Up {
@@ -36,6 +39,9 @@ enum Command {
         #[arg(long, value_name = "MESSAGES", default_value_t = Load::WINDOW_DEFAULT)]
         #[arg(value_parser = clap::value_parser!(u64).range(1..))]
         window: u64,
+        /// Each endpoint prunes its log beyond this size. Without it, all is kept.
+        #[arg(long, value_name = "BYTES")]
+        keep_bytes: Option<u64>,
     },
     #[command(hide = true)]
     Injector(injector::Args),
@@ -59,16 +65,18 @@ fn execute(command: Command) -> Result<bool> {
     let program = std::env::current_exe()?;
     match command {
         Command::Demo => demo::show(&program),
-        Command::Run { workload, json } => play(&program, &workload, json.as_deref()),
-        Command::Up { topology, dir, window } => up(&program, &topology, &dir, window).map(|()| true),
+        Command::Run { workload, json, keep_bytes } => play(&program, &workload, keep_bytes, json.as_deref()),
+        Command::Up { topology, dir, window, keep_bytes } => {
+            up(&program, &topology, &dir, window, keep_bytes).map(|()| true)
+        }
         Command::Injector(args) => injector::serve(&args).map(|()| true),
         Command::Node(args) => node::run(&args).map(|()| true),
     }
 }
 
-fn up(program: &Path, topology: &Path, dir: &Path, window: u64) -> Result<()> {
+fn up(program: &Path, topology: &Path, dir: &Path, window: u64, keep_bytes: Option<u64>) -> Result<()> {
     let interrupt = Interrupt::catch()?;
-    let mut mesh = Mesh::start(program, &read_topology(topology)?, dir, window)?;
+    let mut mesh = Mesh::start(program, &read_topology(topology)?, dir, window, keep_bytes)?;
     eprintln!("The mesh is up: see {}. Ctrl-C ends it.", dir.join("mesh.json").display());
     while interrupt.sleep(WATCH_GAP).is_ok() {
         mesh.check()?;
@@ -76,8 +84,9 @@ fn up(program: &Path, topology: &Path, dir: &Path, window: u64) -> Result<()> {
     Ok(())
 }
 
-fn play(program: &Path, workload: &Path, json: Option<&Path>) -> Result<bool> {
-    let report = run::play(program, &Workload::read(workload)?, &Interrupt::catch()?, |now| eprintln!("{now}"))?;
+fn play(program: &Path, workload: &Path, keep_bytes: Option<u64>, json: Option<&Path>) -> Result<bool> {
+    let report =
+        run::play(program, &Workload::read(workload)?, keep_bytes, &Interrupt::catch()?, |now| eprintln!("{now}"))?;
     print!("{report}");
     if let Some(path) = json {
         let text = serde_json::to_string_pretty(&report)? + "\n";

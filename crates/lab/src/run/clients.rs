@@ -16,6 +16,7 @@ use tonic::Streaming;
 
 use super::Stage;
 use super::payload::producer_name;
+use super::trail::Mark;
 
 /// After a refusal or a broken call.
 const RETRY_GAP: Duration = Duration::from_millis(20);
@@ -57,15 +58,20 @@ pub async fn follow(stage: Arc<Stage>, receiver: SocketAddr) {
     }
 }
 
-/// The digest of a fresh read of the first `count` messages.
-pub async fn reread(stage: &Stage, receiver: SocketAddr, count: u64, patience: Duration) -> Result<blake3::Hash> {
-    let (mut responses, mut digest, mut seen) = (read(receiver, 1).await?, blake3::Hasher::new(), 0);
-    while seen < count {
+/// Where a fresh read from `mark` up to position `last` leads.
+pub async fn reread(
+    stage: &Stage,
+    receiver: SocketAddr,
+    mut mark: Mark,
+    last: u64,
+    patience: Duration,
+) -> Result<Mark> {
+    let mut responses = read(receiver, mark.messages + 1).await?;
+    while mark.messages < last {
         let response = tokio::time::timeout(patience, responses.message()).await??.context("the stream ended early")?;
-        response.messages.iter().for_each(|message| stage.payloads.inspect(message).add_to(&mut digest));
-        seen += response.messages.len() as u64;
+        response.messages.iter().for_each(|message| mark.advance(&stage.payloads.inspect(message)));
     }
-    Ok(digest.finalize())
+    Ok(mark)
 }
 
 async fn read(receiver: SocketAddr, from_position: u64) -> Result<Streaming<ReadResponse>> {

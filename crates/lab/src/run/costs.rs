@@ -35,7 +35,7 @@ impl Costs {
     pub fn sample(&mut self, reports: BTreeMap<NodeId, NodeReport>) {
         for (node, pid) in reports.iter().filter_map(|(&node, report)| Some((node, report.pid?))) {
             let peak = self.rss_max_mib.entry(node).or_default();
-            *peak = peak.max(rss_max_mib(pid).unwrap_or_default());
+            *peak = peak.max(memory_mib(pid, "VmHWM:").unwrap_or_default());
             self.cpu_s.extend(cpu_s(pid).map(|seconds| (pid, seconds)));
         }
         if self.first.is_empty() {
@@ -66,9 +66,9 @@ impl Costs {
     }
 }
 
-fn rss_max_mib(pid: u32) -> Option<f64> {
+pub fn memory_mib(pid: u32, field: &str) -> Option<f64> {
     let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
-    let kib: f64 = status.split_once("VmHWM:")?.1.split_whitespace().next()?.parse().ok()?;
+    let kib: f64 = status.split_once(field)?.1.split_whitespace().next()?.parse().ok()?;
     Some(kib / 1024.0)
 }
 

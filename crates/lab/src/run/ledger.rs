@@ -10,6 +10,7 @@ use scree_faults::{Due, Load};
 
 use super::meter::Meter;
 use super::payload::Output;
+use super::trail::Trail;
 use super::violations::{Check, Violations};
 
 /// Verifying every receipt would cost as much as the sender pays.
@@ -18,9 +19,8 @@ const RECEIPT_SAMPLE_GAP: Duration = Duration::from_millis(50);
 pub struct Ledger {
     pub meter: Meter,
     pub violations: Violations,
-    /// Of all that was output.
-    pub digest: blake3::Hasher,
-    /// A sample of receipts, each with a position that it has to cover.
+    pub trail: Trail,
+    /// A sample of receipts that are yet to be verified, each with a position that it has to cover.
     pub receipts: Vec<(u64, Bytes)>,
     accounts: Vec<Account>,
     window: u64,
@@ -57,11 +57,11 @@ struct Entry {
 }
 
 impl Ledger {
-    pub fn new(load: &Load) -> Ledger {
+    pub fn new(load: &Load, keep_bytes: Option<u64>) -> Ledger {
         Ledger {
             meter: Meter::new(load),
             violations: Violations::default(),
-            digest: blake3::Hasher::new(),
+            trail: Trail::new(keep_bytes),
             receipts: Vec::new(),
             accounts: (0..load.producers).map(|_| Account::default()).collect(),
             window: load.window(),
@@ -132,7 +132,7 @@ impl Ledger {
     }
 
     pub fn handle_output(&mut self, now: Duration, output: Output) {
-        output.add_to(&mut self.digest);
+        self.trail.push(&output);
         self.meter.note_output(now, output.bytes);
         let before = std::mem::replace(&mut self.position, output.position);
         if output.position != before + 1 {
@@ -234,7 +234,7 @@ mod tests {
 
     impl Script {
         fn new() -> Script {
-            let mut ledger = Ledger::new(&Load { producers: 2, window: Some(2), ..Load::steady(1.0, 1.0) });
+            let mut ledger = Ledger::new(&Load { producers: 2, window: Some(2), ..Load::steady(1.0, 1.0) }, None);
             (0..6).for_each(|count| ledger.handle_due(Due { at: Duration::ZERO, producer: count % 2, bytes: 5 }));
             Script { ledger, now: Duration::ZERO }
         }

@@ -1,5 +1,6 @@
 //! Counts, waits and gaps.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use hdrhistogram::Histogram;
@@ -8,7 +9,7 @@ use serde::Serialize;
 
 const SLICE: Duration = Duration::from_millis(100);
 const HEADLINE_DIGITS: u8 = 3;
-/// There are many slices, and a digit more takes eight times the memory.
+/// A stall leaves many slices open, and a digit more takes eight times the memory.
 const SLICE_DIGITS: u8 = 2;
 
 pub struct Meter {
@@ -23,12 +24,19 @@ pub struct Meter {
     headline_waits: Waits,
     all_waits: Waits,
     recent_waits: Waits,
-    /// By the time at which the messages were due.
-    slices: Vec<Waits>,
+    period_waits: Waits,
+    /// By the time at which the messages were due. Only figures are kept of a slice whose waits are all known.
+    closed_slices: Vec<Slice>,
+    open_slices: VecDeque<OpenSlice>,
     first_output_at: Option<Duration>,
     /// Since when a message has been due and none was output.
     gap_since: Option<Duration>,
     longest_gap_s: f64,
+}
+
+struct OpenSlice {
+    due: u64,
+    waits: Waits,
 }
 
 /// In microseconds.
@@ -60,7 +68,7 @@ pub struct WaitFigures {
 }
 
 /// The messages that fell due in 100 ms.
-#[derive(Debug, Serialize)]
+#[derive(Clone, Debug, Serialize)]
 pub struct Slice {
     pub from_s: f64,
     pub messages: u64,
@@ -81,16 +89,24 @@ impl Meter {
             headline_waits: Waits::new(HEADLINE_DIGITS),
             all_waits: Waits::new(HEADLINE_DIGITS),
             recent_waits: Waits::new(HEADLINE_DIGITS),
-            slices: Vec::new(),
+            period_waits: Waits::new(HEADLINE_DIGITS),
+            closed_slices: Vec::new(),
+            open_slices: VecDeque::new(),
             first_output_at: None,
             gap_since: None,
             longest_gap_s: 0.0,
         }
     }
 
+    /// Messages fall due in the order of time.
     pub fn note_due(&mut self, at: Duration) {
         self.due += 1;
         self.gap_since.get_or_insert(at);
+        self.open_slice(at).due += 1;
+        while self.open_slices.len() > 1 && self.open_slices[0].waits.0.len() == self.open_slices[0].due {
+            let index = self.closed_slices.len();
+            self.closed_slices.extend(self.open_slices.pop_front().map(|slice| slice.figures(index)));
+        }
     }
 
     pub fn note_saved(&mut self, now: Duration, due_at: Duration, bytes: u32) {
@@ -103,14 +119,11 @@ impl Meter {
     }
 
     pub fn note_wait(&mut self, now: Duration, due_at: Duration) {
-        let (wait, slice) = (now.saturating_sub(due_at), due_at.div_duration_f64(SLICE) as usize);
-        if slice >= self.slices.len() {
-            self.slices.resize_with(slice + 1, || Waits::new(SLICE_DIGITS));
-        }
+        let wait = now.saturating_sub(due_at);
+        self.open_slice(due_at).waits.record(wait);
         let headline = (due_at.as_secs_f64() >= self.load.warmup_s).then_some(&mut self.headline_waits);
-        for waits in [&mut self.all_waits, &mut self.recent_waits, &mut self.slices[slice]].into_iter().chain(headline)
-        {
-            waits.0.record(wait.as_micros() as u64).expect("the histogram grows as needed");
+        for waits in [&mut self.all_waits, &mut self.recent_waits, &mut self.period_waits].into_iter().chain(headline) {
+            waits.record(wait);
         }
     }
 
@@ -135,6 +148,11 @@ impl Meter {
         (recent.0.len(), recent.figures())
     }
 
+    /// Like `take_recent`, for a caller with a longer period.
+    pub fn take_period(&mut self) -> WaitFigures {
+        std::mem::replace(&mut self.period_waits, Waits::new(HEADLINE_DIGITS)).figures()
+    }
+
     pub fn figures(&self) -> StreamFigures {
         let span_s = self.load.seconds - self.load.warmup_s;
         let saved_mbit_s = self.headline_saved.1 as f64 * 8e-6 / span_s;
@@ -155,18 +173,36 @@ impl Meter {
     }
 
     pub fn slices(&self) -> Vec<Slice> {
-        let slice = |(index, waits): (u32, &Waits)| Slice {
-            from_s: (index * SLICE).as_secs_f64(),
-            messages: waits.0.len(),
-            waits: waits.figures(),
-        };
-        (0..).zip(&self.slices).map(slice).collect()
+        let open = (self.closed_slices.len()..).zip(&self.open_slices).map(|(index, slice)| slice.figures(index));
+        self.closed_slices.iter().cloned().chain(open).collect()
+    }
+
+    fn open_slice(&mut self, due_at: Duration) -> &mut OpenSlice {
+        let index = due_at.div_duration_f64(SLICE) as usize - self.closed_slices.len();
+        if index >= self.open_slices.len() {
+            self.open_slices.resize_with(index + 1, || OpenSlice { due: 0, waits: Waits::new(SLICE_DIGITS) });
+        }
+        &mut self.open_slices[index]
+    }
+}
+
+impl OpenSlice {
+    fn figures(&self, index: usize) -> Slice {
+        Slice {
+            from_s: (index as u32 * SLICE).as_secs_f64(),
+            messages: self.waits.0.len(),
+            waits: self.waits.figures(),
+        }
     }
 }
 
 impl Waits {
     fn new(digits: u8) -> Waits {
         Waits(Histogram::new(digits).expect("the precision is in range"))
+    }
+
+    fn record(&mut self, wait: Duration) {
+        self.0.record(wait.as_micros() as u64).expect("the histogram grows as needed");
     }
 
     fn figures(&self) -> WaitFigures {

@@ -9,13 +9,16 @@ mod payload;
 mod proofs;
 mod report;
 mod stage;
+mod trail;
 mod violations;
+mod vitals;
 
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use scree_base::{NodeId, PublicKey};
 use scree_faults::Workload;
 use tokio::runtime::{self, Runtime};
 
@@ -26,11 +29,13 @@ use costs::Costs;
 pub use report::{Progress, Report};
 use stage::Stage;
 pub use violations::Check;
+use vitals::{Host, Vitals};
 
 const CLIENT_THREADS_MAX: usize = 4;
 /// For the clients to connect before their first message is due.
 const SETTLE_TIME: Duration = Duration::from_millis(250);
 const WATCH_GAP: Duration = Duration::from_secs(1);
+const VITALS_GAP: Duration = Duration::from_secs(10);
 const DRAIN_POLL_GAP: Duration = Duration::from_millis(20);
 /// With every fault undone, a mesh that delivers nothing for this long has stalled.
 const STALL_TIME: Duration = Duration::from_secs(60);
@@ -38,30 +43,42 @@ const STALL_TIME: Duration = Duration::from_secs(60);
 struct Run<'a, P> {
     workload: &'a Workload,
     addresses: &'a Addresses,
+    dir: &'a Path,
+    root: PublicKey,
+    sender_admin: Client,
     stage: Arc<Stage>,
     adversary: &'a Adversary,
     costs: Costs,
+    vitals: Vec<Vitals>,
+    receipts_verified: usize,
     on_progress: P,
     watched_at: Duration,
 }
 
-/// `program` is the `scree-lab` binary. The mesh lives in a temporary folder, and takes two copies of the stream.
+/// `program` is the `scree-lab` binary. The mesh lives in a temporary folder, and takes two copies of the stream,
+/// or of its last `keep_bytes`.
 pub fn play(
     program: &Path,
     workload: &Workload,
+    keep_bytes: Option<u64>,
     interrupt: &Interrupt,
     on_progress: impl FnMut(&Progress),
 ) -> Result<Report> {
     let dir = tempfile::Builder::new().prefix("scree-lab-").tempdir().context("cannot make a folder for the mesh")?;
     let began = Instant::now();
-    let mesh = Mesh::start(program, &workload.topology, dir.path(), workload.load.window())?;
+    let mesh = Mesh::start(program, &workload.topology, dir.path(), workload.load.window(), keep_bytes)?;
     let startup = began.elapsed();
     let run = Run {
         workload,
         addresses: &mesh.addresses,
-        stage: Arc::new(Stage::new(&workload.load, interrupt.clone())),
+        dir: dir.path(),
+        root: scree::key_file::read_public(&mesh.addresses.root_key)?,
+        sender_admin: Client::new(&mesh.addresses.sender_admin),
+        stage: Arc::new(Stage::new(&workload.load, keep_bytes, interrupt.clone())),
         adversary: &Adversary::new(Client::new(&mesh.addresses.injector)),
         costs: Costs::default(),
+        vitals: Vec::new(),
+        receipts_verified: 0,
         on_progress,
         watched_at: Duration::ZERO,
     };
@@ -77,18 +94,21 @@ impl<P: FnMut(&Progress)> Run<'_, P> {
         self.inspect_nodes()?;
         self.reread(&clients);
 
-        let (root, damage) = (scree::key_file::read_public(&self.addresses.root_key)?, self.adversary.damage().clone());
-        let proofs = proofs::verify(&self.stage, &Client::new(&self.addresses.sender_admin), &root, &damage)?;
+        let damage = self.adversary.damage().clone();
+        let proofs = proofs::verify_exclusions(&self.stage, &self.sender_admin, &self.root, &damage)?;
+        let receipts_verified = self.receipts_verified + proofs::verify_receipts(&self.stage, &self.root);
         let ledger = self.stage.ledger();
         Ok(Report {
             violations: ledger.violations.0.clone(),
             stream: ledger.meter.figures(),
             costs: self.costs.figures(ledger.meter.output_bytes, &damage.first_corrupt.into_keys().collect()),
             proofs,
+            receipts_verified,
             startup_s: startup.as_secs_f64(),
             drain_s: drain.as_secs_f64(),
             fault_lag_max_s: damage.lag_max.as_secs_f64(),
             waits_over_time: ledger.meter.slices(),
+            vitals: self.vitals,
         })
     }
 
@@ -159,7 +179,20 @@ impl<P: FnMut(&Progress)> Run<'_, P> {
         drop(ledger);
         let saved_per_s = saved as f64 / span.as_secs_f64();
         (self.on_progress)(&Progress { at_s: now.as_secs_f64(), saved_per_s, waits, unsaved, corrupt, violations });
+        self.receipts_verified += proofs::verify_receipts(&self.stage, &self.root);
+        if now.div_duration_f64(VITALS_GAP) as usize > self.vitals.len() {
+            self.take_vitals(now)?;
+        }
         self.inspect_nodes()
+    }
+
+    fn take_vitals(&mut self, now: Duration) -> Result<()> {
+        let waits = self.stage.ledger().meter.take_period();
+        let sender_runs = !self.adversary.damage().paused.contains(&NodeId::SENDER);
+        let exclusions = sender_runs.then(|| proofs::count_exclusions(&self.sender_admin).ok()).flatten();
+        let host = Host::measure(&self.adversary.injector.nodes()?, self.dir);
+        self.vitals.push(Vitals { at_s: now.as_secs_f64(), waits, exclusions, host });
+        Ok(())
     }
 
     fn inspect_nodes(&mut self) -> Result<()> {
@@ -174,11 +207,15 @@ impl<P: FnMut(&Progress)> Run<'_, P> {
     }
 
     fn reread(&self, clients: &Runtime) {
-        let ledger = self.stage.ledger();
-        let (count, digest) = (ledger.meter.output, ledger.digest.finalize());
-        drop(ledger);
-        match clients.block_on(clients::reread(&self.stage, self.addresses.receiver_api, count, STALL_TIME)) {
-            Ok(again) if again == digest => {}
+        let (start, end) = self.stage.ledger().trail.span();
+        match clients.block_on(clients::reread(
+            &self.stage,
+            self.addresses.receiver_api,
+            start,
+            end.messages,
+            STALL_TIME,
+        )) {
+            Ok(again) if again == end => {}
             Ok(_) => self.stage.flag(Check::Reread, "a second read of the stream differs from the first"),
             Err(error) => self.stage.flag(Check::Reread, format!("{error:#}")),
         }

@@ -45,10 +45,10 @@ impl Payloads {
 }
 
 impl Output {
-    /// Two reads of a stream agree if their digests do.
-    pub fn add_to(&self, digest: &mut blake3::Hasher) {
+    pub fn digest(&self) -> u128 {
         let producer = self.producer.map_or(u64::MAX, |producer| producer as u64);
         let fields = [self.position, producer, self.seq, self.bytes.into(), self.intact.into()];
-        digest.update(fields.map(u64::to_le_bytes).as_flattened());
+        let hash = blake3::hash(fields.map(u64::to_le_bytes).as_flattened());
+        u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
     }
 }

@@ -26,13 +26,13 @@ struct Exclusion {
 
 #[derive(Debug, Serialize)]
 pub struct ProofFigures {
-    pub receipts_verified: usize,
     pub relays_corrupted: usize,
     pub exclusions: usize,
     pub relays_excluded: usize,
 }
 
-pub fn verify(stage: &Stage, sender_admin: &Client, root: &PublicKey, damage: &Damage) -> Result<ProofFigures> {
+/// Verifies and forgets those that were sampled since the last call. Returns their number.
+pub fn verify_receipts(stage: &Stage, root: &PublicKey) -> usize {
     let receipts = std::mem::take(&mut stage.ledger().receipts);
     for (position, bytes) in &receipts {
         match scree_stream::verify_receipt(bytes, root).map(|receipt| receipt.mark.position) {
@@ -41,7 +41,20 @@ pub fn verify(stage: &Stage, sender_admin: &Client, root: &PublicKey, damage: &D
             Ok(_) => {}
         }
     }
-    let exclusions: Vec<Exclusion> = serde_json::from_slice(&sender_admin.get("/exclusions")?)?;
+    receipts.len()
+}
+
+pub fn count_exclusions(sender_admin: &Client) -> Result<usize> {
+    Ok(list_exclusions(sender_admin)?.len())
+}
+
+pub fn verify_exclusions(
+    stage: &Stage,
+    sender_admin: &Client,
+    root: &PublicKey,
+    damage: &Damage,
+) -> Result<ProofFigures> {
+    let exclusions = list_exclusions(sender_admin)?;
     for exclusion in &exclusions {
         let corrupted = damage.first_corrupt.get(&exclusion.relay).and_then(|at| at.duration_since(UNIX_EPOCH).ok());
         if corrupted.is_none_or(|at| at.as_secs() as f64 > exclusion.since) {
@@ -55,11 +68,14 @@ pub fn verify(stage: &Stage, sender_admin: &Client, root: &PublicKey, damage: &D
         }
     }
     Ok(ProofFigures {
-        receipts_verified: receipts.len(),
         relays_corrupted: damage.first_corrupt.len(),
         exclusions: exclusions.len(),
         relays_excluded: exclusions.iter().map(|exclusion| exclusion.relay).collect::<BTreeSet<_>>().len(),
     })
+}
+
+fn list_exclusions(sender_admin: &Client) -> Result<Vec<Exclusion>> {
+    Ok(serde_json::from_slice(&sender_admin.get("/exclusions")?)?)
 }
 
 fn check_evidence(exclusion: &Exclusion, sender_admin: &Client, root: &PublicKey) -> Result<()> {

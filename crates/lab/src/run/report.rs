@@ -8,6 +8,7 @@ use super::costs::CostFigures;
 use super::meter::{Slice, StreamFigures, WaitFigures};
 use super::proofs::ProofFigures;
 use super::violations::Violation;
+use super::vitals::Vitals;
 
 #[derive(Debug, Serialize)]
 pub struct Report {
@@ -18,10 +19,12 @@ pub struct Report {
     pub costs: CostFigures,
     #[serde(flatten)]
     pub proofs: ProofFigures,
+    pub receipts_verified: usize,
     pub startup_s: f64,
     pub drain_s: f64,
     pub fault_lag_max_s: f64,
     pub waits_over_time: Vec<Slice>,
+    pub vitals: Vec<Vitals>,
 }
 
 /// The last second.

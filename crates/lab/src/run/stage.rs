@@ -27,13 +27,13 @@ pub struct Stage {
 }
 
 impl Stage {
-    pub fn new(load: &Load, interrupt: Interrupt) -> Stage {
+    pub fn new(load: &Load, keep_bytes: Option<u64>, interrupt: Interrupt) -> Stage {
         Stage {
             payloads: Payloads::draw(),
             window: load.window(),
             doorbells: (0..load.producers).map(|_| Notify::new()).collect(),
             interrupt,
-            ledger: Mutex::new(Ledger::new(load)),
+            ledger: Mutex::new(Ledger::new(load, keep_bytes)),
             load_start: OnceLock::new(),
         }
     }

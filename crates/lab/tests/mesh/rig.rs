@@ -52,7 +52,7 @@ impl Rig {
     /// The chain has already carried one message.
     pub fn start() -> Rig {
         let (dir, topology) = (tempfile::tempdir().unwrap(), serde_json::from_value::<Topology>(chain()).unwrap());
-        let mesh = Mesh::start(Path::new(PROGRAM), &topology, dir.path(), 100_000).unwrap();
+        let mesh = Mesh::start(Path::new(PROGRAM), &topology, dir.path(), 100_000, None).unwrap();
         let runtime = runtime::Builder::new_current_thread().enable_all().build().unwrap();
         let mut rig = Rig { injector: Client::new(&mesh.addresses.injector), mesh, runtime, submitted: 0, _dir: dir };
         rig.deliver(1);
