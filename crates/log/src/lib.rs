@@ -2,10 +2,12 @@
 //!
 //! A [`Log`] holds records, each of which covers a [`Span`] of positions. It may have holes: a restored backup, a
 //! flipped bit and a refill in progress all look the same, as positions that are not [held](Log::held).
-//! An [`Appender`] writes, any number of [`Cursor`]s read, and a [`Register`] keeps a small value beside the log.
+//! An [`Appender`] writes and any number of [`Cursor`]s read. Beside the log, a [`Register`] keeps a small value and
+//! an [`Archive`] a list that is never pruned.
 #![forbid(unsafe_code)]
 
 mod appender;
+mod archive;
 mod cursor;
 mod disk;
 mod folder;
@@ -19,6 +21,7 @@ mod spans;
 mod spare;
 
 pub use appender::Appender;
+pub use archive::{Archive, Archived};
 pub use cursor::Cursor;
 pub use disk::{Disk, File};
 pub use folder::Folder;

@@ -7,6 +7,9 @@ use bytes::{Buf, BufMut};
 
 use crate::Disk;
 
+/// A length goes before a value, and a checksum behind it.
+pub(crate) const FRAME_BYTES: usize = 8 + 4;
+
 /// Keeps a value in two files that are overwritten one after the other. A crash can tear only one, rot in either
 /// is mended from the other, and a value that has not grown needs no new room on a full disk.
 pub struct Register {
@@ -85,15 +88,15 @@ fn read(disk: &dyn Disk, name: &str) -> io::Result<Found> {
     Ok(decode(&bytes).map_or(Found::Damaged, |value| Found::Intact(value.to_vec())))
 }
 
-fn encode(value: &[u8]) -> Vec<u8> {
-    let mut bytes = Vec::with_capacity(8 + value.len() + 4);
+pub(crate) fn encode(value: &[u8]) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(FRAME_BYTES + value.len());
     bytes.put_u64_le(value.len() as u64);
     bytes.put_slice(value);
     bytes.put_u32_le(crc32fast::hash(&bytes));
     bytes
 }
 
-fn decode(bytes: &[u8]) -> Option<&[u8]> {
+pub(crate) fn decode(bytes: &[u8]) -> Option<&[u8]> {
     let length = usize::try_from((&bytes[..]).try_get_u64_le().ok()?).ok()?;
     let (covered, mut rest) = bytes.split_at_checked(length.checked_add(8)?)?;
     (rest.try_get_u32_le().ok()? == crc32fast::hash(covered)).then_some(&covered[8..])

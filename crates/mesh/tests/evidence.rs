@@ -6,7 +6,7 @@ use rand_chacha::ChaCha20Rng;
 use scree_base::{Certificate, Life, NodeId, SecretKey, Signed};
 use scree_mesh::account::{Custody, Discard, Ledger, Offence, Proof, Record, Statement, Tally};
 use scree_mesh::wire::PacketId;
-use scree_mesh::{BadEvidence, Conviction, Docket, Evidence, Verdict};
+use scree_mesh::{BadEvidence, Docket, Evidence, Verdict};
 
 const RELAY: NodeId = NodeId::relay(0);
 const GIVER: NodeId = NodeId::relay(1);
@@ -123,17 +123,14 @@ fn any_flipped_bit_makes_a_file_invalid() {
 
 #[test]
 fn one_offence_gives_one_term_and_terms_grow_to_a_cap() {
-    let convict = |record| {
-        let evidence = of_record(record);
-        Conviction { verdict: judge(&evidence).unwrap(), evidence }
-    };
+    let convict = |record| judge(&of_record(record)).unwrap();
     let (mut docket, mut now_s, mut terms_s) = (Docket::default(), 1000, Vec::new());
     for number in 0..15 {
         let mut ledger = books(life(number), &[1, 3]).0;
-        let exclusion = docket.sentence(convict(ledger.record()), now_s).unwrap();
+        let exclusion = docket.sentence(&convict(ledger.record()), now_s).unwrap();
         terms_s.push(exclusion.until_unix_s - exclusion.since_unix_s);
         now_s = exclusion.until_unix_s;
-        assert!(docket.sentence(convict(ledger.record()), now_s).is_none());
+        assert!(docket.sentence(&convict(ledger.record()), now_s).is_none());
     }
     assert_eq!((&terms_s[..3], &terms_s[13..]), (&[30, 60, 120][..], &[86_400; 2][..]));
 }

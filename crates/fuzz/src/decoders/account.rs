@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use scree_base::{NodeId, decode, encode};
 use scree_mesh::account::{Custody, Discard, Ledger, Proof, Record, Statement};
 use scree_mesh::wire::PacketId;
-use scree_mesh::{Conviction, Docket, Evidence};
+use scree_mesh::{Docket, Evidence, Exclusion, Verdict};
 
 use super::{CAST, CORRUPT, HONEST, decode_exactly};
 use crate::cast::life;
@@ -16,9 +16,9 @@ pub fn record(input: &[u8]) {
     let evidence = accuse(CORRUPT, Proof::Record(CAST.key(CORRUPT).sign(record).into()));
     let Ok(verdict) = evidence.verify(&CAST.root) else { return };
     assert_eq!(verdict.to_string().lines().next(), Some("r1"));
-    let (mut docket, conviction) = (Docket::default(), Conviction { evidence, verdict });
-    let until_unix_s = docket.sentence(conviction.clone(), 0).expect("it is a first offence").until_unix_s;
-    assert!(docket.sentence(conviction, until_unix_s).is_none());
+    let mut docket = Docket::default();
+    let until_unix_s = docket.sentence(&verdict, 0).expect("it is a first offence").until_unix_s;
+    assert!(docket.sentence(&verdict, until_unix_s).is_none());
 }
 
 pub fn record_seeds() -> Vec<Vec<u8>> {
@@ -38,26 +38,22 @@ pub fn evidence_seeds() -> Vec<Vec<u8>> {
     accusations().iter().map(Evidence::to_bytes).collect()
 }
 
-static CONVICTION: LazyLock<Conviction> = LazyLock::new(|| {
-    let convict = |evidence: Evidence| Some(Conviction { verdict: evidence.verify(&CAST.root).ok()?, evidence });
-    accusations().into_iter().find_map(convict).expect("the corrupt relay has lied")
+static VERDICT: LazyLock<Verdict> = LazyLock::new(|| {
+    accusations().iter().find_map(|evidence| evidence.verify(&CAST.root).ok()).expect("the corrupt relay has lied")
 });
 
 /// Whatever list is found on disk can be shown and added to.
 pub fn docket(input: &[u8]) {
-    let Some((now_unix_s, mut docket)) = decode_exactly::<(u32, Docket)>(input) else { return };
-    docket.sentence(CONVICTION.clone(), now_unix_s.into());
-    for exclusion in docket.exclusions() {
-        assert!(docket.evidence(&exclusion.id()).is_some());
+    let Some((now_unix_s, found)) = decode_exactly::<(u32, Vec<Exclusion>)>(input) else { return };
+    let added = Docket::from_iter(found.clone()).sentence(&VERDICT, now_unix_s.into());
+    for exclusion in found.iter().chain(&added) {
         assert!(exclusion.remaining_s(now_unix_s.into()) <= exclusion.remaining_s(0));
+        assert_eq!(decode::<Exclusion>(&encode(exclusion)).expect("it was just encoded").id(), exclusion.id());
     }
-    assert!(decode::<Docket>(&encode(&docket)).is_ok());
 }
 
 pub fn docket_seeds() -> Vec<Vec<u8>> {
-    let mut docket = Docket::default();
-    docket.sentence(CONVICTION.clone(), 1000);
-    vec![encode(&(1010u32, &docket))]
+    vec![encode(&(1010u32, Vec::from_iter(Docket::default().sentence(&VERDICT, 1000))))]
 }
 
 /// True books in which two packets came in and one was passed on: the first custody statement, and the last record.

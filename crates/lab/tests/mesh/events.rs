@@ -133,3 +133,23 @@ fn the_counts_agree_with_the_kernel() {
     let written: u64 = io.lines().find_map(|line| line.strip_prefix("wchar: ")).unwrap().parse().unwrap();
     assert!(written.abs_diff(report.bytes_out + report.stamp_bytes_out) < 2000, "{written}, {report:?}");
 }
+
+#[test]
+fn an_exclusion_and_its_evidence_outlast_a_power_cut() {
+    let mut rig = Rig::start();
+    let admin = rig.sender_admin();
+    let first_case = || {
+        let exclusions: Vec<serde_json::Value> = serde_json::from_slice(&admin.get("/exclusions").ok()?).unwrap();
+        let first = exclusions.into_iter().next()?;
+        Some((admin.get(first["evidence"].as_str().unwrap()).unwrap(), first))
+    };
+    rig.inject(json!({"do": "corrupt", "relays": ["r0"], "as": {"kind": "cook", "one_in": 2}}));
+    eventually(|| {
+        rig.submit(1);
+        first_case().is_some()
+    });
+    let before = first_case();
+    rig.inject(json!({"do": "kill", "nodes": ["sender"], "unsynced": "lost"}));
+    rig.inject(json!({"do": "start", "nodes": ["sender"], "disk": "kept"}));
+    assert_eq!(first_case(), before);
+}

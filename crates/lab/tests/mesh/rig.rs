@@ -68,6 +68,10 @@ impl Rig {
         self.injector.nodes().unwrap()[&name.parse().unwrap()]
     }
 
+    pub fn sender_admin(&self) -> Client {
+        Client::new(&self.mesh.addresses.sender_admin)
+    }
+
     /// Returns how long it took until they were saved.
     #[track_caller]
     pub fn deliver(&mut self, count: usize) -> Duration {
@@ -95,7 +99,7 @@ impl Rig {
     }
 
     #[track_caller]
-    fn submit(&mut self, count: usize) {
+    pub fn submit(&mut self, count: usize) {
         let first_seq = self.submitted + 1;
         self.submitted += count as u64;
         eventually(|| self.ask(first_seq, count).accepted_through == self.submitted);

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use scree_base::NodeId;
 
-use super::{Conviction, Evidence};
+use super::Verdict;
 
 /// Long enough to outlast a passing takeover, short enough that a cleaned relay is soon of use again.
 const FIRST_TERM_S: u64 = 30;
@@ -11,47 +11,38 @@ const FIRST_TERM_S: u64 = 30;
 const TERM_S_MAX: u64 = 24 * 3600;
 
 /// Every exclusion so far, ended ones too. A relay serves one term at a time, so the list grows ever more slowly.
-#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+/// The evidence is large, and is for the caller to keep.
+#[derive(Clone, Debug, Default)]
 pub struct Docket {
     exclusions: Vec<Exclusion>,
 }
 
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Exclusion {
     pub relay: NodeId,
     pub since_unix_s: u64,
     pub until_unix_s: u64,
-    pub evidence: Evidence,
     offence_id: [u8; 32],
 }
 
 impl Docket {
     /// Starts a term, unless the relay is serving one or this offence has had its term.
-    pub fn sentence(&mut self, conviction: Conviction, now_unix_s: u64) -> Option<&Exclusion> {
-        let (relay, offence_id) = (conviction.verdict.relay, conviction.verdict.offence_id());
+    pub fn sentence(&mut self, verdict: &Verdict, now_unix_s: u64) -> Option<Exclusion> {
+        let (relay, offence_id) = (verdict.relay, verdict.offence_id());
         let earlier = || self.exclusions.iter().filter(|exclusion| exclusion.relay == relay);
         if earlier().any(|exclusion| exclusion.offence_id == offence_id || exclusion.is_running(now_unix_s)) {
             return None;
         }
         let term_s = (FIRST_TERM_S << earlier().count().min(32)).min(TERM_S_MAX);
-        let (since_unix_s, until_unix_s) = (now_unix_s, now_unix_s + term_s);
-        self.exclusions.push(Exclusion {
-            relay,
-            since_unix_s,
-            until_unix_s,
-            evidence: conviction.evidence,
-            offence_id,
-        });
-        self.exclusions.last()
+        let exclusion = Exclusion { relay, since_unix_s: now_unix_s, until_unix_s: now_unix_s + term_s, offence_id };
+        self.exclusions.push(exclusion);
+        Some(exclusion)
     }
+}
 
-    /// Oldest first.
-    pub fn exclusions(&self) -> &[Exclusion] {
-        &self.exclusions
-    }
-
-    pub fn evidence(&self, id: &str) -> Option<&Evidence> {
-        self.exclusions.iter().find(|exclusion| exclusion.id() == id).map(|exclusion| &exclusion.evidence)
+impl FromIterator<Exclusion> for Docket {
+    fn from_iter<I: IntoIterator<Item = Exclusion>>(exclusions: I) -> Docket {
+        Docket { exclusions: exclusions.into_iter().collect() }
     }
 }
 

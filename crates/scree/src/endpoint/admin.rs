@@ -60,12 +60,15 @@ impl<R: Role> Admin<R> {
     }
 
     async fn exclusions(State(admin): State<Arc<Self>>) -> Json<Vec<Entry>> {
-        Json(admin.exclusions.docket().exclusions().iter().map(Entry::from).collect())
+        Json(admin.exclusions.list().iter().map(Entry::from).collect())
     }
 
     async fn evidence(State(admin): State<Arc<Self>>, Path(id): Path<String>) -> Result<Vec<u8>, (StatusCode, String)> {
-        let file = admin.exclusions.docket().evidence(&id).map(|evidence| evidence.to_bytes());
-        file.ok_or_else(|| (StatusCode::NOT_FOUND, format!("no evidence has the id {id:?}; see /exclusions\n")))
+        match admin.exclusions.evidence(&id).await {
+            Ok(Some(evidence)) => Ok(evidence.to_bytes()),
+            Ok(None) => Err((StatusCode::NOT_FOUND, format!("no evidence has the id {id:?}; see /exclusions\n"))),
+            Err(error) => Err((StatusCode::INTERNAL_SERVER_ERROR, format!("cannot read the evidence: {error}\n"))),
+        }
     }
 }
 

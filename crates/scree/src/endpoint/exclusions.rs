@@ -1,36 +1,43 @@
-//! Turns the port's convictions into terms that outlast a restart.
+//! Turns the port's convictions into terms that outlast a restart. The evidence is kept on disk alone.
 
 use std::sync::{Arc, mpsc};
-use std::thread;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
+use std::{io, thread};
 
 use anyhow::{Context, Result};
 use scree_base::{decode, encode};
-use scree_log::{Disk, Register};
-use scree_mesh::{Conviction, Docket, Exclusion, Port};
+use scree_log::{Archive, Archived, Disk};
+use scree_mesh::{Conviction, Docket, Evidence, Exclusion, Port};
 use scree_net::Handle;
 use tokio::sync::watch;
 
-const REGISTER: &str = "exclusions";
-/// Beyond this a conviction is dropped. A relay that goes on offending is convicted again.
+const ARCHIVE: &str = "exclusions";
+/// Beyond this many that wait for the clerk or for the disk, a conviction is dropped. A relay that goes on offending
+/// is convicted again.
 const CONVICTIONS_QUEUED_MAX: usize = 1024;
-/// Between writes of the whole list, which compete with the stream's for the disk.
+/// Between appends, whose syncs compete with the stream's for the disk.
 const STORE_GAP: Duration = Duration::from_millis(250);
+
+/// One value in the archive.
+type Case = (Exclusion, Evidence);
+/// Only what is on disk, so that no entry vanishes in a crash once it has been shown.
+type Stored = Vec<(Exclusion, Archived)>;
 
 #[derive(Clone)]
 pub struct Exclusions {
     convictions: mpsc::SyncSender<Conviction>,
-    stored: watch::Receiver<Docket>,
+    stored: watch::Receiver<Stored>,
 }
 
 impl Exclusions {
     pub fn start(disk: Arc<dyn Disk>, port: Handle<Port>) -> Result<Exclusions> {
-        let (register, docket) =
-            load(disk).with_context(|| format!("cannot load the exclusions; to do without, delete {REGISTER}.*"))?;
-        docket.exclusions().iter().for_each(|exclusion| enforce(&port, exclusion));
+        let (archive, stored) =
+            load(disk).with_context(|| format!("cannot load the exclusions; to do without, delete {ARCHIVE}.*"))?;
+        stored.iter().for_each(|(exclusion, _)| enforce(&port, exclusion));
+        let docket = stored.iter().map(|&(exclusion, _)| exclusion).collect();
         let ((convictions, queue), (publish, stored)) =
-            (mpsc::sync_channel(CONVICTIONS_QUEUED_MAX), watch::channel(docket.clone()));
-        let clerk = Clerk { docket, register, publish, port };
+            (mpsc::sync_channel(CONVICTIONS_QUEUED_MAX), watch::channel(stored));
+        let clerk = Clerk { docket, unstored: Vec::new(), archive, publish, port };
         thread::Builder::new().name("exclusions".into()).spawn(move || clerk.run(&queue))?;
         Ok(Exclusions { convictions, stored })
     }
@@ -40,57 +47,74 @@ impl Exclusions {
         self.convictions.try_send(conviction).ok();
     }
 
-    /// Only what is on disk, so that no entry vanishes in a crash once it has been shown.
-    pub fn docket(&self) -> watch::Ref<'_, Docket> {
-        self.stored.borrow()
+    /// Oldest first.
+    pub fn list(&self) -> Vec<Exclusion> {
+        self.stored.borrow().iter().map(|&(exclusion, _)| exclusion).collect()
+    }
+
+    pub async fn evidence(&self, id: &str) -> Result<Option<Evidence>> {
+        let found = self.stored.borrow().iter().find(|(exclusion, _)| exclusion.id() == id).cloned();
+        let Some((_, place)) = found else { return Ok(None) };
+        let (_, evidence): Case = decode(&tokio::task::spawn_blocking(move || place.read()).await??)?;
+        Ok(Some(evidence))
     }
 }
 
 struct Clerk {
     docket: Docket,
-    register: Register,
-    publish: watch::Sender<Docket>,
+    unstored: Vec<Case>,
+    archive: Archive,
+    publish: watch::Sender<Stored>,
     port: Handle<Port>,
 }
 
 impl Clerk {
     fn run(mut self, queue: &mpsc::Receiver<Conviction>) {
-        let mut next_store = std::time::Instant::now();
+        let mut next_store = Instant::now();
         loop {
-            let unstored = self.docket.exclusions().len() > self.publish.borrow().exclusions().len();
-            let until_store = next_store.saturating_duration_since(std::time::Instant::now());
-            if unstored && until_store.is_zero() {
-                self.store();
-                next_store = std::time::Instant::now() + STORE_GAP;
+            let until_store = if self.unstored.is_empty() {
+                Duration::MAX
+            } else {
+                next_store.saturating_duration_since(Instant::now())
+            };
+            if until_store.is_zero() {
+                self.store().unwrap_or_else(|error| tracing::debug!("cannot store the exclusions yet: {error}"));
+                next_store = Instant::now() + STORE_GAP;
                 continue;
             }
-            match queue.recv_timeout(if unstored { until_store } else { Duration::MAX }) {
-                Ok(conviction) => self.sentence(conviction),
-                Err(mpsc::RecvTimeoutError::Timeout) => {}
+            match queue.recv_timeout(until_store) {
+                Ok(conviction) if self.unstored.len() < CONVICTIONS_QUEUED_MAX => self.sentence(conviction),
+                Ok(_) | Err(mpsc::RecvTimeoutError::Timeout) => {}
                 Err(mpsc::RecvTimeoutError::Disconnected) => return,
             }
         }
     }
 
     fn sentence(&mut self, conviction: Conviction) {
-        if let Some(exclusion) = self.docket.sentence(conviction, unix_s()) {
+        if let Some(exclusion) = self.docket.sentence(&conviction.verdict, unix_s()) {
             let (relay, term_s) = (exclusion.relay, exclusion.remaining_s(unix_s()));
             tracing::warn!("excluded {relay} for {term_s} s; see /evidence/{}", exclusion.id());
-            enforce(&self.port, exclusion);
+            enforce(&self.port, &exclusion);
+            self.unstored.push((exclusion, conviction.evidence));
         }
     }
 
-    fn store(&mut self) {
-        match self.register.store(&encode(&self.docket)) {
-            Ok(()) => drop(self.publish.send_replace(self.docket.clone())),
-            Err(error) => tracing::debug!("cannot store the exclusions yet: {error}"),
-        }
+    fn store(&mut self) -> io::Result<()> {
+        let places = self.archive.append(&self.unstored.iter().map(encode).collect::<Vec<_>>())?;
+        let exclusions = self.unstored.drain(..).map(|(exclusion, _)| exclusion);
+        self.publish.send_modify(|stored| stored.extend(exclusions.zip(places)));
+        Ok(())
     }
 }
 
-fn load(disk: Arc<dyn Disk>) -> Result<(Register, Docket)> {
-    let (register, stored) = Register::open(disk, REGISTER)?;
-    Ok((register, stored.map(|bytes| decode(&bytes)).transpose()?.unwrap_or_default()))
+fn load(disk: Arc<dyn Disk>) -> io::Result<(Archive, Stored)> {
+    let mut stored = Vec::new();
+    let archive = Archive::open(disk, ARCHIVE, |value, place| {
+        let (exclusion, _): Case = decode(value).map_err(io::Error::other)?;
+        stored.push((exclusion, place));
+        Ok(())
+    })?;
+    Ok((archive, stored))
 }
 
 fn enforce(port: &Handle<Port>, exclusion: &Exclusion) {

@@ -1,0 +1,137 @@
+//! A list of values that only grows.
+
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+
+use crate::register::{FRAME_BYTES, decode, encode};
+use crate::{Disk, File};
+
+/// Keeps values in two equal files, and none in memory. The first file is synced before the second is written, so a
+/// crash can tear only one, and rot in either is mended from the other at the next start.
+pub struct Archive {
+    copies: Copies,
+    end: u64,
+    /// Whether a crash or a failed append may have left bytes behind `end`.
+    has_remains: bool,
+    names_synced: bool,
+}
+
+/// Where a value lies. It can be read from any thread, while the archive grows.
+#[derive(Clone)]
+pub struct Archived {
+    copies: Copies,
+    offset: u64,
+}
+
+#[derive(Clone)]
+struct Copies {
+    disk: Arc<dyn Disk>,
+    names: Arc<[String; 2]>,
+}
+
+impl Archive {
+    /// Shows each value to `visit`, oldest first. It is an error if one is damaged in both copies.
+    pub fn open(
+        disk: Arc<dyn Disk>,
+        name: &str,
+        mut visit: impl FnMut(&[u8], Archived) -> io::Result<()>,
+    ) -> io::Result<Archive> {
+        let copies = Copies { disk, names: Arc::new([format!("{name}.0"), format!("{name}.1")]) };
+        let mut archive = Archive { copies, end: 0, has_remains: true, names_synced: false };
+        let files = archive.copies.open()?;
+        loop {
+            let [first, second] = files.each_ref().map(|file| read(file.as_deref(), archive.end));
+            let (first, second) = (first?, second?);
+            let Some(value) = first.as_ref().or(second.as_ref()) else { break };
+            if first != second {
+                // The copy that has it may not be synced, so that one is written again too.
+                archive.write(&encode(value))?;
+            }
+            visit(value, archive.at(archive.end))?;
+            archive.end += (FRAME_BYTES + value.len()) as u64;
+        }
+        let [first_size, second_size] = files.map(|file| file.map_or(Ok(0), |file| file.size()));
+        if first_size?.min(second_size?) > archive.end {
+            return Err(archive.copies.damaged());
+        }
+        Ok(archive)
+    }
+
+    /// Returns once the values are safe. After an error, the next start may find some of them, unless an append has
+    /// succeeded since.
+    pub fn append(&mut self, values: &[Vec<u8>]) -> io::Result<Vec<Archived>> {
+        if std::mem::replace(&mut self.has_remains, true) {
+            self.cut_remains()?;
+        }
+        let (mut bytes, mut places) = (Vec::new(), Vec::new());
+        for value in values {
+            places.push(self.at(self.end + bytes.len() as u64));
+            bytes.extend(encode(value));
+        }
+        self.write(&bytes)?;
+        (self.end, self.has_remains) = (self.end + bytes.len() as u64, false);
+        Ok(places)
+    }
+
+    /// The second copy goes first, since it must never hold what the first does not.
+    fn cut_remains(&self) -> io::Result<()> {
+        for file in self.copies.open()?.into_iter().rev().flatten() {
+            file.truncate(self.end)?;
+            file.sync()?;
+        }
+        Ok(())
+    }
+
+    fn write(&mut self, bytes: &[u8]) -> io::Result<()> {
+        for name in self.copies.names.iter() {
+            let file = self.copies.disk.create(name)?;
+            file.write_at(self.end, bytes)?;
+            file.sync()?;
+            if !self.names_synced {
+                self.copies.disk.sync()?;
+            }
+        }
+        self.names_synced = true;
+        Ok(())
+    }
+
+    fn at(&self, offset: u64) -> Archived {
+        Archived { copies: self.copies.clone(), offset }
+    }
+}
+
+impl Archived {
+    pub fn read(&self) -> io::Result<Vec<u8>> {
+        let files = self.copies.open()?;
+        let found = files.iter().find_map(|file| read(file.as_deref(), self.offset).ok()?);
+        found.ok_or_else(|| self.copies.damaged())
+    }
+}
+
+impl Copies {
+    fn open(&self) -> io::Result<[Option<Box<dyn File>>; 2]> {
+        let [first, second] = self.names.each_ref().map(|name| match self.disk.open(name) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            opened => opened.map(Some),
+        });
+        Ok([first?, second?])
+    }
+
+    fn damaged(&self) -> io::Error {
+        io::Error::new(ErrorKind::InvalidData, format!("{} are damaged in the same value", self.names.join(" and ")))
+    }
+}
+
+/// `None` unless an intact value lies there.
+fn read(file: Option<&dyn File>, offset: u64) -> io::Result<Option<Vec<u8>>> {
+    let Some(file) = file else { return Ok(None) };
+    let mut length = [0; size_of::<u64>()];
+    file.read_at(offset, &mut length)?;
+    let frame_bytes = u64::from_le_bytes(length).saturating_add(FRAME_BYTES as u64);
+    if frame_bytes > file.size()?.saturating_sub(offset) {
+        return Ok(None);
+    }
+    let mut frame = vec![0; frame_bytes as usize];
+    file.read_at(offset, &mut frame)?;
+    Ok(decode(&frame).map(<[u8]>::to_vec))
+}
