@@ -57,8 +57,7 @@ impl Held {
             }
             Course::Flat { barred } => {
                 let open = charter.neighbours.iter().filter(|&peer| *peer != packet.origin && !barred.contains(peer));
-                // The far end is always lower than a relay, even an empty one.
-                let exits = open.map(|&peer| way(peer, Duration::from_nanos(peer.is_relay().into()))).collect();
+                let exits = open.map(|&peer| way(peer, tie_break(now, &packet, peer, giver))).collect();
                 (exits, HOLD_TIME_MAX, Duration::ZERO)
             }
             Course::Flood { .. } => (Vec::new(), Duration::ZERO, Duration::ZERO),
@@ -134,6 +133,17 @@ impl Held {
             .filter_map(|way| links.get(way.peer)?.news(now, way.peer))
             .collect()
     }
+}
+
+/// An elevation too small to outweigh any backlog. Among equals a packet goes to the far end, or else to a neighbour
+/// picked by lot, and back the way it came only as a last resort. Any fixed order would send it round in circles.
+fn tie_break(now: Instant, packet: &VerifiedPacket, peer: NodeId, giver: Option<NodeId>) -> Duration {
+    let lot = blake3::hash(&scree_base::encode(&(packet.id(), peer, now.since_start().as_nanos()))).as_bytes()[0];
+    Duration::from_nanos(match peer {
+        _ if !peer.is_relay() => 0,
+        _ if Some(peer) == giver => 257,
+        _ => 1 + u64::from(lot),
+    })
 }
 
 fn is_live(links: &Links, peer: NodeId) -> bool {
