@@ -45,6 +45,9 @@ impl Flight {
         for &relay in carriers {
             news |= !terrain.relays[relay.index()].is_proven();
             terrain.credit(now, relay, self.role == Role::Scout);
+            if self.role == Role::Lane {
+                terrain.relays[relay.index()].credit_lane(now, self.sent_at);
+            }
         }
         if let State::Overdue { suspect: Some(relay) } = self.state {
             terrain.relays[relay.index()].counts.late += 1;
@@ -63,6 +66,9 @@ impl Flight {
             None => self.strike_path(now, terrain, &path),
         }
         let &[.., giver, holder] = &path[..] else { return None };
+        if self.role == Role::Lane && !self.arrived {
+            terrain.relays[holder.index()].strike_if_novice(now, self.sent_at);
+        }
         self.hop_from(giver).filter(|_| holder.is_relay() && !self.arrived && !self.has_excuse(holder)).cloned()
     }
 

@@ -54,7 +54,9 @@ impl Port {
         }
         self.terrain.demand_bytes = self.pace.demand_bytes(now, rtt, &self.outbox);
         self.terrain.is_famine = self.pace.is_famine(now, rtt);
+        self.terrain.is_quiet = self.flights.threat.is_quiet(now);
         self.terrain.novice_rtts = self.flights.threat.novice_rtts(now);
+        self.scouts.tend_valley(now, &mut self.terrain, &self.lanes, &mut self.rng);
         while self.is_packet_due(now) && self.send_packet(now) {}
         if self.settings.ground == Ground::Shaped {
             self.send_lone_scout(now);

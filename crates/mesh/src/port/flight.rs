@@ -114,9 +114,10 @@ impl Flight {
         let next = route.next(reporter)?;
         let (link, is_holder) = (terrain.graph.link(reporter, next)?, self.path().last() == Some(&reporter));
         let news = report.news.iter().find(|news| news.peer() == next);
-        // A neighbour that refuses packets causes no lag on the link, but the time still passes.
-        let waited = (now - self.moved_at).saturating_sub(terrain.transit(now, link));
-        let lag = if let Some(&LinkNews::Up { lag, .. }) = news { waited.max(lag.into()) } else { Duration::ZERO };
+        // By our own clock. A relay could otherwise make an honest neighbour look narrow, at no cost to itself.
+        let waited = now - self.moved_at;
+        let is_up = matches!(news, Some(LinkNews::Up { .. }));
+        let lag = if is_up { waited.saturating_sub(terrain.transit(now, link)) } else { Duration::ZERO };
         match &report.outcome {
             Outcome::Passed { custody, queued } => {
                 let claim = custody.unverified();
@@ -125,7 +126,7 @@ impl Flight {
                     return None;
                 }
                 self.hops.push(custody.clone());
-                self.handle_hop(now, terrain, [reporter, claim.taker], (*queued).into(), is_holder);
+                self.handle_hop(now, terrain, [reporter, claim.taker], waited.min((*queued).into()), is_holder);
                 if claim.taker == next {
                     return None;
                 }

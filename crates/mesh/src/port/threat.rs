@@ -1,5 +1,7 @@
 //! How many lanes carry each packet. It follows the threat, so a calm mesh pays for one.
 
+use std::time::Duration;
+
 use scree_base::Instant;
 
 use super::flight::Role;
@@ -13,16 +15,21 @@ const LOSS_CHANCE_MAX: f32 = 1e-4;
 const SCOUT_WARNING: f32 = 0.05;
 /// The more lanes fail, the more they keep to relays that have carried lanes before.
 const NOVICE_GAIN: f32 = 5.0;
-const NOVICE_RTTS_MAX: f32 = 0.5;
+const NOVICE_RTTS_MAX: f32 = 1.5;
+const QUIET_TIME: Duration = Duration::from_secs(3);
 
 #[derive(Debug, Default)]
 pub struct Threat {
     lanes: FailureShare,
     scouts: FailureShare,
+    lane_lost_at: Option<Instant>,
 }
 
 impl Threat {
     pub fn note(&mut self, now: Instant, role: Role, lost: bool) {
+        if lost && role == Role::Lane {
+            self.lane_lost_at = Some(now);
+        }
         match role {
             Role::Lane => self.lanes.note(now, lost),
             Role::Scout => self.scouts.note(now, lost),
@@ -40,8 +47,12 @@ impl Threat {
         (1..COPIES_MAX).find(|&copies| failure.powi(copies as i32) < LOSS_CHANCE_MAX).unwrap_or(COPIES_MAX)
     }
 
+    pub fn is_quiet(&self, now: Instant) -> bool {
+        self.lane_lost_at.is_none_or(|at| now - at > QUIET_TIME)
+    }
+
     pub fn novice_rtts(&self, now: Instant) -> f32 {
-        (NOVICE_GAIN * self.lane_failure(now)).min(NOVICE_RTTS_MAX)
+        if self.is_quiet(now) { 0.0 } else { (NOVICE_GAIN * self.lane_failure(now)).min(NOVICE_RTTS_MAX) }
     }
 
     fn lane_failure(&self, now: Instant) -> f32 {

@@ -1,9 +1,18 @@
 //! The topology, and shortest paths in it.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BinaryHeap, VecDeque};
 
+use itertools::Itertools;
+use rand::Rng;
+use rand::seq::SliceRandom;
 use scree_base::{NodeId, Topology};
+
+/// A node with more links than this has only some of them in the valley, so that planning does not cost the square of
+/// the mesh.
+const VALLEY_LINKS_MAX: usize = 64;
+/// It then picks this many toward each endpoint, and as many at random.
+const VALLEY_PICKS: usize = 8;
 
 /// Numbers the two-way links without holes.
 pub type LinkIndex = usize;
@@ -12,6 +21,8 @@ pub type LinkIndex = usize;
 pub struct Graph {
     /// By node, in order of neighbour.
     links: Vec<Vec<(NodeId, u32)>>,
+    /// The links that plans are made from. They are all of them, unless the mesh is dense.
+    valley: Vec<Vec<(NodeId, u32)>>,
     link_count: usize,
 }
 
@@ -32,7 +43,7 @@ pub struct Tree {
 
 impl Graph {
     pub fn new(topology: &Topology) -> Graph {
-        let mut graph = Graph { links: vec![Vec::new(); topology.node_count()], link_count: 0 };
+        let mut graph = Graph { links: vec![Vec::new(); topology.node_count()], valley: Vec::new(), link_count: 0 };
         for (node, neighbours) in topology.nodes().zip(topology.neighbours()) {
             for peer in neighbours.into_iter().filter(|&peer| peer > node) {
                 graph.links[node.index()].push((peer, graph.link_count as u32));
@@ -40,7 +51,38 @@ impl Graph {
                 graph.link_count += 1;
             }
         }
+        graph.valley = graph.links.clone();
         graph
+    }
+
+    /// Picks the valley afresh. Does nothing in a mesh that is not dense.
+    pub fn draw_valley(&mut self, rng: &mut impl Rng) {
+        if self.links.iter().all(|links| links.len() <= VALLEY_LINKS_MAX) {
+            return;
+        }
+        let hops = [NodeId::SENDER, NodeId::RECEIVER].map(|end| self.hops_from(end));
+        self.valley.iter_mut().for_each(Vec::clear);
+        for node in self.nodes() {
+            let mut peers: Vec<_> = self.links[node.index()].iter().map(|&(peer, _)| peer).collect();
+            if peers.len() > VALLEY_LINKS_MAX {
+                peers.shuffle(rng);
+                let nearest =
+                    |hops: &Vec<u32>| peers.iter().copied().k_smallest_by_key(VALLEY_PICKS, |peer| hops[peer.index()]);
+                peers = hops.iter().flat_map(nearest).chain(peers[..VALLEY_PICKS].iter().copied()).collect();
+            }
+            peers.into_iter().for_each(|peer| self.widen_valley(&[node, peer]));
+        }
+    }
+
+    /// Adds those links of `path` that exist.
+    pub fn widen_valley(&mut self, path: &[NodeId]) {
+        for (from, to) in path.windows(2).flat_map(|pair| [(pair[0], pair[1]), (pair[1], pair[0])]) {
+            if let Some(link) = self.link(from, to)
+                && let Err(at) = self.valley[from.index()].binary_search_by_key(&to, |&(peer, _)| peer)
+            {
+                self.valley[from.index()].insert(at, (to, link as u32));
+            }
+        }
     }
 
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> + use<> {
@@ -51,8 +93,9 @@ impl Graph {
         self.link_count
     }
 
+    /// Within the valley.
     pub fn links(&self, node: NodeId) -> impl Iterator<Item = (NodeId, LinkIndex)> {
-        self.links[node.index()].iter().map(|&(peer, link)| (peer, link as usize))
+        self.valley[node.index()].iter().map(|&(peer, link)| (peer, link as usize))
     }
 
     pub fn link(&self, from: NodeId, to: NodeId) -> Option<LinkIndex> {
@@ -87,6 +130,21 @@ impl Graph {
             }
         }
         tree
+    }
+
+    fn hops_from(&self, root: NodeId) -> Vec<u32> {
+        let mut hops = vec![u32::MAX; self.links.len()];
+        let mut frontier = VecDeque::from([(root, 0)]);
+        hops[root.index()] = 0;
+        while let Some((node, distance)) = frontier.pop_front() {
+            for &(peer, _) in &self.links[node.index()] {
+                if hops[peer.index()] == u32::MAX {
+                    hops[peer.index()] = distance + 1;
+                    frontier.push_back((peer, distance + 1));
+                }
+            }
+        }
+        hops
     }
 }
 

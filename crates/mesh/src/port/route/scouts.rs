@@ -10,6 +10,7 @@ use rand::Rng;
 use scree_base::{Instant, NodeId};
 
 use super::graph::{Costs, Tree};
+use super::lanes::Lanes;
 use super::terrain::{Terrain, to_ms};
 use super::trust::Trust;
 use super::valley::{Detours, Route};
@@ -21,6 +22,11 @@ const LINK_REST_RTTS: f32 = 1.0;
 const STRANGER_RTTS: f32 = 0.5;
 /// Scouts over a saturated link take the place of data, so they are this many round trips apart.
 const CROWDING_RTTS: f32 = 4.0;
+const VALLEY_LIFE: Duration = Duration::from_secs(10);
+/// Corruption that has swept through the mesh leaves many healed relays serving terms. They are tried once keeping
+/// them out makes the best route this much longer.
+const HAMPERED_FACTOR: f32 = 1.3;
+const HAMPER_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const HINTS_MAX: usize = 4;
 /// Experiments whose route has a loop are passed over, up to this many at a time.
 const ATTEMPTS_MAX: usize = 8;
@@ -30,6 +36,9 @@ pub struct Scouts {
     /// Routes that are tried first: the ways that floods took, and the lane that would be if it were proven.
     hints: VecDeque<Vec<NodeId>>,
     crowded_at: Instant,
+    valley_drawn_at: Option<Instant>,
+    /// Whether exclusions made the way much longer, and when that was worked out.
+    hampered: (bool, Instant),
 }
 
 impl Scouts {
@@ -40,7 +49,16 @@ impl Scouts {
         }
     }
 
-    /// With `needy`, excluded relays are tried like any other.
+    /// While the stream is starved the valley moves, keeping what is in use, so that no link is left out for good.
+    pub fn tend_valley(&mut self, now: Instant, terrain: &mut Terrain, lanes: &Lanes, rng: &mut impl Rng) {
+        if self.valley_drawn_at.is_none_or(|at| terrain.is_famine && now - at > VALLEY_LIFE) {
+            self.valley_drawn_at = Some(now);
+            terrain.graph.draw_valley(rng);
+            lanes.routes.iter().for_each(|route| terrain.graph.widen_valley(&route.spine));
+        }
+    }
+
+    /// With `needy`, or where exclusions lengthen every command's wait, excluded relays are tried like any other.
     pub fn plan(
         &mut self,
         now: Instant,
@@ -49,7 +67,10 @@ impl Scouts {
         needy: bool,
         rng: &mut impl Rng,
     ) -> Option<Route> {
-        let costs = self.costs(now, terrain, needy);
+        if now - self.hampered.1 > HAMPER_CHECK_INTERVAL {
+            self.hampered = (is_hampered(now, terrain, [origin, goal]), now);
+        }
+        let costs = self.costs(now, terrain, needy || self.hampered.0);
         let (outward, onward) = (terrain.graph.tree(origin, &costs), terrain.graph.tree(goal, &costs));
         let hinted = self.hints.pop_front().and_then(|spine| Route::new(now, terrain, spine));
         let allowed = |route: &Route| route.relays().iter().all(|relay| costs.nodes[relay.index()].is_finite());
@@ -64,6 +85,7 @@ impl Scouts {
                 Route::new(now, terrain, spine)
             })
         })?;
+        terrain.graph.widen_valley(&route.spine);
         for relay in route.relays() {
             terrain.relays[relay.index()].scouted.set(now, 1.0);
         }
@@ -90,6 +112,14 @@ impl Scouts {
         }
         costs
     }
+}
+
+fn is_hampered(now: Instant, terrain: &Terrain, [origin, goal]: [NodeId; 2]) -> bool {
+    let best_ms = |excluded_rtts: f32| {
+        let costs = terrain.costs(now, |trust| if trust.is_excluded(now) { excluded_rtts } else { 0.0 });
+        terrain.graph.tree(goal, &costs).distance(origin)
+    };
+    terrain.relays.iter().any(|trust| trust.is_excluded(now)) && best_ms(f32::INFINITY) > HAMPERED_FACTOR * best_ms(0.0)
 }
 
 /// The link that would give the best route if it were fast and its far relay honest.

@@ -18,6 +18,7 @@ use crate::wire::LinkNews;
 const UNPROVEN_RTTS: f32 = 1e3;
 /// An excluded relay is used only where there is no other way at all.
 const BARRED_RTTS: f32 = 1e5;
+const PAROLE_RTTS: f32 = 0.05;
 const DOWN_RTTS: f32 = 3.0;
 /// What it costs to run into a link that turns out to be down, and go round it.
 const DETOUR_RTTS: f32 = 0.5;
@@ -62,6 +63,8 @@ pub struct Terrain {
     pub novice_rtts: f32,
     /// The stream has been starved for longer than any one mishap lasts.
     pub is_famine: bool,
+    /// No lane has lost a packet lately.
+    pub is_quiet: bool,
     narrow_found_at: Option<Instant>,
 }
 
@@ -97,6 +100,7 @@ impl Terrain {
             demand_bytes: 0.0,
             novice_rtts: 0.0,
             is_famine: false,
+            is_quiet: true,
             narrow_found_at: None,
         }
     }
@@ -246,11 +250,23 @@ impl Terrain {
 
     /// For routes that the stream depends on. Old strikes rank relays, but never outweigh a recent delivery.
     pub fn lane_costs(&self, now: Instant) -> Costs {
+        // Once an attack on all relays is over, the strikes that they all have would only favour the lucky.
+        let usual_strikes = if self.is_quiet { self.usual_strikes(now) } else { 0.0 };
         self.costs(now, |trust| {
             let unproven = if trust.is_proven() { 0.0 } else { UNPROVEN_RTTS };
-            let excluded = if trust.is_barred(now) { BARRED_RTTS } else { f32::from(u8::from(trust.is_excluded(now))) };
+            let excluded = if trust.is_barred(now) {
+                BARRED_RTTS
+            } else if trust.is_excluded(now) {
+                PAROLE_RTTS
+            } else {
+                0.0
+            };
             let novice = self.novice_rtts * trust.novelty(now);
-            trust.doubt(now, self.average_doubt) + novice + saturate(trust.strikes(now)) + unproven + excluded
+            trust.doubt(now, self.average_doubt)
+                + novice
+                + (1.0 + self.novice_rtts) * saturate((trust.strikes(now) - usual_strikes).max(0.0))
+                + unproven
+                + excluded
         })
     }
 
@@ -264,6 +280,10 @@ impl Terrain {
             links[index] = self.transit_ms(now, index) + unit * self.link_penalty_rtts(now, &self.links[index]);
         }
         Costs { links, nodes }
+    }
+
+    fn usual_strikes(&self, now: Instant) -> f32 {
+        self.relays.iter().map(|trust| trust.strikes(now)).sum::<f32>() / self.relays.len() as f32
     }
 
     fn transit_ms(&self, now: Instant, index: LinkIndex) -> f32 {

@@ -15,6 +15,7 @@ const DOUBT_HALF_LIFE: Duration = Duration::from_secs(8);
 /// Above this a relay has to carry a scout before it is given a lane again.
 const PROVEN_DOUBT_MAX: f32 = 0.6;
 const NOVICE_DELIVERIES: f32 = 30.0;
+const NOVICE_STRIKES: f32 = 3.0;
 /// Each offence adds this much again to the time that strikes take to halve.
 const STRIKE_HALF_LIFE: Duration = Duration::from_secs(4);
 const STRIKE_HALF_LIVES_MAX: f32 = 12.0;
@@ -29,6 +30,8 @@ pub struct Trust {
     /// The doubt that the latest news left, and when.
     judged: Option<(f32, Instant)>,
     deliveries: Fading,
+    /// When the youngest packet was sent that it has delivered for a lane.
+    lane_delivered_through: Instant,
     strikes: Fading,
     offences: Fading,
     /// Packets that were already under way then are part of the same mishap.
@@ -86,7 +89,7 @@ impl Trust {
         self.counts.delivered > 0 && self.judged.is_some_and(|(doubt, _)| doubt < PROVEN_DOUBT_MAX)
     }
 
-    /// 1 for a relay that has carried nothing lately, and near 0 for one that has carried a lane.
+    /// 1 for a relay that has carried only scouts lately, and near 0 for one that has carried a lane.
     pub fn novelty(&self, now: Instant) -> f32 {
         1.0 / (1.0 + self.deliveries.get(now, DOUBT_HALF_LIFE) / NOVICE_DELIVERIES)
     }
@@ -116,11 +119,15 @@ impl Trust {
     /// `on_trial` says that the packet was a scout or that the relay was the only way.
     pub fn credit(&mut self, now: Instant, on_trial: bool) {
         self.judged = Some((0.0, now));
-        self.deliveries.add(now, DOUBT_HALF_LIFE, 1.0);
         if self.is_excluded(now) && (on_trial || now < self.parole_until) {
             self.parole_until = now + PAROLE_TIME;
         }
         self.counts.delivered += 1;
+    }
+
+    pub fn credit_lane(&mut self, now: Instant, sent_at: Instant) {
+        self.deliveries.add(now, DOUBT_HALF_LIFE, 1.0);
+        self.lane_delivered_through = self.lane_delivered_through.max(sent_at);
     }
 
     pub fn raise_doubt(&mut self, now: Instant, average: f32, share: f32) {
@@ -137,6 +144,16 @@ impl Trust {
             self.struck_at = Some(now);
         }
         !repeat
+    }
+
+    /// A relay that was good to scouts and fails the first lane it gets would fool the next scout too. One that has
+    /// delivered later packets of the lane was more likely stuck behind a bad neighbour.
+    pub fn strike_if_novice(&mut self, now: Instant, sent_at: Instant) {
+        let missing = NOVICE_STRIKES * self.novelty(now) - self.strikes(now);
+        if missing > 0.0 && self.lane_delivered_through < sent_at {
+            self.strikes.add(now, self.strike_half_life(now), missing);
+            self.offences.add(now, OFFENCE_HALF_LIFE, missing);
+        }
     }
 
     pub fn exclude(&mut self, until: Instant) {
