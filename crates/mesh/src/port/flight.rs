@@ -9,6 +9,7 @@ use scree_base::{Charter, Instant, NodeId, Signed};
 use super::outbox::length;
 use super::route::{LinkIndex, Route, Terrain, queue_target};
 use super::seal::Ticket;
+use super::stripe::Stripe;
 use crate::account::Custody;
 use crate::slide::JITTER;
 use crate::wire::{LinkNews, Outcome, PacketId, Report};
@@ -30,6 +31,14 @@ pub struct Cargo {
     pub first_serial: u64,
     pub range: Range<u64>,
     pub ticket: Option<Ticket>,
+    /// What it is a shard of.
+    pub stripe: Option<Stripe>,
+}
+
+impl Cargo {
+    pub fn bytes(&self) -> usize {
+        self.stripe.map_or(length(&self.range), Stripe::shard_bytes)
+    }
 }
 
 #[derive(Debug)]
@@ -85,7 +94,7 @@ impl Flight {
     }
 
     pub fn bytes(&self) -> usize {
-        length(&self.cargo.range)
+        self.cargo.bytes()
     }
 
     /// The links on whose windows it counts.
