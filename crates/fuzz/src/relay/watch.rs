@@ -27,7 +27,7 @@ impl Watch {
     pub fn handle_frame(&mut self, now: Instant, peer: NodeId, frame: &Frame, bytes: usize) {
         assert!(bytes <= FRAME_BYTES_MAX);
         match frame {
-            Frame::Note { .. } | Frame::Flood { .. } | Frame::Inquiry { .. } => {
+            Frame::Note { .. } | Frame::Flood { .. } => {
                 self.control_bytes.entry(peer).or_default().spend(now, bytes as f64 / CONTROL_BYTES_PER_S_MAX);
             }
             Frame::Pong { .. } | Frame::Refusal { .. } => {

@@ -39,7 +39,7 @@ impl Flight {
 
     /// Credits the relays that carried it, and returns whether one of them was not proven before.
     pub fn handle_ack(&mut self, now: Instant, terrain: &mut Terrain) -> bool {
-        let path = self.presumed_path();
+        let path = self.path();
         let carriers = path.iter().take(path.len().saturating_sub(1)).filter(|node| node.is_relay());
         let mut news = false;
         for &relay in carriers {

@@ -51,7 +51,6 @@ pub struct Flight {
     pub sent_at: Instant,
     pub deadline: Instant,
     pub state: State,
-    pub reporting: Reporting,
     /// The far end has it, though its own acknowledgement may never come.
     pub arrived: bool,
     hops: Vec<Signed<Custody>>,
@@ -74,15 +73,6 @@ pub enum State {
     Acknowledged,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Reporting {
-    Streamed,
-    /// Only the acknowledgement is expected.
-    Quiet,
-    /// It was quiet and is late. Reports come as the inquiry travels, so their timing says nothing about the packet's.
-    Inquired,
-}
-
 impl Flight {
     pub fn new(now: Instant, id: PacketId, role: Role, cargo: Cargo, route: Option<Arc<Route>>) -> Flight {
         let (hops, excuses) = Default::default();
@@ -95,7 +85,6 @@ impl Flight {
             sent_at,
             deadline,
             state: State::Moving,
-            reporting: Reporting::Streamed,
             arrived: false,
             hops,
             excuses,
@@ -116,31 +105,10 @@ impl Flight {
     /// A packet that is late but still moving is nobody's fault, so the deadline is always for its next step.
     pub fn expect_step(&mut self, now: Instant, terrain: &Terrain, holder: NodeId, delay: Duration) {
         let Some(route) = self.route.as_ref().filter(|_| self.state == State::Moving) else { return };
-        let delay = match self.reporting {
-            Reporting::Streamed => delay,
-            Reporting::Inquired => delay + terrain.slow_link_rtt(),
-            Reporting::Quiet => {
-                self.deadline = self.sent_at + route.transit(now, terrain) * 5 / 4 + JITTER;
-                return;
-            }
-        };
         let link = route.next(holder).and_then(|next| terrain.graph.link(holder, next));
         let transit = link.map_or(Duration::ZERO, |link| terrain.transit(now, link));
         // By twice the transit and one jitter, the holder has passed it on or says why not.
         self.deadline = now + 2 * transit + JITTER + delay + (2 * JITTER).max(2 * terrain.rtt().deviation);
-    }
-
-    pub fn begin_inquiry(&mut self, now: Instant, terrain: &Terrain) {
-        (self.reporting, self.moved_at) = (Reporting::Inquired, now);
-        if let Some(holder) = self.path().pop() {
-            self.expect_step(now, terrain, holder, Duration::ZERO);
-        }
-    }
-
-    /// The path of a packet that has arrived. Without word to the contrary, a quiet one has kept to its spine.
-    pub fn presumed_path(&self) -> Vec<NodeId> {
-        let (path, route) = (self.path(), self.route.as_ref().filter(|_| self.reporting != Reporting::Streamed));
-        route.filter(|route| route.spine.starts_with(&path)).map_or(path, |route| route.spine.clone())
     }
 
     /// Returns the link of the spine that the packet could not take in good time, if that is what the report says.
@@ -225,7 +193,7 @@ impl Flight {
         terrain.relays[taker.index()].counts.taken += 1;
         if let Some(link) = terrain.graph.link(giver, taker).filter(|link| self.links().contains(link)) {
             terrain.handle_queue(now, (link, taker), queued, self.bytes());
-            if moved && self.reporting != Reporting::Inquired && !terrain.was_down_since(link, self.sent_at) {
+            if moved && !terrain.was_down_since(link, self.sent_at) {
                 terrain.handle_transit(now, link, now - self.moved_at, self.role == Role::Lane);
             }
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use scree_base::{Charter, Instant, Signed};
 
-use super::flight::{Cargo, Flight, Reporting, Role, State};
+use super::flight::{Cargo, Flight, Role, State};
 use super::route::{Lanes, Terrain};
 use super::seal::Ack;
 use super::threat::Threat;
@@ -46,7 +46,6 @@ struct Shipment {
 pub struct Mishaps {
     /// What is acknowledged meanwhile is not sent again.
     pub resend: Vec<Range<u64>>,
-    pub inquiries: Vec<PacketId>,
     pub exhibits: Vec<Signed<Custody>>,
 }
 
@@ -140,11 +139,6 @@ impl Flights {
         for (serial, mut flight) in due {
             let is_routed = flight.route.is_some() && flight.role != Role::Audit;
             let kept_for = match flight.state {
-                State::Moving if flight.reporting == Reporting::Quiet => {
-                    flight.begin_inquiry(now, terrain);
-                    mishaps.inquiries.push(flight.id);
-                    flight.deadline - now
-                }
                 State::Moving => {
                     self.ground(terrain, &flight);
                     flight.check_custody(charter);

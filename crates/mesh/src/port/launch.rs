@@ -6,12 +6,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use scree_base::Instant;
 
-use super::flight::{Cargo, Flight, Reporting, Role};
+use super::Port;
+use super::flight::{Cargo, Flight, Role};
 use super::route::Route;
 use super::seal::{Envelope, FloodAnswer};
-use super::{Port, Reports};
 use crate::limits::FLOOD_DATA_BYTES_MAX;
-use crate::wire::{Course, Header, Map, VerifiedPacket};
+use crate::wire::{Course, Header, VerifiedPacket};
 
 /// Sealed data, of which any number of packets can be made.
 pub struct Body {
@@ -37,12 +37,7 @@ impl Port {
     }
 
     pub(super) fn launch(&mut self, now: Instant, body: &Body, role: Role, route: Arc<Route>) {
-        let is_collected = matches!(
-            (self.settings.reports, role),
-            (Reports::Collected, Role::Lane | Role::Scout) | (Reports::CollectedOnLanes, Role::Lane)
-        );
-        let map = Map { is_quiet: is_collected && !self.is_starved(now), ..route.map.clone() };
-        let packet = self.sign(now, body, role, Course::Shaped(map), Some(route));
+        let packet = self.sign(now, body, role, Course::Shaped(route.map.clone()), Some(route));
         self.slide.hold(now, packet, None);
     }
 
@@ -67,10 +62,7 @@ impl Port {
         let header = Header { origin, life, serial, course, body_hash: body.hash, payload_bytes: body.payload_bytes };
         let packet = VerifiedPacket::sign(&self.slide.key, header, body.bytes.clone());
         self.traffic.count(role);
-        let mut flight = Flight::new(now, packet.id(), role, body.cargo.clone(), route);
-        if matches!(&packet.course, Course::Shaped(map) if map.is_quiet) {
-            flight.reporting = Reporting::Quiet;
-        }
+        let flight = Flight::new(now, packet.id(), role, body.cargo.clone(), route);
         self.flights.launch(now, &mut self.terrain, serial, flight);
         packet
     }

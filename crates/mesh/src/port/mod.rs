@@ -98,20 +98,13 @@ pub struct Settings {
     pub copies: Option<NonZeroU8>,
     /// An erasure code across lanes, in place of whole copies.
     pub code: Option<Code>,
-    pub reports: Reports,
     /// The least time between packets that are not full. Shorter cuts the wait and costs more signatures.
     pub packet_interval_us: u32,
 }
 
 impl Default for Settings {
     fn default() -> Settings {
-        Settings {
-            ground: Ground::Shaped,
-            copies: None,
-            code: None,
-            reports: Reports::Streamed,
-            packet_interval_us: 2000,
-        }
+        Settings { ground: Ground::Shaped, copies: None, code: None, packet_interval_us: 2000 }
     }
 }
 
@@ -123,17 +116,6 @@ pub enum Ground {
     Shaped,
     /// Slide as published: height is backlog alone. It is there to compare with, and has no defence but the flood.
     Flat,
-}
-
-/// When relays tell the origin what they did with a packet.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Reports {
-    Streamed,
-    /// Only when the packet is late, or the stream is starved.
-    Collected,
-    /// Likewise, but a scout's are streamed.
-    CollectedOnLanes,
 }
 
 #[derive(Clone, Debug)]
@@ -237,7 +219,6 @@ impl Port {
     fn tick(&mut self, now: Instant) {
         let mishaps = self.flights.handle_timeout(now, (&mut self.terrain, &mut self.lanes), &self.slide.charter);
         mishaps.resend.into_iter().for_each(|range| self.outbox.handle_loss(range));
-        mishaps.inquiries.into_iter().for_each(|packet| self.inquire(now, packet));
         if let Some(auditor) = &mut self.auditor {
             mishaps.exhibits.into_iter().for_each(|exhibit| auditor.open_case(now, exhibit));
         }

@@ -3,7 +3,6 @@
 use scree_base::{Instant, Life, NodeId};
 
 use super::acks::WayBack;
-use super::flight::Reporting;
 use super::seal::{Ack, Arrivals, Envelope, FloodAnswer, Status};
 use super::{Event, Port};
 use crate::account::{Conviction, Discard};
@@ -17,7 +16,6 @@ impl Port {
             Arrival::Packet { giver, packet } => self.handle_packet(now, giver, &packet),
             Arrival::Flood { trail, packet, .. } => self.handle_flood(now, trail, &packet),
             Arrival::Note { packet, note, .. } => self.handle_note(now, packet, note),
-            Arrival::Inquiry { .. } => {}
         }
     }
 
@@ -33,15 +31,6 @@ impl Port {
     pub(super) fn drain_own_reports(&mut self, now: Instant) {
         while let Some(progress) = self.slide.poll_progress() {
             self.handle_report(now, progress.packet, self.slide.charter.node, &progress.report);
-            self.inquire(now, progress.packet);
-        }
-    }
-
-    /// Sends an inquiry after a quiet packet, once it is late and a neighbour has signed for it.
-    pub(super) fn inquire(&mut self, now: Instant, packet: PacketId) {
-        let flight = self.flights.get(packet).filter(|flight| flight.reporting == Reporting::Inquired);
-        if let Some(custody) = flight.and_then(|flight| flight.hop_from(self.slide.charter.node)) {
-            self.slide.links.send_control(now, custody.unverified().taker, &Frame::Inquiry { packet });
         }
     }
 

@@ -5,17 +5,17 @@ use std::collections::{BTreeMap, VecDeque};
 use scree_base::NodeId;
 
 use crate::limits::CRUMBS_MAX;
-use crate::slide::Progress;
 use crate::wire::PacketId;
 
 /// Who gave us each recent packet. Only a packet that an endpoint signed leaves a crumb, and each crumb pays for a few
 /// notes, so control traffic is bounded by data traffic whatever neighbours send.
-#[derive(Default)]
+#[derive(Debug, Default)]
 pub struct Crumbs {
     by_packet: BTreeMap<PacketId, Crumb>,
     oldest_first: VecDeque<PacketId>,
 }
 
+#[derive(Debug)]
 struct Crumb {
     giver: NodeId,
     /// The neighbour that signed for the packet.
@@ -23,14 +23,6 @@ struct Crumb {
     note_bytes_left: u32,
     /// What others may spend. One that was offered the packet and kept silent knows its id too.
     spare_bytes_left: u32,
-    reporting: Reporting,
-}
-
-enum Reporting {
-    Streamed,
-    /// A packet has two reports at most.
-    Kept(Vec<Progress>),
-    Inquired,
 }
 
 impl Crumbs {
@@ -46,46 +38,13 @@ impl Crumbs {
         }
         self.by_packet.insert(
             packet,
-            Crumb {
-                giver,
-                taker: None,
-                note_bytes_left: note_bytes,
-                spare_bytes_left: note_bytes / 4,
-                reporting: Reporting::Streamed,
-            },
+            Crumb { giver, taker: None, note_bytes_left: note_bytes, spare_bytes_left: note_bytes / 4 },
         );
         self.oldest_first.push_back(packet);
     }
 
-    pub fn keep_quiet(&mut self, packet: PacketId) {
-        self.by_packet.entry(packet).and_modify(|crumb| crumb.reporting = Reporting::Kept(Vec::new()));
-    }
-
-    /// Hands the report back if it is to be sent now.
-    pub fn keep(&mut self, progress: Progress) -> Option<Progress> {
-        let Reporting::Kept(kept) = &mut self.by_packet.get_mut(&progress.packet)?.reporting else {
-            return Some(progress);
-        };
-        kept.push(progress);
-        None
-    }
-
-    /// Only the giver may ask, and only once.
-    pub fn handle_inquiry(&mut self, packet: PacketId, from: NodeId) -> Vec<Progress> {
-        let Some(crumb) = self.by_packet.get_mut(&packet).filter(|crumb| crumb.giver == from) else {
-            return Vec::new();
-        };
-        let Reporting::Kept(kept) = &mut crumb.reporting else { return Vec::new() };
-        let kept = std::mem::take(kept);
-        crumb.reporting = Reporting::Inquired;
-        kept
-    }
-
-    /// Returns whether an inquiry is to follow the packet.
-    pub fn handle_passed(&mut self, packet: PacketId, taker: NodeId) -> bool {
-        let Some(crumb) = self.by_packet.get_mut(&packet) else { return false };
-        crumb.taker = Some(taker);
-        matches!(crumb.reporting, Reporting::Inquired)
+    pub fn handle_passed(&mut self, packet: PacketId, taker: NodeId) {
+        self.by_packet.entry(packet).and_modify(|crumb| crumb.taker = Some(taker));
     }
 
     /// Where a note of this size goes, if the packet can still pay for it. `from` is `None` for the relay's own.

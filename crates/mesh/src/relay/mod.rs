@@ -52,18 +52,12 @@ impl Relay {
                 self.slide.spread(now, &packet, trail, Some(giver));
             }
             Arrival::Note { from, packet, note } => self.pass_back(now, packet, Some(from), note),
-            Arrival::Inquiry { from, packet } => {
-                self.crumbs.handle_inquiry(packet, from).into_iter().for_each(|kept| self.send_report(now, kept));
-            }
         }
     }
 
     fn handle_packet(&mut self, now: Instant, giver: NodeId, packet: VerifiedPacket) {
         let map = if let Course::Shaped(map) = &packet.course { Some(map) } else { None };
         self.crumbs.insert(packet.id(), giver, map.map_or(FLAT_NOTE_BYTES, |map| map.note_bytes));
-        if map.is_some_and(|map| map.is_quiet) {
-            self.crumbs.keep_quiet(packet.id());
-        }
         if map.is_some_and(|map| map.goal == self.slide.charter.node) {
             self.slide.ledger.discard(packet.id(), Discard::Arrived);
             // Asked twice and never idle in between, it pauses for the moment that its buffer needs to run empty.
@@ -80,14 +74,10 @@ impl Relay {
         }
     }
 
-    fn send_report(&mut self, now: Instant, progress: Progress) {
-        if let Outcome::Passed { custody, .. } = &progress.report.outcome {
-            let (packet, taker) = (progress.packet, custody.unverified().taker);
-            if self.crumbs.handle_passed(packet, taker) && taker.is_relay() {
-                self.slide.links.send_control(now, taker, &Frame::Inquiry { packet });
-            }
+    fn send_report(&mut self, now: Instant, Progress { packet, origin, report }: Progress) {
+        if let Outcome::Passed { custody, .. } = &report.outcome {
+            self.crumbs.handle_passed(packet, custody.unverified().taker);
         }
-        let Some(Progress { packet, origin, report }) = self.crumbs.keep(progress) else { return };
         let Slide { charter, key, .. } = &self.slide;
         let origin_keys = charter.keys(origin).expect("the packet was verified with them");
         let report_key = self.report_keys.entry(origin).or_insert_with(|| ReportKey::new(key, origin_keys));

@@ -67,10 +67,6 @@ pub enum Arrival {
         packet: PacketId,
         note: Note,
     },
-    Inquiry {
-        from: NodeId,
-        packet: PacketId,
-    },
 }
 
 /// A report that is owed to a packet's origin.
@@ -173,7 +169,6 @@ impl Slide {
             Frame::Offer { giver_life, packet } => return self.handle_offer(now, peer, giver_life, packet),
             Frame::Flood { trail, packet } => return self.handle_flood(now, peer, trail, packet),
             Frame::Note { packet, note } => return Ok(Some(Arrival::Note { from: peer, packet, note })),
-            Frame::Inquiry { packet } => return Ok(Some(Arrival::Inquiry { from: peer, packet })),
             Frame::Custody { custody, level } => self.handle_custody(now, peer, custody, level)?,
             Frame::Refusal { packet, reason, level } => self.handle_refusal(now, peer, packet, reason, level),
             Frame::Ping => self.answer(now, peer, |level| Frame::Pong { level }),

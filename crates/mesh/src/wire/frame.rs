@@ -39,10 +39,6 @@ pub enum Frame {
         trail: Vec<NodeId>,
         packet: Packet,
     },
-    /// Follows a quiet packet from each giver to its taker, and sets their reports free.
-    Inquiry {
-        packet: PacketId,
-    },
 }
 
 /// How full a node is, as it tells one neighbour.

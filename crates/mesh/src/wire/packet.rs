@@ -57,8 +57,6 @@ pub struct Map {
     pub patience: Micros,
     /// How many bytes of notes about this packet a relay passes back.
     pub note_bytes: u32,
-    /// Relays keep their reports until an inquiry follows the packet.
-    pub is_quiet: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -53,7 +53,6 @@ impl Route {
             link_rtt: terrain.slow_link_rtt().into(),
             patience: PATIENCE_MIN.max(3 * terrain.rtt().smoothed).into(),
             note_bytes: (spine.len() + DETOUR_LINKS_MAX) as u32 * HOP_NOTE_BYTES + ACKS_PER_PACKET_MAX * ACK_NOTE_BYTES,
-            is_quiet: false,
         };
         Some(Route { spine, links, map })
     }
