@@ -11,7 +11,7 @@ use super::launch::Body;
 use super::outbox::length;
 use super::route::Route;
 use super::threat::COPIES_MAX;
-use super::{Code, Ground, Port};
+use super::{Ground, Port};
 use crate::limits::{MAP_EXITS_MAX, PACKET_DATA_BYTES_MAX};
 use crate::slide::JITTER;
 use crate::wire::Course;
@@ -73,8 +73,7 @@ impl Port {
     }
 
     pub(super) fn copies(&self, now: Instant) -> usize {
-        let copies = self.settings.copies.map_or(self.flights.threat.copies(now), |fixed| fixed.get().into());
-        self.settings.code.map_or(copies, Code::lanes)
+        self.settings.copies.map_or(self.flights.threat.copies(now), |fixed| fixed.get().into())
     }
 
     /// A packet waits for more data only if the last one has just left, so a lone command never waits.
@@ -113,12 +112,7 @@ impl Port {
         let follower = self.rhythm.scout_to_follow.take();
         let with_scout = !is_resend && (follower.is_some() || self.is_scout_due(now));
         // A scout takes the place of a third copy, so that the cost has one ceiling.
-        let code = self.settings.code.filter(|code| !is_resend && code.suits(&range, order.len() - first));
-        let copies_max = match (code, self.settings.code) {
-            (Some(_), _) => copies,
-            (None, Some(_)) => COPIES_MAX - usize::from(with_scout),
-            (None, None) => copies.max(COPIES_MAX) - usize::from(with_scout),
-        };
+        let copies_max = copies.max(COPIES_MAX) - usize::from(with_scout);
         let is_spare = |route: &&Arc<Route>| {
             let crowds = !is_resend && self.pace.is_tight(now) && route.is_narrow(now, &self.terrain);
             !crowds && route.has_room(now, &self.terrain, length(&range))
@@ -126,11 +120,10 @@ impl Port {
         let others =
             order[first + 1..].iter().filter(is_spare).take(copies_max.min(copies + usize::from(is_resend)) - 1);
         let routes: Vec<_> = [&order[first]].into_iter().chain(others).cloned().collect();
+        let expected = routes.iter().map(|route| route.transit(now, &self.terrain)).min().unwrap_or_default();
 
-        let (body, expected) = match code.filter(|code| code.suits(&range, routes.len())) {
-            Some(code) => self.launch_stripe(now, (code, range), routes, with_scout),
-            None => self.launch_copies(now, range, routes),
-        };
+        let body = self.take_body(range);
+        routes.into_iter().for_each(|route| self.launch(now, &body, Role::Lane, route));
         let margin = if self.lanes.is_scarce { expected } else { expected / 4 };
         self.flights.hedge(&body.cargo, now + expected + margin + 2 * JITTER);
         self.rhythm.packets_since_scout += 1;
@@ -138,14 +131,6 @@ impl Port {
             self.send_scout(now, &body, follower);
         }
         true
-    }
-
-    /// Returns the body, and when the first copy should be acknowledged.
-    fn launch_copies(&mut self, now: Instant, range: Range<u64>, routes: Vec<Arc<Route>>) -> (Body, Duration) {
-        let expected = routes.iter().map(|route| route.transit(now, &self.terrain)).min().unwrap_or_default();
-        let body = self.take_body(range);
-        routes.into_iter().for_each(|route| self.launch(now, &body, Role::Lane, route));
-        (body, expected)
     }
 
     fn send_flat(&mut self, now: Instant) -> bool {
@@ -194,7 +179,7 @@ impl Port {
     fn send_scout(&mut self, now: Instant, body: &Body, follower: Option<Arc<Route>>) {
         let is_leader = follower.is_none();
         let route = follower.or_else(|| self.plan_scout(now));
-        if let Some(route) = route.filter(|route| route.has_room(now, &self.terrain, body.cargo.bytes())) {
+        if let Some(route) = route.filter(|route| route.has_room(now, &self.terrain, length(&body.cargo.range))) {
             self.rhythm.scout_to_follow = (is_leader && self.terrain.has_throttles(now)).then(|| route.clone());
             self.launch(now, body, Role::Scout, route);
         }

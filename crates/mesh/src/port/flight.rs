@@ -9,7 +9,6 @@ use scree_base::{Charter, Instant, NodeId, Signed};
 use super::outbox::length;
 use super::route::{LinkIndex, Route, Terrain, queue_target};
 use super::seal::Ticket;
-use super::stripe::Stripe;
 use crate::account::Custody;
 use crate::slide::JITTER;
 use crate::wire::{LinkNews, Outcome, PacketId, Report};
@@ -31,14 +30,6 @@ pub struct Cargo {
     pub first_serial: u64,
     pub range: Range<u64>,
     pub ticket: Option<Ticket>,
-    /// What it is a shard of.
-    pub stripe: Option<Stripe>,
-}
-
-impl Cargo {
-    pub fn bytes(&self) -> usize {
-        self.stripe.map_or(length(&self.range), Stripe::shard_bytes)
-    }
 }
 
 #[derive(Debug)]
@@ -94,7 +85,7 @@ impl Flight {
     }
 
     pub fn bytes(&self) -> usize {
-        self.cargo.bytes()
+        length(&self.cargo.range)
     }
 
     /// The links on whose windows it counts.

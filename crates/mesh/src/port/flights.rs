@@ -36,8 +36,6 @@ pub struct Flights {
 struct Shipment {
     range: Range<u64>,
     moving_copies: u32,
-    /// How many more have to arrive.
-    needed: u32,
     resend_at: Option<Instant>,
 }
 
@@ -59,9 +57,7 @@ impl Flights {
         }
         flight.links().iter().for_each(|&link| terrain.link_mut(link).window.occupy(flight.bytes()));
         if flight.role == Role::Lane {
-            let whole = (flight.cargo.range.clone(), 1);
-            let (range, needed) = flight.cargo.stripe.map_or(whole, |stripe| (stripe.range(), stripe.needed.into()));
-            let shipment = Shipment { range, moving_copies: 0, needed, resend_at: None };
+            let shipment = Shipment { range: flight.cargo.range.clone(), moving_copies: 0, resend_at: None };
             self.shipments.entry(flight.cargo.first_serial).or_insert(shipment).moving_copies += 1;
         }
         self.serials.insert(flight.id, serial);
@@ -99,7 +95,7 @@ impl Flights {
         let mut arrived = Vec::new();
         let mut note_arrival = |flight: &mut Flight| {
             if !std::mem::replace(&mut flight.arrived, true) && flight.cargo.ticket == Some(ack.ticket) {
-                arrived.push(flight.cargo.clone());
+                arrived.push(flight.cargo.range.clone());
             }
         };
         let listed =
@@ -111,21 +107,7 @@ impl Flights {
             self.settle(now, terrain, lanes, &mut flight);
         }
         self.by_serial.insert(serial, flight);
-        arrived.into_iter().map(|cargo| self.delivered_by(cargo)).collect()
-    }
-
-    /// Enough shards deliver their whole stripe.
-    fn delivered_by(&mut self, cargo: Cargo) -> Range<u64> {
-        let Some(stripe) = cargo.stripe else { return cargo.range };
-        let near = self.by_serial.range(cargo.first_serial..cargo.first_serial + stripe.shards());
-        let shards = near.map(|(_, flight)| flight).filter(|flight| flight.cargo.stripe == Some(stripe));
-        let (arrived, settled) = shards.filter(|flight| flight.arrived).fold((0, 0), |(arrived, settled), flight| {
-            (arrived + 1, settled + u32::from(flight.state != State::Moving))
-        });
-        if let Some(shipment) = self.shipments.get_mut(&cargo.first_serial) {
-            shipment.needed = u32::from(stripe.needed).saturating_sub(settled).max(1);
-        }
-        if arrived >= stripe.needed { stripe.range() } else { cargo.range }
+        arrived
     }
 
     pub fn handle_timeout(
@@ -162,9 +144,8 @@ impl Flights {
             flight.deadline = now + kept_for;
             self.by_serial.insert(serial, flight);
         }
-        let is_due = |shipment: &Shipment| {
-            shipment.moving_copies < shipment.needed || shipment.resend_at.is_some_and(|at| at <= now)
-        };
+        let is_due =
+            |shipment: &Shipment| shipment.moving_copies == 0 || shipment.resend_at.is_some_and(|at| at <= now);
         mishaps.resend =
             self.shipments.extract_if(.., |_, shipment| is_due(shipment)).map(|(_, due)| due.range).collect();
         mishaps

@@ -6,9 +6,8 @@ use bytes::{Buf, Bytes, BytesMut};
 use rand::Rng;
 use scree_base::Life;
 
-use super::outbox::{LENGTH_BYTES, length};
+use super::outbox::LENGTH_BYTES;
 use super::seal::{Envelope, Ticket};
-use super::stripe::Stripes;
 
 /// One for the far end, and one for a copy of it that has not been fenced yet.
 const ASSEMBLIES_MAX: usize = 2;
@@ -29,7 +28,6 @@ pub struct Assembly {
     partial: BytesMut,
     through: u64,
     ahead: BTreeMap<u64, Bytes>,
-    stripes: Stripes,
 }
 
 impl Inbox {
@@ -41,8 +39,8 @@ impl Inbox {
         if ticket == Some(self.open_ticket) {
             let ticket = std::mem::replace(&mut self.open_ticket, Ticket(rng.random()));
             self.assemblies.retain(|assembly| assembly.life != life);
-            let (partial, ahead, stripes) = Default::default();
-            self.assemblies.push_front(Assembly { life, ticket, partial, through: 0, ahead, stripes });
+            let (partial, ahead) = Default::default();
+            self.assemblies.push_front(Assembly { life, ticket, partial, through: 0, ahead });
             self.assemblies.truncate(ASSEMBLIES_MAX);
         }
         self.assemblies.iter_mut().find(|assembly| assembly.life == life && Some(assembly.ticket) == ticket)
@@ -61,16 +59,8 @@ impl Assembly {
             self.partial.clear();
             self.through = envelope.floor;
         }
-        let Some(shard) = envelope.shard else { return self.place(envelope.offset, data) };
-        self.place(envelope.offset, data.slice(..data.len().min(length(&shard.range()))));
-        if let Some((offset, restored)) = self.stripes.insert(shard, data, self.through) {
-            self.place(offset, restored);
-        }
-    }
-
-    fn place(&mut self, offset: u64, data: Bytes) {
-        if self.ahead.get(&offset).map_or(0, Bytes::len) < data.len() {
-            self.ahead.insert(offset, data);
+        if self.ahead.get(&envelope.offset).map_or(0, Bytes::len) < data.len() {
+            self.ahead.insert(envelope.offset, data);
         }
         while let Some(entry) = self.ahead.first_entry().filter(|entry| *entry.key() <= self.through) {
             let (offset, data) = entry.remove_entry();
@@ -120,7 +110,7 @@ mod tests {
                     continue;
                 }
                 let assembly = inbox.admit(life, ticket, &mut rng).unwrap();
-                let envelope = Envelope { ticket, floor, offset: range.start, status: Status::default(), answer: None, shard: None };
+                let envelope = Envelope { ticket, floor, offset: range.start, status: Status::default(), answer: None };
                 assembly.insert(&envelope, data);
                 output.extend(std::iter::from_fn(|| assembly.poll_item()));
                 outbox.handle_ack(range);

@@ -21,19 +21,14 @@ pub struct Body {
     payload_bytes: u32,
 }
 
-impl Body {
-    pub fn new(cargo: Cargo, bytes: Bytes, payload_bytes: u32) -> Body {
-        Body { cargo, hash: blake3::hash(&bytes).into(), bytes, payload_bytes }
-    }
-}
-
 impl Port {
     pub(super) fn seal_body(&mut self, range: Range<u64>, answer: Option<FloodAnswer>) -> Body {
         let (ticket, floor, status) = (self.ticket, self.outbox.floor(), self.status.clone());
-        let envelope = Envelope { ticket, floor, offset: range.start, status, answer, shard: None };
+        let envelope = Envelope { ticket, floor, offset: range.start, status, answer };
         let mut payload_bytes = 0;
         let bytes = self.seal.seal(None, &envelope, |plain| payload_bytes = self.outbox.read(&range, plain));
-        Body::new(Cargo { first_serial: self.serial + 1, range, ticket, stripe: None }, bytes, payload_bytes)
+        let cargo = Cargo { first_serial: self.serial + 1, range, ticket };
+        Body { cargo, hash: blake3::hash(&bytes).into(), bytes, payload_bytes }
     }
 
     pub(super) fn launch(&mut self, now: Instant, body: &Body, role: Role, route: Arc<Route>) {

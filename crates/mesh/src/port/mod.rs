@@ -14,7 +14,6 @@ mod receive;
 mod route;
 mod seal;
 mod search;
-mod stripe;
 mod survey;
 mod threat;
 
@@ -38,7 +37,6 @@ use scree_base::{Charter, Instant, Life, NodeId, SecretKey, Verified};
 use seal::{Seal, Status, Ticket};
 use search::Search;
 use serde::{Deserialize, Serialize};
-pub use stripe::Code;
 pub use survey::{RelaySurvey, Survey, Traffic};
 
 use crate::limits::STATUS_BYTES_MAX;
@@ -96,15 +94,13 @@ pub struct Settings {
     pub ground: Ground,
     /// How many lanes carry each packet. By default it follows the losses.
     pub copies: Option<NonZeroU8>,
-    /// An erasure code across lanes, in place of whole copies.
-    pub code: Option<Code>,
     /// The least time between packets that are not full. Shorter cuts the wait and costs more signatures.
     pub packet_interval_us: u32,
 }
 
 impl Default for Settings {
     fn default() -> Settings {
-        Settings { ground: Ground::Shaped, copies: None, code: None, packet_interval_us: 2000 }
+        Settings { ground: Ground::Shaped, copies: None, packet_interval_us: 2000 }
     }
 }
 

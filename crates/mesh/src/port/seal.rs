@@ -7,7 +7,6 @@ use bytes::Bytes;
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use scree_base::{Life, NodeId, PublicKeys, SecretKey};
 
-use super::stripe::Shard;
 use crate::wire::PacketId;
 
 /// What sealing appends.
@@ -22,7 +21,6 @@ pub struct Envelope {
     pub offset: u64,
     pub status: Status,
     pub answer: Option<FloodAnswer>,
-    pub shard: Option<Shard>,
 }
 
 /// Names one reassembly buffer at the far end. Data counts only under the ticket that the far end gave out, so old
