@@ -1,0 +1,31 @@
+# Fuzzing code that is mostly signatures
+
+## The problem
+
+The aim was ten million inputs for each decoder and for a relay, on a few shared cores. A relay checks one signature and
+makes another for each packet, and no mutation gets past a signature or a checksum.
+
+## Options
+
+- **Fake signatures in a fuzzing build.** The usual answer, and not built. It puts a bypass into the one function that all
+  safety rests on, and "its own record never convicts it" would be checked against a fake.
+- **cargo-fuzz.** Its installation failed on a dependency that wants a newer compiler, and it was not tried again. It would
+  also count coverage inside the ciphers, which guides nothing.
+- **libFuzzer with our own flags.** Chosen. A wrapper round the compiler adds counters to our crates and the parsers alone,
+  on the stable toolchain. Packets come from a stock that is signed once, and the log's inputs are given valid checksums.
+
+## Measured
+
+Inputs a second on one core of a busy machine: decoders 33,000 to 185,000, a data folder 15,000, a relay 2,400 to 3,300,
+the ports about 180. Filling a relay's buffer takes hundreds of signatures, so that is a target apart, `siege`, at about
+150. Three of the planted bugs were caught there and not by the short inputs.
+
+## What went wrong
+
+- The first bound on a decoder's heap was 1 MiB, and failed after 87 inputs: Borsh reserves exactly that much on the word of a
+  length field, and frees it when the frame turns out short. That is a constant, so the bound became 1.25 MiB.
+- The first fix for repeated reports passed only one custody statement for each hop to the auditor. Convictions in the
+  simulator's sweep fell from 31-36 to 20-24 over five seeds, and the sweep's test failed. It would also still have allowed a
+  check for every hop of every packet. A cap for each reporter replaced it.
+- Endless claimed round trips were expected to inflate the average over the mesh. Two attempts on four relays did not show it.
+- Reading found five bugs and the fuzzer three. The five are all about cost or delay, which the targets had no check for.
