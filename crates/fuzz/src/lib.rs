@@ -13,7 +13,7 @@ mod relay;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use decoders::{account, files, link, log, stream};
+use decoders::{account, archive, files, link, log, stream};
 
 pub struct Target {
     pub name: &'static str,
@@ -27,12 +27,13 @@ pub struct Target {
 /// Borsh reserves up to 1 MiB on the word of a length field. No decoder may take much more than that.
 const DECODER_HEAP_BYTES_MAX: usize = (1 << 20) + (256 << 10);
 
-pub const TARGETS: [Target; 13] = [
+pub const TARGETS: [Target; 14] = [
     Target::decoder("frame", link::frame, link::frame_seeds),
     Target::decoder("connection", link::connection, link::connection_seeds),
     Target::decoder("record", account::record, account::record_seeds),
     Target::decoder("evidence", account::evidence, account::evidence_seeds),
     Target::decoder("docket", account::docket, account::docket_seeds),
+    Target::decoder("archive", archive::files, Vec::new),
     Target::decoder("receipt", stream::receipt, stream::receipt_seeds),
     Target::decoder("stream", stream::message, stream::message_seeds),
     Target::decoder("config", files::config, files::config_seeds),
