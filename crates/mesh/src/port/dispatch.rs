@@ -122,7 +122,7 @@ impl Port {
         let routes: Vec<_> = [&order[first]].into_iter().chain(others).cloned().collect();
         let expected = routes.iter().map(|route| route.transit(now, &self.terrain)).min().unwrap_or_default();
 
-        let body = self.take_body(range);
+        let body = self.take_body(now, range);
         routes.into_iter().for_each(|route| self.launch(now, &body, Role::Lane, route));
         let margin = if self.lanes.is_scarce { expected } else { expected / 4 };
         self.flights.hedge(&body.cargo, now + expected + margin + 2 * JITTER);
@@ -135,7 +135,7 @@ impl Port {
 
     fn send_flat(&mut self, now: Instant) -> bool {
         let Some(range) = self.range_for(now, None) else { return false };
-        let body = self.take_body(range);
+        let body = self.take_body(now, range);
         let barred = self.terrain.graph.nodes().filter(|node| self.terrain.relays[node.index()].is_barred(now));
         let course = Course::Flat { barred: barred.take(MAP_EXITS_MAX).collect() };
         let packet = self.sign(now, &body, Role::Lane, course, None);
@@ -164,10 +164,10 @@ impl Port {
         bytes_max.clamp(PACKET_DATA_BYTES_MIN, PACKET_DATA_BYTES_MAX)
     }
 
-    fn take_body(&mut self, range: Range<u64>) -> Body {
+    fn take_body(&mut self, now: Instant, range: Range<u64>) -> Body {
         self.traffic.resends += u64::from(self.outbox.is_resend(&range));
         self.outbox.handle_sent(range.clone());
-        self.seal_body(range, None)
+        self.seal_body(now, range, None)
     }
 
     fn is_scout_due(&self, now: Instant) -> bool {
@@ -192,7 +192,7 @@ impl Port {
             && let Some(route) = self.plan_scout(now)
         {
             let bytes_max = self.packet_bytes_max(now, Some(&route)).min(SEARCH_SCOUT_BYTES_MAX);
-            let body = self.seal_body(self.outbox.oldest_unacked(bytes_max), None);
+            let body = self.seal_body(now, self.outbox.oldest_unacked(bytes_max), None);
             self.launch(now, &body, Role::Scout, route);
         }
     }
@@ -214,7 +214,7 @@ impl Port {
         if let Some(auditor) = &mut self.auditor
             && let Some(route) = auditor.poll_request(now, &self.terrain, origin)
         {
-            let body = self.seal_body(self.outbox.oldest_unacked(0), None);
+            let body = self.seal_body(now, self.outbox.oldest_unacked(0), None);
             self.launch(now, &body, Role::Audit, Arc::new(route));
         }
     }

@@ -110,7 +110,7 @@ mod tests {
                     continue;
                 }
                 let assembly = inbox.admit(life, ticket, &mut rng).unwrap();
-                let envelope = Envelope { ticket, floor, offset: range.start, status: Status::default(), answer: None };
+                let envelope = Envelope { ticket, floor, offset: range.start, status: Status::default(), answer: None, exclusion: None };
                 assembly.insert(&envelope, data);
                 output.extend(std::iter::from_fn(|| assembly.poll_item()));
                 outbox.handle_ack(range);

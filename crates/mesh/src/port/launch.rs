@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use scree_base::Instant;
+use scree_base::{Instant, NodeId};
 
 use super::Port;
 use super::flight::{Cargo, Flight, Role};
@@ -22,9 +22,10 @@ pub struct Body {
 }
 
 impl Port {
-    pub(super) fn seal_body(&mut self, range: Range<u64>, answer: Option<FloodAnswer>) -> Body {
+    pub(super) fn seal_body(&mut self, now: Instant, range: Range<u64>, answer: Option<FloodAnswer>) -> Body {
         let (ticket, floor, status) = (self.ticket, self.outbox.floor(), self.status.clone());
-        let envelope = Envelope { ticket, floor, offset: range.start, status, answer };
+        let envelope =
+            Envelope { ticket, floor, offset: range.start, status, answer, exclusion: self.next_exclusion(now) };
         let mut payload_bytes = 0;
         let bytes = self.seal.seal(None, &envelope, |plain| payload_bytes = self.outbox.read(&range, plain));
         let cargo = Cargo { first_serial: self.serial + 1, range, ticket };
@@ -38,7 +39,7 @@ impl Port {
 
     pub(super) fn flood(&mut self, now: Instant, reach: u16, answer: Option<FloodAnswer>) {
         let data_bytes_max = if answer.is_some() { 0 } else { FLOOD_DATA_BYTES_MAX };
-        let body = self.seal_body(self.outbox.oldest_unacked(data_bytes_max), answer);
+        let body = self.seal_body(now, self.outbox.oldest_unacked(data_bytes_max), answer);
         let packet = self.sign(now, &body, Role::Flood, Course::Flood { reach }, None);
         self.slide.seen.insert(&packet);
         self.slide.spread(now, &packet, Vec::new(), None);
@@ -60,5 +61,11 @@ impl Port {
         let flight = Flight::new(now, packet.id(), role, body.cargo.clone(), route);
         self.flights.launch(now, &mut self.terrain, serial, flight);
         packet
+    }
+
+    fn next_exclusion(&mut self, now: Instant) -> Option<(NodeId, u32)> {
+        let (relay, until) = std::iter::from_fn(|| self.exclusions.pop_front()).find(|&(_, until)| now < until)?;
+        self.exclusions.push_back((relay, until));
+        Some((relay, (until - now).as_secs().try_into().unwrap_or(u32::MAX)))
     }
 }

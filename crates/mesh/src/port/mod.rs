@@ -80,6 +80,8 @@ pub struct Port {
     report_keys: BTreeMap<NodeId, ReportKey>,
     /// Only the sender collects records.
     auditor: Option<Auditor>,
+    /// To be told to the receiver.
+    exclusions: VecDeque<(NodeId, Instant)>,
     traffic: Traffic,
 
     inbox: Inbox,
@@ -153,6 +155,7 @@ impl Port {
             scouts: Scouts::default(),
             search: Search::default(),
             report_keys: BTreeMap::new(),
+            exclusions: VecDeque::new(),
             traffic: Traffic::default(),
             acks: Acks::default(),
             far_versions: VecDeque::new(),
@@ -187,6 +190,9 @@ impl Port {
     pub fn exclude(&mut self, relay: NodeId, until: Instant) {
         if let Some(trust) = self.terrain.relays.get_mut(relay.index()).filter(|_| relay.is_relay()) {
             trust.exclude(until);
+            if self.auditor.is_some() {
+                self.exclusions.push_front((relay, until));
+            }
             self.lanes.invalidate();
         }
     }

@@ -1,5 +1,7 @@
 //! What a port does with what reaches it: the far end's packets, and the notes about its own.
 
+use std::time::Duration;
+
 use scree_base::{Instant, Life, NodeId};
 
 use super::acks::WayBack;
@@ -43,14 +45,14 @@ impl Port {
     fn handle_packet(&mut self, now: Instant, giver: NodeId, packet: &VerifiedPacket) {
         self.slide.ledger.discard(packet.id(), Discard::Arrived);
         let events_before = self.events.len();
-        if self.unpack(packet).is_some() {
+        if self.unpack(now, packet).is_some() {
             let completed_items = self.events.range(events_before..).any(|event| matches!(event, Event::Item(_)));
             self.acks.handle_packet(now, WayBack { packet: packet.id(), life: packet.life, giver }, completed_items);
         }
     }
 
     fn handle_flood(&mut self, now: Instant, trail: Vec<NodeId>, packet: &VerifiedPacket) {
-        let (Course::Flood { reach }, Some(envelope)) = (&packet.course, self.unpack(packet)) else { return };
+        let (Course::Flood { reach }, Some(envelope)) = (&packet.course, self.unpack(now, packet)) else { return };
         self.hint(trail.iter().rev().copied());
         match envelope.answer {
             Some(answer) if self.flights.get(answer.packet).is_some() => {
@@ -69,7 +71,7 @@ impl Port {
         self.scouts.hint([self.slide.charter.node].into_iter().chain(relays).chain([self.far_end]).collect());
     }
 
-    fn unpack(&mut self, packet: &VerifiedPacket) -> Option<Envelope> {
+    fn unpack(&mut self, now: Instant, packet: &VerifiedPacket) -> Option<Envelope> {
         let (life, envelope, data) = self.seal.open::<Envelope>(None, &packet.packet().body)?;
         if let Some(assembly) = self.inbox.admit(life, envelope.ticket, &mut self.rng) {
             assembly.insert(&envelope, data);
@@ -77,6 +79,11 @@ impl Port {
             // The status first, since it may say how to read the items.
             self.handle_status(life, envelope.status.clone());
             self.events.extend(items.into_iter().map(Event::Item));
+            if let Some((relay, left_s)) =
+                envelope.exclusion.filter(|&(relay, _)| !self.terrain.is_excluded(now, relay))
+            {
+                self.exclude(relay, now + Duration::from_secs(left_s.into()));
+            }
         }
         Some(envelope)
     }
@@ -175,7 +182,7 @@ impl Port {
     }
 
     fn announce(&mut self, now: Instant, conviction: Option<Conviction>) {
-        let is_news = |conviction: &Conviction| !self.terrain.relays[conviction.verdict.relay.index()].is_excluded(now);
+        let is_news = |conviction: &Conviction| !self.terrain.is_excluded(now, conviction.verdict.relay);
         self.events.extend(conviction.filter(is_news).map(Box::new).map(Event::Convicted));
     }
 }

@@ -21,6 +21,8 @@ pub struct Envelope {
     pub offset: u64,
     pub status: Status,
     pub answer: Option<FloodAnswer>,
+    /// One of the sender's exclusions, each in turn, with the seconds it has left. Refills keep to them too.
+    pub exclusion: Option<(NodeId, u32)>,
 }
 
 /// Names one reassembly buffer at the far end. Data counts only under the ticket that the far end gave out, so old

@@ -138,6 +138,10 @@ impl Terrain {
         self.narrow_found_at.is_some_and(|at| now - at < THROTTLE_MEMORY)
     }
 
+    pub fn is_excluded(&self, now: Instant, relay: NodeId) -> bool {
+        self.relays.get(relay.index()).is_some_and(|trust| trust.is_excluded(now))
+    }
+
     pub fn is_down(&self, link: LinkIndex) -> bool {
         self.links[link].down_at > self.links[link].up_at
     }
