@@ -30,3 +30,17 @@ product to see whether the attacks would expose them.
 | Nobody lied to the relay that gives it a packet. | By reading, while choosing bugs to plant. | The framer misstates the link's tally, and the forger returns false signatures. |
 | The forger invented a life for each false statement. | With the signature check taken out of the verifier, 0 of 24 seeds failed: nothing contradicted the lies. | It lies about lives and numbers that it has overheard. 17 of 60 seeds fail. |
 | Tampering could hit the header's count of payload bytes, which the rig believed. | A control share of -4%. | The count is taken before the tactic runs. |
+
+## Attacks on the finished design
+
+Four more kinds were written after reading the routing. The figures are the p99 wait in ms, in the simulator, for 14 s of
+one seed with 400 of 600 relays of that kind and all links flapping. Between the two columns the routing was changed.
+
+| kind | what it goes for | at 7405362 | at def857e |
+|---|---|---|---|
+| `turncoat` | Scouts vouch for a relay by a few packets. It carries those, and swallows a lane. | 495 | 175 |
+| `smear` | Reports are believed. It calls its honest neighbours congested. | 148 | 59 |
+| `volley` | Copies should fail independently. It picks by the body's hash, which all copies share. | 108 | 122 |
+| `dawdle` | Late but moving is nobody's fault. It adds 10 ms, and only under load. | 79 | 78 |
+
+One seed is noisy: plain sinkholes gave 50 at e06845f and 115 at def857e.
