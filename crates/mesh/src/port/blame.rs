@@ -44,7 +44,7 @@ impl Flight {
         let mut news = false;
         for &relay in carriers {
             news |= !terrain.relays[relay.index()].is_proven();
-            terrain.credit(now, relay, self.role == Role::Scout);
+            terrain.credit(now, relay, self.route.as_ref().is_some_and(|route| route.on_trial.contains(&relay)));
             if self.role == Role::Lane {
                 terrain.relays[relay.index()].credit_lane(now, self.sent_at);
             }

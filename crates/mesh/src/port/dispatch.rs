@@ -103,7 +103,7 @@ impl Port {
 
     fn send_on_lanes(&mut self, now: Instant) -> bool {
         let (copies, ends) = (self.copies(now), self.ends());
-        self.lanes.refresh(now, &self.terrain, ends, copies);
+        self.lanes.refresh(now, &mut self.terrain, ends, copies);
         let is_resend = self.unsent(1).is_some_and(|range| self.outbox.is_resend(&range));
         let order = if is_resend { self.lanes.routes.clone() } else { self.lanes.in_order_of_use(now, &self.terrain) };
         let fitting = |(index, route): (usize, &Arc<Route>)| Some((index, self.range_for(now, Some(route))?));
@@ -187,8 +187,12 @@ impl Port {
 
     /// While the stream is starved or idle, scouts go by themselves, with the data that is needed most.
     fn send_lone_scout(&mut self, now: Instant) {
-        let is_searching = self.lanes.routes.is_empty() || self.is_starved(now);
-        if now - self.rhythm.scout_at >= if is_searching { SEARCH_SCOUT_INTERVAL } else { IDLE_INTERVAL }
+        let interval = match (self.lanes.routes.is_empty() || self.terrain.is_famine, self.is_starved(now)) {
+            (true, _) => SEARCH_SCOUT_INTERVAL,
+            (false, true) => SCOUT_INTERVAL_MIN,
+            (false, false) => IDLE_INTERVAL,
+        };
+        if now - self.rhythm.scout_at >= interval
             && let Some(route) = self.plan_scout(now)
         {
             let bytes_max = self.packet_bytes_max(now, Some(&route)).min(SEARCH_SCOUT_BYTES_MAX);

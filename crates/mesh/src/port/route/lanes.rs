@@ -68,11 +68,12 @@ impl Lanes {
         routes
     }
 
-    pub fn refresh(&mut self, now: Instant, terrain: &Terrain, ends: [NodeId; 2], copies: usize) {
+    pub fn refresh(&mut self, now: Instant, terrain: &mut Terrain, ends: [NodeId; 2], copies: usize) {
         let life = if self.is_stale { PLAN_LIFE_MIN } else { PLAN_LIFE };
         if copies <= self.copies && self.planned_at.is_some_and(|at| now - at < life) {
             return;
         }
+        terrain.price_links(now);
         let kept = self.worth_keeping(now, terrain);
         let is_scarce = kept.iter().any(|route| route.is_narrow(now, terrain))
             && !kept.iter().any(|route| route.is_wide(now, terrain));

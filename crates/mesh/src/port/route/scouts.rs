@@ -67,6 +67,7 @@ impl Scouts {
         needy: bool,
         rng: &mut impl Rng,
     ) -> Option<Route> {
+        terrain.price_links(now);
         if now - self.hampered.1 > HAMPER_CHECK_INTERVAL {
             self.hampered = (is_hampered(now, terrain, [origin, goal]), now);
         }
@@ -100,7 +101,7 @@ impl Scouts {
     /// Unlike a lane's, these grow with every strike, so a search moves on from what keeps failing.
     fn costs(&self, now: Instant, terrain: &Terrain, needy: bool) -> Costs {
         let mut costs = terrain.costs(now, |trust| {
-            if trust.is_barred(now) && !needy {
+            if trust.is_excluded(now) && !needy {
                 return f32::INFINITY;
             }
             let stranger =

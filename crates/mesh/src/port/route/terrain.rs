@@ -2,6 +2,7 @@
 //!
 //! Every penalty is a multiple of the measured round trip, because that is what a lost packet costs.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use scree_base::{Instant, NodeId, Topology};
@@ -41,6 +42,10 @@ const UP_HALF_LIFE: Duration = Duration::from_millis(1500);
 const EXCESS_HALF_LIFE: Duration = Duration::from_secs(2);
 const THROTTLE_MEMORY: Duration = Duration::from_secs(10);
 const LINK_STRIKE_HALF_LIFE: Duration = Duration::from_secs(8);
+/// Pricing every link for every plan took a sixth of the sender's mesh thread.
+const PRICE_LIFE: Duration = Duration::from_millis(200);
+/// A guess, until links have been measured.
+const FIRST_LINK_RTT_MS: f32 = 10.0;
 /// How much one sample moves an average over the mesh.
 const AVERAGE_GAIN: f32 = 1.0 / 32.0;
 
@@ -50,7 +55,13 @@ pub struct Terrain {
     pub relays: Vec<Trust>,
     pub links: Vec<LinkBelief>,
     /// Links that anything is known about. The others all cost the same.
-    known_links: Vec<LinkIndex>,
+    is_known: Vec<bool>,
+    link_costs: Vec<f32>,
+    changed_links: BTreeSet<LinkIndex>,
+    next_to_price: LinkIndex,
+    priced_at: Instant,
+    /// Those that have had a limit.
+    narrow_links: BTreeSet<LinkIndex>,
     rtt: Option<Rtt>,
     /// Over the links and relays tried afresh: their usual and their longest round trip, how often they were down, how often they lost a packet.
     link_rtt_ms: f32,
@@ -70,7 +81,6 @@ pub struct Terrain {
 
 #[derive(Clone, Debug, Default)]
 pub struct LinkBelief {
-    is_known: bool,
     /// What its relay says.
     rtt_ms: Option<f32>,
     fastest_seen_ms: Option<f32>,
@@ -90,11 +100,16 @@ impl Terrain {
         Terrain {
             relays: vec![Trust::default(); topology.node_count()],
             links: vec![LinkBelief::default(); graph.link_count()],
+            is_known: vec![false; graph.link_count()],
+            link_costs: vec![FIRST_LINK_RTT_MS; graph.link_count()],
             graph,
-            known_links: Vec::new(),
+            changed_links: BTreeSet::new(),
+            next_to_price: 0,
+            priced_at: Instant::START,
+            narrow_links: BTreeSet::new(),
             rtt: None,
-            link_rtt_ms: 10.0,
-            slow_link_rtt_ms: 10.0,
+            link_rtt_ms: FIRST_LINK_RTT_MS,
+            slow_link_rtt_ms: FIRST_LINK_RTT_MS,
             down_share: 0.0,
             average_doubt: 0.3,
             demand_bytes: 0.0,
@@ -155,7 +170,7 @@ impl Terrain {
     }
 
     pub fn saturated_links(&self, now: Instant) -> impl Iterator<Item = LinkIndex> {
-        self.known_links.iter().copied().filter(move |&link| self.links[link].window.is_saturated(now))
+        self.narrow_links.iter().copied().filter(move |&link| self.links[link].window.is_saturated(now))
     }
 
     pub fn handle_rtt(&mut self, sample: Duration) {
@@ -208,6 +223,7 @@ impl Terrain {
             Some(Finding::Narrow { limit_bytes, life }) => {
                 self.relays[taker.index()].intake = Some(Intake { limit_bytes, found_at: now, half_life: life });
                 self.narrow_found_at = Some(now);
+                self.narrow_links.insert(link);
             }
             Some(Finding::Carries { bytes }) => {
                 self.relays[taker.index()].intake.take_if(|intake| bytes > 2.0 * intake.limit_bytes);
@@ -246,9 +262,8 @@ impl Terrain {
     }
 
     pub fn link_mut(&mut self, index: LinkIndex) -> &mut LinkBelief {
-        if !std::mem::replace(&mut self.links[index].is_known, true) {
-            self.known_links.push(index);
-        }
+        self.is_known[index] = true;
+        self.changed_links.insert(index);
         &mut self.links[index]
     }
 
@@ -279,11 +294,21 @@ impl Terrain {
         let mut nodes: Vec<f32> =
             self.relays.iter().map(|trust| unit * (relay_rtts(trust) + self.intake_rtts(now, trust))).collect();
         (nodes[NodeId::SENDER.index()], nodes[NodeId::RECEIVER.index()]) = (0.0, 0.0);
-        let mut links = vec![self.link_rtt_ms + unit * DETOUR_RTTS * self.down_share; self.links.len()];
-        for &index in &self.known_links {
-            links[index] = self.transit_ms(now, index) + unit * self.link_penalty_rtts(now, &self.links[index]);
+        Costs { links: self.link_costs.clone(), nodes }
+    }
+
+    /// Call before planning. Links with news are priced at once. The others only fade, and are priced in turn.
+    pub fn price_links(&mut self, now: Instant) {
+        let share = (now - self.priced_at).div_duration_f32(PRICE_LIFE).min(1.0);
+        let turns = (share * self.links.len() as f32).ceil() as usize;
+        let in_turn = (self.next_to_price..self.links.len()).chain(0..self.next_to_price).take(turns);
+        let unit = self.penalty_unit_ms();
+        let unknown_ms = self.link_rtt_ms + unit * DETOUR_RTTS * self.down_share;
+        for index in std::mem::take(&mut self.changed_links).into_iter().chain(in_turn) {
+            let price = || self.transit_ms(now, index) + unit * self.link_penalty_rtts(now, &self.links[index]);
+            self.link_costs[index] = if self.is_known[index] { price() } else { unknown_ms };
         }
-        Costs { links, nodes }
+        (self.next_to_price, self.priced_at) = ((self.next_to_price + turns) % self.links.len().max(1), now);
     }
 
     fn usual_strikes(&self, now: Instant) -> f32 {

@@ -116,10 +116,10 @@ impl Trust {
         }
     }
 
-    /// `on_trial` says that the packet was a scout or that the relay was the only way.
+    /// `on_trial` says that the packet was sent over this relay in spite of its exclusion.
     pub fn credit(&mut self, now: Instant, on_trial: bool) {
         self.judged = Some((0.0, now));
-        if self.is_excluded(now) && (on_trial || now < self.parole_until) {
+        if on_trial {
             self.parole_until = now + PAROLE_TIME;
         }
         self.counts.delivered += 1;
@@ -165,6 +165,7 @@ impl Trust {
     }
 
     fn strike_half_life(&self, now: Instant) -> Duration {
-        STRIKE_HALF_LIFE.mul_f32((1.0 + self.offences.get(now, OFFENCE_HALF_LIFE)).min(STRIKE_HALF_LIVES_MAX))
+        let lives = (1.0 + self.offences.get(now, OFFENCE_HALF_LIFE)).min(STRIKE_HALF_LIVES_MAX);
+        Duration::from_millis((STRIKE_HALF_LIFE.as_millis() as f32 * lives) as u64)
     }
 }

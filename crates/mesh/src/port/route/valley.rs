@@ -24,6 +24,8 @@ pub struct Route {
     pub spine: Vec<NodeId>,
     pub links: Vec<LinkIndex>,
     pub map: Map,
+    /// The relays of the spine that were serving a term when it was planned.
+    pub on_trial: Vec<NodeId>,
 }
 
 /// The ways round a spine.
@@ -54,7 +56,8 @@ impl Route {
             patience: PATIENCE_MIN.max(3 * terrain.rtt().smoothed).into(),
             note_bytes: (spine.len() + DETOUR_LINKS_MAX) as u32 * HOP_NOTE_BYTES + ACKS_PER_PACKET_MAX * ACK_NOTE_BYTES,
         };
-        Some(Route { spine, links, map })
+        let on_trial = between.iter().copied().filter(|&relay| terrain.is_excluded(now, relay)).collect();
+        Some(Route { spine, links, map, on_trial })
     }
 
     pub fn relays(&self) -> &[NodeId] {
@@ -108,7 +111,7 @@ impl Route {
             options.sort_by(|one, other| one.0.total_cmp(&other.0));
             let ways =
                 options.into_iter().filter_map(|(cost, peer)| Some((cost, self.way_back(position, peer, detours)?)));
-            let ways = ways.filter(|(_, way)| !way.iter().any(|node| terrain.relays[node.index()].is_barred(now)));
+            let ways = ways.filter(|(_, way)| !way.iter().any(|node| terrain.is_excluded(now, *node)));
             for (cost, way) in ways.take(detours.per_node).collect::<Vec<_>>() {
                 let regret = from_ms((cost - via(exit.to, self.links[position])).max(0.0));
                 self.add_way(exit, regret.saturating_add(detours.rise), &way);
