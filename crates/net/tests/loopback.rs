@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
-use std::sync::mpsc;
+use std::sync::{Arc, Barrier, mpsc};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -15,6 +15,8 @@ const HUB: NodeId = NodeId::relay(0);
 const SPOKE: NodeId = NodeId::relay(1);
 /// Only a failing test waits this long.
 const PATIENCE: Duration = Duration::from_secs(30);
+/// TCP holds back all but ten segments until they are acknowledged, which Linux can put off for 200 ms.
+const KERNEL_DELIVERY: Duration = Duration::from_millis(600);
 
 #[test]
 fn frames_arrive_whole_and_in_order_and_the_end_is_reported() {
@@ -59,15 +61,23 @@ fn an_overlong_frame_cuts_its_sender_off() {
 #[test]
 fn a_hail_of_tiny_frames_cuts_its_sender_off() {
     let (hub, spoke) = Star::new(2).connected_pair();
+    hail_in_one_turn(&hub, &spoke, 4096);
+    (0..4096).for_each(|_| assert!(matches!(hub.next(), Input::Frame(SPOKE, _))));
+    hail_in_one_turn(&hub, &spoke, 4097);
+    assert!(matches!(hub.next(), Input::Disconnected(SPOKE)));
+}
+
+/// The bound is on one turn, so a hub that keeps up with a hail never meets it. This one is held still meanwhile.
+fn hail_in_one_turn(hub: &Node, spoke: &Node, frames: usize) {
+    let barrier = Arc::new(Barrier::new(2));
+    let hubs_barrier = barrier.clone();
+    hub.handle.call(move |_, _| (0..2).for_each(|_| _ = hubs_barrier.wait()));
+    barrier.wait();
     let hail = Output::Send(HUB, Transmit { head: Bytes::new(), body: Bytes::new(), payload_bytes: 0 });
-    // The bound is on one turn, so a hub that keeps up with the hail never meets it.
-    let (resume, pause) = mpsc::channel::<()>();
-    hub.handle.call(move |_, _| pause.recv().unwrap_or_default());
-    spoke.handle.call(move |puppet, _| puppet.outputs.extend(std::iter::repeat_n(hail, 10_000)));
+    spoke.handle.call(move |puppet, _| puppet.outputs.extend(std::iter::repeat_n(hail, frames)));
     while !spoke.has_sent_all() {}
-    drop(resume);
-    let frames = std::iter::repeat_with(|| hub.next()).take_while(|input| matches!(input, Input::Frame(..)));
-    assert!(frames.take(10_000).count() < 10_000);
+    std::thread::sleep(KERNEL_DELIVERY);
+    barrier.wait();
 }
 
 #[test]
