@@ -27,10 +27,14 @@ pub struct Nemesis {
     impaired: Option<End>,
     /// Whether a disk has ever rotted or lost a file. Without that, no report of damage is true.
     has_damaged: bool,
-    /// A stated limit: until a sender has checked it, such a disk can show `allow_behind` readers a dead branch.
-    receiver_is_on_backup: bool,
-    sender_backups: Vec<SimDisk>,
-    receiver_backups: Vec<SimDisk>,
+    sender_backups: Vec<Backup>,
+    receiver_backups: Vec<Backup>,
+}
+
+struct Backup {
+    disk: SimDisk,
+    /// How far the receiver had synced, when this was taken, what is sure to stay in the stream.
+    receiver_synced: u64,
 }
 
 impl Nemesis {
@@ -42,7 +46,7 @@ impl Nemesis {
             (0..7, End::Receiver) => Some(upset(&mut world.receiver, world.now, &mut world.dice)),
             (7..10, _) => Some(change_weather(world, end)),
             (10, _) => forge_receipt(world),
-            (11, _) => Some(self.browse(world)),
+            (11, _) => Some(browse(world)),
             (12..14, _) => self.back_up(world, end),
             (14..17, _) => self.replace_disk(world, end, post),
             (17..19, _) => self.rot(world, end, post),
@@ -75,7 +79,7 @@ impl Nemesis {
             Some(Some(stop)) => require!(matches!(stop, Stop::Damaged { .. }), "stopped", "the receiver: {stop}"),
         }
         if self.impaired.is_some() && is_whole(world) {
-            (self.impaired, self.receiver_is_on_backup) = (None, false);
+            self.impaired = None;
             world.tally.note("recoveries completed");
         }
         Ok(())
@@ -105,7 +109,7 @@ impl Nemesis {
             Err(error) => {
                 require!(self.has_damaged && self.impaired == Some(end), "cannot start", "{end:?}: {error}");
                 world.tally.note("damage reported at the start");
-                install(world, end, post, SimDisk::default());
+                empty_disk(world, end, post);
             }
         }
         Ok(())
@@ -131,7 +135,7 @@ impl Nemesis {
         (*self.impaired.get_or_insert(end) == end).then_some(())
     }
 
-    fn backups(&mut self, end: End) -> &mut Vec<SimDisk> {
+    fn backups(&mut self, end: End) -> &mut Vec<Backup> {
         if end == End::Sender { &mut self.sender_backups } else { &mut self.receiver_backups }
     }
 
@@ -143,20 +147,20 @@ impl Nemesis {
             self.has_damaged = true;
             backup.remove(name).ok()?;
         }
-        self.backups(end).push(backup);
+        let receiver_synced = world.receiver_synced.min(world.checker.doubtful_after.unwrap_or(u64::MAX));
+        self.backups(end).push(Backup { disk: backup, receiver_synced });
         Some("backups")
     }
 
     fn replace_disk(&mut self, world: &mut World, end: End, post: usize) -> Option<&'static str> {
         self.impair(end)?;
         let backup = self.backups(end).choose(&mut world.dice).filter(|_| world.dice.random_bool(0.7));
-        install(world, end, post, backup.map(SimDisk::snapshot).unwrap_or_default());
-        let is_backup = backup.is_some();
-        if end == End::Receiver && is_backup {
-            self.receiver_is_on_backup = true;
-            world.followers.iter_mut().for_each(|follower| follower.allow_behind = false);
+        match (backup, end) {
+            (Some(backup), End::Sender) => world.replace_sender_disk(post, backup.disk.snapshot()),
+            (Some(backup), End::Receiver) => world.restore_receiver(backup.disk.snapshot(), backup.receiver_synced),
+            (None, _) => empty_disk(world, end, post),
         }
-        Some(if is_backup { "disks rolled back" } else { "disks emptied" })
+        Some(if backup.is_some() { "disks rolled back" } else { "disks emptied" })
     }
 
     /// Rot takes longer than the kernel's writeback, and one flip is mended before the next.
@@ -171,18 +175,10 @@ impl Nemesis {
         Some("bits flipped")
     }
 
-    /// Sets a second reader going, somewhere in what has been output.
-    fn browse(&self, world: &mut World) -> &'static str {
-        let (position, allow_behind) = (world.dice.random_range(1..=world.checker.output() + 1), world.dice.random());
-        world.followers.truncate(1);
-        world.followers.push(Follower::new(position, allow_behind && !self.receiver_is_on_backup));
-        "second readers"
-    }
-
     fn clone_sender(&mut self, world: &mut World) -> Option<&'static str> {
         (world.posts.len() == 1).then(|| self.impair(End::Sender))??;
         let backup = self.sender_backups.choose(&mut world.dice).filter(|_| world.dice.random());
-        world.add_post(backup.unwrap_or(&world.posts[0].host.disk).snapshot());
+        world.add_post(backup.map_or(&world.posts[0].host.disk, |backup| &backup.disk).snapshot());
         Some("clones started")
     }
 }
@@ -238,8 +234,19 @@ fn disk_of(world: &World, end: End, post: usize) -> SimDisk {
     if end == End::Sender { world.posts[post].host.disk.clone() } else { world.receiver.disk.clone() }
 }
 
-fn install(world: &mut World, end: End, post: usize, disk: SimDisk) {
-    if end == End::Sender { world.replace_sender_disk(post, disk) } else { world.receiver = Host::new(disk) }
+fn empty_disk(world: &mut World, end: End, post: usize) {
+    match end {
+        End::Sender => world.replace_sender_disk(post, SimDisk::default()),
+        End::Receiver => (world.receiver, world.checker.doubtful_after) = (Host::new(SimDisk::default()), None),
+    }
+}
+
+/// Sets a second reader going, somewhere in what has been output.
+fn browse(world: &mut World) -> &'static str {
+    let (position, allow_behind) = (world.dice.random_range(1..=world.checker.output() + 1), world.dice.random());
+    world.followers.truncate(1);
+    world.followers.push(Follower::new(position, allow_behind));
+    "second readers"
 }
 
 fn is_segment(name: &str) -> bool {
@@ -256,6 +263,7 @@ fn is_whole(world: &World) -> bool {
     world.posts.len() == 1 && world.is_healthy() && ends.into_iter().all(is_intact)
 }
 
+/// The log can reach past `synced`, since a commit is on disk before its process hears so.
 fn has_intact_log(disk: &SimDisk, pruned: u64, synced: u64) -> bool {
     let log = Log::open(Arc::new(disk.snapshot()), 0, [0; 32]).expect("a snapshot has no faults");
     let mut cursor = Cursor::new(&log, pruned + 1);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::{Rng, SeedableRng};
 use scree_base::{Instant, decode};
 use scree_log::SimDisk;
-use scree_stream::wire::ReceiverStatus;
+use scree_stream::wire::{ReceiverStatus, SenderStatus, Session};
 use scree_stream::{OpenError, Reason, Receiver, Report, Sender, Settings, State, found};
 
 use crate::clients::{Checker, Desk, Follower, Violation};
@@ -34,8 +34,8 @@ pub struct World {
     pub load: f64,
     pub tally: Tally,
     disks: u32,
-    /// The disk of the sender that won the stream last.
-    holder: u32,
+    /// How far the receiver's disk was synced when its process last said.
+    pub receiver_synced: u64,
 }
 
 /// A sender's machine, and its producers.
@@ -43,8 +43,17 @@ pub struct Post {
     pub host: Host<Sender>,
     pub disk_id: u32,
     desk: Option<Desk>,
-    /// How many the process had won when last looked at.
-    sessions: u64,
+    /// It was the last to be in session with the receiver.
+    is_holder: bool,
+    /// The receiver's log has grown under another sender, so this disk's unsaved messages may have lost their places.
+    is_overtaken: bool,
+}
+
+impl Post {
+    fn session(&self) -> Option<Session> {
+        let status: SenderStatus = decode(self.host.process.as_ref()?.status.as_ref()?).ok()?;
+        Some(status.standing?.session)
+    }
 }
 
 impl World {
@@ -68,7 +77,7 @@ impl World {
             load: 0.0,
             tally: Tally::default(),
             disks: 0,
-            holder: 0,
+            receiver_synced: 0,
         };
         world.add_post(sender_disk);
         world.start_sender(0).and(world.start_receiver()).expect("nothing has failed yet");
@@ -78,7 +87,8 @@ impl World {
     /// Its sender is not started.
     pub fn add_post(&mut self, disk: SimDisk) {
         self.disks += 1;
-        self.posts.push(Post { host: Host::new(disk), disk_id: self.disks, desk: None, sessions: 0 });
+        let host = Host::new(disk);
+        self.posts.push(Post { host, disk_id: self.disks, desk: None, is_holder: false, is_overtaken: false });
     }
 
     pub fn replace_sender_disk(&mut self, post: usize, disk: SimDisk) {
@@ -86,9 +96,15 @@ impl World {
         self.posts.swap_remove(post);
     }
 
+    /// The receiver is not started. What the disk holds past `synced` may be a write that its original then lost.
+    pub fn restore_receiver(&mut self, disk: SimDisk, synced: u64) {
+        (self.receiver, self.receiver_synced) = (Host::new(disk), synced);
+        self.checker.doubtful_after = Some(synced);
+    }
+
     pub fn start_sender(&mut self, post: usize) -> Result<(), OpenError> {
         let post = &mut self.posts[post];
-        (post.desk, post.sessions) = (Some(Desk::new(&self.checker, post.disk_id)), 0);
+        post.desk = Some(Desk::new(&self.checker, post.disk_id));
         post.host.start(&self.keys, &self.settings, &mut self.dice)
     }
 
@@ -103,11 +119,13 @@ impl World {
         for post in 0..self.posts.len() {
             self.posts[post].host.deliver(&arrivals);
             self.posts[post].host.step(self.now, &mut self.forward, &mut self.dice);
-            self.note_holder(post);
+            self.excuse_if_overtaken(post);
             self.produce(post)?;
         }
+        self.note_holder();
         self.receiver.deliver(&self.forward.take_arrivals(self.now, &mut self.dice));
         self.receiver.step(self.now, &mut self.back, &mut self.dice);
+        self.note_receiver_synced();
         let receipt = self.receiver_status().and_then(|status| status.grant?.receipt);
         self.checker.note_signed(receipt.map_or(0, |receipt| receipt.unverified().mark.position));
         self.consume()
@@ -142,17 +160,30 @@ impl World {
         decode(self.receiver.process.as_ref()?.status.as_ref()?).ok()
     }
 
-    /// A disk that takes the stream back from another sender is as old as a backup, and counts as replaced.
-    fn note_holder(&mut self, post: usize) {
+    /// An overtaken disk is as old as a backup, and counts as replaced. A process that has answered is not excused.
+    fn excuse_if_overtaken(&mut self, post: usize) {
         let post = &mut self.posts[post];
-        let has_won = |report: &Report| report.state == State::CatchingUp && report.sessions > post.sessions;
-        let Some(report) = post.host.report().filter(has_won) else { return };
-        if post.disk_id != self.holder {
+        if post.is_overtaken && post.host.report().is_some_and(|report| report.state == State::CatchingUp) {
             self.disks += 1;
-            post.disk_id = self.disks;
+            (post.disk_id, post.is_overtaken) = (self.disks, false);
             post.desk.iter_mut().for_each(|desk| desk.disk = self.disks);
         }
-        (post.sessions, self.holder) = (report.sessions, post.disk_id);
+    }
+
+    fn note_holder(&mut self) {
+        let Some(grant) = self.receiver_status().and_then(|status| status.grant) else { return };
+        let is_in_session = |post: &Post| post.session() == Some(grant.session);
+        if self.posts.iter().any(is_in_session) {
+            self.posts.iter_mut().for_each(|post| post.is_holder = is_in_session(post));
+        }
+    }
+
+    fn note_receiver_synced(&mut self) {
+        let Some(process) = &self.receiver.process else { return };
+        let synced = process.endpoint.horizon().through;
+        if synced > std::mem::replace(&mut self.receiver_synced, synced) {
+            self.posts.iter_mut().for_each(|post| post.is_overtaken |= !post.is_holder);
+        }
     }
 
     fn produce(&mut self, post: usize) -> Result<(), Violation> {
@@ -170,6 +201,7 @@ impl World {
     fn consume(&mut self) -> Result<(), Violation> {
         let Some(process) = self.receiver.running(self.now) else { return Ok(()) };
         let horizon = process.endpoint.horizon();
+        self.checker.doubtful_after.take_if(|_| horizon.caught_up);
         for follower in &mut self.followers {
             follower.expendable = self.confirmed;
             follower.read(&process.store, &horizon, self.dice.random_range(1..2000), &mut self.checker)?;

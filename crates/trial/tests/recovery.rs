@@ -269,18 +269,7 @@ fn pruning_waits_for_named_readers_and_survives_empty_disks() -> Outcome {
 fn a_dead_branch_in_a_receivers_backup_is_dropped() -> Outcome {
     for restarts_sender in [false, true] {
         let world = &mut world()?;
-        let current = world.receiver.disk.snapshot();
-        world.followers.clear();
-        world.back.weather.loss = 1.0;
-        world.receiver.disk.fail_syncs(u32::MAX);
-        offer(world, 20)?;
-        world.run_for(A_WHILE)?;
-        let backup = world.receiver.disk.snapshot();
-
-        world.back.weather.loss = 0.0;
-        restart_receiver_on(world, current);
-        restart_sender_on(world, SimDisk::default());
-        world.run_until("the refill", |world| world.is_healthy())?;
+        let backup = back_up_a_dead_branch(world)?;
         world.receiver.kill();
         offer(world, 40)?;
         restart_receiver_on(world, backup);
@@ -291,6 +280,46 @@ fn a_dead_branch_in_a_receivers_backup_is_dropped() -> Outcome {
         drain(world)?;
     }
     Ok(())
+}
+
+/// Seed 5368, and a stated limit: only the write that the backup caught can differ, and only until a sender is heard.
+#[test]
+fn allow_behind_shows_a_dead_branch_until_a_sender_is_heard() -> Outcome {
+    let world = &mut world()?;
+    let synced = world.receiver_synced;
+    let backup = back_up_a_dead_branch(world)?;
+    offer(world, 40)?;
+    world.followers.push(Follower::new(1, false));
+    drain(world)?;
+
+    world.posts[0].host.kill();
+    restart_receiver_on(world, backup);
+    world.followers = vec![Follower::new(1, true)];
+    assert_eq!(world.run_for(A_WHILE).map_err(|violation| violation.check), Err("position changed"));
+    assert!(world.followers[0].position() > synced + 1);
+
+    world.followers.clear();
+    world.start_sender(0).unwrap();
+    world.run_until("a sender's word", |world| receiver(world).horizon().caught_up)?;
+    world.followers.push(Follower::new(1, true));
+    world.run_until("a second read", |world| world.followers[0].position() > world.checker.output())
+}
+
+/// The backup catches a write before its sync. The receiver loses that write, and then the sender loses its disk.
+fn back_up_a_dead_branch(world: &mut World) -> Result<SimDisk, Violation> {
+    let current = world.receiver.disk.snapshot();
+    world.followers.clear();
+    world.back.weather.loss = 1.0;
+    world.receiver.disk.fail_syncs(u32::MAX);
+    offer(world, 20)?;
+    world.run_for(A_WHILE)?;
+    let backup = world.receiver.disk.snapshot();
+
+    world.back.weather.loss = 0.0;
+    restart_receiver_on(world, current);
+    restart_sender_on(world, SimDisk::default());
+    world.run_until("the refill", |world| world.is_healthy())?;
+    Ok(backup)
 }
 
 /// Seeds 2110 and 5879: a hole that the far end has pruned is excused only once this end's disk knows it.

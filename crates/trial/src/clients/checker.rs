@@ -26,6 +26,9 @@ macro_rules! require {
 }
 
 pub struct Checker {
+    /// A stated limit: until a sender has checked a restored receiver, `allow_behind` can show a write that the backup
+    /// caught before its sync. This is the last position ahead of that write.
+    pub doubtful_after: Option<u64>,
     root: PublicKey,
     window: u64,
     producers: Vec<Producer>,
@@ -53,7 +56,16 @@ struct Producer {
 impl Checker {
     pub fn new(root: PublicKey, producers: usize, window: u64) -> Checker {
         let producers = (0..producers).map(|_| Producer::default()).collect();
-        Checker { root, window, producers, stream: Vec::new(), signed: 0, receipt: (Bytes::new(), 0), tick: 0 }
+        Checker {
+            doubtful_after: None,
+            root,
+            window,
+            producers,
+            stream: Vec::new(),
+            signed: 0,
+            receipt: (Bytes::new(), 0),
+            tick: 0,
+        }
     }
 
     pub fn producers(&self) -> usize {
@@ -120,10 +132,7 @@ impl Checker {
     /// A message that any reader got, for the first time or again.
     pub fn check_message(&mut self, message: &Message) -> Result<(), Violation> {
         let Message { position, seq, .. } = *message;
-        let id = (0..self.producers.len()).find(|&id| producer_name(id).as_bytes() == message.producer);
-        let id = id.filter(|&id| (1..=self.submitted(id)).contains(&seq));
-        let id = id.ok_or_else(|| Violation { check: "forged", detail: format!("{message:?}") })?;
-        require!(message.payload == payload(id, seq), "altered", "p{id} #{seq} at {position}");
+        let id = self.check_authentic(message)?;
         if let Some(&earlier) = self.stream.get(position as usize - 1) {
             require!(earlier == (id, seq), "position changed", "{position} was {earlier:?}, and is now p{id} #{seq}");
             return Ok(());
@@ -134,6 +143,16 @@ impl Checker {
         self.producers[id].output = seq;
         self.stream.push((id, seq));
         Ok(())
+    }
+
+    /// A producer really submitted this message. Says which.
+    pub fn check_authentic(&self, message: &Message) -> Result<usize, Violation> {
+        let Message { position, seq, .. } = *message;
+        let id = (0..self.producers.len()).find(|&id| producer_name(id).as_bytes() == message.producer);
+        let id = id.filter(|&id| (1..=self.submitted(id)).contains(&seq));
+        let id = id.ok_or_else(|| Violation { check: "forged", detail: format!("{message:?}") })?;
+        require!(message.payload == payload(id, seq), "altered", "p{id} #{seq} at {position}");
+        Ok(id)
     }
 
     /// What can be judged only once positions are known. `disk` is the sender's last.

@@ -1,14 +1,13 @@
 //! A reader that carries on across the receiver's restarts.
 
-use scree_stream::{Horizon, ReadError, Reader, Store};
+use scree_stream::{Horizon, Message, ReadError, Reader, Store};
 
 use super::{Checker, Violation};
 use crate::require;
 
 pub struct Follower {
     position: u64,
-    /// Takes effect with the next call.
-    pub allow_behind: bool,
+    allow_behind: bool,
     /// Positions up to here may have been pruned. The follower skips those that are.
     pub expendable: u64,
     reader: Option<Reader>,
@@ -40,11 +39,7 @@ impl Follower {
         checker.check_horizon(horizon)?;
         let reader = self.reader.get_or_insert_with(|| store.reader(self.position, self.allow_behind));
         match reader.read(horizon, bytes_max) {
-            Ok(messages) => messages.iter().try_for_each(|message| {
-                require!(message.position == self.position, "gap", "{} came for {}", message.position, self.position);
-                self.position += 1;
-                checker.check_message(message)
-            }),
+            Ok(messages) => messages.iter().try_for_each(|message| self.take(message, checker)),
             Err(ReadError::Pruned { first_kept, .. }) if first_kept <= self.expendable + 1 => {
                 (self.position, self.reader) = (first_kept, None);
                 Ok(())
@@ -53,5 +48,16 @@ impl Follower {
             Err(ReadError::Stopped(_)) => Ok(()),
             Err(error) => Err(Violation { check: "unreadable", detail: error.to_string() }),
         }
+    }
+
+    /// A message whose position is in doubt must still be authentic, and is read again until the doubt is over.
+    fn take(&mut self, message: &Message, checker: &mut Checker) -> Result<(), Violation> {
+        if self.allow_behind && checker.doubtful_after.is_some_and(|synced| message.position > synced) {
+            self.hang_up();
+            return checker.check_authentic(message).map(drop);
+        }
+        require!(message.position == self.position, "gap", "{} came for {}", message.position, self.position);
+        self.position += 1;
+        checker.check_message(message)
     }
 }
