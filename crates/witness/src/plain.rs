@@ -97,6 +97,15 @@ impl Mesh {
         Ok(())
     }
 
+    /// The last line of its log, once the process has failed by itself.
+    pub fn take_failure(&mut self, node: &str) -> Result<Option<String>> {
+        let child = self.processes.get_mut(node).with_context(|| format!("{node} is not running"))?;
+        let Some(exit) = child.try_wait()? else { return Ok(None) };
+        ensure!(exit.code() == Some(1), "{node} ended with {exit}");
+        self.processes.remove(node);
+        Ok(Some(fs::read_to_string(self.path(node, "log"))?.lines().last().unwrap_or_default().to_owned()))
+    }
+
     pub fn signal(&self, node: &str, signal: &str) -> Result<()> {
         system::signal(self.processes[node].id(), signal)
     }

@@ -1,15 +1,20 @@
 //! Disks that rot or fill up.
 
 use std::fs;
+use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 
 use super::crashes::expect_fatal_read;
 use super::{SEGMENT_BYTES, Scene, finish, replace_disk};
+use crate::clients::Clients;
 use crate::plain::{ENDPOINTS, Mesh, RECEIVER, SENDER, flip_bit};
 use crate::record::{Event, Refusal};
-use crate::system::{sleep_s, wait_until};
+use crate::system::{is_whole, sleep_s, wait_until};
+
+/// Each is kept twice, with the extensions 0 and 1.
+const STATE_FILES: [&str; 3] = ["checkpoint", "term", "retention"];
 
 /// Each log must be mended from the other, which is proved by then destroying that other.
 pub fn bit_rot(scene: &mut Scene) -> Result<()> {
@@ -34,13 +39,44 @@ pub fn bit_rot(scene: &mut Scene) -> Result<()> {
         mesh.await_two_copies()?;
         clients.drain()?;
         mesh.kill(node)?;
-        ["open", copy].iter().try_for_each(|extension| rot_each_file(&mesh, node, extension))?;
+        rot_open_files(&mesh, node)?;
+        STATE_FILES.iter().try_for_each(|name| rot_state_file(&mesh, node, name, copy))?;
         mesh.start(node)?;
         clients.produce(&[&mesh.api(SENDER)], 4, super::MESSAGES_PER_S);
         clients.await_progress(5000)?;
         clients.reread(1)?;
     }
+    for node in ENDPOINTS {
+        STATE_FILES.iter().try_for_each(|name| rot_both_copies_of(&mut mesh, &clients, node, name))?;
+    }
     finish(&clients, 1)
+}
+
+/// The endpoint must recover, or else refuse to start and name the file and a remedy that works.
+fn rot_both_copies_of(mesh: &mut Mesh, clients: &Clients, node: &str, name: &str) -> Result<()> {
+    mesh.await_two_copies()?;
+    wait_until(&format!("the {node} has written its {name}"), || {
+        fs::metadata(mesh.path(node, "data").join(format!("{name}.1"))).is_ok_and(|file| file.len() > 0)
+    })?;
+    mesh.kill(node)?;
+    ["0", "1"].iter().try_for_each(|copy| rot_state_file(mesh, node, name, copy))?;
+    mesh.start(node)?;
+    let mut failure = Ok(None);
+    wait_until(&format!("the {node} recovers or refuses"), || {
+        failure = mesh.take_failure(node);
+        !matches!(failure, Ok(None)) || is_whole(&mesh.status(node))
+    })?;
+    if let Some(words) = failure? {
+        let is_clear = words.contains(&format!("{name} are damaged")) && words.contains("empty the data folder");
+        ensure!(is_clear, "with its {name} damaged, the {node} said: {words}");
+        let note_doubt = |doubted| (node == SENDER).then(|| clients.note(Event::SenderDiskDoubted(doubted)));
+        note_doubt(true);
+        mesh.wipe(node)?;
+        mesh.start(node)?;
+        mesh.await_two_copies()?;
+        note_doubt(false);
+    }
+    clients.await_progress(2000)
 }
 
 /// One file of a log is gone and another is cut short, while the endpoint runs or while it is down.
@@ -97,7 +133,7 @@ pub fn rot_in_the_only_copy(scene: &mut Scene) -> Result<()> {
         wait_until("unsaved files are sealed", || mesh.files(SENDER, "log").is_ok_and(|all| all.len() > sealed + 4))?;
         sleep_s(0.1);
         mesh.kill(SENDER)?;
-        if in_open_file { rot_each_file(&mesh, SENDER, "open") } else { rot_sealed_file(&mesh, SENDER, sealed + 3) }?;
+        if in_open_file { rot_open_files(&mesh, SENDER) } else { rot_sealed_file(&mesh, SENDER, sealed + 3) }?;
         clients.note(Event::BothCopiesHarmed);
         ENDPOINTS.iter().try_for_each(|node| mesh.start(node))?;
         // The bit may have been in a write that was never synced. Then the judge sees to it that nothing is missing.
@@ -150,12 +186,23 @@ fn rot_sealed_file(mesh: &Mesh, node: &str, index: usize) -> Result<()> {
     flip_bit(&files[index], rand::random_range(0..fs::metadata(&files[index])?.len() / 2))
 }
 
-fn rot_each_file(mesh: &Mesh, node: &str, extension: &str) -> Result<()> {
-    for path in mesh.files(node, extension)? {
-        let used = fs::read(&path)?.iter().rposition(|&byte| byte != 0);
-        used.into_iter().try_for_each(|last| flip_bit(&path, rand::random_range(0..=last as u64)))?;
-    }
+fn rot_open_files(mesh: &Mesh, node: &str) -> Result<()> {
+    let rotted = mesh.files(node, "open")?.iter().map(|path| rot_if_written(path)).collect::<Result<Vec<_>>>()?;
+    ensure!(rotted.contains(&true), "the {node} has no open file to damage");
     Ok(())
+}
+
+fn rot_state_file(mesh: &Mesh, node: &str, name: &str, copy: &str) -> Result<()> {
+    let path = mesh.path(node, "data").join(format!("{name}.{copy}"));
+    ensure!(rot_if_written(&path)?, "{} has nothing to damage", path.display());
+    Ok(())
+}
+
+/// A spare file is all zeros, and is left alone.
+fn rot_if_written(path: &Path) -> Result<bool> {
+    let bytes = fs::read(path).with_context(|| format!("cannot damage {}", path.display()))?;
+    let Some(last) = bytes.iter().rposition(|&byte| byte != 0) else { return Ok(false) };
+    flip_bit(path, rand::random_range(0..=last as u64)).map(|()| true)
 }
 
 fn rot_at_mark(mesh: &Mesh, node: &str, mark: &[u8]) -> Result<()> {
