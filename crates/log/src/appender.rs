@@ -1,4 +1,4 @@
-//! Group commit: many records, one write, one sync.
+//! Group commit: many records, one write, and one or two syncs.
 
 use std::io;
 
@@ -11,6 +11,7 @@ use crate::{Log, Span};
 pub struct Appender {
     log: Log,
     uses_spares: bool,
+    syncs_twice: bool,
     tail: Option<Tail>,
     buffer: Vec<u8>,
 }
@@ -26,11 +27,16 @@ struct Tail {
 impl Appender {
     /// For writes that somebody is waiting on. It gets the pre-written files.
     pub fn urgent(log: &Log) -> Appender {
-        Appender { log: log.clone(), uses_spares: true, tail: None, buffer: Vec::new() }
+        Appender { log: log.clone(), uses_spares: true, syncs_twice: false, tail: None, buffer: Vec::new() }
     }
 
     pub fn background(log: &Log) -> Appender {
-        Appender { log: log.clone(), uses_spares: false, tail: None, buffer: Vec::new() }
+        Appender { log: log.clone(), uses_spares: false, syncs_twice: false, tail: None, buffer: Vec::new() }
+    }
+
+    /// Also syncs the entry that vouches for each commit, so that [`crate::unvouched`] never lists one that returned.
+    pub fn vouching(self) -> Appender {
+        Appender { syncs_twice: true, ..self }
     }
 
     /// Returns once the records, which must follow one another, are synced.
@@ -43,11 +49,17 @@ impl Appender {
         let span = Span::new(first.span.first, last.span.last);
         self.find_room(span.first)?;
         let tail = self.tail.as_mut().expect("room was found");
-        tail.write(&mut self.buffer, records)?;
+        let records_end = tail.write(&mut self.buffer, tail.offset, records, tail.synced_through())?;
         tail.blank.file.sync()?;
-        (tail.next, tail.offset) = (span.last + 1, tail.offset + self.buffer.len() as u64);
-        self.log.index().extend(tail.id(), span, tail.offset);
-        tail.vouch(&mut self.buffer);
+        let vouched = tail.vouch(&mut self.buffer, records_end, span.last);
+        tail.offset = if self.syncs_twice {
+            vouched.and_then(|end| tail.blank.file.sync().map(|()| end))?
+        } else {
+            // Nobody waits for the entry, and the next append says the same, so it may fail.
+            vouched.unwrap_or(records_end)
+        };
+        tail.next = span.last + 1;
+        self.log.index().extend(tail.id(), span, records_end);
         Ok(())
     }
 
@@ -78,21 +90,22 @@ impl Tail {
         SegmentId { first: self.first, salt: self.blank.salt }
     }
 
-    fn write(&self, buffer: &mut Vec<u8>, records: &[Record]) -> io::Result<()> {
-        let synced_through = if self.next > self.first { self.next - 1 } else { 0 };
+    fn synced_through(&self) -> u64 {
+        if self.next > self.first { self.next - 1 } else { 0 }
+    }
+
+    /// Returns the offset of their end.
+    fn write(&self, buffer: &mut Vec<u8>, offset: u64, records: &[Record], synced_through: u64) -> io::Result<u64> {
         buffer.clear();
         for record in records {
             record::encode(buffer, self.blank.salt, record.span, &record.body, synced_through);
         }
-        self.blank.file.write_at(self.offset, buffer)
+        self.blank.file.write_at(offset, buffer).map(|()| offset + buffer.len() as u64)
     }
 
-    /// Adds an entry which shows that all before it was synced, or damage to the last records would pass for a torn
-    /// tail. Nobody waits for it, and the next append says the same, so it may fail.
-    fn vouch(&mut self, buffer: &mut Vec<u8>) {
-        let empty = Record { span: Span::new(self.next, self.next - 1), body: Default::default() };
-        if self.write(buffer, &[empty]).is_ok() {
-            self.offset += buffer.len() as u64;
-        }
+    /// Adds an entry which shows that all before it was synced, or damage to the last records would pass for a torn tail.
+    fn vouch(&self, buffer: &mut Vec<u8>, offset: u64, synced_through: u64) -> io::Result<u64> {
+        let empty = Record { span: Span::new(synced_through + 1, synced_through), body: Default::default() };
+        self.write(buffer, offset, &[empty], synced_through)
     }
 }

@@ -27,6 +27,7 @@ pub use disk::{Disk, File};
 pub use folder::Folder;
 pub use log::{Log, Oldest};
 pub use record::{RECORD_BYTES_MAX, Record};
+pub use recovery::unvouched;
 pub use register::Register;
 pub use sim::SimDisk;
 pub use spans::{Span, Spans};

@@ -3,8 +3,22 @@
 use std::io;
 
 use crate::record::Scanner;
-use crate::segment::{Segment, SegmentId, open_name};
+use crate::segment::{Segment, SegmentId, open_name, salt_of_open_name};
 use crate::{Disk, File, Span};
+
+/// The first position of each commit that the next start will keep without knowing that it was ever synced. In a
+/// backup, such a commit may be one that the original went on to lose. Ask before opening the log, which forgets this.
+pub fn unvouched(disk: &dyn Disk) -> io::Result<Vec<u64>> {
+    let mut firsts = Vec::new();
+    for salt in disk.list()?.iter().filter_map(|name| salt_of_open_name(name)) {
+        let traces = scan(disk.open(&open_name(salt))?, salt)?;
+        let synced = traces.iter().map(|trace| trace.synced_through).max().unwrap_or(0);
+        firsts.extend(
+            Extent::of(&traces).filter(|kept| kept.span.last > synced).map(|kept| kept.span.first.max(synced + 1)),
+        );
+    }
+    Ok(firsts)
+}
 
 /// Seals the file with all that is known to have been synced, and whatever follows that without a gap.
 ///

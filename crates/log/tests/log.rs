@@ -56,6 +56,27 @@ fn a_power_cut_at_any_step_leaves_a_prefix_with_all_that_was_acknowledged() {
 }
 
 #[test]
+fn what_a_backup_vouches_for_is_all_that_was_acknowledged_and_outlasts_a_power_cut_in_the_original() {
+    let vouched = |disk: &SimDisk| {
+        let doubtful_from = scree_log::unvouched(disk).unwrap().into_iter().min().unwrap_or(u64::MAX);
+        read_from(&open(&disk.snapshot(), 1), 1).iter().filter(|record| record.span.first < doubtful_from).count()
+    };
+    for (changes, seed) in (0..90).flat_map(|changes| (0..20).map(move |seed| (changes, seed))) {
+        let disk = SimDisk::default();
+        let log = open(&disk, 0);
+        disk.crash_after(Some(changes));
+        let mut appender = Appender::urgent(&log).vouching();
+        let append = |n: &u64| log.tend().is_ok() && appender.append(&records(3 * n + 1..=3 * n + 3)).is_ok();
+        let acknowledged = 3 * (0..8).take_while(append).count();
+        let in_backup = vouched(&disk.snapshot());
+        disk.cut_power(&mut ChaCha8Rng::seed_from_u64(seed));
+        disk.crash_after(None);
+        assert!(in_backup >= acknowledged && vouched(&disk) >= acknowledged);
+        assert!(read_from(&open(&disk, 2), 1).len() >= in_backup, "after {changes} changes");
+    }
+}
+
+#[test]
 fn any_flipped_bit_is_harmless_or_shows_as_a_hole_and_never_shortens_the_log() {
     let original = SimDisk::default();
     let count = write(&open(&original, 0), 3);

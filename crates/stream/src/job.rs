@@ -48,6 +48,8 @@ pub enum Commit {
         cut_after: Option<u64>,
     },
     Append(Vec<Record>),
+    /// A sender has agreed with all that the receiver found at its start.
+    EndDoubt,
 }
 
 /// The sender's last bid, or the receiver's last promise.

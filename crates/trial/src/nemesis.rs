@@ -33,7 +33,7 @@ pub struct Nemesis {
 
 struct Backup {
     disk: SimDisk,
-    /// How far the receiver had synced, when this was taken, what is sure to stay in the stream.
+    /// How far the receiver had synced when this was taken.
     receiver_synced: u64,
 }
 
@@ -147,7 +147,7 @@ impl Nemesis {
             self.has_damaged = true;
             backup.remove(name).ok()?;
         }
-        let receiver_synced = world.receiver_synced.min(world.checker.doubtful_after.unwrap_or(u64::MAX));
+        let receiver_synced = world.receiver_synced;
         self.backups(end).push(Backup { disk: backup, receiver_synced });
         Some("backups")
     }
@@ -237,7 +237,7 @@ fn disk_of(world: &World, end: End, post: usize) -> SimDisk {
 fn empty_disk(world: &mut World, end: End, post: usize) {
     match end {
         End::Sender => world.replace_sender_disk(post, SimDisk::default()),
-        End::Receiver => (world.receiver, world.checker.doubtful_after) = (Host::new(SimDisk::default()), None),
+        End::Receiver => world.receiver = Host::new(SimDisk::default()),
     }
 }
 
@@ -277,5 +277,7 @@ fn has_intact_registers(disk: &SimDisk) -> bool {
         let mut bytes = vec![0; file.size().ok()? as usize];
         file.read_at(0, &mut bytes).ok().map(|_| bytes)
     };
-    ["term", "checkpoint", "retention"].iter().all(|name| content(format!("{name}.0")) == content(format!("{name}.1")))
+    ["term", "checkpoint", "retention", "doubt"]
+        .iter()
+        .all(|name| content(format!("{name}.0")) == content(format!("{name}.1")))
 }

@@ -96,10 +96,9 @@ impl World {
         self.posts.swap_remove(post);
     }
 
-    /// The receiver is not started. What the disk holds past `synced` may be a write that its original then lost.
+    /// The receiver is not started. `synced` is how far it had synced when the backup was taken.
     pub fn restore_receiver(&mut self, disk: SimDisk, synced: u64) {
         (self.receiver, self.receiver_synced) = (Host::new(disk), synced);
-        self.checker.doubtful_after = Some(synced);
     }
 
     pub fn start_sender(&mut self, post: usize) -> Result<(), OpenError> {
@@ -201,7 +200,6 @@ impl World {
     fn consume(&mut self) -> Result<(), Violation> {
         let Some(process) = self.receiver.running(self.now) else { return Ok(()) };
         let horizon = process.endpoint.horizon();
-        self.checker.doubtful_after.take_if(|_| horizon.caught_up);
         for follower in &mut self.followers {
             follower.expendable = self.confirmed;
             follower.read(&process.store, &horizon, self.dice.random_range(1..2000), &mut self.checker)?;

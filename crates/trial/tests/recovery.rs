@@ -282,9 +282,9 @@ fn a_dead_branch_in_a_receivers_backup_is_dropped() -> Outcome {
     Ok(())
 }
 
-/// Seed 5368, and a stated limit: only the write that the backup caught can differ, and only until a sender is heard.
+/// Seed 5368: the write that the backup caught is not shown, even before a sender is heard.
 #[test]
-fn allow_behind_shows_a_dead_branch_until_a_sender_is_heard() -> Outcome {
+fn allow_behind_never_shows_a_dead_branch() -> Outcome {
     let world = &mut world()?;
     let synced = world.receiver_synced;
     let backup = back_up_a_dead_branch(world)?;
@@ -295,8 +295,8 @@ fn allow_behind_shows_a_dead_branch_until_a_sender_is_heard() -> Outcome {
     world.posts[0].host.kill();
     restart_receiver_on(world, backup);
     world.followers = vec![Follower::new(1, true)];
-    assert_eq!(world.run_for(A_WHILE).map_err(|violation| violation.check), Err("position changed"));
-    assert!(world.followers[0].position() > synced + 1);
+    world.run_for(A_WHILE)?;
+    assert_eq!(world.followers[0].position(), synced + 1);
 
     world.followers.clear();
     world.start_sender(0).unwrap();

@@ -20,16 +20,34 @@ pub struct Ledger {
     /// Bounded by what the sender lets be in flight.
     queue: VecDeque<Batch>,
     reach: u64,
+    /// Readers see nothing from here on until a sender has agreed with it.
+    doubtful_from: Option<u64>,
+    has_agreed: bool,
 }
 
 impl Ledger {
     /// Goes as far into `batches` as they are without a gap. The sender sends the rest again.
-    pub fn new(mut synced: Option<Checkpoint>, batches: &[Batch], reach: u64, key: &SecretKey) -> Ledger {
+    pub fn new(
+        mut synced: Option<Checkpoint>,
+        batches: &[Batch],
+        reach: u64,
+        doubtful_from: Option<u64>,
+        key: &SecretKey,
+    ) -> Ledger {
         let base = synced.clone().filter(|base| base.mark.position < reach);
         if let Some(synced) = &mut synced {
             chain(batches, synced.mark).for_each(|batch| synced.advance(batch));
         }
-        let mut ledger = Ledger { synced, receipt: None, base, adoption: None, queue: VecDeque::new(), reach };
+        let mut ledger = Ledger {
+            synced,
+            receipt: None,
+            base,
+            adoption: None,
+            queue: VecDeque::new(),
+            reach,
+            doubtful_from,
+            has_agreed: false,
+        };
         ledger.sign(key);
         ledger
     }
@@ -54,14 +72,27 @@ impl Ledger {
     }
 
     pub fn trust_tail(&mut self) {
-        self.base = None;
+        (self.base, self.has_agreed) = (None, true);
     }
 
     pub fn queue_rewind(&mut self) {
         self.adoption = self.adoption.take().or(self.base.clone());
     }
 
+    pub fn note_doubt_ended(&mut self) {
+        self.doubtful_from = None;
+    }
+
+    pub fn readable_through(&self) -> u64 {
+        self.doubtful_from
+            .filter(|_| !self.has_agreed)
+            .map_or(self.position(), |first| self.position().min(first.saturating_sub(1)))
+    }
+
     pub fn unsynced(&self) -> Option<Commit> {
+        if self.has_agreed && self.doubtful_from.is_some() {
+            return Some(Commit::EndDoubt);
+        }
         let cut_after = self.base.as_ref().map(|base| base.mark.position);
         let adopt = self.adoption.clone().map(|checkpoint| Commit::Adopt { checkpoint, cut_after });
         adopt.or_else(|| (!self.queue.is_empty()).then(|| Commit::Append(commit_group(self.queue.iter()))))

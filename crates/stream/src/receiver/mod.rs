@@ -67,14 +67,20 @@ impl Receiver {
     ) -> Result<(Receiver, Store), OpenError> {
         let identity = Identity::new(NodeId::RECEIVER, charter, key)?;
         let mut rng = ChaCha20Rng::from_seed(seed);
-        let (store, mut recovered) = Store::open(disk, &settings, rng.random())?;
+        let (store, mut recovered) = Store::open(NodeId::RECEIVER, disk, &settings, rng.random())?;
         let known = std::mem::take(&mut recovered.retention.confirmations);
         let confirmed = |name: String| (name.clone(), known.get(&name).copied().unwrap_or(0));
         recovered.retention.confirmations = settings.readers.into_iter().map(confirmed).collect();
         let mut receiver = Receiver {
             gate: Gate::new(recovered.term, rng),
             link: None,
-            ledger: Ledger::new(recovered.checkpoint, &recovered.batches, recovered.reach, &identity.key),
+            ledger: Ledger::new(
+                recovered.checkpoint,
+                &recovered.batches,
+                recovered.reach,
+                recovered.doubtful_from,
+                &identity.key,
+            ),
             identity,
             target: None,
             reader_ahead: None,
@@ -88,7 +94,7 @@ impl Receiver {
 
     pub fn horizon(&self) -> Horizon {
         Horizon {
-            through: self.ledger.position(),
+            through: self.ledger.readable_through(),
             caught_up: self.is_caught_up(),
             stop: self.stop(),
             floor: self.keeper.retention.floor,
@@ -191,6 +197,7 @@ impl Receiver {
                 self.keeper.note_adopted(checkpoint.mark.position);
                 self.ledger.note_adopted(checkpoint, &self.identity.key);
             }
+            Commit::EndDoubt => self.ledger.note_doubt_ended(),
             Commit::Append(records) => {
                 self.keeper.note_appended(records.iter().map(|record| record.body.len()).sum());
                 self.ledger.note_synced(records.len(), &self.identity.key);

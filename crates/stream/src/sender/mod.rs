@@ -57,7 +57,7 @@ impl Sender {
     ) -> Result<(Sender, Store), OpenError> {
         let identity = Identity::new(NodeId::SENDER, charter, key)?;
         let mut rng = ChaCha20Rng::from_seed(seed);
-        let (store, recovered) = Store::open(disk, &settings, rng.random())?;
+        let (store, recovered) = Store::open(NodeId::SENDER, disk, &settings, rng.random())?;
         let sender = Sender {
             identity,
             settings,
@@ -117,6 +117,7 @@ impl Sender {
         match commit {
             Commit::Term(term) => self.candidacy.note_synced(term),
             Commit::Adopt { checkpoint, .. } => self.handle_adopted(checkpoint),
+            Commit::EndDoubt => unreachable!("only the receiver has doubts"),
             Commit::Append(records) => {
                 for batch in self.backlog.note_synced(records.len()) {
                     self.keeper.note_appended(batch.bytes.len());

@@ -28,6 +28,7 @@ struct Shared {
     head: Mutex<Appender>,
     term: Mutex<Kept<Term>>,
     checkpoint: Mutex<Kept<Checkpoint>>,
+    doubt: Mutex<Kept<Option<u64>>>,
     chores: Mutex<Chores>,
     awaited: AtomicU64,
 }
@@ -42,6 +43,8 @@ pub struct Recovered {
     pub batches: Vec<Batch>,
     /// The highest position that was ever synced.
     pub reach: u64,
+    /// From here on the receiver's log may hold a commit that a backup caught before its sync. It was never saved.
+    pub doubtful_from: Option<u64>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -94,13 +97,19 @@ impl Store {
     }
 
     pub(crate) fn open(
+        node: NodeId,
         disk: Arc<dyn Disk>,
         settings: &Settings,
         seed: [u8; 32],
     ) -> Result<(Store, Recovered), OpenError> {
-        let log = Log::open(disk.clone(), settings.segment_bytes, seed)?;
         let term = Kept::<Term>::open(disk.clone(), "term")?;
         let checkpoint = Kept::<Checkpoint>::open(disk.clone(), "checkpoint")?;
+        let mut doubt = Kept::<Option<u64>>::open(disk.clone(), "doubt")?;
+        if node == NodeId::RECEIVER {
+            note_doubt(&*disk, &mut doubt, checkpoint.get().map_or(0, |checkpoint| checkpoint.mark.position))?;
+        }
+        let log = Log::open(disk.clone(), settings.segment_bytes, seed)?;
+        let head = Appender::urgent(&log);
         let retention = Kept::<Retention>::open(disk, "retention")?;
         let batches = match checkpoint.get() {
             Some(checkpoint) => batches_after(&log, checkpoint.mark.position)?,
@@ -113,9 +122,11 @@ impl Store {
             checkpoint: checkpoint.get().cloned(),
             batches,
             reach: log.reach(),
+            doubtful_from: doubt.get().copied().flatten(),
         };
         let shared = Shared {
-            head: Appender::urgent(&log).into(),
+            head: if node == NodeId::RECEIVER { head.vouching() } else { head }.into(),
+            doubt: doubt.into(),
             term: term.into(),
             checkpoint: checkpoint.into(),
             chores: Chores::new(&log, settings.clone(), retention).into(),
@@ -137,6 +148,7 @@ impl Store {
     fn commit(&self, commit: &Commit) -> io::Result<()> {
         match commit {
             Commit::Term(term) => lock(&self.0.term).set(*term),
+            Commit::EndDoubt => lock(&self.0.doubt).set(None),
             Commit::Append(records) => lock(&self.0.head).append(records),
             Commit::Adopt { checkpoint, cut_after } => {
                 cut_after.map_or(Ok(()), |position| self.0.log.cut_after(position))?;
@@ -154,12 +166,22 @@ impl Store {
 
     fn mend_registers(&self) -> io::Result<()> {
         lock(&self.0.term).mend()?;
+        lock(&self.0.doubt).mend()?;
         lock(&self.0.checkpoint).mend()
     }
 
     fn checkpoint_position(&self) -> u64 {
         lock(&self.0.checkpoint).get().map_or(0, |checkpoint| checkpoint.mark.position)
     }
+}
+
+/// Opening the log seals its tail, so the doubt has to be on disk first. Refills lie below the checkpoint.
+fn note_doubt(disk: &dyn Disk, doubt: &mut Kept<Option<u64>>, checkpoint_position: u64) -> io::Result<()> {
+    let known = doubt.get().copied().flatten();
+    let earliest =
+        scree_log::unvouched(disk)?.into_iter().filter(|&first| first > checkpoint_position).chain(known).min();
+    // Written at the first start in any case, so that a later one needs no room for it on a full disk.
+    if doubt.get() == Some(&earliest) { Ok(()) } else { doubt.set(earliest) }
 }
 
 fn batches_after(log: &Log, position: u64) -> io::Result<Vec<Batch>> {

@@ -26,9 +26,6 @@ macro_rules! require {
 }
 
 pub struct Checker {
-    /// A stated limit: until a sender has checked a restored receiver, `allow_behind` can show a write that the backup
-    /// caught before its sync. This is the last position ahead of that write.
-    pub doubtful_after: Option<u64>,
     root: PublicKey,
     window: u64,
     producers: Vec<Producer>,
@@ -56,16 +53,7 @@ struct Producer {
 impl Checker {
     pub fn new(root: PublicKey, producers: usize, window: u64) -> Checker {
         let producers = (0..producers).map(|_| Producer::default()).collect();
-        Checker {
-            doubtful_after: None,
-            root,
-            window,
-            producers,
-            stream: Vec::new(),
-            signed: 0,
-            receipt: (Bytes::new(), 0),
-            tick: 0,
-        }
+        Checker { root, window, producers, stream: Vec::new(), signed: 0, receipt: (Bytes::new(), 0), tick: 0 }
     }
 
     pub fn producers(&self) -> usize {
@@ -146,7 +134,7 @@ impl Checker {
     }
 
     /// A producer really submitted this message. Says which.
-    pub fn check_authentic(&self, message: &Message) -> Result<usize, Violation> {
+    fn check_authentic(&self, message: &Message) -> Result<usize, Violation> {
         let Message { position, seq, .. } = *message;
         let id = (0..self.producers.len()).find(|&id| producer_name(id).as_bytes() == message.producer);
         let id = id.filter(|&id| (1..=self.submitted(id)).contains(&seq));

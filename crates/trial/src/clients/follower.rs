@@ -50,12 +50,7 @@ impl Follower {
         }
     }
 
-    /// A message whose position is in doubt must still be authentic, and is read again until the doubt is over.
     fn take(&mut self, message: &Message, checker: &mut Checker) -> Result<(), Violation> {
-        if self.allow_behind && checker.doubtful_after.is_some_and(|synced| message.position > synced) {
-            self.hang_up();
-            return checker.check_authentic(message).map(drop);
-        }
         require!(message.position == self.position, "gap", "{} came for {}", message.position, self.position);
         self.position += 1;
         checker.check_message(message)

@@ -1,0 +1,22 @@
+# A second sync before every receipt
+
+**Problem.** Simulator seed 5368 showed an `allow_behind` reader a message at a position that the stream had given to another.
+A backup of the receiver had caught a commit in the page cache, a power cut took that commit from the original, the sender's
+disk was lost, and later the backup was restored. One disk was current throughout, so this was a wrong answer.
+
+It was first written down as a limit, and the check was narrowed to pass. A review of changed tests undid that.
+
+**Options.**
+
+| option | outcome |
+|---|---|
+| Keep it as a limit | Costs nothing, and breaks promise 1 for the reader that an operator uses in an emergency. |
+| Hide the last commit unless an unsynced entry vouches for it | After a power cut, saved data is hidden just when the sender's site is gone. |
+| Sync that entry too, and cut an unvouched commit at the start | Built, and wrong: see below. |
+| Sync that entry too, and *hide* an unvouched commit until a sender agrees | Chosen. |
+
+**Wrong guess.** Cutting looked simplest, since no receipt can cover an unvouched commit. A new test failed at once: a backup can
+catch the *vouching entry* before its sync. The original then cuts a commit that the backup shows, which is the same bug again.
+The original has to keep whatever it synced. Starting seals the file, so the doubt needs a small file of its own.
+
+**Cost.** One more `fdatasync` of 36 bytes on every command's path, about 0.2 ms on an idle disk.
