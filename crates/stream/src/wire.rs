@@ -58,6 +58,8 @@ pub enum Verdict {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ReceiverStatus {
     pub promised: Option<Ballot>,
+    /// Of a promise that this start has withdrawn, or 0. A newcomer bids above it.
+    pub withdrawn_epoch: u64,
     pub challenge: Session,
     /// To the holder of `promised`.
     pub grant: Option<Grant>,

@@ -178,8 +178,7 @@ impl World {
     }
 
     fn note_receiver_synced(&mut self) {
-        let Some(process) = &self.receiver.process else { return };
-        let synced = process.endpoint.horizon().through;
+        let Some(synced) = self.receiver.report().map(|report| report.synced_through) else { return };
         if synced > std::mem::replace(&mut self.receiver_synced, synced) {
             self.posts.iter_mut().for_each(|post| post.is_overtaken |= !post.is_holder);
         }

@@ -38,7 +38,7 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
     let session = Session(1);
     vec![
         encode(&SenderStatus::default()),
-        encode(&ReceiverStatus { promised: None, challenge: session, grant: None }),
+        encode(&ReceiverStatus { promised: None, withdrawn_epoch: 0, challenge: session, grant: None }),
         Item::encode(session, Kind::Batch, &first_batch()).into(),
     ]
 }

@@ -9,6 +9,7 @@ use crate::wire::{Ballot, Claim, Grant, ReceiverStatus, Session};
 pub struct Gate {
     term: Term,
     synced: Term,
+    withdrawn_epoch: u64,
     /// Good for one claim, so a claim from before the last session or the last start is worthless.
     challenge: Session,
     /// Promised, and not yet granted.
@@ -18,8 +19,12 @@ pub struct Gate {
 }
 
 impl Gate {
-    pub fn new(term: Term, mut rng: ChaCha20Rng) -> Gate {
-        Gate { term, synced: term, challenge: Session(rng.random()), waiting: None, sessions: 0, rng }
+    /// A promise that led to no agreement is withdrawn. Nothing was taken under it, and a backup may have caught it before
+    /// its sync, in which case it would fence a sender that the original went on with.
+    pub fn new(found: Term, mut rng: ChaCha20Rng) -> Gate {
+        let withdrawn_epoch = found.ballot.filter(|_| found.ballot != found.agreed).map_or(0, |ballot| ballot.epoch);
+        let term = Term { ballot: found.agreed, ..found };
+        Gate { term, synced: term, withdrawn_epoch, challenge: Session(rng.random()), waiting: None, sessions: 0, rng }
     }
 
     /// Says whether the claim wins. If so, nothing more may be taken from any earlier session.
@@ -41,6 +46,7 @@ impl Gate {
     pub fn status(&self, grant: Option<Grant>) -> Option<ReceiverStatus> {
         self.waiting.is_none().then_some(ReceiverStatus {
             promised: self.term.ballot,
+            withdrawn_epoch: self.withdrawn_epoch,
             challenge: self.challenge,
             grant,
         })

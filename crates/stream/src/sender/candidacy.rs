@@ -38,8 +38,9 @@ impl Candidacy {
         }
         (self.challenge, self.is_out_of_step) = (Some(status.challenge), true);
         let ballot = self.own_ballot();
-        if ballot.is_none() || status.promised > ballot {
-            return self.handle_outbid(status.promised);
+        let is_too_low = !self.has_served() && self.epoch() <= status.withdrawn_epoch;
+        if ballot.is_none() || status.promised > ballot || is_too_low {
+            return self.handle_outbid(&status);
         }
         match status.grant.filter(|_| status.promised == ballot) {
             Some(grant) if Some(grant.session) == session => {
@@ -108,12 +109,12 @@ impl Candidacy {
         self.term.agreed.is_some_and(|ballot| ballot.life == self.life)
     }
 
-    fn handle_outbid(&mut self, promised: Option<Ballot>) -> Heard {
+    fn handle_outbid(&mut self, status: &ReceiverStatus) -> Heard {
         if self.has_served() {
             self.term.fenced = true;
             return Heard::Fenced;
         }
-        let highest = promised.map_or(0, |ballot| ballot.epoch).max(self.epoch());
+        let highest = status.promised.map_or(0, |ballot| ballot.epoch).max(status.withdrawn_epoch).max(self.epoch());
         self.term.ballot = Some(Ballot { epoch: highest.saturating_add(1), life: self.life });
         Heard::Nothing
     }

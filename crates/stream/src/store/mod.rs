@@ -19,6 +19,9 @@ use crate::checkpoint::Checkpoint;
 use crate::job::{Commit, Outcome, Retention, Task, Term};
 use crate::{Done, Job, Reader, Settings, StreamId};
 
+/// In place of a position, so that the file never changes its size.
+const NO_DOUBT: u64 = u64::MAX;
+
 /// One endpoint's data folder. Clones are handles to it, for the threads of the two lanes and for readers.
 #[derive(Clone)]
 pub struct Store(Arc<Shared>);
@@ -28,7 +31,7 @@ struct Shared {
     head: Mutex<Appender>,
     term: Mutex<Kept<Term>>,
     checkpoint: Mutex<Kept<Checkpoint>>,
-    doubt: Mutex<Kept<Option<u64>>>,
+    doubt: Mutex<Kept<u64>>,
     chores: Mutex<Chores>,
     awaited: AtomicU64,
 }
@@ -104,7 +107,7 @@ impl Store {
     ) -> Result<(Store, Recovered), OpenError> {
         let term = Kept::<Term>::open(disk.clone(), "term")?;
         let checkpoint = Kept::<Checkpoint>::open(disk.clone(), "checkpoint")?;
-        let mut doubt = Kept::<Option<u64>>::open(disk.clone(), "doubt")?;
+        let mut doubt = Kept::<u64>::open(disk.clone(), "doubt")?;
         if node == NodeId::RECEIVER {
             note_doubt(&*disk, &mut doubt, checkpoint.get().map_or(0, |checkpoint| checkpoint.mark.position))?;
         }
@@ -122,7 +125,7 @@ impl Store {
             checkpoint: checkpoint.get().cloned(),
             batches,
             reach: log.reach(),
-            doubtful_from: doubt.get().copied().flatten(),
+            doubtful_from: doubt.get().copied().filter(|&first| first != NO_DOUBT),
         };
         let shared = Shared {
             head: if node == NodeId::RECEIVER { head.vouching() } else { head }.into(),
@@ -148,7 +151,7 @@ impl Store {
     fn commit(&self, commit: &Commit) -> io::Result<()> {
         match commit {
             Commit::Term(term) => lock(&self.0.term).set(*term),
-            Commit::EndDoubt => lock(&self.0.doubt).set(None),
+            Commit::EndDoubt => lock(&self.0.doubt).set(NO_DOUBT),
             Commit::Append(records) => lock(&self.0.head).append(records),
             Commit::Adopt { checkpoint, cut_after } => {
                 cut_after.map_or(Ok(()), |position| self.0.log.cut_after(position))?;
@@ -176,10 +179,10 @@ impl Store {
 }
 
 /// Opening the log seals its tail, so the doubt has to be on disk first. Refills lie below the checkpoint.
-fn note_doubt(disk: &dyn Disk, doubt: &mut Kept<Option<u64>>, checkpoint_position: u64) -> io::Result<()> {
-    let known = doubt.get().copied().flatten();
+fn note_doubt(disk: &dyn Disk, doubt: &mut Kept<u64>, checkpoint_position: u64) -> io::Result<()> {
+    let known = doubt.get().copied().unwrap_or(NO_DOUBT);
     let earliest =
-        scree_log::unvouched(disk)?.into_iter().filter(|&first| first > checkpoint_position).chain(known).min();
+        scree_log::unvouched(disk)?.into_iter().filter(|&first| first > checkpoint_position).fold(known, u64::min);
     // Written at the first start in any case, so that a later one needs no room for it on a full disk.
     if doubt.get() == Some(&earliest) { Ok(()) } else { doubt.set(earliest) }
 }
