@@ -31,3 +31,8 @@ producer, and make a checkpoint a set of files. They are in memory, by a 16-byte
   (seed 7889). The item now carries the floor.
 - I fenced any sender that had won a session. After "both folders are empty", restoring the receiver's backup then fenced the only
   sender for good, since the backup had promised a higher ballot. Now only a sender that has served is fenced.
+- A backup can also catch a *promise* before its sync. The original lost it, a sender on an old disk bid the same epoch with a
+  lower life, and restoring the backup then fenced that sender, the only one (seed 7689). Letting a sender that has served bid
+  again was rejected on paper: it could race a true successor, and both would be fenced. Syncing twice does not help, since the
+  original must keep what the backup must ignore. A restarted receiver now withdraws a promise that led to no agreement, and
+  names its epoch, so that nobody bids it a second time.
