@@ -61,7 +61,9 @@ pub enum State {
 /// Why carrying on could give a wrong answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
 pub enum Stop {
-    #[error("another sender has taken over this stream; to make this one take it back, empty its data folder")]
+    #[error(
+        "another sender has taken over this stream; to make this one take it back, keep a copy of its data folder and empty it"
+    )]
     Fenced,
     #[error("both data folders are empty, so where the stream stood is unknown; restore one of them")]
     BothEmpty,

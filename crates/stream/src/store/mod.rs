@@ -46,7 +46,7 @@ pub struct Recovered {
     pub batches: Vec<Batch>,
     /// The highest position that was ever synced.
     pub reach: u64,
-    /// From here on the receiver's log may hold a commit that a backup caught before its sync. It was never saved.
+    /// From here on the receiver's log may hold a commit that a backup caught before its sync.
     pub doubtful_from: Option<u64>,
 }
 
