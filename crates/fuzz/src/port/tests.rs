@@ -11,8 +11,9 @@ const SECOND: Duration = Duration::from_secs(1);
 /// Each conviction stands for three signature checks on the sender's one thread.
 #[test]
 fn repeating_a_report_does_not_repeat_the_signature_checks() {
-    let (mut mesh, passage) = packet_with_the_liar();
-    let accomplice = passage.map().exits.iter().find(|exit| exit.from == LIAR).unwrap().to;
+    let next = |passage: &Passage| passage.map().exits.iter().find(|exit| exit.from == LIAR).map(|exit| exit.to);
+    let (mut mesh, passage) = packet_with_the_liar(|passage| next(passage).is_some_and(|to| CORRUPT.contains(&to)));
+    let accomplice = next(&passage).unwrap();
     mesh.puppet(accomplice).conduct.books = Books::OneSerial;
     let taker = Liar(CORRUPT.iter().position(|&relay| relay == accomplice).unwrap() as u8);
     (0..1000).for_each(|_| Extra::Passed { taker }.add(&mut mesh, LIAR, passage.clone()));
@@ -34,7 +35,7 @@ fn claiming_an_endless_round_trip_does_not_put_off_the_blame() {
 
 #[test]
 fn a_request_for_a_record_pays_for_checking_one_answer() {
-    let (mut mesh, _) = packet_with_the_liar();
+    let (mut mesh, _) = packet_with_the_liar(|_| true);
     mesh.puppet(LIAR).conduct.keeps_record = true;
     let request = wait_for(&mut mesh, |passage| passage.map().goal == LIAR);
     for books in [Books::Forged, Books::Huge] {
@@ -53,11 +54,11 @@ fn a_neighbour_that_forges_custody_is_not_redialled_without_pause() {
     check_delivery(&mut mesh, 0);
 }
 
-fn packet_with_the_liar() -> (Mesh, Passage) {
+fn packet_with_the_liar(suits: impl Fn(&Passage) -> bool) -> (Mesh, Passage) {
     let mut mesh = Mesh::new();
     mesh.wait(SECOND);
     mesh.puppet(LIAR).conduct.fate = Fate::Dropped;
-    let passage = wait_for(&mut mesh, |passage| passage.first_hop == LIAR);
+    let passage = wait_for(&mut mesh, |passage| passage.first_hop == LIAR && suits(passage));
     (mesh, passage)
 }
 
