@@ -19,4 +19,4 @@ It was first written down as a limit, and the check was narrowed to pass. A revi
 catch the *vouching entry* before its sync. The original then cuts a commit that the backup shows, which is the same bug again.
 The original has to keep whatever it synced. Starting seals the file, so the doubt needs a small file of its own.
 
-**Cost.** One more `fdatasync` of 36 bytes on every command's path, about 0.2 ms on an idle disk.
+**Cost.** One more `fdatasync` of 36 bytes on every command's path. It was not timed by itself; a commit of 20 KB takes 0.12 to 0.25 ms.

@@ -20,4 +20,4 @@ relays that replay packets of old lives could evict the live buffer for ever. So
 random ticket that changes with each admission. It costs one round trip after a restart.
 
 **Receipts ride on acknowledgements.** An acknowledgement waits up to 2 ms for the receiver's sync, so one message does for
-both. On `calm` the median wait is the round trip plus 6 ms.
+both. On `calm` the median wait is the round trip plus 6 to 13 ms, depending on the machine.
