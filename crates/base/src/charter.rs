@@ -58,10 +58,21 @@ impl Authority {
     pub fn new(
         root: SecretKey,
         topology: Topology,
+        keys_of: impl FnMut(NodeId) -> PublicKeys,
+    ) -> Result<Authority, BadTopology> {
+        let nodes = topology.nodes();
+        Authority::partial(root, topology, nodes, keys_of)
+    }
+
+    /// Certifies only the nodes `known`, which come in order. It can issue the charters that name no others.
+    pub fn partial(
+        root: SecretKey,
+        topology: Topology,
+        known: impl Iterator<Item = NodeId>,
         mut keys_of: impl FnMut(NodeId) -> PublicKeys,
     ) -> Result<Authority, BadTopology> {
         topology.check()?;
-        let certificates = topology.nodes().map(|node| root.sign(Certificate { node, keys: keys_of(node) })).collect();
+        let certificates = known.map(|node| root.sign(Certificate { node, keys: keys_of(node) })).collect();
         Ok(Authority { root, neighbours: topology.neighbours(), topology, certificates })
     }
 
@@ -71,10 +82,15 @@ impl Authority {
             let mut known = [&neighbours[..], &[NodeId::SENDER, NodeId::RECEIVER, node]].concat();
             known.sort_unstable();
             known.dedup();
-            (known.iter().map(|node| self.certificates[node.index()].clone()).collect(), None)
+            (known.iter().map(|node| self.certificate(*node).clone()).collect(), None)
         } else {
             (self.certificates.clone(), Some(self.topology.clone()))
         };
         self.root.sign(Charter { node, neighbours, certificates, topology })
+    }
+
+    fn certificate(&self, node: NodeId) -> &Signed<Certificate> {
+        let found = self.certificates.binary_search_by_key(&node, |certificate| certificate.unverified().node);
+        &self.certificates[found.expect("a charter names only nodes that are known")]
     }
 }

@@ -92,6 +92,19 @@ impl Attack {
         ]
     }
 
+    /// The catalogue as the main job has it: the more easily a kind is caught, the more rarely it picks a packet.
+    pub fn main_job() -> [Attack; 18] {
+        Attack::catalogue(200).map(|attack| match attack {
+            Attack::Drop { .. } => Attack::Drop { one_in: 2000 },
+            Attack::Cook { .. } => Attack::Cook { one_in: 2000 },
+            Attack::Delay { ms, .. } => Attack::Delay { ms, one_in: 100 },
+            Attack::Collude { .. } => Attack::Collude { one_in: 20 },
+            Attack::Frame { .. } => Attack::Frame { one_in: 20 },
+            Attack::Tamper { .. } => Attack::Tamper { one_in: 20 },
+            other => other,
+        })
+    }
+
     /// One of each kind that is aimed at this design.
     pub const fn tailored(one_in: u32) -> [Attack; 4] {
         [Attack::Volley { one_in }, Attack::Turncoat, Attack::Dawdle { ms: 10 }, Attack::Smear]

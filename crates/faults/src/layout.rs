@@ -11,7 +11,7 @@ use crate::{Fault, Links, Shape};
 
 /// Delays are whole multiples of this, which keeps the timeline down to a few events.
 const TICK_MS: f64 = 0.5;
-const METRO_TICKS: std::ops::RangeInclusive<u32> = 3..=10;
+pub(crate) const METRO_TICKS: std::ops::RangeInclusive<u32> = 3..=10;
 const DOORS_MAX: usize = 24;
 
 /// Every family is connected.
@@ -55,6 +55,11 @@ impl Layout {
 }
 
 impl Plan {
+    /// Of a link that is given twice, the later delay counts.
+    pub fn new(relays: u32, links: impl Iterator<Item = (NodeId, NodeId, u32)>) -> Plan {
+        Plan { relays, ticks: links.map(|(a, b, ticks)| ((a.min(b), a.max(b)), ticks)).collect() }
+    }
+
     pub fn topology(&self) -> Topology {
         Topology { relays: self.relays, links: self.ticks.keys().copied().collect() }
     }

@@ -11,6 +11,7 @@ mod layout;
 mod link;
 mod load;
 mod recipe;
+mod spread;
 mod tcp;
 mod workload;
 
@@ -21,5 +22,6 @@ pub use layout::Layout;
 pub use link::{Flap, Link, LinkChange, Shape};
 pub use load::{Due, Load, Schedule};
 pub use recipe::Recipe;
+pub use spread::Spread;
 pub use tcp::{Dial, Pipe, SEND_BUFFER_BYTES_MAX};
 pub use workload::{BadWorkload, Timed, Workload};

@@ -5,13 +5,17 @@ use std::collections::BTreeSet;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use scree_base::NodeId;
+use scree_base::{NodeId, Topology};
 
 use crate::layout::Plan;
-use crate::{Attack, Corruption, Disk, Fault, Flap, Hunter, Layout, Links, Load, Shape, Unsynced, Workload};
+use crate::{Attack, Corruption, Disk, Fault, Flap, Hunter, Layout, Links, Load, Shape, Spread, Unsynced, Workload};
 
 /// A siege spares this many separate paths, so that flapping seldom cuts all of them at once.
 const SPARED_PATHS: usize = 6;
+/// An open siege spares this many neighbours of each endpoint, and nothing between them.
+const SPARED_DOORS: usize = 8;
+/// In an open siege relays change sides in batches, since each batch may have to reach a thousand machines.
+const SWAP_BATCHES_PER_S: f64 = 5.0;
 const SLEEPER_SHARE: f64 = 0.2;
 const SLEEPER_PACKETS_MAX: u64 = 2000;
 
@@ -29,7 +33,16 @@ impl Recipe {
     /// A calm mesh with link delays.
     pub fn new(seed: u64, layout: Layout, relays: u32, load: Load) -> Recipe {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let plan = layout.draw(relays, &mut rng);
+        Recipe::on(layout.draw(relays, &mut rng), rng, load)
+    }
+
+    /// A calm mesh whose every link joins two machines.
+    pub fn across(seed: u64, spread: Spread, load: Load) -> Recipe {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        Recipe::on(spread.draw(&mut rng), rng, load)
+    }
+
+    fn on(plan: Plan, rng: ChaCha8Rng, load: Load) -> Recipe {
         let mut workload = Workload { topology: plan.topology(), faults: Vec::new(), load };
         plan.shapes().for_each(|shape| workload.add(0.0, shape));
         Recipe { rng, plan, workload, spared: BTreeSet::new() }
@@ -45,6 +58,21 @@ impl Recipe {
     /// Corrupts `count` relays, or as many as leaves a few honest paths. `swaps_per_s` of them change sides.
     pub fn siege(mut self, count: usize, swaps_per_s: f64, attacks: &[Attack]) -> Recipe {
         self.spare_paths(SPARED_PATHS, (self.workload.topology.relays as usize).saturating_sub(count));
+        self.besiege(count, swaps_per_s, attacks, |swap| swap / swaps_per_s)
+    }
+
+    /// A siege that spares no path, so that the honest ways through the mesh keep changing.
+    pub fn open_siege(mut self, count: usize, swaps_per_s: f64, attacks: &[Attack]) -> Recipe {
+        for end in [NodeId::SENDER, NodeId::RECEIVER] {
+            let links = self.workload.topology.links.iter();
+            let doors: Vec<NodeId> = links.filter(|link| link.0 == end).map(|link| link.1).collect();
+            self.spared.extend(doors.choose_multiple(&mut self.rng, SPARED_DOORS));
+        }
+        let time_of = |swap: f64| (swap / swaps_per_s * SWAP_BATCHES_PER_S).ceil() / SWAP_BATCHES_PER_S;
+        self.besiege(count, swaps_per_s, attacks, time_of)
+    }
+
+    fn besiege(mut self, count: usize, swaps_per_s: f64, attacks: &[Attack], time_of: impl Fn(f64) -> f64) -> Recipe {
         let mut honest = self.shuffled_unspared();
         let mut corrupt = honest.split_off(honest.len().saturating_sub(count));
         corrupt.iter().for_each(|&relay| self.corrupt(0.0, relay, attacks));
@@ -52,7 +80,7 @@ impl Recipe {
             return self;
         }
         for swap in 1..(self.workload.load.seconds * swaps_per_s) as u32 {
-            let at = f64::from(swap) / swaps_per_s;
+            let at = time_of(f64::from(swap));
             let (freed, taken) = (self.rng.random_range(0..corrupt.len()), self.rng.random_range(0..honest.len()));
             self.workload.add(at, Fault::Heal { relays: vec![corrupt[freed]] });
             self.corrupt(at, honest[taken], attacks);
@@ -114,6 +142,10 @@ impl Recipe {
     /// The relays that the steps so far have kept honest.
     pub fn spared(&self) -> impl Iterator<Item = NodeId> {
         self.spared.iter().copied()
+    }
+
+    pub fn topology(&self) -> &Topology {
+        &self.workload.topology
     }
 
     pub fn build(mut self) -> Workload {

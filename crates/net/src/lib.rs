@@ -26,4 +26,5 @@ pub use network::Network;
 pub use preamble::{PREAMBLE_BYTES, Preambles, Stranger};
 pub use quic::Quic;
 pub use tcp::Tcp;
+pub use tls::Tls;
 pub use wire::{Ready, SocketId, Wire};

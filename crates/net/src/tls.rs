@@ -21,7 +21,7 @@ use scree_base::{PublicKey, SecretKey};
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 const SECRET_KEY_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
-pub(crate) struct Tls {
+pub struct Tls {
     provider: Arc<CryptoProvider>,
     own_key: Arc<CertifiedKey>,
 }

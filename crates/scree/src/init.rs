@@ -1,5 +1,6 @@
 //! Founds a mesh: a root key, and for each node a folder with all that it needs.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::num::NonZero;
@@ -86,30 +87,55 @@ pub fn init(dir: &Path, plan: &Plan) -> Result<()> {
     fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
     key_file::write_secret(&dir.join(ROOT_SECRET), &root)?;
     key_file::write_public(&root_key_path(dir), &root.public().signing)?;
-    Founding { dir, plan, root: root.public().signing, keys, authority }.write_nodes()?;
-    found_stream(dir)
+    let key_of = &|node: NodeId| keys[node.index()].clone();
+    Founding { dir, plan, root: root.public().signing, key_of, authority }
+        .write_nodes(&plan.topology.nodes().collect::<Vec<_>>())?;
+    found_stream(dir, rand::random())
+}
+
+/// What the machines of a test mesh have in common, so that each can found its own nodes without the others.
+pub struct Secrets<'a> {
+    pub root: SecretKey,
+    pub key_of: &'a (dyn Fn(NodeId) -> SecretKey + Sync),
+    pub stream_seed: [u8; 32],
+}
+
+/// Like [`init`], for some of the nodes. Unless one is an endpoint, its signing does not grow with the mesh.
+pub fn init_share(dir: &Path, plan: &Plan, secrets: Secrets, nodes: &BTreeSet<NodeId>) -> Result<()> {
+    ensure!(!root_key_path(dir).exists(), "{} already holds a mesh", dir.display());
+    let Secrets { root, key_of, stream_seed } = secrets;
+    let has_endpoint = nodes.iter().any(|node| !node.is_relay());
+    let links = plan.topology.links.iter().filter(|(a, b)| nodes.contains(a) || nodes.contains(b));
+    let mut known: BTreeSet<NodeId> = links.flat_map(|&(a, b)| [a, b]).chain(nodes.iter().copied()).collect();
+    known.extend(plan.topology.nodes().filter(|node| has_endpoint || !node.is_relay()));
+    let public = root.public().signing;
+    let authority = Authority::partial(root, plan.topology.clone(), known.into_iter(), |node| key_of(node).public())
+        .context("the topology is broken")?;
+
+    fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
+    key_file::write_public(&root_key_path(dir), &public)?;
+    Founding { dir, plan, root: public, key_of, authority }.write_nodes(&nodes.iter().copied().collect::<Vec<_>>())?;
+    if has_endpoint { found_stream(dir, stream_seed) } else { Ok(()) }
 }
 
 /// Only here does a stream begin. Two endpoints that later find both their disks empty stop instead.
-fn found_stream(dir: &Path) -> Result<()> {
+fn found_stream(dir: &Path, seed: [u8; 32]) -> Result<()> {
     let disk = |node| crate::lock_data(&data_path(dir, node));
-    scree_stream::found([disk(NodeId::SENDER)?, disk(NodeId::RECEIVER)?], rand::random())
-        .context("cannot start the stream")
+    scree_stream::found([disk(NodeId::SENDER)?, disk(NodeId::RECEIVER)?], seed).context("cannot start the stream")
 }
 
 struct Founding<'a> {
     dir: &'a Path,
     plan: &'a Plan,
     root: PublicKey,
-    keys: Vec<SecretKey>,
+    key_of: &'a (dyn Fn(NodeId) -> SecretKey + Sync),
     authority: Authority,
 }
 
 impl Founding<'_> {
     /// On all cores, since a dense mesh's charters come to tens of megabytes to sign.
-    fn write_nodes(&self) -> Result<()> {
-        let nodes: Vec<NodeId> = self.plan.topology.nodes().collect();
-        let share = nodes.len().div_ceil(std::thread::available_parallelism().map_or(1, NonZero::get));
+    fn write_nodes(&self, nodes: &[NodeId]) -> Result<()> {
+        let share = nodes.len().div_ceil(std::thread::available_parallelism().map_or(1, NonZero::get)).max(1);
         let write = |&node: &NodeId| self.write_node(node).with_context(|| format!("cannot write the files of {node}"));
         std::thread::scope(|scope| {
             let spawn = |nodes| scope.spawn(move || <[NodeId]>::iter(nodes).try_for_each(write));
@@ -121,7 +147,7 @@ impl Founding<'_> {
     fn write_node(&self, node: NodeId) -> Result<()> {
         let (path, charter) = (config_path(self.dir, node), self.authority.charter(node));
         fs::create_dir_all(path.with_file_name(""))?;
-        key_file::write_secret(&path.with_file_name(KEY), &self.keys[node.index()])?;
+        key_file::write_secret(&path.with_file_name(KEY), &(self.key_of)(node))?;
         key_file::write_public(&path.with_file_name(ROOT_PUBLIC), &self.root)?;
         fs::write(path.with_file_name(CHARTER), encode(&charter))?;
         Ok(fs::write(path, toml::to_string(&self.config(node, &charter.unverified().neighbours))?)?)
@@ -149,8 +175,6 @@ impl Founding<'_> {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use super::*;
 
     fn chain(relays: u32) -> Topology {

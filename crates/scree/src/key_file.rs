@@ -28,7 +28,7 @@ pub fn parse(line: &[u8], kind: &str) -> Option<[u8; 32]> {
     FromHex::from_hex(line.strip_prefix(kind.as_bytes())?.trim_ascii()).ok()
 }
 
-pub(crate) fn write_secret(path: &Path, key: &SecretKey) -> Result<()> {
+pub fn write_secret(path: &Path, key: &SecretKey) -> Result<()> {
     write(path, SECRET, key.seed(), 0o600)
 }
 

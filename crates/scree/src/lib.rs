@@ -9,4 +9,4 @@ pub mod process;
 
 pub use config::{Config, EndpointConfig};
 pub use endpoint::{lock_data, run_endpoint};
-pub use init::{Plan, config_path, data_path, init, key_path, root_key_path};
+pub use init::{Plan, Secrets, config_path, data_path, init, init_share, key_path, root_key_path};
