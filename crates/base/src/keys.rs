@@ -1,5 +1,7 @@
 //! One cipher suite: Ed25519 to sign, X25519 to agree, BLAKE3 to derive.
 
+use std::fmt;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
 use rand::Rng;
@@ -56,6 +58,13 @@ impl PublicKey {
         VerifyingKey::from_bytes(&self.0)
             .and_then(|key| key.verify_strict(message, &signature.into()))
             .map_err(|_| BadSignature)
+    }
+}
+
+/// Its first 16 hexadecimal digits, which is enough for a person to tell keys apart.
+impl fmt::Display for PublicKey {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.0[..8].iter().try_for_each(|byte| write!(f, "{byte:02x}"))
     }
 }
 

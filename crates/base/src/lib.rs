@@ -8,7 +8,7 @@ mod signed;
 mod time;
 mod topology;
 
-pub use charter::{Authority, Certificate, Charter};
+pub use charter::{Authority, Certificate, Charter, Edition};
 pub use keys::{PublicKey, PublicKeys, SecretKey};
 pub use name::{BadName, Life, NodeId};
 pub use signed::{BadSignature, Malformed, Signable, Signed, Verified, decode, encode};

@@ -60,7 +60,7 @@ fn books(relay_life: Life, passed: &[u128]) -> (Ledger, Custody) {
 }
 
 fn record(passed: &[u128]) -> Record {
-    books(life(0), passed).0.record()
+    books(life(0), passed).0.record(root().public().signing)
 }
 
 #[test]
@@ -81,7 +81,7 @@ fn each_way_of_cooking_the_record_convicts() {
     assert_eq!(offence(&of_record(absorbed)), Offence::PhantomDigest);
 
     let (mut ledger, custody) = books(life(0), &[1, 3]);
-    let mut understated = ledger.record();
+    let mut understated = ledger.record(root().public().signing);
     understated.taken = understated.outgoings().sum();
     let (signed_for, denied) = (key(RELAY).sign(custody.clone()), key(RELAY).sign(understated.clone()));
     let pair = of_pair(Statement::Custody(signed_for.clone()), Statement::Record(denied));
@@ -97,7 +97,7 @@ fn evidence_never_spans_two_lives() {
     let before_crash = key(RELAY).sign(books(life(0), &[]).1);
     let mut reborn = Ledger::new(RELAY, life(9));
     for _ in 0..5 {
-        let after_crash = Statement::Record(key(RELAY).sign(reborn.record()));
+        let after_crash = Statement::Record(key(RELAY).sign(reborn.record(root().public().signing)));
         assert_eq!(judge(&of_pair(Statement::Custody(before_crash.clone()), after_crash)), Err(BadEvidence::Innocent));
     }
 }
@@ -108,6 +108,22 @@ fn only_the_accuseds_own_key_convicts_it() {
     assert_eq!(judge(&forged), Err(BadEvidence::NotTheirs));
     let accused = key(GIVER).sign(Certificate { node: RELAY, keys: key(GIVER).public() });
     assert_eq!(judge(&Evidence { accused, ..forged }), Err(BadEvidence::UnknownAccused));
+}
+
+#[test]
+fn honest_books_convict_under_no_other_root_that_certifies_the_same_key() {
+    let other_root = SecretKey::from_seed([254; 32]);
+    let accused = other_root.sign(Certificate { node: RELAY, keys: key(RELAY).public() });
+    let evidence = Evidence { accused, ..of_record(record(&[1, 2, 3])) };
+    assert_eq!(evidence.verify(&other_root.public().signing), Err(BadEvidence::OtherMesh));
+}
+
+#[test]
+fn the_terms_of_an_old_key_do_not_count_against_a_new_one() {
+    let (mut docket, old) = (Docket::default(), judge(&of_record(record(&[1]))).unwrap());
+    let first = docket.sentence(&old, 0).unwrap();
+    let second = docket.sentence(&Verdict { key: key(GIVER).public().signing, ..old }, 0).unwrap();
+    assert_eq!(second.until_unix_s, first.until_unix_s);
 }
 
 #[test]
@@ -127,10 +143,10 @@ fn one_offence_gives_one_term_and_terms_grow_to_a_cap() {
     let (mut docket, mut now_s, mut terms_s) = (Docket::default(), 1000, Vec::new());
     for number in 0..15 {
         let mut ledger = books(life(number), &[1, 3]).0;
-        let exclusion = docket.sentence(&convict(ledger.record()), now_s).unwrap();
+        let exclusion = docket.sentence(&convict(ledger.record(root().public().signing)), now_s).unwrap();
         terms_s.push(exclusion.until_unix_s - exclusion.since_unix_s);
         now_s = exclusion.until_unix_s;
-        assert!(docket.sentence(&convict(ledger.record()), now_s).is_none());
+        assert!(docket.sentence(&convict(ledger.record(root().public().signing)), now_s).is_none());
     }
     assert_eq!((&terms_s[..3], &terms_s[13..]), (&[30, 60, 120][..], &[86_400; 2][..]));
 }
@@ -151,7 +167,7 @@ proptest! {
                 ledger.discard(packet, Discard::Refused);
             }
         }
-        let record = ledger.record();
+        let record = ledger.record(root().public().signing);
         prop_assert_eq!(judge(&of_record(record.clone())), Err(BadEvidence::Innocent));
         statements.push(Statement::Record(key(RELAY).sign(record)));
         for (one, other) in statements.iter().flat_map(|one| statements.iter().map(move |other| (one, other))) {

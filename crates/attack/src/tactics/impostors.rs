@@ -72,7 +72,7 @@ fn forged_notes(host: &mut Host, overheard: &Overheard, packet: &VerifiedPacket)
         Note::Ack(host.random_bytes(120)),
         Note::Report(SealedReport { relay: victim, report: confession, mac: host.rng.random() }),
         host.seal(host.name(), packet.origin, packet.id(), handed_over),
-        Note::Record(Signed::from_parts(false_record(victim, life, packet), host.rng.random())),
+        Note::Record(Signed::from_parts(false_record(host, victim, life, packet), host.rng.random())),
     ]
 }
 
@@ -111,7 +111,7 @@ impl Ghost {
         let handed_over = Report { outcome: Outcome::Passed { custody, queued: Micros(0) }, news: Vec::new() };
         let confession = Report { outcome: Outcome::Discarded(Discard::Expired), news: links_down(packet, victim) };
         let notes = [
-            Note::Record(key.sign(false_record(victim, life, packet))),
+            Note::Record(key.sign(false_record(host, victim, life, packet))),
             host.seal(host.name(), packet.origin, packet.id(), handed_over),
             host.seal(victim, packet.origin, packet.id(), confession),
         ];
@@ -187,7 +187,7 @@ fn false_custody(host: &mut Host, taker: NodeId, life: Life, serial: u64, packet
 }
 
 /// Says that the packet went in and never came out.
-fn false_record(relay: NodeId, life: Life, packet: &VerifiedPacket) -> Record {
-    let (taken, discards) = (packet.id().into(), Discards::default());
-    Record { relay, life, serial: u64::MAX, taken, links: Vec::new(), retired: Tally::EMPTY, discards }
+fn false_record(host: &mut Host, relay: NodeId, life: Life, packet: &VerifiedPacket) -> Record {
+    let (root, taken, discards) = (*host.slide().charter.signer(), packet.id().into(), Discards::default());
+    Record { root, relay, life, serial: u64::MAX, taken, links: Vec::new(), retired: Tally::EMPTY, discards }
 }

@@ -22,7 +22,7 @@ pub fn record(input: &[u8]) {
 }
 
 pub fn record_seeds() -> Vec<Vec<u8>> {
-    vec![encode(&books(CORRUPT, HONEST).1), encode(&Ledger::new(CORRUPT, life(0)).record())]
+    vec![encode(&books(CORRUPT, HONEST).1), encode(&Ledger::new(CORRUPT, life(0)).record(CAST.root))]
 }
 
 /// However the signed statements of both relays are spliced, only the corrupt one is convicted.
@@ -63,13 +63,13 @@ pub fn books(relay: NodeId, taker: NodeId) -> (Custody, Record) {
     let passed = CAST.key(taker).sign(Ledger::new(taker, life(1)).take(relay, life(0), PacketId(1)));
     ledger.pass(&passed, CAST.certificate(taker)).expect("the taker signed it");
     ledger.discard(PacketId(2), Discard::Expired);
-    (first, ledger.record())
+    (first, ledger.record(CAST.root))
 }
 
 fn accusations() -> Vec<Evidence> {
     let (custody, record) = books(CORRUPT, HONEST);
     let short = Record { discards: Default::default(), ..record };
-    let blank = Record { serial: 9, ..Ledger::new(CORRUPT, life(0)).record() };
+    let blank = Record { serial: 9, ..Ledger::new(CORRUPT, life(0)).record(CAST.root) };
     let cases = [(HONEST, books(HONEST, CORRUPT)), (CORRUPT, (custody.clone(), short)), (CORRUPT, (custody, blank))];
     let both_ways = |(relay, (custody, record)): (NodeId, (Custody, Record))| {
         let (custody, record) = (CAST.key(relay).sign(custody), CAST.key(relay).sign(record));

@@ -95,7 +95,7 @@ impl Puppet {
     }
 
     pub fn record(&mut self) -> Signed<Record> {
-        let mut record = self.ledger.record();
+        let mut record = self.ledger.record(CAST.root);
         match self.conduct.books {
             Books::True => {}
             Books::Forged => return Signed::from_parts(record, [0; 64]),

@@ -1,7 +1,7 @@
 //! The list of exclusions.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use scree_base::NodeId;
+use scree_base::{NodeId, PublicKey};
 
 use super::Verdict;
 
@@ -20,6 +20,8 @@ pub struct Docket {
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Exclusion {
     pub relay: NodeId,
+    /// The term is this key's. A relay that is given another starts afresh.
+    pub key: PublicKey,
     pub since_unix_s: u64,
     pub until_unix_s: u64,
     offence_id: [u8; 32],
@@ -28,13 +30,14 @@ pub struct Exclusion {
 impl Docket {
     /// Starts a term, unless the relay is serving one or this offence has had its term.
     pub fn sentence(&mut self, verdict: &Verdict, now_unix_s: u64) -> Option<Exclusion> {
-        let (relay, offence_id) = (verdict.relay, verdict.offence_id());
-        let earlier = || self.exclusions.iter().filter(|exclusion| exclusion.relay == relay);
+        let (relay, key, offence_id) = (verdict.relay, verdict.key, verdict.offence_id());
+        let earlier = || self.exclusions.iter().filter(|exclusion| (exclusion.relay, exclusion.key) == (relay, key));
         if earlier().any(|exclusion| exclusion.offence_id == offence_id || exclusion.is_running(now_unix_s)) {
             return None;
         }
         let term_s = (FIRST_TERM_S << earlier().count().min(32)).min(TERM_S_MAX);
-        let exclusion = Exclusion { relay, since_unix_s: now_unix_s, until_unix_s: now_unix_s + term_s, offence_id };
+        let exclusion =
+            Exclusion { relay, key, since_unix_s: now_unix_s, until_unix_s: now_unix_s + term_s, offence_id };
         self.exclusions.push(exclusion);
         Some(exclusion)
     }

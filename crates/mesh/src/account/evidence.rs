@@ -28,6 +28,8 @@ pub enum Proof {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Verdict {
     pub relay: NodeId,
+    /// What is convicted. The relay may have been given another since.
+    pub key: PublicKey,
     pub life: Life,
     pub offence: Offence,
 }
@@ -49,6 +51,8 @@ pub enum BadEvidence {
     UnknownAccused,
     #[error("a statement is not signed by the accused")]
     NotTheirs,
+    #[error("a record was signed for a mesh with another root key")]
+    OtherMesh,
     #[error("an honest relay could have signed this")]
     Innocent,
 }
@@ -79,12 +83,16 @@ impl Evidence {
         if !accused.node.is_relay() || !statements.iter().all(theirs) {
             return Err(BadEvidence::NotTheirs);
         }
+        if statements.iter().any(|said| matches!(said, Statement::Record(record) if record.unverified().root != *root))
+        {
+            return Err(BadEvidence::OtherMesh);
+        }
         let offence = match &self.proof {
             Proof::Record(record) => Offence::in_record(record.unverified(), root),
             Proof::Pair(pair) => Offence::between(&pair[0], &pair[1]),
         };
         let (relay, life) = statements[0].signer();
-        Ok(Verdict { relay, life, offence: offence.ok_or(BadEvidence::Innocent)? })
+        Ok(Verdict { relay, key: accused.keys.signing, life, offence: offence.ok_or(BadEvidence::Innocent)? })
     }
 }
 
@@ -143,14 +151,14 @@ impl Verdict {
             Offence::IntakeDenied { .. } | Offence::SerialReused { .. } => Vec::new(),
             other => scree_base::encode(other),
         };
-        blake3::hash(&scree_base::encode(&(self.relay, self.life, what))).into()
+        blake3::hash(&scree_base::encode(&(self.relay, self.key, self.life, what))).into()
     }
 }
 
 impl fmt::Display for Verdict {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         writeln!(f, "{}", self.relay)?;
-        write!(f, "Within one run of the relay ({:?}), its key signed {}", self.life, self.offence)
+        write!(f, "Within one run of the relay ({:?}), its key {} signed {}", self.life, self.key, self.offence)
     }
 }
 

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use scree_base::{Certificate, Life, NodeId, Signed};
+use scree_base::{Certificate, Life, NodeId, PublicKey, Signed};
 
 use super::{Custody, Discard, Discards, LinkAccount, Record, Tally};
 use crate::limits::RECORD_LINKS_MAX;
@@ -79,11 +79,12 @@ impl Ledger {
     }
 
     /// The statement to sign for the sender. It is true only while no packet is held.
-    pub fn record(&mut self) -> Record {
+    pub fn record(&mut self, root: PublicKey) -> Record {
         let mut links: Vec<_> = self.passed_to.values().cloned().collect();
         links.sort_by_key(|link| Reverse(link.passed.count));
         let unlisted: Tally = links.drain(RECORD_LINKS_MAX.min(links.len())..).map(|link| link.passed).sum();
         Record {
+            root,
             relay: self.node,
             life: self.life,
             serial: self.next_serial(),

@@ -28,6 +28,8 @@ impl Signable for Custody {
 /// "This is where every packet went that I ever took." Signed only with empty buffers, so there is no allowance.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Record {
+    /// The root that certified the neighbours in `links`. Under any other, an honest record would look unvouched.
+    pub root: PublicKey,
     pub relay: NodeId,
     pub life: Life,
     pub serial: u64,

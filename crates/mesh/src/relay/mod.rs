@@ -88,7 +88,7 @@ impl Relay {
     fn answer_audit(&mut self, now: Instant) {
         if let Some(request) = self.audit.take_if(|_| self.slide.is_empty()) {
             self.slide.draining = false;
-            let record = self.slide.key.sign(self.slide.ledger.record());
+            let record = self.slide.key.sign(self.slide.ledger.record(*self.slide.charter.signer()));
             self.pass_back(now, request, None, Note::Record(record));
         }
     }
