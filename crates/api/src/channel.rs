@@ -3,7 +3,7 @@
 use std::error::Error;
 use std::time::Duration;
 
-use tonic::transport::{Channel, Endpoint};
+use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Identity};
 use tonic::{Code, Status};
 
 /// Two full requests or responses, so that one call never waits for a window update.
@@ -25,10 +25,24 @@ pub struct Unreachable {
     cause: String,
 }
 
+/// What a client needs for an endpoint that has TLS, all in PEM form.
+#[derive(Clone)]
+pub struct Tls {
+    /// The authority that signed the endpoint's certificate.
+    pub ca: Vec<u8>,
+    pub certificate: Vec<u8>,
+    pub key: Vec<u8>,
+}
+
 /// `address` is `HOST:PORT`. The first connection must succeed; after that the channel reconnects by itself.
 pub async fn connect(address: &str) -> Result<Channel, Unreachable> {
+    connect_with(address, None).await
+}
+
+/// Like [`connect`]. With `tls`, the endpoint's certificate must name the host.
+pub async fn connect_with(address: &str, tls: Option<&Tls>) -> Result<Channel, Unreachable> {
     let attempt = async {
-        Endpoint::from_shared(format!("http://{}", address.trim_start_matches("http://")))?
+        endpoint(address.trim_start_matches("http://").trim_start_matches("https://"), tls)?
             .initial_stream_window_size(STREAM_WINDOW_BYTES)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
             .max_frame_size(FRAME_BYTES)
@@ -44,6 +58,13 @@ pub async fn connect(address: &str) -> Result<Channel, Unreachable> {
 /// Whether the call failed for want of an endpoint, rather than because the endpoint said no.
 pub(crate) fn is_transient(status: &Status) -> bool {
     status.source().is_some() || matches!(status.code(), Code::Unavailable | Code::Unknown | Code::Cancelled)
+}
+
+fn endpoint(address: &str, tls: Option<&Tls>) -> Result<Endpoint, tonic::transport::Error> {
+    let Some(Tls { ca, certificate, key }) = tls else { return Endpoint::from_shared(format!("http://{address}")) };
+    let config = ClientTlsConfig::new().ca_certificate(Certificate::from_pem(ca));
+    Endpoint::from_shared(format!("https://{address}"))?
+        .tls_config(config.identity(Identity::from_pem(certificate, key)))
 }
 
 fn root_cause<'a>(error: &'a (dyn Error + 'static)) -> &'a dyn Error {

@@ -6,7 +6,7 @@ mod channel;
 mod producer;
 mod reader;
 
-pub use channel::{CONNECTION_WINDOW_BYTES, FRAME_BYTES, STREAM_WINDOW_BYTES, Unreachable, connect};
+pub use channel::{CONNECTION_WINDOW_BYTES, FRAME_BYTES, STREAM_WINDOW_BYTES, Tls, Unreachable, connect, connect_with};
 pub use producer::{Producer, ProducerError, Progress};
 pub use reader::Reader;
 

@@ -10,6 +10,7 @@ use scree_base::{Charter, NodeId, Signed, Verified, decode};
 use scree_net::Identity;
 use serde::{Deserialize, Serialize};
 
+use crate::access::TlsConfig;
 use crate::key_file;
 
 /// In the file, paths are relative to the file's own folder.
@@ -33,6 +34,8 @@ pub struct EndpointConfig {
     pub api: SocketAddr,
     pub admin: SocketAddr,
     pub data: PathBuf,
+    /// For both addresses.
+    pub tls: Option<TlsConfig>,
     #[serde(default)]
     pub stream: scree_stream::Settings,
     #[serde(default)]
@@ -43,8 +46,8 @@ impl Config {
     pub fn load(path: &Path) -> Result<Config> {
         let text = fs::read_to_string(path).with_context(|| format!("cannot read the config {}", path.display()))?;
         let mut config = Config::parse(&text).with_context(|| format!("the config {} is broken", path.display()))?;
-        let data = config.endpoint.as_mut().map(|endpoint| &mut endpoint.data);
-        for file in [&mut config.key, &mut config.charter, &mut config.root_key].into_iter().chain(data) {
+        let of_endpoint = config.endpoint.iter_mut().flat_map(EndpointConfig::paths);
+        for file in [&mut config.key, &mut config.charter, &mut config.root_key].into_iter().chain(of_endpoint) {
             *file = path.with_file_name(&file);
         }
         Ok(config)
@@ -86,6 +89,21 @@ impl Config {
         let bytes = fs::read(&self.charter).with_context(|| format!("cannot read the charter {path}"))?;
         let signed: Signed<Charter> = decode(&bytes).with_context(|| format!("{path} is not a charter"))?;
         signed.verify(&root).with_context(|| format!("{path} is not signed by {}", self.root_key.display()))
+    }
+}
+
+impl EndpointConfig {
+    /// Without TLS, whoever reaches an address may do anything.
+    pub fn check_exposure(&self) -> Result<()> {
+        match [self.api, self.admin].into_iter().find(|address| !address.ip().to_canonical().is_loopback()) {
+            Some(open) if self.tls.is_none() => bail!("{open} is not a loopback address, so it needs [endpoint.tls]"),
+            _ => Ok(()),
+        }
+    }
+
+    fn paths(&mut self) -> impl Iterator<Item = &mut PathBuf> {
+        let tls = self.tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key, &mut tls.client_ca]);
+        tls.chain([&mut self.data])
     }
 }
 

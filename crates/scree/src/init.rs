@@ -35,7 +35,7 @@ pub struct Plan {
 
 impl Plan {
     /// Puts the sender on the first host and the receiver on the second, and deals the relays out to the others, or to
-    /// all if there are no others. The services listen on loopback, since they do not authenticate their clients.
+    /// all if there are no others. The services listen on loopback, until they are given TLS.
     pub fn spread(topology: Topology, hosts: &[IpAddr], first_port: u16) -> Result<Plan> {
         ensure!(!hosts.is_empty(), "a mesh needs at least one host");
         let at = |host: IpAddr, offset: usize| {
@@ -165,6 +165,7 @@ impl Founding<'_> {
                 api: plan.apis[node.index()],
                 admin: plan.admins[node.index()],
                 data: DATA.into(),
+                tls: None,
                 stream: plan.stream.clone(),
                 mesh: plan.mesh.clone(),
             }),

@@ -1,4 +1,4 @@
-//! A key file is one line: what kind of key it is, and 32 bytes in hexadecimal.
+//! A key file is one line: what kind of key it is, and the key in hexadecimal. No error quotes a file's content.
 
 use std::fs::{self, File};
 use std::io::Write;
@@ -14,8 +14,7 @@ pub const PUBLIC: &str = "scree-public-key";
 
 pub fn read_secret(path: &Path) -> Result<SecretKey> {
     let seed = read(path, SECRET)?;
-    let private = fs::metadata(path)?.permissions().mode() & 0o077 == 0;
-    ensure!(private, "other users have access to the secret key {}: run `chmod 600` on it", path.display());
+    ensure_private(path)?;
     Ok(SecretKey::from_seed(seed))
 }
 
@@ -24,26 +23,51 @@ pub fn read_public(path: &Path) -> Result<PublicKey> {
 }
 
 /// The key in a file's content, if it is of this kind.
-pub fn parse(line: &[u8], kind: &str) -> Option<[u8; 32]> {
-    FromHex::from_hex(line.strip_prefix(kind.as_bytes())?.trim_ascii()).ok()
+pub fn parse<const BYTES: usize>(line: &[u8], kind: &str) -> Option<[u8; BYTES]> {
+    Vec::from_hex(line.strip_prefix(kind.as_bytes())?.trim_ascii()).ok()?.try_into().ok()
 }
 
-pub fn write_secret(path: &Path, key: &SecretKey) -> Result<()> {
-    write(path, SECRET, key.seed(), 0o600)
+/// A secret of any form.
+pub fn read_private(path: &Path) -> Result<Vec<u8>> {
+    let bytes = read_bytes(path)?;
+    ensure_private(path)?;
+    Ok(bytes)
+}
+
+pub(crate) fn write_secret(path: &Path, key: &SecretKey) -> Result<()> {
+    create_private(path, &line(SECRET, &key.seed()))
 }
 
 pub(crate) fn write_public(path: &Path, key: &PublicKey) -> Result<()> {
-    write(path, PUBLIC, key.0, 0o644)
+    create(path, &line(PUBLIC, &key.0), 0o644)
 }
 
-fn read(path: &Path, kind: &str) -> Result<[u8; 32]> {
-    let line = fs::read(path).with_context(|| format!("cannot read the key {}", path.display()))?;
-    parse(&line, kind).with_context(|| format!("{} should hold `{kind}` and 64 hexadecimal digits", path.display()))
+pub(crate) fn create_private(path: &Path, text: &str) -> Result<()> {
+    create(path, text, 0o600)
+}
+
+fn read<const BYTES: usize>(path: &Path, kind: &str) -> Result<[u8; BYTES]> {
+    let key = parse(&read_bytes(path)?, kind);
+    key.with_context(|| format!("{} should hold `{kind}` and {} hexadecimal digits", path.display(), 2 * BYTES))
+}
+
+fn read_bytes(path: &Path) -> Result<Vec<u8>> {
+    fs::read(path).with_context(|| format!("cannot read the key {}", path.display()))
+}
+
+fn ensure_private(path: &Path) -> Result<()> {
+    let private = fs::metadata(path)?.permissions().mode() & 0o077 == 0;
+    ensure!(private, "other users have access to the secret key {}: run `chmod 600` on it", path.display());
+    Ok(())
+}
+
+fn line(kind: &str, key: &[u8]) -> String {
+    format!("{kind} {}\n", hex::encode(key))
 }
 
 /// Never overwrites a key.
-fn write(path: &Path, kind: &str, key: [u8; 32], mode: u32) -> Result<()> {
+fn create(path: &Path, text: &str, mode: u32) -> Result<()> {
     let file = File::options().write(true).create_new(true).mode(mode).open(path);
-    file.and_then(|mut file| file.write_all(format!("{kind} {}\n", hex::encode(key)).as_bytes()))
+    file.and_then(|mut file| file.write_all(text.as_bytes()))
         .with_context(|| format!("cannot create the key {}", path.display()))
 }

@@ -1,8 +1,10 @@
 //! The sender, the receiver and the relay as programs: their files, their threads and their services.
 #![forbid(unsafe_code)]
 
+pub mod access;
 mod config;
 mod endpoint;
+pub mod expiry;
 mod init;
 pub mod key_file;
 pub mod process;

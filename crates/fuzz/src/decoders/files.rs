@@ -36,7 +36,9 @@ pub fn config_seeds() -> Vec<Vec<u8>> {
 
 /// Reads the input as a key file and as a charter. No key is of both kinds, and no charter passes but the root's own.
 pub fn keys(input: &[u8]) {
-    assert!(key_file::parse(input, key_file::SECRET).and(key_file::parse(input, key_file::PUBLIC)).is_none());
+    assert!(
+        key_file::parse::<32>(input, key_file::SECRET).and(key_file::parse::<32>(input, key_file::PUBLIC)).is_none()
+    );
     if let Some(charter) = decode_exactly::<Signed<Charter>>(input).and_then(|signed| signed.verify(&CAST.root).ok()) {
         assert_eq!(&charter, CAST.charter(charter.node));
     }

@@ -1,9 +1,11 @@
 //! The subcommands, one module to each kind of user.
 
+mod access;
 mod init;
 mod node;
 mod read;
 mod send;
+mod tls;
 mod verify;
 
 use anyhow::Result;
@@ -16,6 +18,9 @@ use scree_base::NodeId;
 pub enum Command {
     /// Create the keys, charters and configs of a new mesh
     Init(init::Init),
+    /// Make the TLS certificates that say who may submit, read and look
+    #[command(subcommand)]
+    Access(access::Access),
     /// Run the endpoint that accepts messages
     Sender(node::Node),
     /// Run the endpoint that outputs messages
@@ -44,6 +49,7 @@ impl Command {
     pub fn run(self) -> Result<()> {
         match self {
             Command::Init(init) => init.run(),
+            Command::Access(access) => access.run(),
             Command::Sender(node) => node.run_endpoint(NodeId::SENDER),
             Command::Receiver(node) => node.run_endpoint(NodeId::RECEIVER),
             Command::Relay(node) => node.run_relay(),

@@ -29,6 +29,7 @@ impl Node {
     pub fn run_endpoint(self, role: NodeId) -> Result<()> {
         let config = self.start(|node| node == role)?;
         let identity = config.identity()?;
+        config.endpoint()?.check_exposure()?;
         // Before any port, so that a second process on the same folder is told just that.
         let disk = scree::lock_data(&config.endpoint()?.data)?;
         match self.quic(&config, &identity)? {

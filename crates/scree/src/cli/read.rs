@@ -8,6 +8,8 @@ use scree_api::Reader;
 use scree_api::v1::{Message, ReadRequest};
 use tonic::Status;
 
+use super::tls::TlsOptions;
+
 /// A silence this long, before the end, is worth an explanation.
 const HINT_AFTER: Duration = Duration::from_secs(3);
 
@@ -31,13 +33,15 @@ pub struct Read {
     /// Confirm what was printed as this named reader, which lets the endpoints prune it
     #[arg(long, value_name = "READER")]
     confirm_as: Option<String>,
+    #[command(flatten)]
+    tls: TlsOptions,
 }
 
 impl Read {
     pub async fn run(self) -> Result<()> {
         let request =
             ReadRequest { from_position: self.from, allow_behind: self.allow_behind, stop_at_end: !self.follow };
-        let mut reader = Reader::new(scree_api::connect(&self.at).await?, request);
+        let mut reader = Reader::new(self.tls.connect(&self.at).await?, request);
         while let Some(messages) = self.next_batch(&mut reader).await.map_err(refused)? {
             match self.print(&messages) {
                 // As in `scree read | head`.

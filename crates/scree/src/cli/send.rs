@@ -11,6 +11,8 @@ use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncReadExt, BufReader};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
+use super::tls::TlsOptions;
+
 const INPUT_BUFFER_BYTES: usize = 1 << 20;
 
 #[derive(clap::Args)]
@@ -33,12 +35,14 @@ pub struct Send {
     /// Give up when messages have waited this long and none was saved
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     patience: u32,
+    #[command(flatten)]
+    tls: TlsOptions,
 }
 
 impl Send {
     pub async fn run(self) -> Result<()> {
         let name = self.resume.clone().unwrap_or_else(|| format!("{}-{:032x}", self.label, rand::random::<u128>()));
-        let producer = Producer::start(scree_api::connect(&self.to).await?, name.clone());
+        let producer = Producer::start(self.tls.connect(&self.to).await?, name.clone());
         let progress = producer.progress();
         let outcome = tokio::select! {
             outcome = self.submit(producer) => outcome,

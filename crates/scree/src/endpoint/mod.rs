@@ -27,11 +27,11 @@ use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
 use tonic::service::Routes;
 use tonic::transport::Server;
-use tonic::transport::server::TcpIncoming;
 
 use self::admin::Admin;
 use self::driver::{Driver, Role};
 use self::exclusions::Exclusions;
+use crate::access::{Access, Door, Policy, for_admins};
 use crate::config::bind;
 use crate::{Config, EndpointConfig};
 
@@ -79,12 +79,13 @@ fn serve<R: Role>(
     on_ready: impl FnOnce(),
 ) -> Result<()> {
     let admin = Admin { driver: driver.clone(), exclusions: exclusions.clone(), port: mesh.handle() };
-    let _clients = start_service(config.api, "clients", |listener| serve_grpc(listener, api))?;
-    let operators =
-        start_service(config.admin, "operators", |listener| axum::serve(listener, admin.routes()).into_future())?;
+    let access = config.tls.as_ref().map(Policy::load).transpose()?.map(Access::new).map(Arc::new);
+    let _clients = start_service(config.api, "clients", access.clone(), |door| serve_grpc(door, api))?;
+    let operators = start_service(config.admin, "operators", access.clone(), |door| for_admins(door, admin.routes()))?;
     operators.spawn(log_changes_of_state(driver.clone()));
     operators.spawn(leave_mesh_once_fenced(driver.clone(), mesh.handle()));
-    tracing::info!("serving clients on {} and the operator on http://{}", config.api, config.admin);
+    let scheme = if access.is_some() { "https" } else { "http" };
+    tracing::info!("serving clients on {} and the operator on {scheme}://{}", config.api, config.admin);
     on_ready();
     let mut events = Vec::new();
     mesh.run(|port, _| {
@@ -110,24 +111,24 @@ fn serve<R: Role>(
 fn start_service<F: Future<Output: Send> + Send + 'static>(
     address: SocketAddr,
     callers: &str,
-    serve: impl FnOnce(TcpListener) -> F,
+    access: Option<Arc<Access>>,
+    serve: impl FnOnce(Door) -> F,
 ) -> Result<Runtime> {
     let runtime = Builder::new_multi_thread().worker_threads(1).thread_name(callers).enable_all().build()?;
     let _context = runtime.enter();
     let listener = bind(address, callers)?;
     listener.set_nonblocking(true)?;
-    runtime.spawn(serve(TcpListener::from_std(listener)?));
+    runtime.spawn(serve(Door::open(TcpListener::from_std(listener)?, access)?));
     Ok(runtime)
 }
 
-async fn serve_grpc(listener: TcpListener, api: Routes) {
+async fn serve_grpc(clients: Door, api: Routes) {
     let mut server = Server::builder()
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
         .max_frame_size(FRAME_BYTES)
         .http2_keepalive_interval(Some(CLIENT_PING_GAP))
         .http2_keepalive_timeout(Some(CLIENT_PING_GAP));
-    let clients = TcpIncoming::from(listener).with_nodelay(Some(true));
     if let Err(error) = server.add_routes(api).serve_with_incoming(clients).await {
         tracing::error!("the API has failed: {error}");
     }

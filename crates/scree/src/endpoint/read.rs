@@ -11,6 +11,7 @@ use tonic::service::Routes;
 use tonic::{Request, Response, Status};
 
 use super::driver::{Driver, Role};
+use crate::access::{Right, Rights};
 
 /// Further calls are turned away until one ends. A stalled one holds about three responses.
 const CALLS_MAX: usize = 256;
@@ -58,6 +59,7 @@ impl receiver_server::Receiver for Service {
     type ReadStream = ReceiverStream<Outcome>;
 
     async fn read(&self, request: Request<ReadRequest>) -> Result<Response<Self::ReadStream>, Status> {
+        Rights::of(&request).require(Right::Read)?;
         let request = request.into_inner();
         if request.from_position == 0 {
             return Err(Status::invalid_argument("positions start at 1"));
@@ -82,6 +84,7 @@ impl receiver_server::Receiver for Service {
     }
 
     async fn confirm(&self, request: Request<ConfirmRequest>) -> Result<Response<ConfirmResponse>, Status> {
+        Rights::of(&request).require(Right::Confirm(&request.get_ref().reader))?;
         let ConfirmRequest { reader, position } = request.into_inner();
         let confirmed = self.driver.drive(|receiving, _| receiving.receiver.handle_confirm(&reader, position));
         confirmed.map_err(|error| match error {

@@ -15,6 +15,7 @@ use tonic::{Request, Response, Status, Streaming};
 
 use super::driver::{Driver, Role};
 use super::switchboard::{Mailbox, Switchboard};
+use crate::access::{Right, Rights};
 
 /// Further calls are turned away until one ends.
 const CALLS_MAX: usize = 10_000;
@@ -63,6 +64,7 @@ impl sender_server::Sender for Service {
         Ok(Response::new(Call {
             _seat: seat.map_err(|_| Status::unavailable(format!("{CALLS_MAX} calls are already open")))?,
             driver: self.driver.clone(),
+            rights: Rights::of(&request),
             requests: Some(request.into_inner()),
             mailbox: Arc::default(),
             producer: None,
@@ -76,6 +78,7 @@ impl sender_server::Sender for Service {
 struct Call {
     _seat: OwnedSemaphorePermit,
     driver: Arc<Driver<Sending>>,
+    rights: Rights,
     /// `None` once the client has closed its side.
     requests: Option<Streaming<SubmitRequest>>,
     mailbox: Arc<Mailbox>,
@@ -109,6 +112,9 @@ impl Stream for Call {
 impl Call {
     fn submit(&mut self, SubmitRequest { producer, first_seq, payloads }: &SubmitRequest) -> Result<(), Status> {
         let first = self.producer.is_none();
+        if first {
+            self.rights.require(Right::Submit(producer))?;
+        }
         let served = self.producer.get_or_insert_with(|| producer.clone());
         if served != producer {
             return Err(Status::invalid_argument("one call serves one producer: open another call for another name"));

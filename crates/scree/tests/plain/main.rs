@@ -1,5 +1,6 @@
 //! The `scree` binary as an operator uses it, with no lab code involved.
 
+mod access;
 mod bad_input;
 mod clients;
 mod mesh;

@@ -1,0 +1,81 @@
+//! What a client may do. Each right is a URI among its certificate's alternative names, so any authority can grant it.
+
+use std::fmt;
+use std::sync::Arc;
+
+use tonic::{Request, Status};
+
+use super::Pass;
+
+#[derive(Clone, Copy)]
+pub enum Right<'a> {
+    /// As this producer.
+    Submit(&'a str),
+    Read,
+    /// As this named reader.
+    Confirm(&'a str),
+    Admin,
+}
+
+/// Those of one connection.
+#[derive(Clone)]
+pub(crate) enum Rights {
+    /// Without TLS, whoever can reach the address.
+    All,
+    Of(Arc<Pass>),
+}
+
+impl Rights {
+    pub fn of<T>(request: &Request<T>) -> Rights {
+        request.extensions().get::<Rights>().expect("every connection comes through a door").clone()
+    }
+
+    pub fn require(&self, right: Right) -> Result<(), Status> {
+        match self {
+            Rights::Of(pass) if !pass.credential.uris.iter().any(|uri| right.is_granted_by(uri)) => {
+                Err(Status::permission_denied(format!("the certificate {} lacks {right}", pass.credential.name)))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+impl Right<'_> {
+    /// A `*` at the end stands for any rest.
+    fn is_granted_by(self, uri: &str) -> bool {
+        let wanted = self.to_string();
+        uri == wanted
+            || uri.strip_suffix('*').is_some_and(|start| start.starts_with("scree:") && wanted.starts_with(start))
+    }
+}
+
+impl fmt::Display for Right<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Right::Submit(producer) => write!(f, "scree:submit:{producer}"),
+            Right::Read => f.write_str("scree:read"),
+            Right::Confirm(reader) => write!(f, "scree:confirm:{reader}"),
+            Right::Admin => f.write_str("scree:admin"),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_right_reaches_no_further_than_it_says() {
+        for (uri, right, granted) in [
+            ("scree:submit:plant", Right::Submit("plant"), true),
+            ("scree:submit:plant", Right::Submit("plant-2"), false),
+            ("scree:submit:plant", Right::Submit("*"), false),
+            ("scree:submit:plant-*", Right::Submit("plant-2"), true),
+            ("scree:submit:*", Right::Read, false),
+            ("scree:read", Right::Confirm("scada"), false),
+            ("*", Right::Admin, false),
+        ] {
+            assert_eq!(right.is_granted_by(uri), granted, "{uri} and {right}");
+        }
+    }
+}

@@ -1,0 +1,46 @@
+//! What runs out, and when to say so.
+
+use std::fmt;
+use std::time::{Duration, SystemTime};
+
+pub const DAY_S: u64 = 24 * 3600;
+/// Time for a change request, a visit to the offline root key and a round of all sites.
+const WARNING_S: u64 = 90 * DAY_S;
+/// Of charters and certificates, unless the operator says otherwise.
+pub const VALID_DAYS: u32 = 730;
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Expiry {
+    pub unix_s: u64,
+    /// Such as "the charter".
+    pub what: String,
+}
+
+impl Expiry {
+    pub fn is_near(&self) -> bool {
+        self.unix_s.saturating_sub(unix_s()) < WARNING_S
+    }
+
+    pub fn is_past(&self) -> bool {
+        self.unix_s <= unix_s()
+    }
+}
+
+impl fmt::Display for Expiry {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let days = self.unix_s.abs_diff(unix_s()) / DAY_S;
+        if self.is_past() {
+            write!(f, "{} expired {days} days ago", self.what)
+        } else {
+            write!(f, "{} expires in {days} days", self.what)
+        }
+    }
+}
+
+pub fn unix_s() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
+}
+
+pub fn in_days(days: u32) -> Duration {
+    Duration::from_secs(unix_s() + u64::from(days) * DAY_S)
+}

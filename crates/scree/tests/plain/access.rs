@@ -1,0 +1,96 @@
+//! Mutual TLS on the API and the admin address.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::sync::Arc;
+
+use scree::access::TlsConfig;
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio_rustls::rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
+
+use crate::mesh::Mesh;
+
+/// Not yet started.
+fn guarded_mesh() -> Mesh {
+    let mesh = Mesh::init();
+    mesh.succeed("access init --dir pki", "");
+    for node in ["sender", "receiver"] {
+        mesh.succeed(&format!("access issue {node} --dir pki --host 127.0.0.1"), "");
+        let [certificate, key, client_ca] =
+            [&format!("{node}.crt"), &format!("{node}.key"), "ca.crt"].map(|file| format!("../pki/{file}").into());
+        let tls = TlsConfig { certificate, key, client_ca, revoked: Vec::new() };
+        mesh.configure(node, |config| config.endpoint.as_mut().unwrap().tls = Some(tls));
+    }
+    mesh.configure_stream(|stream| stream.readers = vec!["scada".into(), "archive".into()]);
+    mesh
+}
+
+/// Issues a certificate, and returns the options that show it.
+fn client(mesh: &Mesh, name: &str, rights: &str) -> String {
+    mesh.succeed(&format!("access issue {name} --dir pki {rights}"), "");
+    format!("--ca pki/ca.crt --cert pki/{name}.crt --key pki/{name}.key")
+}
+
+/// The status line of the admin address's answer, unless it hangs up.
+fn admin_answer(mesh: &Mesh, client: &str) -> Option<String> {
+    let certificate = |name: &str| CertificateDer::from_pem_file(mesh.path(&format!("pki/{name}.crt"))).unwrap();
+    let key = PrivateKeyDer::from_pem_file(mesh.path(&format!("pki/{client}.key"))).unwrap();
+    let mut roots = RootCertStore::empty();
+    roots.add(certificate("ca")).unwrap();
+    #[allow(deprecated, reason = "the default ciphers are the only ones built")]
+    let config = ClientConfig::builder().with_root_certificates(roots);
+    let config = Arc::new(config.with_client_auth_cert(vec![certificate(client)], key).unwrap());
+    let address = mesh.config("sender").endpoint.unwrap().admin;
+    let tls = ClientConnection::new(config, address.ip().into()).unwrap();
+    let (mut admin, mut line) = (StreamOwned::new(tls, TcpStream::connect(address).unwrap()), [0; 12]);
+    admin.write_all(b"GET /exclusions HTTP/1.0\r\n\r\n").and_then(|()| admin.read_exact(&mut line)).ok()?;
+    Some(String::from_utf8_lossy(&line).into_owned())
+}
+
+#[test]
+fn without_tls_only_loopback_is_served() {
+    let mesh = Mesh::init();
+    mesh.configure("sender", |config| config.endpoint.as_mut().unwrap().api.set_ip([0; 4].into()));
+    mesh.configure("receiver", |config| config.endpoint.as_mut().unwrap().admin.set_ip([0; 16].into()));
+    for node in ["sender", "receiver"] {
+        mesh.fail(&format!("{node} --config {node}/config.toml"), "", "needs [endpoint.tls]");
+    }
+}
+
+#[test]
+fn a_client_may_do_what_its_certificate_says_and_no_more() {
+    let mut mesh = guarded_mesh();
+    mesh.start_all();
+    let (plant, scada) = (client(&mesh, "plant", "--submit plant-*"), client(&mesh, "scada", "--read --confirm scada"));
+    mesh.succeed(&format!("send --label plant {plant}"), "open\n");
+    mesh.fail(&format!("send --label ops {plant}"), "trip\n", "CN=plant lacks scree:submit:ops-");
+    mesh.fail(&format!("send --label plant {scada}"), "trip\n", "CN=scada lacks scree:submit:plant-");
+    mesh.fail(&format!("read {plant}"), "", "lacks scree:read");
+    mesh.fail(&format!("read --confirm-as archive {scada}"), "", "lacks scree:confirm:archive");
+    assert_eq!(mesh.succeed(&format!("read --confirm-as scada {scada}"), ""), "open\n");
+
+    client(&mesh, "operator", "--admin");
+    assert_eq!(admin_answer(&mesh, "operator").unwrap(), "HTTP/1.0 200");
+    assert_eq!(admin_answer(&mesh, "scada").unwrap(), "HTTP/1.0 403");
+}
+
+#[test]
+fn only_a_valid_client_certificate_of_the_right_authority_gets_in() {
+    let mut mesh = guarded_mesh();
+    mesh.start_all();
+    mesh.succeed("access init --dir other", "");
+    mesh.succeed("access issue foreign --dir other --admin --submit *", "");
+    for file in ["foreign.crt", "foreign.key"] {
+        std::fs::rename(mesh.path("other").join(file), mesh.path("pki").join(file)).unwrap();
+    }
+    client(&mesh, "expired", "--admin --submit * --days 0");
+    let good = client(&mesh, "good", "--read --submit *");
+    mesh.fail("send --patience 2", "in the clear\n", "");
+    for name in ["foreign", "expired", "receiver"] {
+        mesh.fail(&format!("send --patience 1 {}", good.replace("good", name)), "trip\n", "");
+        assert_eq!(admin_answer(&mesh, name), None, "{name}");
+    }
+    mesh.succeed(&format!("send {good}"), "open\n");
+    assert_eq!(mesh.succeed(&format!("read {good}"), ""), "open\n");
+}
