@@ -5,9 +5,9 @@ use scree_faults::Corruption;
 use scree_mesh::wire::Frame;
 use scree_mesh::{Input, Machine, Output, Transmit};
 
-use crate::Member;
 use crate::host::Host;
 use crate::tactics::{self, Tactic};
+use crate::{Gang, Member};
 
 /// Until it is corrupted, and again once it is healed, it is the product's relay and nothing else.
 pub struct Corruptible {
@@ -40,6 +40,11 @@ impl Corruptible {
     /// News of neighbours is what counts most. It is kept until the relay is corrupt and has a use for it.
     pub fn learn(&mut self, member: Member) {
         self.host.gang.learn(&member);
+    }
+
+    /// From now on it knows all that the gang learns.
+    pub fn join(&mut self, gang: Gang) {
+        self.host.gang = gang;
     }
 
     pub fn is_corrupt(&self) -> bool {

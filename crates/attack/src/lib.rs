@@ -10,4 +10,4 @@ mod host;
 mod tactics;
 
 pub use corruptible::Corruptible;
-pub use gang::Member;
+pub use gang::{Gang, Member};

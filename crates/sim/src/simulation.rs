@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
 use scree_attack::{Corruptible, Member};
-use scree_base::{Authority, Instant, NodeId, PublicKey, SecretKey};
+use scree_base::{Authority, Charter, Instant, NodeId, PublicKey, SecretKey, Verified};
 use scree_faults::{Disk, Fault, Hunter, Load, Quarry, Schedule, Timed, Workload};
 use scree_mesh::{Machine, Settings, Survey};
 
@@ -178,7 +179,13 @@ impl<E: Ends> Simulation<E> {
     }
 
     fn begin(&mut self, timeline: Vec<Timed>) {
-        self.nodes().for_each(|node| self.apply(&Fault::Start { nodes: vec![node], disk: Disk::Kept }));
+        let (authority, root) = (&self.authority, &self.root);
+        let nodes = (0..self.keys.len()).into_par_iter().map(NodeId::from_index);
+        for charter in nodes.map(|node| charter(authority, root, node)).collect::<Vec<_>>() {
+            let node = charter.node;
+            self.start(charter, Disk::Kept);
+            self.wake(node, self.now);
+        }
         for Timed { at, fault } in timeline {
             if at <= 0.0 { self.apply(&fault) } else { self.schedule(at, fault) }
         }
@@ -274,7 +281,7 @@ impl<E: Ends> Simulation<E> {
                 self.network.close_all(self.now, node);
                 if node.is_relay() { self.relays.kill(node) } else { self.ends.kill(node, unsynced) }
             }
-            Fault::Start { disk, .. } if !running => self.start(node, disk),
+            Fault::Start { disk, .. } if !running => self.start(charter(&self.authority, &self.root, node), disk),
             Fault::Pause { .. } => self.set_paused(node, true),
             Fault::Resume { .. } => self.set_paused(node, false),
             Fault::Snapshot { .. } if !node.is_relay() => self.ends.snapshot(node),
@@ -283,8 +290,8 @@ impl<E: Ends> Simulation<E> {
     }
 
     /// A relay keeps nothing on its disk, so all disks are alike to it.
-    fn start(&mut self, node: NodeId, disk: Disk) {
-        let charter = self.authority.charter(node).verify(&self.root).expect("the root has just signed it");
+    fn start(&mut self, charter: Verified<Charter>, disk: Disk) {
+        let node = charter.node;
         let (key, seed) = (self.keys[node.index()].clone(), self.rng.random());
         if node.is_relay() {
             self.relays.start(node, Corruptible::new(charter, key, seed));
@@ -303,7 +310,7 @@ impl<E: Ends> Simulation<E> {
     }
 
     fn tell_gang(&mut self, relay: NodeId, corrupt: bool) {
-        self.relays.spread(Member { relay, key: self.keys[relay.index()].clone(), corrupt });
+        self.relays.gang.learn(&Member { relay, key: self.keys[relay.index()].clone(), corrupt });
     }
 
     fn hunt(&mut self) {
@@ -328,6 +335,10 @@ impl<E: Ends> Simulation<E> {
     fn clock(&self, node: NodeId) -> Instant {
         self.processes[node.index()].as_ref().map_or(Instant::START, |process| process.clock(self.now))
     }
+}
+
+fn charter(authority: &Authority, root: &PublicKey, node: NodeId) -> Verified<Charter> {
+    authority.charter(node).verify(root).expect("the root has just signed it")
 }
 
 fn machine<'a>(relays: &'a mut Relays, ends: &'a mut impl Ends, node: NodeId) -> &'a mut dyn Machine {

@@ -104,7 +104,7 @@ pub struct Ghost {
 impl Ghost {
     fn haunt(&mut self, host: &mut Host, giver: NodeId, packet: &VerifiedPacket) {
         let carrying = on_map(packet).filter(|&relay| host.gang.is_healed(relay)).choose(&mut host.rng);
-        let Some(victim) = carrying.or_else(|| host.gang.healed().choose(&mut host.rng)) else { return };
+        let Some(victim) = carrying.or_else(|| host.gang.any_healed(&mut host.rng)) else { return };
         let (life, serial) = self.overheard.occasion(host, victim);
         let key = host.gang.key(victim);
         let custody = key.sign(false_custody(host, victim, life, serial, packet));
