@@ -8,6 +8,9 @@ pub const PACKET_DATA_BYTES_MAX: usize = 128 << 10;
 pub const FLOOD_DATA_BYTES_MAX: usize = 1200;
 /// Detours are left out of a map that would have more exits.
 pub const MAP_EXITS_MAX: usize = 256;
+/// The nodes that an endpoint plans with. A mesh with more is *vast*, and the rest of it sleeps. The last ways to come
+/// in can exceed it for a moment.
+pub const VALLEY_NODES_MAX: usize = 1024;
 /// A flood that has come further travels on, but its trail ends here.
 pub const TRAIL_HOPS_MAX: usize = 200;
 pub const STATUS_BYTES_MAX: usize = 512;

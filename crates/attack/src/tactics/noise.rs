@@ -140,7 +140,7 @@ impl Flood {
         match &self.latest {
             Some((.., packet)) if host.rng.random() => {
                 let mut header = packet.header.unverified().clone();
-                (header.course, header.serial) = (Course::Flood { reach: u16::MAX }, u64::MAX);
+                (header.course, header.serial) = (Course::Flood { reach: u16::MAX, within: Vec::new() }, u64::MAX);
                 header.payload_bytes = 0;
                 let packet = Packet { header: host.key.sign(header), body: junk };
                 host.inject(victim, &Frame::Flood { trail: Vec::new(), packet });

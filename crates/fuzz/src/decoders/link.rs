@@ -17,7 +17,7 @@ use crate::cast::{life, on_the_wire, shaped};
 
 static SIGNED_PACKETS: LazyLock<[Packet; 3]> = LazyLock::new(|| {
     let map = shaped(NodeId::RECEIVER, [(NodeId::SENDER, HONEST), (HONEST, CORRUPT)]);
-    [map, Course::Flat { barred: vec![CORRUPT] }, Course::Flood { reach: 4 }]
+    [map, Course::Flat { barred: vec![CORRUPT] }, Course::Flood { reach: 4, within: vec![CORRUPT] }]
         .map(|course| CAST.packet((NodeId::SENDER, life(0)), 1, course, Bytes::from_static(b"body")))
 });
 

@@ -44,7 +44,7 @@ impl Stock {
             CAST.packet(origin(index), serial, course(index), bodies[index as usize / 256 % bodies.len()].clone())
         };
         let flood = |index: u64| {
-            let course = Course::Flood { reach: [0, 2, u16::MAX][index as usize % 3] };
+            let course = Course::Flood { reach: [0, 2, u16::MAX][index as usize % 3], within: Vec::new() };
             CAST.packet(origin(index), PACKETS + index, course, vec![0; FLOOD_DATA_BYTES_MAX].into())
         };
         let honest = |serial, course| CAST.packet((NodeId::SENDER, life(u8::MAX)), serial, course, bodies[0].clone());

@@ -77,8 +77,9 @@ impl Auditor {
             return None;
         }
         self.requested_at = now;
-        self.cases.retain(|suspect, case| {
-            !terrain.relays[suspect.index()].is_excluded(now) && (case.attempts < ATTEMPTS_MAX || now < case.due_at)
+        self.cases.retain(|&suspect, case| {
+            let matters = terrain.graph.contains(suspect) && !terrain.is_excluded(now, suspect);
+            matters && (case.attempts < ATTEMPTS_MAX || now < case.due_at)
         });
         let due = self.cases.iter_mut().filter(|(_, case)| case.due_at <= now);
         let (&suspect, case) = due.min_by_key(|(_, case)| (case.attempts, case.due_at))?;

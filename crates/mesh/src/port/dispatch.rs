@@ -56,14 +56,14 @@ impl Port {
         self.terrain.is_famine = self.pace.is_famine(now, rtt);
         self.terrain.is_quiet = self.flights.threat.is_quiet(now);
         self.terrain.novice_rtts = self.flights.threat.novice_rtts(now);
-        self.scouts.tend_valley(now, &mut self.terrain, &self.lanes, &mut self.rng);
+        self.prospector.tend(now, &mut self.terrain, &self.lanes, &mut self.rng);
         while self.is_packet_due(now) && self.send_packet(now) {}
         if self.settings.ground == Ground::Shaped {
             self.send_lone_scout(now);
             self.send_audit(now);
         }
         if let Some(reach) = self.search.poll(now, rtt) {
-            self.flood(now, reach, None);
+            self.flood(now, self.flood_course(reach), None);
         }
     }
 
@@ -221,6 +221,14 @@ impl Port {
             let body = self.seal_body(now, self.outbox.oldest_unacked(0), None);
             self.launch(now, &body, Role::Audit, Arc::new(route));
         }
+    }
+
+    /// In a vast mesh the relays outside the valley sleep until the search has no narrower step left.
+    fn flood_course(&self, reach: u16) -> Course {
+        let graph = &self.terrain.graph;
+        let mut within: Vec<_> = graph.nodes().filter(|_| graph.is_vast() && reach < u16::MAX).collect();
+        within.sort_unstable();
+        Course::Flood { reach, within }
     }
 
     fn ends(&self) -> [NodeId; 2] {

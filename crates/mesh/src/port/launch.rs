@@ -37,10 +37,10 @@ impl Port {
         self.slide.hold(now, packet, None);
     }
 
-    pub(super) fn flood(&mut self, now: Instant, reach: u16, answer: Option<FloodAnswer>) {
+    pub(super) fn flood(&mut self, now: Instant, course: Course, answer: Option<FloodAnswer>) {
         let data_bytes_max = if answer.is_some() { 0 } else { FLOOD_DATA_BYTES_MAX };
         let body = self.seal_body(now, self.outbox.oldest_unacked(data_bytes_max), answer);
-        let packet = self.sign(now, &body, Role::Flood, Course::Flood { reach }, None);
+        let packet = self.sign(now, &body, Role::Flood, course, None);
         self.slide.seen.insert(&packet);
         self.slide.spread(now, &packet, Vec::new(), None);
     }

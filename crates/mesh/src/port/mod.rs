@@ -32,7 +32,7 @@ use pace::Pace;
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 pub use route::{Counts, Standing};
-use route::{Lanes, Scouts, Terrain};
+use route::{Lanes, Prospector, Scouts, Terrain};
 use scree_base::{Charter, Instant, Life, NodeId, SecretKey, Verified};
 use seal::{Seal, Status, Ticket};
 use search::Search;
@@ -76,6 +76,7 @@ pub struct Port {
     terrain: Terrain,
     lanes: Lanes,
     scouts: Scouts,
+    prospector: Prospector,
     search: Search,
     report_keys: BTreeMap<NodeId, ReportKey>,
     /// Only the sender collects records.
@@ -153,6 +154,7 @@ impl Port {
             flights: Flights::default(),
             lanes: Lanes::default(),
             scouts: Scouts::default(),
+            prospector: Prospector::default(),
             search: Search::default(),
             report_keys: BTreeMap::new(),
             exclusions: VecDeque::new(),

@@ -52,7 +52,7 @@ impl Port {
     }
 
     fn handle_flood(&mut self, now: Instant, trail: Vec<NodeId>, packet: &VerifiedPacket) {
-        let (Course::Flood { reach }, Some(envelope)) = (&packet.course, self.unpack(now, packet)) else { return };
+        let (Course::Flood { .. }, Some(envelope)) = (&packet.course, self.unpack(now, packet)) else { return };
         self.hint(trail.iter().rev().copied());
         match envelope.answer {
             Some(answer) if self.flights.get(answer.packet).is_some() => {
@@ -62,7 +62,8 @@ impl Port {
             }
             Some(_) => {}
             None => {
-                self.flood(now, *reach, Some(FloodAnswer { packet: packet.id(), ack: self.ack(packet.life), trail }))
+                let answer = FloodAnswer { packet: packet.id(), ack: self.ack(packet.life), trail };
+                self.flood(now, packet.course.clone(), Some(answer));
             }
         }
     }

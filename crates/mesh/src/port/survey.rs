@@ -1,5 +1,6 @@
 //! What an operator can see of the routing.
 
+use itertools::Itertools;
 use scree_base::{Instant, NodeId};
 use serde::Serialize;
 
@@ -16,6 +17,7 @@ pub struct Survey {
     /// The relays of each lane, best lane first.
     pub lanes: Vec<Vec<NodeId>>,
     pub traffic: Traffic,
+    /// Those of the valley in order of name, which are all of them unless the mesh is vast.
     pub relays: Vec<RelaySurvey>,
 }
 
@@ -53,8 +55,9 @@ pub struct RelaySurvey {
 
 impl RelaySurvey {
     pub(super) fn all(now: Instant, terrain: &Terrain) -> Vec<RelaySurvey> {
-        let relays = terrain.graph.nodes().zip(&terrain.relays).filter(|(node, _)| node.is_relay());
+        let relays = terrain.graph.nodes().filter(|node| node.is_relay()).sorted();
         relays
+            .map(|relay| (relay, &terrain.relays[relay.index()]))
             .map(|(relay, trust)| RelaySurvey {
                 relay,
                 standing: trust.standing(now),

@@ -23,6 +23,7 @@ pub struct Flooder {
 struct Flood {
     frame: Frame,
     giver: Option<NodeId>,
+    peers: Vec<NodeId>,
     links_left: usize,
     /// A newer flood goes on from here, so every neighbour gets its turn however often the flood is replaced.
     cursor: usize,
@@ -39,11 +40,14 @@ impl Flooder {
         trail: Vec<NodeId>,
         giver: Option<NodeId>,
     ) {
-        let Course::Flood { reach } = packet.course else { return };
+        let Course::Flood { reach, within } = &packet.course else { return };
+        let is_within = |peer: &NodeId| within.is_empty() || within.binary_search(peer).is_ok();
+        let peers: Vec<_> = charter.neighbours.iter().copied().filter(is_within).collect();
         let mut flood = Flood {
             frame: Frame::Flood { trail, packet: packet.packet().clone() },
             giver,
-            links_left: charter.neighbours.len().min(reach.into()),
+            links_left: peers.len().min((*reach).into()),
+            peers,
             cursor: self.floods.get(&packet.origin).map_or(packet.id().0 as u16 as usize, |older| older.cursor),
             stepped_at: now,
             awaiting_dial: Vec::new(),
@@ -51,7 +55,7 @@ impl Flooder {
         if let Some(goal) = packet.origin.far_end().filter(|&goal| charter.is_neighbour(goal)) {
             flood.send(now, links, goal);
         }
-        flood.step(now, charter, links);
+        flood.step(now, links);
         self.floods.insert(packet.origin, flood);
     }
 
@@ -63,9 +67,9 @@ impl Flooder {
         }
     }
 
-    pub fn handle_timeout(&mut self, now: Instant, charter: &Charter, links: &mut Links) {
+    pub fn handle_timeout(&mut self, now: Instant, links: &mut Links) {
         for flood in self.floods.values_mut().filter(|flood| flood.step_at().is_some_and(|due| due <= now)) {
-            flood.step(now, charter, links);
+            flood.step(now, links);
         }
     }
 
@@ -79,11 +83,11 @@ impl Flood {
         (self.links_left > 0).then(|| self.stepped_at + STEP_INTERVAL)
     }
 
-    fn step(&mut self, now: Instant, charter: &Charter, links: &mut Links) {
+    fn step(&mut self, now: Instant, links: &mut Links) {
         for _ in 0..self.links_left.min(STEP_LINKS_MAX) {
-            self.cursor = (self.cursor + 1) % charter.neighbours.len();
+            self.cursor = (self.cursor + 1) % self.peers.len();
             self.links_left -= 1;
-            let peer = charter.neighbours[self.cursor];
+            let peer = self.peers[self.cursor];
             if peer.is_relay() && Some(peer) != self.giver {
                 self.send(now, links, peer);
             }

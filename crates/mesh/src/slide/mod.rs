@@ -116,7 +116,7 @@ impl Slide {
         for peer in self.links.handle_timeout(now) {
             self.take_back(now, peer);
         }
-        self.flooder.handle_timeout(now, &self.charter, &mut self.links);
+        self.flooder.handle_timeout(now, &mut self.links);
         self.slide(now);
     }
 

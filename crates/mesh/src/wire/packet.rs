@@ -42,6 +42,8 @@ pub enum Course {
     /// Each node passes it once to `reach` neighbours, excluded ones too.
     Flood {
         reach: u16,
+        /// In order: the only nodes that it is passed to, or none if it may go anywhere.
+        within: Vec<NodeId>,
     },
 }
 

@@ -1,106 +1,141 @@
-//! The topology, and shortest paths in it.
+//! The valley, which is the part of the mesh that plans are made from, and shortest paths in it.
+//!
+//! It is the whole mesh unless that is vast or dense. Nothing here but its making costs more in a larger mesh.
 
 use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::BinaryHeap;
 
 use itertools::Itertools;
 use rand::Rng;
 use rand::seq::SliceRandom;
 use scree_base::{NodeId, Topology};
 
+use super::atlas::Atlas;
+pub use super::atlas::LinkIndex;
+use super::table::{Place, Table};
+use crate::limits::VALLEY_NODES_MAX;
+
 /// A node with more links than this has only some of them in the valley, so that planning does not cost the square of
 /// the mesh.
 const VALLEY_LINKS_MAX: usize = 64;
 /// It then picks this many toward each endpoint, and as many at random.
 const VALLEY_PICKS: usize = 8;
-
-/// Numbers the two-way links without holes.
-pub type LinkIndex = usize;
+const ENDPOINTS: [NodeId; 2] = [NodeId::SENDER, NodeId::RECEIVER];
 
 #[derive(Debug)]
 pub struct Graph {
-    /// By node, in order of neighbour.
-    links: Vec<Vec<(NodeId, u32)>>,
-    /// The links that plans are made from. They are all of them, unless the mesh is dense.
-    valley: Vec<Vec<(NodeId, u32)>>,
-    link_count: usize,
+    pub atlas: Atlas,
+    edges: Table<Vec<Edge>>,
+    /// Kept up by the terrain.
+    pub link_costs: Table<f32>,
+    /// What a link costs as it enters the valley.
+    pub unknown_link_ms: f32,
 }
 
-/// In milliseconds of round trip. Infinite bars the way.
+#[derive(Clone, Copy, Debug)]
+struct Edge {
+    peer: NodeId,
+    link: u32,
+    peer_place: Place,
+    link_place: Place,
+}
+
+/// In milliseconds of round trip. Infinite bars the way, and is the cost of all that lies outside the valley.
 #[derive(Clone, Debug)]
 pub struct Costs {
-    pub links: Vec<f32>,
-    pub nodes: Vec<f32>,
+    pub links: Table<f32>,
+    pub nodes: Table<f32>,
 }
 
-/// The cheapest way from every node to one root. It never leads through an endpoint.
+/// The cheapest way from every node of the valley to one root. It never leads through an endpoint.
 #[derive(Debug)]
 pub struct Tree {
     /// Without the cost of the node itself.
-    distances: Vec<f32>,
+    distances: Table<f32>,
     next: Vec<Option<NodeId>>,
 }
 
 impl Graph {
-    pub fn new(topology: &Topology) -> Graph {
-        let mut graph = Graph { links: vec![Vec::new(); topology.node_count()], valley: Vec::new(), link_count: 0 };
-        for (node, neighbours) in topology.nodes().zip(topology.neighbours()) {
-            for peer in neighbours.into_iter().filter(|&peer| peer > node) {
-                graph.links[node.index()].push((peer, graph.link_count as u32));
-                graph.links[peer.index()].push((node, graph.link_count as u32));
-                graph.link_count += 1;
-            }
+    /// The valley of a vast mesh starts as the endpoints alone, and that of a dense one without links.
+    pub fn new(topology: &Topology, unknown_link_ms: f32) -> Graph {
+        let atlas = Atlas::new(topology);
+        let edges = Table::new(atlas.node_count(), Vec::new());
+        let mut graph =
+            Graph { link_costs: Table::new(atlas.link_count(), f32::INFINITY), edges, atlas, unknown_link_ms };
+        let founders = topology.nodes().take(if graph.is_vast() { ENDPOINTS.len() } else { usize::MAX }).collect_vec();
+        for node in &founders {
+            graph.edges.admit(node.index(), Vec::new);
         }
-        graph.valley = graph.links.clone();
+        if !graph.is_dense() {
+            founders.into_iter().for_each(|node| graph.join_all(node));
+        }
         graph
     }
 
-    /// Picks the valley afresh. Does nothing in a mesh that is not dense.
-    pub fn draw_valley(&mut self, rng: &mut impl Rng) {
-        if self.links.iter().all(|links| links.len() <= VALLEY_LINKS_MAX) {
+    /// Whether the mesh has more nodes than the valley may.
+    pub fn is_vast(&self) -> bool {
+        self.atlas.node_count() > VALLEY_NODES_MAX
+    }
+
+    /// Picks the valley's links afresh. Does nothing in a mesh that is not dense.
+    pub fn draw_links(&mut self, rng: &mut impl Rng) {
+        if !self.is_dense() {
             return;
         }
-        let hops = [NodeId::SENDER, NodeId::RECEIVER].map(|end| self.hops_from(end));
-        self.valley.iter_mut().for_each(Vec::clear);
-        for node in self.nodes() {
-            let mut peers: Vec<_> = self.links[node.index()].iter().map(|&(peer, _)| peer).collect();
-            if peers.len() > VALLEY_LINKS_MAX {
-                peers.shuffle(rng);
-                let nearest =
-                    |hops: &Vec<u32>| peers.iter().copied().k_smallest_by_key(VALLEY_PICKS, |peer| hops[peer.index()]);
-                peers = hops.iter().flat_map(nearest).chain(peers[..VALLEY_PICKS].iter().copied()).collect();
-            }
-            peers.into_iter().for_each(|peer| self.widen_valley(&[node, peer]));
+        for link in self.link_costs.indices().collect_vec() {
+            self.link_costs.remove(link);
+        }
+        self.edges.by_place.iter_mut().for_each(Vec::clear);
+        for node in self.nodes().collect_vec() {
+            self.pick_peers(node, rng).into_iter().for_each(|peer| self.join(node, peer));
         }
     }
 
-    /// Adds those links of `path` that exist.
+    /// Adds `path`, if it is one, and the links between its new nodes and the rest of the valley.
     pub fn widen_valley(&mut self, path: &[NodeId]) {
-        for (from, to) in path.windows(2).flat_map(|pair| [(pair[0], pair[1]), (pair[1], pair[0])]) {
-            if let Some(link) = self.link(from, to)
-                && let Err(at) = self.valley[from.index()].binary_search_by_key(&to, |&(peer, _)| peer)
-            {
-                self.valley[from.index()].insert(at, (to, link as u32));
-            }
+        if self.path_links(path).is_none() {
+            return;
+        }
+        for (from, to) in path.iter().copied().tuple_windows() {
+            self.admit(from);
+            self.admit(to);
+            self.join(from, to);
         }
     }
 
-    pub fn nodes(&self) -> impl Iterator<Item = NodeId> + use<> {
-        (0..self.links.len()).map(NodeId::from_index)
+    pub fn evict(&mut self, relay: NodeId) {
+        for edge in self.edges.remove(relay.index()).into_iter().flatten() {
+            self.edges[edge.peer.index()].retain(|back| back.peer != relay);
+            self.link_costs.remove(edge.link as usize);
+        }
     }
 
-    pub fn link_count(&self) -> usize {
-        self.link_count
+    pub fn contains(&self, node: NodeId) -> bool {
+        self.edges.contains(node.index())
+    }
+
+    /// Of the valley.
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.edges.indices().map(NodeId::from_index)
+    }
+
+    pub fn node_count(&self) -> usize {
+        self.edges.len()
+    }
+
+    /// Infinite outside the valley.
+    pub fn per_node(&self, mut value: impl FnMut(NodeId) -> f32) -> Table<f32> {
+        self.edges.project(f32::INFINITY, |index| value(NodeId::from_index(index)))
     }
 
     /// Within the valley.
     pub fn links(&self, node: NodeId) -> impl Iterator<Item = (NodeId, LinkIndex)> {
-        self.valley[node.index()].iter().map(|&(peer, link)| (peer, link as usize))
+        self.edges[node.index()].iter().map(|edge| (edge.peer, edge.link as usize))
     }
 
+    /// Anywhere in the mesh.
     pub fn link(&self, from: NodeId, to: NodeId) -> Option<LinkIndex> {
-        let links = self.links.get(from.index())?;
-        links.binary_search_by_key(&to, |&(peer, _)| peer).ok().map(|at| links[at].1 as usize)
+        self.atlas.link(from, to)
     }
 
     /// The links along `path`, if they all exist and it has no loop.
@@ -109,42 +144,69 @@ impl Graph {
         path.windows(2).map(|pair| self.link(pair[0], pair[1]).filter(|_| !looped)).collect()
     }
 
-    /// Dijkstra's algorithm.
+    /// Dijkstra's algorithm. `root` must be in the valley, and `costs` made since that last changed.
     pub fn tree(&self, root: NodeId, costs: &Costs) -> Tree {
-        let mut tree = Tree { distances: vec![f32::INFINITY; self.links.len()], next: vec![None; self.links.len()] };
+        debug_assert!(self.contains(root));
+        let mut tree =
+            Tree { distances: self.per_node(|_| f32::INFINITY), next: vec![None; self.edges.by_place.len()] };
         tree.distances[root.index()] = 0.0;
+        let distances = &mut tree.distances.by_place;
         // The bits of a float that is not negative sort as the float does.
-        let mut frontier = BinaryHeap::from([Reverse((0, root))]);
-        while let Some(Reverse((bits, node))) = frontier.pop() {
-            let distance = f32::from_bits(bits);
-            if distance > tree.distance(node) || (node != root && !node.is_relay()) {
+        let key = |distance: f32, node: NodeId| Reverse(u64::from(distance.to_bits()) << 32 | node.index() as u64);
+        let mut frontier = BinaryHeap::from([key(0.0, root)]);
+        while let Some(Reverse(bits)) = frontier.pop() {
+            let (distance, node) = (f32::from_bits((bits >> 32) as u32), NodeId::from_index(bits as u32 as usize));
+            let place = self.edges.place(node.index()) as usize;
+            if distance > distances[place] || (node != root && !node.is_relay()) {
                 continue;
             }
-            let through = distance + if node == root { 0.0 } else { costs.nodes[node.index()] };
-            for (peer, link) in self.links(node) {
-                let candidate = through + costs.links[link];
-                if candidate < tree.distances[peer.index()] {
-                    (tree.distances[peer.index()], tree.next[peer.index()]) = (candidate, Some(node));
-                    frontier.push(Reverse((candidate.to_bits(), peer)));
+            let through = distance + if node == root { 0.0 } else { costs.nodes.by_place[place] };
+            for edge in &self.edges.by_place[place] {
+                let (candidate, peer) =
+                    (through + costs.links.by_place[edge.link_place as usize], edge.peer_place as usize);
+                if candidate < distances[peer] {
+                    (distances[peer], tree.next[peer]) = (candidate, Some(node));
+                    frontier.push(key(candidate, edge.peer));
                 }
             }
         }
         tree
     }
 
-    fn hops_from(&self, root: NodeId) -> Vec<u32> {
-        let mut hops = vec![u32::MAX; self.links.len()];
-        let mut frontier = VecDeque::from([(root, 0)]);
-        hops[root.index()] = 0;
-        while let Some((node, distance)) = frontier.pop_front() {
-            for &(peer, _) in &self.links[node.index()] {
-                if hops[peer.index()] == u32::MAX {
-                    hops[peer.index()] = distance + 1;
-                    frontier.push_back((peer, distance + 1));
-                }
-            }
+    fn is_dense(&self) -> bool {
+        !self.is_vast() && self.nodes().any(|node| self.atlas.peers(node).len() > VALLEY_LINKS_MAX)
+    }
+
+    fn pick_peers(&self, node: NodeId, rng: &mut impl Rng) -> Vec<NodeId> {
+        let mut peers = self.atlas.peers(node).collect_vec();
+        if peers.len() <= VALLEY_LINKS_MAX {
+            return peers;
         }
-        hops
+        peers.shuffle(rng);
+        let nearest =
+            |end| peers.iter().copied().k_smallest_by_key(VALLEY_PICKS, move |&peer| self.atlas.hops(peer, end));
+        ENDPOINTS.into_iter().flat_map(nearest).chain(peers[..VALLEY_PICKS].iter().copied()).collect()
+    }
+
+    fn admit(&mut self, node: NodeId) {
+        if !self.contains(node) {
+            self.edges.admit(node.index(), Vec::new);
+            self.join_all(node);
+        }
+    }
+
+    fn join_all(&mut self, node: NodeId) {
+        let peers = self.atlas.peers(node).filter(|&peer| self.contains(peer)).take(VALLEY_LINKS_MAX).collect_vec();
+        peers.into_iter().for_each(|peer| self.join(node, peer));
+    }
+
+    fn join(&mut self, one: NodeId, other: NodeId) {
+        let Some(link) = self.link(one, other).filter(|&link| !self.link_costs.contains(link)) else { return };
+        self.link_costs.admit(link, || self.unknown_link_ms);
+        for (node, peer) in [(one, other), (other, one)] {
+            let (peer_place, link_place) = (self.edges.place(peer.index()), self.link_costs.place(link));
+            self.edges[node.index()].push(Edge { peer, link: link as u32, peer_place, link_place });
+        }
     }
 }
 
@@ -155,7 +217,7 @@ impl Tree {
 
     /// From `node` to the root, both included.
     pub fn walk(&self, node: NodeId) -> impl Iterator<Item = NodeId> {
-        std::iter::successors(Some(node), |node| self.next[node.index()])
+        std::iter::successors(Some(node), |node| self.next[self.distances.place(node.index()) as usize])
     }
 
     pub fn path(&self, node: NodeId) -> Option<Vec<NodeId>> {

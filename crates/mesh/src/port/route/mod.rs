@@ -1,9 +1,12 @@
 //! Where packets should go: beliefs about the mesh, and the routes planned from them.
 
+mod atlas;
 mod fading;
 mod graph;
 mod lanes;
+mod prospector;
 mod scouts;
+mod table;
 mod terrain;
 mod trust;
 mod valley;
@@ -12,6 +15,7 @@ mod window;
 pub use fading::{Fading, FailureShare};
 pub use graph::LinkIndex;
 pub use lanes::Lanes;
+pub use prospector::Prospector;
 pub use scouts::Scouts;
 pub use terrain::Terrain;
 pub use trust::{Counts, Standing};

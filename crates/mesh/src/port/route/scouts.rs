@@ -10,7 +10,6 @@ use rand::Rng;
 use scree_base::{Instant, NodeId};
 
 use super::graph::{Costs, Tree};
-use super::lanes::Lanes;
 use super::terrain::{Terrain, to_ms};
 use super::trust::Trust;
 use super::valley::{Detours, Route};
@@ -22,7 +21,6 @@ const LINK_REST_RTTS: f32 = 1.0;
 const STRANGER_RTTS: f32 = 0.5;
 /// Scouts over a saturated link take the place of data, so they are this many round trips apart.
 const CROWDING_RTTS: f32 = 4.0;
-const VALLEY_LIFE: Duration = Duration::from_secs(10);
 /// Corruption that has swept through the mesh leaves many healed relays serving terms. They are tried once keeping
 /// them out makes the best route this much longer.
 const HAMPERED_FACTOR: f32 = 1.3;
@@ -36,7 +34,6 @@ pub struct Scouts {
     /// Routes that are tried first: the ways that floods took, and the lane that would be if it were proven.
     hints: VecDeque<Vec<NodeId>>,
     crowded_at: Instant,
-    valley_drawn_at: Option<Instant>,
     /// Whether exclusions made the way much longer, and when that was worked out.
     hampered: (bool, Instant),
 }
@@ -49,15 +46,6 @@ impl Scouts {
         }
     }
 
-    /// While the stream is starved the valley moves, keeping what is in use, so that no link is left out for good.
-    pub fn tend_valley(&mut self, now: Instant, terrain: &mut Terrain, lanes: &Lanes, rng: &mut impl Rng) {
-        if self.valley_drawn_at.is_none_or(|at| terrain.is_famine && now - at > VALLEY_LIFE) {
-            self.valley_drawn_at = Some(now);
-            terrain.graph.draw_valley(rng);
-            lanes.routes.iter().for_each(|route| terrain.graph.widen_valley(&route.spine));
-        }
-    }
-
     /// With `needy`, or where exclusions lengthen every command's wait, excluded relays are tried like any other.
     pub fn plan(
         &mut self,
@@ -67,6 +55,7 @@ impl Scouts {
         needy: bool,
         rng: &mut impl Rng,
     ) -> Option<Route> {
+        self.hints.front().into_iter().for_each(|spine| terrain.graph.widen_valley(spine));
         terrain.price_links(now);
         if now - self.hampered.1 > HAMPER_CHECK_INTERVAL {
             self.hampered = (is_hampered(now, terrain, [origin, goal]), now);
@@ -86,7 +75,6 @@ impl Scouts {
                 Route::new(now, terrain, spine)
             })
         })?;
-        terrain.graph.widen_valley(&route.spine);
         for relay in route.relays() {
             terrain.relays[relay.index()].scouted.set(now, 1.0);
         }
@@ -120,7 +108,8 @@ fn is_hampered(now: Instant, terrain: &Terrain, [origin, goal]: [NodeId; 2]) -> 
         let costs = terrain.costs(now, |trust| if trust.is_excluded(now) { excluded_rtts } else { 0.0 });
         terrain.graph.tree(goal, &costs).distance(origin)
     };
-    terrain.relays.iter().any(|trust| trust.is_excluded(now)) && best_ms(f32::INFINITY) > HAMPERED_FACTOR * best_ms(0.0)
+    terrain.graph.nodes().any(|node| terrain.is_excluded(now, node))
+        && best_ms(f32::INFINITY) > HAMPERED_FACTOR * best_ms(0.0)
 }
 
 /// The link that would give the best route if it were fast and its far relay honest.
@@ -141,7 +130,7 @@ fn experiment(
         let open = costs.nodes[node.index()].is_finite() && (node.is_relay() || onward.distance(node) == 0.0);
         if open { own + onward.distance(node) } else { f32::INFINITY }
     };
-    let hopes: Vec<f32> = terrain.graph.nodes().map(hope).collect();
+    let hopes = terrain.graph.per_node(hope);
     let mut best = (f32::INFINITY, None);
     for from in terrain.graph.nodes().filter(|&node| node.is_relay() || outward.distance(node) == 0.0) {
         let reached = outward.distance(from) + costs.nodes[from.index()];

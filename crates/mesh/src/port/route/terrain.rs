@@ -9,6 +9,7 @@ use scree_base::{Instant, NodeId, Topology};
 
 use super::fading::{Fading, weight};
 use super::graph::{Costs, Graph, LinkIndex};
+use super::table::{Place, Table};
 use super::trust::{Intake, Trust};
 use super::window::{Finding, Window};
 use crate::limits::HOLD_TIME_MAX;
@@ -42,6 +43,7 @@ const UP_HALF_LIFE: Duration = Duration::from_millis(1500);
 const EXCESS_HALF_LIFE: Duration = Duration::from_secs(2);
 const THROTTLE_MEMORY: Duration = Duration::from_secs(10);
 const LINK_STRIKE_HALF_LIFE: Duration = Duration::from_secs(8);
+const FAR_LINK_MEMORY: Duration = Duration::from_secs(5);
 /// Pricing every link for every plan took a sixth of the sender's mesh thread.
 const PRICE_LIFE: Duration = Duration::from_millis(200);
 /// A guess, until links have been measured.
@@ -52,13 +54,12 @@ const AVERAGE_GAIN: f32 = 1.0 / 32.0;
 #[derive(Debug)]
 pub struct Terrain {
     pub graph: Graph,
+    /// For the whole mesh, so never to be walked.
     pub relays: Vec<Trust>,
-    pub links: Vec<LinkBelief>,
-    /// Links that anything is known about. The others all cost the same.
-    is_known: Vec<bool>,
-    link_costs: Vec<f32>,
+    /// Those that anything is known about. The others all cost the same.
+    pub links: Table<LinkBelief>,
     changed_links: BTreeSet<LinkIndex>,
-    next_to_price: LinkIndex,
+    next_to_price: usize,
     priced_at: Instant,
     /// Those that have had a limit.
     narrow_links: BTreeSet<LinkIndex>,
@@ -96,12 +97,10 @@ pub struct LinkBelief {
 
 impl Terrain {
     pub fn new(topology: &Topology) -> Terrain {
-        let graph = Graph::new(topology);
+        let graph = Graph::new(topology, FIRST_LINK_RTT_MS);
         Terrain {
             relays: vec![Trust::default(); topology.node_count()],
-            links: vec![LinkBelief::default(); graph.link_count()],
-            is_known: vec![false; graph.link_count()],
-            link_costs: vec![FIRST_LINK_RTT_MS; graph.link_count()],
+            links: Table::new(graph.atlas.link_count(), LinkBelief::default()),
             graph,
             changed_links: BTreeSet::new(),
             next_to_price: 0,
@@ -262,9 +261,20 @@ impl Terrain {
     }
 
     pub fn link_mut(&mut self, index: LinkIndex) -> &mut LinkBelief {
-        self.is_known[index] = true;
         self.changed_links.insert(index);
-        &mut self.links[index]
+        self.links.admit(index, LinkBelief::default)
+    }
+
+    /// Drops what has gone stale about links outside the valley, so that beliefs do not pile up as it moves.
+    pub fn forget_far_links(&mut self, now: Instant) {
+        let is_stale = |link: &LinkBelief| {
+            link.window.is_empty() && link.up_at.max(link.down_at).is_none_or(|at| now - at > FAR_LINK_MEMORY)
+        };
+        let far = self.links.indices().filter(|&index| !self.graph.link_costs.contains(index));
+        for index in far.filter(|&index| is_stale(&self.links[index])).collect::<Vec<_>>() {
+            self.links.remove(index);
+            self.narrow_links.remove(&index);
+        }
     }
 
     /// For routes that the stream depends on. Old strikes rank relays, but never outweigh a recent delivery.
@@ -291,28 +301,42 @@ impl Terrain {
 
     pub fn costs(&self, now: Instant, relay_rtts: impl Fn(&Trust) -> f32) -> Costs {
         let unit = self.penalty_unit_ms();
-        let mut nodes: Vec<f32> =
-            self.relays.iter().map(|trust| unit * (relay_rtts(trust) + self.intake_rtts(now, trust))).collect();
-        (nodes[NodeId::SENDER.index()], nodes[NodeId::RECEIVER.index()]) = (0.0, 0.0);
-        Costs { links: self.link_costs.clone(), nodes }
+        let nodes = self.graph.per_node(|node| {
+            let trust = &self.relays[node.index()];
+            if node.is_relay() { unit * (relay_rtts(trust) + self.intake_rtts(now, trust)) } else { 0.0 }
+        });
+        Costs { links: self.graph.link_costs.clone(), nodes }
     }
 
     /// Call before planning. Links with news are priced at once. The others only fade, and are priced in turn.
     pub fn price_links(&mut self, now: Instant) {
-        let share = (now - self.priced_at).div_duration_f32(PRICE_LIFE).min(1.0);
-        let turns = (share * self.links.len() as f32).ceil() as usize;
-        let in_turn = (self.next_to_price..self.links.len()).chain(0..self.next_to_price).take(turns);
+        let places = self.graph.link_costs.by_place.len() - 1;
+        let turns = ((now - self.priced_at).div_duration_f32(PRICE_LIFE).min(1.0) * places as f32).ceil() as usize;
         let unit = self.penalty_unit_ms();
-        let unknown_ms = self.link_rtt_ms + unit * DETOUR_RTTS * self.down_share;
-        for index in std::mem::take(&mut self.changed_links).into_iter().chain(in_turn) {
-            let price = || self.transit_ms(now, index) + unit * self.link_penalty_rtts(now, &self.links[index]);
-            self.link_costs[index] = if self.is_known[index] { price() } else { unknown_ms };
+        self.graph.unknown_link_ms = self.link_rtt_ms + unit * DETOUR_RTTS * self.down_share;
+        for index in std::mem::take(&mut self.changed_links) {
+            self.price_link(now, index, unit);
         }
-        (self.next_to_price, self.priced_at) = ((self.next_to_price + turns) % self.links.len().max(1), now);
+        for place in (self.next_to_price..places).chain(0..self.next_to_price).take(turns) {
+            if let Some(index) = self.graph.link_costs.holder(place as Place + 1) {
+                self.price_link(now, index, unit);
+            }
+        }
+        (self.next_to_price, self.priced_at) = ((self.next_to_price + turns) % places.max(1), now);
+    }
+
+    fn price_link(&mut self, now: Instant, index: LinkIndex, unit: f32) {
+        if self.graph.link_costs.contains(index) {
+            self.graph.link_costs[index] = match self.links.contains(index) {
+                true => self.transit_ms(now, index) + unit * self.link_penalty_rtts(now, &self.links[index]),
+                false => self.graph.unknown_link_ms,
+            };
+        }
     }
 
     fn usual_strikes(&self, now: Instant) -> f32 {
-        self.relays.iter().map(|trust| trust.strikes(now)).sum::<f32>() / self.relays.len() as f32
+        self.graph.nodes().map(|node| self.relays[node.index()].strikes(now)).sum::<f32>()
+            / self.graph.node_count() as f32
     }
 
     fn transit_ms(&self, now: Instant, index: LinkIndex) -> f32 {

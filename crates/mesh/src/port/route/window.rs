@@ -58,6 +58,10 @@ impl Window {
         self.limit_bytes(now).is_some_and(|limit| self.in_flight_bytes as f32 > limit / 2.0)
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.in_flight_bytes == 0
+    }
+
     pub fn occupy(&mut self, bytes: usize) {
         self.in_flight_bytes += bytes;
     }

@@ -1,0 +1,165 @@
+//! Moves the valley to where the good ways are.
+//!
+//! In a vast mesh each round draws ways at random, which leave the valley somewhere and run downhill to an endpoint until
+//! they meet it again. The cheapest come in, and the relays whose best route is dearest go out. A way costs its length
+//! times the links of a relay, whatever the size of the mesh.
+
+use std::time::Duration;
+
+use itertools::Itertools;
+use rand::Rng;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use scree_base::{Instant, NodeId};
+
+use super::graph::{Costs, Tree};
+use super::lanes::Lanes;
+use super::terrain::Terrain;
+use super::trust::Trust;
+use crate::limits::{MAP_EXITS_MAX, VALLEY_NODES_MAX};
+
+/// In a famine the links of a dense mesh are drawn afresh this often, so that none is left out for good.
+const DENSE_ROUND_INTERVAL: Duration = Duration::from_secs(10);
+const ROUND_INTERVAL: Duration = Duration::from_millis(50);
+const DRAWS_PER_ROUND: usize = 256;
+/// A few times as many as scouts can try until the next round.
+const NEWCOMERS_PER_ROUND: usize = 36;
+/// A way starts at the best placed of this many relays.
+const START_CANDIDATES: usize = 4;
+const STRANGER_RTTS: f32 = 0.5;
+const EXCLUDED_RTTS: f32 = 2.0;
+/// A relay stays this long after a scout was sent over it, so that what the scout finds can be used.
+const TRIAL_TIME: Duration = Duration::from_millis(500);
+
+#[derive(Debug, Default)]
+pub struct Prospector {
+    round_at: Option<Instant>,
+}
+
+/// The valley as it is at the start of a round.
+struct Outlook<'a> {
+    now: Instant,
+    terrain: &'a Terrain,
+    nodes: Vec<NodeId>,
+    costs: Costs,
+    /// Rooted at the sender and at the receiver.
+    trees: [Tree; 2],
+}
+
+impl Prospector {
+    /// What the lanes use always stays.
+    pub fn tend(&mut self, now: Instant, terrain: &mut Terrain, lanes: &Lanes, rng: &mut impl Rng) {
+        let is_due = |at: Instant| match terrain.graph.is_vast() {
+            true => now - at >= ROUND_INTERVAL,
+            false => terrain.is_famine && now - at > DENSE_ROUND_INTERVAL,
+        };
+        if !self.round_at.is_none_or(is_due) {
+            return;
+        }
+        self.round_at = Some(now);
+        if terrain.graph.is_vast() {
+            shift(now, terrain, lanes, rng);
+        } else {
+            terrain.graph.draw_links(rng);
+            lanes.routes.iter().for_each(|route| terrain.graph.widen_valley(&route.spine));
+        }
+    }
+}
+
+fn shift(now: Instant, terrain: &mut Terrain, lanes: &Lanes, rng: &mut impl Rng) {
+    terrain.price_links(now);
+    let outlook = Outlook::new(now, terrain);
+    let (ways, surplus) = (outlook.best_ways(rng), outlook.surplus(lanes));
+    drop(outlook);
+    surplus.into_iter().for_each(|relay| terrain.graph.evict(relay));
+    for way in ways {
+        if terrain.graph.node_count() < VALLEY_NODES_MAX {
+            terrain.graph.widen_valley(&way);
+        }
+    }
+    terrain.forget_far_links(now);
+}
+
+impl<'a> Outlook<'a> {
+    fn new(now: Instant, terrain: &'a Terrain) -> Outlook<'a> {
+        let costs = terrain.costs(now, |trust| relay_rtts(now, terrain, trust));
+        let trees = [NodeId::SENDER, NodeId::RECEIVER].map(|end| terrain.graph.tree(end, &costs));
+        Outlook { now, terrain, nodes: terrain.graph.nodes().collect(), costs, trees }
+    }
+
+    /// From endpoint to endpoint, cheapest first.
+    fn best_ways(&self, rng: &mut impl Rng) -> Vec<Vec<NodeId>> {
+        let drawn = (0..DRAWS_PER_ROUND).filter_map(|_| self.draw_way(rng));
+        drawn.sorted_by(|one, other| one.0.total_cmp(&other.0)).map(|(_, way)| way).collect()
+    }
+
+    /// The relays that make room for the newcomers.
+    fn surplus(&self, lanes: &Lanes) -> Vec<NodeId> {
+        let count = (self.nodes.len() + NEWCOMERS_PER_ROUND).saturating_sub(VALLEY_NODES_MAX);
+        let is_on_trial = |relay: NodeId| self.terrain.relays[relay.index()].scouted.get(self.now, TRIAL_TIME) > 0.5;
+        let idle = self.nodes.iter().copied().filter(|&node| node.is_relay() && !lanes.uses_relay(node));
+        let ranked = idle.map(|relay| (!is_on_trial(relay), self.through_ms(relay).to_bits(), relay));
+        ranked.k_largest(count).map(|(.., relay)| relay).collect()
+    }
+
+    /// The first step goes anywhere outside the valley, so that every path of the mesh can be reached in the end.
+    fn draw_way(&self, rng: &mut impl Rng) -> Option<(f32, Vec<NodeId>)> {
+        let (graph, side) = (&self.terrain.graph, usize::from(rng.random::<bool>()));
+        let (behind, goal) = (&self.trees[side], NodeId::from_index(1 - side));
+        let start = self.draw_start(side, rng)?;
+        let mut way = behind.path(start)?;
+        way.reverse();
+        let mut cost_ms = behind.distance(start) + self.costs.nodes[start.index()];
+        let mut next = graph.atlas.peers(start).filter(|&peer| !graph.contains(peer)).choose(rng);
+        let mut best: Option<(f32, usize, NodeId)> = None;
+        while let Some(relay) = next.filter(|_| way.len() < MAP_EXITS_MAX) {
+            cost_ms += graph.unknown_link_ms + self.outsider_ms(relay);
+            way.push(relay);
+            if let Some((rest_ms, landing)) = self.landing(&way, goal)
+                && best.is_none_or(|(best_ms, ..)| cost_ms + rest_ms < best_ms)
+            {
+                best = Some((cost_ms + rest_ms, way.len(), landing));
+            }
+            let is_lower = |&peer: &NodeId| graph.atlas.hops(peer, goal) < graph.atlas.hops(relay, goal);
+            next = graph.atlas.peers(relay).filter(is_lower).filter(|&peer| !graph.contains(peer)).choose(rng);
+        }
+        let (cost_ms, length, landing) = best?;
+        way.truncate(length);
+        way.extend(self.trees[goal.index()].walk(landing));
+        Some((cost_ms, way))
+    }
+
+    /// One draw in a few starts at the endpoint, whose links are the scarcest.
+    fn draw_start(&self, side: usize, rng: &mut impl Rng) -> Option<NodeId> {
+        let relays =
+            (0..START_CANDIDATES).filter_map(|_| self.nodes.choose(rng).copied().filter(|node| node.is_relay()));
+        let best = relays.min_by_key(|&relay| self.through_ms(relay).to_bits());
+        best.filter(|_| !rng.random_ratio(1, 16)).or(Some(NodeId::from_index(side)))
+    }
+
+    /// The cheapest node of the valley for `way` to go on from without a loop, and what the rest costs.
+    fn landing(&self, way: &[NodeId], goal: NodeId) -> Option<(f32, NodeId)> {
+        let (graph, onward) = (&self.terrain.graph, &self.trees[goal.index()]);
+        let rest_ms = |peer: NodeId| graph.unknown_link_ms + self.costs.nodes[peer.index()] + onward.distance(peer);
+        let reachable = graph.atlas.peers(*way.last()?).filter(|&peer| onward.distance(peer).is_finite());
+        let fitting = reachable.filter(|&peer| onward.walk(peer).all(|node| !way.contains(&node)));
+        fitting.map(|peer| (rest_ms(peer), peer)).min_by(|one, other| one.0.total_cmp(&other.0))
+    }
+
+    /// The cost of the best route over this relay.
+    fn through_ms(&self, relay: NodeId) -> f32 {
+        self.trees[0].distance(relay) + self.costs.nodes[relay.index()] + self.trees[1].distance(relay)
+    }
+
+    fn outsider_ms(&self, relay: NodeId) -> f32 {
+        let trust = &self.terrain.relays[relay.index()];
+        let rtts = relay_rtts(self.now, self.terrain, trust) + self.terrain.intake_rtts(self.now, trust);
+        self.terrain.penalty_unit_ms() * rtts
+    }
+}
+
+/// It grows with every strike, so the valley moves on from what keeps failing.
+fn relay_rtts(now: Instant, terrain: &Terrain, trust: &Trust) -> f32 {
+    let stranger = if trust.is_proven() { 0.0 } else { STRANGER_RTTS };
+    let excluded = if trust.is_barred(now) && !terrain.is_famine { EXCLUDED_RTTS } else { 0.0 };
+    trust.doubt(now, terrain.average_doubt) + trust.strikes(now) + stranger + excluded
+}
