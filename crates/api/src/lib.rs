@@ -13,6 +13,9 @@ pub use reader::Reader;
 /// Generated from `proto/scree.proto`.
 pub mod v1 {
     tonic::include_proto!("scree.v1");
+
+    /// The same file, as gRPC reflection serves it.
+    pub const DESCRIPTORS: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/scree.descriptors"));
 }
 
 pub const PAYLOAD_BYTES_MAX: usize = 64 << 10;

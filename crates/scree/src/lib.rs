@@ -10,5 +10,5 @@ pub mod key_file;
 pub mod process;
 
 pub use config::{Config, EndpointConfig};
-pub use endpoint::{lock_data, run_endpoint};
+pub use endpoint::{Finding, Health, Summary, lock_data, run_endpoint};
 pub use init::{Plan, Secrets, config_path, data_path, init, init_share, key_path, root_key_path};

@@ -24,8 +24,13 @@ pub fn prepare() -> Result<()> {
     Ok(())
 }
 
-/// At the level in `SCREE_LOG`, or else `info`. Does nothing if the process already has a logger.
+/// At the level in `SCREE_LOG`, or else `info`; as one JSON object a line if `SCREE_LOG_FORMAT` is `json`. Does nothing
+/// if the process already has a logger.
 pub fn log_to_stderr() {
     let level = std::env::var("SCREE_LOG").ok().and_then(|level| level.parse().ok()).unwrap_or(Level::INFO);
-    tracing_subscriber::fmt().with_max_level(level).with_target(false).with_writer(std::io::stderr).try_init().ok();
+    let logger = tracing_subscriber::fmt().with_max_level(level).with_target(false).with_writer(std::io::stderr);
+    match std::env::var("SCREE_LOG_FORMAT").as_deref() {
+        Ok("json") => logger.json().flatten_event(true).try_init().ok(),
+        _ => logger.try_init().ok(),
+    };
 }

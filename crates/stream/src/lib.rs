@@ -35,6 +35,6 @@ pub use reader::{Horizon, ReadError, Reader};
 pub use receipt::{BadReceipt, Receipt, verify_receipt};
 pub use receiver::{ConfirmError, Receiver};
 pub use report::{Report, State, Stop};
-pub use sender::{Answer, Reason, Refusal, Sender};
+pub use sender::{Answer, Fill, Reason, Refusal, Sender};
 pub use settings::Settings;
 pub use store::{OpenError, Store, found};

@@ -68,6 +68,7 @@ pub fn play(
     let began = Instant::now();
     let mesh = Mesh::start(program, &workload.topology, dir.path(), workload.load.window(), keep_bytes)?;
     let startup = began.elapsed();
+    eprintln!("Watch it live at {}", mesh.addresses.sender_admin);
     let run = Run {
         workload,
         addresses: &mesh.addresses,

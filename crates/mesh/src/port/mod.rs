@@ -41,7 +41,7 @@ pub use survey::{RelaySurvey, Survey, Traffic};
 
 use crate::limits::STATUS_BYTES_MAX;
 use crate::slide::{JITTER, STANDBY_PING_INTERVAL, Slide};
-use crate::wire::ReportKey;
+use crate::wire::{LinkNews, ReportKey};
 use crate::{Conviction, Input, Machine, Output};
 
 /// How often deadlines are checked while anything is under way.
@@ -65,6 +65,8 @@ pub struct Port {
     events: VecDeque<Event>,
     tick_at: Instant,
     watch_at: Instant,
+    /// When the far end last said anything.
+    heard_at: Instant,
 
     outbox: Outbox,
     status: Status,
@@ -145,6 +147,7 @@ impl Port {
             events: VecDeque::new(),
             tick_at: Instant::START,
             watch_at: Instant::START,
+            heard_at: Instant::START,
             outbox: Outbox::default(),
             status: Status::default(),
             ticket: None,
@@ -204,6 +207,9 @@ impl Port {
             rtt_ms: self.terrain.rtt().smoothed.as_secs_f32() * 1e3,
             copies: self.copies(now),
             starved: self.is_starved(now),
+            silence_s: (now - self.heard_at).as_secs_f32(),
+            neighbours_up: self.neighbours_up(now),
+            undelivered_bytes: self.outbox.unacked_bytes(),
             lanes: self.lanes.routes.iter().map(|route| route.relays().to_vec()).collect(),
             traffic: Traffic { lost_on_lanes: self.flights.lost_on_lanes, ..self.traffic },
             relays: RelaySurvey::all(now, &self.terrain),
@@ -233,6 +239,12 @@ impl Port {
         let busy =
             self.flights.any_moving() || !self.outbox.is_empty() || (self.is_active() && self.lanes.routes.is_empty());
         self.tick_at = now + if busy { TICK } else { IDLE_INTERVAL };
+    }
+
+    fn neighbours_up(&self, now: Instant) -> usize {
+        let watched = self.slide.charter.neighbours.iter().take(WATCHED_LINKS_MAX);
+        let news = watched.filter_map(|&peer| self.slide.links.get(peer)?.news(now, peer));
+        news.filter(|news| matches!(news, LinkNews::Up { .. })).count()
     }
 
     fn watch_own_links(&mut self, now: Instant) {

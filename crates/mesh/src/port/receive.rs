@@ -74,6 +74,7 @@ impl Port {
 
     fn unpack(&mut self, now: Instant, packet: &VerifiedPacket) -> Option<Envelope> {
         let (life, envelope, data) = self.seal.open::<Envelope>(None, &packet.packet().body)?;
+        self.heard_at = now;
         if let Some(assembly) = self.inbox.admit(life, envelope.ticket, &mut self.rng) {
             assembly.insert(&envelope, data);
             let items: Vec<_> = std::iter::from_fn(|| assembly.poll_item()).collect();
@@ -151,6 +152,7 @@ impl Port {
     }
 
     fn handle_ack(&mut self, now: Instant, packet: PacketId, life: Life, ack: Ack) {
+        self.heard_at = now;
         // An answer to a packet sent under an older ticket may be older than the present ticket.
         let is_current = self.flights.get(packet).is_some_and(|flight| flight.cargo.ticket == self.ticket);
         if is_current && self.ticket != Some(ack.ticket) {

@@ -14,6 +14,12 @@ pub struct Survey {
     pub copies: usize,
     /// Less is being delivered than is offered.
     pub starved: bool,
+    /// Since the far end was last heard, or else since the start. An idle sender still speaks many times a second.
+    pub silence_s: f32,
+    /// Among those that the endpoint keeps watch on.
+    pub neighbours_up: usize,
+    /// Handed to the port, and not yet acknowledged by the far end's.
+    pub undelivered_bytes: usize,
     /// The relays of each lane, best lane first.
     pub lanes: Vec<Vec<NodeId>>,
     pub traffic: Traffic,

@@ -5,8 +5,11 @@ mod init;
 mod node;
 mod read;
 mod send;
+mod status;
 mod tls;
 mod verify;
+
+use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{Parser, Subcommand};
@@ -31,6 +34,8 @@ pub enum Command {
     Send(send::Send),
     /// Print the stream
     Read(read::Read),
+    /// Say whether the stream is healthy, and if not, why
+    Status(status::Status),
     /// Work with the receiver's signed receipts
     #[command(subcommand)]
     Receipt(Proof),
@@ -46,8 +51,9 @@ pub enum Proof {
 }
 
 impl Command {
-    pub fn run(self) -> Result<()> {
+    pub fn run(self) -> Result<ExitCode> {
         match self {
+            Command::Status(status) => return Ok(status.run()),
             Command::Init(init) => init.run(),
             Command::Access(access) => access.run(),
             Command::Sender(node) => node.run_endpoint(NodeId::SENDER),
@@ -58,6 +64,7 @@ impl Command {
             Command::Receipt(Proof::Verify(verify)) => verify.receipt(),
             Command::Evidence(Proof::Verify(verify)) => verify.evidence(),
         }
+        .map(|()| ExitCode::SUCCESS)
     }
 }
 

@@ -67,7 +67,7 @@ impl Node {
 }
 
 fn relay(config: &Config, network: impl Network, identity: Identity) -> Result<()> {
-    tracing::info!("{} is relaying on {}", config.node, config.listen);
+    tracing::info!(node = %config.node, listen = %config.listen, "relaying");
     let relay = Relay::new(identity.charter.clone(), identity.key.clone(), rand::random());
     EventLoop::new(relay, network, identity).run(|_, _| {}).context("the mesh loop failed")
 }

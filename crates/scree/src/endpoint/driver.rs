@@ -9,12 +9,19 @@ use scree_mesh::{Event, Port};
 use scree_net::{Clock, Handle};
 use scree_stream::{Endpoint, Job, Lane, PortCall, Report, Store};
 
+use super::watch::Gauge;
+
 /// A machine together with the clients that wait on it.
 pub trait Role: Send + 'static {
     fn machine(&mut self) -> &mut impl Endpoint;
 
     /// Passes on to clients what has changed.
-    fn publish(&mut self);
+    fn publish(&mut self, now: Instant);
+
+    /// Only the sender has a window to gauge.
+    fn gauge(&mut self) -> Option<&mut Gauge> {
+        None
+    }
 }
 
 pub struct Driver<R> {
@@ -55,7 +62,7 @@ impl<R: Role> Driver<R> {
         let result = feed(&mut state.role, now);
         self.start_jobs(state.role.machine(), now);
         self.call_port(state.role.machine());
-        state.role.publish();
+        state.role.publish(now);
         if let Some(deadline) = state.role.machine().poll_timeout()
             && state.timer_due.is_none_or(|due| deadline < due)
         {
@@ -79,6 +86,11 @@ impl<R: Role> Driver<R> {
 
     pub fn report(&self) -> Report {
         self.lock().role.machine().report()
+    }
+
+    /// For what changes nothing in the machine. `look` holds up the stream, so it must be brief.
+    pub fn inspect<T>(&self, look: impl FnOnce(&mut R, Instant) -> T) -> T {
+        look(&mut self.lock().role, self.clock.now())
     }
 
     fn start_jobs(&self, machine: &mut impl Endpoint, now: Instant) {

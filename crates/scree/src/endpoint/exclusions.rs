@@ -52,6 +52,10 @@ impl Exclusions {
         self.stored.borrow().iter().map(|&(exclusion, _)| exclusion).collect()
     }
 
+    pub fn count(&self) -> usize {
+        self.stored.borrow().len()
+    }
+
     pub async fn evidence(&self, id: &str) -> Result<Option<Evidence>> {
         let found = self.stored.borrow().iter().find(|(exclusion, _)| exclusion.id() == id).cloned();
         let Some((_, place)) = found else { return Ok(None) };
@@ -93,7 +97,7 @@ impl Clerk {
     fn sentence(&mut self, conviction: Conviction) {
         if let Some(exclusion) = self.docket.sentence(&conviction.verdict, unix_s()) {
             let (relay, term_s) = (exclusion.relay, exclusion.remaining_s(unix_s()));
-            tracing::warn!("excluded {relay} for {term_s} s; see /evidence/{}", exclusion.id());
+            tracing::warn!(%relay, term_s, evidence = exclusion.id(), "excluded a relay");
             enforce(&self.port, &exclusion);
             self.unstored.push((exclusion, conviction.evidence));
         }
@@ -124,6 +128,6 @@ fn enforce(port: &Handle<Port>, exclusion: &Exclusion) {
     }
 }
 
-fn unix_s() -> u64 {
+pub fn unix_s() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
 }

@@ -10,6 +10,7 @@ mod exclusions;
 mod read;
 mod submit;
 mod switchboard;
+mod watch;
 
 use std::net::SocketAddr;
 use std::path::Path;
@@ -18,11 +19,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use scree_api::{CONNECTION_WINDOW_BYTES, FRAME_BYTES, STREAM_WINDOW_BYTES};
-use scree_base::NodeId;
+use scree_base::{Charter, NodeId, Verified};
 use scree_log::{Disk, Folder};
 use scree_mesh::{Event, Port};
 use scree_net::{EventLoop, Handle, Identity, Network};
-use scree_stream::{Receiver, Report, Sender, Stop};
+use scree_stream::{Receiver, Sender, Stop};
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
 use tonic::service::Routes;
@@ -31,6 +32,8 @@ use tonic::transport::Server;
 use self::admin::Admin;
 use self::driver::{Driver, Role};
 use self::exclusions::Exclusions;
+use self::watch::Watch;
+pub use self::watch::{Finding, Health, Summary};
 use crate::access::{Access, Door, Policy, for_admins};
 use crate::config::bind;
 use crate::{Config, EndpointConfig};
@@ -61,31 +64,34 @@ pub fn run_endpoint(
     let (node, settings, seed) = (charter.node, config.stream.clone(), rand::random());
     if node == NodeId::SENDER {
         let (sender, store) = Sender::open(disk, &charter, key, settings, seed).with_context(unreadable)?;
-        let driver = Driver::start(submit::Sending::new(sender), &store, mesh.handle(), mesh.clock())?;
-        serve(config, submit::service(driver.clone()), driver, exclusions, mesh, on_ready)
+        let driver = Driver::start(submit::Sending::new(sender, &config.stream), &store, mesh.handle(), mesh.clock())?;
+        serve(config, charter, submit::service(driver.clone()), driver, exclusions, mesh, on_ready)
     } else {
         let (receiver, store) = Receiver::open(disk, &charter, key, settings, seed).with_context(unreadable)?;
         let driver = Driver::start(read::Receiving::new(receiver), &store, mesh.handle(), mesh.clock())?;
-        serve(config, read::service(driver.clone(), store), driver, exclusions, mesh, on_ready)
+        serve(config, charter, read::service(driver.clone(), store), driver, exclusions, mesh, on_ready)
     }
 }
 
 fn serve<R: Role>(
     config: &EndpointConfig,
+    charter: Verified<Charter>,
     api: Routes,
     driver: Arc<Driver<R>>,
     exclusions: Exclusions,
     mesh: EventLoop<Port, impl Network>,
     on_ready: impl FnOnce(),
 ) -> Result<()> {
-    let admin = Admin { driver: driver.clone(), exclusions: exclusions.clone(), port: mesh.handle() };
+    let watch = Watch::new(charter.node, driver.clone(), exclusions.clone(), &config.data);
+    let api = watch.add_grpc_services(api)?;
+    let admin = Admin::new(watch.clone(), exclusions.clone(), charter);
     let access = config.tls.as_ref().map(Policy::load).transpose()?.map(Access::new).map(Arc::new);
     let _clients = start_service(config.api, "clients", access.clone(), |door| serve_grpc(door, api))?;
     let operators = start_service(config.admin, "operators", access.clone(), |door| for_admins(door, admin.routes()))?;
-    operators.spawn(log_changes_of_state(driver.clone()));
+    operators.spawn(watch.run(mesh.handle()));
     operators.spawn(leave_mesh_once_fenced(driver.clone(), mesh.handle()));
     let scheme = if access.is_some() { "https" } else { "http" };
-    tracing::info!("serving clients on {} and the operator on {scheme}://{}", config.api, config.admin);
+    tracing::info!(api = %config.api, admin = %format_args!("{scheme}://{}", config.admin), "serving");
     on_ready();
     let mut events = Vec::new();
     mesh.run(|port, _| {
@@ -131,20 +137,6 @@ async fn serve_grpc(clients: Door, api: Routes) {
         .http2_keepalive_timeout(Some(CLIENT_PING_GAP));
     if let Err(error) = server.add_routes(api).serve_with_incoming(clients).await {
         tracing::error!("the API has failed: {error}");
-    }
-}
-
-async fn log_changes_of_state<R: Role>(driver: Arc<Driver<R>>) {
-    let mut logged = None;
-    loop {
-        let Report { state, detail, .. } = driver.report();
-        if logged.replace((state, detail.clone())) != Some((state, detail.clone())) {
-            match detail {
-                Some(detail) => tracing::warn!(?state, "{detail}"),
-                None => tracing::info!(?state),
-            }
-        }
-        tokio::time::sleep(STATE_CHECK_GAP).await;
     }
 }
 

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use scree_api::v1::receiver_server::{self, ReceiverServer};
 use scree_api::v1::{self, ConfirmRequest, ConfirmResponse, ReadRequest, ReadResponse};
+use scree_base::Instant;
 use scree_stream::{ConfirmError, Endpoint, Horizon, Message, ReadError, Reader, Receiver, Store};
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio_stream::wrappers::ReceiverStream;
@@ -34,7 +35,7 @@ impl Role for Receiving {
         &mut self.receiver
     }
 
-    fn publish(&mut self) {
+    fn publish(&mut self, _: Instant) {
         let horizon = self.receiver.horizon();
         if *self.horizon.borrow() != horizon {
             self.horizon.send_replace(horizon);

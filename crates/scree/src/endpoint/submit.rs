@@ -7,7 +7,8 @@ use std::task::{Context, Poll, ready};
 use scree_api::REQUEST_BYTES_MAX;
 use scree_api::v1::sender_server::{self, SenderServer};
 use scree_api::v1::{self, SubmitRequest, SubmitResponse};
-use scree_stream::{Answer, Endpoint, ProducerId, Reason, Refusal, Sender};
+use scree_base::Instant;
+use scree_stream::{Answer, Endpoint, ProducerId, Reason, Refusal, Sender, Settings};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_stream::Stream;
 use tonic::service::Routes;
@@ -15,6 +16,7 @@ use tonic::{Request, Response, Status, Streaming};
 
 use super::driver::{Driver, Role};
 use super::switchboard::{Mailbox, Switchboard};
+use super::watch::Gauge;
 use crate::access::{Right, Rights};
 
 /// Further calls are turned away until one ends.
@@ -25,11 +27,12 @@ const ENCODED_REQUEST_BYTES_MAX: usize = 4 * REQUEST_BYTES_MAX;
 pub struct Sending {
     sender: Sender,
     switchboard: Switchboard,
+    gauge: Gauge,
 }
 
 impl Sending {
-    pub fn new(sender: Sender) -> Sending {
-        Sending { sender, switchboard: Switchboard::default() }
+    pub fn new(sender: Sender, settings: &Settings) -> Sending {
+        Sending { sender, switchboard: Switchboard::default(), gauge: Gauge::new(settings) }
     }
 }
 
@@ -38,10 +41,15 @@ impl Role for Sending {
         &mut self.sender
     }
 
-    fn publish(&mut self) {
+    fn publish(&mut self, now: Instant) {
         while let Some((producer, answer)) = self.sender.poll_answer() {
             self.switchboard.announce(producer, &answer);
         }
+        self.gauge.handle_fill(now, self.sender.fill());
+    }
+
+    fn gauge(&mut self) -> Option<&mut Gauge> {
+        Some(&mut self.gauge)
     }
 }
 
@@ -119,12 +127,13 @@ impl Call {
         if served != producer {
             return Err(Status::invalid_argument("one call serves one producer: open another call for another name"));
         }
-        let refused = self.driver.drive(|sending, _| {
+        let refused = self.driver.drive(|sending, now| {
             if first {
                 sending.switchboard.connect(ProducerId::of(producer), self.mailbox.clone());
             }
             let answer = sending.sender.handle_submit(producer, *first_seq, payloads);
-            let refused = answer.as_ref().is_some_and(|answer| answer.refusal.is_some());
+            let refusal = answer.as_ref().and_then(|answer| answer.refusal.as_ref());
+            let refused = refusal.inspect(|refusal| sending.gauge.handle_refusal(now, refusal)).is_some();
             answer.into_iter().for_each(|answer| self.mailbox.put(answer));
             refused
         });

@@ -12,7 +12,7 @@ use tonic::{Code, Status};
 use crate::mesh::{Mesh, lines};
 
 /// The sender has caught up, so its refusals are about the request.
-fn ready_mesh() -> Mesh {
+pub fn ready_mesh() -> Mesh {
     let mesh = Mesh::running();
     mesh.succeed("send", "ready\n");
     mesh
@@ -22,12 +22,12 @@ async fn channel(mesh: &Mesh, node: &str) -> Channel {
     connect(&mesh.api(node).to_string()).await.unwrap()
 }
 
-fn request(producer: &str, first_seq: u64, count: usize, bytes: usize) -> SubmitRequest {
+pub fn request(producer: &str, first_seq: u64, count: usize, bytes: usize) -> SubmitRequest {
     SubmitRequest { producer: producer.into(), first_seq, payloads: vec![Bytes::from(vec![b'x'; bytes]); count] }
 }
 
 /// Makes one call, closes the client's side, and collects the answers until the sender closes too.
-async fn submit(mesh: &Mesh, requests: Vec<SubmitRequest>) -> Result<Vec<SubmitResponse>, Status> {
+pub async fn submit(mesh: &Mesh, requests: Vec<SubmitRequest>) -> Result<Vec<SubmitResponse>, Status> {
     let mut client = SenderClient::new(channel(mesh, "sender").await);
     let (mut call, mut answers) = (client.submit(tokio_stream::iter(requests)).await?.into_inner(), Vec::new());
     while let Some(answer) = call.message().await? {

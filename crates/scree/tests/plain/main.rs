@@ -4,5 +4,6 @@ mod access;
 mod bad_input;
 mod clients;
 mod mesh;
+mod status;
 mod storage;
 mod stream;

@@ -98,6 +98,21 @@ impl Mesh {
         serde_json::from_str(&self.get(node, "/status").1).unwrap()
     }
 
+    /// Waits until `scree status` gives just these reasons, and returns its exit code and its words.
+    #[track_caller]
+    pub fn await_findings(&self, node: &str, reasons: &[&str]) -> (i32, String) {
+        let command = format!("status --json --at {}", self.config(node).endpoint.unwrap().admin);
+        let mut verdict = (0, String::new());
+        wait_until(&format!("the {node} finds {reasons:?}"), || {
+            let output = self.run(&command, "");
+            let status: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+            let each = |field| status["findings"].as_array().unwrap().iter().map(move |it| it[field].as_str().unwrap());
+            verdict = (output.status.code().unwrap(), each("words").collect());
+            each("reason").eq(reasons.iter().copied())
+        });
+        verdict
+    }
+
     /// Runs in the mesh's folder. `send` and `read` are pointed at the mesh.
     pub fn command(&self, arguments: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_scree"));

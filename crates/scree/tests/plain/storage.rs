@@ -9,14 +9,14 @@ use scree::Config;
 
 use crate::mesh::{Mesh, lines, wait_until};
 
-fn replace_disk(mesh: &mut Mesh, node: &'static str) {
+pub fn replace_disk(mesh: &mut Mesh, node: &'static str) {
     mesh.kill(node);
     fs::remove_dir_all(mesh.path(node).join("data")).unwrap();
     mesh.start(node);
 }
 
 /// Makes every write to a file fail, as a full disk does, but needs no privileges.
-fn fail_writes(mesh: &mut Mesh, node: &str, fail: bool) {
+pub fn fail_writes(mesh: &mut Mesh, node: &str, fail: bool) {
     let limit = Rlimit { current: fail.then_some(0), maximum: None };
     prlimit(Some(Pid::from_child(mesh.process(node))), Resource::Fsize, limit).unwrap();
 }
@@ -42,6 +42,7 @@ fn two_empty_disks_do_not_start_the_stream_again() {
     mesh.start("receiver");
     mesh.fail("send", "again\n", "the sender refused");
     mesh.fail("read", "", "the receiver refused");
+    assert!(mesh.await_findings("sender", &["stopped"]).1.contains("both data folders are empty"));
 }
 
 #[test]
@@ -96,4 +97,5 @@ fn a_sender_is_fenced_once_a_copy_of_its_disk_has_taken_over() {
     let link_address = mesh.config("sender").listen;
     wait_until("the fenced sender has left the mesh", || TcpStream::connect(link_address).is_err());
     assert_eq!(mesh.status("sender")["state"], "stopped");
+    assert!(mesh.await_findings("sender", &["stopped"]).1.contains("another sender has taken over"));
 }

@@ -94,6 +94,11 @@ impl Intake {
         None
     }
 
+    /// Of the last message taken.
+    pub fn position(&self) -> u64 {
+        self.packer.position()
+    }
+
     /// Closes the batch being packed, because the disk is ready for it.
     pub fn seal(&mut self, backlog: &mut Backlog) {
         self.packer.seal().into_iter().for_each(|batch| backlog.push(batch));

@@ -46,6 +46,14 @@ pub struct Sender {
     outbox: Outbox,
 }
 
+/// What is in the sender's window: the positions after `saved_through`, up to `taken_through`.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Fill {
+    pub saved_through: u64,
+    pub taken_through: u64,
+    pub bytes: u64,
+}
+
 impl Sender {
     /// Blocks while it reads the recent part of the log. `seed` must be fresh randomness at each start.
     pub fn open(
@@ -92,6 +100,14 @@ impl Sender {
         let stop = self.stop();
         let (producer, answer) = self.intake.as_mut()?.poll_answer(&self.backlog, self.commits.failure())?;
         Some((producer, stop.map_or(answer, |stop| Answer::without_counts(Reason::Stopped, stop.to_string()))))
+    }
+
+    pub fn fill(&self) -> Fill {
+        Fill {
+            saved_through: self.backlog.saved_position(),
+            taken_through: self.intake.as_ref().map_or_else(|| self.backlog.synced_position(), Intake::position),
+            bytes: self.backlog.bytes() as u64,
+        }
     }
 
     fn stop(&self) -> Option<Stop> {

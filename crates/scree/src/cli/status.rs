@@ -1,0 +1,103 @@
+//! `scree status`
+
+use std::io::{self, Write};
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use itertools::Itertools;
+use scree::{Health, Summary};
+use serde::Deserialize;
+use serde_json::json;
+
+const ANSWER_WAIT_MAX: Duration = Duration::from_secs(5);
+/// Follows the three values of [`Health`].
+const UNKNOWN: u8 = 3;
+
+#[derive(clap::Args)]
+#[command(after_help = "Exits 0 if all is well, 1 on a warning, 2 if critical, and 3 if the endpoint does not answer.")]
+pub struct Status {
+    /// An endpoint's admin address. The sender knows the most
+    #[arg(long, default_value = "127.0.0.1:7402")]
+    at: String,
+    /// Print all that the endpoint says, for a program to read
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Deserialize)]
+struct Answer {
+    #[serde(flatten)]
+    summary: Summary,
+    saved_through: u64,
+    log_bytes: u64,
+}
+
+impl Status {
+    pub fn run(self) -> ExitCode {
+        let (text, code) = match self.ask().with_context(|| format!("No status from {}", self.at)) {
+            Ok((body, answer)) => (if self.json { body } else { answer.describe() }, answer.summary.health as u8),
+            Err(error) if self.json => {
+                let finding = json!({"reason": "unreachable", "health": "unknown", "words": format!("{error:#}.")});
+                (json!({"health": "unknown", "findings": [finding]}).to_string(), UNKNOWN)
+            }
+            Err(error) => (format!("UNKNOWN: {error:#}."), UNKNOWN),
+        };
+        // A closed pipe, as in `scree status | head -1`, must not change the verdict.
+        writeln!(io::stdout(), "{text}").ok();
+        ExitCode::from(code)
+    }
+
+    fn ask(&self) -> Result<(String, Answer)> {
+        let agent = ureq::Agent::config_builder().proxy(None).timeout_global(Some(ANSWER_WAIT_MAX)).build().new_agent();
+        let url = format!("http://{}/status", self.at.trim_start_matches("http://"));
+        let body = agent.get(url).call()?.body_mut().read_to_string()?;
+        let answer = serde_json::from_str(&body)?;
+        Ok((body, answer))
+    }
+}
+
+impl Answer {
+    /// The first line stands by itself, since a monitoring system may show no more.
+    fn describe(&self) -> String {
+        let findings = self.summary.findings.iter().map(|finding| match finding.health {
+            Health::Critical => format!("CRITICAL: {}", finding.words),
+            Health::Warning | Health::Ok => format!("WARNING: {}", finding.words),
+        });
+        let all_well = (self.summary.health == Health::Ok).then(|| "OK: The stream is healthy.".to_owned());
+        let rows = [self.stream_rows(), self.mesh_rows()].concat();
+        let rows = rows.into_iter().map(|(label, text)| format!("{label:<8} {text}"));
+        findings.chain(all_well).chain([String::new()]).chain(rows).join("\n")
+    }
+
+    fn stream_rows(&self) -> Vec<(&str, String)> {
+        let Summary { last_second: second, window, disk_free_bytes, .. } = &self.summary;
+        let mut rows =
+            vec![("saved", format!("through position {}, {} a second", self.saved_through, second.saved_per_s))];
+        if let Some(window) = window {
+            let (count, percent, oldest_s) = (window.messages, 100.0 * window.share(), window.oldest_s);
+            let unsaved = format!("{count}, {percent:.0}% of the window; the oldest has waited {oldest_s:.3} s");
+            rows.push(("unsaved", if count == 0 { "nothing".to_owned() } else { unsaved }));
+        }
+        if let Some((p50, p99)) = second.wait_p50_ms.zip(second.wait_p99_ms) {
+            rows.push(("waits", format!("median {p50:.1} ms, 99th percentile {p99:.1} ms, over the last second")));
+        }
+        let free = disk_free_bytes.map_or(String::new(), |bytes| format!(", {:.1} GB free", bytes as f64 / 1e9));
+        rows.push(("disk", format!("{:.1} GB of log{free}", self.log_bytes as f64 / 1e9)));
+        rows
+    }
+
+    /// The receiver plans routes only while it refills the sender.
+    fn mesh_rows(&self) -> Vec<(&str, String)> {
+        let Some(routing) = self.summary.routing.as_ref().filter(|_| self.summary.window.is_some()) else {
+            return Vec::new();
+        };
+        let relays = format!(
+            "{} trusted, {} avoided, {} excluded, {} on parole",
+            routing.trusted, routing.avoided, routing.excluded, routing.on_parole
+        );
+        let lanes = routing.lanes.iter().map(|lane| ("lane", format!("sender {} receiver", lane.iter().join(" "))));
+        let none = routing.lanes.is_empty().then(|| ("lane", "none; searching".to_owned()));
+        [("relays", relays)].into_iter().chain(lanes).chain(none).collect()
+    }
+}

@@ -1,0 +1,144 @@
+//! The operator's view of an endpoint, over HTTP. It changes nothing.
+
+mod page;
+mod relays;
+
+use std::sync::Arc;
+
+use axum::extract::{Path, State};
+use axum::http::StatusCode;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use axum::{Json, Router};
+use scree_base::{Charter, NodeId, Verified};
+use scree_mesh::{Evidence, Exclusion, Survey};
+use serde::Serialize;
+use tokio::sync::OnceCell;
+
+use self::relays::Places;
+use super::driver::Role;
+use super::exclusions::Exclusions;
+use super::watch::{Health, Second, Status, Watch};
+
+const INDEX: &str = "\
+/              the live page, on the sender
+/status        the state of the stream, and what is wrong with it
+/history       rate, waits and window in each second of the last five minutes
+/metrics       for Prometheus
+/livez         200 unless the process is stuck
+/readyz        200 while it serves clients
+/healthz       200 unless the stream is stalled or refusing
+/relays        counts and standing of the relays, and the routes in use
+/relays/NAME   one relay, with the reason for its standing
+/layout        where those relays lie between the endpoints
+/exclusions    every exclusion so far
+/evidence/ID   the file that `scree evidence verify` checks
+";
+
+pub struct Admin<R> {
+    watch: Arc<Watch<R>>,
+    exclusions: Exclusions,
+    charter: Verified<Charter>,
+    /// Worked out for the first viewer, since a huge mesh takes a moment.
+    places: OnceCell<Places>,
+}
+
+#[derive(Serialize)]
+struct Entry {
+    relay: NodeId,
+    since: u64,
+    until: u64,
+    evidence: String,
+}
+
+type Failure = (StatusCode, String);
+
+impl<R: Role> Admin<R> {
+    pub fn new(watch: Arc<Watch<R>>, exclusions: Exclusions, charter: Verified<Charter>) -> Admin<R> {
+        Admin { watch, exclusions, charter, places: OnceCell::new() }
+    }
+
+    pub fn routes(self) -> Router {
+        let front =
+            if self.charter.node == NodeId::SENDER { page::routes() } else { Router::new().route("/", get(INDEX)) };
+        front
+            .route("/status", get(Self::status))
+            .route("/history", get(Self::history))
+            .route("/metrics", get(Self::metrics))
+            .route("/livez", get(Self::live))
+            .route("/readyz", get(Self::ready))
+            .route("/healthz", get(Self::healthy))
+            .route("/relays", get(Self::relays))
+            .route("/relays/{name}", get(Self::relay))
+            .route("/layout", get(Self::layout))
+            .route("/exclusions", get(Self::exclusions))
+            .route("/evidence/{id}", get(Self::evidence))
+            .fallback((StatusCode::NOT_FOUND, INDEX))
+            .with_state(Arc::new(self))
+    }
+
+    async fn status(State(admin): State<Arc<Self>>) -> Json<Status> {
+        Json(admin.watch.status())
+    }
+
+    async fn history(State(admin): State<Arc<Self>>) -> Json<Vec<Second>> {
+        Json(admin.watch.history())
+    }
+
+    async fn metrics(State(admin): State<Arc<Self>>) -> impl IntoResponse {
+        ([(CONTENT_TYPE, prometheus::TEXT_FORMAT)], admin.watch.metrics())
+    }
+
+    async fn live(State(admin): State<Arc<Self>>) -> Response {
+        verdict(admin.watch.is_live(), || "The mesh loop does not answer.\n".to_owned())
+    }
+
+    async fn ready(State(admin): State<Arc<Self>>) -> Response {
+        verdict(admin.watch.is_ready(), || words(&admin.watch.status()))
+    }
+
+    async fn healthy(State(admin): State<Arc<Self>>) -> Response {
+        let status = admin.watch.status();
+        verdict(status.summary.health < Health::Critical, || words(&status))
+    }
+
+    async fn exclusions(State(admin): State<Arc<Self>>) -> Json<Vec<Entry>> {
+        Json(admin.exclusions.list().iter().map(Entry::from).collect())
+    }
+
+    async fn evidence(State(admin): State<Arc<Self>>, Path(id): Path<String>) -> Result<Vec<u8>, Failure> {
+        Ok(admin.read_evidence(&id).await?.to_bytes())
+    }
+
+    async fn read_evidence(&self, id: &str) -> Result<Evidence, Failure> {
+        match self.exclusions.evidence(id).await {
+            Ok(Some(evidence)) => Ok(evidence),
+            Ok(None) => Err((StatusCode::NOT_FOUND, format!("no evidence has the id {id:?}; see /exclusions\n"))),
+            Err(error) => Err((StatusCode::INTERNAL_SERVER_ERROR, format!("cannot read the evidence: {error}\n"))),
+        }
+    }
+
+    fn survey(&self) -> Result<Arc<Survey>, Failure> {
+        self.watch.survey().ok_or((StatusCode::SERVICE_UNAVAILABLE, "this endpoint is not in the mesh\n".to_owned()))
+    }
+}
+
+impl From<&Exclusion> for Entry {
+    fn from(exclusion: &Exclusion) -> Entry {
+        Entry {
+            relay: exclusion.relay,
+            since: exclusion.since_unix_s,
+            until: exclusion.until_unix_s,
+            evidence: format!("/evidence/{}", exclusion.id()),
+        }
+    }
+}
+
+fn verdict(holds: bool, why_not: impl FnOnce() -> String) -> Response {
+    if holds { "ok\n".into_response() } else { (StatusCode::SERVICE_UNAVAILABLE, why_not()).into_response() }
+}
+
+fn words(status: &Status) -> String {
+    status.summary.findings.iter().map(|finding| finding.words.clone() + "\n").collect()
+}

@@ -1,0 +1,90 @@
+// Asks the sender once a second, and draws what it says.
+
+import { drawChart } from "./chart.js";
+import { drawMesh } from "./mesh.js";
+import { drawRelay, drawSuspects } from "./relay.js";
+import { clock, count, html, percent, plural, span, update } from "./show.js";
+
+const POLL_GAP_MS = 1000;
+const ANSWER_WAIT_MS = 4000;
+const HEALTH = { ok: "Healthy", warning: "Warning", critical: "Critical", unknown: "No contact" };
+
+const $ = (selector) => document.querySelector(selector);
+const chosenRelay = () => location.hash.slice(1);
+let latest = null;
+
+$("#find").addEventListener("submit", (event) => {
+  event.preventDefault();
+  location.hash = event.target.relay.value.trim().toLowerCase().replace(/^(?=\d)/, "r");
+  event.target.reset();
+});
+addEventListener("hashchange", refresh);
+addEventListener("resize", () => latest && drawFigures(latest));
+
+for (;;) await Promise.all([refresh(), new Promise((resolve) => setTimeout(resolve, POLL_GAP_MS))]);
+
+async function refresh() {
+  const chosen = chosenRelay();
+  const paths = ["status", "history", "relays", "layout", ...(chosen ? [`relays/${encodeURIComponent(chosen)}`] : [])];
+  const [status, history, survey, layout, dossier] = await Promise.all(paths.map(get));
+  if (!status || !history) {
+    const since = latest ? ` What is shown below is from ${clock(latest.status.last_second.unix_s)}.` : "";
+    return drawVerdict("unknown", [`The sender does not answer.${since}`]);
+  }
+  if (chosen !== chosenRelay()) return;
+  latest = { status, history, survey, layout, dossier, chosen };
+  const allWell = status.last_second.saved_per_s ? "Messages are being saved as they come." : "Ready, and idle.";
+  drawVerdict(status.health, status.health === "ok" ? [allWell] : status.findings.map((finding) => finding.words));
+  drawFigures(latest);
+}
+
+function get(path) {
+  return fetch(path, { signal: AbortSignal.timeout(ANSWER_WAIT_MS) })
+    .then((response) => (response.ok ? response.json() : null))
+    .catch(() => null);
+}
+
+function drawVerdict(health, sentences) {
+  document.title = `${HEALTH[health]} · Scree`;
+  $("#verdict").className = `card ${health}`;
+  // A screen reader announces every write, so only a change is written.
+  if ($("#health").textContent !== HEALTH[health]) $("#health").textContent = HEALTH[health];
+  update($("#findings"), sentences.map((words) => html("p", {}, words)));
+}
+
+function drawFigures({ status, history, survey, layout, dossier, chosen }) {
+  const nowS = status.last_second.unix_s;
+  $("#position").textContent = `Saved through position ${count(status.saved_through)}`;
+  $("#clock").textContent = clock(nowS);
+  drawCharts(status, history);
+  // A sender that has been fenced has left the mesh.
+  const mesh = survey ?? { relays: [], lanes: [] };
+  if (survey && layout) drawMesh(survey, layout, chosen);
+  else $("#routes").textContent = "This sender has left the mesh";
+  if (chosen) drawRelay(chosen, dossier, nowS);
+  else drawSuspects(mesh);
+}
+
+function drawCharts({ last_second: second, window, producers }, history) {
+  drawChart($("#rate"), history, {
+    figure: count(second.saved_per_s),
+    note: `messages, from ${plural(producers, "producer")} so far`,
+    lines: { side: "accepted_per_s", main: "saved_per_s" },
+    least: 10,
+    label: new Intl.NumberFormat("en", { notation: "compact" }).format,
+  });
+  drawChart($("#waits"), history, {
+    figure: second.wait_p99_ms === null ? "–" : span(second.wait_p99_ms),
+    note: second.wait_p50_ms === null ? "nothing saved in the last second" : `median ${span(second.wait_p50_ms)}`,
+    lines: { side: "wait_p50_ms", main: "wait_p99_ms" },
+    least: 10,
+    label: span,
+  });
+  drawChart($("#window"), history, {
+    figure: percent(second.window_share),
+    note: window.messages ? `${count(window.messages)} unsaved, the oldest for ${span(1000 * window.oldest_s)}` : "all is saved",
+    lines: { main: "window_share" },
+    least: 0.1,
+    label: percent,
+  });
+}

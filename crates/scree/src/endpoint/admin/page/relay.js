@@ -1,0 +1,52 @@
+// The side panel: one relay in full, or else the relays most worth a look.
+
+import { STANDINGS, count, date, html, plural, span, symbol, update } from "./show.js";
+
+const SUSPECTS_MAX = 12;
+const COUNTS = {
+  taken: "Packets signed for",
+  passed: "Passed on",
+  delivered: "Reached the receiver",
+  late: "Late",
+  lost: "Lost with no reason given",
+  excused: "Lost at one of its links",
+};
+
+const panel = document.querySelector("#relay");
+const row = (tag, ...cells) => html("tr", {}, ...cells.map((cell) => html(tag, {}, cell)));
+const badge = (standing) => html("span", {}, symbol(standing), STANDINGS[standing].name);
+const closer = () => html("a", { href: "#" }, "Close");
+const hint = (text) => html("p", { class: "quiet" }, text);
+
+export function drawSuspects(survey) {
+  const isConvicted = ({ standing }) => standing === "excluded" || standing === "on_parole";
+  const suspects = survey.relays.filter((relay) => isConvicted(relay) || relay.standing === "avoided");
+  suspects.sort((one, other) => isConvicted(other) - isConvicted(one) || other.lost - one.lost);
+  const rows = suspects
+    .slice(0, SUSPECTS_MAX)
+    .map(({ relay, standing, lost }) => row("td", html("a", { href: `#${relay}` }, relay), badge(standing), count(lost)));
+  const table = html("table", {}, row("th", "Relay", "Standing", "Packets lost"), ...rows);
+  const rest = suspects.length > rows.length ? `And ${count(suspects.length - rows.length)} more. ` : "";
+  const list = rows.length ? table : html("p", {}, "None is avoided or excluded.");
+  update(panel, [list, hint(`${rest}Pick any relay on the map for its counts and evidence.`)]);
+}
+
+export function drawRelay(name, dossier, nowS) {
+  if (!dossier) return update(panel, [html("h3", {}, name, closer()), hint("The sender knows nothing of this relay.")]);
+  const counts = Object.entries(COUNTS).map(([field, label]) => row("td", label, count(dossier[field])));
+  const earlier = dossier.exclusions - dossier.offences.length;
+  update(panel, [
+    html("h3", {}, name, badge(dossier.standing), closer()),
+    html("p", {}, dossier.reason),
+    html("table", {}, ...counts),
+    ...dossier.offences.map((offence) => describe(offence, nowS)),
+    ...(earlier ? [hint(`And ${plural(earlier, "earlier exclusion")}.`)] : []),
+  ]);
+}
+
+function describe({ relay, since, until, evidence, words }, nowS) {
+  const file = `${relay}-${evidence.split("/").at(-1)}.evidence`;
+  const term = `${date(since)}, for ${span(1000 * (until - since))}${until > nowS ? "" : " (served)"}`;
+  const download = html("a", { href: `.${evidence}`, download: file }, "Download the evidence");
+  return html("div", { class: "offence" }, hint(term), html("p", {}, words), download);
+}

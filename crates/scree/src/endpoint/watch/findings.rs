@@ -1,0 +1,150 @@
+//! Says in words what is wrong. `docs/watching.md` lists the reasons.
+
+use itertools::Itertools;
+use scree_mesh::Survey;
+use scree_stream::{Reason, Report, State};
+use serde::{Deserialize, Serialize};
+
+use super::gauge::Window;
+
+/// Longer than the mesh takes to find its way round a failure.
+const SILENCE_S: f32 = 1.5;
+/// Exceeds the silence by more than a survey's age, so that a stall is never put down to slowness for want of news.
+const STALL_S: f64 = 3.0;
+/// Of the spans that were lost. The rest are in the report.
+const SPANS_SHOWN_MAX: usize = 3;
+
+/// The values are the exit codes that monitoring systems expect of a check.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Health {
+    Ok = 0,
+    /// The stream moves, but somebody should look.
+    Warning = 1,
+    /// Messages cannot be saved, or are being refused.
+    Critical = 2,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Finding {
+    /// For programs. It stays the same while the words change.
+    pub reason: String,
+    pub health: Health,
+    pub words: String,
+}
+
+pub struct Facts<'a> {
+    pub report: &'a Report,
+    /// The sender's.
+    pub window: Option<&'a Window>,
+    /// Absent while the mesh loop does not run.
+    pub survey: Option<&'a Survey>,
+}
+
+impl Facts<'_> {
+    /// The gravest first, and among those a cause before its effect.
+    pub fn findings(&self) -> Vec<Finding> {
+        if self.report.state == State::Stopped {
+            let words = format!("The stream has stopped, and needs an operator: {}.", self.detail());
+            return vec![critical("stopped", words)];
+        }
+        let hold_up = self.silence().or_else(|| self.catching_up()).or_else(|| self.stall());
+        let all = [self.storage(), hold_up, self.refusal(), self.loss(), self.one_copy()];
+        all.into_iter().flatten().sorted_by_key(|finding| std::cmp::Reverse(finding.health)).collect()
+    }
+
+    fn storage(&self) -> Option<Finding> {
+        let detail = self.report.detail.as_ref()?;
+        Some(if self.report.state == State::StorageFailed {
+            let advice = "Make room or mend it, and the stream resumes by itself.";
+            critical("storage_failed", format!("This endpoint's disk takes no writes: {detail}. {advice}"))
+        } else {
+            warning("upkeep_failed", format!("The stream goes on, but the log's {detail}."))
+        })
+    }
+
+    fn silence(&self) -> Option<Finding> {
+        let Survey { silence_s, neighbours_up, .. } = *self.survey.filter(|survey| survey.silence_s > SILENCE_S)?;
+        let far_end = if self.window.is_some() { "receiver" } else { "sender" };
+        let silence = format!("The {far_end} has not been heard for {silence_s:.0} s");
+        // The receiver does not test its own links.
+        Some(if neighbours_up == 0 && self.window.is_some() {
+            critical(
+                "no_neighbours",
+                format!("{silence}, and no neighbouring relay answers. Check this site's network."),
+            )
+        } else {
+            critical(
+                "no_path",
+                format!("{silence}. Either it is down, or no path of honest relays and live links is left."),
+            )
+        })
+    }
+
+    fn catching_up(&self) -> Option<Finding> {
+        let meanwhile = if self.window.is_some() { "refuses messages" } else { "holds its readers" };
+        (self.report.state == State::CatchingUp).then(|| {
+            let advice = "If this lasts, see the other's status.";
+            critical(
+                "catching_up",
+                format!("This endpoint {meanwhile} until it has caught up with the other. {advice}"),
+            )
+        })
+    }
+
+    /// Goes by how far the oldest message has got: to this disk, across the mesh, to the far disk.
+    fn stall(&self) -> Option<Finding> {
+        let window = self.window.filter(|window| window.oldest_s > STALL_S && self.report.state == State::Running)?;
+        let stall = format!("Nothing has been saved for {:.0} s", window.stalled_s);
+        Some(if window.stalled_s <= STALL_S {
+            let lag = format!("The stream is {:.0} s behind", window.oldest_s);
+            warning("behind", format!("{lag}: the mesh or a disk takes less than the producers offer."))
+        } else if self.report.synced_through == self.report.saved_through {
+            critical("disk_hangs", format!("{stall}: the sender's disk has yet to finish a write."))
+        } else if self.survey?.undelivered_bytes == 0 {
+            let cause = "the receiver has the messages, but signs no receipt. Its disk may be full; see its status";
+            critical("receiver_not_saving", format!("{stall}: {cause}."))
+        } else {
+            critical("trickle", format!("{stall}: the receiver answers, but hardly any data gets through the mesh."))
+        })
+    }
+
+    fn refusal(&self) -> Option<Finding> {
+        let window = self.window?;
+        if window.refusal(Reason::WindowFull).is_some() || window.share() >= 1.0 {
+            let fill = format!("{} wait to be saved", window.messages);
+            return Some(critical("window_full", format!("Messages are refused because the window is full: {fill}.")));
+        }
+        if let Some(detail) = window.refusal(Reason::TooLarge) {
+            return Some(warning("too_large", format!("A producer was refused for sending too much: {detail}.")));
+        }
+        let detail = window.refusal(Reason::OutOfSequence)?;
+        Some(warning("out_of_sequence", format!("A producer was refused for skipping a number: {detail}.")))
+    }
+
+    fn loss(&self) -> Option<Finding> {
+        let spans = self.report.lost.iter().map(|span| format!("{} to {}", span.first, span.last));
+        let spans = Some(spans.take(SPANS_SHOWN_MAX).join(", ")).filter(|spans| !spans.is_empty())?;
+        Some(warning("data_lost", format!("Saved messages are gone from both disks, among them positions {spans}.")))
+    }
+
+    fn one_copy(&self) -> Option<Finding> {
+        let words = "Some saved messages may be on one disk alone. Replace neither disk until the refill has ended.";
+        let Report { only_one_copy, state, missing, lost, .. } = self.report;
+        // What both ends lack will never be refilled.
+        let is_refilling = *only_one_copy && *state == State::Running && (lost.is_empty() || missing != lost);
+        is_refilling.then(|| warning("one_copy", words.to_owned()))
+    }
+
+    fn detail(&self) -> &str {
+        self.report.detail.as_deref().unwrap_or_default()
+    }
+}
+
+fn warning(reason: &str, words: String) -> Finding {
+    Finding { reason: reason.to_owned(), health: Health::Warning, words }
+}
+
+fn critical(reason: &str, words: String) -> Finding {
+    Finding { health: Health::Critical, ..warning(reason, words) }
+}

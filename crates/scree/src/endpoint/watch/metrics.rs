@@ -1,0 +1,141 @@
+//! `/metrics`. No label names a relay or a producer, so the number of series does not grow with either.
+
+use prometheus::TextEncoder;
+use prometheus::proto::{Bucket, Counter, Gauge, Histogram, LabelPair, Metric, MetricFamily, MetricType};
+use scree_mesh::{Survey, Traffic};
+
+use super::Status;
+use super::gauge::{REFUSAL_NAMES, Waits, Window};
+use super::summary::Routing;
+
+/// Finest around the waits of a working mesh.
+const WAIT_BUCKETS_MS: [u64; 19] =
+    [2, 5, 10, 20, 30, 40, 50, 60, 80, 100, 125, 150, 200, 300, 500, 1000, 3000, 10_000, 60_000];
+
+pub fn encode(status: &Status, survey: Option<&Survey>, waits: &Waits, exclusions: usize) -> String {
+    let mut families = Families::default();
+    families.add_stream(status);
+    if let Some(window) = &status.summary.window {
+        families.add_window(window);
+        families.add_waits(waits);
+        families.one("exclusions_total", "Terms of exclusion handed out.", exclusions as f64);
+    }
+    if let Some((survey, routing)) = survey.zip(status.summary.routing.as_ref()) {
+        families.add_routing(survey, routing);
+        families.add_traffic(survey.traffic);
+    }
+    TextEncoder.encode_to_string(&families.0).expect("every family has a name and a sample")
+}
+
+#[derive(Default)]
+struct Families(Vec<MetricFamily>);
+
+impl Families {
+    fn add_stream(&mut self, Status { summary, report }: &Status) {
+        self.one("health", "0 is ok, 1 a warning and 2 critical.", f64::from(summary.health as u8));
+        let findings =
+            summary.findings.iter().map(|finding| (finding.reason.as_str(), f64::from(finding.health as u8)));
+        self.each("finding", "What is wrong now, with its health as the value.", "reason", findings);
+        self.one("synced_position", "The last position on this endpoint's disk.", report.synced_through as f64);
+        self.one("saved_position", "The last position that the receiver has signed for.", report.saved_through as f64);
+        if let Some(position) = report.confirmed_through {
+            self.one("confirmed_position", "The last position that all named readers have confirmed.", position as f64);
+        }
+        self.one("producers", "Names that the stream has had messages from.", report.producers as f64);
+        self.one("log_bytes", "The size of the log.", report.log_bytes as f64);
+        self.one("refilled_bytes_total", "Copied from the other endpoint's log.", report.refilled_bytes as f64);
+        if let Some(bytes) = summary.disk_free_bytes {
+            self.one("disk_free_bytes", "Room left where the log is kept.", bytes as f64);
+        }
+    }
+
+    fn add_window(&mut self, window: &Window) {
+        self.one("unsaved_messages", "Taken from producers and not yet saved.", window.messages as f64);
+        self.one("window_used_ratio", "By count or by size, whichever is more.", window.share());
+        self.one("oldest_unsaved_seconds", "How long the oldest unsaved message has waited.", window.oldest_s);
+        let refusals = REFUSAL_NAMES.iter().zip(window.refusal_counts).map(|(&(_, name), count)| (name, count as f64));
+        self.each("refusals_total", "Requests that were refused.", "reason", refusals);
+    }
+
+    fn add_waits(&mut self, Waits(waits_us): &Waits) {
+        let bucket = |ms: u64| {
+            let mut bucket = Bucket::default();
+            bucket.set_upper_bound(ms as f64 / 1e3);
+            bucket.set_cumulative_count(waits_us.count_between(0, ms * 1000));
+            bucket
+        };
+        let (mut histogram, mut metric) = (Histogram::default(), Metric::default());
+        histogram.set_bucket(WAIT_BUCKETS_MS.map(bucket).into());
+        histogram.set_sample_count(waits_us.len());
+        histogram.set_sample_sum(waits_us.mean() * waits_us.len() as f64 / 1e6);
+        metric.set_histogram(histogram);
+        self.push(
+            "wait_seconds",
+            "From a message's submission until it is saved.",
+            MetricType::HISTOGRAM,
+            vec![metric],
+        );
+    }
+
+    fn add_routing(&mut self, survey: &Survey, routing: &Routing) {
+        self.one("far_end_silence_seconds", "Since the other endpoint was last heard.", survey.silence_s.into());
+        self.one("round_trip_seconds", "Across the mesh, smoothed.", f64::from(routing.rtt_ms) / 1e3);
+        self.one("lanes", "Routes that are ready to carry the stream.", routing.lanes.len() as f64);
+        self.one("copies", "Lanes that each packet is sent on. It rises under attack.", routing.copies as f64);
+        let Routing { trusted, avoided, excluded, on_parole, .. } = *routing;
+        let relays = [("trusted", trusted), ("avoided", avoided), ("excluded", excluded), ("on_parole", on_parole)];
+        self.each(
+            "relays",
+            "Those that have been tried.",
+            "standing",
+            relays.map(|(name, count)| (name, count as f64)),
+        );
+    }
+
+    fn add_traffic(&mut self, Traffic { on_lanes, lost_on_lanes, resends, scouts, floods, audits }: Traffic) {
+        let roles = [("lane", on_lanes), ("scout", scouts), ("flood", floods), ("audit", audits)];
+        self.each("packets_total", "Sent into the mesh.", "role", roles.map(|(role, count)| (role, count as f64)));
+        self.one("lost_packets_total", "Sent on a lane and lost. Another copy may have arrived.", lost_on_lanes as f64);
+        self.one("resends_total", "Times that data had to be sent again.", resends as f64);
+    }
+
+    fn one(&mut self, name: &str, help: &str, value: f64) {
+        self.push(name, help, kind_of(name), vec![sample(value)]);
+    }
+
+    fn each<'a>(&mut self, name: &str, help: &str, label: &str, values: impl IntoIterator<Item = (&'a str, f64)>) {
+        let labelled = |(text, value): (&str, f64)| {
+            let (mut pair, mut metric) = (LabelPair::default(), sample(value));
+            pair.set_name(label.to_owned());
+            pair.set_value(text.to_owned());
+            metric.set_label(vec![pair]);
+            metric
+        };
+        self.push(name, help, kind_of(name), values.into_iter().map(labelled).collect());
+    }
+
+    fn push(&mut self, name: &str, help: &str, kind: MetricType, metrics: Vec<Metric>) {
+        if !metrics.is_empty() {
+            let mut family = MetricFamily::default();
+            family.set_name(format!("scree_{name}"));
+            family.set_help(help.to_owned());
+            family.set_field_type(kind);
+            family.set_metric(metrics);
+            self.0.push(family);
+        }
+    }
+}
+
+fn kind_of(name: &str) -> MetricType {
+    if name.ends_with("_total") { MetricType::COUNTER } else { MetricType::GAUGE }
+}
+
+/// Holds the value as both kinds. The encoder reads the one that the family has.
+fn sample(value: f64) -> Metric {
+    let (mut counter, mut gauge, mut metric) = (Counter::default(), Gauge::default(), Metric::default());
+    counter.set_value(value);
+    gauge.set_value(value);
+    metric.set_counter(counter);
+    metric.set_gauge(gauge);
+    metric
+}

@@ -1,0 +1,231 @@
+//! Keeps an eye on an endpoint.
+//!
+//! One task surveys the mesh once a second, and every viewer is served from that. So the mesh loop does the same work
+//! for no viewer as for a hundred.
+
+mod findings;
+mod gauge;
+mod metrics;
+mod summary;
+
+use std::collections::VecDeque;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use scree_api::v1::{DESCRIPTORS, receiver_server, sender_server};
+use scree_base::NodeId;
+use scree_mesh::{Port, Survey};
+use scree_net::Handle;
+use scree_stream::{Endpoint, Report, State};
+use serde::Serialize;
+use tokio::sync::oneshot;
+use tokio::time::MissedTickBehavior;
+use tonic::service::Routes;
+use tonic_health::ServingStatus;
+use tonic_health::pb::health_server::HealthServer;
+use tonic_health::server::{HealthReporter, HealthService};
+
+use self::findings::Facts;
+pub use self::findings::{Finding, Health};
+pub use self::gauge::Gauge;
+use self::gauge::{Waits, Window};
+use self::summary::Routing;
+pub use self::summary::{Second, Summary};
+use super::driver::{Driver, Role};
+use super::exclusions::{Exclusions, unix_s};
+
+const SAMPLE_GAP: Duration = Duration::from_secs(1);
+/// Five minutes. The longer past is for Prometheus to keep.
+const HISTORY_SECONDS_MAX: usize = 300;
+/// A sample needs an answer from the mesh loop, so without one for this long the process is stuck.
+const SAMPLE_AGE_MAX: Duration = Duration::from_secs(10);
+
+pub struct Watch<R> {
+    node: NodeId,
+    driver: Arc<Driver<R>>,
+    exclusions: Exclusions,
+    data: PathBuf,
+    grpc_health: HealthReporter,
+    samples: Mutex<Samples>,
+}
+
+struct Samples {
+    taken_at: Instant,
+    report: Report,
+    survey: Option<Arc<Survey>>,
+    routing: Option<Routing>,
+    disk_free_bytes: Option<u64>,
+    history: VecDeque<Second>,
+    /// Since the start.
+    waits: Waits,
+}
+
+#[derive(Serialize)]
+pub struct Status {
+    #[serde(flatten)]
+    pub summary: Summary,
+    #[serde(flatten)]
+    pub report: Report,
+}
+
+impl<R: Role> Watch<R> {
+    pub fn new(node: NodeId, driver: Arc<Driver<R>>, exclusions: Exclusions, data: &Path) -> Arc<Watch<R>> {
+        let samples = Mutex::new(Samples {
+            taken_at: Instant::now(),
+            report: Report::default(),
+            survey: None,
+            routing: None,
+            disk_free_bytes: None,
+            history: VecDeque::new(),
+            waits: Waits::default(),
+        });
+        Arc::new(Watch { node, driver, exclusions, data: data.into(), grpc_health: HealthReporter::new(), samples })
+    }
+
+    /// Adds health, and reflection in both the versions that clients ask for.
+    pub fn add_grpc_services(&self, api: Routes) -> Result<Routes> {
+        let reflection = || {
+            tonic_reflection::server::Builder::configure()
+                .register_encoded_file_descriptor_set(DESCRIPTORS)
+                .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
+                .with_service_name(self.grpc_service())
+                .with_service_name(tonic_health::pb::health_server::SERVICE_NAME)
+        };
+        let health = HealthServer::new(HealthService::from_health_reporter(self.grpc_health.clone()));
+        Ok(api.add_service(health).add_service(reflection().build_v1()?).add_service(reflection().build_v1alpha()?))
+    }
+
+    pub async fn run(self: Arc<Self>, port: Handle<Port>) {
+        let mut ticks = tokio::time::interval(SAMPLE_GAP);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let (mut findings, mut was_ready) = (Vec::new(), None);
+        loop {
+            let is_ready = self.is_ready();
+            if was_ready.replace(is_ready) != Some(is_ready) {
+                self.set_grpc_health(is_ready).await;
+            }
+            ticks.tick().await;
+            let (reply, survey) = oneshot::channel();
+            port.call(|port, now| drop(reply.send(port.survey(now))));
+            self.sample(survey.await.ok());
+            let before = std::mem::replace(&mut findings, self.status().summary.findings);
+            log_changes(&before, &findings);
+        }
+    }
+
+    /// The stream's part is read afresh, which takes its lock for about as long as one submission does.
+    pub fn status(&self) -> Status {
+        let (report, window) = self.read_stream();
+        let samples = self.samples();
+        let findings = Facts { report: &report, window: window.as_ref(), survey: samples.survey.as_deref() }.findings();
+        let summary = Summary {
+            node: self.node,
+            health: findings.first().map_or(Health::Ok, |finding| finding.health),
+            findings,
+            last_second: samples.history.back().copied().unwrap_or_default(),
+            window,
+            routing: samples.routing.clone(),
+            disk_free_bytes: samples.disk_free_bytes,
+        };
+        Status { summary, report }
+    }
+
+    /// In Prometheus's text format.
+    pub fn metrics(&self) -> String {
+        let (status, samples) = (self.status(), self.samples());
+        metrics::encode(&status, samples.survey.as_deref(), &samples.waits, self.exclusions.count())
+    }
+
+    pub fn survey(&self) -> Option<Arc<Survey>> {
+        self.samples().survey.clone()
+    }
+
+    /// Oldest first.
+    pub fn history(&self) -> Vec<Second> {
+        self.samples().history.iter().copied().collect()
+    }
+
+    pub fn is_live(&self) -> bool {
+        self.samples().taken_at.elapsed() < SAMPLE_AGE_MAX
+    }
+
+    /// It serves clients. A sender does so during a stall too, until its window is full.
+    pub fn is_ready(&self) -> bool {
+        self.driver.report().state == State::Running
+    }
+
+    fn sample(&self, survey: Option<Survey>) {
+        let mut waits = Waits::default();
+        self.driver.inspect(|role, _| role.gauge().map(|gauge| gauge.swap_waits(&mut waits)));
+        let (report, window) = self.read_stream();
+        let disk = rustix::fs::statvfs(&self.data).ok();
+        let mut samples = self.samples();
+        samples.routing = survey.as_ref().map(Routing::from);
+        samples.survey = survey.map(Arc::new);
+        samples.disk_free_bytes = disk.map(|disk| disk.f_bavail * disk.f_frsize);
+        samples.add_second(report, window.as_ref(), &waits);
+    }
+
+    fn read_stream(&self) -> (Report, Option<Window>) {
+        self.driver.inspect(|role, now| {
+            let report = role.machine().report();
+            (report, role.gauge().map(|gauge| gauge.read(now)))
+        })
+    }
+
+    async fn set_grpc_health(&self, is_ready: bool) {
+        let status = if is_ready { ServingStatus::Serving } else { ServingStatus::NotServing };
+        for service in ["", self.grpc_service()] {
+            self.grpc_health.set_service_status(service, status).await;
+        }
+    }
+
+    fn grpc_service(&self) -> &'static str {
+        if self.node == NodeId::SENDER { sender_server::SERVICE_NAME } else { receiver_server::SERVICE_NAME }
+    }
+
+    fn samples(&self) -> MutexGuard<'_, Samples> {
+        self.samples.lock().expect("nothing panics under this lock")
+    }
+}
+
+impl Samples {
+    fn add_second(&mut self, report: Report, window: Option<&Window>, waits: &Waits) {
+        let span_s = std::mem::replace(&mut self.taken_at, Instant::now()).elapsed().as_secs_f64();
+        // While an endpoint catches up, its positions leap to where the stream already was.
+        let rate = |position: fn(&Report) -> u64| match self.report.state {
+            State::CatchingUp => 0.0,
+            _ => (position(&report).saturating_sub(position(&self.report)) as f64 / span_s).round(),
+        };
+        let second = Second {
+            unix_s: unix_s(),
+            accepted_per_s: rate(|report| report.synced_through),
+            saved_per_s: rate(|report| report.saved_through),
+            wait_p50_ms: waits.quantile_ms(0.5),
+            wait_p99_ms: waits.quantile_ms(0.99),
+            oldest_s: window.map_or(0.0, |window| window.oldest_s),
+            window_share: window.map_or(0.0, Window::share),
+        };
+        if self.history.len() == HISTORY_SECONDS_MAX {
+            self.history.pop_front();
+        }
+        self.history.push_back(second);
+        self.waits.0 += &waits.0;
+        self.report = report;
+    }
+}
+
+fn log_changes(before: &[Finding], after: &[Finding]) {
+    let lacks = |list: &[Finding], finding: &Finding| list.iter().all(|other| other.reason != finding.reason);
+    for Finding { reason, .. } in before.iter().filter(|finding| lacks(after, finding)) {
+        tracing::info!(reason, "resolved");
+    }
+    for Finding { reason, health, words } in after.iter().filter(|finding| lacks(before, finding)) {
+        match health {
+            Health::Critical => tracing::error!(reason, "{words}"),
+            Health::Warning | Health::Ok => tracing::warn!(reason, "{words}"),
+        }
+    }
+}

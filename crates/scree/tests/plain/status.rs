@@ -1,0 +1,118 @@
+//! What `scree status` and the health endpoints say of a mesh in trouble. The reasons that need a narrow link or a hung
+//! disk are in `tests/test_watching.py`.
+
+use std::fs;
+
+use scree_api::PAYLOAD_BYTES_MAX;
+
+use crate::clients::{ready_mesh, request, submit};
+use crate::mesh::{Mesh, lines, wait_until};
+use crate::storage::fail_writes;
+
+#[track_caller]
+fn expect(mesh: &Mesh, node: &str, reasons: &[&str], code: i32, words: &str) {
+    let verdict = mesh.await_findings(node, reasons);
+    assert!(verdict.0 == code && verdict.1.contains(words), "{verdict:?}");
+}
+
+fn probes(mesh: &Mesh) -> [u16; 3] {
+    ["/livez", "/readyz", "/healthz"].map(|path| mesh.get("sender", path).0)
+}
+
+fn plain_status(mesh: &Mesh) -> String {
+    let output = mesh.run(&format!("status --at {}", mesh.config("sender").endpoint.unwrap().admin), "");
+    String::from_utf8(output.stdout).unwrap()
+}
+
+/// The files of the log, oldest first.
+fn segments(mesh: &Mesh, node: &str) -> Vec<std::path::PathBuf> {
+    let files = fs::read_dir(mesh.path(node).join("data")).unwrap().map(|entry| entry.unwrap().path());
+    let mut segments: Vec<_> = files.filter(|path| path.extension().is_some_and(|it| it == "log")).collect();
+    segments.sort();
+    segments
+}
+
+#[test]
+fn a_stall_is_traced_to_the_path_and_then_to_the_senders_own_links() {
+    let mut mesh = Mesh::init();
+    mesh.configure_stream(|stream| stream.window_messages = 10);
+    mesh.start_all();
+    mesh.succeed("send", "first\n");
+    mesh.kill("r3");
+    wait_until("the route that is left is shown", || {
+        let text = plain_status(&mesh);
+        text.starts_with("OK") && text.contains("sender r0 r1 receiver") && text.contains("through position 1,")
+    });
+    assert_eq!((mesh.await_findings("sender", &[]).0, probes(&mesh)), (0, [200, 200, 200]));
+
+    mesh.kill("r1");
+    expect(&mesh, "sender", &["no_path"], 2, "The receiver has not been heard");
+    expect(&mesh, "receiver", &["no_path"], 2, "The sender has not been heard");
+    assert_eq!(probes(&mesh), [200, 200, 503]);
+    mesh.fail("send --patience 2", &lines(1..=10), "gave up");
+    expect(&mesh, "sender", &["no_path", "window_full"], 2, "the window is full: 10 wait");
+    assert!(mesh.status("sender")["window"]["oldest_s"].as_f64() > Some(0.0));
+    assert!(plain_status(&mesh).contains("10, 100% of the window; the oldest has waited"));
+
+    mesh.kill("r0");
+    mesh.kill("r2");
+    expect(&mesh, "sender", &["no_neighbours", "window_full"], 2, "no neighbouring relay answers");
+    ["r2", "r3"].into_iter().for_each(|relay| mesh.start(relay));
+    expect(&mesh, "sender", &[], 0, "");
+    mesh.kill("sender");
+    expect(&mesh, "sender", &["unreachable"], 3, "No status from");
+}
+
+#[test]
+fn a_disk_that_takes_no_writes_is_named_from_either_end() {
+    let mut mesh = ready_mesh();
+    fail_writes(&mut mesh, "sender", true);
+    mesh.fail("send --patience 2", "second\n", "STORAGE_FAILED");
+    expect(&mesh, "sender", &["storage_failed"], 2, "File too large");
+    assert_eq!(probes(&mesh), [200, 503, 503]);
+
+    fail_writes(&mut mesh, "receiver", true);
+    fail_writes(&mut mesh, "sender", false);
+    expect(&mesh, "sender", &["receiver_not_saving"], 2, "signs no receipt");
+    expect(&mesh, "receiver", &["storage_failed"], 2, "File too large");
+
+    mesh.kill("sender");
+    mesh.start("sender");
+    expect(&mesh, "sender", &["catching_up"], 2, "refuses messages until");
+    fail_writes(&mut mesh, "receiver", false);
+    expect(&mesh, "sender", &[], 0, "");
+}
+
+#[tokio::test]
+async fn a_producer_that_is_refused_for_its_own_mistake_is_a_warning() {
+    let mesh = ready_mesh();
+    submit(&mesh, vec![request("p", 7, 1, 1)]).await.unwrap();
+    expect(&mesh, "sender", &["out_of_sequence"], 1, "the next message is 1, not 7");
+    submit(&mesh, vec![request("p", 1, 1, PAYLOAD_BYTES_MAX + 1)]).await.unwrap();
+    expect(&mesh, "sender", &["too_large"], 1, "a payload may have 65536 bytes");
+    assert!(mesh.get("sender", "/metrics").1.contains("scree_refusals_total{reason=\"too_large\"} 1\n"));
+}
+
+#[test]
+fn a_hole_in_both_logs_is_a_loss_and_no_refill_is_promised() {
+    let mut mesh = Mesh::init();
+    mesh.configure_stream(|stream| stream.segment_bytes = 1 << 20);
+    mesh.start_all();
+    mesh.succeed("send", &lines(1..=10_000));
+    let both = ["sender", "receiver"];
+    both.into_iter().for_each(|node| mesh.kill(node));
+    both.into_iter().for_each(|node| fs::remove_file(&segments(&mesh, node)[0]).unwrap());
+    both.into_iter().for_each(|node| mesh.start(node));
+    expect(&mesh, "sender", &["data_lost"], 1, "positions 1 to");
+}
+
+#[test]
+fn a_failure_of_work_that_the_stream_does_not_wait_for_is_a_warning() {
+    let mut mesh = Mesh::init();
+    mesh.configure_stream(|stream| stream.readers = vec!["scada".into()]);
+    mesh.start_all();
+    mesh.succeed("send", "first\n");
+    fail_writes(&mut mesh, "receiver", true);
+    mesh.succeed("read --confirm-as scada", "");
+    expect(&mesh, "receiver", &["upkeep_failed"], 1, "File too large");
+}
