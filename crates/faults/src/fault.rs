@@ -106,6 +106,29 @@ impl Fault {
         }
     }
 
+    /// The same event for other nodes. One about links stays as it is.
+    pub fn with_nodes(&self, nodes: Vec<NodeId>) -> Fault {
+        match *self {
+            Fault::Corrupt { corruption, .. } => Fault::Corrupt { relays: nodes, corruption },
+            Fault::Heal { .. } => Fault::Heal { relays: nodes },
+            Fault::Kill { unsynced, .. } => Fault::Kill { nodes, unsynced },
+            Fault::Pause { .. } => Fault::Pause { nodes },
+            Fault::Resume { .. } => Fault::Resume { nodes },
+            Fault::Snapshot { .. } => Fault::Snapshot { nodes },
+            Fault::Start { disk, .. } => Fault::Start { nodes, disk },
+            Fault::LinkDown { .. } | Fault::LinkUp { .. } | Fault::Flap { .. } | Fault::Shape { .. } => self.clone(),
+        }
+    }
+
+    pub fn of_links(links: Links, change: LinkChange) -> Fault {
+        match change {
+            LinkChange::Down => Fault::LinkDown { links },
+            LinkChange::Up => Fault::LinkUp { links },
+            LinkChange::Flap(flap) => Fault::Flap { links, flap },
+            LinkChange::Shape(shape) => Fault::Shape { links, shape },
+        }
+    }
+
     /// What it does to both directions of which links, if it is about links.
     pub fn link_change(&self) -> Option<(&Links, LinkChange)> {
         match self {

@@ -27,13 +27,17 @@ impl Interrupt {
         self.0.store(true, Ordering::Relaxed);
     }
 
+    pub fn is_raised(&self) -> bool {
+        self.0.load(Ordering::Relaxed)
+    }
+
     pub fn sleep(&self, span: Duration) -> Result<()> {
         self.sleep_until(Instant::now() + span)
     }
 
     pub fn sleep_until(&self, deadline: Instant) -> Result<()> {
         loop {
-            ensure!(!self.0.load(Ordering::Relaxed), "interrupted");
+            ensure!(!self.is_raised(), "interrupted");
             match deadline.checked_duration_since(Instant::now()) {
                 Some(left) => std::thread::sleep(left.min(NAP)),
                 None => return Ok(()),

@@ -13,6 +13,7 @@ use rustix::io::Errno;
 use rustix::net::{self, AddressFamily, SocketFlags, SocketType};
 use rustix::process::{self, Pid, Signal, WaitOptions};
 use scree_base::Topology;
+use scree_faults::Load;
 use serde::{Deserialize, Serialize};
 
 use crate::tether::{Tether, raise_file_limit};
@@ -38,6 +39,18 @@ pub struct Addresses {
     pub root_key: PathBuf,
 }
 
+/// How much of the stream the endpoints hold.
+#[derive(clap::Args)]
+pub struct Retention {
+    /// How many messages may be accepted and not yet saved.
+    #[arg(long, value_name = "MESSAGES", default_value_t = Load::WINDOW_DEFAULT)]
+    #[arg(value_parser = clap::value_parser!(u64).range(1..))]
+    pub window: u64,
+    /// Each endpoint prunes its log beyond this size. Without it, all is kept.
+    #[arg(long, value_name = "BYTES")]
+    pub keep_bytes: Option<u64>,
+}
+
 /// The injector, which leads a process group that holds all nodes.
 struct Family(Child);
 
@@ -57,14 +70,9 @@ impl Mesh {
     ) -> Result<Mesh> {
         raise_file_limit()?;
         let (dir, mut ports) = (std::path::absolute(dir)?, Ports::default());
-        let plan = scree::Plan {
-            addresses: topology.nodes().map(|_| ports.reserve()).collect::<Result<_>>()?,
-            apis: [ports.reserve()?, ports.reserve()?],
-            admins: [ports.reserve()?, ports.reserve()?],
-            stream: scree_stream::Settings { window_messages: window, keep_bytes, ..Default::default() },
-            mesh: scree_mesh::Settings::default(),
-            topology: topology.clone(),
-        };
+        let addresses = topology.nodes().map(|_| ports.reserve()).collect::<Result<_>>()?;
+        let (apis, admins) = ([ports.reserve()?, ports.reserve()?], [ports.reserve()?, ports.reserve()?]);
+        let plan = Retention { window, keep_bytes }.plan(topology, addresses, apis, admins);
         scree::init(&dir, &plan)?;
         fs::write(dir.join(TOPOLOGY_FILE), serde_json::to_vec(topology)?)?;
 
@@ -89,6 +97,20 @@ impl Mesh {
             Some(status) => bail!("the injector ended ({status})"),
             None => Ok(()),
         }
+    }
+}
+
+impl Retention {
+    pub(crate) fn plan(
+        &self,
+        topology: &Topology,
+        addresses: Vec<SocketAddr>,
+        apis: [SocketAddr; 2],
+        admins: [SocketAddr; 2],
+    ) -> scree::Plan {
+        let Retention { window: window_messages, keep_bytes } = *self;
+        let stream = scree_stream::Settings { window_messages, keep_bytes, ..Default::default() };
+        scree::Plan { topology: topology.clone(), addresses, apis, admins, stream, mesh: Default::default() }
     }
 }
 

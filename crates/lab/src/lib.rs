@@ -2,12 +2,15 @@
 //!
 //! The [`Mesh`] launcher starts the [`injector`], which starts each [`node`]. A node is the product's code with a faulty
 //! wire below it, and either a disk that can lose power or a relay that can be corrupted. [`run`] plays a workload from
-//! the outside, through the same interfaces that any other checker has.
+//! the outside, through the same interfaces that any other checker has. With [`hosts`], the nodes are spread over many
+//! machines.
 
 mod board;
 mod clock;
 pub mod demo;
 mod disk;
+pub mod draw;
+pub mod hosts;
 pub mod injector;
 mod interrupt;
 mod launcher;
@@ -15,7 +18,8 @@ pub mod node;
 mod puppet;
 pub mod run;
 mod tether;
+mod usage;
 mod wire;
 
 pub use interrupt::Interrupt;
-pub use launcher::{Addresses, Mesh, read_topology};
+pub use launcher::{Addresses, Mesh, Retention, read_topology};

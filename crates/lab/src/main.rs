@@ -4,8 +4,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::Parser;
-use scree_faults::{Load, Workload};
-use scree_lab::{Interrupt, Mesh, demo, injector, node, read_topology, run};
+use scree_faults::Workload;
+use scree_lab::hosts::{Hosts, share};
+use scree_lab::run::{self, Progress, Report};
+use scree_lab::{Interrupt, Mesh, Retention, demo, draw, injector, node, read_topology};
 
 /// How soon `up` notices a signal, or the death of the injector.
 const WATCH_GAP: Duration = Duration::from_millis(50);
@@ -17,17 +19,18 @@ enum Command {
     /// Shows a mesh under load and attack, and checks every message.
     Demo,
     /// Starts a mesh, plays a workload, checks every message and prints the figures.
-    Run {
-        /// Holds topology.json, faults.jsonl and load.json.
-        #[arg(long, value_name = "DIR")]
-        workload: PathBuf,
-        /// Also writes the figures here, with the waits of each 100 ms and the use of the machine every 10 s.
-        #[arg(long, value_name = "FILE")]
-        json: Option<PathBuf>,
-        /// Each endpoint prunes its log beyond this size. Without it, all is kept.
-        #[arg(long, value_name = "BYTES")]
-        keep_bytes: Option<u64>,
+    Run(Play),
+    /// Like `run`, on a mesh whose shares have been started with `host`. It is their one injector.
+    Conduct {
+        #[command(flatten)]
+        play: Play,
+        #[command(flatten)]
+        hosts: Hosts,
     },
+    /// Starts this host's share of a mesh across hosts, and stays until SIGTERM or SIGINT.
+    Host(share::Args),
+    /// Writes a workload for many machines: two thirds of the relays corrupt, all links flapping, and a hunter.
+    Draw(draw::Args),
     /// Starts a mesh and its fault injector, writes DIR/mesh.json, and stays until SIGTERM or SIGINT.
     Up {
         #[arg(long, value_name = "FILE")]
@@ -35,18 +38,26 @@ enum Command {
         /// Gets a folder for each node.
         #[arg(long)]
         dir: PathBuf,
-        /// How many messages may be accepted and not yet saved.
-        #[arg(long, value_name = "MESSAGES", default_value_t = Load::WINDOW_DEFAULT)]
-        #[arg(value_parser = clap::value_parser!(u64).range(1..))]
-        window: u64,
-        /// Each endpoint prunes its log beyond this size. Without it, all is kept.
-        #[arg(long, value_name = "BYTES")]
-        keep_bytes: Option<u64>,
+        #[command(flatten)]
+        retention: Retention,
     },
     #[command(hide = true)]
     Injector(injector::Args),
     #[command(hide = true)]
     Node(node::Args),
+}
+
+#[derive(clap::Args)]
+struct Play {
+    /// Holds topology.json, faults.jsonl and load.json.
+    #[arg(long, value_name = "DIR")]
+    workload: PathBuf,
+    /// Also writes the figures here, with the waits of each 100 ms and the use of the machines every 10 s.
+    #[arg(long, value_name = "FILE")]
+    json: Option<PathBuf>,
+    /// Each endpoint prunes its log beyond this size. Without it, all is kept.
+    #[arg(long, value_name = "BYTES")]
+    keep_bytes: Option<u64>,
 }
 
 fn main() -> ExitCode {
@@ -65,18 +76,23 @@ fn execute(command: Command) -> Result<bool> {
     let program = std::env::current_exe()?;
     match command {
         Command::Demo => demo::show(&program),
-        Command::Run { workload, json, keep_bytes } => play(&program, &workload, keep_bytes, json.as_deref()),
-        Command::Up { topology, dir, window, keep_bytes } => {
-            up(&program, &topology, &dir, window, keep_bytes).map(|()| true)
+        Command::Run(play) => {
+            play.report(|workload, interrupt| run::play(&program, workload, play.keep_bytes, interrupt, show))
         }
+        Command::Conduct { play, hosts } => {
+            play.report(|workload, interrupt| run::play_across(&hosts, workload, play.keep_bytes, interrupt, show))
+        }
+        Command::Host(args) => share::serve(&args).map(|()| true),
+        Command::Draw(args) => draw::write(&args).map(|()| true),
+        Command::Up { topology, dir, retention } => up(&program, &topology, &dir, &retention).map(|()| true),
         Command::Injector(args) => injector::serve(&args).map(|()| true),
         Command::Node(args) => node::run(&args).map(|()| true),
     }
 }
 
-fn up(program: &Path, topology: &Path, dir: &Path, window: u64, keep_bytes: Option<u64>) -> Result<()> {
+fn up(program: &Path, topology: &Path, dir: &Path, retention: &Retention) -> Result<()> {
     let interrupt = Interrupt::catch()?;
-    let mut mesh = Mesh::start(program, &read_topology(topology)?, dir, window, keep_bytes)?;
+    let mut mesh = Mesh::start(program, &read_topology(topology)?, dir, retention.window, retention.keep_bytes)?;
     eprintln!("The mesh is up: see {}. Ctrl-C ends it.", dir.join("mesh.json").display());
     while interrupt.sleep(WATCH_GAP).is_ok() {
         mesh.check()?;
@@ -84,13 +100,18 @@ fn up(program: &Path, topology: &Path, dir: &Path, window: u64, keep_bytes: Opti
     Ok(())
 }
 
-fn play(program: &Path, workload: &Path, keep_bytes: Option<u64>, json: Option<&Path>) -> Result<bool> {
-    let report =
-        run::play(program, &Workload::read(workload)?, keep_bytes, &Interrupt::catch()?, |now| eprintln!("{now}"))?;
-    print!("{report}");
-    if let Some(path) = json {
-        let text = serde_json::to_string_pretty(&report)? + "\n";
-        std::fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))?;
+fn show(progress: &Progress) {
+    eprintln!("{progress}");
+}
+
+impl Play {
+    fn report(&self, play: impl FnOnce(&Workload, &Interrupt) -> Result<Report>) -> Result<bool> {
+        let report = play(&Workload::read(&self.workload)?, &Interrupt::catch()?)?;
+        print!("{report}");
+        if let Some(path) = &self.json {
+            let text = serde_json::to_string_pretty(&report)? + "\n";
+            std::fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))?;
+        }
+        Ok(report.violations.is_empty())
     }
-    Ok(report.violations.is_empty())
 }

@@ -34,7 +34,7 @@ pub fn read_private(path: &Path) -> Result<Vec<u8>> {
     Ok(bytes)
 }
 
-pub(crate) fn write_secret(path: &Path, key: &SecretKey) -> Result<()> {
+pub fn write_secret(path: &Path, key: &SecretKey) -> Result<()> {
     create_private(path, &line(SECRET, &key.seed()))
 }
 

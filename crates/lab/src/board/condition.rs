@@ -15,6 +15,8 @@ pub struct Condition {
     /// A machine without power sends not even a reset, so its links are as silent as if they were down.
     pub peer_unpowered: bool,
     pub peer_allegiance: Allegiance,
+    /// On another host, whose stamps are of another clock.
+    pub peer_abroad: bool,
 }
 
 /// The latest `link_up`, `link_down` or `flap`.
@@ -44,6 +46,14 @@ impl Condition {
         self.impose(&mut link);
         let up_since_ns = link.up_since(at).map(clock::to_nanos);
         self.switch = Some(Switch { change, at_ns: clock::to_nanos(at), up_since_ns });
+    }
+
+    pub fn note_peer_turned(&mut self, corrupt: bool) {
+        self.peer_allegiance = match self.peer_allegiance {
+            _ if corrupt => Allegiance::Corrupt,
+            Allegiance::NeverCorrupt => Allegiance::NeverCorrupt,
+            Allegiance::Corrupt | Allegiance::Healed => Allegiance::Healed,
+        };
     }
 
     /// Brings `link` to this condition, whichever earlier ones it has missed.

@@ -1,31 +1,29 @@
-//! All nodes of a mesh, and what each event does to them.
+//! The nodes on this machine, and what each event does to them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Signal, WaitId, WaitIdOptions, waitid};
 use scree_base::{NodeId, Topology};
 use scree_faults::{Corruption, Disk, Fault, LinkChange, Links, Unsynced};
 
+use super::order::{Boards, Failure, Order};
 use super::process::Process;
 use super::storage::Storage;
-use crate::board::{Allegiance, Board, Condition, Gauge};
-use crate::clock;
+use crate::Interrupt;
+use crate::board::{Condition, Gauge};
+
+/// How stale the pid of a node that died by itself can be.
+const REAP_GAP: Duration = Duration::from_millis(100);
 
 pub struct Fleet {
     dir: PathBuf,
-    /// Both by [`NodeId::index`].
+    /// By [`NodeId::index`].
     neighbours: Vec<Vec<NodeId>>,
-    processes: Vec<Process>,
-}
-
-pub enum Failure {
-    /// The events make no sense, and none was applied.
-    Refused(anyhow::Error),
-    /// The machine or a node let us down part of the way through.
-    Broken(anyhow::Error),
+    processes: BTreeMap<NodeId, Process>,
 }
 
 /// What a node will be like once the events so far have been applied.
@@ -35,42 +33,59 @@ struct Prospect {
 }
 
 impl Fleet {
-    pub fn start(dir: &Path, topology: &Topology) -> Result<Fleet> {
+    /// `topology` need only have the links of `nodes`. Events may also name their neighbours on other hosts.
+    pub fn start(dir: &Path, topology: &Topology, nodes: &BTreeSet<NodeId>) -> Result<Fleet> {
         let neighbours = topology.neighbours();
-        let processes = topology.nodes().map(|node| Process::new(dir, node, neighbours[node.index()].len()));
+        let processes = nodes.iter().map(|&node| Ok((node, Process::new(dir, node, neighbours[node.index()].len())?)));
         let mut fleet = Fleet { dir: dir.to_owned(), processes: processes.collect::<Result<_>>()?, neighbours };
+        for (node, peer) in fleet.own_links().filter(|(_, peer)| !nodes.contains(peer)) {
+            fleet.update_link(node, peer, |condition| condition.peer_abroad = true);
+        }
         // The endpoints come last, so that their first dials find someone.
-        let (relays, endpoints): (Vec<_>, Vec<_>) = topology.nodes().partition(|node| node.is_relay());
+        let (relays, endpoints): (Vec<NodeId>, Vec<NodeId>) = nodes.iter().partition(|node| node.is_relay());
         fleet.revive(&relays, Disk::Kept)?;
         fleet.revive(&endpoints, Disk::Kept)?;
         Ok(fleet)
     }
 
-    pub fn boards(&self) -> Arc<[Arc<Board>]> {
-        self.processes.iter().map(|process| process.board.clone()).collect()
+    pub fn boards(&self) -> Boards {
+        Boards(self.processes.iter().map(|(&node, process)| (node, process.board.clone())).collect())
     }
 
-    pub fn inject(&mut self, faults: &[Fault]) -> Result<(), Failure> {
+    /// Applies one list of events at a time. Call it on the thread that started the nodes, to which they are tied.
+    pub fn obey(mut self, orders: &Receiver<Order>, interrupt: &Interrupt) -> Result<()> {
+        while !interrupt.is_raised() {
+            match orders.recv_timeout(REAP_GAP) {
+                Ok(order) => order.answer(|faults, at| self.inject(faults, at)),
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => bail!("nothing listens for events any more"),
+            }
+            self.reap();
+        }
+        Ok(())
+    }
+
+    fn inject(&mut self, faults: &[Fault], at: Duration) -> Result<(), Failure> {
         let mut prospects = BTreeMap::new();
         for (number, fault) in (1..).zip(faults) {
             self.check(fault, &mut prospects).with_context(|| format!("event {number}")).map_err(Failure::Refused)?;
         }
-        faults.iter().try_for_each(|fault| self.apply(fault)).map_err(Failure::Broken)
+        faults.iter().try_for_each(|fault| self.apply(fault, at)).map_err(Failure::Broken)
     }
 
     /// Reports the nodes that have died by themselves. They stay down.
-    pub fn reap(&mut self) {
+    fn reap(&mut self) {
         let peek = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
         if let Ok(Some(_)) = waitid(WaitId::All, peek) {
-            self.processes.iter_mut().filter_map(Process::reap).for_each(|obituary| eprintln!("{obituary}"));
+            self.processes.values_mut().filter_map(Process::reap).for_each(|obituary| eprintln!("{obituary}"));
         }
     }
 
     fn check(&self, fault: &Fault, prospects: &mut BTreeMap<NodeId, Prospect>) -> Result<()> {
         fault.check(&self.neighbours)?;
-        for &node in fault.nodes() {
+        for (node, process) in self.own(fault.nodes()) {
             let prospect = prospects.entry(node).or_insert_with(|| Prospect {
-                alive: self.process(node).is_alive(),
+                alive: process.is_alive(),
                 has_snapshot: self.storage(node).has_snapshot(),
             });
             match *fault {
@@ -87,21 +102,23 @@ impl Fleet {
         Ok(())
     }
 
-    fn apply(&mut self, fault: &Fault) -> Result<()> {
+    fn apply(&mut self, fault: &Fault, at: Duration) -> Result<()> {
         match fault {
             Fault::Corrupt { relays, corruption } => self.turn(relays, Some(*corruption))?,
             Fault::Heal { relays } => self.turn(relays, None)?,
-            Fault::LinkDown { links } => self.change_links(links, LinkChange::Down),
-            Fault::LinkUp { links } => self.change_links(links, LinkChange::Up),
-            Fault::Flap { links, flap } => self.change_links(links, LinkChange::Flap(*flap)),
-            Fault::Shape { links, shape } => self.change_links(links, LinkChange::Shape(*shape)),
+            Fault::LinkDown { links } => self.change_links(links, LinkChange::Down, at),
+            Fault::LinkUp { links } => self.change_links(links, LinkChange::Up, at),
+            Fault::Flap { links, flap } => self.change_links(links, LinkChange::Flap(*flap), at),
+            Fault::Shape { links, shape } => self.change_links(links, LinkChange::Shape(*shape), at),
             Fault::Kill { nodes, unsynced } => self.kill(nodes, *unsynced)?,
             Fault::Pause { nodes } => {
                 self.signal(nodes, Signal::STOP)?;
-                nodes.iter().try_for_each(|&node| self.process(node).await_stop())?;
+                self.own(nodes).try_for_each(|(_, process)| process.await_stop())?;
             }
             Fault::Resume { nodes } => self.signal(nodes, Signal::CONT)?,
-            Fault::Snapshot { nodes } => nodes.iter().try_for_each(|&node| self.storage(node).take_snapshot())?,
+            Fault::Snapshot { nodes } => {
+                self.own(nodes).try_for_each(|(node, _)| self.storage(node).take_snapshot())?
+            }
             Fault::Start { nodes, disk } => self.revive(nodes, *disk)?,
         }
         Ok(())
@@ -109,32 +126,25 @@ impl Fleet {
 
     /// The neighbours are not woken: those that are corrupt find the news when they next act.
     fn turn(&self, relays: &[NodeId], orders: Option<Corruption>) -> Result<()> {
-        let allegiance = if orders.is_some() { Allegiance::Corrupt } else { Allegiance::Healed };
         for &relay in relays {
-            let board = &self.process(relay).board;
-            if orders.is_none() && board.orders().get().is_none() {
-                continue;
+            self.update_links_to(relay, |condition| condition.note_peer_turned(orders.is_some()));
+            self.own(&self.neighbours[relay.index()]).for_each(|(_, process)| process.board.add(Gauge::Defections, 1));
+            if let Some(process) = self.processes.get(&relay)
+                && (orders.is_some() || process.board.orders().get().is_some())
+            {
+                process.board.orders().update(|old| *old = orders);
+                process.board.add(Gauge::Defections, 1);
+                process.ring()?;
             }
-            board.orders().update(|old| *old = orders);
-            self.update_links_to(relay, |condition| condition.peer_allegiance = allegiance);
-            for &node in self.neighbours[relay.index()].iter().chain([&relay]) {
-                self.process(node).board.add(Gauge::Defections, 1);
-            }
-            self.process(relay).ring()?;
         }
         Ok(())
     }
 
-    fn change_links(&self, links: &Links, change: LinkChange) {
-        let at = clock::now();
-        let apply = |node, peer| self.update_link(node, peer, |condition| condition.change((node, peer), at, change));
+    fn change_links(&self, links: &Links, change: LinkChange, at: Duration) {
+        let apply = |ends: (_, _)| self.update_link(ends.0, ends.1, |condition| condition.change(ends, at, change));
         match links {
-            Links::Pairs(pairs) => pairs.iter().flat_map(|&(a, b)| [(a, b), (b, a)]).for_each(|(a, b)| apply(a, b)),
-            Links::All => {
-                for (index, peers) in self.neighbours.iter().enumerate() {
-                    peers.iter().for_each(|&peer| apply(NodeId::from_index(index), peer));
-                }
-            }
+            Links::Pairs(pairs) => pairs.iter().flat_map(|&(a, b)| [(a, b), (b, a)]).for_each(apply),
+            Links::All => self.own_links().for_each(apply),
         }
     }
 
@@ -142,23 +152,28 @@ impl Fleet {
         let unpowered = if unsynced == Unsynced::Lost { nodes } else { &[] };
         unpowered.iter().for_each(|&node| self.update_links_to(node, |condition| condition.peer_unpowered = true));
         self.signal(nodes, Signal::KILL)?;
-        nodes.iter().try_for_each(|node| self.processes[node.index()].await_end())?;
-        Ok(unpowered.iter().try_for_each(|&node| self.storage(node).cut_power())?)
+        self.await_each(nodes, Process::await_end)?;
+        Ok(self.own(unpowered).try_for_each(|(node, _)| self.storage(node).cut_power())?)
     }
 
     fn revive(&mut self, nodes: &[NodeId], disk: Disk) -> Result<()> {
         for &node in nodes {
-            if !self.process(node).is_alive() {
-                self.storage(node).install(disk).with_context(|| format!("cannot replace the disk of {node}"))?;
-                self.update_links_to(node, |condition| condition.peer_unpowered = false);
-                self.processes[node.index()].spawn()?;
+            self.update_links_to(node, |condition| condition.peer_unpowered = false);
+            let storage = self.storage(node);
+            if let Some(process) = self.processes.get_mut(&node).filter(|process| !process.is_alive()) {
+                storage.install(disk).with_context(|| format!("cannot replace the disk of {node}"))?;
+                process.spawn()?;
             }
         }
-        nodes.iter().try_for_each(|node| self.processes[node.index()].await_start())
+        self.await_each(nodes, Process::await_start)
     }
 
     fn signal(&self, nodes: &[NodeId], signal: Signal) -> Result<()> {
-        nodes.iter().try_for_each(|&node| self.process(node).signal(signal))
+        self.own(nodes).try_for_each(|(_, process)| process.signal(signal))
+    }
+
+    fn await_each(&mut self, nodes: &[NodeId], wait: fn(&mut Process) -> Result<()>) -> Result<()> {
+        nodes.iter().try_for_each(|node| self.processes.get_mut(node).map_or(Ok(()), wait))
     }
 
     /// Changes what each neighbour's board says of `peer`.
@@ -167,12 +182,20 @@ impl Fleet {
     }
 
     fn update_link(&self, node: NodeId, peer: NodeId, change: impl FnOnce(&mut Condition)) {
-        let rank = self.neighbours[node.index()].binary_search(&peer).expect("the link was checked");
-        self.process(node).board.link(rank).update(change);
+        if let Some(process) = self.processes.get(&node) {
+            let rank = self.neighbours[node.index()].binary_search(&peer).expect("the link was checked");
+            process.board.link(rank).update(change);
+        }
     }
 
-    fn process(&self, node: NodeId) -> &Process {
-        &self.processes[node.index()]
+    /// Those of `nodes` that run here.
+    fn own<'a>(&'a self, nodes: &'a [NodeId]) -> impl Iterator<Item = (NodeId, &'a Process)> {
+        nodes.iter().filter_map(|node| Some((*node, self.processes.get(node)?)))
+    }
+
+    /// Each node that runs here, with each of its neighbours.
+    fn own_links(&self) -> impl Iterator<Item = (NodeId, NodeId)> {
+        self.processes.keys().flat_map(|&node| self.neighbours[node.index()].iter().map(move |&peer| (node, peer)))
     }
 
     fn storage(&self, node: NodeId) -> Storage {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
-use std::sync::{Arc, mpsc};
+use std::sync::mpsc;
 
 use anyhow::Result;
 use axum::extract::{DefaultBodyLimit, State};
@@ -12,31 +12,16 @@ use axum::serve::ListenerExt;
 use axum::{Json, Router};
 use bytes::Bytes;
 use scree_base::NodeId;
-use scree_faults::Fault;
-use tokio::sync::oneshot;
 
 use super::NodeReport;
-use super::fleet::Failure;
-use crate::board::{Board, Gauge};
+use super::order::{Boards, Failure, Order};
+use crate::clock;
 
 const BODY_BYTES_MAX: usize = 64 << 20;
 
-pub struct Request {
-    body: Bytes,
-    outcome: oneshot::Sender<Result<(), Failure>>,
-}
-
-impl Request {
-    pub fn answer(self, inject: impl FnOnce(&[Fault]) -> Result<(), Failure>) {
-        let faults = serde_json::from_slice::<Vec<Fault>>(&self.body).map_err(|error| Failure::Refused(error.into()));
-        self.outcome.send(faults.and_then(|faults| inject(&faults))).ok();
-    }
-}
-
-/// `boards` is in the order of the nodes.
-pub fn spawn(boards: Arc<[Arc<Board>]>, requests: mpsc::Sender<Request>) -> Result<SocketAddr> {
+pub fn spawn(boards: Boards, orders: mpsc::Sender<Order>) -> Result<SocketAddr> {
     let router = Router::new()
-        .route("/events", post(events).with_state(requests))
+        .route("/events", post(events).with_state(orders))
         .route("/nodes", get(nodes).with_state(boards))
         .layer(DefaultBodyLimit::max(BODY_BYTES_MAX));
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -47,23 +32,16 @@ pub fn spawn(boards: Arc<[Arc<Board>]>, requests: mpsc::Sender<Request>) -> Resu
     Ok(address)
 }
 
-async fn events(State(requests): State<mpsc::Sender<Request>>, body: Bytes) -> (StatusCode, String) {
-    let (outcome, answer) = oneshot::channel();
-    requests.send(Request { body, outcome }).expect("the injector outlives its server");
+async fn events(State(orders): State<mpsc::Sender<Order>>, body: Bytes) -> (StatusCode, String) {
+    let (order, answer) = Order::new(body, clock::now());
+    orders.send(order).expect("the injector outlives its server");
     match answer.await.expect("every request is answered") {
         Ok(()) => (StatusCode::OK, String::new()),
-        Err(Failure::Refused(reason)) => (StatusCode::BAD_REQUEST, format!("{reason:#}\n")),
-        Err(Failure::Broken(reason)) => (StatusCode::INTERNAL_SERVER_ERROR, format!("{reason:#}\n")),
+        Err(failure @ Failure::Refused(_)) => (StatusCode::BAD_REQUEST, format!("{failure}\n")),
+        Err(failure @ Failure::Broken(_)) => (StatusCode::INTERNAL_SERVER_ERROR, format!("{failure}\n")),
     }
 }
 
-async fn nodes(State(boards): State<Arc<[Arc<Board>]>>) -> Json<BTreeMap<NodeId, NodeReport>> {
-    let report = |board: &Arc<Board>| NodeReport {
-        pid: Some(board.get(Gauge::Pid) as u32).filter(|&pid| pid != 0),
-        corrupt: board.orders().get().is_some(),
-        bytes_out: board.get(Gauge::BytesOut),
-        payload_bytes_out: board.get(Gauge::PayloadBytesOut),
-        stamp_bytes_out: board.get(Gauge::StampBytesOut),
-    };
-    Json((0..).map(NodeId::from_index).zip(boards.iter().map(report)).collect())
+async fn nodes(State(boards): State<Boards>) -> Json<BTreeMap<NodeId, NodeReport>> {
+    Json(boards.reports())
 }

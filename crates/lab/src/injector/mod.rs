@@ -1,25 +1,27 @@
 //! The fault injector: the parent of all nodes, and the only process that knows what has been done to them.
 
 mod client;
+mod control;
 mod fleet;
 mod http;
+mod order;
 mod process;
 mod storage;
 
 use std::path::PathBuf;
-use std::sync::mpsc::{self, RecvTimeoutError};
-use std::time::Duration;
+use std::sync::mpsc;
 
-use anyhow::{Result, bail};
+use anyhow::Result;
+use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use crate::Interrupt;
 use crate::launcher::{TOPOLOGY_FILE, read_topology};
 use crate::tether::Tether;
 pub use client::Client;
-use fleet::Fleet;
-
-/// How stale the pid of a node that died by itself can be.
-const REAP_GAP: Duration = Duration::from_millis(100);
+pub(crate) use control::{Control, Local, Reach};
+pub(crate) use fleet::Fleet;
+pub(crate) use order::{Boards, Order};
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -31,7 +33,7 @@ pub struct Args {
 }
 
 /// One entry of `GET /nodes`.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 pub struct NodeReport {
     pub pid: Option<u32>,
     pub corrupt: bool,
@@ -42,19 +44,11 @@ pub struct NodeReport {
 }
 
 /// Starts all nodes, prints its address and then serves for ever.
-///
-/// Events are applied on this thread, one list at a time, because the nodes are tied to the thread that starts them.
 pub fn serve(args: &Args) -> Result<()> {
     args.tether.fasten()?;
-    let mut fleet = Fleet::start(&args.dir, &read_topology(&args.dir.join(TOPOLOGY_FILE))?)?;
-    let (requests, inbox) = mpsc::channel();
-    println!("{}", http::spawn(fleet.boards(), requests)?);
-    loop {
-        match inbox.recv_timeout(REAP_GAP) {
-            Ok(request) => request.answer(|faults| fleet.inject(faults)),
-            Err(RecvTimeoutError::Timeout) => {}
-            Err(RecvTimeoutError::Disconnected) => bail!("the HTTP server ended"),
-        }
-        fleet.reap();
-    }
+    let topology = read_topology(&args.dir.join(TOPOLOGY_FILE))?;
+    let fleet = Fleet::start(&args.dir, &topology, &topology.nodes().collect())?;
+    let (orders, inbox) = mpsc::channel();
+    println!("{}", http::spawn(fleet.boards(), orders)?);
+    fleet.obey(&inbox, &Interrupt::default())
 }

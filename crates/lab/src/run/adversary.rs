@@ -9,10 +9,10 @@ use scree_base::NodeId;
 use scree_faults::{Disk, Fault, Hunter, Links, Quarry, Shape, Timed};
 
 use super::Stage;
-use crate::injector::Client;
+use crate::injector::Control;
 
-pub struct Adversary {
-    pub injector: Client,
+pub struct Adversary<'a> {
+    pub injector: &'a dyn Control,
     damage: Mutex<Damage>,
 }
 
@@ -28,8 +28,8 @@ pub struct Damage {
     pub lag_max: Duration,
 }
 
-impl Adversary {
-    pub fn new(injector: Client) -> Adversary {
+impl<'a> Adversary<'a> {
+    pub fn new(injector: &'a dyn Control) -> Adversary<'a> {
         Adversary { injector, damage: Mutex::default() }
     }
 
@@ -61,7 +61,7 @@ impl Adversary {
             let running = reports.iter().filter(|(node, report)| report.pid.is_some() && !damage.paused.contains(node));
             let quarry = running.map(|(&relay, report)| Quarry {
                 relay,
-                payload_bytes: report.payload_bytes_out - before[&relay].payload_bytes_out,
+                payload_bytes: report.payload_bytes_out - before.get(&relay).unwrap_or(report).payload_bytes_out,
                 corrupt_since: damage.corrupt.get(&relay).copied(),
             });
             self.inject(stage, &hunter.strike(quarry))?;
@@ -90,7 +90,13 @@ impl Adversary {
                 stage.ledger().handle_sender_disk_replaced(stage.now());
             }
         }
-        self.injector.inject(faults)?;
+        // Relays change sides all the time, and must not wait for the slowest of many machines to confirm it.
+        let is_routine = |fault: &Fault| matches!(fault, Fault::Corrupt { .. } | Fault::Heal { .. });
+        if !stage.now().is_zero() && faults.iter().all(is_routine) {
+            self.injector.dispatch(faults)?;
+        } else {
+            self.injector.inject(faults)?;
+        }
         faults.iter().for_each(|fault| self.damage().note_done(fault));
         Ok(())
     }

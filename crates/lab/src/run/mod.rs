@@ -13,6 +13,8 @@ mod trail;
 mod violations;
 mod vitals;
 
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -22,14 +24,16 @@ use scree_base::{NodeId, PublicKey};
 use scree_faults::Workload;
 use tokio::runtime::{self, Runtime};
 
-use crate::injector::Client;
-use crate::{Addresses, Interrupt, Mesh};
+use crate::hosts::{Coordinator, HostList, Hosts, Secret};
+use crate::injector::{Client, Control, Local};
+use crate::tether::raise_file_limit;
+use crate::{Interrupt, Mesh};
 use adversary::Adversary;
 use costs::Costs;
 pub use report::{Progress, Report};
 use stage::Stage;
 pub use violations::Check;
-use vitals::{Host, Vitals};
+use vitals::{Footprint, Vitals};
 
 const CLIENT_THREADS_MAX: usize = 4;
 /// For the clients to connect before their first message is due.
@@ -39,17 +43,27 @@ const VITALS_GAP: Duration = Duration::from_secs(10);
 const DRAIN_POLL_GAP: Duration = Duration::from_millis(20);
 /// With every fault undone, a mesh that delivers nothing for this long has stalled.
 const STALL_TIME: Duration = Duration::from_secs(60);
+/// A relay is on a route in use if it carries this share of what the busiest does.
+const CARRIER_SHARE_MIN: f64 = 0.1;
+
+/// A fresh mesh, however it was started.
+struct Target<'a> {
+    control: &'a dyn Control,
+    /// The sender's, then the receiver's.
+    apis: [SocketAddr; 2],
+    sender_admin: Client,
+    root: PublicKey,
+    startup: Duration,
+}
 
 struct Run<'a, P> {
     workload: &'a Workload,
-    addresses: &'a Addresses,
-    dir: &'a Path,
-    root: PublicKey,
-    sender_admin: Client,
+    target: Target<'a>,
     stage: Arc<Stage>,
-    adversary: &'a Adversary,
+    adversary: &'a Adversary<'a>,
     costs: Costs,
     vitals: Vec<Vitals>,
+    seconds: Vec<Progress>,
     receipts_verified: usize,
     on_progress: P,
     watched_at: Duration,
@@ -67,48 +81,89 @@ pub fn play(
     let dir = tempfile::Builder::new().prefix("scree-lab-").tempdir().context("cannot make a folder for the mesh")?;
     let began = Instant::now();
     let mesh = Mesh::start(program, &workload.topology, dir.path(), workload.load.window(), keep_bytes)?;
-    let startup = began.elapsed();
     eprintln!("Watch it live at {}", mesh.addresses.sender_admin);
-    let run = Run {
-        workload,
-        addresses: &mesh.addresses,
-        dir: dir.path(),
-        root: scree::key_file::read_public(&mesh.addresses.root_key)?,
+    let target = Target {
+        control: &Local { client: Client::new(&mesh.addresses.injector), dir: dir.path().to_owned() },
+        apis: [mesh.addresses.sender_api, mesh.addresses.receiver_api],
         sender_admin: Client::new(&mesh.addresses.sender_admin),
-        stage: Arc::new(Stage::new(&workload.load, keep_bytes, interrupt.clone())),
-        adversary: &Adversary::new(Client::new(&mesh.addresses.injector)),
-        costs: Costs::default(),
-        vitals: Vec::new(),
-        receipts_verified: 0,
-        on_progress,
-        watched_at: Duration::ZERO,
+        root: scree::key_file::read_public(&mesh.addresses.root_key)?,
+        startup: began.elapsed(),
     };
-    run.play(startup)
+    target.play(workload, keep_bytes, interrupt, on_progress)
+}
+
+/// Every host must have been started afresh, on this workload's topology and window and with the same `keep_bytes`.
+pub fn play_across(
+    hosts: &Hosts,
+    workload: &Workload,
+    keep_bytes: Option<u64>,
+    interrupt: &Interrupt,
+    on_progress: impl FnMut(&Progress),
+) -> Result<Report> {
+    raise_file_limit()?;
+    let (began, secret) = (Instant::now(), Secret::read(&hosts.common.secret)?);
+    let list = HostList::read(&hosts.common.hosts, workload.topology.relays)?;
+    let (apis, [sender_admin, _]) = (list.apis(), list.admins());
+    let target = Target {
+        control: &Coordinator::muster(list, &secret, &workload.topology, hosts.absent_max, interrupt)?,
+        apis,
+        sender_admin: Client::new(&format!("http://{sender_admin}")),
+        root: secret.root().public().signing,
+        startup: began.elapsed(),
+    };
+    target.play(workload, keep_bytes, interrupt, on_progress)
+}
+
+impl Target<'_> {
+    fn play(
+        self,
+        workload: &Workload,
+        keep_bytes: Option<u64>,
+        interrupt: &Interrupt,
+        on_progress: impl FnMut(&Progress),
+    ) -> Result<Report> {
+        let run = Run {
+            workload,
+            stage: Arc::new(Stage::new(&workload.load, keep_bytes, interrupt.clone())),
+            adversary: &Adversary::new(self.control),
+            target: self,
+            costs: Costs::default(),
+            vitals: Vec::new(),
+            seconds: Vec::new(),
+            receipts_verified: 0,
+            on_progress,
+            watched_at: Duration::ZERO,
+        };
+        run.play()
+    }
 }
 
 impl<P: FnMut(&Progress)> Run<'_, P> {
-    fn play(mut self, startup: Duration) -> Result<Report> {
+    fn play(mut self) -> Result<Report> {
         let clients = self.start_clients()?;
         self.load()?;
         self.adversary.undo_everything(&self.stage)?;
         let drain = self.drain()?;
         self.inspect_nodes()?;
+        self.inspect_machines()?;
         self.reread(&clients);
 
-        let damage = self.adversary.damage().clone();
-        let proofs = proofs::verify_exclusions(&self.stage, &self.sender_admin, &self.root, &damage)?;
-        let receipts_verified = self.receipts_verified + proofs::verify_receipts(&self.stage, &self.root);
+        let (damage, Target { control, sender_admin, root, startup, .. }) =
+            (self.adversary.damage().clone(), self.target);
+        let proofs = proofs::verify_exclusions(&self.stage, &sender_admin, &root, &damage)?;
+        let receipts_verified = self.receipts_verified + proofs::verify_receipts(&self.stage, &root);
         let ledger = self.stage.ledger();
         Ok(Report {
             violations: ledger.violations.0.clone(),
             stream: ledger.meter.figures(),
-            costs: self.costs.figures(ledger.meter.output_bytes, &damage.first_corrupt.into_keys().collect()),
+            costs: self.costs.figures(ledger.meter.output_bytes, &damage.first_corrupt.into_keys().collect(), control),
             proofs,
             receipts_verified,
             startup_s: startup.as_secs_f64(),
             drain_s: drain.as_secs_f64(),
-            fault_lag_max_s: damage.lag_max.as_secs_f64(),
+            fault_lag_max_s: damage.lag_max.max(control.reach().lag_max).as_secs_f64(),
             waits_over_time: ledger.meter.slices(),
+            seconds: self.seconds,
             vitals: self.vitals,
         })
     }
@@ -118,9 +173,9 @@ impl<P: FnMut(&Progress)> Run<'_, P> {
         let threads = std::thread::available_parallelism()?.get().min(CLIENT_THREADS_MAX);
         let runtime = runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
         for producer in 0..self.stage.doorbells.len() {
-            runtime.spawn(clients::produce(self.stage.clone(), producer, self.addresses.sender_api));
+            runtime.spawn(clients::produce(self.stage.clone(), producer, self.target.apis[0]));
         }
-        runtime.spawn(clients::follow(self.stage.clone(), self.addresses.receiver_api));
+        runtime.spawn(clients::follow(self.stage.clone(), self.target.apis[1]));
         Ok(runtime)
     }
 
@@ -129,7 +184,9 @@ impl<P: FnMut(&Progress)> Run<'_, P> {
         let (before, during) = faults.split_at(faults.partition_point(|timed| timed.at <= 0.0));
         adversary.play(stage, before)?;
         stage.interrupt.sleep(SETTLE_TIME)?;
+        self.inspect_machines()?;
         self.inspect_nodes()?;
+        self.costs.start_counting();
 
         stage.start_clock();
         let hunt = || load.hunter.iter().try_for_each(|hunter| adversary.hunt(stage, hunter, load.seconds));
@@ -178,44 +235,52 @@ impl<P: FnMut(&Progress)> Run<'_, P> {
         let ((saved, waits), span) = (ledger.meter.take_recent(), now - std::mem::replace(&mut self.watched_at, now));
         let (unsaved, violations) = (ledger.meter.due - ledger.meter.saved, ledger.violations.0.len());
         drop(ledger);
-        let saved_per_s = saved as f64 / span.as_secs_f64();
-        (self.on_progress)(&Progress { at_s: now.as_secs_f64(), saved_per_s, waits, unsaved, corrupt, violations });
-        self.receipts_verified += proofs::verify_receipts(&self.stage, &self.root);
+        let (at_s, saved_per_s) = (now.as_secs_f64(), saved as f64 / span.as_secs_f64());
+        let (machines_in_use, out_of_touch) = (self.inspect_nodes()?, self.target.control.reach().out_of_touch);
+        let second = Progress { at_s, saved_per_s, waits, unsaved, corrupt, violations, machines_in_use, out_of_touch };
+        (self.on_progress)(&second);
+        self.seconds.push(second);
+        self.receipts_verified += proofs::verify_receipts(&self.stage, &self.target.root);
         if now.div_duration_f64(VITALS_GAP) as usize > self.vitals.len() {
             self.take_vitals(now)?;
         }
-        self.inspect_nodes()
+        Ok(())
     }
 
     fn take_vitals(&mut self, now: Duration) -> Result<()> {
         let waits = self.stage.ledger().meter.take_period();
         let sender_runs = !self.adversary.damage().paused.contains(&NodeId::SENDER);
-        let exclusions = sender_runs.then(|| proofs::count_exclusions(&self.sender_admin).ok()).flatten();
-        let host = Host::measure(&self.adversary.injector.nodes()?, self.dir);
-        self.vitals.push(Vitals { at_s: now.as_secs_f64(), waits, exclusions, host });
+        let exclusions = sender_runs.then(|| proofs::count_exclusions(&self.target.sender_admin).ok()).flatten();
+        let footprint = self.inspect_machines()?;
+        self.vitals.push(Vitals { at_s: now.as_secs_f64(), waits, exclusions, footprint });
         Ok(())
     }
 
-    fn inspect_nodes(&mut self) -> Result<()> {
-        let mut excused = self.adversary.damage().dead.clone();
-        let reports = self.adversary.injector.nodes()?;
+    fn inspect_machines(&mut self) -> Result<Footprint> {
+        let machines = self.target.control.usage()?;
+        let nodes = machines.iter().flatten().flat_map(|machine| &machine.nodes);
+        self.costs.sample_processes(nodes.map(|&(node, usage, _)| (node, usage)));
+        Ok(Footprint::sum_up(&machines))
+    }
+
+    /// Returns the machines on the routes that were in use since the last call.
+    fn inspect_nodes(&mut self) -> Result<BTreeSet<usize>> {
+        let (control, mut excused) = (self.target.control, self.adversary.damage().dead.clone());
+        let reports = control.nodes()?;
         excused.extend(&self.adversary.damage().dead);
         for (node, _) in reports.iter().filter(|(node, report)| report.pid.is_none() && !excused.contains(node)) {
             self.stage.flag(Check::NodeDied, format!("{node} is down, and nobody killed it"));
         }
-        self.costs.sample(reports);
-        Ok(())
+        self.costs.sample_processes(control.glance(&reports));
+        let carriers = self.costs.sample_traffic(reports);
+        let bytes_min = CARRIER_SHARE_MIN * carriers.iter().map(|&(_, bytes)| bytes).max().unwrap_or_default() as f64;
+        let busy = carriers.into_iter().filter(|&(_, bytes)| bytes as f64 >= bytes_min);
+        Ok(busy.map(|(relay, _)| control.machine_of(relay)).collect())
     }
 
     fn reread(&self, clients: &Runtime) {
         let (start, end) = self.stage.ledger().trail.span();
-        match clients.block_on(clients::reread(
-            &self.stage,
-            self.addresses.receiver_api,
-            start,
-            end.messages,
-            STALL_TIME,
-        )) {
+        match clients.block_on(clients::reread(&self.stage, self.target.apis[1], start, end.messages, STALL_TIME)) {
             Ok(again) if again == end => {}
             Ok(_) => self.stage.flag(Check::Reread, "a second read of the stream differs from the first"),
             Err(error) => self.stage.flag(Check::Reread, format!("{error:#}")),

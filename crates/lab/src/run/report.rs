@@ -1,5 +1,6 @@
 //! What a run says while it lasts, and when it is over.
 
+use std::collections::BTreeSet;
 use std::fmt;
 
 use serde::Serialize;
@@ -24,25 +25,32 @@ pub struct Report {
     pub drain_s: f64,
     pub fault_lag_max_s: f64,
     pub waits_over_time: Vec<Slice>,
+    pub seconds: Vec<Progress>,
     pub vitals: Vec<Vitals>,
 }
 
 /// The last second.
+#[derive(Debug, Serialize)]
 pub struct Progress {
     pub at_s: f64,
     pub saved_per_s: f64,
+    #[serde(flatten)]
     pub waits: WaitFigures,
     pub unsaved: u64,
     pub corrupt: usize,
     pub violations: usize,
+    /// By their places in the host list.
+    pub machines_in_use: BTreeSet<usize>,
+    pub out_of_touch: Vec<usize>,
 }
 
 impl fmt::Display for Progress {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let Progress { at_s, saved_per_s, waits, unsaved, corrupt, violations } = self;
+        let Progress { at_s, saved_per_s, waits, unsaved, corrupt, violations, out_of_touch, .. } = self;
         let (p50, p99) = (waits.wait_p50_ms, waits.wait_p99_ms);
         write!(f, "{at_s:4.0} s {saved_per_s:7.0} saved/s   wait p50 {p50:6.1} ms, p99 {p99:6.1} ms ")?;
-        write!(f, "{unsaved:7} under way {corrupt:5} corrupt   {}", if *violations == 0 { "ok" } else { "BROKEN" })
+        write!(f, "{unsaved:7} under way {corrupt:5} corrupt   {}", if *violations == 0 { "ok" } else { "BROKEN" })?;
+        if out_of_touch.is_empty() { Ok(()) } else { write!(f, "   {} hosts out of touch", out_of_touch.len()) }
     }
 }
 
@@ -81,6 +89,10 @@ impl Report {
         let (costs, ProofFigures { relays_corrupted, relays_excluded, .. }) = (&self.costs, &self.proofs);
         write!(f, "Relays    {} ran, {} carried payload, ", costs.relays, costs.relays_that_carried_payload)?;
         writeln!(f, "{relays_corrupted} were corrupt at some time, {relays_excluded} were excluded on evidence")?;
+        if costs.machines > 1 {
+            let CostFigures { machines, machines_that_carried_payload: carriers, .. } = costs;
+            writeln!(f, "Machines  {machines} ran, and relays on {carriers} carried payload")?;
+        }
         write!(f, "Memory    at most {:.1} MiB for an honest relay, ", costs.honest_relay_rss_max_mib)?;
         writeln!(f, "{:.0} MiB for an endpoint", costs.endpoint_rss_max_mib)?;
         write!(f, "Cost      {:.0} s of CPU, ", costs.mesh_cpu_s)?;

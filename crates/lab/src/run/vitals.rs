@@ -1,20 +1,12 @@
 //! What has to stay flat in a long run.
 
 use std::collections::BTreeMap;
-use std::fs;
-use std::os::unix::fs::MetadataExt;
-use std::path::Path;
 
 use scree_base::NodeId;
 use serde::Serialize;
-use walkdir::WalkDir;
 
-use super::costs::memory_mib;
 use super::meter::WaitFigures;
-use crate::injector::NodeReport;
-
-/// The unit of `st_blocks`, whatever the file system's own.
-const BLOCK_BYTES: u64 = 512;
+use crate::usage::{MachineUsage, ProcessUsage, count_descriptors};
 
 #[derive(Debug, Serialize)]
 pub struct Vitals {
@@ -25,12 +17,12 @@ pub struct Vitals {
     /// `None` if the sender did not answer.
     pub exclusions: Option<usize>,
     #[serde(flatten)]
-    pub host: Host,
+    pub footprint: Footprint,
 }
 
 /// The kernel's view. A node that is down counts as zero.
 #[derive(Debug, Serialize)]
-pub struct Host {
+pub struct Footprint {
     sender: Usage,
     receiver: Usage,
     /// The two figures need not be of the same relay.
@@ -38,8 +30,9 @@ pub struct Host {
     all_nodes: Usage,
     checker: Usage,
     folder_mib: f64,
-    /// Waits mean little without it.
-    load_average: Option<f64>,
+    /// Of the most loaded machine. Waits mean little without it.
+    load_average: f64,
+    machines: Vec<Option<Machine>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize)]
@@ -48,28 +41,46 @@ struct Usage {
     descriptors: usize,
 }
 
-impl Host {
-    pub fn measure(reports: &BTreeMap<NodeId, NodeReport>, dir: &Path) -> Host {
-        let nodes: BTreeMap<_, _> =
-            reports.iter().filter_map(|(&node, report)| Some((node, Usage::measure(report.pid?)))).collect();
+/// With all that runs on it. The times count from its start.
+#[derive(Debug, Serialize)]
+struct Machine {
+    cpu_busy_s: f64,
+    cpu_idle_s: f64,
+    memory_used_mib: f64,
+}
+
+impl Footprint {
+    pub fn sum_up(machines: &[Option<MachineUsage>]) -> Footprint {
+        let answered = || machines.iter().flatten();
+        let nodes: BTreeMap<_, _> = answered()
+            .flat_map(|machine| &machine.nodes)
+            .map(|&(node, ProcessUsage { rss_mib, .. }, descriptors)| (node, Usage { rss_mib, descriptors }))
+            .collect();
         let relays = nodes.iter().filter(|(node, _)| node.is_relay()).map(|(_, usage)| usage);
-        Host {
+        let whole = |&MachineUsage { cpu_busy_s, cpu_idle_s, memory_used_mib, .. }: &MachineUsage| Machine {
+            cpu_busy_s,
+            cpu_idle_s,
+            memory_used_mib,
+        };
+        Footprint {
             sender: nodes.get(&NodeId::SENDER).copied().unwrap_or_default(),
             receiver: nodes.get(&NodeId::RECEIVER).copied().unwrap_or_default(),
             largest_relay: relays.fold(Usage::default(), Usage::max),
             all_nodes: nodes.values().fold(Usage::default(), Usage::plus),
-            checker: Usage::measure(std::process::id()),
-            folder_mib: folder_bytes(dir) as f64 / f64::from(1 << 20),
-            load_average: load_average(),
+            checker: Usage::own(),
+            folder_mib: answered().map(|machine| machine.folder_mib).sum(),
+            load_average: answered().map(|machine| machine.load_average).fold(0.0, f64::max),
+            machines: machines.iter().map(|machine| machine.as_ref().map(whole)).collect(),
         }
     }
 }
 
 impl Usage {
-    fn measure(pid: u32) -> Usage {
+    fn own() -> Usage {
+        let pid = std::process::id();
         Usage {
-            rss_mib: memory_mib(pid, "VmRSS:").unwrap_or_default(),
-            descriptors: fs::read_dir(format!("/proc/{pid}/fd")).map_or(0, Iterator::count),
+            rss_mib: ProcessUsage::measure(pid).map_or(0.0, |usage| usage.rss_mib),
+            descriptors: count_descriptors(pid),
         }
     }
 
@@ -80,15 +91,4 @@ impl Usage {
     fn plus(self, other: &Usage) -> Usage {
         Usage { rss_mib: self.rss_mib + other.rss_mib, descriptors: self.descriptors + other.descriptors }
     }
-}
-
-/// Goes by inode, because snapshots are made of hard links. Files may vanish during the walk.
-fn folder_bytes(dir: &Path) -> u64 {
-    let files = WalkDir::new(dir).into_iter().filter_map(|entry| entry.ok()?.metadata().ok());
-    let blocks: BTreeMap<_, _> = files.map(|file| (file.ino(), file.blocks())).collect();
-    BLOCK_BYTES * blocks.values().sum::<u64>()
-}
-
-fn load_average() -> Option<f64> {
-    fs::read_to_string("/proc/loadavg").ok()?.split_whitespace().next()?.parse().ok()
 }

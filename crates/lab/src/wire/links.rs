@@ -20,6 +20,7 @@ struct Known {
     link: Link,
     rank: usize,
     version: u64,
+    abroad: bool,
 }
 
 impl Links {
@@ -29,14 +30,24 @@ impl Links {
 
     /// The direction that leads from `peer` to this node.
     pub fn from(&mut self, peer: NodeId) -> &mut Link {
+        &mut self.current(peer).link
+    }
+
+    pub fn is_abroad(&mut self, peer: NodeId) -> bool {
+        self.current(peer).abroad
+    }
+
+    fn current(&mut self, peer: NodeId) -> &mut Known {
         let known = self.known.entry(peer).or_insert_with(|| Known {
             link: Link::new(peer, self.node, rand::random()),
             rank: self.neighbours.binary_search(&peer).expect("connections follow the charter"),
             version: 0,
+            abroad: false,
         });
         if let Some(condition) = self.board.link(known.rank).news(&mut known.version) {
             condition.impose(&mut known.link);
+            known.abroad = condition.peer_abroad;
         }
-        &mut known.link
+        known
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! Bytes cross loopback at once, each write with a stamp of its time. The reading end holds them until the link would
 //! have delivered them. So what is under way does not depend on the writer's process, and the time that loopback takes
-//! is part of the delay instead of an addition to it.
+//! is part of the delay instead of an addition to it. Between hosts the time counts from the arrival of the bytes,
+//! so there the real network's delay is an addition.
 
 mod links;
 mod socket;
@@ -84,7 +85,7 @@ impl<W: Wire> FaultyWire<W> {
     fn handle_real(&mut self, event: Ready, ready: &mut Vec<Ready>) -> Option<()> {
         match event {
             Ready::Accepted(real, peer) => {
-                let stage = Stage::Open(Socket::new(real));
+                let stage = Stage::Open(Socket::new(real, self.links.is_abroad(peer)));
                 let id = self.add(Connection { peer, stage, uncounted_bytes: 0, unannounced: true });
                 self.by_real_id.insert(real, id);
             }
@@ -107,6 +108,7 @@ impl<W: Wire> FaultyWire<W> {
     /// Returns when the connection next needs attention.
     fn advance(&mut self, id: SocketId, now: Duration, ready: &mut Vec<Ready>) -> Option<Duration> {
         let connection = self.connections.get_mut(&id)?;
+        let abroad = self.links.is_abroad(connection.peer);
         let link = self.links.from(connection.peer);
         match &mut connection.stage {
             Stage::Dialling(dial, address) => {
@@ -116,7 +118,7 @@ impl<W: Wire> FaultyWire<W> {
                 match self.real.dial(connection.peer, *address) {
                     Ok(real) => {
                         self.by_real_id.insert(real, id);
-                        connection.stage = Stage::Open(Socket::new(real));
+                        connection.stage = Stage::Open(Socket::new(real, abroad));
                     }
                     Err(_) => {
                         connection.stage = Stage::Failed;

@@ -13,9 +13,12 @@ use crate::clock;
 
 /// The rest waits in the kernel, which in the end blocks the writer. Its stamps keep it from being late.
 const HELD_BYTES_MAX: usize = 256 << 10;
+/// From another host, what waits in the kernel does become late. This is more than a link has under way.
+const HELD_FROM_ABROAD_BYTES_MAX: usize = 4 << 20;
 
 pub struct Socket {
     pub real: SocketId,
+    abroad: bool,
     /// The end of a write that the kernel had no room for.
     unsent: Vec<u8>,
     unstamper: Unstamper,
@@ -39,9 +42,10 @@ enum Piece {
 }
 
 impl Socket {
-    pub fn new(real: SocketId) -> Socket {
+    pub fn new(real: SocketId, abroad: bool) -> Socket {
         Socket {
             real,
+            abroad,
             unsent: Vec::new(),
             unstamper: Unstamper::default(),
             inflow: Inflow::Waiting,
@@ -73,7 +77,8 @@ impl Socket {
     }
 
     pub fn wants_input(&self) -> bool {
-        self.inflow == Inflow::Waiting && self.held_bytes < HELD_BYTES_MAX
+        let bytes_max = if self.abroad { HELD_FROM_ABROAD_BYTES_MAX } else { HELD_BYTES_MAX };
+        self.inflow == Inflow::Waiting && self.held_bytes < bytes_max
     }
 
     pub fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
@@ -136,7 +141,8 @@ impl Socket {
                 while let Some((sent, data)) = self.unstamper.next(&mut input) {
                     let length = data.len();
                     self.held_bytes += length;
-                    self.travelling.push(sent.min(now), link, Piece::Data(data.into()), length);
+                    let sent = if self.abroad { now } else { sent.min(now) };
+                    self.travelling.push(sent, link, Piece::Data(data.into()), length);
                 }
             }
         }

@@ -1,0 +1,51 @@
+//! Writes the main job for many machines, as a workload folder.
+
+use std::fs;
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use scree_faults::{Attack, Load, Recipe, Spread};
+
+use crate::launcher::TOPOLOGY_FILE;
+
+const RELAYS_PER_MACHINE: u32 = 200;
+/// Each relay changes sides about this often.
+const SWAP_GAP_S: f64 = 60.0;
+const HUNTED_PER_S: usize = 2;
+
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct Args {
+    /// How many run relays, which is all of the host list but its first two.
+    #[arg(long, value_parser = clap::value_parser!(u32).range(i64::from(Spread::MESH_MACHINES_MIN)..))]
+    machines: u32,
+    /// [default: 200 a machine]
+    #[arg(long)]
+    relays: Option<u32>,
+    #[arg(long)]
+    seed: u64,
+    #[arg(long, default_value_t = 60.0)]
+    seconds: f64,
+    /// Messages of 1 KiB a second.
+    #[arg(long, default_value_t = 40_000.0)]
+    rate: f64,
+    /// Writes only topology.json, which is all that a host needs and is quicker drawn than copied.
+    #[arg(long)]
+    topology_only: bool,
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+}
+
+pub fn write(args: &Args) -> Result<()> {
+    let relays = args.relays.unwrap_or(args.machines * RELAYS_PER_MACHINE);
+    ensure!(relays >= args.machines, "each machine needs a relay");
+    let recipe =
+        Recipe::across(args.seed, Spread { relays, machines: args.machines }, Load::steady(args.seconds, args.rate));
+    if args.topology_only {
+        fs::create_dir_all(&args.out)?;
+        return Ok(fs::write(args.out.join(TOPOLOGY_FILE), serde_json::to_vec(recipe.topology())?)?);
+    }
+    let corrupt = relays as usize * 2 / 3;
+    let recipe = recipe.flap().open_siege(corrupt, f64::from(relays) / SWAP_GAP_S, &Attack::main_job());
+    Ok(recipe.hunter(HUNTED_PER_S, corrupt).build().write(&args.out)?)
+}

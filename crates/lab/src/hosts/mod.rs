@@ -1,0 +1,41 @@
+//! A mesh across machines.
+//!
+//! Each host founds and starts its own [`share`] from three files that all hosts have: the host list, the topology and
+//! a secret. The coordinator is the one injector. It splits each event among the hosts that it concerns, and adds
+//! up their counts.
+
+mod channel;
+mod coordinator;
+mod line;
+mod list;
+mod secret;
+pub mod share;
+
+use std::path::PathBuf;
+
+pub(crate) use coordinator::Coordinator;
+pub(crate) use list::HostList;
+pub(crate) use secret::Secret;
+
+/// The hosts, as the injector is told of them.
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct Hosts {
+    #[command(flatten)]
+    pub common: Common,
+    /// Goes ahead if no more than this many hosts of relays fail to answer.
+    #[arg(long, value_name = "HOSTS", default_value_t = 0)]
+    pub absent_max: usize,
+}
+
+/// What every host and the injector must be given alike.
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct Common {
+    /// One NAME or NAME:PORT a line: the sender's host, the receiver's, then those of the relays.
+    #[arg(long, value_name = "FILE")]
+    pub hosts: PathBuf,
+    /// At least 32 random bytes, from which all keys follow.
+    #[arg(long, value_name = "FILE")]
+    pub secret: PathBuf,
+}

@@ -1,0 +1,75 @@
+//! What a run needs of an injector, whether the mesh is on this machine or on many.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Result;
+use scree_base::NodeId;
+use scree_faults::Fault;
+
+use super::{Client, NodeReport};
+use crate::usage::{MachineUsage, ProcessUsage};
+
+pub trait Control: Sync {
+    /// Returns once all are in force.
+    fn inject(&self, faults: &[Fault]) -> Result<()>;
+
+    /// May return before they are in force. The order of all events is kept.
+    fn dispatch(&self, faults: &[Fault]) -> Result<()> {
+        self.inject(faults)
+    }
+
+    fn nodes(&self) -> Result<BTreeMap<NodeId, NodeReport>>;
+
+    /// Of each machine that answers.
+    fn usage(&self) -> Result<Vec<Option<MachineUsage>>>;
+
+    /// As much of the usage as is cheap enough to take every second.
+    fn glance(&self, _reports: &BTreeMap<NodeId, NodeReport>) -> Vec<(NodeId, ProcessUsage)> {
+        Vec::new()
+    }
+
+    fn machine_of(&self, node: NodeId) -> usize;
+
+    fn reach(&self) -> Reach;
+}
+
+pub struct Reach {
+    pub machines: usize,
+    pub out_of_touch: Vec<usize>,
+    /// The longest that dispatched events took to be in force.
+    pub lag_max: Duration,
+}
+
+/// A mesh on this machine.
+pub struct Local {
+    pub client: Client,
+    pub dir: PathBuf,
+}
+
+impl Control for Local {
+    fn inject(&self, faults: &[Fault]) -> Result<()> {
+        self.client.inject(faults)
+    }
+
+    fn nodes(&self) -> Result<BTreeMap<NodeId, NodeReport>> {
+        self.client.nodes()
+    }
+
+    fn usage(&self) -> Result<Vec<Option<MachineUsage>>> {
+        Ok(vec![Some(MachineUsage::measure(&self.nodes()?, &self.dir))])
+    }
+
+    fn glance(&self, reports: &BTreeMap<NodeId, NodeReport>) -> Vec<(NodeId, ProcessUsage)> {
+        ProcessUsage::of_nodes(reports)
+    }
+
+    fn machine_of(&self, _: NodeId) -> usize {
+        0
+    }
+
+    fn reach(&self) -> Reach {
+        Reach { machines: 1, out_of_touch: Vec::new(), lag_max: Duration::ZERO }
+    }
+}
