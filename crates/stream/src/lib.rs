@@ -37,4 +37,4 @@ pub use receiver::{ConfirmError, Receiver};
 pub use report::{Report, State, Stop};
 pub use sender::{Answer, Fill, Reason, Refusal, Sender};
 pub use settings::Settings;
-pub use store::{OpenError, Store, found};
+pub use store::{OpenError, Store, found, reinstate};

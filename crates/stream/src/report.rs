@@ -62,7 +62,7 @@ pub enum State {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
 pub enum Stop {
     #[error(
-        "another sender has taken over this stream; to make this one take it back, keep a copy of its data folder and empty it"
+        "another sender has taken over this stream; to make this one take it back, stop it and run `scree reinstate`"
     )]
     Fenced,
     #[error("both data folders are empty, so where the stream stood is unknown; restore one of them")]

@@ -58,7 +58,7 @@ pub enum Verdict {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ReceiverStatus {
     pub promised: Option<Ballot>,
-    /// Of a promise that this start has withdrawn, or 0. A newcomer bids above it.
+    /// Of a promise that this start has withdrawn, or 0. No sender serves at or below it.
     pub withdrawn_epoch: u64,
     pub challenge: Session,
     /// To the holder of `promised`.
@@ -77,6 +77,8 @@ pub struct Grant {
     /// Its log goes past its checkpoint, and no sender has agreed with that tail since the start. A backup can hold
     /// a write that the original lost in a power cut, and that the stream then went on without.
     pub has_doubtful_tail: bool,
+    /// A start would hide part of what the receipt covers from readers, so it does not count as saved yet.
+    pub is_hiding: bool,
     /// The last sender that it is known to have agreed with.
     pub agreed: Option<Ballot>,
     /// Every named reader has confirmed this position.

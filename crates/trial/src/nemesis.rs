@@ -100,6 +100,9 @@ impl Nemesis {
             Ok(()) if end == End::Receiver && self.impaired != Some(End::Receiver) => {
                 let (found, signed) = (world.receiver.report().map_or(0, |r| r.synced_through), world.checker.signed());
                 require!(found >= signed, "receipt not kept", "the receiver signed for {signed}, and has {found}");
+                let shown = world.receiver.process.as_ref().map_or(0, |process| process.endpoint.horizon().through);
+                let saved = world.checker.saved_position();
+                require!(shown >= saved, "saved withheld", "{saved} is saved, and the receiver shows {shown}");
             }
             Ok(()) => {}
             Err(OpenError::Disk(_)) => {

@@ -1,14 +1,16 @@
 //! One story each, including those beyond the stated limits, where the right answer is to stop.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use scree_base::encode;
 use scree_log::{Disk, SimDisk, Span};
 use scree_stream::{
     Answer, ConfirmError, Endpoint, PAYLOAD_BYTES_MAX, ReadError, Reason, Receiver, Report, Sender, Settings, State,
-    Stop,
+    Stop, reinstate,
 };
 use scree_trial::clients::{Follower, Violation};
-use scree_trial::{Host, World};
+use scree_trial::{Host, Parcel, World};
 
 type Outcome = Result<(), Violation>;
 
@@ -86,7 +88,7 @@ fn reason(answer: Option<Answer>) -> Option<Reason> {
 /// Damages the first record of the segment that has `position`, after sealing it on a copy of the disk.
 fn damaged_copy(world: &mut World, disk: &SimDisk, position: u64) -> SimDisk {
     let copy = disk.snapshot();
-    drop(scree_log::Log::open(std::sync::Arc::new(copy.clone()), world.settings.segment_bytes, [0; 32]));
+    drop(scree_log::Log::open(Arc::new(copy.clone()), world.settings.segment_bytes, [0; 32]));
     let is_holder = |name: &&String| name.ends_with(".log") && name[21..41].parse::<u64>().unwrap() >= position;
     copy.flip_bit(copy.list().unwrap().iter().find(is_holder).unwrap(), 8 * 40);
     copy
@@ -181,6 +183,24 @@ fn a_fenced_clone_stays_fenced_and_refills_nobody() -> Outcome {
     assert_eq!(await_stop(world)?, Stop::Fenced);
     assert_eq!(receiver(world).report().sessions, 0);
     Ok(())
+}
+
+#[test]
+fn a_fenced_sender_with_the_only_copy_is_reinstated_without_loss() -> Outcome {
+    let world = &mut world()?;
+    world.add_post(world.posts[0].host.disk.snapshot());
+    world.start_sender(1).unwrap();
+    assert_eq!(await_stop(world)?, Stop::Fenced);
+    world.posts.truncate(1);
+    restart_receiver_on(world, SimDisk::default());
+
+    world.posts[0].host.kill();
+    assert!(reinstate(Arc::new(world.posts[0].host.disk.clone())).unwrap());
+    world.start_sender(0).unwrap();
+    offer(world, 50)?;
+    drain(world)?;
+    world.followers.push(Follower::new(1, false));
+    world.run_until("a second read", |world| world.followers[1].position() > world.checker.output())
 }
 
 #[test]
@@ -332,5 +352,72 @@ fn a_pruned_hole_counts_until_the_floor_is_synced() -> Outcome {
     world.receiver.cut_power(&mut world.dice);
     world.start_receiver().unwrap();
     assert_eq!(receiver(world).report().pruned_through, sender_report(world).pruned_through);
+    Ok(())
+}
+
+/// The receiver has withdrawn its promise to a clone, and the stream has gone on with the older sender.
+#[test]
+fn a_clone_that_never_served_cannot_fence_the_survivor_later() -> Outcome {
+    for restores_backup in [true, false] {
+        let world = &mut world()?;
+        let (backup, status) = outlive_a_clone(world)?;
+        offer(world, 40)?;
+        drain(world)?;
+        if restores_backup {
+            restart_receiver_on(world, backup);
+        } else {
+            world.posts[0].host.deliver(&[status]);
+        }
+        world.run_for(A_WHILE)?;
+        assert_eq!(sender_report(world).stop, None);
+        offer(world, 40)?;
+        drain(world)?;
+    }
+    Ok(())
+}
+
+/// Gives a backup that caught the clone's agreement before its sync, and the status that granted its session.
+/// The clone dies, the receiver loses that write, and the first sender hears of none of it.
+fn outlive_a_clone(world: &mut World) -> Result<(SimDisk, Parcel), Violation> {
+    let promised = |world: &World| world.receiver_status().and_then(|status| status.promised);
+    let first = promised(world);
+    world.posts[0].host.paused_until = world.now + 100 * A_WHILE;
+    world.add_post(world.posts[0].host.disk.snapshot());
+    world.start_sender(1).unwrap();
+    world.run_until("the clone's session", |world| promised(world) > first)?;
+    let (current, status) = (world.receiver.disk.snapshot(), encode(&world.receiver_status().unwrap()));
+    world.receiver.disk.fail_syncs(u32::MAX);
+    world.run_for(A_WHILE)?;
+    let backup = world.receiver.disk.snapshot();
+
+    world.posts.truncate(1);
+    world.forward.flush();
+    world.back.flush();
+    restart_receiver_on(world, current);
+    world.posts[0].host.process.as_mut().unwrap().inbox.clear();
+    world.posts[0].host.paused_until = world.now;
+    Ok((backup, Parcel::Status(status.into())))
+}
+
+/// The sender's site is lost at the very moment that it reports a commit saved which a crash had left unvouched.
+#[test]
+fn allow_behind_shows_all_that_is_saved() -> Outcome {
+    let world = &mut world()?;
+    let vouched = world.receiver_synced;
+    world.followers.clear();
+    world.receiver.disk.fail_syncs(u32::MAX);
+    offer(world, 20)?;
+    world.run_for(A_WHILE)?;
+    restart_receiver_on(world, world.receiver.disk.snapshot());
+    assert!(receiver(world).report().synced_through > vouched);
+    assert_eq!(receiver(world).horizon().through, vouched);
+
+    world.run_until("more to be saved", |world| sender_report(world).saved_through > vouched)?;
+    let saved = sender_report(world).saved_through;
+    world.posts[0].host.kill();
+    world.forward.flush();
+    world.receiver.cut_power(&mut world.dice);
+    world.start_receiver().unwrap();
+    assert!(read(world, saved, true).unwrap() > 0);
     Ok(())
 }

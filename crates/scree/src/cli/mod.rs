@@ -4,6 +4,7 @@ mod access;
 mod init;
 mod node;
 mod read;
+mod reinstate;
 mod send;
 mod status;
 mod tls;
@@ -30,6 +31,8 @@ pub enum Command {
     Receiver(node::Node),
     /// Run a relay
     Relay(node::Node),
+    /// Let a fenced sender take the stream back at its next start, keeping its log
+    Reinstate(reinstate::Reinstate),
     /// Submit messages from standard input, and wait until all are saved
     Send(send::Send),
     /// Print the stream
@@ -59,6 +62,7 @@ impl Command {
             Command::Sender(node) => node.run_endpoint(NodeId::SENDER),
             Command::Receiver(node) => node.run_endpoint(NodeId::RECEIVER),
             Command::Relay(node) => node.run_relay(),
+            Command::Reinstate(reinstate) => reinstate.run(),
             Command::Send(send) => run_client(send.run()),
             Command::Read(read) => run_client(read.run()),
             Command::Receipt(Proof::Verify(verify)) => verify.receipt(),

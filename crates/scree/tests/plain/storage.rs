@@ -98,4 +98,13 @@ fn a_sender_is_fenced_once_a_copy_of_its_disk_has_taken_over() {
     wait_until("the fenced sender has left the mesh", || TcpStream::connect(link_address).is_err());
     assert_eq!(mesh.status("sender")["state"], "stopped");
     assert!(mesh.await_findings("sender", &["stopped"]).1.contains("another sender has taken over"));
+
+    let reinstate = "reinstate --config sender/config.toml";
+    mesh.fail(reinstate, "", "another process is using this data folder");
+    mesh.kill("sender");
+    mesh.succeed(reinstate, "");
+    mesh.fail(reinstate, "", "not the folder of a fenced sender");
+    mesh.start("sender");
+    mesh.succeed("send", "third\n");
+    assert_eq!(mesh.succeed("read", ""), "first\nsecond\nthird\n");
 }

@@ -7,8 +7,10 @@ use crate::job::Term;
 use crate::wire::{Ballot, Claim, Grant, ReceiverStatus, Session};
 
 pub struct Gate {
+    /// Its ballot is the highest ever promised, withdrawn or not.
     term: Term,
     synced: Term,
+    promised: Option<Ballot>,
     withdrawn_epoch: u64,
     /// Good for one claim, so a claim from before the last session or the last start is worthless.
     challenge: Session,
@@ -23,15 +25,16 @@ impl Gate {
     /// its sync, in which case it would fence a sender that the original went on with.
     pub fn new(found: Term, mut rng: ChaCha20Rng) -> Gate {
         let withdrawn_epoch = found.ballot.filter(|_| found.ballot != found.agreed).map_or(0, |ballot| ballot.epoch);
-        let term = Term { ballot: found.agreed, ..found };
-        Gate { term, synced: term, withdrawn_epoch, challenge: Session(rng.random()), waiting: None, sessions: 0, rng }
+        let (promised, challenge) = (found.agreed, Session(rng.random()));
+        Gate { term: found, synced: found, promised, withdrawn_epoch, challenge, waiting: None, sessions: 0, rng }
     }
 
     /// Says whether the claim wins. If so, nothing more may be taken from any earlier session.
     pub fn promise(&mut self, claim: Claim) -> bool {
-        let wins = claim.challenge == self.challenge && Some(claim.ballot) >= self.term.ballot;
+        let wins = claim.challenge == self.challenge && Some(claim.ballot) >= self.promised;
         if wins {
-            self.term.ballot = Some(claim.ballot);
+            self.promised = Some(claim.ballot);
+            self.term.ballot = self.term.ballot.max(self.promised);
             (self.challenge, self.waiting) = (Session(self.rng.random()), Some(claim));
         }
         wins
@@ -45,7 +48,7 @@ impl Gate {
     /// `None` while a claim waits. The sender would answer the new challenge, and so undo its own claim.
     pub fn status(&self, grant: Option<Grant>) -> Option<ReceiverStatus> {
         self.waiting.is_none().then_some(ReceiverStatus {
-            promised: self.term.ballot,
+            promised: self.promised,
             withdrawn_epoch: self.withdrawn_epoch,
             challenge: self.challenge,
             grant,
@@ -54,7 +57,7 @@ impl Gate {
 
     /// The holder of the promise has found that the logs agree. That goes to disk ahead of its first batch.
     pub fn note_agreed(&mut self) {
-        self.term.agreed = self.term.ballot;
+        self.term.agreed = self.promised;
     }
 
     pub fn agreed(&self) -> Option<Ballot> {
@@ -70,7 +73,7 @@ impl Gate {
     }
 
     pub fn epoch(&self) -> u64 {
-        self.term.ballot.map_or(0, |ballot| ballot.epoch)
+        self.promised.map_or(0, |ballot| ballot.epoch)
     }
 
     pub fn sessions(&self) -> u64 {

@@ -83,6 +83,11 @@ impl Ledger {
         self.doubtful_from = None;
     }
 
+    /// As the disk has it, and so as the next start would find it.
+    pub fn is_hiding(&self) -> bool {
+        self.doubtful_from.is_some()
+    }
+
     pub fn readable_through(&self) -> u64 {
         self.doubtful_from
             .filter(|_| !self.has_agreed)

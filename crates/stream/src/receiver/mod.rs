@@ -214,6 +214,7 @@ impl Receiver {
             receipt: self.ledger.receipt().cloned(),
             reach: self.ledger.reach(),
             has_doubtful_tail: self.ledger.has_doubtful_tail(),
+            is_hiding: self.ledger.is_hiding(),
             agreed: self.gate.agreed(),
             confirmed: self.keeper.confirmed,
             stop: self.own_stop(),

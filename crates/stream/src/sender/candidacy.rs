@@ -5,12 +5,16 @@ use scree_base::Life;
 use crate::job::Term;
 use crate::wire::{Ballot, Claim, Grant, ReceiverStatus, Session};
 
+/// A newcomer leaves one epoch free below its bid. A sender that is serving may move up to that one, and so gets past
+/// a withdrawn promise without ever overtaking a successor.
+const NEWCOMER_STEP: u64 = 2;
+
 pub struct Candidacy {
     life: Life,
     term: Term,
     /// A bid is on disk before it is made, so that ballots rise as long as either end's disk is current.
     synced: Term,
-    /// The sessions won in this life.
+    /// The sessions granted to this life.
     turn: u64,
     /// The receiver's, as last heard. It may be a replay, in which case claiming it does nothing.
     challenge: Option<Session>,
@@ -38,7 +42,7 @@ impl Candidacy {
         }
         (self.challenge, self.is_out_of_step) = (Some(status.challenge), true);
         let ballot = self.own_ballot();
-        let is_too_low = !self.has_served() && self.epoch() <= status.withdrawn_epoch;
+        let is_too_low = !self.has_served() && self.epoch() < status.withdrawn_epoch.saturating_add(NEWCOMER_STEP);
         if ballot.is_none() || status.promised > ballot || is_too_low {
             return self.handle_outbid(&status);
         }
@@ -47,8 +51,10 @@ impl Candidacy {
                 self.is_out_of_step = false;
                 Heard::SameSession(grant)
             }
-            Some(grant) if grant.turn == self.turn => Heard::NewSession(grant),
-            _ => Heard::Nothing,
+            Some(grant) if grant.turn != self.turn => Heard::Nothing,
+            Some(_) if self.epoch() <= status.withdrawn_epoch => self.rise_above(status.withdrawn_epoch),
+            Some(grant) => Heard::NewSession(grant),
+            None => Heard::Nothing,
         }
     }
 
@@ -115,7 +121,15 @@ impl Candidacy {
             return Heard::Fenced;
         }
         let highest = status.promised.map_or(0, |ballot| ballot.epoch).max(status.withdrawn_epoch).max(self.epoch());
-        self.term.ballot = Some(Ballot { epoch: highest.saturating_add(1), life: self.life });
+        self.term.ballot = Some(Ballot { epoch: highest.saturating_add(NEWCOMER_STEP), life: self.life });
+        Heard::Nothing
+    }
+
+    /// Declines the session, and claims again. The withdrawn promise may live on in a backup of the receiver or in a
+    /// delayed status, and must not fence this sender once it has saved more.
+    fn rise_above(&mut self, withdrawn_epoch: u64) -> Heard {
+        self.term.ballot = Some(Ballot { epoch: withdrawn_epoch.saturating_add(1), life: self.life });
+        self.turn += 1;
         Heard::Nothing
     }
 }

@@ -15,6 +15,8 @@ pub struct Link {
     pub session: Session,
     /// The highest of this session. `None` while the receiver's disk is empty.
     receipt: Option<Verified<Receipt>>,
+    /// Until the receiver has ended its doubt on disk, its receipts save nothing.
+    is_hiding: bool,
     /// As it was when the session began.
     far: Far,
     phase: Phase,
@@ -88,7 +90,8 @@ impl Sender {
             has_doubtful_tail: grant.has_doubtful_tail,
             has_gone_back: grant.agreed < self.candidacy.agreed(),
         };
-        self.link = Some(Link { session: grant.session, receipt, far, phase: Phase::Undecided });
+        let Grant { session, is_hiding, .. } = grant;
+        self.link = Some(Link { session, receipt, is_hiding, far, phase: Phase::Undecided });
         self.decide();
         self.handle_grant(grant);
     }
@@ -101,14 +104,15 @@ impl Sender {
             link.phase = Phase::Stopped(stop);
         }
         let is_news = grant.receipt.as_ref().map(|receipt| receipt.unverified().mark.position) > link.position();
+        link.is_hiding &= grant.is_hiding;
         if is_news
             && matches!(link.phase, Phase::Open { .. })
             && let Ok(receipt) = self.verify(&grant)
         {
             self.link.as_mut().expect("it was there above").receipt = receipt;
             self.note_progress();
-            self.apply_receipt();
         }
+        self.apply_receipt();
         if self.candidacy.note_agreed(grant.agreed) && self.intake.is_none() {
             self.begin_intake();
         }
@@ -176,7 +180,7 @@ impl Sender {
 
     /// The only place where messages become saved.
     fn apply_receipt(&mut self) {
-        let Some(Link { receipt: Some(receipt), phase, .. }) = &mut self.link else { return };
+        let Some(Link { receipt: Some(receipt), is_hiding: false, phase: phase @ Phase::Open { .. }, .. }) = &mut self.link else { return };
         if self.backlog.saved().is_some_and(|saved| receipt.mark.position < saved.mark.position) {
             return;
         }
@@ -189,7 +193,7 @@ impl Sender {
     }
 
     fn begin_intake(&mut self) {
-        if let Some(Link { receipt: Some(receipt), phase: Phase::Open { .. }, .. }) = &self.link
+        if let Some(Link { receipt: Some(receipt), is_hiding: false, phase: Phase::Open { .. }, .. }) = &self.link
             && receipt.mark.position == self.backlog.synced_position()
         {
             let proof = self_contained(&self.identity.certificate, receipt);

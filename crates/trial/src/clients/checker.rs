@@ -77,6 +77,11 @@ impl Checker {
         self.signed
     }
 
+    /// The position of the highest receipt with which a message was reported saved.
+    pub fn saved_position(&self) -> u64 {
+        self.producers.iter().filter_map(|producer| producer.saved.last().copied()).max().unwrap_or(0)
+    }
+
     /// All that was ever submitted is saved and output.
     pub fn is_drained(&self) -> bool {
         self.producers.iter().all(|p| p.saved.len() == p.submitted.len() && p.output == p.submitted.len() as u64)
