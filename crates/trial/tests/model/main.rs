@@ -3,15 +3,18 @@
 //! It is a model, not the product's code. A log is a short list that crosses in one message, so checkpoints and
 //! refill are one step. The network keeps every message for ever, and delivers any of them at any time.
 
+mod parts;
 mod protocol;
+mod receiver;
+mod sender;
 
 use std::thread;
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
-use self::protocol::{Disk, Flaw, Message, State};
+use self::parts::{Disk, Message};
+use self::protocol::{Flaw, State};
 
-const MESSAGES: u8 = 2;
 const FAULTS: [Fault; 7] = [
     Fault::Crash(End::Sender),
     Fault::Crash(End::Receiver),
@@ -23,12 +26,17 @@ const FAULTS: [Fault; 7] = [
 ];
 /// The shortest way to a backup that holds a write which the stream went on without.
 const DEAD_BRANCH: [Fault; 3] = [Fault::Crash(End::Receiver), Fault::Empty(End::Sender), Fault::Restore(End::Receiver)];
+/// The shortest way to a backup that holds the agreement of a clone which the stream went on without.
+const DEAD_CLONE: [Fault; 4] = [Fault::Clone, Fault::Crash(End::Receiver), Fault::LoseClone, Fault::Restore(End::Receiver)];
+/// A successor and the sender before it both find a withdrawn promise.
+const RACE: [Fault; 2] = [Fault::Clone, Fault::Crash(End::Receiver)];
 
 struct Handshake {
     flaw: Option<Flaw>,
     /// They strike in this order, at every possible moment.
     faults: Vec<Fault>,
     sessions: u8,
+    messages: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -43,6 +51,8 @@ enum Fault {
     Empty(End),
     Restore(End),
     Clone,
+    /// Before it has served.
+    LoseClone,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -60,16 +70,16 @@ impl Model for Handshake {
     type Action = Action;
 
     fn init_states(&self) -> Vec<State> {
-        vec![State::founded(self.flaw)]
+        [true, false].map(|lives_rise| State::founded(self.flaw, lives_rise)).into()
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         for sender in 0..state.senders.len() {
-            actions.extend((state.messages < MESSAGES).then_some(Action::Submit(sender)));
+            actions.extend((state.messages < self.messages).then_some(Action::Submit(sender)));
             actions.extend(state.network.iter().map(|&message| Action::ToSender(sender, message)));
         }
         let is_allowed =
-            |message: &&Message| state.sessions < self.sessions || !matches!(message, Message::Claim { .. });
+            |message: &&Message| state.sessions < self.sessions || !matches!(message, Message::Claim(_));
         actions.extend(state.network.iter().filter(is_allowed).map(|&message| Action::ToReceiver(message)));
         actions.push(Action::Sync);
         let faults = &self.faults[state.faults.into()..];
@@ -97,6 +107,12 @@ impl Model for Handshake {
             Property::always("a position never changes", |_, state: &State| {
                 !state.receiver.is_caught_up || state.output.is_prefix_of(state.receiver.disk.log())
             }),
+            Property::always("nor does it for an allow_behind reader", |_, state: &State| {
+                state.output.agrees_with(state.receiver.disk.shown)
+            }),
+            Property::always("such a reader gets all that is saved", |_, state: &State| {
+                state.impaired == Some(End::Receiver) || state.saved.is_prefix_of(state.receiver.disk.shown)
+            }),
             Property::always("what is saved is on a disk", |_, state: &State| match state.impaired {
                 Some(End::Receiver) => state.holder().is_some_and(|s| state.saved.is_prefix_of(s.disk.log())),
                 _ => state.saved.is_prefix_of(state.receiver.disk.log()),
@@ -104,8 +120,10 @@ impl Model for Handshake {
             Property::always("a sender's counts never go back", |_, state: &State| {
                 state.senders.iter().all(|sender| !sender.is_ready || sender.owed.is_prefix_of(sender.disk.log()))
             }),
-            Property::always("nothing stops within the stated limits", |_, state: &State| {
-                !state.has_stopped && state.holder().is_some()
+            Property::always("nothing stops within the stated limits", |model: &Handshake, state: &State| {
+                let has_lost_clone = model.faults[..state.faults.into()].contains(&Fault::LoseClone);
+                let was_displaced = has_lost_clone && state.impaired == Some(End::Sender);
+                !state.has_stopped && (state.holder().is_some() || was_displaced)
             }),
             Property::sometimes("all is saved after the last fault", |model: &Handshake, state: &State| {
                 usize::from(state.faults) == model.faults.len() && state.impaired.is_none() && state.saved.len() > 0
@@ -115,8 +133,8 @@ impl Model for Handshake {
 }
 
 fn back_up(state: &mut State, end: End) -> Option<()> {
-    (state.backup.is_none() && state.senders.len() == 1).then_some(())?;
-    let disk = if end == End::Sender { state.senders[0].disk } else { state.receiver.cached_disk() };
+    (state.backup.is_none() && (end == End::Receiver || state.senders.len() == 1)).then_some(())?;
+    let disk = if end == End::Sender { state.senders[0].disk } else { state.cached_disk() };
     state.backup = Some((end, disk));
     Some(())
 }
@@ -135,7 +153,15 @@ fn strike(state: &mut State, fault: Fault) -> Option<()> {
             (state.senders.len() == 1).then(|| impair(state, End::Sender))??;
             state.add_sender(state.senders[0].disk);
         }
+        Fault::LoseClone => lose_clone(state)?,
     }
+    Some(())
+}
+
+/// A claim that outlived the clone would be a takeover like any other, so it is lost too.
+fn lose_clone(state: &mut State) -> Option<()> {
+    let clone = state.senders.pop().filter(|clone| !clone.has_served() && state.impaired == Some(End::Sender))?;
+    state.network.retain(|message| !matches!(message, Message::Claim(claim) if claim.ballot.1 == clone.life));
     Some(())
 }
 
@@ -161,39 +187,51 @@ fn check(model: Handshake) -> impl Checker<Handshake> {
 }
 
 /// Gives the number of distinct states.
-fn assert_holds(faults: &[Fault], sessions: u8) -> usize {
-    let checker = check(Handshake { flaw: None, faults: faults.to_vec(), sessions });
+fn assert_holds(faults: &[Fault], sessions: u8, messages: u8) -> usize {
+    let checker = check(Handshake { flaw: None, faults: faults.to_vec(), sessions, messages });
     println!("{faults:?}, {sessions} sessions: {} states", checker.unique_state_count());
     checker.assert_properties();
     checker.unique_state_count()
 }
 
+fn assert_fails(flaw: Flaw, faults: &[Fault], sessions: u8, messages: u8) {
+    let checker = check(Handshake { flaw: Some(flaw), faults: faults.to_vec(), sessions, messages });
+    let is_failure = |name: &&str| checker.discovery_classification(name).to_string() == "counterexample";
+    let broken = checker.discoveries().into_keys().find(is_failure).unwrap_or_else(|| panic!("{flaw:?} went unnoticed"));
+    println!("{flaw:?} breaks \"{broken}\", within {} states", checker.unique_state_count());
+}
+
 #[test]
 fn the_handshake_survives_any_fault() {
-    FAULTS.iter().for_each(|&fault| _ = assert_holds(&[fault], 3));
+    FAULTS.iter().for_each(|&fault| _ = assert_holds(&[fault], 3, 2));
 }
 
 #[test]
 #[ignore = "takes minutes"]
-fn the_handshake_survives_any_two_faults_and_a_dead_branch() {
+fn the_handshake_survives_any_two_faults_and_three_longer_stories() {
     let pairs = FAULTS.iter().flat_map(|&first| FAULTS.map(|second| [first, second]));
     let pairs = pairs.filter(|pair| *pair != [Fault::Clone; 2]);
-    let states = pairs.map(|pair| assert_holds(&pair, 3)).sum::<usize>() + assert_holds(&DEAD_BRANCH, 4);
+    let stories = assert_holds(&DEAD_BRANCH, 4, 2) + assert_holds(&DEAD_CLONE, 5, 1) + assert_holds(&RACE, 5, 1);
+    let states = stories + pairs.map(|pair| assert_holds(&pair, 3, 2)).sum::<usize>();
     println!("{states} states in all");
 }
 
 #[test]
 fn each_rule_is_needed() {
-    let flaws: [(Flaw, &[Fault]); 5] = [
-        (Flaw::ReceiptBeforeSync, &[]),
-        (Flaw::NoChallenge, &[Fault::Empty(End::Sender)]),
-        (Flaw::NoFence, &[Fault::Empty(End::Sender)]),
-        (Flaw::ReadyAtOnce, &[Fault::Restore(End::Sender)]),
-        (Flaw::NoRewind, &DEAD_BRANCH),
-    ];
-    for (flaw, faults) in flaws {
-        let checker = check(Handshake { flaw: Some(flaw), faults: faults.to_vec(), sessions: 3 });
-        let is_failure = |name: &&str| checker.discovery_classification(name).to_string() == "counterexample";
-        assert!(checker.discoveries().keys().any(is_failure), "{flaw:?} went unnoticed");
-    }
+    assert_fails(Flaw::ReceiptBeforeSync, &[], 3, 2);
+    assert_fails(Flaw::NoChallenge, &[Fault::Empty(End::Sender)], 3, 2);
+    assert_fails(Flaw::NoFence, &[Fault::Empty(End::Sender)], 3, 2);
+    assert_fails(Flaw::ReadyAtOnce, &[Fault::Restore(End::Sender)], 3, 2);
+    assert_fails(Flaw::SavedWhileHidden, &[Fault::Crash(End::Receiver)], 3, 2);
+    assert_fails(Flaw::NoWithdrawal, &DEAD_BRANCH, 1, 0);
+    assert_fails(Flaw::NoRise, &DEAD_CLONE[..3], 3, 0);
+    assert_fails(Flaw::NoRewind, &DEAD_BRANCH, 3, 2);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn so_is_each_rule_that_only_a_long_story_breaks() {
+    assert_fails(Flaw::OneSync, &DEAD_BRANCH, 3, 2);
+    assert_fails(Flaw::CutUnvouched, &DEAD_BRANCH, 3, 2);
+    assert_fails(Flaw::NoFreeEpoch, &RACE, 5, 1);
 }

@@ -1,0 +1,112 @@
+//! The receiver's steps. Each of its writes is one step, during which a backup sees it and a crash loses it.
+
+use crate::parts::{Ballot, Claim, Disk, Grant, Log, Message};
+use crate::protocol::{Flaw, State};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Receiver {
+    pub disk: Disk,
+    work: Option<Work>,
+    promised: Ballot,
+    withdrawn_epoch: u8,
+    pub challenge: u8,
+    pub session: Option<u8>,
+    /// The model takes no checkpoints, so after a start the whole log is in doubt.
+    has_doubtful_tail: bool,
+    pub is_caught_up: bool,
+}
+
+/// It hears nothing more until this is on disk and answered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Work {
+    Promise(Claim),
+    Append(Log),
+}
+
+impl State {
+    pub fn restart_receiver(&mut self, mut disk: Disk) {
+        if self.flaw == Some(Flaw::CutUnvouched) {
+            disk.log = disk.log.and(Some(disk.shown));
+        }
+        let promised = if self.flaw == Some(Flaw::NoWithdrawal) { disk.ballot } else { disk.agreed };
+        let withdrawn_epoch = if promised == disk.ballot { 0 } else { disk.ballot.0 };
+        let has_doubtful_tail = disk.log().len() > 0;
+        self.receiver = Receiver { disk, promised, withdrawn_epoch, has_doubtful_tail, ..Receiver::default() };
+        self.renew_challenge();
+    }
+
+    pub fn handle_at_receiver(&mut self, message: Message) -> Option<()> {
+        let receiver = Some(&mut self.receiver).filter(|receiver| receiver.work.is_none())?;
+        match message {
+            Message::Claim(claim) if claim.ballot >= receiver.promised => {
+                (claim.challenge == receiver.challenge || self.flaw == Some(Flaw::NoChallenge)).then_some(())?;
+                (receiver.promised, receiver.session) = (claim.ballot, Some(claim.challenge));
+                receiver.work = Some(Work::Promise(claim));
+            }
+            Message::Rewind { session } if receiver.session == Some(session) => {
+                (receiver.disk.log, receiver.disk.shown) = (Some(Log::default()), Log::default());
+                (receiver.session, receiver.has_doubtful_tail) = (None, false);
+            }
+            Message::Batches { session, log }
+                if receiver.session == Some(session) || self.flaw == Some(Flaw::NoFence) =>
+            {
+                let own = receiver.disk.log();
+                self.has_stopped |= !own.agrees_with(log);
+                (receiver.work, receiver.has_doubtful_tail) = (Some(Work::Append(own.longer(log))), false);
+                if self.flaw == Some(Flaw::ReceiptBeforeSync) {
+                    self.network.insert(Message::Receipt { session, log });
+                }
+            }
+            _ => return None,
+        }
+        self.answer_if_synced();
+        Some(())
+    }
+
+    pub fn sync(&mut self) -> Option<()> {
+        self.receiver.work?;
+        self.receiver.disk = self.cached_disk();
+        self.answer_if_synced();
+        Some(())
+    }
+
+    /// The receiver's disk with the write that is under way, as a backup program reads it.
+    pub fn cached_disk(&self) -> Disk {
+        let Receiver { disk, work, promised, .. } = self.receiver;
+        match work {
+            None => disk,
+            Some(Work::Promise(_)) => Disk { ballot: disk.ballot.max(promised), ..disk },
+            Some(Work::Append(_)) if disk.agreed != promised => Disk { agreed: promised, ..disk },
+            // Either the end of the doubt or the second sync.
+            Some(Work::Append(_)) if disk.shown != disk.log() => Disk { shown: disk.log(), ..disk },
+            Some(Work::Append(log)) if self.flaw == Some(Flaw::OneSync) => Disk { log: Some(log), shown: log, ..disk },
+            Some(Work::Append(log)) => Disk { log: Some(log), ..disk },
+        }
+    }
+
+    fn answer_if_synced(&mut self) {
+        let is_synced = self.cached_disk() == self.receiver.disk;
+        match self.receiver.work.take_if(|_| is_synced) {
+            Some(Work::Promise(claim)) => self.grant(claim),
+            Some(Work::Append(log)) => {
+                self.receiver.is_caught_up = true;
+                self.network.extend(self.receiver.session.map(|session| Message::Receipt { session, log }));
+            }
+            None => {}
+        }
+    }
+
+    fn grant(&mut self, claim: Claim) {
+        let Receiver { disk, withdrawn_epoch, has_doubtful_tail, .. } = self.receiver;
+        let (Disk { log, agreed, .. }, is_hiding) = (disk, disk.shown != disk.log());
+        self.network.insert(Message::Grant(Grant { claim, withdrawn_epoch, log, agreed, has_doubtful_tail, is_hiding }));
+        self.sessions += 1;
+        self.renew_challenge();
+    }
+
+    fn renew_challenge(&mut self) {
+        self.receiver.challenge = 1 + self.faults + self.sessions;
+        let Receiver { promised, withdrawn_epoch, challenge, .. } = self.receiver;
+        self.network.insert(Message::Status { promised, withdrawn_epoch, challenge });
+    }
+}

@@ -1,0 +1,87 @@
+//! The sender's steps. Its writes take no time, since nothing leaves it before they are synced.
+
+use crate::parts::{Claim, Disk, Grant, Log, Message};
+use crate::protocol::{Flaw, State};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Sender {
+    pub disk: Disk,
+    pub life: u8,
+    pub turn: u8,
+    pub session: Option<u8>,
+    pub is_open: bool,
+    pub is_ready: bool,
+    /// What its answers must cover: all that was saved when it got its disk, and all that it has accepted since.
+    pub owed: Log,
+}
+
+impl Sender {
+    pub fn has_served(&self) -> bool {
+        self.disk.agreed.1 == self.life
+    }
+}
+
+impl State {
+    pub fn submit(&mut self, index: usize) -> Option<()> {
+        let sender = &mut self.senders[index];
+        sender.is_ready |= self.flaw == Some(Flaw::ReadyAtOnce);
+        let log = sender.disk.log.as_mut().filter(|_| sender.is_ready && !sender.disk.is_fenced)?;
+        self.messages += 1;
+        log.push(self.messages);
+        sender.owed = sender.owed.longer(*log);
+        self.network
+            .extend(sender.session.filter(|_| sender.is_open).map(|session| Message::Batches { session, log: *log }));
+        Some(())
+    }
+
+    pub fn handle_at_sender(&mut self, index: usize, message: Message) -> Option<()> {
+        let step = if self.flaw == Some(Flaw::NoFreeEpoch) { 1 } else { 2 };
+        let sender = Some(&mut self.senders[index]).filter(|sender| !sender.disk.is_fenced)?;
+        let own = (sender.disk.ballot.0, sender.life);
+        match message {
+            Message::Status { promised, .. } if sender.has_served() && promised > own => sender.disk.is_fenced = true,
+            Message::Status { promised, withdrawn_epoch, challenge } => {
+                let is_too_low = !sender.has_served() && own.0 < withdrawn_epoch + step;
+                if sender.disk.ballot != own || promised > own || is_too_low {
+                    let epoch = own.0.max(promised.0).max(withdrawn_epoch) + step;
+                    (sender.disk.ballot, sender.session) = ((epoch, sender.life), None);
+                }
+                self.network.insert(Message::Claim(Claim { ballot: sender.disk.ballot, challenge, turn: sender.turn }));
+            }
+            Message::Grant(grant) if (grant.claim.ballot, grant.claim.turn) == (own, sender.turn) => {
+                self.handle_grant(index, grant)
+            }
+            Message::Receipt { session, log } if sender.session == Some(session) => {
+                sender.disk.agreed = own;
+                sender.is_ready |= sender.disk.log == Some(log);
+                self.saved = self.saved.longer(log);
+            }
+            _ => return None,
+        }
+        Some(())
+    }
+
+    fn handle_grant(&mut self, index: usize, grant: Grant) {
+        let (sender, session) = (&mut self.senders[index], grant.claim.challenge);
+        sender.turn += 1;
+        if sender.disk.ballot.0 <= grant.withdrawn_epoch && self.flaw != Some(Flaw::NoRise) {
+            (sender.disk.ballot.0, sender.session) = (grant.withdrawn_epoch + 1, None);
+            return;
+        }
+        let has_dead_branch = grant.has_doubtful_tail && grant.agreed < sender.disk.agreed;
+        (sender.session, sender.is_open) = (Some(session), !has_dead_branch || self.flaw == Some(Flaw::NoRewind));
+        if sender.is_open { self.open(index, grant) } else { _ = self.network.insert(Message::Rewind { session }) }
+    }
+
+    /// Keeps its own log if the receiver's is part of it, and otherwise adopts the receiver's.
+    fn open(&mut self, index: usize, Grant { claim, log: far, is_hiding, .. }: Grant) {
+        let sender = &mut self.senders[index];
+        let own = sender.disk.log.filter(|&own| far.is_none_or(|far| far.is_prefix_of(own)));
+        self.has_stopped |= own.is_none() && (far.is_none() || sender.is_ready);
+        sender.disk.log = own.or(far);
+        if sender.is_ready && (!is_hiding || self.flaw == Some(Flaw::SavedWhileHidden)) {
+            self.saved = self.saved.longer(far.unwrap_or_default());
+        }
+        self.network.insert(Message::Batches { session: claim.challenge, log: sender.disk.log() });
+    }
+}
