@@ -4,20 +4,24 @@ use std::io;
 
 use crate::record::Scanner;
 use crate::segment::{Segment, SegmentId, open_name, salt_of_open_name};
-use crate::{Disk, File, Span};
+use crate::{Disk, File, Span, Spans};
 
 /// The first position of each commit that the next start will keep without knowing that it was ever synced. In a
 /// backup, such a commit may be one that the original went on to lose. Ask before opening the log, which forgets this.
 pub fn unvouched(disk: &dyn Disk) -> io::Result<Vec<u64>> {
-    let mut firsts = Vec::new();
-    for salt in disk.list()?.iter().filter_map(|name| salt_of_open_name(name)) {
+    let names = disk.list()?;
+    let mut vouched: Spans = names.iter().filter_map(|name| Some(Segment::from_sealed_name(name)?.span())).collect();
+    let mut kept = Vec::new();
+    for salt in names.iter().filter_map(|name| salt_of_open_name(name)) {
         let traces = scan(disk.open(&open_name(salt))?, salt)?;
         let synced = traces.iter().map(|trace| trace.synced_through).max().unwrap_or(0);
-        firsts.extend(
-            Extent::of(&traces).filter(|kept| kept.span.last > synced).map(|kept| kept.span.first.max(synced + 1)),
-        );
+        if let Some(Extent { span, .. }) = Extent::of(&traces) {
+            vouched.insert(Span::new(span.first, synced));
+            kept.push(span);
+        }
     }
-    Ok(firsts)
+    // A commit that failed in one file may have been written again, and vouched for, in another.
+    Ok(kept.into_iter().filter_map(|span| Some(vouched.gaps_in(span).iter().next()?.first)).collect())
 }
 
 /// Seals the file with all that is known to have been synced, and whatever follows that without a gap.

@@ -56,6 +56,20 @@ fn a_power_cut_at_any_step_leaves_a_prefix_with_all_that_was_acknowledged() {
 }
 
 #[test]
+fn a_commit_that_failed_in_one_file_and_was_vouched_for_in_another_is_not_in_doubt() {
+    let disk = SimDisk::default();
+    let log = open(&disk, 0);
+    let mut appender = Appender::urgent(&log).vouching();
+    appender.append(&records(1..=1)).unwrap();
+    disk.fail_syncs(1);
+    appender.append(&records(2..=3)).unwrap_err();
+    assert_eq!(scree_log::unvouched(&disk).unwrap(), [3]);
+    while log.tend().unwrap() {}
+    appender.append(&records(2..=3)).unwrap();
+    assert_eq!(scree_log::unvouched(&disk).unwrap(), []);
+}
+
+#[test]
 fn what_a_backup_vouches_for_is_all_that_was_acknowledged_and_outlasts_a_power_cut_in_the_original() {
     let vouched = |disk: &SimDisk| {
         let doubtful_from = scree_log::unvouched(disk).unwrap().into_iter().min().unwrap_or(u64::MAX);
