@@ -5,7 +5,7 @@ use bytes::Bytes;
 use scree_base::{Life, Malformed, Signed};
 
 use crate::checkpoint::Seal;
-use crate::{Receipt, Stop};
+use crate::{Digest, Receipt, Stop};
 
 /// A sender's bid for the stream. The receiver serves only the highest that it has seen.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -116,8 +116,9 @@ pub struct Item {
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Kind {
-    /// The body is the next batch of the stream.
-    Batch,
+    /// The body is the next batch of the stream, and has this digest. A sender that is resumed from a snapshot of its memory
+    /// sends other data at the same offsets, and relays could make one item out of both.
+    Batch(Digest),
     /// The body is part of a checkpoint.
     Piece(Piece),
     /// The body is a batch that was wanted, or empty if the far end lacks these positions too.

@@ -211,7 +211,7 @@ fn change_weather(world: &mut World, from: End) -> &'static str {
 fn forge_receipt(world: &mut World) -> Option<&'static str> {
     let batch = world.forward.history().iter().rev().find_map(|parcel| {
         let Parcel::Item(item) = parcel else { return None };
-        Batch::parse(Item::decode(item).ok().filter(|item| matches!(item.kind, Kind::Batch))?.body).ok()
+        Batch::parse(Item::decode(item).ok().filter(|item| matches!(item.kind, Kind::Batch(_)))?.body).ok()
     })?;
     let mut status = world.receiver_status()?;
     let receipt = status.grant.as_mut()?.receipt.as_mut()?;

@@ -421,3 +421,18 @@ fn allow_behind_shows_all_that_is_saved() -> Outcome {
     assert!(read(world, saved, true).unwrap() > 0);
     Ok(())
 }
+
+/// As relays could do with the packets of a sender that was resumed from a snapshot of its memory.
+#[test]
+fn a_batch_spliced_from_two_is_not_output() -> Outcome {
+    let world = &mut world()?;
+    let sent = world.forward.history().len();
+    world.forward.weather.is_blocked = true;
+    offer(world, 20)?;
+    let item = |parcel: &Parcel| if let Parcel::Item(item) = parcel { Some(item.to_vec()) } else { None };
+    let mut spliced = world.forward.history()[sent..].iter().find_map(item).unwrap();
+    *spliced.last_mut().unwrap() ^= 1;
+    world.receiver.deliver(&[Parcel::Item(spliced.into())]);
+    world.forward.weather.is_blocked = false;
+    drain(world)
+}

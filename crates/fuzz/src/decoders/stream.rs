@@ -39,7 +39,7 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
     vec![
         encode(&SenderStatus::default()),
         encode(&ReceiverStatus { promised: None, withdrawn_epoch: 0, challenge: session, grant: None }),
-        Item::encode(session, Kind::Batch, &first_batch()).into(),
+        Item::encode(session, Kind::Batch(Mark::origin(STREAM).digest), &first_batch()).into(),
     ]
 }
 

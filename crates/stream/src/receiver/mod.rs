@@ -163,7 +163,10 @@ impl Receiver {
         // Only an open session has items, and they can overtake the status that says so.
         agree(&mut self.gate, &mut self.ledger);
         match item.kind {
-            Kind::Batch => self.ledger.queue(Batch::parse(item.body).map_err(|_| Broken)?)?,
+            Kind::Batch(digest) => {
+                let batch = Batch::parse(item.body).ok().filter(|batch| batch.end.digest == digest);
+                self.ledger.queue(batch.ok_or(Broken)?)?;
+            }
             Kind::Piece(piece) => {
                 if let Some(checkpoint) = link.assembly.add(piece, &item.body, self.identity.far_key())? {
                     self.ledger.queue_adoption(checkpoint)?;
@@ -280,7 +283,7 @@ impl Endpoint for Receiver {
 
     fn report(&self) -> Report {
         let synced = self.ledger.synced();
-        let report = Report {
+        let mut report = Report {
             stream: synced.map(|synced| synced.stream.to_string()),
             epoch: self.gate.epoch(),
             sessions: self.gate.sessions(),
@@ -290,6 +293,7 @@ impl Endpoint for Receiver {
             producers: synced.map_or(0, |synced| synced.counts.producers()),
             ..self.keeper.report()
         };
+        report.only_one_copy |= self.ledger.is_hiding();
         report.in_state(self.stop(), self.commits.failure(), self.is_caught_up())
     }
 }

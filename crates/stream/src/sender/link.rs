@@ -142,7 +142,7 @@ impl Sender {
     pub(super) fn send_batches(&mut self) {
         let Some(Link { session, phase: Phase::Open { .. }, .. }) = self.link else { return };
         while let Some(batch) = self.backlog.next_to_send() {
-            self.outbox.send(session, Kind::Batch, &batch.bytes, batch.payload_bytes);
+            self.outbox.send(session, Kind::Batch(batch.end.digest), &batch.bytes, batch.payload_bytes);
         }
     }
 
@@ -180,7 +180,11 @@ impl Sender {
 
     /// The only place where messages become saved.
     fn apply_receipt(&mut self) {
-        let Some(Link { receipt: Some(receipt), is_hiding: false, phase: phase @ Phase::Open { .. }, .. }) = &mut self.link else { return };
+        let Some(Link { receipt: Some(receipt), is_hiding: false, phase: phase @ Phase::Open { .. }, .. }) =
+            &mut self.link
+        else {
+            return;
+        };
         if self.backlog.saved().is_some_and(|saved| receipt.mark.position < saved.mark.position) {
             return;
         }

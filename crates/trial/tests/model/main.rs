@@ -27,7 +27,8 @@ const FAULTS: [Fault; 7] = [
 /// The shortest way to a backup that holds a write which the stream went on without.
 const DEAD_BRANCH: [Fault; 3] = [Fault::Crash(End::Receiver), Fault::Empty(End::Sender), Fault::Restore(End::Receiver)];
 /// The shortest way to a backup that holds the agreement of a clone which the stream went on without.
-const DEAD_CLONE: [Fault; 4] = [Fault::Clone, Fault::Crash(End::Receiver), Fault::LoseClone, Fault::Restore(End::Receiver)];
+const DEAD_CLONE: [Fault; 4] =
+    [Fault::Clone, Fault::Crash(End::Receiver), Fault::LoseClone, Fault::Restore(End::Receiver)];
 /// A successor and the sender before it both find a withdrawn promise.
 const RACE: [Fault; 2] = [Fault::Clone, Fault::Crash(End::Receiver)];
 
@@ -78,8 +79,7 @@ impl Model for Handshake {
             actions.extend((state.messages < self.messages).then_some(Action::Submit(sender)));
             actions.extend(state.network.iter().map(|&message| Action::ToSender(sender, message)));
         }
-        let is_allowed =
-            |message: &&Message| state.sessions < self.sessions || !matches!(message, Message::Claim(_));
+        let is_allowed = |message: &&Message| state.sessions < self.sessions || !matches!(message, Message::Claim(_));
         actions.extend(state.network.iter().filter(is_allowed).map(|&message| Action::ToReceiver(message)));
         actions.push(Action::Sync);
         let faults = &self.faults[state.faults.into()..];
@@ -197,7 +197,8 @@ fn assert_holds(faults: &[Fault], sessions: u8, messages: u8) -> usize {
 fn assert_fails(flaw: Flaw, faults: &[Fault], sessions: u8, messages: u8) {
     let checker = check(Handshake { flaw: Some(flaw), faults: faults.to_vec(), sessions, messages });
     let is_failure = |name: &&str| checker.discovery_classification(name).to_string() == "counterexample";
-    let broken = checker.discoveries().into_keys().find(is_failure).unwrap_or_else(|| panic!("{flaw:?} went unnoticed"));
+    let broken =
+        checker.discoveries().into_keys().find(is_failure).unwrap_or_else(|| panic!("{flaw:?} went unnoticed"));
     println!("{flaw:?} breaks \"{broken}\", within {} states", checker.unique_state_count());
 }
 

@@ -99,7 +99,14 @@ impl State {
     fn grant(&mut self, claim: Claim) {
         let Receiver { disk, withdrawn_epoch, has_doubtful_tail, .. } = self.receiver;
         let (Disk { log, agreed, .. }, is_hiding) = (disk, disk.shown != disk.log());
-        self.network.insert(Message::Grant(Grant { claim, withdrawn_epoch, log, agreed, has_doubtful_tail, is_hiding }));
+        self.network.insert(Message::Grant(Grant {
+            claim,
+            withdrawn_epoch,
+            log,
+            agreed,
+            has_doubtful_tail,
+            is_hiding,
+        }));
         self.sessions += 1;
         self.renew_challenge();
     }
