@@ -19,6 +19,10 @@ pub(crate) struct Backlog {
 }
 
 impl Backlog {
+    pub fn after(saved_through: u64) -> Backlog {
+        Backlog { saved_through, ..Backlog::default() }
+    }
+
     pub fn last_seq(&self) -> u64 {
         self.saved_through + self.payloads.len() as u64
     }

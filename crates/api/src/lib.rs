@@ -1,4 +1,20 @@
 //! The gRPC API of the two endpoints, and a client that rides out their restarts.
+//!
+//! ```no_run
+//! # async fn example() -> Result<(), Box<dyn std::error::Error>> {
+//! use scree_api::{Producer, Reader, connect, v1::ReadRequest};
+//!
+//! let producer = Producer::start(connect("127.0.0.1:7400").await?, "plant-7".into());
+//! producer.send("open 17".into()).await?;
+//! let receipt = producer.finish().await?.receipt;
+//!
+//! let from_start = ReadRequest { from_position: 1, ..Default::default() };
+//! let mut reader = Reader::new(connect("127.0.0.1:7401").await?, from_start);
+//! while let Some(messages) = reader.next_batch().await? {
+//!     messages.iter().for_each(|message| println!("{} {:?}", message.position, message.payload));
+//! }
+//! # Ok(()) }
+//! ```
 #![forbid(unsafe_code)]
 
 mod backlog;

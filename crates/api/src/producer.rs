@@ -27,7 +27,7 @@ pub struct Producer {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Progress {
-    /// How many messages the producer has taken on.
+    /// The number of the last message that the producer has taken on.
     pub given: u64,
     /// How many the sender already had under this name when it first answered.
     pub skipped: Option<u64>,
@@ -53,9 +53,16 @@ pub enum ProducerError {
 impl Producer {
     /// Must be called within a Tokio runtime.
     pub fn start(channel: Channel, name: String) -> Producer {
+        Producer::start_after(channel, name, 0)
+    }
+
+    /// For a program that has restarted, and knows that its first `saved_through` messages are saved. It gives the rest
+    /// again in the same order, and the sender skips those that it has.
+    pub fn start_after(channel: Channel, name: String, saved_through: u64) -> Producer {
         let (payloads, input) = mpsc::channel(QUEUED_MESSAGES_MAX);
-        let (report, progress) = watch::channel(Progress::default());
-        let (client, backlog) = (SenderClient::new(channel), Backlog::default());
+        let (report, progress) =
+            watch::channel(Progress { given: saved_through, saved_through, ..Progress::default() });
+        let (client, backlog) = (SenderClient::new(channel), Backlog::after(saved_through));
         let submitter = Submitter { client, name, input: Some(input), backlog, batch_max: usize::MAX, report };
         Producer { payloads, progress, task: tokio::spawn(submitter.run()) }
     }

@@ -36,9 +36,15 @@ impl Reader {
         }
     }
 
-    /// Lets both endpoints prune through `position`, as far as the reader of this name is concerned.
+    /// Lets both endpoints prune through `position`, as far as the reader of this name is concerned. Waits out
+    /// any outage.
     pub async fn confirm(&mut self, name: &str, position: u64) -> Result<(), Status> {
-        self.client.confirm(ConfirmRequest { reader: name.to_owned(), position }).await.map(drop)
+        loop {
+            match self.client.confirm(ConfirmRequest { reader: name.to_owned(), position }).await {
+                Err(status) if is_transient(&status) => tokio::time::sleep(RETRY_GAP).await,
+                result => return result.map(drop),
+            }
+        }
     }
 
     async fn receive(&mut self) -> Result<Option<Vec<Message>>, Status> {

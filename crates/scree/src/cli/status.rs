@@ -2,13 +2,19 @@
 
 use std::io::{self, Write};
 use std::process::ExitCode;
+use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow, ensure};
 use itertools::Itertools;
 use scree::{Health, Summary};
+use scree_api::Tls;
 use serde::Deserialize;
 use serde_json::json;
+use tokio_rustls::rustls::crypto::ring;
+use ureq::tls::{ClientCert, PemItem, PrivateKey, TlsConfig};
+
+use super::tls::TlsOptions;
 
 const ANSWER_WAIT_MAX: Duration = Duration::from_secs(5);
 /// Follows the three values of [`Health`].
@@ -23,6 +29,8 @@ pub struct Status {
     /// Print all that the endpoint says, for a program to read
     #[arg(long)]
     json: bool,
+    #[command(flatten)]
+    tls: TlsOptions,
 }
 
 #[derive(Deserialize)]
@@ -49,9 +57,16 @@ impl Status {
     }
 
     fn ask(&self) -> Result<(String, Answer)> {
-        let agent = ureq::Agent::config_builder().proxy(None).timeout_global(Some(ANSWER_WAIT_MAX)).build().new_agent();
-        let url = format!("http://{}/status", self.at.trim_start_matches("http://"));
-        let body = agent.get(url).call()?.body_mut().read_to_string()?;
+        let config = ureq::Agent::config_builder().proxy(None).http_status_as_error(false);
+        let (scheme, config) = match self.tls.load()? {
+            Some(tls) => ("https", config.tls_config(tls_config(&tls)?)),
+            None => ("http", config),
+        };
+        let address = self.at.split_once("://").map_or(self.at.as_str(), |(_, address)| address);
+        let agent = config.timeout_global(Some(ANSWER_WAIT_MAX)).build().new_agent();
+        let mut response = agent.get(format!("{scheme}://{address}/status")).call()?;
+        let body = response.body_mut().read_to_string()?;
+        ensure!(response.status().is_success(), "{}: {}", response.status(), body.trim());
         let answer = serde_json::from_str(&body)?;
         Ok((body, answer))
     }
@@ -100,4 +115,18 @@ impl Answer {
         let none = routing.lanes.is_empty().then(|| ("lane", "none; searching".to_owned()));
         [("relays", relays)].into_iter().chain(lanes).chain(none).collect()
     }
+}
+
+fn tls_config(tls: &Tls) -> Result<TlsConfig> {
+    let certificates = |pem| -> Vec<_> {
+        let certificate =
+            |item| if let Ok(PemItem::Certificate(certificate)) = item { Some(certificate) } else { None };
+        ureq::tls::parse_pem(pem).filter_map(certificate).collect()
+    };
+    // The parser's own error is left out, since it can quote the file.
+    let key = PrivateKey::from_pem(&tls.key).map_err(|_| anyhow!("--key holds no private key in PEM form"))?;
+    let config = TlsConfig::builder().root_certs(certificates(&tls.ca).into());
+    let config = config.client_cert(Some(ClientCert::new_with_certs(&certificates(&tls.certificate), key)));
+    #[allow(deprecated, reason = "the endpoints have no other ciphers")]
+    Ok(config.unversioned_rustls_crypto_provider(Arc::new(ring::default_provider())).build())
 }

@@ -1,11 +1,11 @@
-//! gRPC clients that break the rules, or stall.
+//! gRPC clients that break the rules, stall or restart.
 
 use bytes::Bytes;
 use scree_api::v1::receiver_client::ReceiverClient;
 use scree_api::v1::refusal::Reason;
 use scree_api::v1::sender_client::SenderClient;
 use scree_api::v1::{ReadRequest, SubmitRequest, SubmitResponse};
-use scree_api::{PAYLOAD_BYTES_MAX, connect};
+use scree_api::{PAYLOAD_BYTES_MAX, Producer, ProducerError, connect};
 use tonic::transport::Channel;
 use tonic::{Code, Status};
 
@@ -71,4 +71,20 @@ async fn clients_that_take_no_answers_hold_up_nobody() {
     let _producer = SenderClient::new(channel(&mesh, "sender").await).submit(asks).await.unwrap();
     mesh.succeed("send", &lines(1..=20_000));
     assert!(mesh.succeed("read --from 2", "") == lines(1..=20_000));
+}
+
+#[tokio::test]
+async fn a_restarted_producer_repeats_what_it_is_unsure_of_and_cannot_leave_a_gap() {
+    let mesh = ready_mesh();
+    let run = async |saved_through, payloads: &[&'static str]| {
+        let producer = Producer::start_after(channel(&mesh, "sender").await, "p".into(), saved_through);
+        for &payload in payloads {
+            producer.send(payload.into()).await?;
+        }
+        producer.finish().await.map(|progress| progress.saved_through)
+    };
+    assert_eq!(run(0, &["a", "b", "c"]).await.unwrap(), 3);
+    assert_eq!(run(1, &["b", "c", "d"]).await.unwrap(), 4);
+    assert!(matches!(run(5, &["f"]).await, Err(ProducerError::SavedWentBack { .. })));
+    assert_eq!(mesh.succeed("read --from 2", ""), "a\nb\nc\nd\n");
 }

@@ -1,0 +1,8 @@
+"""A client for Scree that rides out the restarts of either endpoint."""
+
+from ._channel import Error, Refused, Tls, Unreachable
+from ._producer import PAYLOAD_BYTES_MAX, Producer
+from ._reader import Reader
+from .scree_pb2 import Message
+
+__all__ = ["PAYLOAD_BYTES_MAX", "Error", "Message", "Producer", "Reader", "Refused", "Tls", "Unreachable"]

@@ -1,0 +1,95 @@
+"""Reads the stream in order, and picks up where it was when the receiver restarts."""
+
+import logging
+import threading
+from collections.abc import Iterator
+from typing import Self
+
+import grpc
+
+from ._channel import RETRY_GAP_S, Error, Tls, connect, raise_unless_transient
+from .scree_pb2 import ConfirmRequest, Message, ReadRequest, ReadResponse
+
+_log = logging.getLogger("scree")
+
+
+class Reader:
+    """Yields each message once, from `from_position` on, and waits out any outage.
+
+    It follows the stream until it is closed, or with `stop_at_end` until it has all that the receiver held. With
+    `allow_behind` it reads what a restarted receiver has, without waiting until that has heard from the sender.
+    """
+
+    def __init__(
+        self,
+        address: str,
+        from_position: int = 1,
+        *,
+        stop_at_end: bool = False,
+        allow_behind: bool = False,
+        tls: Tls | None = None,
+    ):
+        #: Of the next message.
+        self.position = from_position
+        self._options = {"stop_at_end": stop_at_end, "allow_behind": allow_behind}
+        self._closed = threading.Event()
+        self._channel = connect(address, tls)
+        self._read = self._channel.unary_stream(
+            "/scree.v1.Receiver/Read", ReadRequest.SerializeToString, ReadResponse.FromString
+        )
+        self._confirm = self._channel.unary_unary("/scree.v1.Receiver/Confirm", ConfirmRequest.SerializeToString)
+        self._messages = self._follow()
+
+    def __iter__(self) -> Self:
+        return self
+
+    def __next__(self) -> Message:
+        if self._closed.is_set():
+            raise StopIteration
+        return next(self._messages)
+
+    def confirm(self, name: str, position: int) -> None:
+        """Lets both endpoints prune through `position`, as far as the reader of this name is concerned."""
+        while not self._closed.is_set():
+            try:
+                self._confirm(ConfirmRequest(reader=name, position=position))
+                return
+            except grpc.RpcError as error:
+                raise_unless_transient(error)
+            self._closed.wait(RETRY_GAP_S)
+        raise Error("the reader is closed")
+
+    def close(self) -> None:
+        """Ends the iteration. Another thread may call it."""
+        self._closed.set()
+        self._channel.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_) -> None:
+        self.close()
+
+    def _follow(self) -> Iterator[Message]:
+        warned_at = None
+        while not self._closed.is_set():
+            try:
+                yield from self._call()
+                if self._options["stop_at_end"]:
+                    return
+            except grpc.RpcError as error:
+                raise_unless_transient(error)
+                if warned_at != self.position and not self._closed.is_set():
+                    warned_at = self.position
+                    _log.warning("waiting for the receiver: %s", error.details())
+            except ValueError:
+                # gRPC's answer to a call on a channel that another thread has just closed.
+                if not self._closed.is_set():
+                    raise
+            self._closed.wait(RETRY_GAP_S)
+
+    def _call(self) -> Iterator[Message]:
+        for response in self._read(ReadRequest(from_position=self.position, **self._options)):
+            for message in response.messages:
+                self.position = message.position + 1
+                yield message

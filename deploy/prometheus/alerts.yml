@@ -1,0 +1,52 @@
+# Example rules, for a job named "scree" that scrapes both endpoints. Set the limits to suit your mesh.
+groups:
+  - name: scree
+    rules:
+      - alert: ScreeEndpointDown
+        expr: up{job="scree"} == 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+
+      # Goes by health and not by finding, so that a stall whose reason changes is still one stall.
+      - alert: ScreeStalledOrRefusing
+        expr: scree_health == 2
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: "The stream is stalled or refusing at {{ $labels.instance }}. `scree status` says why."
+
+      - alert: ScreeWarning
+        expr: scree_finding == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} reports {{ $labels.reason }}. `scree status` says more."
+
+      - alert: ScreeWindowFilling
+        expr: scree_window_used_ratio > 0.5
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "The window is {{ $value | humanizePercentage }} full. At 100% messages are refused."
+
+      - alert: ScreeSlow
+        expr: histogram_quantile(0.99, rate(scree_wait_seconds_bucket[2m])) > 0.25
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "One message in a hundred waits over 250 ms to be saved."
+
+      - alert: ScreeRelaysExcluded
+        expr: increase(scree_exclusions_total[30m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "Relays have signed what no honest one would. The sender's page has the evidence."
+
+      - alert: ScreeDiskFilling
+        expr: predict_linear(scree_disk_free_bytes[30m], 6 * 3600) < 0
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} will be full within six hours."

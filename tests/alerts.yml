@@ -1,0 +1,39 @@
+# For `promtool test rules`. One sender is well throughout. The other has every trouble, from the tenth minute on.
+rule_files: [../deploy/prometheus/alerts.yml]
+evaluation_interval: 1m
+
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="scree", instance="well"}', values: 1x60}
+      - {series: 'scree_health{instance="well"}', values: 0x4 2 0x55}
+      - {series: 'scree_finding{instance="well", reason="one_copy"}', values: 1x3 stale}
+      - {series: 'scree_window_used_ratio{instance="well"}', values: 0.01x60}
+      - {series: 'scree_wait_seconds_bucket{instance="well", le="0.1"}', values: 0+999x60}
+      - {series: 'scree_wait_seconds_bucket{instance="well", le="0.5"}', values: 0+1000x60}
+      - {series: 'scree_wait_seconds_bucket{instance="well", le="+Inf"}', values: 0+1000x60}
+      - {series: 'scree_exclusions_total{instance="well"}', values: 7x60}
+      - {series: 'scree_disk_free_bytes{instance="well"}', values: 100000-1x60}
+
+      - {series: 'up{job="scree", instance="ill"}', values: 1x9 0x50}
+      - {series: 'scree_health{instance="ill"}', values: 0x9 2x50}
+      - {series: 'scree_finding{instance="ill", reason="one_copy"}', values: _x10 1x50}
+      - {series: 'scree_window_used_ratio{instance="ill"}', values: 0x9 0.8x50}
+      - {series: 'scree_wait_seconds_bucket{instance="ill", le="0.1"}', values: 0x9 0+900x50}
+      - {series: 'scree_wait_seconds_bucket{instance="ill", le="0.5"}', values: 0x9 0+1000x50}
+      - {series: 'scree_wait_seconds_bucket{instance="ill", le="+Inf"}', values: 0x9 0+1000x50}
+      - {series: 'scree_exclusions_total{instance="ill"}', values: 0x9 1x50}
+      - {series: 'scree_disk_free_bytes{instance="ill"}', values: 100000x9 100000-1000x50}
+
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertstate="firing"}[9m])', eval_time: 9m, exp_samples: []}
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 35m
+        exp_samples:
+          - {labels: '{alertname="ScreeEndpointDown", instance="ill"}', value: 1}
+          - {labels: '{alertname="ScreeStalledOrRefusing", instance="ill"}', value: 1}
+          - {labels: '{alertname="ScreeWarning", instance="ill"}', value: 1}
+          - {labels: '{alertname="ScreeWindowFilling", instance="ill"}', value: 1}
+          - {labels: '{alertname="ScreeSlow", instance="ill"}', value: 1}
+          - {labels: '{alertname="ScreeRelaysExcluded", instance="ill"}', value: 1}
+          - {labels: '{alertname="ScreeDiskFilling", instance="ill"}', value: 1}

@@ -1,0 +1,171 @@
+"""The Python package, against running meshes."""
+
+import itertools
+import json
+import os
+import socket
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+
+import grpc
+import pytest
+import scree
+from conftest import PROGRAMS, eventually, run_scree, start, write_topology
+from google.protobuf.descriptor_pb2 import FileDescriptorProto
+from grpc_health.v1.health_pb2 import HealthCheckRequest, HealthCheckResponse
+from grpc_health.v1.health_pb2_grpc import HealthStub
+from grpc_reflection.v1alpha.proto_reflection_descriptor_database import ProtoReflectionDescriptorDatabase
+
+CRASHES = [("sender", "kept"), ("receiver", "kept"), ("sender", "empty"), ("receiver", "empty")]
+MESSAGES_PER_CRASH = 5000
+
+
+def payload(seq):
+    return b"%09d " % seq * (seq % 200)
+
+
+def read_all(mesh):
+    with scree.Reader(mesh.receiver_api, stop_at_end=True) as reader:
+        return [message.payload for message in reader]
+
+
+def test_every_message_arrives_once_and_in_order_through_power_cuts_and_lost_disks(mesh, folder):
+    total = MESSAGES_PER_CRASH * len(CRASHES)
+    seqs = itertools.count(1)
+
+    def send(count):
+        return [producer.send(payload(seq)) for seq in itertools.islice(seqs, count)][-1]
+
+    with ThreadPoolExecutor() as pool, scree.Reader(mesh.receiver_api) as reader:
+        output = pool.submit(lambda: [(it.position, it.seq, it.payload) for it in itertools.islice(reader, total)])
+        with scree.Producer(mesh.sender_api, "plant") as producer:
+            for node, disk in CRASHES:
+                mesh.await_findings()
+                send(MESSAGES_PER_CRASH - 100)
+                # So that the crash is sure to catch messages that are accepted and not saved.
+                mesh.inject("link_down", links="all")
+                last = send(100)
+                eventually(lambda last=last: mesh.get("/status")["synced_through"] == last)
+                mesh.inject("kill", nodes=[node], unsynced="lost")
+                mesh.inject("link_up", links="all")
+                mesh.inject("start", nodes=[node], disk=disk)
+                producer.flush()
+        assert output.result(timeout=60) == [(seq, seq, payload(seq)) for seq in range(1, total + 1)]
+    assert len(read_all(mesh)) == total
+    (folder / "receipt").write_bytes(producer.receipt)
+    assert (
+        run_scree("receipt", "verify", "--root-key", mesh.root_key, folder / "receipt").stdout == f"position {total}\n"
+    )
+
+
+def test_a_full_window_pushes_back_and_nothing_refused_is_lost(make_mesh):
+    mesh = make_mesh(window=10)
+    mesh.inject("link_down", links="all")
+    with scree.Producer(mesh.sender_api, "plant", unsaved_max=100) as producer:
+        for seq in range(1, 101):
+            producer.send(payload(seq))
+        eventually(lambda: "WINDOW_FULL" in (producer.obstacle or ""))
+        with pytest.raises(TimeoutError, match="WINDOW_FULL|TOO_LARGE"):
+            producer.send(b"one too many", timeout=0.1)
+        mesh.inject("link_up", links="all")
+    assert read_all(mesh) == [payload(seq) for seq in range(1, 101)]
+
+
+def test_a_name_is_used_again_only_on_purpose(mesh):
+    def send(payloads, **options):
+        with scree.Producer(mesh.sender_api, "plant", **options) as producer:
+            for each in payloads:
+                producer.send(each)
+
+    send([b"a", b"b", b"c"])
+    with pytest.raises(scree.Error, match="already has 3 messages"):
+        send([b"would vanish"])
+    with pytest.raises(scree.Error, match="knows of only 3"):
+        send([b"would leave a gap"], first_seq=5)
+    send([b"b", b"c", b"d"], first_seq=2)
+    assert read_all(mesh) == [b"a", b"b", b"c", b"d"]
+
+
+def test_a_reader_is_told_what_it_cannot_have_and_can_be_closed_while_it_waits(mesh):
+    with scree.Reader(mesh.receiver_api, 0) as reader, pytest.raises(scree.Refused, match="positions start at 1"):
+        next(reader)
+    with ThreadPoolExecutor() as pool, scree.Reader(mesh.receiver_api) as reader:
+        waiting = pool.submit(list, reader)
+        with pytest.raises(scree.Refused, match="NOT_FOUND"):
+            reader.confirm("nobody", 0)
+    assert waiting.result() == []
+
+
+def test_grpc_health_follows_the_endpoint(mesh):
+    with grpc.insecure_channel(mesh.sender_api) as channel:
+
+        def health(service):
+            answer = HealthStub(channel).Check(HealthCheckRequest(service=service), wait_for_ready=True)
+            return HealthCheckResponse.ServingStatus.Name(answer.status)
+
+        eventually(lambda: health("") == health("scree.v1.Sender") == "SERVING")
+        mesh.inject("kill", nodes=["sender", "receiver"])
+        mesh.inject("start", nodes=["sender"], disk="kept")
+        eventually(lambda: health("") == health("scree.v1.Sender") == "NOT_SERVING")
+        mesh.inject("start", nodes=["receiver"], disk="kept")
+        eventually(lambda: health("") == "SERVING")
+
+
+def test_reflection_serves_the_api_that_the_package_was_generated_from(mesh):
+    def fields(file):
+        return {(kind.name, it.name, it.number, it.type) for kind in file.message_type for it in kind.field}
+
+    generated = FileDescriptorProto.FromString(scree.Message.DESCRIPTOR.file.serialized_pb)
+    for address, service in [(mesh.sender_api, "scree.v1.Sender"), (mesh.receiver_api, "scree.v1.Receiver")]:
+        with grpc.insecure_channel(address) as channel:
+            reflection = ProtoReflectionDescriptorDatabase(channel)
+            assert set(reflection.get_services()) == {service, "grpc.health.v1.Health"}
+            assert fields(reflection.FindFileContainingSymbol(service)) == fields(generated)
+
+
+def test_the_package_and_scree_status_get_in_with_the_right_certificates(stack, folder):
+    def issue(name, *rights):
+        assert run_scree("access", "issue", name, "--dir", folder, *rights).returncode == 0
+        return scree.Tls(folder / "ca.crt", folder / f"{name}.crt", folder / f"{name}.key")
+
+    def status(tls):
+        options = ["--ca", tls.ca, "--cert", tls.certificate, "--key", tls.key]
+        return run_scree("status", "--at", f"127.0.0.1:{port + 2}", *options)
+
+    port, topology = free_ports(7), write_topology(folder / "topology.json", [["sender", "r0", "receiver"]])
+    run_scree("init", "--topology", topology, "--dir", folder / "mesh", "--first-port", str(port))
+    run_scree("access", "init", "--dir", folder)
+    endpoint, operator = issue("endpoint", "--host", "127.0.0.1"), issue("operator", "--admin")
+    plant = issue("plant", "--submit", "plant", "--read")
+    for node in ["sender", "receiver"]:
+        with open(folder / f"mesh/{node}/config.toml", "a") as config:
+            config.write(f'[endpoint.tls]\ncertificate = "{endpoint.certificate}"\n')
+            config.write(f'key = "{endpoint.key}"\nclient_ca = "{endpoint.ca}"\n')
+    for role, node in [("relay", "r0"), ("receiver", "receiver"), ("sender", "sender")]:
+        log = stack.enter_context(open(folder / f"{node}.log", "w"))  # noqa: SIM115 - the stack closes it.
+        command = [PROGRAMS / "scree", role, "--config", folder / f"mesh/{node}/config.toml"]
+        start(stack, command, stderr=log, env=os.environ | {"SCREE_LOG_FORMAT": "json"})
+
+    eventually(lambda: status(operator).returncode == 0)
+    assert status(plant).returncode == 3 and "lacks scree:admin" in status(plant).stdout
+    sender, receiver = f"127.0.0.1:{port}", f"127.0.0.1:{port + 1}"
+    with scree.Producer(sender, "plant", tls=plant) as producer:
+        producer.send(b"open 17")
+    with scree.Reader(receiver, stop_at_end=True, tls=plant) as reader:
+        assert [message.payload for message in reader] == [b"open 17"]
+    with pytest.raises(scree.Refused, match="PERMISSION_DENIED"), scree.Producer(sender, "other", tls=plant) as other:
+        other.send(b"trip")
+    with pytest.raises(scree.Unreachable):
+        scree.Producer(sender, "plant")
+    events = [json.loads(line) for line in (folder / "sender.log").read_text().splitlines()]
+    assert any(event.get("api") == sender and event["level"] == "INFO" for event in events)
+
+
+def free_ports(count):
+    """Below the range that the kernel deals out."""
+
+    def is_free(port):
+        with closing(socket.socket()) as probe:
+            return probe.connect_ex(("127.0.0.1", port)) != 0
+
+    return next(first for first in range(9000, 10_000, count) if all(map(is_free, range(first, first + count))))

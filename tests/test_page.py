@@ -1,0 +1,67 @@
+"""The live page, in a real browser."""
+
+import os
+import re
+import shutil
+
+import pytest
+from conftest import PATIENCE_S, eventually, run_scree
+from playwright.sync_api import expect, sync_playwright
+
+expect.set_options(timeout=1000 * PATIENCE_S)
+
+
+@pytest.fixture
+def page():
+    """Fails the test if a script throws, or if anything is asked of another host."""
+    browser_path = os.environ.get("CHROMIUM") or shutil.which("chromium")
+    with sync_playwright() as playwright, playwright.chromium.launch(executable_path=browser_path) as browser:
+        page, errors, urls = browser.new_page(viewport={"width": 1440, "height": 900}), [], []
+        page.on("pageerror", lambda error: errors.append(error))
+        page.on("console", lambda line: "Content Security Policy" in line.text and errors.append(line.text))
+        page.on("request", lambda request: urls.append(request.url))
+        yield page
+        assert errors == []
+        assert len({url.split("/")[2] for url in urls}) == 1
+
+
+def test_it_follows_the_stream_into_a_stall_and_owns_up_to_a_dead_sender(mesh, page):
+    mesh.keep_sending()
+    page.goto(mesh.sender_admin)
+    expect(page.locator("#health")).to_have_text("Healthy")
+    expect(page.locator("#map a")).to_have_count(4)
+    expect(page.locator("#map .lane").first).to_have_attribute("d", re.compile("C"))
+    expect(page.locator("#waits b")).to_contain_text("ms")
+    for chart in ["rate", "waits", "window"]:
+        expect(page.locator(f"#{chart} path.main")).to_have_attribute("d", re.compile("L"))
+
+    mesh.inject("pause", nodes=["receiver"])
+    expect(page.locator("#findings")).to_contain_text("The receiver has not been heard")
+    expect(page.locator("#window")).to_contain_text("unsaved, the oldest for")
+    expect(page).to_have_title("Critical · Scree")
+    mesh.inject("resume", nodes=["receiver"])
+    mesh.inject("kill", nodes=["sender"])
+    expect(page.locator("#health")).to_have_text("No contact")
+    mesh.inject("start", nodes=["sender"], disk="kept")
+    expect(page.locator("#health")).to_have_text("Healthy")
+
+
+def test_a_convicted_relay_shows_its_counts_its_offence_and_evidence_that_verifies(mesh, page, folder):
+    mesh.inject("corrupt", relays=["r0", "r2"], **{"as": {"kind": "cook", "one_in": 5}})
+    mesh.keep_sending()
+    relay = eventually(lambda: mesh.get("/exclusions"))[0]["relay"]
+    page.goto(mesh.sender_admin)
+    expect(page.locator("#relay tr", has_text=relay)).to_contain_text(re.compile("excluded|on parole"))
+    page.locator(f'#map a[href="#{relay}"]').click()
+    expect(page.locator("#relay .offence").first).to_contain_text("Its key signed")
+    expect(page.locator("#relay tr", has_text="Packets signed for")).to_contain_text(re.compile("[1-9]"))
+    with page.expect_download() as download:
+        page.get_by_text("Download the evidence").first.click()
+    download.value.save_as(folder / "evidence")
+    assert run_scree("evidence", "verify", "--root-key", mesh.root_key, folder / "evidence").stdout.split()[0] == relay
+
+    page.get_by_label("Find a relay").fill("r1")
+    page.keyboard.press("Enter")
+    expect(page.locator("#relay h3")).to_contain_text("r1")
+    page.goto(f"{mesh.sender_admin}/#r99")
+    expect(page.locator("#relay")).to_contain_text("knows nothing")

@@ -1,0 +1,78 @@
+"""Metrics, alert rules, and those reasons of `scree status` that need a narrow link or a hung disk."""
+
+import re
+import subprocess
+from contextlib import closing
+
+import scree
+from conftest import ROOT, eventually, fetch, start
+
+RULES = ROOT / "deploy/prometheus/alerts.yml"
+
+
+def promtool(*arguments, text=""):
+    subprocess.run(["promtool", *arguments], input=text, text=True, check=True)
+
+
+def send(mesh, name, count):
+    with scree.Producer(mesh.sender_api, name) as producer:
+        for _ in range(count):
+            producer.send(bytes(1000))
+
+
+def test_the_alerts_fire_when_they_should_and_only_then():
+    promtool("check", "config", "--lint-fatal", RULES.with_name("prometheus.yml"))
+    promtool("test", "rules", ROOT / "tests/alerts.yml")
+
+
+def test_the_metrics_are_well_formed_count_every_message_and_have_all_that_the_alerts_use(mesh):
+    send(mesh, "plant", 1234)
+    eventually(lambda: "scree_wait_seconds_count 1234\n" in fetch(f"{mesh.sender_admin}/metrics"))
+    mesh.inject("link_down", links="all")
+    mesh.await_findings("no_neighbours")
+    sender, receiver = (fetch(f"{admin}/metrics") for admin in [mesh.sender_admin, mesh.receiver_admin])
+    for metrics in [sender, receiver]:
+        promtool("check", "metrics", text=metrics)
+        assert "scree_saved_position 1234\n" in metrics
+    assert 'scree_finding{reason="no_neighbours"} 2\n' in sender
+    assert set(re.findall(r"scree_\w+", RULES.read_text())) <= set(re.findall(r"^scree_\w+", sender, re.MULTILINE))
+
+
+def test_a_narrow_mesh_is_behind_and_a_choked_one_a_trickle(mesh, stack):
+    mesh.inject("shape", links="all", mbit_s=1)
+    producer = mesh.keep_sending()
+    code, words = mesh.await_findings("behind")
+    assert code == 1 and "less than the producers offer" in words
+    producer.close()
+    mesh.inject("shape", links="all")
+    mesh.await_findings()
+
+    mesh.inject("shape", links="all", mbit_s=0.2)
+    producer = stack.enter_context(closing(scree.Producer(mesh.sender_api, "bulk")))
+    for _ in range(100):
+        producer.send(bytes(scree.PAYLOAD_BYTES_MAX))
+    code, words = mesh.await_findings("trickle")
+    assert code == 2 and "hardly any data gets through" in words
+
+
+def test_a_refill_is_a_warning_until_it_ends(mesh):
+    send(mesh, "plant", 20_000)
+    mesh.inject("kill", nodes=["receiver"])
+    mesh.inject("shape", links="all", mbit_s=2)
+    mesh.inject("start", nodes=["receiver"], disk="empty")
+    code, words = mesh.await_findings("one_copy")
+    assert code == 1 and "Replace neither disk" in words
+    mesh.inject("shape", links="all")
+    mesh.await_findings()
+
+
+def test_a_sync_that_does_not_return_is_put_down_to_the_disk(mesh, stack):
+    command = ["strace", "-f", "-p", str(mesh.pid("sender")), "-o", "/dev/null", "-e", "trace=fdatasync"]
+    strace = start(stack, [*command, "-e", "inject=fdatasync:delay_enter=100s"], stderr=subprocess.PIPE)
+    assert b"attached" in strace.stderr.readline()
+    with scree.Producer(mesh.sender_api, "plant") as producer:
+        producer.send(b"open 17")
+        code, words = mesh.await_findings("disk_hangs")
+        assert code == 2 and "the sender's disk" in words
+        strace.terminate()
+    mesh.await_findings()
