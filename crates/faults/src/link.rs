@@ -13,6 +13,11 @@ const SPAN_S_MAX: f64 = 1e7;
 /// Finding the present period takes a step for each earlier one.
 const FLAP_CYCLE_S_MIN: f64 = 0.001;
 const MBIT_S_MIN: f64 = 0.001;
+/// A narrow link queues a round trip's worth of datagrams, as routers are sized to, but no less than either of these.
+const QUEUE_MIN: Duration = Duration::from_millis(20);
+const QUEUE_BYTES_MIN: usize = 64 << 10;
+/// IP, UDP and Ethernet framing.
+pub(crate) const DATAGRAM_OVERHEAD_BYTES: usize = 42;
 
 /// Both directions, in whichever processes they live, go up and down together if they are given the same changes
 /// at the same times.
@@ -23,7 +28,7 @@ pub struct Link {
     shape: Shape,
     /// All connections share the wire, which is taken until then.
     pub(crate) busy_until: Duration,
-    pub(crate) loss_dice: Dice,
+    loss_dice: Dice,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
@@ -120,6 +125,29 @@ impl Link {
 
     pub fn delay(&self) -> Duration {
         Duration::from_nanos((self.shape.delay_ms * 1e6) as u64)
+    }
+
+    /// Draws the fate of one network packet.
+    pub(crate) fn loses(&mut self) -> bool {
+        self.loss_dice.share() < self.shape.loss
+    }
+
+    pub(crate) fn wire_time(&self, bytes: usize) -> Duration {
+        self.shape.mbit_s.map_or(Duration::ZERO, |mbit_s| Duration::from_secs_f64(bytes as f64 * 8e-6 / mbit_s))
+    }
+
+    /// When a datagram that fits one network packet arrives, barring an outage. `None` if it is lost or finds the queue full.
+    pub fn carry_datagram(&mut self, sent: Duration, bytes: usize) -> Option<Duration> {
+        let queue_max = QUEUE_MIN.max(2 * self.delay()).max(self.wire_time(QUEUE_BYTES_MIN));
+        if self.busy_until > sent + queue_max {
+            return None;
+        }
+        let mut leaves = sent;
+        if self.shape.mbit_s.is_some() {
+            leaves = self.busy_until.max(sent) + self.wire_time(bytes + DATAGRAM_OVERHEAD_BYTES);
+            self.busy_until = leaves;
+        }
+        (!self.loses()).then(|| leaves + self.delay())
     }
 }
 

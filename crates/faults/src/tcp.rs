@@ -29,6 +29,7 @@ pub struct Pipe<T> {
     /// Congestion control holds the next write back until then.
     paced_until: Duration,
     backoff: Option<Backoff>,
+    early_segments: u32,
 }
 
 #[derive(Debug)]
@@ -38,6 +39,8 @@ struct Write<T> {
     /// When it was pushed; once it is on the wire, when it set out.
     sent: Duration,
     arrives: Duration,
+    /// A segment of it reaches the far end ahead of a lost one.
+    early: bool,
 }
 
 /// A retransmission timer that doubles.
@@ -49,7 +52,7 @@ struct Backoff {
 
 impl<T> Default for Pipe<T> {
     fn default() -> Pipe<T> {
-        Pipe { writes: VecDeque::new(), flying: 0, bytes: 0, paced_until: Duration::ZERO, backoff: None }
+        Pipe { writes: VecDeque::new(), flying: 0, bytes: 0, paced_until: Duration::ZERO, backoff: None, early_segments: 0 }
     }
 }
 
@@ -67,9 +70,14 @@ impl<T> Pipe<T> {
         self.writes.is_empty()
     }
 
+    /// At least this many segments have come ahead of a lost one, as the far end's kernel would tell.
+    pub fn early_segments(&self) -> u32 {
+        self.early_segments
+    }
+
     pub fn push(&mut self, now: Duration, link: &mut Link, item: T, bytes: usize) {
         self.bytes += bytes;
-        self.writes.push_back(Write { item, bytes, sent: now, arrives: Duration::MAX });
+        self.writes.push_back(Write { item, bytes, sent: now, arrives: Duration::MAX, early: false });
         self.transmit(now, link);
     }
 
@@ -82,6 +90,7 @@ impl<T> Pipe<T> {
             if link.stayed_up(first.sent, now) {
                 self.flying -= 1;
                 self.bytes -= first.bytes;
+                self.early_segments += u32::from(first.early);
                 return self.writes.pop_front().map(|write| write.item);
             }
             self.backoff = Some(Backoff::new(first.sent, first_timeout(link)));
@@ -112,6 +121,7 @@ impl<T> Pipe<T> {
 
     /// Times count from when the wire fell free, so a late call costs no capacity.
     fn transmit(&mut self, now: Duration, link: &mut Link) {
+        let mut ahead_arrives = self.flying.checked_sub(1).map(|last| self.writes[last].arrives);
         while self.backoff.is_none()
             && let Some(write) = self.writes.get_mut(self.flying)
         {
@@ -120,10 +130,13 @@ impl<T> Pipe<T> {
                 return;
             }
             let segments = write.bytes.div_ceil(SEGMENT_BYTES).max(1);
-            link.busy_until = sent + wire_time(link, write.bytes + segments * SEGMENT_OVERHEAD_BYTES);
+            link.busy_until = sent + link.wire_time(write.bytes + segments * SEGMENT_OVERHEAD_BYTES);
             self.paced_until = sent + congestion_time(link, write.bytes);
             write.sent = sent;
-            write.arrives = link.busy_until + link.delay() + loss_stall(link, segments);
+            let (stall, overtaken) = loss_stall(link, segments);
+            write.arrives = link.busy_until + link.delay() + stall;
+            let overtakes = ahead_arrives.replace(write.arrives).is_some_and(|ahead| ahead > write.arrives);
+            write.early = overtaken || overtakes && link.shape().loss > 0.0;
             self.flying += 1;
         }
     }
@@ -145,7 +158,7 @@ impl Dial {
     /// True once the connection stands. Until then, call it again at `wake_at`.
     pub fn poll(&mut self, now: Duration, link: &mut Link) -> bool {
         while self.answered <= now {
-            if link.stayed_up(self.sent, now) && !is_lost(link) && !is_lost(link) {
+            if link.stayed_up(self.sent, now) && !link.loses() && !link.loses() {
                 return true;
             }
             self.sent = self.backoff.retry_at;
@@ -174,14 +187,6 @@ fn first_timeout(link: &Link) -> Duration {
     TIMEOUT_MIN + 2 * link.delay()
 }
 
-fn is_lost(link: &mut Link) -> bool {
-    link.loss_dice.share() < link.shape().loss
-}
-
-fn wire_time(link: &Link, bytes: usize) -> Duration {
-    link.shape().mbit_s.map_or(Duration::ZERO, |mbit_s| Duration::from_secs_f64(bytes as f64 * 8e-6 / mbit_s))
-}
-
 /// Loss holds the window to about `sqrt(1.5 / loss)` segments a round trip (Mathis and others, 1997).
 fn congestion_time(link: &Link, bytes: usize) -> Duration {
     match link.shape().loss {
@@ -190,15 +195,15 @@ fn congestion_time(link: &Link, bytes: usize) -> Duration {
     }
 }
 
-/// How long the unluckiest segment of a write holds up it and all behind it.
-fn loss_stall(link: &mut Link, segments: usize) -> Duration {
+/// How long the unluckiest segment of a write holds up it and all behind it, and whether others overtake one.
+fn loss_stall(link: &mut Link, segments: usize) -> (Duration, bool) {
     if link.shape().loss == 0.0 {
-        return Duration::ZERO;
+        return (Duration::ZERO, false);
     }
     let round_trip = 2 * link.delay();
-    let mut longest = Duration::ZERO;
+    let (mut longest, mut overtaken) = (Duration::ZERO, false);
     for segment in 1..=segments {
-        if !is_lost(link) {
+        if !link.loses() {
             continue;
         }
         // Later segments reveal a loss within a round trip. A lost tail takes a probe, and a lone segment a timeout.
@@ -208,12 +213,13 @@ fn loss_stall(link: &mut Link, segments: usize) -> Duration {
             _ => round_trip + round_trip / 4,
         };
         let mut backoff = Backoff { retry_at: noticed, timeout: noticed.max(first_timeout(link) / 2) };
-        for _ in (0..RETRIES_MAX).take_while(|_| is_lost(link)) {
+        for _ in (0..RETRIES_MAX).take_while(|_| link.loses()) {
             backoff = backoff.doubled();
         }
         longest = longest.max(backoff.retry_at);
+        overtaken |= segment < segments;
     }
-    longest
+    (longest, overtaken)
 }
 
 #[cfg(test)]

@@ -8,13 +8,13 @@ use anyhow::Result;
 use scree::Config;
 use scree_base::NodeId;
 use scree_log::Folder;
-use scree_net::{EventLoop, Tcp};
+use scree_net::{Dual, EventLoop, Tcp, Udp};
 
 use crate::board::{Board, Gauge};
 use crate::disk::{Undo, VolatileDisk};
 use crate::puppet::Puppet;
 use crate::tether::Tether;
-use crate::wire::FaultyWire;
+use crate::wire::{FaultyDatagrams, FaultyWire};
 
 /// Standard input is the doorbell, by which the injector wakes an idle relay.
 #[derive(clap::Args)]
@@ -37,7 +37,8 @@ pub fn run(args: &Args) -> Result<()> {
     let (identity, board) = (config.identity()?, Arc::new(Board::open(&args.board)?));
     let tcp = Tcp::new(config.listen()?, &identity)?;
     tcp.wake_on(&std::io::stdin())?;
-    let wire = FaultyWire::new(tcp, &identity.charter, board.clone());
+    let datagrams = FaultyDatagrams::new(Udp::beside(&tcp)?, &identity.charter, board.clone());
+    let wire = Dual { wire: FaultyWire::new(tcp, &identity.charter, board.clone()), datagrams, only: None };
 
     let Some(endpoint) = &config.endpoint else {
         let relay = Puppet::new(&identity, args.dir.clone(), board.clone());

@@ -48,6 +48,10 @@ impl Deframer {
             deliver(std::mem::take(&mut self.frame).into());
         }
     }
+
+    pub(crate) fn held_bytes(&self) -> usize {
+        self.frame.capacity()
+    }
 }
 
 fn fill(buffer: &mut Vec<u8>, length: usize, source: &mut &[u8]) {

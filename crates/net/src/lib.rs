@@ -1,11 +1,13 @@
 //! Runs a [`scree_mesh::Machine`] over real connections, on one thread.
 //!
 //! From the bottom: a [`Wire`] moves bytes, TLS proves who is at the other end, frames are cut from the plaintext,
-//! and the [`EventLoop`] hands them to the machine. [`Quic`] stands in for the first two on links that lose packets.
-#![forbid(unsafe_code)]
+//! and the [`EventLoop`] hands them to the machine. On links that lose packets, [`Dual`] has QUIC stand in for the
+//! first two.
 
 mod alarm;
+mod choice;
 mod connection;
+mod dual;
 mod event_loop;
 mod frame;
 mod identity;
@@ -16,7 +18,9 @@ mod preamble;
 mod quic;
 mod rate;
 mod tcp;
+mod tcp_info;
 mod tls;
+mod udp;
 mod wire;
 
 pub use event_loop::{Clock, EventLoop, Handle};
@@ -24,7 +28,9 @@ pub use frame::{Deframer, FrameError};
 pub use identity::Identity;
 pub use network::Network;
 pub use preamble::{PREAMBLE_BYTES, Preambles, Stranger};
-pub use quic::Quic;
+pub use choice::{Carrier, Choice};
+pub use dual::Dual;
+pub use udp::{Batch, Datagrams, Udp};
 pub use tcp::Tcp;
 pub use tls::Tls;
 pub use wire::{Ready, SocketId, Wire};

@@ -28,7 +28,7 @@ const QUEUE_UNCHECKED_BYTES: usize = 64 << 10;
 /// Of all neighbours together. The oldest makes way.
 pub(crate) const HANDSHAKES_MAX: usize = 192;
 /// What one connection may deliver before the others have had their turn: two packets.
-pub(crate) const READ_BYTES_PER_TURN: usize = 192 << 10;
+const READ_BYTES_PER_TURN: usize = 192 << 10;
 /// How often stuck handshakes are looked for, while there are any.
 const SWEEP_GAP: Duration = Duration::from_secs(1);
 
@@ -69,6 +69,19 @@ impl<W: Wire> Links<W> {
             scratch: vec![0; READ_BYTES_PER_TURN].into(),
             warnings: Warnings::new(),
         }
+    }
+
+    /// Closes the connection and all attempts, without telling the machine.
+    pub(crate) fn abandon(&mut self, node: NodeId) {
+        let sockets = self.sockets.iter().filter(|(_, (peer, _))| *peer == node).map(|(&socket, _)| socket);
+        for socket in sockets.collect::<Vec<_>>() {
+            self.close(socket);
+        }
+        self.inputs.retain(|input| !matches!(input, Input::Disconnected(lost) if *lost == node));
+    }
+
+    pub(crate) fn early_segments(&self, node: NodeId) -> u32 {
+        self.peers.get(&node).and_then(|peer| peer.connection).map_or(0, |socket| self.wire.early_segments(socket))
     }
 }
 

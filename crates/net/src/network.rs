@@ -7,9 +7,9 @@ use std::time::Instant;
 use scree_mesh::{Input, Output};
 
 use crate::links::Links;
-use crate::{Identity, Quic, Wire};
+use crate::{Identity, Wire};
 
-/// Any [`Wire`], with TLS on top, or [`Quic`].
+/// Any [`Wire`], with TLS on top, or a [`crate::Dual`] that has QUIC as well.
 pub trait Network {
     type Links: Transport;
 
@@ -34,13 +34,5 @@ impl<W: Wire> Network for W {
 
     fn into_links(self, identity: Identity) -> Links<W> {
         Links::new(self, identity)
-    }
-}
-
-impl Network for Quic {
-    type Links = Quic;
-
-    fn into_links(self, _: Identity) -> Quic {
-        self
     }
 }

@@ -5,6 +5,8 @@ use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Wake, Waker};
 use std::time::{Duration, Instant};
 
@@ -29,7 +31,8 @@ const EVENTS_PER_WAIT_MAX: usize = 512;
 const LISTENER: Token = Token(0);
 const WAKER: Token = Token(1);
 const ALARM: Token = Token(2);
-const FIRST_SOCKET: SocketId = SocketId(3);
+const DATAGRAMS: Token = Token(3);
+const FIRST_SOCKET: SocketId = SocketId(4);
 
 /// TCP without Nagle's delay. A call starts with a preamble, which the layers above never see.
 pub struct Tcp {
@@ -39,6 +42,7 @@ pub struct Tcp {
     alarm: Alarm,
     listener: TcpListener,
     calls_waiting: bool,
+    datagrams_waiting: Arc<AtomicBool>,
     preambles: Preambles,
     callers: BTreeMap<SocketId, Caller>,
     sockets: BTreeMap<SocketId, Socket>,
@@ -76,6 +80,7 @@ impl Tcp {
             poll,
             listener,
             calls_waiting: false,
+            datagrams_waiting: Arc::default(),
             preambles: Preambles::new(identity.clone()),
             callers: BTreeMap::new(),
             sockets: BTreeMap::new(),
@@ -87,6 +92,16 @@ impl Tcp {
     /// Also ends a `wait` each time that `doorbell` is written to. The caller keeps it open.
     pub fn wake_on(&self, doorbell: &impl AsRawFd) -> io::Result<()> {
         self.poll.registry().register(&mut SourceFd(&doorbell.as_raw_fd()), WAKER, Interest::READABLE)
+    }
+
+    /// Ends a `wait` when `socket` has datagrams, and sets the flag that it returns.
+    pub(crate) fn watch_datagrams(&self, socket: &impl AsRawFd) -> io::Result<Arc<AtomicBool>> {
+        self.poll.registry().register(&mut SourceFd(&socket.as_raw_fd()), DATAGRAMS, Interest::READABLE)?;
+        Ok(self.datagrams_waiting.clone())
+    }
+
+    pub(crate) fn address(&self) -> io::Result<SocketAddr> {
+        self.listener.local_addr()
     }
 
     fn register(&mut self, mut stream: TcpStream, unsent_preamble: Vec<u8>) -> io::Result<(SocketId, Socket)> {
@@ -197,6 +212,10 @@ impl Wire for Tcp {
         stream.write_vectored(buffers)
     }
 
+    fn early_segments(&self, socket: SocketId) -> u32 {
+        self.sockets.get(&socket).map_or(0, |socket| crate::tcp_info::early_segments(&socket.stream))
+    }
+
     fn close(&mut self, socket: SocketId) {
         self.sockets.remove(&socket);
     }
@@ -208,6 +227,9 @@ impl Wire for Tcp {
             let id = SocketId(event.token().0);
             let hung_up = event.is_read_closed() || event.is_error();
             self.calls_waiting |= event.token() == LISTENER;
+            if event.token() == DATAGRAMS {
+                self.datagrams_waiting.store(true, Relaxed);
+            }
             if let Some(socket) = self.sockets.get_mut(&id) {
                 socket.hung_up |= hung_up;
                 if event.is_readable() || hung_up {
@@ -232,7 +254,7 @@ impl Wire for Tcp {
     }
 }
 
-pub(crate) struct PollWaker(pub mio::Waker);
+struct PollWaker(mio::Waker);
 
 impl Wake for PollWaker {
     fn wake(self: Arc<Self>) {

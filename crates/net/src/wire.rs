@@ -32,6 +32,9 @@ pub trait Wire {
 
     fn write(&mut self, socket: SocketId, buffers: &[IoSlice]) -> io::Result<usize>;
 
+    /// How many network packets have arrived ahead of a missing one.
+    fn early_segments(&self, socket: SocketId) -> u32;
+
     /// Called once for each socket that was dialled or accepted, also after an error.
     fn close(&mut self, socket: SocketId);
 

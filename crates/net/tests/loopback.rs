@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use scree_base::{Authority, Instant, NodeId, SecretKey, Topology};
 use scree_mesh::{FRAME_BYTES_MAX, Input, Machine, Output, Transmit};
-use scree_net::{EventLoop, Handle, Identity, Network, Quic, Tcp};
+use scree_net::{Carrier, Dual, EventLoop, Handle, Identity, Network, Tcp, Udp};
 
 const HUB: NodeId = NodeId::relay(0);
 const SPOKE: NodeId = NodeId::relay(1);
@@ -188,8 +188,11 @@ impl Star {
     }
 
     fn start_as(&self, identity: Identity) -> Node {
-        let wire = Tcp::new(self.listeners[identity.charter.node.index()].try_clone().unwrap(), &identity).unwrap();
-        Node::start(wire, identity)
+        Node::start(self.tcp(&identity), identity)
+    }
+
+    fn tcp(&self, identity: &Identity) -> Tcp {
+        Tcp::new(self.listeners[identity.charter.node.index()].try_clone().unwrap(), identity).unwrap()
     }
 
     fn connected_pair(&self) -> (Node, Node) {
@@ -215,7 +218,8 @@ impl Node {
     }
 
     fn start_quic(star: &Star, identity: Identity) -> Node {
-        Node::start(Quic::bind(star.address(identity.charter.node), identity.clone()).unwrap(), identity)
+        let wire = star.tcp(&identity);
+        Node::start(Dual { datagrams: Udp::beside(&wire).unwrap(), wire, only: Some(Carrier::Quic) }, identity)
     }
 
     fn output(&self, output: Output) {

@@ -28,6 +28,10 @@ impl Links {
         Links { node, neighbours, board, known: BTreeMap::new() }
     }
 
+    pub fn is_neighbour(&self, peer: NodeId) -> bool {
+        self.neighbours.binary_search(&peer).is_ok()
+    }
+
     /// The direction that leads from `peer` to this node.
     pub fn from(&mut self, peer: NodeId) -> &mut Link {
         &mut self.current(peer).link

@@ -5,6 +5,7 @@
 //! is part of the delay instead of an addition to it. Between hosts the time counts from the arrival of the bytes,
 //! so there the real network's delay is an addition.
 
+mod datagrams;
 mod links;
 mod socket;
 mod stamp;
@@ -24,6 +25,7 @@ use scree_net::{PREAMBLE_BYTES, Ready, SocketId, Wire};
 
 use crate::board::{Board, Gauge};
 use crate::clock;
+pub use datagrams::FaultyDatagrams;
 use links::Links;
 use socket::Socket;
 use stamp::STAMP_BYTES;
@@ -160,6 +162,13 @@ impl<W: Wire> Wire for FaultyWire<W> {
         self.board.add(Gauge::BytesOut, (count + std::mem::take(&mut connection.uncounted_bytes)) as u64);
         self.board.add(Gauge::StampBytesOut, STAMP_BYTES as u64);
         Ok(count)
+    }
+
+    fn early_segments(&self, id: SocketId) -> u32 {
+        match self.connections.get(&id) {
+            Some(Connection { stage: Stage::Open(socket), .. }) => socket.early_segments(),
+            _ => 0,
+        }
     }
 
     fn close(&mut self, id: SocketId) {

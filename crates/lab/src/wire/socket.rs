@@ -76,6 +76,10 @@ impl Socket {
         if self.wants_input() { Some(Duration::ZERO) } else { self.travelling.wake_at(link) }
     }
 
+    pub fn early_segments(&self) -> u32 {
+        self.travelling.early_segments()
+    }
+
     pub fn wants_input(&self) -> bool {
         let bytes_max = if self.abroad { HELD_FROM_ABROAD_BYTES_MAX } else { HELD_BYTES_MAX };
         self.inflow == Inflow::Waiting && self.held_bytes < bytes_max

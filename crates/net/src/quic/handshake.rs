@@ -5,7 +5,6 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use quinn_proto::congestion::BbrConfig;
 use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
@@ -13,16 +12,15 @@ use quinn_proto::{ClientConfig, ConnectionId, ServerConfig, TransportConfig, Var
 use scree_base::{NodeId, PublicKey, decode, encode};
 use subtle::ConstantTimeEq;
 
+use super::parity::HEADER_BYTES;
 use crate::Identity;
 use crate::preamble::Preambles;
 use crate::tls::Tls;
 
-/// More than the machine leaves unanswered on a link, so flow control never holds it back.
-const WINDOW_BYTES: u32 = 6 << 20;
-/// Fills a 1,500-byte packet, also over IPv6. A smaller path is found out as a black hole.
-const DATAGRAM_BYTES: u16 = 1452;
-/// QUIC's own guess is 333 ms, which makes a lost first packet cost a second.
-const FIRST_RTT: Duration = Duration::from_millis(30);
+/// More than a node holds for any one link, so flow control never holds an honest one back.
+const WINDOW_BYTES: u32 = 64 << 20;
+/// Fits the 1,280 bytes that every IPv6 path carries, and nearly every other. Links are too short-lived to probe for more.
+const DATAGRAM_BYTES: u16 = 1232 - HEADER_BYTES as u16;
 
 type ShortPass = [u8; 8];
 type Nonce = [u8; 8];
@@ -54,8 +52,17 @@ impl Handshakes {
         bool::from(self.short_pass(caller)?.ct_eq(&pass)).then_some(caller)
     }
 
+    /// Only opens first packets. Each call is then accepted with its own caller's key pinned.
+    pub fn doorman(&self) -> Arc<ServerConfig> {
+        self.pinning(&self.identity.key.public().signing).expect("the one cipher suite is the one that QUIC starts with")
+    }
+
     pub fn server(&self, caller: NodeId) -> io::Result<Arc<ServerConfig>> {
-        let tls = self.tls.server_config(&self.key(caller)?).map_err(io::Error::other)?;
+        self.pinning(&self.key(caller)?)
+    }
+
+    fn pinning(&self, key: &PublicKey) -> io::Result<Arc<ServerConfig>> {
+        let tls = self.tls.server_config(key).map_err(io::Error::other)?;
         let crypto = QuicServerConfig::try_from(tls).map_err(io::Error::other)?;
         let mut config = ServerConfig::with_crypto(Arc::new(crypto));
         config.transport_config(self.transport.clone()).migration(false);
@@ -82,7 +89,7 @@ fn transport() -> TransportConfig {
         .send_window(WINDOW_BYTES.into())
         .max_idle_timeout(None)
         .congestion_controller_factory(Arc::new(BbrConfig::default()))
-        .initial_rtt(FIRST_RTT)
+        .mtu_discovery_config(None)
         .initial_mtu(DATAGRAM_BYTES);
     config
 }

@@ -1,32 +1,36 @@
 //! Links over QUIC, for networks that lose packets. Calls cross and connections make way as they do over TCP.
 
 mod handshake;
+mod held;
+mod parity;
 mod session;
-mod socket;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::net::SocketAddr;
-use std::task::Waker;
 use std::time::Instant;
 use std::{io, mem};
 
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
 use quinn_proto::{Connection, ConnectionHandle, DatagramEvent, Endpoint, EndpointEvent, Event, Incoming, VarInt};
 use scree_base::NodeId;
-use scree_mesh::{Input, Output, Transmit};
+use scree_mesh::{Input, Transmit};
 
 use self::handshake::Handshakes;
-use self::session::{Broken, Session};
-use self::socket::Socket;
+use self::parity::{Arrival, Mender};
+use self::session::{Broken, Outlet, Session};
 use crate::connection::SEND_AT_ONCE_BYTES;
 use crate::links::{HANDSHAKES_MAX, connections_max};
-use crate::network::Transport;
 use crate::peer::{Direction, Peer};
 use crate::rate::Warnings;
-use crate::{Identity, SocketId};
+use crate::{Datagrams, Identity, SocketId};
 
-pub struct Quic {
-    socket: Socket,
+/// For all neighbours together. Most of it is usually the relay's own buffer, shared. Who has most is cut off.
+const RELAY_HELD_BYTES_MAX: usize = 7 << 20;
+const ENDPOINT_HELD_BYTES_MAX: usize = 64 << 20;
+
+/// Each turn: `receive`, `poll_input` until it is dry, the machine's outputs, `flush`, and sleep until `next_at`.
+pub(crate) struct Quic<D> {
+    outlet: Outlet<D>,
+    mender: Mender,
     endpoint: Endpoint,
     handshakes: Handshakes,
     peers: BTreeMap<NodeId, Peer>,
@@ -34,104 +38,121 @@ pub struct Quic {
     sessions: BTreeMap<SocketId, Box<Session>>,
     /// Sessions whose handshake is not done, oldest first.
     attempts: VecDeque<SocketId>,
+    /// An idle session has none.
+    timers: BTreeMap<SocketId, Instant>,
     unread: BTreeSet<SocketId>,
     unflushed: BTreeSet<SocketId>,
+    /// By all sessions, as of each one's last turn.
+    held: BTreeMap<SocketId, usize>,
     inputs: VecDeque<Input>,
-    buffer: Vec<u8>,
     warnings: Warnings,
 }
 
-impl Quic {
-    pub fn bind(address: SocketAddr, identity: Identity) -> io::Result<Quic> {
-        let node = identity.charter.node;
+impl<D: Datagrams> Quic<D> {
+    pub fn new(datagrams: D, identity: Identity) -> Quic<D> {
         let handshakes = Handshakes::new(identity);
-        // Only opens first packets. Each call is then accepted with its own caller's key pinned.
-        let doorman = handshakes.server(node)?;
-        Ok(Quic {
-            socket: Socket::bind(address)?,
-            endpoint: Endpoint::new(Default::default(), Some(doorman), true, None),
+        Quic {
+            outlet: Outlet { datagrams, protector: Default::default(), buffer: Vec::new() },
+            mender: Mender::default(),
+            endpoint: Endpoint::new(Default::default(), Some(handshakes.doorman()), false, None),
             handshakes,
             peers: BTreeMap::new(),
             sessions: BTreeMap::new(),
             attempts: VecDeque::new(),
+            timers: BTreeMap::new(),
             unread: BTreeSet::new(),
             unflushed: BTreeSet::new(),
+            held: BTreeMap::new(),
             inputs: VecDeque::new(),
-            buffer: Vec::new(),
             warnings: Warnings::new(),
-        })
-    }
-}
-
-impl Transport for Quic {
-    fn waker(&self) -> Waker {
-        self.socket.waker.clone()
-    }
-
-    fn wait(&mut self, deadline: Option<Instant>) -> io::Result<Instant> {
-        let at_once = (!self.unread.is_empty() || !self.inputs.is_empty()).then(Instant::now);
-        let timers = self.sessions.values_mut().filter_map(|session| session.connection.poll_timeout());
-        self.socket.wait(timers.chain(at_once).chain(deadline).min())?;
-        Ok(Instant::now())
-    }
-
-    fn receive(&mut self, now: Instant, deliver: impl FnMut(Input)) {
-        for (from, datagram) in self.socket.receive() {
-            self.handle_datagram(now, from, datagram);
         }
-        for (&id, session) in &mut self.sessions {
-            if session.connection.poll_timeout().is_some_and(|due| due <= now) {
-                session.connection.handle_timeout(now);
-                self.unread.insert(id);
-            }
+    }
+
+    pub fn next_at(&self) -> Option<Instant> {
+        let at_once = (!self.inputs.is_empty()).then(Instant::now);
+        self.timers.values().copied().chain(at_once).chain(self.outlet.datagrams.next_at()).min()
+    }
+
+    /// Returns the neighbours whose links were seen to lose packets.
+    pub fn receive(&mut self, now: Instant) -> BTreeSet<NodeId> {
+        let mut arrivals = Vec::new();
+        self.outlet.datagrams.receive(|from, batch| self.mender.take(from, batch, &mut arrivals));
+        let lossy = arrivals.into_iter().filter_map(|arrival| self.handle_arrival(now, arrival)).collect();
+        for (id, _) in self.timers.extract_if(.., |_, due| *due <= now) {
+            self.sessions.get_mut(&id).expect("a timer ends with its session").connection.handle_timeout(now);
+            self.unread.insert(id);
         }
         self.close_stuck_attempts(now);
         for id in mem::take(&mut self.unread) {
             self.unflushed.insert(id);
             self.read(now, id);
         }
-        self.inputs.drain(..).for_each(deliver);
+        lossy
     }
 
-    fn handle_output(&mut self, now: Instant, output: Output) {
-        match output {
-            Output::Send(node, transmit) => self.send(now, node, transmit),
-            Output::Dial(node) => {
-                self.dial(now, node).unwrap_or_else(|why| self.warnings.warn(format_args!("cannot dial {node}: {why}")))
-            }
-            Output::Close(node) => {
-                if let Some(id) = self.peer(now, node).connection {
-                    self.close(id);
-                }
-                self.inputs.retain(|input| !matches!(input, Input::Disconnected(lost) if *lost == node));
-            }
+    pub fn poll_input(&mut self) -> Option<Input> {
+        self.inputs.pop_front()
+    }
+
+    pub fn is_connected(&self, node: NodeId) -> bool {
+        self.connection(node).is_some()
+    }
+
+    pub fn dial(&mut self, now: Instant, node: NodeId) {
+        if let Err(error) = self.call(now, node) {
+            self.warnings.warn(format_args!("cannot dial {node} over QUIC: {error}"));
         }
     }
 
-    fn flush(&mut self) {
-        for id in mem::take(&mut self.unflushed) {
-            self.write(id);
+    pub fn send(&mut self, now: Instant, node: NodeId, transmit: Transmit) {
+        let Some(id) = self.connection(node) else { return };
+        self.peer(now, node).last_used = now;
+        let large = transmit.body.len() >= SEND_AT_ONCE_BYTES;
+        match self.sessions.get_mut(&id).expect("a peer's connection is open").write(transmit) {
+            Ok(()) if large => self.transmit(id),
+            Ok(()) => drop(self.unflushed.insert(id)),
+            Err(broken) => self.fail(id, &broken),
+        }
+    }
+
+    /// Closes the connection without telling the machine. Attempts go on.
+    pub fn hang_up(&mut self, node: NodeId) {
+        if let Some(id) = self.connection(node) {
+            self.close(id);
+        }
+        self.inputs.retain(|input| !matches!(input, Input::Disconnected(lost) if *lost == node));
+    }
+
+    pub fn flush(&mut self) {
+        while let Some(id) = self.unflushed.pop_first() {
+            self.transmit(id);
+        }
+        let is_relay = self.handshakes.identity.charter.node.is_relay();
+        while self.held.values().sum::<usize>() > if is_relay { RELAY_HELD_BYTES_MAX } else { ENDPOINT_HELD_BYTES_MAX } {
+            let (&greediest, _) = self.held.iter().max_by_key(|&(_, bytes)| bytes).expect("something is held");
+            self.fail(greediest, &Broken::Hoarding);
         }
     }
 }
 
-impl Quic {
-    fn handle_datagram(&mut self, now: Instant, from: SocketAddr, datagram: BytesMut) {
-        self.buffer.clear();
-        match self.endpoint.handle(now, from, None, None, datagram, &mut self.buffer) {
-            Some(DatagramEvent::ConnectionEvent(ConnectionHandle(number), event)) => {
-                if let Some(session) = self.sessions.get_mut(&SocketId(number)) {
-                    session.connection.handle_event(event);
-                    self.unread.insert(SocketId(number));
-                }
+impl<D: Datagrams> Quic<D> {
+    /// Returns the neighbour, if the datagram shows loss on its link. Strangers get no answer of any kind.
+    fn handle_arrival(&mut self, now: Instant, Arrival { from, datagram, early }: Arrival) -> Option<NodeId> {
+        self.outlet.buffer.clear();
+        match self.endpoint.handle(now, from, None, None, datagram, &mut self.outlet.buffer)? {
+            DatagramEvent::ConnectionEvent(ConnectionHandle(number), event) => {
+                let session = self.sessions.get_mut(&SocketId(number))?;
+                session.connection.handle_event(event);
+                self.unread.insert(SocketId(number));
+                return early.then_some(session.node);
             }
-            Some(DatagramEvent::NewConnection(call)) => self.accept(now, call),
-            Some(DatagramEvent::Response(transmit)) => self.socket.send(&transmit, &self.buffer),
-            None => {}
+            DatagramEvent::NewConnection(call) => self.accept(now, call),
+            DatagramEvent::Response(_) => {}
         }
+        None
     }
 
-    fn dial(&mut self, now: Instant, node: NodeId) -> io::Result<()> {
+    fn call(&mut self, now: Instant, node: NodeId) -> io::Result<()> {
         let address = self.handshakes.identity.addresses.get(&node).copied();
         let address = address.ok_or_else(|| io::Error::other("it has no address"))?;
         if self.peer(now, node).may_dial(now) {
@@ -147,7 +168,7 @@ impl Quic {
         let Some((node, Ok(config))) = caller.map(|node| (node, self.handshakes.server(node))) else {
             return self.endpoint.ignore(call);
         };
-        if let Ok(call) = self.endpoint.accept(call, now, &mut self.buffer, Some(config)) {
+        if let Ok(call) = self.endpoint.accept(call, now, &mut self.outlet.buffer, Some(config)) {
             self.begin(now, node, call, Direction::Accepted);
         }
     }
@@ -203,9 +224,8 @@ impl Quic {
             self.peer(now, node).last_used = now;
         }
         self.inputs.extend(frames.into_iter().map(|frame| Input::Frame(node, frame)));
-        match outcome {
-            Ok(more) => self.unread.extend(more.then_some(id)),
-            Err(broken) => self.fail(id, &broken),
+        if let Err(broken) = outcome {
+            self.fail(id, &broken);
         }
     }
 
@@ -213,7 +233,7 @@ impl Quic {
         for superseded in self.peer(now, node).adopt(id) {
             self.close(superseded);
         }
-        tracing::debug!("connected to {node}");
+        tracing::debug!("connected to {node} over QUIC");
         self.inputs.push_back(Input::Connected(node));
         self.attempts.retain(|&attempt| attempt != id);
         self.peer(now, node).last_used = now;
@@ -225,32 +245,17 @@ impl Quic {
         }
     }
 
-    fn send(&mut self, now: Instant, node: NodeId, transmit: Transmit) {
-        let Some(id) = self.peer(now, node).connection else { return };
-        self.peer(now, node).last_used = now;
-        let large = transmit.body.len() >= SEND_AT_ONCE_BYTES;
-        match self.sessions.get_mut(&id).expect("a peer's connection is open").outbox.push(transmit) {
-            Ok(()) if large => self.write(id),
-            Ok(()) => drop(self.unflushed.insert(id)),
-            Err(full) => self.fail(id, &full.into()),
-        }
-    }
-
-    fn write(&mut self, id: SocketId) {
-        match self.sessions.get_mut(&id).map(|session| session.write()) {
-            Some(Err(broken)) => self.fail(id, &broken),
-            _ => self.transmit(id),
-        }
-    }
-
     fn transmit(&mut self, id: SocketId) {
         let Some(session) = self.sessions.get_mut(&id) else { return };
-        let segments = self.socket.segments_max();
-        self.buffer.clear();
-        while let Some(transmit) = session.connection.poll_transmit(Instant::now(), segments, &mut self.buffer) {
-            self.socket.send(&transmit, &self.buffer);
-            self.buffer.clear();
-        }
+        session.transmit(&mut self.outlet);
+        match session.connection.poll_timeout() {
+            Some(due) => self.timers.insert(id, due),
+            None => self.timers.remove(&id),
+        };
+        match session.held_bytes() {
+            0 => self.held.remove(&id),
+            bytes => self.held.insert(id, bytes),
+        };
     }
 
     fn fail(&mut self, id: SocketId, broken: &Broken) {
@@ -263,17 +268,24 @@ impl Quic {
         self.inputs.extend(lost.map(Input::Disconnected));
     }
 
-    /// Says goodbye once; if that is lost, a stateless reset answers the next packet. Returns the neighbour that this
-    /// leaves without a connection.
+    /// A connection says goodbye once, and an attempt not at all. Returns the neighbour that this leaves without one.
     fn close(&mut self, id: SocketId) -> Option<NodeId> {
-        self.sessions.get_mut(&id)?.connection.close(Instant::now(), VarInt::from_u32(0), Bytes::new());
-        self.transmit(id);
-        let session = self.sessions.remove(&id)?;
+        let mut session = self.sessions.remove(&id)?;
+        if !session.connection.is_handshaking() {
+            session.connection.close(Instant::now(), VarInt::from_u32(0), Bytes::new());
+            session.transmit(&mut self.outlet);
+        }
+        self.timers.remove(&id);
+        self.held.remove(&id);
         self.attempts.retain(|&attempt| attempt != id);
         if !session.connection.is_drained() {
             self.endpoint.handle_event(ConnectionHandle(id.0), EndpointEvent::drained());
         }
         self.peers.get_mut(&session.node)?.forget(id).then_some(session.node)
+    }
+
+    fn connection(&self, node: NodeId) -> Option<SocketId> {
+        self.peers.get(&node)?.connection
     }
 
     fn peer(&mut self, now: Instant, node: NodeId) -> &mut Peer {

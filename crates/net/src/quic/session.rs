@@ -1,19 +1,24 @@
 //! Frames over one QUIC connection: a single stream each way, since the machine needs them in order.
 
-use std::collections::VecDeque;
+use std::time::Instant;
 
 use bytes::Bytes;
-use quinn_proto::{Connection, Dir, ReadError, StreamId, WriteError};
+use quinn_proto::{Connection, Dir, ReadError, StreamId};
 use scree_base::NodeId;
+use scree_mesh::Transmit;
 
+use super::held::{Early, Unacknowledged};
+use super::parity::{GROUP_DATAGRAMS_MAX, HEADER_BYTES, Protector};
 use crate::connection::FRAMES_PER_TURN_MAX;
-use crate::frame::{Deframer, FrameError, Outbox};
-use crate::links::READ_BYTES_PER_TURN;
+use crate::frame::{Deframer, FrameError};
+use crate::{Batch, Datagrams};
 
 #[derive(Debug, thiserror::Error)]
 pub(super) enum Broken {
-    #[error("it ended a stream")]
-    StreamEnded,
+    #[error("it ended or blocked a stream")]
+    Stream,
+    #[error("it makes us hold too much, by not acknowledging or by leaving gaps")]
+    Hoarding,
     #[error(transparent)]
     Frame(#[from] FrameError),
 }
@@ -21,58 +26,80 @@ pub(super) enum Broken {
 pub(super) struct Session {
     pub node: NodeId,
     pub connection: Connection,
-    pub outbox: Outbox,
-    /// What QUIC has not yet taken of the frame at the front.
-    unwritten: VecDeque<Bytes>,
-    deframer: Deframer,
     incoming: Option<StreamId>,
+    early: Early,
+    deframer: Deframer,
     outgoing: Option<StreamId>,
+    unacknowledged: Unacknowledged,
+    unsent_payload_bytes: usize,
+}
+
+/// What all sessions send through.
+pub(super) struct Outlet<D> {
+    pub datagrams: D,
+    pub protector: Protector,
+    pub buffer: Vec<u8>,
 }
 
 impl Session {
     pub fn new(node: NodeId, connection: Connection) -> Session {
-        let (outbox, unwritten, deframer) = Default::default();
-        Session { node, connection, outbox, unwritten, deframer, incoming: None, outgoing: None }
+        let (incoming, early, deframer, outgoing, unacknowledged) = Default::default();
+        Session { node, connection, incoming, early, deframer, outgoing, unacknowledged, unsent_payload_bytes: 0 }
     }
 
-    /// Reads one turn's worth. Returns whether more may be waiting.
-    pub fn read(&mut self, frames: &mut Vec<Bytes>) -> Result<bool, Broken> {
+    pub fn held_bytes(&self) -> usize {
+        self.early.bytes() + self.deframer.held_bytes() + self.unacknowledged.bytes()
+    }
+
+    /// Takes all that QUIC has, in order or not.
+    pub fn read(&mut self, frames: &mut Vec<Bytes>) -> Result<(), Broken> {
         self.incoming = self.incoming.or_else(|| self.connection.streams().accept(Dir::Uni));
-        let Some(id) = self.incoming else { return Ok(false) };
+        let Some(id) = self.incoming else { return Ok(()) };
         let mut stream = self.connection.recv_stream(id);
-        let mut chunks = stream.read(true).map_err(|_| Broken::StreamEnded)?;
-        let mut allowance = READ_BYTES_PER_TURN;
-        while allowance > 0 {
-            let bytes = match chunks.next(allowance) {
-                Ok(Some(chunk)) => chunk.bytes,
-                Err(ReadError::Blocked) => return Ok(false),
-                Ok(None) | Err(ReadError::Reset(_)) => return Err(Broken::StreamEnded),
+        let mut chunks = stream.read(false).map_err(|_| Broken::Stream)?;
+        loop {
+            let chunk = match chunks.next(usize::MAX) {
+                Ok(Some(chunk)) => chunk,
+                Err(ReadError::Blocked) => return Ok(()),
+                Ok(None) | Err(ReadError::Reset(_)) => return Err(Broken::Stream),
             };
-            self.deframer.feed(&bytes, &mut |frame| frames.push(frame))?;
-            if frames.len() > FRAMES_PER_TURN_MAX {
-                frames.clear();
-                return Err(FrameError::TooMany.into());
-            }
-            allowance -= bytes.len();
+            self.early.push(chunk.offset, &chunk.bytes, |bytes| {
+                self.deframer.feed(bytes, &mut |frame| frames.push(frame))?;
+                if frames.len() > FRAMES_PER_TURN_MAX {
+                    frames.clear();
+                    return Err(FrameError::TooMany);
+                }
+                Ok(())
+            })?;
         }
-        Ok(true)
     }
 
-    /// Bodies are handed over, not copied.
-    pub fn write(&mut self) -> Result<(), Broken> {
+    /// Bodies are handed over, not copied. An honest neighbour's window is wider than all that we would hold for it.
+    pub fn write(&mut self, Transmit { head, body, payload_bytes }: Transmit) -> Result<(), Broken> {
         self.outgoing = self.outgoing.or_else(|| self.connection.streams().open(Dir::Uni));
-        let Some(id) = self.outgoing else { return Ok(()) };
-        loop {
-            if self.unwritten.is_empty() {
-                let Some(framed) = self.outbox.take(1).pop() else { return Ok(()) };
-                let parts = [framed.parts()[..2].concat().into(), framed.transmit.body];
-                self.unwritten.extend(parts.into_iter().filter(|part| !part.is_empty()));
-            }
-            match self.connection.send_stream(id).write_chunks(self.unwritten.make_contiguous()) {
-                Ok(written) => drop(self.unwritten.drain(..written.chunks)),
-                Err(WriteError::Blocked) => return Ok(()),
-                Err(_) => return Err(Broken::StreamEnded),
-            }
+        let length = (head.len() + body.len()) as u32;
+        let start = Bytes::from([&length.to_le_bytes(), &head[..]].concat());
+        let mut parts = [start, body].map(|part| self.unacknowledged.lend(part));
+        self.unsent_payload_bytes += payload_bytes as usize;
+        let written = self.connection.send_stream(self.outgoing.ok_or(Broken::Stream)?).write_chunks(&mut parts);
+        written.ok().filter(|_| parts.iter().all(Bytes::is_empty)).map(drop).ok_or(Broken::Stream)
+    }
+
+    pub fn transmit(&mut self, Outlet { datagrams, protector, buffer }: &mut Outlet<impl Datagrams>) {
+        buffer.clear();
+        while let Some(transmit) = self.connection.poll_transmit(Instant::now(), GROUP_DATAGRAMS_MAX, buffer) {
+            let batch = Batch { bytes: &buffer[..transmit.size], stride: transmit.segment_size.unwrap_or(transmit.size) };
+            let group = protector.protect(batch);
+            datagrams.send(transmit.destination, group);
+            datagrams.note_payload(self.take_payload(batch, group) as u64);
+            buffer.clear();
         }
+    }
+
+    /// The client payload in `batch`, with its share of the parity in `group`.
+    fn take_payload(&mut self, batch: Batch, group: Batch) -> usize {
+        let payload_bytes = self.unsent_payload_bytes.min(batch.bytes.len());
+        self.unsent_payload_bytes -= payload_bytes;
+        payload_bytes * (group.bytes.len() - group.datagrams().len() * HEADER_BYTES) / batch.bytes.len()
     }
 }

@@ -6,22 +6,23 @@ use anyhow::{Context, Result, ensure};
 use scree::Config;
 use scree_base::NodeId;
 use scree_mesh::Relay;
-use scree_net::{EventLoop, Identity, Network, Quic, Tcp};
+use scree_net::{Carrier, Dual, EventLoop, Identity, Network, Tcp, Udp};
 
 #[derive(clap::Args)]
 pub struct Node {
     /// The node's config.toml, as `scree init` wrote it
     #[arg(long)]
     config: PathBuf,
-    /// Every node of a mesh must be given the same
-    #[arg(long, value_enum, default_value = "tcp")]
+    /// What to call neighbours with
+    #[arg(long, value_enum, default_value = "auto")]
     links: Links,
 }
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 enum Links {
+    /// TCP, and QUIC on links that are seen to lose packets
+    Auto,
     Tcp,
-    /// For links that lose packets
     Quic,
 }
 
@@ -32,25 +33,24 @@ impl Node {
         config.endpoint()?.check_exposure()?;
         // Before any port, so that a second process on the same folder is told just that.
         let disk = scree::lock_data(&config.endpoint()?.data)?;
-        match self.quic(&config, &identity)? {
-            Some(quic) => scree::run_endpoint(&config, identity, quic, disk, || {}),
-            None => scree::run_endpoint(&config, identity.clone(), Tcp::new(config.listen()?, &identity)?, disk, || {}),
-        }
+        scree::run_endpoint(&config, identity.clone(), self.network(&config, &identity)?, disk, || {})
     }
 
     pub fn run_relay(self) -> Result<()> {
         let config = self.start(NodeId::is_relay)?;
         let identity = config.identity()?;
-        match self.quic(&config, &identity)? {
-            Some(quic) => relay(&config, quic, identity),
-            None => relay(&config, Tcp::new(config.listen()?, &identity)?, identity),
-        }
+        relay(&config, self.network(&config, &identity)?, identity)
     }
 
-    fn quic(&self, config: &Config, identity: &Identity) -> Result<Option<Quic>> {
-        let bind = || Quic::bind(config.listen, identity.clone());
-        let quic = (self.links == Links::Quic).then(bind).transpose();
-        quic.with_context(|| format!("cannot listen for neighbours on {}", config.listen))
+    fn network(&self, config: &Config, identity: &Identity) -> Result<impl Network + use<>> {
+        let wire = Tcp::new(config.listen()?, identity)?;
+        let datagrams = Udp::beside(&wire).with_context(|| format!("cannot listen for UDP on {}", config.listen))?;
+        let only = match self.links {
+            Links::Auto => None,
+            Links::Tcp => Some(Carrier::Tcp),
+            Links::Quic => Some(Carrier::Quic),
+        };
+        Ok(Dual { wire, datagrams, only })
     }
 
     fn start(&self, fits: impl Fn(NodeId) -> bool) -> Result<Config> {

@@ -1,0 +1,135 @@
+//! Which protocol carries which link: TCP, which is cheaper, until the link is seen to lose packets.
+//!
+//! It does no IO, so the simulator makes the same choices. A time is a span since any one moment.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use scree_base::NodeId;
+
+/// Loss on a link outlasts its connections, and each time that it has to be found anew, some commands wait.
+const LOSS_MEMORY: Duration = Duration::from_secs(600);
+/// A neighbour's word is kept for less long than our own sight, or two ends would keep each other on QUIC for ever.
+const HEARSAY_MEMORY: Duration = Duration::from_secs(60);
+/// With this many lossy links the trouble is likely to be the node's own, and to await all its other links.
+const LOSSY_LINKS_FOR_ALL: usize = 2;
+/// Calls over QUIC may go unanswered for this long before TCP is tried too, in case it is only UDP that is blocked.
+const FALLBACK_AFTER: Duration = Duration::from_secs(1);
+/// Between attempts to move a connection that works. The pause doubles with each.
+const MOVE_PAUSE_MIN: Duration = Duration::from_millis(250);
+const MOVE_DOUBLINGS_MAX: u32 = 8;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Carrier {
+    Tcp,
+    Quic,
+}
+
+#[derive(Default)]
+pub struct Choice {
+    links: BTreeMap<NodeId, Record>,
+    all_lossy_until: Duration,
+}
+
+#[derive(Default)]
+struct Record {
+    lossy_until: Duration,
+    hearsay_until: Duration,
+    /// Of the latest connection.
+    carrier: Option<Carrier>,
+    dialling_since: Option<Duration>,
+    next_move: Duration,
+    failed_moves: u32,
+}
+
+impl Choice {
+    pub fn handle_loss(&mut self, now: Duration, peer: NodeId) {
+        self.record(peer).lossy_until = now + LOSS_MEMORY;
+        if self.links.values().filter(|record| now < record.lossy_until).nth(LOSSY_LINKS_FOR_ALL - 1).is_some() {
+            self.all_lossy_until = now + LOSS_MEMORY;
+        }
+    }
+
+    pub fn handle_connected(&mut self, now: Duration, peer: NodeId, carrier: Carrier) {
+        let record = self.record(peer);
+        (record.carrier, record.dialling_since) = (Some(carrier), None);
+        if carrier == Carrier::Quic {
+            record.failed_moves = 0;
+            if record.hearsay_until <= now {
+                record.hearsay_until = now + HEARSAY_MEMORY;
+            }
+        }
+    }
+
+    /// What to call a neighbour with. Where both get through, QUIC stays.
+    pub fn dial(&mut self, now: Duration, peer: NodeId) -> &'static [Carrier] {
+        let suspect = self.is_suspect(now, peer);
+        let record = self.record(peer);
+        let unanswered = now - *record.dialling_since.get_or_insert(now);
+        if !suspect && record.hearsay_until <= now {
+            &[Carrier::Tcp]
+        } else if record.carrier == Some(Carrier::Quic) && unanswered < FALLBACK_AFTER {
+            &[Carrier::Quic]
+        } else {
+            &[Carrier::Quic, Carrier::Tcp]
+        }
+    }
+
+    /// Whether to call over QUIC a neighbour that has just spoken over TCP. If so, the call counts as made.
+    pub fn start_move(&mut self, now: Duration, peer: NodeId) -> bool {
+        let due = self.is_suspect(now, peer) && self.record(peer).next_move <= now;
+        if due {
+            let record = self.record(peer);
+            record.next_move = now + MOVE_PAUSE_MIN * (1 << record.failed_moves);
+            record.failed_moves = MOVE_DOUBLINGS_MAX.min(record.failed_moves + 1);
+        }
+        due
+    }
+
+    fn is_suspect(&self, now: Duration, peer: NodeId) -> bool {
+        now < self.all_lossy_until || self.links.get(&peer).is_some_and(|record| now < record.lossy_until)
+    }
+
+    fn record(&mut self, peer: NodeId) -> &mut Record {
+        self.links.entry(peer).or_default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Carrier::{Quic, Tcp};
+    use super::*;
+
+    const START: Duration = Duration::ZERO;
+    const PEERS: [NodeId; 3] = [NodeId::relay(0), NodeId::relay(1), NodeId::relay(2)];
+
+    #[test]
+    fn one_lossy_link_moves_alone_and_two_move_all_for_a_time() {
+        let mut choice = Choice::default();
+        choice.handle_loss(START, PEERS[0]);
+        assert_eq!(PEERS.map(|peer| choice.start_move(START, peer)), [true, false, false]);
+        choice.handle_loss(START, PEERS[1]);
+        assert!(choice.start_move(START, PEERS[2]));
+        assert_eq!(PEERS.map(|peer| choice.dial(LOSS_MEMORY, peer)), [[Tcp]; 3]);
+    }
+
+    #[test]
+    fn calls_from_neighbours_move_no_other_link() {
+        let mut choice = Choice::default();
+        PEERS[..2].iter().for_each(|&peer| choice.handle_connected(START, peer, Quic));
+        assert_eq!(PEERS.map(|peer| choice.dial(START, peer)), [[Quic], [Quic], [Tcp]]);
+        assert_eq!(choice.dial(HEARSAY_MEMORY, PEERS[0]), [Tcp]);
+    }
+
+    #[test]
+    fn where_udp_is_blocked_tcp_is_dialled_and_quic_ever_less() {
+        let (mut choice, peer) = (Choice::default(), PEERS[0]);
+        choice.handle_loss(START, peer);
+        choice.handle_connected(START, peer, Quic);
+        assert_eq!(choice.dial(START, peer), [Quic]);
+        assert_eq!(choice.dial(FALLBACK_AFTER, peer), [Quic, Tcp]);
+        choice.handle_connected(FALLBACK_AFTER, peer, Tcp);
+        let minute = (1000..61_000).map(Duration::from_millis);
+        assert_eq!(minute.filter(|&now| choice.start_move(now, peer)).count(), 8);
+    }
+}

@@ -1,0 +1,95 @@
+//! The two ways in which a neighbour can make us hold bytes, counted so that all neighbours can share one bound.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
+
+/// What a piece costs beyond its bytes, here and in QUIC's own books, so that the bound also holds for tiny ones.
+const PIECE_OVERHEAD_BYTES: usize = 160;
+
+/// Pieces of a stream that wait for an earlier one. QUIC could keep them itself, but would not say how many.
+#[derive(Default)]
+pub struct Early {
+    next_offset: u64,
+    pieces: BTreeMap<u64, Box<[u8]>>,
+    bytes: usize,
+}
+
+/// What QUIC has been given and keeps until the neighbour acknowledges it.
+#[derive(Default)]
+pub struct Unacknowledged(Arc<AtomicUsize>);
+
+struct Loan {
+    piece: Bytes,
+    total: Arc<AtomicUsize>,
+}
+
+impl Early {
+    /// Passes on all that is now in order. Pieces never overlap, as QUIC hands out each byte once.
+    pub fn push<E>(&mut self, offset: u64, piece: &[u8], mut deliver: impl FnMut(&[u8]) -> Result<(), E>) -> Result<(), E> {
+        if offset != self.next_offset {
+            self.bytes += cost(piece);
+            self.pieces.insert(offset, piece.into());
+            return Ok(());
+        }
+        self.next_offset += piece.len() as u64;
+        deliver(piece)?;
+        while let Some(piece) = self.pieces.remove(&self.next_offset) {
+            self.bytes -= cost(&piece);
+            self.next_offset += piece.len() as u64;
+            deliver(&piece)?;
+        }
+        Ok(())
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+}
+
+impl Unacknowledged {
+    /// The same bytes, which count until the last of them is dropped.
+    pub fn lend(&self, piece: Bytes) -> Bytes {
+        self.0.fetch_add(cost(&piece), Relaxed);
+        Bytes::from_owner(Loan { piece, total: self.0.clone() })
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.0.load(Relaxed)
+    }
+}
+
+impl AsRef<[u8]> for Loan {
+    fn as_ref(&self) -> &[u8] {
+        &self.piece
+    }
+}
+
+impl Drop for Loan {
+    fn drop(&mut self) {
+        self.total.fetch_sub(cost(&self.piece), Relaxed);
+    }
+}
+
+fn cost(piece: &[u8]) -> usize {
+    piece.len() + PIECE_OVERHEAD_BYTES
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pieces_count_until_the_gap_before_them_is_filled() {
+        let (mut early, mut stream) = (Early::default(), Vec::new());
+        let mut push = |offset, piece: &str| {
+            early.push(offset, piece.as_bytes(), |bytes| std::io::Write::write_all(&mut stream, bytes)).unwrap();
+            early.bytes()
+        };
+        assert_eq!([push(3, "de"), push(2, "c"), push(0, "ab")], [162, 323, 0]);
+        assert_eq!(stream, b"abcde");
+    }
+}

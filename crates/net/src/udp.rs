@@ -1,0 +1,95 @@
+//! One UDP socket for all neighbours, with segmentation offload in both directions.
+
+use std::io::{self, IoSliceMut};
+use std::net::{SocketAddr, UdpSocket};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
+
+use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
+
+use crate::Tcp;
+
+/// As far as TCP's own buffers grow. The system's `rmem_max` and `wmem_max` may allow less.
+const KERNEL_BUFFER_BYTES: usize = 4 << 20;
+/// The kernel joins datagrams up to this size.
+const SLOT_BYTES: usize = 64 << 10;
+const SLOTS: usize = 8;
+
+/// Datagrams laid end to end. All but the last are `stride` bytes long.
+#[derive(Clone, Copy, Debug)]
+pub struct Batch<'a> {
+    pub bytes: &'a [u8],
+    pub stride: usize,
+}
+
+/// The layer below QUIC. It never blocks: the [`crate::Wire`] beside it does the sleeping for both.
+pub trait Datagrams {
+    /// What cannot be sent is lost, as it could be further on.
+    fn send(&mut self, to: SocketAddr, batch: Batch);
+
+    /// One turn's worth.
+    fn receive(&mut self, deliver: impl FnMut(SocketAddr, Batch));
+
+    /// When `receive` is known to have something. Other arrivals wake the wire.
+    fn next_at(&self) -> Option<Instant>;
+
+    /// For a layer that keeps accounts: this much of what was just sent is client payload, or its parity.
+    fn note_payload(&mut self, _bytes: u64) {}
+}
+
+pub struct Udp {
+    socket: UdpSocket,
+    state: UdpSocketState,
+    /// Empty until the first datagram comes, which on clean links is never.
+    slots: Vec<u8>,
+    readable: Arc<AtomicBool>,
+}
+
+impl<'a> Batch<'a> {
+    pub fn datagrams(self) -> std::slice::Chunks<'a, u8> {
+        self.bytes.chunks(self.stride.max(1))
+    }
+}
+
+impl Udp {
+    /// Takes the port that `tcp` listens on.
+    pub fn beside(tcp: &Tcp) -> io::Result<Udp> {
+        let socket = UdpSocket::bind(tcp.address()?)?;
+        let state = UdpSocketState::new((&socket).into())?;
+        state.set_recv_buffer_size((&socket).into(), KERNEL_BUFFER_BYTES)?;
+        state.set_send_buffer_size((&socket).into(), KERNEL_BUFFER_BYTES)?;
+        Ok(Udp { readable: tcp.watch_datagrams(&socket)?, socket, state, slots: Vec::new() })
+    }
+}
+
+impl Datagrams for Udp {
+    fn send(&mut self, destination: SocketAddr, batch: Batch) {
+        for contents in batch.bytes.chunks(batch.stride * self.state.max_gso_segments()) {
+            let segment_size = Some(batch.stride).filter(|&stride| stride < contents.len());
+            let transmit = Transmit { destination, ecn: None, contents, segment_size, src_ip: None };
+            self.state.try_send((&self.socket).into(), &transmit).ok();
+        }
+    }
+
+    fn receive(&mut self, mut deliver: impl FnMut(SocketAddr, Batch)) {
+        if !self.readable.load(Relaxed) {
+            return;
+        }
+        if self.slots.is_empty() {
+            self.slots = vec![0; SLOTS * SLOT_BYTES];
+        }
+        let mut slots: Vec<_> = self.slots.chunks_mut(SLOT_BYTES).map(IoSliceMut::new).collect();
+        let mut metas = [RecvMeta::default(); SLOTS];
+        let count = self.state.recv((&self.socket).into(), &mut slots, &mut metas).unwrap_or(0);
+        self.readable.store(count == SLOTS, Relaxed);
+        for (slot, meta) in slots.iter().zip(&metas).take(count) {
+            deliver(meta.addr, Batch { bytes: &slot[..meta.len], stride: meta.stride });
+        }
+    }
+
+    fn next_at(&self) -> Option<Instant> {
+        self.readable.load(Relaxed).then(Instant::now)
+    }
+}
