@@ -1,4 +1,4 @@
-//! Fault events, workloads and a model of TCP over a bad link, shared by the lab and the simulator.
+//! Fault events, workloads and models of TCP and QUIC over a bad link, shared by the lab and the simulator.
 //!
 //! Nothing here reads a clock. A time is a `Duration` since an epoch that the caller picks for the whole mesh.
 #![forbid(unsafe_code)]
@@ -10,6 +10,7 @@ mod hunter;
 mod layout;
 mod link;
 mod load;
+mod quic;
 mod recipe;
 mod spread;
 mod tcp;
@@ -21,6 +22,7 @@ pub use hunter::{Hunter, Quarry};
 pub use layout::Layout;
 pub use link::{Flap, Link, LinkChange, Shape};
 pub use load::{Due, Load, Schedule};
+pub use quic::quic_bytes;
 pub use recipe::Recipe;
 pub use spread::Spread;
 pub use tcp::{Dial, Pipe, SEND_BUFFER_BYTES_MAX};

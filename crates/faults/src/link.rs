@@ -129,7 +129,7 @@ impl Link {
 
     /// Draws the fate of one network packet.
     pub(crate) fn loses(&mut self) -> bool {
-        self.loss_dice.share() < self.shape.loss
+        self.shape.loss > 0.0 && self.loss_dice.share() < self.shape.loss
     }
 
     pub(crate) fn wire_time(&self, bytes: usize) -> Duration {

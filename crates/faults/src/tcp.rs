@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use crate::Link;
+use crate::{Link, quic};
 
 /// The most that the kernel lets a send buffer grow to by default.
 pub const SEND_BUFFER_BYTES_MAX: usize = 4 << 20;
@@ -30,6 +30,19 @@ pub struct Pipe<T> {
     paced_until: Duration,
     backoff: Option<Backoff>,
     early_segments: u32,
+    over_quic: bool,
+}
+
+/// What the link and the protocol do to one write.
+#[derive(Default)]
+pub(crate) struct Passage {
+    pub wire_bytes: usize,
+    /// Congestion control holds the next write back for this long.
+    pub pause: Duration,
+    /// How long its unluckiest segment holds up it and all behind it.
+    pub stall: Duration,
+    /// One of its segments arrives ahead of a lost one.
+    pub overtaken: bool,
 }
 
 #[derive(Debug)]
@@ -52,11 +65,15 @@ struct Backoff {
 
 impl<T> Default for Pipe<T> {
     fn default() -> Pipe<T> {
-        Pipe { writes: VecDeque::new(), flying: 0, bytes: 0, paced_until: Duration::ZERO, backoff: None, early_segments: 0 }
+        Pipe { writes: VecDeque::new(), flying: 0, bytes: 0, paced_until: Duration::ZERO, backoff: None, early_segments: 0, over_quic: false }
     }
 }
 
 impl<T> Pipe<T> {
+    pub fn over_quic() -> Pipe<T> {
+        Pipe { over_quic: true, ..Pipe::default() }
+    }
+
     /// A writer to a real socket would block while this is false.
     pub fn has_room(&self) -> bool {
         self.bytes < SEND_BUFFER_BYTES_MAX
@@ -93,7 +110,8 @@ impl<T> Pipe<T> {
                 self.early_segments += u32::from(first.early);
                 return self.writes.pop_front().map(|write| write.item);
             }
-            self.backoff = Some(Backoff::new(first.sent, first_timeout(link)));
+            let timeout = if self.over_quic { quic::probe_timeout(link) } else { first_timeout(link) };
+            self.backoff = Some(Backoff::new(first.sent, timeout));
             self.flying = 0;
         }
     }
@@ -129,14 +147,13 @@ impl<T> Pipe<T> {
             if sent > now {
                 return;
             }
-            let segments = write.bytes.div_ceil(SEGMENT_BYTES).max(1);
-            link.busy_until = sent + link.wire_time(write.bytes + segments * SEGMENT_OVERHEAD_BYTES);
-            self.paced_until = sent + congestion_time(link, write.bytes);
+            let passage = if self.over_quic { quic::passage } else { passage }(link, write.bytes);
+            link.busy_until = sent + link.wire_time(passage.wire_bytes);
+            self.paced_until = sent + passage.pause;
             write.sent = sent;
-            let (stall, overtaken) = loss_stall(link, segments);
-            write.arrives = link.busy_until + link.delay() + stall;
+            write.arrives = link.busy_until + link.delay() + passage.stall;
             let overtakes = ahead_arrives.replace(write.arrives).is_some_and(|ahead| ahead > write.arrives);
-            write.early = overtaken || overtakes && link.shape().loss > 0.0;
+            write.early = passage.overtaken || overtakes && link.shape().loss > 0.0;
             self.flying += 1;
         }
     }
@@ -187,6 +204,12 @@ fn first_timeout(link: &Link) -> Duration {
     TIMEOUT_MIN + 2 * link.delay()
 }
 
+fn passage(link: &mut Link, bytes: usize) -> Passage {
+    let segments = bytes.div_ceil(SEGMENT_BYTES).max(1);
+    let (stall, overtaken) = loss_stall(link, segments);
+    Passage { wire_bytes: bytes + segments * SEGMENT_OVERHEAD_BYTES, pause: congestion_time(link, bytes), stall, overtaken }
+}
+
 /// Loss holds the window to about `sqrt(1.5 / loss)` segments a round trip (Mathis and others, 1997).
 fn congestion_time(link: &Link, bytes: usize) -> Duration {
     match link.shape().loss {
@@ -195,7 +218,6 @@ fn congestion_time(link: &Link, bytes: usize) -> Duration {
     }
 }
 
-/// How long the unluckiest segment of a write holds up it and all behind it, and whether others overtake one.
 fn loss_stall(link: &mut Link, segments: usize) -> (Duration, bool) {
     if link.shape().loss == 0.0 {
         return (Duration::ZERO, false);

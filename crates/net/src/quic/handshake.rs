@@ -6,13 +6,13 @@
 use std::io;
 use std::sync::Arc;
 
-use quinn_proto::congestion::BbrConfig;
 use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use quinn_proto::{ClientConfig, ConnectionId, ServerConfig, TransportConfig, VarInt};
 use scree_base::{NodeId, PublicKey, decode, encode};
 use subtle::ConstantTimeEq;
 
 use super::parity::HEADER_BYTES;
+use super::window::Windows;
 use crate::Identity;
 use crate::preamble::Preambles;
 use crate::tls::Tls;
@@ -78,7 +78,7 @@ impl Handshakes {
     }
 }
 
-/// BBR is the reason for having QUIC at all: CUBIC takes every lost packet for congestion (`journal/tcp-or-quic.md`).
+/// A lost first packet is repeated only after a second, as the machine dials again long before.
 fn transport() -> TransportConfig {
     let mut config = TransportConfig::default();
     config
@@ -88,7 +88,7 @@ fn transport() -> TransportConfig {
         .stream_receive_window(WINDOW_BYTES.into())
         .send_window(WINDOW_BYTES.into())
         .max_idle_timeout(None)
-        .congestion_controller_factory(Arc::new(BbrConfig::default()))
+        .congestion_controller_factory(Arc::new(Windows))
         .mtu_discovery_config(None)
         .initial_mtu(DATAGRAM_BYTES);
     config

@@ -4,6 +4,7 @@ mod handshake;
 mod held;
 mod parity;
 mod session;
+mod window;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Instant;

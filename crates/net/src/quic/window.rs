@@ -1,0 +1,129 @@
+//! Congestion control for links that lose packets without being full.
+//!
+//! A loss counts only if a queue stands with it, as in TCP Veno, or if it is heavy. The window is kept well ahead of
+//! what is in use, since a link goes from scouts to the whole stream at once (`journal/lossy-links.md`).
+
+use std::any::Any;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use quinn_proto::RttEstimator;
+use quinn_proto::congestion::{Controller, ControllerFactory};
+
+/// Two of the mesh's largest packets, and about what QUIC's BBR starts with.
+const FIRST_BYTES: u64 = 256 << 10;
+/// Enough datagrams for later ones to show that one was lost.
+const BYTES_MIN: u64 = 16 << 10;
+/// The window may be this many times what the last round delivered.
+const HEADROOM: u64 = 3;
+/// Less than this is what a busy machine adds to any round trip.
+const QUEUE_MIN: Duration = Duration::from_millis(5);
+/// Parity leaves less than one in this many of even a very bad link's losses, so more is a full queue or a policer.
+const HEAVY_LOSS_ONE_IN: u64 = 10;
+
+pub struct Windows;
+
+#[derive(Clone)]
+struct Window {
+    bytes: u64,
+    /// Set by congestion, and raised by an eighth in each round without.
+    ceiling_bytes: u64,
+    round: Round,
+}
+
+/// Lasts until a packet that was sent in it is acknowledged.
+#[derive(Clone)]
+struct Round {
+    start: Instant,
+    delivered_bytes: u64,
+    lost_bytes: u64,
+    queued: bool,
+}
+
+impl ControllerFactory for Windows {
+    fn build(self: Arc<Self>, now: Instant, _: u16) -> Box<dyn Controller> {
+        Box::new(Window::new(now))
+    }
+}
+
+impl Window {
+    fn new(now: Instant) -> Window {
+        Window { bytes: FIRST_BYTES, ceiling_bytes: u64::MAX, round: Round::new(now) }
+    }
+
+    fn end_round(&mut self, now: Instant) {
+        let round = std::mem::replace(&mut self.round, Round::new(now));
+        let sent_bytes = round.delivered_bytes + round.lost_bytes;
+        let heavy = round.lost_bytes > (sent_bytes / HEAVY_LOSS_ONE_IN).max(BYTES_MIN / 2);
+        if heavy || round.lost_bytes > 0 && round.queued {
+            self.bytes = (self.bytes.min(sent_bytes) * 7 / 10).max(BYTES_MIN);
+            self.ceiling_bytes = self.bytes;
+        } else {
+            self.ceiling_bytes = self.ceiling_bytes.saturating_add(self.ceiling_bytes / 8);
+            self.bytes = self.bytes.max((HEADROOM * round.delivered_bytes).min(self.ceiling_bytes));
+        }
+    }
+}
+
+impl Round {
+    fn new(start: Instant) -> Round {
+        Round { start, delivered_bytes: 0, lost_bytes: 0, queued: false }
+    }
+}
+
+impl Controller for Window {
+    fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, _: bool, rtt: &RttEstimator) {
+        if sent > self.round.start {
+            self.round.queued = rtt.get() > rtt.min() + QUEUE_MIN.max(rtt.min() / 4);
+            self.end_round(now);
+        }
+        self.round.delivered_bytes += bytes;
+    }
+
+    fn on_congestion_event(&mut self, _: Instant, _: Instant, _: bool, lost_bytes: u64) {
+        self.round.lost_bytes += lost_bytes;
+    }
+
+    fn on_mtu_update(&mut self, _: u16) {}
+
+    fn window(&self) -> u64 {
+        self.bytes
+    }
+
+    fn initial_window(&self) -> u64 {
+        FIRST_BYTES
+    }
+
+    fn clone_box(&self) -> Box<dyn Controller> {
+        Box::new(self.clone())
+    }
+
+    fn into_any(self: Box<Self>) -> Box<dyn Any> {
+        self
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The window after each of some rounds in which a megabyte is sent, given as its loss and whether a queue stood.
+    fn windows<const N: usize>(rounds: [(u64, bool); N]) -> [u64; N] {
+        let mut window = Window::new(Instant::now());
+        rounds.map(|(lost_bytes, queued)| {
+            window.round = Round { delivered_bytes: 1_000_000 - lost_bytes, lost_bytes, queued, ..window.round };
+            window.end_round(Instant::now());
+            window.bytes
+        })
+    }
+
+    #[test]
+    fn neither_stray_loss_nor_a_queue_alone_shrinks_it() {
+        assert_eq!(windows([(0, false), (20_000, false), (0, true)]), [3_000_000; 3]);
+    }
+
+    #[test]
+    fn both_together_or_heavy_loss_do_and_it_comes_back_slowly() {
+        assert_eq!(windows([(0, false), (1, true), (200_000, false), (0, false)])[1..], [700_000, 490_000, 551_250]);
+    }
+}
