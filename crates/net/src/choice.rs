@@ -19,7 +19,8 @@ const FALLBACK_AFTER: Duration = Duration::from_secs(1);
 const MOVE_PAUSE_MIN: Duration = Duration::from_millis(250);
 const MOVE_DOUBLINGS_MAX: u32 = 8;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// Where a link has both, the greater stays.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Carrier {
     Tcp,
     Quic,

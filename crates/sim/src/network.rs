@@ -1,19 +1,21 @@
-//! Connections between nodes, kept as the daemons' event loop keeps them, over modelled TCP.
+//! Connections between nodes, kept as the daemons' event loop keeps them, over modelled TCP and QUIC.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
 use scree_base::{NodeId, Topology};
-use scree_faults::{Dial, Link, LinkChange, Links, Pipe, SEND_BUFFER_BYTES_MAX};
+use scree_faults::{Dial, Link, LinkChange, Links, Pipe, SEND_BUFFER_BYTES_MAX, quic_bytes};
 use scree_mesh::{FRAME_BYTES_MAX, Input, Output, Transmit};
+use scree_net::{Carrier, Choice};
 
 use crate::agenda::{Agenda, Alarm};
 
 /// A frame's length, and the header and tag of its TLS record.
 const FRAMING_BYTES: usize = 26;
-/// What each side writes in a handshake.
-const HANDSHAKE_BYTES: u64 = 700;
+/// What each side writes in a handshake. QUIC pads its first packets.
+const HANDSHAKE_BYTES: usize = 700;
+const QUIC_HANDSHAKE_BYTES: usize = 3000;
 /// The kernel's buffer and as much again in the daemon. A neighbour that lets more pile up is cut off.
 const QUEUED_BYTES_MAX: usize = 2 * SEND_BUFFER_BYTES_MAX;
 const RELAY_CONNECTIONS_MAX: usize = 64;
@@ -41,6 +43,7 @@ struct Host {
     connections: BTreeMap<NodeId, ConnectionId>,
     /// A handshake that began earlier has met a stopped process, or another one.
     answering_since: Option<Duration>,
+    choice: Choice,
     traffic: Traffic,
 }
 
@@ -50,6 +53,7 @@ struct ConnectionId(u64);
 struct Connection {
     /// The dialler's, then the callee's.
     ends: [End; 2],
+    carrier: Carrier,
     established: Duration,
     last_used: Duration,
 }
@@ -58,6 +62,8 @@ struct End {
     node: NodeId,
     closed: bool,
     outbound: Pipe<Parcel>,
+    /// The early segments of `outbound` that the far end has taken note of.
+    early_seen: u32,
     alarm: Alarm,
 }
 
@@ -71,7 +77,15 @@ enum Parcel {
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Entry {
     Arrival { connection: ConnectionId, from: usize },
-    Handshake { dialler: NodeId, callee: NodeId, began: Duration },
+    Handshake(Call),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Call {
+    dialler: NodeId,
+    callee: NodeId,
+    began: Duration,
+    carrier: Carrier,
 }
 
 impl Network {
@@ -81,6 +95,7 @@ impl Network {
             neighbours,
             connections: BTreeMap::new(),
             answering_since: None,
+            choice: Choice::default(),
             traffic: Traffic::default(),
         };
         Network {
@@ -95,7 +110,11 @@ impl Network {
     pub fn handle_output(&mut self, now: Duration, node: NodeId, output: Output) {
         match output {
             Output::Send(peer, transmit) => self.send(now, node, peer, &transmit),
-            Output::Dial(peer) => self.dial(now, node, peer),
+            Output::Dial(peer) => {
+                for &carrier in self.hosts[node.index()].choice.dial(now, peer) {
+                    self.dial(Call { dialler: node, callee: peer, began: now, carrier });
+                }
+            }
             Output::Close(peer) => self.close(now, node, peer),
         }
     }
@@ -104,7 +123,7 @@ impl Network {
     pub fn handle_timeout(&mut self, now: Duration) {
         match self.agenda.pop() {
             Some(Entry::Arrival { connection, from }) => self.deliver(now, connection, from),
-            Some(Entry::Handshake { dialler, callee, began }) => self.finish_dial(now, dialler, callee, began),
+            Some(Entry::Handshake(call)) => self.finish_dial(now, call),
             None => {}
         }
     }
@@ -136,6 +155,7 @@ impl Network {
         while let Some((&peer, _)) = self.hosts[node.index()].connections.first_key_value() {
             self.close(now, node, peer);
         }
+        self.hosts[node.index()].choice = Choice::default();
     }
 
     pub fn traffic(&self, node: NodeId) -> Traffic {
@@ -150,47 +170,55 @@ impl Network {
         let host = &mut self.hosts[node.index()];
         let Some(&id) = host.connections.get(&peer) else { return };
         let frame = Bytes::from([&transmit.head[..], &transmit.body[..]].concat());
-        let bytes = frame.len() + FRAMING_BYTES;
-        if frame.len() > FRAME_BYTES_MAX || self.connections[&id].end(node).outbound.queued_bytes() > QUEUED_BYTES_MAX {
+        let (bytes, connection) = (frame.len() + FRAMING_BYTES, &self.connections[&id]);
+        if frame.len() > FRAME_BYTES_MAX || connection.end(node).outbound.queued_bytes() > QUEUED_BYTES_MAX {
             return self.disconnect(now, node, peer);
         }
-        host.traffic.bytes += bytes as u64;
-        host.traffic.payload_bytes += u64::from(transmit.payload_bytes);
+        let written = if connection.carrier == Carrier::Quic { quic_bytes(bytes) } else { bytes };
+        host.traffic.bytes += written as u64;
+        host.traffic.payload_bytes += u64::from(transmit.payload_bytes) * written as u64 / bytes as u64;
         host.traffic.frames += 1;
         self.push(now, id, node, Parcel::Frame(frame), bytes);
     }
 
-    /// TCP's round trip, then that of TLS. A dial that fails is left to the machine's next one.
-    fn dial(&mut self, now: Duration, dialler: NodeId, callee: NodeId) {
-        let link = self.hosts[dialler.index()].link(callee);
-        let done = Dial::new(now, link).wake_at() + 2 * link.delay();
-        self.agenda.add(done, Entry::Handshake { dialler, callee, began: now });
+    /// TCP's round trip, then that of TLS; QUIC has one for both. A dial that fails is left to the machine's next one.
+    fn dial(&mut self, call: Call) {
+        let round_trip = 2 * self.hosts[call.dialler.index()].link(call.callee).delay();
+        let done = call.began + if call.carrier == Carrier::Quic { round_trip } else { 2 * round_trip };
+        self.agenda.add(done, Entry::Handshake(call));
     }
 
-    fn finish_dial(&mut self, now: Duration, dialler: NodeId, callee: NodeId, began: Duration) {
+    fn finish_dial(&mut self, now: Duration, Call { dialler, callee, began, carrier }: Call) {
         let answers = |node: NodeId| self.hosts[node.index()].answering_since.is_some_and(|since| since <= began);
-        if !answers(dialler) || !answers(callee) || self.hosts[dialler.index()].connections.contains_key(&callee) {
+        let present = self.hosts[dialler.index()].connections.get(&callee).map(|id| self.connections[id].carrier);
+        if !answers(dialler) || !answers(callee) || present >= Some(carrier) {
             return;
         }
         let link = self.hosts[dialler.index()].link(callee);
-        if !Dial::new(began, link).poll(now, link) {
+        let (through, pipe): (_, fn() -> _) = match carrier {
+            Carrier::Tcp => (Dial::new(began, link).poll(now, link), Pipe::default),
+            Carrier::Quic => (link.stayed_up(began, now) && link.shape().loss < 1.0, Pipe::over_quic),
+        };
+        if !through {
             return;
         }
         let id = ConnectionId(self.connections_made);
         self.connections_made += 1;
-        let end = |node| End { node, closed: false, outbound: Pipe::default(), alarm: Alarm::default() };
-        self.connections.insert(id, Connection { ends: [dialler, callee].map(end), established: now, last_used: now });
-        self.push(now, id, dialler, Parcel::Open, HANDSHAKE_BYTES as usize);
+        let end = |node| End { node, closed: false, outbound: pipe(), early_seen: 0, alarm: Alarm::default() };
+        let ends = [dialler, callee].map(end);
+        self.connections.insert(id, Connection { ends, carrier, established: now, last_used: now });
+        self.push(now, id, dialler, Parcel::Open, HANDSHAKE_BYTES);
+        self.close(now, dialler, callee);
         self.adopt(now, id, dialler, callee);
     }
 
-    /// When calls cross, that of the lower name stands.
+    /// When calls cross, QUIC stands, or else the call of the lower name.
     fn accept(&mut self, now: Duration, id: ConnectionId, callee: NodeId, dialler: NodeId) {
         let (call, host) = (&self.connections[&id], &mut self.hosts[callee.index()]);
         let delay = host.link(dialler).delay();
         let crossed = |own: &Connection| own.ends[0].node == callee && call.established <= own.established + delay;
-        let outranked =
-            callee < dialler && host.connections.get(&dialler).is_some_and(|own| crossed(&self.connections[own]));
+        let own = host.connections.get(&dialler).map(|own| &self.connections[own]);
+        let outranked = own.is_some_and(|own| crossed(own) && (own.carrier, dialler) > (call.carrier, callee));
         let restarted = host.answering_since.is_none_or(|since| since > call.established);
         if outranked || restarted || call.ends[0].closed {
             self.close_end(now, id, callee);
@@ -208,7 +236,9 @@ impl Network {
             self.disconnect(now, node, idlest);
         }
         let host = &mut self.hosts[node.index()];
-        host.traffic.bytes += HANDSHAKE_BYTES;
+        let carrier = self.connections[&id].carrier;
+        host.traffic.bytes += if carrier == Carrier::Quic { QUIC_HANDSHAKE_BYTES } else { HANDSHAKE_BYTES } as u64;
+        host.choice.handle_connected(now, peer, carrier);
         host.connections.insert(peer, id);
         self.inputs.push_back((node, Input::Connected(peer)));
     }
@@ -224,9 +254,24 @@ impl Network {
                 None => return connection.ends[from].arm(&mut self.agenda, now, link, id, from),
                 Some(_) if connection.ends[1 - from].closed => {}
                 Some(Parcel::Open) => self.accept(now, id, target, source),
-                Some(Parcel::Frame(frame)) => self.inputs.push_back((target, Input::Frame(source, frame))),
+                Some(Parcel::Frame(frame)) => {
+                    self.inputs.push_back((target, Input::Frame(source, frame)));
+                    self.look_for_loss(now, id, from);
+                }
                 Some(Parcel::Close) => self.disconnect(now, target, source),
             }
+        }
+    }
+
+    fn look_for_loss(&mut self, now: Duration, id: ConnectionId, from: usize) {
+        let connection = self.connections.get_mut(&id).expect("it has just delivered");
+        let (node, source) = (connection.ends[1 - from].node, &mut connection.ends[from]);
+        let (peer, choice) = (source.node, &mut self.hosts[node.index()].choice);
+        if std::mem::replace(&mut source.early_seen, source.outbound.early_segments()) < source.early_seen {
+            choice.handle_loss(now, peer);
+        }
+        if connection.carrier == Carrier::Tcp && choice.start_move(now, peer) {
+            self.dial(Call { dialler: node, callee: peer, began: now, carrier: Carrier::Quic });
         }
     }
 
