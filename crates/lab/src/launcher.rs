@@ -1,8 +1,8 @@
 //! Founds a mesh on free ports, starts it and ends it.
 
 use std::fs;
-use std::io::{BufRead, BufReader};
-use std::net::{Ipv4Addr, SocketAddr};
+use std::io::{BufRead, BufReader, ErrorKind};
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::os::fd::OwnedFd;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -147,6 +147,10 @@ impl Ports {
         net::sockopt::set_socket_reuseaddr(&socket, true)?;
         let address = net::getsockname(&socket)?.try_into()?;
         self.0.push(socket);
+        // A node takes the same number for UDP, where another program may have it.
+        if UdpSocket::bind(address).is_err_and(|error| error.kind() == ErrorKind::AddrInUse) {
+            return self.reserve();
+        }
         Ok(address)
     }
 }

@@ -115,7 +115,9 @@ impl Volley {
     ) -> Option<(Duration, Volley)> {
         let (stamp, first) = datagrams[0];
         let (sent_ns, peer) = decode::<Stamp>(stamp).ok().filter(|&(_, peer)| links.is_neighbour(peer))?;
-        let (link, sent) = (links.from(peer), Duration::from_nanos(sent_ns).min(clock::now()));
+        let now = clock::now();
+        let sent = if links.is_abroad(peer) { now } else { Duration::from_nanos(sent_ns).min(now) };
+        let link = links.from(peer);
         let (mut bytes, mut arrives) = (Vec::with_capacity(datagrams.len() * first.len()), None);
         for (_, datagram) in datagrams {
             if let Some(time) = link.carry_datagram(sent, datagram.len()) {
