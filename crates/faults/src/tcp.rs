@@ -65,7 +65,15 @@ struct Backoff {
 
 impl<T> Default for Pipe<T> {
     fn default() -> Pipe<T> {
-        Pipe { writes: VecDeque::new(), flying: 0, bytes: 0, paced_until: Duration::ZERO, backoff: None, early_segments: 0, over_quic: false }
+        Pipe {
+            writes: VecDeque::new(),
+            flying: 0,
+            bytes: 0,
+            paced_until: Duration::ZERO,
+            backoff: None,
+            early_segments: 0,
+            over_quic: false,
+        }
     }
 }
 
@@ -207,7 +215,12 @@ fn first_timeout(link: &Link) -> Duration {
 fn passage(link: &mut Link, bytes: usize) -> Passage {
     let segments = bytes.div_ceil(SEGMENT_BYTES).max(1);
     let (stall, overtaken) = loss_stall(link, segments);
-    Passage { wire_bytes: bytes + segments * SEGMENT_OVERHEAD_BYTES, pause: congestion_time(link, bytes), stall, overtaken }
+    Passage {
+        wire_bytes: bytes + segments * SEGMENT_OVERHEAD_BYTES,
+        pause: congestion_time(link, bytes),
+        stall,
+        overtaken,
+    }
 }
 
 /// Loss holds the window to about `sqrt(1.5 / loss)` segments a round trip (Mathis and others, 1997).

@@ -36,6 +36,13 @@ impl Folder {
     }
 }
 
+/// Closing is not enough while a child that another thread has just forked shares the handle.
+impl Drop for Folder {
+    fn drop(&mut self) {
+        self.handle.unlock().ok();
+    }
+}
+
 fn create_durably(path: &Path) -> io::Result<()> {
     if !path.is_dir() {
         fs::create_dir_all(path)?;

@@ -23,14 +23,14 @@ mod tls;
 mod udp;
 mod wire;
 
+pub use choice::{Carrier, Choice};
+pub use dual::Dual;
 pub use event_loop::{Clock, EventLoop, Handle};
 pub use frame::{Deframer, FrameError};
 pub use identity::Identity;
 pub use network::Network;
 pub use preamble::{PREAMBLE_BYTES, Preambles, Stranger};
-pub use choice::{Carrier, Choice};
-pub use dual::Dual;
-pub use udp::{Batch, Datagrams, Udp};
 pub use tcp::Tcp;
 pub use tls::Tls;
+pub use udp::{Batch, Datagrams, Udp};
 pub use wire::{Ready, SocketId, Wire};

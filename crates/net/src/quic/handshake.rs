@@ -54,7 +54,8 @@ impl Handshakes {
 
     /// Only opens first packets. Each call is then accepted with its own caller's key pinned.
     pub fn doorman(&self) -> Arc<ServerConfig> {
-        self.pinning(&self.identity.key.public().signing).expect("the one cipher suite is the one that QUIC starts with")
+        self.pinning(&self.identity.key.public().signing)
+            .expect("the one cipher suite is the one that QUIC starts with")
     }
 
     pub fn server(&self, caller: NodeId) -> io::Result<Arc<ServerConfig>> {

@@ -29,7 +29,12 @@ struct Loan {
 
 impl Early {
     /// Passes on all that is now in order. Pieces never overlap, as QUIC hands out each byte once.
-    pub fn push<E>(&mut self, offset: u64, piece: &[u8], mut deliver: impl FnMut(&[u8]) -> Result<(), E>) -> Result<(), E> {
+    pub fn push<E>(
+        &mut self,
+        offset: u64,
+        piece: &[u8],
+        mut deliver: impl FnMut(&[u8]) -> Result<(), E>,
+    ) -> Result<(), E> {
         if offset != self.next_offset {
             self.bytes += cost(piece);
             self.pieces.insert(offset, piece.into());

@@ -129,7 +129,8 @@ impl<D: Datagrams> Quic<D> {
             self.transmit(id);
         }
         let is_relay = self.handshakes.identity.charter.node.is_relay();
-        while self.held.values().sum::<usize>() > if is_relay { RELAY_HELD_BYTES_MAX } else { ENDPOINT_HELD_BYTES_MAX } {
+        while self.held.values().sum::<usize>() > if is_relay { RELAY_HELD_BYTES_MAX } else { ENDPOINT_HELD_BYTES_MAX }
+        {
             let (&greediest, _) = self.held.iter().max_by_key(|&(_, bytes)| bytes).expect("something is held");
             self.fail(greediest, &Broken::Hoarding);
         }

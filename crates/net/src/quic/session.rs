@@ -88,7 +88,8 @@ impl Session {
     pub fn transmit(&mut self, Outlet { datagrams, protector, buffer }: &mut Outlet<impl Datagrams>) {
         buffer.clear();
         while let Some(transmit) = self.connection.poll_transmit(Instant::now(), GROUP_DATAGRAMS_MAX, buffer) {
-            let batch = Batch { bytes: &buffer[..transmit.size], stride: transmit.segment_size.unwrap_or(transmit.size) };
+            let batch =
+                Batch { bytes: &buffer[..transmit.size], stride: transmit.segment_size.unwrap_or(transmit.size) };
             let group = protector.protect(batch);
             datagrams.send(transmit.destination, group);
             datagrams.note_payload(self.take_payload(batch, group) as u64);
