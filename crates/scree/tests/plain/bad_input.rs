@@ -68,10 +68,11 @@ fn a_wrong_key_or_charter() {
 
 #[test]
 fn a_port_in_use() {
-    let mesh = Mesh::init();
-    let config = mesh.config("sender");
-    let endpoint = config.endpoint().unwrap();
-    for address in [config.listen, endpoint.api, endpoint.admin] {
+    for kind in 0..3 {
+        // A child of another test holds a copy of each socket until its `exec`, so a port is not squatted twice.
+        let mesh = Mesh::init();
+        let config = mesh.config("sender");
+        let address = [config.listen, config.endpoint().unwrap().api, config.endpoint().unwrap().admin][kind];
         let _squatter = TcpListener::bind(address).unwrap();
         mesh.fail(SENDER, "", &format!("{address}: Address already in use"));
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::io::{Read, Seek, Write};
-use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::net::{SocketAddr, TcpStream};
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::process::{Child, Command, Output, Stdio};
@@ -177,6 +177,7 @@ fn free_ports() -> u16 {
     static TAKEN: AtomicU16 = AtomicU16::new(0);
     let own_range = 10_000 + (std::process::id() % 40) as u16 * 500;
     let candidates = std::iter::repeat_with(|| own_range + TAKEN.fetch_add(PORTS, Ordering::Relaxed));
-    let is_free = |port| TcpListener::bind(("127.0.0.1", port)).is_ok();
+    // Not by binding, since a child of another test could inherit that socket and hold the port a moment longer.
+    let is_free = |port| TcpStream::connect(("127.0.0.1", port)).is_err();
     { candidates }.find(|&first| (first..first + PORTS).all(is_free)).unwrap()
 }
