@@ -32,9 +32,20 @@ pub const CRUMBS_MAX: usize = 4096;
 pub const LIVES_MAX: usize = 16;
 /// Lives that have given way, of which a node keeps the highest serial. Or a few dozen could be replayed for ever.
 pub const RETIRED_LIVES_MAX: usize = 4096;
+/// How often a node takes one packet on flat ground, where it may well come by again.
+pub const FLAT_VISITS_MAX: u8 = 16;
+/// Such packets whose visits a node counts. An older one may not come by again.
+pub const FLAT_PACKETS_MAX: usize = 1024;
 /// Links that a record lists one by one. The others are summed.
 pub const RECORD_LINKS_MAX: usize = 32;
 
+/// A frame with the shortest report. Any shorter note is refused, or a relay could be made to pass on such a hail of frames
+/// that its neighbour would cut it off.
+pub const NOTE_FRAME_BYTES_MIN: usize = 59;
+/// A note counts as at least this much, so that a packet's budget also bounds their number.
+pub const NOTE_WEIGHT_BYTES_MIN: usize = 128;
+/// A packet's budget on flat ground. No taker is known there, so a quarter of it has to pay for the acknowledgements.
+pub const FLAT_NOTE_BYTES: u32 = 12 << 10;
 /// Notes and floods on one link, each way. What exceeds it is dropped.
 pub const CONTROL_BYTES_PER_S_MAX: f64 = 8e6;
 /// Floods taken from one neighbour. Two endpoints together never make more.

@@ -4,16 +4,21 @@ use std::io::{self, BufRead, ErrorKind, IoSlice, Write};
 
 use bytes::Bytes;
 use scree_mesh::Transmit;
+use scree_mesh::limits::NOTE_FRAME_BYTES_MIN;
 
 use crate::frame::{Deframer, FrameError, Framed, Outbox};
+use crate::links::READ_BYTES_PER_TURN;
 use crate::{SocketId, Wire};
 
 /// Encrypted ahead of the socket, plus one frame. It is a copy, which a stalled neighbour makes us hold.
 const ENCRYPT_AHEAD_BYTES: usize = 64 << 10;
 /// One TLS record. From here on, sharing a system call saves little.
 pub(crate) const SEND_AT_ONCE_BYTES: usize = 16 << 10;
-/// Each frame costs memory and time however short it is. An honest neighbour's turn has 3,000 notes at most.
+/// Each frame costs memory and time however short it is. An honest neighbour's turn has 3,300 notes and
+/// 512 other answers at most.
 pub(crate) const FRAMES_PER_TURN_MAX: usize = 4096;
+
+const _: () = assert!(READ_BYTES_PER_TURN / NOTE_FRAME_BYTES_MIN < FRAMES_PER_TURN_MAX - 512);
 
 /// Why a connection ends.
 #[derive(Debug, thiserror::Error)]

@@ -28,7 +28,7 @@ const QUEUE_UNCHECKED_BYTES: usize = 64 << 10;
 /// Of all neighbours together. The oldest makes way.
 pub(crate) const HANDSHAKES_MAX: usize = 192;
 /// What one connection may deliver before the others have had their turn: two packets.
-const READ_BYTES_PER_TURN: usize = 192 << 10;
+pub(crate) const READ_BYTES_PER_TURN: usize = 192 << 10;
 /// How often stuck handshakes are looked for, while there are any.
 const SWEEP_GAP: Duration = Duration::from_secs(1);
 

@@ -42,7 +42,7 @@ pub fn frame_seeds() -> Vec<Vec<u8>> {
     let report_key = ReportKey::new(CAST.key(HONEST), &CAST.key(NodeId::SENDER).public());
     let notes = [
         Note::Report(report_key.seal(packet, HONEST, report)),
-        Note::Ack(Bytes::from_static(b"sealed")),
+        Note::Ack(Bytes::from_static(&[0; 120])),
         Note::Record(CAST.key(HONEST).sign(account::books(HONEST, CORRUPT).1)),
     ];
     let others = [

@@ -11,14 +11,28 @@ const SECOND: Duration = Duration::from_secs(1);
 /// Each conviction stands for three signature checks on the sender's one thread.
 #[test]
 fn repeating_a_report_does_not_repeat_the_signature_checks() {
+    let (convicted, accomplice) = denounce_an_accomplice(0);
+    assert_eq!(convicted, [accomplice]);
+}
+
+/// A note that is looked at costs the sender a MAC or a decryption, and a neighbour can send a million a second.
+#[test]
+fn a_packet_pays_for_looking_at_only_so_many_notes() {
+    assert_eq!(denounce_an_accomplice(1000).0, []);
+}
+
+/// The liar sends some junk about a packet, and then a thousand reports with its accomplice's false books.
+fn denounce_an_accomplice(junk_notes: usize) -> (Vec<NodeId>, NodeId) {
     let next = |passage: &Passage| passage.map().exits.iter().find(|exit| exit.from == LIAR).map(|exit| exit.to);
     let (mut mesh, passage) = packet_with_the_liar(|passage| next(passage).is_some_and(|to| CORRUPT.contains(&to)));
+    let junk = Frame::Note { packet: passage.id, note: Note::Ack(vec![0; 100].into()) };
+    (0..junk_notes).for_each(|_| mesh.send(LIAR, NodeId::SENDER, &junk));
     let accomplice = next(&passage).unwrap();
     mesh.puppet(accomplice).conduct.books = Books::OneSerial;
     let taker = Liar(CORRUPT.iter().position(|&relay| relay == accomplice).unwrap() as u8);
     (0..1000).for_each(|_| Extra::Passed { taker }.add(&mut mesh, LIAR, passage.clone()));
     mesh.wait(Duration::ZERO);
-    assert_eq!(mesh.convicted, [accomplice]);
+    (mesh.convicted, accomplice)
 }
 
 #[test]

@@ -145,10 +145,12 @@ impl Lie {
 mod tests {
     use std::time::Duration;
 
-    use scree_mesh::limits::BUFFER_BYTES_MAX;
+    use scree_mesh::limits::{BUFFER_BYTES_MAX, FLAT_VISITS_MAX, HOLD_TIME_MAX};
+    use scree_mesh::wire::Course;
 
-    use super::super::stock::TAKER;
+    use super::super::stock::{GIVER, TAKER};
     use super::*;
+    use crate::cast::shaped;
 
     /// Or the bound on memory would go untested.
     #[test]
@@ -174,6 +176,55 @@ mod tests {
             (0..256).for_each(|round| Step { peer, act }.take(&mut bench, round));
         }
         bench.finish();
+    }
+
+    /// The giver cuts off a neighbour that sends it more than 4,096 frames in 192 KiB.
+    #[test]
+    fn tiny_notes_cannot_make_the_relay_hail_its_giver() {
+        let (mut bench, peer) = (Bench::new(), HOSTILE[0]);
+        bench.offer_honestly(&STOCK.probe);
+        for bytes in 0..100 {
+            bench.connect(peer);
+            let note = Note::Ack(vec![0; bytes].into());
+            bench.send(peer, &Frame::Note { packet: STOCK.probe.header.unverified().id(), note });
+            bench.pause(Duration::from_secs(1));
+        }
+        let notes = bench.to_honest.iter().filter(|(_, frame)| matches!(frame, Frame::Note { .. }));
+        assert!(notes.map(|(_, frame)| frame.encode().head.len()).min().unwrap() * 4096 > 192 << 10);
+    }
+
+    /// Reports of honest relays would otherwise find the link's cap on control traffic used up.
+    #[test]
+    fn budgets_that_were_saved_up_cannot_crowd_out_a_fresh_note() {
+        let (mut bench, peer) = (Bench::new(), HOSTILE[0]);
+        let course = |to| shaped(NodeId::RECEIVER, [(GIVER, RELAY), (RELAY, to)]);
+        let packet = |serial, to| CAST.packet((NodeId::SENDER, life(0)), serial, course(to), Bytes::new());
+        let note = |packet| Frame::Note { packet, note: Note::Ack(vec![0; 1000].into()) };
+        for serial in 0..256 {
+            bench.offer_honestly(&packet(serial, peer));
+            let act = Act::Answer { kind: Answer::Custody(Lie::None), backlog: Magnitude(0), room: Magnitude(u8::MAX) };
+            (0..2).for_each(|_| Step { peer, act }.take(&mut bench, 0));
+        }
+        bench.pause(Duration::from_secs(1));
+        bench.connect(TAKER);
+        bench.offer_honestly(&packet(256, TAKER));
+        (0..256 * 16).for_each(|turn| bench.send(peer, &note(bench.watch.taken(1 + turn % 256).unwrap())));
+        bench.to_honest.clear();
+        bench.send(TAKER, &note(bench.watch.taken(0).unwrap()));
+        assert!(matches!(bench.to_honest[..], [(GIVER, Frame::Note { .. })]));
+    }
+
+    #[test]
+    fn a_packet_for_flat_ground_cannot_be_replayed_for_ever() {
+        let (mut bench, peer) = (Bench::new(), HOSTILE[0]);
+        let flat =
+            |serial| CAST.packet((NodeId::SENDER, life(0)), serial, Course::Flat { barred: Vec::new() }, Bytes::new());
+        for packet in [flat(0), flat(1)].into_iter().cycle().take(100) {
+            bench.connect(peer);
+            bench.send(peer, &Frame::Offer { giver_life: life(0), packet });
+            bench.wait(HOLD_TIME_MAX);
+        }
+        assert_eq!((0..).map_while(|age| bench.watch.taken(age)).count(), 2 * usize::from(FLAT_VISITS_MAX));
     }
 
     #[test]

@@ -20,13 +20,16 @@ const RECORD_NOTE_BYTES: u32 = 1024 + 360 * RECORD_LINKS_MAX as u32;
 const TRIED_RTTS: f32 = 5.0;
 /// Clashes that one relay can have looked into. Each takes up to three signature checks, on the thread that sends.
 const CHECKS_PER_S_MAX: f64 = 4.0;
+/// For all relays together, which comes to 0.5% of that thread. Liars who use it up only put off a conviction.
+const ALL_CHECKS_PER_S_MAX: f64 = 32.0;
 
 pub struct Auditor {
     root: PublicKey,
     /// Unverified. A signature is checked only when two statements clash.
     latest: BTreeMap<NodeId, Signed<Custody>>,
-    /// By reporter, so that a liar uses up nobody else's.
+    /// By reporter, so that a few liars use up nobody else's.
     checks: BTreeMap<NodeId, RateCap>,
+    all_checks: RateCap,
     cases: BTreeMap<NodeId, Case>,
     requested_at: Instant,
 }
@@ -47,6 +50,7 @@ impl Auditor {
             root,
             latest: BTreeMap::new(),
             checks: BTreeMap::new(),
+            all_checks: RateCap::new(ALL_CHECKS_PER_S_MAX),
             cases: BTreeMap::new(),
             requested_at: Instant::START,
         }
@@ -63,7 +67,7 @@ impl Auditor {
         let earlier = self.latest.insert(taker, custody.clone())?;
         let proof = clash(Statement::Custody(earlier), Statement::Custody(custody.clone()))?;
         let checks = self.checks.entry(reporter).or_insert_with(|| RateCap::new(CHECKS_PER_S_MAX));
-        checks.allow(now, 1).then(|| self.convict(charter, taker, proof))?
+        (checks.allow(now, 1) && self.all_checks.allow(now, 1)).then(|| self.convict(charter, taker, proof))?
     }
 
     pub fn open_case(&mut self, now: Instant, exhibit: Signed<Custody>) {
@@ -119,4 +123,31 @@ fn clash(one: Statement, other: Statement) -> Option<Proof> {
     let mut pair = [one, other];
     pair.sort_by_key(Statement::serial);
     Offence::between(&pair[0], &pair[1]).map(|_| Proof::Pair(Box::new(pair)))
+}
+
+#[cfg(test)]
+mod tests {
+    use scree_base::{Authority, SecretKey, Topology};
+
+    use super::*;
+    use crate::account::Ledger;
+    use crate::wire::PacketId;
+
+    /// Each conviction stands for three signature checks.
+    #[test]
+    fn many_liars_together_cannot_keep_the_sender_checking() {
+        let (key, suspect) = (SecretKey::from_seed([1; 32]), NodeId::relay(0));
+        let topology = Topology { relays: 1, links: vec![(NodeId::SENDER, suspect)] };
+        let authority = Authority::new(key.clone(), topology, |_| key.public()).unwrap();
+        let charter = authority.charter(NodeId::SENDER).verify(&key.public().signing).unwrap();
+        let life = scree_base::decode(&[0; 16]).unwrap();
+        let first_custody = |packet| key.sign(Ledger::new(suspect, life).take(NodeId::SENDER, life, PacketId(packet)));
+        let (mut auditor, clashing) = (Auditor::new(key.public().signing), [1, 2].map(first_custody));
+        let convictions = (0..4000).filter_map(|turn: u32| {
+            let now = Instant::START + Duration::from_micros(250) * turn;
+            auditor.handle_custody(now, &charter, NodeId::relay(turn % 400), &clashing[turn as usize % 2])
+        });
+        let in_one_second = convictions.count();
+        assert!((1..=50).contains(&in_one_second), "{in_one_second}");
+    }
 }

@@ -1,5 +1,6 @@
 //! One packet from the moment it leaves until its fate is known.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,8 +11,9 @@ use super::outbox::length;
 use super::route::{LinkIndex, Route, Terrain, queue_target};
 use super::seal::Ticket;
 use crate::account::Custody;
+use crate::limits::FLAT_NOTE_BYTES;
 use crate::slide::JITTER;
-use crate::wire::{LinkNews, Outcome, PacketId, Report};
+use crate::wire::{LinkNews, Note, Outcome, PacketId, Report};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
@@ -47,6 +49,8 @@ pub struct Flight {
     hops: Vec<Signed<Custody>>,
     /// Relays that said they could not pass it on.
     excuses: Vec<NodeId>,
+    /// How much each neighbour has sent back about it.
+    note_bytes: BTreeMap<NodeId, u32>,
     moved_at: Instant,
     genuine_holder: Option<NodeId>,
 }
@@ -66,7 +70,7 @@ pub enum State {
 
 impl Flight {
     pub fn new(now: Instant, id: PacketId, role: Role, cargo: Cargo, route: Option<Arc<Route>>) -> Flight {
-        let (hops, excuses) = Default::default();
+        let (hops, excuses, note_bytes) = Default::default();
         let (sent_at, deadline, moved_at) = (now, now, now);
         Flight {
             id,
@@ -79,6 +83,7 @@ impl Flight {
             arrived: false,
             hops,
             excuses,
+            note_bytes,
             moved_at,
             genuine_holder: None,
         }
@@ -91,6 +96,18 @@ impl Flight {
     /// The links on whose windows it counts.
     pub fn links(&self) -> &[LinkIndex] {
         self.route.as_ref().map_or(&[], |route| &route.links)
+    }
+
+    /// Whether the note is one that an honest neighbour could still have passed back. No other is worth any work.
+    pub fn pay_for_note(&mut self, from: NodeId, note: &Note) -> bool {
+        let budget_bytes = match &self.route {
+            Some(route) if route.has_exit(route.spine[0], from) => route.map.note_bytes,
+            None if self.role == Role::Lane => FLAT_NOTE_BYTES,
+            _ => return false,
+        };
+        let spent_bytes = self.note_bytes.entry(from).or_default();
+        *spent_bytes = spent_bytes.saturating_add(note.weight_bytes());
+        *spent_bytes <= budget_bytes
     }
 
     /// A packet that is late but still moving is nobody's fault, so the deadline is always for its next step.

@@ -17,7 +17,7 @@ impl Port {
         match arrival {
             Arrival::Packet { giver, packet } => self.handle_packet(now, giver, &packet),
             Arrival::Flood { trail, packet, .. } => self.handle_flood(now, trail, &packet),
-            Arrival::Note { packet, note, .. } => self.handle_note(now, packet, note),
+            Arrival::Note { from, packet, note } => self.handle_note(now, from, packet, note),
         }
     }
 
@@ -100,8 +100,11 @@ impl Port {
         Ack { ticket, through, arrivals, status: self.status.clone() }
     }
 
-    fn handle_note(&mut self, now: Instant, packet: PacketId, note: Note) {
-        let Some(flight) = self.flights.get(packet) else { return };
+    fn handle_note(&mut self, now: Instant, from: NodeId, packet: PacketId, note: Note) {
+        let Some(flight) = self.flights.get_mut(packet) else { return };
+        if !flight.pay_for_note(from, &note) {
+            return;
+        }
         match note {
             Note::Report(sealed) if flight.route.as_ref().is_some_and(|route| route.next(sealed.relay).is_some()) => {
                 let relay = sealed.relay;

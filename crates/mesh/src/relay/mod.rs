@@ -10,13 +10,10 @@ use rand_chacha::ChaCha20Rng;
 use scree_base::{Charter, Instant, Life, NodeId, SecretKey, Verified};
 
 use crate::account::Discard;
-use crate::limits::TRAIL_HOPS_MAX;
+use crate::limits::{FLAT_NOTE_BYTES, TRAIL_HOPS_MAX};
 use crate::slide::{Arrival, Progress, Slide};
 use crate::wire::{Course, Frame, Note, Outcome, PacketId, ReportKey, VerifiedPacket};
 use crate::{Input, Machine, Output};
-
-/// Flat ground has no reports, so no taker is known and a quarter of this has to pay for the acknowledgements.
-const FLAT_NOTE_BYTES: u32 = 12 << 10;
 
 /// It keeps nothing on disk: each start is a new life with empty books.
 pub struct Relay {
@@ -57,7 +54,7 @@ impl Relay {
 
     fn handle_packet(&mut self, now: Instant, giver: NodeId, packet: VerifiedPacket) {
         let map = if let Course::Shaped(map) = &packet.course { Some(map) } else { None };
-        self.crumbs.insert(packet.id(), giver, map.map_or(FLAT_NOTE_BYTES, |map| map.note_bytes));
+        self.crumbs.insert(now, packet.id(), giver, map.map_or(FLAT_NOTE_BYTES, |map| map.note_bytes));
         if map.is_some_and(|map| map.goal == self.slide.charter.node) {
             self.slide.ledger.discard(packet.id(), Discard::Arrived);
             // Asked twice and never idle in between, it pauses for the moment that its buffer needs to run empty.
@@ -68,8 +65,7 @@ impl Relay {
     }
 
     fn pass_back(&mut self, now: Instant, packet: PacketId, from: Option<NodeId>, note: Note) {
-        let note_bytes = borsh::object_length(&note).unwrap_or(usize::MAX);
-        if let Some(giver) = self.crumbs.spend(packet, from, note_bytes) {
+        if let Some(giver) = self.crumbs.spend(now, packet, from, note.weight_bytes()) {
             self.slide.links.send_control(now, giver, &Frame::Note { packet, note });
         }
     }

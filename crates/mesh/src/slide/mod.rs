@@ -208,8 +208,7 @@ impl Slide {
             Course::Shaped(map) if map.exits.iter().any(|exit| (exit.from, exit.to) == (giver, node)) => {
                 self.seen.is_new(header)
             }
-            // On flat ground a packet may well come by twice.
-            Course::Flat { .. } if header.origin != node => true,
+            Course::Flat { .. } if header.origin != node => self.seen.is_new(header) || self.seen.may_return(header),
             _ => return Err(Misbehavior::OffMap),
         };
         if !is_new || self.find(header.id()).is_some() {

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 
 use scree_base::Life;
 
-use crate::limits::{LIVES_MAX, RETIRED_LIVES_MAX};
-use crate::wire::{Header, VerifiedPacket};
+use crate::limits::{FLAT_PACKETS_MAX, FLAT_VISITS_MAX, LIVES_MAX, RETIRED_LIVES_MAX};
+use crate::wire::{Course, Header, VerifiedPacket};
 
 /// Several seconds of packets at the highest rate, which is longer than any is of use.
 const WINDOW_SERIALS: u64 = 16_384;
@@ -17,6 +17,8 @@ pub struct Seen {
     lives: VecDeque<(Life, SerialWindow)>,
     /// The highest serial of each life that has lost its window. Nothing up to it counts as new again.
     retired: BTreeMap<Life, u64>,
+    /// How often each recent packet for flat ground was taken, by life and serial, the newest first.
+    visits: VecDeque<((Life, u64), u8)>,
 }
 
 impl Seen {
@@ -26,7 +28,15 @@ impl Seen {
             && self.window(header.life).is_none_or(|window| window.is_new(header.serial))
     }
 
+    /// For a packet on flat ground that is not new.
+    pub fn may_return(&self, header: &Header) -> bool {
+        self.find_visits(header).is_some_and(|at| self.visits[at].1 < FLAT_VISITS_MAX)
+    }
+
     pub fn insert(&mut self, packet: &VerifiedPacket) {
+        if let Course::Flat { .. } = packet.course {
+            self.count_visit(packet);
+        }
         let known = self.lives.iter().position(|(life, _)| *life == packet.life);
         let mut entry =
             known.and_then(|at| self.lives.remove(at)).unwrap_or_else(|| (packet.life, SerialWindow::new()));
@@ -39,6 +49,18 @@ impl Seen {
 
     pub fn window(&self, life: Life) -> Option<&SerialWindow> {
         self.lives.iter().find(|(known, _)| *known == life).map(|(_, window)| window)
+    }
+
+    fn find_visits(&self, header: &Header) -> Option<usize> {
+        self.visits.iter().position(|&(packet, _)| packet == (header.life, header.serial))
+    }
+
+    fn count_visit(&mut self, header: &Header) {
+        match self.find_visits(header) {
+            Some(at) => self.visits[at].1 += 1,
+            None => self.visits.push_front(((header.life, header.serial), 1)),
+        }
+        self.visits.truncate(FLAT_PACKETS_MAX);
     }
 
     fn retire_last(&mut self) {

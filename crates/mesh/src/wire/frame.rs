@@ -7,7 +7,7 @@ use scree_base::{Life, NodeId, Signed};
 use super::{Misbehavior, Note, Packet, PacketId};
 use crate::Transmit;
 use crate::account::Custody;
-use crate::limits::TRAIL_HOPS_MAX;
+use crate::limits::{NOTE_FRAME_BYTES_MIN, TRAIL_HOPS_MAX};
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Frame {
@@ -65,6 +65,7 @@ impl Frame {
         let mut frame = Frame::deserialize(&mut rest).map_err(|_| Misbehavior::Malformed)?;
         match &mut frame {
             Frame::Flood { trail, .. } if trail.len() > TRAIL_HOPS_MAX => return Err(Misbehavior::Malformed),
+            Frame::Note { .. } if bytes.len() < NOTE_FRAME_BYTES_MIN => return Err(Misbehavior::Malformed),
             Frame::Offer { packet, .. } | Frame::Flood { packet, .. } => packet.body = bytes.slice_ref(rest),
             _ if rest.is_empty() => {}
             _ => return Err(Misbehavior::Malformed),

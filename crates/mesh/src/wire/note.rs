@@ -6,6 +6,7 @@ use scree_base::{NodeId, PublicKeys, SecretKey, Signed};
 
 use super::{Micros, PacketId};
 use crate::account::{Custody, Discard, Record};
+use crate::limits::NOTE_WEIGHT_BYTES_MIN;
 
 /// Relays on the way back check nothing in a note. Its size is charged to the packet that it is about.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -14,6 +15,13 @@ pub enum Note {
     /// From the far end, and readable by the origin alone.
     Ack(Bytes),
     Record(Signed<Record>),
+}
+
+impl Note {
+    /// What it counts as against its packet's budget.
+    pub fn weight_bytes(&self) -> u32 {
+        borsh::object_length(self).map_or(u32::MAX, |bytes| bytes.max(NOTE_WEIGHT_BYTES_MIN) as u32)
+    }
 }
 
 /// What one relay did with one packet.
@@ -82,5 +90,19 @@ impl ReportKey {
 
     fn mac(&self, packet: PacketId, relay: NodeId, report: &Report) -> blake3::Hash {
         blake3::keyed_hash(&self.0, &scree_base::encode(&(packet, relay, report)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::limits::NOTE_FRAME_BYTES_MIN;
+    use crate::wire::Frame;
+
+    #[test]
+    fn the_shortest_report_is_just_long_enough() {
+        let report = Report { outcome: Outcome::Holding, news: Vec::new() };
+        let note = Note::Report(ReportKey([0; 32]).seal(PacketId(0), NodeId::relay(0), report));
+        assert_eq!(Frame::Note { packet: PacketId(0), note }.encode().head.len(), NOTE_FRAME_BYTES_MIN);
     }
 }

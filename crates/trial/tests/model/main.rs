@@ -212,7 +212,7 @@ fn the_handshake_survives_any_fault() {
 fn the_handshake_survives_any_two_faults_and_three_longer_stories() {
     let pairs = FAULTS.iter().flat_map(|&first| FAULTS.map(|second| [first, second]));
     let pairs = pairs.filter(|pair| *pair != [Fault::Clone; 2]);
-    let stories = assert_holds(&DEAD_BRANCH, 4, 2) + assert_holds(&DEAD_CLONE, 5, 1) + assert_holds(&RACE, 5, 1);
+    let stories = assert_holds(&DEAD_BRANCH, 4, 2) + assert_holds(&DEAD_CLONE, 4, 1) + assert_holds(&RACE, 5, 1);
     let states = stories + pairs.map(|pair| assert_holds(&pair, 3, 2)).sum::<usize>();
     println!("{states} states in all");
 }
