@@ -14,6 +14,7 @@ use crate::signed::{BadSignature, Signable, Signed, signing_bytes};
 pub struct SecretKey {
     signing: SigningKey,
     exchange: StaticSecret,
+    public: PublicKeys,
 }
 
 impl SecretKey {
@@ -22,8 +23,13 @@ impl SecretKey {
     }
 
     pub fn from_seed(seed: [u8; 32]) -> SecretKey {
-        let exchange = blake3::derive_key("scree 1 exchange key", &seed).into();
-        SecretKey { signing: SigningKey::from_bytes(&seed), exchange }
+        let signing = SigningKey::from_bytes(&seed);
+        let exchange = StaticSecret::from(blake3::derive_key("scree 1 exchange key", &seed));
+        let public = PublicKeys {
+            signing: PublicKey(signing.verifying_key().to_bytes()),
+            exchange: x25519_dalek::PublicKey::from(&exchange).to_bytes(),
+        };
+        SecretKey { signing, exchange, public }
     }
 
     /// The Ed25519 seed, which is all that a key file holds.
@@ -32,10 +38,7 @@ impl SecretKey {
     }
 
     pub fn public(&self) -> PublicKeys {
-        PublicKeys {
-            signing: PublicKey(self.signing.verifying_key().to_bytes()),
-            exchange: x25519_dalek::PublicKey::from(&self.exchange).to_bytes(),
-        }
+        self.public
     }
 
     pub fn sign<T: Signable>(&self, body: T) -> Signed<T> {

@@ -30,6 +30,13 @@ impl<T: Signable> Signed<T> {
         Ok(Verified { signed: self, signer: *signer })
     }
 
+    pub fn verify_any(&self, signers: &[PublicKey]) -> Result<Verified<T>, BadSignature>
+    where
+        T: Clone,
+    {
+        signers.iter().find_map(|signer| self.clone().verify(signer).ok()).ok_or(BadSignature)
+    }
+
     /// What the statement claims. Fit for cheap checks and for finding the signer's key.
     pub fn unverified(&self) -> &T {
         &self.body

@@ -82,6 +82,11 @@ impl<W: Wire, D: Datagrams> Transport for DualLinks<W, D> {
         self.tcp.flush();
         self.quic.flush();
     }
+
+    fn reload(&mut self, identity: Identity) {
+        self.tcp.reload(identity.clone());
+        self.quic.reload(identity);
+    }
 }
 
 impl<W: Wire, D: Datagrams> DualLinks<W, D> {

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::mpsc;
 use std::task::Waker;
 
-use scree_base::Instant;
+use scree_base::{Charter, Instant, SecretKey, Verified};
 use scree_mesh::Machine;
 
 use crate::network::Transport;
@@ -43,6 +43,10 @@ impl<M: Machine, N: Network> EventLoop<M, N> {
             for command in self.commands.try_iter() {
                 match command {
                     Command::Call(call) => call(&mut self.machine, self.clock.now()),
+                    Command::Reload(identity, call) => {
+                        self.links.reload(*identity);
+                        call(&mut self.machine, self.clock.now());
+                    }
                     Command::Stop => return Ok(()),
                 }
             }
@@ -81,6 +85,7 @@ type Call<M> = Box<dyn FnOnce(&mut M, Instant) + Send>;
 
 enum Command<M> {
     Call(Call<M>),
+    Reload(Box<Identity>, Call<M>),
     Stop,
 }
 
@@ -88,6 +93,16 @@ impl<M> Handle<M> {
     /// Calls run on the loop's thread, in order. Their queue has no bound of its own.
     pub fn call(&self, call: impl FnOnce(&mut M, Instant) + Send + 'static) {
         self.command(Command::Call(Box::new(call)));
+    }
+
+    /// Gives the connections and, by `reload`, the machine a new identity in one step.
+    pub fn reload(
+        &self,
+        identity: Identity,
+        reload: impl FnOnce(&mut M, Instant, Verified<Charter>, SecretKey) + Send + 'static,
+    ) {
+        let (charter, key) = (identity.charter.clone(), identity.key.clone());
+        self.command(Command::Reload(identity.into(), Box::new(|machine, now| reload(machine, now, charter, key))));
     }
 
     pub fn stop(&self) {

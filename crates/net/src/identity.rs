@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use scree_base::{Charter, NodeId, PublicKeys, SecretKey, Verified};
+use scree_base::{Charter, NodeId, PublicKey, SecretKey, Verified};
 
 #[derive(Clone)]
 pub struct Identity {
@@ -14,8 +14,20 @@ pub struct Identity {
 }
 
 impl Identity {
-    /// `None` for all but the neighbours in the charter.
-    pub(crate) fn neighbour_keys(&self, peer: NodeId) -> Option<&PublicKeys> {
-        self.charter.keys(peer).filter(|_| self.charter.is_neighbour(peer))
+    /// Those that the neighbour may hold. `None` for all but the neighbours in the charter.
+    pub(crate) fn neighbour_keys(&self, peer: NodeId) -> Option<Vec<PublicKey>> {
+        self.charter.is_neighbour(peer).then(|| self.signing_keys(peer))
+    }
+
+    pub(crate) fn signing_keys(&self, node: NodeId) -> Vec<PublicKey> {
+        self.charter.accepted_keys(node).map(|keys| keys.signing).collect()
+    }
+
+    /// Whether a connection to `peer` that was made under `earlier` may stay.
+    pub(crate) fn keeps(&self, earlier: &Identity, peer: NodeId) -> bool {
+        let charter = &self.charter;
+        charter.is_neighbour(peer)
+            && !charter.revokes(&earlier.charter, peer)
+            && charter.accepts(charter.node, &earlier.key.public())
     }
 }

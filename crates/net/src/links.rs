@@ -140,6 +140,16 @@ impl<W: Wire> Transport for Links<W> {
             }
         }
     }
+
+    fn reload(&mut self, identity: Identity) {
+        self.wire.reload(&identity);
+        self.tls = Tls::new(&identity.key);
+        let earlier = mem::replace(&mut self.identity, identity);
+        let stale = self.sockets.iter().filter(|(_, (node, _))| !self.identity.keeps(&earlier, *node));
+        for socket in stale.map(|(&socket, _)| socket).collect::<Vec<_>>() {
+            self.disconnect(socket);
+        }
+    }
 }
 
 impl<W: Wire> Links<W> {
@@ -158,10 +168,10 @@ impl<W: Wire> Links<W> {
     }
 
     fn dial(&mut self, now: Instant, node: NodeId) -> io::Result<()> {
-        let key = self.identity.neighbour_keys(node).ok_or_else(|| io::Error::other("it is no neighbour"))?.signing;
+        let keys = self.identity.neighbour_keys(node).ok_or_else(|| io::Error::other("it is no neighbour"))?;
         let address = *self.identity.addresses.get(&node).ok_or_else(|| io::Error::other("it has no address"))?;
         if self.peer(now, node).may_dial(now) {
-            let tls = self.tls.client(&key).map_err(io::Error::other)?;
+            let tls = self.tls.client(&keys).map_err(io::Error::other)?;
             let socket = self.wire.dial(node, address)?;
             self.begin(now, node, socket, tls, Direction::Dialled);
         }
@@ -169,8 +179,8 @@ impl<W: Wire> Links<W> {
     }
 
     fn accept(&mut self, now: Instant, socket: SocketId, node: NodeId) {
-        let key = self.identity.neighbour_keys(node).map(|keys| keys.signing);
-        match key.filter(|_| self.peer(now, node).may_call(now)).and_then(|key| self.tls.server(&key).ok()) {
+        let keys = self.identity.neighbour_keys(node);
+        match keys.filter(|_| self.peer(now, node).may_call(now)).and_then(|keys| self.tls.server(&keys).ok()) {
             Some(tls) => {
                 self.unread.insert(socket);
                 self.begin(now, node, socket, tls, Direction::Accepted);

@@ -27,6 +27,9 @@ pub trait Transport {
     fn handle_output(&mut self, now: Instant, output: Output);
 
     fn flush(&mut self);
+
+    /// Ends the connections that a link or a key of the earlier identity was needed for, and keeps the others.
+    fn reload(&mut self, identity: Identity);
 }
 
 impl<W: Wire> Network for W {

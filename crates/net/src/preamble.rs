@@ -15,7 +15,8 @@ const MAGIC: [u8; 7] = *b"\0scree\0";
 const VERSION: u8 = 1;
 pub const PREAMBLE_BYTES: usize = MAGIC.len() + size_of::<u8>() + size_of::<NodeId>() + size_of::<Pass>();
 
-type Pass = [u8; 32];
+/// One for the first key that the other end may hold, and one for the last. Mostly those are the same.
+pub(crate) type Pass<const BYTES: usize = 16> = [[u8; BYTES]; 2];
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Stranger {
@@ -51,12 +52,25 @@ impl Preambles {
         if version != VERSION {
             return Err(Stranger::Version(version));
         }
-        let holds: bool = self.pass(caller)?.ct_eq(&pass).into();
-        holds.then_some(caller).ok_or(Stranger::WrongKey(caller))
+        agrees(self.pass(caller)?, pass).then_some(caller).ok_or(Stranger::WrongKey(caller))
     }
 
     pub fn pass(&mut self, peer: NodeId) -> Result<Pass, Stranger> {
-        let keys = self.identity.neighbour_keys(peer).ok_or(Stranger::NoLink(peer))?;
-        Ok(*self.passes.entry(peer).or_insert_with(|| self.identity.key.agree(keys, "scree 1 link pass")))
+        if let Some(&pass) = self.passes.get(&peer) {
+            return Ok(pass);
+        }
+        let Identity { charter, key, .. } = &self.identity;
+        let accepted = charter.accepted_keys(peer).filter(|_| charter.is_neighbour(peer));
+        let halves: Vec<_> = accepted.map(|keys| key.agree(keys, "scree 1 link pass")).collect();
+        let (&first, &last) = halves.first().zip(halves.last()).ok_or(Stranger::NoLink(peer))?;
+        Ok(*self.passes.entry(peer).or_insert(shorten([first, last])))
     }
+}
+
+pub(crate) fn agrees<const BYTES: usize>(ours: Pass<BYTES>, theirs: Pass<BYTES>) -> bool {
+    ours.iter().any(|ours| theirs.iter().any(|theirs| ours.ct_eq(theirs).into()))
+}
+
+pub(crate) fn shorten<const FROM: usize, const TO: usize>(pass: Pass<FROM>) -> Pass<TO> {
+    pass.map(|half| *half.first_chunk().expect("it is only ever shortened"))
 }

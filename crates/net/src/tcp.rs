@@ -252,6 +252,10 @@ impl Wire for Tcp {
     fn waker(&self) -> Waker {
         self.waker.clone()
     }
+
+    fn reload(&mut self, identity: &Identity) {
+        self.preambles = Preambles::new(identity.clone());
+    }
 }
 
 struct PollWaker(mio::Waker);

@@ -1,4 +1,4 @@
-//! TLS 1.3 between two raw Ed25519 keys (RFC 7250). Each end accepts one key only, the one in its charter.
+//! TLS 1.3 between two raw Ed25519 keys (RFC 7250). Each end accepts only what its charter lists for the other.
 
 use std::net::Ipv4Addr;
 use std::sync::Arc;
@@ -39,16 +39,16 @@ impl Tls {
         Tls { provider, own_key: Arc::new(CertifiedKey::new(vec![der(&key.public().signing)], signer)) }
     }
 
-    pub fn client(&self, server: &PublicKey) -> Result<Connection, Error> {
+    pub fn client(&self, server: &[PublicKey]) -> Result<Connection, Error> {
         // A name is required, though the key alone identifies the server. An address is not sent as one.
         Ok(ClientConnection::new(Arc::new(self.client_config(server)?), Ipv4Addr::UNSPECIFIED.into())?.into())
     }
 
-    pub fn server(&self, client: &PublicKey) -> Result<Connection, Error> {
+    pub fn server(&self, client: &[PublicKey]) -> Result<Connection, Error> {
         Ok(ServerConnection::new(Arc::new(self.server_config(client)?))?.into())
     }
 
-    pub fn client_config(&self, server: &PublicKey) -> Result<ClientConfig, Error> {
+    pub fn client_config(&self, server: &[PublicKey]) -> Result<ClientConfig, Error> {
         let mut config = ClientConfig::builder_with_provider(self.provider.clone())
             .with_protocol_versions(&[&TLS13])?
             .dangerous()
@@ -58,7 +58,7 @@ impl Tls {
         Ok(config)
     }
 
-    pub fn server_config(&self, client: &PublicKey) -> Result<ServerConfig, Error> {
+    pub fn server_config(&self, client: &[PublicKey]) -> Result<ServerConfig, Error> {
         let mut config = ServerConfig::builder_with_provider(self.provider.clone())
             .with_protocol_versions(&[&TLS13])?
             .with_client_cert_verifier(self.pin(client))
@@ -68,8 +68,11 @@ impl Tls {
         Ok(config)
     }
 
-    fn pin(&self, key: &PublicKey) -> Arc<Pinned> {
-        Arc::new(Pinned { key: der(key), algorithms: self.provider.signature_verification_algorithms })
+    fn pin(&self, keys: &[PublicKey]) -> Arc<Pinned> {
+        Arc::new(Pinned {
+            keys: keys.iter().map(der).collect(),
+            algorithms: self.provider.signature_verification_algorithms,
+        })
     }
 }
 
@@ -79,7 +82,7 @@ fn der(key: &PublicKey) -> CertificateDer<'static> {
 
 #[derive(Debug)]
 struct Pinned {
-    key: CertificateDer<'static>,
+    keys: Vec<CertificateDer<'static>>,
     algorithms: WebPkiSupportedAlgorithms,
 }
 
@@ -87,11 +90,12 @@ type SignatureCheck = Result<HandshakeSignatureValid, Error>;
 
 impl Pinned {
     fn check_key(&self, offered: &CertificateDer) -> Result<(), Error> {
-        if *offered == self.key { Ok(()) } else { Err(CertificateError::UnknownIssuer.into()) }
+        if self.keys.contains(offered) { Ok(()) } else { Err(CertificateError::UnknownIssuer.into()) }
     }
 
-    fn check_signature(&self, message: &[u8], signature: &DigitallySignedStruct) -> SignatureCheck {
-        verify_tls13_signature_with_raw_key(message, &self.key.as_ref().into(), signature, &self.algorithms)
+    fn check_signature(&self, message: &[u8], key: &CertificateDer, by: &DigitallySignedStruct) -> SignatureCheck {
+        self.check_key(key)?;
+        verify_tls13_signature_with_raw_key(message, &key.as_ref().into(), by, &self.algorithms)
     }
 }
 
@@ -111,8 +115,13 @@ impl ServerCertVerifier for Pinned {
         Err(PeerIncompatible::Tls12NotOffered.into())
     }
 
-    fn verify_tls13_signature(&self, message: &[u8], _: &CertificateDer, by: &DigitallySignedStruct) -> SignatureCheck {
-        self.check_signature(message, by)
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        key: &CertificateDer,
+        by: &DigitallySignedStruct,
+    ) -> SignatureCheck {
+        self.check_signature(message, key, by)
     }
 
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
@@ -142,8 +151,13 @@ impl ClientCertVerifier for Pinned {
         Err(PeerIncompatible::Tls12NotOffered.into())
     }
 
-    fn verify_tls13_signature(&self, message: &[u8], _: &CertificateDer, by: &DigitallySignedStruct) -> SignatureCheck {
-        self.check_signature(message, by)
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        key: &CertificateDer,
+        by: &DigitallySignedStruct,
+    ) -> SignatureCheck {
+        self.check_signature(message, key, by)
     }
 
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {

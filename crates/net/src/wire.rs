@@ -7,6 +7,8 @@ use std::time::Instant;
 
 use scree_base::NodeId;
 
+use crate::Identity;
+
 /// Names one socket. A wire never uses a number twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct SocketId(pub usize);
@@ -43,6 +45,9 @@ pub trait Wire {
 
     /// Ends the current or the next `wait`, from any thread.
     fn waker(&self) -> Waker;
+
+    /// From now on, calls are made and checked as this identity.
+    fn reload(&mut self, identity: &Identity);
 
     /// For a wire that keeps accounts: this much client payload is in frames that were just encrypted for it.
     fn note_payload(&mut self, _bytes: u64) {}

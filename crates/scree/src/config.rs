@@ -6,17 +6,21 @@ use std::net::{SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use scree_base::{Charter, NodeId, Signed, Verified, decode};
+use scree_base::NodeId;
 use scree_net::Identity;
 use serde::{Deserialize, Serialize};
 
-use crate::access::TlsConfig;
-use crate::key_file;
+use crate::access::{Policy, TlsConfig};
+use crate::membership::charter_file;
+use crate::{init, key_file};
 
 /// In the file, paths are relative to the file's own folder.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
+    /// Of the file itself, to read it again.
+    #[serde(skip)]
+    pub path: PathBuf,
     pub node: NodeId,
     /// Where neighbours reach this node.
     pub listen: SocketAddr,
@@ -25,6 +29,8 @@ pub struct Config {
     pub root_key: PathBuf,
     /// Present for the sender and the receiver.
     pub endpoint: Option<EndpointConfig>,
+    /// Addresses to use instead of the charter's, as behind address translation.
+    #[serde(default)]
     pub neighbours: BTreeMap<NodeId, SocketAddr>,
 }
 
@@ -43,6 +49,12 @@ pub struct EndpointConfig {
 }
 
 impl Config {
+    /// For a folder that has the usual files.
+    pub fn new(node: NodeId, listen: SocketAddr, endpoint: Option<EndpointConfig>) -> Config {
+        let [key, charter, root_key] = [init::KEY, init::CHARTER, init::ROOT_PUBLIC].map(PathBuf::from);
+        Config { path: PathBuf::new(), node, listen, key, charter, root_key, endpoint, neighbours: BTreeMap::new() }
+    }
+
     pub fn load(path: &Path) -> Result<Config> {
         let text = fs::read_to_string(path).with_context(|| format!("cannot read the config {}", path.display()))?;
         let mut config = Config::parse(&text).with_context(|| format!("the config {} is broken", path.display()))?;
@@ -50,7 +62,7 @@ impl Config {
         for file in [&mut config.key, &mut config.charter, &mut config.root_key].into_iter().chain(of_endpoint) {
             *file = path.with_file_name(&file);
         }
-        Ok(config)
+        Ok(Config { path: path.into(), ..config })
     }
 
     pub fn parse(text: &str) -> Result<Config> {
@@ -64,16 +76,16 @@ impl Config {
 
     /// Reads the key and the charter, and checks that they and this config belong together.
     pub fn identity(&self) -> Result<Identity> {
-        let (node, charter, key) = (self.node, self.read_charter()?, key_file::read_secret(&self.key)?);
+        let (node, charter, key) =
+            (self.node, charter_file::read(&self.charter, &self.root_key)?, key_file::read_secret(&self.key)?);
         ensure!(charter.node == node, "{} is the charter of {}, not of {node}", self.charter.display(), charter.node);
-        ensure!(charter.keys(node) == Some(&key.public()), "{} is not the key of {node}", self.key.display());
-        if let Some(missing) = charter.neighbours.iter().find(|neighbour| !self.neighbours.contains_key(neighbour)) {
-            bail!("the charter links {node} to {missing}, which has no address under [neighbours]");
-        }
+        ensure!(charter.accepts(node, &key.public()), "{} is not the key of {node}", self.key.display());
         if let Some(stranger) = self.neighbours.keys().find(|&&other| !charter.is_neighbour(other)) {
             bail!("{stranger} is listed under [neighbours], but the charter does not link {node} to it");
         }
-        Ok(Identity { charter, key, addresses: self.neighbours.clone() })
+        let chartered = charter.neighbours.iter().copied().zip(charter.addresses.iter().copied());
+        let addresses = chartered.chain(self.neighbours.clone()).collect();
+        Ok(Identity { charter, key, addresses })
     }
 
     pub fn listen(&self) -> Result<TcpListener> {
@@ -82,13 +94,6 @@ impl Config {
 
     pub fn endpoint(&self) -> Result<&EndpointConfig> {
         self.endpoint.as_ref().with_context(|| format!("{} is not an endpoint", self.node))
-    }
-
-    fn read_charter(&self) -> Result<Verified<Charter>> {
-        let (root, path) = (key_file::read_public(&self.root_key)?, self.charter.display());
-        let bytes = fs::read(&self.charter).with_context(|| format!("cannot read the charter {path}"))?;
-        let signed: Signed<Charter> = decode(&bytes).with_context(|| format!("{path} is not a charter"))?;
-        signed.verify(&root).with_context(|| format!("{path} is not signed by {}", self.root_key.display()))
     }
 }
 
@@ -99,6 +104,10 @@ impl EndpointConfig {
             Some(open) if self.tls.is_none() => bail!("{open} is not a loopback address, so it needs [endpoint.tls]"),
             _ => Ok(()),
         }
+    }
+
+    pub fn policy(&self) -> Result<Option<Policy>> {
+        self.tls.as_ref().map(Policy::load).transpose()
     }
 
     fn paths(&mut self) -> impl Iterator<Item = &mut PathBuf> {

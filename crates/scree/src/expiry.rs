@@ -3,13 +3,16 @@
 use std::fmt;
 use std::time::{Duration, SystemTime};
 
+use scree_base::Charter;
+use serde::{Deserialize, Serialize};
+
 pub const DAY_S: u64 = 24 * 3600;
 /// Time for a change request, a visit to the offline root key and a round of all sites.
 const WARNING_S: u64 = 90 * DAY_S;
 /// Of charters and certificates, unless the operator says otherwise.
 pub const VALID_DAYS: u32 = 730;
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Expiry {
     pub unix_s: u64,
     /// Such as "the charter".
@@ -17,11 +20,15 @@ pub struct Expiry {
 }
 
 impl Expiry {
+    pub fn of_charter(charter: &Charter) -> Expiry {
+        Expiry { unix_s: charter.edition.expires_unix_s, what: "the charter".to_owned() }
+    }
+
     pub fn is_near(&self) -> bool {
         self.unix_s.saturating_sub(unix_s()) < WARNING_S
     }
 
-    pub fn is_past(&self) -> bool {
+    fn is_past(&self) -> bool {
         self.unix_s <= unix_s()
     }
 }

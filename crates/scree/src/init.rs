@@ -7,14 +7,16 @@ use std::num::NonZero;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use scree_base::{Authority, NodeId, PublicKey, SecretKey, Topology, encode};
+use scree_base::{Authority, Charter, NodeId, PublicKey, PublicKeys, SecretKey, Signed, Topology};
 
+use crate::expiry::{self, VALID_DAYS};
+use crate::membership::{Member, Office, Roster, charter_file};
 use crate::{Config, EndpointConfig, key_file};
 
-const ROOT_SECRET: &str = "root.key";
-const ROOT_PUBLIC: &str = "root.pub";
-const KEY: &str = "node.key";
-const CHARTER: &str = "charter";
+pub(crate) const ROOT_SECRET: &str = "root.key";
+pub(crate) const ROOT_PUBLIC: &str = "root.pub";
+pub(crate) const KEY: &str = "node.key";
+pub(crate) const CHARTER: &str = "charter";
 const DATA: &str = "data";
 
 /// The ports from the first on: the two APIs, the two admin addresses, then the links.
@@ -66,6 +68,10 @@ pub fn key_path(dir: &Path, node: NodeId) -> PathBuf {
     config_path(dir, node).with_file_name(KEY)
 }
 
+pub(crate) fn charter_path(dir: &Path, node: NodeId) -> PathBuf {
+    config_path(dir, node).with_file_name(CHARTER)
+}
+
 /// Only the endpoints have data.
 pub fn data_path(dir: &Path, node: NodeId) -> PathBuf {
     config_path(dir, node).with_file_name(DATA)
@@ -76,19 +82,33 @@ pub fn root_key_path(dir: &Path) -> PathBuf {
     dir.join(ROOT_PUBLIC)
 }
 
+/// Makes every node's key here, which is for trials. See [`enrol`].
 pub fn init(dir: &Path, plan: &Plan) -> Result<()> {
+    let keys: Vec<_> = plan.topology.nodes().map(|_| SecretKey::generate(&mut rand::rng())).collect();
+    enrol(dir, plan, keys.iter().map(SecretKey::public).collect())?;
+    plan.topology.nodes().try_for_each(|node| key_file::write_secret(&key_path(dir, node), &keys[node.index()]))
+}
+
+/// Founds a mesh of nodes that have made their own keys. Their folders lack nothing else.
+pub fn enrol(dir: &Path, plan: &Plan, keys: Vec<PublicKeys>) -> Result<()> {
     ensure!(plan.addresses.len() == plan.topology.node_count(), "each node needs exactly one address");
     ensure!(!root_key_path(dir).exists(), "{} already holds a mesh, whose keys would be lost", dir.display());
+    let members = plan.addresses.iter().zip(keys).map(|(&address, key)| Member::new(address, key));
+    let roster = Roster {
+        serial: 1,
+        expires_unix_s: expiry::in_days(VALID_DAYS).as_secs(),
+        members: plan.topology.nodes().zip(members).collect(),
+        retired_keys: Vec::new(),
+        topology: plan.topology.clone(),
+    };
     let root = SecretKey::generate(&mut rand::rng());
-    let keys: Vec<_> = plan.topology.nodes().map(|_| SecretKey::generate(&mut rand::rng())).collect();
-    let authority = Authority::new(root.clone(), plan.topology.clone(), |node| keys[node.index()].public())
-        .context("the topology is broken")?;
+    let authority = roster.authority(root.clone())?;
 
     fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
     key_file::write_secret(&dir.join(ROOT_SECRET), &root)?;
     key_file::write_public(&root_key_path(dir), &root.public().signing)?;
-    let key_of = &|node: NodeId| keys[node.index()].clone();
-    Founding { dir, plan, root: root.public().signing, key_of, authority }
+    Office::found(dir, &roster)?;
+    Founding { dir, plan, root: root.public().signing, authority }
         .write_nodes(&plan.topology.nodes().collect::<Vec<_>>())?;
     found_stream(dir, rand::random())
 }
@@ -110,11 +130,13 @@ pub fn init_share(dir: &Path, plan: &Plan, secrets: Secrets, nodes: &BTreeSet<No
     known.extend(plan.topology.nodes().filter(|node| has_endpoint || !node.is_relay()));
     let public = root.public().signing;
     let authority = Authority::partial(root, plan.topology.clone(), known.into_iter(), |node| key_of(node).public())
-        .context("the topology is broken")?;
+        .context("the topology is broken")?
+        .with_addresses(plan.addresses.clone());
 
     fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
     key_file::write_public(&root_key_path(dir), &public)?;
-    Founding { dir, plan, root: public, key_of, authority }.write_nodes(&nodes.iter().copied().collect::<Vec<_>>())?;
+    Founding { dir, plan, root: public, authority }.write_nodes(&nodes.iter().copied().collect::<Vec<_>>())?;
+    nodes.iter().try_for_each(|&node| key_file::write_secret(&key_path(dir, node), &key_of(node)))?;
     if has_endpoint { found_stream(dir, stream_seed) } else { Ok(()) }
 }
 
@@ -128,7 +150,6 @@ struct Founding<'a> {
     dir: &'a Path,
     plan: &'a Plan,
     root: PublicKey,
-    key_of: &'a (dyn Fn(NodeId) -> SecretKey + Sync),
     authority: Authority,
 }
 
@@ -145,33 +166,31 @@ impl Founding<'_> {
     }
 
     fn write_node(&self, node: NodeId) -> Result<()> {
-        let (path, charter) = (config_path(self.dir, node), self.authority.charter(node));
-        fs::create_dir_all(path.with_file_name(""))?;
-        key_file::write_secret(&path.with_file_name(KEY), &(self.key_of)(node))?;
-        key_file::write_public(&path.with_file_name(ROOT_PUBLIC), &self.root)?;
-        fs::write(path.with_file_name(CHARTER), encode(&charter))?;
-        Ok(fs::write(path, toml::to_string(&self.config(node, &charter.unverified().neighbours))?)?)
-    }
-
-    fn config(&self, node: NodeId, neighbours: &[NodeId]) -> Config {
         let plan = self.plan;
-        Config {
-            node,
-            listen: plan.addresses[node.index()],
-            key: KEY.into(),
-            charter: CHARTER.into(),
-            root_key: ROOT_PUBLIC.into(),
-            endpoint: (!node.is_relay()).then(|| EndpointConfig {
-                api: plan.apis[node.index()],
-                admin: plan.admins[node.index()],
-                data: DATA.into(),
-                tls: None,
-                stream: plan.stream.clone(),
-                mesh: plan.mesh.clone(),
-            }),
-            neighbours: neighbours.iter().map(|&other| (other, plan.addresses[other.index()])).collect(),
-        }
+        let endpoint = (!node.is_relay()).then(|| EndpointConfig {
+            api: plan.apis[node.index()],
+            admin: plan.admins[node.index()],
+            data: DATA.into(),
+            tls: None,
+            stream: plan.stream.clone(),
+            mesh: plan.mesh.clone(),
+        });
+        let config = Config::new(node, plan.addresses[node.index()], endpoint);
+        write_public_files(self.dir, &self.root, &self.authority.charter(node), &config)
     }
+}
+
+pub(crate) fn write_public_files(
+    dir: &Path,
+    root: &PublicKey,
+    charter: &Signed<Charter>,
+    config: &Config,
+) -> Result<()> {
+    let path = config_path(dir, config.node);
+    fs::create_dir_all(path.with_file_name(""))?;
+    key_file::write_public(&path.with_file_name(ROOT_PUBLIC), root)?;
+    fs::write(&path, toml::to_string(config)?)?;
+    Ok(fs::write(path.with_file_name(CHARTER), charter_file::to_bytes(charter))?)
 }
 
 #[cfg(test)]

@@ -7,10 +7,35 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use hex::FromHex;
-use scree_base::{PublicKey, SecretKey};
+use scree_base::{PublicKey, PublicKeys, SecretKey, decode, encode};
+use serde::{Deserialize, Serialize};
 
 pub const SECRET: &str = "scree-secret-key";
 pub const PUBLIC: &str = "scree-public-key";
+const NODE: &str = "scree-node-key";
+
+/// The public half of a node's key, from which it is enrolled. As a string it is the line of its file.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct NodeKey(pub PublicKeys);
+
+impl TryFrom<String> for NodeKey {
+    type Error = anyhow::Error;
+
+    fn try_from(line: String) -> Result<NodeKey> {
+        Ok(NodeKey(decode(&parse::<64>(line.as_bytes(), NODE).context("a node's key is malformed")?)?))
+    }
+}
+
+impl From<NodeKey> for String {
+    fn from(key: NodeKey) -> String {
+        format!("{NODE} {}", hex::encode(encode(&key.0)))
+    }
+}
+
+pub fn read_node_key(path: &Path) -> Result<PublicKeys> {
+    Ok(decode(&read::<64>(path, NODE)?)?)
+}
 
 pub fn read_secret(path: &Path) -> Result<SecretKey> {
     let seed = read(path, SECRET)?;

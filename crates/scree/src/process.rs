@@ -1,12 +1,18 @@
 //! What every node does to its own process before it starts.
 
-use std::sync::Arc;
+use std::io::Read;
+use std::os::unix::net::UnixStream;
 use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use anyhow::Result;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use signal_hook::consts::{SIGINT, SIGTERM, SIGXFSZ};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGXFSZ};
 use tracing::Level;
+
+/// Gets a byte for each SIGHUP from the very start, so that none is lost while a node is still reading its files.
+static HANGUPS: OnceLock<UnixStream> = OnceLock::new();
 
 /// Sets up logging, limits and signals. Call it once.
 ///
@@ -21,7 +27,16 @@ pub fn prepare() -> Result<()> {
     }
     // A limit on file size then fails the write, like a full disk, instead of killing the node.
     signal_hook::flag::register(SIGXFSZ, Arc::default())?;
+    let (hangups, handler) = UnixStream::pair()?;
+    signal_hook::low_level::pipe::register(SIGHUP, handler)?;
+    HANGUPS.get_or_init(|| hangups);
     Ok(())
+}
+
+/// Returns whether there has been one since the last call. It may return false early.
+pub(crate) fn wait_for_hangup(patience: Duration) -> bool {
+    let mut hangups = HANGUPS.get().expect("a node prepares its process first");
+    hangups.set_read_timeout(Some(patience)).and_then(|()| hangups.read(&mut [0; 64])).is_ok()
 }
 
 /// At the level in `SCREE_LOG`, or else `info`; as one JSON object a line if `SCREE_LOG_FORMAT` is `json`. Does nothing

@@ -67,7 +67,7 @@ pub struct Assembly {
 pub struct Broken;
 
 impl Assembly {
-    pub fn add(&mut self, piece: Piece, body: &[u8], signer: &PublicKey) -> Result<Option<Checkpoint>, Broken> {
+    pub fn add(&mut self, piece: Piece, body: &[u8], signers: &[PublicKey]) -> Result<Option<Checkpoint>, Broken> {
         if piece.offset < self.received {
             return Ok(None);
         }
@@ -79,7 +79,7 @@ impl Assembly {
         if self.received < piece.seal.unverified().bytes {
             return Ok(None);
         }
-        let (bytes, seal) = (std::mem::take(&mut self.bytes), piece.seal.verify(signer).map_err(|_| Broken)?);
+        let (bytes, seal) = (std::mem::take(&mut self.bytes), piece.seal.verify_any(signers).map_err(|_| Broken)?);
         if Digest::of(&bytes) != seal.digest {
             return Err(Broken);
         }
@@ -113,7 +113,10 @@ mod tests {
 
     fn assemble(pieces: &[(Piece, Bytes)], order: &[usize], signer: &SecretKey) -> Result<Vec<Checkpoint>, Broken> {
         let (mut assembly, signer) = (Assembly::default(), signer.public().signing);
-        order.iter().filter_map(|&at| assembly.add(pieces[at].0.clone(), &pieces[at].1, &signer).transpose()).collect()
+        order
+            .iter()
+            .filter_map(|&at| assembly.add(pieces[at].0.clone(), &pieces[at].1, &[signer]).transpose())
+            .collect()
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! What the two ends have in common, for whoever runs them.
 
 use bytes::Bytes;
-use scree_base::Instant;
+use scree_base::{Charter, Instant, SecretKey, Verified};
 
 use crate::{Done, Job, Lane, Report};
 
@@ -19,6 +19,8 @@ pub trait Endpoint {
     fn poll_job(&mut self, now: Instant, lane: Lane) -> Option<Job>;
     fn poll_port(&mut self) -> Option<PortCall>;
     fn poll_timeout(&self) -> Option<Instant>;
+    /// `charter` must be of the same node and root, and accept `key`. Nothing on disk depends on either.
+    fn reload(&mut self, charter: &Verified<Charter>, key: SecretKey);
     fn report(&self) -> Report;
 }
 

@@ -6,19 +6,36 @@ use crate::OpenError;
 
 pub struct Identity {
     pub key: SecretKey,
-    /// The far end's.
-    pub certificate: Signed<Certificate>,
+    /// One, or two while the far end is changing keys. The charter's signature vouches for them.
+    far_keys: Vec<PublicKey>,
+    /// All that the far end has had since the start, since a receipt outlives the key that signed it.
+    certificates: Vec<Signed<Certificate>>,
 }
 
 impl Identity {
     pub fn new(node: NodeId, charter: &Charter, key: SecretKey) -> Result<Identity, OpenError> {
-        let is_ours = charter.node == node && charter.keys(node) == Some(&key.public());
-        let certificate = node.far_end().and_then(|far_end| charter.certificate(far_end)).filter(|_| is_ours);
-        Ok(Identity { key, certificate: certificate.ok_or(OpenError::WrongKey(node))?.clone() })
+        if charter.node != node || !charter.accepts(node, &key.public()) {
+            return Err(OpenError::WrongKey(node));
+        }
+        let mut identity = Identity { key: key.clone(), far_keys: Vec::new(), certificates: Vec::new() };
+        identity.reload(charter, key);
+        Ok(identity)
     }
 
-    /// The charter's signature vouches for it.
-    pub fn far_key(&self) -> &PublicKey {
-        &self.certificate.unverified().keys.signing
+    pub fn reload(&mut self, charter: &Charter, key: SecretKey) {
+        let far_end = charter.node.far_end().expect("it is an endpoint's charter");
+        self.key = key;
+        self.far_keys = charter.accepted_keys(far_end).map(|keys| keys.signing).collect();
+        self.certificates.retain(|known| !charter.accepts(far_end, &known.unverified().keys));
+        self.certificates.extend(charter.accepted(far_end).cloned());
+    }
+
+    pub fn far_keys(&self) -> &[PublicKey] {
+        &self.far_keys
+    }
+
+    pub fn certificate(&self, far_key: &PublicKey) -> &Signed<Certificate> {
+        let found = self.certificates.iter().find(|known| known.unverified().keys.signing == *far_key);
+        found.expect("it has been one of the far keys")
     }
 }

@@ -30,13 +30,13 @@ pub enum BadReceipt {
 }
 
 /// Checks a receipt as producers get it, with nothing but the mesh's root key.
-pub fn verify_receipt(bytes: &[u8], root: &PublicKey) -> Result<Receipt, BadReceipt> {
+pub fn verify_receipt(bytes: &[u8], root: &PublicKey) -> Result<Verified<Receipt>, BadReceipt> {
     let (certificate, receipt): (Signed<Certificate>, Signed<Receipt>) = decode(bytes)?;
     let certificate = certificate.verify(root).map_err(|_| BadReceipt::Uncertified)?;
     if certificate.node != NodeId::RECEIVER {
         return Err(BadReceipt::WrongSigner(certificate.node));
     }
-    Ok(*receipt.verify(&certificate.keys.signing).map_err(|_| BadReceipt::BadSignature)?)
+    receipt.verify(&certificate.keys.signing).map_err(|_| BadReceipt::BadSignature)
 }
 
 pub fn self_contained(certificate: &Signed<Certificate>, receipt: &Verified<Receipt>) -> Bytes {

@@ -70,7 +70,7 @@ pub fn connection(input: &[u8]) {
     let Some((&cut, input)) = input.split_first() else { return };
     let (preamble, stream) = input.split_at(PREAMBLE_BYTES.min(input.len()));
     let is_admitted = CALLEE.with_borrow_mut(|callee| callee.check(preamble).is_ok());
-    assert_eq!(is_admitted, CALLS.iter().any(|call| call == preamble));
+    assert_eq!(is_admitted, CALLS.iter().any(|call| is_same_call(call, preamble)));
 
     let (mut deframer, mut frames) = (Deframer::default(), Vec::new());
     let mut pieces = stream.chunks(usize::from(cut) + 1);
@@ -82,6 +82,13 @@ pub fn connection(input: &[u8]) {
 
 pub fn connection_seeds() -> Vec<Vec<u8>> {
     CALLS.iter().map(|call| encode(&(3u8, call.first_chunk::<PREAMBLE_BYTES>().unwrap(), "one", "", "three"))).collect()
+}
+
+/// A pass has a half for each key that the callee may hold, and the callee can check only that for its own.
+fn is_same_call(call: &[u8], preamble: &[u8]) -> bool {
+    let (head, pass) = call.split_at(PREAMBLE_BYTES - 32);
+    let offered = preamble.strip_prefix(head).filter(|offered| offered.len() == pass.len());
+    offered.is_some_and(|offered| offered.chunks(16).any(|half| half == &pass[..16]))
 }
 
 fn deframe_at_once(mut stream: &[u8]) -> (Vec<&[u8]>, bool) {

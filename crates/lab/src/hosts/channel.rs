@@ -54,12 +54,12 @@ impl<T: Read + Write + Send> Duplex for T {}
 
 impl Channel {
     pub fn call(address: SocketAddr, own: &SecretKey, host: &PublicKey) -> Result<Channel> {
-        Channel::open(TcpStream::connect_timeout(&address, SILENCE_MAX)?, Tls::new(own).client(host)?)
+        Channel::open(TcpStream::connect_timeout(&address, SILENCE_MAX)?, Tls::new(own).client(&[*host])?)
     }
 
     /// Fails unless the caller holds the injector's key.
     pub fn answer(socket: TcpStream, own: &SecretKey, injector: &PublicKey) -> Result<Channel> {
-        Channel::open(socket, Tls::new(own).server(injector)?)
+        Channel::open(socket, Tls::new(own).server(&[*injector])?)
     }
 
     pub fn send(&mut self, message: &impl BorshSerialize) -> Result<()> {

@@ -198,6 +198,11 @@ impl<W: Wire> Wire for FaultyWire<W> {
         self.real.waker()
     }
 
+    /// The board has a cell for each link, so under the lab only keys may change.
+    fn reload(&mut self, identity: &scree_net::Identity) {
+        self.real.reload(identity);
+    }
+
     fn note_payload(&mut self, bytes: u64) {
         self.board.add(Gauge::PayloadBytesOut, bytes);
     }

@@ -3,5 +3,6 @@
 mod events;
 mod hosts;
 mod launcher;
+mod rekey;
 mod rig;
 mod run;

@@ -26,7 +26,7 @@ pub struct Rig {
     mesh: Mesh,
     runtime: Runtime,
     submitted: u64,
-    _dir: TempDir,
+    dir: TempDir,
 }
 
 pub fn chain() -> Value {
@@ -54,7 +54,7 @@ impl Rig {
         let (dir, topology) = (tempfile::tempdir().unwrap(), serde_json::from_value::<Topology>(chain()).unwrap());
         let mesh = Mesh::start(Path::new(PROGRAM), &topology, dir.path(), 100_000, None).unwrap();
         let runtime = runtime::Builder::new_current_thread().enable_all().build().unwrap();
-        let mut rig = Rig { injector: Client::new(&mesh.addresses.injector), mesh, runtime, submitted: 0, _dir: dir };
+        let mut rig = Rig { injector: Client::new(&mesh.addresses.injector), mesh, runtime, submitted: 0, dir };
         rig.deliver(1);
         rig
     }
@@ -66,6 +66,10 @@ impl Rig {
 
     pub fn node(&self, name: &str) -> NodeReport {
         self.injector.nodes().unwrap()[&name.parse().unwrap()]
+    }
+
+    pub fn dir(&self) -> &Path {
+        self.dir.path()
     }
 
     pub fn sender_admin(&self) -> Client {

@@ -175,7 +175,7 @@ impl Flight {
     pub fn check_custody(&mut self, charter: &Charter) {
         let &[.., giver, holder] = &self.path()[..] else { return };
         let is_genuine = |custody: &Signed<Custody>| {
-            charter.keys(holder).is_some_and(|keys| custody.clone().verify(&keys.signing).is_ok())
+            charter.accepted_keys(holder).any(|keys| custody.clone().verify(&keys.signing).is_ok())
         };
         if self.genuine_holder != Some(holder) && !self.hop_from(giver).is_some_and(is_genuine) {
             self.hops.retain(|custody| custody.unverified().giver != giver);

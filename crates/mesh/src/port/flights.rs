@@ -151,6 +151,14 @@ impl Flights {
         mishaps
     }
 
+    /// Forgets every packet, and blames nobody.
+    pub fn abandon(&mut self, terrain: &mut Terrain) {
+        for flight in std::mem::take(&mut self.by_serial).values().filter(|flight| flight.state == State::Moving) {
+            self.ground(terrain, flight);
+        }
+        (self.serials, self.shipments) = Default::default();
+    }
+
     fn settle(&mut self, now: Instant, terrain: &mut Terrain, lanes: &mut Lanes, flight: &mut Flight) {
         if flight.state == State::Moving {
             self.ground(terrain, flight);

@@ -11,6 +11,7 @@ mod launch;
 mod outbox;
 mod pace;
 mod receive;
+mod reload;
 mod route;
 mod seal;
 mod search;
@@ -134,9 +135,8 @@ impl Port {
         let mut rng = ChaCha20Rng::from_seed(seed);
         let (node, life) = (charter.node, Life::draw(&mut rng));
         let far_end = node.far_end().expect("only an endpoint has a port");
-        let far_keys = charter.keys(far_end).expect("every charter lists both endpoints");
         Port {
-            seal: Seal::new(node, life, &key, far_end, far_keys),
+            seal: Seal::new(node, life, &key, far_end, charter.accepted_keys(far_end)),
             terrain: Terrain::new(charter.topology.as_ref().expect("an endpoint's charter has the topology")),
             auditor: (node == NodeId::SENDER).then(|| Auditor::new(*charter.signer())),
             slide: Slide::new(charter, key, life),

@@ -19,7 +19,8 @@ use crate::{Input, Machine, Output};
 pub struct Relay {
     slide: Slide,
     crumbs: Crumbs,
-    report_keys: BTreeMap<NodeId, ReportKey>,
+    /// By the origin's exchange key.
+    report_keys: BTreeMap<[u8; 32], ReportKey>,
     /// The newest request for a record. It is answered as soon as the buffer is empty.
     audit: Option<PacketId>,
 }
@@ -34,6 +35,12 @@ impl Relay {
             report_keys: BTreeMap::new(),
             audit: None,
         }
+    }
+
+    /// `charter` must be of the same node and root, and accept `key`.
+    pub fn reload(&mut self, now: Instant, charter: Verified<Charter>, key: SecretKey) {
+        self.slide.reload(now, charter, key);
+        self.report_keys.clear();
     }
 
     pub fn slide_mut(&mut self) -> &mut Slide {
@@ -75,8 +82,7 @@ impl Relay {
             self.crumbs.handle_passed(packet, custody.unverified().taker);
         }
         let Slide { charter, key, .. } = &self.slide;
-        let origin_keys = charter.keys(origin).expect("the packet was verified with them");
-        let report_key = self.report_keys.entry(origin).or_insert_with(|| ReportKey::new(key, origin_keys));
+        let report_key = self.report_keys.entry(origin.exchange).or_insert_with(|| ReportKey::new(key, &origin));
         let sealed = report_key.seal(packet, charter.node, report);
         self.pass_back(now, packet, None, Note::Report(sealed));
     }

@@ -18,7 +18,7 @@ pub use links::Links;
 pub use rate::RateCap;
 pub use replay::{Seen, SerialWindow};
 pub use rtt::Rtt;
-use scree_base::{Charter, Instant, Life, NodeId, SecretKey, Signed, Verified};
+use scree_base::{Charter, Instant, Life, NodeId, PublicKeys, SecretKey, Signed, Verified};
 
 use crate::account::{Custody, Ledger};
 use crate::limits::{BUFFER_BYTES_MAX, LINK_BUFFER_BYTES_MAX};
@@ -72,7 +72,7 @@ pub enum Arrival {
 /// A report that is owed to a packet's origin.
 pub struct Progress {
     pub packet: PacketId,
-    pub origin: NodeId,
+    pub origin: PublicKeys,
     pub report: Report,
 }
 
@@ -90,6 +90,18 @@ impl Slide {
             reports: VecDeque::new(),
             slide_at: None,
         }
+    }
+
+    /// Keeps the books, the buffer and the links that remain. Returns the charter that it replaces.
+    pub fn reload(&mut self, now: Instant, charter: Verified<Charter>, key: SecretKey) -> Verified<Charter> {
+        let earlier = std::mem::replace(&mut self.charter, charter);
+        self.key = key;
+        for &peer in &earlier.neighbours {
+            if !self.charter.is_neighbour(peer) {
+                self.close(now, peer);
+            }
+        }
+        earlier
     }
 
     pub fn handle_input(&mut self, now: Instant, input: Input) -> Option<Arrival> {
@@ -250,7 +262,7 @@ impl Slide {
         let idle_rtt = link.idle_rtt();
         // It is gone if another neighbour signed first, or if it expired.
         if let Some(index) = self.find(packet) {
-            self.ledger.pass(&custody, self.charter.certificate(taker).ok_or(Misbehavior::ForgedCustody)?)?;
+            self.book_passed(taker, &custody)?;
             self.links.entry(taker).handle_taken(self.buffer[index].weight_bytes());
             let queued = (now - (self.buffer[index].queued_since + idle_rtt)).into();
             self.report(now, index, Outcome::Passed { custody, queued });
@@ -258,6 +270,11 @@ impl Slide {
         }
         self.slide(now);
         Ok(())
+    }
+
+    fn book_passed(&mut self, taker: NodeId, custody: &Signed<Custody>) -> Result<(), Misbehavior> {
+        let untried = Err(Misbehavior::ForgedCustody);
+        self.charter.accepted(taker).fold(untried, |booked, key| booked.or_else(|_| self.ledger.pass(custody, key)))
     }
 
     fn handle_refusal(&mut self, now: Instant, peer: NodeId, packet: PacketId, reason: Refusal, level: Level) {
@@ -336,7 +353,7 @@ impl Slide {
         let held = &self.buffer[index];
         if let Course::Shaped(_) = held.packet.course {
             let report = Report { outcome, news: held.news(now, &self.links) };
-            self.reports.push_back(Progress { packet: held.packet.id(), origin: held.packet.origin, report });
+            self.reports.push_back(Progress { packet: held.packet.id(), origin: held.packet.signer(), report });
         }
     }
 

@@ -4,7 +4,7 @@ use std::ops::Deref;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use scree_base::{Charter, Life, NodeId, SecretKey, Signable, Signed};
+use scree_base::{Charter, Life, NodeId, PublicKeys, SecretKey, Signable, Signed};
 
 use super::{Micros, Misbehavior};
 use crate::limits::PACKET_WEIGHT_BYTES_MIN;
@@ -83,12 +83,13 @@ impl Header {
 impl Packet {
     pub fn verify(self, charter: &Charter) -> Result<VerifiedPacket, Misbehavior> {
         let origin = self.header.unverified().origin;
-        let keys = charter.keys(origin).filter(|_| !origin.is_relay()).ok_or(Misbehavior::ForgedPacket)?;
-        let header = self.header.clone().verify(&keys.signing).map_err(|_| Misbehavior::ForgedPacket)?;
+        let mut accepted = charter.accepted_keys(origin).filter(|_| !origin.is_relay());
+        let signed = accepted.find_map(|keys| Some((*keys, self.header.clone().verify(&keys.signing).ok()?)));
+        let (signer, header) = signed.ok_or(Misbehavior::ForgedPacket)?;
         if blake3::hash(&self.body) != header.body_hash {
             return Err(Misbehavior::AlteredBody);
         }
-        Ok(VerifiedPacket { id: header.id(), packet: self })
+        Ok(VerifiedPacket { id: header.id(), signer, packet: self })
     }
 
     /// What it counts as against a buffer.
@@ -101,17 +102,23 @@ impl Packet {
 #[derive(Clone, Debug)]
 pub struct VerifiedPacket {
     id: PacketId,
+    signer: PublicKeys,
     packet: Packet,
 }
 
 impl VerifiedPacket {
     /// For the origin, which need not check its own work.
     pub fn sign(key: &SecretKey, header: Header, body: Bytes) -> VerifiedPacket {
-        VerifiedPacket { id: header.id(), packet: Packet { header: key.sign(header), body } }
+        VerifiedPacket { id: header.id(), signer: key.public(), packet: Packet { header: key.sign(header), body } }
     }
 
     pub fn id(&self) -> PacketId {
         self.id
+    }
+
+    /// Which of the origin's keys it came under.
+    pub fn signer(&self) -> PublicKeys {
+        self.signer
     }
 
     pub fn packet(&self) -> &Packet {

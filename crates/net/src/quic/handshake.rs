@@ -9,12 +9,11 @@ use std::sync::Arc;
 use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use quinn_proto::{ClientConfig, ConnectionId, ServerConfig, TransportConfig, VarInt};
 use scree_base::{NodeId, PublicKey, decode, encode};
-use subtle::ConstantTimeEq;
 
 use super::parity::HEADER_BYTES;
 use super::window::Windows;
 use crate::Identity;
-use crate::preamble::Preambles;
+use crate::preamble::{Pass, Preambles, agrees, shorten};
 use crate::tls::Tls;
 
 /// More than a node holds for any one link, so flow control never holds an honest one back.
@@ -22,8 +21,9 @@ const WINDOW_BYTES: u32 = 64 << 20;
 /// Fits the 1,280 bytes that every IPv6 path carries, and nearly every other. Links are too short-lived to probe for more.
 const DATAGRAM_BYTES: u16 = 1232 - HEADER_BYTES as u16;
 
-type ShortPass = [u8; 8];
-type Nonce = [u8; 8];
+/// With the name and the nonce, it fills the 20 bytes that an id may have.
+type ShortPass = Pass<6>;
+type Nonce = [u8; 4];
 
 pub(super) struct Handshakes {
     pub identity: Identity,
@@ -39,7 +39,7 @@ impl Handshakes {
     }
 
     pub fn client(&mut self, callee: NodeId) -> io::Result<ClientConfig> {
-        let tls = self.tls.client_config(&self.key(callee)?).map_err(io::Error::other)?;
+        let tls = self.tls.client_config(&self.identity.signing_keys(callee)).map_err(io::Error::other)?;
         let pass = self.short_pass(callee).ok_or_else(|| io::Error::other("it is no neighbour"))?;
         let id = ConnectionId::new(&encode(&(self.identity.charter.node, pass, rand::random::<Nonce>())));
         let mut config = ClientConfig::new(Arc::new(QuicClientConfig::try_from(tls).map_err(io::Error::other)?));
@@ -49,33 +49,28 @@ impl Handshakes {
 
     pub fn caller(&mut self, first_id: &ConnectionId) -> Option<NodeId> {
         let (caller, pass, _) = decode::<(NodeId, ShortPass, Nonce)>(first_id).ok()?;
-        bool::from(self.short_pass(caller)?.ct_eq(&pass)).then_some(caller)
+        agrees(self.short_pass(caller)?, pass).then_some(caller)
     }
 
     /// Only opens first packets. Each call is then accepted with its own caller's key pinned.
     pub fn doorman(&self) -> Arc<ServerConfig> {
-        self.pinning(&self.identity.key.public().signing)
-            .expect("the one cipher suite is the one that QUIC starts with")
+        self.pinning(&[]).expect("the one cipher suite is the one that QUIC starts with")
     }
 
     pub fn server(&self, caller: NodeId) -> io::Result<Arc<ServerConfig>> {
-        self.pinning(&self.key(caller)?)
+        self.pinning(&self.identity.signing_keys(caller))
     }
 
-    fn pinning(&self, key: &PublicKey) -> io::Result<Arc<ServerConfig>> {
-        let tls = self.tls.server_config(key).map_err(io::Error::other)?;
+    fn pinning(&self, keys: &[PublicKey]) -> io::Result<Arc<ServerConfig>> {
+        let tls = self.tls.server_config(keys).map_err(io::Error::other)?;
         let crypto = QuicServerConfig::try_from(tls).map_err(io::Error::other)?;
         let mut config = ServerConfig::with_crypto(Arc::new(crypto));
         config.transport_config(self.transport.clone()).migration(false);
         Ok(Arc::new(config))
     }
 
-    fn key(&self, node: NodeId) -> io::Result<PublicKey> {
-        Ok(self.identity.charter.keys(node).ok_or_else(|| io::Error::other("its key is not known"))?.signing)
-    }
-
     fn short_pass(&mut self, peer: NodeId) -> Option<ShortPass> {
-        self.preambles.pass(peer).ok()?.first_chunk().copied()
+        self.preambles.pass(peer).ok().map(shorten)
     }
 }
 

@@ -135,6 +135,14 @@ impl<D: Datagrams> Quic<D> {
             self.fail(greediest, &Broken::Hoarding);
         }
     }
+
+    pub fn reload(&mut self, identity: Identity) {
+        let earlier = mem::replace(&mut self.handshakes, Handshakes::new(identity)).identity;
+        let stale = self.sessions.iter().filter(|(_, session)| !self.handshakes.identity.keeps(&earlier, session.node));
+        for id in stale.map(|(&id, _)| id).collect::<Vec<_>>() {
+            self.disconnect(id);
+        }
+    }
 }
 
 impl<D: Datagrams> Quic<D> {

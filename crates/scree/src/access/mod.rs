@@ -20,7 +20,7 @@ use self::policy::Credential;
 use crate::expiry::Expiry;
 
 /// The policy in force, and the clients that are connected under it.
-pub struct Access(Mutex<State>);
+pub(crate) struct Access(Mutex<State>);
 
 struct State {
     policy: Policy,

@@ -2,10 +2,10 @@
 
 use std::fs;
 use std::net::{IpAddr, ToSocketAddrs};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use scree::Plan;
+use scree::{Plan, key_file};
 use scree_base::{NodeId, Topology};
 
 #[derive(clap::Args)]
@@ -16,6 +16,9 @@ pub struct Init {
     /// Gets the root key, and a folder for each node
     #[arg(long)]
     dir: PathBuf,
+    /// Holds NODE.pub for each node, from `scree keygen`. Without it, all keys are made here
+    #[arg(long)]
+    keys: Option<PathBuf>,
     /// The sender's host, the receiver's, then those that share the relays
     #[arg(long, value_delimiter = ',', default_value = "127.0.0.1", value_parser = resolve)]
     hosts: Vec<IpAddr>,
@@ -29,23 +32,31 @@ pub struct Init {
 
 impl Init {
     pub fn run(self) -> Result<()> {
-        let mut plan = Plan::spread(self.read_topology()?, &self.hosts, self.first_port)?;
+        let mut plan = Plan::spread(read_topology(&self.topology)?, &self.hosts, self.first_port)?;
         plan.stream.window_messages = self.window.unwrap_or(plan.stream.window_messages);
-        scree::init(&self.dir, &plan)?;
+        match &self.keys {
+            Some(keys) => {
+                let read = |node| key_file::read_node_key(&keys.join(format!("{node}.pub")));
+                scree::enrol(&self.dir, &plan, plan.topology.nodes().map(read).collect::<Result<_>>()?)?;
+            }
+            None => scree::init(&self.dir, &plan)?,
+        }
         println!("Created a mesh of {} relays. Each node needs only its own folder:", plan.topology.relays);
         for node in plan.topology.nodes().take(NodeId::relay(1).index()) {
             let command = if node.is_relay() { "relay".to_owned() } else { node.to_string() };
             println!("  scree {command} --config {}", scree::config_path(&self.dir, node).display());
         }
-        println!("No node needs root.key. Keep it off their machines.");
+        if self.keys.is_some() {
+            println!("Put each node's secret into its folder as node.key, on its own machine.");
+        }
+        println!("No node needs root.key. Keep it off their machines, and with roster.json.");
         Ok(())
     }
+}
 
-    fn read_topology(&self) -> Result<Topology> {
-        let path = self.topology.display();
-        let json = fs::read(&self.topology).with_context(|| format!("cannot read the topology {path}"))?;
-        serde_json::from_slice(&json).with_context(|| format!("the topology {path} is broken"))
-    }
+pub fn read_topology(path: &Path) -> Result<Topology> {
+    let json = fs::read(path).with_context(|| format!("cannot read the topology {}", path.display()))?;
+    serde_json::from_slice(&json).with_context(|| format!("the topology {} is broken", path.display()))
 }
 
 fn resolve(host: &str) -> Result<IpAddr> {

@@ -2,18 +2,21 @@
 
 mod access;
 mod init;
+mod member;
 mod node;
 mod read;
 mod reinstate;
 mod send;
 mod status;
 mod tls;
+mod upkeep;
 mod verify;
 
+use std::io::Write;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, Parser, Subcommand};
 use scree_base::NodeId;
 
 /// Carries one ordered stream of messages across a mesh of relays that may be hostile.
@@ -22,6 +25,14 @@ use scree_base::NodeId;
 pub enum Command {
     /// Create the keys, charters and configs of a new mesh
     Init(init::Init),
+    /// Make a node's secret key, and print the public half
+    Keygen(upkeep::Keygen),
+    /// Change who belongs to the mesh, and issue the charters that say so
+    Member(member::Member),
+    /// Put a new charter or key in a node's folder, if it fits and is not an old one
+    Install(upkeep::Install),
+    /// Check a config or a topology, and count its paths
+    Check(upkeep::Check),
     /// Make the TLS certificates that say who may submit, read and look
     #[command(subcommand)]
     Access(access::Access),
@@ -45,6 +56,8 @@ pub enum Command {
     /// Work with the evidence behind exclusions
     #[command(subcommand)]
     Evidence(Proof),
+    /// Print a script that completes these commands in a shell
+    Completions { shell: clap_complete::Shell },
 }
 
 #[derive(Subcommand)]
@@ -58,6 +71,10 @@ impl Command {
         match self {
             Command::Status(status) => return Ok(status.run()),
             Command::Init(init) => init.run(),
+            Command::Keygen(keygen) => keygen.run(),
+            Command::Member(member) => member.run(),
+            Command::Install(install) => install.run(),
+            Command::Check(check) => check.run(),
             Command::Access(access) => access.run(),
             Command::Sender(node) => node.run_endpoint(NodeId::SENDER),
             Command::Receiver(node) => node.run_endpoint(NodeId::RECEIVER),
@@ -67,9 +84,16 @@ impl Command {
             Command::Read(read) => run_client(read.run()),
             Command::Receipt(Proof::Verify(verify)) => verify.receipt(),
             Command::Evidence(Proof::Verify(verify)) => verify.evidence(),
+            Command::Completions { shell } => print_completions(shell),
         }
         .map(|()| ExitCode::SUCCESS)
     }
+}
+
+fn print_completions(shell: clap_complete::Shell) -> Result<()> {
+    let mut script = Vec::new();
+    clap_complete::generate(shell, &mut Command::command(), "scree", &mut script);
+    Ok(std::io::stdout().write_all(&script)?)
 }
 
 fn run_client(client: impl Future<Output = Result<()>>) -> Result<()> {

@@ -67,7 +67,14 @@ impl Node {
 }
 
 fn relay(config: &Config, network: impl Network, identity: Identity) -> Result<()> {
-    tracing::info!(node = %config.node, listen = %config.listen, "relaying");
+    let serial = identity.charter.edition.serial;
+    tracing::info!(node = %config.node, serial, listen = %config.listen, "relaying");
     let relay = Relay::new(identity.charter.clone(), identity.key.clone(), rand::random());
-    EventLoop::new(relay, network, identity).run(|_, _| {}).context("the mesh loop failed")
+    let (charter, mesh) = (identity.charter.clone(), EventLoop::new(relay, network, identity));
+    let handle = mesh.handle();
+    scree::reload::on_hangup(config, charter, move |_, identity| {
+        handle.reload(identity, Relay::reload);
+        Ok(())
+    })?;
+    mesh.run(|_, _| {}).context("the mesh loop failed")
 }

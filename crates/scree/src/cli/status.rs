@@ -99,6 +99,7 @@ impl Answer {
         }
         let free = disk_free_bytes.map_or(String::new(), |bytes| format!(", {:.1} GB free", bytes as f64 / 1e9));
         rows.push(("disk", format!("{:.1} GB of log{free}", self.log_bytes as f64 / 1e9)));
+        rows.push(("charter", format!("serial {}; {}", self.summary.charter_serial, self.summary.first_expiry)));
         rows
     }
 

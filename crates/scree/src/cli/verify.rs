@@ -2,8 +2,9 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
-use scree_base::PublicKey;
+use anyhow::{Context, Result, ensure};
+use scree::membership::charter_file;
+use scree_base::{NodeId, PublicKey};
 use scree_mesh::Evidence;
 
 #[derive(clap::Args)]
@@ -11,6 +12,9 @@ pub struct Verify {
     /// The mesh's public root key, root.pub
     #[arg(long)]
     root_key: PathBuf,
+    /// An endpoint's newest charter. Refuses what was signed by a key that has since been replaced
+    #[arg(long)]
+    charter: Option<PathBuf>,
     file: PathBuf,
 }
 
@@ -18,10 +22,13 @@ impl Verify {
     pub fn receipt(self) -> Result<()> {
         let (bytes, root) = self.read()?;
         let receipt = scree_stream::verify_receipt(&bytes, &root).with_context(|| self.is_no("receipt"))?;
+        self.check_current(NodeId::RECEIVER, receipt.signer())?;
         println!("position {}", receipt.mark.position);
         eprintln!(
-            "The receiver has synced stream {} up to there. Its digest is {}.",
-            receipt.stream, receipt.mark.digest
+            "The receiver, with key {}, has synced stream {} up to there. Its digest is {}.",
+            receipt.signer(),
+            receipt.stream,
+            receipt.mark.digest
         );
         Ok(())
     }
@@ -30,7 +37,15 @@ impl Verify {
         let (bytes, root) = self.read()?;
         let evidence = Evidence::from_bytes(&bytes).with_context(|| self.is_no("evidence"))?;
         let verdict = evidence.verify(&root).with_context(|| self.is_no("evidence"))?;
+        self.check_current(verdict.relay, &verdict.key)?;
         println!("{verdict}");
+        Ok(())
+    }
+
+    fn check_current(&self, node: NodeId, key: &PublicKey) -> Result<()> {
+        let Some(path) = &self.charter else { return Ok(()) };
+        let is_current = charter_file::read(path, &self.root_key)?.accepted_keys(node).any(|keys| keys.signing == *key);
+        ensure!(is_current, "it is signed by the key {key}, which {} does not list for {node}", path.display());
         Ok(())
     }
 

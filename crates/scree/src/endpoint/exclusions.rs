@@ -1,7 +1,7 @@
 //! Turns the port's convictions into terms that outlast a restart. The evidence is kept on disk alone.
 
 use std::sync::{Arc, mpsc};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use anyhow::{Context, Result};
@@ -10,6 +10,8 @@ use scree_log::{Archive, Archived, Disk};
 use scree_mesh::{Conviction, Docket, Evidence, Exclusion, Port};
 use scree_net::Handle;
 use tokio::sync::watch;
+
+use crate::expiry::unix_s;
 
 const ARCHIVE: &str = "exclusions";
 /// Beyond this many that wait for the clerk or for the disk, a conviction is dropped. A relay that goes on offending
@@ -122,12 +124,12 @@ fn load(disk: Arc<dyn Disk>) -> io::Result<(Archive, Stored)> {
 }
 
 fn enforce(port: &Handle<Port>, exclusion: &Exclusion) {
-    let (relay, remaining) = (exclusion.relay, Duration::from_secs(exclusion.remaining_s(unix_s())));
+    let (Exclusion { relay, key, .. }, remaining) = (*exclusion, Duration::from_secs(exclusion.remaining_s(unix_s())));
     if !remaining.is_zero() {
-        port.call(move |port, now| port.exclude(relay, now + remaining));
+        port.call(move |port, now| {
+            if port.charter().keys(relay).is_some_and(|keys| keys.signing == key) {
+                port.exclude(relay, now + remaining);
+            }
+        });
     }
-}
-
-pub fn unix_s() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
 }

@@ -7,6 +7,8 @@
 mod admin;
 mod driver;
 mod exclusions;
+mod format;
+mod papers;
 mod read;
 mod submit;
 mod switchboard;
@@ -32,11 +34,12 @@ use tonic::transport::Server;
 use self::admin::Admin;
 use self::driver::{Driver, Role};
 use self::exclusions::Exclusions;
+use self::papers::Papers;
 use self::watch::Watch;
 pub use self::watch::{Finding, Health, Summary};
-use crate::access::{Access, Door, Policy, for_admins};
+use crate::access::{Access, Door, for_admins};
 use crate::config::bind;
-use crate::{Config, EndpointConfig};
+use crate::{Config, reload};
 
 /// A client that vanished without closing gives its calls back after twice this.
 const CLIENT_PING_GAP: Duration = Duration::from_secs(60);
@@ -45,6 +48,12 @@ const STATE_CHECK_GAP: Duration = Duration::from_millis(500);
 /// Opens a data folder for this process alone.
 pub fn lock_data(path: &Path) -> Result<Arc<dyn Disk>> {
     Ok(Arc::new(Folder::lock(path).context("cannot use the data folder")?))
+}
+
+/// Whether this version can read a data folder, which may be in use or may not exist yet.
+pub fn check_data(path: &Path) -> Result<()> {
+    let entries = std::fs::read_dir(path).into_iter().flatten().flatten();
+    format::check(&entries.map(|entry| entry.file_name().to_string_lossy().into_owned()).collect::<Vec<_>>())
 }
 
 /// Runs the endpoint that `config` describes, with its mesh loop on the calling thread. `on_ready` is called once it
@@ -56,15 +65,17 @@ pub fn run_endpoint(
     disk: Arc<dyn Disk>,
     on_ready: impl FnOnce(),
 ) -> Result<()> {
-    let (config, Identity { charter, key, .. }) = (config.endpoint()?, identity.clone());
-    let port = Port::new(charter.clone(), key.clone(), config.mesh.clone(), rand::random());
+    format::claim(&*disk)?;
+    let (endpoint, Identity { charter, key, .. }) = (config.endpoint()?, identity.clone());
+    let port = Port::new(charter.clone(), key.clone(), endpoint.mesh.clone(), rand::random());
     let mesh = EventLoop::new(port, wire, identity);
     let exclusions = Exclusions::start(disk.clone(), mesh.handle())?;
-    let unreadable = || format!("cannot open the log in {}", config.data.display());
-    let (node, settings, seed) = (charter.node, config.stream.clone(), rand::random());
+    let unreadable = || format!("cannot open the log in {}", endpoint.data.display());
+    let (node, settings, seed) = (charter.node, endpoint.stream.clone(), rand::random());
     if node == NodeId::SENDER {
         let (sender, store) = Sender::open(disk, &charter, key, settings, seed).with_context(unreadable)?;
-        let driver = Driver::start(submit::Sending::new(sender, &config.stream), &store, mesh.handle(), mesh.clock())?;
+        let driver =
+            Driver::start(submit::Sending::new(sender, &endpoint.stream), &store, mesh.handle(), mesh.clock())?;
         serve(config, charter, submit::service(driver.clone()), driver, exclusions, mesh, on_ready)
     } else {
         let (receiver, store) = Receiver::open(disk, &charter, key, settings, seed).with_context(unreadable)?;
@@ -74,7 +85,7 @@ pub fn run_endpoint(
 }
 
 fn serve<R: Role>(
-    config: &EndpointConfig,
+    config: &Config,
     charter: Verified<Charter>,
     api: Routes,
     driver: Arc<Driver<R>>,
@@ -82,10 +93,15 @@ fn serve<R: Role>(
     mesh: EventLoop<Port, impl Network>,
     on_ready: impl FnOnce(),
 ) -> Result<()> {
-    let watch = Watch::new(charter.node, driver.clone(), exclusions.clone(), &config.data);
+    let papers = Papers::new(config.endpoint()?, charter.clone())?;
+    let (reloaded, stream, port) = (papers.clone(), driver.clone(), mesh.handle());
+    reload::on_hangup(config, charter, move |config, identity| {
+        reloaded.reload(config.endpoint()?, identity, &stream, &port)
+    })?;
+    let (config, access) = (config.endpoint()?, papers.access.clone());
+    let watch = Watch::new(papers.clone(), driver.clone(), exclusions.clone(), &config.data);
     let api = watch.add_grpc_services(api)?;
-    let admin = Admin::new(watch.clone(), exclusions.clone(), charter);
-    let access = config.tls.as_ref().map(Policy::load).transpose()?.map(Access::new).map(Arc::new);
+    let admin = Admin::new(watch.clone(), exclusions.clone(), papers);
     let _clients = start_service(config.api, "clients", access.clone(), |door| serve_grpc(door, api))?;
     let operators = start_service(config.admin, "operators", access.clone(), |door| for_admins(door, admin.routes()))?;
     operators.spawn(watch.run(mesh.handle()));

@@ -1,7 +1,9 @@
 //! Mutual TLS on the API and the admin address.
 
+use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::process::Stdio;
 use std::sync::Arc;
 
 use scree::access::TlsConfig;
@@ -9,7 +11,8 @@ use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
 
-use crate::mesh::Mesh;
+use crate::load::Load;
+use crate::mesh::{Mesh, Process, wait_until};
 
 /// Not yet started.
 fn guarded_mesh() -> Mesh {
@@ -82,7 +85,7 @@ fn only_a_valid_client_certificate_of_the_right_authority_gets_in() {
     mesh.succeed("access init --dir other", "");
     mesh.succeed("access issue foreign --dir other --admin --submit *", "");
     for file in ["foreign.crt", "foreign.key"] {
-        std::fs::rename(mesh.path("other").join(file), mesh.path("pki").join(file)).unwrap();
+        fs::rename(mesh.path("other").join(file), mesh.path("pki").join(file)).unwrap();
     }
     client(&mesh, "expired", "--admin --submit * --days 0");
     let good = client(&mesh, "good", "--read --submit *");
@@ -93,4 +96,35 @@ fn only_a_valid_client_certificate_of_the_right_authority_gets_in() {
     }
     mesh.succeed(&format!("send {good}"), "open\n");
     assert_eq!(mesh.succeed(&format!("read {good}"), ""), "open\n");
+}
+
+#[test]
+fn a_reload_cuts_off_a_revoked_client_and_no_other() {
+    let mut mesh = guarded_mesh();
+    mesh.start_all();
+    let options = client(&mesh, "good", "--read --submit *");
+    let load = Load::start(&mesh, &options);
+    let serial =
+        mesh.succeed("access issue stolen --dir pki --read --days 30", "")["serial ".len()..].trim().to_owned();
+    let mut thief = mesh.command(&format!("read -f {}", options.replace("good", "stolen")));
+    let loot = || fs::metadata(mesh.path("loot")).unwrap().len();
+    let _thief =
+        Process(thief.stdout(fs::File::create(mesh.path("loot")).unwrap()).stderr(Stdio::null()).spawn().unwrap());
+    wait_until("its expiry is warned of", || mesh.log("receiver").contains("CN=stolen expires in 29 days"));
+
+    mesh.succeed("access issue renewed --dir pki --host 127.0.0.1", "");
+    mesh.configure("receiver", |config| {
+        let tls = config.endpoint.as_mut().unwrap().tls.as_mut().unwrap();
+        (tls.certificate, tls.key) = ("../pki/renewed.crt".into(), "../pki/renewed.key".into());
+        tls.revoked.push(serial.to_uppercase());
+    });
+    mesh.hang_up("receiver", "cut off the client CN=stolen");
+    wait_until("it is turned away", || mesh.log("receiver").contains("refused a client"));
+    let before = loot();
+    load.flows();
+    assert_eq!(loot(), before);
+
+    mesh.configure("receiver", |config| config.endpoint.as_mut().unwrap().tls = None);
+    mesh.hang_up("receiver", "it takes a restart");
+    load.finish();
 }

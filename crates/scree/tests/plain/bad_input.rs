@@ -39,11 +39,11 @@ fn a_broken_config() {
         ("admin =", "amdin =", "unknown field `amdin`"),
         ("window_messages =", "window_mesages =", "unknown field `window_mesages`"),
         ("127.0.0.1", "127.0.0", "invalid socket address"),
-        ("\nr0 =", "\n#", "r0, which has no address"),
         ("[neighbours]", "[neighbours]\nr3 = '127.0.0.1:1'", "does not link sender to it"),
     ] {
         fs::write(&path, good.replace(from, to)).unwrap();
         mesh.fail(SENDER, "", complaint);
+        mesh.fail("check --config sender/config.toml", "", complaint);
     }
 }
 
@@ -64,6 +64,19 @@ fn a_wrong_key_or_charter() {
     }
     fs::set_permissions(mesh.path("r0/node.key"), Permissions::from_mode(0o644)).unwrap();
     mesh.fail(RELAY, "", "chmod 600");
+}
+
+#[test]
+fn files_of_a_later_version() {
+    let mesh = Mesh::init();
+    fs::write(mesh.path("sender/data/format-2"), "").unwrap();
+    for command in [SENDER, "check --config sender/config.toml"] {
+        mesh.fail(command, "", "has format-2, and this version reads only format-1");
+    }
+    let mut charter = fs::read(mesh.path("r0/charter")).unwrap();
+    charter[..15].copy_from_slice(b"scree charter 2");
+    fs::write(mesh.path("r0/charter"), charter).unwrap();
+    mesh.fail(RELAY, "", "not a charter that this version can read");
 }
 
 #[test]

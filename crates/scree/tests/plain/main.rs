@@ -3,6 +3,8 @@
 mod access;
 mod bad_input;
 mod clients;
+mod load;
+mod membership;
 mod mesh;
 mod status;
 mod storage;

@@ -5,11 +5,12 @@ use std::fs;
 use std::io::{Read, Seek, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::ops::RangeInclusive;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
 use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::{Duration, Instant};
 
+use rustix::process::{Pid, Signal, kill_process};
 use scree::Config;
 use tempfile::TempDir;
 
@@ -17,20 +18,28 @@ use tempfile::TempDir;
 const TOPOLOGY: &str = r#"{"relays": 4, "links": [
     ["sender", "r0"], ["r0", "r1"], ["r1", "receiver"], ["sender", "r2"], ["r2", "r3"], ["r3", "receiver"]]}"#;
 pub const NODES: [&str; 6] = ["r0", "r1", "r2", "r3", "receiver", "sender"];
-const PORTS: u16 = 10;
+/// With one for a relay that joins.
+const PORTS: u16 = 11;
 /// Only a failing test waits this long.
 const PATIENCE: Duration = Duration::from_secs(60);
 
 pub struct Mesh {
+    pub first_port: u16,
+    links: &'static str,
     nodes: BTreeMap<&'static str, Process>,
     dir: TempDir,
 }
 
 impl Mesh {
-    pub fn init() -> Mesh {
-        let mesh = Mesh { nodes: BTreeMap::new(), dir: tempfile::tempdir().unwrap() };
+    pub fn empty(links: &'static str) -> Mesh {
+        let mesh = Mesh { first_port: free_ports(), links, nodes: BTreeMap::new(), dir: tempfile::tempdir().unwrap() };
         fs::write(mesh.path("topology.json"), TOPOLOGY).unwrap();
-        mesh.succeed(&format!("init --topology topology.json --dir . --first-port {}", free_ports()), "");
+        mesh
+    }
+
+    pub fn init() -> Mesh {
+        let mesh = Mesh::empty("tcp");
+        mesh.succeed(&format!("init --topology topology.json --dir . --first-port {}", mesh.first_port), "");
         mesh
     }
 
@@ -45,11 +54,30 @@ impl Mesh {
     }
 
     pub fn start(&mut self, node: &'static str) {
-        let (config, role) = (self.config(node), if node.ends_with("er") { node } else { "relay" });
-        let mut command = self.command(&format!("{role} --config {node}/config.toml"));
-        self.nodes.insert(node, Process(command.spawn().unwrap()));
-        let address = config.endpoint.map_or(config.listen, |endpoint| endpoint.admin);
-        wait_until(&format!("{node} listens"), || TcpStream::connect(address).is_ok());
+        let (role, links) = (if node.ends_with("er") { node } else { "relay" }, self.links);
+        let mut command = self.command(&format!("{role} --config {node}/config.toml --links {links}"));
+        let log = fs::File::create(self.path(&format!("{node}.log"))).unwrap();
+        self.nodes.insert(node, Process(command.stderr(log).spawn().unwrap()));
+        wait_until(&format!("{node} listens"), || {
+            ["serving", "relaying"].iter().any(|word| self.log(node).contains(word))
+        });
+    }
+
+    /// Waits until the node has logged `outcome`.
+    #[track_caller]
+    pub fn hang_up(&self, node: &str, outcome: &str) {
+        let before = self.log(node).len();
+        kill_process(Pid::from_child(&self.nodes[node].0), Signal::HUP).unwrap();
+        wait_until(&format!("{node} says {outcome}"), || self.log(node)[before..].contains(outcome));
+    }
+
+    /// Since its last start.
+    pub fn log(&self, node: &str) -> String {
+        fs::read_to_string(self.path(&format!("{node}.log"))).unwrap()
+    }
+
+    pub fn copy_folder(&self, from: &Path, to: &Path) {
+        assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
     }
 
     pub fn kill(&mut self, node: &str) {
@@ -116,7 +144,7 @@ impl Mesh {
     /// Runs in the mesh's folder. `send` and `read` are pointed at the mesh.
     pub fn command(&self, arguments: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_scree"));
-        command.current_dir(self.dir.path()).args(arguments.split(' ')).stdin(Stdio::null());
+        command.current_dir(self.dir.path()).args(arguments.split_whitespace()).stdin(Stdio::null());
         match arguments.split(' ').next() {
             Some("send") => command.arg(format!("--to={}", self.api("sender"))),
             Some("read") => command.arg(format!("--at={}", self.api("receiver"))),
@@ -149,6 +177,14 @@ impl Mesh {
     }
 }
 
+impl Drop for Mesh {
+    fn drop(&mut self) {
+        for node in self.nodes.keys().filter(|_| std::thread::panicking()) {
+            eprintln!("the log of {node}:\n{}", self.log(node));
+        }
+    }
+}
+
 /// Killed when dropped.
 pub struct Process(pub Child);
 
@@ -175,7 +211,7 @@ pub fn wait_until(what: &str, mut holds: impl FnMut() -> bool) {
 /// Below the range that the kernel deals out, so that the ports stay free while a node is down.
 fn free_ports() -> u16 {
     static TAKEN: AtomicU16 = AtomicU16::new(0);
-    let own_range = 10_000 + (std::process::id() % 40) as u16 * 500;
+    let own_range = 10_000 + (std::process::id() % 20) as u16 * 1000;
     let candidates = std::iter::repeat_with(|| own_range + TAKEN.fetch_add(PORTS, Ordering::Relaxed));
     // Not by binding, since a child of another test could inherit that socket and hold the port a moment longer.
     let is_free = |port| TcpStream::connect(("127.0.0.1", port)).is_err();

@@ -151,7 +151,7 @@ impl Ledger {
         self.queue.back().map(|batch| batch.end).or(checkpoint.map(|checkpoint| checkpoint.mark))
     }
 
-    fn sign(&mut self, key: &SecretKey) {
+    pub fn sign(&mut self, key: &SecretKey) {
         self.receipt = self.synced.as_ref().map(|synced| key.sign(synced.receipt()));
     }
 }

@@ -168,7 +168,7 @@ impl Receiver {
                 self.ledger.queue(batch.ok_or(Broken)?)?;
             }
             Kind::Piece(piece) => {
-                if let Some(checkpoint) = link.assembly.add(piece, &item.body, self.identity.far_key())? {
+                if let Some(checkpoint) = link.assembly.add(piece, &item.body, self.identity.far_keys())? {
                     self.ledger.queue_adoption(checkpoint)?;
                 }
             }
@@ -279,6 +279,11 @@ impl Endpoint for Receiver {
 
     fn poll_timeout(&self) -> Option<Instant> {
         [self.commits.retry_at(), self.keeper.poll_timeout()].into_iter().flatten().min()
+    }
+
+    fn reload(&mut self, charter: &Verified<Charter>, key: SecretKey) {
+        self.ledger.sign(&key);
+        self.identity.reload(charter, key);
     }
 
     fn report(&self) -> Report {

@@ -121,7 +121,7 @@ impl Sender {
     pub(super) fn handle_piece(&mut self, piece: Piece, body: &[u8]) {
         let Some(Link { phase, receipt: Some(receipt), .. }) = &mut self.link else { return };
         let Phase::Fetching { assembly, cut_after } = phase else { return };
-        match assembly.add(piece, body, self.identity.far_key()) {
+        match assembly.add(piece, body, self.identity.far_keys()) {
             Ok(None) => self.patience.note_progress(),
             Ok(Some(checkpoint)) if checkpoint.receipt() == **receipt => {
                 self.adoption = Some(Adoption { checkpoint, cut_after: *cut_after });
@@ -147,7 +147,7 @@ impl Sender {
     }
 
     fn verify(&self, grant: &Grant) -> Result<Option<Verified<Receipt>>, BadSignature> {
-        grant.receipt.clone().map(|receipt| receipt.verify(self.identity.far_key())).transpose()
+        grant.receipt.as_ref().map(|receipt| receipt.verify_any(self.identity.far_keys())).transpose()
     }
 
     fn note_progress(&mut self) {
@@ -192,7 +192,7 @@ impl Sender {
             return *phase = Phase::Stopped(Stop::Forked { position: receipt.mark.position });
         };
         if let Some(intake) = &mut self.intake {
-            intake.note_saved(&saved, self_contained(&self.identity.certificate, receipt));
+            intake.note_saved(&saved, self_contained(self.identity.certificate(receipt.signer()), receipt));
         }
     }
 
@@ -200,7 +200,7 @@ impl Sender {
         if let Some(Link { receipt: Some(receipt), is_hiding: false, phase: Phase::Open { .. }, .. }) = &self.link
             && receipt.mark.position == self.backlog.synced_position()
         {
-            let proof = self_contained(&self.identity.certificate, receipt);
+            let proof = self_contained(self.identity.certificate(receipt.signer()), receipt);
             self.intake = Some(Intake::new(&self.settings, receipt.mark, proof));
         }
     }

@@ -222,6 +222,10 @@ impl Endpoint for Sender {
         [self.commits.retry_at(), self.keeper.poll_timeout(), self.patience.deadline()].into_iter().flatten().min()
     }
 
+    fn reload(&mut self, charter: &Verified<Charter>, key: SecretKey) {
+        self.identity.reload(charter, key);
+    }
+
     fn report(&self) -> Report {
         let saved = self.backlog.saved();
         let mut report = Report {

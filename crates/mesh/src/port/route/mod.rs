@@ -18,6 +18,6 @@ pub use lanes::Lanes;
 pub use prospector::Prospector;
 pub use scouts::Scouts;
 pub use terrain::Terrain;
-pub use trust::{Counts, Standing};
+pub use trust::{Counts, Standing, Trust};
 pub use valley::Route;
 pub use window::queue_target;

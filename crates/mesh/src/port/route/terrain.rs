@@ -3,6 +3,7 @@
 //! Every penalty is a multiple of the measured round trip, because that is what a lost packet costs.
 
 use std::collections::BTreeSet;
+use std::mem;
 use std::time::Duration;
 
 use scree_base::{Instant, NodeId, Topology};
@@ -116,6 +117,24 @@ impl Terrain {
             is_famine: false,
             is_quiet: true,
             narrow_found_at: None,
+        }
+    }
+
+    /// Goes over from the `earlier` topology to another, with all that is believed of the relays and links that remain.
+    pub fn redraw(&mut self, earlier: &Topology, topology: &Topology) {
+        let Terrain { graph, links, .. } = Terrain::new(topology);
+        let (old_graph, mut old_links) = (mem::replace(&mut self.graph, graph), mem::replace(&mut self.links, links));
+        let old_narrow = mem::take(&mut self.narrow_links);
+        (self.changed_links, self.next_to_price) = Default::default();
+        self.relays.resize(topology.node_count(), Trust::default());
+        for &(a, b) in &earlier.links {
+            if let Some(old) = old_graph.atlas.link(a, b)
+                && let Some(belief) = old_links.remove(old)
+                && let Some(new) = self.graph.atlas.link(a, b)
+            {
+                *self.link_mut(new) = belief;
+                self.narrow_links.extend(old_narrow.contains(&old).then_some(new));
+            }
         }
     }
 
@@ -314,7 +333,7 @@ impl Terrain {
         let turns = ((now - self.priced_at).div_duration_f32(PRICE_LIFE).min(1.0) * places as f32).ceil() as usize;
         let unit = self.penalty_unit_ms();
         self.graph.unknown_link_ms = self.link_rtt_ms + unit * DETOUR_RTTS * self.down_share;
-        for index in std::mem::take(&mut self.changed_links) {
+        for index in mem::take(&mut self.changed_links) {
             self.price_link(now, index, unit);
         }
         for place in (self.next_to_price..places).chain(0..self.next_to_price).take(turns) {

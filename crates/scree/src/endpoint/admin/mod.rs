@@ -11,14 +11,15 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
-use scree_base::{Charter, NodeId, Verified};
+use scree_base::NodeId;
 use scree_mesh::{Evidence, Exclusion, Survey};
 use serde::Serialize;
-use tokio::sync::OnceCell;
+use tokio::sync::Mutex;
 
 use self::relays::Places;
 use super::driver::Role;
 use super::exclusions::Exclusions;
+use super::papers::Papers;
 use super::watch::{Health, Second, Status, Watch};
 
 const INDEX: &str = "\
@@ -39,14 +40,16 @@ const INDEX: &str = "\
 pub struct Admin<R> {
     watch: Arc<Watch<R>>,
     exclusions: Exclusions,
-    charter: Verified<Charter>,
-    /// Worked out for the first viewer, since a huge mesh takes a moment.
-    places: OnceCell<Places>,
+    papers: Papers,
+    /// Worked out for the first viewer of each charter, by its serial, since a huge mesh takes a moment.
+    places: Mutex<Option<(u64, Places)>>,
 }
 
 #[derive(Serialize)]
 struct Entry {
     relay: NodeId,
+    /// The term ends early if the relay is given another.
+    key: String,
     since: u64,
     until: u64,
     evidence: String,
@@ -55,13 +58,16 @@ struct Entry {
 type Failure = (StatusCode, String);
 
 impl<R: Role> Admin<R> {
-    pub fn new(watch: Arc<Watch<R>>, exclusions: Exclusions, charter: Verified<Charter>) -> Admin<R> {
-        Admin { watch, exclusions, charter, places: OnceCell::new() }
+    pub fn new(watch: Arc<Watch<R>>, exclusions: Exclusions, papers: Papers) -> Admin<R> {
+        Admin { watch, exclusions, papers, places: Mutex::default() }
     }
 
     pub fn routes(self) -> Router {
-        let front =
-            if self.charter.node == NodeId::SENDER { page::routes() } else { Router::new().route("/", get(INDEX)) };
+        let front = if self.papers.charter().node == NodeId::SENDER {
+            page::routes()
+        } else {
+            Router::new().route("/", get(INDEX))
+        };
         front
             .route("/status", get(Self::status))
             .route("/history", get(Self::history))
@@ -128,6 +134,7 @@ impl From<&Exclusion> for Entry {
     fn from(exclusion: &Exclusion) -> Entry {
         Entry {
             relay: exclusion.relay,
+            key: exclusion.key.to_string(),
             since: exclusion.since_unix_s,
             until: exclusion.until_unix_s,
             evidence: format!("/evidence/{}", exclusion.id()),

@@ -50,9 +50,11 @@ impl<R: Role> Admin<R> {
     }
 
     pub(super) async fn layout(State(admin): State<Arc<Self>>) -> Result<Json<Layout>, Failure> {
-        let charter = admin.charter.clone();
-        let find = move || Places::find(charter.topology.as_ref().expect("an endpoint's charter has the topology"));
-        let Places(places) = admin.places.get_or_init(async || tokio::task::block_in_place(find)).await;
+        let (charter, mut known) = (admin.papers.charter(), admin.places.lock().await);
+        known.take_if(|(serial, _)| *serial != charter.edition.serial);
+        let find = || Places::find(charter.topology.as_ref().expect("an endpoint's charter has the topology"));
+        let (_, Places(places)) =
+            known.get_or_insert_with(|| (charter.edition.serial, tokio::task::block_in_place(find)));
         let place = |&RelaySurvey { relay, .. }: &RelaySurvey| (relay, places.get(relay.index()).copied().flatten());
         Ok(Json(Layout { relays: places.len() - 2, places: admin.survey()?.relays.iter().map(place).collect() }))
     }
@@ -63,7 +65,8 @@ impl<R: Role> Admin<R> {
     ) -> Result<Json<Dossier>, Failure> {
         let survey = admin.survey()?.relays.iter().find(|survey| survey.relay == name).cloned();
         let survey = survey.ok_or_else(|| (StatusCode::NOT_FOUND, format!("Nothing is known of {name}.\n")))?;
-        let exclusions: Vec<_> = admin.exclusions.list().into_iter().filter(|entry| entry.relay == name).collect();
+        let key = admin.papers.charter().keys(name).map(|keys| keys.signing);
+        let exclusions: Vec<_> = admin.exclusions.list().into_iter().filter(|entry| Some(entry.key) == key).collect();
         let mut offences = Vec::new();
         for exclusion in exclusions.iter().rev().take(OFFENCES_SHOWN_MAX) {
             offences.push(admin.offence(exclusion).await?);
@@ -73,7 +76,7 @@ impl<R: Role> Admin<R> {
 
     /// The words come from the evidence itself, checked once more.
     async fn offence(&self, exclusion: &Exclusion) -> Result<Offence, Failure> {
-        let words = match self.read_evidence(&exclusion.id()).await?.verify(self.charter.signer()) {
+        let words = match self.read_evidence(&exclusion.id()).await?.verify(self.papers.charter().signer()) {
             Ok(verdict) => format!("Its key signed {}", verdict.offence),
             Err(error) => format!("The evidence does not hold: {error}."),
         };

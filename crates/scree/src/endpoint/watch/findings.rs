@@ -6,6 +6,7 @@ use scree_stream::{Reason, Report, State};
 use serde::{Deserialize, Serialize};
 
 use super::gauge::Window;
+use crate::expiry::Expiry;
 
 /// Longer than the mesh takes to find its way round a failure.
 const SILENCE_S: f32 = 1.5;
@@ -35,6 +36,7 @@ pub struct Finding {
 
 pub struct Facts<'a> {
     pub report: &'a Report,
+    pub first_expiry: &'a Expiry,
     /// The sender's.
     pub window: Option<&'a Window>,
     /// Absent while the mesh loop does not run.
@@ -49,7 +51,7 @@ impl Facts<'_> {
             return vec![critical("stopped", words)];
         }
         let hold_up = self.silence().or_else(|| self.catching_up()).or_else(|| self.stall());
-        let all = [self.storage(), hold_up, self.refusal(), self.loss(), self.one_copy()];
+        let all = [self.storage(), hold_up, self.refusal(), self.loss(), self.one_copy(), self.expiry()];
         all.into_iter().flatten().sorted_by_key(|finding| std::cmp::Reverse(finding.health)).collect()
     }
 
@@ -134,6 +136,10 @@ impl Facts<'_> {
         // What both ends lack will never be refilled.
         let is_refilling = *only_one_copy && *state == State::Running && (lost.is_empty() || missing != lost);
         is_refilling.then(|| warning("one_copy", words.to_owned()))
+    }
+
+    fn expiry(&self) -> Option<Finding> {
+        self.first_expiry.is_near().then(|| warning("expiring", format!("Renewal is due: {}.", self.first_expiry)))
     }
 
     fn detail(&self) -> &str {

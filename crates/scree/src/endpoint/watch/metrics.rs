@@ -41,6 +41,12 @@ impl Families {
         if let Some(position) = report.confirmed_through {
             self.one("confirmed_position", "The last position that all named readers have confirmed.", position as f64);
         }
+        self.one("charter_serial", "Of the charter in force.", summary.charter_serial as f64);
+        self.one(
+            "expiry_timestamp_seconds",
+            "When the first charter or certificate runs out.",
+            summary.first_expiry.unix_s as f64,
+        );
         self.one("producers", "Names that the stream has had messages from.", report.producers as f64);
         self.one("log_bytes", "The size of the log.", report.log_bytes as f64);
         self.one("refilled_bytes_total", "Copied from the other endpoint's log.", report.refilled_bytes as f64);

@@ -34,7 +34,9 @@ use self::gauge::{Waits, Window};
 use self::summary::Routing;
 pub use self::summary::{Second, Summary};
 use super::driver::{Driver, Role};
-use super::exclusions::{Exclusions, unix_s};
+use super::exclusions::Exclusions;
+use super::papers::Papers;
+use crate::expiry::unix_s;
 
 const SAMPLE_GAP: Duration = Duration::from_secs(1);
 /// Five minutes. The longer past is for Prometheus to keep.
@@ -44,6 +46,7 @@ const SAMPLE_AGE_MAX: Duration = Duration::from_secs(10);
 
 pub struct Watch<R> {
     node: NodeId,
+    papers: Papers,
     driver: Arc<Driver<R>>,
     exclusions: Exclusions,
     data: PathBuf,
@@ -71,7 +74,7 @@ pub struct Status {
 }
 
 impl<R: Role> Watch<R> {
-    pub fn new(node: NodeId, driver: Arc<Driver<R>>, exclusions: Exclusions, data: &Path) -> Arc<Watch<R>> {
+    pub fn new(papers: Papers, driver: Arc<Driver<R>>, exclusions: Exclusions, data: &Path) -> Arc<Watch<R>> {
         let samples = Mutex::new(Samples {
             taken_at: Instant::now(),
             report: Report::default(),
@@ -81,7 +84,15 @@ impl<R: Role> Watch<R> {
             history: VecDeque::new(),
             waits: Waits::default(),
         });
-        Arc::new(Watch { node, driver, exclusions, data: data.into(), grpc_health: HealthReporter::new(), samples })
+        Arc::new(Watch {
+            node: papers.charter().node,
+            papers,
+            driver,
+            exclusions,
+            data: data.into(),
+            grpc_health: HealthReporter::new(),
+            samples,
+        })
     }
 
     /// Adds health, and reflection in both the versions that clients ask for.
@@ -118,8 +129,14 @@ impl<R: Role> Watch<R> {
     /// The stream's part is read afresh, which takes its lock for about as long as one submission does.
     pub fn status(&self) -> Status {
         let (report, window) = self.read_stream();
-        let samples = self.samples();
-        let findings = Facts { report: &report, window: window.as_ref(), survey: samples.survey.as_deref() }.findings();
+        let (first_expiry, samples) = (self.papers.first_expiry(), self.samples());
+        let findings = Facts {
+            report: &report,
+            first_expiry: &first_expiry,
+            window: window.as_ref(),
+            survey: samples.survey.as_deref(),
+        }
+        .findings();
         let summary = Summary {
             node: self.node,
             health: findings.first().map_or(Health::Ok, |finding| finding.health),
@@ -128,6 +145,8 @@ impl<R: Role> Watch<R> {
             window,
             routing: samples.routing.clone(),
             disk_free_bytes: samples.disk_free_bytes,
+            charter_serial: self.papers.charter().edition.serial,
+            first_expiry,
         };
         Status { summary, report }
     }

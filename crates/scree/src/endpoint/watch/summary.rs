@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::findings::{Finding, Health};
 use super::gauge::Window;
+use crate::expiry::Expiry;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Summary {
@@ -19,6 +20,9 @@ pub struct Summary {
     /// As of the last second. Absent while the mesh loop does not run.
     pub routing: Option<Routing>,
     pub disk_free_bytes: Option<u64>,
+    pub charter_serial: u64,
+    /// Of the charter, the endpoint's TLS certificates and those of the clients that are connected.
+    pub first_expiry: Expiry,
 }
 
 /// One point of the history. Only the sender knows the waits, and only if something was saved.

@@ -1,0 +1,95 @@
+//! `scree member`
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use itertools::Itertools;
+use scree::expiry::{self, VALID_DAYS};
+use scree::key_file::read_node_key;
+use scree::membership::{Office, Paths, Roster};
+use scree_base::NodeId;
+
+#[derive(clap::Args)]
+pub struct Member {
+    /// The folder that `scree init` made, with root.key in it
+    #[arg(long, global = true, default_value = ".")]
+    dir: PathBuf,
+    #[command(subcommand)]
+    change: Change,
+}
+
+#[derive(clap::Subcommand)]
+enum Change {
+    /// Enrol a relay under the next free name
+    Add {
+        /// What `scree keygen` printed on the relay's machine
+        #[arg(long)]
+        key: PathBuf,
+        /// Where it listens
+        #[arg(long)]
+        address: SocketAddr,
+        #[arg(long, value_delimiter = ',', required = true)]
+        links: Vec<NodeId>,
+    },
+    /// Take all links away from these relays
+    Remove {
+        #[arg(required = true)]
+        relays: Vec<NodeId>,
+    },
+    /// Link two nodes
+    Link { node: NodeId, peer: NodeId },
+    /// Take away one link
+    Unlink { node: NodeId, peer: NodeId },
+    /// Tell a node's neighbours its new address
+    Move { node: NodeId, address: SocketAddr },
+    /// Replace a relay's key, or give an endpoint a second one
+    Rekey {
+        node: NodeId,
+        /// What `scree keygen` printed on the node's machine
+        #[arg(long)]
+        key: PathBuf,
+    },
+    /// Withdraw an endpoint's old key, once it has changed over to its second
+    Retire { endpoint: NodeId },
+    /// Put off the expiry of all charters
+    Renew {
+        #[arg(long, default_value_t = VALID_DAYS)]
+        days: u32,
+    },
+}
+
+impl Member {
+    pub fn run(self) -> Result<()> {
+        let mut office = Office::open(&self.dir)?;
+        self.change.apply(&mut office.roster)?;
+        office.roster.topology.check()?;
+        let paths = Paths::find(&office.roster.topology);
+        ensure!(paths.disjoint > 0, "that would leave no path from the sender to the receiver");
+        let changed = office.issue()?;
+        let all = changed.len() == office.roster.members.len();
+        let nodes = if all { "all nodes".to_owned() } else { changed.iter().join(" ") };
+        println!("{paths}\nserial: {}\nnew charters to install: {nodes}", office.roster.serial);
+        Ok(())
+    }
+}
+
+impl Change {
+    fn apply(self, roster: &mut Roster) -> Result<()> {
+        match self {
+            Change::Add { key, address, links } => {
+                let relay = roster.add(address, read_node_key(&key)?);
+                links.into_iter().for_each(|peer| roster.link(relay, peer));
+                println!("name: {relay}");
+            }
+            Change::Remove { relays } => relays.into_iter().try_for_each(|relay| roster.remove(relay))?,
+            Change::Link { node, peer } => roster.link(node, peer),
+            Change::Unlink { node, peer } => ensure!(roster.unlink(node, peer), "{node} has no link to {peer}"),
+            Change::Move { node, address } => roster.member(node)?.address = address,
+            Change::Rekey { node, key } => roster.rekey(node, read_node_key(&key)?)?,
+            Change::Retire { endpoint } => roster.retire(endpoint)?,
+            Change::Renew { days } => roster.expires_unix_s = expiry::in_days(days).as_secs(),
+        }
+        Ok(())
+    }
+}

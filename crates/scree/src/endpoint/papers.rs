@@ -1,0 +1,55 @@
+//! The charter and the TLS policy that an endpoint works under, which SIGHUP replaces.
+
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use scree_base::{Charter, Verified};
+use scree_mesh::Port;
+use scree_net::{Handle, Identity};
+use scree_stream::Endpoint;
+use tokio::sync::watch;
+
+use super::driver::{Driver, Role};
+use crate::EndpointConfig;
+use crate::access::Access;
+use crate::expiry::Expiry;
+
+#[derive(Clone)]
+pub struct Papers {
+    pub access: Option<Arc<Access>>,
+    charter: watch::Sender<Arc<Verified<Charter>>>,
+}
+
+impl Papers {
+    pub fn new(config: &EndpointConfig, charter: Verified<Charter>) -> Result<Papers> {
+        let access = config.policy()?.map(Access::new).map(Arc::new);
+        Ok(Papers { access, charter: watch::Sender::new(charter.into()) })
+    }
+
+    pub fn charter(&self) -> Arc<Verified<Charter>> {
+        self.charter.borrow().clone()
+    }
+
+    pub fn first_expiry(&self) -> Expiry {
+        let certificates = self.access.iter().flat_map(|access| access.expiries());
+        certificates.fold(Expiry::of_charter(&self.charter()), Ord::min)
+    }
+
+    pub fn reload(
+        &self,
+        config: &EndpointConfig,
+        identity: Identity,
+        driver: &Driver<impl Role>,
+        port: &Handle<Port>,
+    ) -> Result<()> {
+        ensure!(config.tls.is_some() == self.access.is_some(), "it takes a restart to turn TLS on or off");
+        if let Some((access, policy)) = self.access.as_ref().zip(config.policy()?) {
+            access.reload(policy);
+        }
+        self.charter.send_replace(identity.charter.clone().into());
+        // The stream first, so that it knows the key of whatever the port lets in.
+        driver.drive(|role, _| role.machine().reload(&identity.charter, identity.key.clone()));
+        port.reload(identity, Port::reload);
+        Ok(())
+    }
+}

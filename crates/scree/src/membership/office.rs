@@ -1,0 +1,72 @@
+//! The offline folder that holds the root key, the roster, and a copy of each node's public files.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use scree_base::{Charter, Edition, NodeId, SecretKey, Signed};
+
+use super::{Roster, charter_file, replace_file};
+use crate::init::{ROOT_SECRET, charter_path, write_public_files};
+use crate::{Config, key_file};
+
+const ROSTER: &str = "roster.json";
+
+pub struct Office {
+    pub roster: Roster,
+    dir: PathBuf,
+    root: SecretKey,
+    /// Or two commands could give out one serial.
+    _lock: File,
+}
+
+impl Office {
+    pub fn open(dir: &Path) -> Result<Office> {
+        let root = key_file::read_secret(&dir.join(ROOT_SECRET))?;
+        let lock = File::open(dir)?;
+        lock.lock()?;
+        let path = dir.join(ROSTER);
+        let json = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
+        let roster = serde_json::from_slice(&json).with_context(|| format!("{} is broken", path.display()))?;
+        Ok(Office { roster, dir: dir.into(), root, _lock: lock })
+    }
+
+    pub(crate) fn found(dir: &Path, roster: &Roster) -> Result<()> {
+        fs::write(dir.join(ROSTER), serde_json::to_vec_pretty(roster)?).context("cannot write the roster")
+    }
+
+    /// Stores the roster under the next serial, and writes the charters that it changes. Returns whose they are.
+    pub fn issue(&mut self) -> Result<Vec<NodeId>> {
+        self.roster.serial += 1;
+        let authority = self.roster.authority(self.root.clone())?;
+        // First, so that no crash can make one serial stand for two things.
+        replace_file(&self.dir.join(ROSTER), &serde_json::to_vec_pretty(&self.roster)?)?;
+        let mut changed = Vec::new();
+        for node in self.roster.topology.nodes() {
+            if self.file(&authority.charter(node)).with_context(|| format!("cannot write the files of {node}"))? {
+                changed.push(node);
+            }
+        }
+        Ok(changed)
+    }
+
+    /// Returns false if the charter on file says the same.
+    fn file(&self, charter: &Signed<Charter>) -> Result<bool> {
+        let node = charter.unverified().node;
+        let path = charter_path(&self.dir, node);
+        if node.is_relay() && !path.exists() {
+            let config = Config::new(node, self.roster.members[&node].address, None);
+            write_public_files(&self.dir, &self.root.public().signing, charter, &config)?;
+        } else if charter_file::read_unverified(&path).is_ok_and(|old| says_same(&old, charter.unverified())) {
+            return Ok(false);
+        } else {
+            replace_file(&path, &charter_file::to_bytes(charter))?;
+        }
+        Ok(true)
+    }
+}
+
+fn says_same(old: &Signed<Charter>, new: &Charter) -> bool {
+    let old = old.unverified().clone();
+    *new == Charter { edition: Edition { serial: new.edition.serial, ..old.edition }, ..old }
+}

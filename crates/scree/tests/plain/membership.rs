@@ -1,0 +1,178 @@
+//! Keys and members change, one node at a time, under a stream that goes on.
+
+use std::fs;
+
+use crate::load::Load;
+use crate::mesh::{Mesh, NODES, wait_until};
+
+/// The root key is in `office`, and no node's secret has ever been there.
+fn enrolled_mesh(links: &'static str) -> Mesh {
+    let mut mesh = Mesh::empty(links);
+    NODES.into_iter().for_each(|node| keygen(&mesh, node));
+    mesh.succeed(&format!("init --topology topology.json --keys . --dir office --first-port {}", mesh.first_port), "");
+    NODES.into_iter().for_each(|node| deploy(&mesh, node));
+    mesh.start_all();
+    mesh
+}
+
+/// Writes `NAME.key` and `NAME.pub`.
+fn keygen(mesh: &Mesh, name: &str) {
+    fs::write(mesh.path(&format!("{name}.pub")), mesh.succeed(&format!("keygen {name}.key"), "")).unwrap();
+}
+
+fn deploy(mesh: &Mesh, node: &str) {
+    let (from, to) = (mesh.path("office").join(node), mesh.path(node));
+    assert!(!from.join("node.key").exists());
+    mesh.copy_folder(&from, &to);
+    fs::rename(mesh.path(&format!("{node}.key")), to.join("node.key")).unwrap();
+}
+
+/// Returns the nodes whose charters have changed.
+#[track_caller]
+fn member(mesh: &Mesh, change: &str) -> String {
+    mesh.succeed(&format!("member --dir office {change}"), "").rsplit(": ").next().unwrap().trim().to_owned()
+}
+
+fn install(node: &str) -> String {
+    format!("install --config {node}/config.toml --charter office/{node}/charter")
+}
+
+/// The stream has to flow after each.
+#[track_caller]
+fn update(mesh: &Mesh, load: &Load, nodes: &str) {
+    for node in nodes.split(' ') {
+        mesh.succeed(&install(node), "");
+        mesh.hang_up(node, "reloaded serial");
+        load.flows();
+    }
+}
+
+#[track_caller]
+fn change_key(mesh: &Mesh, load: &Load, node: &str, key: &str) {
+    mesh.succeed(&format!("{} --key {key}.key", install(node)), "");
+    mesh.hang_up(node, "reloaded serial");
+    load.flows();
+}
+
+fn finish(mesh: &Mesh, load: Load) {
+    load.finish();
+    assert_eq!(mesh.get("sender", "/exclusions").1, "[]");
+}
+
+#[test]
+fn a_new_relay_takes_over_from_all_that_are_removed() {
+    let mut mesh = enrolled_mesh("tcp");
+    let load = Load::start(&mesh, "");
+    keygen(&mesh, "r4");
+    let add = format!("add --key r4.pub --address 127.0.0.1:{} --links sender,r1", mesh.first_port + 10);
+    assert_eq!(member(&mesh, &add), "sender receiver r1 r4");
+    update(&mesh, &load, "sender r1");
+    deploy(&mesh, "r4");
+    mesh.start("r4");
+
+    assert_eq!(member(&mesh, "remove r0 r2"), "sender receiver r0 r1 r2 r3");
+    update(&mesh, &load, "r1 sender r3 receiver");
+    assert!(mesh.succeed("check --config sender/config.toml", "").ends_with("choke points: r1 r4\n"));
+    mesh.fail("member --dir office remove r4", "", "would leave no path");
+
+    member(&mesh, "link r4 receiver");
+    update(&mesh, &load, "receiver r4 sender");
+    member(&mesh, "unlink r1 r4");
+    update(&mesh, &load, "r4 receiver sender");
+    mesh.kill("r1");
+    finish(&mesh, load);
+}
+
+#[test]
+fn a_rekeyed_relay_carries_the_stream_and_its_old_key_is_shut_out() {
+    for links in ["tcp", "quic"] {
+        let mut mesh = enrolled_mesh(links);
+        let load = Load::start(&mesh, "");
+        keygen(&mesh, "clean");
+        assert_eq!(member(&mesh, "rekey r0 --key clean.pub"), "sender receiver r0 r1");
+        mesh.fail("member --dir office rekey r2 --key r0.pub", "", "has been enrolled before");
+        update(&mesh, &load, "r1 receiver sender");
+
+        // Whoever holds the old key is still running, and its connections were open.
+        mesh.kill("r2");
+        wait_until("the sender is cut off", || mesh.status("sender")["findings"][0]["reason"] == "no_neighbours");
+        change_key(&mesh, &load, "r0", "clean");
+        finish(&mesh, load);
+    }
+}
+
+#[test]
+fn both_endpoints_change_keys_within_one_session_and_old_receipts_hold() {
+    for links in ["tcp", "quic"] {
+        let mesh = enrolled_mesh(links);
+        mesh.succeed("send --receipt old-receipt", "first\n");
+        let load = Load::after(1, &mesh, "");
+        let sessions = mesh.status("sender")["sessions"].clone();
+        for node in ["sender", "receiver"] {
+            keygen(&mesh, node);
+            assert_eq!(member(&mesh, &format!("rekey {node} --key {node}.pub")), "all nodes");
+        }
+        update(&mesh, &load, "r0 receiver r3 sender r1");
+        change_key(&mesh, &load, "receiver", "receiver");
+        change_key(&mesh, &load, "sender", "sender");
+        update(&mesh, &load, "r2");
+        member(&mesh, "retire sender");
+        member(&mesh, "retire receiver");
+        update(&mesh, &load, "r1 sender r2 r0 receiver r3");
+        assert_eq!(mesh.status("sender")["sessions"], sessions);
+        finish(&mesh, load);
+
+        let verify = "receipt verify --root-key office/root.pub";
+        mesh.succeed("send --receipt new-receipt", "last\n");
+        mesh.succeed(&format!("{verify} old-receipt"), "");
+        mesh.succeed(&format!("{verify} --charter sender/charter new-receipt"), "");
+        mesh.fail(&format!("{verify} --charter sender/charter old-receipt"), "", "does not list for receiver");
+    }
+}
+
+#[test]
+fn a_change_of_keys_survives_crashes_and_a_lost_disk() {
+    let mut mesh = enrolled_mesh("tcp");
+    let load = Load::start(&mesh, "");
+    keygen(&mesh, "receiver");
+    member(&mesh, "rekey receiver --key receiver.pub");
+    update(&mesh, &load, "r0 r1 r2 r3 sender");
+    mesh.succeed(&format!("{} --key receiver.key", install("receiver")), "");
+    for node in ["receiver", "sender", "r1"] {
+        mesh.kill(node);
+        mesh.start(node);
+        load.flows();
+    }
+    member(&mesh, "retire receiver");
+    update(&mesh, &load, "sender receiver r0 r1 r2 r3");
+    finish(&mesh, load);
+
+    let before = mesh.succeed("read", "");
+    mesh.kill("receiver");
+    fs::remove_dir_all(mesh.path("receiver/data")).unwrap();
+    mesh.start("receiver");
+    assert!(mesh.succeed("read", "") == before);
+}
+
+#[test]
+fn an_old_or_broken_charter_changes_nothing_and_an_expired_one_stops_nothing() {
+    let mut mesh = enrolled_mesh("tcp");
+    let load = Load::start(&mesh, "");
+    fs::copy(mesh.path("sender/charter"), mesh.path("first")).unwrap();
+    assert_eq!(member(&mesh, "renew --days 0"), "all nodes");
+    update(&mesh, &load, "r0 r1 r2 r3 receiver sender");
+    assert_eq!(mesh.status("sender")["findings"][0]["reason"], "expiring");
+    assert!(mesh.succeed("check --config r0/config.toml", "").contains("warning: the charter expired"));
+    for node in ["r0", "r2"] {
+        mesh.kill(node);
+        mesh.start(node);
+    }
+
+    mesh.fail("install --config sender/config.toml --charter first", "", "charter 1 is not newer than charter 2");
+    for (file, complaint) in [("first", "is not newer"), ("r0/charter", "charter of r0"), ("r0.pub", "not a charter")] {
+        fs::copy(mesh.path(file), mesh.path("sender/charter")).unwrap();
+        mesh.hang_up("sender", complaint);
+    }
+    assert_eq!(mesh.status("sender")["charter_serial"], 2);
+    finish(&mesh, load);
+}
