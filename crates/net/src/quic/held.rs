@@ -10,7 +10,7 @@ use bytes::Bytes;
 /// What a piece costs beyond its bytes, here and in QUIC's own books, so that the bound also holds for tiny ones.
 const PIECE_OVERHEAD_BYTES: usize = 160;
 
-/// Pieces of a stream that wait for an earlier one. QUIC could keep them itself, but would not say how many.
+/// Pieces of a stream that wait for an earlier one, or for their turn. QUIC could keep them itself, but would not say how many.
 #[derive(Default)]
 pub struct Early {
     next_offset: u64,
@@ -28,26 +28,24 @@ struct Loan {
 }
 
 impl Early {
-    /// Passes on all that is now in order. Pieces never overlap, as QUIC hands out each byte once.
-    pub fn push<E>(
-        &mut self,
-        offset: u64,
-        piece: &[u8],
-        mut deliver: impl FnMut(&[u8]) -> Result<(), E>,
-    ) -> Result<(), E> {
-        if offset != self.next_offset {
-            self.bytes += cost(piece);
-            self.pieces.insert(offset, piece.into());
-            return Ok(());
-        }
+    /// Whether the piece is the next in order. If so, it counts as passed on.
+    pub fn pass(&mut self, offset: u64, piece: &[u8]) -> bool {
+        let is_next = offset == self.next_offset;
+        self.next_offset += if is_next { piece.len() as u64 } else { 0 };
+        is_next
+    }
+
+    /// Pieces never overlap, as QUIC hands out each byte once.
+    pub fn keep(&mut self, offset: u64, piece: &[u8]) {
+        self.bytes += cost(piece);
+        self.pieces.insert(offset, piece.into());
+    }
+
+    pub fn pop_next(&mut self) -> Option<Box<[u8]>> {
+        let piece = self.pieces.remove(&self.next_offset)?;
+        self.bytes -= cost(&piece);
         self.next_offset += piece.len() as u64;
-        deliver(piece)?;
-        while let Some(piece) = self.pieces.remove(&self.next_offset) {
-            self.bytes -= cost(&piece);
-            self.next_offset += piece.len() as u64;
-            deliver(&piece)?;
-        }
-        Ok(())
+        Some(piece)
     }
 
     pub fn bytes(&self) -> usize {
@@ -89,12 +87,12 @@ mod tests {
 
     #[test]
     fn pieces_count_until_the_gap_before_them_is_filled() {
-        let (mut early, mut stream) = (Early::default(), Vec::new());
-        let mut push = |offset, piece: &str| {
-            early.push(offset, piece.as_bytes(), |bytes| std::io::Write::write_all(&mut stream, bytes)).unwrap();
-            early.bytes()
-        };
-        assert_eq!([push(3, "de"), push(2, "c"), push(0, "ab")], [162, 323, 0]);
-        assert_eq!(stream, b"abcde");
+        let mut early = Early::default();
+        early.keep(3, b"de");
+        early.keep(2, b"c");
+        assert_eq!((early.pop_next(), early.pass(5, b"f"), early.bytes()), (None, false, 323));
+        assert!(early.pass(0, b"ab"));
+        assert_eq!(std::iter::from_fn(|| early.pop_next()).collect::<Vec<_>>().concat(), b"cde");
+        assert_eq!(early.bytes(), 0);
     }
 }

@@ -4,11 +4,13 @@ mod handshake;
 mod held;
 mod parity;
 mod session;
+#[cfg(test)]
+mod tests;
 mod window;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::time::Instant;
-use std::{io, mem};
+use std::time::{Duration, Instant};
+use std::{io, iter, mem};
 
 use bytes::Bytes;
 use quinn_proto::{Connection, ConnectionHandle, DatagramEvent, Endpoint, EndpointEvent, Event, Incoming, VarInt};
@@ -21,12 +23,15 @@ use self::session::{Broken, Outlet, Session};
 use crate::connection::SEND_AT_ONCE_BYTES;
 use crate::links::{HANDSHAKES_MAX, connections_max};
 use crate::peer::{Direction, Peer};
-use crate::rate::Warnings;
+use crate::rate::{RateLimit, Warnings};
 use crate::{Datagrams, Identity, SocketId};
 
 /// For all neighbours together. Most of it is usually the relay's own buffer, shared. Who has most is cut off.
 const RELAY_HELD_BYTES_MAX: usize = 7 << 20;
 const ENDPOINT_HELD_BYTES_MAX: usize = 64 << 20;
+/// Anybody can send a handshake's first packets, and each takes a key derivation to open. Under a flood, calls use TCP.
+const FIRST_PACKET_GAP: Duration = Duration::from_micros(500);
+const FIRST_PACKET_BURST: u32 = 128;
 
 /// Each turn: `receive`, `poll_input` until it is dry, the machine's outputs, `flush`, and sleep until `next_at`.
 pub(crate) struct Quic<D> {
@@ -45,6 +50,7 @@ pub(crate) struct Quic<D> {
     unflushed: BTreeSet<SocketId>,
     /// By all sessions, as of each one's last turn.
     held: BTreeMap<SocketId, usize>,
+    first_packets: RateLimit,
     inputs: VecDeque<Input>,
     warnings: Warnings,
 }
@@ -64,13 +70,14 @@ impl<D: Datagrams> Quic<D> {
             unread: BTreeSet::new(),
             unflushed: BTreeSet::new(),
             held: BTreeMap::new(),
+            first_packets: RateLimit::new(FIRST_PACKET_GAP, FIRST_PACKET_BURST),
             inputs: VecDeque::new(),
             warnings: Warnings::new(),
         }
     }
 
     pub fn next_at(&self) -> Option<Instant> {
-        let at_once = (!self.inputs.is_empty()).then(Instant::now);
+        let at_once = (!self.inputs.is_empty() || !self.unread.is_empty()).then(Instant::now);
         self.timers.values().copied().chain(at_once).chain(self.outlet.datagrams.next_at()).min()
     }
 
@@ -148,6 +155,9 @@ impl<D: Datagrams> Quic<D> {
 impl<D: Datagrams> Quic<D> {
     /// Returns the neighbour, if the datagram shows loss on its link. Strangers get no answer of any kind.
     fn handle_arrival(&mut self, now: Instant, Arrival { from, datagram, early }: Arrival) -> Option<NodeId> {
+        if is_first_packet(&datagram) && !self.first_packets.allows(now) {
+            return None;
+        }
         self.outlet.buffer.clear();
         match self.endpoint.handle(now, from, None, None, datagram, &mut self.outlet.buffer)? {
             DatagramEvent::ConnectionEvent(ConnectionHandle(number), event) => {
@@ -234,8 +244,9 @@ impl<D: Datagrams> Quic<D> {
             self.peer(now, node).last_used = now;
         }
         self.inputs.extend(frames.into_iter().map(|frame| Input::Frame(node, frame)));
-        if let Err(broken) = outcome {
-            self.fail(id, &broken);
+        match outcome {
+            Ok(more) => self.unread.extend(more.then_some(id)),
+            Err(broken) => self.fail(id, &broken),
         }
     }
 
@@ -288,7 +299,8 @@ impl<D: Datagrams> Quic<D> {
         self.timers.remove(&id);
         self.held.remove(&id);
         self.attempts.retain(|&attempt| attempt != id);
-        if !session.connection.is_drained() {
+        let has_yet_to_say = iter::from_fn(|| session.connection.poll_endpoint_events()).any(|event| event.is_drained());
+        if has_yet_to_say || !session.connection.is_drained() {
             self.endpoint.handle_event(ConnectionHandle(id.0), EndpointEvent::drained());
         }
         self.peers.get_mut(&session.node)?.forget(id).then_some(session.node)
@@ -301,4 +313,9 @@ impl<D: Datagrams> Quic<D> {
     fn peer(&mut self, now: Instant, node: NodeId) -> &mut Peer {
         self.peers.entry(node).or_insert_with(|| Peer::new(now, self.handshakes.identity.charter.node < node))
     }
+}
+
+/// What QUIC calls an Initial: a long header of type 0.
+fn is_first_packet(datagram: &[u8]) -> bool {
+    datagram.first().is_some_and(|byte| byte & 0b1011_0000 == 0b1000_0000)
 }

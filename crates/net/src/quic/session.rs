@@ -13,6 +13,11 @@ use crate::connection::FRAMES_PER_TURN_MAX;
 use crate::frame::{Deframer, FrameError};
 use crate::{Batch, Datagrams};
 
+/// As much as the socket gives in one turn. Only what has piled up behind a gap can be more, and the rest of that waits.
+const TURN_BYTES_MAX: usize = 512 << 10;
+/// A turn can end after each piece. One of empty frames overshoots by a thousand.
+const PIECE_BYTES_MAX: usize = 4 << 10;
+
 #[derive(Debug, thiserror::Error)]
 pub(super) enum Broken {
     #[error("it ended or blocked a stream")]
@@ -41,6 +46,13 @@ pub(super) struct Outlet<D> {
     pub buffer: Vec<u8>,
 }
 
+/// What one session may bring before the others are heard.
+struct Turn<'a> {
+    deframer: &'a mut Deframer,
+    frames: &'a mut Vec<Bytes>,
+    bytes: usize,
+}
+
 impl Session {
     pub fn new(node: NodeId, connection: Connection) -> Session {
         let (incoming, early, deframer, outgoing, unacknowledged) = Default::default();
@@ -51,27 +63,25 @@ impl Session {
         self.early.bytes() + self.deframer.held_bytes() + self.unacknowledged.bytes()
     }
 
-    /// Takes all that QUIC has, in order or not.
-    pub fn read(&mut self, frames: &mut Vec<Bytes>) -> Result<(), Broken> {
+    /// Takes all that QUIC has, in order or not, and cuts one turn's worth into frames. Returns whether more may be ready.
+    pub fn read(&mut self, frames: &mut Vec<Bytes>) -> Result<bool, Broken> {
         self.incoming = self.incoming.or_else(|| self.connection.streams().accept(Dir::Uni));
-        let Some(id) = self.incoming else { return Ok(()) };
+        let Some(id) = self.incoming else { return Ok(false) };
         let mut stream = self.connection.recv_stream(id);
         let mut chunks = stream.read(false).map_err(|_| Broken::Stream)?;
+        let mut turn = Turn { deframer: &mut self.deframer, frames, bytes: 0 };
         loop {
-            let chunk = match chunks.next(usize::MAX) {
-                Ok(Some(chunk)) => chunk,
-                Err(ReadError::Blocked) => return Ok(()),
+            match chunks.next(PIECE_BYTES_MAX) {
+                Ok(Some(chunk)) if !turn.is_over() && self.early.pass(chunk.offset, &chunk.bytes) => turn.feed(&chunk.bytes)?,
+                Ok(Some(chunk)) => self.early.keep(chunk.offset, &chunk.bytes),
+                Err(ReadError::Blocked) => break,
                 Ok(None) | Err(ReadError::Reset(_)) => return Err(Broken::Stream),
-            };
-            self.early.push(chunk.offset, &chunk.bytes, |bytes| {
-                self.deframer.feed(bytes, &mut |frame| frames.push(frame))?;
-                if frames.len() > FRAMES_PER_TURN_MAX {
-                    frames.clear();
-                    return Err(FrameError::TooMany);
-                }
-                Ok(())
-            })?;
+            }
         }
+        while !turn.is_over() && let Some(piece) = self.early.pop_next() {
+            turn.feed(&piece)?;
+        }
+        Ok(turn.is_over())
     }
 
     /// Bodies are handed over, not copied. An honest neighbour's window is wider than all that we would hold for it.
@@ -102,5 +112,16 @@ impl Session {
         let payload_bytes = self.unsent_payload_bytes.min(batch.bytes.len());
         self.unsent_payload_bytes -= payload_bytes;
         payload_bytes * (group.bytes.len() - group.datagrams().len() * HEADER_BYTES) / batch.bytes.len()
+    }
+}
+
+impl Turn<'_> {
+    fn is_over(&self) -> bool {
+        self.frames.len() >= FRAMES_PER_TURN_MAX || self.bytes >= TURN_BYTES_MAX
+    }
+
+    fn feed(&mut self, piece: &[u8]) -> Result<(), FrameError> {
+        self.bytes += piece.len();
+        self.deframer.feed(piece, &mut |frame| self.frames.push(frame))
     }
 }

@@ -1,0 +1,162 @@
+//! Two ends over a network in memory, which an adversary controls.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use scree_base::{Authority, SecretKey, Topology};
+use scree_mesh::limits::NOTE_FRAME_BYTES_MIN;
+
+use super::*;
+use crate::Batch;
+use crate::connection::FRAMES_PER_TURN_MAX;
+
+/// Endpoints, since a relay also limits what strangers can make it hold.
+const NEAR: NodeId = NodeId::SENDER;
+const FAR: NodeId = NodeId::RECEIVER;
+const ADDRESS: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::LOCALHOST), 1);
+/// Only a failing test waits this long.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+#[test]
+fn no_damage_to_datagrams_changes_or_reorders_frames() {
+    let (mut pair, mut rng, mut tape) = (Pair::new(), StdRng::seed_from_u64(1), Vec::new());
+    let frame = |number: u32| Bytes::from(number.to_le_bytes().repeat(1 + number as usize % 3000));
+    let (mut sent, mut expected, mut intact) = (0, None, 0);
+    while intact < 2000 {
+        pair.near.dial(Instant::now(), FAR);
+        if pair.near.held.values().sum::<usize>() < 100_000 {
+            pair.send(frame(sent));
+            sent += 1;
+        }
+        for input in pair.turn(|datagrams| mangle(datagrams, &mut tape, &mut rng)) {
+            // A new connection may begin with any frame.
+            expected = match input {
+                Input::Frame(_, bytes) => {
+                    let number = expected.unwrap_or_else(|| u32::from_le_bytes(*bytes.first_chunk().unwrap()));
+                    assert_eq!(bytes, frame(number));
+                    intact += 1;
+                    Some(number + 1)
+                }
+                _ => None,
+            };
+        }
+    }
+}
+
+fn mangle(datagrams: &mut Vec<Vec<u8>>, tape: &mut Vec<Vec<u8>>, rng: &mut StdRng) {
+    for mut datagram in mem::take(datagrams) {
+        tape.push(datagram.clone());
+        let depth = datagram.len().min(*[8, 32, 1500].choose(rng).unwrap());
+        let place = rng.random_range(0..depth);
+        match rng.random_range(0..4) {
+            0 => datagram[place] = rng.random(),
+            1 => datagram.truncate(place),
+            _ => datagram = tape.choose(rng).unwrap().clone(),
+        }
+        datagrams.push(datagram);
+        datagrams.extend(tape.last().filter(|_| rng.random_ratio(9, 10)).cloned());
+    }
+}
+
+/// A corrupt relay further on can make an honest one pass back this many notes at once.
+#[test]
+fn a_backlog_of_frames_arrives_whole_and_over_several_turns() {
+    let (mut pair, frames) = (Pair::connected(), 4 * FRAMES_PER_TURN_MAX);
+    (0..frames).for_each(|_| pair.send(vec![0; NOTE_FRAME_BYTES_MIN].into()));
+    let mut arrived = 0;
+    while arrived < frames {
+        let turn = pair.turn(|_| {}).len();
+        assert!(pair.far.is_connected(NEAR) && turn <= 2 * FRAMES_PER_TURN_MAX);
+        arrived += turn;
+    }
+}
+
+/// A true call in the midst of the flood shows where opening has stopped.
+#[test]
+fn a_strangers_flood_of_first_packets_is_mostly_left_unopened() {
+    let (mut pair, mut call, now) = (Pair::new(), Vec::new(), Instant::now());
+    pair.near.dial(now, FAR);
+    pair.turn(|datagrams| call.append(datagrams));
+    let mut forged = call.last().unwrap().clone();
+    // The caller's name.
+    forged[parity::HEADER_BYTES + 6] ^= 0xff;
+    for (flood, time, calls) in [(1000, now, 0), (0, now + Duration::from_secs(1), 1)] {
+        pair.far.outlet.datagrams.incoming = [vec![forged.clone(); flood], call.clone()].concat();
+        pair.far.receive(time);
+        assert_eq!(pair.far.sessions.len(), calls);
+    }
+}
+
+struct Pair {
+    near: Quic<Tray>,
+    far: Quic<Tray>,
+    deadline: Instant,
+}
+
+#[derive(Default)]
+struct Tray {
+    outgoing: Vec<Vec<u8>>,
+    incoming: Vec<Vec<u8>>,
+}
+
+impl Pair {
+    fn new() -> Pair {
+        let key = |node: NodeId| SecretKey::from_seed([node.index() as u8; 32]);
+        let (root, topology) = (SecretKey::from_seed([255; 32]), Topology { relays: 0, links: vec![(NEAR, FAR)] });
+        let authority = Authority::new(root.clone(), topology, |node| key(node).public()).unwrap();
+        let [near, far] = [(NEAR, FAR), (FAR, NEAR)].map(|(node, peer)| {
+            let charter = authority.charter(node).verify(&root.public().signing).unwrap();
+            Quic::new(Tray::default(), Identity { charter, key: key(node), addresses: [(peer, ADDRESS)].into() })
+        });
+        Pair { near, far, deadline: Instant::now() + PATIENCE }
+    }
+
+    fn connected() -> Pair {
+        let mut pair = Pair::new();
+        pair.near.dial(Instant::now(), FAR);
+        while !pair.far.is_connected(NEAR) {
+            pair.turn(|_| {});
+        }
+        pair
+    }
+
+    fn send(&mut self, head: Bytes) {
+        self.near.send(Instant::now(), FAR, Transmit { head, body: Bytes::new(), payload_bytes: 0 });
+    }
+
+    /// Returns what the far end has heard.
+    fn turn(&mut self, interfere: impl FnMut(&mut Vec<Vec<u8>>)) -> Vec<Input> {
+        self.carry(interfere);
+        self.near.receive(Instant::now());
+        self.far.receive(Instant::now());
+        std::iter::from_fn(|| self.far.poll_input()).collect()
+    }
+
+    fn carry(&mut self, mut interfere: impl FnMut(&mut Vec<Vec<u8>>)) {
+        assert!(Instant::now() < self.deadline);
+        self.near.flush();
+        self.far.flush();
+        let (near, far) = (&mut self.near.outlet.datagrams, &mut self.far.outlet.datagrams);
+        interfere(&mut near.outgoing);
+        interfere(&mut far.outgoing);
+        far.incoming.append(&mut near.outgoing);
+        near.incoming.append(&mut far.outgoing);
+    }
+}
+
+impl Datagrams for Tray {
+    fn send(&mut self, _: SocketAddr, batch: Batch) {
+        self.outgoing.extend(batch.datagrams().map(<[u8]>::to_vec));
+    }
+
+    fn receive(&mut self, mut deliver: impl FnMut(SocketAddr, Batch)) {
+        self.incoming.drain(..).for_each(|bytes| deliver(ADDRESS, Batch { bytes: &bytes, stride: bytes.len() }));
+    }
+
+    fn next_at(&self) -> Option<Instant> {
+        None
+    }
+}
