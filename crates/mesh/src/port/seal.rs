@@ -5,7 +5,7 @@ use std::ops::Range;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
-use scree_base::{Life, NodeId, PublicKeys, SecretKey};
+use scree_base::{Life, NodeId, PublicKeys, SecretKey, encode};
 
 use crate::wire::PacketId;
 
@@ -73,7 +73,7 @@ pub struct FloodAnswer {
     pub trail: Vec<NodeId>,
 }
 
-/// AES-256-GCM. Each life has its own key and counts its nonces from 0, so no disk can make one repeat.
+/// AES-256-GCM. Each life has its own key, so no disk can make a nonce repeat.
 ///
 /// While the far end may hold either of two keys, the life's key follows from the first, and goes along wrapped for
 /// the second. So neither end has to know whether the other has changed over.
@@ -82,8 +82,16 @@ pub struct Seal {
     life: Life,
     counter: u64,
     far_end: NodeId,
-    /// With each key that the far end may hold.
+    /// With each key that the far end may hold, of which every charter lists at least one.
     shared: Vec<Secret>,
+}
+
+/// Goes before the ciphertext, in the clear.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+struct Label {
+    life: Life,
+    nonce: [u8; NONCE_LEN],
+    wrapped: Option<Secret>,
 }
 
 type Secret = [u8; 32];
@@ -112,54 +120,63 @@ impl Seal {
         head: &impl BorshSerialize,
         fill: impl FnOnce(&mut Vec<u8>),
     ) -> Bytes {
-        self.counter += 1;
-        let sealer = (self.node, self.life);
-        let key = life_key(self.shared.first().expect("every charter lists both endpoints"), sealer);
-        let wrapped = self.shared.get(1).map(|shared| wrap(shared, sealer, key));
-        let mut sealed = scree_base::encode(&(self.life, self.counter, wrapped));
-        let clear_bytes = sealed.len();
-        sealed.extend(scree_base::encode(head));
+        let mut label = Label { life: self.life, nonce: [0; NONCE_LEN], wrapped: self.shared.get(1).map(|_| [0; 32]) };
+        let mut sealed = encode(&label);
+        let label_bytes = sealed.len();
+        sealed.extend(encode(head));
+        let head_end = sealed.len();
         fill(&mut sealed);
-        let aad = Aad::from(scree_base::encode(&about));
-        let tag = cipher(&key).seal_in_place_separate_tag(nonce(self.counter), aad, &mut sealed[clear_bytes..]);
+        label.nonce = self.next_nonce(about, &sealed[label_bytes..head_end], &sealed[head_end..]);
+
+        let (key, nonce) = (life_key(&self.shared[0], self.node, self.life), Nonce::assume_unique_for_key(label.nonce));
+        let tag = cipher(&key).seal_in_place_separate_tag(nonce, Aad::from(encode(&about)), &mut sealed[label_bytes..]);
         sealed.extend_from_slice(tag.expect("a packet is far below the cipher's limit").as_ref());
+        label.wrapped =
+            self.shared.get(1).map(|shared| label.wrap(shared, (self.node, about), &sealed[label_bytes..], key));
+        sealed[..label_bytes].copy_from_slice(&encode(&label));
         sealed.into()
     }
 
     /// Returns the far end's life, the head, and what follows it.
     pub fn open<T: BorshDeserialize>(&self, about: Option<PacketId>, mut sealed: &[u8]) -> Option<(Life, T, Bytes)> {
-        let (life, counter, wrapped) = <(Life, u64, Option<Secret>)>::deserialize(&mut sealed).ok()?;
-        let (sealer, aad) = ((self.far_end, life), scree_base::encode(&about));
-        let keys = |shared| [Some(life_key(shared, sealer)), wrapped.map(|wrapped| wrap(shared, sealer, wrapped))];
-        let plain = self.shared.iter().flat_map(keys).flatten().find_map(|key| {
-            let mut plain = sealed.to_vec();
-            let length = cipher(&key).open_in_place(nonce(counter), Aad::from(&aad), &mut plain).ok()?.len();
+        let label @ Label { life, nonce, wrapped } = Label::deserialize(&mut sealed).ok()?;
+        let direct = self.shared.iter().map(|shared| life_key(shared, self.far_end, life));
+        let unwrap = |shared| Some(label.wrap(shared, (self.far_end, about), sealed, wrapped?));
+        let plain = direct.chain(self.shared.iter().filter_map(unwrap)).find_map(|key| {
+            let (mut plain, nonce) = (sealed.to_vec(), Nonce::assume_unique_for_key(nonce));
+            let length = cipher(&key).open_in_place(nonce, Aad::from(encode(&about)), &mut plain).ok()?.len();
             Some(Bytes::from(plain).slice(..length))
         })?;
         let mut rest = &plain[..];
         let head = T::deserialize(&mut rest).ok()?;
         Some((life, head, plain.slice_ref(rest)))
     }
+
+    /// Half is a counter. The other half follows from the content, for a process that is resumed from a snapshot of its
+    /// memory and counts again. No adversary chooses the data, so a checksum of that does, for less than a hash would cost.
+    fn next_nonce(&mut self, about: Option<PacketId>, head: &[u8], data: &[u8]) -> [u8; NONCE_LEN] {
+        self.counter += 1;
+        let content = ("nonce", self.life, self.counter, about, head, data.len() as u64, crc32fast::hash(data));
+        let (count, hash) = (self.counter.to_le_bytes(), blake3::keyed_hash(&self.shared[0], &encode(&content)));
+        std::array::from_fn(|index| if index < NONCE_LEN / 2 { count[index] } else { hash.as_bytes()[index] })
+    }
 }
 
-fn life_key(shared: &Secret, sealer: (NodeId, Life)) -> Secret {
-    blake3::keyed_hash(shared, &scree_base::encode(&sealer)).into()
+impl Label {
+    /// Its own inverse. The holder of the first key can work out the pad, so each is good for this one message alone.
+    fn wrap(&self, shared: &Secret, context: (NodeId, Option<PacketId>), ciphertext: &[u8], key: Secret) -> Secret {
+        let mut pad = blake3::Hasher::new_keyed(shared);
+        let pad = pad.update(&encode(&("wrap", self.life, self.nonce, context))).update(ciphertext).finalize();
+        std::array::from_fn(|index| key[index] ^ pad.as_bytes()[index])
+    }
 }
 
-/// Its own inverse. The holder of the first key can work out the pad, so that is not the life's key under the second.
-fn wrap(shared: &Secret, sealer: (NodeId, Life), key: Secret) -> Secret {
-    let pad = blake3::keyed_hash(shared, &scree_base::encode(&("wrap", sealer)));
-    std::array::from_fn(|index| key[index] ^ pad.as_bytes()[index])
+fn life_key(shared: &Secret, sealer: NodeId, life: Life) -> Secret {
+    blake3::keyed_hash(shared, &encode(&(sealer, life))).into()
 }
 
 fn cipher(key: &Secret) -> LessSafeKey {
     LessSafeKey::new(UnboundKey::new(&AES_256_GCM, key).expect("the key has the right length"))
-}
-
-fn nonce(counter: u64) -> Nonce {
-    let mut bytes = [0; NONCE_LEN];
-    bytes[..8].copy_from_slice(&counter.to_le_bytes());
-    Nonce::assume_unique_for_key(bytes)
 }
 
 #[cfg(test)]
@@ -186,5 +203,29 @@ mod tests {
         assert!(is_heard(seal(sender, 2, &[3, 4]), &seal(receiver, 4, &[2])));
         assert!(!is_heard(seal(sender, 2, &[4]), &seal(receiver, 3, &[1, 2])));
         assert!(!is_heard(seal(sender, 1, &[3, 4]), &seal(receiver, 4, &[2])));
+    }
+
+    /// The thief can work out the life's key, has seen it wrapped, and seals an acknowledgement with both.
+    #[test]
+    fn the_thief_of_a_retired_key_cannot_speak_for_the_other_end() {
+        let (receiver, about) = (NodeId::RECEIVER, Some(PacketId(1)));
+        let overheard = seal(receiver, 3, &[1, 2]).seal(about, &9u8, |_| {});
+        let own = seal(receiver, 3, &[1]).seal(about, &6u8, |_| {});
+        let (before_wrap, ciphertext) = (own.len() - TAG_BYTES - 2, &own[own.len() - TAG_BYTES - 1..]);
+        let forged = [&own[..before_wrap], &overheard[before_wrap..][..33], ciphertext].concat();
+        let sender = seal(NodeId::SENDER, 2, &[3]);
+        assert!(sender.open::<u8>(about, &overheard).is_some());
+        assert!(sender.open::<u8>(about, &forged).is_none());
+    }
+
+    #[test]
+    fn copies_of_one_process_do_not_seal_different_things_under_one_nonce() {
+        let nonce = |about, head: u8, data: u8| {
+            let sealed = seal(NodeId::SENDER, 1, &[3]).seal(about, &head, |plain| plain.push(data));
+            sealed.slice(..sealed.len() - TAG_BYTES - 2)
+        };
+        for other in [nonce(Some(PacketId(1)), 0, 0), nonce(None, 1, 0), nonce(None, 0, 1)] {
+            assert_ne!(other, nonce(None, 0, 0));
+        }
     }
 }

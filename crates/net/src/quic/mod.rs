@@ -299,7 +299,8 @@ impl<D: Datagrams> Quic<D> {
         self.timers.remove(&id);
         self.held.remove(&id);
         self.attempts.retain(|&attempt| attempt != id);
-        let has_yet_to_say = iter::from_fn(|| session.connection.poll_endpoint_events()).any(|event| event.is_drained());
+        let has_yet_to_say =
+            iter::from_fn(|| session.connection.poll_endpoint_events()).any(|event| event.is_drained());
         if has_yet_to_say || !session.connection.is_drained() {
             self.endpoint.handle_event(ConnectionHandle(id.0), EndpointEvent::drained());
         }

@@ -72,13 +72,17 @@ impl Session {
         let mut turn = Turn { deframer: &mut self.deframer, frames, bytes: 0 };
         loop {
             match chunks.next(PIECE_BYTES_MAX) {
-                Ok(Some(chunk)) if !turn.is_over() && self.early.pass(chunk.offset, &chunk.bytes) => turn.feed(&chunk.bytes)?,
+                Ok(Some(chunk)) if !turn.is_over() && self.early.pass(chunk.offset, &chunk.bytes) => {
+                    turn.feed(&chunk.bytes)?
+                }
                 Ok(Some(chunk)) => self.early.keep(chunk.offset, &chunk.bytes),
                 Err(ReadError::Blocked) => break,
                 Ok(None) | Err(ReadError::Reset(_)) => return Err(Broken::Stream),
             }
         }
-        while !turn.is_over() && let Some(piece) = self.early.pop_next() {
+        while !turn.is_over()
+            && let Some(piece) = self.early.pop_next()
+        {
             turn.feed(&piece)?;
         }
         Ok(turn.is_over())
