@@ -46,6 +46,12 @@ pub const NOTE_FRAME_BYTES_MIN: usize = 59;
 pub const NOTE_WEIGHT_BYTES_MIN: usize = 128;
 /// A packet's budget on flat ground. No taker is known there, so a quarter of it has to pay for the acknowledgements.
 pub const FLAT_NOTE_BYTES: u32 = 12 << 10;
+
+/// How long a link comes first after a map has named it. It is renewed well before.
+pub const KEEP_TIME: Duration = Duration::from_secs(3);
+/// A connection that a node dialled itself comes before the calls that it gets in this time, and after all kept ones.
+pub const DIAL_PRECEDENCE: Duration = Duration::from_secs(1);
+
 /// Notes and floods on one link, each way. What exceeds it is dropped.
 pub const CONTROL_BYTES_PER_S_MAX: f64 = 8e6;
 /// Floods taken from one neighbour. Two endpoints together never make more.

@@ -28,6 +28,9 @@ pub enum Input {
 pub enum Output {
     /// Repeated about ten times a second while a connection is wanted and missing.
     Dial(NodeId),
+    /// A signed map names this link. For [`KEEP_TIME`](crate::limits::KEEP_TIME) its connection comes before those of
+    /// neighbours that merely call.
+    Keep(NodeId),
     /// Drops the connection and what is queued on it.
     Close(NodeId),
     Send(NodeId, Transmit),

@@ -125,10 +125,10 @@ impl Bench {
     }
 
     fn carry(&mut self, from: NodeId, output: Output) {
-        let (Output::Dial(to) | Output::Close(to) | Output::Send(to, _)) = output;
+        let (Output::Dial(to) | Output::Keep(to) | Output::Close(to) | Output::Send(to, _)) = output;
         let middle = if [from.min(to), from.max(to)] == [R[1], R[2]] { self.middle } else { Middle::Healthy };
         match (output, middle) {
-            (_, Middle::Cut) | (Output::Close(_), _) => {}
+            (_, Middle::Cut) | (Output::Keep(_) | Output::Close(_), _) => {}
             (Output::Dial(_), _) => {
                 self.deliver(self.now + DELAY, from, Input::Connected(to));
                 self.deliver(self.now + DELAY, to, Input::Connected(from));

@@ -1,6 +1,7 @@
 //! Frames over TLS over one socket.
 
 use std::io::{self, BufRead, ErrorKind, IoSlice, Write};
+use std::time::Instant;
 
 use bytes::Bytes;
 use scree_mesh::Transmit;
@@ -17,6 +18,8 @@ pub(crate) const SEND_AT_ONCE_BYTES: usize = 16 << 10;
 /// Each frame costs memory and time however short it is. An honest neighbour's turn has 3,300 notes and
 /// 512 other answers at most.
 pub(crate) const FRAMES_PER_TURN_MAX: usize = 4096;
+/// An honest handshake takes under 1,000. TLS would buffer up to 64 KiB of one.
+const HANDSHAKE_BYTES_MAX: usize = 4096;
 
 const _: () = assert!(READ_BYTES_PER_TURN / NOTE_FRAME_BYTES_MIN < FRAMES_PER_TURN_MAX - 512);
 
@@ -36,13 +39,18 @@ pub(crate) struct Connection {
     tls: rustls::Connection,
     deframer: Deframer,
     outbox: Outbox,
+    handshake_bytes: usize,
+    /// Of the frames last encrypted.
+    ciphertext_bytes: usize,
     pub writable: bool,
+    pub hoarding_since: Option<Instant>,
 }
 
 impl Connection {
     pub fn new(socket: SocketId, mut tls: rustls::Connection, writable: bool) -> Connection {
         tls.set_buffer_limit(None);
-        Connection { socket, tls, deframer: Deframer::default(), outbox: Outbox::default(), writable }
+        let (deframer, outbox) = Default::default();
+        Connection { socket, tls, deframer, outbox, handshake_bytes: 0, ciphertext_bytes: 0, writable, hoarding_since: None }
     }
 
     pub fn is_authenticated(&self) -> bool {
@@ -51,6 +59,12 @@ impl Connection {
 
     pub fn queued_bytes(&self) -> usize {
         self.outbox.bytes()
+    }
+
+    /// The memory that the neighbour ties up by sending or reading slowly.
+    pub fn held_bytes(&self) -> usize {
+        let unwritten = if self.tls.wants_write() { self.ciphertext_bytes } else { 0 };
+        self.deframer.held_bytes() + self.outbox.bytes() + unwritten
     }
 
     /// Reads until the socket is dry or `scratch` has been filled once. Returns whether more may be waiting.
@@ -64,6 +78,12 @@ impl Connection {
             };
             self.decrypt(&scratch[..count], frames)?;
             allowance -= count;
+            if self.tls.is_handshaking() {
+                self.handshake_bytes += count;
+                if self.handshake_bytes > HANDSHAKE_BYTES_MAX {
+                    return Err(FrameError::LongHandshake.into());
+                }
+            }
         }
         Ok(true)
     }
@@ -117,6 +137,7 @@ impl Connection {
         let frames = self.outbox.take(ENCRYPT_AHEAD_BYTES);
         let parts: Vec<IoSlice> = frames.iter().flat_map(Framed::parts).map(IoSlice::new).collect();
         let taken = self.tls.writer().write_vectored(&parts)?;
+        self.ciphertext_bytes = taken;
         assert_eq!(taken, parts.iter().map(|part| part.len()).sum::<usize>(), "TLS has no buffer limit");
         Ok(frames.iter().map(|framed| u64::from(framed.transmit.payload_bytes)).sum())
     }

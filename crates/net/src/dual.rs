@@ -68,9 +68,13 @@ impl<W: Wire, D: Datagrams> Transport for DualLinks<W, D> {
 
     fn handle_output(&mut self, now: Instant, output: Output) {
         match output {
-            Output::Send(node, transmit) if self.quic.is_connected(node) => self.quic.send(now, node, transmit),
+            Output::Send(node, transmit) if self.quic.is_connected(node) => self.quic.send(node, transmit),
             Output::Send(..) => self.tcp.handle_output(now, output),
             Output::Dial(node) => self.dial(now, node),
+            Output::Keep(node) => {
+                self.quic.keep(now, node);
+                self.tcp.handle_output(now, output);
+            }
             Output::Close(node) => {
                 self.quic.hang_up(node);
                 self.tcp.handle_output(now, output);

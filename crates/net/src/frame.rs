@@ -22,6 +22,10 @@ pub enum FrameError {
     TooMany,
     #[error("it does not read what is sent to it")]
     OutboxFull,
+    #[error("it ties up memory without carrying the stream")]
+    Hoarding,
+    #[error("its handshake is far too long")]
+    LongHandshake,
 }
 
 /// Cuts a stream into frames. Each gets an allocation of its own, so that keeping one does not pin others.

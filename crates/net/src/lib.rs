@@ -7,6 +7,7 @@
 mod alarm;
 mod choice;
 mod connection;
+mod crowd;
 mod dual;
 mod event_loop;
 mod frame;

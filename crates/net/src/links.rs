@@ -10,6 +10,7 @@ use scree_mesh::limits::BUFFER_BYTES_MAX;
 use scree_mesh::{Input, Output, Transmit};
 
 use crate::connection::{Broken, Connection};
+use crate::crowd::{self, Peers, STRANGERS_BYTES_MAX};
 use crate::frame::FrameError;
 use crate::network::Transport;
 use crate::peer::{Direction, Peer};
@@ -17,15 +18,17 @@ use crate::rate::Warnings;
 use crate::tls::Tls;
 use crate::{Identity, Ready, SocketId, Wire};
 
-/// Keeps a relay's memory apart from its degree. The least recently used connection makes way.
+/// Keeps a relay's memory apart from its degree. [`crowd`] says which connection makes way.
 const RELAY_CONNECTIONS_MAX: usize = 64;
 /// An endpoint keeps many routes warm, and stays within the usual limit of 1,024 open files.
 const ENDPOINT_CONNECTIONS_MAX: usize = 640;
-/// On all of a relay's connections together: its whole buffer, and half again for copies. The longest queue makes way.
-const RELAY_QUEUED_BYTES_MAX: usize = BUFFER_BYTES_MAX + BUFFER_BYTES_MAX / 2;
+/// On all of a relay's connections together: its whole buffer, whose bytes they share. The longest queue makes way.
+const RELAY_QUEUED_BYTES_MAX: usize = BUFFER_BYTES_MAX;
+/// When strangers hold too much, the one that has been above this share the longest makes way.
+const STRANGER_SHARE_BYTES: usize = STRANGERS_BYTES_MAX / RELAY_CONNECTIONS_MAX;
 /// Short queues are the usual case, and all of them together come to a few MiB.
 const QUEUE_UNCHECKED_BYTES: usize = 64 << 10;
-/// Of all neighbours together. The oldest makes way.
+/// Of all neighbours together.
 pub(crate) const HANDSHAKES_MAX: usize = 192;
 /// What one connection may deliver before the others have had their turn: two packets.
 pub(crate) const READ_BYTES_PER_TURN: usize = 192 << 10;
@@ -40,7 +43,7 @@ pub struct Links<W> {
     wire: W,
     identity: Identity,
     tls: Tls,
-    peers: BTreeMap<NodeId, Peer>,
+    peers: Peers,
     sockets: BTreeMap<SocketId, (NodeId, Box<Connection>)>,
     handshakes: BTreeSet<SocketId>,
     unread: BTreeSet<SocketId>,
@@ -121,6 +124,7 @@ impl<W: Wire> Transport for Links<W> {
                     self.warnings.warn(format_args!("cannot dial {node}: {error}"));
                 }
             }
+            Output::Keep(node) => self.peer(now, node).keep(now),
             Output::Close(node) => {
                 tracing::debug!("gave up the connection to {node}");
                 if let Some(socket) = self.peers.get(&node).and_then(|peer| peer.connection) {
@@ -180,7 +184,7 @@ impl<W: Wire> Links<W> {
 
     fn accept(&mut self, now: Instant, socket: SocketId, node: NodeId) {
         let keys = self.identity.neighbour_keys(node);
-        match keys.filter(|_| self.peer(now, node).may_call(now)).and_then(|keys| self.tls.server(&keys).ok()) {
+        match keys.filter(|_| self.admit_call(now, node)).and_then(|keys| self.tls.server(&keys).ok()) {
             Some(tls) => {
                 self.unread.insert(socket);
                 self.begin(now, node, socket, tls, Direction::Accepted);
@@ -192,13 +196,18 @@ impl<W: Wire> Links<W> {
         }
     }
 
+    fn admit_call(&mut self, now: Instant, node: NodeId) -> bool {
+        self.peer(now, node);
+        crowd::admit_call(&mut self.peers, now, node)
+    }
+
     fn begin(&mut self, now: Instant, node: NodeId, socket: SocketId, tls: rustls::Connection, direction: Direction) {
         let connection = Connection::new(socket, tls, direction == Direction::Accepted);
         self.sockets.insert(socket, (node, Box::new(connection)));
         self.handshakes.insert(socket);
         let surplus = self.peer(now, node).begin(now, socket, direction);
-        let oldest = self.handshakes.first().copied().filter(|_| self.handshakes.len() > HANDSHAKES_MAX);
-        if let Some(socket) = surplus.or(oldest) {
+        let weakest = || (self.handshakes.len() > HANDSHAKES_MAX).then(|| crowd::weakest_attempt(&self.peers, now))?;
+        if let Some(socket) = surplus.or_else(weakest) {
             self.close(socket);
         }
     }
@@ -212,14 +221,14 @@ impl<W: Wire> Links<W> {
             self.adopt(now, node, socket);
         }
         if !self.handshakes.contains(&socket) {
-            self.peer(now, node).last_used = now;
             self.inputs.extend(frames.into_iter().map(|frame| Input::Frame(node, frame)));
         }
         self.unflushed.insert(socket);
         match outcome {
             Ok(more) => self.unread.extend(more.then_some(socket)),
-            Err(broken) => self.fail(socket, &broken),
+            Err(broken) => return self.fail(socket, &broken),
         }
+        self.check_hoard(now, socket);
     }
 
     fn adopt(&mut self, now: Instant, node: NodeId, socket: SocketId) {
@@ -228,18 +237,15 @@ impl<W: Wire> Links<W> {
         }
         tracing::debug!("connected to {node}");
         self.inputs.push_back(Input::Connected(node));
-        if self.sockets.len() - self.handshakes.len() > connections_max(self.identity.charter.node) {
-            let connections = self.peers.values().filter_map(|peer| Some((peer.last_used, peer.connection?)));
-            if let Some((_, idlest)) = connections.filter(|&(_, other)| other != socket).min() {
-                self.disconnect(idlest);
-            }
+        if self.sockets.len() - self.handshakes.len() > connections_max(self.identity.charter.node)
+            && let Some(weakest) = crowd::weakest_connection(&self.peers, socket)
+        {
+            self.disconnect(weakest);
         }
     }
 
     fn send(&mut self, now: Instant, node: NodeId, transmit: Transmit) {
-        let Some(peer) = self.peers.get_mut(&node) else { return };
-        let Some(socket) = peer.connection else { return };
-        peer.last_used = now;
+        let Some(socket) = self.peers.get(&node).and_then(|peer| peer.connection) else { return };
         let (_, connection) = self.sockets.get_mut(&socket).expect("a peer's connection is open");
         match connection.send(&mut self.wire, transmit) {
             Ok(()) => drop(self.unflushed.insert(socket)),
@@ -247,6 +253,24 @@ impl<W: Wire> Links<W> {
         }
         if connection.queued_bytes() > QUEUE_UNCHECKED_BYTES && self.identity.charter.node.is_relay() {
             self.shed_longest_queue();
+        }
+        self.check_hoard(now, socket);
+    }
+
+    fn check_hoard(&mut self, now: Instant, socket: SocketId) {
+        let Some((node, connection)) = self.sockets.get_mut(&socket) else { return };
+        let is_stranger = |node: &NodeId| !self.peers[node].is_kept(now);
+        let hoards = connection.held_bytes() > STRANGER_SHARE_BYTES && self.identity.charter.node.is_relay();
+        connection.hoarding_since = hoards.then(|| connection.hoarding_since.unwrap_or(now));
+        if !hoards || !is_stranger(node) {
+            return;
+        }
+        let strangers = self.sockets.iter().filter(|(_, (node, _))| is_stranger(node));
+        let hoards = strangers.map(|(&socket, (_, it))| (it.hoarding_since, socket, it.held_bytes()));
+        if hoards.clone().map(|(.., bytes)| bytes).sum::<usize>() > STRANGERS_BYTES_MAX
+            && let Some((_, oldest, _)) = hoards.filter(|&(.., bytes)| bytes > STRANGER_SHARE_BYTES).min()
+        {
+            self.fail(oldest, &FrameError::Hoarding.into());
         }
     }
 

@@ -7,6 +7,8 @@
 
 use std::time::{Duration, Instant};
 
+use scree_mesh::limits::{DIAL_PRECEDENCE, KEEP_TIME};
+
 use crate::SocketId;
 use crate::rate::RateLimit;
 
@@ -16,7 +18,8 @@ const ATTEMPTS_MAX: usize = 8;
 const ATTEMPTS_SPARED: usize = 2;
 const ATTEMPT_AGE_MAX: Duration = Duration::from_secs(5);
 /// Twice the pace of an honest dialler. At under a millisecond each, a neighbour can claim 2% of a core.
-const HANDSHAKE_GAP: Duration = Duration::from_millis(50);
+pub(crate) const HANDSHAKE_GAP: Duration = Duration::from_millis(50);
+const HANDSHAKE_BURST: u32 = 2 * ATTEMPTS_MAX as u32;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Direction {
@@ -26,11 +29,13 @@ pub(crate) enum Direction {
 
 pub(crate) struct Peer {
     pub connection: Option<SocketId>,
-    pub last_used: Instant,
+    /// The earliest makes way: when it last called, or somewhat after it was last dialled or kept.
+    pub rank: Instant,
+    kept_until: Instant,
     /// Oldest first.
     attempts: Vec<Attempt>,
     we_break_ties: bool,
-    calls: RateLimit,
+    calls_paid_until: Instant,
     dials: RateLimit,
 }
 
@@ -44,8 +49,23 @@ struct Attempt {
 
 impl Peer {
     pub fn new(now: Instant, we_break_ties: bool) -> Peer {
-        let limit = || RateLimit::new(HANDSHAKE_GAP, 2 * ATTEMPTS_MAX as u32);
-        Peer { connection: None, last_used: now, attempts: Vec::new(), we_break_ties, calls: limit(), dials: limit() }
+        Peer {
+            connection: None,
+            rank: now,
+            kept_until: now,
+            attempts: Vec::new(),
+            we_break_ties,
+            calls_paid_until: now,
+            dials: RateLimit::new(HANDSHAKE_GAP, HANDSHAKE_BURST),
+        }
+    }
+
+    pub fn keep(&mut self, now: Instant) {
+        (self.rank, self.kept_until) = (now + KEEP_TIME, now + KEEP_TIME);
+    }
+
+    pub fn is_kept(&self, now: Instant) -> bool {
+        now < self.kept_until
     }
 
     /// A silent attempt is no reason to wait: after an outage TCP's back-off keeps it silent for another second.
@@ -54,12 +74,25 @@ impl Peer {
         self.connection.is_none() && !progressing && self.dials.allows(now)
     }
 
-    pub fn may_call(&mut self, now: Instant) -> bool {
-        self.calls.allows(now)
+    pub fn may_call(&self, now: Instant) -> bool {
+        self.calls_paid_until < now + HANDSHAKE_GAP * HANDSHAKE_BURST
+    }
+
+    pub fn note_call(&mut self, now: Instant, gap: Duration) {
+        self.calls_paid_until = self.calls_paid_until.max(now) + gap;
+        self.rank = self.rank.max(now);
+    }
+
+    /// Oldest first.
+    pub fn attempts(&self) -> impl ExactSizeIterator<Item = SocketId> {
+        self.attempts.iter().map(|attempt| attempt.socket)
     }
 
     /// Returns the attempt that has to make way, if any.
     pub fn begin(&mut self, now: Instant, socket: SocketId, direction: Direction) -> Option<SocketId> {
+        if direction == Direction::Dialled {
+            self.rank = self.rank.max(now + DIAL_PRECEDENCE);
+        }
         self.attempts.push(Attempt { socket, direction, started: now, answer_due: None });
         let alike = || self.attempts.iter().filter(|attempt| attempt.direction == direction);
         alike().nth(ATTEMPTS_MAX).and(alike().nth(ATTEMPTS_SPARED)).map(|attempt| attempt.socket)

@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use scree_base::{NodeId, Topology};
 use scree_faults::{Dial, Link, LinkChange, Links, Pipe, SEND_BUFFER_BYTES_MAX, quic_bytes};
+use scree_mesh::limits::{DIAL_PRECEDENCE, KEEP_TIME};
 use scree_mesh::{FRAME_BYTES_MAX, Input, Output, Transmit};
 use scree_net::{Carrier, Choice};
 
@@ -55,11 +56,12 @@ struct Connection {
     ends: [End; 2],
     carrier: Carrier,
     established: Duration,
-    last_used: Duration,
 }
 
 struct End {
     node: NodeId,
+    /// The earliest makes way when a relay has too many connections.
+    rank: Duration,
     closed: bool,
     outbound: Pipe<Parcel>,
     /// The early segments of `outbound` that the far end has taken note of.
@@ -115,6 +117,7 @@ impl Network {
                     self.dial(Call { dialler: node, callee: peer, began: now, carrier });
                 }
             }
+            Output::Keep(peer) => self.keep(now, node, peer),
             Output::Close(peer) => self.close(now, node, peer),
         }
     }
@@ -181,6 +184,13 @@ impl Network {
         self.push(now, id, node, Parcel::Frame(frame), bytes);
     }
 
+    fn keep(&mut self, now: Duration, node: NodeId, peer: NodeId) {
+        let id = self.hosts[node.index()].connections.get(&peer);
+        if let Some(connection) = id.and_then(|id| self.connections.get_mut(id)) {
+            connection.ends[connection.side(node)].rank = now + KEEP_TIME;
+        }
+    }
+
     /// TCP's round trip, then that of TLS; QUIC has one for both. A dial that fails is left to the machine's next one.
     fn dial(&mut self, call: Call) {
         let round_trip = 2 * self.hosts[call.dialler.index()].link(call.callee).delay();
@@ -204,9 +214,10 @@ impl Network {
         }
         let id = ConnectionId(self.connections_made);
         self.connections_made += 1;
-        let end = |node| End { node, closed: false, outbound: pipe(), early_seen: 0, alarm: Alarm::default() };
+        let rank = |node| if node == dialler { now + DIAL_PRECEDENCE } else { now };
+        let end = |node| End { node, rank: rank(node), closed: false, outbound: pipe(), early_seen: 0, alarm: Alarm::default() };
         let ends = [dialler, callee].map(end);
-        self.connections.insert(id, Connection { ends, carrier, established: now, last_used: now });
+        self.connections.insert(id, Connection { ends, carrier, established: now });
         self.push(now, id, dialler, Parcel::Open, HANDSHAKE_BYTES);
         self.close(now, dialler, callee);
         self.adopt(now, id, dialler, callee);
@@ -231,9 +242,9 @@ impl Network {
     fn adopt(&mut self, now: Duration, id: ConnectionId, node: NodeId, peer: NodeId) {
         let host = &mut self.hosts[node.index()];
         if node.is_relay() && host.connections.len() >= RELAY_CONNECTIONS_MAX {
-            let idlest = host.connections.iter().min_by_key(|(_, id)| self.connections[id].last_used);
-            let idlest = *idlest.expect("the table is full").0;
-            self.disconnect(now, node, idlest);
+            let weakest = host.connections.iter().min_by_key(|(_, id)| self.connections[id].end(node).rank);
+            let weakest = *weakest.expect("the table is full").0;
+            self.disconnect(now, node, weakest);
         }
         let host = &mut self.hosts[node.index()];
         let carrier = self.connections[&id].carrier;
@@ -300,7 +311,6 @@ impl Network {
         let connection = self.connections.get_mut(&id).expect("a connection outlives its open ends");
         let from = connection.side(node);
         let link = self.hosts[node.index()].link(connection.ends[1 - from].node);
-        connection.last_used = now;
         connection.ends[from].outbound.push(now, link, parcel, bytes);
         connection.ends[from].arm(&mut self.agenda, now, link, id, from);
     }

@@ -140,6 +140,7 @@ impl Mesh {
         while let Some(output) = self.ports[end.index()].poll_output(self.clock.now) {
             match output {
                 Output::Dial(relay) => self.connect(relay, end),
+                Output::Keep(_) => {}
                 Output::Close(relay) => _ = self.connections.remove(&(relay, end)),
                 Output::Send(relay, transmit) => {
                     self.handle_frame(

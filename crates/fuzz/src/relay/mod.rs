@@ -132,7 +132,7 @@ impl Bench {
     fn drain(&mut self) {
         while let Some(output) = self.relay.poll_output(self.clock.now) {
             match output {
-                Output::Dial(peer) => assert!(CAST.charter(RELAY).is_neighbour(peer)),
+                Output::Dial(peer) | Output::Keep(peer) => assert!(CAST.charter(RELAY).is_neighbour(peer)),
                 Output::Close(peer) => _ = self.connections.remove(&peer),
                 Output::Send(peer, transmit) => {
                     let bytes = transmit.head.len() + transmit.body.len();

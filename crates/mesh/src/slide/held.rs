@@ -69,6 +69,7 @@ impl Held {
     pub fn prepare(&mut self, now: Instant, links: &mut Links) {
         if let Course::Shaped(map) = &self.packet.course {
             self.exits.iter().for_each(|way| links.entry(way.peer).guess_rtt(map.link_rtt.into()));
+            self.exits.iter().for_each(|way| links.keep(now, way.peer));
             let lowest = self.exits.iter().min_by_key(|way| way.elevation);
             self.report_at = lowest.map(|way| now + 2 * links.entry(way.peer).idle_rtt() + JITTER);
         }

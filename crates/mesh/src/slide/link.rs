@@ -44,6 +44,7 @@ pub struct Link {
     refused_until: Instant,
     /// The neighbour misbehaved, and is neither listened to nor dialled until then.
     pub muted_until: Instant,
+    pub keep_again_at: Instant,
     pub control: RateCap,
     pub floods: RateCap,
     pub answers: RateCap,
@@ -85,6 +86,7 @@ impl Link {
             trusted_room_bytes: LINK_BUFFER_BYTES_MAX,
             refused_until: Instant::START,
             muted_until: Instant::START,
+            keep_again_at: Instant::START,
             control: RateCap::new(CONTROL_BYTES_PER_S_MAX),
             floods: RateCap::new(FLOODS_PER_S_MAX),
             answers: RateCap::new(ANSWERS_PER_S_MAX),
@@ -138,9 +140,14 @@ impl Link {
     }
 
     pub fn has_room(&self, now: Instant, weight_bytes: usize) -> bool {
-        let offered: usize = self.questions.iter().map(|question| question.weight_bytes).sum();
+        let offered = self.offered_bytes();
         let is_trusted = now >= self.refused_until && offered <= self.trusted_room_bytes;
         self.connected && !self.down && is_trusted && offered + weight_bytes <= self.level.room_bytes as usize
+    }
+
+    /// Not answered yet.
+    pub fn offered_bytes(&self) -> usize {
+        self.questions.iter().map(|question| question.weight_bytes).sum()
     }
 
     /// Or a neighbour could have the same packets sent to it without pause.

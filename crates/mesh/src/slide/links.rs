@@ -7,6 +7,7 @@ use scree_base::{Instant, NodeId};
 
 use super::link::{Alarm, Link};
 use crate::Output;
+use crate::limits::KEEP_TIME;
 use crate::wire::Frame;
 
 #[derive(Debug, Default)]
@@ -36,6 +37,19 @@ impl Links {
         } else if link.start_ping(now, interval) {
             self.send(peer, &Frame::Ping);
         }
+    }
+
+    pub fn keep(&mut self, now: Instant, peer: NodeId) {
+        let link = self.entry(peer);
+        if now >= link.keep_again_at {
+            link.keep_again_at = now + KEEP_TIME / 3;
+            self.outputs.push_back(Output::Keep(peer));
+        }
+    }
+
+    /// Offered on links that have gone quiet. It stays queued there when the packets have long left by other exits.
+    pub fn stranded_bytes(&self) -> usize {
+        self.watched.iter().map(|peer| &self.links[peer]).filter(|link| link.is_down()).map(Link::offered_bytes).sum()
     }
 
     /// For offers and answers, which the protocol itself keeps in bounds.

@@ -208,6 +208,7 @@ impl Slide {
         level.room_bytes = level.room_bytes.saturating_sub(packet.weight_bytes() as u32);
         let packet = packet.verify(&self.charter)?;
         self.seen.insert(&packet);
+        self.links.keep(now, giver);
         let custody = self.key.sign(self.ledger.take(giver, giver_life, packet.id()));
         self.links.send(giver, &Frame::Custody { custody, level });
         Ok(Some(Arrival::Packet { giver, packet }))
@@ -388,7 +389,8 @@ impl Slide {
     /// A link may fill no more than is left free, so there is always room for another.
     fn room_bytes(&self, giver: NodeId) -> usize {
         let weight = |of: &dyn Fn(&&Held) -> bool| self.buffer.iter().filter(of).map(Held::weight_bytes).sum::<usize>();
-        let free = BUFFER_BYTES_MAX.saturating_sub(weight(&|held| held.giver.is_some()));
+        let stranded = if self.charter.node.is_relay() { self.links.stranded_bytes() } else { 0 };
+        let free = BUFFER_BYTES_MAX.saturating_sub(weight(&|held| held.giver.is_some()) + stranded);
         free.min(LINK_BUFFER_BYTES_MAX).saturating_sub(weight(&|held| held.giver == Some(giver)))
     }
 

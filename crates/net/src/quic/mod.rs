@@ -21,6 +21,7 @@ use self::handshake::Handshakes;
 use self::parity::{Arrival, Mender};
 use self::session::{Broken, Outlet, Session};
 use crate::connection::SEND_AT_ONCE_BYTES;
+use crate::crowd::{self, Peers, STRANGERS_BYTES_MAX};
 use crate::links::{HANDSHAKES_MAX, connections_max};
 use crate::peer::{Direction, Peer};
 use crate::rate::{RateLimit, Warnings};
@@ -39,7 +40,7 @@ pub(crate) struct Quic<D> {
     mender: Mender,
     endpoint: Endpoint,
     handshakes: Handshakes,
-    peers: BTreeMap<NodeId, Peer>,
+    peers: Peers,
     /// By the number of their [`ConnectionHandle`].
     sessions: BTreeMap<SocketId, Box<Session>>,
     /// Sessions whose handshake is not done, oldest first.
@@ -102,6 +103,10 @@ impl<D: Datagrams> Quic<D> {
         self.inputs.pop_front()
     }
 
+    pub fn keep(&mut self, now: Instant, node: NodeId) {
+        self.peer(now, node).keep(now);
+    }
+
     pub fn is_connected(&self, node: NodeId) -> bool {
         self.connection(node).is_some()
     }
@@ -112,9 +117,8 @@ impl<D: Datagrams> Quic<D> {
         }
     }
 
-    pub fn send(&mut self, now: Instant, node: NodeId, transmit: Transmit) {
+    pub fn send(&mut self, node: NodeId, transmit: Transmit) {
         let Some(id) = self.connection(node) else { return };
-        self.peer(now, node).last_used = now;
         let large = transmit.body.len() >= SEND_AT_ONCE_BYTES;
         match self.sessions.get_mut(&id).expect("a peer's connection is open").write(transmit) {
             Ok(()) if large => self.transmit(id),
@@ -136,6 +140,9 @@ impl<D: Datagrams> Quic<D> {
             self.transmit(id);
         }
         let is_relay = self.handshakes.identity.charter.node.is_relay();
+        while is_relay && let Some(greediest) = self.greediest_stranger() {
+            self.fail(greediest, &Broken::Hoarding);
+        }
         while self.held.values().sum::<usize>() > if is_relay { RELAY_HELD_BYTES_MAX } else { ENDPOINT_HELD_BYTES_MAX }
         {
             let (&greediest, _) = self.held.iter().max_by_key(|&(_, bytes)| bytes).expect("something is held");
@@ -184,7 +191,7 @@ impl<D: Datagrams> Quic<D> {
     }
 
     fn accept(&mut self, now: Instant, call: Incoming) {
-        let caller = self.handshakes.caller(call.orig_dst_cid()).filter(|&node| self.peer(now, node).may_call(now));
+        let caller = self.handshakes.caller(call.orig_dst_cid()).filter(|&node| self.admit_call(now, node));
         let Some((node, Ok(config))) = caller.map(|node| (node, self.handshakes.server(node))) else {
             return self.endpoint.ignore(call);
         };
@@ -193,14 +200,19 @@ impl<D: Datagrams> Quic<D> {
         }
     }
 
+    fn admit_call(&mut self, now: Instant, node: NodeId) -> bool {
+        self.peer(now, node);
+        crowd::admit_call(&mut self.peers, now, node)
+    }
+
     fn begin(&mut self, now: Instant, node: NodeId, call: (ConnectionHandle, Connection), direction: Direction) {
         let id = SocketId(call.0.0);
         self.sessions.insert(id, Box::new(Session::new(node, call.1)));
         self.unflushed.insert(id);
         self.attempts.push_back(id);
         let surplus = self.peer(now, node).begin(now, id, direction);
-        let oldest = self.attempts.front().copied().filter(|_| self.attempts.len() > HANDSHAKES_MAX);
-        if let Some(id) = surplus.or(oldest) {
+        let weakest = || (self.attempts.len() > HANDSHAKES_MAX).then(|| crowd::weakest_attempt(&self.peers, now))?;
+        if let Some(id) = surplus.or_else(weakest) {
             self.close(id);
         }
     }
@@ -230,19 +242,15 @@ impl<D: Datagrams> Quic<D> {
                 }
                 Some(_) => {}
                 None if session.connection.is_handshaking() => return,
-                None => return self.read_frames(now, id),
+                None => return self.read_frames(id),
             }
         }
     }
 
-    fn read_frames(&mut self, now: Instant, id: SocketId) {
+    fn read_frames(&mut self, id: SocketId) {
         let session = self.sessions.get_mut(&id).expect("it was just polled");
         let (node, mut frames) = (session.node, Vec::new());
         let outcome = session.read(&mut frames);
-        // QUIC's own acknowledgements and probes do not count as use.
-        if !frames.is_empty() {
-            self.peer(now, node).last_used = now;
-        }
         self.inputs.extend(frames.into_iter().map(|frame| Input::Frame(node, frame)));
         match outcome {
             Ok(more) => self.unread.extend(more.then_some(id)),
@@ -257,13 +265,19 @@ impl<D: Datagrams> Quic<D> {
         tracing::debug!("connected to {node} over QUIC");
         self.inputs.push_back(Input::Connected(node));
         self.attempts.retain(|&attempt| attempt != id);
-        self.peer(now, node).last_used = now;
-        if self.sessions.len() - self.attempts.len() > connections_max(self.handshakes.identity.charter.node) {
-            let connections = self.peers.values().filter_map(|peer| Some((peer.last_used, peer.connection?)));
-            if let Some((_, idlest)) = connections.filter(|&(_, other)| other != id).min() {
-                self.disconnect(idlest);
-            }
+        if self.sessions.len() - self.attempts.len() > connections_max(self.handshakes.identity.charter.node)
+            && let Some(weakest) = crowd::weakest_connection(&self.peers, id)
+        {
+            self.disconnect(weakest);
         }
+    }
+
+    /// `None` while strangers are within their bound.
+    fn greediest_stranger(&self) -> Option<SocketId> {
+        let is_stranger = |(id, _): &(&SocketId, &usize)| !self.peers[&self.sessions[id].node].is_kept(Instant::now());
+        let strangers = self.held.iter().filter(is_stranger);
+        let is_too_much = strangers.clone().map(|(_, bytes)| bytes).sum::<usize>() > STRANGERS_BYTES_MAX;
+        strangers.max_by_key(|&(_, bytes)| bytes).filter(|_| is_too_much).map(|(&id, _)| id)
     }
 
     fn transmit(&mut self, id: SocketId) {
