@@ -10,8 +10,7 @@ const FIRST_TERM_S: u64 = 30;
 /// Each further offence doubles the term, up to this.
 const TERM_S_MAX: u64 = 24 * 3600;
 
-/// Every exclusion so far, ended ones too. A relay serves one term at a time, so the list grows ever more slowly.
-/// The evidence is large, and is for the caller to keep.
+/// Exclusions, ended ones too. The caller keeps the evidence, and bounds the list by building it anew without the oldest.
 #[derive(Clone, Debug, Default)]
 pub struct Docket {
     exclusions: Vec<Exclusion>,
@@ -24,7 +23,7 @@ pub struct Exclusion {
     pub key: PublicKey,
     pub since_unix_s: u64,
     pub until_unix_s: u64,
-    offence_id: [u8; 32],
+    pub offence_id: [u8; 32],
 }
 
 impl Docket {

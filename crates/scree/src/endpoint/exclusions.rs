@@ -5,25 +5,26 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use anyhow::{Context, Result};
-use scree_base::{decode, encode};
-use scree_log::{Archive, Archived, Disk};
+use scree_log::Disk;
 use scree_mesh::{Conviction, Docket, Evidence, Exclusion, Port};
 use scree_net::Handle;
 use tokio::sync::watch;
 
+use super::casebook::{self, Case, Casebook, Entry, VOLUME_CASES_MAX};
 use crate::expiry::unix_s;
 
-const ARCHIVE: &str = "exclusions";
 /// Beyond this many that wait for the clerk or for the disk, a conviction is dropped. A relay that goes on offending
 /// is convicted again.
 const CONVICTIONS_QUEUED_MAX: usize = 1024;
 /// Between appends, whose syncs compete with the stream's for the disk.
 const STORE_GAP: Duration = Duration::from_millis(250);
 
-/// One value in the archive.
-type Case = (Exclusion, Evidence);
 /// Only what is on disk, so that no entry vanishes in a crash once it has been shown.
-type Stored = Vec<(Exclusion, Archived)>;
+struct Stored {
+    entries: Vec<Entry>,
+    /// With those that have been let go since this start.
+    count: usize,
+}
 
 #[derive(Clone)]
 pub struct Exclusions {
@@ -33,13 +34,14 @@ pub struct Exclusions {
 
 impl Exclusions {
     pub fn start(disk: Arc<dyn Disk>, port: Handle<Port>) -> Result<Exclusions> {
-        let (archive, stored) =
-            load(disk).with_context(|| format!("cannot load the exclusions; to do without, delete {ARCHIVE}.*"))?;
-        stored.iter().for_each(|(exclusion, _)| enforce(&port, exclusion));
-        let docket = stored.iter().map(|&(exclusion, _)| exclusion).collect();
+        let casebook = Casebook::open(disk, VOLUME_CASES_MAX)
+            .context("cannot load the exclusions; to do without, delete exclusions.*")?;
+        let entries = casebook.entries();
+        entries.iter().for_each(|(exclusion, _)| enforce(&port, exclusion));
+        let docket = entries.iter().map(|&(exclusion, _)| exclusion).collect();
         let ((convictions, queue), (publish, stored)) =
-            (mpsc::sync_channel(CONVICTIONS_QUEUED_MAX), watch::channel(stored));
-        let clerk = Clerk { docket, unstored: Vec::new(), archive, publish, port };
+            (mpsc::sync_channel(CONVICTIONS_QUEUED_MAX), watch::channel(Stored { count: entries.len(), entries }));
+        let clerk = Clerk { docket, unstored: Vec::new(), casebook, publish, port };
         thread::Builder::new().name("exclusions".into()).spawn(move || clerk.run(&queue))?;
         Ok(Exclusions { convictions, stored })
     }
@@ -51,25 +53,26 @@ impl Exclusions {
 
     /// Oldest first.
     pub fn list(&self) -> Vec<Exclusion> {
-        self.stored.borrow().iter().map(|&(exclusion, _)| exclusion).collect()
+        self.stored.borrow().entries.iter().map(|&(exclusion, _)| exclusion).collect()
     }
 
     pub fn count(&self) -> usize {
-        self.stored.borrow().len()
+        self.stored.borrow().count
     }
 
     pub async fn evidence(&self, id: &str) -> Result<Option<Evidence>> {
-        let found = self.stored.borrow().iter().find(|(exclusion, _)| exclusion.id() == id).cloned();
+        let found = self.stored.borrow().entries.iter().find(|(exclusion, _)| exclusion.id() == id).cloned();
         let Some((_, place)) = found else { return Ok(None) };
-        let (_, evidence): Case = decode(&tokio::task::spawn_blocking(move || place.read()).await??)?;
-        Ok(Some(evidence))
+        let (exclusion, evidence) = tokio::task::spawn_blocking(move || casebook::read(&place)).await??;
+        // Its volume may have been started afresh meanwhile.
+        Ok((exclusion.id() == id).then_some(evidence))
     }
 }
 
 struct Clerk {
     docket: Docket,
     unstored: Vec<Case>,
-    archive: Archive,
+    casebook: Casebook,
     publish: watch::Sender<Stored>,
     port: Handle<Port>,
 }
@@ -106,21 +109,13 @@ impl Clerk {
     }
 
     fn store(&mut self) -> io::Result<()> {
-        let places = self.archive.append(&self.unstored.iter().map(encode).collect::<Vec<_>>())?;
-        let exclusions = self.unstored.drain(..).map(|(exclusion, _)| exclusion);
-        self.publish.send_modify(|stored| stored.extend(exclusions.zip(places)));
+        self.casebook.add(&self.unstored, unix_s())?;
+        let count = self.publish.borrow().count + std::mem::take(&mut self.unstored).len();
+        let entries = self.casebook.entries();
+        self.docket = entries.iter().map(|&(exclusion, _)| exclusion).collect();
+        self.publish.send_replace(Stored { entries, count });
         Ok(())
     }
-}
-
-fn load(disk: Arc<dyn Disk>) -> io::Result<(Archive, Stored)> {
-    let mut stored = Vec::new();
-    let archive = Archive::open(disk, ARCHIVE, |value, place| {
-        let (exclusion, _): Case = decode(value).map_err(io::Error::other)?;
-        stored.push((exclusion, place));
-        Ok(())
-    })?;
-    Ok((archive, stored))
 }
 
 fn enforce(port: &Handle<Port>, exclusion: &Exclusion) {

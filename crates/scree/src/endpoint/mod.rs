@@ -5,6 +5,7 @@
 //! holds the lock across IO.
 
 mod admin;
+mod casebook;
 mod driver;
 mod exclusions;
 mod format;
