@@ -50,7 +50,16 @@ impl Connection {
     pub fn new(socket: SocketId, mut tls: rustls::Connection, writable: bool) -> Connection {
         tls.set_buffer_limit(None);
         let (deframer, outbox) = Default::default();
-        Connection { socket, tls, deframer, outbox, handshake_bytes: 0, ciphertext_bytes: 0, writable, hoarding_since: None }
+        Connection {
+            socket,
+            tls,
+            deframer,
+            outbox,
+            handshake_bytes: 0,
+            ciphertext_bytes: 0,
+            writable,
+            hoarding_since: None,
+        }
     }
 
     pub fn is_authenticated(&self) -> bool {

@@ -12,8 +12,6 @@ use scree_base::NodeId;
 use crate::SocketId;
 use crate::peer::{HANDSHAKE_GAP, Peer};
 
-/// What all strangers together can make a relay hold, in half-sent frames and unread answers.
-pub(crate) const STRANGERS_BYTES_MAX: usize = 1 << 20;
 /// Between the calls of all strangers together. They can claim a quarter of a core, however many they are.
 const STRANGER_CALL_GAP: Duration = Duration::from_micros(2500);
 /// A neighbour is part of the crowd for this long after it came.

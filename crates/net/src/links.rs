@@ -10,7 +10,7 @@ use scree_mesh::limits::BUFFER_BYTES_MAX;
 use scree_mesh::{Input, Output, Transmit};
 
 use crate::connection::{Broken, Connection};
-use crate::crowd::{self, Peers, STRANGERS_BYTES_MAX};
+use crate::crowd::{self, Peers};
 use crate::frame::FrameError;
 use crate::network::Transport;
 use crate::peer::{Direction, Peer};
@@ -24,7 +24,9 @@ const RELAY_CONNECTIONS_MAX: usize = 64;
 const ENDPOINT_CONNECTIONS_MAX: usize = 640;
 /// On all of a relay's connections together: its whole buffer, whose bytes they share. The longest queue makes way.
 const RELAY_QUEUED_BYTES_MAX: usize = BUFFER_BYTES_MAX;
-/// When strangers hold too much, the one that has been above this share the longest makes way.
+/// What all strangers together can make a relay hold, in half-sent frames and unread answers.
+const STRANGERS_BYTES_MAX: usize = 1 << 20;
+/// When they hold more, the one that has been above this share the longest makes way.
 const STRANGER_SHARE_BYTES: usize = STRANGERS_BYTES_MAX / RELAY_CONNECTIONS_MAX;
 /// Short queues are the usual case, and all of them together come to a few MiB.
 const QUEUE_UNCHECKED_BYTES: usize = 64 << 10;

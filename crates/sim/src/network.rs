@@ -215,7 +215,14 @@ impl Network {
         let id = ConnectionId(self.connections_made);
         self.connections_made += 1;
         let rank = |node| if node == dialler { now + DIAL_PRECEDENCE } else { now };
-        let end = |node| End { node, rank: rank(node), closed: false, outbound: pipe(), early_seen: 0, alarm: Alarm::default() };
+        let end = |node| End {
+            node,
+            rank: rank(node),
+            closed: false,
+            outbound: pipe(),
+            early_seen: 0,
+            alarm: Alarm::default(),
+        };
         let ends = [dialler, callee].map(end);
         self.connections.insert(id, Connection { ends, carrier, established: now });
         self.push(now, id, dialler, Parcel::Open, HANDSHAKE_BYTES);

@@ -326,6 +326,7 @@ impl Slide {
             held.queued_since = now;
         }
         held.mark(peer, WayState::Open, WayState::Offered);
+        self.links.keep(now, peer);
         self.links.entry(peer).ask(now, Some(held.packet.id()), held.weight_bytes());
         self.links.send(peer, &Frame::Offer { giver_life: self.ledger.life(), packet: held.packet.packet().clone() });
         true

@@ -21,13 +21,14 @@ use self::handshake::Handshakes;
 use self::parity::{Arrival, Mender};
 use self::session::{Broken, Outlet, Session};
 use crate::connection::SEND_AT_ONCE_BYTES;
-use crate::crowd::{self, Peers, STRANGERS_BYTES_MAX};
+use crate::crowd::{self, Peers};
 use crate::links::{HANDSHAKES_MAX, connections_max};
 use crate::peer::{Direction, Peer};
 use crate::rate::{RateLimit, Warnings};
 use crate::{Datagrams, Identity, SocketId};
 
-/// For all neighbours together. Most of it is usually the relay's own buffer, shared. Who has most is cut off.
+/// For all neighbours together. Most of it is usually the relay's own buffer, shared. Who has most is cut off,
+/// strangers first.
 const RELAY_HELD_BYTES_MAX: usize = 7 << 20;
 const ENDPOINT_HELD_BYTES_MAX: usize = 64 << 20;
 /// Anybody can send a handshake's first packets, and each takes a key derivation to open. Under a flood, calls use TCP.
@@ -140,12 +141,11 @@ impl<D: Datagrams> Quic<D> {
             self.transmit(id);
         }
         let is_relay = self.handshakes.identity.charter.node.is_relay();
-        while is_relay && let Some(greediest) = self.greediest_stranger() {
-            self.fail(greediest, &Broken::Hoarding);
-        }
         while self.held.values().sum::<usize>() > if is_relay { RELAY_HELD_BYTES_MAX } else { ENDPOINT_HELD_BYTES_MAX }
         {
-            let (&greediest, _) = self.held.iter().max_by_key(|&(_, bytes)| bytes).expect("something is held");
+            let is_stranger = |id: &SocketId| !self.peers[&self.sessions[id].node].is_kept(Instant::now());
+            let (&greediest, _) =
+                self.held.iter().max_by_key(|&(id, bytes)| (is_stranger(id), bytes)).expect("something is held");
             self.fail(greediest, &Broken::Hoarding);
         }
     }
@@ -270,14 +270,6 @@ impl<D: Datagrams> Quic<D> {
         {
             self.disconnect(weakest);
         }
-    }
-
-    /// `None` while strangers are within their bound.
-    fn greediest_stranger(&self) -> Option<SocketId> {
-        let is_stranger = |(id, _): &(&SocketId, &usize)| !self.peers[&self.sessions[id].node].is_kept(Instant::now());
-        let strangers = self.held.iter().filter(is_stranger);
-        let is_too_much = strangers.clone().map(|(_, bytes)| bytes).sum::<usize>() > STRANGERS_BYTES_MAX;
-        strangers.max_by_key(|&(_, bytes)| bytes).filter(|_| is_too_much).map(|(&id, _)| id)
     }
 
     fn transmit(&mut self, id: SocketId) {

@@ -124,7 +124,7 @@ impl Pair {
     }
 
     fn send(&mut self, head: Bytes) {
-        self.near.send(Instant::now(), FAR, Transmit { head, body: Bytes::new(), payload_bytes: 0 });
+        self.near.send(FAR, Transmit { head, body: Bytes::new(), payload_bytes: 0 });
     }
 
     /// Returns what the far end has heard.

@@ -6,6 +6,7 @@ mod clients;
 mod load;
 mod membership;
 mod mesh;
+mod mob;
 mod status;
 mod storage;
 mod stream;
