@@ -16,6 +16,8 @@ pub trait Disk: Send + Sync {
     /// The time since the file was last written.
     fn age(&self, name: &str) -> io::Result<Duration>;
     fn sync(&self) -> io::Result<()>;
+    /// A hint that the file will not be read soon, so that the memory that caches it can be used again.
+    fn evict(&self, _name: &str) {}
 }
 
 /// Writes may be lost or torn by a power cut until [`File::sync`] has returned.

@@ -79,6 +79,12 @@ impl Disk for Folder {
     fn sync(&self) -> io::Result<()> {
         self.handle.sync_all()
     }
+
+    fn evict(&self, name: &str) {
+        if let Ok(file) = fs::File::open(self.path.join(name)) {
+            rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed).ok();
+        }
+    }
 }
 
 impl File for fs::File {

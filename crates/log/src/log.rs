@@ -131,7 +131,15 @@ impl Log {
         disk.rename(&name, &segment.sealed_name())?;
         self.index().note_sealed(id);
         disk.sync()?;
+        self.evict_before(id);
         file.truncate(segment.bytes)
+    }
+
+    /// Left alone, the stream would fill all memory with its past. Each write would then need pages that have gone
+    /// cold, which a virtual machine has to get from its host first. One sealed segment stays, for live readers.
+    fn evict_before(&self, id: SegmentId) {
+        let previous = self.index().iter().rev().find(|segment| segment.id < id).map(Segment::sealed_name);
+        previous.iter().for_each(|name| self.disk().evict(name));
     }
 
     fn shorten(&self, old: Segment, last: u64) -> io::Result<()> {

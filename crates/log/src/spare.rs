@@ -13,7 +13,7 @@ use crate::segment::open_name;
 use crate::{Disk, File};
 
 /// Zeros go out in slices, so that a commit never queues behind more than this.
-const SLICE_BYTES: usize = 1 << 20;
+const SLICE_BYTES: usize = 256 << 10;
 static ZEROS: [u8; SLICE_BYTES] = [0; SLICE_BYTES];
 
 /// A file without records, whose name is on disk for good.

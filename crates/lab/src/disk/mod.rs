@@ -101,6 +101,10 @@ impl<D: Disk> Disk for VolatileDisk<D> {
         self.real.age(name)
     }
 
+    fn evict(&self, name: &str) {
+        self.real.evict(name);
+    }
+
     fn sync(&self) -> io::Result<()> {
         let names = lock(&self.names);
         let (mark, changes) = (names.mark(), names.notes()?);
