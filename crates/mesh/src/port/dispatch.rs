@@ -29,11 +29,18 @@ const WINDOW_PACKETS_MIN: usize = 4;
 const NARROW_PACKETS: usize = 8;
 const SMALL_PACKET_BYTES: usize = 16 << 10;
 const PACKET_DATA_BYTES_MIN: usize = 4 << 10;
+/// A turn that has signed this many packets ends, so that what has come in meanwhile is read. Or an endpoint that is
+/// short of CPU would send a whole window before it looked, and take its own lateness for the mesh's.
+const TURN_PACKETS_MAX: u64 = 6;
+/// Only has to make the next turn another one.
+const TURN_GAP: Duration = Duration::from_micros(1);
 
 /// When things were last sent.
 #[derive(Debug, Default)]
 pub struct Rhythm {
     packet_at: Option<Instant>,
+    /// The time of the present turn, and the last serial before it.
+    turn: (Instant, u64),
     /// When the next packet is due, if only the time holds it back.
     pub next_packet_at: Option<Instant>,
     pub status_changed: bool,
@@ -57,8 +64,9 @@ impl Port {
         self.terrain.is_quiet = self.flights.threat.is_quiet(now);
         self.terrain.novice_rtts = self.flights.threat.novice_rtts(now);
         self.prospector.tend(now, &mut self.terrain, &self.lanes, &mut self.rng);
-        while self.is_packet_due(now) && self.send_packet(now) {}
-        if self.settings.ground == Ground::Shaped {
+        let has_time_left = self.send_data(now);
+        // No other way would help an endpoint that is its own bottleneck.
+        if has_time_left && self.settings.ground == Ground::Shaped {
             self.send_lone_scout(now);
             self.send_audit(now);
         }
@@ -74,6 +82,32 @@ impl Port {
 
     pub(super) fn copies(&self, now: Instant) -> usize {
         self.settings.copies.map_or(self.flights.threat.copies(now), |fixed| fixed.get().into())
+    }
+
+    /// Returns false if it was the end of the turn that stopped it.
+    fn send_data(&mut self, now: Instant) -> bool {
+        if self.rhythm.turn.0 != now {
+            self.rhythm.turn = (now, self.serial);
+        }
+        while self.is_packet_due(now) {
+            if self.serial - self.rhythm.turn.1 >= TURN_PACKETS_MAX {
+                self.rhythm.next_packet_at = Some(now + TURN_GAP);
+                return false;
+            }
+            if !self.send_packet(now) {
+                break;
+            }
+        }
+        true
+    }
+
+    /// Copies save a packet the wait for a resend. Behind a backlog they only make that wait longer for all the others.
+    fn affordable_copies(&self, now: Instant) -> usize {
+        match self.outbox.unsent_bytes() / (self.pace.window_bytes(now, self.rtt_scale()) / 2) {
+            0 => usize::MAX,
+            1 => 2,
+            _ => 1,
+        }
     }
 
     /// A packet waits for more data only if the last one has just left, so a lone command never waits.
@@ -113,6 +147,7 @@ impl Port {
         let with_scout = !is_resend && (follower.is_some() || self.is_scout_due(now));
         // A scout takes the place of a third copy, so that the cost has one ceiling.
         let copies_max = copies.max(COPIES_MAX) - usize::from(with_scout);
+        let copies_max = if is_resend { copies_max } else { copies_max.min(self.affordable_copies(now)) };
         let is_spare = |route: &&Arc<Route>| {
             let crowds = !is_resend && self.pace.is_tight(now) && route.is_narrow(now, &self.terrain);
             !crowds && route.has_room(now, &self.terrain, length(&range))

@@ -73,6 +73,10 @@ impl Outbox {
         size(&self.unacked)
     }
 
+    pub fn unsent_bytes(&self) -> usize {
+        size(&self.unsent)
+    }
+
     pub fn in_flight_bytes(&self) -> usize {
         size(&self.unacked) - size(&self.unsent)
     }
