@@ -13,6 +13,9 @@ use super::watch::Gauge;
 
 /// A machine together with the clients that wait on it.
 pub trait Role: Send + 'static {
+    /// How many threads serve its clients (`journal/endpoint-threads.md`).
+    const CLIENT_THREADS: usize;
+
     fn machine(&mut self) -> &mut impl Endpoint;
 
     /// Passes on to clients what has changed.

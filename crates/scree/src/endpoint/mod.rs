@@ -103,8 +103,10 @@ fn serve<R: Role>(
     let watch = Watch::new(papers.clone(), driver.clone(), exclusions.clone(), &config.data);
     let api = watch.add_grpc_services(api)?;
     let admin = Admin::new(watch.clone(), exclusions.clone(), papers);
-    let _clients = start_service(config.api, "clients", access.clone(), |door| serve_grpc(door, api))?;
-    let operators = start_service(config.admin, "operators", access.clone(), |door| for_admins(door, admin.routes()))?;
+    let _clients =
+        start_service(config.api, ("clients", R::CLIENT_THREADS), access.clone(), |door| serve_grpc(door, api))?;
+    let operators =
+        start_service(config.admin, ("operators", 1), access.clone(), |door| for_admins(door, admin.routes()))?;
     operators.spawn(watch.run(mesh.handle()));
     operators.spawn(leave_mesh_once_fenced(driver.clone(), mesh.handle()));
     let scheme = if access.is_some() { "https" } else { "http" };
@@ -129,15 +131,14 @@ fn serve<R: Role>(
     }
 }
 
-/// Serves on a thread of its own. One is enough at ten times the rated load; a second costs half as much CPU again and
-/// shortens no wait (`journal/endpoint-threads.md`).
+/// Serves on threads of its own.
 fn start_service<F: Future<Output: Send> + Send + 'static>(
     address: SocketAddr,
-    callers: &str,
+    (callers, threads): (&str, usize),
     access: Option<Arc<Access>>,
     serve: impl FnOnce(Door) -> F,
 ) -> Result<Runtime> {
-    let runtime = Builder::new_multi_thread().worker_threads(1).thread_name(callers).enable_all().build()?;
+    let runtime = Builder::new_multi_thread().worker_threads(threads).thread_name(callers).enable_all().build()?;
     let _context = runtime.enter();
     let listener = bind(address, callers)?;
     listener.set_nonblocking(true)?;

@@ -31,6 +31,8 @@ impl Receiving {
 }
 
 impl Role for Receiving {
+    const CLIENT_THREADS: usize = 1;
+
     fn machine(&mut self) -> &mut impl Endpoint {
         &mut self.receiver
     }

@@ -37,6 +37,9 @@ impl Sending {
 }
 
 impl Role for Sending {
+    /// One receipt is answered on dozens of calls, and with one thread the last of them wait a millisecond or two.
+    const CLIENT_THREADS: usize = 2;
+
     fn machine(&mut self) -> &mut impl Endpoint {
         &mut self.sender
     }
