@@ -161,6 +161,10 @@ impl Port {
         routes.into_iter().for_each(|route| self.launch(now, &body, Role::Lane, route));
         let margin = if self.lanes.is_scarce { expected } else { expected / 4 };
         self.flights.hedge(&body.cargo, now + expected + margin + 2 * JITTER);
+        // Behind a backlog an early resend speeds nothing up, and a needless one takes the place of fresh data.
+        if !is_resend && self.affordable_copies(now) == 1 {
+            self.flights.be_patient(now, &body.cargo);
+        }
         self.rhythm.packets_since_scout += 1;
         if with_scout {
             self.send_scout(now, &body, follower);

@@ -12,13 +12,15 @@ use super::seal::Ack;
 use super::threat::Threat;
 use crate::account::Custody;
 use crate::limits::HOLD_TIME_MAX;
-use crate::slide::JITTER;
+use crate::slide::{JITTER, Rtt};
 use crate::wire::PacketId;
 
 /// A packet that is overdue by this much more counts as lost, whether or not it turns up.
 const LOSS_DELAY_MIN: Duration = Duration::from_millis(150);
 /// How long an acknowledged packet still serves as a way back for statuses.
 const AFTERLIFE: Duration = Duration::from_millis(100);
+/// Or relays that deliver very late could put off the resend of what others lose.
+const PATIENCE_MAX: Duration = Duration::from_millis(500);
 /// Without reports, only the whole round trip can be timed.
 const FLAT_TIMEOUT_MIN: Duration = Duration::from_millis(100);
 
@@ -28,6 +30,8 @@ pub struct Flights {
     serials: BTreeMap<PacketId, u64>,
     /// By cargo, until no copy on a lane is moving any more, or it has to go again anyway.
     shipments: BTreeMap<u64, Shipment>,
+    /// From launch to acknowledgement on a lane, queues included.
+    trip: Option<Rtt>,
     pub threat: Threat,
     pub lost_on_lanes: u64,
 }
@@ -37,6 +41,8 @@ struct Shipment {
     range: Range<u64>,
     moving_copies: u32,
     resend_at: Option<Instant>,
+    /// It is not sent again before this, whatever becomes of its copies.
+    patient_until: Instant,
 }
 
 /// What the passing of deadlines calls for.
@@ -57,7 +63,8 @@ impl Flights {
         }
         flight.links().iter().for_each(|&link| terrain.link_mut(link).window.occupy(flight.bytes()));
         if flight.role == Role::Lane {
-            let shipment = Shipment { range: flight.cargo.range.clone(), moving_copies: 0, resend_at: None };
+            let range = flight.cargo.range.clone();
+            let shipment = Shipment { range, moving_copies: 0, resend_at: None, patient_until: now };
             self.shipments.entry(flight.cargo.first_serial).or_insert(shipment).moving_copies += 1;
         }
         self.serials.insert(flight.id, serial);
@@ -80,6 +87,13 @@ impl Flights {
     pub fn hedge(&mut self, cargo: &Cargo, at: Instant) {
         if let Some(shipment) = self.shipments.get_mut(&cargo.first_serial) {
             shipment.resend_at = Some(at);
+        }
+    }
+
+    /// Has the cargo sent again only once it is later than others are, which is the time that TCP would wait.
+    pub fn be_patient(&mut self, now: Instant, cargo: &Cargo) {
+        if let (Some(shipment), Some(trip)) = (self.shipments.get_mut(&cargo.first_serial), self.trip) {
+            shipment.patient_until = now + PATIENCE_MAX.min(trip.smoothed + 4 * trip.deviation);
         }
     }
 
@@ -144,8 +158,10 @@ impl Flights {
             flight.deadline = now + kept_for;
             self.by_serial.insert(serial, flight);
         }
-        let is_due =
-            |shipment: &Shipment| shipment.moving_copies == 0 || shipment.resend_at.is_some_and(|at| at <= now);
+        let is_due = |shipment: &Shipment| {
+            shipment.patient_until <= now
+                && (shipment.moving_copies == 0 || shipment.resend_at.is_some_and(|at| at <= now))
+        };
         mishaps.resend =
             self.shipments.extract_if(.., |_, shipment| is_due(shipment)).map(|(_, due)| due.range).collect();
         mishaps
@@ -162,6 +178,9 @@ impl Flights {
     fn settle(&mut self, now: Instant, terrain: &mut Terrain, lanes: &mut Lanes, flight: &mut Flight) {
         if flight.state == State::Moving {
             self.ground(terrain, flight);
+        }
+        if flight.role == Role::Lane {
+            self.trip.get_or_insert(Rtt::new(now - flight.sent_at)).update(now - flight.sent_at);
         }
         let has_lanes = !lanes.routes.is_empty();
         if flight.role == Role::Lane || (flight.role == Role::Scout && !has_lanes) {
