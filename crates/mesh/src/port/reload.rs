@@ -4,6 +4,7 @@ use scree_base::{Charter, Instant, NodeId, SecretKey, Verified};
 
 use super::Port;
 use super::auditor::Auditor;
+use super::dispatch::Rhythm;
 use super::route::{Lanes, Prospector, Scouts, Trust};
 
 impl Port {
@@ -35,6 +36,7 @@ impl Port {
     fn abandon_flights(&mut self) {
         self.flights.abandon(&mut self.terrain);
         self.outbox.rewind();
+        self.rhythm = Rhythm::default();
         self.rhythm.status_changed = true;
     }
 
