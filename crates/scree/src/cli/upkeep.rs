@@ -46,6 +46,7 @@ impl Keygen {
     pub fn run(self) -> Result<()> {
         let key = SecretKey::generate(&mut rand::rng());
         key_file::write_secret(&self.file, &key)?;
+        fs::File::open(&self.file)?.sync_all()?;
         println!("{}", String::from(NodeKey(key.public())));
         Ok(())
     }

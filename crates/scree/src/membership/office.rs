@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use scree_base::{Charter, Edition, NodeId, SecretKey, Signed};
 
 use super::{Roster, charter_file, replace_file};
-use crate::init::{ROOT_SECRET, charter_path, write_public_files};
+use crate::init::{ROOT_SECRET, charter_path, config_path, write_public_files};
 use crate::{Config, key_file};
 
 const ROSTER: &str = "roster.json";
@@ -54,13 +54,17 @@ impl Office {
     fn file(&self, charter: &Signed<Charter>) -> Result<bool> {
         let node = charter.unverified().node;
         let path = charter_path(&self.dir, node);
-        if node.is_relay() && !path.exists() {
+        if charter_file::read_unverified(&path).is_ok_and(|old| says_same(&old, charter.unverified())) {
+            return Ok(false);
+        }
+        if path.exists() {
+            replace_file(&path, &charter_file::to_bytes(charter))?;
+        } else if node.is_relay() && !config_path(&self.dir, node).exists() {
             let config = Config::new(node, self.roster.members[&node].address, None);
             write_public_files(&self.dir, &self.root.public().signing, charter, &config)?;
-        } else if charter_file::read_unverified(&path).is_ok_and(|old| says_same(&old, charter.unverified())) {
-            return Ok(false);
         } else {
-            replace_file(&path, &charter_file::to_bytes(charter))?;
+            fs::create_dir_all(path.with_file_name(""))?;
+            fs::write(path, charter_file::to_bytes(charter))?;
         }
         Ok(true)
     }
