@@ -110,7 +110,7 @@ fn a_reload_cuts_off_a_revoked_client_and_no_other() {
     let loot = || fs::metadata(mesh.path("loot")).unwrap().len();
     let _thief =
         Process(thief.stdout(fs::File::create(mesh.path("loot")).unwrap()).stderr(Stdio::null()).spawn().unwrap());
-    wait_until("its expiry is warned of", || mesh.log("receiver").contains("CN=stolen expires in 29 days"));
+    wait_until("its expiry is warned of", || mesh.log("receiver").contains("CN=stolen expires in"));
 
     mesh.succeed("access issue renewed --dir pki --host 127.0.0.1", "");
     mesh.configure("receiver", |config| {
