@@ -87,7 +87,7 @@ fn check_node(path: &Path) -> Result<()> {
     let mut expiries = vec![Expiry::of_charter(&identity.charter)];
     if let Some(endpoint) = &config.endpoint {
         endpoint.check_exposure()?;
-        scree::check_data(&endpoint.data)?;
+        scree::check_data(&endpoint.data, &identity.charter)?;
         expiries.extend(endpoint.policy()?.into_iter().flat_map(|policy| policy.expiries));
     }
     let charter = &identity.charter;

@@ -8,7 +8,7 @@ mod admin;
 mod casebook;
 mod driver;
 mod exclusions;
-mod format;
+mod markers;
 mod papers;
 mod read;
 mod submit;
@@ -51,10 +51,10 @@ pub fn lock_data(path: &Path) -> Result<Arc<dyn Disk>> {
     Ok(Arc::new(Folder::lock(path).context("cannot use the data folder")?))
 }
 
-/// Whether this version can read a data folder, which may be in use or may not exist yet.
-pub fn check_data(path: &Path) -> Result<()> {
+/// Whether an endpoint would start on a data folder, which may be in use or may not exist yet.
+pub fn check_data(path: &Path, charter: &Verified<Charter>) -> Result<()> {
     let entries = std::fs::read_dir(path).into_iter().flatten().flatten();
-    format::check(&entries.map(|entry| entry.file_name().to_string_lossy().into_owned()).collect::<Vec<_>>())
+    markers::check(&entries.map(|entry| entry.file_name().to_string_lossy().into_owned()).collect::<Vec<_>>(), charter)
 }
 
 /// Runs the endpoint that `config` describes, with its mesh loop on the calling thread. `on_ready` is called once it
@@ -66,7 +66,7 @@ pub fn run_endpoint(
     disk: Arc<dyn Disk>,
     on_ready: impl FnOnce(),
 ) -> Result<()> {
-    format::claim(&*disk)?;
+    let papers = Papers::new(config.endpoint()?, identity.charter.clone(), disk.clone())?;
     let (endpoint, Identity { charter, key, .. }) = (config.endpoint()?, identity.clone());
     let port = Port::new(charter.clone(), key.clone(), endpoint.mesh.clone(), rand::random());
     let mesh = EventLoop::new(port, wire, identity);
@@ -77,26 +77,25 @@ pub fn run_endpoint(
         let (sender, store) = Sender::open(disk, &charter, key, settings, seed).with_context(unreadable)?;
         let driver =
             Driver::start(submit::Sending::new(sender, &endpoint.stream), &store, mesh.handle(), mesh.clock())?;
-        serve(config, charter, submit::service(driver.clone()), driver, exclusions, mesh, on_ready)
+        serve(config, papers, submit::service(driver.clone()), driver, exclusions, mesh, on_ready)
     } else {
         let (receiver, store) = Receiver::open(disk, &charter, key, settings, seed).with_context(unreadable)?;
         let driver = Driver::start(read::Receiving::new(receiver), &store, mesh.handle(), mesh.clock())?;
-        serve(config, charter, read::service(driver.clone(), store), driver, exclusions, mesh, on_ready)
+        serve(config, papers, read::service(driver.clone(), store), driver, exclusions, mesh, on_ready)
     }
 }
 
 fn serve<R: Role>(
     config: &Config,
-    charter: Verified<Charter>,
+    papers: Papers,
     api: Routes,
     driver: Arc<Driver<R>>,
     exclusions: Exclusions,
     mesh: EventLoop<Port, impl Network>,
     on_ready: impl FnOnce(),
 ) -> Result<()> {
-    let papers = Papers::new(config.endpoint()?, charter.clone())?;
     let (reloaded, stream, port) = (papers.clone(), driver.clone(), mesh.handle());
-    reload::on_hangup(config, charter, move |config, identity| {
+    reload::on_hangup(config, Verified::clone(&papers.charter()), move |config, identity| {
         reloaded.reload(config.endpoint()?, identity, &stream, &port)
     })?;
     let (config, access) = (config.endpoint()?, papers.access.clone());

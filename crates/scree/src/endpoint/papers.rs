@@ -4,12 +4,14 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use scree_base::{Charter, Verified};
+use scree_log::Disk;
 use scree_mesh::Port;
 use scree_net::{Handle, Identity};
 use scree_stream::Endpoint;
 use tokio::sync::watch;
 
 use super::driver::{Driver, Role};
+use super::markers;
 use crate::EndpointConfig;
 use crate::access::Access;
 use crate::expiry::Expiry;
@@ -18,12 +20,14 @@ use crate::expiry::Expiry;
 pub struct Papers {
     pub access: Option<Arc<Access>>,
     charter: watch::Sender<Arc<Verified<Charter>>>,
+    disk: Arc<dyn Disk>,
 }
 
 impl Papers {
-    pub fn new(config: &EndpointConfig, charter: Verified<Charter>) -> Result<Papers> {
+    pub fn new(config: &EndpointConfig, charter: Verified<Charter>, disk: Arc<dyn Disk>) -> Result<Papers> {
         let access = config.policy()?.map(Access::new).map(Arc::new);
-        Ok(Papers { access, charter: watch::Sender::new(charter.into()) })
+        markers::claim(&*disk, &charter)?;
+        Ok(Papers { access, charter: watch::Sender::new(charter.into()), disk })
     }
 
     pub fn charter(&self) -> Arc<Verified<Charter>> {
@@ -43,7 +47,9 @@ impl Papers {
         port: &Handle<Port>,
     ) -> Result<()> {
         ensure!(config.tls.is_some() == self.access.is_some(), "it takes a restart to turn TLS on or off");
-        if let Some((access, policy)) = self.access.as_ref().zip(config.policy()?) {
+        let policy = config.policy()?;
+        markers::claim(&*self.disk, &identity.charter)?;
+        if let Some((access, policy)) = self.access.as_ref().zip(policy) {
             access.reload(policy);
         }
         self.charter.send_replace(identity.charter.clone().into());

@@ -175,4 +175,8 @@ fn an_old_or_broken_charter_changes_nothing_and_an_expired_one_stops_nothing() {
     }
     assert_eq!(mesh.status("sender")["charter_serial"], 2);
     finish(&mesh, load);
+
+    mesh.kill("sender");
+    fs::copy(mesh.path("first"), mesh.path("sender/charter")).unwrap();
+    mesh.fail("sender --config sender/config.toml", "", "does not go back to charter 1");
 }
