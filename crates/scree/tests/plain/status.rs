@@ -25,6 +25,12 @@ fn plain_status(mesh: &Mesh) -> String {
 }
 
 /// The files of the log, oldest first.
+/// It follows the file's length field and the stream's id.
+fn checkpoint_position(mesh: &Mesh, node: &str) -> Option<u64> {
+    let bytes = fs::read(mesh.path(node).join("data/checkpoint.1")).ok()?;
+    Some(u64::from_le_bytes(*bytes.get(8 + 16..)?.first_chunk()?))
+}
+
 fn segments(mesh: &Mesh, node: &str) -> Vec<std::path::PathBuf> {
     let files = fs::read_dir(mesh.path(node).join("data")).unwrap().map(|entry| entry.unwrap().path());
     let mut segments: Vec<_> = files.filter(|path| path.extension().is_some_and(|it| it == "log")).collect();
@@ -100,6 +106,8 @@ fn a_hole_in_both_logs_is_a_loss_and_no_refill_is_promised() {
     mesh.start_all();
     mesh.succeed("send", &lines(1..=10_000));
     let both = ["sender", "receiver"];
+    // A hole past the checkpoint would rightly stop the stream instead.
+    wait_until("both have a checkpoint", || both.iter().all(|node| checkpoint_position(&mesh, node) == Some(10_000)));
     both.into_iter().for_each(|node| mesh.kill(node));
     both.into_iter().for_each(|node| fs::remove_file(&segments(&mesh, node)[0]).unwrap());
     both.into_iter().for_each(|node| mesh.start(node));
