@@ -58,6 +58,8 @@ pub const CONTROL_BYTES_PER_S_MAX: f64 = 8e6;
 pub const FLOODS_PER_S_MAX: f64 = 20.0;
 /// Frames that a neighbour can have answered without bringing a new packet.
 pub const ANSWERS_PER_S_MAX: f64 = 2000.0;
+/// Pings, pongs and refusals from one neighbour, beyond which it is cut off. An honest one sends under half as many.
+pub const CHATTER_PER_S_MAX: f64 = 4.0 * ANSWERS_PER_S_MAX;
 
 /// How far an endpoint sends past what is acknowledged, and so the most that the other keeps for reordering.
 pub const REORDER_BYTES_MAX: u64 = 64 << 20;

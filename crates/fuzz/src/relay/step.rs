@@ -214,6 +214,17 @@ mod tests {
         assert!(matches!(bench.to_honest[..], [(GIVER, Frame::Note { .. })]));
     }
 
+    /// A ping is nine bytes, so a thin line would bring enough of them to keep a node busy.
+    #[test]
+    fn a_neighbour_that_pings_without_waiting_is_cut_off() {
+        let (mut bench, peer) = (Bench::new(), HOSTILE[0]);
+        let mut is_connected_after = |pings| {
+            (0..pings).for_each(|_| bench.send(peer, &Frame::Ping));
+            bench.connections.contains_key(&peer)
+        };
+        assert_eq!([is_connected_after(1500), is_connected_after(1500)], [true, false]);
+    }
+
     #[test]
     fn a_packet_for_flat_ground_cannot_be_replayed_for_ever() {
         let (mut bench, peer) = (Bench::new(), HOSTILE[0]);

@@ -8,7 +8,7 @@ use std::time::Duration;
 use scree_base::{Instant, NodeId};
 
 use super::{RateCap, Rtt};
-use crate::limits::{ANSWERS_PER_S_MAX, CONTROL_BYTES_PER_S_MAX, FLOODS_PER_S_MAX, LINK_BUFFER_BYTES_MAX};
+use crate::limits::{ANSWERS_PER_S_MAX, CHATTER_PER_S_MAX, CONTROL_BYTES_PER_S_MAX, FLOODS_PER_S_MAX, LINK_BUFFER_BYTES_MAX};
 use crate::wire::{Level, LinkNews, PacketId};
 
 /// What a busy machine's scheduler may add to an answer.
@@ -48,6 +48,7 @@ pub struct Link {
     pub control: RateCap,
     pub floods: RateCap,
     pub answers: RateCap,
+    pub chatter: RateCap,
 }
 
 #[derive(Debug)]
@@ -90,6 +91,7 @@ impl Link {
             control: RateCap::new(CONTROL_BYTES_PER_S_MAX),
             floods: RateCap::new(FLOODS_PER_S_MAX),
             answers: RateCap::new(ANSWERS_PER_S_MAX),
+            chatter: RateCap::new(CHATTER_PER_S_MAX),
         }
     }
 

@@ -177,6 +177,10 @@ impl Slide {
     }
 
     fn handle_frame(&mut self, now: Instant, peer: NodeId, frame: Frame) -> Result<Option<Arrival>, Misbehavior> {
+        let is_chatter = matches!(frame, Frame::Ping | Frame::Pong { .. } | Frame::Refusal { .. });
+        if is_chatter && !self.links.entry(peer).chatter.allow(now, 1) {
+            return Err(Misbehavior::Chatter);
+        }
         match frame {
             Frame::Offer { giver_life, packet } => return self.handle_offer(now, peer, giver_life, packet),
             Frame::Flood { trail, packet } => return self.handle_flood(now, peer, trail, packet),

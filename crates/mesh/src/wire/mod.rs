@@ -26,6 +26,8 @@ pub enum Misbehavior {
     ForgedCustody,
     #[error("a custody statement does not cover the packets that it is for")]
     FalseCustody,
+    #[error("far more pings, pongs and refusals come than there are questions for")]
+    Chatter,
 }
 
 /// A duration on the wire.
