@@ -40,4 +40,4 @@ put the saved one in doubt. A position that any file vouches for is now never do
 `a_port_in_use` had failed once, and a clash with a parallel run was suspected. On two busy cores it failed 3 times in 150 with
 no other run, always because the port of its *previous* round was still taken. Tests run as threads, and a child that another test has
 forked holds a copy of every socket until its `exec`. Each round now has ports of its own, and free ports are found by connecting
-and not by binding: no failure in 500 runs.
+and not by binding: no failure in 500 runs. A clash with a parallel run was seen later too, in another test, so each range is now reserved.

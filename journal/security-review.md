@@ -7,6 +7,7 @@ otherwise below, that test was seen to fail.
 | finding | how it showed | fix |
 |---|---|---|
 | The thief of a *retired* endpoint key could forge the other end's acknowledgements for ever, and so fence the sender. During a rotation it could work out the pad that wraps the life's key | A forged acknowledgement opened | The pad depends on the whole ciphertext |
+| Any stranger could end a node whose log could not be written. The logger reports its failure with `eprintln!`, which panics | A test failed once, when a mesh of another run called its ports. Then on purpose | Such failures are ignored |
 | An endpoint resumed twice from a memory snapshot repeated AES-GCM nonces | Equal nonces on different content | Half of the nonce follows from the content |
 | Relays could then splice two batches into one | The trial's checker reported an altered message | The digest goes with the batch |
 | 400 reporters could have 1,599 clashes a second checked on the sender's thread, of three signatures each. The cap was for each reporter | Counted | 32 a second in all |

@@ -44,6 +44,8 @@ pub(crate) fn wait_for_hangup(patience: Duration) -> bool {
 pub fn log_to_stderr() {
     let level = std::env::var("SCREE_LOG").ok().and_then(|level| level.parse().ok()).unwrap_or(Level::INFO);
     let logger = tracing_subscriber::fmt().with_max_level(level).with_target(false).with_writer(std::io::stderr);
+    // Reporting a failed write would panic on the same full disk, and any stranger can provoke a warning.
+    let logger = logger.log_internal_errors(false);
     match std::env::var("SCREE_LOG_FORMAT").as_deref() {
         Ok("json") => logger.json().flatten_event(true).try_init().ok(),
         _ => logger.try_init().ok(),

@@ -8,7 +8,9 @@ use std::time::Duration;
 use scree_base::{Instant, NodeId};
 
 use super::{RateCap, Rtt};
-use crate::limits::{ANSWERS_PER_S_MAX, CHATTER_PER_S_MAX, CONTROL_BYTES_PER_S_MAX, FLOODS_PER_S_MAX, LINK_BUFFER_BYTES_MAX};
+use crate::limits::{
+    ANSWERS_PER_S_MAX, CHATTER_PER_S_MAX, CONTROL_BYTES_PER_S_MAX, FLOODS_PER_S_MAX, LINK_BUFFER_BYTES_MAX,
+};
 use crate::wire::{Level, LinkNews, PacketId};
 
 /// What a busy machine's scheduler may add to an answer.

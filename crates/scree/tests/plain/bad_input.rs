@@ -6,6 +6,7 @@ use std::net::{TcpListener, TcpStream};
 use std::os::unix::fs::PermissionsExt;
 
 use crate::mesh::Mesh;
+use crate::storage::fail_writes;
 
 const RELAY: &str = "relay --config r0/config.toml";
 const SENDER: &str = "sender --config sender/config.toml";
@@ -113,6 +114,18 @@ fn a_stranger_on_every_port() {
     assert_eq!(mesh.get("sender", "/evidence/unknown").0, 404);
     mesh.succeed("send", "unharmed\n");
     assert_eq!(mesh.succeed("read", ""), "unharmed\n");
+}
+
+#[test]
+fn a_stranger_at_a_node_whose_log_cannot_be_written() {
+    let mut mesh = Mesh::running();
+    for relay in ["r0", "r2"] {
+        fail_writes(&mut mesh, relay, true);
+        let mut stranger = TcpStream::connect(mesh.config(relay).listen).unwrap();
+        stranger.write_all(&[0xff; 1000]).unwrap();
+        stranger.read_to_end(&mut Vec::new()).ok();
+    }
+    mesh.succeed("send", "unharmed\n");
 }
 
 #[test]
