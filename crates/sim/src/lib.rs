@@ -6,6 +6,7 @@
 
 mod agenda;
 pub mod campaign;
+mod costs;
 mod ends;
 mod network;
 mod ports;
@@ -15,6 +16,7 @@ mod score;
 mod simulation;
 mod streams;
 
+pub use costs::Costs;
 pub use ends::{Boot, Ends};
 pub use network::Traffic;
 pub use ports::Ports;

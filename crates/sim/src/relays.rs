@@ -57,6 +57,10 @@ impl Relays {
         self.slots[relay.index()].held.map(|(since, _)| since)
     }
 
+    pub fn into_machines(self) -> impl Iterator<Item = Corruptible> {
+        self.slots.into_iter().filter_map(|slot| slot.machine)
+    }
+
     pub fn get(&self, relay: NodeId) -> Option<&Corruptible> {
         self.slots[relay.index()].machine.as_ref()
     }

@@ -12,10 +12,11 @@ use scree_faults::{Disk, Fault, Hunter, Load, Quarry, Schedule, Timed, Workload}
 use scree_mesh::{Machine, Settings, Survey};
 
 use crate::agenda::Agenda;
+use crate::costs::processor_time;
 use crate::network::Network;
 use crate::process::Process;
 use crate::relays::Relays;
-use crate::{Boot, Ends, Figures, Score, Traffic};
+use crate::{Boot, Costs, Ends, Figures, Score, Traffic};
 
 /// Messages that fall due this close together reach the sender together.
 const CLIENT_BATCH: Duration = Duration::from_micros(500);
@@ -55,6 +56,7 @@ pub struct Simulation<E> {
     faults: Vec<Fault>,
     payload_at_last_hunt: Vec<u64>,
     score: Score,
+    sender_time: Duration,
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -80,6 +82,7 @@ impl<E: Ends> Simulation<E> {
             ends: E::new(load.window(), rng.random()),
             messages: load.schedule(rng.random()).peekable(),
             faults: Vec::new(),
+            sender_time: Duration::ZERO,
             payload_at_last_hunt: vec![0; keys.len()],
             score: Score::new(&load, options.lead_in, root.public().signing),
             root: root.public().signing,
@@ -157,6 +160,16 @@ impl<E: Ends> Simulation<E> {
         self.score.figures(self.now, traffic, self.network.connections_made())
     }
 
+    pub fn costs(&self) -> Costs {
+        let packets = self.survey().map_or(0, |survey| survey.traffic.on_lanes + survey.traffic.scouts);
+        Costs::new(self.seconds(), self.sender_time, packets, self.nodes().map(|node| self.traffic(node)).collect())
+    }
+
+    /// Ends the run, and hands over the relays that are honest now.
+    pub fn into_honest_relays(self) -> impl Iterator<Item = Corruptible> {
+        self.relays.into_machines().filter(|relay| !relay.is_corrupt())
+    }
+
     pub fn score(&self) -> &Score {
         &self.score
     }
@@ -202,6 +215,11 @@ impl<E: Ends> Simulation<E> {
             Entry::Fault(number) => self.apply(&self.faults[number].clone()),
             Entry::Hunt => self.hunt(),
             Entry::Load => self.offer_load(),
+            Entry::Turn(NodeId::SENDER) => {
+                let before = processor_time();
+                self.take_turn(NodeId::SENDER);
+                self.sender_time += processor_time() - before;
+            }
             Entry::Turn(node) => self.take_turn(node),
         }
     }

@@ -1,12 +1,14 @@
 //! One workload, in detail.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::Args;
-use scree_faults::Workload;
-use scree_sim::{Ends, Options, Simulation};
+use scree_faults::{Fault, Unsynced, Workload};
+use scree_sim::{Costs, Ends, Figures, Options, Simulation};
+use serde::Serialize;
 
 #[derive(Args)]
 pub struct Run {
@@ -35,6 +37,19 @@ pub struct Run {
     /// Writes the sender's view of the mesh to this file, a JSON line for each second
     #[arg(long)]
     survey: Option<PathBuf>,
+    /// Kills every relay on the lanes in use at the start of these seconds, for good
+    #[arg(long, value_delimiter = ',')]
+    raze_at: Vec<usize>,
+}
+
+#[derive(Serialize)]
+struct Report {
+    #[serde(flatten)]
+    figures: Figures,
+    #[serde(flatten)]
+    costs: Costs,
+    /// The median and the largest among the honest, at the end.
+    relay_heap_kib: [u64; 2],
 }
 
 impl Run {
@@ -44,6 +59,9 @@ impl Run {
         let mut simulation = Simulation::<E>::new(workload, self.options()?);
         let mut surveys = String::new();
         for second in 0..seconds.ceil() as usize {
+            if self.raze_at.contains(&second) {
+                raze(&mut simulation);
+            }
             let exclusions_before = simulation.score().exclusions().len();
             simulation.run_until(seconds.min(second as f64 + 1.0));
             if self.verbose {
@@ -57,8 +75,10 @@ impl Run {
             std::fs::write(path, surveys).with_context(|| format!("cannot write {}", path.display()))?;
         }
         let figures = simulation.run(self.drain_s);
-        println!("{}", serde_json::to_string_pretty(&figures)?);
-        Ok(figures.violations.is_empty() && figures.messages_unsaved == 0)
+        let held = figures.violations.is_empty() && figures.messages_unsaved == 0;
+        let report = Report { figures, costs: simulation.costs(), relay_heap_kib: weigh_relays(simulation) };
+        println!("{}", serde_json::to_string_pretty(&report)?);
+        Ok(held)
     }
 
     fn workload(&self) -> Result<Workload> {
@@ -77,6 +97,20 @@ impl Run {
         let jitter = Duration::from_micros(self.jitter_us);
         Ok(Options { settings: settings.unwrap_or_default(), jitter, ..Options::new(self.seed) })
     }
+}
+
+fn raze<E: Ends>(simulation: &mut Simulation<E>) {
+    let nodes: BTreeSet<_> = simulation.survey().into_iter().flat_map(|survey| survey.lanes).flatten().collect();
+    eprintln!("        killed the {} relays on the lanes", nodes.len());
+    simulation.apply(&Fault::Kill { nodes: nodes.into_iter().collect(), unsynced: Unsynced::Lost });
+}
+
+/// By what dropping each one frees.
+fn weigh_relays<E: Ends>(simulation: Simulation<E>) -> [u64; 2] {
+    let weigh = |relay| allocation_counter::measure(|| drop(relay)).bytes_current.unsigned_abs() >> 10;
+    let mut weights: Vec<_> = simulation.into_honest_relays().map(weigh).collect();
+    weights.sort_unstable();
+    [weights.get(weights.len() / 2), weights.last()].map(|weight| weight.copied().unwrap_or(0))
 }
 
 fn report_second<E: Ends>(simulation: &Simulation<E>, second: usize, exclusions_before: usize) {

@@ -1,0 +1,43 @@
+//! Meshes with more relays than an endpoint plans with.
+
+use scree_faults::{Attack, Fault, Load, Recipe, Spread, Unsynced};
+use scree_mesh::limits::VALLEY_NODES_MAX;
+use scree_sim::{Options, Ports, Simulation};
+
+const RELAYS: u32 = 3000;
+
+fn recipe(seconds: f64) -> Recipe {
+    Recipe::across(1, Spread { relays: RELAYS, machines: 15 }, Load::steady(seconds, 200.0))
+}
+
+fn simulate(recipe: Recipe) -> Simulation<Ports> {
+    Simulation::new(recipe.build(), Options::new(1))
+}
+
+#[test]
+fn most_relays_sleep_through_a_start_and_a_stream() {
+    let mut simulation = simulate(recipe(2.0));
+    let figures = simulation.run(1.0);
+    assert!(figures.violations.is_empty() && figures.messages_unsaved == 0, "{figures:?}");
+    let awake = simulation.nodes().filter(|&node| simulation.traffic(node).bytes > 0).count();
+    assert!(awake < RELAYS as usize / 2, "{awake} relays woke");
+    assert!(simulation.survey().unwrap().relays.len() < VALLEY_NODES_MAX * 11 / 10);
+}
+
+#[test]
+fn the_stream_outlives_every_relay_of_the_valley_but_its_doors() {
+    let neighbours = recipe(4.0).topology().neighbours();
+    let mut simulation = simulate(recipe(4.0));
+    simulation.run_until(1.0);
+    let valley = simulation.survey().unwrap().relays.into_iter().map(|survey| survey.relay);
+    let nodes = valley.filter(|relay| neighbours[relay.index()].iter().all(|peer| peer.is_relay())).collect();
+    simulation.apply(&Fault::Kill { nodes, unsynced: Unsynced::Lost });
+    let figures = simulation.run(20.0);
+    assert!(figures.violations.is_empty() && figures.messages_unsaved == 0, "{figures:?}");
+}
+
+#[test]
+fn a_lone_honest_path_is_found_wherever_it_lies() {
+    let figures = simulate(recipe(4.0).lone_path(10.0, &[Attack::Sinkhole])).run(30.0);
+    assert!(figures.violations.is_empty() && figures.messages_unsaved == 0, "{figures:?}");
+}
