@@ -18,7 +18,7 @@ pub const STATUS_BYTES_MAX: usize = 512;
 pub const FRAME_BYTES_MAX: usize = 136 << 10;
 
 /// All that a relay holds for others. Beyond it packets are refused, and stay with their giver.
-pub const BUFFER_BYTES_MAX: usize = 8 << 20;
+pub const BUFFER_BYTES_MAX: usize = 6 << 20;
 /// The most that one link can fill: 100 ms of the stream, enough for full rate over links with a round trip of 50 ms.
 pub const LINK_BUFFER_BYTES_MAX: usize = 4 << 20;
 /// A packet counts as at least this much, so that the bounds on bytes also bound the number of packets.
@@ -65,4 +65,4 @@ pub const CHATTER_PER_S_MAX: f64 = 4.0 * ANSWERS_PER_S_MAX;
 pub const REORDER_BYTES_MAX: u64 = 64 << 20;
 
 const _: () = assert!(PACKET_DATA_BYTES_MAX + MAP_EXITS_MAX * 12 + STATUS_BYTES_MAX + 1024 <= FRAME_BYTES_MAX);
-const _: () = assert!(FRAME_BYTES_MAX <= LINK_BUFFER_BYTES_MAX && 2 * LINK_BUFFER_BYTES_MAX <= BUFFER_BYTES_MAX);
+const _: () = assert!(FRAME_BYTES_MAX <= LINK_BUFFER_BYTES_MAX && 3 * LINK_BUFFER_BYTES_MAX <= 2 * BUFFER_BYTES_MAX);

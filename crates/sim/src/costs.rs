@@ -24,7 +24,8 @@ impl Costs {
     pub(crate) fn new(seconds: f64, sender_time: Duration, packets: u64, nodes: Vec<Traffic>) -> Costs {
         let (ends, relays) = nodes.split_at(2);
         let carriers = relays.iter().filter(|traffic| traffic.payload_bytes >= CARRIER_PAYLOAD_BYTES_MIN);
-        let control_bytes: u64 = carriers.clone().chain(ends).map(|traffic| traffic.bytes - traffic.payload_bytes).sum();
+        let control_bytes: u64 =
+            carriers.clone().chain(ends).map(|traffic| traffic.bytes - traffic.payload_bytes).sum();
         Costs {
             sender_us_per_packet: sender_time.as_secs_f64() * 1e6 / packets.max(1) as f64,
             relays_that_carried: carriers.count(),

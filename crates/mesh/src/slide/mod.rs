@@ -391,12 +391,15 @@ impl Slide {
         Level { backlog, room_bytes: if self.draining { 0 } else { self.room_bytes(giver) as u32 } }
     }
 
-    /// A link may fill no more than is left free, so there is always room for another.
+    /// A link may fill no more than is left free, so there is always room for another. The one that has brought most of
+    /// what is held may fill twice that.
     fn room_bytes(&self, giver: NodeId) -> usize {
         let weight = |of: &dyn Fn(&&Held) -> bool| self.buffer.iter().filter(of).map(Held::weight_bytes).sum::<usize>();
         let stranded = if self.charter.node.is_relay() { self.links.stranded_bytes() } else { 0 };
-        let free = BUFFER_BYTES_MAX.saturating_sub(weight(&|held| held.giver.is_some()) + stranded);
-        free.min(LINK_BUFFER_BYTES_MAX).saturating_sub(weight(&|held| held.giver == Some(giver)))
+        let (all, own) = (weight(&|held| held.giver.is_some()), weight(&|held| held.giver == Some(giver)));
+        let free = BUFFER_BYTES_MAX.saturating_sub(all + stranded);
+        let share = if 2 * own >= all { 2 * free } else { free };
+        share.min(LINK_BUFFER_BYTES_MAX).saturating_sub(own).min(free)
     }
 
     fn backlog(&self) -> u32 {
