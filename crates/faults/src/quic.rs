@@ -12,7 +12,7 @@ const DATAGRAM_BYTES: usize = 1232;
 /// The headers of the parity, of QUIC and of its stream, and the tag.
 const HEADER_BYTES: usize = 6 + 11 + 9 + 16;
 const GROUP_DATAGRAMS_MAX: usize = 20;
-const SMALL_GROUP_DATAGRAMS: usize = 3;
+const SMALL_GROUP_DATAGRAMS: usize = 5;
 /// How long the far end may put off an acknowledgement, which a probe has to allow for.
 const ACK_DELAY: Duration = Duration::from_millis(25);
 const RETRIES_MAX: usize = 15;

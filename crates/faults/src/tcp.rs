@@ -1,4 +1,4 @@
-//! What TCP makes of a bad link, with the timers of Linux. Slow start is not modelled.
+//! What TCP makes of a bad link, with the timers of Linux. Slow start is modelled on lossy links only.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -11,6 +11,7 @@ pub const SEND_BUFFER_BYTES_MAX: usize = 4 << 20;
 const SEGMENT_BYTES: usize = 1448;
 /// IP, TCP with timestamps, and Ethernet framing, which all take capacity.
 const SEGMENT_OVERHEAD_BYTES: usize = 66;
+const FIRST_WINDOW_BYTES: usize = 10 * SEGMENT_BYTES;
 const TIMEOUT_MIN: Duration = Duration::from_millis(200);
 const TIMEOUT_MAX: Duration = Duration::from_secs(120);
 const SYN_TIMEOUT: Duration = Duration::from_secs(1);
@@ -30,6 +31,8 @@ pub struct Pipe<T> {
     paced_until: Duration,
     backoff: Option<Backoff>,
     early_segments: u32,
+    /// Until the first loss, the window grows by what is sent.
+    slow_start_bytes: Option<usize>,
     over_quic: bool,
 }
 
@@ -72,6 +75,7 @@ impl<T> Default for Pipe<T> {
             paced_until: Duration::ZERO,
             backoff: None,
             early_segments: 0,
+            slow_start_bytes: Some(FIRST_WINDOW_BYTES),
             over_quic: false,
         }
     }
@@ -155,7 +159,11 @@ impl<T> Pipe<T> {
             if sent > now {
                 return;
             }
-            let passage = if self.over_quic { quic::passage } else { passage }(link, write.bytes);
+            let passage = if self.over_quic {
+                quic::passage(link, write.bytes)
+            } else {
+                passage(link, write.bytes, &mut self.slow_start_bytes)
+            };
             link.busy_until = sent + link.wire_time(passage.wire_bytes);
             self.paced_until = sent + passage.pause;
             write.sent = sent;
@@ -212,23 +220,27 @@ fn first_timeout(link: &Link) -> Duration {
     TIMEOUT_MIN + 2 * link.delay()
 }
 
-fn passage(link: &mut Link, bytes: usize) -> Passage {
+fn passage(link: &mut Link, bytes: usize, slow_start_bytes: &mut Option<usize>) -> Passage {
     let segments = bytes.div_ceil(SEGMENT_BYTES).max(1);
     let (stall, overtaken) = loss_stall(link, segments);
+    *slow_start_bytes = slow_start_bytes.filter(|_| stall.is_zero()).map(|window| window.saturating_add(bytes));
     Passage {
         wire_bytes: bytes + segments * SEGMENT_OVERHEAD_BYTES,
-        pause: congestion_time(link, bytes),
+        pause: congestion_time(link, bytes, *slow_start_bytes),
         stall,
         overtaken,
     }
 }
 
-/// Loss holds the window to about `sqrt(1.5 / loss)` segments a round trip (Mathis and others, 1997).
-fn congestion_time(link: &Link, bytes: usize) -> Duration {
-    match link.shape().loss {
-        0.0 => Duration::ZERO,
-        loss => (2 * link.delay()).mul_f64(bytes as f64 / SEGMENT_BYTES as f64 * (loss / 1.5).sqrt()),
-    }
+/// Slow start doubles the window each round trip. After it, loss holds the window to about `sqrt(1.5 / loss)` segments
+/// (Mathis and others, 1997).
+fn congestion_time(link: &Link, bytes: usize, slow_start_bytes: Option<usize>) -> Duration {
+    let round_trips = match (link.shape().loss, slow_start_bytes) {
+        (0.0, _) => return Duration::ZERO,
+        (_, Some(grown)) => (grown as f64 / (grown - bytes) as f64).log2(),
+        (loss, None) => bytes as f64 / SEGMENT_BYTES as f64 * (loss / 1.5).sqrt(),
+    };
+    (2 * link.delay()).mul_f64(round_trips)
 }
 
 fn loss_stall(link: &mut Link, segments: usize) -> (Duration, bool) {

@@ -1,4 +1,4 @@
-//! Which protocol carries which link: TCP, which is cheaper, until the link is seen to lose packets.
+//! Which protocol carries which link: TCP, which is cheaper, until the node sees packets lost.
 //!
 //! It does no IO, so the simulator makes the same choices. A time is a span since any one moment.
 
@@ -11,8 +11,6 @@ use scree_base::NodeId;
 const LOSS_MEMORY: Duration = Duration::from_secs(600);
 /// A neighbour's word is kept for less long than our own sight, or two ends would keep each other on QUIC for ever.
 const HEARSAY_MEMORY: Duration = Duration::from_secs(60);
-/// With this many lossy links the trouble is likely to be the node's own, and to await all its other links.
-const LOSSY_LINKS_FOR_ALL: usize = 2;
 /// Calls over QUIC may go unanswered for this long before TCP is tried too, in case it is only UDP that is blocked.
 const FALLBACK_AFTER: Duration = Duration::from_secs(1);
 /// Between attempts to move a connection that works. The pause doubles with each.
@@ -29,12 +27,11 @@ pub enum Carrier {
 #[derive(Default)]
 pub struct Choice {
     links: BTreeMap<NodeId, Record>,
-    all_lossy_until: Duration,
+    lossy_until: Duration,
 }
 
 #[derive(Default)]
 struct Record {
-    lossy_until: Duration,
     hearsay_until: Duration,
     /// Of the latest connection.
     carrier: Option<Carrier>,
@@ -44,11 +41,9 @@ struct Record {
 }
 
 impl Choice {
-    pub fn handle_loss(&mut self, now: Duration, peer: NodeId) {
-        self.record(peer).lossy_until = now + LOSS_MEMORY;
-        if self.links.values().filter(|record| now < record.lossy_until).nth(LOSSY_LINKS_FOR_ALL - 1).is_some() {
-            self.all_lossy_until = now + LOSS_MEMORY;
-        }
+    /// Loss on one link makes all of the node's suspect, or each would have to hold up commands before it moved.
+    pub fn handle_loss(&mut self, now: Duration) {
+        self.lossy_until = now + LOSS_MEMORY;
     }
 
     pub fn handle_connected(&mut self, now: Duration, peer: NodeId, carrier: Carrier) {
@@ -64,7 +59,7 @@ impl Choice {
 
     /// What to call a neighbour with. Where both get through, QUIC stays.
     pub fn dial(&mut self, now: Duration, peer: NodeId) -> &'static [Carrier] {
-        let suspect = self.is_suspect(now, peer);
+        let suspect = now < self.lossy_until;
         let record = self.record(peer);
         let unanswered = now - *record.dialling_since.get_or_insert(now);
         if !suspect && record.hearsay_until <= now {
@@ -78,17 +73,13 @@ impl Choice {
 
     /// Whether to call over QUIC a neighbour that has just spoken over TCP. If so, the call counts as made.
     pub fn start_move(&mut self, now: Duration, peer: NodeId) -> bool {
-        let due = self.is_suspect(now, peer) && self.record(peer).next_move <= now;
+        let due = now < self.lossy_until && self.record(peer).next_move <= now;
         if due {
             let record = self.record(peer);
             record.next_move = now + MOVE_PAUSE_MIN * (1 << record.failed_moves);
             record.failed_moves = MOVE_DOUBLINGS_MAX.min(record.failed_moves + 1);
         }
         due
-    }
-
-    fn is_suspect(&self, now: Duration, peer: NodeId) -> bool {
-        now < self.all_lossy_until || self.links.get(&peer).is_some_and(|record| now < record.lossy_until)
     }
 
     fn record(&mut self, peer: NodeId) -> &mut Record {
@@ -105,12 +96,11 @@ mod tests {
     const PEERS: [NodeId; 3] = [NodeId::relay(0), NodeId::relay(1), NodeId::relay(2)];
 
     #[test]
-    fn one_lossy_link_moves_alone_and_two_move_all_for_a_time() {
+    fn loss_moves_all_links_for_a_time() {
         let mut choice = Choice::default();
-        choice.handle_loss(START, PEERS[0]);
-        assert_eq!(PEERS.map(|peer| choice.start_move(START, peer)), [true, false, false]);
-        choice.handle_loss(START, PEERS[1]);
-        assert!(choice.start_move(START, PEERS[2]));
+        assert_eq!(PEERS.map(|peer| choice.start_move(START, peer)), [false; 3]);
+        choice.handle_loss(START);
+        assert_eq!(PEERS.map(|peer| choice.start_move(START, peer)), [true; 3]);
         assert_eq!(PEERS.map(|peer| choice.dial(LOSS_MEMORY, peer)), [[Tcp]; 3]);
     }
 
@@ -125,7 +115,7 @@ mod tests {
     #[test]
     fn where_udp_is_blocked_tcp_is_dialled_and_quic_ever_less() {
         let (mut choice, peer) = (Choice::default(), PEERS[0]);
-        choice.handle_loss(START, peer);
+        choice.handle_loss(START);
         choice.handle_connected(START, peer, Quic);
         assert_eq!(choice.dial(START, peer), [Quic]);
         assert_eq!(choice.dial(FALLBACK_AFTER, peer), [Quic, Tcp]);

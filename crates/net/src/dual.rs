@@ -95,8 +95,8 @@ impl<W: Wire, D: Datagrams> Transport for DualLinks<W, D> {
 
 impl<W: Wire, D: Datagrams> DualLinks<W, D> {
     fn receive_quic(&mut self, now: Instant, deliver: &mut impl FnMut(Input)) {
-        for node in self.quic.receive(now) {
-            self.choice.handle_loss(now - self.start, node);
+        if self.quic.receive(now) {
+            self.choice.handle_loss(now - self.start);
         }
         while let Some(input) = self.quic.poll_input() {
             if let Input::Connected(node) = input {
@@ -132,7 +132,7 @@ impl<W: Wire, D: Datagrams> DualLinks<W, D> {
         }
         *next_look = now + LOOK_GAP;
         if self.tcp.early_segments(node) > 0 {
-            self.choice.handle_loss(now - self.start, node);
+            self.choice.handle_loss(now - self.start);
         }
         if self.choice.start_move(now - self.start, node) {
             self.quic.dial(now, node);

@@ -16,6 +16,9 @@ const KERNEL_BUFFER_BYTES: usize = 4 << 20;
 /// The kernel joins datagrams up to this size.
 const SLOT_BYTES: usize = 64 << 10;
 const SLOTS: usize = 8;
+/// For all neighbours together. An endpoint's turn brings hundreds of short answers, and none should wait for the next.
+const BYTES_PER_TURN: usize = 512 << 10;
+const BATCH_WEIGHT_BYTES_MIN: usize = 512;
 
 /// Datagrams laid end to end. All but the last are `stride` bytes long.
 #[derive(Clone, Copy, Debug)]
@@ -74,18 +77,19 @@ impl Datagrams for Udp {
     }
 
     fn receive(&mut self, mut deliver: impl FnMut(SocketAddr, Batch)) {
-        if !self.readable.load(Relaxed) {
-            return;
-        }
-        if self.slots.is_empty() {
-            self.slots = vec![0; SLOTS * SLOT_BYTES];
-        }
-        let mut slots: Vec<_> = self.slots.chunks_mut(SLOT_BYTES).map(IoSliceMut::new).collect();
-        let mut metas = [RecvMeta::default(); SLOTS];
-        let count = self.state.recv((&self.socket).into(), &mut slots, &mut metas).unwrap_or(0);
-        self.readable.store(count == SLOTS, Relaxed);
-        for (slot, meta) in slots.iter().zip(&metas).take(count) {
-            deliver(meta.addr, Batch { bytes: &slot[..meta.len], stride: meta.stride });
+        let mut turn_bytes = 0;
+        while turn_bytes < BYTES_PER_TURN && self.readable.load(Relaxed) {
+            if self.slots.is_empty() {
+                self.slots = vec![0; SLOTS * SLOT_BYTES];
+            }
+            let mut slots: Vec<_> = self.slots.chunks_mut(SLOT_BYTES).map(IoSliceMut::new).collect();
+            let mut metas = [RecvMeta::default(); SLOTS];
+            let count = self.state.recv((&self.socket).into(), &mut slots, &mut metas).unwrap_or(0);
+            self.readable.store(count == SLOTS, Relaxed);
+            for (slot, meta) in slots.iter().zip(&metas).take(count) {
+                turn_bytes += meta.len.max(BATCH_WEIGHT_BYTES_MIN);
+                deliver(meta.addr, Batch { bytes: &slot[..meta.len], stride: meta.stride });
+            }
         }
     }
 

@@ -286,7 +286,7 @@ impl Network {
         let (node, source) = (connection.ends[1 - from].node, &mut connection.ends[from]);
         let (peer, choice) = (source.node, &mut self.hosts[node.index()].choice);
         if std::mem::replace(&mut source.early_seen, source.outbound.early_segments()) < source.early_seen {
-            choice.handle_loss(now, peer);
+            choice.handle_loss(now);
         }
         if connection.carrier == Carrier::Tcp && choice.start_move(now, peer) {
             self.dial(Call { dialler: node, callee: peer, began: now, carrier: Carrier::Quic });

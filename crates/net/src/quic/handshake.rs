@@ -7,7 +7,7 @@ use std::io;
 use std::sync::Arc;
 
 use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
-use quinn_proto::{ClientConfig, ConnectionId, ServerConfig, TransportConfig, VarInt};
+use quinn_proto::{AckFrequencyConfig, ClientConfig, ConnectionId, ServerConfig, TransportConfig, VarInt};
 use scree_base::{NodeId, PublicKey, decode, encode};
 
 use super::parity::HEADER_BYTES;
@@ -20,6 +20,8 @@ use crate::tls::Tls;
 const WINDOW_BYTES: u32 = 64 << 20;
 /// Fits the 1,280 bytes that every IPv6 path carries, and nearly every other. Links are too short-lived to probe for more.
 const DATAGRAM_BYTES: u16 = 1232 - HEADER_BYTES as u16;
+/// Acknowledgements ride on the machine's own answers. One that goes alone wakes the neighbour for nothing.
+const UNACKNOWLEDGED_DATAGRAMS_MAX: u32 = 8;
 
 /// With the name and the nonce, it fills the 20 bytes that an id may have.
 type ShortPass = Pass<6>;
@@ -76,8 +78,10 @@ impl Handshakes {
 
 /// A lost first packet is repeated only after a second, as the machine dials again long before.
 fn transport() -> TransportConfig {
-    let mut config = TransportConfig::default();
+    let (mut config, mut acks) = (TransportConfig::default(), AckFrequencyConfig::default());
+    acks.ack_eliciting_threshold(VarInt::from_u32(UNACKNOWLEDGED_DATAGRAMS_MAX));
     config
+        .ack_frequency_config(Some(acks))
         .max_concurrent_bidi_streams(VarInt::from_u32(0))
         .max_concurrent_uni_streams(VarInt::from_u32(1))
         .datagram_receive_buffer_size(None)

@@ -9,10 +9,11 @@ mod tests;
 mod window;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 use std::{io, iter, mem};
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use quinn_proto::{Connection, ConnectionHandle, DatagramEvent, Endpoint, EndpointEvent, Event, Incoming, VarInt};
 use scree_base::NodeId;
 use scree_mesh::{Input, Transmit};
@@ -83,11 +84,14 @@ impl<D: Datagrams> Quic<D> {
         self.timers.values().copied().chain(at_once).chain(self.outlet.datagrams.next_at()).min()
     }
 
-    /// Returns the neighbours whose links were seen to lose packets.
-    pub fn receive(&mut self, now: Instant) -> BTreeSet<NodeId> {
+    /// Returns whether a link was seen to lose packets.
+    pub fn receive(&mut self, now: Instant) -> bool {
         let mut arrivals = Vec::new();
         self.outlet.datagrams.receive(|from, batch| self.mender.take(from, batch, &mut arrivals));
-        let lossy = arrivals.into_iter().filter_map(|arrival| self.handle_arrival(now, arrival)).collect();
+        let mut lossy = false;
+        for Arrival { from, datagram, early } in arrivals {
+            lossy |= self.handle_datagram(now, from, datagram).is_some() && early;
+        }
         for (id, _) in self.timers.extract_if(.., |_, due| *due <= now) {
             self.sessions.get_mut(&id).expect("a timer ends with its session").connection.handle_timeout(now);
             self.unread.insert(id);
@@ -160,8 +164,8 @@ impl<D: Datagrams> Quic<D> {
 }
 
 impl<D: Datagrams> Quic<D> {
-    /// Returns the neighbour, if the datagram shows loss on its link. Strangers get no answer of any kind.
-    fn handle_arrival(&mut self, now: Instant, Arrival { from, datagram, early }: Arrival) -> Option<NodeId> {
+    /// Returns the neighbour whose session it is for. Strangers get no answer of any kind.
+    fn handle_datagram(&mut self, now: Instant, from: SocketAddr, datagram: BytesMut) -> Option<NodeId> {
         if is_first_packet(&datagram) && !self.first_packets.allows(now) {
             return None;
         }
@@ -171,7 +175,7 @@ impl<D: Datagrams> Quic<D> {
                 let session = self.sessions.get_mut(&SocketId(number))?;
                 session.connection.handle_event(event);
                 self.unread.insert(SocketId(number));
-                return early.then_some(session.node);
+                return Some(session.node);
             }
             DatagramEvent::NewConnection(call) => self.accept(now, call),
             DatagramEvent::Response(_) => {}

@@ -15,7 +15,7 @@ pub const HEADER_BYTES: usize = 6;
 /// At 1% loss, one such group in 800 loses more than its checks can mend.
 pub const GROUP_DATAGRAMS_MAX: usize = 20;
 /// Up to this many datagrams do as well with P alone.
-const SMALL_GROUP_DATAGRAMS: usize = 3;
+const SMALL_GROUP_DATAGRAMS: usize = 5;
 /// The parts of a group arrive close together, so few are ever open. The oldest makes way.
 const OPEN_GROUPS_MAX: usize = 8;
 /// An Ethernet packet's worth, which with the last bound limits what strangers can make us hold.
@@ -43,7 +43,8 @@ pub struct Mender {
 struct Group {
     from: SocketAddr,
     label: Label,
-    /// The checks, then the data.
+    next_place: usize,
+    /// The checks, then the data. Empty once nothing is missing.
     members: Vec<Option<Vec<u8>>>,
 }
 
@@ -82,40 +83,47 @@ impl Mender {
         let members: Vec<Member> = batch.datagrams().filter_map(Member::parse).collect();
         for run in members.chunk_by(|a, b| a.label == b.label) {
             let label = run[0].label;
-            let early = run.windows(2).any(|pair| pair[0].place + 1 != pair[1].place);
             let data = || run.iter().filter(|member| member.place >= label.checks());
+            let mut early = run.windows(2).any(|pair| pair[0].place + 1 != pair[1].place);
+            if data().count() < label.data.into() {
+                let group = self.group(from, &run[0]);
+                early |= group.next_place != run[0].place;
+                let mended = group.gather(run).into_iter();
+                arrivals.extend(mended.map(|body| Arrival { from, datagram: body[..].into(), early }));
+            }
             // One allocation for all, which QUIC decrypts in place.
             let mut joined = BytesMut::with_capacity(data().map(|member| member.body.len()).sum());
             for member in data() {
                 joined.extend_from_slice(member.body);
                 arrivals.push(Arrival { from, datagram: joined.split(), early });
             }
-            if data().count() < label.data.into() {
-                let mended = self.gather(from, run).into_iter();
-                arrivals.extend(mended.map(|body| Arrival { from, datagram: body[..].into(), early }));
-            }
         }
     }
 
-    /// Returns the data that this lets us mend. Some of it may yet arrive, and QUIC ignores it then.
-    fn gather(&mut self, from: SocketAddr, run: &[Member]) -> Vec<Vec<u8>> {
-        let label = run[0].label;
+    fn group(&mut self, from: SocketAddr, &Member { label, place, .. }: &Member) -> &mut Group {
         let known = self.open.iter().position(|group| (group.from, group.label) == (from, label));
-        let fresh = || Group { from, label, members: vec![None; label.members()] };
-        let mut group = known.and_then(|index| self.open.remove(index)).unwrap_or_else(fresh);
-        run.iter().for_each(|member| group.members[member.place] = Some(member.body.to_vec()));
-        group.mend().unwrap_or_else(|| {
+        if known.is_none() {
             self.open.truncate(OPEN_GROUPS_MAX - 1);
-            self.open.push_front(group);
-            Vec::new()
-        })
+            self.open.push_front(Group { from, label, next_place: place, members: vec![None; label.members()] });
+        }
+        &mut self.open[known.unwrap_or(0)]
     }
 }
 
 impl Group {
+    /// Returns the data that this lets us mend. Some of it may yet arrive, and QUIC ignores it then.
+    fn gather(&mut self, run: &[Member]) -> Vec<Vec<u8>> {
+        for member in run {
+            self.next_place = member.place + 1;
+            let Some(place) = self.members.get_mut(member.place) else { continue };
+            *place = Some(member.body.to_vec());
+        }
+        self.mend().inspect(|_| self.members.clear()).unwrap_or_default()
+    }
+
     /// `None` while too much is missing.
     fn mend(&self) -> Option<Vec<Vec<u8>>> {
-        let (sent, data) = self.members.split_at(self.label.checks());
+        let (sent, data) = self.members.split_at_checked(self.label.checks())?;
         let missing: Vec<usize> = (0..data.len()).filter(|&index| data[index].is_none()).collect();
         if missing.len() > sent.iter().flatten().count() {
             return None;
@@ -213,7 +221,7 @@ mod tests {
     const FROM: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::LOCALHOST), 1);
 
     /// What QUIC is given if the places in `lost` are, and the rest comes in batches of `together`.
-    fn survivors(sent: Batch, lost: [usize; 2], together: usize) -> BTreeSet<Vec<u8>> {
+    fn arrivals(sent: Batch, lost: [usize; 2], together: usize) -> Vec<Arrival> {
         let (mut protector, mut mender, mut arrivals) = (Protector::default(), Mender::default(), Vec::new());
         let group = protector.protect(sent);
         let kept: Vec<&[u8]> =
@@ -221,7 +229,7 @@ mod tests {
         for part in kept.chunks(together) {
             mender.take(FROM, Batch { bytes: &part.concat(), stride: group.stride }, &mut arrivals);
         }
-        arrivals.iter().map(|arrival| arrival.datagram.to_vec()).collect()
+        arrivals
     }
 
     #[test]
@@ -232,9 +240,18 @@ mod tests {
             let pairs = (0..data + 2).flat_map(|a| (a..data + 2).map(move |b| [a, b]));
             for lost in pairs.filter(|[a, b]| a == b || data > SMALL_GROUP_DATAGRAMS) {
                 for together in [1, 3, 99] {
-                    assert_eq!(survivors(sent, lost, together), sent.datagrams().map(<[u8]>::to_vec).collect());
+                    let given = arrivals(sent, lost, together).into_iter().map(|arrival| arrival.datagram.to_vec());
+                    assert_eq!(given.collect::<BTreeSet<_>>(), sent.datagrams().map(<[u8]>::to_vec).collect());
                 }
             }
+        }
+    }
+
+    #[test]
+    fn a_gap_shows_however_the_group_is_cut_and_nothing_else_does() {
+        for (lost, together) in [(None, 1), (None, 4), (Some(3), 1), (Some(3), 99)] {
+            let arrivals = arrivals(Batch { bytes: &[7; 400], stride: 40 }, [lost.unwrap_or(99); 2], together);
+            assert_eq!(arrivals.iter().any(|arrival| arrival.early), lost.is_some());
         }
     }
 
@@ -242,7 +259,9 @@ mod tests {
     fn junk_is_harmless() {
         let mut mender = Mender::default();
         for _ in 0..100_000 {
-            let mut bytes = Label { number: 0, data: 4, last_bytes: 5 }.header(rand::random_range(0..7)).to_vec();
+            let mut bytes = Label { number: rand::random_range(0..10), data: 6, last_bytes: 5 }
+                .header(rand::random_range(0..9))
+                .to_vec();
             bytes.resize(*[0, 5, 6, 7, 30, 2000].choose(&mut rand::rng()).unwrap(), 1);
             mender.take(FROM, Batch { bytes: &bytes, stride: rand::random_range(0..40) }, &mut Vec::new());
             assert!(mender.open.len() <= OPEN_GROUPS_MAX);
