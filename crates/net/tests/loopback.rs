@@ -1,7 +1,7 @@
 //! Event loops that talk over real sockets.
 
 use std::collections::VecDeque;
-use std::io::{Read, Write};
+use std::io::{self, IoSlice, Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::sync::{Arc, Barrier, mpsc};
 use std::time::Duration;
@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use scree_base::{Authority, Instant, NodeId, SecretKey, Topology};
 use scree_mesh::{FRAME_BYTES_MAX, Input, Machine, Output, Transmit};
-use scree_net::{Carrier, Dual, EventLoop, Handle, Identity, Network, Tcp, Udp};
+use scree_net::{Carrier, Dual, EventLoop, Handle, Identity, Network, Ready, SocketId, Tcp, Udp, Wire};
 
 const HUB: NodeId = NodeId::relay(0);
 const SPOKE: NodeId = NodeId::relay(1);
@@ -39,6 +39,37 @@ fn quic_carries_frames_too_and_turns_an_impostor_away() {
 fn a_relay_drops_its_idlest_quic_connection_too() {
     let star = Star::new(66);
     check_idlest_makes_way(|node| Node::start_quic(&star, star.identity(node)));
+}
+
+#[test]
+fn a_link_moves_to_quic_once_one_end_sees_loss() {
+    let star = Star::new(2);
+    let hub = Node::start_dual(&star, star.identity(HUB), None, SeesLoss);
+    let spoke = Node::start_dual(&star, star.identity(SPOKE), None, |tcp| tcp);
+    connect_and_speak(&hub, &spoke);
+    for node in [&hub, &spoke] {
+        while !matches!(node.next(), Input::Connected(_)) {}
+    }
+    check_frames_and_end((hub, spoke));
+}
+
+#[test]
+fn a_lossy_link_stays_on_tcp_where_udp_goes_unanswered() {
+    let star = Star::new(2);
+    let (hub, spoke) = (Node::start_dual(&star, star.identity(HUB), None, SeesLoss), star.start(SPOKE));
+    connect_and_speak(&hub, &spoke);
+    hub.output(Output::Close(SPOKE));
+    assert!(matches!(spoke.next(), Input::Disconnected(HUB)));
+    hub.output(Output::Dial(SPOKE));
+    assert!(matches!([hub.next(), spoke.next()], [Input::Connected(SPOKE), Input::Connected(HUB)]));
+    check_frames_and_end((hub, spoke));
+}
+
+fn connect_and_speak(hub: &Node, spoke: &Node) {
+    spoke.output(Output::Dial(HUB));
+    assert!(matches!([hub.next(), spoke.next()], [Input::Connected(SPOKE), Input::Connected(HUB)]));
+    spoke.send(HUB, "hello".into());
+    assert!(matches!(hub.next(), Input::Frame(SPOKE, _)));
 }
 
 fn check_frames_and_end((hub, spoke): (Node, Node)) {
@@ -93,9 +124,19 @@ fn a_neighbour_that_does_not_read_is_cut_off() {
 #[test]
 fn neighbours_that_do_not_read_share_one_bound() {
     let star = Star::new(21);
-    let (hub, frame) = (star.start(HUB), Bytes::from(vec![0; FRAME_BYTES_MAX]));
+    check_shared_bound(|node| star.start(node));
+}
+
+#[test]
+fn neighbours_that_do_not_acknowledge_share_one_bound_over_quic() {
+    let star = Star::new(21);
+    check_shared_bound(|node| Node::start_quic(&star, star.identity(node)));
+}
+
+fn check_shared_bound(start: impl Fn(NodeId) -> Node) {
+    let (hub, frame) = (start(HUB), Bytes::from(vec![0; FRAME_BYTES_MAX]));
     let stall = |number| {
-        let (spoke, (resume, pause)) = (star.start(NodeId::relay(number)), mpsc::channel::<()>());
+        let (spoke, (resume, pause)) = (start(NodeId::relay(number)), mpsc::channel::<()>());
         spoke.output(Output::Dial(HUB));
         assert!(matches!([hub.next(), spoke.next()], [Input::Connected(_), Input::Connected(HUB)]));
         spoke.handle.call(move |_, _| pause.recv().unwrap_or_default());
@@ -218,8 +259,15 @@ impl Node {
     }
 
     fn start_quic(star: &Star, identity: Identity) -> Node {
-        let wire = star.tcp(&identity);
-        Node::start(Dual { datagrams: Udp::beside(&wire).unwrap(), wire, only: Some(Carrier::Quic) }, identity)
+        Node::start_dual(star, identity, Some(Carrier::Quic), |tcp| tcp)
+    }
+
+    fn start_dual<W>(star: &Star, identity: Identity, only: Option<Carrier>, wrap: fn(Tcp) -> W) -> Node
+    where
+        W: Wire + Send + 'static,
+    {
+        let tcp = star.tcp(&identity);
+        Node::start(Dual { datagrams: Udp::beside(&tcp).unwrap(), wire: wrap(tcp), only }, identity)
     }
 
     fn output(&self, output: Output) {
@@ -244,6 +292,43 @@ impl Node {
 impl Drop for Node {
     fn drop(&mut self) {
         self.handle.stop();
+    }
+}
+
+/// Loopback loses nothing, so this one pretends.
+struct SeesLoss(Tcp);
+
+impl Wire for SeesLoss {
+    fn early_segments(&self, _: SocketId) -> u32 {
+        1
+    }
+
+    fn dial(&mut self, peer: NodeId, address: SocketAddr) -> io::Result<SocketId> {
+        self.0.dial(peer, address)
+    }
+
+    fn read(&mut self, socket: SocketId, buffer: &mut [u8]) -> io::Result<usize> {
+        self.0.read(socket, buffer)
+    }
+
+    fn write(&mut self, socket: SocketId, buffers: &[IoSlice]) -> io::Result<usize> {
+        self.0.write(socket, buffers)
+    }
+
+    fn close(&mut self, socket: SocketId) {
+        self.0.close(socket);
+    }
+
+    fn wait(&mut self, deadline: Option<std::time::Instant>, ready: &mut Vec<Ready>) -> io::Result<()> {
+        self.0.wait(deadline, ready)
+    }
+
+    fn waker(&self) -> std::task::Waker {
+        self.0.waker()
+    }
+
+    fn reload(&mut self, identity: &Identity) {
+        self.0.reload(identity);
     }
 }
 

@@ -128,3 +128,70 @@ impl Volley {
         Some((arrives?, Volley { peer, from, sent, bytes, stride: first.len() }))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use scree_faults::{LinkChange, Shape};
+
+    use super::super::tests::{ENDS, identity};
+    use super::*;
+
+    const ADDRESS: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::LOCALHOST), 1);
+    /// 1,250 bytes on the wire.
+    const DATAGRAM_BYTES: usize = 1208;
+
+    struct Loopback(mpsc::Sender<(Vec<u8>, usize)>, Option<mpsc::Receiver<(Vec<u8>, usize)>>);
+
+    impl Datagrams for Loopback {
+        fn send(&mut self, _: SocketAddr, batch: Batch) {
+            self.0.send((batch.bytes.to_vec(), batch.stride)).unwrap();
+        }
+
+        fn receive(&mut self, mut deliver: impl FnMut(SocketAddr, Batch)) {
+            for (bytes, stride) in self.1.iter().flat_map(mpsc::Receiver::try_iter) {
+                deliver(ADDRESS, Batch { bytes: &bytes, stride });
+            }
+        }
+
+        fn next_at(&self) -> Option<Instant> {
+            None
+        }
+    }
+
+    /// Sends one batch. Returns how many datagrams arrive, and how long they take.
+    fn cross(change: LinkChange, datagrams: usize) -> (usize, Duration) {
+        let (there, here) = mpsc::channel();
+        let [mut writer, mut reader] = [(ENDS.0, None), (ENDS.1, Some(here))].map(|(node, arrivals)| {
+            let board = Arc::new(Board::create(1).unwrap());
+            board.link(0).update(|condition| condition.change(ENDS, clock::now(), change));
+            FaultyDatagrams::new(Loopback(there.clone(), arrivals), &identity(node).charter, board)
+        });
+        let (began, mut arrived) = (Instant::now(), 0);
+        writer.send(ADDRESS, Batch { bytes: &vec![0; datagrams * DATAGRAM_BYTES], stride: DATAGRAM_BYTES });
+        assert_eq!(writer.board.get(Gauge::BytesOut), (datagrams * DATAGRAM_BYTES) as u64);
+        loop {
+            reader.receive(|_, batch| arrived += batch.datagrams().len());
+            let Some(due) = reader.next_at() else { return (arrived, began.elapsed()) };
+            std::thread::sleep(due.saturating_duration_since(Instant::now()));
+        }
+    }
+
+    #[test]
+    fn each_datagram_of_a_batch_has_its_own_fate() {
+        let (arrived, took) = cross(LinkChange::Shape(Shape { delay_ms: 30.0, loss: 0.1, mbit_s: None }), 5000);
+        assert!((4350..4650).contains(&arrived) && took >= Duration::from_millis(30));
+    }
+
+    #[test]
+    fn a_narrow_link_queues_a_round_trip_and_drops_the_rest() {
+        let (arrived, took) = cross(LinkChange::Shape(Shape { delay_ms: 50.25, loss: 0.0, mbit_s: Some(10.0) }), 500);
+        assert!(arrived == 101 && took >= Duration::from_millis(151));
+    }
+
+    #[test]
+    fn nothing_crosses_a_link_that_is_down() {
+        assert_eq!(cross(LinkChange::Down, 10).0, 0);
+    }
+}

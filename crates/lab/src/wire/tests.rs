@@ -8,7 +8,7 @@ use scree_net::{Identity, Tcp};
 
 use super::*;
 
-const ENDS: (NodeId, NodeId) = (NodeId::SENDER, NodeId::RECEIVER);
+pub const ENDS: (NodeId, NodeId) = (NodeId::SENDER, NodeId::RECEIVER);
 /// Many times what loopback takes.
 const QUIET: Duration = Duration::from_millis(100);
 
@@ -25,14 +25,16 @@ struct Pair {
     callee: End,
 }
 
+pub fn identity(node: NodeId) -> Identity {
+    let (root, key) = (SecretKey::from_seed([9; 32]), |node: NodeId| SecretKey::from_seed([node.index() as u8; 32]));
+    let authority = Authority::new(root.clone(), Topology { relays: 0, links: vec![ENDS] }, |node| key(node).public());
+    let charter = authority.unwrap().charter(node).verify(&root.public().signing).unwrap();
+    Identity { charter, key: key(node), addresses: BTreeMap::new() }
+}
+
 impl End {
     fn new(node: NodeId) -> End {
-        let (root, key) =
-            (SecretKey::from_seed([9; 32]), |node: NodeId| SecretKey::from_seed([node.index() as u8; 32]));
-        let authority =
-            Authority::new(root.clone(), Topology { relays: 0, links: vec![ENDS] }, |node| key(node).public());
-        let charter = authority.unwrap().charter(node).verify(&root.public().signing).unwrap();
-        let identity = Identity { charter, key: key(node), addresses: BTreeMap::new() };
+        let identity = identity(node);
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
         let (address, board) = (listener.local_addr().unwrap(), Arc::new(Board::create(1).unwrap()));
         let wire = FaultyWire::new(Tcp::new(listener, &identity).unwrap(), &identity.charter, board);
@@ -139,6 +141,19 @@ fn capacity_and_loss_slow_a_transfer() {
     assert!(pair.transfer(&[7; 200_000]) >= Duration::from_millis(200));
     pair.change(LinkChange::Shape(Shape { delay_ms: 2.0, loss: 0.02, mbit_s: None }));
     assert!(pair.transfer(&[7; 1_000_000]) >= Duration::from_millis(200));
+}
+
+#[test]
+fn the_reader_can_tell_loss_from_an_outage() {
+    let mut pair = Pair::connected();
+    let early_segments = |pair: &Pair| pair.callee.wire.early_segments(pair.callee.socket.unwrap());
+    pair.change(LinkChange::Flap(Flap { up_s: [0.1, 0.3], down_s: [0.05, 0.1], seed: 1 }));
+    assert!((0..2000).any(|_| pair.transfer(&[7; 10_000]) >= Duration::from_millis(200)));
+    assert_eq!(early_segments(&pair), 0);
+    pair.change(LinkChange::Up);
+    pair.change(LinkChange::Shape(Shape { loss: 0.03, ..Shape::default() }));
+    pair.transfer(&[7; 1_000_000]);
+    assert!(early_segments(&pair) > 0);
 }
 
 #[test]

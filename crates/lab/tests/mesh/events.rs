@@ -39,6 +39,26 @@ fn a_shape_sets_delay_capacity_and_loss_and_replaces_the_last() {
 }
 
 #[test]
+fn links_that_loss_has_moved_to_quic_meet_every_fault_too() {
+    let mut rig = Rig::start();
+    rig.inject(json!({"do": "shape", "links": "all", "delay_ms": 2, "loss": 0.03}));
+    (0..4).for_each(|_| _ = rig.deliver(500));
+    // A datagram has a stamp of its own, while a packet on a stream shares one.
+    let before = rig.node("r0");
+    rig.deliver(900);
+    assert!(rig.node("r0").stamp_bytes_out - before.stamp_bytes_out > 12 * 900 * MESSAGE_BYTES as u64 / 1500);
+
+    rig.inject(json!({"do": "shape", "links": middle(), "mbit_s": 4, "loss": 0.03}));
+    assert!(rig.deliver(500) >= Duration::from_secs(1));
+    rig.inject(json!({"do": "link_down", "links": middle()}));
+    rig.assert_blocked();
+    rig.inject(json!({"do": "kill", "nodes": ["r1"]}));
+    rig.inject(json!({"do": "start", "nodes": ["r1"], "disk": "kept"}));
+    rig.inject(json!({"do": "link_up", "links": middle()}));
+    rig.deliver(1);
+}
+
+#[test]
 fn a_killed_node_is_gone_and_comes_back_with_its_counts() {
     let mut rig = Rig::start();
     let before = rig.node("r0");

@@ -74,6 +74,22 @@ fn a_backlog_of_frames_arrives_whole_and_over_several_turns() {
     }
 }
 
+#[test]
+fn what_waits_behind_a_gap_or_for_an_acknowledgement_is_counted_until_it_is_let_go() {
+    let mut pair = Pair::connected();
+    let held = |end: &Quic<Tray>| end.held.values().sum::<usize>();
+    pair.send(vec![0; 5000].into());
+    pair.turn(Vec::clear);
+    pair.send(vec![0; 5000].into());
+    while held(&pair.far) < 5000 {
+        assert!(held(&pair.near) >= 5000 && pair.turn(|_| {}).is_empty());
+        pair.far.flush();
+    }
+    while held(&pair.near) + held(&pair.far) > 0 {
+        pair.turn(|_| {});
+    }
+}
+
 /// A true call in the midst of the flood shows where opening has stopped.
 #[test]
 fn a_strangers_flood_of_first_packets_is_mostly_left_unopened() {
