@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use scree_base::{NodeId, PublicKey, SecretKey, Topology};
+use scree_mesh::Settings;
 
 use super::channel::{Channel, Reply, Request};
 use super::{Common, HostList, Secret};
@@ -35,6 +36,9 @@ pub struct Args {
     dir: PathBuf,
     #[command(flatten)]
     retention: Retention,
+    /// The endpoints' mesh settings, such as '{"copies":2}'.
+    #[arg(long, value_name = "JSON", default_value = "{}", value_parser = |text: &str| serde_json::from_str::<Settings>(text))]
+    settings: Settings,
 }
 
 /// What the threads that talk to the injector share.
@@ -59,7 +63,7 @@ pub fn serve(args: &Args) -> Result<()> {
         topology.links.retain(|(a, b)| nodes.contains(a) || nodes.contains(b));
         topology.links.shrink_to_fit();
     }
-    found(&dir, &list, &topology, &secret, &nodes, &args.retention)?;
+    found(&dir, &list, &topology, &secret, &nodes, args)?;
     let fleet = Fleet::start(&dir, &topology, &nodes)?;
 
     let listener = TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
@@ -77,9 +81,10 @@ fn found(
     topology: &Topology,
     secret: &Secret,
     nodes: &BTreeSet<NodeId>,
-    retention: &Retention,
+    args: &Args,
 ) -> Result<()> {
-    let plan = retention.plan(topology, list.addresses(topology), list.apis(), list.admins());
+    let mut plan = args.retention.plan(topology, list.addresses(topology), list.apis(), list.admins());
+    plan.mesh = args.settings.clone();
     let key_of = &|node| secret.node(node);
     scree::init_share(
         dir,
