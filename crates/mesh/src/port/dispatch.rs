@@ -70,7 +70,7 @@ impl Port {
             self.send_lone_scout(now);
             self.send_audit(now);
         }
-        if let Some(reach) = self.search.poll(now, rtt) {
+        if let Some(reach) = self.search.poll(now, rtt, self.terrain.graph.is_vast()) {
             self.flood(now, self.flood_course(reach), None);
         }
     }

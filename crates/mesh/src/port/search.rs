@@ -16,6 +16,9 @@ const STEPS: [(u16, Duration); 5] = [
 /// From this step on the search widens only after several unanswered floods. By then the far end is probably away.
 const PATIENT_STEP: usize = 2;
 const PATIENT_FLOODS: u32 = 6;
+/// A flood through all of a vast mesh has every relay dial all its neighbours. That keeps a machine with hundreds of
+/// relays busy for seconds, in which it loses its connections, so floods at the usual pace would never let it recover.
+const VAST_FLOOD_GAP: Duration = Duration::from_secs(30);
 /// The reach that was needed is kept for a stall that follows within this time.
 const MEMORY: Duration = Duration::from_secs(5);
 
@@ -24,6 +27,7 @@ pub struct Search {
     /// `None` until the far end is first heard.
     progress_at: Option<Instant>,
     flooded_at: Option<Instant>,
+    flooded_all_at: Option<Instant>,
     step: usize,
     unanswered: u32,
 }
@@ -43,7 +47,7 @@ impl Search {
     }
 
     /// The reach of a flood that is due now.
-    pub fn poll(&mut self, now: Instant, rtt: Duration) -> Option<u16> {
+    pub fn poll(&mut self, now: Instant, rtt: Duration, is_vast: bool) -> Option<u16> {
         let since = self.flooded_at.map_or(Duration::MAX, |at| now - at);
         if !self.is_stalled(now, rtt) || since < STEPS[self.step].1.max(3 * rtt) {
             return None;
@@ -55,6 +59,29 @@ impl Search {
         }
         self.flooded_at = Some(now);
         self.unanswered += 1;
-        Some(STEPS[self.step].0)
+        let reach = STEPS[self.step].0;
+        if is_vast && reach == u16::MAX {
+            if self.flooded_all_at.is_some_and(|at| now - at < VAST_FLOOD_GAP) {
+                return Some(STEPS[self.step - 1].0);
+            }
+            self.flooded_all_at = Some(now);
+        }
+        Some(reach)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_stall_wakes_a_vast_mesh_only_now_and_then() {
+        let full_floods = |is_vast| {
+            let (mut search, rtt) = (Search::default(), Duration::from_millis(30));
+            let times = (0..1000).map(|tenth| Instant::START + tenth * Duration::from_millis(100));
+            times.filter(|&now| search.poll(now, rtt, is_vast) == Some(u16::MAX)).count()
+        };
+        assert!(full_floods(false) > 40);
+        assert_eq!(full_floods(true), 3);
     }
 }
