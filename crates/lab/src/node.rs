@@ -4,11 +4,11 @@ use std::ffi::CString;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use scree::Config;
 use scree_base::NodeId;
 use scree_log::Folder;
-use scree_net::{Dual, EventLoop, Tcp, Udp};
+use scree_net::{Carrier, Dual, EventLoop, Tcp, Udp};
 
 use crate::board::{Board, Gauge};
 use crate::disk::{Undo, VolatileDisk};
@@ -38,7 +38,7 @@ pub fn run(args: &Args) -> Result<()> {
     let tcp = Tcp::new(config.listen()?, &identity)?;
     tcp.wake_on(&std::io::stdin())?;
     let datagrams = FaultyDatagrams::new(Udp::beside(&tcp)?, &identity.charter, board.clone());
-    let wire = Dual { wire: FaultyWire::new(tcp, &identity.charter, board.clone()), datagrams, only: None };
+    let wire = Dual { wire: FaultyWire::new(tcp, &identity.charter, board.clone()), datagrams, only: forced_carrier()? };
 
     let Some(endpoint) = &config.endpoint else {
         let relay = Puppet::new(&identity, args.dir.clone(), board.clone());
@@ -47,4 +47,14 @@ pub fn run(args: &Args) -> Result<()> {
     };
     let disk = Arc::new(VolatileDisk::new(Folder::lock(&endpoint.data)?, Undo::beside(&endpoint.data))?);
     scree::run_endpoint(&config, identity, wire, disk, || board.add(Gauge::Starts, 1))
+}
+
+/// For comparing the two. All nodes inherit the variable from whatever started the lab.
+fn forced_carrier() -> Result<Option<Carrier>> {
+    match std::env::var("SCREE_LAB_LINKS").ok().as_deref() {
+        None => Ok(None),
+        Some("tcp") => Ok(Some(Carrier::Tcp)),
+        Some("quic") => Ok(Some(Carrier::Quic)),
+        Some(other) => bail!("SCREE_LAB_LINKS must be tcp or quic, not {other}"),
+    }
 }
