@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::net::SocketAddr;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -71,6 +71,7 @@ impl Tcp {
         rustix::net::listen(&listener, BACKLOG)?;
         // Accepted sockets inherit it.
         rustix::net::sockopt::set_tcp_nodelay(&listener, true)?;
+        avoid_bbr(&listener);
         let (poll, mut listener) = (Poll::new()?, TcpListener::from_std(listener));
         poll.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
         Ok(Tcp {
@@ -185,6 +186,7 @@ impl Wire for Tcp {
         let preamble = self.preambles.write(peer).map_err(io::Error::other)?;
         let stream = TcpStream::connect(address)?;
         stream.set_nodelay(true)?;
+        avoid_bbr(&stream);
         let (id, socket) = self.register(stream, preamble)?;
         self.sockets.insert(id, socket);
         Ok(id)
@@ -256,6 +258,13 @@ impl Wire for Tcp {
     fn reload(&mut self, identity: &Identity) {
         self.preambles = Preambles::new(identity.clone());
     }
+}
+
+/// Where BBR is the system's default, it stalls a busy link for 200 ms now and then to time the round trip. Its strength
+/// is on lossy links, and those move to QUIC. Only Reno is sure to be allowed without privileges.
+fn avoid_bbr(socket: &impl AsFd) {
+    use rustix::net::sockopt::set_tcp_congestion;
+    set_tcp_congestion(socket, "cubic").or_else(|_| set_tcp_congestion(socket, "reno")).ok();
 }
 
 struct PollWaker(mio::Waker);
