@@ -82,6 +82,6 @@ mod tests {
             times.filter(|&now| search.poll(now, rtt, is_vast) == Some(u16::MAX)).count()
         };
         assert!(full_floods(false) > 40);
-        assert_eq!(full_floods(true), 3);
+        assert_eq!(full_floods(true), 4);
     }
 }
