@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use rand::Rng;
-use rand::seq::{SliceRandom, index};
+use rand::seq::{IndexedRandom, SliceRandom};
 use scree_base::NodeId;
 
 use crate::layout::{METRO_TICKS, Plan};
@@ -15,7 +15,7 @@ const LINKS_ONWARD: usize = 12;
 const LINKS_SIDEWAYS: usize = 6;
 const DOORS: usize = 32;
 
-/// Each machine has an equal run of the relays, in order.
+/// The relays are dealt to the machines in turn, so that those with nearby numbers do not share a machine and its line.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Spread {
     pub relays: u32,
@@ -27,32 +27,36 @@ impl Spread {
     pub const MESH_MACHINES_MIN: u32 = 2 * RANKS;
 
     /// The numbers of its relays.
-    pub fn share(self, machine: u32) -> Range<u32> {
-        let first = |machine| (u64::from(machine) * u64::from(self.relays)).div_ceil(self.machines.into()) as u32;
-        first(machine)..first(machine + 1)
+    pub fn share(self, machine: u32) -> impl ExactSizeIterator<Item = u32> {
+        (machine..self.relays).step_by(self.machines as usize)
     }
 
     pub fn machine_of(self, relay_number: u32) -> u32 {
-        (u64::from(relay_number) * u64::from(self.machines) / u64::from(self.relays)) as u32
+        relay_number % self.machines
+    }
+
+    /// Its place in its machine's share.
+    pub fn slot_of(self, relay_number: u32) -> u32 {
+        relay_number / self.machines
     }
 
     /// Machines are joined by lines, as sites are by cables. Each relay has one link on each of its machine's lines,
     /// to a random relay at the far end. So a machine has about 32 others to talk to, however many there are.
     pub(crate) fn draw(self, rng: &mut impl Rng) -> Plan {
         assert!((Spread::MESH_MACHINES_MIN..=self.relays).contains(&self.machines), "too few machines or relays");
-        let ranks = Spread { relays: self.machines, machines: RANKS };
+        let machines_of = |rank| rank * self.machines / RANKS..(rank + 1) * self.machines / RANKS;
         let mut links = Vec::new();
         for rank in 0..RANKS {
-            let onward = (rank + 1 < RANKS).then(|| ranks.share(rank + 1));
-            for (near, far) in lines(ranks.share(rank), onward, rng) {
-                links.extend(self.share(near).map(|relay| (relay, rng.random_range(self.share(far)))));
+            let onward = (rank + 1 < RANKS).then(|| machines_of(rank + 1));
+            for (near, far) in lines(machines_of(rank), onward, rng) {
+                let far: Vec<u32> = self.share(far).collect();
+                links.extend(self.share(near).map(|relay| (relay, *far.choose(rng).expect("a machine has a relay"))));
             }
         }
         let mut links: Vec<_> = links.into_iter().map(|(a, b)| (NodeId::relay(a), NodeId::relay(b))).collect();
-        for (end, machines) in [(NodeId::SENDER, ranks.share(0)), (NodeId::RECEIVER, ranks.share(RANKS - 1))] {
-            let rank = self.share(machines.start).start..self.share(machines.end - 1).end;
-            let doors = index::sample(rng, rank.len(), DOORS.min(rank.len()));
-            links.extend(doors.iter().map(|door| (end, NodeId::relay(rank.start + door as u32))));
+        for (end, machines) in [(NodeId::SENDER, machines_of(0)), (NodeId::RECEIVER, machines_of(RANKS - 1))] {
+            let rank: Vec<u32> = machines.flat_map(|machine| self.share(machine)).collect();
+            links.extend(rank.choose_multiple(rng, DOORS).map(|&door| (end, NodeId::relay(door))));
         }
         Plan::new(self.relays, links.into_iter().map(|(a, b)| (a, b, rng.random_range(METRO_TICKS))))
     }
@@ -87,7 +91,11 @@ mod tests {
     fn every_relay_is_in_the_share_of_its_machine() {
         for (relays, machines) in [(600, 3), (2, 5), (200_000, 997)] {
             let spread = Spread { relays, machines };
-            assert!((0..relays).all(|relay| spread.share(spread.machine_of(relay)).contains(&relay)));
+            assert!(
+                (0..relays)
+                    .all(|relay| spread.share(spread.machine_of(relay)).nth(spread.slot_of(relay) as usize)
+                        == Some(relay))
+            );
             assert_eq!((0..machines).map(|machine| spread.share(machine).len()).sum::<usize>(), relays as usize);
         }
     }

@@ -38,7 +38,8 @@ pub fn run(args: &Args) -> Result<()> {
     let tcp = Tcp::new(config.listen()?, &identity)?;
     tcp.wake_on(&std::io::stdin())?;
     let datagrams = FaultyDatagrams::new(Udp::beside(&tcp)?, &identity.charter, board.clone());
-    let wire = Dual { wire: FaultyWire::new(tcp, &identity.charter, board.clone()), datagrams, only: forced_carrier()? };
+    let wire =
+        Dual { wire: FaultyWire::new(tcp, &identity.charter, board.clone()), datagrams, only: forced_carrier()? };
 
     let Some(endpoint) = &config.endpoint else {
         let relay = Puppet::new(&identity, args.dir.clone(), board.clone());

@@ -72,7 +72,7 @@ impl HostList {
     fn place(&self, node: NodeId) -> (usize, u16) {
         let Some(number) = node.index().checked_sub(ENDPOINTS.len()) else { return (node.index(), 0) };
         let machine = self.spread.machine_of(number as u32);
-        (ENDPOINTS.len() + machine as usize, (number as u32 - self.spread.share(machine).start) as u16)
+        (ENDPOINTS.len() + machine as usize, self.spread.slot_of(number as u32) as u16)
     }
 
     fn address(&self, host: usize, offset: u16) -> SocketAddr {
