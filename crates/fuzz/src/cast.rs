@@ -46,8 +46,10 @@ pub fn life(number: u8) -> Life {
 
 /// Each exit lies a little higher than the one before it.
 pub fn shaped(goal: NodeId, links: impl IntoIterator<Item = (NodeId, NodeId)>) -> Course {
-    let exits = (0..).zip(links).map(|(rank, (from, to))| Exit { from, to, elevation: Micros(3000 * rank) }).collect();
-    Course::Shaped(Map { goal, exits, link_rtt: Micros(4000), patience: Micros(200_000), note_bytes: 16 << 10 })
+    let exits: Vec<_> =
+        (0..).zip(links).map(|(rank, (from, to))| Exit { from, to, elevation: Micros(3000 * rank) }).collect();
+    let watch = exits.iter().map(|exit| (exit.to, exit.from)).collect();
+    Course::Shaped(Map { goal, exits, watch, link_rtt: Micros(4000), patience: Micros(200_000), note_bytes: 16 << 10 })
 }
 
 /// In an allocation of its own, as a connection delivers it.

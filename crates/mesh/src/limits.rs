@@ -11,6 +11,10 @@ pub const MAP_EXITS_MAX: usize = 256;
 /// The nodes that an endpoint plans with. A mesh with more is *vast*, and the rest of it sleeps. The last ways to come
 /// in can exceed it for a moment.
 pub const VALLEY_NODES_MAX: usize = 1024;
+/// Further links that a map would have watched are left out.
+pub const WATCH_REQUESTS_MAX: usize = 64;
+/// Links that a relay watches besides the exits of its packets.
+pub const WATCHED_LINKS_MAX: usize = 8;
 /// A flood that has come further travels on, but its trail ends here.
 pub const TRAIL_HOPS_MAX: usize = 200;
 pub const STATUS_BYTES_MAX: usize = 512;
@@ -64,5 +68,7 @@ pub const CHATTER_PER_S_MAX: f64 = 4.0 * ANSWERS_PER_S_MAX;
 /// How far an endpoint sends past what is acknowledged, and so the most that the other keeps for reordering.
 pub const REORDER_BYTES_MAX: u64 = 64 << 20;
 
-const _: () = assert!(PACKET_DATA_BYTES_MAX + MAP_EXITS_MAX * 12 + STATUS_BYTES_MAX + 1024 <= FRAME_BYTES_MAX);
+const _: () = assert!(
+    PACKET_DATA_BYTES_MAX + MAP_EXITS_MAX * 12 + WATCH_REQUESTS_MAX * 8 + STATUS_BYTES_MAX + 1024 <= FRAME_BYTES_MAX
+);
 const _: () = assert!(FRAME_BYTES_MAX <= LINK_BUFFER_BYTES_MAX && 3 * LINK_BUFFER_BYTES_MAX <= 2 * BUFFER_BYTES_MAX);

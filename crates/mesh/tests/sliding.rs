@@ -90,8 +90,14 @@ impl Bench {
 
     fn inject(&mut self, serial: u64) {
         let exits = EXITS.iter().map(|&(from, to, ms)| Exit { from, to, elevation: Micros(ms * 1000) }).collect();
-        let map =
-            Map { goal: NodeId::RECEIVER, exits, link_rtt: Micros(4000), patience: Micros(200_000), note_bytes: 0 };
+        let map = Map {
+            goal: NodeId::RECEIVER,
+            exits,
+            watch: Vec::new(),
+            link_rtt: Micros(4000),
+            patience: Micros(200_000),
+            note_bytes: 0,
+        };
         let (sender, body) = (&mut self.ends[0], Bytes::from(vec![0; BODY_BYTES]));
         let (life, course, body_hash) = (sender.ledger.life(), Course::Shaped(map), blake3::hash(&body).into());
         let header = Header { origin: NodeId::SENDER, life, serial, course, body_hash, payload_bytes: 1 };

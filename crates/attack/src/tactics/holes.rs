@@ -131,7 +131,7 @@ pub fn flatter(host: &mut Host, frame: Frame) -> Frame {
 }
 
 pub fn instant_link(peer: NodeId) -> LinkNews {
-    LinkNews::Up { peer, rtt: Micros(0), lag: Micros(0) }
+    LinkNews::Up { peer, rtt: Micros(0), per_mib: Some(Micros(0)), is_full: false }
 }
 
 fn at_lowest_level(mut frame: Frame) -> Frame {

@@ -87,8 +87,8 @@ impl Tactic for Smear {
             let is_victim = |peer: NodeId| peer.is_relay() && !gang.is_corrupt(peer);
             for news in &mut report.news {
                 let (peer, mut claim) = (news.peer(), instant_link(news.peer()));
-                if let (LinkNews::Up { lag, .. }, true) = (&mut claim, is_victim(peer)) {
-                    *lag = SMEARED_QUEUE.into();
+                if let (LinkNews::Up { per_mib, is_full, .. }, true) = (&mut claim, is_victim(peer)) {
+                    (*per_mib, *is_full) = (Some(SMEARED_QUEUE.into()), true);
                 }
                 *news = claim;
             }

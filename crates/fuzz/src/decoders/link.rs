@@ -37,7 +37,10 @@ pub fn frame_seeds() -> Vec<Vec<u8>> {
     let custody = CAST.key(CORRUPT).sign(Ledger::new(CORRUPT, life(1)).take(HONEST, life(0), packet));
     let report = Report {
         outcome: Outcome::Passed { custody: custody.clone(), queued: Micros(5) },
-        news: vec![LinkNews::Up { peer: CORRUPT, rtt: Micros(4000), lag: Micros(0) }, LinkNews::Down { peer: HONEST }],
+        news: vec![
+            LinkNews::Up { peer: CORRUPT, rtt: Micros(4000), per_mib: None, is_full: false },
+            LinkNews::Down { peer: HONEST },
+        ],
     };
     let report_key = ReportKey::new(CAST.key(HONEST), &CAST.key(NodeId::SENDER).public());
     let notes = [

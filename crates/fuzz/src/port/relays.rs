@@ -113,7 +113,8 @@ impl Puppet {
 
     pub fn report(&self, (origin, packet): (NodeId, PacketId), outcome: Outcome, peer: NodeId) -> Note {
         let (rtt, lag): (Micros, Micros) = (self.conduct.rtt.into(), self.conduct.lag.into());
-        let news = if self.conduct.says_down { LinkNews::Down { peer } } else { LinkNews::Up { peer, rtt, lag } };
+        let up = LinkNews::Up { peer, rtt, per_mib: Some(lag), is_full: lag > rtt };
+        let news = if self.conduct.says_down { LinkNews::Down { peer } } else { up };
         let report = Report { outcome, news: vec![news] };
         Note::Report(REPORT_KEYS[self.node.index()][origin.index()].seal(packet, self.node, report))
     }

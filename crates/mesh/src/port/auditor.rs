@@ -91,7 +91,7 @@ impl Auditor {
         case.due_at = now + RETRY_INTERVAL * (1 << case.attempts);
 
         let mut costs = terrain.lane_costs(now);
-        case.tried.iter().for_each(|relay| costs.nodes[relay.index()] += TRIED_RTTS * terrain.penalty_unit_ms());
+        case.tried.iter().for_each(|relay| costs.nodes[relay.index()] += TRIED_RTTS * terrain.norms.penalty_unit_ms());
         let mut route = Route::new(now, terrain, terrain.graph.tree(suspect, &costs).path(origin)?)?;
         route.map.note_bytes += RECORD_NOTE_BYTES;
         case.tried.extend(route.relays());

@@ -1,5 +1,6 @@
 //! Who answers for a packet that is held up, late or lost. All of it is avoidance: it accuses nobody, and fades.
 
+use itertools::Itertools;
 use scree_base::{Instant, NodeId, Signed};
 
 use super::flight::{Flight, Role, State};
@@ -10,6 +11,8 @@ use crate::account::Custody;
 const OVERDUE_DOUBT: f32 = 0.75;
 /// An excuse costs nothing to make and cannot be checked. It lessens the blame, and does not lift it.
 const EXCUSED_DOUBT: f32 = 0.4;
+/// A relay that has fallen silent looks like a link that is down.
+const OUTAGE_DOUBT: f32 = 0.3;
 
 /// Strikes for a loss. The last custodian takes most. But a relay can hide the reports of those after it, so each
 /// before it takes a little, and one that keeps turning up there is avoided too.
@@ -22,19 +25,44 @@ const LAST_LINK_STRIKES: f32 = 0.3;
 const EXCUSED_STRIKES: f32 = 0.25;
 const LATE_STRIKES: f32 = 0.1;
 
+/// Why no more was heard of a packet. A pair is the ends of a link, of which either may be lying.
+#[derive(Clone, Copy)]
+enum Cause {
+    /// A link that it came by, or was to leave by, has been reported down.
+    Outage([NodeId; 2]),
+    /// The last custodian said that it could not pass it on.
+    Excuse([NodeId; 2]),
+    Unexplained,
+}
+
 impl Flight {
     /// Returns the relays that are now in doubt.
     pub fn handle_overdue(&mut self, now: Instant, terrain: &mut Terrain) -> Vec<NodeId> {
+        self.state = State::Overdue { suspect: None };
         let path = self.path();
-        let excused = self.excused(terrain, &path);
-        let holder = path.last().copied().filter(|_| excused.is_none());
-        let answerable = |node: &NodeId| node.is_relay() && self.role != Role::Audit;
-        self.state = State::Overdue { suspect: holder.filter(answerable) };
-        let doubted: Vec<_> = holder.into_iter().chain(self.link_ends(excused)).filter(answerable).collect();
-        for &relay in &doubted {
-            terrain.raise_doubt(now, relay, if excused.is_some() { EXCUSED_DOUBT } else { OVERDUE_DOUBT });
+        let Some(&holder) = path.last().filter(|_| self.role != Role::Audit) else { return Vec::new() };
+        if let Some(ends) = self.fatal_link(&path).filter(|_| !self.arrived)
+            && let Some(link) = terrain.graph.link(ends[0], ends[1])
+        {
+            terrain.dragnet.handle_failure(now, self.sent_at, ends, link);
         }
-        doubted
+        let mut doubts = match self.cause(terrain, &path) {
+            Cause::Unexplained => {
+                self.state = State::Overdue { suspect: Some(holder).filter(|node| node.is_relay()) };
+                vec![(holder, OVERDUE_DOUBT)]
+            }
+            _ if self.arrived => Vec::new(),
+            Cause::Excuse(ends) => ends.map(|end| (end, EXCUSED_DOUBT)).into(),
+            // One outage makes many packets late, and is one piece of news. Whoever signed for this one was alive.
+            Cause::Outage(ends) => {
+                let is_news = |end: &NodeId| !terrain.relays[end.index()].is_doubted_since(self.sent_at);
+                let weight = |end| if path.contains(&end) { terrain.norms.circumstance_weight() } else { 1.0 };
+                ends.into_iter().filter(is_news).map(|end| (end, OUTAGE_DOUBT * weight(end))).collect()
+            }
+        };
+        doubts.retain(|(node, _)| node.is_relay());
+        doubts.iter().for_each(|&(relay, share)| terrain.raise_doubt(now, relay, share));
+        doubts.into_iter().map(|(relay, _)| relay).collect()
     }
 
     /// Credits the relays that carried it, and returns whether one of them was not proven before.
@@ -46,12 +74,12 @@ impl Flight {
             news |= !terrain.relays[relay.index()].is_proven();
             terrain.credit(now, relay, self.route.as_ref().is_some_and(|route| route.on_trial.contains(&relay)));
             if self.role == Role::Lane {
-                terrain.relays[relay.index()].credit_lane(now, self.sent_at);
+                terrain.credit_lane(now, relay, self.sent_at);
             }
         }
         if let State::Overdue { suspect: Some(relay) } = self.state {
             terrain.relays[relay.index()].counts.late += 1;
-            terrain.relays[relay.index()].strike(now, self.sent_at, LATE_STRIKES);
+            terrain.relays[relay.index()].strike(now, self.sent_at, LATE_STRIKES * terrain.norms.circumstance_weight());
         }
         self.state = State::Acknowledged;
         news
@@ -61,20 +89,29 @@ impl Flight {
     pub fn handle_loss(&mut self, now: Instant, terrain: &mut Terrain) -> Option<Signed<Custody>> {
         self.state = State::Lost;
         let path = self.path();
-        match self.excused(terrain, &path) {
-            Some(excused) => self.strike_excused(now, terrain, excused),
-            None => self.strike_path(now, terrain, &path),
+        let cause = self.cause(terrain, &path);
+        match cause {
+            Cause::Unexplained => self.strike_path(now, terrain, &path),
+            _ if self.arrived => {}
+            Cause::Excuse(ends) => self.strike_ends(now, terrain, ends, EXCUSED_STRIKES),
+            Cause::Outage(ends) => {
+                self.strike_ends(now, terrain, ends, EXCUSED_STRIKES * terrain.norms.circumstance_weight())
+            }
         }
         let &[.., giver, holder] = &path[..] else { return None };
-        if self.role == Role::Lane && !self.arrived {
-            terrain.relays[holder.index()].strike_if_novice(now, self.sent_at);
+        let is_on_lane = self.role == Role::Lane && self.route.as_ref()?.relays().contains(&holder);
+        let has_reason = self.blocked == Some(holder) || matches!(cause, Cause::Outage(_));
+        if is_on_lane && !self.arrived && !has_reason {
+            terrain.handle_lane_loss(now, terrain.graph.link(giver, holder)?, holder, self.sent_at);
         }
         self.hop_from(giver).filter(|_| holder.is_relay() && !self.arrived && !self.has_excuse(holder)).cloned()
     }
 
     fn strike_path(&self, now: Instant, terrain: &mut Terrain, path: &[NodeId]) {
-        let last_two = if self.arrived { [SILENCE_STRIKES; 2] } else { [CUSTODIAN_STRIKES, GIVER_STRIKES] };
-        let shares = last_two.into_iter().chain(std::iter::repeat(UPSTREAM_STRIKES));
+        let weight = terrain.norms.circumstance_weight();
+        let last_two =
+            if self.arrived { [weight * SILENCE_STRIKES; 2] } else { [CUSTODIAN_STRIKES, weight * GIVER_STRIKES] };
+        let shares = last_two.into_iter().chain(std::iter::repeat(weight * UPSTREAM_STRIKES));
         for (relay, share) in path.iter().rev().zip(shares).filter(|(node, _)| node.is_relay()) {
             terrain.relays[relay.index()].strike(now, self.sent_at, share);
         }
@@ -83,30 +120,40 @@ impl Flight {
         {
             terrain.relays[holder.index()].counts.lost += 1;
             terrain.relays[holder.index()].end_parole();
-            terrain.strike_link(now, link, LAST_LINK_STRIKES);
+            terrain.link_mut(link).strike(now, LAST_LINK_STRIKES);
         }
     }
 
-    fn strike_excused(&self, now: Instant, terrain: &mut Terrain, excused: NodeId) {
-        for relay in self.link_ends(Some(excused)).filter(|node| node.is_relay()) {
+    fn strike_ends(&self, now: Instant, terrain: &mut Terrain, ends: [NodeId; 2], share: f32) {
+        for relay in ends.into_iter().filter(|node| node.is_relay()) {
             terrain.relays[relay.index()].counts.excused += 1;
-            terrain.relays[relay.index()].strike(now, self.sent_at, EXCUSED_STRIKES);
+            terrain.relays[relay.index()].strike(now, self.sent_at, share);
         }
     }
 
-    /// A node that blames its link, and the neighbour that did not take the packet. One of them may be lying.
-    fn link_ends(&self, excused: Option<NodeId>) -> impl Iterator<Item = NodeId> {
-        let excused = excused.filter(|_| !self.arrived);
-        let next = excused.and_then(|node| self.route.as_ref()?.next(node));
-        excused.into_iter().chain(next)
+    fn cause(&self, terrain: &Terrain, path: &[NodeId]) -> Cause {
+        let was_down = |&[from, to]: &[NodeId; 2]| {
+            terrain.graph.link(from, to).is_some_and(|link| terrain.links[link].was_down_since(self.sent_at))
+        };
+        let mut links = self.exit(path).into_iter().chain(path.iter().tuple_windows().map(|(&from, &to)| [from, to]));
+        match (links.find(was_down), self.exit(path)) {
+            (Some(ends), _) => Cause::Outage(ends),
+            (None, Some(ends)) if self.has_excuse(ends[0]) => Cause::Excuse(ends),
+            _ => Cause::Unexplained,
+        }
     }
 
-    /// The node that says the packet, or the way back from it, was stopped by a link.
-    fn excused(&self, terrain: &Terrain, path: &[NodeId]) -> Option<NodeId> {
-        let was_down = |pair: &&[NodeId]| {
-            terrain.graph.link(pair[0], pair[1]).is_some_and(|link| terrain.was_down_since(link, self.sent_at))
-        };
-        let holder = path.last().copied().filter(|&holder| self.has_excuse(holder));
-        holder.or_else(|| path.windows(2).find(was_down).map(|pair| pair[0]))
+    /// The link that the last custodian blames, or else the one by which the packet came to it.
+    fn fatal_link(&self, path: &[NodeId]) -> Option<[NodeId; 2]> {
+        match *path {
+            [.., giver, holder] if self.blocked != Some(holder) => Some([giver, holder]),
+            _ => self.exit(path),
+        }
+    }
+
+    /// The link that the packet was to take next.
+    fn exit(&self, path: &[NodeId]) -> Option<[NodeId; 2]> {
+        let holder = *path.last()?;
+        Some([holder, self.route.as_ref()?.next(holder)?])
     }
 }

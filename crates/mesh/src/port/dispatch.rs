@@ -27,6 +27,10 @@ const SEARCH_SCOUT_BYTES_MAX: usize = 32 << 10;
 const WINDOW_PACKETS_MIN: usize = 4;
 /// Each relay waits for a whole packet before it passes it on, so a narrow route gets many small ones.
 const NARROW_PACKETS: usize = 8;
+/// With more than this waiting, spare copies on narrow routes would take the place of first ones.
+const BACKLOG_PACKETS: usize = 8;
+/// A narrow route takes spare copies only up to this share of its limit. Detours and resends need the rest.
+const SPARE_LOAD_MAX: f32 = 0.4;
 const SMALL_PACKET_BYTES: usize = 16 << 10;
 const PACKET_DATA_BYTES_MIN: usize = 4 << 10;
 /// A turn that has signed this many packets ends, so that what has come in meanwhile is read. Or an endpoint that is
@@ -59,10 +63,12 @@ impl Port {
         if !self.is_active() {
             return self.search.handle_progress(now);
         }
-        self.terrain.demand_bytes = self.pace.demand_bytes(now, rtt, &self.outbox);
+        self.terrain.norms.demand_bytes = self.pace.demand_bytes(now, rtt, &self.outbox);
         self.terrain.is_famine = self.pace.is_famine(now, rtt);
+        if !self.is_starved(now) {
+            self.terrain.dragnet.clear();
+        }
         self.terrain.is_quiet = self.flights.threat.is_quiet(now);
-        self.terrain.novice_rtts = self.flights.threat.novice_rtts(now);
         self.prospector.tend(now, &mut self.terrain, &self.lanes, &mut self.rng);
         let has_time_left = self.send_data(now);
         // No other way would help an endpoint that is its own bottleneck.
@@ -129,8 +135,6 @@ impl Port {
         };
         if sent {
             (self.rhythm.packet_at, self.rhythm.status_changed) = (Some(now), false);
-        } else {
-            self.pace.handle_blocked(now);
         }
         sent
     }
@@ -145,16 +149,8 @@ impl Port {
 
         let follower = self.rhythm.scout_to_follow.take();
         let with_scout = !is_resend && (follower.is_some() || self.is_scout_due(now));
-        // A scout takes the place of a third copy, so that the cost has one ceiling.
-        let copies_max = copies.max(COPIES_MAX) - usize::from(with_scout);
-        let copies_max = if is_resend { copies_max } else { copies_max.min(self.affordable_copies(now)) };
-        let is_spare = |route: &&Arc<Route>| {
-            let crowds = !is_resend && self.pace.is_tight(now) && route.is_narrow(now, &self.terrain);
-            !crowds && route.has_room(now, &self.terrain, length(&range))
-        };
-        let others =
-            order[first + 1..].iter().filter(is_spare).take(copies_max.min(copies + usize::from(is_resend)) - 1);
-        let routes: Vec<_> = [&order[first]].into_iter().chain(others).cloned().collect();
+        let spares = self.spare_routes(now, &order[first + 1..], &range, with_scout);
+        let routes: Vec<_> = [&order[first]].into_iter().chain(spares).cloned().collect();
         let expected = routes.iter().map(|route| route.transit(now, &self.terrain)).min().unwrap_or_default();
 
         let body = self.take_body(now, range);
@@ -170,6 +166,27 @@ impl Port {
             self.send_scout(now, &body, follower);
         }
         true
+    }
+
+    /// Those of `others` that get a further copy of `range`.
+    fn spare_routes<'a>(
+        &self,
+        now: Instant,
+        others: &'a [Arc<Route>],
+        range: &Range<u64>,
+        with_scout: bool,
+    ) -> Vec<&'a Arc<Route>> {
+        let (copies, is_resend) = (self.copies(now), self.outbox.is_resend(range));
+        // A scout takes the place of a third copy, so that the cost has one ceiling.
+        let copies_max = copies.max(COPIES_MAX) - usize::from(with_scout);
+        let wanted = copies_max.min(if is_resend { copies + 1 } else { copies.min(self.affordable_copies(now)) });
+        let is_backlogged = self.outbox.unsent_bytes() > BACKLOG_PACKETS * length(range).max(SMALL_PACKET_BYTES);
+        let crowds = |route: &Route| {
+            route.is_narrow(now, &self.terrain)
+                && (is_backlogged || route.load(now, &self.terrain, f32::INFINITY) > SPARE_LOAD_MAX)
+        };
+        let has_room = |route: &&Arc<Route>| route.has_room(now, &self.terrain, length(range));
+        others.iter().filter(has_room).filter(|route| is_resend || !crowds(route)).take(wanted - 1).collect()
     }
 
     fn send_flat(&mut self, now: Instant) -> bool {
@@ -196,7 +213,7 @@ impl Port {
     }
 
     fn packet_bytes_max(&self, now: Instant, route: Option<&Route>) -> usize {
-        let narrowest = route.and_then(|route| route.limit_bytes(now, &self.terrain));
+        let narrowest = route.map(|route| route.limit_bytes(now, &self.terrain) as usize);
         let window_bytes = narrowest.into_iter().fold(self.pace.window_bytes(now, self.rtt_scale()), usize::min);
         let small = (window_bytes / WINDOW_PACKETS_MIN).min(SMALL_PACKET_BYTES);
         let bytes_max = narrowest.map_or(window_bytes / WINDOW_PACKETS_MIN, |limit| small.max(limit / NARROW_PACKETS));

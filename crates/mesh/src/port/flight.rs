@@ -51,6 +51,8 @@ pub struct Flight {
     excuses: Vec<NodeId>,
     /// How much each neighbour has sent back about it.
     note_bytes: BTreeMap<NodeId, u32>,
+    /// The last of them that named a reason: its link was down, or its neighbour full.
+    pub blocked: Option<NodeId>,
     moved_at: Instant,
     genuine_holder: Option<NodeId>,
 }
@@ -66,6 +68,15 @@ pub enum State {
     Lost,
     /// Kept a little longer, because the far end may acknowledge it again with a newer status.
     Acknowledged,
+}
+
+/// The link that a reporter was meant to take, and what is known of it.
+struct Step {
+    ends: [NodeId; 2],
+    link: LinkIndex,
+    news: Option<LinkNews>,
+    /// How much longer the report took than over an idle link.
+    lag: Duration,
 }
 
 impl Flight {
@@ -84,6 +95,7 @@ impl Flight {
             hops,
             excuses,
             note_bytes,
+            blocked: None,
             moved_at,
             genuine_holder: None,
         }
@@ -116,7 +128,7 @@ impl Flight {
         let link = route.next(holder).and_then(|next| terrain.graph.link(holder, next));
         let transit = link.map_or(Duration::ZERO, |link| terrain.transit(now, link));
         // By twice the transit and one jitter, the holder has passed it on or says why not.
-        self.deadline = now + 2 * transit + JITTER + delay + (2 * JITTER).max(2 * terrain.rtt().deviation);
+        self.deadline = now + 2 * transit + JITTER + delay + (2 * JITTER).max(2 * terrain.norms.rtt().deviation);
     }
 
     /// Returns the link of the spine that the packet could not take in good time, if that is what the report says.
@@ -130,12 +142,11 @@ impl Flight {
         let route = self.route.clone()?;
         let next = route.next(reporter)?;
         let (link, is_holder) = (terrain.graph.link(reporter, next)?, self.path().last() == Some(&reporter));
-        let news = report.news.iter().find(|news| news.peer() == next);
+        let news = report.news.iter().copied().find(|news| news.peer() == next);
         // By our own clock. A relay could otherwise make an honest neighbour look narrow, at no cost to itself.
-        let waited = now - self.moved_at;
-        let is_up = matches!(news, Some(LinkNews::Up { .. }));
-        let lag = if is_up { waited.saturating_sub(terrain.transit(now, link)) } else { Duration::ZERO };
-        match &report.outcome {
+        let lag = (now - self.moved_at).saturating_sub(terrain.links[link].idle(&terrain.norms));
+        let step = Step { ends: [reporter, next], link, news, lag };
+        let is_held_up = match &report.outcome {
             Outcome::Passed { custody, queued } => {
                 let claim = custody.unverified();
                 let fits = (claim.packet, claim.giver) == (self.id, reporter) && route.has_exit(reporter, claim.taker);
@@ -143,31 +154,18 @@ impl Flight {
                     return None;
                 }
                 self.hops.push(custody.clone());
-                self.handle_hop(now, terrain, [reporter, claim.taker], waited.min((*queued).into()), is_holder);
-                if claim.taker == next {
-                    return None;
-                }
+                let queued = Some(lag.min((*queued).into())).filter(|&queued| step.is_narrow(terrain, queued));
+                self.handle_hop(now, terrain, [reporter, claim.taker], queued.unwrap_or_default(), is_holder);
+                claim.taker != next
             }
-            Outcome::Holding | Outcome::Discarded(_) => {
-                let is_repeat = self.has_excuse(reporter);
-                let gave_up = matches!(report.outcome, Outcome::Discarded(_));
-                if !is_holder || (is_repeat && !gave_up) {
-                    return None;
-                }
-                self.excuses.extend(Some(reporter).filter(|_| !is_repeat));
-                self.expect_step(now, terrain, reporter, 2 * terrain.slow_link_rtt() + lag.min(terrain.rtt().smoothed));
-                if gave_up && self.state == State::Moving {
-                    self.deadline = now;
-                }
-            }
-        }
+            Outcome::Holding => is_holder && self.handle_excuse(now, terrain, &step, false),
+            Outcome::Discarded(_) => is_holder && self.handle_excuse(now, terrain, &step, true),
+        };
         // Without news the link is still being dialled, which says nothing against it.
-        let is_down = matches!(news?, LinkNews::Down { .. });
-        if !is_down && self.role == Role::Lane {
-            terrain.handle_queue(now, (link, next), lag.max(queue_target(terrain.rtt().smoothed)), 0);
-        }
-        terrain.handle_hindrance(now, [reporter, next], link, is_down);
-        Some(link)
+        (is_held_up && news.is_some()).then(|| {
+            self.handle_hindrance(now, terrain, &step);
+            link
+        })
     }
 
     /// Forgets the last step if the custody statement for it is forged, which leaves the packet with whoever showed it.
@@ -189,6 +187,41 @@ impl Flight {
         self.excuses.contains(&relay)
     }
 
+    /// Returns false if it only repeats an earlier one.
+    fn handle_excuse(&mut self, now: Instant, terrain: &Terrain, step: &Step, gave_up: bool) -> bool {
+        let (holder, is_repeat) = (step.ends[0], self.has_excuse(step.ends[0]));
+        if step.is_full() || matches!(step.news, Some(LinkNews::Down { .. })) {
+            self.blocked = Some(holder);
+        }
+        if is_repeat && !gave_up {
+            return false;
+        }
+        self.excuses.extend(Some(holder).filter(|_| !is_repeat));
+        let lag = if matches!(step.news, Some(LinkNews::Up { .. })) { step.lag } else { Duration::ZERO };
+        self.expect_step(
+            now,
+            terrain,
+            holder,
+            2 * terrain.norms.slow_link_rtt() + lag.min(terrain.norms.rtt().smoothed),
+        );
+        if gave_up && self.state == State::Moving {
+            self.deadline = now;
+        }
+        true
+    }
+
+    fn handle_hindrance(&self, now: Instant, terrain: &mut Terrain, step: &Step) {
+        let queued = step.lag.max(queue_target(terrain.norms.rtt().smoothed));
+        if self.role == Role::Lane && matches!(step.news, Some(LinkNews::Down { .. })) {
+            terrain.handle_lane_outage(now, step.ends, self.sent_at);
+        } else if self.role == Role::Lane && step.is_narrow(terrain, queued) {
+            terrain.handle_queue(now, (step.link, step.ends[1]), queued, 0);
+        }
+        if step.is_full() {
+            terrain.handle_refusal(now, step.link, step.ends[1]);
+        }
+    }
+
     fn handle_hop(
         &mut self,
         now: Instant,
@@ -201,8 +234,9 @@ impl Flight {
         terrain.relays[taker.index()].counts.taken += 1;
         if let Some(link) = terrain.graph.link(giver, taker).filter(|link| self.links().contains(link)) {
             terrain.handle_queue(now, (link, taker), queued, self.bytes());
-            if moved && !terrain.was_down_since(link, self.sent_at) {
-                terrain.handle_transit(now, link, now - self.moved_at, self.role == Role::Lane);
+            if moved && !terrain.links[link].was_down_since(self.sent_at) {
+                let (observed, on_lane) = ((now - self.moved_at, self.bytes()), self.role == Role::Lane);
+                terrain.update_link(link, |link, norms| link.handle_transit(now, norms, observed, on_lane));
             }
         }
         if moved {
@@ -221,5 +255,16 @@ impl Flight {
 
     pub fn hop_from(&self, giver: NodeId) -> Option<&Signed<Custody>> {
         self.hops.iter().find(|custody| custody.unverified().giver == giver)
+    }
+}
+
+impl Step {
+    fn is_full(&self) -> bool {
+        matches!(self.news, Some(LinkNews::Up { is_full: true, .. }))
+    }
+
+    /// Whether a wait of `queued` came of giving it too much.
+    fn is_narrow(&self, terrain: &Terrain, queued: Duration) -> bool {
+        self.is_full() || terrain.links[self.link].explains(&terrain.norms, queued)
     }
 }

@@ -55,13 +55,13 @@ pub struct Mishaps {
 
 impl Flights {
     pub fn launch(&mut self, now: Instant, terrain: &mut Terrain, serial: u64, mut flight: Flight) {
-        let rtt = terrain.rtt();
+        let rtt = terrain.norms.rtt();
         match (&flight.route, flight.role) {
             (Some(route), _) => flight.expect_step(now, terrain, route.spine[0], Duration::ZERO),
             (None, Role::Flood) => flight.deadline = now + HOLD_TIME_MAX,
             (None, _) => flight.deadline = now + FLAT_TIMEOUT_MIN.max(2 * rtt.smoothed + 4 * rtt.deviation),
         }
-        flight.links().iter().for_each(|&link| terrain.link_mut(link).window.occupy(flight.bytes()));
+        terrain.handle_launch(now, flight.links(), flight.bytes());
         if flight.role == Role::Lane {
             let range = flight.cargo.range.clone();
             let shipment = Shipment { range, moving_copies: 0, resend_at: None, patient_until: now };
@@ -141,7 +141,7 @@ impl Flights {
                     if flight.handle_overdue(now, terrain).into_iter().any(|relay| lanes.uses_relay(relay)) {
                         lanes.invalidate();
                     }
-                    if is_routed { LOSS_DELAY_MIN.max(2 * terrain.rtt().smoothed) } else { HOLD_TIME_MAX }
+                    if is_routed { LOSS_DELAY_MIN.max(2 * terrain.norms.rtt().smoothed) } else { HOLD_TIME_MAX }
                 }
                 State::Overdue { .. } if is_routed => {
                     self.threat.note(now, flight.role, true);
@@ -187,8 +187,8 @@ impl Flights {
             // Queues and spare lanes are left out. Or a slow route would stretch every timeout and every penalty, and so
             // make room for slower ones.
             let best = lanes.routes.first().or(flight.route.as_ref());
-            let ceiling = best.map_or(Duration::MAX, |route| terrain.idle_rtt(&route.links) * 3 / 2 + JITTER);
-            terrain.handle_rtt(ceiling.min(now - flight.sent_at));
+            let ceiling = best.map_or(Duration::MAX, |route| route.idle_transit(terrain) * 3 / 2 + JITTER);
+            terrain.norms.sample_rtt(ceiling.min(now - flight.sent_at));
         }
         if flight.state != State::Lost {
             self.threat.note(now, flight.role, false);

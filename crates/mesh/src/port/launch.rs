@@ -33,7 +33,11 @@ impl Port {
     }
 
     pub(super) fn launch(&mut self, now: Instant, body: &Body, role: Role, route: Arc<Route>) {
-        let packet = self.sign(now, body, role, Course::Shaped(route.map.clone()), Some(route));
+        let mut map = route.map.clone();
+        if role != Role::Audit {
+            map.watch = self.lookout.requests(now, &self.terrain, &route.spine);
+        }
+        let packet = self.sign(now, body, role, Course::Shaped(map), Some(route));
         self.slide.hold(now, packet, None);
     }
 

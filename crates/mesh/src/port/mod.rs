@@ -33,7 +33,7 @@ use pace::Pace;
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 pub use route::{Counts, Standing};
-use route::{Lanes, Prospector, Scouts, Terrain};
+use route::{Lanes, Lookout, Prospector, Scouts, Terrain};
 use scree_base::{Charter, Instant, Life, NodeId, SecretKey, Verified};
 use seal::{Seal, Status, Ticket};
 use search::Search;
@@ -48,7 +48,7 @@ use crate::{Conviction, Input, Machine, Output};
 /// How often deadlines are checked while anything is under way.
 const TICK: Duration = Duration::from_millis(2);
 /// An endpoint keeps watch on this many of its own links at a time.
-const WATCHED_LINKS_MAX: usize = 32;
+const OWN_LINKS_WATCHED_MAX: usize = 32;
 
 /// Carries items to the far end's port, once and in order for as long as both live.
 ///
@@ -79,6 +79,7 @@ pub struct Port {
     terrain: Terrain,
     lanes: Lanes,
     scouts: Scouts,
+    lookout: Lookout,
     prospector: Prospector,
     search: Search,
     report_keys: BTreeMap<NodeId, ReportKey>,
@@ -157,6 +158,7 @@ impl Port {
             flights: Flights::default(),
             lanes: Lanes::default(),
             scouts: Scouts::default(),
+            lookout: Lookout::default(),
             prospector: Prospector::default(),
             search: Search::default(),
             report_keys: BTreeMap::new(),
@@ -204,7 +206,7 @@ impl Port {
 
     pub fn survey(&self, now: Instant) -> Survey {
         Survey {
-            rtt_ms: self.terrain.rtt().smoothed.as_secs_f32() * 1e3,
+            rtt_ms: self.terrain.norms.rtt().smoothed.as_secs_f32() * 1e3,
             copies: self.copies(now),
             starved: self.is_starved(now),
             silence_s: (now - self.heard_at).as_secs_f32(),
@@ -223,7 +225,7 @@ impl Port {
 
     /// The round trip, but no finer than a busy machine can time.
     fn rtt_scale(&self) -> Duration {
-        self.terrain.rtt().smoothed.max(JITTER)
+        self.terrain.norms.rtt().smoothed.max(JITTER)
     }
 
     fn tick(&mut self, now: Instant) {
@@ -242,14 +244,14 @@ impl Port {
     }
 
     fn neighbours_up(&self, now: Instant) -> usize {
-        let watched = self.slide.charter.neighbours.iter().take(WATCHED_LINKS_MAX);
+        let watched = self.slide.charter.neighbours.iter().take(OWN_LINKS_WATCHED_MAX);
         let news = watched.filter_map(|&peer| self.slide.links.get(peer)?.news(now, peer));
         news.filter(|news| matches!(news, LinkNews::Up { .. })).count()
     }
 
     fn watch_own_links(&mut self, now: Instant) {
         let node = self.slide.charter.node;
-        for index in 0..self.slide.charter.neighbours.len().min(WATCHED_LINKS_MAX) {
+        for index in 0..self.slide.charter.neighbours.len().min(OWN_LINKS_WATCHED_MAX) {
             let peer = self.slide.charter.neighbours[index];
             if let Some(news) = self.slide.links.get(peer).and_then(|link| link.news(now, peer)) {
                 self.handle_news(now, node, news);

@@ -15,8 +15,6 @@ const WINDOW_GAIN: f32 = 2.5;
 const PEAK_HALF_LIFE: Duration = Duration::from_secs(30);
 /// A backlog counts as demand up to here. Beyond it, all but the widest links would look alike.
 const BACKLOG_DEMAND_BYTES_MAX: f32 = 1e6;
-/// Capacity counts as short for this long after data had to wait for room.
-const TIGHT_TIME: Duration = Duration::from_secs(1);
 const BEHIND_TIME_MIN: Duration = Duration::from_millis(150);
 const FAMINE_FACTOR: u32 = 5;
 
@@ -24,7 +22,6 @@ const FAMINE_FACTOR: u32 = 5;
 pub struct Pace {
     acked_bytes: Fading,
     peak_bytes: Fading,
-    tight_until: Instant,
     /// The end of the outbox at some moment, for as long as the data up to there is not all acknowledged.
     mark: Option<(u64, Instant)>,
     /// How long the data of the last mark waited.
@@ -38,10 +35,6 @@ impl Pace {
         if acked_bytes > self.peak_bytes.get(now, PEAK_HALF_LIFE) {
             self.peak_bytes.set(now, acked_bytes);
         }
-    }
-
-    pub fn handle_blocked(&mut self, now: Instant) {
-        self.tight_until = now + TIGHT_TIME;
     }
 
     /// Times how long the data that is in the outbox now takes to get through.
@@ -63,10 +56,6 @@ impl Pace {
 
     pub fn is_famine(&self, now: Instant, rtt: Duration) -> bool {
         self.wait(now) > FAMINE_FACTOR * BEHIND_TIME_MIN.max(4 * rtt)
-    }
-
-    pub fn is_tight(&self, now: Instant) -> bool {
-        now < self.tight_until
     }
 
     pub fn window_bytes(&self, now: Instant, rtt: Duration) -> usize {

@@ -8,7 +8,7 @@ use super::acks::WayBack;
 use super::seal::{Ack, Arrivals, Envelope, FloodAnswer, Status};
 use super::{Event, Port};
 use crate::account::{Conviction, Discard};
-use crate::limits::LIVES_MAX;
+use crate::limits::{LIVES_MAX, WATCHED_LINKS_MAX};
 use crate::slide::Arrival;
 use crate::wire::{Course, Frame, LinkNews, Note, Outcome, PacketId, Report, ReportKey, SealedReport, VerifiedPacket};
 
@@ -138,7 +138,7 @@ impl Port {
 
     fn handle_report(&mut self, now: Instant, packet: PacketId, reporter: NodeId, report: &Report) {
         let Some(route) = self.flights.get(packet).and_then(|flight| flight.route.clone()) else { return };
-        for &news in report.news.iter().filter(|news| route.has_exit(reporter, news.peer())) {
+        for &news in report.news.iter().take(route.exits_from(reporter) + WATCHED_LINKS_MAX) {
             self.handle_news(now, reporter, news);
         }
         let hindered = self

@@ -67,7 +67,7 @@ impl RelaySurvey {
             .map(|(relay, trust)| RelaySurvey {
                 relay,
                 standing: trust.standing(now),
-                doubt: trust.doubt(now, terrain.average_doubt),
+                doubt: trust.doubt(now, terrain.norms.doubt),
                 strikes: trust.strikes(now),
                 counts: trust.counts,
             })

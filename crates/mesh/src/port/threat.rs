@@ -13,9 +13,6 @@ pub const COPIES_MAX: usize = 3;
 const LOSS_CHANCE_MAX: f32 = 1e-4;
 /// A lane fails about this much less often than a scout does. It lets scouts warn of an attack before it hurts.
 const SCOUT_WARNING: f32 = 0.05;
-/// The more lanes fail, the more they keep to relays that have carried lanes before.
-const NOVICE_GAIN: f32 = 5.0;
-const NOVICE_RTTS_MAX: f32 = 1.5;
 const QUIET_TIME: Duration = Duration::from_secs(3);
 
 #[derive(Debug, Default)]
@@ -49,10 +46,6 @@ impl Threat {
 
     pub fn is_quiet(&self, now: Instant) -> bool {
         self.lane_lost_at.is_none_or(|at| now - at > QUIET_TIME)
-    }
-
-    pub fn novice_rtts(&self, now: Instant) -> f32 {
-        if self.is_quiet(now) { 0.0 } else { (NOVICE_GAIN * self.lane_failure(now)).min(NOVICE_RTTS_MAX) }
     }
 
     fn lane_failure(&self, now: Instant) -> f32 {

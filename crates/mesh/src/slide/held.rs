@@ -71,9 +71,13 @@ impl Held {
             self.exits.iter().for_each(|way| links.entry(way.peer).guess_rtt(map.link_rtt.into()));
             self.exits.iter().for_each(|way| links.keep(now, way.peer));
             let lowest = self.exits.iter().min_by_key(|way| way.elevation);
-            self.report_at = lowest.map(|way| now + 2 * links.entry(way.peer).idle_rtt() + JITTER);
+            self.report_at = lowest.map(|way| now + 2 * links.entry(way.peer).idle_time(self.bytes()) + JITTER);
         }
         self.exits.iter().for_each(|way| links.poke(now, way.peer, STANDBY_PING_INTERVAL));
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.packet.packet().body.len()
     }
 
     pub fn weight_bytes(&self) -> usize {

@@ -7,15 +7,19 @@ use std::time::Duration;
 
 use scree_base::{Instant, NodeId};
 
+use super::width::{TIMED_BYTES_MIN, Width};
 use super::{RateCap, Rtt};
 use crate::limits::{
     ANSWERS_PER_S_MAX, CHATTER_PER_S_MAX, CONTROL_BYTES_PER_S_MAX, FLOODS_PER_S_MAX, LINK_BUFFER_BYTES_MAX,
+    PACKET_DATA_BYTES_MAX, PACKET_WEIGHT_BYTES_MIN,
 };
 use crate::wire::{Level, LinkNews, PacketId};
 
 /// What a busy machine's scheduler may add to an answer.
 pub const JITTER: Duration = Duration::from_millis(5);
 const FULL_PAUSE: Duration = Duration::from_millis(25);
+/// The packets that a refusal held up have all been reported by then.
+const FULL_MEMORY: Duration = Duration::from_millis(250);
 const REDIAL_INTERVAL: Duration = Duration::from_millis(100);
 /// By then TCP is backing off, and a new connection will notice the link's return sooner.
 const SILENCE_BEFORE_CLOSE: Duration = Duration::from_millis(250);
@@ -34,16 +38,20 @@ pub struct Link {
     /// Since it last answered in time.
     closes: u32,
     dialing: Option<Dialing>,
-    /// Offers, or one ping, oldest first.
+    /// Also if the last dial got through, or a neighbour that hangs up at once would be called without pause.
+    dial_again_at: Instant,
+    /// Offers, perhaps after one ping, oldest first.
     questions: VecDeque<Question>,
     answered_at: Option<Instant>,
     rtt: Option<Rtt>,
-    /// The round trip with nothing queued, or the origin's guess until there is a sample.
+    /// The round trip of a ping with nothing queued, or the origin's guess until there is a sample.
     idle_rtt: Duration,
+    idle_timed_at: Option<Instant>,
+    width: Width,
     level: Level,
     /// Our own bound on what is unanswered. It collapses when the neighbour refuses what it claimed to have room for.
     trusted_room_bytes: usize,
-    refused_until: Instant,
+    refused_at: Option<Instant>,
     /// The neighbour misbehaved, and is neither listened to nor dialled until then.
     pub muted_until: Instant,
     pub keep_again_at: Instant,
@@ -62,7 +70,7 @@ struct Dialing {
 #[derive(Debug)]
 struct Question {
     packet: Option<PacketId>,
-    weight_bytes: usize,
+    bytes: usize,
     asked_at: Instant,
     alone: bool,
 }
@@ -81,13 +89,16 @@ impl Link {
             down: false,
             closes: 0,
             dialing: None,
+            dial_again_at: Instant::START,
             questions: VecDeque::new(),
             answered_at: None,
             rtt: None,
             idle_rtt: Duration::from_millis(50),
+            idle_timed_at: None,
+            width: Width::default(),
             level: Link::EMPTY,
             trusted_room_bytes: LINK_BUFFER_BYTES_MAX,
-            refused_until: Instant::START,
+            refused_at: None,
             muted_until: Instant::START,
             keep_again_at: Instant::START,
             control: RateCap::new(CONTROL_BYTES_PER_S_MAX),
@@ -116,16 +127,18 @@ impl Link {
         }
     }
 
-    pub fn idle_rtt(&self) -> Duration {
-        self.idle_rtt
+    /// How long a packet takes to be signed for with nothing queued.
+    pub fn idle_time(&self, bytes: usize) -> Duration {
+        self.idle_rtt + self.width.crossing(bytes)
     }
 
     /// Whether a dial is due. If so, it counts as made.
     pub fn start_dial(&mut self, now: Instant) -> bool {
         let since_latest = self.dialing.as_ref().map(|dialing| now - dialing.latest);
-        if self.connected || now < self.muted_until || since_latest.is_some_and(|span| span < REDIAL_INTERVAL) {
+        if self.connected || now < self.muted_until.max(self.dial_again_at) {
             return false;
         }
+        self.dial_again_at = now + REDIAL_INTERVAL;
         // After a pause in dialling, the old failure says nothing about the link.
         let stale = since_latest.is_some_and(|span| span > 5 * REDIAL_INTERVAL + self.idle_rtt * DIAL_RTTS);
         self.down &= !stale;
@@ -134,9 +147,10 @@ impl Link {
         true
     }
 
-    /// Whether a ping is due because nothing has shown the link alive for `interval`. If so, it counts as sent.
+    /// Whether a ping is due because the idle link has not been timed for `interval`. If so, it counts as sent.
     pub fn start_ping(&mut self, now: Instant, interval: Duration) -> bool {
-        let due = self.connected && self.questions.is_empty() && self.answered_at.is_none_or(|at| now - at >= interval);
+        let due =
+            self.connected && self.questions.is_empty() && self.idle_timed_at.is_none_or(|at| now - at >= interval);
         if due {
             self.ask(now, None, 0);
         }
@@ -145,40 +159,53 @@ impl Link {
 
     pub fn has_room(&self, now: Instant, weight_bytes: usize) -> bool {
         let offered = self.offered_bytes();
-        let is_trusted = now >= self.refused_until && offered <= self.trusted_room_bytes;
+        let is_trusted = self.refused_at.is_none_or(|at| now - at >= FULL_PAUSE) && offered <= self.trusted_room_bytes;
         self.connected && !self.down && is_trusted && offered + weight_bytes <= self.level.room_bytes as usize
     }
 
     /// Not answered yet.
     pub fn offered_bytes(&self) -> usize {
-        self.questions.iter().map(|question| question.weight_bytes).sum()
+        self.questions.iter().map(Question::weight_bytes).sum()
     }
 
     /// Or a neighbour could have the same packets sent to it without pause.
     pub fn handle_full(&mut self, now: Instant) {
-        (self.trusted_room_bytes, self.refused_until) = (0, now + FULL_PAUSE);
+        (self.trusted_room_bytes, self.refused_at) = (0, Some(now));
     }
 
     pub fn handle_taken(&mut self, weight_bytes: usize) {
         self.trusted_room_bytes = (self.trusted_room_bytes + weight_bytes / 2).min(LINK_BUFFER_BYTES_MAX);
     }
 
-    pub fn ask(&mut self, now: Instant, packet: Option<PacketId>, weight_bytes: usize) {
+    pub fn ask(&mut self, now: Instant, packet: Option<PacketId>, bytes: usize) {
         let alone = self.questions.iter().all(|question| question.packet.is_none());
-        self.questions.push_back(Question { packet, weight_bytes, asked_at: now, alone });
+        self.questions.push_back(Question { packet, bytes, asked_at: now, alone });
     }
 
     /// Answers come in order. Returns false, and changes nothing, if this is not the one that is due.
     pub fn handle_answer(&mut self, now: Instant, packet: Option<PacketId>, level: Level) -> bool {
         let Some(question) = self.questions.pop_front_if(|question| question.packet == packet) else { return false };
+        if self.rtt.is_some() {
+            let earliest = question.asked_at + self.idle_rtt;
+            let behind = self.answered_at.filter(|&at| at > earliest);
+            self.width.update(
+                now,
+                question.bytes,
+                now - behind.unwrap_or(earliest),
+                behind.is_some() && !question.alone,
+            );
+        }
         let sample = now - question.asked_at;
         // An answer that sat out an outage measures the outage.
         let sample = if self.down && self.rtt.is_some() { sample.min(2 * self.patience()) } else { sample };
         if self.rtt.is_none() || sample < self.idle_rtt {
             self.idle_rtt = sample;
-        } else if question.alone {
-            self.idle_rtt += (sample - self.idle_rtt) / 2;
         }
+        if question.alone && question.bytes < TIMED_BYTES_MIN {
+            self.idle_rtt += (sample - self.idle_rtt) / 2;
+            self.idle_timed_at = Some(now);
+        }
+        let sample = sample.saturating_sub(self.width.crossing(question.bytes)).max(self.idle_rtt);
         self.rtt.get_or_insert(Rtt::new(sample)).update(sample);
         if !self.down {
             self.closes = 0;
@@ -193,7 +220,7 @@ impl Link {
 
     /// How far the link is behind with what it was handed.
     pub fn lag(&self, now: Instant) -> Duration {
-        self.questions.front().map_or(Duration::ZERO, |oldest| now - (oldest.asked_at + self.idle_rtt))
+        self.questions.front().map_or(Duration::ZERO, |oldest| now - (oldest.asked_at + self.idle_time(oldest.bytes)))
     }
 
     /// `None` if nothing recent is known.
@@ -202,7 +229,9 @@ impl Link {
             return Some(LinkNews::Down { peer });
         }
         let fresh = self.connected && now - self.answered_at? < SILENCE_BEFORE_CLOSE;
-        fresh.then(|| LinkNews::Up { peer, rtt: self.idle_rtt.into(), lag: self.lag(now).into() })
+        let is_full = self.refused_at.is_some_and(|at| now - at < FULL_MEMORY)
+            || (self.level.room_bytes as usize) < PACKET_DATA_BYTES_MAX;
+        fresh.then(|| LinkNews::Up { peer, rtt: self.idle_rtt.into(), per_mib: self.width.per_mib(now), is_full })
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
@@ -212,9 +241,9 @@ impl Link {
         };
         let silent_since = oldest.asked_at.max(self.answered_at.unwrap_or_default());
         if !self.down {
-            return Some(silent_since + self.patience());
+            return Some(silent_since + self.patience() + 2 * self.width.crossing(oldest.bytes));
         }
-        let crossing = Duration::from_secs_f64(oldest.weight_bytes as f64 / SLOWEST_BYTES_PER_S);
+        let crossing = Duration::from_secs_f64(oldest.weight_bytes() as f64 / SLOWEST_BYTES_PER_S);
         Some(silent_since + (SILENCE_BEFORE_CLOSE * (1 << self.closes)).max(4 * self.patience()) + crossing)
     }
 
@@ -230,6 +259,12 @@ impl Link {
     /// How long an answer may take before the link counts as down.
     fn patience(&self) -> Duration {
         self.rtt.map_or(2 * self.idle_rtt + JITTER, |rtt| rtt.smoothed + (4 * rtt.deviation).max(JITTER))
+    }
+}
+
+impl Question {
+    fn weight_bytes(&self) -> usize {
+        self.packet.map_or(0, |_| self.bytes.max(PACKET_WEIGHT_BYTES_MIN))
     }
 }
 

@@ -7,6 +7,8 @@ mod links;
 mod rate;
 mod replay;
 mod rtt;
+mod watch;
+mod width;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -19,6 +21,8 @@ pub use rate::RateCap;
 pub use replay::{Seen, SerialWindow};
 pub use rtt::Rtt;
 use scree_base::{Charter, Instant, Life, NodeId, PublicKeys, SecretKey, Signed, Verified};
+pub use watch::WATCH_LEASE;
+use watch::Watch;
 
 use crate::account::{Custody, Ledger};
 use crate::limits::{BUFFER_BYTES_MAX, LINK_BUFFER_BYTES_MAX};
@@ -46,6 +50,7 @@ pub struct Slide {
     /// Oldest first.
     buffer: VecDeque<Held>,
     flooder: Flooder,
+    watch: Watch,
     reports: VecDeque<Progress>,
     slide_at: Option<Instant>,
 }
@@ -87,6 +92,7 @@ impl Slide {
             draining: false,
             buffer: VecDeque::new(),
             flooder: Flooder::default(),
+            watch: Watch::default(),
             reports: VecDeque::new(),
             slide_at: None,
         }
@@ -129,11 +135,20 @@ impl Slide {
             self.take_back(now, peer);
         }
         self.flooder.handle_timeout(now, &mut self.links);
+        self.watch.handle_timeout(now, &mut self.links);
         self.slide(now);
     }
 
     /// Keeps a packet until a lower neighbour signs for it.
     pub fn hold(&mut self, now: Instant, packet: VerifiedPacket, giver: Option<NodeId>) {
+        if let Course::Shaped(map) = &packet.course {
+            let is_mine =
+                |&&(relay, peer): &&(NodeId, NodeId)| relay == self.charter.node && self.charter.is_neighbour(peer);
+            for &(_, peer) in map.watch.iter().filter(is_mine) {
+                self.links.entry(peer).guess_rtt(map.link_rtt.into());
+                self.watch.renew(now, peer);
+            }
+        }
         let mut held = Held::new(now, &self.charter, packet, giver);
         held.prepare(now, &mut self.links);
         self.buffer.push_back(held);
@@ -162,7 +177,10 @@ impl Slide {
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
-        [self.slide_at, self.links.poll_timeout(), self.flooder.poll_timeout()].into_iter().flatten().min()
+        [self.slide_at, self.links.poll_timeout(), self.flooder.poll_timeout(), self.watch.poll_timeout()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     fn handle_connection(&mut self, now: Instant, peer: NodeId, connected: bool) {
@@ -264,12 +282,12 @@ impl Slide {
         if !link.handle_answer(now, Some(packet), level) {
             return Ok(());
         }
-        let idle_rtt = link.idle_rtt();
         // It is gone if another neighbour signed first, or if it expired.
         if let Some(index) = self.find(packet) {
             self.book_passed(taker, &custody)?;
-            self.links.entry(taker).handle_taken(self.buffer[index].weight_bytes());
-            let queued = (now - (self.buffer[index].queued_since + idle_rtt)).into();
+            let (held, link) = (&self.buffer[index], self.links.entry(taker));
+            link.handle_taken(held.weight_bytes());
+            let queued = (now - (held.queued_since + link.idle_time(held.bytes()))).into();
             self.report(now, index, Outcome::Passed { custody, queued });
             self.buffer.remove(index);
         }
@@ -331,7 +349,8 @@ impl Slide {
         }
         held.mark(peer, WayState::Open, WayState::Offered);
         self.links.keep(now, peer);
-        self.links.entry(peer).ask(now, Some(held.packet.id()), held.weight_bytes());
+        self.links.poke(now, peer, STANDBY_PING_INTERVAL);
+        self.links.entry(peer).ask(now, Some(held.packet.id()), held.bytes());
         self.links.send(peer, &Frame::Offer { giver_life: self.ledger.life(), packet: held.packet.packet().clone() });
         true
     }
@@ -358,7 +377,8 @@ impl Slide {
     fn report(&mut self, now: Instant, index: usize, outcome: Outcome) {
         let held = &self.buffer[index];
         if let Course::Shaped(_) = held.packet.course {
-            let report = Report { outcome, news: held.news(now, &self.links) };
+            let mut report = Report { outcome, news: held.news(now, &self.links) };
+            self.watch.tell(now, &self.links, &mut report.news);
             self.reports.push_back(Progress { packet: held.packet.id(), origin: held.packet.signer(), report });
         }
     }

@@ -28,7 +28,7 @@ impl Note {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Report {
     pub outcome: Outcome,
-    /// About the packet's exits from this relay, as far as the relay knows.
+    /// About the packet's exits from this relay and the links that it watches, as far as the relay knows.
     pub news: Vec<LinkNews>,
 }
 
@@ -46,11 +46,14 @@ pub enum Outcome {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum LinkNews {
-    /// `lag` is how far the link is behind with what it was handed.
     Up {
         peer: NodeId,
+        /// Of a ping.
         rtt: Micros,
-        lag: Micros,
+        /// What a mebibyte adds to that. `None` unless a packet has crossed lately.
+        per_mib: Option<Micros>,
+        /// The neighbour has just turned a packet away, or says that it would.
+        is_full: bool,
     },
     Down {
         peer: NodeId,

@@ -53,6 +53,8 @@ pub struct Map {
     /// The far end, or a relay that is asked for its record.
     pub goal: NodeId,
     pub exits: Vec<Exit>,
+    /// Asks the first of each pair to keep an eye on its link to the second for a while, and to add that to its news.
+    pub watch: Vec<(NodeId, NodeId)>,
     /// The round trip to expect of a link that the relay has not measured.
     pub link_rtt: Micros,
     /// How long the packet may wait at one relay before it is of no more use.

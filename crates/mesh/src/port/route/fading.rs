@@ -31,6 +31,11 @@ pub fn weight(age: Duration, half_life: Duration) -> f32 {
     if halvings > 20.0 { 0.0 } else { (-halvings).exp2() }
 }
 
+/// Rises like its argument at first, and never reaches 1.
+pub fn saturate(strikes: f32) -> f32 {
+    strikes / (1.0 + strikes)
+}
+
 /// The share of recent trials that failed.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct FailureShare {
@@ -42,8 +47,13 @@ impl FailureShare {
     const HALF_LIFE: Duration = Duration::from_secs(4);
 
     pub fn note(&mut self, now: Instant, failed: bool) {
-        self.trials.add(now, Self::HALF_LIFE, 1.0);
-        self.failures.add(now, Self::HALF_LIFE, f32::from(u8::from(failed)));
+        self.note_share(now, 1.0, failed);
+    }
+
+    /// Counts as that much of a trial.
+    pub fn note_share(&mut self, now: Instant, share: f32, failed: bool) {
+        self.trials.add(now, Self::HALF_LIFE, share);
+        self.failures.add(now, Self::HALF_LIFE, if failed { share } else { 0.0 });
     }
 
     pub fn forgive(&mut self, now: Instant) {

@@ -210,6 +210,14 @@ impl Graph {
     }
 }
 
+impl Costs {
+    /// `extra` must have been made since the valley last changed.
+    pub fn add_to_nodes(&mut self, extra: &Table<f32>, factor: f32) {
+        let pairs = self.nodes.by_place.iter_mut().zip(&extra.by_place);
+        pairs.filter(|(cost, _)| cost.is_finite()).for_each(|(cost, extra)| *cost = (*cost + factor * extra).max(0.0));
+    }
+}
+
 impl Tree {
     pub fn distance(&self, node: NodeId) -> f32 {
         self.distances[node.index()]

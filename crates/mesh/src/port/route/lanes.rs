@@ -9,6 +9,7 @@ use scree_base::{Instant, NodeId};
 use super::graph::{Costs, LinkIndex};
 use super::terrain::Terrain;
 use super::valley::{Detours, Route};
+use crate::slide::JITTER;
 
 /// When capacity is short, lanes carry different packets, and there may be this many.
 const LANES_MAX: usize = 8;
@@ -16,8 +17,11 @@ const LANES_MAX: usize = 8;
 const PLAN_LIFE: Duration = Duration::from_millis(30);
 /// Bad news comes in bursts, and one plan serves for all of it.
 const PLAN_LIFE_MIN: Duration = Duration::from_millis(3);
+/// With this many lanes, the last can be risked on novices.
+const APPRENTICE_LANES_MIN: usize = 3;
 const DETOURS_PER_NODE: usize = 2;
-const DETOUR_RISE: Duration = Duration::from_millis(1);
+/// A packet waits out a short queue on the spine, where the origin has accounted for it.
+const DETOUR_RISE: Duration = JITTER;
 /// What a lane pays for a relay or link that an earlier lane has too: they would fail together.
 const SHARED_RTTS: f32 = 1.0;
 /// A lane over a link that an earlier lane can fill by itself adds no capacity.
@@ -58,11 +62,12 @@ impl Lanes {
     /// Best first. Lanes that share the stream are filled evenly, so that none has a queue while another is idle.
     pub fn in_order_of_use(&self, now: Instant, terrain: &Terrain) -> Vec<Arc<Route>> {
         let mut routes = self.routes.clone();
-        let widest_bytes = routes.iter().filter_map(|route| route.limit_bytes(now, terrain)).max();
+        let narrow = routes.iter().filter(|route| route.is_narrow(now, terrain));
+        let widest_bytes = narrow.map(|route| route.limit_bytes(now, terrain)).reduce(f32::max);
         if let Some(widest_bytes) = widest_bytes.filter(|_| self.is_scarce) {
             routes.sort_by_cached_key(|route| {
-                let load = route.links.iter().map(|&link| terrain.links[link].window.load(now, widest_bytes as f32));
-                route.transit(now, terrain).mul_f32(1.0 + LOAD_WEIGHT * load.fold(0.0, f32::max))
+                let load = route.load(now, terrain, widest_bytes);
+                route.transit(now, terrain).mul_f32(1.0 + LOAD_WEIGHT * load) + route.backlog(now, terrain)
             });
         }
         routes
@@ -75,15 +80,22 @@ impl Lanes {
         }
         terrain.price_links(now);
         let kept = self.worth_keeping(now, terrain);
-        let is_scarce = kept.iter().any(|route| route.is_narrow(now, terrain))
+        let is_scarce = (terrain.is_famine || kept.iter().any(|route| route.is_narrow(now, terrain)))
             && !kept.iter().any(|route| route.is_wide(now, terrain));
         let (routes, wanted) = if is_scarce { (kept, LANES_MAX) } else { (Vec::new(), copies) };
         *self = Lanes { routes, copies, is_scarce, planned_at: Some(now), is_ample: true, ..Lanes::default() };
         let mut costs = terrain.lane_costs(now);
         self.routes.iter().for_each(|route| discourage(now, terrain, route, &mut costs));
-        while self.routes.len() < wanted
-            && let Some(route) = self.next_route(now, terrain, ends, &costs)
-        {
+        if is_scarce && terrain.is_famine {
+            terrain.dragnet.charge(now, terrain.norms.penalty_unit_ms(), &mut costs);
+        }
+        let novice_costs = terrain.novice_costs(now);
+        costs.add_to_nodes(&novice_costs, 1.0);
+        while self.routes.len() < wanted {
+            if self.routes.len() == wanted - 1 && wanted >= APPRENTICE_LANES_MIN {
+                costs.add_to_nodes(&novice_costs, -1.0);
+            }
+            let Some(route) = self.next_route(now, terrain, ends, &costs) else { break };
             self.is_ample &= !route.relays().iter().any(|&relay| self.uses_relay(relay));
             discourage(now, terrain, &route, &mut costs);
             self.routes.push(Arc::new(route));
@@ -94,12 +106,14 @@ impl Lanes {
     /// A link that has not been loaded always looks wider than one that has. Where all are narrow, planning afresh
     /// would therefore move the lanes for ever, and flood each new link before finding its limit.
     fn worth_keeping(&self, now: Instant, terrain: &Terrain) -> Vec<Arc<Route>> {
-        let is_working =
-            |route: &&Arc<Route>| route.is_proven(terrain) && !route.links.iter().any(|&link| terrain.is_down(link));
+        let is_working = |route: &&Arc<Route>| {
+            route.is_proven(terrain) && !route.links.iter().any(|&link| terrain.links[link].is_down())
+        };
         let mut routes: Vec<_> = self.routes.iter().filter(is_working).cloned().collect();
         routes.sort_by_cached_key(|route| Reverse(route.capacity_bytes(now, terrain) as usize));
-        let useful =
-            routes.iter().filter(|route| route.capacity_bytes(now, terrain) >= USEFUL_SHARE * terrain.demand_bytes);
+        let useful = routes
+            .iter()
+            .filter(|route| route.capacity_bytes(now, terrain) >= USEFUL_SHARE * terrain.norms.demand_bytes);
         // The widest always stays. One place stays open, so that the search for a wider one never ends.
         routes.truncate(useful.count().clamp(1, LANES_MAX - 1));
         routes
@@ -127,12 +141,12 @@ impl Lanes {
 }
 
 fn discourage(now: Instant, terrain: &Terrain, route: &Route, costs: &mut Costs) {
-    let unit = terrain.penalty_unit_ms();
+    let unit = terrain.norms.penalty_unit_ms();
     for relay in route.relays() {
         costs.nodes[relay.index()] += unit * SHARED_RTTS;
     }
     for &link in &route.links {
-        let narrow = terrain.links[link].window.is_saturated(now);
+        let narrow = terrain.links[link].limit_bytes(now, &terrain.norms) < terrain.norms.demand_bytes;
         costs.links[link] += unit * if narrow { SHARED_NARROW_RTTS } else { SHARED_RTTS };
     }
 }

@@ -1,9 +1,14 @@
 //! Where packets should go: beliefs about the mesh, and the routes planned from them.
 
 mod atlas;
+mod dragnet;
 mod fading;
 mod graph;
 mod lanes;
+mod link;
+mod lookout;
+mod norms;
+mod prices;
 mod prospector;
 mod scouts;
 mod table;
@@ -15,6 +20,7 @@ mod window;
 pub use fading::{Fading, FailureShare};
 pub use graph::LinkIndex;
 pub use lanes::Lanes;
+pub use lookout::Lookout;
 pub use prospector::Prospector;
 pub use scouts::Scouts;
 pub use terrain::Terrain;

@@ -153,7 +153,7 @@ impl<'a> Outlook<'a> {
     fn outsider_ms(&self, relay: NodeId) -> f32 {
         let trust = &self.terrain.relays[relay.index()];
         let rtts = relay_rtts(self.now, self.terrain, trust) + self.terrain.intake_rtts(self.now, trust);
-        self.terrain.penalty_unit_ms() * rtts
+        self.terrain.norms.penalty_unit_ms() * rtts
     }
 }
 
@@ -161,5 +161,5 @@ impl<'a> Outlook<'a> {
 fn relay_rtts(now: Instant, terrain: &Terrain, trust: &Trust) -> f32 {
     let stranger = if trust.is_proven() { 0.0 } else { STRANGER_RTTS };
     let excluded = if trust.is_barred(now) && !terrain.is_famine { EXCLUDED_RTTS } else { 0.0 };
-    trust.doubt(now, terrain.average_doubt) + trust.strikes(now) + stranger + excluded
+    trust.doubt(now, terrain.norms.doubt) + trust.strikes(now) + stranger + excluded
 }

@@ -10,7 +10,8 @@ use rand::Rng;
 use scree_base::{Instant, NodeId};
 
 use super::graph::{Costs, Tree};
-use super::terrain::{Terrain, to_ms};
+use super::norms::to_ms;
+use super::terrain::Terrain;
 use super::trust::Trust;
 use super::valley::{Detours, Route};
 
@@ -25,6 +26,8 @@ const CROWDING_RTTS: f32 = 4.0;
 /// them out makes the best route this much longer.
 const HAMPERED_FACTOR: f32 = 1.3;
 const HAMPER_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// In a famine. The other scouts go on with experiments, which also find wider ways than those that work.
+const DRAGNET_SHARE: f32 = 0.75;
 const HINTS_MAX: usize = 4;
 /// Experiments whose route has a loop are passed over, up to this many at a time.
 const ATTEMPTS_MAX: usize = 8;
@@ -64,17 +67,21 @@ impl Scouts {
         let (outward, onward) = (terrain.graph.tree(origin, &costs), terrain.graph.tree(goal, &costs));
         let hinted = self.hints.pop_front().and_then(|spine| Route::new(now, terrain, spine));
         let allowed = |route: &Route| route.relays().iter().all(|relay| costs.nodes[relay.index()].is_finite());
-        let route = hinted.filter(allowed).or_else(|| {
-            (0..ATTEMPTS_MAX).find_map(|_| {
-                let (from, to) = experiment(now, terrain, &costs, [&outward, &onward], rng)?;
-                let link = terrain.graph.link(from, to)?;
-                terrain.link_mut(link).scouted.add(now, LINK_REST_HALF_LIFE, 1.0);
-                let mut spine: Vec<_> = outward.walk(from).collect();
-                spine.reverse();
-                spine.extend(onward.walk(to));
-                Route::new(now, terrain, spine)
-            })
-        })?;
+        let is_dragging = terrain.is_famine && rng.random::<f32>() < DRAGNET_SHARE;
+        let route = hinted
+            .filter(allowed)
+            .or_else(|| is_dragging.then(|| drag(now, terrain, [origin, goal], rng))?)
+            .or_else(|| {
+                (0..ATTEMPTS_MAX).find_map(|_| {
+                    let (from, to) = experiment(now, terrain, &costs, [&outward, &onward], rng)?;
+                    let link = terrain.graph.link(from, to)?;
+                    terrain.link_mut(link).scouted.add(now, LINK_REST_HALF_LIFE, 1.0);
+                    let mut spine: Vec<_> = outward.walk(from).collect();
+                    spine.reverse();
+                    spine.extend(onward.walk(to));
+                    Route::new(now, terrain, spine)
+                })
+            })?;
         for relay in route.relays() {
             terrain.relays[relay.index()].scouted.set(now, 1.0);
         }
@@ -82,7 +89,7 @@ impl Scouts {
             self.crowded_at = now;
         }
         // High enough that the packet waits for the link under test to be dialled.
-        let detours = Detours { tree: &onward, costs: &costs, per_node: 1, rise: 3 * terrain.slow_link_rtt() };
+        let detours = Detours { tree: &onward, costs: &costs, per_node: 1, rise: 3 * terrain.norms.slow_link_rtt() };
         Some(route.with_detours(now, terrain, &detours))
     }
 
@@ -94,13 +101,25 @@ impl Scouts {
             }
             let stranger =
                 if trust.is_proven() { 0.0 } else { STRANGER_RTTS + trust.strikes(now) + rest_rtts(now, trust) };
-            trust.doubt(now, terrain.average_doubt) + trust.strikes(now).min(1.0) + stranger
+            trust.doubt(now, terrain.norms.doubt) + trust.strikes(now).min(1.0) + stranger
         });
-        if to_ms(now - self.crowded_at) < CROWDING_RTTS * terrain.penalty_unit_ms() {
+        if to_ms(now - self.crowded_at) < CROWDING_RTTS * terrain.norms.penalty_unit_ms() {
             terrain.saturated_links(now).for_each(|link| costs.links[link] = f32::INFINITY);
         }
         costs
     }
+}
+
+/// Beliefs about relays are left out, since it may be those that have been led astray.
+fn drag(now: Instant, terrain: &mut Terrain, [origin, goal]: [NodeId; 2], rng: &mut impl Rng) -> Option<Route> {
+    let (unit, link_rtt_ms) = (terrain.norms.penalty_unit_ms(), terrain.norms.link_rtt_ms);
+    let nodes = terrain
+        .graph
+        .per_node(|node| unit * rest_rtts(now, &terrain.relays[node.index()]) + link_rtt_ms * rng.random::<f32>());
+    let mut costs = Costs { nodes, links: terrain.graph.link_costs.project(f32::INFINITY, |_| link_rtt_ms) };
+    terrain.saturated_links(now).for_each(|link| costs.links[link] = f32::INFINITY);
+    terrain.dragnet.charge(now, unit, &mut costs);
+    Route::new(now, terrain, terrain.graph.tree(goal, &costs).path(origin)?)
 }
 
 fn is_hampered(now: Instant, terrain: &Terrain, [origin, goal]: [NodeId; 2]) -> bool {
@@ -120,10 +139,10 @@ fn experiment(
     [outward, onward]: [&Tree; 2],
     rng: &mut impl Rng,
 ) -> Option<(NodeId, NodeId)> {
-    let (unit, link_rtt_ms) = (terrain.penalty_unit_ms(), to_ms(terrain.link_rtt()));
+    let (unit, link_rtt_ms) = (terrain.norms.penalty_unit_ms(), terrain.norms.link_rtt_ms);
     let hope = |node: NodeId| {
         let trust = &terrain.relays[node.index()];
-        let blamed = (trust.doubt(now, terrain.average_doubt) - terrain.average_doubt).max(0.0) + trust.strikes(now);
+        let blamed = (trust.doubt(now, terrain.norms.doubt) - terrain.norms.doubt).max(0.0) + trust.strikes(now);
         // The noise keeps an attacker from knowing what is tried next.
         let own = unit * (blamed + rest_rtts(now, trust) + terrain.intake_rtts(now, trust))
             + link_rtt_ms * rng.random::<f32>() / 4.0;
@@ -138,7 +157,7 @@ fn experiment(
             let mut score = reached + costs.links[link] + hopes[to.index()];
             if score - link_rtt_ms < best.0 {
                 score += unit * LINK_REST_RTTS * terrain.links[link].scouted.get(now, LINK_REST_HALF_LIFE);
-                score -= if terrain.is_measured(link) { 0.0 } else { link_rtt_ms / 2.0 };
+                score -= if terrain.links[link].is_measured() { 0.0 } else { terrain.norms.hope_ms() };
                 if score < best.0 && outward.walk(from).all(|earlier| earlier != to) {
                     best = (score, Some((from, to)));
                 }

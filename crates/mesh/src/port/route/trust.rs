@@ -14,7 +14,9 @@ use super::fading::{Fading, weight};
 const DOUBT_HALF_LIFE: Duration = Duration::from_secs(8);
 /// Above this a relay has to carry a scout before it is given a lane again.
 const PROVEN_DOUBT_MAX: f32 = 0.6;
-const NOVICE_DELIVERIES: f32 = 30.0;
+/// A relay that has delivered this many packets for lanes is half a novice.
+const NOVICE_DELIVERIES: f32 = 60.0;
+const DELIVERY_HALF_LIFE: Duration = Duration::from_secs(20);
 const NOVICE_STRIKES: f32 = 3.0;
 /// Each offence adds this much again to the time that strikes take to halve.
 const STRIKE_HALF_LIFE: Duration = Duration::from_secs(4);
@@ -32,6 +34,7 @@ pub struct Trust {
     deliveries: Fading,
     /// When the youngest packet was sent that it has delivered for a lane.
     lane_delivered_through: Instant,
+    lane_failed_at: Instant,
     strikes: Fading,
     offences: Fading,
     /// Packets that were already under way then are part of the same mishap.
@@ -85,13 +88,17 @@ impl Trust {
         self.judged.is_none_or(|(_, at)| now - at > DOUBT_HALF_LIFE / 2)
     }
 
+    pub fn is_doubted_since(&self, since: Instant) -> bool {
+        self.judged.is_some_and(|(doubt, at)| doubt > 0.0 && at >= since)
+    }
+
     pub fn is_proven(&self) -> bool {
         self.counts.delivered > 0 && self.judged.is_some_and(|(doubt, _)| doubt < PROVEN_DOUBT_MAX)
     }
 
     /// 1 for a relay that has carried only scouts lately, and near 0 for one that has carried a lane.
     pub fn novelty(&self, now: Instant) -> f32 {
-        1.0 / (1.0 + self.deliveries.get(now, DOUBT_HALF_LIFE) / NOVICE_DELIVERIES)
+        1.0 / (1.0 + self.deliveries.get(now, DELIVERY_HALF_LIFE) / NOVICE_DELIVERIES)
     }
 
     pub fn strikes(&self, now: Instant) -> f32 {
@@ -126,7 +133,7 @@ impl Trust {
     }
 
     pub fn credit_lane(&mut self, now: Instant, sent_at: Instant) {
-        self.deliveries.add(now, DOUBT_HALF_LIFE, 1.0);
+        self.deliveries.add(now, DELIVERY_HALF_LIFE, 1.0);
         self.lane_delivered_through = self.lane_delivered_through.max(sent_at);
     }
 
@@ -147,13 +154,17 @@ impl Trust {
     }
 
     /// A relay that was good to scouts and fails the first lane it gets would fool the next scout too. One that has
-    /// delivered later packets of the lane was more likely stuck behind a bad neighbour.
-    pub fn strike_if_novice(&mut self, now: Instant, sent_at: Instant) {
-        let missing = NOVICE_STRIKES * self.novelty(now) - self.strikes(now);
-        if missing > 0.0 && self.lane_delivered_through < sent_at {
-            self.strikes.add(now, self.strike_half_life(now), missing);
-            self.offences.add(now, OFFENCE_HALF_LIFE, missing);
+    /// delivered later packets of the lane was more likely stuck behind a bad neighbour. Returns false
+    /// for that, and for the further losses of one failure.
+    pub fn fail_lane(&mut self, now: Instant, sent_at: Instant) -> bool {
+        let is_failure = self.lane_delivered_through < sent_at && self.lane_failed_at < sent_at;
+        if is_failure {
+            let strikes = NOVICE_STRIKES * self.novelty(now);
+            self.strikes.add(now, self.strike_half_life(now), strikes);
+            self.offences.add(now, OFFENCE_HALF_LIFE, strikes);
+            (self.lane_failed_at, self.deliveries) = (now, Fading::default());
         }
+        is_failure
     }
 
     pub fn exclude(&mut self, until: Instant) {

@@ -5,15 +5,17 @@ use std::time::Duration;
 use scree_base::{Instant, NodeId};
 
 use super::graph::{Costs, LinkIndex, Tree};
-use super::terrain::{Terrain, from_ms};
+use super::link::LinkBelief;
+use super::norms::from_ms;
+use super::terrain::Terrain;
 use crate::limits::{MAP_EXITS_MAX, STATUS_BYTES_MAX};
 use crate::port::acks::ACKS_PER_PACKET_MAX;
 use crate::wire::{Exit, Map};
 
 /// A longer way round is no better than a resend.
 const DETOUR_LINKS_MAX: usize = 5;
-/// Two reports of one relay, one of them with a custody statement.
-const HOP_NOTE_BYTES: u32 = 400;
+/// Two reports of one relay, one of them with a custody statement, and news of the links that it watches.
+const HOP_NOTE_BYTES: u32 = 560;
 const ACK_NOTE_BYTES: u32 = STATUS_BYTES_MAX as u32 + 160;
 const WIDE_SHARE: f32 = 0.6;
 const PATIENCE_MIN: Duration = Duration::from_millis(100);
@@ -52,8 +54,9 @@ impl Route {
         let map = Map {
             goal: *goal,
             exits: spine.windows(2).zip(&links).rev().map(exit).collect(),
-            link_rtt: terrain.slow_link_rtt().into(),
-            patience: PATIENCE_MIN.max(3 * terrain.rtt().smoothed).into(),
+            watch: Vec::new(),
+            link_rtt: terrain.norms.slow_link_rtt().into(),
+            patience: PATIENCE_MIN.max(3 * terrain.norms.rtt().smoothed).into(),
             note_bytes: (spine.len() + DETOUR_LINKS_MAX) as u32 * HOP_NOTE_BYTES + ACKS_PER_PACKET_MAX * ACK_NOTE_BYTES,
         };
         let on_trial = between.iter().copied().filter(|&relay| terrain.is_excluded(now, relay)).collect();
@@ -73,30 +76,52 @@ impl Route {
         self.links.iter().map(|&link| terrain.transit(now, link)).sum()
     }
 
-    /// The narrowest limit along the spine, if any link has one.
-    pub fn limit_bytes(&self, now: Instant, terrain: &Terrain) -> Option<usize> {
-        self.links.iter().filter_map(|&link| Some(terrain.links[link].window.limit_bytes(now)? as usize)).min()
+    /// The same with nothing queued.
+    pub fn idle_transit(&self, terrain: &Terrain) -> Duration {
+        self.beliefs(terrain).map(|link| link.idle(&terrain.norms)).sum()
+    }
+
+    /// The narrowest limit along the spine.
+    pub fn limit_bytes(&self, now: Instant, terrain: &Terrain) -> f32 {
+        self.beliefs(terrain).map(|link| link.limit_bytes(now, &terrain.norms)).fold(f32::INFINITY, f32::min)
     }
 
     /// Whether it has a limit that the whole stream could run into.
     pub fn is_narrow(&self, now: Instant, terrain: &Terrain) -> bool {
-        self.limit_bytes(now, terrain).is_some_and(|limit_bytes| (limit_bytes as f32) < terrain.demand_bytes)
+        self.limit_bytes(now, terrain) < terrain.norms.demand_bytes
     }
 
     /// Whether it is carrying much of the stream, and has shown no limit that matters.
     pub fn is_wide(&self, now: Instant, terrain: &Terrain) -> bool {
-        !self.is_narrow(now, terrain) && self.capacity_bytes(now, terrain) >= WIDE_SHARE * terrain.demand_bytes
+        !self.is_narrow(now, terrain) && self.capacity_bytes(now, terrain) >= WIDE_SHARE * terrain.norms.demand_bytes
     }
 
-    /// Its limit if it has one, and otherwise what it has lately been seen to carry.
+    /// Its limit if it is narrow, and otherwise what it has lately been seen to carry.
     pub fn capacity_bytes(&self, now: Instant, terrain: &Terrain) -> f32 {
-        let carried =
-            self.links.iter().map(|&link| terrain.links[link].window.carried_bytes(now, terrain.rtt().smoothed));
-        self.limit_bytes(now, terrain).map_or_else(|| carried.fold(f32::INFINITY, f32::min), |limit| limit as f32)
+        if self.is_narrow(now, terrain) {
+            return self.limit_bytes(now, terrain);
+        }
+        let carried = self.beliefs(terrain).map(|link| link.window.carried_bytes(now, terrain.norms.rtt().smoothed));
+        carried.fold(f32::INFINITY, f32::min)
     }
 
     pub fn has_room(&self, now: Instant, terrain: &Terrain, bytes: usize) -> bool {
-        self.links.iter().all(|&link| terrain.links[link].window.has_room(now, bytes))
+        self.beliefs(terrain).all(|link| link.has_room(now, &terrain.norms, bytes))
+    }
+
+    /// The share of its limit that the busiest link has under way. No link is credited with more than `limit_bytes_max`.
+    pub fn load(&self, now: Instant, terrain: &Terrain, limit_bytes_max: f32) -> f32 {
+        let limit_bytes = |link: &LinkBelief| link.limit_bytes(now, &terrain.norms).min(limit_bytes_max);
+        self.beliefs(terrain).map(|link| link.window.in_flight_bytes() as f32 / limit_bytes(link)).fold(0.0, f32::max)
+    }
+
+    /// How long a packet would queue at the busiest link.
+    pub fn backlog(&self, now: Instant, terrain: &Terrain) -> Duration {
+        self.beliefs(terrain).map(|link| link.window.backlog(now)).max().unwrap_or_default()
+    }
+
+    fn beliefs<'a>(&'a self, terrain: &'a Terrain) -> impl Iterator<Item = &'a LinkBelief> {
+        self.links.iter().map(|&link| &terrain.links[link])
     }
 
     pub fn with_detours(mut self, now: Instant, terrain: &Terrain, detours: &Detours) -> Route {
@@ -148,6 +173,10 @@ impl Route {
 
     pub fn has_exit(&self, from: NodeId, to: NodeId) -> bool {
         self.map.exits.iter().any(|exit| (exit.from, exit.to) == (from, to))
+    }
+
+    pub fn exits_from(&self, node: NodeId) -> usize {
+        self.map.exits.iter().filter(|exit| exit.from == node).count()
     }
 
     /// The exit that a packet at `node` is expected to take. The spine's come first in the map.

@@ -1,7 +1,7 @@
 //! How much an endpoint may have under way over one link of the mesh.
 //!
-//! A link has no limit until its relay reports a standing queue. The limit then follows that queue, so a narrow link is
-//! kept busy without being buried, and lanes that share it share its limit.
+//! Until its relay reports a standing queue, a link is paced by the width that the relay has measured. From then on a
+//! limit follows that queue, so a narrow link is kept busy without being buried, and lanes that share it share its limit.
 
 use std::time::Duration;
 
@@ -14,12 +14,15 @@ const LIMIT_BYTES_MIN: f32 = 16e3;
 const LIMIT_LIFE: Duration = Duration::from_secs(5);
 /// While the stream is starved, a search has to get through all the narrow ways before it forgets the first.
 const LIMIT_LIFE_MAX: Duration = Duration::from_secs(60);
+/// Bounds what a wrong estimate of a link can add up to.
+const BACKLOG_MAX: Duration = Duration::from_millis(100);
 /// Shorter queues are a busy machine's noise.
 const QUEUE_TARGET_MIN: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Debug, Default)]
 pub struct Window {
     in_flight_bytes: usize,
+    busy_until: Instant,
     limit_bytes: Option<f32>,
     /// Without a queue, in about the last round trip.
     carried_bytes: Fading,
@@ -43,14 +46,13 @@ impl Window {
         self.carried_bytes.get(now, rtt)
     }
 
-    /// The share of its limit that is in use, or of `presumed_bytes` if it has none.
-    pub fn load(&self, now: Instant, presumed_bytes: f32) -> f32 {
-        self.in_flight_bytes as f32 / self.limit_bytes(now).unwrap_or(presumed_bytes)
+    pub fn in_flight_bytes(&self) -> usize {
+        self.in_flight_bytes
     }
 
-    pub fn has_room(&self, now: Instant, bytes: usize) -> bool {
-        self.in_flight_bytes == 0
-            || self.limit_bytes(now).is_none_or(|limit| (self.in_flight_bytes + bytes) as f32 <= limit)
+    /// How long the link still needs for what it has been given, going by what its relay says that it carries.
+    pub fn backlog(&self, now: Instant) -> Duration {
+        self.busy_until - now
     }
 
     /// Whether anything more that is sent over it takes the place of something else.
@@ -62,12 +64,18 @@ impl Window {
         self.in_flight_bytes == 0
     }
 
-    pub fn occupy(&mut self, bytes: usize) {
+    pub fn occupy(&mut self, now: Instant, bytes: usize, crossing: Duration) {
+        self.busy_until = now + (self.backlog(now) + crossing).min(BACKLOG_MAX);
         self.in_flight_bytes += bytes;
     }
 
     pub fn vacate(&mut self, bytes: usize) {
         self.in_flight_bytes -= bytes;
+    }
+
+    /// What lies behind the link took a lane and swallowed it. In a famine that is as good as a narrow link.
+    pub fn handle_collapse(&mut self, now: Instant) {
+        (self.limit_bytes, self.cut_at, self.life) = (Some(LIMIT_BYTES_MIN), now, LIMIT_LIFE_MAX);
     }
 
     /// A packet of `bytes` was `queued` on this link. `rtt` is the whole route's.

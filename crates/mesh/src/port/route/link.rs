@@ -1,0 +1,191 @@
+//! What an endpoint believes about one link of the mesh: whether it is up, how long it takes and how much it carries.
+
+use std::time::Duration;
+
+use scree_base::Instant;
+
+use super::fading::{Fading, saturate, weight};
+use super::norms::{Norms, from_ms, to_ms};
+use super::window::{Window, queue_target};
+use crate::limits::{HOLD_TIME_MAX, LINK_BUFFER_BYTES_MAX};
+use crate::wire::LinkNews;
+
+const MIB: f32 = (1 << 20) as f32;
+/// From about 800 Gbit/s down to 0.1 Mbit/s. To believe in a slower link would put off every deadline that depends on it.
+const MS_PER_MIB_MIN: f32 = 0.01;
+const MS_PER_MIB_MAX: f32 = 8e4;
+/// A link is given more than its relay says that it carries, by these factors, so that too low an estimate can rise.
+const PACE_GAIN: f32 = 1.25;
+const CEILING_GAIN: f32 = 1.5;
+/// The origin looks again at least this often, so a link that is given this much never runs dry.
+const PACE_AHEAD_MAX: Duration = Duration::from_micros(2500);
+
+const DOWN_RTTS: f32 = 3.0;
+/// What it costs to run into a link that turns out to be down, and go round it.
+const DETOUR_RTTS: f32 = 0.5;
+const REFUSAL_RTTS: f32 = 1.0;
+/// One throttled link has to outweigh all the suspicion that a long honest path collects from its neighbours.
+const NARROW_RTTS_MAX: f32 = 60.0;
+
+const DOWN_HALF_LIFE: Duration = Duration::from_millis(700);
+const UP_HALF_LIFE: Duration = Duration::from_millis(1500);
+const EXCESS_HALF_LIFE: Duration = Duration::from_secs(2);
+const STRIKE_HALF_LIFE: Duration = Duration::from_secs(8);
+
+#[derive(Clone, Debug, Default)]
+pub struct LinkBelief {
+    /// What its relay says.
+    rtt_ms: Option<f32>,
+    ms_per_mib: Option<f32>,
+    fastest_seen_ms: Option<f32>,
+    /// How much longer packets are seen to take. No relay can talk this down.
+    excess_ms: Fading,
+    up_at: Option<Instant>,
+    down_at: Option<Instant>,
+    refused_at: Option<Instant>,
+    strikes: Fading,
+    pub scouted: Fading,
+    pub window: Window,
+}
+
+impl LinkBelief {
+    pub fn is_measured(&self) -> bool {
+        self.rtt_ms.is_some()
+    }
+
+    pub fn is_down(&self) -> bool {
+        self.down_at > self.up_at
+    }
+
+    pub fn was_down_since(&self, since: Instant) -> bool {
+        self.down_at.is_some_and(|at| at >= since)
+    }
+
+    pub fn has_news_within(&self, now: Instant, span: Duration) -> bool {
+        self.up_at.max(self.down_at).is_some_and(|at| now - at <= span)
+    }
+
+    /// How long a packet should take to be signed for. If that is a guess, it is a generous one.
+    pub fn transit(&self, now: Instant, norms: &Norms) -> Duration {
+        if self.is_measured() { from_ms(self.transit_ms(now, norms)) } else { norms.slow_link_rtt() }
+    }
+
+    pub fn transit_ms(&self, now: Instant, norms: &Norms) -> f32 {
+        self.idle_ms(norms) + self.excess_ms.get(now, EXCESS_HALF_LIFE)
+    }
+
+    /// For a packet of the usual size, with nothing queued.
+    pub fn idle(&self, norms: &Norms) -> Duration {
+        from_ms(self.idle_ms(norms))
+    }
+
+    /// Its transit, and what it may cost besides to rely on it.
+    pub fn price_ms(&self, now: Instant, norms: &Norms) -> f32 {
+        let unknown = DETOUR_RTTS * norms.down_share;
+        let outage = match (self.up_at, self.down_at) {
+            (_, Some(at)) if self.is_down() => unknown + DOWN_RTTS * weight(now - at, DOWN_HALF_LIFE),
+            (Some(at), _) => unknown * (1.0 - weight(now - at, UP_HALF_LIFE)),
+            _ => unknown,
+        };
+        let refusal = self.refused_at.map_or(0.0, |at| REFUSAL_RTTS * weight(now - at, DOWN_HALF_LIFE));
+        let narrow = narrow_rtts(norms, self.limit_bytes(now, norms));
+        let strikes = saturate(self.strikes.get(now, STRIKE_HALF_LIFE));
+        self.transit_ms(now, norms) + norms.penalty_unit_ms() * (outage + refusal + narrow + strikes)
+    }
+
+    /// How much may be under way over it: what its queue has shown, or else what its relay says that it carries.
+    pub fn limit_bytes(&self, now: Instant, norms: &Norms) -> f32 {
+        self.window.limit_bytes(now).unwrap_or_else(|| {
+            let rtt = norms.rtt().smoothed;
+            CEILING_GAIN * to_ms(rtt + queue_target(rtt)) / self.pace_ms_per_mib(norms) * MIB
+        })
+    }
+
+    pub fn has_room(&self, now: Instant, norms: &Norms, bytes: usize) -> bool {
+        let in_flight_bytes = self.window.in_flight_bytes();
+        let fits = in_flight_bytes == 0 || (in_flight_bytes + bytes) as f32 <= self.limit_bytes(now, norms);
+        fits && self.window.backlog(now) <= PACE_AHEAD_MAX
+    }
+
+    /// Whether it is slow enough for what is under way on it to explain a wait of `queued`. If not, the link or a relay
+    /// only stalled for a moment, and sending less would not have helped.
+    pub fn explains(&self, norms: &Norms, queued: Duration) -> bool {
+        self.crossing_ms(norms, self.window.in_flight_bytes() as f32) > to_ms(queued)
+    }
+
+    pub fn handle_launch(&mut self, now: Instant, norms: &Norms, bytes: usize) {
+        self.window.occupy(now, bytes, from_ms(self.pace_ms_per_mib(norms) * bytes as f32 / MIB / PACE_GAIN));
+    }
+
+    /// Returns whether the news is that it has just gone down.
+    pub fn handle_news(&mut self, now: Instant, norms: &mut Norms, news: LinkNews) -> bool {
+        let (was_down, is_stranger) = (self.is_down(), !self.has_news_within(now, UP_HALF_LIFE));
+        match news {
+            // A slower link could carry nothing, and to believe it would put off every deadline that depends on it.
+            LinkNews::Up { rtt, per_mib, .. } => {
+                (self.up_at, self.rtt_ms) = (Some(now), Some(to_ms(HOLD_TIME_MAX.min(rtt.into()))));
+                self.ms_per_mib = per_mib.map(|span| to_ms(span.into()).min(MS_PER_MIB_MAX));
+            }
+            LinkNews::Down { .. } => self.down_at = Some(now),
+        }
+        let is_down = matches!(news, LinkNews::Down { .. });
+        if is_stranger {
+            norms.sample_outage(is_down);
+        }
+        is_down && (is_stranger || !was_down)
+    }
+
+    /// By the origin's own clock, a packet of `bytes` took `observed`. Only a lane's links are sure to have been
+    /// connected, so only their slowness is held against them.
+    pub fn handle_transit(
+        &mut self,
+        now: Instant,
+        norms: &mut Norms,
+        (observed, bytes): (Duration, usize),
+        on_lane: bool,
+    ) {
+        let observed_ms = (to_ms(observed) - self.crossing_ms(norms, bytes as f32)).max(0.0);
+        let fastest_ms = self.fastest_seen_ms.map_or(observed_ms, |ms| observed_ms.min(ms));
+        self.fastest_seen_ms = Some(if on_lane { fastest_ms + (observed_ms - fastest_ms) / 8.0 } else { fastest_ms });
+        let ping_ms = self.ping_ms(norms);
+        if on_lane {
+            let excess_ms = self.excess_ms.get(now, EXCESS_HALF_LIFE);
+            self.excess_ms.set(now, excess_ms + ((observed_ms - ping_ms).max(0.0) - excess_ms) / 8.0);
+        } else {
+            let seen_ms_per_mib = (to_ms(observed) - ping_ms).max(0.0) * MIB / bytes.max(1) as f32;
+            norms.sample_scouted_link(ping_ms.min(observed_ms), self.ms_per_mib.map(|ms| ms.min(seen_ms_per_mib)));
+        }
+    }
+
+    pub fn handle_refusal(&mut self, now: Instant) {
+        self.refused_at = Some(now);
+    }
+
+    pub fn strike(&mut self, now: Instant, share: f32) {
+        self.strikes.add(now, STRIKE_HALF_LIFE, share);
+    }
+
+    fn idle_ms(&self, norms: &Norms) -> f32 {
+        self.ping_ms(norms) + self.crossing_ms(norms, norms.packet_bytes)
+    }
+
+    fn ping_ms(&self, norms: &Norms) -> f32 {
+        let plausible_ms = self.fastest_seen_ms.into_iter().fold(norms.fast_link_rtt_ms(), f32::min);
+        self.rtt_ms.map_or(norms.link_rtt_ms, |claimed_ms| claimed_ms.max(plausible_ms))
+    }
+
+    fn crossing_ms(&self, norms: &Norms, bytes: f32) -> f32 {
+        self.ms_per_mib.unwrap_or(norms.ms_per_mib) * bytes / MIB
+    }
+
+    /// A long link is narrow too, since a packet takes up buffer for a round trip on each side of a relay.
+    fn pace_ms_per_mib(&self, norms: &Norms) -> f32 {
+        let buffer_ms_per_mib = 2.0 * self.rtt_ms.unwrap_or(norms.link_rtt_ms) * MIB / LINK_BUFFER_BYTES_MAX as f32;
+        self.crossing_ms(norms, MIB).max(buffer_ms_per_mib).max(MS_PER_MIB_MIN)
+    }
+}
+
+/// The penalty for something that takes no more than `limit_bytes` at a time.
+pub fn narrow_rtts(norms: &Norms, limit_bytes: f32) -> f32 {
+    (norms.demand_bytes / limit_bytes - 1.0).clamp(0.0, NARROW_RTTS_MAX)
+}

@@ -1,0 +1,134 @@
+//! What is usual in this mesh. It stands in for whatever has not been measured, and sets the scale of every penalty.
+
+use std::time::Duration;
+
+use crate::slide::Rtt;
+
+/// A guess, until links have been measured.
+pub const FIRST_LINK_RTT_MS: f32 = 10.0;
+/// How much one sample moves an average.
+const GAIN: f32 = 1.0 / 32.0;
+/// On a mesh without delays, losses still cost a timeout.
+const PENALTY_UNIT_MIN: Duration = Duration::from_millis(10);
+/// A link that takes this share of the usual time counts as fast, whatever the endpoint's own links are like.
+const FAST_RTT_SHARE: f32 = 0.6;
+/// Circumstantial evidence counts half once this share of the links is down.
+const HALVING_DOWN_SHARE: f32 = 0.025;
+const DOUBT_MIN: f32 = 0.02;
+
+#[derive(Debug)]
+pub struct Norms {
+    rtt: Option<Rtt>,
+    pub link_rtt_ms: f32,
+    slow_link_rtt_ms: f32,
+    /// What a fifth of the endpoint's own links beat. No relay can talk it down.
+    own_fast_rtt_ms: f32,
+    /// The median link's.
+    pub ms_per_mib: f32,
+    /// Of the links that were looked at afresh.
+    pub down_share: f32,
+    /// How often a relay that was tried afresh lost the packet.
+    pub doubt: f32,
+    pub packet_bytes: f32,
+    /// How much the stream would have under way if it could, to judge narrow links by.
+    pub demand_bytes: f32,
+}
+
+impl Default for Norms {
+    fn default() -> Norms {
+        Norms {
+            rtt: None,
+            link_rtt_ms: FIRST_LINK_RTT_MS,
+            slow_link_rtt_ms: FIRST_LINK_RTT_MS,
+            own_fast_rtt_ms: FIRST_LINK_RTT_MS,
+            ms_per_mib: 0.0,
+            down_share: 0.0,
+            doubt: 0.3,
+            packet_bytes: 0.0,
+            demand_bytes: 0.0,
+        }
+    }
+}
+
+impl Norms {
+    /// From end to end. Until it is measured, that of a route of a few links.
+    pub fn rtt(&self) -> Rtt {
+        self.rtt.unwrap_or_else(|| Rtt::new(5 * from_ms(self.link_rtt_ms)))
+    }
+
+    /// Every penalty is a multiple of the round trip, because that is what a lost packet costs.
+    pub fn penalty_unit_ms(&self) -> f32 {
+        to_ms(self.rtt().smoothed.max(PENALTY_UNIT_MIN))
+    }
+
+    /// What to allow for a link that has not been measured.
+    pub fn slow_link_rtt(&self) -> Duration {
+        from_ms(self.slow_link_rtt_ms)
+    }
+
+    /// A relay's claim to a faster link counts only as far as packets have borne it out.
+    pub fn fast_link_rtt_ms(&self) -> f32 {
+        self.own_fast_rtt_ms.min(FAST_RTT_SHARE * self.link_rtt_ms)
+    }
+
+    /// How much faster than usual a link that has not been measured may well turn out.
+    pub fn hope_ms(&self) -> f32 {
+        self.link_rtt_ms - self.fast_link_rtt_ms()
+    }
+
+    /// What it says against a relay that a mishap happened near it. Little, where links fail all the time.
+    pub fn circumstance_weight(&self) -> f32 {
+        HALVING_DOWN_SHARE / (HALVING_DOWN_SHARE + self.down_share)
+    }
+
+    pub fn sample_rtt(&mut self, sample: Duration) {
+        self.rtt.get_or_insert(Rtt::new(sample)).update(sample);
+    }
+
+    /// An endpoint's own links are the only ones that it can time before any packet has crossed. It does so often.
+    pub fn sample_own_link(&mut self, rtt_ms: f32) {
+        self.sample_link_rtt(rtt_ms, GAIN / 16.0);
+        approach_quantile(&mut self.own_fast_rtt_ms, rtt_ms, 0.2, GAIN);
+    }
+
+    pub fn sample_scouted_link(&mut self, rtt_ms: f32, ms_per_mib: Option<f32>) {
+        self.sample_link_rtt(rtt_ms, GAIN);
+        if let Some(ms_per_mib) = ms_per_mib {
+            approach_quantile(&mut self.ms_per_mib, ms_per_mib, 0.5, 8.0 * GAIN);
+        }
+    }
+
+    pub fn sample_outage(&mut self, is_down: bool) {
+        self.down_share += (f32::from(u8::from(is_down)) - self.down_share) * GAIN;
+    }
+
+    pub fn sample_doubt(&mut self, sample: f32) {
+        self.doubt = (self.doubt + (sample - self.doubt) * GAIN).max(DOUBT_MIN);
+    }
+
+    pub fn sample_packet(&mut self, bytes: usize) {
+        self.packet_bytes += (bytes as f32 - self.packet_bytes) * GAIN;
+    }
+
+    /// Capped, so that a few liars cannot stretch everybody's deadlines.
+    fn sample_link_rtt(&mut self, sample_ms: f32, gain: f32) {
+        let sample_ms = sample_ms.min(2.0 * self.slow_link_rtt_ms + 1.0);
+        self.link_rtt_ms += (sample_ms - self.link_rtt_ms) * gain;
+        let gain = if sample_ms > self.slow_link_rtt_ms { 8.0 * gain } else { gain / 4.0 };
+        self.slow_link_rtt_ms += (sample_ms - self.slow_link_rtt_ms) * gain;
+    }
+}
+
+/// Moves `estimate` toward the value that `share` of the samples lie below. No wild sample can move it far.
+fn approach_quantile(estimate: &mut f32, sample: f32, share: f32, gain: f32) {
+    let step = gain * (*estimate + 1.0);
+    *estimate += (sample - *estimate).clamp(-step * (1.0 - share), step * share);
+}
+
+pub fn to_ms(span: Duration) -> f32 {
+    span.as_secs_f32() * 1e3
+}
+
+pub fn from_ms(ms: f32) -> Duration {
+    Duration::try_from_secs_f32(ms / 1e3).unwrap_or(Duration::MAX)
+}
