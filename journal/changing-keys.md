@@ -65,6 +65,8 @@ their data folder.
 Clients' TLS certificates do expire, since other tools and authorities expect it, but only for new connections. A producer
 stays connected for months and would find out at the worst moment, so the endpoint warns about connected clients too.
 
+Mutual TLS is cheap: for 400,000 messages of 1 KB, the sender took 2.82 and 2.60 s of CPU without it, and 2.93 and 2.83 s with it.
+
 ## One key under two roots
 
 A record lists its neighbours' certificates, and is false if the root did not sign them. So under any *other* root that
