@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Hunter;
 use crate::dice::Dice;
+use crate::{Hunter, Reaper};
 
 const PAYLOAD_BYTES_MAX: u32 = 64 << 10;
 
@@ -32,6 +32,9 @@ pub struct Load {
     pub honest_capacity_mbit_s: Option<f64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub hunter: Option<Hunter>,
+    /// Only the lab plays it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub reaper: Option<Reaper>,
 }
 
 /// One message of the load.
@@ -84,6 +87,7 @@ impl Load {
             honest_rtt_ms: None,
             honest_capacity_mbit_s: None,
             hunter: None,
+            reaper: None,
         }
     }
 
@@ -118,6 +122,7 @@ impl Load {
             (self.sizes.iter().all(|size| size.1 >= 0.0), "a size has a negative weight"),
             (self.sizes.iter().any(|size| size.1 > 0.0), "there must be a size"),
             (self.hunter.iter().all(|hunter| hunter.every_s > 0.0), "the hunter's every_s must be above 0"),
+            (self.reaper.iter().all(Reaper::has_time_to_watch), "the reaper's down_s must be well below its every_s"),
         ];
         rules.into_iter().find(|rule| !rule.0).map_or(Ok(()), |rule| Err(rule.1))
     }

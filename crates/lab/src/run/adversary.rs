@@ -1,4 +1,4 @@
-//! Plays the timeline and the hunter, and remembers the damage done.
+//! Plays the timeline, the hunter and the reaper, and remembers the damage done.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Mutex, MutexGuard};
@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use scree_base::NodeId;
-use scree_faults::{Disk, Fault, Hunter, Links, Quarry, Shape, Timed};
+use scree_faults::{Disk, Fault, Hunter, Links, Quarry, Reaper, Shape, Timed};
 
 use super::Stage;
 use crate::injector::Control;
@@ -66,6 +66,23 @@ impl<'a> Adversary<'a> {
             });
             self.inject(stage, &hunter.strike(quarry))?;
             before = reports;
+        }
+        Ok(())
+    }
+
+    pub fn reap(&self, stage: &Stage, reaper: &Reaper, until_s: f64) -> Result<()> {
+        let wait_for = |at_s: f64| stage.sleep_until(Duration::from_secs_f64(at_s.min(until_s)));
+        for at_s in (1..).map(|turn| f64::from(turn) * reaper.every_s).take_while(|&at_s| at_s < until_s) {
+            wait_for(at_s - Reaper::WATCH_S)?;
+            let before = self.injector.nodes()?;
+            wait_for(at_s)?;
+            let traffic = self.injector.nodes()?.into_iter().map(|(node, report)| {
+                (node, report.payload_bytes_out - before.get(&node).unwrap_or(&report).payload_bytes_out)
+            });
+            let [blow, cure] = reaper.strike(traffic);
+            self.inject(stage, &[blow])?;
+            wait_for(at_s + reaper.down_s)?;
+            self.inject(stage, &[cure])?;
         }
         Ok(())
     }

@@ -190,12 +190,14 @@ impl<P: FnMut(&Progress)> Run<'_, P> {
 
         stage.start_clock();
         let hunt = || load.hunter.iter().try_for_each(|hunter| adversary.hunt(stage, hunter, load.seconds));
+        let reap = || load.reaper.iter().try_for_each(|reaper| adversary.reap(stage, reaper, load.seconds));
         std::thread::scope(|scope| {
             let mut threads = vec![
                 scope.spawn(|| stage.pace(load.schedule(rand::random()))),
                 scope.spawn(|| adversary.play(stage, during)),
                 scope.spawn(|| stage.sleep_until(Duration::from_secs_f64(load.seconds))),
                 scope.spawn(hunt),
+                scope.spawn(reap),
             ];
             let mut supervise = || {
                 while !threads.is_empty() {
