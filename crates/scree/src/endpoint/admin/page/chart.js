@@ -1,10 +1,10 @@
 // One figure, and its recent past.
 
-import { svg } from "./show.js";
+import { span, svg } from "./show.js";
 
-const MARGIN = { left: 46, right: 4, top: 12, bottom: 20 };
+const MARGIN = { left: 50, right: 4, top: 12, bottom: 20 };
 // The time axis takes the first of these that holds the whole history.
-const SPANS_S = [60, 120, 300];
+const SPANS_S = [30, 60, 90, 120, 180, 300];
 
 // `lines` maps a class to the field that it plots. The scale never falls below `least`, so that noise looks small.
 export function drawChart(card, history, { figure, note, lines, least, label }) {
@@ -13,7 +13,7 @@ export function drawChart(card, history, { figure, note, lines, least, label }) 
 
   const plot = card.querySelector("svg");
   const [right, bottom] = [plot.clientWidth - MARGIN.right, plot.clientHeight - MARGIN.bottom];
-  const spanS = SPANS_S.find((span) => history.length <= span) ?? SPANS_S.at(-1);
+  const spanS = SPANS_S.find((seconds) => history.length <= seconds) ?? SPANS_S.at(-1);
   const values = Object.values(lines).flatMap((field) => history.map((second) => second[field] ?? 0));
   const top = roundUp(Math.max(least, ...values));
   const x = (ageS) => right - ((right - MARGIN.left) * ageS) / spanS;
@@ -24,7 +24,7 @@ export function drawChart(card, history, { figure, note, lines, least, label }) 
     svg("text", { x: MARGIN.left - 7, y: y(value) + 4, "text-anchor": "end" }, value ? label(value) : "0"),
   ]);
   const times = [
-    svg("text", { x: x(spanS), y: bottom + 15 }, `${spanS / 60} min ago`),
+    svg("text", { x: x(spanS), y: bottom + 15 }, `${span(1000 * spanS)} ago`),
     svg("text", { x: x(0), y: bottom + 15, "text-anchor": "end" }, "now"),
   ];
   const paths = Object.entries(lines).map(([name, field]) => {

@@ -33,8 +33,7 @@ async function refresh() {
   }
   if (chosen !== chosenRelay()) return;
   latest = { status, history, survey, layout, dossier, chosen };
-  const allWell = status.last_second.saved_per_s ? "Messages are being saved as they come." : "Ready, and idle.";
-  drawVerdict(status.health, status.health === "ok" ? [allWell] : status.findings.map((finding) => finding.words));
+  drawVerdict(status.health, status.health === "ok" ? [allWell(status)] : status.findings.map((finding) => finding.words));
   drawFigures(latest);
 }
 
@@ -42,6 +41,12 @@ function get(path) {
   return fetch(path, { signal: AbortSignal.timeout(ANSWER_WAIT_MS) })
     .then((response) => (response.ok ? response.json() : null))
     .catch(() => null);
+}
+
+function allWell({ last_second: second, routing }) {
+  const flow = second.saved_per_s ? "Messages are being saved as they come." : "Ready, and idle.";
+  const routes = Math.min(routing?.copies, routing?.lanes.length);
+  return routes > 1 ? `${flow} To outlast losses in the mesh, each packet takes ${routes} routes.` : flow;
 }
 
 function drawVerdict(health, sentences) {
@@ -57,10 +62,10 @@ function drawFigures({ status, history, survey, layout, dossier, chosen }) {
   $("#position").textContent = `Saved through position ${count(status.saved_through)}`;
   $("#clock").textContent = clock(nowS);
   drawCharts(status, history);
-  // A sender that has been fenced has left the mesh.
+  // A sender that has been fenced has left the mesh, and knows nothing of it.
   const mesh = survey ?? { relays: [], lanes: [] };
-  if (survey && layout) drawMesh(survey, layout, chosen);
-  else $("#routes").textContent = "This sender has left the mesh";
+  drawMesh(mesh, layout ?? { relays: 0, places: {} }, chosen);
+  if (!survey) $("#routes").textContent = "This sender is not in the mesh";
   if (chosen) drawRelay(chosen, dossier, nowS);
   else drawSuspects(mesh);
 }
@@ -73,10 +78,9 @@ function drawCharts({ last_second: second, window, producers }, history) {
     least: 10,
     label: new Intl.NumberFormat("en", { notation: "compact" }).format,
   });
-  drawChart($("#waits"), history, {
-    figure: second.wait_p99_ms === null ? "–" : span(second.wait_p99_ms),
-    note: second.wait_p50_ms === null ? "nothing saved in the last second" : `median ${span(second.wait_p50_ms)}`,
-    lines: { side: "wait_p50_ms", main: "wait_p99_ms" },
+  drawChart($("#waits"), history.map(withStall), {
+    ...waitWords(withStall(second)),
+    lines: { side: "wait_p50_ms", main: "wait_p99_ms", stall: "stall_ms" },
     least: 10,
     label: span,
   });
@@ -87,4 +91,14 @@ function drawCharts({ last_second: second, window, producers }, history) {
     least: 0.1,
     label: percent,
   });
+}
+
+// In a stall no wait ends, and the age of the oldest message is all there is to show.
+function withStall(second) {
+  return { ...second, stall_ms: second.wait_p99_ms === null && second.oldest_s > 1 ? 1000 * second.oldest_s : null };
+}
+
+function waitWords({ wait_p50_ms: median, wait_p99_ms: p99, stall_ms: stall }) {
+  if (p99 !== null) return { figure: span(p99), note: `median ${span(median)}` };
+  return { figure: stall ? `over ${span(stall)}` : "–", note: "nothing saved in the last second" };
 }

@@ -11,6 +11,9 @@ const PITCH_MIN = 4;
 const GAP = 1.25;
 const ENDPOINT_ROOM = 78;
 const LABEL_ROOM = 14;
+// Under attack nearly every relay is avoided a little, so only those with many strikes stand out.
+const FAINTEST = 0.2;
+const BRIGHTEST_STRIKES = 3;
 
 const map = document.querySelector("#map");
 const [relayLayer, laneLayer, nameLayer] = [svg("g"), svg("g"), svg("g")];
@@ -24,7 +27,7 @@ export function drawMesh(survey, layout, chosen) {
 
   const carrying = new Set(survey.lanes.flat());
   const shown = ({ relay, standing }) => (carrying.has(relay) && standing !== "on_parole" ? "carrying" : standing);
-  for (const relay of survey.relays) restyle(relay.relay, shown(relay), relay.relay === chosen);
+  for (const relay of survey.relays) restyle(relay, shown(relay), relay.relay === chosen);
   drawLanes(survey.lanes, width, height);
   drawLegend(survey.relays.map(shown));
 
@@ -74,11 +77,12 @@ function makeLink(name, x, y, pitch) {
   return svg("a", { href: `#${name}`, transform, tabindex: -1 }, svg("title", {}, name), cell, svg("path"));
 }
 
-function restyle(name, standing, isChosen) {
-  const link = drawn.spots.get(name)?.link;
+function restyle({ relay, strikes }, standing, isChosen) {
+  const link = drawn.spots.get(relay)?.link;
   if (!link) return;
   link.classList.toggle("chosen", isChosen);
-  fill(link.lastChild, { class: `mark ${standing}`, d: STANDINGS[standing].shape });
+  const opacity = standing === "avoided" ? Math.min(1, FAINTEST + strikes / BRIGHTEST_STRIKES) : 1;
+  fill(link.lastChild, { class: `mark ${standing}`, d: STANDINGS[standing].shape, opacity });
 }
 
 function drawLanes(lanes, width, height) {

@@ -21,11 +21,11 @@ const hint = (text) => html("p", { class: "quiet" }, text);
 export function drawSuspects(survey) {
   const isConvicted = ({ standing }) => standing === "excluded" || standing === "on_parole";
   const suspects = survey.relays.filter((relay) => isConvicted(relay) || relay.standing === "avoided");
-  suspects.sort((one, other) => isConvicted(other) - isConvicted(one) || other.lost - one.lost);
-  const rows = suspects
-    .slice(0, SUSPECTS_MAX)
-    .map(({ relay, standing, lost }) => row("td", html("a", { href: `#${relay}` }, relay), badge(standing), count(lost)));
-  const table = html("table", {}, row("th", "Relay", "Standing", "Packets lost"), ...rows);
+  suspects.sort((one, other) => isConvicted(other) - isConvicted(one) || other.strikes - one.strikes);
+  const rows = suspects.slice(0, SUSPECTS_MAX).map(({ relay, standing, lost, strikes }) => {
+    return row("td", html("a", { href: `#${relay}` }, relay), badge(standing), count(lost), strikes.toFixed(1));
+  });
+  const table = html("table", {}, row("th", "Relay", "Standing", "Lost", "Strikes"), ...rows);
   const rest = suspects.length > rows.length ? `And ${count(suspects.length - rows.length)} more. ` : "";
   const list = rows.length ? table : html("p", {}, "None is avoided or excluded.");
   update(panel, [list, hint(`${rest}Pick any relay on the map for its counts and evidence.`)]);
@@ -33,15 +33,19 @@ export function drawSuspects(survey) {
 
 export function drawRelay(name, dossier, nowS) {
   if (!dossier) return update(panel, [html("h3", {}, name, closer()), hint("The sender knows nothing of this relay.")]);
-  const counts = Object.entries(COUNTS).map(([field, label]) => row("td", label, count(dossier[field])));
   const earlier = dossier.exclusions - dossier.offences.length;
   update(panel, [
-    html("h3", {}, name, badge(dossier.standing), closer()),
+    html("h3", {}, name, dossier.standing ? badge(dossier.standing) : "", closer()),
     html("p", {}, dossier.reason),
-    html("table", {}, ...counts),
+    html("table", {}, ...(dossier.standing ? counts(dossier) : [])),
     ...dossier.offences.map((offence) => describe(offence, nowS)),
     ...(earlier ? [hint(`And ${plural(earlier, "earlier exclusion")}.`)] : []),
   ]);
+}
+
+function counts(dossier) {
+  const rows = Object.entries(COUNTS).map(([field, label]) => row("td", label, count(dossier[field])));
+  return [...rows, row("td", "Strikes, which fade", dossier.strikes.toFixed(1))];
 }
 
 function describe({ relay, since, until, evidence, words }, nowS) {

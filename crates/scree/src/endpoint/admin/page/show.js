@@ -19,7 +19,7 @@ export const CELL = 16;
 export const STANDINGS = {
   carrying: { name: "carrying", shape: circle(4.5) },
   trusted: { name: "trusted", shape: circle(3) },
-  untried: { name: "untried", shape: circle(1.3) },
+  untried: { name: "unproven", shape: circle(1.3) },
   avoided: { name: "avoided", shape: circle(2.8) },
   excluded: { name: "excluded", shape: "M-2.7 -2.7L2.7 2.7M-2.7 2.7L2.7 -2.7" },
   on_parole: { name: "on parole", shape: "M0 -4.5L4.5 0L0 4.5L-4.5 0Z" },
