@@ -1,5 +1,6 @@
 //! The operator's view of an endpoint, over HTTP. It changes nothing.
 
+mod pace;
 mod page;
 mod relays;
 
@@ -68,7 +69,7 @@ impl<R: Role> Admin<R> {
         } else {
             Router::new().route("/", get(INDEX))
         };
-        front
+        let routes = front
             .route("/status", get(Self::status))
             .route("/history", get(Self::history))
             .route("/metrics", get(Self::metrics))
@@ -81,7 +82,8 @@ impl<R: Role> Admin<R> {
             .route("/exclusions", get(Self::exclusions))
             .route("/evidence/{id}", get(Self::evidence))
             .fallback((StatusCode::NOT_FOUND, INDEX))
-            .with_state(Arc::new(self))
+            .with_state(Arc::new(self));
+        pace::limit(routes)
     }
 
     async fn status(State(admin): State<Arc<Self>>) -> Json<Status> {

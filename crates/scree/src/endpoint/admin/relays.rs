@@ -29,8 +29,9 @@ pub struct Layout {
 
 #[derive(Serialize)]
 pub struct Dossier {
+    /// Absent for a relay outside the part of a huge mesh that is in use.
     #[serde(flatten)]
-    survey: RelaySurvey,
+    survey: Option<RelaySurvey>,
     reason: &'static str,
     exclusions: usize,
     /// The newest first.
@@ -64,14 +65,17 @@ impl<R: Role> Admin<R> {
         Path(name): Path<NodeId>,
     ) -> Result<Json<Dossier>, Failure> {
         let survey = admin.survey()?.relays.iter().find(|survey| survey.relay == name).cloned();
-        let survey = survey.ok_or_else(|| (StatusCode::NOT_FOUND, format!("Nothing is known of {name}.\n")))?;
         let key = admin.papers.charter().keys(name).map(|keys| keys.signing);
         let exclusions: Vec<_> = admin.exclusions.list().into_iter().filter(|entry| Some(entry.key) == key).collect();
+        if survey.is_none() && exclusions.is_empty() {
+            return Err((StatusCode::NOT_FOUND, format!("nothing is known of {name}\n")));
+        }
         let mut offences = Vec::new();
         for exclusion in exclusions.iter().rev().take(OFFENCES_SHOWN_MAX) {
             offences.push(admin.offence(exclusion).await?);
         }
-        Ok(Json(Dossier { reason: reason(&survey), survey, exclusions: exclusions.len(), offences }))
+        let reason = survey.as_ref().map_or("It lies outside the part of the mesh that routes are planned in.", reason);
+        Ok(Json(Dossier { reason, survey, exclusions: exclusions.len(), offences }))
     }
 
     /// The words come from the evidence itself, checked once more.
