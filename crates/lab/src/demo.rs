@@ -7,7 +7,8 @@ use scree_faults::{Attack, Layout, Load, Recipe, Workload};
 
 use crate::{Interrupt, run};
 
-const SECONDS: f64 = 20.0;
+/// Each endpoint keeps this much of the stream, so that a long demo needs no more disk than a short one.
+const KEEP_SECONDS: f64 = 20.0;
 const MESSAGE_BYTES: f64 = 1024.0;
 /// The kinds of attack that pick packets pick one in this many.
 const ONE_IN: u32 = 200;
@@ -36,7 +37,7 @@ struct Machine {
 }
 
 /// Returns whether all promises held.
-pub fn show(program: &Path) -> Result<bool> {
+pub fn show(program: &Path, seconds: u32) -> Result<bool> {
     let machine = Machine::measure()?;
     let scale = machine.largest_scale();
     if scale != SCALES[0] {
@@ -48,21 +49,22 @@ pub fn show(program: &Path) -> Result<bool> {
         println!("{:.1} and {:.1}, so this one is smaller.\n", full.memory_gib, full.disk_gib());
     }
     println!("Starting {} relays, a sender and a receiver, each in its own process.", scale.relays);
-    println!("For {SECONDS} s, {} messages of 1 KiB a second cross the mesh while every link flaps.", scale.rate);
+    println!("For {seconds} s, {} messages of 1 KiB a second cross the mesh while every link flaps.", scale.rate);
     println!(
         "{} relays are corrupt at any time. The adversary lets go of {} a second, and takes as many others.",
         scale.corrupt(),
         scale.swaps_per_s()
     );
     println!("A message is saved once the sender holds the receiver's signed receipt. Its wait runs until then.\n");
-    let report = run::play(program, &scale.workload(), None, &Interrupt::catch()?, |progress| println!("{progress}"))?;
+    let (workload, keep_bytes) = (scale.workload(seconds.into()), Some(scale.keep_bytes() as u64));
+    let report = run::play(program, &workload, keep_bytes, &Interrupt::catch()?, |progress| println!("{progress}"))?;
     print!("\n{report}");
     Ok(report.violations.is_empty())
 }
 
 impl Scale {
-    fn workload(self) -> Workload {
-        let recipe = Recipe::new(rand::random(), Layout::Layered, self.relays, Load::steady(SECONDS, self.rate));
+    fn workload(self, seconds: f64) -> Workload {
+        let recipe = Recipe::new(rand::random(), Layout::Layered, self.relays, Load::steady(seconds, self.rate));
         recipe.flap().siege(self.corrupt(), self.swaps_per_s().into(), &Attack::catalogue(ONE_IN)).build()
     }
 
@@ -74,9 +76,13 @@ impl Scale {
         self.relays / 60
     }
 
+    fn keep_bytes(self) -> f64 {
+        KEEP_SECONDS * self.rate * MESSAGE_BYTES
+    }
+
     /// Both endpoints keep the stream, and as much again leaves room for their spare segments.
     fn disk_gib(self) -> f64 {
-        gib(4.0 * SECONDS * self.rate * MESSAGE_BYTES)
+        gib(4.0 * self.keep_bytes())
     }
 }
 

@@ -17,7 +17,10 @@ const WATCH_GAP: Duration = Duration::from_millis(50);
 #[command(name = "scree-lab", version)]
 enum Command {
     /// Shows a mesh under load and attack, and checks every message.
-    Demo,
+    Demo {
+        #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u32).range(5..))]
+        seconds: u32,
+    },
     /// Starts a mesh, plays a workload, checks every message and prints the figures.
     Run(Play),
     /// Like `run`, on a mesh whose shares have been started with `host`. It is their one injector.
@@ -75,7 +78,7 @@ fn main() -> ExitCode {
 fn execute(command: Command) -> Result<bool> {
     let program = std::env::current_exe()?;
     match command {
-        Command::Demo => demo::show(&program),
+        Command::Demo { seconds } => demo::show(&program, seconds),
         Command::Run(play) => {
             play.report(|workload, interrupt| run::play(&program, workload, play.keep_bytes, interrupt, show))
         }

@@ -79,7 +79,7 @@ function drawCharts({ last_second: second, window, producers }, history) {
     label: new Intl.NumberFormat("en", { notation: "compact" }).format,
   });
   drawChart($("#waits"), history.map(withStall), {
-    ...waitWords(withStall(second)),
+    ...waitWords(withStall({ ...second, oldest_s: window.oldest_s })),
     lines: { side: "wait_p50_ms", main: "wait_p99_ms", stall: "stall_ms" },
     least: 10,
     label: span,
