@@ -28,7 +28,9 @@ export function drawChart(card, history, { figure, note, lines, least, label }) 
     svg("text", { x: x(0), y: bottom + 15, "text-anchor": "end" }, "now"),
   ];
   const paths = Object.entries(lines).map(([name, field]) => {
-    const points = history.map((second, i) => second[field] !== null && `${x(history.length - 1 - i)} ${y(second[field])}`);
+    const points = history.map(
+      (second, i) => second[field] !== null && `${x(history.length - 1 - i)} ${y(second[field])}`,
+    );
     return svg("path", { class: name, d: trace(points) });
   });
   plot.replaceChildren(...levels, ...times, ...paths);

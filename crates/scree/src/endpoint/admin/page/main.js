@@ -15,7 +15,10 @@ let latest = null;
 
 $("#find").addEventListener("submit", (event) => {
   event.preventDefault();
-  location.hash = event.target.relay.value.trim().toLowerCase().replace(/^(?=\d)/, "r");
+  location.hash = event.target.relay.value
+    .trim()
+    .toLowerCase()
+    .replace(/^(?=\d)/, "r");
   event.target.reset();
 });
 addEventListener("hashchange", refresh);
@@ -33,7 +36,10 @@ async function refresh() {
   }
   if (chosen !== chosenRelay()) return;
   latest = { status, history, survey, layout, dossier, chosen };
-  drawVerdict(status.health, status.health === "ok" ? [allWell(status)] : status.findings.map((finding) => finding.words));
+  drawVerdict(
+    status.health,
+    status.health === "ok" ? [allWell(status)] : status.findings.map((finding) => finding.words),
+  );
   drawFigures(latest);
 }
 
@@ -54,7 +60,10 @@ function drawVerdict(health, sentences) {
   $("#verdict").className = `card ${health}`;
   // A screen reader announces every write, so only a change is written.
   if ($("#health").textContent !== HEALTH[health]) $("#health").textContent = HEALTH[health];
-  update($("#findings"), sentences.map((words) => html("p", {}, words)));
+  update(
+    $("#findings"),
+    sentences.map((words) => html("p", {}, words)),
+  );
 }
 
 function drawFigures({ status, history, survey, layout, dossier, chosen }) {
@@ -86,7 +95,9 @@ function drawCharts({ last_second: second, window, producers }, history) {
   });
   drawChart($("#window"), history, {
     figure: percent(second.window_share),
-    note: window.messages ? `${count(window.messages)} unsaved, the oldest for ${span(1000 * window.oldest_s)}` : "all is saved",
+    note: window.messages
+      ? `${count(window.messages)} unsaved, the oldest for ${span(1000 * window.oldest_s)}`
+      : "all is saved",
     lines: { main: "window_share" },
     least: 0.1,
     label: percent,

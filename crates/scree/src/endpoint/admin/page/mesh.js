@@ -88,7 +88,9 @@ function restyle({ relay, strikes }, standing, isChosen) {
 function drawLanes(lanes, width, height) {
   const [sender, receiver] = [ENDPOINT_ROOM / 2, width - ENDPOINT_ROOM / 2].map((x) => ({ x, y: height / 2 }));
   const stops = (lane) => lane.map((name) => drawn.spots.get(name)).filter(Boolean);
-  laneLayer.replaceChildren(...lanes.map((lane) => svg("path", { class: "lane", d: curve([sender, ...stops(lane), receiver]) })));
+  laneLayer.replaceChildren(
+    ...lanes.map((lane) => svg("path", { class: "lane", d: curve([sender, ...stops(lane), receiver]) })),
+  );
 
   const label = (text, { x, y }, rise) => svg("text", { class: "name", x, y: y - rise }, text);
   const endpoints = Object.entries({ sender, receiver }).flatMap(([name, spot]) => [
@@ -96,7 +98,10 @@ function drawLanes(lanes, width, height) {
     label(name, spot, 19),
   ]);
   const best = (lanes[0] ?? []).filter((name) => drawn.spots.has(name));
-  nameLayer.replaceChildren(...endpoints, ...best.map((name) => label(name, drawn.spots.get(name), drawn.pitch / 3 + 5)));
+  nameLayer.replaceChildren(
+    ...endpoints,
+    ...best.map((name) => label(name, drawn.spots.get(name), drawn.pitch / 3 + 5)),
+  );
 }
 
 function curve([first, ...rest]) {
