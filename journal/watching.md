@@ -45,6 +45,10 @@ Each reason is provoked on a running mesh: writes are failed with a limit on fil
 One of those tests failed at first. Once both ends have lost the same file, `only_one_copy` stays true for ever, so the
 status went on promising the end of a refill that would never come. It now leaves out `one_copy` when all that is missing is lost.
 
+Another failed later, once the tests wrote the nodes' logs to files, which the same limit then hit. The logger reports a
+failed write on standard error, and panics if that fails too. So in a release build a full disk would have ended any node
+that logs to it, at the moment it tried to say so. `2>/dev/full` showed it at once. Such lines are now dropped.
+
 ## The map
 
 600 relays have ten thousand links, so a drawing of the graph was never tried. Relays stand in blocks by their distance from

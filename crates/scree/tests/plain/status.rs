@@ -6,7 +6,7 @@ use std::fs;
 use scree_api::PAYLOAD_BYTES_MAX;
 
 use crate::clients::{ready_mesh, request, submit};
-use crate::mesh::{Mesh, lines, wait_until};
+use crate::mesh::{Mesh, Process, lines, wait_until};
 use crate::storage::fail_writes;
 
 #[track_caller]
@@ -123,4 +123,14 @@ fn a_failure_of_work_that_the_stream_does_not_wait_for_is_a_warning() {
     fail_writes(&mut mesh, "receiver", true);
     mesh.succeed("read --confirm-as scada", "");
     expect(&mesh, "receiver", &["upkeep_failed"], 1, "File too large");
+}
+
+#[test]
+fn a_log_that_cannot_be_written_does_not_end_a_node() {
+    let mut mesh = Mesh::init();
+    ["r0", "r1", "receiver"].into_iter().for_each(|node| mesh.start(node));
+    let mut sender = mesh.command("sender --config sender/config.toml");
+    let _sender = Process(sender.stderr(fs::File::create("/dev/full").unwrap()).spawn().unwrap());
+    expect(&mesh, "sender", &[], 0, "");
+    mesh.succeed("send", "first\n");
 }
