@@ -49,6 +49,9 @@ Another failed later, once the tests wrote the nodes' logs to files, which the s
 failed write on standard error, and panics if that fails too. So in a release build a full disk would have ended any node
 that logs to it, at the moment it tried to say so. `2>/dev/full` showed it at once. Such lines are now dropped.
 
+A third failed in one run of three: for a moment after a start, gRPC health gave the library's default, `SERVING`, and did
+not know the service by name. It is now set before the first call is taken.
+
 ## The map
 
 600 relays have ten thousand links, so a drawing of the graph was never tried. Relays stand in blocks by their distance from

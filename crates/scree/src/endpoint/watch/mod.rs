@@ -20,6 +20,7 @@ use scree_mesh::{Port, Survey};
 use scree_net::Handle;
 use scree_stream::{Endpoint, Report, State};
 use serde::Serialize;
+use tokio::runtime::Builder;
 use tokio::sync::oneshot;
 use tokio::time::MissedTickBehavior;
 use tonic::service::Routes;
@@ -97,6 +98,8 @@ impl<R: Role> Watch<R> {
 
     /// Adds health, and reflection in both the versions that clients ask for.
     pub fn add_grpc_services(&self, api: Routes) -> Result<Routes> {
+        // Before the first call is taken, since a new reporter says that all is well.
+        Builder::new_current_thread().build()?.block_on(self.set_grpc_health(false));
         let reflection = || {
             tonic_reflection::server::Builder::configure()
                 .register_encoded_file_descriptor_set(DESCRIPTORS)
@@ -111,13 +114,13 @@ impl<R: Role> Watch<R> {
     pub async fn run(self: Arc<Self>, port: Handle<Port>) {
         let mut ticks = tokio::time::interval(SAMPLE_GAP);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let (mut findings, mut was_ready) = (Vec::new(), None);
+        let (mut findings, mut was_ready) = (Vec::new(), false);
         loop {
+            ticks.tick().await;
             let is_ready = self.is_ready();
-            if was_ready.replace(is_ready) != Some(is_ready) {
+            if std::mem::replace(&mut was_ready, is_ready) != is_ready {
                 self.set_grpc_health(is_ready).await;
             }
-            ticks.tick().await;
             let (reply, survey) = oneshot::channel();
             port.call(|port, now| drop(reply.send(port.survey(now))));
             self.sample(survey.await.ok());
