@@ -1,4 +1,4 @@
-//! Runs a [`scree_mesh::Machine`] over real connections, on one thread.
+//! Runs a [`scree_mesh::Machine`] over real connections, on one thread, or two while an endpoint is very busy.
 //!
 //! From the bottom: a [`Wire`] moves bytes, TLS proves who is at the other end, frames are cut from the plaintext,
 //! and the [`EventLoop`] hands them to the machine. On links that lose packets, [`Dual`] has QUIC stand in for the
@@ -14,6 +14,7 @@ mod frame;
 mod identity;
 mod links;
 mod network;
+mod overlap;
 mod peer;
 mod preamble;
 mod quic;

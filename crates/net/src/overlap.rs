@@ -1,0 +1,62 @@
+//! Turns in which the connections work on a second thread, beside the machine.
+//!
+//! Encrypting and the kernel take a third of an endpoint's mesh thread. Handing them over for good would add two
+//! wake-ups to every wait, so it is done turn by turn, and only while turns are long anyway.
+
+use std::time::Instant;
+use std::{io, panic, thread};
+
+use scree_mesh::limits::PACKET_DATA_BYTES_MAX;
+use scree_mesh::{Input, Output};
+
+use crate::network::Transport;
+
+/// A turn that moves this much takes a millisecond, against which starting a thread is cheap. It is more than three
+/// copies of a packet at the rated load.
+pub(crate) const LONG_TURN_BYTES: usize = 5 * PACKET_DATA_BYTES_MAX / 2;
+
+/// What the connections had received at one moment.
+pub(crate) struct News {
+    pub at: Instant,
+    pub inputs: Vec<Input>,
+}
+
+/// Sends `outputs` and gathers news, while this thread runs `think`, whose outputs are returned for the next turn.
+pub(crate) fn turn(
+    links: &mut impl Transport,
+    outputs: Vec<Output>,
+    think: impl FnOnce() -> Vec<Output>,
+) -> io::Result<(News, Vec<Output>)> {
+    thread::scope(|scope| {
+        let helper = thread::Builder::new().name("links".into()).spawn_scoped(scope, || exchange(links, outputs))?;
+        let mut outputs = think();
+        let news = helper.join().unwrap_or_else(|panic| panic::resume_unwind(panic))?;
+        outputs.retain(|output| !news.outdates(output));
+        Ok((news, outputs))
+    })
+}
+
+pub(crate) fn input_bytes(input: &Input) -> usize {
+    if let Input::Frame(_, frame) = input { frame.len() } else { 0 }
+}
+
+pub(crate) fn output_bytes(output: &Output) -> usize {
+    if let Output::Send(_, transmit) = output { transmit.body.len() } else { 0 }
+}
+
+fn exchange(links: &mut impl Transport, outputs: Vec<Output>) -> io::Result<News> {
+    let now = Instant::now();
+    outputs.into_iter().for_each(|output| links.handle_output(now, output));
+    links.flush();
+    let mut news = News { at: links.wait(Some(now))?, inputs: Vec::new() };
+    links.receive(news.at, |input| news.inputs.push(input));
+    Ok(news)
+}
+
+impl News {
+    /// What the machine meant for a connection must not happen to the next one, of which it has yet to hear.
+    fn outdates(&self, output: &Output) -> bool {
+        let (Output::Send(peer, _) | Output::Close(peer)) = output else { return false };
+        self.inputs.iter().any(|input| matches!(input, Input::Connected(other) if other == peer))
+    }
+}
