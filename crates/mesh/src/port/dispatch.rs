@@ -12,7 +12,7 @@ use super::outbox::length;
 use super::route::Route;
 use super::threat::COPIES_MAX;
 use super::{Ground, Port};
-use crate::limits::{MAP_EXITS_MAX, PACKET_DATA_BYTES_MAX};
+use crate::limits::{MAP_EXITS_MAX, PACKET_DATA_BYTES_FULL};
 use crate::slide::JITTER;
 use crate::wire::Course;
 
@@ -33,18 +33,11 @@ const BACKLOG_PACKETS: usize = 8;
 const SPARE_LOAD_MAX: f32 = 0.4;
 const SMALL_PACKET_BYTES: usize = 16 << 10;
 const PACKET_DATA_BYTES_MIN: usize = 4 << 10;
-/// A turn that has signed this many packets ends, so that what has come in meanwhile is read. Or an endpoint that is
-/// short of CPU would send a whole window before it looked, and take its own lateness for the mesh's.
-const TURN_PACKETS_MAX: u64 = 6;
-/// Only has to make the next turn another one.
-const TURN_GAP: Duration = Duration::from_micros(1);
 
 /// When things were last sent.
 #[derive(Debug, Default)]
 pub struct Rhythm {
     packet_at: Option<Instant>,
-    /// The time of the present turn, and the last serial before it.
-    turn: (Instant, u64),
     /// When the next packet is due, if only the time holds it back.
     pub next_packet_at: Option<Instant>,
     pub status_changed: bool,
@@ -92,12 +85,9 @@ impl Port {
 
     /// Returns false if it was the end of the turn that stopped it.
     fn send_data(&mut self, now: Instant) -> bool {
-        if self.rhythm.turn.0 != now {
-            self.rhythm.turn = (now, self.serial);
-        }
         while self.is_packet_due(now) {
-            if self.serial - self.rhythm.turn.1 >= TURN_PACKETS_MAX {
-                self.rhythm.next_packet_at = Some(now + TURN_GAP);
+            if let Some(next_turn) = self.strain.check_turn(now, self.serial) {
+                self.rhythm.next_packet_at = Some(next_turn);
                 return false;
             }
             if !self.send_packet(now) {
@@ -107,19 +97,14 @@ impl Port {
         true
     }
 
-    /// Copies save a packet the wait for a resend. Behind a backlog they only make that wait longer for all the others.
     fn affordable_copies(&self, now: Instant) -> usize {
-        match self.outbox.unsent_bytes() / (self.pace.window_bytes(now, self.rtt_scale()) / 2) {
-            0 => usize::MAX,
-            1 => 2,
-            _ => 1,
-        }
+        self.strain.affordable_copies(now, self.outbox.unsent_bytes(), self.pace.window_bytes(now, self.rtt_scale()))
     }
 
     /// A packet waits for more data only if the last one has just left, so a lone command never waits.
     fn is_packet_due(&mut self, now: Instant) -> bool {
-        let interval = match self.unsent(PACKET_DATA_BYTES_MAX) {
-            Some(range) if length(&range) == PACKET_DATA_BYTES_MAX || self.outbox.is_resend(&range) => return true,
+        let interval = match self.unsent(PACKET_DATA_BYTES_FULL) {
+            Some(range) if length(&range) == PACKET_DATA_BYTES_FULL || self.outbox.is_resend(&range) => return true,
             None if !self.rhythm.status_changed => IDLE_INTERVAL,
             _ => Duration::from_micros(self.settings.packet_interval_us.into()),
         };
@@ -217,7 +202,7 @@ impl Port {
         let window_bytes = narrowest.into_iter().fold(self.pace.window_bytes(now, self.rtt_scale()), usize::min);
         let small = (window_bytes / WINDOW_PACKETS_MIN).min(SMALL_PACKET_BYTES);
         let bytes_max = narrowest.map_or(window_bytes / WINDOW_PACKETS_MIN, |limit| small.max(limit / NARROW_PACKETS));
-        bytes_max.clamp(PACKET_DATA_BYTES_MIN, PACKET_DATA_BYTES_MAX)
+        bytes_max.clamp(PACKET_DATA_BYTES_MIN, self.strain.packet_bytes_max(now))
     }
 
     fn take_body(&mut self, now: Instant, range: Range<u64>) -> Body {

@@ -15,6 +15,7 @@ mod reload;
 mod route;
 mod seal;
 mod search;
+mod strain;
 mod survey;
 mod threat;
 
@@ -38,6 +39,7 @@ use scree_base::{Charter, Instant, Life, NodeId, SecretKey, Verified};
 use seal::{Seal, Status, Ticket};
 use search::Search;
 use serde::{Deserialize, Serialize};
+use strain::Strain;
 pub use survey::{RelaySurvey, Survey, Traffic};
 
 use crate::limits::STATUS_BYTES_MAX;
@@ -75,6 +77,7 @@ pub struct Port {
     serial: u64,
     pace: Pace,
     rhythm: Rhythm,
+    strain: Strain,
     flights: Flights,
     terrain: Terrain,
     lanes: Lanes,
@@ -155,6 +158,7 @@ impl Port {
             serial: 0,
             pace: Pace::default(),
             rhythm: Rhythm::default(),
+            strain: Strain::default(),
             flights: Flights::default(),
             lanes: Lanes::default(),
             scouts: Scouts::default(),
