@@ -3,9 +3,7 @@
 use std::time::Duration;
 
 /// Large enough that signatures cost little at full rate, small enough to cross a slow link in good time.
-pub const PACKET_DATA_BYTES_FULL: usize = 128 << 10;
-/// An endpoint that is short of CPU makes packets of up to this size.
-pub const PACKET_DATA_BYTES_MAX: usize = 256 << 10;
+pub const PACKET_DATA_BYTES_MAX: usize = 128 << 10;
 /// What a flood carries. Every link of the mesh may see it.
 pub const FLOOD_DATA_BYTES_MAX: usize = 1200;
 /// Detours are left out of a map that would have more exits.
@@ -21,7 +19,7 @@ pub const WATCHED_LINKS_MAX: usize = 8;
 pub const TRAIL_HOPS_MAX: usize = 200;
 pub const STATUS_BYTES_MAX: usize = 512;
 /// No frame is longer. A neighbour that announces a longer one is cut off.
-pub const FRAME_BYTES_MAX: usize = 264 << 10;
+pub const FRAME_BYTES_MAX: usize = 136 << 10;
 
 /// All that a relay holds for others. Beyond it packets are refused, and stay with their giver.
 pub const BUFFER_BYTES_MAX: usize = 6 << 20;

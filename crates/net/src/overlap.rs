@@ -6,14 +6,14 @@
 use std::time::Instant;
 use std::{io, panic, thread};
 
-use scree_mesh::limits::PACKET_DATA_BYTES_FULL;
+use scree_mesh::limits::PACKET_DATA_BYTES_MAX;
 use scree_mesh::{Input, Output};
 
 use crate::network::Transport;
 
 /// A turn that moves this much takes a millisecond, against which starting a thread is cheap. The copies of two
 /// packets at the rated load come to less.
-pub(crate) const LONG_TURN_BYTES: usize = 4 * PACKET_DATA_BYTES_FULL;
+pub(crate) const LONG_TURN_BYTES: usize = 4 * PACKET_DATA_BYTES_MAX;
 
 /// What the connections had received at one moment.
 pub(crate) struct News {

@@ -12,7 +12,7 @@ use super::outbox::length;
 use super::route::Route;
 use super::threat::COPIES_MAX;
 use super::{Ground, Port};
-use crate::limits::{MAP_EXITS_MAX, PACKET_DATA_BYTES_FULL};
+use crate::limits::{MAP_EXITS_MAX, PACKET_DATA_BYTES_MAX};
 use crate::slide::JITTER;
 use crate::wire::Course;
 
@@ -103,8 +103,8 @@ impl Port {
 
     /// A packet waits for more data only if the last one has just left, so a lone command never waits.
     fn is_packet_due(&mut self, now: Instant) -> bool {
-        let interval = match self.unsent(PACKET_DATA_BYTES_FULL) {
-            Some(range) if length(&range) == PACKET_DATA_BYTES_FULL || self.outbox.is_resend(&range) => return true,
+        let interval = match self.unsent(PACKET_DATA_BYTES_MAX) {
+            Some(range) if length(&range) == PACKET_DATA_BYTES_MAX || self.outbox.is_resend(&range) => return true,
             None if !self.rhythm.status_changed => IDLE_INTERVAL,
             _ => Duration::from_micros(self.settings.packet_interval_us.into()),
         };
@@ -202,7 +202,7 @@ impl Port {
         let window_bytes = narrowest.into_iter().fold(self.pace.window_bytes(now, self.rtt_scale()), usize::min);
         let small = (window_bytes / WINDOW_PACKETS_MIN).min(SMALL_PACKET_BYTES);
         let bytes_max = narrowest.map_or(window_bytes / WINDOW_PACKETS_MIN, |limit| small.max(limit / NARROW_PACKETS));
-        bytes_max.clamp(PACKET_DATA_BYTES_MIN, self.strain.packet_bytes_max(now))
+        bytes_max.clamp(PACKET_DATA_BYTES_MIN, PACKET_DATA_BYTES_MAX)
     }
 
     fn take_body(&mut self, now: Instant, range: Range<u64>) -> Body {

@@ -4,8 +4,6 @@ use std::time::Duration;
 
 use scree_base::Instant;
 
-use crate::limits::{PACKET_DATA_BYTES_FULL, PACKET_DATA_BYTES_MAX};
-
 /// A turn that has signed this many packets ends, so that what has come in meanwhile is read. Or the endpoint would send
 /// a whole window before it looked, and take its own lateness for the mesh's.
 const TURN_PACKETS_MAX: u64 = 6;
@@ -38,11 +36,6 @@ impl Strain {
         })
     }
 
-    /// More than half of what a full packet costs at each hop is the same for any size.
-    pub fn packet_bytes_max(&self, now: Instant) -> usize {
-        if now < self.until { PACKET_DATA_BYTES_MAX } else { PACKET_DATA_BYTES_FULL }
-    }
-
     /// Copies save a packet the wait for a resend. Behind a backlog they only make the wait longer for all the others.
     pub fn affordable_copies(&self, now: Instant, backlog_bytes: usize, window_bytes: usize) -> usize {
         let steps = if now < self.until { STRAINED_COPY_STEPS_PER_WINDOW } else { COPY_STEPS_PER_WINDOW };
@@ -59,12 +52,10 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_full_turn_makes_packets_larger_and_copies_fewer_for_a_while() {
+    fn a_full_turn_makes_copies_fewer_for_a_while() {
         let (mut strain, now) = (Strain::default(), Instant::START + Duration::from_secs(1));
-        let terms = |strain: &Strain, now| (strain.packet_bytes_max(now), strain.affordable_copies(now, 300, 1000));
         assert_eq!((100..).take_while(|&serial| strain.check_turn(now, serial).is_none()).count(), 6);
-        assert_eq!(terms(&strain, now), (PACKET_DATA_BYTES_MAX, 1));
         assert_eq!(strain.check_turn(now + TURN_GAP, 106), None);
-        assert_eq!(terms(&strain, now + STRAIN_TIME), (PACKET_DATA_BYTES_FULL, usize::MAX));
+        assert_eq!([now, now + STRAIN_TIME].map(|now| strain.affordable_copies(now, 300, 1000)), [1, usize::MAX]);
     }
 }
