@@ -8,11 +8,12 @@ use crate::Link;
 use crate::link::DATAGRAM_OVERHEAD_BYTES;
 use crate::tcp::Passage;
 
-const DATAGRAM_BYTES: usize = 1232;
-/// The headers of the parity, of QUIC and of its stream, and the tag.
-const HEADER_BYTES: usize = 6 + 11 + 9 + 16;
-const GROUP_DATAGRAMS_MAX: usize = 20;
-const SMALL_GROUP_DATAGRAMS: usize = 5;
+const PIECE_BYTES: usize = 1200;
+const PIECE_HEADER_BYTES: usize = 7;
+/// The headers of QUIC and of its stream, and the tag.
+const PACKET_HEADER_BYTES: usize = 11 + 9 + 16;
+const GROUP_PIECES_MAX: usize = 14;
+const SMALL_GROUP_PIECES: usize = 3;
 /// How long the far end may put off an acknowledgement, which a probe has to allow for.
 const ACK_DELAY: Duration = Duration::from_millis(25);
 const RETRIES_MAX: usize = 15;
@@ -31,12 +32,12 @@ pub(crate) fn passage(link: &mut Link, bytes: usize) -> Passage {
     for group in groups(bytes) {
         let datagrams = group.data + group.checks;
         passage.wire_bytes += group.bytes + datagrams * DATAGRAM_OVERHEAD_BYTES;
-        let lost = (0..datagrams).filter(|_| link.loses()).count();
+        let lost = group.lost(link);
         passage.overtaken |= 0 < lost && lost < datagrams - 1;
         if lost > group.checks {
-            // Later datagrams reveal a loss within a round trip. If none is left, it takes a probe.
-            let noticed = if lost == datagrams { probe_timeout(link) } else { 9 * link.delay() / 4 };
-            let tries = 1 + (0..RETRIES_MAX).take_while(|_| link.loses() && link.loses()).count();
+            // Later packets reveal a loss within a round trip. A short one is often the last, and takes a probe.
+            let noticed = if group.data == 1 { probe_timeout(link) } else { 9 * link.delay() / 4 };
+            let tries = 1 + (0..RETRIES_MAX).take_while(|_| group.lost(link) > group.checks).count();
             passage.stall = passage.stall.max(noticed * tries as u32);
         }
     }
@@ -49,13 +50,19 @@ struct Group {
     bytes: usize,
 }
 
+impl Group {
+    fn lost(&self, link: &mut Link) -> usize {
+        (0..self.data + self.checks).filter(|_| link.loses()).count()
+    }
+}
+
 fn groups(bytes: usize) -> impl Iterator<Item = Group> {
-    const ROOM_BYTES: usize = DATAGRAM_BYTES - HEADER_BYTES;
-    const GROUP_BYTES: usize = GROUP_DATAGRAMS_MAX * ROOM_BYTES;
-    (0..bytes.max(1)).step_by(GROUP_BYTES).map(move |start| {
-        let carried = (bytes - start).clamp(1, GROUP_BYTES);
-        let data = carried.div_ceil(ROOM_BYTES);
-        let checks = if data <= SMALL_GROUP_DATAGRAMS { 1 } else { 2 };
-        Group { data, checks, bytes: carried + checks * carried.min(ROOM_BYTES) + (data + checks) * HEADER_BYTES }
+    const ROOM_BYTES: usize = GROUP_PIECES_MAX * PIECE_BYTES - PACKET_HEADER_BYTES;
+    (0..bytes.max(1)).step_by(ROOM_BYTES).map(move |start| {
+        let packet_bytes = (bytes - start).min(ROOM_BYTES) + PACKET_HEADER_BYTES;
+        let data = packet_bytes.div_ceil(PIECE_BYTES);
+        let checks = if data <= SMALL_GROUP_PIECES { 1 } else { 2 };
+        let added_bytes = checks * packet_bytes.min(PIECE_BYTES) + (data + checks) * PIECE_HEADER_BYTES;
+        Group { data, checks, bytes: packet_bytes + added_bytes }
     })
 }

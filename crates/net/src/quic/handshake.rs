@@ -7,10 +7,10 @@ use std::io;
 use std::sync::Arc;
 
 use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
-use quinn_proto::{AckFrequencyConfig, ClientConfig, ConnectionId, ServerConfig, TransportConfig, VarInt};
+use quinn_proto::{ClientConfig, ConnectionId, EndpointConfig, ServerConfig, TransportConfig, VarInt};
 use scree_base::{NodeId, PublicKey, decode, encode};
 
-use super::parity::HEADER_BYTES;
+use super::parity::GROUP_BYTES_MAX;
 use super::window::Windows;
 use crate::Identity;
 use crate::preamble::{Pass, Preambles, agrees, shorten};
@@ -18,10 +18,6 @@ use crate::tls::Tls;
 
 /// More than a node holds for any one link, so flow control never holds an honest one back.
 const WINDOW_BYTES: u32 = 64 << 20;
-/// Fits the 1,280 bytes that every IPv6 path carries, and nearly every other. Links are too short-lived to probe for more.
-const DATAGRAM_BYTES: u16 = 1232 - HEADER_BYTES as u16;
-/// Acknowledgements ride on the machine's own answers. One that goes alone wakes the neighbour for nothing.
-const UNACKNOWLEDGED_DATAGRAMS_MAX: u32 = 8;
 
 /// With the name and the nonce, it fills the 20 bytes that an id may have.
 type ShortPass = Pass<6>;
@@ -76,12 +72,16 @@ impl Handshakes {
     }
 }
 
+pub(super) fn endpoint() -> Arc<EndpointConfig> {
+    let mut config = EndpointConfig::default();
+    config.max_udp_payload_size(GROUP_BYTES_MAX as u16).expect("it is within what UDP allows");
+    Arc::new(config)
+}
+
 /// A lost first packet is repeated only after a second, as the machine dials again long before.
 fn transport() -> TransportConfig {
-    let (mut config, mut acks) = (TransportConfig::default(), AckFrequencyConfig::default());
-    acks.ack_eliciting_threshold(VarInt::from_u32(UNACKNOWLEDGED_DATAGRAMS_MAX));
+    let mut config = TransportConfig::default();
     config
-        .ack_frequency_config(Some(acks))
         .max_concurrent_bidi_streams(VarInt::from_u32(0))
         .max_concurrent_uni_streams(VarInt::from_u32(1))
         .datagram_receive_buffer_size(None)
@@ -90,6 +90,6 @@ fn transport() -> TransportConfig {
         .max_idle_timeout(None)
         .congestion_controller_factory(Arc::new(Windows))
         .mtu_discovery_config(None)
-        .initial_mtu(DATAGRAM_BYTES);
+        .initial_mtu(GROUP_BYTES_MAX as u16);
     config
 }

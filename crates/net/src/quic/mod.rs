@@ -1,5 +1,6 @@
 //! Links over QUIC, for networks that lose packets. Calls cross and connections make way as they do over TCP.
 
+mod checks;
 mod handshake;
 mod held;
 mod parity;
@@ -16,6 +17,7 @@ use std::{io, iter, mem};
 use bytes::{Bytes, BytesMut};
 use quinn_proto::{Connection, ConnectionHandle, DatagramEvent, Endpoint, EndpointEvent, Event, Incoming, VarInt};
 use scree_base::NodeId;
+use scree_mesh::limits::BUFFER_BYTES_MAX;
 use scree_mesh::{Input, Transmit};
 
 use self::handshake::Handshakes;
@@ -30,7 +32,7 @@ use crate::{Datagrams, Identity, SocketId};
 
 /// For all neighbours together. Most of it is usually the relay's own buffer, shared. Who has most is cut off,
 /// strangers first.
-const RELAY_HELD_BYTES_MAX: usize = 7 << 20;
+const RELAY_HELD_BYTES_MAX: usize = BUFFER_BYTES_MAX;
 const ENDPOINT_HELD_BYTES_MAX: usize = 64 << 20;
 /// Anybody can send a handshake's first packets, and each takes a key derivation to open. Under a flood, calls use TCP.
 const FIRST_PACKET_GAP: Duration = Duration::from_micros(500);
@@ -64,7 +66,7 @@ impl<D: Datagrams> Quic<D> {
         Quic {
             outlet: Outlet { datagrams, protector: Default::default(), buffer: Vec::new() },
             mender: Mender::default(),
-            endpoint: Endpoint::new(Default::default(), Some(handshakes.doorman()), false, None),
+            endpoint: Endpoint::new(handshake::endpoint(), Some(handshakes.doorman()), false, None),
             handshakes,
             peers: BTreeMap::new(),
             sessions: BTreeMap::new(),
@@ -87,10 +89,13 @@ impl<D: Datagrams> Quic<D> {
     /// Returns whether a link was seen to lose packets.
     pub fn receive(&mut self, now: Instant) -> bool {
         let mut arrivals = Vec::new();
-        self.outlet.datagrams.receive(|from, batch| self.mender.take(from, batch, &mut arrivals));
+        self.outlet.datagrams.receive(|from, batch| {
+            let is_known = || self.sessions.values().any(|session| session.connection.remote_address() == from);
+            self.mender.take(from, batch, is_known, &mut arrivals);
+        });
         let mut lossy = false;
-        for Arrival { from, datagram, early } in arrivals {
-            lossy |= self.handle_datagram(now, from, datagram).is_some() && early;
+        for Arrival { from, packet, shows_loss } in arrivals {
+            lossy |= self.handle_packet(now, from, packet).is_some() && shows_loss;
         }
         for (id, _) in self.timers.extract_if(.., |_, due| *due <= now) {
             self.sessions.get_mut(&id).expect("a timer ends with its session").connection.handle_timeout(now);
@@ -165,12 +170,12 @@ impl<D: Datagrams> Quic<D> {
 
 impl<D: Datagrams> Quic<D> {
     /// Returns the neighbour whose session it is for. Strangers get no answer of any kind.
-    fn handle_datagram(&mut self, now: Instant, from: SocketAddr, datagram: BytesMut) -> Option<NodeId> {
-        if is_first_packet(&datagram) && !self.first_packets.allows(now) {
+    fn handle_packet(&mut self, now: Instant, from: SocketAddr, packet: BytesMut) -> Option<NodeId> {
+        if is_first_packet(&packet) && !self.first_packets.allows(now) {
             return None;
         }
         self.outlet.buffer.clear();
-        match self.endpoint.handle(now, from, None, None, datagram, &mut self.outlet.buffer)? {
+        match self.endpoint.handle(now, from, None, None, packet, &mut self.outlet.buffer)? {
             DatagramEvent::ConnectionEvent(ConnectionHandle(number), event) => {
                 let session = self.sessions.get_mut(&SocketId(number))?;
                 session.connection.handle_event(event);

@@ -8,7 +8,7 @@ use scree_base::NodeId;
 use scree_mesh::Transmit;
 
 use super::held::{Early, Unacknowledged};
-use super::parity::{GROUP_DATAGRAMS_MAX, HEADER_BYTES, Protector};
+use super::parity::{BATCH_GROUPS_MAX, GROUP_BYTES_MAX, HEADER_BYTES, Protector};
 use crate::connection::FRAMES_PER_TURN_MAX;
 use crate::frame::{Deframer, FrameError};
 use crate::{Batch, Datagrams};
@@ -100,8 +100,9 @@ impl Session {
     }
 
     pub fn transmit(&mut self, Outlet { datagrams, protector, buffer }: &mut Outlet<impl Datagrams>) {
+        let packets_max = BATCH_GROUPS_MAX * GROUP_BYTES_MAX / usize::from(self.connection.current_mtu());
         buffer.clear();
-        while let Some(transmit) = self.connection.poll_transmit(Instant::now(), GROUP_DATAGRAMS_MAX, buffer) {
+        while let Some(transmit) = self.connection.poll_transmit(Instant::now(), packets_max, buffer) {
             let batch =
                 Batch { bytes: &buffer[..transmit.size], stride: transmit.segment_size.unwrap_or(transmit.size) };
             let group = protector.protect(batch);

@@ -10,16 +10,18 @@ use std::time::{Duration, Instant};
 use quinn_proto::RttEstimator;
 use quinn_proto::congestion::{Controller, ControllerFactory};
 
+use super::parity::GROUP_BYTES_MAX;
+
 /// Two of the mesh's largest packets, and about what QUIC's BBR starts with.
 const FIRST_BYTES: u64 = 256 << 10;
-/// Enough datagrams for later ones to show that one was lost.
-const BYTES_MIN: u64 = 16 << 10;
+/// QUIC sends only while there is room for a full packet, so this has two under way.
+const BYTES_MIN: u64 = 2 * GROUP_BYTES_MAX as u64 + 2048;
 /// The window may be this many times what the last round delivered.
 const HEADROOM: u64 = 3;
 /// Less than this is what a busy machine adds to any round trip.
 const QUEUE_MIN: Duration = Duration::from_millis(5);
-/// Parity leaves less than one in this many of even a very bad link's losses, so more is a full queue or a policer.
-const HEAVY_LOSS_ONE_IN: u64 = 10;
+/// A link has to lose a tenth of its datagrams at random to lose this many packets. It is rather a full queue or a policer.
+const HEAVY_LOSS_ONE_IN: u64 = 4;
 
 pub struct Windows;
 
@@ -54,7 +56,7 @@ impl Window {
     fn end_round(&mut self, now: Instant) {
         let round = std::mem::replace(&mut self.round, Round::new(now));
         let sent_bytes = round.delivered_bytes + round.lost_bytes;
-        let heavy = round.lost_bytes > (sent_bytes / HEAVY_LOSS_ONE_IN).max(BYTES_MIN / 2);
+        let heavy = round.lost_bytes > (sent_bytes / HEAVY_LOSS_ONE_IN).max(GROUP_BYTES_MAX as u64);
         if heavy || round.lost_bytes > 0 && round.queued {
             self.bytes = (self.bytes.min(sent_bytes) * 7 / 10).max(BYTES_MIN);
             self.ceiling_bytes = self.bytes;
@@ -124,6 +126,6 @@ mod tests {
 
     #[test]
     fn both_together_or_heavy_loss_do_and_it_comes_back_slowly() {
-        assert_eq!(windows([(0, false), (1, true), (200_000, false), (0, false)])[1..], [700_000, 490_000, 551_250]);
+        assert_eq!(windows([(0, false), (1, true), (300_000, false), (0, false)])[1..], [700_000, 490_000, 551_250]);
     }
 }
