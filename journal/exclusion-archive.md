@@ -16,3 +16,10 @@ exclusion, whatever the size of its evidence. A start still reads both files thr
 
 An entry that is intact in neither copy is a torn tail if only one file reaches that far, and damage otherwise. That holds only
 if the second copy never runs ahead, so after a failed append the second is cut back first.
+
+## Letting old cases go
+
+At 600 relays the doubling terms slow the list down. At 200,000 there is always a fresh relay to convict, so it grew for ever.
+Dropping the oldest entries outright would leave a day-long term in force with its evidence gone. So there are two archives,
+written in turn: when one has 16,384 cases it takes over the other's running terms, and the other is cleared. The price is that
+an offence that has been forgotten can earn a second term, and that the doubling starts again for such a relay.
