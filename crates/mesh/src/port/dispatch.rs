@@ -20,6 +20,8 @@ use crate::wire::Course;
 pub const IDLE_INTERVAL: Duration = Duration::from_millis(40);
 /// One packet in this many is copied onto a scout's route.
 const SCOUT_PACKETS: u32 = 5;
+/// In a vast mesh under attack, where a scout proves one route and not the dozens that cross it.
+const VAST_SCOUT_PACKETS: u32 = 2;
 const SCOUT_INTERVAL_MIN: Duration = Duration::from_millis(8);
 const SEARCH_SCOUT_INTERVAL: Duration = Duration::from_millis(4);
 const SEARCH_SCOUT_BYTES_MAX: usize = 32 << 10;
@@ -212,8 +214,10 @@ impl Port {
     }
 
     fn is_scout_due(&self, now: Instant) -> bool {
-        let rested = now - self.rhythm.scout_at >= SCOUT_INTERVAL_MIN;
-        rested && self.rhythm.packets_since_scout + 1 >= SCOUT_PACKETS && !self.is_starved(now)
+        let is_pressed = self.terrain.graph.is_vast() && self.copies(now) >= COPIES_MAX;
+        let packets = if is_pressed { VAST_SCOUT_PACKETS } else { SCOUT_PACKETS };
+        let rested = now - self.rhythm.scout_at >= SCOUT_INTERVAL_MIN * packets / SCOUT_PACKETS;
+        rested && self.rhythm.packets_since_scout + 1 >= packets && !self.is_starved(now)
     }
 
     /// Where relays throttle, scouts go in pairs: a throttle lets the first through, and holds up the second.
@@ -251,6 +255,9 @@ impl Port {
             self.scouts.hint(spine);
         }
         let (needy, ends) = (self.is_starved(now) || !self.lanes.is_ample, self.ends());
+        if let Some(spine) = self.prospector.poll_rehearsal(now, &self.terrain, ends) {
+            self.scouts.hint(spine);
+        }
         self.scouts.plan(now, &mut self.terrain, ends, needy, &mut self.rng).map(Arc::new)
     }
 

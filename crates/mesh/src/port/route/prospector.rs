@@ -27,12 +27,21 @@ const NEWCOMERS_PER_ROUND: usize = 36;
 const START_CANDIDATES: usize = 4;
 const STRANGER_RTTS: f32 = 0.5;
 const EXCLUDED_RTTS: f32 = 2.0;
+/// What a way pays for a relay that carries lanes. Paths in a vast mesh seldom cross, so a valley grown round the best
+/// one would hold no other that does not fail with it.
+const CROWDING_RTTS: f32 = 1.0;
+/// One scout in this many rehearses a spare route.
+const REHEARSAL_SCOUTS: u32 = 4;
+/// Makes the best few spare routes take turns.
+const REST_RTTS: f32 = 0.5;
+const REST_HALF_LIFE: Duration = Duration::from_millis(100);
 /// A relay stays this long after a scout was sent over it, so that what the scout finds can be used.
 const TRIAL_TIME: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Default)]
 pub struct Prospector {
     round_at: Option<Instant>,
+    scouts: u32,
 }
 
 /// The valley as it is at the start of a round.
@@ -62,6 +71,23 @@ impl Prospector {
             terrain.graph.draw_links(rng);
             lanes.routes.iter().for_each(|route| terrain.graph.widen_valley(&route.spine));
         }
+    }
+
+    /// Call for each scout. In a vast mesh a lane that fails is replaced whole, so some scouts try the routes that would
+    /// replace it, and the state of their links is known by then.
+    pub fn poll_rehearsal(
+        &mut self,
+        now: Instant,
+        terrain: &Terrain,
+        [origin, goal]: [NodeId; 2],
+    ) -> Option<Vec<NodeId>> {
+        self.scouts = (self.scouts + 1) % REHEARSAL_SCOUTS;
+        if self.scouts != 0 || !terrain.graph.is_vast() {
+            return None;
+        }
+        let rested =
+            |trust: &Trust| relay_rtts(now, terrain, trust) + REST_RTTS * trust.scouted.get(now, REST_HALF_LIFE);
+        terrain.graph.tree(goal, &terrain.costs(now, rested)).path(origin)
     }
 }
 
@@ -161,5 +187,6 @@ impl<'a> Outlook<'a> {
 fn relay_rtts(now: Instant, terrain: &Terrain, trust: &Trust) -> f32 {
     let stranger = if trust.is_proven() { 0.0 } else { STRANGER_RTTS };
     let excluded = if trust.is_barred(now) && !terrain.is_famine { EXCLUDED_RTTS } else { 0.0 };
-    trust.doubt(now, terrain.norms.doubt) + trust.strikes(now) + stranger + excluded
+    let crowding = CROWDING_RTTS * (1.0 - trust.novelty(now));
+    trust.doubt(now, terrain.norms.doubt) + trust.strikes(now) + stranger + excluded + crowding
 }
