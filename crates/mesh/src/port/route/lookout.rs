@@ -16,6 +16,8 @@ const ROUND_INTERVAL: Duration = WATCH_LEASE.checked_div(3).expect("three is not
 const LINKS_PER_RELAY: usize = 4;
 /// A link is not worth watching if the best way on over it is this many round trips longer than the relay's best.
 const REGRET_RTTS_MAX: f32 = 0.3;
+/// Where links are down more seldom than this, watching them would only keep idle relays awake.
+const DOWN_SHARE_MIN: f32 = 0.005;
 
 #[derive(Debug, Default)]
 pub struct Lookout {
@@ -28,6 +30,9 @@ impl Lookout {
     /// The requests that are due, for a packet that is about to take `spine` to the far end.
     pub fn requests(&mut self, now: Instant, terrain: &Terrain, spine: &[NodeId]) -> Vec<(NodeId, NodeId)> {
         let [_, relays @ .., goal] = spine else { return Vec::new() };
+        if terrain.norms.down_share < DOWN_SHARE_MIN {
+            return Vec::new();
+        }
         if now >= self.round_at {
             *self = Lookout { unasked: links_worth_watching(now, terrain, *goal), round_at: now + ROUND_INTERVAL };
         }
