@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use rand::Rng;
 use scree_base::{NodeId, Topology};
 
 /// Numbers the two-way links without holes.
@@ -43,6 +44,13 @@ impl Atlas {
 
     pub fn peers(&self, node: NodeId) -> impl ExactSizeIterator<Item = NodeId> {
         self.links[node.index()].iter().map(|&(peer, _)| peer)
+    }
+
+    /// The first that fits, from a random place in the list on.
+    pub fn any_peer(&self, node: NodeId, rng: &mut impl Rng, fits: impl Fn(NodeId) -> bool) -> Option<NodeId> {
+        let links = &self.links[node.index()];
+        let (before, after) = links.split_at(rng.random_range(0..=links.len()));
+        after.iter().chain(before).map(|&(peer, _)| peer).find(|&peer| fits(peer))
     }
 
     pub fn link(&self, from: NodeId, to: NodeId) -> Option<LinkIndex> {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use itertools::Itertools;
 use rand::Rng;
-use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::seq::IndexedRandom;
 use scree_base::{Instant, NodeId};
 
 use super::graph::{Costs, Tree};
@@ -20,7 +20,8 @@ use crate::limits::{MAP_EXITS_MAX, VALLEY_NODES_MAX};
 /// In a famine the links of a dense mesh are drawn afresh this often, so that none is left out for good.
 const DENSE_ROUND_INTERVAL: Duration = Duration::from_secs(10);
 const ROUND_INTERVAL: Duration = Duration::from_millis(50);
-const DRAWS_PER_ROUND: usize = 256;
+/// Among 200,000 relays only one way in a few dozen joins two proven ones by few strangers.
+const DRAWS_PER_ROUND: usize = 1024;
 /// A few times as many as scouts can try until the next round.
 const NEWCOMERS_PER_ROUND: usize = 36;
 /// A way starts at the best placed of this many relays.
@@ -135,7 +136,7 @@ impl<'a> Outlook<'a> {
         let mut way = behind.path(start)?;
         way.reverse();
         let mut cost_ms = behind.distance(start) + self.costs.nodes[start.index()];
-        let mut next = graph.atlas.peers(start).filter(|&peer| !graph.contains(peer)).choose(rng);
+        let mut next = graph.atlas.any_peer(start, rng, |peer| !graph.contains(peer));
         let mut best: Option<(f32, usize, NodeId)> = None;
         while let Some(relay) = next.filter(|_| way.len() < MAP_EXITS_MAX) {
             cost_ms += graph.unknown_link_ms + self.outsider_ms(relay);
@@ -145,8 +146,8 @@ impl<'a> Outlook<'a> {
             {
                 best = Some((cost_ms + rest_ms, way.len(), landing));
             }
-            let is_lower = |&peer: &NodeId| graph.atlas.hops(peer, goal) < graph.atlas.hops(relay, goal);
-            next = graph.atlas.peers(relay).filter(is_lower).filter(|&peer| !graph.contains(peer)).choose(rng);
+            let is_lower = |peer| graph.atlas.hops(peer, goal) < graph.atlas.hops(relay, goal);
+            next = graph.atlas.any_peer(relay, rng, |peer| is_lower(peer) && !graph.contains(peer));
         }
         let (cost_ms, length, landing) = best?;
         way.truncate(length);
