@@ -162,6 +162,10 @@ impl Label {
         self.checks() + self.pieces()
     }
 
+    fn body_bytes(self, place: usize) -> usize {
+        self.width().min(usize::from(self.bytes) - place.saturating_sub(self.checks()) * PIECE_BYTES)
+    }
+
     fn header(self, place: u8) -> [u8; HEADER_BYTES] {
         let [[a, b], [c, d], [e, f]] = [self.number, self.bytes, self.packet_bytes].map(u16::to_le_bytes);
         [a, b, c, d, e, f, place]
@@ -175,7 +179,9 @@ impl Member<'_> {
         let (label, place) = (Label { number, bytes, packet_bytes }, usize::from(place));
         let fits = (1..=GROUP_BYTES_MAX).contains(&bytes.into())
             && usize::from(bytes) <= usize::from(packet_bytes) * GROUP_PIECES_MAX * BATCH_GROUPS_MAX;
-        (fits && place < label.places()).then_some(Member { label, place, body })
+        // Were a short body filled up, a stranger could have a whole group mended for the price of its headers.
+        let is_whole = fits && place < label.places() && body.len() >= label.body_bytes(place);
+        is_whole.then_some(Member { label, place, body })
     }
 }
 
@@ -234,16 +240,28 @@ mod tests {
     }
 
     #[test]
+    fn bare_headers_buy_no_mending_and_no_packet() {
+        let label = Label { number: 0, bytes: GROUP_BYTES_MAX as u16, packet_bytes: 400 };
+        let headers: Vec<u8> = (0..GROUP_PIECES_MAX as u8).flat_map(|place| label.header(place)).collect();
+        let mut arrivals = Vec::new();
+        Mender::default().take(address(1), Batch { bytes: &headers, stride: HEADER_BYTES }, || false, &mut arrivals);
+        assert_eq!(arrivals.len(), 0);
+    }
+
+    #[test]
     fn junk_is_harmless_and_crowds_out_nobody_else() {
         let (mut mender, label) = (Mender::default(), Label { number: 0, bytes: 6000, packet_bytes: 6000 });
-        mender.take(address(1), Batch { bytes: &label.header(0), stride: 99 }, || true, &mut Vec::new());
+        let first = [&label.header(0)[..], &[1; PIECE_BYTES]].concat();
+        mender.take(address(1), Batch { bytes: &first, stride: first.len() }, || true, &mut Vec::new());
         let size = || *[0, 5, 1200, 1201, 6000, u16::MAX].choose(&mut rand::rng()).unwrap();
+        let mut most_open = 0;
         for _ in 0..100_000 {
             let label = Label { number: rand::random_range(0..9), bytes: size(), packet_bytes: size() };
             let mut bytes = label.header(rand::random_range(0..9)).to_vec();
             bytes.resize(usize::from(size()).min(3000), 1);
             mender.take(address(2), Batch { bytes: &bytes, stride: size().into() }, || true, &mut Vec::new());
+            most_open = most_open.max(mender.open.len());
         }
-        assert!(mender.open.len() == OPEN_GROUPS_MAX && mender.open[0].from == address(1));
+        assert_eq!((most_open, mender.open[0].from), (OPEN_GROUPS_MAX, address(1)));
     }
 }
