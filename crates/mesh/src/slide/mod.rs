@@ -37,6 +37,8 @@ pub const STANDBY_PING_INTERVAL: Duration = Duration::from_millis(40);
 const SLIDE_INTERVAL: Duration = Duration::from_millis(1);
 /// Limits the signature checks that a neighbour can waste, and is over soon for one that has been cleaned.
 const MUTE_TIME: Duration = Duration::from_millis(100);
+/// What quiet links can never take from the room, or neighbours could close a relay to all others by not answering.
+const UNSTRANDED_BYTES_MIN: usize = 512 << 10;
 
 /// The part of a node that faces its neighbours. Its owner decides what becomes of each [`Arrival`].
 pub struct Slide {
@@ -417,7 +419,8 @@ impl Slide {
         let weight = |of: &dyn Fn(&&Held) -> bool| self.buffer.iter().filter(of).map(Held::weight_bytes).sum::<usize>();
         let stranded = if self.charter.node.is_relay() { self.links.stranded_bytes() } else { 0 };
         let (all, own) = (weight(&|held| held.giver.is_some()), weight(&|held| held.giver == Some(giver)));
-        let free = BUFFER_BYTES_MAX.saturating_sub(all + stranded);
+        let unheld = BUFFER_BYTES_MAX.saturating_sub(all);
+        let free = unheld.saturating_sub(stranded).max(unheld.min(UNSTRANDED_BYTES_MIN));
         let share = if 2 * own >= all { 2 * free } else { free };
         share.min(LINK_BUFFER_BYTES_MAX).saturating_sub(own).min(free)
     }
