@@ -18,6 +18,8 @@ otherwise below, that test was seen to fail.
 | Anybody could have first packets of QUIC opened without limit | By reading; the test came with the fix | 2,000 a second |
 | Pings beyond the cap were read for ever, at nine bytes each | By reading; the test came with the fix | The neighbour is cut off |
 | A packet for flat ground could be replayed for ever | Taken 100 times of 100 | 16 visits |
+| After a relay's buffer was cut to 6 MiB, one giver and a neighbour that did not answer could leave no room for anybody else | Fuzz `siege`, whose corpus now has the input | Quiet links never take the last 512 KiB |
+| Below QUIC, 98 bytes of bare headers from anybody had a group of 16,800 bytes mended and cut into packets | Packets came out | A short datagram is dropped |
 | A QUIC connection that was reset and replaced in one turn stayed in the library's table | By reading; not tested | Its last event is passed on |
 
 ## Choices
