@@ -171,7 +171,10 @@ impl<W: Wire> Wire for FaultyWire<W> {
 
     fn early_segments(&self, id: SocketId) -> u32 {
         match self.connections.get(&id) {
-            Some(Connection { stage: Stage::Open(socket), .. }) => socket.early_segments(),
+            Some(Connection { stage: Stage::Open(socket), .. }) => {
+                // Between hosts the real network may lose packets too.
+                socket.early_segments() + self.real.early_segments(socket.real)
+            }
             _ => 0,
         }
     }
