@@ -48,6 +48,7 @@ pub struct Rhythm {
     /// The route of the last scout, if the next packet is to follow it closely.
     scout_to_follow: Option<Arc<Route>>,
     candidate_at: Instant,
+    champion_at: Instant,
 }
 
 impl Port {
@@ -63,6 +64,7 @@ impl Port {
         if !self.is_starved(now) {
             self.terrain.dragnet.clear();
         }
+        self.terrain.is_rough = self.flights.threat.is_rough(now);
         self.terrain.is_quiet = self.flights.threat.is_quiet(now);
         self.prospector.tend(now, &mut self.terrain, &self.lanes, &mut self.rng);
         let has_time_left = self.send_data(now);
@@ -253,6 +255,12 @@ impl Port {
         {
             self.rhythm.candidate_at = now;
             self.scouts.hint(spine);
+        }
+        if let Some(champion) = self.lanes.absent_champion().filter(|_| self.terrain.is_famine)
+            && now - self.rhythm.champion_at > self.rtt_scale()
+        {
+            self.rhythm.champion_at = now;
+            self.scouts.hint(champion.spine.clone());
         }
         let (needy, ends) = (self.is_starved(now) || !self.lanes.is_ample, self.ends());
         if let Some(spine) = self.prospector.poll_rehearsal(now, &self.terrain, ends) {

@@ -156,6 +156,9 @@ impl Flight {
                 self.hops.push(custody.clone());
                 let queued = Some(lag.min((*queued).into())).filter(|&queued| step.is_narrow(terrain, queued));
                 self.handle_hop(now, terrain, [reporter, claim.taker], queued.unwrap_or_default(), is_holder);
+                if claim.taker != next && self.role == Role::Lane && matches!(news, Some(LinkNews::Up { .. })) {
+                    terrain.link_mut(link).handle_bypass(now);
+                }
                 claim.taker != next
             }
             Outcome::Holding => is_holder && self.handle_excuse(now, terrain, &step, false),

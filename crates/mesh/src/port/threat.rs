@@ -13,6 +13,8 @@ pub const COPIES_MAX: usize = 3;
 const LOSS_CHANCE_MAX: f32 = 1e-4;
 /// A lane fails about this much less often than a scout does. It lets scouts warn of an attack before it hurts.
 const SCOUT_WARNING: f32 = 0.05;
+/// From here on three lanes together miss more than one packet in 300.
+const ROUGH_FAILURE_MIN: f32 = 0.15;
 const QUIET_TIME: Duration = Duration::from_secs(3);
 
 #[derive(Debug, Default)]
@@ -46,6 +48,10 @@ impl Threat {
 
     pub fn is_quiet(&self, now: Instant) -> bool {
         self.lane_lost_at.is_none_or(|at| now - at > QUIET_TIME)
+    }
+
+    pub fn is_rough(&self, now: Instant) -> bool {
+        self.lanes.get(now) > ROUGH_FAILURE_MIN
     }
 
     fn lane_failure(&self, now: Instant) -> f32 {

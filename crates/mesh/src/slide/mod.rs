@@ -23,6 +23,7 @@ pub use rtt::Rtt;
 use scree_base::{Charter, Instant, Life, NodeId, PublicKeys, SecretKey, Signed, Verified};
 pub use watch::WATCH_LEASE;
 use watch::Watch;
+pub use width::TIMED_BYTES_MIN;
 
 use crate::account::{Custody, Ledger};
 use crate::limits::{BUFFER_BYTES_MAX, LINK_BUFFER_BYTES_MAX};

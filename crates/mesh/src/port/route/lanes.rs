@@ -6,9 +6,11 @@ use std::time::Duration;
 
 use scree_base::{Instant, NodeId};
 
+use super::detours::Detours;
+use super::fading::Fading;
 use super::graph::{Costs, LinkIndex};
 use super::terrain::Terrain;
-use super::valley::{Detours, Route};
+use super::valley::Route;
 use crate::slide::JITTER;
 
 /// When capacity is short, lanes carry different packets, and there may be this many.
@@ -28,6 +30,7 @@ const SHARED_RTTS: f32 = 1.0;
 const SHARED_NARROW_RTTS: f32 = 100.0;
 /// A full lane is as attractive as an empty one that takes this many more round trips.
 const LOAD_WEIGHT: f32 = 2.0;
+const CHAMPION_HALF_LIFE: Duration = Duration::from_secs(5);
 /// A lane that carries less than this share of the demand makes way for an untried one, unless it is the widest.
 const USEFUL_SHARE: f32 = 0.25 / LANES_MAX as f32;
 
@@ -41,9 +44,18 @@ pub struct Lanes {
     pub is_ample: bool,
     /// No lane can carry the stream by itself, so there are many and they share it.
     pub is_scarce: bool,
+    champion: Champion,
     copies: usize,
     is_stale: bool,
     planned_at: Option<Instant>,
+}
+
+/// The route that has carried most lately. Where capacity is short it may have taken a long search to find, and an outage
+/// must not make that start again.
+#[derive(Debug, Default)]
+struct Champion {
+    route: Option<Arc<Route>>,
+    carried_bytes: Fading,
 }
 
 impl Lanes {
@@ -79,11 +91,13 @@ impl Lanes {
             return;
         }
         terrain.price_links(now);
+        self.routes.iter().for_each(|route| self.champion.challenge(now, terrain, route));
         let kept = self.worth_keeping(now, terrain);
         let is_scarce = (terrain.is_famine || kept.iter().any(|route| route.is_narrow(now, terrain)))
             && !kept.iter().any(|route| route.is_wide(now, terrain));
         let (routes, wanted) = if is_scarce { (kept, LANES_MAX) } else { (Vec::new(), copies) };
-        *self = Lanes { routes, copies, is_scarce, planned_at: Some(now), is_ample: true, ..Lanes::default() };
+        (self.routes, self.copies, self.is_scarce, self.candidate) = (routes, copies, is_scarce, None);
+        (self.planned_at, self.is_stale, self.is_ample) = (Some(now), false, true);
         let mut costs = terrain.lane_costs(now);
         self.routes.iter().for_each(|route| discourage(now, terrain, route, &mut costs));
         if is_scarce && terrain.is_famine {
@@ -116,7 +130,15 @@ impl Lanes {
             .filter(|route| route.capacity_bytes(now, terrain) >= USEFUL_SHARE * terrain.norms.demand_bytes);
         // The widest always stays. One place stays open, so that the search for a wider one never ends.
         routes.truncate(useful.count().clamp(1, LANES_MAX - 1));
+        if let Some(champion) = self.absent_champion().filter(|_| terrain.is_famine).filter(is_working) {
+            routes.truncate(LANES_MAX - 2);
+            routes.insert(0, champion.clone());
+        }
         routes
+    }
+
+    pub fn absent_champion(&self) -> Option<&Arc<Route>> {
+        self.champion.route.as_ref().filter(|champion| !self.routes.iter().any(|route| route.spine == champion.spine))
     }
 
     fn next_route(
@@ -135,8 +157,19 @@ impl Lanes {
         let is_barred = |relay: &NodeId| terrain.relays[relay.index()].is_barred(now);
         let is_needless = !self.routes.is_empty() && route.relays().iter().any(is_barred);
         let is_new = !route.links.iter().all(|&link| self.uses_link(link));
-        let detours = Detours { tree: &tree, costs, per_node: DETOURS_PER_NODE, rise: DETOUR_RISE };
-        (is_new && !is_needless).then(|| route.with_detours(now, terrain, &detours))
+        let detours =
+            Detours { tree: &tree, costs, per_node: DETOURS_PER_NODE, nested: terrain.is_rough, rise: DETOUR_RISE };
+        (is_new && !is_needless).then(|| detours.add_to(now, terrain, route))
+    }
+}
+
+impl Champion {
+    fn challenge(&mut self, now: Instant, terrain: &Terrain, route: &Arc<Route>) {
+        let carried_bytes = route.carried_bytes(now, terrain);
+        if carried_bytes > self.carried_bytes.get(now, CHAMPION_HALF_LIFE) {
+            self.route = Some(route.clone());
+            self.carried_bytes.set(now, carried_bytes);
+        }
     }
 }
 

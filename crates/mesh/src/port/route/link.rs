@@ -8,6 +8,7 @@ use super::fading::{Fading, saturate, weight};
 use super::norms::{Norms, from_ms, to_ms};
 use super::window::{Window, queue_target};
 use crate::limits::{HOLD_TIME_MAX, LINK_BUFFER_BYTES_MAX};
+use crate::slide::TIMED_BYTES_MIN;
 use crate::wire::LinkNews;
 
 const MIB: f32 = (1 << 20) as f32;
@@ -23,7 +24,7 @@ const PACE_AHEAD_MAX: Duration = Duration::from_micros(2500);
 const DOWN_RTTS: f32 = 3.0;
 /// What it costs to run into a link that turns out to be down, and go round it.
 const DETOUR_RTTS: f32 = 0.5;
-const REFUSAL_RTTS: f32 = 1.0;
+const BYPASS_RTTS: f32 = 1.0;
 /// One throttled link has to outweigh all the suspicion that a long honest path collects from its neighbours.
 const NARROW_RTTS_MAX: f32 = 60.0;
 
@@ -37,12 +38,14 @@ pub struct LinkBelief {
     /// What its relay says.
     rtt_ms: Option<f32>,
     ms_per_mib: Option<f32>,
+    /// What packets have borne out, by the origin's own clock.
     fastest_seen_ms: Option<f32>,
+    seen_ms_per_mib: Option<f32>,
     /// How much longer packets are seen to take. No relay can talk this down.
     excess_ms: Fading,
     up_at: Option<Instant>,
     down_at: Option<Instant>,
-    refused_at: Option<Instant>,
+    bypassed_at: Option<Instant>,
     strikes: Fading,
     pub scouted: Fading,
     pub window: Window,
@@ -87,10 +90,10 @@ impl LinkBelief {
             (Some(at), _) => unknown * (1.0 - weight(now - at, UP_HALF_LIFE)),
             _ => unknown,
         };
-        let refusal = self.refused_at.map_or(0.0, |at| REFUSAL_RTTS * weight(now - at, DOWN_HALF_LIFE));
+        let bypass = self.bypassed_at.map_or(0.0, |at| BYPASS_RTTS * weight(now - at, DOWN_HALF_LIFE));
         let narrow = narrow_rtts(norms, self.limit_bytes(now, norms));
         let strikes = saturate(self.strikes.get(now, STRIKE_HALF_LIFE));
-        self.transit_ms(now, norms) + norms.penalty_unit_ms() * (outage + refusal + narrow + strikes)
+        self.transit_ms(now, norms) + norms.penalty_unit_ms() * (outage + bypass + narrow + strikes)
     }
 
     /// How much may be under way over it: what its queue has shown, or else what its relay says that it carries.
@@ -144,6 +147,10 @@ impl LinkBelief {
         (observed, bytes): (Duration, usize),
         on_lane: bool,
     ) {
+        if bytes >= TIMED_BYTES_MIN {
+            let sample = (to_ms(observed) - self.ping_ms(norms)).max(0.0) * MIB / bytes as f32;
+            self.seen_ms_per_mib = Some(self.seen_ms_per_mib.map_or(sample, |seen| seen + (sample - seen) / 4.0));
+        }
         let observed_ms = (to_ms(observed) - self.crossing_ms(norms, bytes as f32)).max(0.0);
         let fastest_ms = self.fastest_seen_ms.map_or(observed_ms, |ms| observed_ms.min(ms));
         self.fastest_seen_ms = Some(if on_lane { fastest_ms + (observed_ms - fastest_ms) / 8.0 } else { fastest_ms });
@@ -152,13 +159,13 @@ impl LinkBelief {
             let excess_ms = self.excess_ms.get(now, EXCESS_HALF_LIFE);
             self.excess_ms.set(now, excess_ms + ((observed_ms - ping_ms).max(0.0) - excess_ms) / 8.0);
         } else {
-            let seen_ms_per_mib = (to_ms(observed) - ping_ms).max(0.0) * MIB / bytes.max(1) as f32;
-            norms.sample_scouted_link(ping_ms.min(observed_ms), self.ms_per_mib.map(|ms| ms.min(seen_ms_per_mib)));
+            norms.sample_scouted_link(ping_ms.min(observed_ms), self.believed_ms_per_mib());
         }
     }
 
-    pub fn handle_refusal(&mut self, now: Instant) {
-        self.refused_at = Some(now);
+    /// It is said to be up, and yet a packet could not take it.
+    pub fn handle_bypass(&mut self, now: Instant) {
+        self.bypassed_at = Some(now);
     }
 
     pub fn strike(&mut self, now: Instant, share: f32) {
@@ -175,7 +182,12 @@ impl LinkBelief {
     }
 
     fn crossing_ms(&self, norms: &Norms, bytes: f32) -> f32 {
-        self.ms_per_mib.unwrap_or(norms.ms_per_mib) * bytes / MIB
+        self.believed_ms_per_mib().unwrap_or(norms.ms_per_mib) * bytes / MIB
+    }
+
+    /// Or a relay could pass off its links to honest neighbours as narrow.
+    fn believed_ms_per_mib(&self) -> Option<f32> {
+        Some(self.seen_ms_per_mib.into_iter().fold(self.ms_per_mib?, f32::min))
     }
 
     /// A long link is narrow too, since a packet takes up buffer for a round trip on each side of a relay.

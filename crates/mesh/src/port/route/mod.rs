@@ -1,6 +1,7 @@
 //! Where packets should go: beliefs about the mesh, and the routes planned from them.
 
 mod atlas;
+mod detours;
 mod dragnet;
 mod fading;
 mod graph;

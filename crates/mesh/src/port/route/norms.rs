@@ -68,12 +68,12 @@ impl Norms {
 
     /// A relay's claim to a faster link counts only as far as packets have borne it out.
     pub fn fast_link_rtt_ms(&self) -> f32 {
-        self.own_fast_rtt_ms.min(FAST_RTT_SHARE * self.link_rtt_ms)
+        self.own_fast_rtt_ms.min(self.link_rtt_ms)
     }
 
     /// How much faster than usual a link that has not been measured may well turn out.
     pub fn hope_ms(&self) -> f32 {
-        self.link_rtt_ms - self.fast_link_rtt_ms()
+        self.link_rtt_ms - self.own_fast_rtt_ms.min(FAST_RTT_SHARE * self.link_rtt_ms)
     }
 
     /// What it says against a relay that a mishap happened near it. Little, where links fail all the time.

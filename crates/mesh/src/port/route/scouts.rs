@@ -9,11 +9,12 @@ use std::time::Duration;
 use rand::Rng;
 use scree_base::{Instant, NodeId};
 
+use super::detours::Detours;
 use super::graph::{Costs, Tree};
 use super::norms::to_ms;
 use super::terrain::Terrain;
 use super::trust::Trust;
-use super::valley::{Detours, Route};
+use super::valley::Route;
 
 const RELAY_REST_HALF_LIFE: Duration = Duration::from_secs(1);
 const LINK_REST_HALF_LIFE: Duration = Duration::from_secs(4);
@@ -89,8 +90,14 @@ impl Scouts {
             self.crowded_at = now;
         }
         // High enough that the packet waits for the link under test to be dialled.
-        let detours = Detours { tree: &onward, costs: &costs, per_node: 1, rise: 3 * terrain.norms.slow_link_rtt() };
-        Some(route.with_detours(now, terrain, &detours))
+        let detours = Detours {
+            tree: &onward,
+            costs: &costs,
+            per_node: 1,
+            nested: false,
+            rise: 3 * terrain.norms.slow_link_rtt(),
+        };
+        Some(detours.add_to(now, terrain, route))
     }
 
     /// Unlike a lane's, these grow with every strike, so a search moves on from what keeps failing.

@@ -22,6 +22,9 @@ const REFUSAL_STRIKES: f32 = 0.5;
 /// What a refusal adds to the doubt about it. By itself that never costs a relay its lane.
 const REFUSAL_DOUBT: f32 = 0.15;
 const REFUSAL_DOUBT_MAX: f32 = 0.35;
+/// What is believed of a refusal by a relay that has carried lanes well. It is as likely a slander.
+const SLANDER_CREDENCE: f32 = 0.2;
+/// For a complete novice whose link fails under a lane.
 const EARLY_OUTAGE_STRIKES: f32 = 0.5;
 /// Throttles count as common from about two new ones a second.
 const THROTTLE_HALF_LIFE: Duration = Duration::from_secs(4);
@@ -40,6 +43,8 @@ pub struct Terrain {
     pub is_famine: bool,
     /// No lane has lost a packet lately.
     pub is_quiet: bool,
+    /// Lanes lose so many that copies alone do not cover it.
+    pub is_rough: bool,
     pub dragnet: Dragnet,
     pub(super) pricing: Pricing,
     /// How relays that had served scouts well fared under a lane's load.
@@ -59,6 +64,7 @@ impl Terrain {
             norms: Norms::default(),
             is_famine: false,
             is_quiet: true,
+            is_rough: false,
             dragnet: Dragnet::default(),
             pricing: Pricing::default(),
             auditions: FailureShare::default(),
@@ -135,16 +141,17 @@ impl Terrain {
 
     /// `taker` turned a packet away.
     pub fn handle_refusal(&mut self, now: Instant, link: LinkIndex, taker: NodeId) {
-        self.link_mut(link).handle_refusal(now);
+        self.link_mut(link).handle_bypass(now);
         let since = Instant::START + now.since_start().saturating_sub(self.norms.rtt().smoothed);
         let trust = &mut self.relays[taker.index()];
-        if trust.is_proven() && trust.strikes(now) < REFUSAL_STRIKES {
+        if trust.is_proven() && trust.strikes(now) < REFUSAL_STRIKES / 2.0 && trust.novelty(now) > 0.5 {
             self.throttles.add(now, THROTTLE_HALF_LIFE, 1.0);
             self.auditions.note_share(now, trust.novelty(now), true);
         }
-        trust.strike(now, since, REFUSAL_STRIKES);
+        let credence = trust.novelty(now).max(SLANDER_CREDENCE);
+        trust.strike(now, since, credence * REFUSAL_STRIKES);
         if trust.doubt(now, self.norms.doubt) < REFUSAL_DOUBT_MAX {
-            trust.raise_doubt(now, self.norms.doubt, REFUSAL_DOUBT);
+            trust.raise_doubt(now, self.norms.doubt, credence * REFUSAL_DOUBT);
         }
     }
 

@@ -1,19 +1,17 @@
-//! Shapes the ground for one packet: a spine that the origin prefers, and ways round each of its links.
+//! The ground for one packet: a spine that the origin prefers, and the map that says so.
 
 use std::time::Duration;
 
 use scree_base::{Instant, NodeId};
 
-use super::graph::{Costs, LinkIndex, Tree};
+use super::detours::DETOUR_LINKS_MAX;
+use super::graph::LinkIndex;
 use super::link::LinkBelief;
-use super::norms::from_ms;
 use super::terrain::Terrain;
 use crate::limits::{MAP_EXITS_MAX, STATUS_BYTES_MAX};
 use crate::port::acks::ACKS_PER_PACKET_MAX;
 use crate::wire::{Exit, Map};
 
-/// A longer way round is no better than a resend.
-const DETOUR_LINKS_MAX: usize = 5;
 /// Two reports of one relay, one of them with a custody statement, and news of the links that it watches.
 const HOP_NOTE_BYTES: u32 = 560;
 const ACK_NOTE_BYTES: u32 = STATUS_BYTES_MAX as u32 + 160;
@@ -28,16 +26,6 @@ pub struct Route {
     pub map: Map,
     /// The relays of the spine that were serving a term when it was planned.
     pub on_trial: Vec<NodeId>,
-}
-
-/// The ways round a spine.
-pub struct Detours<'a> {
-    /// Rooted at the goal.
-    pub tree: &'a Tree,
-    pub costs: &'a Costs,
-    pub per_node: usize,
-    /// How much higher than the spine each lies at least, and so how long a packet waits for the spine.
-    pub rise: Duration,
 }
 
 impl Route {
@@ -98,9 +86,11 @@ impl Route {
 
     /// Its limit if it is narrow, and otherwise what it has lately been seen to carry.
     pub fn capacity_bytes(&self, now: Instant, terrain: &Terrain) -> f32 {
-        if self.is_narrow(now, terrain) {
-            return self.limit_bytes(now, terrain);
-        }
+        if self.is_narrow(now, terrain) { self.limit_bytes(now, terrain) } else { self.carried_bytes(now, terrain) }
+    }
+
+    /// In about the last round trip, by the link that carried least.
+    pub fn carried_bytes(&self, now: Instant, terrain: &Terrain) -> f32 {
         let carried = self.beliefs(terrain).map(|link| link.window.carried_bytes(now, terrain.norms.rtt().smoothed));
         carried.fold(f32::INFINITY, f32::min)
     }
@@ -122,53 +112,6 @@ impl Route {
 
     fn beliefs<'a>(&'a self, terrain: &'a Terrain) -> impl Iterator<Item = &'a LinkBelief> {
         self.links.iter().map(|&link| &terrain.links[link])
-    }
-
-    pub fn with_detours(mut self, now: Instant, terrain: &Terrain, detours: &Detours) -> Route {
-        let along_spine: Vec<Exit> = self.map.exits.iter().rev().copied().collect();
-        for (position, exit) in along_spine.into_iter().enumerate() {
-            let via = |peer: NodeId, link: LinkIndex| {
-                detours.costs.links[link] + detours.costs.nodes[peer.index()] + detours.tree.distance(peer)
-            };
-            let mut options: Vec<_> =
-                terrain.graph.links(exit.from).map(|(peer, link)| (via(peer, link), peer)).collect();
-            options.retain(|&(cost, peer)| cost.is_finite() && peer != exit.to);
-            options.sort_by(|one, other| one.0.total_cmp(&other.0));
-            let ways =
-                options.into_iter().filter_map(|(cost, peer)| Some((cost, self.way_back(position, peer, detours)?)));
-            let ways = ways.filter(|(_, way)| !way.iter().any(|node| terrain.is_excluded(now, *node)));
-            for (cost, way) in ways.take(detours.per_node).collect::<Vec<_>>() {
-                let regret = from_ms((cost - via(exit.to, self.links[position])).max(0.0));
-                self.add_way(exit, regret.saturating_add(detours.rise), &way);
-            }
-        }
-        self
-    }
-
-    /// From `peer` to where the tree meets the spine again, if that is past `position`.
-    fn way_back(&self, position: usize, peer: NodeId, detours: &Detours) -> Option<Vec<NodeId>> {
-        let mut way = Vec::new();
-        for node in detours.tree.walk(peer).take(DETOUR_LINKS_MAX) {
-            way.push(node);
-            if let Some(joined) = self.spine.iter().position(|&on_spine| on_spine == node) {
-                return (joined > position).then_some(way);
-            }
-        }
-        None
-    }
-
-    fn add_way(&mut self, around: Exit, rise: Duration, way: &[NodeId]) {
-        if self.map.exits.len() + way.len() > MAP_EXITS_MAX {
-            return;
-        }
-        let mut from = around.from;
-        let mut elevation = Duration::from(around.elevation).saturating_add(rise);
-        for &to in way {
-            if !self.has_exit(from, to) {
-                self.map.exits.push(Exit { from, to, elevation: elevation.into() });
-            }
-            (from, elevation) = (to, elevation.saturating_sub(Duration::from(self.map.link_rtt) / 2));
-        }
     }
 
     pub fn has_exit(&self, from: NodeId, to: NodeId) -> bool {
