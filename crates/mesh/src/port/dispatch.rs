@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use rand::Rng;
 use scree_base::{Instant, NodeId};
 
 use super::flight::Role;
@@ -19,9 +20,12 @@ use crate::wire::Course;
 /// An idle stream sends empty packets, so that routes stay known and statuses keep flowing.
 pub const IDLE_INTERVAL: Duration = Duration::from_millis(40);
 /// One packet in this many is copied onto a scout's route.
-const SCOUT_PACKETS: u32 = 5;
+const SCOUT_PACKETS: u32 = 8;
+/// While good routes are hard to come by.
+const EAGER_SCOUT_PACKETS: u32 = 4;
 /// In a vast mesh under attack, where a scout proves one route and not the dozens that cross it.
 const VAST_SCOUT_PACKETS: u32 = 2;
+const CHALLENGER_SHARE: f32 = 0.5;
 const SCOUT_INTERVAL_MIN: Duration = Duration::from_millis(8);
 const SEARCH_SCOUT_INTERVAL: Duration = Duration::from_millis(4);
 const SEARCH_SCOUT_BYTES_MAX: usize = 32 << 10;
@@ -138,7 +142,7 @@ impl Port {
 
         let follower = self.rhythm.scout_to_follow.take();
         let with_scout = !is_resend && (follower.is_some() || self.is_scout_due(now));
-        let spares = self.spare_routes(now, &order[first + 1..], &range, with_scout);
+        let spares = self.spare_routes(now, &order[first + 1..], &range);
         let routes: Vec<_> = [&order[first]].into_iter().chain(spares).cloned().collect();
         let expected = routes.iter().map(|route| route.transit(now, &self.terrain)).min().unwrap_or_default();
 
@@ -158,17 +162,10 @@ impl Port {
     }
 
     /// Those of `others` that get a further copy of `range`.
-    fn spare_routes<'a>(
-        &self,
-        now: Instant,
-        others: &'a [Arc<Route>],
-        range: &Range<u64>,
-        with_scout: bool,
-    ) -> Vec<&'a Arc<Route>> {
+    fn spare_routes<'a>(&self, now: Instant, others: &'a [Arc<Route>], range: &Range<u64>) -> Vec<&'a Arc<Route>> {
         let (copies, is_resend) = (self.copies(now), self.outbox.is_resend(range));
-        // A scout takes the place of a third copy, so that the cost has one ceiling.
-        let copies_max = copies.max(COPIES_MAX) - usize::from(with_scout);
-        let wanted = copies_max.min(if is_resend { copies + 1 } else { copies.min(self.affordable_copies(now)) });
+        let wanted =
+            if is_resend { (copies + 1).min(copies.max(COPIES_MAX)) } else { copies.min(self.affordable_copies(now)) };
         let is_backlogged = self.outbox.unsent_bytes() > BACKLOG_PACKETS * length(range).max(SMALL_PACKET_BYTES);
         let crowds = |route: &Route| {
             route.is_narrow(now, &self.terrain)
@@ -216,9 +213,15 @@ impl Port {
     }
 
     fn is_scout_due(&self, now: Instant) -> bool {
-        let is_pressed = self.terrain.graph.is_vast() && self.copies(now) >= COPIES_MAX;
-        let packets = if is_pressed { VAST_SCOUT_PACKETS } else { SCOUT_PACKETS };
-        let rested = now - self.rhythm.scout_at >= SCOUT_INTERVAL_MIN * packets / SCOUT_PACKETS;
+        let packets = if self.terrain.graph.is_vast() && self.copies(now) >= COPIES_MAX {
+            VAST_SCOUT_PACKETS
+        } else if self.terrain.is_rough || !self.lanes.is_ample {
+            EAGER_SCOUT_PACKETS
+        } else {
+            SCOUT_PACKETS
+        };
+        let rested =
+            now - self.rhythm.scout_at >= SCOUT_INTERVAL_MIN * packets.min(EAGER_SCOUT_PACKETS) / EAGER_SCOUT_PACKETS;
         rested && self.rhythm.packets_since_scout + 1 >= packets && !self.is_starved(now)
     }
 
@@ -264,6 +267,12 @@ impl Port {
         }
         let (needy, ends) = (self.is_starved(now) || !self.lanes.is_ample, self.ends());
         if let Some(spine) = self.prospector.poll_rehearsal(now, &self.terrain, ends) {
+            self.scouts.hint(spine);
+        }
+        if !needy
+            && self.rng.random::<f32>() < CHALLENGER_SHARE
+            && let Some(spine) = self.lanes.challenger(now, &self.terrain, ends, &mut self.rng)
+        {
             self.scouts.hint(spine);
         }
         self.scouts.plan(now, &mut self.terrain, ends, needy, &mut self.rng).map(Arc::new)

@@ -156,8 +156,8 @@ impl Flight {
                 self.hops.push(custody.clone());
                 let queued = Some(lag.min((*queued).into())).filter(|&queued| step.is_narrow(terrain, queued));
                 self.handle_hop(now, terrain, [reporter, claim.taker], queued.unwrap_or_default(), is_holder);
-                if claim.taker != next && self.role == Role::Lane && matches!(news, Some(LinkNews::Up { .. })) {
-                    terrain.link_mut(link).handle_bypass(now);
+                if claim.taker != next && self.role == Role::Lane && step.is_open() {
+                    terrain.handle_false_news(now, link, reporter, self.sent_at);
                 }
                 claim.taker != next
             }
@@ -262,6 +262,10 @@ impl Flight {
 }
 
 impl Step {
+    fn is_open(&self) -> bool {
+        matches!(self.news, Some(LinkNews::Up { is_full: false, .. }))
+    }
+
     fn is_full(&self) -> bool {
         matches!(self.news, Some(LinkNews::Up { is_full: true, .. }))
     }

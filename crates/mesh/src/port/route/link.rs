@@ -84,16 +84,19 @@ impl LinkBelief {
 
     /// Its transit, and what it may cost besides to rely on it.
     pub fn price_ms(&self, now: Instant, norms: &Norms) -> f32 {
-        let unknown = DETOUR_RTTS * norms.down_share;
-        let outage = match (self.up_at, self.down_at) {
-            (_, Some(at)) if self.is_down() => unknown + DOWN_RTTS * weight(now - at, DOWN_HALF_LIFE),
-            (Some(at), _) => unknown * (1.0 - weight(now - at, UP_HALF_LIFE)),
-            _ => unknown,
-        };
+        let down =
+            self.down_at.filter(|_| self.is_down()).map_or(0.0, |at| DOWN_RTTS * weight(now - at, DOWN_HALF_LIFE));
+        let outage = down + self.uncertainty_rtts(now, norms);
         let bypass = self.bypassed_at.map_or(0.0, |at| BYPASS_RTTS * weight(now - at, DOWN_HALF_LIFE));
         let narrow = narrow_rtts(norms, self.limit_bytes(now, norms));
         let strikes = saturate(self.strikes.get(now, STRIKE_HALF_LIFE));
         self.transit_ms(now, norms) + norms.penalty_unit_ms() * (outage + bypass + narrow + strikes)
+    }
+
+    /// The part of its price that fresh news of its being up would remove.
+    pub fn uncertainty_rtts(&self, now: Instant, norms: &Norms) -> f32 {
+        let freshness = self.up_at.filter(|_| !self.is_down()).map_or(0.0, |at| weight(now - at, UP_HALF_LIFE));
+        DETOUR_RTTS * norms.down_share * (1.0 - freshness)
     }
 
     /// How much may be under way over it: what its queue has shown, or else what its relay says that it carries.

@@ -26,6 +26,8 @@ const REFUSAL_DOUBT_MAX: f32 = 0.35;
 const SLANDER_CREDENCE: f32 = 0.2;
 /// For a complete novice whose link fails under a lane.
 const EARLY_OUTAGE_STRIKES: f32 = 0.5;
+/// An honest relay is caught out like that only when a link comes back at just the wrong moment.
+const FALSE_NEWS_STRIKES: f32 = 0.5;
 /// Throttles count as common from about two new ones a second.
 const THROTTLE_HALF_LIFE: Duration = Duration::from_secs(4);
 const COMMON_THROTTLES_MIN: f32 = 10.0;
@@ -152,6 +154,14 @@ impl Terrain {
         trust.strike(now, since, credence * REFUSAL_STRIKES);
         if trust.doubt(now, self.norms.doubt) < REFUSAL_DOUBT_MAX {
             trust.raise_doubt(now, self.norms.doubt, credence * REFUSAL_DOUBT);
+        }
+    }
+
+    /// `reporter` says that `link` is up and has room, and yet took a packet round it.
+    pub fn handle_false_news(&mut self, now: Instant, link: LinkIndex, reporter: NodeId, sent_at: Instant) {
+        self.link_mut(link).handle_bypass(now);
+        if reporter.is_relay() {
+            self.relays[reporter.index()].strike(now, sent_at, FALSE_NEWS_STRIKES);
         }
     }
 
