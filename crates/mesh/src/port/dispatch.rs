@@ -4,7 +4,6 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rand::Rng;
 use scree_base::{Instant, NodeId};
 
 use super::flight::Role;
@@ -25,7 +24,6 @@ const SCOUT_PACKETS: u32 = 8;
 const EAGER_SCOUT_PACKETS: u32 = 4;
 /// In a vast mesh under attack, where a scout proves one route and not the dozens that cross it.
 const VAST_SCOUT_PACKETS: u32 = 2;
-const CHALLENGER_SHARE: f32 = 0.5;
 const SCOUT_INTERVAL_MIN: Duration = Duration::from_millis(8);
 const SEARCH_SCOUT_INTERVAL: Duration = Duration::from_millis(4);
 const SEARCH_SCOUT_BYTES_MAX: usize = 32 << 10;
@@ -267,12 +265,6 @@ impl Port {
         }
         let (needy, ends) = (self.is_starved(now) || !self.lanes.is_ample, self.ends());
         if let Some(spine) = self.prospector.poll_rehearsal(now, &self.terrain, ends) {
-            self.scouts.hint(spine);
-        }
-        if !needy
-            && self.rng.random::<f32>() < CHALLENGER_SHARE
-            && let Some(spine) = self.lanes.challenger(now, &self.terrain, ends, &mut self.rng)
-        {
             self.scouts.hint(spine);
         }
         self.scouts.plan(now, &mut self.terrain, ends, needy, &mut self.rng).map(Arc::new)

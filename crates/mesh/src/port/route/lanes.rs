@@ -4,7 +4,6 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rand::Rng;
 use scree_base::{Instant, NodeId};
 
 use super::detours::Detours;
@@ -136,22 +135,6 @@ impl Lanes {
             routes.insert(0, champion.clone());
         }
         routes
-    }
-
-    /// The route that would beat one of the lanes, if all that is uncertain about it turned out well. A lane changes many
-    /// links at once only after a scout has been over all of them.
-    pub fn challenger(
-        &self,
-        now: Instant,
-        terrain: &Terrain,
-        [origin, goal]: [NodeId; 2],
-        rng: &mut impl Rng,
-    ) -> Option<Vec<NodeId>> {
-        let mut costs = terrain.bold_costs(now);
-        let better = &self.routes[..rng.random_range(0..self.routes.len().max(1))];
-        better.iter().for_each(|route| discourage(now, terrain, route, &mut costs));
-        let spine = terrain.graph.tree(goal, &costs).path(origin)?;
-        self.routes.iter().all(|route| route.spine != spine).then_some(spine)
     }
 
     pub fn absent_champion(&self) -> Option<&Arc<Route>> {

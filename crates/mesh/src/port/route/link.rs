@@ -30,6 +30,8 @@ const NARROW_RTTS_MAX: f32 = 60.0;
 
 const DOWN_HALF_LIFE: Duration = Duration::from_millis(700);
 const UP_HALF_LIFE: Duration = Duration::from_millis(1500);
+/// In a longer silence a link could have been down, and have to be dialled again.
+const NEWS_GAP_MAX: Duration = Duration::from_millis(250);
 const EXCESS_HALF_LIFE: Duration = Duration::from_secs(2);
 const STRIKE_HALF_LIFE: Duration = Duration::from_secs(8);
 
@@ -44,6 +46,8 @@ pub struct LinkBelief {
     /// How much longer packets are seen to take. No relay can talk this down.
     excess_ms: Fading,
     up_at: Option<Instant>,
+    /// When the present unbroken run of such news began.
+    up_since: Instant,
     down_at: Option<Instant>,
     bypassed_at: Option<Instant>,
     strikes: Fading,
@@ -62,6 +66,10 @@ impl LinkBelief {
 
     pub fn was_down_since(&self, since: Instant) -> bool {
         self.down_at.is_some_and(|at| at >= since)
+    }
+
+    pub fn was_up_since(&self, since: Instant) -> bool {
+        !self.is_down() && self.up_since <= since
     }
 
     pub fn has_news_within(&self, now: Instant, span: Duration) -> bool {
@@ -94,7 +102,7 @@ impl LinkBelief {
     }
 
     /// The part of its price that fresh news of its being up would remove.
-    pub fn uncertainty_rtts(&self, now: Instant, norms: &Norms) -> f32 {
+    fn uncertainty_rtts(&self, now: Instant, norms: &Norms) -> f32 {
         let freshness = self.up_at.filter(|_| !self.is_down()).map_or(0.0, |at| weight(now - at, UP_HALF_LIFE));
         DETOUR_RTTS * norms.down_share * (1.0 - freshness)
     }
@@ -129,6 +137,9 @@ impl LinkBelief {
         match news {
             // A slower link could carry nothing, and to believe it would put off every deadline that depends on it.
             LinkNews::Up { rtt, per_mib, .. } => {
+                if was_down || !self.has_news_within(now, NEWS_GAP_MAX) {
+                    self.up_since = now;
+                }
                 (self.up_at, self.rtt_ms) = (Some(now), Some(to_ms(HOLD_TIME_MAX.min(rtt.into()))));
                 self.ms_per_mib = per_mib.map(|span| to_ms(span.into()).min(MS_PER_MIB_MAX));
             }

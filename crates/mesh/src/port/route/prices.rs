@@ -19,10 +19,6 @@ const BARRED_RTTS: f32 = 1e5;
 const PAROLE_RTTS: f32 = 0.05;
 /// Where every novice fails. It falls with the square of that share, so a mesh with few traps pays next to nothing.
 const NOVICE_RTTS: f32 = 4.0;
-/// How much of a relay's doubt counts, and of the hope for a link's speed and of its being up.
-const BOLD_DOUBT: f32 = 0.2;
-const BOLD_HOPE: f32 = 0.5;
-const BOLD_UP: f32 = 0.9;
 /// Pricing every link for every plan took a sixth of the sender's mesh thread.
 const PRICE_LIFE: Duration = Duration::from_millis(200);
 
@@ -66,22 +62,6 @@ impl Terrain {
             link.transit_ms(now, &self.norms) - if link.is_measured() { 0.0 } else { self.norms.hope_ms() }
         });
         Costs { links, ..self.lane_costs(now) }
-    }
-
-    /// As if every link were up unless it has just been reported down, and every relay as it was last seen.
-    pub fn bold_costs(&self, now: Instant) -> Costs {
-        let unit = self.norms.penalty_unit_ms();
-        let mut costs = self.costs(now, |trust| match trust.is_proven() && !trust.is_excluded(now) {
-            true => BOLD_DOUBT * trust.doubt(now, self.norms.doubt) + saturate(trust.strikes(now)),
-            false => f32::INFINITY,
-        });
-        for index in self.graph.link_costs.indices() {
-            let link = &self.links[index];
-            let hope_ms = if link.is_measured() { 0.0 } else { BOLD_HOPE * self.norms.hope_ms() };
-            costs.links[index] =
-                (costs.links[index] - hope_ms - BOLD_UP * unit * link.uncertainty_rtts(now, &self.norms)).max(0.0);
-        }
-        costs
     }
 
     pub fn costs(&self, now: Instant, relay_rtts: impl Fn(&Trust) -> f32) -> Costs {

@@ -26,7 +26,7 @@ const REFUSAL_DOUBT_MAX: f32 = 0.35;
 const SLANDER_CREDENCE: f32 = 0.2;
 /// For a complete novice whose link fails under a lane.
 const EARLY_OUTAGE_STRIKES: f32 = 0.5;
-/// An honest relay is caught out like that only when a link comes back at just the wrong moment.
+/// For a relay that hides an outage. An honest one looks like it only if a link stalls for a moment.
 const FALSE_NEWS_STRIKES: f32 = 0.5;
 /// Throttles count as common from about two new ones a second.
 const THROTTLE_HALF_LIFE: Duration = Duration::from_secs(4);
@@ -159,6 +159,9 @@ impl Terrain {
 
     /// `reporter` says that `link` is up and has room, and yet took a packet round it.
     pub fn handle_false_news(&mut self, now: Instant, link: LinkIndex, reporter: NodeId, sent_at: Instant) {
+        if !self.links[link].was_up_since(sent_at) {
+            return;
+        }
         self.link_mut(link).handle_bypass(now);
         if reporter.is_relay() {
             self.relays[reporter.index()].strike(now, sent_at, FALSE_NEWS_STRIKES);
