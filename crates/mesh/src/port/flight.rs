@@ -156,7 +156,8 @@ impl Flight {
                 self.hops.push(custody.clone());
                 let queued = Some(lag.min((*queued).into())).filter(|&queued| step.is_narrow(terrain, queued));
                 self.handle_hop(now, terrain, [reporter, claim.taker], queued.unwrap_or_default(), is_holder);
-                if claim.taker != next && self.role == Role::Lane && step.is_open() {
+                let is_on_lane = self.role == Role::Lane && route.spine.contains(&reporter);
+                if claim.taker != next && is_on_lane && step.is_open() {
                     terrain.handle_false_news(now, link, reporter, self.sent_at);
                 }
                 claim.taker != next

@@ -19,6 +19,8 @@ const BARRED_RTTS: f32 = 1e5;
 const PAROLE_RTTS: f32 = 0.05;
 /// Where every novice fails. It falls with the square of that share, so a mesh with few traps pays next to nothing.
 const NOVICE_RTTS: f32 = 4.0;
+/// What an honest relay collects where links fail all the time. To count it would make lanes wander off the fast ways.
+const BAD_LUCK_STRIKES: f32 = 0.6;
 /// Pricing every link for every plan took a sixth of the sender's mesh thread.
 const PRICE_LIFE: Duration = Duration::from_millis(200);
 
@@ -35,6 +37,7 @@ impl Terrain {
     pub fn lane_costs(&self, now: Instant) -> Costs {
         // Once an attack on all relays is over, the strikes that they all have would only favour the lucky.
         let usual_strikes = if self.is_quiet { self.usual_strikes(now) } else { 0.0 };
+        let usual_strikes = usual_strikes.max(BAD_LUCK_STRIKES * (1.0 - self.norms.circumstance_weight()));
         self.costs(now, |trust| {
             let unproven = if trust.is_proven() { 0.0 } else { UNPROVEN_RTTS };
             let excluded = if trust.is_barred(now) {
