@@ -167,9 +167,13 @@ impl<'a> Outlook<'a> {
     fn landing(&self, way: &[NodeId], goal: NodeId) -> Option<(f32, NodeId)> {
         let (graph, onward) = (&self.terrain.graph, &self.trees[goal.index()]);
         let rest_ms = |peer: NodeId| graph.unknown_link_ms + self.costs.nodes[peer.index()] + onward.distance(peer);
-        let reachable = graph.atlas.peers(*way.last()?).filter(|&peer| onward.distance(peer).is_finite());
-        let fitting = reachable.filter(|&peer| onward.walk(peer).all(|node| !way.contains(&node)));
-        fitting.map(|peer| (rest_ms(peer), peer)).min_by(|one, other| one.0.total_cmp(&other.0))
+        let mut best = (f32::INFINITY, None);
+        for peer in graph.atlas.peers(*way.last()?) {
+            if rest_ms(peer) < best.0 && onward.walk(peer).all(|node| !way.contains(&node)) {
+                best = (rest_ms(peer), Some(peer));
+            }
+        }
+        Some((best.0, best.1?))
     }
 
     /// The cost of the best route over this relay.
