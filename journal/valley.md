@@ -49,6 +49,16 @@ At 200,000 relays, on two seeds, the chosen set took p99 from 578 to 338 ms, and
 to 216. With every corrupt relay a blackhole the three figures were 1,149, 988 and 665. A round then takes 4 to 5 ms on a busy
 machine, in every 50, and a packet that falls due meanwhile waits for it.
 
+## A lone path
+
+I had tested this only by whether it was found. Its timing among 3,000 relays showed that a path of 11 relays outside the valley
+waited 6 to 9 s, against censors until the first flood of full reach. My reading: strikes pile up on the honest relay next to the
+failures, so ways were drawn from everywhere but there. In a famine the valley now caps strikes, prices failures as the scouts'
+search does, and draws ways from where packets still get to. The same path took 3 s, against censors and against sinkholes.
+
+It did not help against relays that deliver a trickle, which held the stream at a tenth to a fifth of the load for the 22 s tried. Nor
+did it end stalls of several seconds where a fifth of the corrupt relays are sleepers that wake one after another.
+
 ## What is left
 
 The flood that makes progress certain has to reach everybody. It starts after 10 s of stall, and cannot tell a hidden path from a

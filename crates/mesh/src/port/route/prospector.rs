@@ -94,7 +94,11 @@ impl Prospector {
 
 fn shift(now: Instant, terrain: &mut Terrain, lanes: &Lanes, rng: &mut impl Rng) {
     terrain.price_links(now);
-    let outlook = Outlook::new(now, terrain);
+    let mut costs = terrain.costs(now, |trust| relay_rtts(now, terrain, trust));
+    if terrain.is_famine {
+        terrain.dragnet.charge(now, terrain.norms.penalty_unit_ms(), &mut costs);
+    }
+    let outlook = Outlook::new(now, terrain, costs);
     let (ways, surplus) = (outlook.best_ways(rng), outlook.surplus(lanes));
     drop(outlook);
     surplus.into_iter().for_each(|relay| terrain.graph.evict(relay));
@@ -107,8 +111,7 @@ fn shift(now: Instant, terrain: &mut Terrain, lanes: &Lanes, rng: &mut impl Rng)
 }
 
 impl<'a> Outlook<'a> {
-    fn new(now: Instant, terrain: &'a Terrain) -> Outlook<'a> {
-        let costs = terrain.costs(now, |trust| relay_rtts(now, terrain, trust));
+    fn new(now: Instant, terrain: &'a Terrain, costs: Costs) -> Outlook<'a> {
         let trees = [NodeId::SENDER, NodeId::RECEIVER].map(|end| terrain.graph.tree(end, &costs));
         Outlook { now, terrain, nodes: terrain.graph.nodes().collect(), costs, trees }
     }
@@ -159,7 +162,10 @@ impl<'a> Outlook<'a> {
     fn draw_start(&self, side: usize, rng: &mut impl Rng) -> Option<NodeId> {
         let relays =
             (0..START_CANDIDATES).filter_map(|_| self.nodes.choose(rng).copied().filter(|node| node.is_relay()));
-        let best = relays.min_by_key(|&relay| self.through_ms(relay).to_bits());
+        // In a famine the way on is likeliest from where packets still get to, however bad the rest has been.
+        let reached_ms = |relay: NodeId| self.trees[side].distance(relay) + self.costs.nodes[relay.index()];
+        let cost_ms = |relay| if self.terrain.is_famine { reached_ms(relay) } else { self.through_ms(relay) };
+        let best = relays.min_by_key(|&relay| cost_ms(relay).to_bits());
         best.filter(|_| !rng.random_ratio(1, 16)).or(Some(NodeId::from_index(side)))
     }
 
@@ -188,10 +194,12 @@ impl<'a> Outlook<'a> {
     }
 }
 
-/// It grows with every strike, so the valley moves on from what keeps failing.
+/// It grows with every strike, so the valley moves on from what keeps failing. In a famine strikes also pile up on the
+/// honest relays next to the failures, and the dragnet's books take over.
 fn relay_rtts(now: Instant, terrain: &Terrain, trust: &Trust) -> f32 {
     let stranger = if trust.is_proven() { 0.0 } else { STRANGER_RTTS };
     let excluded = if trust.is_barred(now) && !terrain.is_famine { EXCLUDED_RTTS } else { 0.0 };
     let crowding = CROWDING_RTTS * (1.0 - trust.novelty(now));
-    trust.doubt(now, terrain.norms.doubt) + trust.strikes(now) + stranger + excluded + crowding
+    let strikes = if terrain.is_famine { trust.strikes(now).min(1.0) } else { trust.strikes(now) };
+    trust.doubt(now, terrain.norms.doubt) + strikes + stranger + excluded + crowding
 }
