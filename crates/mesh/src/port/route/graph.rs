@@ -151,22 +151,22 @@ impl Graph {
             Tree { distances: self.per_node(|_| f32::INFINITY), next: vec![None; self.edges.by_place.len()] };
         tree.distances[root.index()] = 0.0;
         let distances = &mut tree.distances.by_place;
+        // A node is queued with its own cost added, so the many dear ones come last and seldom improve on anything.
         // The bits of a float that is not negative sort as the float does.
-        let key = |distance: f32, node: NodeId| Reverse(u64::from(distance.to_bits()) << 32 | node.index() as u64);
+        let key = |through: f32, node: NodeId| Reverse(u64::from(through.to_bits()) << 32 | node.index() as u64);
         let mut frontier = BinaryHeap::from([key(0.0, root)]);
         while let Some(Reverse(bits)) = frontier.pop() {
-            let (distance, node) = (f32::from_bits((bits >> 32) as u32), NodeId::from_index(bits as u32 as usize));
+            let (through, node) = (f32::from_bits((bits >> 32) as u32), NodeId::from_index(bits as u32 as usize));
             let place = self.edges.place(node.index()) as usize;
-            if distance > distances[place] || (node != root && !node.is_relay()) {
+            if node != root && (through > distances[place] + costs.nodes.by_place[place] || !node.is_relay()) {
                 continue;
             }
-            let through = distance + if node == root { 0.0 } else { costs.nodes.by_place[place] };
             for edge in &self.edges.by_place[place] {
                 let (candidate, peer) =
                     (through + costs.links.by_place[edge.link_place as usize], edge.peer_place as usize);
                 if candidate < distances[peer] {
                     (distances[peer], tree.next[peer]) = (candidate, Some(node));
-                    frontier.push(key(candidate, edge.peer));
+                    frontier.push(key(candidate + costs.nodes.by_place[peer], edge.peer));
                 }
             }
         }
