@@ -28,7 +28,7 @@ pub struct Windows;
 #[derive(Clone)]
 struct Window {
     bytes: u64,
-    /// Set by congestion, and raised by an eighth in each round without.
+    /// Set by congestion, and raised in each round without.
     ceiling_bytes: u64,
     round: Round,
 }
@@ -58,10 +58,13 @@ impl Window {
         let sent_bytes = round.delivered_bytes + round.lost_bytes;
         let heavy = round.lost_bytes > (sent_bytes / HEAVY_LOSS_ONE_IN).max(GROUP_BYTES_MAX as u64);
         if heavy || round.lost_bytes > 0 && round.queued {
-            self.bytes = (self.bytes.min(sent_bytes) * 7 / 10).max(BYTES_MIN);
+            // A busy machine looks like a queue, so a stray loss must not take away the room that is not in use.
+            let full_bytes = if heavy { self.bytes.min(sent_bytes) } else { self.bytes };
+            self.bytes = (full_bytes * 7 / 10).max(BYTES_MIN);
             self.ceiling_bytes = self.bytes;
         } else {
-            self.ceiling_bytes = self.ceiling_bytes.saturating_add(self.ceiling_bytes / 8);
+            let rise_bytes = self.ceiling_bytes / if round.queued { 8 } else { 4 };
+            self.ceiling_bytes = self.ceiling_bytes.saturating_add(rise_bytes);
             self.bytes = self.bytes.max((HEADROOM * round.delivered_bytes).min(self.ceiling_bytes));
         }
     }
@@ -126,6 +129,6 @@ mod tests {
 
     #[test]
     fn both_together_or_heavy_loss_do_and_it_comes_back_slowly() {
-        assert_eq!(windows([(0, false), (1, true), (300_000, false), (0, false)])[1..], [700_000, 490_000, 551_250]);
+        assert_eq!(windows([(0, false), (1, true), (300_000, false), (0, false)])[1..], [2_100_000, 700_000, 875_000]);
     }
 }
