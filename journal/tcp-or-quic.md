@@ -8,9 +8,8 @@ I expected to remove QUIC afterwards. **With BBR it won clearly, and both stay.*
 with 0.1% loss, p99 was 41 ms over QUIC and about a second over the better TCP. The price is 20 to 25% more CPU on clean
 links. All four contenders are in commit `48f5f93`. QUIC with CUBIC lost, and `84cb8dd` removed it.
 
-TCP remains the default. The lab can only harm a byte stream, so QUIC has met no attack, no flapping and no large mesh.
-quinn calls its BBR experimental, and I did not measure whether it is fair to other traffic. And what a hostile neighbour
-can make a relay hold is bounded for each QUIC connection (6 MiB each way, and the outbox), not for the relay as a whole.
+TCP remained the default at first, since the lab could only harm a byte stream. Links now move to QUIC by themselves, and
+quinn's BBR has made way for parity and a window of our own: see [lossy-links.md](lossy-links.md).
 
 ## Why it won
 
