@@ -1,0 +1,105 @@
+# Lossy links with no setting
+
+**Problem.** Over TCP with CUBIC a chain that loses 0.1% of its packets carries 6,000 to 7,000 messages a second of 40,000, and
+`corvane` about 19,000. [QUIC](tcp-or-quic.md) cured that, but only by a flag, at a quarter more CPU, and outside the lab.
+
+**As it stands.** A link starts on TCP and moves to QUIC when the node sees loss. Below QUIC, parity mends most losses. Above
+it nothing changed: to the machine a move is a redial.
+
+All figures are single runs. Those of real processes come from 14 virtual cores of a machine whose load average was 60 to 200,
+where even clean `corvane` ranged from a p99 of 60 ms to 2 s. So they show little about waits on 600 relays.
+
+## Options not built
+
+- **QUIC everywhere.** On clean `corvane` it took 10.1 cores, where TCP took 7.8 to 8.9.
+- **Many TCP connections a link.** By Mathis' formula, 1% loss needs 16 of them at a round trip of 7 ms, and ten times that at 70.
+- **A reliable protocol of our own below TLS.** It might be the cheapest, but QUIC's recovery was there and had been tested.
+
+## What a node goes by
+
+Retransmissions would also count every outage of a flapping link. Segments that arrive ahead of a missing one (`tcpi_rcv_ooopack`)
+do not. They are seen by the reader, which then calls the writer over QUIC. Over QUIC, gaps in a group keep the suspicion alive.
+
+I first required two lossy links before a node moved all its others. One is better. Simulated `corvane`, p99 in ms, two seeds:
+
+| loss on all links | two links | one link | two, and a link waits 1.25 round trips longer for an answer |
+|---|---|---|---|
+| 0.01% | 71, 66 | 51, 51 | 72, 64 |
+| 0.1% | 74, 49 | 52, 51 | 56, 54 |
+| 1% | 57, 52 | 53, 53 | 83, 66 |
+
+So a node with one lossy link pays for QUIC on all. A neighbour's call moves that link alone, or one bad link would convert
+the mesh. I had expected late answers to be taken for dead links. With parity they are rare, and more patience was no help.
+
+The model of TCP had applied Mathis' limit from a connection's first byte, before any loss could have told a real one, and so held
+back the very traffic that reveals loss. It now has slow start until the first loss. That is harsher for two or three round trips
+and kinder after. At 0.01% the p99 of 113 ms became 66 to 71 (on other seeds), which is a gain of the model and not of the product.
+Its rate after the first loss is as it was.
+
+## Congestion control
+
+quinn's BBR (`c53096a`) gave 22,000 a second on a chain at 0.1% in the lab, and 19,600 and 26,800 on `corvane`. Its source has two
+things that suit a link badly that goes from scouts to the whole stream at once: it probes the round trip for 200 ms the first time
+that the window is full, and it sizes the window by past use. I replaced it with [a window](../crates/net/src/quic/window.rs) that
+stays three times ahead of use, and shrinks only on loss with a queue, or on heavy loss. **That comparison is weak.** The next
+runs were poor as well, and I found that the machine had been starving both. On a chain of 50 ms links at 1%, p50 fell from
+3,204 to 236 ms, and with one link of 50 Mbit/s the rate rose from 3,650 to 4,120. Fairness to other flows was not measured.
+
+A stray loss at first cut the window to 0.7 of what was in use. A busy machine looks like a queue, so that took all the headroom.
+With the cut made from the window itself, and faster regrowth, real 5% loss went from p99 850 to 271 ms.
+
+## Parity, and large packets
+
+A lost datagram holds up its link for a round trip, and at 1% and full rate some datagram is always missing. Each group therefore
+has the two checks of RAID 6, which take some 60 lines and no tables. Real p99 on the chain at 1% had been 59 to 65 ms, and is 35.
+
+At first each datagram was a QUIC packet (`ffaf5f5`). quinn was then 15% of the relays' time and 13% of each endpoint's busiest
+thread. Now a QUIC packet has up to 16,800 bytes and is cut into one group (`5c095c2`): 9% of the relays' and 4 to 5% of the
+endpoints'. Control bytes fell from 8% to 5%. The price is that a group which cannot be mended is lost whole, one in 23 at 5%.
+
+A bug that only the large mesh showed: a turn read eight batches from the one UDP socket, while the sender's turn brings hundreds
+of short answers. After that fix, and others' work on the sender, `corvane` at 1% went from 13,400 a second to the full rate.
+
+## Real loss, the lab and the simulator
+
+The chain of [tcp-or-quic.md](tcp-or-quic.md), 40,000 a second, a round trip of 20 ms, default settings. "Real" is the plain program
+in network namespaces, joined through TUN devices by a forwarder that drops packets. Cells give p50 / p99 in ms at the full rate.
+
+| loss | real | lab | simulator |
+|---|---|---|---|
+| none | 27 / 30, and no link moved | 26 / 29 | |
+| 0.1% | 28 / 32 | 26 / 29 | 21 / 22 |
+| 1% | 28 / 35 | 27 / 34 | 21 / 37 |
+| 5% | 57 / 271, at 39,300 a second | 43 / 201 | 63 / 168, at 39,300 a second |
+| 1%, one link of 50 Mbit/s | 4,580 and 4,640 a second | 3,930 a second | 4,900 a second |
+| 0.1%, `--links tcp` | 6,150 a second | | |
+| 1%, UDP blocked, 1,000 a second | 337 / 730, on TCP | | |
+
+The simulator has no disks or CPU, which is the 5 to 6 ms. It leaves out QUIC's window, so it is too kind to a new long link: with
+50 ms links an early version had a p99 of 315 ms there and 1,867 in the lab, whose run began with a backlog.
+
+## 600 relays
+
+| workload | loss | simulator: p50 / p99 | independent audit: a second; p50 / p99; cores |
+|---|---|---|---|
+| `corvane` | none, `--links tcp` | | 39,960; 53 / 108; 8.3 |
+| | none | 37 / 43 | 39,940; 54 / 160; 8.4. Others: 51 / 152, 101 / 551 |
+| | 0.1% | 37 / 50 | 39,540; 303 / 775; 10.1. Others: 274 / 551, 306 / 597, 1,514 / 2,105 |
+| | 1% | 37 / 47 | 40,410; 580 / 1,239; 9.8. Others: 243 / 470, 306 / 687 |
+| `calm` | 0.1% | 27 / 28 | 40,030; 39 / 49; 8.1 |
+| | 1% | 29 / 32 | 39,940; 124 / 798; 8.7. Others: 108 / 373, and 44 / 806 at 37,100 a second |
+
+**The rate holds, but I did not see short waits at that rate with real processes on lossy `corvane`.** The mesh got about ten cores,
+the sender's thread was always runnable, and quinn and the parity were under a tenth of its work. At 20,000 a second and 1% the waits were 50 / 153
+against 45 / 107 when clean. So I put it down to CPU, and have not proved that.
+
+At 1% with flapping, the simulator held the full rate against all 18 kinds of attack, with p99 from 41 to 90 ms. The audit found no
+violation in the 12 that it played, at 10,000 a second: p99 was 52 to 108 ms, except under `flood`, where it was 3.9 s against
+168 ms on clean links.
+
+## What is left
+
+- `calm` keeps two or three copies long after its links have moved, since the first stalls looked like an attack.
+- All neighbours together can make a relay hold as much for QUIC as its buffer, 6 MiB; then the greediest is cut off. Mostly those
+  are the buffer's own bytes. Honest relays still peaked at 17 to 22 MiB in the backlogged runs, and at 12 to 18 in the others.
+- Losses that come in bursts defeat the parity, and were not measured.
