@@ -1,0 +1,93 @@
+//! The taker's side of a hand-over: which packets a node accepts, and how much room it shows each neighbour.
+
+use scree_base::{Instant, Life, NodeId};
+
+use super::held::Held;
+use super::{Arrival, Slide};
+use crate::limits::{BUFFER_BYTES_MAX, LINK_BUFFER_BYTES_MAX};
+use crate::wire::{Course, Frame, Level, Misbehavior, Packet, Refusal};
+
+/// What quiet links can never take from the room, or neighbours could close a relay to all others by not answering.
+const UNSTRANDED_BYTES_MIN: usize = 512 << 10;
+
+impl Slide {
+    pub(super) fn handle_offer(
+        &mut self,
+        now: Instant,
+        giver: NodeId,
+        giver_life: Life,
+        packet: Packet,
+    ) -> Result<Option<Arrival>, Misbehavior> {
+        if let Some(reason) = self.refusal(giver, &packet)? {
+            self.answer(now, giver, |level| Frame::Refusal { packet: packet.header.unverified().id(), reason, level });
+            return Ok(None);
+        }
+        let mut level = self.level(giver);
+        level.room_bytes = level.room_bytes.saturating_sub(packet.weight_bytes() as u32);
+        let packet = packet.verify(&self.charter)?;
+        self.seen.insert(&packet);
+        self.links.keep(now, giver);
+        let custody = self.key.sign(self.ledger.take(giver, giver_life, packet.id()));
+        self.links.send(giver, &Frame::Custody { custody, level });
+        Ok(Some(Arrival::Packet { giver, packet }))
+    }
+
+    pub(super) fn handle_flood(
+        &mut self,
+        now: Instant,
+        giver: NodeId,
+        trail: Vec<NodeId>,
+        packet: Packet,
+    ) -> Result<Option<Arrival>, Misbehavior> {
+        let header = packet.header.unverified();
+        if !matches!(header.course, Course::Flood { .. }) {
+            return Err(Misbehavior::OffMap);
+        }
+        if !self.seen.is_new(header) || !self.links.entry(giver).floods.allow(now, 1) {
+            return Ok(None);
+        }
+        let packet = packet.verify(&self.charter)?;
+        self.seen.insert(&packet);
+        Ok(Some(Arrival::Flood { giver, trail, packet }))
+    }
+
+    /// The level takes a walk through the buffer, so it is worked out only for an answer that may be sent.
+    pub(super) fn answer(&mut self, now: Instant, peer: NodeId, frame: impl FnOnce(Level) -> Frame) {
+        if self.links.entry(peer).answers.allow(now, 1) {
+            self.links.send(peer, &frame(self.level(peer)));
+        }
+    }
+
+    /// The checks that come before any signature.
+    fn refusal(&self, giver: NodeId, packet: &Packet) -> Result<Option<Refusal>, Misbehavior> {
+        let (header, node) = (packet.header.unverified(), self.charter.node);
+        let is_new = match &header.course {
+            Course::Shaped(map) if map.exits.iter().any(|exit| (exit.from, exit.to) == (giver, node)) => {
+                self.seen.is_new(header)
+            }
+            Course::Flat { .. } if header.origin != node => self.seen.is_new(header) || self.seen.may_return(header),
+            _ => return Err(Misbehavior::OffMap),
+        };
+        if !is_new || self.find(header.id()).is_some() {
+            return Ok(Some(Refusal::Duplicate));
+        }
+        Ok((packet.weight_bytes() > self.room_bytes(giver)).then_some(Refusal::Full))
+    }
+
+    fn level(&self, giver: NodeId) -> Level {
+        let backlog = if self.charter.node.is_relay() { self.backlog() } else { 0 };
+        Level { backlog, room_bytes: if self.draining { 0 } else { self.room_bytes(giver) as u32 } }
+    }
+
+    /// A link may fill no more than is left free, so there is always room for another. The one that has brought most of
+    /// what is held may fill twice that.
+    fn room_bytes(&self, giver: NodeId) -> usize {
+        let weight = |of: &dyn Fn(&&Held) -> bool| self.buffer.iter().filter(of).map(Held::weight_bytes).sum::<usize>();
+        let stranded = if self.charter.node.is_relay() { self.links.stranded_bytes() } else { 0 };
+        let (all, own) = (weight(&|held| held.giver.is_some()), weight(&|held| held.giver == Some(giver)));
+        let unheld = BUFFER_BYTES_MAX.saturating_sub(all);
+        let free = unheld.saturating_sub(stranded).max(unheld.min(UNSTRANDED_BYTES_MIN));
+        let share = if 2 * own >= all { 2 * free } else { free };
+        share.min(LINK_BUFFER_BYTES_MAX).saturating_sub(own).min(free)
+    }
+}
