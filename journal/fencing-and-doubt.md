@@ -1,7 +1,7 @@
 # Two gaps in recovery: a late fence, and saved data that was hidden
 
 Both had been found by reading and written down as limits. Each was first reproduced as a story in
-`crates/trial/tests/recovery.rs`, and both stories failed as predicted.
+`crates/trial/tests/recovery`, and both stories failed as predicted.
 
 ## A dead clone could fence the only sender
 

@@ -1,0 +1,102 @@
+//! Disks that go back in time, and writes that were never synced.
+
+use super::*;
+
+#[test]
+fn a_reader_shows_up_a_rollback_of_both_ends() -> Outcome {
+    let world = &mut world_with(Settings { readers: vec!["reader".into()], ..settings() })?;
+    let backups = [world.posts[0].host.disk.snapshot(), world.receiver.disk.snapshot()];
+    offer(world, 50)?;
+    drain(world)?;
+    let (seen, [sender_disk, receiver_disk]) = (world.checker.output(), backups);
+    let world = &mut World::new(1, world.settings.clone(), 0);
+    restart_sender_on(world, sender_disk);
+    restart_receiver_on(world, receiver_disk);
+    world.followers.clear();
+    world.run_until("service", |world| world.is_healthy())?;
+    assert!(matches!(read(world, seen + 1, false), Err(ReadError::Ahead { .. })));
+    assert!(matches!(receiver(world).handle_confirm("reader", seen), Err(ConfirmError::Stopped(_))));
+    assert!(matches!(await_stop(world)?, Stop::ReaderAhead { .. }));
+    Ok(())
+}
+
+/// Seeds 6277 and 8186: the backup has a batch that was never synced, and the stream went on without it.
+#[test]
+fn a_dead_branch_in_a_receivers_backup_is_dropped() -> Outcome {
+    for restarts_sender in [false, true] {
+        let world = &mut world()?;
+        let backup = back_up_a_dead_branch(world)?;
+        world.receiver.kill();
+        offer(world, 40)?;
+        restart_receiver_on(world, backup);
+        if restarts_sender {
+            world.start_sender(0).unwrap();
+        }
+        world.followers.push(Follower::new(1, false));
+        drain(world)?;
+    }
+    Ok(())
+}
+
+/// Seed 5368: the write that the backup caught is not shown, even before a sender is heard.
+#[test]
+fn allow_behind_never_shows_a_dead_branch() -> Outcome {
+    let world = &mut world()?;
+    let synced = world.receiver_synced;
+    let backup = back_up_a_dead_branch(world)?;
+    offer(world, 40)?;
+    world.followers.push(Follower::new(1, false));
+    drain(world)?;
+
+    world.posts[0].host.kill();
+    restart_receiver_on(world, backup);
+    world.followers = vec![Follower::new(1, true)];
+    world.run_for(A_WHILE)?;
+    assert_eq!(world.followers[0].position(), synced + 1);
+
+    world.followers.clear();
+    world.start_sender(0).unwrap();
+    world.run_until("a sender's word", |world| receiver(world).horizon().caught_up)?;
+    world.followers.push(Follower::new(1, true));
+    world.run_until("a second read", |world| world.followers[0].position() > world.checker.output())
+}
+
+/// The sender's site is lost at the very moment that it reports a commit saved which a crash had left unvouched.
+#[test]
+fn allow_behind_shows_all_that_is_saved() -> Outcome {
+    let world = &mut world()?;
+    let vouched = world.receiver_synced;
+    world.followers.clear();
+    world.receiver.disk.fail_syncs(u32::MAX);
+    offer(world, 20)?;
+    world.run_for(A_WHILE)?;
+    restart_receiver_on(world, world.receiver.disk.snapshot());
+    assert!(receiver(world).report().synced_through > vouched);
+    assert_eq!(receiver(world).horizon().through, vouched);
+
+    world.run_until("more to be saved", |world| sender_report(world).saved_through > vouched)?;
+    let saved = sender_report(world).saved_through;
+    world.posts[0].host.kill();
+    world.forward.flush();
+    world.receiver.cut_power(&mut world.dice);
+    world.start_receiver().unwrap();
+    assert!(read(world, saved, true).unwrap() > 0);
+    Ok(())
+}
+
+/// The backup catches a write before its sync. The receiver loses that write, and then the sender loses its disk.
+fn back_up_a_dead_branch(world: &mut World) -> Result<SimDisk, Violation> {
+    let current = world.receiver.disk.snapshot();
+    world.followers.clear();
+    world.back.weather.loss = 1.0;
+    world.receiver.disk.fail_syncs(u32::MAX);
+    offer(world, 20)?;
+    world.run_for(A_WHILE)?;
+    let backup = world.receiver.disk.snapshot();
+
+    world.back.weather.loss = 0.0;
+    restart_receiver_on(world, current);
+    restart_sender_on(world, SimDisk::default());
+    world.run_until("the refill", |world| world.is_healthy())?;
+    Ok(backup)
+}

@@ -1,0 +1,80 @@
+//! Two senders on one stream.
+
+use super::*;
+
+#[test]
+fn a_fenced_clone_stays_fenced_and_refills_nobody() -> Outcome {
+    let world = &mut world()?;
+    world.add_post(world.posts[0].host.disk.snapshot());
+    world.start_sender(1).unwrap();
+    assert_eq!(await_stop(world)?, Stop::Fenced);
+    world.posts[1].host.kill();
+    world.posts[0].host.cut_power(&mut world.dice);
+    world.start_sender(0).unwrap();
+    restart_receiver_on(world, SimDisk::default());
+    assert_eq!(await_stop(world)?, Stop::Fenced);
+    assert_eq!(receiver(world).report().sessions, 0);
+    Ok(())
+}
+
+#[test]
+fn a_fenced_sender_with_the_only_copy_is_reinstated_without_loss() -> Outcome {
+    let world = &mut world()?;
+    world.add_post(world.posts[0].host.disk.snapshot());
+    world.start_sender(1).unwrap();
+    assert_eq!(await_stop(world)?, Stop::Fenced);
+    world.posts.truncate(1);
+    restart_receiver_on(world, SimDisk::default());
+
+    world.posts[0].host.kill();
+    assert!(reinstate(Arc::new(world.posts[0].host.disk.clone())).unwrap());
+    world.start_sender(0).unwrap();
+    offer(world, 50)?;
+    drain(world)?;
+    world.followers.push(Follower::new(1, false));
+    world.run_until("a second read", |world| world.followers[1].position() > world.checker.output())
+}
+
+/// The receiver has withdrawn its promise to a clone, and the stream has gone on with the older sender.
+#[test]
+fn a_clone_that_never_served_cannot_fence_the_survivor_later() -> Outcome {
+    for restores_backup in [true, false] {
+        let world = &mut world()?;
+        let (backup, status) = outlive_a_clone(world)?;
+        offer(world, 40)?;
+        drain(world)?;
+        if restores_backup {
+            restart_receiver_on(world, backup);
+        } else {
+            world.posts[0].host.deliver(&[status]);
+        }
+        world.run_for(A_WHILE)?;
+        assert_eq!(sender_report(world).stop, None);
+        offer(world, 40)?;
+        drain(world)?;
+    }
+    Ok(())
+}
+
+/// Gives a backup that caught the clone's agreement before its sync, and the status that granted its session.
+/// The clone dies, the receiver loses that write, and the first sender hears of none of it.
+fn outlive_a_clone(world: &mut World) -> Result<(SimDisk, Parcel), Violation> {
+    let promised = |world: &World| world.receiver_status().and_then(|status| status.promised);
+    let first = promised(world);
+    world.posts[0].host.paused_until = world.now + 100 * A_WHILE;
+    world.add_post(world.posts[0].host.disk.snapshot());
+    world.start_sender(1).unwrap();
+    world.run_until("the clone's session", |world| promised(world) > first)?;
+    let (current, status) = (world.receiver.disk.snapshot(), encode(&world.receiver_status().unwrap()));
+    world.receiver.disk.fail_syncs(u32::MAX);
+    world.run_for(A_WHILE)?;
+    let backup = world.receiver.disk.snapshot();
+
+    world.posts.truncate(1);
+    world.forward.flush();
+    world.back.flush();
+    restart_receiver_on(world, current);
+    world.posts[0].host.process.as_mut().unwrap().inbox.clear();
+    world.posts[0].host.paused_until = world.now;
+    Ok((backup, Parcel::Status(status.into())))
+}

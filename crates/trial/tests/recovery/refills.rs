@@ -1,0 +1,77 @@
+//! Disks that come back empty, with and without pruning.
+
+use super::*;
+
+#[test]
+fn either_end_resumes_on_an_empty_disk_before_it_has_refilled() -> Outcome {
+    let world = &mut world()?;
+    for (end, restart) in [restart_sender_on, restart_receiver_on].into_iter().enumerate() {
+        restart(world, SimDisk::default());
+        world.run_until("service", |world| world.reports()[end].as_ref().unwrap().state == State::Running)?;
+        let report = world.reports().swap_remove(end).unwrap();
+        assert!(report.only_one_copy && !report.missing.is_empty());
+        offer(world, 50)?;
+        drain(world)?;
+    }
+    world.followers.push(Follower::new(1, false));
+    world.run_until("a second read", |world| world.followers[1].position() > world.checker.output())
+}
+
+#[test]
+fn the_sender_shows_one_copy_for_as_long_as_the_receiver_refills() -> Outcome {
+    let world = &mut world()?;
+    restart_receiver_on(world, SimDisk::default());
+    world.run_until("a new session", |world| sender_report(world).sessions == 2)?;
+    world.run_until("two copies", |world| !sender_report(world).only_one_copy)?;
+    let report = receiver(world).report();
+    assert!(report.refilled_bytes > 0 && report.missing.is_empty());
+    Ok(())
+}
+
+#[test]
+fn two_empty_disks_stop_until_one_is_restored() -> Outcome {
+    let world = &mut world()?;
+    let backup = world.receiver.disk.snapshot();
+    restart_sender_on(world, SimDisk::default());
+    restart_receiver_on(world, SimDisk::default());
+    assert_eq!(await_stop(world)?, Stop::BothEmpty);
+    assert!(matches!(read(world, 1, false), Err(ReadError::Stopped(Stop::BothEmpty))));
+    restart_receiver_on(world, backup);
+    offer(world, 300)?;
+    drain(world)
+}
+
+#[test]
+fn pruning_waits_for_named_readers_and_survives_empty_disks() -> Outcome {
+    let world = &mut World::new(1, Settings { readers: vec!["reader".into()], keep_bytes: Some(0), ..settings() }, 3);
+    let floors = |world: &World| world.reports().into_iter().flatten().map(|r| r.pruned_through).collect::<Vec<_>>();
+    world.followers.clear();
+    offer(world, 300)?;
+    world.run_for(A_WHILE)?;
+    assert_eq!(floors(world), [0, 0]);
+
+    receiver(world).handle_confirm("reader", 150).unwrap();
+    for restart in [restart_receiver_on, restart_sender_on, restart_receiver_on] {
+        world.run_for(A_WHILE)?;
+        restart(world, SimDisk::default());
+        world.run_until("the refill", |world| world.is_healthy())?;
+        let floor = floors(world)[0];
+        assert!((1..=150).contains(&floor));
+        assert!(matches!(read(world, 1, false), Err(ReadError::Pruned { first_kept, .. }) if first_kept == floor + 1));
+        assert!(read(world, 151, false).unwrap() > 0);
+    }
+    Ok(())
+}
+
+/// Seeds 2110 and 5879: a hole that the far end has pruned is excused only once this end's disk knows it.
+#[test]
+fn a_pruned_hole_counts_until_the_floor_is_synced() -> Outcome {
+    let world = &mut world_with(Settings { keep_bytes: Some(0), ..settings() })?;
+    world.followers.clear();
+    restart_receiver_on(world, SimDisk::default());
+    world.run_until("the refill", |world| world.is_healthy())?;
+    world.receiver.cut_power(&mut world.dice);
+    world.start_receiver().unwrap();
+    assert_eq!(receiver(world).report().pruned_through, sender_report(world).pruned_through);
+    Ok(())
+}
