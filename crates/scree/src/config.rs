@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::access::{Policy, TlsConfig};
 use crate::membership::charter_file;
-use crate::{init, key_file};
+use crate::{key_file, layout};
 
 /// In the file, paths are relative to the file's own folder.
 #[derive(Clone, Serialize, Deserialize)]
@@ -51,7 +51,7 @@ pub struct EndpointConfig {
 impl Config {
     /// For a folder that has the usual files.
     pub fn new(node: NodeId, listen: SocketAddr, endpoint: Option<EndpointConfig>) -> Config {
-        let [key, charter, root_key] = [init::KEY, init::CHARTER, init::ROOT_PUBLIC].map(PathBuf::from);
+        let [key, charter, root_key] = [layout::KEY, layout::CHARTER, layout::ROOT_PUBLIC].map(PathBuf::from);
         Config { path: PathBuf::new(), node, listen, key, charter, root_key, endpoint, neighbours: BTreeMap::new() }
     }
 

@@ -2,85 +2,16 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::num::NonZero;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use scree_base::{Authority, Charter, NodeId, PublicKey, PublicKeys, SecretKey, Signed, Topology};
+use scree_base::{Authority, NodeId, PublicKey, PublicKeys, SecretKey};
 
 use crate::expiry::{self, VALID_DAYS};
-use crate::membership::{Member, Office, Roster, charter_file};
-use crate::{Config, EndpointConfig, key_file};
-
-pub(crate) const ROOT_SECRET: &str = "root.key";
-pub(crate) const ROOT_PUBLIC: &str = "root.pub";
-pub(crate) const KEY: &str = "node.key";
-pub(crate) const CHARTER: &str = "charter";
-const DATA: &str = "data";
-
-/// The ports from the first on: the two APIs, the two admin addresses, then the links.
-const SERVICE_PORTS: usize = 4;
-
-/// All that the operator decides.
-#[derive(Clone)]
-pub struct Plan {
-    pub topology: Topology,
-    /// Where each node listens for its neighbours, by [`NodeId::index`].
-    pub addresses: Vec<SocketAddr>,
-    /// The sender's, then the receiver's.
-    pub apis: [SocketAddr; 2],
-    pub admins: [SocketAddr; 2],
-    pub stream: scree_stream::Settings,
-    pub mesh: scree_mesh::Settings,
-}
-
-impl Plan {
-    /// Puts the sender on the first host and the receiver on the second, and deals the relays out to the others, or to
-    /// all if there are no others. The services listen on loopback, until they are given TLS.
-    pub fn spread(topology: Topology, hosts: &[IpAddr], first_port: u16) -> Result<Plan> {
-        ensure!(!hosts.is_empty(), "a mesh needs at least one host");
-        let at = |host: IpAddr, offset: usize| {
-            let port = u16::try_from(usize::from(first_port) + offset);
-            Ok(SocketAddr::new(host, port.context("the nodes need ports beyond 65535: start lower, or add hosts")?))
-        };
-        let endpoints = (0..2).map(|index| at(hosts[index % hosts.len()], SERVICE_PORTS + index));
-        let relay_hosts = if hosts.len() > 2 { &hosts[2..] } else { hosts };
-        let relays = (0..topology.relays as usize)
-            .map(|number| at(relay_hosts[number % relay_hosts.len()], SERVICE_PORTS + 2 + number / relay_hosts.len()));
-        let local = |offset| at(Ipv4Addr::LOCALHOST.into(), offset);
-        Ok(Plan {
-            addresses: endpoints.chain(relays).collect::<Result<_>>()?,
-            apis: [local(0)?, local(1)?],
-            admins: [local(2)?, local(3)?],
-            topology,
-            stream: Default::default(),
-            mesh: Default::default(),
-        })
-    }
-}
-
-pub fn config_path(dir: &Path, node: NodeId) -> PathBuf {
-    dir.join(node.to_string()).join("config.toml")
-}
-
-pub fn key_path(dir: &Path, node: NodeId) -> PathBuf {
-    config_path(dir, node).with_file_name(KEY)
-}
-
-pub(crate) fn charter_path(dir: &Path, node: NodeId) -> PathBuf {
-    config_path(dir, node).with_file_name(CHARTER)
-}
-
-/// Only the endpoints have data.
-pub fn data_path(dir: &Path, node: NodeId) -> PathBuf {
-    config_path(dir, node).with_file_name(DATA)
-}
-
-/// The public half, which checks charters, receipts and evidence.
-pub fn root_key_path(dir: &Path) -> PathBuf {
-    dir.join(ROOT_PUBLIC)
-}
+use crate::layout::{DATA, ROOT_SECRET, data_path, key_path, root_key_path, write_public_files};
+use crate::membership::{Member, Office, Roster};
+use crate::{Config, EndpointConfig, Plan, key_file};
 
 /// Makes every node's key here, which is for trials. See [`enrol`].
 pub fn init(dir: &Path, plan: &Plan) -> Result<()> {
@@ -180,22 +111,14 @@ impl Founding<'_> {
     }
 }
 
-pub(crate) fn write_public_files(
-    dir: &Path,
-    root: &PublicKey,
-    charter: &Signed<Charter>,
-    config: &Config,
-) -> Result<()> {
-    let path = config_path(dir, config.node);
-    fs::create_dir_all(path.with_file_name(""))?;
-    key_file::write_public(&path.with_file_name(ROOT_PUBLIC), root)?;
-    fs::write(&path, toml::to_string(config)?)?;
-    Ok(fs::write(path.with_file_name(CHARTER), charter_file::to_bytes(charter))?)
-}
-
 #[cfg(test)]
 mod tests {
+    use std::net::{IpAddr, Ipv4Addr};
+
+    use scree_base::Topology;
+
     use super::*;
+    use crate::config_path;
 
     fn chain(relays: u32) -> Topology {
         let relays_in_order = (0..relays).map(NodeId::relay);

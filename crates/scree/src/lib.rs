@@ -7,10 +7,14 @@ mod endpoint;
 pub mod expiry;
 mod init;
 pub mod key_file;
+mod layout;
 pub mod membership;
+mod plan;
 pub mod process;
 pub mod reload;
 
 pub use config::{Config, EndpointConfig};
 pub use endpoint::{Finding, Health, Summary, check_data, lock_data, run_endpoint};
-pub use init::{Plan, Secrets, config_path, data_path, enrol, init, init_share, key_path, root_key_path};
+pub use init::{Secrets, enrol, init, init_share};
+pub use layout::{config_path, data_path, key_path, root_key_path};
+pub use plan::Plan;

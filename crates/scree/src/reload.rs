@@ -12,6 +12,7 @@ use crate::expiry::{DAY_S, Expiry};
 use crate::membership::charter_file;
 use crate::{Config, process};
 
+/// A charter that is due for renewal earns one line in the log a day.
 const EXPIRY_CHECK_GAP: Duration = Duration::from_secs(DAY_S);
 
 /// Hands each new identity to `apply`, on a thread of its own. That may still refuse, as long as it has changed nothing.

@@ -1,4 +1,4 @@
-//! The subcommands, one module to each kind of user.
+//! The subcommands, each in the module of its name. `node` has the three daemons, `upkeep` and `verify` the small ones.
 
 mod access;
 mod init;

@@ -12,6 +12,8 @@ use super::tls::TlsOptions;
 
 /// A silence this long, before the end, is worth an explanation.
 const HINT_AFTER: Duration = Duration::from_secs(3);
+/// What a pipe takes in one write.
+const OUTPUT_BUFFER_BYTES: usize = 64 << 10;
 
 #[derive(clap::Args)]
 pub struct Read {
@@ -66,7 +68,7 @@ impl Read {
     }
 
     fn print(&self, messages: &[Message]) -> io::Result<()> {
-        let mut output = BufWriter::with_capacity(64 << 10, io::stdout().lock());
+        let mut output = BufWriter::with_capacity(OUTPUT_BUFFER_BYTES, io::stdout().lock());
         for Message { position, producer, seq, payload } in messages {
             if self.long {
                 write!(output, "{position}\t{}\t{seq}\t{}", producer.escape_debug(), payload.escape_ascii())?;

@@ -13,6 +13,7 @@ use tokio::time::timeout;
 
 use super::tls::TlsOptions;
 
+/// Each read of standard input crosses to another thread, so one should be able to fill a request.
 const INPUT_BUFFER_BYTES: usize = 1 << 20;
 
 #[derive(clap::Args)]

@@ -16,6 +16,7 @@ use ureq::tls::{ClientCert, PemItem, PrivateKey, TlsConfig};
 
 use super::tls::TlsOptions;
 
+/// Within the ten seconds that monitoring systems commonly allow a check.
 const ANSWER_WAIT_MAX: Duration = Duration::from_secs(5);
 /// Follows the three values of [`Health`].
 const UNKNOWN: u8 = 3;

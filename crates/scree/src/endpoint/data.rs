@@ -1,21 +1,27 @@
-//! What a data folder says about itself. Each fact is the name of an empty file, which can neither rot nor be torn.
+//! An endpoint's data folder, and what it says about itself.
+//!
+//! Each fact is the name of an empty file, which can neither rot nor be torn.
 
-use anyhow::{Result, bail, ensure};
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
 use scree_base::{Charter, Verified};
-use scree_log::Disk;
+use scree_log::{Disk, Folder};
 
 const FORMAT_PREFIX: &str = "format-";
 /// Without it, the files of a later version would be taken for damage, and be replaced.
 const FORMAT: &str = "format-1";
 
-pub fn check(files: &[String], charter: &Verified<Charter>) -> Result<()> {
-    if let Some(other) = files.iter().find(|name| name.starts_with(FORMAT_PREFIX) && *name != FORMAT) {
-        bail!("the data folder has {other}, and this version reads only {FORMAT}");
-    }
-    let (prefix, serial) = (charter_prefix(charter), charter.edition.serial);
-    let newest = files.iter().filter_map(|name| name.strip_prefix(&prefix)?.parse().ok()).max().unwrap_or(serial);
-    ensure!(serial >= newest, "this endpoint has had charter {newest}, and does not go back to charter {serial}");
-    Ok(())
+/// Opens a data folder for this process alone.
+pub fn lock_data(path: &Path) -> Result<Arc<dyn Disk>> {
+    Ok(Arc::new(Folder::lock(path).context("cannot use the data folder")?))
+}
+
+/// Whether an endpoint would start on a data folder, which may be in use or may not exist yet.
+pub fn check_data(path: &Path, charter: &Verified<Charter>) -> Result<()> {
+    let entries = std::fs::read_dir(path).into_iter().flatten().flatten();
+    check(&entries.map(|entry| entry.file_name().to_string_lossy().into_owned()).collect::<Vec<_>>(), charter)
 }
 
 /// Checks the folder, and notes the format and the charter in it. A full disk is no reason to refuse either.
@@ -27,6 +33,16 @@ pub fn claim(disk: &dyn Disk, charter: &Verified<Charter>) -> Result<()> {
             disk.create(&marker).and_then(|_| disk.sync()).ok();
         }
     }
+    Ok(())
+}
+
+fn check(files: &[String], charter: &Verified<Charter>) -> Result<()> {
+    if let Some(other) = files.iter().find(|name| name.starts_with(FORMAT_PREFIX) && *name != FORMAT) {
+        bail!("the data folder has {other}, and this version reads only {FORMAT}");
+    }
+    let (prefix, serial) = (charter_prefix(charter), charter.edition.serial);
+    let newest = files.iter().filter_map(|name| name.strip_prefix(&prefix)?.parse().ok()).max().unwrap_or(serial);
+    ensure!(serial >= newest, "this endpoint has had charter {newest}, and does not go back to charter {serial}");
     Ok(())
 }
 

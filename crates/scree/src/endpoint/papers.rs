@@ -10,8 +10,8 @@ use scree_net::{Handle, Identity};
 use scree_stream::Endpoint;
 use tokio::sync::watch;
 
+use super::data;
 use super::driver::{Driver, Role};
-use super::markers;
 use crate::EndpointConfig;
 use crate::access::Access;
 use crate::expiry::Expiry;
@@ -26,7 +26,7 @@ pub struct Papers {
 impl Papers {
     pub fn new(config: &EndpointConfig, charter: Verified<Charter>, disk: Arc<dyn Disk>) -> Result<Papers> {
         let access = config.policy()?.map(Access::new).map(Arc::new);
-        markers::claim(&*disk, &charter)?;
+        data::claim(&*disk, &charter)?;
         Ok(Papers { access, charter: watch::Sender::new(charter.into()), disk })
     }
 
@@ -48,7 +48,7 @@ impl Papers {
     ) -> Result<()> {
         ensure!(config.tls.is_some() == self.access.is_some(), "it takes a restart to turn TLS on or off");
         let policy = config.policy()?;
-        markers::claim(&*self.disk, &identity.charter)?;
+        data::claim(&*self.disk, &identity.charter)?;
         if let Some((access, policy)) = self.access.as_ref().zip(policy) {
             access.reload(policy);
         }

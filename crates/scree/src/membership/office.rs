@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use scree_base::{Charter, Edition, NodeId, SecretKey, Signed};
 
 use super::{Roster, charter_file, replace_file};
-use crate::init::{ROOT_SECRET, charter_path, config_path, write_public_files};
+use crate::layout::{ROOT_SECRET, charter_path, config_path, write_public_files};
 use crate::{Config, key_file};
 
 const ROSTER: &str = "roster.json";

@@ -39,6 +39,7 @@ use super::exclusions::Exclusions;
 use super::papers::Papers;
 use crate::expiry::unix_s;
 
+/// One point of the history.
 const SAMPLE_GAP: Duration = Duration::from_secs(1);
 /// Five minutes. The longer past is for Prometheus to keep.
 const HISTORY_SECONDS_MAX: usize = 300;
