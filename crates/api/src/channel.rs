@@ -16,6 +16,7 @@ pub const FRAME_BYTES: u32 = 256 << 10;
 /// An endpoint that has lost power closes nothing, so an unanswered ping has to end the connection.
 const PING_GAP: Duration = Duration::from_secs(2);
 const ANSWER_WAIT_MAX: Duration = Duration::from_secs(5);
+/// About a round trip across the mesh, which is the soonest that a full window can have room again.
 pub(crate) const RETRY_GAP: Duration = Duration::from_millis(50);
 
 #[derive(Debug, thiserror::Error)]

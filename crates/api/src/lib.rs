@@ -34,6 +34,7 @@ pub mod v1 {
     pub const DESCRIPTORS: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/scree.descriptors"));
 }
 
+/// The sender refuses a longer message.
 pub const PAYLOAD_BYTES_MAX: usize = 64 << 10;
 /// Of all the payloads in one request.
 pub const REQUEST_BYTES_MAX: usize = 1 << 20;

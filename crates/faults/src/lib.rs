@@ -27,5 +27,5 @@ pub use quic::quic_bytes;
 pub use reaper::{Blow, Reaper};
 pub use recipe::Recipe;
 pub use spread::Spread;
-pub use tcp::{Dial, Pipe, SEND_BUFFER_BYTES_MAX};
+pub use tcp::{Dial, FRAMING_BYTES, Pipe, SEND_BUFFER_BYTES_MAX};
 pub use workload::{BadWorkload, Timed, Workload};

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::dice::Dice;
 use crate::{Hunter, Reaper};
 
+/// The API's limit.
 const PAYLOAD_BYTES_MAX: u32 = 64 << 10;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

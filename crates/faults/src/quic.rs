@@ -8,6 +8,7 @@ use crate::Link;
 use crate::link::DATAGRAM_OVERHEAD_BYTES;
 use crate::tcp::Passage;
 
+/// The sizes are those of `scree-net`'s parity.
 const PIECE_BYTES: usize = 1200;
 const PIECE_HEADER_BYTES: usize = 7;
 /// The headers of QUIC and of its stream, and the tag.

@@ -8,6 +8,9 @@ use crate::{Link, quic};
 /// The most that the kernel lets a send buffer grow to by default.
 pub const SEND_BUFFER_BYTES_MAX: usize = 4 << 20;
 
+/// A frame's length, and the header and tag of its TLS record.
+pub const FRAMING_BYTES: usize = 26;
+/// What Ethernet leaves of 1,500 bytes after IP, TCP and its timestamps.
 const SEGMENT_BYTES: usize = 1448;
 /// IP, TCP with timestamps, and Ethernet framing, which all take capacity.
 const SEGMENT_OVERHEAD_BYTES: usize = 66;

@@ -1,7 +1,7 @@
 //! A deterministic simulator that runs Scree's own protocol code on a virtual clock.
 //!
-//! A run follows from its workload, its [`Options`] and the commit. Links behave as TCP would, but computing takes no
-//! time, so waits are lower bounds of those that real processes see.
+//! A run follows from its workload, its [`Options`] and the commit. Links behave as TCP and QUIC would, but computing
+//! takes no time, so waits are lower bounds of those that real processes see.
 #![forbid(unsafe_code)]
 
 mod agenda;

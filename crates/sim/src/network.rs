@@ -5,20 +5,19 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use scree_base::{NodeId, Topology};
-use scree_faults::{Dial, Link, LinkChange, Links, Pipe, SEND_BUFFER_BYTES_MAX, quic_bytes};
+use scree_faults::{Dial, FRAMING_BYTES, Link, LinkChange, Links, Pipe, SEND_BUFFER_BYTES_MAX, quic_bytes};
 use scree_mesh::limits::{DIAL_PRECEDENCE, KEEP_TIME};
 use scree_mesh::{FRAME_BYTES_MAX, Input, Output, Transmit};
 use scree_net::{Carrier, Choice};
 
 use crate::agenda::{Agenda, Alarm};
 
-/// A frame's length, and the header and tag of its TLS record.
-const FRAMING_BYTES: usize = 26;
 /// What each side writes in a handshake. QUIC pads its first packets.
 const HANDSHAKE_BYTES: usize = 700;
 const QUIC_HANDSHAKE_BYTES: usize = 3000;
 /// The kernel's buffer and as much again in the daemon. A neighbour that lets more pile up is cut off.
 const QUEUED_BYTES_MAX: usize = 2 * SEND_BUFFER_BYTES_MAX;
+/// As in `scree-net`.
 const RELAY_CONNECTIONS_MAX: usize = 64;
 
 pub struct Network {

@@ -65,13 +65,11 @@ impl Tactic for Forge {
 fn forged_notes(host: &mut Host, overheard: &Overheard, packet: &VerifiedPacket) -> [Note; 4] {
     let victim = on_map(packet).choose(&mut host.rng).unwrap_or(host.charter.neighbours[0]);
     let (life, serial) = overheard.occasion(host, victim);
-    let confession = Report { outcome: Outcome::Discarded(Discard::Expired), news: links_down(packet, victim) };
     let custody = Signed::from_parts(false_custody(host, victim, life, serial, packet), host.rng.random());
-    let handed_over = Report { outcome: Outcome::Passed { custody, queued: Micros(0) }, news: Vec::new() };
     [
         Note::Ack(host.random_bytes(120)),
-        Note::Report(SealedReport { relay: victim, report: confession, mac: host.rng.random() }),
-        host.seal(host.name(), packet.origin, packet.id(), handed_over),
+        Note::Report(SealedReport { relay: victim, report: confession(packet, victim), mac: host.rng.random() }),
+        host.seal(host.name(), packet.origin, packet.id(), handed_over(custody)),
         Note::Record(Signed::from_parts(false_record(host, victim, life, packet), host.rng.random())),
     ]
 }
@@ -108,12 +106,10 @@ impl Ghost {
         let (life, serial) = self.overheard.occasion(host, victim);
         let key = host.gang.key(victim);
         let custody = key.sign(false_custody(host, victim, life, serial, packet));
-        let handed_over = Report { outcome: Outcome::Passed { custody, queued: Micros(0) }, news: Vec::new() };
-        let confession = Report { outcome: Outcome::Discarded(Discard::Expired), news: links_down(packet, victim) };
         let notes = [
             Note::Record(key.sign(false_record(host, victim, life, packet))),
-            host.seal(host.name(), packet.origin, packet.id(), handed_over),
-            host.seal(victim, packet.origin, packet.id(), confession),
+            host.seal(host.name(), packet.origin, packet.id(), handed_over(custody)),
+            host.seal(victim, packet.origin, packet.id(), confession(packet, victim)),
         ];
         notes.into_iter().for_each(|note| host.inject(giver, &Frame::Note { packet: packet.id(), note }));
     }
@@ -173,6 +169,15 @@ impl Overheard {
 fn on_map(packet: &VerifiedPacket) -> impl Iterator<Item = NodeId> {
     let exits = if let Course::Shaped(map) = &packet.course { &map.exits[..] } else { &[] };
     exits.iter().map(|exit| exit.to).filter(|node| node.is_relay())
+}
+
+fn handed_over(custody: Signed<Custody>) -> Report {
+    Report { outcome: Outcome::Passed { custody, queued: Micros(0) }, news: Vec::new() }
+}
+
+/// Says that `relay` let the packet expire, with all its links down.
+fn confession(packet: &VerifiedPacket, relay: NodeId) -> Report {
+    Report { outcome: Outcome::Discarded(Discard::Expired), news: links_down(packet, relay) }
 }
 
 fn links_down(packet: &VerifiedPacket, relay: NodeId) -> Vec<LinkNews> {

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use scree_base::{Instant, NodeId};
+use scree_faults::FRAMING_BYTES;
 use scree_mesh::slide::Arrival;
 use scree_mesh::wire::{Course, Frame, Note, Packet, PacketId, VerifiedPacket};
 
@@ -19,8 +20,6 @@ const REPLAY_INTERVAL: Duration = Duration::from_millis(25);
 const FLOOD_INTERVAL: Duration = Duration::from_millis(20);
 /// Well within what a connection can queue. It caps a flood at 800 Mbit/s.
 const FLOOD_BURST_BYTES_MAX: usize = 2_000_000;
-/// What TLS and framing add to a frame, which counts towards a flood's rate.
-const FRAMING_BYTES: usize = 26;
 
 /// Keeps a tape of what it sent, with frames old enough to be from earlier lives of the endpoints.
 pub struct Replay {

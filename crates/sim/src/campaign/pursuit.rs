@@ -12,6 +12,7 @@ const RELAYS: u32 = 24;
 const RATE: f64 = 2000.0;
 const SETTLE_S: f64 = 2.0;
 const LOOK_INTERVAL_S: f64 = 0.02;
+const DRAIN_S_MAX: f64 = 10.0;
 
 /// All counts are of packets that the dropper lost, or held until they counted as lost.
 pub struct Pursuit {
@@ -54,7 +55,7 @@ pub fn pursue(attack: Attack, seed: u64, seconds: f64) -> Pursuit {
             lost_until_excluded.get_or_insert(lost);
         }
     }
-    Pursuit { lost_until_avoided, lost_until_excluded, lost, figures: simulation.run(10.0) }
+    Pursuit { lost_until_avoided, lost_until_excluded, lost, figures: simulation.run(DRAIN_S_MAX) }
 }
 
 /// Corrupts a relay in the middle of the busiest route. Returns it and the next, which a colluder needs too.
