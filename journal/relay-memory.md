@@ -17,6 +17,8 @@ This kernel maps a file in large pieces, and the code of the endpoints, the web 
 | one unit of code generation, fat LTO | 8.0 / 7.2 |
 | script and fat LTO | 7.1 / 6.8 |
 
+With the script and the smaller buffer below, plain `corvane` still peaked at 16.7 MiB, so fat LTO was taken too: 12.8 MiB, and 16.01
+in the backlog. Those runs differ by more than the code does, so some of that is luck. A clean release build takes minutes longer.
 A separate program for relays would do better still, but the interface names two programs.
 
 The buffer went from 8 to 6 MiB. To leave one link its 4 MiB, which a long link needs, I first let every link fill twice what is
