@@ -197,7 +197,8 @@ impl Port {
     }
 
     fn packet_bytes_max(&self, now: Instant, route: Option<&Route>) -> usize {
-        let narrowest = route.map(|route| route.limit_bytes(now, &self.terrain) as usize);
+        let narrowest = route
+            .map(|route| route.limit_bytes(now, &self.terrain).min(route.credit_bytes(now, &self.terrain)) as usize);
         let window_bytes = narrowest.into_iter().fold(self.pace.window_bytes(now, self.rtt_scale()), usize::min);
         let small = (window_bytes / WINDOW_PACKETS_MIN).min(SMALL_PACKET_BYTES);
         let bytes_max = narrowest.map_or(window_bytes / WINDOW_PACKETS_MIN, |limit| small.max(limit / NARROW_PACKETS));
@@ -233,7 +234,7 @@ impl Port {
         }
     }
 
-    /// While the stream is starved or idle, scouts go by themselves, with the data that is needed most.
+    /// While the stream is starved or idle, scouts go by themselves, usually with the data that is needed most.
     fn send_lone_scout(&mut self, now: Instant) {
         let interval = match (self.lanes.routes.is_empty() || self.terrain.is_famine, self.is_starved(now)) {
             (true, _) => SEARCH_SCOUT_INTERVAL,
@@ -244,7 +245,14 @@ impl Port {
             && let Some(route) = self.plan_scout(now)
         {
             let bytes_max = self.packet_bytes_max(now, Some(&route)).min(SEARCH_SCOUT_BYTES_MAX);
-            let body = self.seal_body(now, self.outbox.oldest_unacked(bytes_max), None);
+            // If lanes deliver and still the stream starves, it is not enough for a relay to take one packet, or a scrap.
+            let is_pair = self.terrain.is_famine && !self.lanes.routes.is_empty();
+            let range = self.unsent(bytes_max).filter(|_| is_pair).unwrap_or(self.outbox.oldest_unacked(bytes_max));
+            let body = self.seal_body(now, range, None);
+            if is_pair {
+                self.launch(now, &body, Role::Scout, route.clone());
+                self.rhythm.scout_at += interval;
+            }
             self.launch(now, &body, Role::Scout, route);
         }
     }

@@ -53,6 +53,7 @@ pub struct Flight {
     note_bytes: BTreeMap<NodeId, u32>,
     /// The last of them that named a reason: its link was down, or its neighbour full.
     pub blocked: Option<NodeId>,
+    met_refusal: bool,
     moved_at: Instant,
     genuine_holder: Option<NodeId>,
 }
@@ -96,6 +97,7 @@ impl Flight {
             excuses,
             note_bytes,
             blocked: None,
+            met_refusal: false,
             moved_at,
             genuine_holder: None,
         }
@@ -146,6 +148,10 @@ impl Flight {
         // By our own clock. A relay could otherwise make an honest neighbour look narrow, at no cost to itself.
         let lag = (now - self.moved_at).saturating_sub(terrain.links[link].idle(&terrain.norms));
         let step = Step { ends: [reporter, next], link, news, lag };
+        if step.is_full() {
+            self.met_refusal = true;
+            terrain.dragnet.handle_failure(now, self.sent_at, step.ends, link);
+        }
         let is_held_up = match &report.outcome {
             Outcome::Passed { custody, queued } => {
                 let claim = custody.unverified();
@@ -185,6 +191,12 @@ impl Flight {
             return;
         }
         self.genuine_holder = Some(holder);
+    }
+
+    /// Its route, if it went the whole spine without being held up.
+    pub fn clear_run(&self) -> Option<&Arc<Route>> {
+        let is_clear = self.state == State::Moving && self.excuses.is_empty() && !self.met_refusal;
+        self.route.as_ref().filter(|route| is_clear && self.path() == route.spine)
     }
 
     pub fn has_excuse(&self, relay: NodeId) -> bool {

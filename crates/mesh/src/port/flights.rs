@@ -118,7 +118,7 @@ impl Flights {
         let mut flight = self.by_serial.remove(&serial).expect("each serial has its flight");
         note_arrival(&mut flight);
         if flight.state != State::Acknowledged {
-            self.settle(now, terrain, lanes, &mut flight);
+            self.settle(now, (terrain, lanes), serial, &mut flight);
         }
         self.by_serial.insert(serial, flight);
         arrived
@@ -175,12 +175,20 @@ impl Flights {
         (self.serials, self.shipments) = Default::default();
     }
 
-    fn settle(&mut self, now: Instant, terrain: &mut Terrain, lanes: &mut Lanes, flight: &mut Flight) {
+    fn settle(&mut self, now: Instant, (terrain, lanes): (&mut Terrain, &mut Lanes), serial: u64, flight: &mut Flight) {
         if flight.state == State::Moving {
             self.ground(terrain, flight);
         }
         if flight.role == Role::Lane {
             self.trip.get_or_insert(Rtt::new(now - flight.sent_at)).update(now - flight.sent_at);
+        }
+        // The first packet made of a body would get through a throttle too.
+        if terrain.is_famine
+            && flight.role == Role::Scout
+            && serial > flight.cargo.first_serial
+            && let Some(route) = flight.clear_run()
+        {
+            lanes.nominate(route.clone());
         }
         let has_lanes = !lanes.routes.is_empty();
         if flight.role == Role::Lane || (flight.role == Role::Scout && !has_lanes) {

@@ -30,6 +30,8 @@ const SHARED_RTTS: f32 = 1.0;
 const SHARED_NARROW_RTTS: f32 = 100.0;
 /// A full lane is as attractive as an empty one that takes this many more round trips.
 const LOAD_WEIGHT: f32 = 2.0;
+/// In a famine a new lane has this long to show what it carries.
+const TRIAL_RTTS: u32 = 4;
 const CHAMPION_HALF_LIFE: Duration = Duration::from_secs(5);
 /// A lane that carries less than this share of the demand makes way for an untried one, unless it is the widest.
 const USEFUL_SHARE: f32 = 0.25 / LANES_MAX as f32;
@@ -45,6 +47,8 @@ pub struct Lanes {
     /// No lane can carry the stream by itself, so there are many and they share it.
     pub is_scarce: bool,
     champion: Champion,
+    /// A route that scouts have just found clear. It gets the next free place, whatever is believed of its relays.
+    nominee: Option<Arc<Route>>,
     copies: usize,
     is_stale: bool,
     planned_at: Option<Instant>,
@@ -61,6 +65,12 @@ struct Champion {
 impl Lanes {
     pub fn invalidate(&mut self) {
         self.is_stale = true;
+    }
+
+    pub fn nominate(&mut self, route: Arc<Route>) {
+        if !route.links.iter().all(|&link| self.uses_link(link)) {
+            self.nominee = Some(route);
+        }
     }
 
     pub fn uses_link(&self, link: LinkIndex) -> bool {
@@ -98,11 +108,12 @@ impl Lanes {
         let (routes, wanted) = if is_scarce { (kept, LANES_MAX) } else { (Vec::new(), copies) };
         (self.routes, self.copies, self.is_scarce, self.candidate) = (routes, copies, is_scarce, None);
         (self.planned_at, self.is_stale, self.is_ample) = (Some(now), false, true);
-        let mut costs = terrain.lane_costs(now);
-        self.routes.iter().for_each(|route| discourage(now, terrain, route, &mut costs));
-        if is_scarce && terrain.is_famine {
-            terrain.dragnet.charge(now, terrain.norms.penalty_unit_ms(), &mut costs);
+        if let Some(route) = self.nominee.take_if(|_| self.routes.len() < wanted).filter(|_| is_scarce) {
+            self.routes.push(Arc::new(Route { planned_at: now, ..Arc::unwrap_or_clone(route) }));
         }
+        let is_searching = terrain.is_famine && !self.routes.is_empty();
+        let mut costs = if is_searching { terrain.famine_costs(now) } else { terrain.lane_costs(now) };
+        self.routes.iter().for_each(|route| discourage(now, terrain, route, &mut costs));
         let novice_costs = terrain.novice_costs(now);
         costs.add_to_nodes(&novice_costs, 1.0);
         while self.routes.len() < wanted {
@@ -125,13 +136,19 @@ impl Lanes {
         };
         let mut routes: Vec<_> = self.routes.iter().filter(is_working).cloned().collect();
         routes.sort_by_cached_key(|route| Reverse(route.capacity_bytes(now, terrain) as usize));
-        let useful = routes
-            .iter()
-            .filter(|route| route.capacity_bytes(now, terrain) >= USEFUL_SHARE * terrain.norms.demand_bytes);
+        let is_on_trial = |route: &Route| {
+            terrain.is_famine
+                && now - route.planned_at < TRIAL_RTTS * route.idle_transit(terrain)
+                && !route.is_narrow(now, terrain)
+        };
+        let is_useful = |route: &Route| route.capacity_bytes(now, terrain) >= USEFUL_SHARE * terrain.norms.demand_bytes;
         // The widest always stays. One place stays open, so that the search for a wider one never ends.
-        routes.truncate(useful.count().clamp(1, LANES_MAX - 1));
+        let is_kept = |&(rank, route): &(usize, &Arc<Route>)| {
+            rank == 0 || is_on_trial(route) || (rank < LANES_MAX - 1 && is_useful(route))
+        };
+        let mut routes: Vec<_> = routes.iter().enumerate().filter(is_kept).map(|(_, route)| route.clone()).collect();
         if let Some(champion) = self.absent_champion().filter(|_| terrain.is_famine).filter(is_working) {
-            routes.truncate(LANES_MAX - 2);
+            routes.truncate(LANES_MAX - 1);
             routes.insert(0, champion.clone());
         }
         routes

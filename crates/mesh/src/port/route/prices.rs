@@ -14,6 +14,7 @@ use super::trust::Trust;
 
 /// A lane takes any way of proven relays, however narrow, before one with a stranger on it.
 const UNPROVEN_RTTS: f32 = 1e3;
+const FAMINE_UNPROVEN_RTTS: f32 = 1.0;
 /// An excluded relay is used only where there is no other way at all.
 const BARRED_RTTS: f32 = 1e5;
 const PAROLE_RTTS: f32 = 0.05;
@@ -35,11 +36,23 @@ pub struct Pricing {
 impl Terrain {
     /// For routes that the stream depends on. Old strikes rank relays, but never outweigh a recent delivery.
     pub fn lane_costs(&self, now: Instant) -> Costs {
+        self.trust_costs(now, UNPROVEN_RTTS)
+    }
+
+    /// For a further lane in a famine. The proven relays may all be traps that only a lane springs, so here a way over
+    /// strangers can come first, and is then scouted.
+    pub fn famine_costs(&mut self, now: Instant) -> Costs {
+        let mut costs = self.trust_costs(now, FAMINE_UNPROVEN_RTTS);
+        self.dragnet.charge(now, self.norms.penalty_unit_ms(), &mut costs);
+        costs
+    }
+
+    fn trust_costs(&self, now: Instant, unproven_rtts: f32) -> Costs {
         // Once an attack on all relays is over, the strikes that they all have would only favour the lucky.
         let usual_strikes = if self.is_quiet { self.usual_strikes(now) } else { 0.0 };
         let usual_strikes = usual_strikes.max(BAD_LUCK_STRIKES * (1.0 - self.norms.circumstance_weight()));
         self.costs(now, |trust| {
-            let unproven = if trust.is_proven() { 0.0 } else { UNPROVEN_RTTS };
+            let unproven = if trust.is_proven() { 0.0 } else { unproven_rtts };
             let excluded = if trust.is_barred(now) {
                 BARRED_RTTS
             } else if trust.is_excluded(now) {

@@ -16,14 +16,17 @@ use crate::wire::{Exit, Map};
 const HOP_NOTE_BYTES: u32 = 560;
 const ACK_NOTE_BYTES: u32 = STATUS_BYTES_MAX as u32 + 160;
 const WIDE_SHARE: f32 = 0.6;
+const FIRST_CREDIT_BYTES: f32 = 64e3;
+const CREDIT_GAIN: f32 = 2.5;
 const PATIENCE_MIN: Duration = Duration::from_millis(100);
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Route {
     /// From the origin to the goal.
     pub spine: Vec<NodeId>,
     pub links: Vec<LinkIndex>,
     pub map: Map,
+    pub planned_at: Instant,
     /// The relays of the spine that were serving a term when it was planned.
     pub on_trial: Vec<NodeId>,
 }
@@ -48,7 +51,7 @@ impl Route {
             note_bytes: (spine.len() + DETOUR_LINKS_MAX) as u32 * HOP_NOTE_BYTES + ACKS_PER_PACKET_MAX * ACK_NOTE_BYTES,
         };
         let on_trial = between.iter().copied().filter(|&relay| terrain.is_excluded(now, relay)).collect();
-        Some(Route { spine, links, map, on_trial })
+        Some(Route { spine, links, map, planned_at: now, on_trial })
     }
 
     pub fn relays(&self) -> &[NodeId] {
@@ -96,7 +99,18 @@ impl Route {
     }
 
     pub fn has_room(&self, now: Instant, terrain: &Terrain, bytes: usize) -> bool {
-        self.beliefs(terrain).all(|link| link.has_room(now, &terrain.norms, bytes))
+        let in_flight_bytes = self.beliefs(terrain).map(|link| link.window.in_flight_bytes()).min().unwrap_or_default();
+        (in_flight_bytes as f32) < self.credit_bytes(now, terrain)
+            && self.beliefs(terrain).all(|link| link.has_room(now, &terrain.norms, bytes))
+    }
+
+    /// In a famine most routes are traps, and what they swallow is missed on the good ones. So each starts slowly.
+    pub fn credit_bytes(&self, now: Instant, terrain: &Terrain) -> f32 {
+        if terrain.is_famine {
+            FIRST_CREDIT_BYTES + CREDIT_GAIN * self.carried_bytes(now, terrain)
+        } else {
+            f32::INFINITY
+        }
     }
 
     /// The share of its limit that the busiest link has under way. No link is credited with more than `limit_bytes_max`.
