@@ -36,9 +36,13 @@ impl Strain {
         })
     }
 
+    pub fn is_strained(&self, now: Instant) -> bool {
+        now < self.until
+    }
+
     /// Copies save a packet the wait for a resend. Behind a backlog they only make the wait longer for all the others.
     pub fn affordable_copies(&self, now: Instant, backlog_bytes: usize, window_bytes: usize) -> usize {
-        let steps = if now < self.until { STRAINED_COPY_STEPS_PER_WINDOW } else { COPY_STEPS_PER_WINDOW };
+        let steps = if self.is_strained(now) { STRAINED_COPY_STEPS_PER_WINDOW } else { COPY_STEPS_PER_WINDOW };
         match backlog_bytes * steps / window_bytes {
             0 => usize::MAX,
             1 => 2,

@@ -20,6 +20,8 @@ pub const JITTER: Duration = Duration::from_millis(5);
 const FULL_PAUSE: Duration = Duration::from_millis(25);
 /// The packets that a refusal held up have all been reported by then.
 const FULL_MEMORY: Duration = Duration::from_millis(250);
+const WARY_TIME: Duration = Duration::from_millis(500);
+const WARY_ROOM_BYTES: usize = 2 * PACKET_DATA_BYTES_MAX;
 const REDIAL_INTERVAL: Duration = Duration::from_millis(100);
 /// By then TCP is backing off, and a new connection will notice the link's return sooner.
 const SILENCE_BEFORE_CLOSE: Duration = Duration::from_millis(250);
@@ -52,6 +54,7 @@ pub struct Link {
     /// Our own bound on what is unanswered. It collapses when the neighbour refuses what it claimed to have room for.
     trusted_room_bytes: usize,
     refused_at: Option<Instant>,
+    wary_until: Instant,
     /// The neighbour misbehaved, and is neither listened to nor dialled until then.
     pub muted_until: Instant,
     pub keep_again_at: Instant,
@@ -99,6 +102,7 @@ impl Link {
             level: Link::EMPTY,
             trusted_room_bytes: LINK_BUFFER_BYTES_MAX,
             refused_at: None,
+            wary_until: Instant::START,
             muted_until: Instant::START,
             keep_again_at: Instant::START,
             control: RateCap::new(CONTROL_BYTES_PER_S_MAX),
@@ -160,6 +164,7 @@ impl Link {
     pub fn has_room(&self, now: Instant, weight_bytes: usize) -> bool {
         let offered = self.offered_bytes();
         let is_trusted = self.refused_at.is_none_or(|at| now - at >= FULL_PAUSE) && offered <= self.trusted_room_bytes;
+        let is_trusted = is_trusted && (now >= self.wary_until || offered <= WARY_ROOM_BYTES);
         self.connected && !self.down && is_trusted && offered + weight_bytes <= self.level.room_bytes as usize
     }
 
@@ -171,6 +176,13 @@ impl Link {
     /// Or a neighbour could have the same packets sent to it without pause.
     pub fn handle_full(&mut self, now: Instant) {
         (self.trusted_room_bytes, self.refused_at) = (0, Some(now));
+    }
+
+    /// The neighbour hung up on our offers. If it does so again, all that was offered after the fatal one is wasted too.
+    pub fn handle_hang_up(&mut self, now: Instant) {
+        if self.offered_bytes() > 0 {
+            self.wary_until = now + WARY_TIME;
+        }
     }
 
     pub fn handle_taken(&mut self, weight_bytes: usize) {

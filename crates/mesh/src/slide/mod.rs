@@ -182,6 +182,9 @@ impl Slide {
     }
 
     fn handle_connection(&mut self, now: Instant, peer: NodeId, connected: bool) {
+        if !connected {
+            self.links.entry(peer).handle_hang_up(now);
+        }
         self.links.set_connected(peer, connected);
         if connected && now < self.links.entry(peer).muted_until {
             self.links.close(peer);

@@ -19,6 +19,8 @@ const LANES_MAX: usize = 8;
 const PLAN_LIFE: Duration = Duration::from_millis(30);
 /// Bad news comes in bursts, and one plan serves for all of it.
 const PLAN_LIFE_MIN: Duration = Duration::from_millis(3);
+/// Planning took over a third of the thread of a sender that was short of CPU, whose lateness called for ever more plans.
+const STRAINED_PLAN_LIVES: u32 = 4;
 /// With this many lanes, the last can be risked on novices.
 const APPRENTICE_LANES_MIN: usize = 3;
 const DETOURS_PER_NODE: usize = 2;
@@ -95,8 +97,16 @@ impl Lanes {
         routes
     }
 
-    pub fn refresh(&mut self, now: Instant, terrain: &mut Terrain, ends: [NodeId; 2], copies: usize) {
-        let life = if self.is_stale { PLAN_LIFE_MIN } else { PLAN_LIFE };
+    pub fn refresh(
+        &mut self,
+        now: Instant,
+        terrain: &mut Terrain,
+        ends: [NodeId; 2],
+        copies: usize,
+        is_strained: bool,
+    ) {
+        let life =
+            if self.is_stale { PLAN_LIFE_MIN } else { PLAN_LIFE } * if is_strained { STRAINED_PLAN_LIVES } else { 1 };
         if copies <= self.copies && self.planned_at.is_some_and(|at| now - at < life) {
             return;
         }
