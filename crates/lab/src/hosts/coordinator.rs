@@ -143,6 +143,10 @@ impl Control for Coordinator {
             *counted_at = Some(Instant::now());
         }
         drop(counted_at);
+        // The clients would go on calling, and might spoil the next mesh on these addresses.
+        for end in [NodeId::SENDER, NodeId::RECEIVER] {
+            ensure!(!self.lines[self.list.host_of(end)].news().has_ended, "the host of the {end} has ended");
+        }
         Ok(self.lines.iter().flat_map(|line| line.news().counts.clone()).collect())
     }
 

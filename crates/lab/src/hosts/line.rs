@@ -1,5 +1,6 @@
 //! The injector's line to one host. It has a thread of its own, so that a host that is cut off holds up no other.
 
+use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -29,6 +30,8 @@ pub struct Line {
 #[derive(Default)]
 pub struct News {
     pub in_touch: bool,
+    /// Its share has ended, and is not merely cut off. Another that is started in its place has none of the faults so far.
+    pub has_ended: bool,
     pub counts: Vec<(NodeId, NodeReport)>,
     pub usage: Option<MachineUsage>,
     pub failure: Option<String>,
@@ -95,6 +98,10 @@ impl Worker {
             let Err(trouble) = self.converse() else { return };
             let mut news = lock(&self.news);
             (news.in_touch, news.trouble) = (false, format!("{trouble:#}"));
+            news.has_ended = self.acquaintance.is_some() && is_rebuff(&trouble);
+            if news.has_ended {
+                return;
+            }
             drop(news);
             std::thread::sleep(REDIAL_GAP);
             let is_wanted = self.gather(None, &mut Request::default(), &mut Vec::new());
@@ -109,7 +116,7 @@ impl Worker {
         let mut channel = Channel::call(self.address, &self.keys.0, &self.keys.1)?;
         let met = meet(&mut channel)?;
         let Acquaintance { life, clock_ahead_ns } = *self.acquaintance.get_or_insert(met);
-        ensure!(life == met.life, "it was restarted, and has lost the faults so far");
+        ensure!(life == met.life, io::Error::new(ErrorKind::InvalidData, "it was restarted"));
         self.exchange(&mut channel, Request { wants_counts: true, ..Request::default() }, clock_ahead_ns)?;
         lock(&self.news).in_touch = true;
         while let Ok(job) = self.jobs.recv() {
@@ -167,6 +174,12 @@ fn meet(channel: &mut Channel) -> Result<Acquaintance> {
     };
     let probes = (0..CLOCK_PROBES).map(probe).collect::<Result<Vec<_>>>()?;
     Ok(probes.into_iter().min_by_key(|probe| probe.0).expect("there is a probe").1)
+}
+
+/// The machine is there, and either nothing listens or something other than what we knew.
+fn is_rebuff(trouble: &anyhow::Error) -> bool {
+    let kind = trouble.downcast_ref().map(io::Error::kind);
+    matches!(kind, Some(ErrorKind::ConnectionRefused | ErrorKind::InvalidData))
 }
 
 fn lock(news: &Mutex<News>) -> MutexGuard<'_, News> {

@@ -44,6 +44,16 @@ fn one_injector_attacks_twelve_hosts_and_outlasts_one_of_them() {
 }
 
 #[test]
+fn a_run_ends_with_the_host_of_an_endpoint() {
+    let mut hosts = Hosts::start(&Recipe::across(3, SPREAD, Load::steady(60.0, 10.0)).build());
+    let mut injector = hosts.conduct("secret");
+    let mut progress = BufReader::new(injector.0.stderr.take().unwrap()).lines().map(Result::unwrap);
+    progress.next();
+    drop(hosts.shares.remove(1));
+    assert!(progress.last().unwrap().ends_with("the host of the receiver has ended"));
+}
+
+#[test]
 fn a_host_hangs_up_on_all_but_the_injector() {
     let mut hosts = Hosts::start(&Recipe::across(2, SPREAD, Load::steady(1.0, 1.0)).build());
     let mut complaints = BufReader::new(hosts.shares[2].0.stderr.take().unwrap()).lines().map(Result::unwrap);
