@@ -60,3 +60,51 @@ impl News {
         self.inputs.iter().any(|input| matches!(input, Input::Connected(other) if other == peer))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::task::Waker;
+
+    use scree_base::NodeId;
+
+    use super::*;
+    use crate::Identity;
+
+    #[derive(Default)]
+    struct Script {
+        inputs: Vec<Input>,
+        outputs: Vec<Output>,
+    }
+
+    impl Transport for Script {
+        fn waker(&self) -> Waker {
+            Waker::noop().clone()
+        }
+
+        fn wait(&mut self, deadline: Option<Instant>) -> io::Result<Instant> {
+            Ok(deadline.expect("an overlapped turn never sleeps"))
+        }
+
+        fn receive(&mut self, _: Instant, deliver: impl FnMut(Input)) {
+            self.inputs.drain(..).for_each(deliver);
+        }
+
+        fn handle_output(&mut self, _: Instant, output: Output) {
+            self.outputs.push(output);
+        }
+
+        fn flush(&mut self) {}
+
+        fn reload(&mut self, _: Identity) {}
+    }
+
+    #[test]
+    fn an_order_does_not_reach_a_connection_that_is_newer_than_it() {
+        let [renewed, steady] = [0, 1].map(NodeId::relay);
+        let mut links = Script { inputs: vec![Input::Connected(renewed)], ..Script::default() };
+        let think = || vec![Output::Close(renewed), Output::Close(steady)];
+        let (news, outputs) = turn(&mut links, vec![Output::Dial(renewed)], think).unwrap();
+        assert!(matches!((&links.outputs[..], &news.inputs[..]), ([Output::Dial(_)], [Input::Connected(_)])));
+        assert!(matches!(outputs[..], [Output::Close(peer)] if peer == steady));
+    }
+}

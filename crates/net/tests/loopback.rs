@@ -250,7 +250,7 @@ struct Node {
 }
 
 impl Node {
-    fn start(wire: impl Network<Links: Send> + 'static, identity: Identity) -> Node {
+    fn start(wire: impl Network + 'static, identity: Identity) -> Node {
         let (sender, inputs) = mpsc::channel();
         let event_loop = EventLoop::new(Puppet { inputs: sender, outputs: VecDeque::new() }, wire, identity);
         let handle = event_loop.handle();
