@@ -34,7 +34,8 @@ impl Port {
 
     pub(super) fn launch(&mut self, now: Instant, body: &Body, role: Role, route: Arc<Route>) {
         let mut map = route.map.clone();
-        if role != Role::Audit {
+        // Watching costs the relays dials and pings, and they may share the machine that is short of CPU.
+        if role != Role::Audit && !self.strain.is_strained(now) {
             map.watch = self.lookout.requests(now, &self.terrain, &route.spine);
         }
         let packet = self.sign(now, body, role, Course::Shaped(map), Some(route));
