@@ -31,6 +31,8 @@ More threads mostly wake one another. Two had the lower p99 in both pairs, by le
 thread it is, and the admin address has another. At 400,000 a second the limit was the mesh loop, whose time went to
 signatures, ciphers and sliding; two more runs with one thread, on a busier machine, saved 268,000 and 195,000.
 
+Timed later on an idle machine, the second thread did shorten the wait, and the sender now has two ([fixed-costs.md](fixed-costs.md)).
+
 ## `scree send` and producer names
 
 The sender skips what a name has already sent, so two runs under one name would lose the second's first lines. Asking
