@@ -37,7 +37,8 @@ Above 40,000 means that an earlier backlog was draining.
   second on `corvane`, for nothing.
 - **Larger packets** should have saved a quarter, by my count of what is fixed in a packet's cost. They gained 5%, in a run that the
   host disturbed, and every relay would have had to allow for them.
-- **Watching links** cost the pinned `calm` a quarter, in dials and pings. A strained sender now asks for none.
+- **Watching links.** The pinned `calm` lost a quarter when that came in, and I blamed its dials and pings. A strained sender now
+  asks for none. That gave 32,000 on another seed, so the guess explains little of it, and the rest is not traced.
 
 ## What limits `ceiling` now
 
