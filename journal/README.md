@@ -37,6 +37,8 @@ guesses. A figure here belongs to the code of its day. [The benchmarks](../docs/
 ## Speed and scale
 
 - [The threads of an endpoint](endpoint-threads.md)
+- [Where the wait goes, beyond the links](fixed-costs.md)
+- [An endpoint that is short of CPU](overload.md)
 - [Planning in a mesh of 200,000 relays](valley.md)
 - [A relay's memory, and a crowd at its door](relay-memory.md)
 
