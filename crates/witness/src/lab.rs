@@ -14,13 +14,16 @@ use crate::system::{self, Verifier, get, is_whole, program, wait_until};
 pub struct Lab {
     launcher: Child,
     addresses: Value,
+    pub dir: PathBuf,
 }
 
 impl Lab {
     pub fn up(topology: &Path, dir: &Path) -> Result<Lab> {
         let mut command = program("scree-lab")?;
         command.args(["up", "--topology"]).arg(topology).arg("--dir").arg(dir).stdout(Stdio::null());
-        let mut lab = Lab { launcher: command.spawn()?, addresses: Value::Null };
+        // Only the log shows that a link has moved to QUIC, or that a node has reloaded.
+        command.env("SCREE_LOG", "debug");
+        let mut lab = Lab { launcher: command.spawn()?, addresses: Value::Null, dir: dir.to_owned() };
         wait_until("the lab is up", || dir.join("mesh.json").exists())?;
         lab.addresses = serde_json::from_slice(&fs::read(dir.join("mesh.json"))?)?;
         Ok(lab)
@@ -61,6 +64,16 @@ impl Lab {
         }
         self.inject(clients, &[json!({"do": "kill", "nodes": [endpoint], "unsynced": "lost"})])?;
         self.inject(clients, &[json!({"do": "start", "nodes": [endpoint], "disk": disk})])
+    }
+
+    pub fn reload(&self, endpoint: &str) -> Result<()> {
+        let nodes: Value = serde_json::from_slice(&get(&format!("{}/nodes", self.address("injector")))?)?;
+        let pid = nodes[endpoint]["pid"].as_u64().with_context(|| format!("the {endpoint} is down"))?;
+        system::reload(pid.try_into()?, &self.log(endpoint))
+    }
+
+    pub fn log(&self, node: &str) -> PathBuf {
+        self.dir.join(node).join("log")
     }
 
     pub fn note_exclusions(&self, clients: &Clients) -> Result<()> {

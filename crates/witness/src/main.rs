@@ -7,6 +7,7 @@ mod clients;
 mod drills;
 mod judge;
 mod lab;
+mod office;
 mod plain;
 mod record;
 mod system;

@@ -55,6 +55,11 @@ impl Mesh {
         wait_until(&format!("the {node} {what}"), || holds(&self.status(node)))
     }
 
+    pub fn await_finding(&self, node: &str, reason: &str) -> Result<()> {
+        let findings = || self.status(node)["findings"].as_array().cloned().unwrap_or_default();
+        wait_until(&format!("the {node} finds {reason}"), || findings().iter().any(|found| found["reason"] == reason))
+    }
+
     pub fn await_two_copies(&self) -> Result<()> {
         wait_until("both endpoints hold the stream", || ENDPOINTS.iter().all(|node| is_whole(&self.status(node))))
     }
@@ -95,6 +100,15 @@ impl Mesh {
         child.kill()?;
         child.wait()?;
         Ok(())
+    }
+
+    pub fn restart(&mut self, node: &str) -> Result<()> {
+        self.kill(node)?;
+        self.start(node)
+    }
+
+    pub fn reload(&self, node: &str) -> Result<()> {
+        system::reload(self.processes[node].id(), &self.path(node, "log"))
     }
 
     /// The last line of its log, once the process has failed by itself.

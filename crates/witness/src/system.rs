@@ -1,6 +1,6 @@
 //! The product's programs and admin address, used as an operator would.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
 
@@ -31,13 +31,37 @@ pub fn program(name: &str) -> Result<Command> {
 }
 
 pub fn run(command: &mut Command) -> Result<()> {
+    output(command).map(drop)
+}
+
+/// What a command that has to succeed prints.
+pub fn output(command: &mut Command) -> Result<String> {
     let output = command.output().with_context(|| format!("cannot run {command:?}"))?;
     ensure!(output.status.success(), "{command:?} failed: {}", String::from_utf8_lossy(&output.stderr));
-    Ok(())
+    Ok(String::from_utf8_lossy(&output.stdout).into_owned())
 }
 
 pub fn signal(pid: u32, signal: &str) -> Result<()> {
     run(Command::new("sh").args(["-c", &format!("kill -{signal} {pid}")]))
+}
+
+/// Waits until the node has logged that it took up its files.
+pub fn reload(pid: u32, log: &Path) -> Result<()> {
+    wait_until("the process has started", || heeds_hangup(pid))?;
+    let before = mentions(log, "reloaded");
+    signal(pid, "HUP")?;
+    wait_until(&format!("{} tells of a reload", log.display()), || mentions(log, "reloaded") > before)
+}
+
+/// In its first moments any process would die of SIGHUP, which is the lowest bit of these masks.
+fn heeds_hangup(pid: u32) -> bool {
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
+    let mut masks = status.lines().filter_map(|line| line.strip_prefix("SigCgt:").or(line.strip_prefix("SigBlk:")));
+    masks.any(|mask| u64::from_str_radix(mask.trim(), 16).is_ok_and(|mask| mask & 1 == 1))
+}
+
+pub fn mentions(log: &Path, words: &str) -> usize {
+    std::fs::read_to_string(log).unwrap_or_default().matches(words).count()
 }
 
 pub fn get(url: &str) -> Result<Vec<u8>> {

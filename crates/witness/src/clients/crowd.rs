@@ -7,9 +7,9 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tonic::transport::Channel;
 
+use super::Shared;
 use super::api::sender_client::SenderClient;
 use super::producer::{note_answer, note_request, question};
-use super::{Shared, connect};
 use crate::record::Name;
 use crate::system::PATIENCE;
 
@@ -20,7 +20,7 @@ const CALLS_MAX: usize = 2000;
 pub async fn submit_once_each(shared: &Arc<Shared>, sender: &str, numbers: impl Iterator<Item = u64>) -> Result<()> {
     let mut channels = Vec::new();
     for _ in 0..CONNECTIONS {
-        channels.push(connect(sender).await?);
+        channels.push(shared.connect(sender).await?);
     }
     let mut calls = JoinSet::new();
     for (number, channel) in numbers.zip(channels.iter().cycle()) {
@@ -45,8 +45,8 @@ async fn submit_once(shared: Arc<Shared>, channel: Channel, name: Name) -> Resul
     saved.map(drop).with_context(|| format!("the call of {name} ended before its message was saved"))
 }
 
-pub async fn stall(sender: String) -> Result<()> {
+pub async fn stall(shared: Arc<Shared>, sender: String) -> Result<()> {
     let questions = tokio_stream::iter(std::iter::repeat(question("stalled")));
-    let _unread = SenderClient::new(connect(&sender).await?).submit(questions).await?;
+    let _unread = SenderClient::new(shared.connect(&sender).await?).submit(questions).await?;
     std::future::pending().await
 }

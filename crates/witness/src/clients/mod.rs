@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use tokio::runtime::Runtime;
-use tonic::transport::{Channel, Endpoint};
+use tonic::transport::{Channel, ClientTlsConfig, Endpoint};
 
 use crate::record::{Entry, Event, Name, ReadEnd, Recorder};
 use crate::system::{Verifier, wait_until};
@@ -34,6 +34,7 @@ pub struct Clients {
 struct Shared {
     recorder: Recorder,
     receiver: String,
+    tls: Option<ClientTlsConfig>,
     /// Producers make no new messages, and end once theirs are saved.
     draining: AtomicBool,
     producers_started: AtomicU64,
@@ -48,9 +49,14 @@ struct Shared {
 impl Clients {
     /// Starts a reader that follows the stream from a position, and one that keeps asking where the stream ends.
     pub fn start(receiver: &str, from: u64) -> Result<Clients> {
+        Clients::start_with(receiver, from, None)
+    }
+
+    pub fn start_with(receiver: &str, from: u64, tls: Option<ClientTlsConfig>) -> Result<Clients> {
         let shared = Arc::new(Shared {
             recorder: Recorder::new(),
             receiver: receiver.to_owned(),
+            tls,
             draining: AtomicBool::default(),
             producers_started: AtomicU64::default(),
             producers_done: AtomicU64::default(),
@@ -83,8 +89,8 @@ impl Clients {
     /// Opens calls that never take an answer: readers from position 1, and producers that ask without end.
     pub fn stall(&self, sender: &str, calls: u32) {
         for _ in 0..calls {
-            self.runtime.spawn(reader::stall(self.shared.receiver.clone()));
-            self.runtime.spawn(crowd::stall(sender.to_owned()));
+            self.runtime.spawn(reader::stall(self.shared.clone()));
+            self.runtime.spawn(crowd::stall(self.shared.clone(), sender.to_owned()));
         }
     }
 
@@ -105,7 +111,7 @@ impl Clients {
     }
 
     pub fn confirm(&self, reader: &str, position: u64) -> Result<()> {
-        let confirm = || self.runtime.block_on(reader::confirm(&self.shared.receiver, reader, position));
+        let confirm = || self.runtime.block_on(reader::confirm(&self.shared, reader, position));
         wait_until("a confirmation is taken", || confirm().is_ok())
     }
 
@@ -151,9 +157,14 @@ impl Clients {
     }
 }
 
-async fn connect(address: &str) -> Result<Channel> {
-    let endpoint = Endpoint::from_shared(format!("http://{address}"))?.connect_timeout(Duration::from_secs(1));
-    Ok(endpoint.connect().await?)
+impl Shared {
+    async fn connect(&self, address: &str) -> Result<Channel> {
+        let endpoint = match &self.tls {
+            Some(tls) => Endpoint::from_shared(format!("https://{address}"))?.tls_config(tls.clone())?,
+            None => Endpoint::from_shared(format!("http://{address}"))?,
+        };
+        Ok(endpoint.connect_timeout(Duration::from_secs(1)).connect().await?)
+    }
 }
 
 fn digest(payload: &[u8]) -> u64 {

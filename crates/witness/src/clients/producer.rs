@@ -12,7 +12,7 @@ use tokio_stream::wrappers::ReceiverStream;
 use super::api::refusal::Reason;
 use super::api::sender_client::SenderClient;
 use super::api::{SubmitRequest, SubmitResponse};
-use super::{RETRY_PAUSE, SILENCE_MAX, Shared, connect, digest};
+use super::{RETRY_PAUSE, SILENCE_MAX, Shared, digest};
 use crate::record::{Event, Name, Refusal, Run};
 
 const TICK: Duration = Duration::from_millis(5);
@@ -55,7 +55,7 @@ impl Producer {
 
     async fn call(&mut self, sender: &str) -> Result<()> {
         let (requests, outgoing) = mpsc::channel(8);
-        let mut client = SenderClient::new(connect(sender).await?);
+        let mut client = SenderClient::new(self.shared.connect(sender).await?);
         let mut answers = timeout(SILENCE_MAX, client.submit(ReceiverStream::new(outgoing))).await??.into_inner();
         let (mut ticks, mut heard) = (interval(TICK), Instant::now());
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);

@@ -9,7 +9,7 @@ use tonic::{Code, Status};
 
 use super::api::receiver_client::ReceiverClient;
 use super::api::{ConfirmRequest, Message, ReadRequest};
-use super::{RETRY_PAUSE, SILENCE_MAX, Shared, connect, digest};
+use super::{RETRY_PAUSE, SILENCE_MAX, Shared, digest};
 use crate::record::{Event, ReadEnd, Run};
 
 /// How far behind the follower a probe begins, so that it rereads what a restart puts most at risk.
@@ -36,15 +36,15 @@ pub async fn read_to_end(shared: &Shared, from: u64) -> (ReadEnd, u64) {
     (read(shared, from, true, |last| next = last + 1).await, next)
 }
 
-pub async fn stall(receiver: String) -> Result<()> {
+pub async fn stall(shared: Arc<Shared>) -> Result<()> {
     let request = ReadRequest { from_position: 1, ..ReadRequest::default() };
-    let _unread = ReceiverClient::new(connect(&receiver).await?).read(request).await?;
+    let _unread = ReceiverClient::new(shared.connect(&shared.receiver).await?).read(request).await?;
     std::future::pending().await
 }
 
-pub async fn confirm(receiver: &str, reader: &str, position: u64) -> Result<()> {
+pub async fn confirm(shared: &Shared, reader: &str, position: u64) -> Result<()> {
     let request = ConfirmRequest { reader: reader.to_owned(), position };
-    ReceiverClient::new(connect(receiver).await?).confirm(request).await?;
+    ReceiverClient::new(shared.connect(&shared.receiver).await?).confirm(request).await?;
     Ok(())
 }
 
@@ -52,7 +52,7 @@ async fn read(shared: &Shared, from: u64, stop_at_end: bool, mut on_progress: im
     let call = shared.calls.fetch_add(1, SeqCst);
     shared.recorder.note(Event::ReadAsked { call, from });
     let outcome: Result<()> = async {
-        let mut client = ReceiverClient::new(connect(&shared.receiver).await?);
+        let mut client = ReceiverClient::new(shared.connect(&shared.receiver).await?);
         let request = ReadRequest { from_position: from, stop_at_end, ..ReadRequest::default() };
         let mut responses = timeout(SILENCE_MAX, client.read(request)).await??.into_inner();
         while let Some(response) = timeout(SILENCE_MAX, responses.message()).await?? {

@@ -44,8 +44,10 @@ pub fn cut_off(scene: &mut Scene) -> Result<()> {
     let unsaved =
         status["synced_through"].as_u64().zip(status["saved_through"].as_u64()).map(|(all, saved)| all - saved);
     ensure!(unsaved.is_some_and(|unsaved| unsaved <= WINDOW), "the window is overfull: {status}");
+    ["no_path", "window_full"].iter().try_for_each(|reason| mesh.await_finding(SENDER, reason))?;
     clients.note(Event::ReceiverAway(false));
     mesh.start("r2")?;
+    mesh.await_status(SENDER, "is well again", |status| status["health"] == "ok")?;
     finish(&clients, 1)
 }
 

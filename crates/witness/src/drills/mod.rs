@@ -1,8 +1,10 @@
 //! Each drill harms a mesh of its own. It demands what is special to its case, and the judge checks all the rest.
 
+mod access;
 mod burdens;
 mod crashes;
 mod damage;
+mod members;
 mod retention;
 mod siege;
 mod twins;
@@ -23,13 +25,20 @@ pub use siege::refill;
 type Drill = fn(&mut Scene) -> Result<()>;
 
 /// The longest come first, so that the others run beside them.
-const DRILLS: [(&str, Drill); 20] = [
+const DRILLS: [(&str, Drill); 27] = [
     ("million-names", burdens::million_names),
     ("siege", siege::siege),
+    ("rotation-in-siege", siege::rotation),
+    ("lossy-siege", siege::lossy),
+    ("rotation", members::rotation),
+    ("intruders", access::intruders),
     ("crashes", crashes::crashes),
     ("old-disks", crashes::old_disks),
     ("twins-on-own-paths", twins::on_own_paths),
     ("twins-on-shared-links", twins::on_shared_links),
+    ("twins-reinstated", twins::reinstated),
+    ("stolen-keys", members::stolen_keys),
+    ("removal", members::removal),
     ("stalled-clients", burdens::stalled_clients),
     ("full-disks", damage::full_disks),
     ("bit-rot", damage::bit_rot),
@@ -110,16 +119,25 @@ impl Scene<'_> {
     /// Starts the mesh and a steady load, and waits until some of that is saved.
     fn load(&mut self, mesh: &mut Mesh) -> Result<Arc<Clients>> {
         mesh.start_all()?;
-        let clients = self.attend(&mesh.api(RECEIVER), Verifier { root_key: self.dir.join("root.pub") })?;
+        let clients = self.attend(&mesh.api(RECEIVER), self.verifier())?;
         clients.produce(&[&mesh.api(SENDER)], 4, MESSAGES_PER_S);
         clients.await_progress(5000)?;
         Ok(clients)
     }
 
+    fn verifier(&self) -> Verifier {
+        Verifier { root_key: self.dir.join("root.pub") }
+    }
+
     fn attend(&mut self, receiver: &str, verifier: Verifier) -> Result<Arc<Clients>> {
-        let clients = Arc::new(Clients::start(receiver, 1)?);
+        Ok(self.keep(Clients::start(receiver, 1)?, verifier))
+    }
+
+    /// Theirs is the record to be judged.
+    fn keep(&mut self, clients: Clients, verifier: Verifier) -> Arc<Clients> {
+        let clients = Arc::new(clients);
         self.clients = Some((clients.clone(), verifier));
-        Ok(clients)
+        clients
     }
 }
 

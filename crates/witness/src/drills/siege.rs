@@ -2,24 +2,89 @@
 
 use std::fs;
 use std::path::Path;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Instant;
 
 use anyhow::{Result, ensure};
+use rand::seq::IndexedRandom;
 use serde_json::{Value, json};
 
 use super::{MESSAGES_PER_S, Scene, finish};
 use crate::clients::Clients;
 use crate::lab::Lab;
+use crate::office::Office;
 use crate::plain::{ENDPOINTS, RECEIVER, SENDER};
 use crate::record::Event;
-use crate::system::{is_whole, sleep_s, wait_until};
+use crate::system::{is_whole, mentions, sleep_s, wait_until};
 
 const LAYERS: usize = 3;
 /// In each layer, all relays but the last are corrupt.
 const WIDTH: usize = 4;
+const HONEST: [&str; 5] = [SENDER, "r3", "r7", "r11", RECEIVER];
 
 pub fn siege(scene: &mut Scene) -> Result<()> {
+    let (lab, clients) = besiege(scene)?;
+    cut_power_in_turn(&lab, &clients, || Ok(()))?;
+    finish(&clients, 1)?;
+    lab.note_exclusions(&clients)
+}
+
+/// Every link loses packets, the corrupt relays' links flap too, and honest nodes freeze between the power cuts.
+pub fn lossy(scene: &mut Scene) -> Result<()> {
+    let (lab, clients) = besiege(scene)?;
+    let is_honest = |node: &Value| HONEST.iter().any(|honest| node == honest);
+    let mut shaky = layered_topology()["links"].as_array().cloned().unwrap_or_default();
+    shaky.retain(|link| !is_honest(&link[0]) || !is_honest(&link[1]));
+    let flap =
+        json!({"do": "flap", "links": shaky, "up_s": [1, 4], "down_s": [0.1, 0.5], "seed": rand::random::<u32>()});
+    lab.inject(&clients, &[json!({"do": "shape", "links": "all", "delay_ms": 2, "loss": 0.01}), flap])?;
+    cut_power_in_turn(&lab, &clients, || {
+        let frozen: Vec<_> = HONEST.choose_multiple(&mut rand::rng(), 2).collect();
+        lab.inject(&clients, &[json!({"do": "pause", "nodes": frozen})])?;
+        sleep_s(rand::random_range(0.1..3.0));
+        lab.inject(&clients, &[json!({"do": "resume", "nodes": frozen})])
+    })?;
+    let moves = HONEST.map(|node| mentions(&lab.log(node), "over QUIC"));
+    ensure!(!moves.contains(&0), "a node of the honest path never moved to QUIC: {moves:?}");
+    finish(&clients, 1)?;
+    lab.note_exclusions(&clients)
+}
+
+/// Both endpoints and the honest path change keys, and corrupt relays are removed, amid power cuts.
+pub fn rotation(scene: &mut Scene) -> Result<()> {
+    let (lab, clients) = besiege(scene)?;
+    let relays = (0..LAYERS * WIDTH).map(|relay| format!("r{relay}"));
+    let mut office = Office::open(&lab.dir, relays.chain(ENDPOINTS.map(String::from)).collect())?;
+    // The lab's relays take no SIGHUP, so they are restarted.
+    let take_up = &mut |node: &str| {
+        if ENDPOINTS.contains(&node) { lab.reload(node) } else { lab.cut_power(&clients, node, "kept") }?;
+        if rand::random_ratio(1, 8) {
+            lab.cut_power(&clients, ENDPOINTS.choose(&mut rand::rng()).expect("there are two"), "kept")?;
+        }
+        Ok(())
+    };
+    for node in HONEST {
+        if ENDPOINTS.contains(&node) {
+            office.rotate_endpoint(node, take_up)
+        } else {
+            office.rekey_relay(node, take_up)
+        }?;
+        clients.await_progress(5000)?;
+    }
+    for relay in WIDTH..2 * WIDTH - 1 {
+        let mut named = office.remove_relay(&format!("r{relay}"))?;
+        named.retain(|node| ENDPOINTS.contains(&&**node));
+        office.distribute(named, take_up)?;
+    }
+    // The backups are from before all this.
+    cut_power_in_turn(&lab, &clients, || Ok(()))?;
+    finish(&clients, 1)?;
+    lab.note_exclusions(&clients)
+}
+
+/// A loaded mesh with a backup of each endpoint, and a single honest path.
+fn besiege(scene: &mut Scene) -> Result<(Lab, Arc<Clients>)> {
     let topology = scene.dir.join("topology.json");
     fs::write(&topology, layered_topology().to_string())?;
     let lab = Lab::up(&topology, &scene.dir.join("mesh"))?;
@@ -29,18 +94,22 @@ pub fn siege(scene: &mut Scene) -> Result<()> {
     clients.await_progress(2000)?;
     lab.inject(&clients, &[json!({"do": "snapshot", "nodes": ENDPOINTS})])?;
     lab.inject(&clients, &corruptions())?;
+    Ok((lab, clients))
+}
+
+fn cut_power_in_turn(lab: &Lab, clients: &Clients, after_each: impl Fn() -> Result<()>) -> Result<()> {
     for disk in ["kept", "snapshot", "kept", "empty", "kept"] {
         for endpoint in ENDPOINTS {
             clients.await_progress(5000)?;
-            lab.cut_power(&clients, endpoint, disk)?;
+            lab.cut_power(clients, endpoint, disk)?;
+            after_each()?;
             lab.await_two_copies()?;
             if endpoint == SENDER && disk != "kept" {
                 clients.note(Event::SenderDiskDoubted(false));
             }
         }
     }
-    finish(&clients, 1)?;
-    lab.note_exclusions(&clients)
+    Ok(())
 }
 
 fn layered_topology() -> Value {

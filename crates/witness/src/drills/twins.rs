@@ -6,13 +6,16 @@ use super::{MESSAGES_PER_S, Scene, finish};
 use crate::clients::Clients;
 use crate::plain::{Mesh, RECEIVER, SENDER};
 use crate::record::Event;
-use crate::system::{is_whole, wait_until};
+use crate::system::{is_whole, program, run, wait_until};
+
+/// How a fenced sender takes the stream back.
+type Comeback = fn(&mut Mesh, &str) -> Result<()>;
 
 const TWIN: &str = "twin";
 
 /// Each has one of the two paths to itself, so both are in the mesh at once.
 pub fn on_own_paths(scene: &mut Scene) -> Result<()> {
-    duel(scene, |mesh| {
+    duel(scene, restart_empty, |mesh| {
         let [listen, .., nowhere] = mesh.spare_addresses();
         mesh.configure("r2", "neighbours.sender", listen)?;
         mesh.configure(SENDER, "neighbours.r2", &*nowhere)?;
@@ -22,10 +25,15 @@ pub fn on_own_paths(scene: &mut Scene) -> Result<()> {
 
 /// Both dial the same relays, which keep one connection for each neighbour.
 pub fn on_shared_links(scene: &mut Scene) -> Result<()> {
-    duel(scene, |_| Ok(()))
+    duel(scene, restart_empty, |_| Ok(()))
 }
 
-fn duel(scene: &mut Scene, rewire: fn(&Mesh) -> Result<()>) -> Result<()> {
+/// The loser comes back on its own log, which ends in messages that the stream has gone on without.
+pub fn reinstated(scene: &mut Scene) -> Result<()> {
+    duel(scene, reinstate, |_| Ok(()))
+}
+
+fn duel(scene: &mut Scene, comeback: Comeback, rewire: fn(&Mesh) -> Result<()>) -> Result<()> {
     let mut mesh = scene.mesh()?;
     let clients = scene.load(&mut mesh)?;
     clients.drain()?;
@@ -38,11 +46,11 @@ fn duel(scene: &mut Scene, rewire: fn(&Mesh) -> Result<()>) -> Result<()> {
     ["r2", SENDER, TWIN].iter().try_for_each(|node| mesh.start(node))?;
     clients.produce(&[&mesh.api(SENDER), &mesh.api(TWIN)], 3, MESSAGES_PER_S / 2.0);
     clients.produce(&[&mesh.api(TWIN), &mesh.api(SENDER)], 3, MESSAGES_PER_S / 2.0);
-    (0..4).try_for_each(|_| swap_roles(&mut mesh, &clients))?;
+    (0..4).try_for_each(|_| swap_roles(&mut mesh, &clients, comeback))?;
     finish(&clients, 1)
 }
 
-fn swap_roles(mesh: &mut Mesh, clients: &Clients) -> Result<()> {
+fn swap_roles(mesh: &mut Mesh, clients: &Clients, comeback: Comeback) -> Result<()> {
     let is_fenced = |mesh: &Mesh, node| mesh.status(node)["state"] == "stopped";
     wait_until("one sender is fenced", || is_fenced(mesh, SENDER) || is_fenced(mesh, TWIN))?;
     let (loser, winner) = if is_fenced(mesh, SENDER) { (SENDER, TWIN) } else { (TWIN, SENDER) };
@@ -54,7 +62,14 @@ fn swap_roles(mesh: &mut Mesh, clients: &Clients) -> Result<()> {
     mesh.start(loser)?;
     clients.await_progress(5000)?;
     mesh.await_status(loser, "is still fenced", |status| status["state"] == "stopped")?;
-    restart_empty(mesh, loser)
+    comeback(mesh, loser)
+}
+
+fn reinstate(mesh: &mut Mesh, node: &str) -> Result<()> {
+    mesh.kill(node)?;
+    run(program("scree")?.args(["reinstate", "--config"]).arg(mesh.path(node, "config.toml")))?;
+    mesh.start(node)?;
+    mesh.await_status(node, "has caught up", is_whole)
 }
 
 fn restart_empty(mesh: &mut Mesh, node: &str) -> Result<()> {

@@ -1,0 +1,101 @@
+//! Keys and members that change in mid-stream.
+
+use anyhow::{Result, ensure};
+use rand::seq::IndexedRandom;
+
+use super::{Scene, finish, replace_disk};
+use crate::clients::Clients;
+use crate::office::Office;
+use crate::plain::{ENDPOINTS, Mesh, RECEIVER, RELAYS, SENDER};
+use crate::record::Event;
+use crate::system::sleep_s;
+
+/// Many round trips and retries, in which a shut path would have carried something.
+const SHUT_OUT_S: f64 = 3.0;
+
+/// Every key changes twice, while nodes crash at any step. The stream must move after each single reload.
+pub fn rotation(scene: &mut Scene) -> Result<()> {
+    let mut mesh = scene.mesh()?;
+    let clients = scene.load(&mut mesh)?;
+    let office = open_office(scene)?;
+    for _ in 0..2 {
+        let take_up = &mut |node: &str| {
+            reload_amid_crashes(&mut mesh, node)?;
+            clients.await_progress(500)
+        };
+        ENDPOINTS.iter().try_for_each(|endpoint| office.rotate_endpoint(endpoint, take_up))?;
+        RELAYS.iter().try_for_each(|relay| office.rekey_relay(relay, take_up))?;
+        // What was logged under the old keys must refill under the new.
+        ENDPOINTS.iter().try_for_each(|endpoint| replace_disk(&mut mesh, &clients, endpoint, None))?;
+    }
+    finish(&clients, 1)
+}
+
+/// A relay joins, and the two old paths are removed, though their relays run on and never hear of it.
+pub fn removal(scene: &mut Scene) -> Result<()> {
+    let mut mesh = scene.mesh()?;
+    let clients = scene.load(&mut mesh)?;
+    let mut office = open_office(scene)?;
+    let [address, ..] = mesh.spare_addresses();
+    let named = office.add_relay("r4", &address, "sender,receiver")?;
+    mesh.start("r4")?;
+    office.distribute(named, &mut |node| reload_amid_crashes(&mut mesh, node))?;
+    let outdated = scene.dir.join("outdated");
+    std::fs::copy(office.charter(SENDER), &outdated)?;
+    for relay in RELAYS {
+        let mut named = office.remove_relay(relay)?;
+        named.retain(|node| ENDPOINTS.contains(&&**node));
+        office.distribute(named, &mut |node| mesh.reload(node))?;
+        clients.await_progress(2000)?;
+    }
+    ensure!(office.install(SENDER, &outdated).is_err(), "an older charter was installed");
+    mesh.kill("r4")?;
+    expect_shut_out(&clients)?;
+    mesh.start("r4")?;
+    finish(&clients, 1)
+}
+
+/// An endpoint that runs on with a retired key is just what a thief would be. Only the far end knows of the theft.
+pub fn stolen_keys(scene: &mut Scene) -> Result<()> {
+    let mut mesh = scene.mesh()?;
+    let clients = scene.load(&mut mesh)?;
+    let office = open_office(scene)?;
+    for (robbed, other) in [(RECEIVER, SENDER), (SENDER, RECEIVER)] {
+        office.rekey(robbed)?;
+        let mut named = office.member(&["retire", robbed])?;
+        office.install(other, &office.charter(other))?;
+        mesh.restart(other)?;
+        expect_shut_out(&clients)?;
+        office.install_key(robbed)?;
+        mesh.restart(robbed)?;
+        named.retain(|node| !ENDPOINTS.contains(&&**node));
+        office.distribute(named, &mut |node| mesh.reload(node))?;
+        clients.await_progress(5000)?;
+    }
+    finish(&clients, 1)
+}
+
+fn open_office(scene: &Scene) -> Result<Office> {
+    Office::open(scene.dir, ENDPOINTS.iter().chain(&RELAYS).map(|&node| node.to_owned()).collect())
+}
+
+/// The node may crash before its reload or just after it, or another may.
+fn reload_amid_crashes(mesh: &mut Mesh, node: &str) -> Result<()> {
+    match rand::random_range(0..8) {
+        0 => mesh.restart(node),
+        1 => mesh.reload(node).and_then(|()| mesh.restart(node)),
+        2 => mesh.reload(node).and_then(|()| mesh.restart(ENDPOINTS.choose(&mut rand::rng()).expect("there are two"))),
+        _ => mesh.reload(node),
+    }
+}
+
+/// The judge sees to it that nothing new is saved meanwhile.
+fn expect_shut_out(clients: &Clients) -> Result<()> {
+    clients.note(Event::ReceiverAway(true));
+    sleep_s(SHUT_OUT_S / 3.0);
+    let output = clients.followed_through();
+    sleep_s(SHUT_OUT_S);
+    ensure!(clients.followed_through() == output, "messages were output that had no lawful way");
+    clients.note(Event::ReceiverAway(false));
+    Ok(())
+}

@@ -1,0 +1,111 @@
+//! The procedures of docs/operations.md, carried out as they are written, from an office apart from the nodes.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use rand::seq::SliceRandom;
+
+use crate::system::{output, program, run};
+
+/// Has a running node take up what was installed in its folder.
+pub type TakeUp<'a> = &'a mut dyn FnMut(&str) -> Result<()>;
+
+pub struct Office {
+    dir: PathBuf,
+    mesh_dir: PathBuf,
+    /// Those that still get their charters.
+    pub members: Vec<String>,
+}
+
+impl Office {
+    pub fn open(mesh_dir: &Path, members: Vec<String>) -> Result<Office> {
+        let dir = mesh_dir.join("office");
+        fs::create_dir(&dir)?;
+        for name in ["root.key", "root.pub", "roster.json"] {
+            fs::copy(mesh_dir.join(name), dir.join(name))?;
+        }
+        Ok(Office { dir, mesh_dir: mesh_dir.to_owned(), members })
+    }
+
+    pub fn rotate_endpoint(&self, endpoint: &str, take_up: TakeUp) -> Result<()> {
+        let named = self.rekey(endpoint)?;
+        self.distribute(named, take_up)?;
+        self.install_key(endpoint)?;
+        take_up(endpoint)?;
+        self.distribute(self.member(&["retire", endpoint])?, take_up)
+    }
+
+    pub fn rekey_relay(&self, relay: &str, take_up: TakeUp) -> Result<()> {
+        let mut named = self.rekey(relay)?;
+        self.install_key(relay)?;
+        take_up(relay)?;
+        named.retain(|node| node != relay);
+        self.distribute(named, take_up)
+    }
+
+    /// Leaves the new relay's folder ready to start. Gives the other nodes that need a new charter.
+    pub fn add_relay(&mut self, relay: &str, address: &str, links: &str) -> Result<Vec<String>> {
+        fs::create_dir(self.mesh_dir.join(relay))?;
+        let public_key = self.keygen(relay, "node.key")?;
+        let named = self.member(&["add", "--key", &public_key, "--address", address, "--links", links])?;
+        for name in ["charter", "config.toml", "root.pub"] {
+            fs::copy(self.dir.join(relay).join(name), self.mesh_dir.join(relay).join(name))?;
+        }
+        self.members.push(relay.to_owned());
+        Ok(named)
+    }
+
+    /// The relay itself is never told. Gives the other nodes that need a new charter.
+    pub fn remove_relay(&mut self, relay: &str) -> Result<Vec<String>> {
+        self.members.retain(|member| member != relay);
+        self.member(&["remove", relay])
+    }
+
+    /// Makes the node's next key, and enrols it. Gives the nodes that need a new charter.
+    pub fn rekey(&self, node: &str) -> Result<Vec<String>> {
+        self.member(&["rekey", node, "--key", &self.keygen(node, "next.key")?])
+    }
+
+    /// Gives the members that the command names as needing a new charter.
+    pub fn member(&self, arguments: &[&str]) -> Result<Vec<String>> {
+        let printed = output(program("scree")?.args(["member", "--dir"]).arg(&self.dir).args(arguments))?;
+        let line = printed.lines().find_map(|line| line.strip_prefix("new charters to install: "));
+        let names = line.with_context(|| format!("no nodes are named in {printed:?}"))?;
+        let is_named = |member: &&String| names == "all nodes" || names.split(' ').any(|name| name == *member);
+        Ok(self.members.iter().filter(is_named).cloned().collect())
+    }
+
+    /// In a random order, since any is said to do.
+    pub fn distribute(&self, mut nodes: Vec<String>, take_up: TakeUp) -> Result<()> {
+        nodes.shuffle(&mut rand::rng());
+        nodes.iter().try_for_each(|node| self.install(node, &self.charter(node)).and_then(|()| take_up(node)))
+    }
+
+    pub fn charter(&self, node: &str) -> PathBuf {
+        self.dir.join(node).join("charter")
+    }
+
+    pub fn install(&self, node: &str, charter: &Path) -> Result<()> {
+        run(self.installer(node)?.arg("--charter").arg(charter))
+    }
+
+    /// The key that `rekey` made, with the newest charter.
+    pub fn install_key(&self, node: &str) -> Result<()> {
+        let key = self.mesh_dir.join(node).join("next.key");
+        run(self.installer(node)?.arg("--charter").arg(self.charter(node)).arg("--key").arg(key))
+    }
+
+    fn installer(&self, node: &str) -> Result<std::process::Command> {
+        let mut command = program("scree")?;
+        command.args(["install", "--config"]).arg(self.mesh_dir.join(node).join("config.toml"));
+        Ok(command)
+    }
+
+    /// Gives the path of the public half.
+    fn keygen(&self, node: &str, name: &str) -> Result<String> {
+        let path = self.dir.join(format!("{node}.pub"));
+        fs::write(&path, output(program("scree")?.arg("keygen").arg(self.mesh_dir.join(node).join(name)))?)?;
+        Ok(path.display().to_string())
+    }
+}
