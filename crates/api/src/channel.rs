@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Identity};
 use tonic::{Code, Status};
+use tonic_health::pb::HealthCheckRequest;
+use tonic_health::pb::health_client::HealthClient;
 
 /// Two full requests or responses, so that one call never waits for a window update.
 pub const STREAM_WINDOW_BYTES: u32 = 2 << 20;
@@ -53,7 +55,16 @@ pub async fn connect_with(address: &str, tls: Option<&Tls>) -> Result<Channel, U
             .connect()
             .await
     };
-    attempt.await.map_err(|error| Unreachable { address: address.to_owned(), cause: root_cause(&error).to_string() })
+    let unreachable = |error: &(dyn Error + 'static)| Unreachable {
+        address: address.to_owned(),
+        cause: root_cause(error).to_string(),
+    };
+    let channel = attempt.await.map_err(|error| unreachable(&error))?;
+    // TLS ends its handshake before the endpoint judges the client, so only a call shows that it was let in.
+    match HealthClient::new(channel.clone()).check(HealthCheckRequest::default()).await {
+        Err(status) if status.source().is_some() => Err(unreachable(&status)),
+        _ => Ok(channel),
+    }
 }
 
 /// Whether the call failed for want of an endpoint, rather than because the endpoint said no.

@@ -88,10 +88,14 @@ fn only_a_valid_client_certificate_of_the_right_authority_gets_in() {
         fs::rename(mesh.path("other").join(file), mesh.path("pki").join(file)).unwrap();
     }
     client(&mesh, "expired", "--admin --submit * --days 0");
+    // It is valid through the second of its issue.
+    std::thread::sleep(std::time::Duration::from_secs(1));
     let good = client(&mesh, "good", "--read --submit *");
     mesh.fail("send --patience 2", "in the clear\n", "");
+    mesh.fail("read", "", "cannot reach");
     for name in ["foreign", "expired", "receiver"] {
         mesh.fail(&format!("send --patience 1 {}", good.replace("good", name)), "trip\n", "");
+        mesh.fail(&format!("read {}", good.replace("good", name)), "", "cannot reach");
         assert_eq!(admin_answer(&mesh, name), None, "{name}");
     }
     mesh.succeed(&format!("send {good}"), "open\n");

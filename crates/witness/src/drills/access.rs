@@ -3,7 +3,7 @@
 use std::fs;
 use std::io::Write;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
+use std::process::{Child, Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
 use tonic::transport::{Certificate, ClientTlsConfig, Identity};
@@ -11,7 +11,7 @@ use tonic::transport::{Certificate, ClientTlsConfig, Identity};
 use super::{MESSAGES_PER_S, Scene, finish};
 use crate::clients::Clients;
 use crate::plain::{ENDPOINTS, Mesh, RECEIVER, SENDER};
-use crate::system::{output, program, run};
+use crate::system::{output, program, run, wait_until};
 
 pub fn intruders(scene: &mut Scene) -> Result<()> {
     let mut mesh = scene.mesh()?;
@@ -84,11 +84,11 @@ impl Authority {
         let mut child = send.stdin(Stdio::piped()).spawn()?;
         // It may have been turned away already.
         child.stdin.take().context("it is piped")?.write_all(b"open 17\n").ok();
-        succeeded(child.wait()?)
+        succeeds(child)
     }
 
     fn can_read(&self, mesh: &Mesh, holder: Option<&Path>) -> Result<bool> {
-        succeeded(self.command(&["read", "--at", &mesh.api(RECEIVER)], holder)?.status()?)
+        succeeds(self.command(&["read", "--at", &mesh.api(RECEIVER)], holder)?.spawn()?)
     }
 
     fn command(&self, arguments: &[&str], holder: Option<&Path>) -> Result<Command> {
@@ -103,7 +103,11 @@ impl Authority {
 }
 
 /// A mistake in the arguments must not pass for a refusal.
-fn succeeded(exit: std::process::ExitStatus) -> Result<bool> {
+fn succeeds(mut client: Child) -> Result<bool> {
+    let ended = wait_until("a client ends", || !matches!(client.try_wait(), Ok(None)));
+    client.kill()?;
+    let exit = client.wait()?;
+    ended?;
     ensure!(matches!(exit.code(), Some(0 | 1)), "a client ended with {exit}");
     Ok(exit.success())
 }
