@@ -35,6 +35,9 @@ const NARROW_PACKETS: usize = 8;
 const BACKLOG_PACKETS: usize = 8;
 /// A narrow route takes spare copies only up to this share of its limit. Detours and resends need the rest.
 const SPARE_LOAD_MAX: f32 = 0.4;
+/// A stream of single commands learns less about the mesh than a busy one, and has bandwidth to make up for that.
+const LIGHT_DEMAND_BYTES_MAX: f32 = 8e3;
+const LIGHT_COPIES: usize = 5;
 const SMALL_PACKET_BYTES: usize = 16 << 10;
 const PACKET_DATA_BYTES_MIN: usize = 4 << 10;
 
@@ -86,7 +89,12 @@ impl Port {
     }
 
     pub(super) fn copies(&self, now: Instant) -> usize {
-        self.settings.copies.map_or(self.flights.threat.copies(now), |fixed| fixed.get().into())
+        let is_light = self.terrain.norms.demand_bytes < LIGHT_DEMAND_BYTES_MAX;
+        let adaptive = match self.flights.threat.copies(now) {
+            COPIES_MAX if is_light => LIGHT_COPIES,
+            copies => copies,
+        };
+        self.settings.copies.map_or(adaptive, |fixed| fixed.get().into())
     }
 
     /// Returns false if it was the end of the turn that stopped it.
@@ -161,7 +169,8 @@ impl Port {
 
     /// Those of `others` that get a further copy of `range`.
     fn spare_routes<'a>(&self, now: Instant, others: &'a [Arc<Route>], range: &Range<u64>) -> Vec<&'a Arc<Route>> {
-        let (copies, is_resend) = (self.copies(now), self.outbox.is_resend(range));
+        let is_resend = self.outbox.is_resend(range);
+        let copies = self.copies(now).min(if range.is_empty() { COPIES_MAX } else { usize::MAX });
         let wanted =
             if is_resend { (copies + 1).min(copies.max(COPIES_MAX)) } else { copies.min(self.affordable_copies(now)) };
         let is_backlogged = self.outbox.unsent_bytes() > BACKLOG_PACKETS * length(range).max(SMALL_PACKET_BYTES);
