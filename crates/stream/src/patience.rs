@@ -10,12 +10,17 @@ use crate::limits::{PATIENCE_MAX, PATIENCE_MIN};
 pub struct Patience {
     span: Duration,
     deadline: Option<Instant>,
+    /// For any part of a burst, since nothing was last awaited.
+    longest_wait: Duration,
 }
 
 impl Patience {
     /// Starts the clock if something is awaited and it is not running.
     pub fn watch(&mut self, now: Instant, waiting: bool) {
         self.deadline = waiting.then(|| self.deadline.unwrap_or(now + self.span));
+        if !waiting {
+            self.longest_wait = Duration::ZERO;
+        }
     }
 
     pub fn restart(&mut self) {
@@ -24,6 +29,14 @@ impl Patience {
 
     pub fn note_progress(&mut self) {
         (self.span, self.deadline) = (PATIENCE_MIN.max(self.span / 2), None);
+    }
+
+    /// For items that come in bursts. The short gaps within one say nothing of how long the next will queue.
+    pub fn note_part_of_burst(&mut self, now: Instant) {
+        let waited = self.deadline.map_or(Duration::ZERO, |deadline| now + self.span - deadline);
+        self.longest_wait = self.longest_wait.max(waited);
+        self.note_progress();
+        self.span = self.span.max(self.longest_wait * 2).min(PATIENCE_MAX);
     }
 
     /// Says so once.
@@ -42,6 +55,26 @@ impl Patience {
 
 impl Default for Patience {
     fn default() -> Patience {
-        Patience { span: PATIENCE_MIN, deadline: None }
+        Patience { span: PATIENCE_MIN, deadline: None, longest_wait: Duration::ZERO }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn bursts_behind_a_steady_backlog_are_given_up_only_at_first() {
+        let (mut patience, mut now, mut given_up) = (Patience::default(), Instant::START, 0);
+        for _ in 0..20 {
+            patience.watch(now, true);
+            now += 10 * PATIENCE_MIN;
+            if patience.has_run_out(now) {
+                given_up += 1;
+            } else {
+                (0..100).for_each(|_| patience.note_part_of_burst(now));
+            }
+        }
+        assert_eq!(given_up, 4);
     }
 }

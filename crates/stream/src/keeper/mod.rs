@@ -99,11 +99,11 @@ impl Keeper {
         }
     }
 
-    pub fn handle_refill(&mut self, refill: Refill, body: Bytes) {
+    pub fn handle_refill(&mut self, now: Instant, refill: Refill, body: Bytes) {
         let Some(Exchange { pull: Some(pull), absent, .. }) = &mut self.exchange else { return };
         self.retention.floor = self.retention.floor.max(refill.floor);
         if pull.handle_refill(refill, body, absent) {
-            self.patience.note_progress();
+            self.patience.note_part_of_burst(now);
         }
     }
 

@@ -158,7 +158,7 @@ impl Receiver {
         }
     }
 
-    fn take_item(&mut self, item: Item) -> Result<(), Broken> {
+    fn take_item(&mut self, now: Instant, item: Item) -> Result<(), Broken> {
         let Some(link) = self.link.as_mut().filter(|link| link.claim.challenge == item.session) else { return Ok(()) };
         // Only an open session has items, and they can overtake the status that says so.
         agree(&mut self.gate, &mut self.ledger);
@@ -172,7 +172,7 @@ impl Receiver {
                     self.ledger.queue_adoption(checkpoint)?;
                 }
             }
-            Kind::Refill(refill) => self.keeper.handle_refill(refill, item.body),
+            Kind::Refill(refill) => self.keeper.handle_refill(now, refill, item.body),
         }
         Ok(())
     }
@@ -232,8 +232,8 @@ fn agree(gate: &mut Gate, ledger: &mut Ledger) {
 }
 
 impl Endpoint for Receiver {
-    fn handle_item(&mut self, _: Instant, item: Bytes) {
-        if self.own_stop().is_none() && Item::decode(&item).is_ok_and(|item| self.take_item(item).is_err()) {
+    fn handle_item(&mut self, now: Instant, item: Bytes) {
+        if self.own_stop().is_none() && Item::decode(&item).is_ok_and(|item| self.take_item(now, item).is_err()) {
             self.end_session();
         }
     }

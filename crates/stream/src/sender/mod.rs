@@ -166,7 +166,7 @@ impl Endpoint for Sender {
         match kind {
             _ if self.link.as_ref().is_none_or(|link| link.session != session) => {}
             Kind::Piece(piece) => self.handle_piece(piece, &body),
-            Kind::Refill(refill) => self.keeper.handle_refill(refill, body),
+            Kind::Refill(refill) => self.keeper.handle_refill(now, refill, body),
             Kind::Batch(_) => {}
         }
         self.settle(now);
