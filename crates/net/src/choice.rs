@@ -1,4 +1,4 @@
-//! Which protocol carries which link: TCP, which is cheaper, until the node sees packets lost.
+//! Which protocol carries which link: TCP, which is cheaper, until packets are lost at a steady rate.
 //!
 //! It does no IO, so the simulator makes the same choices. A time is a span since any one moment.
 
@@ -7,8 +7,12 @@ use std::time::Duration;
 
 use scree_base::NodeId;
 
+use crate::loss::LossRate;
+
 /// Loss on a link outlasts its connections, and each time that it has to be found anew, some commands wait.
 const LOSS_MEMORY: Duration = Duration::from_secs(600);
+/// Two links that prove lossy within this time are taken to have one cause, which the node's other links share.
+const COINCIDENCE: Duration = Duration::from_secs(60);
 /// A neighbour's word is kept for less long than our own sight, or two ends would keep each other on QUIC for ever.
 const HEARSAY_MEMORY: Duration = Duration::from_secs(60);
 /// Calls over QUIC may go unanswered for this long before TCP is tried too, in case it is only UDP that is blocked.
@@ -27,11 +31,13 @@ pub enum Carrier {
 #[derive(Default)]
 pub struct Choice {
     links: BTreeMap<NodeId, Record>,
-    lossy_until: Duration,
+    all_lossy_until: Duration,
 }
 
 #[derive(Default)]
 struct Record {
+    loss: LossRate,
+    proved_lossy: Option<Duration>,
     hearsay_until: Duration,
     /// Of the latest connection.
     carrier: Option<Carrier>,
@@ -41,9 +47,22 @@ struct Record {
 }
 
 impl Choice {
-    /// Loss on one link makes all of the node's suspect, or each would have to hold up commands before it moved.
-    pub fn handle_loss(&mut self, now: Duration) {
-        self.lossy_until = now + LOSS_MEMORY;
+    pub fn handle_frame(&mut self, peer: NodeId, bytes: usize) {
+        self.record(peer).loss.add_frame(bytes);
+    }
+
+    /// Something of this neighbour's has arrived ahead of a missing packet.
+    ///
+    /// Two lossy links make all of the node's suspect, or each would have to hold up commands before it moved. One does
+    /// not, as the neighbour can fake it.
+    pub fn handle_loss(&mut self, now: Duration, peer: NodeId) {
+        let record = self.record(peer);
+        if record.loss.add_loss(now) {
+            record.proved_lossy = Some(now);
+            if self.links.values().filter(|record| record.proved_lossy_within(now, COINCIDENCE)).count() > 1 {
+                self.all_lossy_until = now + LOSS_MEMORY;
+            }
+        }
     }
 
     pub fn handle_connected(&mut self, now: Duration, peer: NodeId, carrier: Carrier) {
@@ -59,7 +78,7 @@ impl Choice {
 
     /// What to call a neighbour with. Where both get through, QUIC stays.
     pub fn dial(&mut self, now: Duration, peer: NodeId) -> &'static [Carrier] {
-        let suspect = now < self.lossy_until;
+        let suspect = self.suspects(now, peer);
         let record = self.record(peer);
         let unanswered = now - *record.dialling_since.get_or_insert(now);
         if !suspect && record.hearsay_until <= now {
@@ -73,7 +92,7 @@ impl Choice {
 
     /// Whether to call over QUIC a neighbour that has just spoken over TCP. If so, the call counts as made.
     pub fn start_move(&mut self, now: Duration, peer: NodeId) -> bool {
-        let due = now < self.lossy_until && self.record(peer).next_move <= now;
+        let due = self.suspects(now, peer) && self.record(peer).next_move <= now;
         if due {
             let record = self.record(peer);
             record.next_move = now + MOVE_PAUSE_MIN * (1 << record.failed_moves);
@@ -82,8 +101,18 @@ impl Choice {
         due
     }
 
+    fn suspects(&mut self, now: Duration, peer: NodeId) -> bool {
+        now < self.all_lossy_until || self.record(peer).proved_lossy_within(now, LOSS_MEMORY)
+    }
+
     fn record(&mut self, peer: NodeId) -> &mut Record {
         self.links.entry(peer).or_default()
+    }
+}
+
+impl Record {
+    fn proved_lossy_within(&self, now: Duration, span: Duration) -> bool {
+        self.proved_lossy.is_some_and(|at| now < at + span)
     }
 }
 
@@ -92,16 +121,42 @@ mod tests {
     use super::Carrier::{Quic, Tcp};
     use super::*;
 
-    const START: Duration = Duration::ZERO;
+    const START: Duration = Duration::from_secs(1);
     const PEERS: [NodeId; 3] = [NodeId::relay(0), NodeId::relay(1), NodeId::relay(2)];
 
+    fn lose_steadily(choice: &mut Choice, until: Duration, peer: NodeId) {
+        (0..10).rev().for_each(|tenths| choice.handle_loss(until - Duration::from_millis(100 * tenths), peer));
+    }
+
     #[test]
-    fn loss_moves_all_links_for_a_time() {
+    fn stray_loss_on_every_link_moves_none() {
+        let mut choice = Choice::default();
+        for now in (0..600).step_by(5).map(Duration::from_secs) {
+            for peer in PEERS {
+                choice.handle_loss(now, peer);
+                choice.handle_frame(peer, 15_000_000);
+                assert_eq!((choice.start_move(now, peer), choice.dial(now, peer)), (false, &[Tcp][..]));
+            }
+        }
+    }
+
+    #[test]
+    fn one_neighbour_moves_only_its_own_link_whatever_it_fakes() {
+        let mut choice = Choice::default();
+        lose_steadily(&mut choice, START, PEERS[0]);
+        choice.handle_loss(START, PEERS[1]);
+        assert_eq!(PEERS.map(|peer| choice.start_move(START, peer)), [true, false, false]);
+        lose_steadily(&mut choice, START + 2 * COINCIDENCE, PEERS[1]);
+        assert_eq!(choice.dial(START + 2 * COINCIDENCE, PEERS[2]), [Tcp]);
+    }
+
+    #[test]
+    fn two_lossy_links_move_all_for_a_time() {
         let mut choice = Choice::default();
         assert_eq!(PEERS.map(|peer| choice.start_move(START, peer)), [false; 3]);
-        choice.handle_loss(START);
+        PEERS[..2].iter().for_each(|&peer| lose_steadily(&mut choice, START, peer));
         assert_eq!(PEERS.map(|peer| choice.start_move(START, peer)), [true; 3]);
-        assert_eq!(PEERS.map(|peer| choice.dial(LOSS_MEMORY, peer)), [[Tcp]; 3]);
+        assert_eq!(PEERS.map(|peer| choice.dial(START + LOSS_MEMORY, peer)), [[Tcp]; 3]);
     }
 
     #[test]
@@ -109,18 +164,18 @@ mod tests {
         let mut choice = Choice::default();
         PEERS[..2].iter().for_each(|&peer| choice.handle_connected(START, peer, Quic));
         assert_eq!(PEERS.map(|peer| choice.dial(START, peer)), [[Quic], [Quic], [Tcp]]);
-        assert_eq!(choice.dial(HEARSAY_MEMORY, PEERS[0]), [Tcp]);
+        assert_eq!(choice.dial(START + HEARSAY_MEMORY, PEERS[0]), [Tcp]);
     }
 
     #[test]
     fn where_udp_is_blocked_tcp_is_dialled_and_quic_ever_less() {
         let (mut choice, peer) = (Choice::default(), PEERS[0]);
-        choice.handle_loss(START);
+        lose_steadily(&mut choice, START, peer);
         choice.handle_connected(START, peer, Quic);
         assert_eq!(choice.dial(START, peer), [Quic]);
-        assert_eq!(choice.dial(FALLBACK_AFTER, peer), [Quic, Tcp]);
-        choice.handle_connected(FALLBACK_AFTER, peer, Tcp);
-        let minute = (1000..61_000).map(Duration::from_millis);
+        assert_eq!(choice.dial(START + FALLBACK_AFTER, peer), [Quic, Tcp]);
+        choice.handle_connected(START + FALLBACK_AFTER, peer, Tcp);
+        let minute = (2000..62_000).map(Duration::from_millis);
         assert_eq!(minute.filter(|&now| choice.start_move(now, peer)).count(), 8);
     }
 }

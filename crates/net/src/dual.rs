@@ -32,8 +32,14 @@ pub struct DualLinks<W, D> {
     only: Option<Carrier>,
     choice: Choice,
     start: Instant,
-    next_looks: BTreeMap<NodeId, Instant>,
+    looks: BTreeMap<NodeId, Look>,
     speakers: Vec<NodeId>,
+}
+
+/// What the kernel last said of a neighbour's TCP connection.
+struct Look {
+    early_segments: u32,
+    next_at: Instant,
 }
 
 impl<W: Wire, D: Datagrams> Network for Dual<W, D> {
@@ -46,7 +52,7 @@ impl<W: Wire, D: Datagrams> Network for Dual<W, D> {
             only: self.only,
             choice: Choice::default(),
             start: Instant::now(),
-            next_looks: BTreeMap::new(),
+            looks: BTreeMap::new(),
             speakers: Vec::new(),
         }
     }
@@ -95,13 +101,17 @@ impl<W: Wire, D: Datagrams> Transport for DualLinks<W, D> {
 
 impl<W: Wire, D: Datagrams> DualLinks<W, D> {
     fn receive_quic(&mut self, now: Instant, deliver: &mut impl FnMut(Input)) {
-        if self.quic.receive(now) {
-            self.choice.handle_loss(now - self.start);
+        for node in self.quic.receive(now) {
+            self.choice.handle_loss(now - self.start, node);
         }
         while let Some(input) = self.quic.poll_input() {
-            if let Input::Connected(node) = input {
-                self.choice.handle_connected(now - self.start, node, Carrier::Quic);
-                self.tcp.abandon(node);
+            match input {
+                Input::Connected(node) => {
+                    self.choice.handle_connected(now - self.start, node, Carrier::Quic);
+                    self.tcp.abandon(node);
+                }
+                Input::Frame(node, ref frame) => self.choice.handle_frame(node, frame.len()),
+                _ => {}
             }
             deliver(input);
         }
@@ -113,27 +123,34 @@ impl<W: Wire, D: Datagrams> DualLinks<W, D> {
                 Input::Connected(node) => {
                     self.choice.handle_connected(now - self.start, node, Carrier::Tcp);
                     self.quic.hang_up(node);
+                    self.looks.remove(&node);
                 }
-                Input::Frame(node, _) if self.speakers.last() != Some(&node) => self.speakers.push(node),
+                Input::Frame(node, ref frame) => {
+                    self.choice.handle_frame(node, frame.len());
+                    self.speakers.push(node);
+                }
                 _ => {}
             }
             deliver(input);
         });
+        self.speakers.dedup();
         while let Some(node) = self.speakers.pop() {
             self.look_for_loss(now, node);
         }
     }
 
     /// Segments that arrive early show loss, and unlike retransmissions they do not come of an outage.
+    /// How many there are tells only how much was under way, so any rise counts as one loss.
     fn look_for_loss(&mut self, now: Instant, node: NodeId) {
-        let next_look = self.next_looks.entry(node).or_insert(now);
-        if self.only.is_some() || now < *next_look {
+        let look = self.looks.entry(node).or_insert(Look { early_segments: 0, next_at: now });
+        if self.only.is_some() || now < look.next_at {
             return;
         }
-        *next_look = now + LOOK_GAP;
-        if self.tcp.early_segments(node) > 0 {
-            self.choice.handle_loss(now - self.start);
+        let early_segments = self.tcp.early_segments(node);
+        if early_segments > look.early_segments {
+            self.choice.handle_loss(now - self.start, node);
         }
+        *look = Look { early_segments, next_at: now + LOOK_GAP };
         if self.choice.start_move(now - self.start, node) {
             self.quic.dial(now, node);
         }

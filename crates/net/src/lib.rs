@@ -13,6 +13,7 @@ mod event_loop;
 mod frame;
 mod identity;
 mod links;
+mod loss;
 mod network;
 mod overlap;
 mod peer;

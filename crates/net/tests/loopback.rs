@@ -1,5 +1,6 @@
 //! Event loops that talk over real sockets.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::io::{self, IoSlice, Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
@@ -44,7 +45,7 @@ fn a_relay_drops_its_idlest_quic_connection_too() {
 #[test]
 fn a_link_moves_to_quic_once_one_end_sees_loss() {
     let star = Star::new(2);
-    let hub = Node::start_dual(&star, star.identity(HUB), None, SeesLoss);
+    let hub = Node::start_dual(&star, star.identity(HUB), None, SeesLoss::new);
     let spoke = Node::start_dual(&star, star.identity(SPOKE), None, |tcp| tcp);
     connect_and_speak(&hub, &spoke);
     for node in [&hub, &spoke] {
@@ -56,7 +57,7 @@ fn a_link_moves_to_quic_once_one_end_sees_loss() {
 #[test]
 fn a_lossy_link_stays_on_tcp_where_udp_goes_unanswered() {
     let star = Star::new(2);
-    let (hub, spoke) = (Node::start_dual(&star, star.identity(HUB), None, SeesLoss), star.start(SPOKE));
+    let (hub, spoke) = (Node::start_dual(&star, star.identity(HUB), None, SeesLoss::new), star.start(SPOKE));
     connect_and_speak(&hub, &spoke);
     hub.output(Output::Close(SPOKE));
     assert!(matches!(spoke.next(), Input::Disconnected(HUB)));
@@ -68,8 +69,12 @@ fn a_lossy_link_stays_on_tcp_where_udp_goes_unanswered() {
 fn connect_and_speak(hub: &Node, spoke: &Node) {
     spoke.output(Output::Dial(HUB));
     assert!(matches!([hub.next(), spoke.next()], [Input::Connected(SPOKE), Input::Connected(HUB)]));
-    spoke.send(HUB, "hello".into());
-    assert!(matches!(hub.next(), Input::Frame(SPOKE, _)));
+    // Far enough apart for two losses not to count as one burst.
+    for pause_ms in [0, 100] {
+        std::thread::sleep(Duration::from_millis(pause_ms));
+        spoke.send(HUB, "hello".into());
+        assert!(matches!(hub.next(), Input::Frame(SPOKE, _)));
+    }
 }
 
 fn check_frames_and_end((hub, spoke): (Node, Node)) {
@@ -296,11 +301,17 @@ impl Drop for Node {
 }
 
 /// Loopback loses nothing, so this one pretends.
-struct SeesLoss(Tcp);
+struct SeesLoss(Tcp, Cell<u32>);
+
+impl SeesLoss {
+    fn new(tcp: Tcp) -> SeesLoss {
+        SeesLoss(tcp, Cell::new(0))
+    }
+}
 
 impl Wire for SeesLoss {
     fn early_segments(&self, _: SocketId) -> u32 {
-        1
+        self.1.replace(self.1.get() + 1) + 1
     }
 
     fn dial(&mut self, peer: NodeId, address: SocketAddr) -> io::Result<SocketId> {

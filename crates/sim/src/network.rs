@@ -272,6 +272,7 @@ impl Network {
                 Some(_) if connection.ends[1 - from].closed => {}
                 Some(Parcel::Open) => self.accept(now, id, target, source),
                 Some(Parcel::Frame(frame)) => {
+                    self.hosts[target.index()].choice.handle_frame(source, frame.len());
                     self.inputs.push_back((target, Input::Frame(source, frame)));
                     self.look_for_loss(now, id, from);
                 }
@@ -285,7 +286,7 @@ impl Network {
         let (node, source) = (connection.ends[1 - from].node, &mut connection.ends[from]);
         let (peer, choice) = (source.node, &mut self.hosts[node.index()].choice);
         if std::mem::replace(&mut source.early_seen, source.outbound.early_segments()) < source.early_seen {
-            choice.handle_loss(now);
+            choice.handle_loss(now, peer);
         }
         if connection.carrier == Carrier::Tcp && choice.start_move(now, peer) {
             self.dial(Call { dialler: node, callee: peer, began: now, carrier: Carrier::Quic });

@@ -86,16 +86,16 @@ impl<D: Datagrams> Quic<D> {
         self.timers.values().copied().chain(at_once).chain(self.outlet.datagrams.next_at()).min()
     }
 
-    /// Returns whether a link was seen to lose packets.
-    pub fn receive(&mut self, now: Instant) -> bool {
+    /// Returns the neighbours whose links were seen to lose packets.
+    pub fn receive(&mut self, now: Instant) -> Vec<NodeId> {
         let mut arrivals = Vec::new();
         self.outlet.datagrams.receive(|from, batch| {
             let is_known = || self.sessions.values().any(|session| session.connection.remote_address() == from);
             self.mender.take(from, batch, is_known, &mut arrivals);
         });
-        let mut lossy = false;
+        let mut lossy = Vec::new();
         for Arrival { from, packet, shows_loss } in arrivals {
-            lossy |= self.handle_packet(now, from, packet).is_some() && shows_loss;
+            lossy.extend(self.handle_packet(now, from, packet).filter(|_| shows_loss));
         }
         for (id, _) in self.timers.extract_if(.., |_, due| *due <= now) {
             self.sessions.get_mut(&id).expect("a timer ends with its session").connection.handle_timeout(now);

@@ -1,0 +1,90 @@
+//! Tells loss that TCP cannot live with from the stray loss that every network has.
+
+use std::time::Duration;
+
+/// An overflowing queue drops many packets at once, and TCP slows down but once for them all.
+const BURST_TIME: Duration = Duration::from_millis(20);
+/// What Ethernet leaves of a packet for TCP's data.
+const SEGMENT_BYTES: usize = 1448;
+/// A loss is made up for by this many segments: 0.03%, between a busy machine's 0.01% and the 0.1% of a bad link.
+const SEGMENTS_PER_LOSS: f64 = 3000.0;
+/// It takes this long as well. With more losses than that, a busy link's window never regains its size.
+const TIME_PER_LOSS: Duration = Duration::from_secs(1);
+/// One loss gives no rate. A second is not excused, since commands wait for as long as a new link is in doubt.
+const FIRST_CREDIT: f64 = 1.0;
+/// A clean past excuses a bad moment, but must not hide for long that the link has changed.
+const CREDIT_MAX: f64 = 5.0;
+
+/// Of what one neighbour sends.
+pub(crate) struct LossRate {
+    /// How many more losses would count as stray.
+    credit: f64,
+    last_loss: Option<Duration>,
+    segments_since: usize,
+}
+
+impl Default for LossRate {
+    fn default() -> LossRate {
+        LossRate { credit: FIRST_CREDIT, last_loss: None, segments_since: 0 }
+    }
+}
+
+impl LossRate {
+    pub fn add_frame(&mut self, bytes: usize) {
+        self.segments_since += bytes.div_ceil(SEGMENT_BYTES);
+    }
+
+    /// Returns whether this loss is one too many.
+    pub fn add_loss(&mut self, now: Duration) -> bool {
+        let pause = self.last_loss.map_or(Duration::MAX, |last| now - last);
+        if pause < BURST_TIME {
+            return false;
+        }
+        let earned = (self.segments_since as f64 / SEGMENTS_PER_LOSS).min(pause.div_duration_f64(TIME_PER_LOSS));
+        let credit = (self.credit + earned).min(CREDIT_MAX) - 1.0;
+        *self = LossRate { credit: credit.max(0.0), last_loss: Some(now), segments_since: 0 };
+        credit < 0.0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The number of the first loss that is too many, if `burst` segments in a row are lost of `every`.
+    fn first_excess(rate: &mut LossRate, segments_per_s: u32, burst: u32, every: u32) -> Option<usize> {
+        let start = rate.last_loss.unwrap_or_default();
+        let losses = (1..=1_000_000).filter_map(|segment| {
+            rate.add_frame(SEGMENT_BYTES);
+            let now = start + Duration::from_secs(segment.into()) / segments_per_s;
+            (segment >= every && segment % every < burst).then(|| rate.add_loss(now))
+        });
+        (1..).zip(losses).find_map(|(number, excess)| excess.then_some(number))
+    }
+
+    #[test]
+    fn stray_loss_is_never_too_much() {
+        for (segments_per_s, burst, every) in [(10, 1, 10_000), (5000, 1, 10_000), (30_000, 10, 100_000)] {
+            assert_eq!(first_excess(&mut LossRate::default(), segments_per_s, burst, every), None);
+        }
+    }
+
+    #[test]
+    fn steady_loss_on_a_new_link_shows_the_second_time() {
+        for (segments_per_s, every) in [(10, 1000), (5000, 1000), (1500, 100)] {
+            assert_eq!(first_excess(&mut LossRate::default(), segments_per_s, 1, every), Some(2));
+        }
+    }
+
+    #[test]
+    fn light_loss_shows_where_it_keeps_a_busy_window_small() {
+        assert!(first_excess(&mut LossRate::default(), 30_000, 1, 10_000).is_some());
+    }
+
+    #[test]
+    fn a_clean_past_excuses_a_few_losses_and_no_more() {
+        let mut rate = LossRate::default();
+        rate.add_frame(1 << 30);
+        assert_eq!(first_excess(&mut rate, 1500, 1, 100), Some(6));
+    }
+}
