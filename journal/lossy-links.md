@@ -3,7 +3,7 @@
 **Problem.** Over TCP with CUBIC a chain that loses 0.1% of its packets carries 6,000 to 7,000 messages a second of 40,000, and
 `corvane` about 19,000. [QUIC](tcp-or-quic.md) cured that, but only by a flag, at a quarter more CPU, and outside the lab.
 
-**As it stands.** A link starts on TCP and moves to QUIC when the node sees loss. Below QUIC, parity mends most losses. Above
+**As it stands.** A link starts on TCP and moves to QUIC when it [loses packets steadily](#stray-loss). Below QUIC, parity mends most losses. Above
 it nothing changed: to the machine a move is a redial.
 
 All figures are single runs. Those of real processes come from 14 virtual cores of a machine whose load average was 60 to 200,
@@ -20,7 +20,7 @@ where even clean `corvane` ranged from a p99 of 60 ms to 2 s. So they show littl
 Retransmissions would also count every outage of a flapping link. Segments that arrive ahead of a missing one (`tcpi_rcv_ooopack`)
 do not. They are seen by the reader, which then calls the writer over QUIC. Over QUIC, gaps in a group keep the suspicion alive.
 
-I first required two lossy links before a node moved all its others. One is better. Simulated `corvane`, p99 in ms, two seeds:
+I first required two lossy links before a node moved all its others. One seemed better, and was [undone later](#stray-loss). Simulated `corvane`, p99 in ms, two seeds:
 
 | loss on all links | two links | one link | two, and a link waits 1.25 round trips longer for an answer |
 |---|---|---|---|
@@ -28,13 +28,45 @@ I first required two lossy links before a node moved all its others. One is bett
 | 0.1% | 74, 49 | 52, 51 | 56, 54 |
 | 1% | 57, 52 | 53, 53 | 83, 66 |
 
-So a node with one lossy link pays for QUIC on all. A neighbour's call moves that link alone, or one bad link would convert
+So a node with one lossy link paid for QUIC on all. A neighbour's call moves that link alone, or one bad link would convert
 the mesh. I had expected late answers to be taken for dead links. With parity they are rare, and more patience was no help.
 
 The model of TCP had applied Mathis' limit from a connection's first byte, before any loss could have told a real one, and so held
 back the very traffic that reveals loss. It now has slow start until the first loss. That is harsher for two or three round trips
 and kinder after. At 0.01% the p99 of 113 ms became 66 to 71 (on other seeds), which is a gain of the model and not of the product.
 Its rate after the first loss is as it was.
+
+## Stray loss
+
+That rule was wrong, and neither the simulator nor the lab could show it, since their clean links lose nothing at all. On 60 real
+machines with 12,000 relays and no loss set (`5efe9df`), the machines' own queues overflowed now and then: 1,352 retransmissions in
+12.7 million segments. One early segment moved all of a node's links, and one gap in a group of QUIC's then did the same to each
+neighbour. The CPU doubled, and the rate was 24,457 a second against 38,215 with TCP alone.
+
+Now [each link has a credit](../crates/net/src/loss.rs) of losses. A burst costs one, and it takes both 3,000 segments and a second
+to earn one back. The second is there because 0.01% is not always stray: lost one by one on a link at full rate, it is three
+losses a second, at which TCP carries about half of the stream. A link moves when its credit runs out, and two such links move all.
+
+Simulated `corvane`, 12 s, p99 in ms, at the full rate. The trials used a simpler count, of losses less one for each 3,000 segments.
+
+| a link moves at | all of a node's move at | 0.01% | 0.1% | 1% |
+|---|---|---|---|---|
+| the first loss, as before | one link | 44 | 45 | 42 |
+| the second | two links | 71 | 73 | 79 |
+| the second | never | cut off | cut off | 131 |
+| the third | two links | cut off | cut off | 88 |
+| the third | never | cut off | cut off | cut off |
+| the fourth | two links | cut off | cut off | 96 |
+| **the credit**, on up to three seeds | two links | 81 | 71, 81, 80 | 79, 52 |
+
+"Cut off" means that the simulator had not ended after 100 s on a busy machine. I did not find out what those would have given.
+
+**So the cure costs a mesh that is lossy everywhere some 30 ms of p99**, since each new link stays on TCP until its second loss.
+`bench/unlike lossy` gave 39,970 a second on two seeds, with a p99 of 92 and 96 ms. The lab's chain held the full rate, with a p99
+of 131 ms at 0.1% and 61 ms at 1% on a busy machine. Two corrupt neighbours can still move all of a node's links. The new rule has
+not run on the real machines, and I do not know how their losses were spread over links and time.
+
+The figures in the next four sections are from before this change.
 
 ## Congestion control
 
