@@ -44,3 +44,14 @@ one seed with 400 of 600 relays of that kind and all links flapping. Between the
 | `dawdle` | Late but moving is nobody's fault. It adds 10 ms, and only under load. | 79 | 78 |
 
 One seed is noisy: plain sinkholes gave 50 at e06845f and 115 at def857e.
+
+The defences were then reworked ([bad-luck.md](bad-luck.md)). Simulated with cheap signatures, 30 s, seeds 31 / 32:
+
+| kind | at f31f4ad | at d6eb24c |
+|---|---|---|
+| `turncoat` | 366 / 1439 | 66 / 62 |
+| `volley` | 151 / 131 | 95 / 105 |
+| `dawdle` | 119 / 105 | 73 / 81 |
+| `smear` | 69 / 92 | 117 / 114 |
+
+`smear` got worse. The origin now leans more on link news, and the attack was taught to falsify the new fields too.

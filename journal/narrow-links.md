@@ -1,5 +1,7 @@
 # Narrow links and throttles
 
+This is the first design. [link-width.md](link-width.md) and [elimination.md](elimination.md) say what came of its open ends.
+
 **Problem.** The stream has to fill a lone narrow path, add up several, and not be held by relays that deliver a trickle.
 All figures are simulated, one run each.
 

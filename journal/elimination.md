@@ -1,0 +1,45 @@
+# Finding the only path when everybody lies
+
+**Problem.** Promise 4 had been measured against sinkholes and throttles. Given harsher settings of the same attacks, it broke. The mesh is
+`bench/unlike lone`: one honest path of ten relays, and every neighbour of it corrupt. Figures are the share of its capacity in seconds
+15 to 30, simulated.
+
+| corrupt relays | before | after |
+|---|---|---|
+| `frame` or `collude`, every packet | 0% | 93%, first delivery in 4 to 5 s |
+| `turncoat` | 9% | 115 to 141%, since the turncoats carry some |
+| `throttle` | 36 to 104%, by seed; 43% with real processes | 80 to 93% |
+| `throttle`, and the path flaps | 7 to 101% | 86% |
+
+The "before" of the last two rows is from the middle of this work.
+
+**Why.** Floods get through corrupt relays, so their trails mislead. And strikes cannot drive a search: they fade in seconds, their price
+is capped, and the honest path collects them, as the giver of every packet that a neighbour swallows.
+
+**Options.** All that is certain after a loss is a link with a bad end.
+
+| charge | trials needed | beaten by |
+|---|---|---|
+| the link's taker | one for each neighbour of the path, 330 | a framer, who gets honest takers charged |
+| its giver | the same | a plain dropper, whose givers are honest |
+| the link | up to all 9,600, or 40 s | only a relay further up that hides reports |
+| a weighted sum of those | | on paper, whichever attack beats its heaviest term |
+
+So all three run side by side, with separate books, and take turns. An attacker who mixes tactics still faces the third.
+Nested reports would close the last gap, at the price of each relay waiting for those after it. I did not build them.
+
+**Throttles took four more steps**, because a single scout gets through them.
+
+1. Scouts go in pairs, and a refusal counts as a failure. 60 to 100%, but only after ten seconds.
+2. The trace showed the path being scouted at 5 s and hardly used until 15. I guessed that its relays were priced out, and let a clear pair
+   of scouts nominate a lane. That gained nothing by itself: 39 to 95%.
+3. The real cause was the other seven lanes. Each untried one had no limit, took the stream's whole window and filled the buffers of
+   the honest relays that it shared. A new lane now starts with 64 KB. 96 to 101%.
+4. That dropped `turncoat` to 5%: lanes kept to proven relays, and the far end of the honest path had never been proven, because scouts
+   succeeded over the shortcuts. In a famine a stranger now costs one round trip and not a thousand. Throttles paid ten points for it.
+
+The route that has carried most is remembered, and scouted while it is out. Without that, each outage began the search again (44%).
+
+**Tamperers** make their victims hang up, after which the giver offered all its packets again and lost them again. Dials are now 100 ms
+apart even if they succeed, and little is offered just after a hang-up. Link bytes for each byte delivered fell from 150 to 60, which is
+still three times too many.

@@ -1,0 +1,41 @@
+# Measuring a link's width with one packet
+
+**Problem.** The origin learnt that a link was narrow only by burying it ([narrow-links.md](narrow-links.md)). And it took any long wait
+for narrowness: on `corvane`, which has no narrow link, switching the windows off improved p99 from 70 to 54 ms. With links of 12 to 30 ms
+they cut 500 times in 30 s, and the stream fell to 27,000 a second and never recovered.
+
+**Options.**
+
+| | why not, or what came of it |
+|---|---|
+| Replace the windows by pacing alone | On paper only. A rate needs a controller to find the queue, and the windows already held a lone path at 93%. |
+| Measure at the origin, from the spacing of reports | Reports bunch on their way back. It is kept as a cap on what relays claim. |
+| The giver times each packet against a ping | Built. The difference is the time on the wire, so one scout measures a link. |
+
+The width does three jobs. It is part of a link's price, since each relay waits for a whole packet. It paces each lane, at 1.25 times the
+estimate so that one which is too low can rise. And a queue cuts a window only if the width, or a refusal, explains it.
+
+**What I had not seen:** a long link is a narrow one. A relay holds a packet for a round trip on each side, so 4 MiB of buffer pass 50 MB/s
+at 42 ms. The origin dumped megabytes on such a link, was refused, and took the refusals for an attack. Counting the buffer as a width
+is what ended the collapse.
+
+**Detours of detours.** Over long links most losses were detours that met an outage of their own. Giving them ways round took p99 from 1,270
+to 880 ms there, and from 123 to 104 where links last a second. On `corvane` it gained nothing and added 0.2% of control bytes, so it is on only while
+lanes lose more than 15%.
+
+**Result**, simulated with cheap signatures, 30 s, seeds 31 / 32. The gains include those of [watching](watched-links.md) and [blame](bad-luck.md).
+
+| `bench/unlike` | honest round trip, ms | p50 at f31f4ad | now | p99 at f31f4ad | now |
+|---|---|---|---|---|---|
+| `uneven` | 19 | 63 | 36 | 381 / 298 | 116 / 83 |
+| `restless` | 29 | 46 | 43 | 157 / 195 | 87 / 113 |
+| `patchy` | 26 | 420 | 57 | 1188 / 1385 | 210 / 179 |
+| `thin` | 29 | 398 | 148 | 1048 / 1377 | 290 / 275 |
+| `wide-area` | 175 | 7397 | 436 | 11477 / 8212 | 1542 / 1356 |
+| `landslides` | 25 | 43 | 37 | 146 / 207 | 395 / 129 |
+
+`landslides` is no better in the tail: when a whole rank falls, all that was known of it is void.
+
+**Not solved.** On `thin` the eight honest links of an endpoint carry about three copies and no more, so copies give way and each outage is felt.
+On `wide-area` a lane is hit by an outage two fifths of the time, and the tail is two resends. Smaller packets for the first, and more
+than three copies for the second, have not been tried.
