@@ -44,7 +44,7 @@ pub use survey::{RelaySurvey, Survey, Traffic};
 
 use crate::limits::STATUS_BYTES_MAX;
 use crate::slide::{JITTER, STANDBY_PING_INTERVAL, Slide};
-use crate::wire::{LinkNews, ReportKey};
+use crate::wire::ReportKey;
 use crate::{Conviction, Input, Machine, Output};
 
 /// How often deadlines are checked while anything is under way.
@@ -208,20 +208,6 @@ impl Port {
         }
     }
 
-    pub fn survey(&self, now: Instant) -> Survey {
-        Survey {
-            rtt_ms: self.terrain.norms.rtt().smoothed.as_secs_f32() * 1e3,
-            copies: self.copies(now),
-            starved: self.is_starved(now),
-            silence_s: (now - self.heard_at).as_secs_f32(),
-            neighbours_up: self.neighbours_up(now),
-            undelivered_bytes: self.outbox.unacked_bytes(),
-            lanes: self.lanes.routes.iter().map(|route| route.relays().to_vec()).collect(),
-            traffic: Traffic { lost_on_lanes: self.flights.lost_on_lanes, ..self.traffic },
-            relays: RelaySurvey::all(now, &self.terrain),
-        }
-    }
-
     /// The sender always keeps routes ready. The receiver only answers, unless it has items of its own.
     fn is_active(&self) -> bool {
         self.far_end == NodeId::RECEIVER || !self.outbox.is_empty()
@@ -245,12 +231,6 @@ impl Port {
         let busy =
             self.flights.any_moving() || !self.outbox.is_empty() || (self.is_active() && self.lanes.routes.is_empty());
         self.tick_at = now + if busy { TICK } else { IDLE_INTERVAL };
-    }
-
-    fn neighbours_up(&self, now: Instant) -> usize {
-        let watched = self.slide.charter.neighbours.iter().take(OWN_LINKS_WATCHED_MAX);
-        let news = watched.filter_map(|&peer| self.slide.links.get(peer)?.news(now, peer));
-        news.filter(|news| matches!(news, LinkNews::Up { .. })).count()
     }
 
     fn watch_own_links(&mut self, now: Instant) {

@@ -6,6 +6,8 @@ use serde::Serialize;
 
 use super::flight::Role;
 use super::route::{Counts, Standing, Terrain};
+use super::{OWN_LINKS_WATCHED_MAX, Port};
+use crate::wire::LinkNews;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Survey {
@@ -38,6 +40,28 @@ pub struct Traffic {
     pub audits: u64,
 }
 
+impl Port {
+    pub fn survey(&self, now: Instant) -> Survey {
+        Survey {
+            rtt_ms: self.terrain.norms.rtt().smoothed.as_secs_f32() * 1e3,
+            copies: self.copies(now),
+            starved: self.is_starved(now),
+            silence_s: (now - self.heard_at).as_secs_f32(),
+            neighbours_up: self.neighbours_up(now),
+            undelivered_bytes: self.outbox.unacked_bytes(),
+            lanes: self.lanes.routes.iter().map(|route| route.relays().to_vec()).collect(),
+            traffic: Traffic { lost_on_lanes: self.flights.lost_on_lanes, ..self.traffic },
+            relays: RelaySurvey::all(now, &self.terrain),
+        }
+    }
+
+    fn neighbours_up(&self, now: Instant) -> usize {
+        let watched = self.slide.charter.neighbours.iter().take(OWN_LINKS_WATCHED_MAX);
+        let news = watched.filter_map(|&peer| self.slide.links.get(peer)?.news(now, peer));
+        news.filter(|news| matches!(news, LinkNews::Up { .. })).count()
+    }
+}
+
 impl Traffic {
     pub(super) fn count(&mut self, role: Role) {
         *match role {
@@ -60,7 +84,7 @@ pub struct RelaySurvey {
 }
 
 impl RelaySurvey {
-    pub(super) fn all(now: Instant, terrain: &Terrain) -> Vec<RelaySurvey> {
+    fn all(now: Instant, terrain: &Terrain) -> Vec<RelaySurvey> {
         let relays = terrain.graph.nodes().filter(|node| node.is_relay()).sorted();
         relays
             .map(|relay| (relay, &terrain.relays[relay.index()]))

@@ -7,8 +7,8 @@ use scree_base::{Instant, NodeId};
 
 use super::graph::{Costs, LinkIndex, Tree};
 use super::norms::from_ms;
+use super::spine::Route;
 use super::terrain::Terrain;
-use super::valley::Route;
 use crate::limits::MAP_EXITS_MAX;
 use crate::wire::Exit;
 

@@ -9,8 +9,8 @@ use scree_base::{Instant, NodeId};
 use super::detours::Detours;
 use super::fading::Fading;
 use super::graph::{Costs, LinkIndex};
+use super::spine::Route;
 use super::terrain::Terrain;
-use super::valley::Route;
 use crate::slide::JITTER;
 
 /// When capacity is short, lanes carry different packets, and there may be this many.

@@ -12,9 +12,9 @@ use scree_base::{Instant, NodeId};
 use super::detours::Detours;
 use super::graph::{Costs, Tree};
 use super::norms::to_ms;
+use super::spine::Route;
 use super::terrain::Terrain;
 use super::trust::Trust;
-use super::valley::Route;
 
 const RELAY_REST_HALF_LIFE: Duration = Duration::from_secs(1);
 const LINK_REST_HALF_LIFE: Duration = Duration::from_secs(4);
@@ -72,17 +72,7 @@ impl Scouts {
         let route = hinted
             .filter(allowed)
             .or_else(|| is_dragging.then(|| drag(now, terrain, [origin, goal], rng))?)
-            .or_else(|| {
-                (0..ATTEMPTS_MAX).find_map(|_| {
-                    let (from, to) = experiment(now, terrain, &costs, [&outward, &onward], rng)?;
-                    let link = terrain.graph.link(from, to)?;
-                    terrain.link_mut(link).scouted.add(now, LINK_REST_HALF_LIFE, 1.0);
-                    let mut spine: Vec<_> = outward.walk(from).collect();
-                    spine.reverse();
-                    spine.extend(onward.walk(to));
-                    Route::new(now, terrain, spine)
-                })
-            })?;
+            .or_else(|| experimental_route(now, terrain, &costs, [&outward, &onward], rng))?;
         for relay in route.relays() {
             terrain.relays[relay.index()].scouted.set(now, 1.0);
         }
@@ -136,6 +126,24 @@ fn is_hampered(now: Instant, terrain: &Terrain, [origin, goal]: [NodeId; 2]) -> 
     };
     terrain.graph.nodes().any(|node| terrain.is_excluded(now, node))
         && best_ms(f32::INFINITY) > HAMPERED_FACTOR * best_ms(0.0)
+}
+
+fn experimental_route(
+    now: Instant,
+    terrain: &mut Terrain,
+    costs: &Costs,
+    [outward, onward]: [&Tree; 2],
+    rng: &mut impl Rng,
+) -> Option<Route> {
+    (0..ATTEMPTS_MAX).find_map(|_| {
+        let (from, to) = experiment(now, terrain, costs, [outward, onward], rng)?;
+        let link = terrain.graph.link(from, to)?;
+        terrain.link_mut(link).scouted.add(now, LINK_REST_HALF_LIFE, 1.0);
+        let mut spine: Vec<_> = outward.walk(from).collect();
+        spine.reverse();
+        spine.extend(onward.walk(to));
+        Route::new(now, terrain, spine)
+    })
 }
 
 /// The link that would give the best route if it were fast and its far relay honest.
