@@ -136,7 +136,8 @@ impl Link {
         self.shape.mbit_s.map_or(Duration::ZERO, |mbit_s| Duration::from_secs_f64(bytes as f64 * 8e-6 / mbit_s))
     }
 
-    /// When a datagram that fits one network packet arrives, barring an outage. `None` if it is lost or finds the queue full.
+    /// When a datagram that fits one network packet arrives, barring an outage. `None` if it is lost or finds the queue
+    /// full.
     pub fn carry_datagram(&mut self, sent: Duration, bytes: usize) -> Option<Duration> {
         let queue_max = QUEUE_MIN.max(2 * self.delay()).max(self.wire_time(QUEUE_BYTES_MIN));
         if self.busy_until > sent + queue_max {

@@ -1,9 +1,9 @@
 //! The test rig: runs a mesh of real processes, injects faults and checks the stream.
 //!
-//! The [`Mesh`] launcher starts the [`injector`], which starts each [`node`]. A node is the product's code with a faulty
-//! wire below it, and either a disk that can lose power or a relay that can be corrupted. [`run`] plays a workload from
-//! the outside, through the same interfaces that any other checker has. With [`hosts`], the nodes are spread over many
-//! machines.
+//! The [`Mesh`] launcher starts the [`injector`], which starts each [`node`]. A node is the product's code with a
+//! faulty wire below it, and either a disk that can lose power or a relay that can be corrupted. [`run`] plays a
+//! workload from the outside, through the same interfaces that any other checker has. With [`hosts`], the nodes are
+//! spread over many machines.
 
 mod board;
 mod clock;

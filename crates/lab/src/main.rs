@@ -1,3 +1,5 @@
+//! The `scree-lab` command.
+
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;

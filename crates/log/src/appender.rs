@@ -103,7 +103,8 @@ impl Tail {
         self.blank.file.write_at(offset, buffer).map(|()| offset + buffer.len() as u64)
     }
 
-    /// Adds an entry which shows that all before it was synced, or damage to the last records would pass for a torn tail.
+    /// Adds an entry which shows that all before it was synced, or damage to the last records would pass for a torn
+    /// tail.
     fn vouch(&self, buffer: &mut Vec<u8>, offset: u64, synced_through: u64) -> io::Result<u64> {
         let empty = Record { span: Span::new(synced_through + 1, synced_through), body: Default::default() };
         self.write(buffer, offset, &[empty], synced_through)

@@ -43,8 +43,8 @@ pub const FLAT_PACKETS_MAX: usize = 1024;
 /// Links that a record lists one by one. The others are summed.
 pub const RECORD_LINKS_MAX: usize = 32;
 
-/// A frame with the shortest report. Any shorter note is refused, or a relay could be made to pass on such a hail of frames
-/// that its neighbour would cut it off.
+/// A frame with the shortest report. Any shorter note is refused, or a relay could be made to pass on such a hail of
+/// frames that its neighbour would cut it off.
 pub const NOTE_FRAME_BYTES_MIN: usize = 59;
 /// A note counts as at least this much, so that a packet's budget also bounds their number.
 pub const NOTE_WEIGHT_BYTES_MIN: usize = 128;

@@ -1,4 +1,4 @@
-//! All of a node's connections: turns the machine's outputs into bytes, and bytes into its inputs.
+//! A node's connections over TCP: turns the machine's outputs into bytes, and bytes into its inputs.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::task::Waker;

@@ -260,8 +260,8 @@ impl Wire for Tcp {
     }
 }
 
-/// Where BBR is the system's default, it stalls a busy link for 200 ms now and then to time the round trip. Its strength
-/// is on lossy links, and those move to QUIC. Only Reno is sure to be allowed without privileges.
+/// Where BBR is the system's default, it stalls a busy link for 200 ms now and then to time the round trip. Its
+/// strength is on lossy links, and those move to QUIC. Only Reno is sure to be allowed without privileges.
 fn avoid_bbr(socket: &impl AsFd) {
     use rustix::net::sockopt::set_tcp_congestion;
     set_tcp_congestion(socket, "cubic").or_else(|_| set_tcp_congestion(socket, "reno")).ok();

@@ -15,7 +15,8 @@ use crate::{Config, process};
 /// A charter that is due for renewal earns one line in the log a day.
 const EXPIRY_CHECK_GAP: Duration = Duration::from_secs(DAY_S);
 
-/// Hands each new identity to `apply`, on a thread of its own. That may still refuse, as long as it has changed nothing.
+/// Hands each new identity to `apply`, on a thread of its own. That may still refuse, as long as it has changed
+/// nothing.
 pub fn on_hangup(
     config: &Config,
     charter: Verified<Charter>,

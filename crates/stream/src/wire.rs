@@ -116,8 +116,8 @@ pub struct Item {
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Kind {
-    /// The body is the next batch of the stream, and has this digest. A sender that is resumed from a snapshot of its memory
-    /// sends other data at the same offsets, and relays could make one item out of both.
+    /// The body is the next batch of the stream, and has this digest. A sender that is resumed from a snapshot of its
+    /// memory sends other data at the same offsets, and relays could make one item out of both.
     Batch(Digest),
     /// The body is part of a checkpoint.
     Piece(Piece),

@@ -30,7 +30,8 @@ pub struct Line {
 #[derive(Default)]
 pub struct News {
     pub in_touch: bool,
-    /// Its share has ended, and is not merely cut off. Another that is started in its place has none of the faults so far.
+    /// Its share has ended, and is not merely cut off. Another that is started in its place has none of the faults so
+    /// far.
     pub has_ended: bool,
     pub counts: Vec<(NodeId, NodeReport)>,
     pub usage: Option<MachineUsage>,

@@ -7,6 +7,7 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use scree_base::{NodeId, SecretKey};
 
+/// As long as the keys that follow from it.
 const SECRET_BYTES_MIN: usize = 32;
 
 pub struct Secret([u8; 32]);

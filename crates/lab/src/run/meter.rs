@@ -7,6 +7,7 @@ use hdrhistogram::Histogram;
 use scree_faults::Load;
 use serde::Serialize;
 
+/// One point of `waits_over_time`.
 const SLICE: Duration = Duration::from_millis(100);
 const HEADLINE_DIGITS: u8 = 3;
 /// A stall leaves many slices open, and a digit more takes eight times the memory.

@@ -10,7 +10,8 @@ const FIRST_TERM_S: u64 = 30;
 /// Each further offence doubles the term, up to this.
 const TERM_S_MAX: u64 = 24 * 3600;
 
-/// Exclusions, ended ones too. The caller keeps the evidence, and bounds the list by building it anew without the oldest.
+/// Exclusions, ended ones too. The caller keeps the evidence, and bounds the list by building it anew without the
+/// oldest.
 #[derive(Clone, Debug, Default)]
 pub struct Docket {
     exclusions: Vec<Exclusion>,

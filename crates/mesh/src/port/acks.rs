@@ -10,6 +10,7 @@ use scree_base::{Instant, Life, NodeId};
 
 use crate::wire::PacketId;
 
+/// Covers the far end's syncs on a fast disk.
 const STATUS_WAIT: Duration = Duration::from_millis(2);
 /// A status that changes with no acknowledgement waiting goes back over this many recent ways.
 const RECENT_WAYS_MAX: usize = 2;

@@ -15,6 +15,7 @@ const REQUEST_INTERVAL: Duration = Duration::from_millis(100);
 /// Doubles with each attempt. The first wait lets the suspect's buffer run empty.
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const ATTEMPTS_MAX: u32 = 6;
+/// What a request adds to its packet's budget for notes, so that the longest record can come back.
 const RECORD_NOTE_BYTES: u32 = 1024 + 360 * RECORD_LINKS_MAX as u32;
 /// What a request pays for a relay through which an earlier one got no answer.
 const TRIED_RTTS: f32 = 5.0;

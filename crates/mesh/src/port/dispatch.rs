@@ -25,6 +25,7 @@ const EAGER_SCOUT_PACKETS: u32 = 4;
 /// In a vast mesh under attack, where a scout proves one route and not the dozens that cross it.
 const VAST_SCOUT_PACKETS: u32 = 2;
 const SCOUT_INTERVAL_MIN: Duration = Duration::from_millis(8);
+/// For scouts that go by themselves, in a famine or while there is no lane.
 const SEARCH_SCOUT_INTERVAL: Duration = Duration::from_millis(4);
 const SEARCH_SCOUT_BYTES_MAX: usize = 32 << 10;
 /// A window holds at least this many packets, so that it can be kept full and one loss does not empty it.
@@ -38,7 +39,9 @@ const SPARE_LOAD_MAX: f32 = 0.4;
 /// A stream of single commands learns less about the mesh than a busy one, and has bandwidth to make up for that.
 const LIGHT_DEMAND_BYTES_MAX: f32 = 8e3;
 const LIGHT_COPIES: usize = 5;
+/// A narrow route cuts packets below this only if its window could not hold enough of them.
 const SMALL_PACKET_BYTES: usize = 16 << 10;
+/// Each packet costs a header and signatures at every hop, whatever its size.
 const PACKET_DATA_BYTES_MIN: usize = 4 << 10;
 
 /// When things were last sent.
@@ -254,7 +257,8 @@ impl Port {
             && let Some(route) = self.plan_scout(now)
         {
             let bytes_max = self.packet_bytes_max(now, Some(&route)).min(SEARCH_SCOUT_BYTES_MAX);
-            // If lanes deliver and still the stream starves, it is not enough for a relay to take one packet, or a scrap.
+            // If lanes deliver and still the stream starves, it is not enough for a relay to take one packet, or a
+            // scrap.
             let is_pair = self.terrain.is_famine && !self.lanes.routes.is_empty();
             let range = self.unsent(bytes_max).filter(|_| is_pair).unwrap_or(self.outbox.oldest_unacked(bytes_max));
             let body = self.seal_body(now, range, None);

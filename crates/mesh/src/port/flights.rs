@@ -192,8 +192,8 @@ impl Flights {
         }
         let has_lanes = !lanes.routes.is_empty();
         if flight.role == Role::Lane || (flight.role == Role::Scout && !has_lanes) {
-            // Queues and spare lanes are left out. Or a slow route would stretch every timeout and every penalty, and so
-            // make room for slower ones.
+            // Queues and spare lanes are left out. Or a slow route would stretch every timeout and every penalty, and
+            // so make room for slower ones.
             let best = lanes.routes.first().or(flight.route.as_ref());
             let ceiling = best.map_or(Duration::MAX, |route| route.idle_transit(terrain) * 3 / 2 + JITTER);
             terrain.norms.sample_rtt(ceiling.min(now - flight.sent_at));

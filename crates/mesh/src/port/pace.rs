@@ -15,7 +15,9 @@ const WINDOW_GAIN: f32 = 2.5;
 const PEAK_HALF_LIFE: Duration = Duration::from_secs(30);
 /// A backlog counts as demand up to here. Beyond it, all but the widest links would look alike.
 const BACKLOG_DEMAND_BYTES_MAX: f32 = 1e6;
+/// However short the round trip, one resend does not put the stream behind.
 const BEHIND_TIME_MIN: Duration = Duration::from_millis(150);
+/// Being behind for this many times as long is a famine.
 const FAMINE_FACTOR: u32 = 5;
 
 #[derive(Debug, Default)]

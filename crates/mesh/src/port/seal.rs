@@ -153,7 +153,8 @@ impl Seal {
     }
 
     /// Half is a counter. The other half follows from the content, for a process that is resumed from a snapshot of its
-    /// memory and counts again. No adversary chooses the data, so a checksum of that does, for less than a hash would cost.
+    /// memory and counts again. No adversary chooses the data, so a checksum of that does, for less than a hash would
+    /// cost.
     fn next_nonce(&mut self, about: Option<PacketId>, head: &[u8], data: &[u8]) -> [u8; NONCE_LEN] {
         self.counter += 1;
         let content = ("nonce", self.life, self.counter, about, head, data.len() as u64, crc32fast::hash(data));

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use scree_base::Instant;
 
+/// However short the round trip, a resend gets its chance before a flood.
 const STALL_MIN: Duration = Duration::from_millis(150);
 /// How many neighbours each node passes a flood to, and the least time until the next. Wider costs more.
 const STEPS: [(u16, Duration); 5] = [

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use scree_base::Instant;
 
-/// A turn that has signed this many packets ends, so that what has come in meanwhile is read. Or the endpoint would send
-/// a whole window before it looked, and take its own lateness for the mesh's.
+/// A turn that has signed this many packets ends, so that what has come in meanwhile is read. Or the endpoint would
+/// send a whole window before it looked, and take its own lateness for the mesh's.
 const TURN_PACKETS_MAX: u64 = 6;
 /// Only has to make the next turn another one.
 const TURN_GAP: Duration = Duration::from_micros(1);

@@ -15,6 +15,7 @@ const LOSS_CHANCE_MAX: f32 = 1e-4;
 const SCOUT_WARNING: f32 = 0.05;
 /// From here on three lanes together miss more than one packet in 300.
 const ROUGH_FAILURE_MIN: f32 = 0.15;
+/// With no loss on a lane for this long, an attack counts as over.
 const QUIET_TIME: Duration = Duration::from_secs(3);
 
 #[derive(Debug, Default)]

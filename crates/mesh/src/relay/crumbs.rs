@@ -9,8 +9,8 @@ use crate::limits::{CONTROL_BYTES_PER_S_MAX, CRUMBS_MAX};
 use crate::slide::RateCap;
 use crate::wire::PacketId;
 
-/// A neighbour could save up the budgets of thousands of packets, and then fill the way back so that fresh notes are lost.
-/// So its notes about packets older than this get only a share of that way.
+/// A neighbour could save up the budgets of thousands of packets, and then fill the way back so that fresh notes are
+/// lost. So its notes about packets older than this get only a share of that way.
 const FRESH_TIME: Duration = Duration::from_millis(500);
 const LATE_BYTES_PER_S_MAX: f64 = CONTROL_BYTES_PER_S_MAX / 4.0;
 

@@ -91,8 +91,9 @@ impl Held {
 
     /// The lowest neighbour that has room and is lower than this node.
     ///
-    /// A height is elevation, plus backlog, plus time spent waiting. This node's elevation follows its lowest live exit,
-    /// so a dead link raises it at once. A slow link raises it bit by bit, until the packet spills over a higher exit.
+    /// A height is elevation, plus backlog, plus time spent waiting. This node's elevation follows its lowest live
+    /// exit, so a dead link raises it at once. A slow link raises it bit by bit, until the packet spills over a higher
+    /// exit.
     pub fn lower_exit(&self, now: Instant, links: &Links, backlog: u32) -> Option<NodeId> {
         let live = || self.exits.iter().filter(|way| way.state == WayState::Open && is_live(links, way.peer));
         let elevation = live().map(|way| way.elevation).min()? + self.slope;

@@ -178,7 +178,8 @@ impl Link {
         (self.trusted_room_bytes, self.refused_at) = (0, Some(now));
     }
 
-    /// The neighbour hung up on our offers. If it does so again, all that was offered after the fatal one is wasted too.
+    /// The neighbour hung up on our offers. If it does so again, all that was offered after the fatal one is wasted
+    /// too.
     pub fn handle_hang_up(&mut self, now: Instant) {
         if self.offered_bytes() > 0 {
             self.wary_until = now + WARY_TIME;

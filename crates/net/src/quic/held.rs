@@ -10,7 +10,8 @@ use bytes::Bytes;
 /// What a piece costs beyond its bytes, here and in QUIC's own books, so that the bound also holds for tiny ones.
 const PIECE_OVERHEAD_BYTES: usize = 160;
 
-/// Pieces of a stream that wait for an earlier one, or for their turn. QUIC could keep them itself, but would not say how many.
+/// Pieces of a stream that wait for an earlier one, or for their turn. QUIC could keep them itself, but would not say
+/// how many.
 #[derive(Default)]
 pub struct Early {
     next_offset: u64,

@@ -226,7 +226,8 @@ impl<D: Datagrams> Quic<D> {
         }
     }
 
-    /// It needs no timer: an attempt that repeats its packets has one, and a quiet one costs nothing until the next turn.
+    /// It needs no timer: an attempt that repeats its packets has one, and a quiet one costs nothing until the next
+    /// turn.
     fn close_stuck_attempts(&mut self, now: Instant) {
         while let Some(&oldest) = self.attempts.front()
             && self.peers[&self.sessions[&oldest].node].expired(now).any(|id| id == oldest)

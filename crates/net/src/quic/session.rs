@@ -13,7 +13,8 @@ use crate::connection::FRAMES_PER_TURN_MAX;
 use crate::frame::{Deframer, FrameError};
 use crate::{Batch, Datagrams};
 
-/// As much as the socket gives in one turn. Only what has piled up behind a gap can be more, and the rest of that waits.
+/// As much as the socket gives in one turn. Only what has piled up behind a gap can be more, and the rest of that
+/// waits.
 const TURN_BYTES_MAX: usize = 512 << 10;
 /// A turn can end after each piece. One of empty frames overshoots by a thousand.
 const PIECE_BYTES_MAX: usize = 4 << 10;
@@ -63,7 +64,8 @@ impl Session {
         self.early.bytes() + self.deframer.held_bytes() + self.unacknowledged.bytes()
     }
 
-    /// Takes all that QUIC has, in order or not, and cuts one turn's worth into frames. Returns whether more may be ready.
+    /// Takes all that QUIC has, in order or not, and cuts one turn's worth into frames. Returns whether more may be
+    /// ready.
     pub fn read(&mut self, frames: &mut Vec<Bytes>) -> Result<bool, Broken> {
         self.incoming = self.incoming.or_else(|| self.connection.streams().accept(Dir::Uni));
         let Some(id) = self.incoming else { return Ok(false) };

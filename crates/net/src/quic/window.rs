@@ -20,7 +20,8 @@ const BYTES_MIN: u64 = 2 * GROUP_BYTES_MAX as u64 + 2048;
 const HEADROOM: u64 = 3;
 /// Less than this is what a busy machine adds to any round trip.
 const QUEUE_MIN: Duration = Duration::from_millis(5);
-/// A link has to lose a tenth of its datagrams at random to lose this many packets. It is rather a full queue or a policer.
+/// A link has to lose a tenth of its datagrams at random to lose this many packets. It is rather a full queue or a
+/// policer.
 const HEAVY_LOSS_ONE_IN: u64 = 4;
 
 pub struct Windows;

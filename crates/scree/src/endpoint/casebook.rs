@@ -9,7 +9,8 @@ use scree_log::{Archive, Archived, Disk};
 use scree_mesh::{Evidence, Exclusion};
 
 const VOLUMES: [&str; 2] = ["exclusions", "exclusions.other"];
-/// Some 20 MB of evidence, and hours of the worst attack seen. A term that has ended stays until this many have followed.
+/// Some 20 MB of evidence, and hours of the worst attack seen. A term that has ended stays until this many have
+/// followed.
 pub const VOLUME_CASES_MAX: usize = 16_384;
 
 /// One value in an archive.

@@ -21,7 +21,8 @@ use crate::access::{Right, Rights};
 
 /// Further calls are turned away until one ends.
 const CALLS_MAX: usize = 10_000;
-/// Room for the framing of a full request of one-byte payloads. A longer request is not even decoded, and ends its call.
+/// Room for the framing of a full request of one-byte payloads. A longer request is not even decoded, and ends its
+/// call.
 const ENCODED_REQUEST_BYTES_MAX: usize = 4 * REQUEST_BYTES_MAX;
 
 pub struct Sending {

@@ -21,8 +21,8 @@ pub struct Gate {
 }
 
 impl Gate {
-    /// A promise that led to no agreement is withdrawn. Nothing was taken under it, and a backup may have caught it before
-    /// its sync, in which case it would fence a sender that the original went on with.
+    /// A promise that led to no agreement is withdrawn. Nothing was taken under it, and a backup may have caught it
+    /// before its sync, in which case it would fence a sender that the original went on with.
     pub fn new(found: Term, mut rng: ChaCha20Rng) -> Gate {
         let withdrawn_epoch = found.ballot.filter(|_| found.ballot != found.agreed).map_or(0, |ballot| ballot.epoch);
         let (promised, challenge) = (found.agreed, Session(rng.random()));

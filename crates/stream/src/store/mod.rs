@@ -82,8 +82,8 @@ pub fn found(disks: [Arc<dyn Disk>; 2], seed: [u8; 32]) -> Result<(), OpenError>
     Ok(folders.iter_mut().try_for_each(|kept| kept.set(origin.clone()))?)
 }
 
-/// Lets a fenced sender bid for the stream again, and says whether it was fenced. Its log stays, since that may be the only
-/// current copy. The handshake then treats the folder like any backup.
+/// Lets a fenced sender bid for the stream again, and says whether it was fenced. Its log stays, since that may be the
+/// only current copy. The handshake then treats the folder like any backup.
 pub fn reinstate(disk: Arc<dyn Disk>) -> Result<bool, OpenError> {
     let mut kept = Kept::<Term>::open(disk, "term")?;
     let Some(&term) = kept.get().filter(|term| term.fenced) else { return Ok(false) };

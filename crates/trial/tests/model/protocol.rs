@@ -80,8 +80,8 @@ impl State {
         }
     }
 
-    /// Notes what can be read and any recovery, and forgets the messages that nobody can act on any more, which keeps the
-    /// search small.
+    /// Notes what can be read and any recovery, and forgets the messages that nobody can act on any more, which keeps
+    /// the search small.
     pub fn settle(&mut self) {
         let (receiver, senders) = (&self.receiver, &self.senders);
         if self.output.is_prefix_of(receiver.disk.shown) {

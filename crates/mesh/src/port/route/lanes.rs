@@ -19,7 +19,8 @@ const LANES_MAX: usize = 8;
 const PLAN_LIFE: Duration = Duration::from_millis(30);
 /// Bad news comes in bursts, and one plan serves for all of it.
 const PLAN_LIFE_MIN: Duration = Duration::from_millis(3);
-/// Planning took over a third of the thread of a sender that was short of CPU, whose lateness called for ever more plans.
+/// Planning took over a third of the thread of a sender that was short of CPU, whose lateness called for ever more
+/// plans.
 const STRAINED_PLAN_LIVES: u32 = 4;
 /// With this many lanes, the last can be risked on novices.
 const APPRENTICE_LANES_MIN: usize = 3;
@@ -56,8 +57,8 @@ pub struct Lanes {
     planned_at: Option<Instant>,
 }
 
-/// The route that has carried most lately. Where capacity is short it may have taken a long search to find, and an outage
-/// must not make that start again.
+/// The route that has carried most lately. Where capacity is short it may have taken a long search to find, and an
+/// outage must not make that start again.
 #[derive(Debug, Default)]
 struct Champion {
     route: Option<Arc<Route>>,

@@ -12,7 +12,7 @@ use crate::slide::TIMED_BYTES_MIN;
 use crate::wire::LinkNews;
 
 const MIB: f32 = (1 << 20) as f32;
-/// From about 800 Gbit/s down to 0.1 Mbit/s. To believe in a slower link would put off every deadline that depends on it.
+/// From about 800 Gbit/s down to 0.1 Mbit/s. To believe in a slower link would put off every deadline after it.
 const MS_PER_MIB_MIN: f32 = 0.01;
 const MS_PER_MIB_MAX: f32 = 8e4;
 /// A link is given more than its relay says that it carries, by these factors, so that too low an estimate can rise.
@@ -21,13 +21,16 @@ const CEILING_GAIN: f32 = 1.5;
 /// The origin looks again at least this often, so a link that is given this much never runs dry.
 const PACE_AHEAD_MAX: Duration = Duration::from_micros(2500);
 
+/// What a link costs that has just been reported down.
 const DOWN_RTTS: f32 = 3.0;
 /// What it costs to run into a link that turns out to be down, and go round it.
 const DETOUR_RTTS: f32 = 0.5;
+/// For a link that is said to be up, and that a packet has had to go round.
 const BYPASS_RTTS: f32 = 1.0;
 /// One throttled link has to outweigh all the suspicion that a long honest path collects from its neighbours.
 const NARROW_RTTS_MAX: f32 = 60.0;
 
+/// Links fail for moments and work for seconds, so bad news goes stale before good.
 const DOWN_HALF_LIFE: Duration = Duration::from_millis(700);
 const UP_HALF_LIFE: Duration = Duration::from_millis(1500);
 /// In a longer silence a link could have been down, and have to be dialled again.
@@ -135,7 +138,7 @@ impl LinkBelief {
     pub fn handle_news(&mut self, now: Instant, norms: &mut Norms, news: LinkNews) -> bool {
         let (was_down, is_stranger) = (self.is_down(), !self.has_news_within(now, UP_HALF_LIFE));
         match news {
-            // A slower link could carry nothing, and to believe it would put off every deadline that depends on it.
+            // Both claims are capped, since a slower link could carry nothing.
             LinkNews::Up { rtt, per_mib, .. } => {
                 if was_down || !self.has_news_within(now, NEWS_GAP_MAX) {
                     self.up_since = now;

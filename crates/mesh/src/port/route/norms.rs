@@ -14,6 +14,7 @@ const PENALTY_UNIT_MIN: Duration = Duration::from_millis(10);
 const FAST_RTT_SHARE: f32 = 0.6;
 /// Circumstantial evidence counts half once this share of the links is down.
 const HALVING_DOWN_SHARE: f32 = 0.025;
+/// However calm the mesh, a relay that has delivered is preferred to one that has not.
 const DOUBT_MIN: f32 = 0.02;
 
 #[derive(Debug)]

@@ -1,8 +1,8 @@
 //! Moves the valley to where the good ways are.
 //!
-//! In a vast mesh each round draws ways at random, which leave the valley somewhere and run downhill to an endpoint until
-//! they meet it again. The cheapest come in, and the relays whose best route is dearest go out. A way costs its length
-//! times the links of a relay, whatever the size of the mesh.
+//! In a vast mesh each round draws ways at random, which leave the valley somewhere and run downhill to an endpoint
+//! until they meet it again. The cheapest come in, and the relays whose best route is dearest go out. A way costs its
+//! length times the links of a relay, whatever the size of the mesh.
 
 use std::time::Duration;
 
@@ -74,8 +74,8 @@ impl Prospector {
         }
     }
 
-    /// Call for each scout. In a vast mesh a lane that fails is replaced whole, so some scouts try the routes that would
-    /// replace it, and the state of their links is known by then.
+    /// Call for each scout. In a vast mesh a lane that fails is replaced whole, so some scouts try the routes that
+    /// would replace it, and the state of their links is known by then.
     pub fn poll_rehearsal(
         &mut self,
         now: Instant,

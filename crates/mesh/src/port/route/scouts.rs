@@ -16,6 +16,7 @@ use super::spine::Route;
 use super::terrain::Terrain;
 use super::trust::Trust;
 
+/// What has just been scouted costs more for a while, so that the next scout tries something else.
 const RELAY_REST_HALF_LIFE: Duration = Duration::from_secs(1);
 const LINK_REST_HALF_LIFE: Duration = Duration::from_secs(4);
 const RELAY_REST_RTTS: f32 = 0.5;

@@ -15,9 +15,11 @@ use crate::wire::{Exit, Map};
 /// Two reports of one relay, one of them with a custody statement, and news of the links that it watches.
 const HOP_NOTE_BYTES: u32 = 560;
 const ACK_NOTE_BYTES: u32 = STATUS_BYTES_MAX as u32 + 160;
+/// Of the demand. A route that has carried this much is not doubted for its width.
 const WIDE_SHARE: f32 = 0.6;
 const FIRST_CREDIT_BYTES: f32 = 64e3;
 const CREDIT_GAIN: f32 = 2.5;
+/// How long relays may hold a packet, however short the round trip.
 const PATIENCE_MIN: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Debug)]
@@ -113,7 +115,8 @@ impl Route {
         }
     }
 
-    /// The share of its limit that the busiest link has under way. No link is credited with more than `limit_bytes_max`.
+    /// The share of its limit that the busiest link has under way. No link is credited with more than
+    /// `limit_bytes_max`.
     pub fn load(&self, now: Instant, terrain: &Terrain, limit_bytes_max: f32) -> f32 {
         let limit_bytes = |link: &LinkBelief| link.limit_bytes(now, &terrain.norms).min(limit_bytes_max);
         self.beliefs(terrain).map(|link| link.window.in_flight_bytes() as f32 / limit_bytes(link)).fold(0.0, f32::max)

@@ -31,6 +31,7 @@ const FALSE_NEWS_STRIKES: f32 = 0.5;
 /// Throttles count as common from about two new ones a second.
 const THROTTLE_HALF_LIFE: Duration = Duration::from_secs(4);
 const COMMON_THROTTLES_MIN: f32 = 10.0;
+/// How long beliefs are kept about a link that is outside the valley.
 const FAR_LINK_MEMORY: Duration = Duration::from_secs(5);
 
 #[derive(Debug)]

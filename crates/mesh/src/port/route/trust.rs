@@ -11,12 +11,14 @@ use serde::Serialize;
 
 use super::fading::{Fading, weight};
 
+/// Of the gap between a relay's doubt and the mesh's average.
 const DOUBT_HALF_LIFE: Duration = Duration::from_secs(8);
 /// Above this a relay has to carry a scout before it is given a lane again.
 const PROVEN_DOUBT_MAX: f32 = 0.6;
 /// A relay that has delivered this many packets for lanes is half a novice.
 const NOVICE_DELIVERIES: f32 = 60.0;
 const DELIVERY_HALF_LIFE: Duration = Duration::from_secs(20);
+/// For a complete novice that fails a lane.
 const NOVICE_STRIKES: f32 = 3.0;
 /// Each offence adds this much again to the time that strikes take to halve.
 const STRIKE_HALF_LIFE: Duration = Duration::from_secs(4);

@@ -1,7 +1,8 @@
 //! How much an endpoint may have under way over one link of the mesh.
 //!
 //! Until its relay reports a standing queue, a link is paced by the width that the relay has measured. From then on a
-//! limit follows that queue, so a narrow link is kept busy without being buried, and lanes that share it share its limit.
+//! limit follows that queue, so a narrow link is kept busy without being buried, and lanes that share it share its
+//! limit.
 
 use std::time::Duration;
 
@@ -9,6 +10,7 @@ use scree_base::Instant;
 
 use super::fading::Fading;
 
+/// About four of the smallest packets.
 const LIMIT_BYTES_MIN: f32 = 16e3;
 /// Links and relays change, so a limit is forgotten. It lasts this long for each time that it was found.
 const LIMIT_LIFE: Duration = Duration::from_secs(5);
