@@ -23,3 +23,19 @@ case. Ending the fenced sender's mesh loop took a dozen lines, after which the t
 - It took a fixed count of refilled bytes to mean that two harmed files were mended, but files differ in size. Twice it
   waited for bytes that were never due. Twice it wiped the other end too early, before the scrubber had reached the file
   that was cut short, while the status said that there were two copies. That limit is now in `docs/stream.md`.
+
+**The second round** drilled what the operations guide promises, by following its commands from an office folder of its own. Six of the seven
+new drills passed at once. The seventh hung: `scree read` with a revoked certificate tried for ever, since under TLS 1.3 a client's
+handshake succeeds before the server has judged it. The Python client already made one call on connecting, and now the Rust one does.
+
+**Was the slow refill only a slow machine?** Three drills had timed out under a load of over 100, and passed on free cores. On two cores
+beside ten busy loops, a log of the status every 2 s showed the refill at 5 to 8 MB/s while the live stream kept up, and then not a byte for
+20 s once that had a backlog. Refill queues behind up to 64 MiB of live data. Its patience doubled until it outlasted the queue, but halved
+with each item, so every burst of 8 MiB put it back to 2 s, and what came for an abandoned request was thrown away.
+
+| on a path of 80 Mbit/s, with twice that offered | refilled in 120 s | live messages in the last 110 s |
+|---|---|---|
+| before | 35 MB | 877,000 |
+| patience stays at twice the longest wait | 104 MB | 907,000 |
+
+One run of each. Letting the refill overtake live data would be faster still, but would cost the waits of commands, and was not tried.
