@@ -51,7 +51,8 @@ impl Appender {
         let tail = self.tail.as_mut().expect("room was found");
         let records_end = tail.write(&mut self.buffer, tail.offset, records, tail.synced_through())?;
         tail.blank.file.sync()?;
-        let vouched = tail.vouch(&mut self.buffer, records_end, span.last);
+        // Where a start relies on the entry there are two, since nothing would notice if a lone one rotted.
+        let vouched = tail.vouch(&mut self.buffer, records_end, span.last, if self.syncs_twice { 2 } else { 1 });
         tail.offset = if self.syncs_twice {
             vouched.and_then(|end| tail.blank.file.sync().map(|()| end))?
         } else {
@@ -105,8 +106,8 @@ impl Tail {
 
     /// Adds an entry which shows that all before it was synced, or damage to the last records would pass for a torn
     /// tail.
-    fn vouch(&self, buffer: &mut Vec<u8>, offset: u64, synced_through: u64) -> io::Result<u64> {
+    fn vouch(&self, buffer: &mut Vec<u8>, offset: u64, synced_through: u64, copies: usize) -> io::Result<u64> {
         let empty = Record { span: Span::new(synced_through + 1, synced_through), body: Default::default() };
-        self.write(buffer, offset, &[empty], synced_through)
+        self.write(buffer, offset, &[empty.clone(), empty][..copies], synced_through)
     }
 }

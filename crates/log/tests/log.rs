@@ -91,6 +91,19 @@ fn what_a_backup_vouches_for_is_all_that_was_acknowledged_and_outlasts_a_power_c
 }
 
 #[test]
+fn no_flipped_bit_puts_an_acknowledged_commit_in_doubt() {
+    let original = SimDisk::default();
+    Appender::urgent(&open(&original, 0)).vouching().append(&records(1..=3)).unwrap();
+    for name in original.list().unwrap() {
+        for bit in 0..8 * original.open(&name).unwrap().size().unwrap() {
+            let disk = original.snapshot();
+            disk.flip_bit(&name, bit);
+            assert_eq!(scree_log::unvouched(&disk).unwrap(), [], "bit {bit}");
+        }
+    }
+}
+
+#[test]
 fn any_flipped_bit_is_harmless_or_shows_as_a_hole_and_never_shortens_the_log() {
     let original = SimDisk::default();
     let count = write(&open(&original, 0), 3);
