@@ -25,7 +25,8 @@ is capped, and the honest path collects them, as the giver of every packet that 
 | the link | up to all 9,600, or 40 s | only a relay further up that hides reports |
 | a weighted sum of those | | on paper, whichever attack beats its heaviest term |
 
-So all three run side by side, with separate books, and take turns. An attacker who mixes tactics still faces the third.
+So all three run side by side, with separate books, and take turns. An attacker who mixes tactics still faces the third. With five of them mixed
+(`lone-mixed`), six seeds found the path in 4 to 7 s and then carried 92 to 94%.
 Nested reports would close the last gap, at the price of each relay waiting for those after it. I did not build them.
 
 **Throttles took four more steps**, because a single scout gets through them.
