@@ -63,10 +63,26 @@ Simulated `corvane`, 12 s, p99 in ms, at the full rate. The trials used a simple
 
 **So the cure costs a mesh that is lossy everywhere some 30 ms of p99**, since each new link stays on TCP until its second loss.
 `bench/unlike lossy` gave 39,970 a second on two seeds, with a p99 of 92 and 96 ms. The lab's chain held the full rate, with a p99
-of 131 ms at 0.1% and 61 ms at 1% on a busy machine. Two corrupt neighbours can still move all of a node's links. The new rule has
-not run on the real machines, and I do not know how their losses were spread over links and time.
+of 131 ms at 0.1% and 61 ms at 1% on a busy machine. Two corrupt neighbours can still move all of a node's links.
 
-The figures in the next four sections are from before this change.
+**On real machines the new rule was not enough.** Three busy ones (`6474cd4`) dropped about 0.1% in their own queues, which is a rate,
+so links moved, and `corvane` saved 17,940 a second against 40,156 on TCP ([journal](many-machines.md)). The 60 were not run again with
+links free to move.
+
+Real processes with the new rule (`c3e91a7`), under the independent audit: 30 s at 40,000 a second, on all 32 cores of a shared
+machine. These are all the runs. Each held the rate, and none had a violation or a refusal.
+
+| workload | loss | seed 1, load average 40 to 52: p50 / p99; cores | seed 2, load average 57 to 121 |
+|---|---|---|---|
+| `corvane` | 0.1% | 49 / 117; 12.2 | 53 / 306; 11.8 |
+| `corvane` | 1% | 72 / 341; 12.0 | 1,133 / 1,905; 8.2 |
+| `calm` | 1% | 195 / 1,277; 6.2 | 173 / 438; 7.5 |
+| `calm` | none | | 61 / 116; 2.7 |
+
+The machine never became quiet. The first run is the only one with short waits at this rate. `calm` at 1% is far from the simulator's
+31 / 36 on both seeds, and I have not shown that the load is why.
+
+The figures in the next four sections are from before the credit.
 
 ## Congestion control
 
