@@ -255,6 +255,7 @@ impl Port {
         };
         if now - self.rhythm.scout_at >= interval
             && let Some(route) = self.plan_scout(now)
+            && self.slide.links.get(route.spine[1]).is_none_or(|link| !link.is_jammed(now))
         {
             let bytes_max = self.packet_bytes_max(now, Some(&route)).min(SEARCH_SCOUT_BYTES_MAX);
             // If lanes deliver and still the stream starves, it is not enough for a relay to take one packet, or a

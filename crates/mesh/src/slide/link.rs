@@ -29,6 +29,8 @@ const SILENCE_BEFORE_CLOSE: Duration = Duration::from_millis(250);
 const SILENCE_DOUBLINGS_MAX: u32 = 4;
 /// A connection is not given up while its oldest packet could still be crossing at this rate.
 const SLOWEST_BYTES_PER_S: f64 = 250e3;
+/// Far beyond the queue that a lane keeps on any link that can carry a stream.
+const JAM_TIME: Duration = Duration::from_millis(300);
 /// A new connection needs two round trips before it carries anything.
 const DIAL_RTTS: u32 = 3;
 
@@ -234,6 +236,12 @@ impl Link {
     /// How far the link is behind with what it was handed.
     pub fn lag(&self, now: Instant) -> Duration {
         self.questions.front().map_or(Duration::ZERO, |oldest| now - (oldest.asked_at + self.idle_time(oldest.bytes)))
+    }
+
+    /// It is working through a long queue, at whose end one more packet would only expire and hold up the next.
+    pub fn is_jammed(&self, now: Instant) -> bool {
+        let Some(oldest) = self.questions.front() else { return false };
+        self.questions.len() > 1 && self.width.crossing(self.offered_bytes()).max(now - oldest.asked_at) > JAM_TIME
     }
 
     /// `None` if nothing recent is known.
