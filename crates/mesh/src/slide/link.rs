@@ -27,7 +27,8 @@ const REDIAL_INTERVAL: Duration = Duration::from_millis(100);
 const SILENCE_BEFORE_CLOSE: Duration = Duration::from_millis(250);
 /// Each close doubles that, this often at most, or a link that has become slower would never be heard again.
 const SILENCE_DOUBLINGS_MAX: u32 = 4;
-/// A connection is not given up while its oldest packet could still be crossing at this rate.
+/// A connection is not given up while its oldest packet could still be crossing at this rate. Each packet that is
+/// given up halves it until one is signed for, since pings get through a link that is too slow for any packet.
 const SLOWEST_BYTES_PER_S: f64 = 250e3;
 /// Far beyond the queue that a lane keeps on any link that can carry a stream.
 const JAM_TIME: Duration = Duration::from_millis(300);
@@ -41,6 +42,8 @@ pub struct Link {
     down: bool,
     /// Since it last answered in time.
     closes: u32,
+    /// Closes with a packet unanswered, since it last answered a long one in time.
+    cut_offers: u32,
     dialing: Option<Dialing>,
     /// Also if the last dial got through, or a neighbour that hangs up at once would be called without pause.
     dial_again_at: Instant,
@@ -93,6 +96,7 @@ impl Link {
             connected: false,
             down: false,
             closes: 0,
+            cut_offers: 0,
             dialing: None,
             dial_again_at: Instant::START,
             questions: VecDeque::new(),
@@ -224,6 +228,7 @@ impl Link {
         self.rtt.get_or_insert(Rtt::new(sample)).update(sample);
         if !self.down {
             self.closes = 0;
+            self.cut_offers = if question.bytes < TIMED_BYTES_MIN { self.cut_offers } else { 0 };
         }
         (self.answered_at, self.down, self.level) = (Some(now), false, level);
         true
@@ -264,7 +269,8 @@ impl Link {
         if !self.down {
             return Some(silent_since + self.patience() + 2 * self.width.crossing(oldest.bytes));
         }
-        let crossing = Duration::from_secs_f64(oldest.weight_bytes() as f64 / SLOWEST_BYTES_PER_S);
+        let crossing =
+            Duration::from_secs_f64(oldest.weight_bytes() as f64 / SLOWEST_BYTES_PER_S) * (1 << self.cut_offers);
         Some(silent_since + (SILENCE_BEFORE_CLOSE * (1 << self.closes)).max(4 * self.patience()) + crossing)
     }
 
@@ -274,6 +280,7 @@ impl Link {
             return Some(Alarm::Down);
         }
         self.closes = (self.closes + 1).min(SILENCE_DOUBLINGS_MAX);
+        self.cut_offers = (self.cut_offers + u32::from(self.questions[0].packet.is_some())).min(SILENCE_DOUBLINGS_MAX);
         Some(Alarm::Close)
     }
 
