@@ -44,7 +44,6 @@ guesses. A figure here belongs to the code of its day. [The benchmarks](../docs/
 - [Where the wait goes, beyond the links](fixed-costs.md)
 - [An endpoint that is short of CPU](overload.md)
 - [Planning in a mesh of 200,000 relays](valley.md)
-- [One lab across many machines](many-machines.md)
 - [A relay's memory, and a crowd at its door](relay-memory.md)
 
 ## Operators and clients

@@ -39,3 +39,26 @@ lanes lose more than 15%.
 **Not solved.** On `thin` the eight honest links of an endpoint carry about three copies and no more, so copies give way and each outage is felt.
 On `wide-area` a lane is hit by an outage two fifths of the time, and the tail is two resends. Smaller packets for the first, and more
 than three copies for the second, have not been tried.
+
+## Paths below 1 Mbit/s
+
+`test_a_narrow_mesh_is_behind_and_a_choked_one_a_trickle` failed in a fresh clone. It narrows two honest routes to 0.2 Mbit/s
+under a backlog of 6 MB. Played again for 30 s, 5 of 17 trials never showed a trickle. The simulator then showed a collapse, which
+was not that of the test alone. Two routes, 125 s, three seeds each narrow from the start and from second 5, in Mbit/s saved:
+
+| each link | before | longest gap | with no scouts into a jam | longest gap |
+|---|---|---|---|---|
+| 0.2 | 0.07-0.20 | 38 s | 0.12-0.28 | 31 s |
+| 0.3 | 0.01-0.29 | 58 s | 0.45-0.49 | 12 s |
+| 0.5 | 0.18-0.80 | 69 s | 0.83-0.87 | 5 s |
+| 1 | 1.54-1.71 | 5 s | 1.68-1.71 | 1 s |
+
+My first guess was that a full packet, which takes 5 s there, always had its connection given up. Doubling that patience with each
+such close gained nothing that I could see by itself. The survey showed the cause: 250 lone scouts a second, sent without regard to
+room, queued on the sender's own links until all of them expired. None is now sent into a link with 300 ms of queue. Both changes
+stay. With both, one path that drops to 0.2 Mbit/s carries 87% of that, where it carried 4%. Simulated runs of `calm`, `corvane`, `lone`
+and `needle` kept their digests.
+
+**The test can still fail.** What was offered before the link was known to be narrow stays in the lab's queue, even once its connection
+is closed. After a fast spell that was up to 3 MB, and the first trickle then came after 36 to 56 s, of the 60 that the test allows.
+Nothing of 64 KiB messages was saved in that minute, with or without the first change. The test is left as it was.
