@@ -45,6 +45,7 @@ guesses. A figure here belongs to the code of its day. [The benchmarks](../docs/
 - [An endpoint that is short of CPU](overload.md)
 - [Planning in a mesh of 200,000 relays](valley.md)
 - [A relay's memory, and a crowd at its door](relay-memory.md)
+- [One lab across many machines](many-machines.md)
 
 ## Operators and clients
 
