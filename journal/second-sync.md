@@ -20,3 +20,7 @@ catch the *vouching entry* before its sync. The original then cuts a commit that
 The original has to keep whatever it synced. Starting seals the file, so the doubt needs a small file of its own.
 
 **Cost.** One more `fdatasync` of 36 bytes on every command's path. It was not timed by itself; a commit of 20 KB takes 0.12 to 0.25 ms.
+
+**The entry itself can rot.** Seed 108573, one of 20,000 new ones, flipped a bit in it. No record was harmed, so nothing noticed, and the
+next start hid saved messages from `allow_behind`. The entry is now written twice in the same write, which makes it 72 bytes. That changes
+the course of every seed, so the proof is a test that flips each bit of such a file, and fails with one entry.
