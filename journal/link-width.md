@@ -62,3 +62,8 @@ and `needle` kept their digests.
 **The test can still fail.** What was offered before the link was known to be narrow stays in the lab's queue, even once its connection
 is closed. After a fast spell that was up to 3 MB, and the first trickle then came after 36 to 56 s, of the 60 that the test allows.
 Nothing of 64 KiB messages was saved in that minute, with or without the first change. The test is left as it was.
+
+It failed 4 times in 24 when twelve ran side by side. I then let a link that had passed no packet lately take only a round trip's worth at 100 MB/s,
+and at least one packet. That failed 5 times in 24, and raised p99 on `bursts` from 49 to 82 ms, so it was dropped. The first burst is therefore not the
+whole cause: the sender writes 5 to 35 MB in that minute, into links that carry 1.5 MB each. Not tried: resetting a connection that is given up, so
+that its queue goes with it, and forgetting a link's width when that happens.
