@@ -59,11 +59,19 @@ room, queued on the sender's own links until all of them expired. None is now se
 stay. With both, one path that drops to 0.2 Mbit/s carries 87% of that, where it carried 4%. Simulated runs of `calm`, `corvane`, `lone`
 and `needle` kept their digests.
 
-**The test can still fail.** What was offered before the link was known to be narrow stays in the lab's queue, even once its connection
+**The test still failed.** What was offered before the link was known to be narrow stays in the lab's queue, even once its connection
 is closed. After a fast spell that was up to 3 MB, and the first trickle then came after 36 to 56 s, of the 60 that the test allows.
 Nothing of 64 KiB messages was saved in that minute, with or without the first change. The test is left as it was.
 
-It failed 4 times in 24 when twelve ran side by side. I then let a link that had passed no packet lately take only a round trip's worth at 100 MB/s,
-and at least one packet. That failed 5 times in 24, and raised p99 on `bursts` from 49 to 82 ms, so it was dropped. The first burst is therefore not the
-whole cause: the sender writes 5 to 35 MB in that minute, into links that carry 1.5 MB each. Not tried: resetting a connection that is given up, so
-that its queue goes with it, and forgetting a link's width when that happens.
+It failed 4 times in 24. So a link that is not passing packets just now is offered only what would fill one round trip, and at least one packet.
+
+| that is reckoned from | failures in 24 | p99 on `bursts`, ms (49 before) |
+|---|---|---|
+| the idle round trip, at 100 MB/s | 5 | 82 |
+| the same at 500 MB/s, and one packet after a connection was given up | 4 | 50 |
+| the least round trip ever seen, at 500 MB/s; only a prompt answer lifts the bound | 0, and the slowest took 36 s | 49 |
+
+With the second, the sender still wrote 3 to 7 MB in the first second. Queues had probably inflated the idle round trip, and a late answer lifted the bound.
+
+**This helps only where links are short.** At 7 ms the bound is 3.5 MB, so a distant link that narrows that far can still be blocked for a minute.
+Not tried: resetting a connection that is given up, so that its queue goes with it.

@@ -32,6 +32,10 @@ const SILENCE_DOUBLINGS_MAX: u32 = 4;
 const SLOWEST_BYTES_PER_S: f64 = 250e3;
 /// Far beyond the queue that a lane keeps on any link that can carry a stream.
 const JAM_TIME: Duration = Duration::from_millis(300);
+/// Until its first packet is signed for, a link is offered no more than would fill a round trip at this rate.
+const FASTEST_BYTES_PER_S: f64 = 500e6;
+/// One full packet, or a few small ones.
+const UNTIMED_ROOM_BYTES_MIN: usize = 32 << 10;
 /// A new connection needs two round trips before it carries anything.
 const DIAL_RTTS: u32 = 3;
 
@@ -54,6 +58,10 @@ pub struct Link {
     /// The round trip of a ping with nothing queued, or the origin's guess until there is a sample.
     idle_rtt: Duration,
     idle_timed_at: Option<Instant>,
+    /// Unlike `idle_rtt`, no queue can raise it.
+    least_rtt: Duration,
+    /// When a long packet was last answered in time.
+    prompt_at: Option<Instant>,
     width: Width,
     level: Level,
     /// Our own bound on what is unanswered. It collapses when the neighbour refuses what it claimed to have room for.
@@ -104,6 +112,8 @@ impl Link {
             rtt: None,
             idle_rtt: Duration::from_millis(50),
             idle_timed_at: None,
+            least_rtt: Duration::from_secs(1),
+            prompt_at: None,
             width: Width::default(),
             level: Link::EMPTY,
             trusted_room_bytes: LINK_BUFFER_BYTES_MAX,
@@ -171,6 +181,7 @@ impl Link {
         let offered = self.offered_bytes();
         let is_trusted = self.refused_at.is_none_or(|at| now - at >= FULL_PAUSE) && offered <= self.trusted_room_bytes;
         let is_trusted = is_trusted && (now >= self.wary_until || offered <= WARY_ROOM_BYTES);
+        let is_trusted = is_trusted && offered < self.untimed_room_bytes(now);
         self.connected && !self.down && is_trusted && offered + weight_bytes <= self.level.room_bytes as usize
     }
 
@@ -215,6 +226,10 @@ impl Link {
             );
         }
         let sample = now - question.asked_at;
+        self.least_rtt = self.least_rtt.min(sample);
+        if !self.down && question.bytes >= TIMED_BYTES_MIN && self.width.crossing(question.bytes) < 4 * JITTER {
+            self.prompt_at = Some(now);
+        }
         // An answer that sat out an outage measures the outage.
         let sample = if self.down && self.rtt.is_some() { sample.min(2 * self.patience()) } else { sample };
         if self.rtt.is_none() || sample < self.idle_rtt {
@@ -282,6 +297,14 @@ impl Link {
         self.closes = (self.closes + 1).min(SILENCE_DOUBLINGS_MAX);
         self.cut_offers = (self.cut_offers + u32::from(self.questions[0].packet.is_some())).min(SILENCE_DOUBLINGS_MAX);
         Some(Alarm::Close)
+    }
+
+    /// A link that is not passing packets just now may have become narrow, and what it is offered cannot be called back.
+    fn untimed_room_bytes(&self, now: Instant) -> usize {
+        if self.prompt_at.is_some_and(|at| now - at < 4 * JITTER) {
+            return usize::MAX;
+        }
+        UNTIMED_ROOM_BYTES_MIN.max((FASTEST_BYTES_PER_S * self.least_rtt.as_secs_f64()) as usize)
     }
 
     /// How long an answer may take before the link counts as down.
