@@ -20,6 +20,22 @@ if the second copy never runs ahead, so after a failed append the second is cut 
 ## Letting old cases go
 
 At 600 relays the doubling terms slow the list down. At 200,000 there is always a fresh relay to convict, so it grew for ever.
-Dropping the oldest entries outright would leave a day-long term in force with its evidence gone. So there are two archives,
-written in turn: when one has 16,384 cases it takes over the other's running terms, and the other is cleared. The price is that
-an offence that has been forgotten can earn a second term, and that the doubling starts again for such a relay.
+Dropping the oldest entries outright would leave a day-long term in force with its evidence gone. So there were two archives,
+written in turn: when one had 16,384 cases it took over the other's running terms, and the other was cleared.
+
+## Keeping them after all
+
+That was the wrong thing to bound. `/exclusions` is promised to list every exclusion, and an adversary could flush the evidence
+against one relay by having others convicted. Memory and the time to start need a bound. The disk does not: a case takes
+2.5 KB, beside 3.5 TB of messages a day.
+
+| option | what speaks against it |
+|---|---|
+| one archive, with no index in memory | Each start reads all of it, so restarts would slow down over the years. |
+| SQLite | It would go round the `Disk` on which power cuts are tested, and add C code to every relay's program. |
+| the place on disk as the evidence's id | The id is logged before the case is stored, and a viewer could name any offset. |
+| numbered volumes of 16,384 cases | An old case's evidence takes a search through the volumes. **Chosen**, again without timing. |
+
+Memory holds the last two volumes and the running terms. A start reads those two, and older ones only as far back as the
+longest term reaches, which is a day. `/exclusions` is written out a volume at a time. One price remains: an offence that
+is no longer in memory can earn a second term, and the doubling starts again for such a relay.

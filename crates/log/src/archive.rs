@@ -1,4 +1,4 @@
-//! A list of values that grows until it is cleared.
+//! A list of values that only grows.
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
@@ -71,12 +71,6 @@ impl Archive {
         self.write(&bytes)?;
         (self.end, self.has_remains) = (self.end + bytes.len() as u64, false);
         Ok(places)
-    }
-
-    /// After an error or a crash, the next start finds all the values or none.
-    pub fn clear(&mut self) -> io::Result<()> {
-        (self.end, self.has_remains) = (0, true);
-        self.cut_remains()
     }
 
     /// The second copy goes first, since it must never hold what the first does not.

@@ -8,7 +8,7 @@ use super::Verdict;
 /// Long enough to outlast a passing takeover, short enough that a cleaned relay is soon of use again.
 const FIRST_TERM_S: u64 = 30;
 /// Each further offence doubles the term, up to this.
-const TERM_S_MAX: u64 = 24 * 3600;
+pub const TERM_S_MAX: u64 = 24 * 3600;
 
 /// Exclusions, ended ones too. The caller keeps the evidence, and bounds the list by building it anew without the
 /// oldest.

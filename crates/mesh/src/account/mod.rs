@@ -10,7 +10,7 @@ mod ledger;
 mod statement;
 mod tally;
 
-pub use docket::{Docket, Exclusion};
+pub use docket::{Docket, Exclusion, TERM_S_MAX};
 pub use evidence::{BadEvidence, Conviction, Evidence, Offence, Proof, Verdict};
 pub use ledger::Ledger;
 pub use statement::{Custody, Discard, Discards, LinkAccount, Record, Statement};

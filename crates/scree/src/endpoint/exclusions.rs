@@ -8,9 +8,10 @@ use anyhow::{Context, Result};
 use scree_log::Disk;
 use scree_mesh::{Conviction, Docket, Evidence, Exclusion, Port};
 use scree_net::Handle;
-use tokio::sync::watch;
+use tokio::sync::{Mutex, watch};
+use tokio_stream::{Stream, StreamExt};
 
-use super::casebook::{self, Case, Casebook, Entry, VOLUME_CASES_MAX};
+use super::casebook::{Case, Casebook, Index, VOLUME_CASES_MAX};
 use crate::expiry::unix_s;
 
 /// Beyond this many that wait for the clerk or for the disk, a conviction is dropped. A relay that goes on offending
@@ -21,8 +22,8 @@ const STORE_GAP: Duration = Duration::from_millis(250);
 
 /// Only what is on disk, so that no entry vanishes in a crash once it has been shown.
 struct Stored {
-    entries: Vec<Entry>,
-    /// With those that have been let go since this start.
+    index: Arc<Index>,
+    /// Those that were at hand at this start, and all since.
     count: usize,
 }
 
@@ -30,20 +31,22 @@ struct Stored {
 pub struct Exclusions {
     convictions: mpsc::SyncSender<Conviction>,
     stored: watch::Receiver<Stored>,
+    /// Held while the disk is read, so that any number of viewers cost the memory of one volume.
+    reading: Arc<Mutex<()>>,
 }
 
 impl Exclusions {
     pub fn start(disk: Arc<dyn Disk>, port: Handle<Port>) -> Result<Exclusions> {
-        let casebook = Casebook::open(disk, VOLUME_CASES_MAX)
-            .context("cannot load the exclusions; to do without, delete exclusions.*")?;
-        let entries = casebook.entries();
-        entries.iter().for_each(|(exclusion, _)| enforce(&port, exclusion));
-        let docket = entries.iter().map(|&(exclusion, _)| exclusion).collect();
-        let ((convictions, queue), (publish, stored)) =
-            (mpsc::sync_channel(CONVICTIONS_QUEUED_MAX), watch::channel(Stored { count: entries.len(), entries }));
+        let casebook = Casebook::open(disk, VOLUME_CASES_MAX, unix_s())
+            .context("cannot load the exclusions; to do without, delete the files exclusions*")?;
+        let index = Arc::new(casebook.index().clone());
+        at_hand(&index).for_each(|exclusion| enforce(&port, &exclusion));
+        let (docket, count) = (at_hand(&index).collect(), at_hand(&index).count());
+        let (convictions, queue) = mpsc::sync_channel(CONVICTIONS_QUEUED_MAX);
+        let (publish, stored) = watch::channel(Stored { index, count });
         let clerk = Clerk { docket, unstored: Vec::new(), casebook, publish, port };
         thread::Builder::new().name("exclusions".into()).spawn(move || clerk.run(&queue))?;
-        Ok(Exclusions { convictions, stored })
+        Ok(Exclusions { convictions, stored, reading: Arc::default() })
     }
 
     /// Does not block.
@@ -51,21 +54,38 @@ impl Exclusions {
         self.convictions.try_send(conviction).ok();
     }
 
-    /// Oldest first.
-    pub fn list(&self) -> Vec<Exclusion> {
-        self.stored.borrow().entries.iter().map(|&(exclusion, _)| exclusion).collect()
+    /// The newest, and all that still run. Oldest first.
+    pub fn recent(&self) -> Vec<Exclusion> {
+        at_hand(&self.stored.borrow().index).collect()
+    }
+
+    /// Every one so far, oldest first and a volume at a time.
+    pub fn all(&self) -> impl Stream<Item = io::Result<Vec<Exclusion>>> + use<> {
+        let (exclusions, volumes) = (self.clone(), self.stored.borrow().index.volumes());
+        tokio_stream::iter(0..volumes).then(move |number| {
+            exclusions.read(move |index| Ok(index.volume(number)?.iter().map(|&(exclusion, _)| exclusion).collect()))
+        })
     }
 
     pub fn count(&self) -> usize {
         self.stored.borrow().count
     }
 
-    pub async fn evidence(&self, id: &str) -> Result<Option<Evidence>> {
-        let found = self.stored.borrow().entries.iter().find(|(exclusion, _)| exclusion.id() == id).cloned();
-        let Some((_, place)) = found else { return Ok(None) };
-        let (exclusion, evidence) = tokio::task::spawn_blocking(move || casebook::read(&place)).await??;
-        // Its volume may have been started afresh meanwhile.
-        Ok((exclusion.id() == id).then_some(evidence))
+    pub async fn evidence(&self, id: String) -> io::Result<Option<Evidence>> {
+        self.read(move |index| index.evidence(&id)).await
+    }
+
+    fn read<T, F>(&self, read: F) -> impl Future<Output = io::Result<T>> + use<T, F>
+    where
+        T: Send + 'static,
+        F: FnOnce(&Index) -> io::Result<T> + Send + 'static,
+    {
+        let (index, reading) = (self.stored.borrow().index.clone(), self.reading.clone());
+        async move {
+            // The turn goes with the work, which outlasts a viewer that hangs up.
+            let turn = reading.lock_owned().await;
+            tokio::task::spawn_blocking(move || (read(&index), turn).0).await?
+        }
     }
 }
 
@@ -111,11 +131,15 @@ impl Clerk {
     fn store(&mut self) -> io::Result<()> {
         self.casebook.add(&self.unstored, unix_s())?;
         let count = self.publish.borrow().count + std::mem::take(&mut self.unstored).len();
-        let entries = self.casebook.entries();
-        self.docket = entries.iter().map(|&(exclusion, _)| exclusion).collect();
-        self.publish.send_replace(Stored { entries, count });
+        let index = Arc::new(self.casebook.index().clone());
+        self.docket = at_hand(&index).collect();
+        self.publish.send_replace(Stored { index, count });
         Ok(())
     }
+}
+
+fn at_hand(index: &Index) -> impl Iterator<Item = Exclusion> {
+    index.at_hand().map(|&(exclusion, _)| exclusion)
 }
 
 fn enforce(port: &Handle<Port>, exclusion: &Exclusion) {

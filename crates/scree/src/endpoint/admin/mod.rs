@@ -6,6 +6,7 @@ mod relays;
 
 use std::sync::Arc;
 
+use axum::body::Body;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
@@ -16,6 +17,7 @@ use scree_base::NodeId;
 use scree_mesh::{Evidence, Exclusion, Survey};
 use serde::Serialize;
 use tokio::sync::Mutex;
+use tokio_stream::{StreamExt, once};
 
 use self::relays::Places;
 use super::driver::Role;
@@ -111,8 +113,19 @@ impl<R: Role> Admin<R> {
         verdict(status.summary.health < Health::Critical, || words(&status))
     }
 
-    async fn exclusions(State(admin): State<Arc<Self>>) -> Json<Vec<Entry>> {
-        Json(admin.exclusions.list().iter().map(Entry::from).collect())
+    /// One JSON list, written in parts since it has no bound.
+    async fn exclusions(State(admin): State<Arc<Self>>) -> impl IntoResponse {
+        let mut separator = "";
+        let entries = admin.exclusions.all().map(move |volume| {
+            let mut part = Vec::new();
+            for exclusion in volume? {
+                part.extend(std::mem::replace(&mut separator, ",").bytes());
+                serde_json::to_writer(&mut part, &Entry::from(&exclusion))?;
+            }
+            std::io::Result::Ok(part)
+        });
+        let list = once(Ok(b"[".into())).chain(entries).chain(once(Ok(b"]".into())));
+        ([(CONTENT_TYPE, "application/json")], Body::from_stream(list))
     }
 
     async fn evidence(State(admin): State<Arc<Self>>, Path(id): Path<String>) -> Result<Vec<u8>, Failure> {
@@ -120,7 +133,7 @@ impl<R: Role> Admin<R> {
     }
 
     async fn read_evidence(&self, id: &str) -> Result<Evidence, Failure> {
-        match self.exclusions.evidence(id).await {
+        match self.exclusions.evidence(id.to_owned()).await {
             Ok(Some(evidence)) => Ok(evidence),
             Ok(None) => Err((StatusCode::NOT_FOUND, format!("no evidence has the id {id:?}; see /exclusions\n"))),
             Err(error) => Err((StatusCode::INTERNAL_SERVER_ERROR, format!("cannot read the evidence: {error}\n"))),

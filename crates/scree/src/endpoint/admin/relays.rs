@@ -66,7 +66,7 @@ impl<R: Role> Admin<R> {
     ) -> Result<Json<Dossier>, Failure> {
         let survey = admin.survey()?.relays.iter().find(|survey| survey.relay == name).cloned();
         let key = admin.papers.charter().keys(name).map(|keys| keys.signing);
-        let exclusions: Vec<_> = admin.exclusions.list().into_iter().filter(|entry| Some(entry.key) == key).collect();
+        let exclusions: Vec<_> = admin.exclusions.recent().into_iter().filter(|entry| Some(entry.key) == key).collect();
         if survey.is_none() && exclusions.is_empty() {
             return Err((StatusCode::NOT_FOUND, format!("nothing is known of {name}\n")));
         }
