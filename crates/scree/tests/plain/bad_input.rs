@@ -68,19 +68,6 @@ fn a_wrong_key_or_charter() {
 }
 
 #[test]
-fn files_of_a_later_version() {
-    let mesh = Mesh::init();
-    fs::write(mesh.path("sender/data/format-2"), "").unwrap();
-    for command in [SENDER, "check --config sender/config.toml"] {
-        mesh.fail(command, "", "has format-2, and this version reads only format-1");
-    }
-    let mut charter = fs::read(mesh.path("r0/charter")).unwrap();
-    charter[..15].copy_from_slice(b"scree charter 2");
-    fs::write(mesh.path("r0/charter"), charter).unwrap();
-    mesh.fail(RELAY, "", "not a charter that this version can read");
-}
-
-#[test]
 fn a_port_in_use() {
     for kind in 0..3 {
         // A child of another test holds a copy of each socket until its `exec`, so a port is not squatted twice.

@@ -10,3 +10,4 @@ mod mob;
 mod status;
 mod storage;
 mod stream;
+mod versions;

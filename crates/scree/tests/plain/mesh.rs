@@ -114,12 +114,17 @@ impl Mesh {
 
     /// Returns the status code and the body.
     pub fn get(&self, node: &str, path: &str) -> (u16, String) {
+        let (code, body) = self.get_bytes(node, path);
+        (code, String::from_utf8(body).unwrap())
+    }
+
+    pub fn get_bytes(&self, node: &str, path: &str) -> (u16, Vec<u8>) {
         let mut admin = TcpStream::connect(self.config(node).endpoint.unwrap().admin).unwrap();
-        let mut response = String::new();
+        let mut response = Vec::new();
         admin.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).unwrap();
-        admin.read_to_string(&mut response).unwrap();
-        let (head, body) = response.split_once("\r\n\r\n").unwrap();
-        (head.split(' ').nth(1).unwrap().parse().unwrap(), body.to_owned())
+        admin.read_to_end(&mut response).unwrap();
+        let body = response.split_off(response.windows(4).position(|bytes| bytes == b"\r\n\r\n").unwrap() + 4);
+        (String::from_utf8(response).unwrap().split(' ').nth(1).unwrap().parse().unwrap(), body)
     }
 
     pub fn status(&self, node: &str) -> serde_json::Value {

@@ -1,0 +1,82 @@
+//! What an earlier version wrote still works, and what a later one may write is refused.
+//!
+//! `tests/format-1` was written by the program at commit 2a2f9b6, and is never to be made afresh. Its data folders hold
+//! twelve messages of the producer `old`, and two exclusions from a mesh with the root key `evidence-root.pub`.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::path::Path;
+
+use scree_base::NodeId;
+use scree_net::Preambles;
+
+use crate::mesh::{Mesh, lines, wait_until};
+use crate::storage::replace_disk;
+
+fn mesh_beside_old_files() -> Mesh {
+    let mesh = Mesh::init();
+    mesh.copy_folder(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/format-1"), &mesh.path("old"));
+    mesh
+}
+
+#[test]
+fn the_stream_goes_on_from_the_data_folders_of_an_earlier_version() {
+    let mut mesh = mesh_beside_old_files();
+    for node in ["sender", "receiver"] {
+        fs::remove_dir_all(mesh.path(node).join("data")).unwrap();
+        fs::rename(mesh.path("old").join(node), mesh.path(node).join("data")).unwrap();
+    }
+    mesh.start_all();
+    mesh.succeed("send --resume old", &lines(1..=20));
+    assert!(mesh.succeed("read", "") == lines(1..=20));
+    replace_disk(&mut mesh, "receiver");
+    assert!(mesh.succeed("read", "") == lines(1..=20));
+
+    let exclusions: serde_json::Value = serde_json::from_str(&mesh.get("sender", "/exclusions").1).unwrap();
+    assert!(exclusions.as_array().unwrap().iter().map(|exclusion| &exclusion["relay"]).eq(["r0", "r1"]));
+    let evidence = mesh.get_bytes("sender", exclusions[0]["evidence"].as_str().unwrap());
+    assert_eq!(evidence, (200, fs::read(mesh.path("old/evidence")).unwrap()));
+}
+
+#[test]
+fn the_receipts_evidence_and_charters_of_an_earlier_version_hold() {
+    let mesh = mesh_beside_old_files();
+    let receipt = mesh.succeed("receipt verify --root-key old/root.pub --charter old/charter old/receipt", "");
+    assert_eq!(receipt, "position 12\n");
+    assert!(mesh.succeed("evidence verify --root-key old/evidence-root.pub old/evidence", "").starts_with("r0"));
+}
+
+#[test]
+fn the_files_of_a_later_version_are_refused() {
+    let mesh = Mesh::init();
+    fs::write(mesh.path("sender/data/format-2"), "").unwrap();
+    for command in ["sender --config sender/config.toml", "check --config sender/config.toml"] {
+        mesh.fail(command, "", "has format-2, and this version reads only format-1");
+    }
+    let mut charter = fs::read(mesh.path("r0/charter")).unwrap();
+    charter[..15].copy_from_slice(b"scree charter 2");
+    fs::write(mesh.path("r0/charter"), charter).unwrap();
+    mesh.fail("relay --config r0/config.toml", "", "not a charter that this version can read");
+}
+
+#[test]
+fn evidence_of_a_later_version_is_refused() {
+    let mesh = mesh_beside_old_files();
+    let mut evidence = fs::read(mesh.path("old/evidence")).unwrap();
+    evidence[..16].copy_from_slice(b"scree evidence 2");
+    fs::write(mesh.path("evidence"), evidence).unwrap();
+    mesh.fail("evidence verify --root-key old/evidence-root.pub evidence", "", "not valid as evidence");
+}
+
+#[test]
+fn a_call_from_a_later_version_is_refused_and_both_versions_are_named() {
+    let mut mesh = Mesh::init();
+    mesh.start("r0");
+    let mut preamble = Preambles::new(mesh.config("r1").identity().unwrap()).write(NodeId::relay(0)).unwrap();
+    preamble[b"\0scree\0".len()] += 1;
+    let (mut call, mut answer) = (TcpStream::connect(mesh.config("r0").listen).unwrap(), Vec::new());
+    call.write_all(&preamble).and_then(|()| call.read_to_end(&mut answer)).unwrap();
+    assert_eq!(answer, b"");
+    wait_until("it says why", || mesh.log("r0").contains("version 2 of the link protocol, and this node version 1"));
+}
