@@ -88,6 +88,21 @@ impl Config {
         Ok(Identity { charter, key, addresses })
     }
 
+    /// The settings that differ from those of `running` and that a reload leaves as they were.
+    pub fn changes_needing_restart(&self, running: &Config) -> Vec<&'static str> {
+        let mut changes = vec![("listen", self.listen != running.listen)];
+        if let Some((new, old)) = self.endpoint.as_ref().zip(running.endpoint.as_ref()) {
+            changes.extend([
+                ("api", new.api != old.api),
+                ("admin", new.admin != old.admin),
+                ("data", new.data != old.data),
+                ("[endpoint.stream]", new.stream != old.stream),
+                ("[endpoint.mesh]", new.mesh != old.mesh),
+            ]);
+        }
+        changes.into_iter().filter_map(|(name, has_changed)| has_changed.then_some(name)).collect()
+    }
+
     pub fn listen(&self) -> Result<TcpListener> {
         bind(self.listen, "neighbours")
     }

@@ -1,6 +1,5 @@
 //! Takes a node's changed files into use on SIGHUP: all of them, or none.
 
-use std::path::PathBuf;
 use std::time::Duration;
 use std::{io, thread};
 
@@ -22,12 +21,12 @@ pub fn on_hangup(
     charter: Verified<Charter>,
     apply: impl FnMut(&Config, Identity) -> Result<()> + Send + 'static,
 ) -> io::Result<()> {
-    let reloader = Reloader { path: config.path.clone(), charter, apply };
+    let reloader = Reloader { started_with: config.clone(), charter, apply };
     thread::Builder::new().name("reload".into()).spawn(|| reloader.run()).map(drop)
 }
 
 struct Reloader<F> {
-    path: PathBuf,
+    started_with: Config,
     charter: Verified<Charter>,
     apply: F,
 }
@@ -48,13 +47,17 @@ impl<F: FnMut(&Config, Identity) -> Result<()>> Reloader<F> {
     }
 
     fn reload(&mut self) -> Result<()> {
-        let config = Config::load(&self.path)?;
+        let config = Config::load(&self.started_with.path)?;
         let identity = config.identity()?;
         charter_file::check_succession(&self.charter, &identity.charter)?;
         let (charter, key) = (identity.charter.clone(), identity.key.public().signing);
         (self.apply)(&config, identity)?;
         self.charter = charter;
         tracing::info!(serial = self.charter.edition.serial, %key, "reloaded");
+        let ignored = config.changes_needing_restart(&self.started_with);
+        if !ignored.is_empty() {
+            tracing::warn!("it takes a restart to change {}", ignored.join(", "));
+        }
         Ok(())
     }
 }

@@ -54,9 +54,10 @@ impl Send {
         outcome.with_context(|| {
             format!("only {saved_through} messages are known to be saved; to go on, repeat with `--resume {name}`")
         })?;
+        let saved = format!("saved {given} message{} as {name}", if given == 1 { "" } else { "s" });
         match skipped.unwrap_or(0).min(given) {
-            0 => eprintln!("saved {given} messages as {name}"),
-            skipped => eprintln!("saved {given} messages as {name}; skipped the first {skipped}, which the sender had"),
+            0 => eprintln!("{saved}"),
+            skipped => eprintln!("{saved}; skipped the first {skipped}, which the sender had"),
         }
         match &self.receipt {
             Some(path) => std::fs::write(path, receipt).with_context(|| format!("cannot write {}", path.display())),

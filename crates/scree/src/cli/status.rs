@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use itertools::Itertools;
 use scree::{Health, Summary};
 use scree_api::Tls;
@@ -65,7 +65,12 @@ impl Status {
         };
         let address = self.at.split_once("://").map_or(self.at.as_str(), |(_, address)| address);
         let agent = config.timeout_global(Some(ANSWER_WAIT_MAX)).build().new_agent();
-        let mut response = agent.get(format!("{scheme}://{address}/status")).call()?;
+        let mut response = match agent.get(format!("{scheme}://{address}/status")).call() {
+            Err(ureq::Error::Protocol(_)) if scheme == "http" => {
+                bail!("it does not answer in plain HTTP. If it has TLS, add --ca, --cert and --key")
+            }
+            response => response?,
+        };
         let body = response.body_mut().read_to_string()?;
         ensure!(response.status().is_success(), "{}: {}", response.status(), body.trim());
         let answer = serde_json::from_str(&body)?;

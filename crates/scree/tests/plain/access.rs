@@ -73,6 +73,8 @@ fn a_client_may_do_what_its_certificate_says_and_no_more() {
     mesh.fail(&format!("read --confirm-as archive {scada}"), "", "lacks scree:confirm:archive");
     assert_eq!(mesh.succeed(&format!("read --confirm-as scada {scada}"), ""), "open\n");
 
+    let status = format!("status --at {}", mesh.config("sender").endpoint.unwrap().admin);
+    assert!(String::from_utf8(mesh.run(&status, "").stdout).unwrap().contains("If it has TLS, add --ca"));
     client(&mesh, "operator", "--admin");
     assert_eq!(admin_answer(&mesh, "operator").unwrap(), "HTTP/1.0 200");
     assert_eq!(admin_answer(&mesh, "scada").unwrap(), "HTTP/1.0 403");

@@ -2,8 +2,11 @@
 
 use std::fs;
 
+use scree_base::NodeId;
+
 use crate::load::Load;
-use crate::mesh::{Mesh, NODES, wait_until};
+use crate::mesh::{Mesh, NODES, lines, wait_until};
+use crate::storage::replace_disk;
 
 /// The root key is in `office`, and no node's secret has ever been there.
 fn enrolled_mesh(links: &'static str) -> Mesh {
@@ -148,9 +151,7 @@ fn a_change_of_keys_survives_crashes_and_a_lost_disk() {
     finish(&mesh, load);
 
     let before = mesh.succeed("read", "");
-    mesh.kill("receiver");
-    fs::remove_dir_all(mesh.path("receiver/data")).unwrap();
-    mesh.start("receiver");
+    replace_disk(&mut mesh, "receiver");
     assert!(mesh.succeed("read", "") == before);
 }
 
@@ -179,4 +180,41 @@ fn an_old_or_broken_charter_changes_nothing_and_an_expired_one_stops_nothing() {
     mesh.kill("sender");
     fs::copy(mesh.path("first"), mesh.path("sender/charter")).unwrap();
     mesh.fail("sender --config sender/config.toml", "", "does not go back to charter 1");
+}
+
+#[test]
+fn a_new_root_key_takes_over_the_stream_and_the_old_one_is_shut_out() {
+    let mut old = Mesh::running();
+    old.succeed("send --resume plant --receipt receipt", &lines(1..=100));
+    let mut new = Mesh::init();
+    for node in ["sender", "receiver"] {
+        old.kill(node);
+        fs::remove_dir_all(new.path(node).join("data")).unwrap();
+        new.copy_folder(&old.path(node).join("data"), &new.path(node));
+    }
+    new.start_all();
+    new.succeed("send --resume plant --receipt receipt", &lines(1..=200));
+    replace_disk(&mut new, "receiver");
+    assert!(new.succeed("read", "") == lines(1..=200));
+
+    for (mesh, other) in [(&old, &new), (&new, &old)] {
+        mesh.succeed("receipt verify --root-key root.pub receipt", "");
+        let foreign = format!("receipt verify --root-key root.pub {}", other.path("receipt").display());
+        mesh.fail(&foreign, "", "not signed by this root key");
+    }
+    let install = format!("install --config r0/config.toml --charter {}", old.path("r0/charter").display());
+    new.fail(&install, "", "is not signed by");
+    old.configure("sender", |config| config.neighbours = [(NodeId::relay(0), new.config("r0").listen)].into());
+    old.start("sender");
+    wait_until("the old sender is turned away", || new.log("r0").contains("belongs to another mesh"));
+}
+
+#[test]
+fn a_reload_names_the_changes_that_take_a_restart() {
+    let mut mesh = Mesh::init();
+    mesh.configure_stream(|stream| stream.keep_seconds = Some(60));
+    mesh.start("sender");
+    mesh.configure("sender", |config| config.listen.set_port(1));
+    mesh.configure_stream(|stream| stream.keep_seconds = Some(1));
+    mesh.hang_up("sender", "it takes a restart to change listen, [endpoint.stream]");
 }
