@@ -18,7 +18,7 @@ mod network;
 mod overlap;
 mod peer;
 mod preamble;
-mod quic;
+pub mod quic;
 mod rate;
 mod tcp;
 mod tcp_info;

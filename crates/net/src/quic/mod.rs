@@ -21,7 +21,7 @@ use scree_mesh::limits::BUFFER_BYTES_MAX;
 use scree_mesh::{Input, Transmit};
 
 use self::handshake::Handshakes;
-use self::parity::{Arrival, Mender};
+pub use self::parity::{Arrival, GROUP_BYTES_MAX, HEADER_BYTES, Mender, Protector};
 use self::session::{Broken, Outlet, Session};
 use crate::connection::SEND_AT_ONCE_BYTES;
 use crate::crowd::{self, Peers};
@@ -39,7 +39,7 @@ const FIRST_PACKET_GAP: Duration = Duration::from_micros(500);
 const FIRST_PACKET_BURST: u32 = 128;
 
 /// Each turn: `receive`, `poll_input` until it is dry, the machine's outputs, `flush`, and sleep until `next_at`.
-pub(crate) struct Quic<D> {
+pub struct Quic<D> {
     outlet: Outlet<D>,
     mender: Mender,
     endpoint: Endpoint,
