@@ -18,7 +18,9 @@ const SLOT_BYTES: usize = 64 << 10;
 const SLOTS: usize = 8;
 /// For all neighbours together. An endpoint's turn brings hundreds of short answers, and none should wait for the next.
 const BYTES_PER_TURN: usize = 512 << 10;
-const BATCH_WEIGHT_BYTES_MIN: usize = 512;
+/// Each datagram can open a group of parity however short it is, and the kernel hands over dozens as one batch.
+const DATAGRAM_WEIGHT_BYTES_MIN: usize = 256;
+const BATCH_WEIGHT_BYTES_MIN: usize = 2 * DATAGRAM_WEIGHT_BYTES_MIN;
 
 /// Datagrams laid end to end. All but the last are `stride` bytes long.
 #[derive(Clone, Copy, Debug)]
@@ -54,6 +56,10 @@ impl<'a> Batch<'a> {
     pub fn datagrams(self) -> std::slice::Chunks<'a, u8> {
         self.bytes.chunks(self.stride.max(1))
     }
+
+    fn weight_bytes(self) -> usize {
+        self.bytes.len().max(BATCH_WEIGHT_BYTES_MIN).max(self.datagrams().len() * DATAGRAM_WEIGHT_BYTES_MIN)
+    }
 }
 
 impl Udp {
@@ -87,13 +93,30 @@ impl Datagrams for Udp {
             let count = self.state.recv((&self.socket).into(), &mut slots, &mut metas).unwrap_or(0);
             self.readable.store(count == SLOTS, Relaxed);
             for (slot, meta) in slots.iter().zip(&metas).take(count) {
-                turn_bytes += meta.len.max(BATCH_WEIGHT_BYTES_MIN);
-                deliver(meta.addr, Batch { bytes: &slot[..meta.len], stride: meta.stride });
+                let batch = Batch { bytes: &slot[..meta.len], stride: meta.stride };
+                turn_bytes += batch.weight_bytes();
+                deliver(meta.addr, batch);
             }
         }
     }
 
     fn next_at(&self) -> Option<Instant> {
         self.readable.load(Relaxed).then(Instant::now)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn batches_of_tiny_datagrams_do_not_stretch_a_turn() {
+        let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+        let (address, state) = (socket.local_addr().unwrap(), UdpSocketState::new((&socket).into()).unwrap());
+        let mut udp = Udp { socket, state, slots: Vec::new(), readable: Arc::new(true.into()) };
+        (0..100).for_each(|_| udp.send(address, Batch { bytes: &[0; 64 * 8], stride: 8 }));
+        let mut datagrams = 0;
+        udp.receive(|_, batch| datagrams += batch.datagrams().len());
+        assert!((1..=BYTES_PER_TURN / DATAGRAM_WEIGHT_BYTES_MIN + SLOTS * 64).contains(&datagrams), "{datagrams}");
     }
 }
