@@ -1,8 +1,10 @@
 //! Runs of positions.
 
 use std::fmt;
+use std::ops::RangeInclusive;
 
-use serde::Serialize;
+use rangemap::RangeInclusiveSet;
+use serde::{Serialize, Serializer};
 
 /// The positions from `first` to `last`, both included. It is empty if `last` is the smaller.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -25,6 +27,12 @@ impl Span {
     }
 }
 
+impl From<&RangeInclusive<u64>> for Span {
+    fn from(range: &RangeInclusive<u64>) -> Span {
+        Span::new(*range.start(), *range.end())
+    }
+}
+
 impl fmt::Display for Span {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, "{} to {}", self.first, self.last)
@@ -32,31 +40,20 @@ impl fmt::Display for Span {
 }
 
 /// A set of positions, as spans that are in order and do not touch.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
-pub struct Spans(Vec<Span>);
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Spans(RangeInclusiveSet<u64>);
 
 impl Spans {
     pub fn insert(&mut self, span: Span) {
-        if span.is_empty() {
-            return;
+        if !span.is_empty() {
+            self.0.insert(span.first..=span.last);
         }
-        let start = self.0.partition_point(|old| old.last.saturating_add(1) < span.first);
-        let end = self.0.partition_point(|old| old.first <= span.last.saturating_add(1));
-        let join = |all: Span, old: &Span| Span::new(all.first.min(old.first), all.last.max(old.last));
-        let joined = self.0[start..end].iter().fold(span, join);
-        self.0.splice(start..end, [joined]);
     }
 
     pub fn remove(&mut self, span: Span) {
-        if span.is_empty() {
-            return;
+        if !span.is_empty() {
+            self.0.remove(span.first..=span.last);
         }
-        let remains = |old: Span| {
-            let below = (old.first < span.first).then(|| Span::new(old.first, old.last.min(span.first - 1)));
-            let above = (old.last > span.last).then(|| Span::new(old.first.max(span.last + 1), old.last));
-            below.into_iter().chain(above)
-        };
-        self.0 = self.iter().flat_map(remains).collect();
     }
 
     /// The part of `span` that is not in this set.
@@ -68,20 +65,26 @@ impl Spans {
 
     /// The span that contains `position`.
     pub fn around(&self, position: u64) -> Option<Span> {
-        self.at_or_after(position).filter(|span| span.contains(position))
+        self.0.get(&position).map(Span::from)
     }
 
     /// The span that contains `position`, or else the next one.
     pub fn at_or_after(&self, position: u64) -> Option<Span> {
-        self.0.get(self.0.partition_point(|span| span.last < position)).copied()
+        self.0.overlapping(position..=u64::MAX).next().map(Span::from)
     }
 
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = Span> + '_ {
-        self.0.iter().copied()
+        self.0.iter().map(Span::from)
     }
 
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+}
+
+impl Serialize for Spans {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(self.iter())
     }
 }
 
@@ -115,7 +118,7 @@ mod tests {
                     model.retain(|&position| !span.contains(position));
                 }
             }
-            prop_assert!(spans.0.windows(2).all(|pair| pair[0].last + 1 < pair[1].first));
+            prop_assert!(spans.iter().is_sorted_by(|one, next| one.last + 1 < next.first));
             let gaps = spans.gaps_in(Span::new(0, 255));
             for position in 0..=255 {
                 prop_assert_eq!(spans.around(position).is_some(), model.contains(&position));
