@@ -13,9 +13,9 @@ use crate::checkpoint::Checkpoint;
 use crate::limits::RETRY_PERIOD;
 use crate::wire::{Ballot, Refill};
 
-/// The lanes may run side by side, and should.
+/// Who runs a job. The two may run side by side, and should.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Lane {
+pub enum Worker {
     /// The syncs that commands wait for.
     Commit,
     /// Refill, checkpoints, pruning, scrubbing and spare files.
@@ -118,7 +118,7 @@ pub struct Inventory {
     pub awaited: u64,
 }
 
-/// The state of an endpoint's commit lane. What failed is still pending in the endpoint, and is asked for again.
+/// The state of an endpoint's commit worker. What failed is still pending in the endpoint, and is asked for again.
 #[derive(Default)]
 pub struct Commits {
     busy: bool,

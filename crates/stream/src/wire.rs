@@ -38,7 +38,7 @@ pub struct Claim {
 pub struct Standing {
     pub session: Session,
     pub verdict: Verdict,
-    pub shelf: Shelf,
+    pub holdings: Holdings,
 }
 
 /// What the sender made of the receiver's log beside its own.
@@ -84,12 +84,12 @@ pub struct Grant {
     /// Every named reader has confirmed this position.
     pub confirmed: u64,
     pub stop: Option<Stop>,
-    pub shelf: Shelf,
+    pub holdings: Holdings,
 }
 
 /// What either end says about the saved part of its log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Shelf {
+pub struct Holdings {
     /// Nothing up to here is refilled, because one end has pruned it.
     pub floor: u64,
     pub has_holes: bool,

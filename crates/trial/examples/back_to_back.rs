@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use clap::Parser;
 use scree_base::NodeId;
 use scree_log::{Disk, Folder};
-use scree_stream::{Done, Endpoint, Job, Lane, PortCall, Receiver, Sender, Settings, State, Store, found};
+use scree_stream::{Done, Endpoint, Job, PortCall, Receiver, Sender, Settings, State, Store, Worker, found};
 use scree_trial::Keys;
 
 #[derive(Parser)]
@@ -120,11 +120,11 @@ impl<E: Endpoint> Runner<E> {
         }
         self.endpoint.handle_timeout(now);
         self.wait = Duration::from_millis(10);
-        if let Some(job) = self.endpoint.poll_job(now, Lane::Commit) {
+        if let Some(job) = self.endpoint.poll_job(now, Worker::Commit) {
             self.endpoint.handle_done(now, self.store.run(job));
             self.wait = Duration::ZERO;
         }
-        if let Some(job) = self.endpoint.poll_job(now, Lane::Background) {
+        if let Some(job) = self.endpoint.poll_job(now, Worker::Background) {
             self.chores.send(job).ok()?;
         }
         std::iter::from_fn(|| self.endpoint.poll_port()).try_for_each(|call| self.far.send(Input::Far(call)).ok())

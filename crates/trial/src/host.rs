@@ -7,7 +7,7 @@ use bytes::Bytes;
 use rand::Rng;
 use scree_base::{Instant, NodeId};
 use scree_log::SimDisk;
-use scree_stream::{Done, Endpoint, Job, Lane, OpenError, PortCall, Receiver, Report, Sender, Settings, Store};
+use scree_stream::{Done, Endpoint, Job, OpenError, PortCall, Receiver, Report, Sender, Settings, Store, Worker};
 
 use crate::{Channel, Dice, Keys, Parcel};
 
@@ -49,7 +49,7 @@ pub struct Process<E> {
     pub status: Option<Bytes>,
     repeat_at: Instant,
     heard: Option<Bytes>,
-    lanes: [(Lane, Stage); 2],
+    workers: [(Worker, Stage); 2],
 }
 
 /// Time passes before a job runs and after, so a crash can fall on either side of it.
@@ -68,9 +68,9 @@ impl<E: Role> Host<E> {
 
     pub fn start(&mut self, keys: &Keys, settings: &Settings, dice: &mut Dice) -> Result<(), OpenError> {
         let (endpoint, store) = E::start(&self.disk, keys, settings.clone(), dice.random())?;
-        let lanes = [(Lane::Commit, Stage::Idle), (Lane::Background, Stage::Idle)];
+        let workers = [(Worker::Commit, Stage::Idle), (Worker::Background, Stage::Idle)];
         let (inbox, repeat_at) = (Vec::new(), Instant::START);
-        self.process = Some(Process { endpoint, store, inbox, status: None, repeat_at, heard: None, lanes });
+        self.process = Some(Process { endpoint, store, inbox, status: None, repeat_at, heard: None, workers });
         Ok(())
     }
 
@@ -126,7 +126,7 @@ impl<E: Endpoint> Process<E> {
     }
 
     fn work_disk(&mut self, now: Instant, speed: f64, dice: &mut Dice) {
-        for (lane, stage) in &mut self.lanes {
+        for (worker, stage) in &mut self.workers {
             *stage = match std::mem::take(stage) {
                 Stage::Queued(job) if dice.random_bool(speed) => Stage::Finished(self.store.run(job)),
                 Stage::Finished(done) if dice.random_bool(speed) => {
@@ -136,7 +136,7 @@ impl<E: Endpoint> Process<E> {
                 stage => stage,
             };
             if let Stage::Idle = stage {
-                *stage = self.endpoint.poll_job(now, *lane).map_or(Stage::Idle, Stage::Queued);
+                *stage = self.endpoint.poll_job(now, *worker).map_or(Stage::Idle, Stage::Queued);
             }
         }
     }

@@ -7,7 +7,7 @@ use std::thread;
 use scree_base::Instant;
 use scree_mesh::{Event, Port};
 use scree_net::{Clock, Handle};
-use scree_stream::{Endpoint, Job, Lane, PortCall, Report, Store};
+use scree_stream::{Endpoint, Job, PortCall, Report, Store, Worker};
 
 use super::watch::Gauge;
 
@@ -29,8 +29,8 @@ pub trait Role: Send + 'static {
 
 pub struct Driver<R> {
     state: Mutex<State<R>>,
-    /// Each lane has at most one job out, which bounds these queues.
-    lanes: [(Lane, mpsc::Sender<Job>); 2],
+    /// Each worker has at most one job out, which bounds these queues.
+    workers: [(Worker, mpsc::Sender<Job>); 2],
     timer: mpsc::Sender<()>,
     port: Handle<Port>,
     clock: Clock,
@@ -47,11 +47,12 @@ impl<R: Role> Driver<R> {
     pub fn start(role: R, store: &Store, port: Handle<Port>, clock: Clock) -> io::Result<Arc<Driver<R>>> {
         let ((commit, commit_jobs), (background, background_jobs)) = (mpsc::channel(), mpsc::channel());
         let (timer, nudges) = mpsc::channel();
-        let lanes = [(Lane::Commit, commit), (Lane::Background, background)];
-        let driver = Arc::new(Driver { state: Mutex::new(State { role, timer_due: None }), lanes, timer, port, clock });
+        let workers = [(Worker::Commit, commit), (Worker::Background, background)];
+        let driver =
+            Arc::new(Driver { state: Mutex::new(State { role, timer_due: None }), workers, timer, port, clock });
         for (name, jobs) in [("commit", commit_jobs), ("background", background_jobs)] {
             let (driver, store) = (driver.clone(), store.clone());
-            thread::Builder::new().name(name.into()).spawn(move || driver.run_lane(&store, &jobs))?;
+            thread::Builder::new().name(name.into()).spawn(move || driver.run_worker(&store, &jobs))?;
         }
         let timed = driver.clone();
         thread::Builder::new().name("timer".into()).spawn(move || timed.run_timer(&nudges))?;
@@ -97,9 +98,9 @@ impl<R: Role> Driver<R> {
     }
 
     fn start_jobs(&self, machine: &mut impl Endpoint, now: Instant) {
-        for (lane, jobs) in &self.lanes {
-            if let Some(job) = machine.poll_job(now, *lane) {
-                jobs.send(job).expect("a lane never ends");
+        for (worker, jobs) in &self.workers {
+            if let Some(job) = machine.poll_job(now, *worker) {
+                jobs.send(job).expect("a worker never ends");
             }
         }
     }
@@ -112,7 +113,7 @@ impl<R: Role> Driver<R> {
         }
     }
 
-    fn run_lane(&self, store: &Store, jobs: &mpsc::Receiver<Job>) {
+    fn run_worker(&self, store: &Store, jobs: &mpsc::Receiver<Job>) {
         for job in jobs {
             let done = store.run(job);
             self.drive(|role, now| role.machine().handle_done(now, done));

@@ -9,12 +9,12 @@ use scree_base::{Charter, Instant, SecretKey, Verified};
 use scree_faults::{Disk, Unsynced};
 use scree_log::SimDisk;
 use scree_mesh::{Event, Port};
-use scree_stream::{Endpoint, Job, Lane, OpenError, PortCall, Store};
+use scree_stream::{Endpoint, Job, OpenError, PortCall, Store, Worker};
 
 use crate::ends::exclude;
 use crate::{Boot, Score};
 
-const LANES: [Lane; 2] = [Lane::Commit, Lane::Background];
+const WORKERS: [Worker; 2] = [Worker::Commit, Worker::Background];
 /// About what a write and a sync take on a fast disk.
 const JOB_TIME_US: Range<u64> = 200..500;
 /// A job that a crash interrupts has made fewer changes to the disk than this.
@@ -31,7 +31,7 @@ pub struct Running<E> {
     pub endpoint: E,
     pub store: Store,
     pub wake_at: Option<Duration>,
-    /// For each lane, the job under way and when it ends.
+    /// For each worker, the job under way and when it ends.
     jobs: [Option<(Duration, Job)>; 2],
 }
 
@@ -93,8 +93,8 @@ impl<E: Endpoint> Running<E> {
     }
 
     pub fn give_outputs(&mut self, now: Duration, clock: Instant, rng: &mut impl Rng) {
-        for (slot, lane) in self.jobs.iter_mut().zip(LANES).filter(|(slot, _)| slot.is_none()) {
-            let job = self.endpoint.poll_job(clock, lane);
+        for (slot, worker) in self.jobs.iter_mut().zip(WORKERS).filter(|(slot, _)| slot.is_none()) {
+            let job = self.endpoint.poll_job(clock, worker);
             *slot = job.map(|job| (now + Duration::from_micros(rng.random_range(JOB_TIME_US)), job));
         }
         while let Some(call) = self.endpoint.poll_port() {

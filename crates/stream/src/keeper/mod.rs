@@ -1,4 +1,4 @@
-//! Looks after the saved part of a log, in the same way at both ends: it schedules the background lane, refills
+//! Looks after the saved part of a log, in the same way at both ends: it schedules the background worker, refills
 //! this end's holes from the far end, and serves the far end's.
 
 mod pull;
@@ -18,7 +18,7 @@ use crate::checkpoint::Checkpoint;
 use crate::job::{Chore, Inventory, Retention, Task, Tend, Yield};
 use crate::outbox::Outbox;
 use crate::patience::Patience;
-use crate::wire::{Refill, Session, Shelf};
+use crate::wire::{Holdings, Refill, Session};
 use crate::{Job, Report, Stop};
 
 #[derive(Default)]
@@ -90,12 +90,12 @@ impl Keeper {
         self.find_holes();
     }
 
-    pub fn handle_shelf(&mut self, shelf: Shelf) {
+    pub fn handle_holdings(&mut self, holdings: Holdings) {
         let Some(exchange) = &mut self.exchange else { return };
-        exchange.far_has_holes = shelf.has_holes;
-        exchange.supply.handle_want(shelf.want);
+        exchange.far_has_holes = holdings.has_holes;
+        exchange.supply.handle_want(holdings.want);
         if exchange.is_open {
-            self.retention.floor = self.retention.floor.max(shelf.floor);
+            self.retention.floor = self.retention.floor.max(holdings.floor);
         }
     }
 
@@ -144,8 +144,8 @@ impl Keeper {
         self.job.is_none().then_some(self.schedule.tend_at())
     }
 
-    pub fn shelf(&self) -> Shelf {
-        Shelf { floor: self.retention.floor, has_holes: self.may_have_holes(), want: self.pull().map(Pull::want) }
+    pub fn holdings(&self) -> Holdings {
+        Holdings { floor: self.retention.floor, has_holes: self.may_have_holes(), want: self.pull().map(Pull::want) }
     }
 
     pub fn stop(&self) -> Option<Stop> {

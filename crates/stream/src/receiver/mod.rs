@@ -20,7 +20,7 @@ use crate::job::{Commit, Commits, Outcome};
 use crate::keeper::Keeper;
 use crate::outbox::Outbox;
 use crate::wire::{Claim, Grant, Item, Kind, SenderStatus, Standing, Verdict};
-use crate::{Done, Endpoint, Horizon, Job, Lane, OpenError, PortCall, Report, Settings, Stop, Store};
+use crate::{Done, Endpoint, Horizon, Job, OpenError, PortCall, Report, Settings, Stop, Store, Worker};
 
 /// Drive it as an [`Endpoint`], and pass its [`Receiver::horizon`] to readers.
 ///
@@ -152,7 +152,7 @@ impl Receiver {
                 agree(&mut self.gate, &mut self.ledger);
                 self.target = Some(self.target.map_or(head, |target| target.min(head)));
                 self.keeper.open_exchange();
-                self.keeper.handle_shelf(standing.shelf);
+                self.keeper.handle_holdings(standing.holdings);
             }
             (Verdict::Stopped(stop), _) => link.far_stop = Some(stop),
         }
@@ -221,7 +221,7 @@ impl Receiver {
             agreed: self.gate.agreed(),
             confirmed: self.keeper.confirmed,
             stop: self.own_stop(),
-            shelf: self.keeper.shelf(),
+            holdings: self.keeper.holdings(),
         })
     }
 }
@@ -262,14 +262,14 @@ impl Endpoint for Receiver {
         self.keeper.handle_timeout(now);
     }
 
-    fn poll_job(&mut self, now: Instant, lane: Lane) -> Option<Job> {
-        match lane {
-            Lane::Commit if self.commits.is_free() => {
+    fn poll_job(&mut self, now: Instant, worker: Worker) -> Option<Job> {
+        match worker {
+            Worker::Commit if self.commits.is_free() => {
                 let commit = self.gate.unsynced_term().map(Commit::Term).or_else(|| self.ledger.unsynced())?;
                 Some(self.commits.begin(commit))
             }
-            Lane::Commit => None,
-            Lane::Background => self.keeper.poll_job(now, self.ledger.trusted()),
+            Worker::Commit => None,
+            Worker::Background => self.keeper.poll_job(now, self.ledger.trusted()),
         }
     }
 

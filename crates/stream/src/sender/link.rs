@@ -8,7 +8,7 @@ use super::intake::Intake;
 use super::reconcile::{Far, Plan, reconcile};
 use crate::checkpoint::{Assembly, Broken, Checkpoint};
 use crate::receipt::self_contained;
-use crate::wire::{Grant, Kind, Piece, Session, Shelf, Standing, Verdict};
+use crate::wire::{Grant, Holdings, Kind, Piece, Session, Standing, Verdict};
 use crate::{Receipt, Stop};
 
 pub struct Link {
@@ -46,7 +46,7 @@ impl Link {
         if let Phase::Stopped(stop) = self.phase { Some(stop) } else { None }
     }
 
-    pub fn standing(&self, stop: Option<Stop>, shelf: Shelf) -> Option<Standing> {
+    pub fn standing(&self, stop: Option<Stop>, holdings: Holdings) -> Option<Standing> {
         let verdict = match self.phase {
             Phase::Undecided => return None,
             Phase::Rewinding => Verdict::Rewind,
@@ -54,7 +54,7 @@ impl Link {
             Phase::Open { head } => stop.map_or(Verdict::Open { head }, Verdict::Stopped),
             Phase::Stopped(stop) => Verdict::Stopped(stop),
         };
-        Some(Standing { session: self.session, verdict, shelf })
+        Some(Standing { session: self.session, verdict, holdings })
     }
 
     /// Whether items are under way, whose loss only a new session would make good.
@@ -99,7 +99,7 @@ impl Sender {
     pub(super) fn handle_grant(&mut self, grant: Grant) {
         let Some(link) = &mut self.link else { return };
         self.keeper.confirmed = grant.confirmed;
-        self.keeper.handle_shelf(grant.shelf);
+        self.keeper.handle_holdings(grant.holdings);
         if let Some(stop) = grant.stop {
             link.phase = Phase::Stopped(stop);
         }

@@ -25,7 +25,7 @@ use crate::keeper::Keeper;
 use crate::outbox::Outbox;
 use crate::patience::Patience;
 use crate::wire::{Item, Kind, SenderStatus};
-use crate::{Done, Endpoint, Job, Lane, OpenError, PortCall, ProducerId, Report, Settings, Stop, Store};
+use crate::{Done, Endpoint, Job, OpenError, PortCall, ProducerId, Report, Settings, Stop, Store, Worker};
 
 /// Drive it as an [`Endpoint`], and drain [`Sender::poll_answer`] along with the port's calls.
 ///
@@ -203,17 +203,18 @@ impl Endpoint for Sender {
         self.settle(now);
     }
 
-    fn poll_job(&mut self, now: Instant, lane: Lane) -> Option<Job> {
-        match lane {
-            Lane::Commit if self.commits.is_free() => self.next_commit().map(|commit| self.commits.begin(commit)),
-            Lane::Commit => None,
-            Lane::Background => self.keeper.poll_job(now, self.backlog.saved()),
+    fn poll_job(&mut self, now: Instant, worker: Worker) -> Option<Job> {
+        match worker {
+            Worker::Commit if self.commits.is_free() => self.next_commit().map(|commit| self.commits.begin(commit)),
+            Worker::Commit => None,
+            Worker::Background => self.keeper.poll_job(now, self.backlog.saved()),
         }
     }
 
     fn poll_port(&mut self) -> Option<PortCall> {
         self.outbox.pop().or_else(|| {
-            let standing = self.link.as_ref().and_then(|link| link.standing(self.keeper.stop(), self.keeper.shelf()));
+            let standing =
+                self.link.as_ref().and_then(|link| link.standing(self.keeper.stop(), self.keeper.holdings()));
             self.outbox.publish(&SenderStatus { claim: self.candidacy.claim(), standing })
         })
     }

@@ -1,4 +1,4 @@
-//! The jobs of the background lane.
+//! The jobs of the background worker.
 
 use std::io;
 use std::sync::atomic::Ordering;

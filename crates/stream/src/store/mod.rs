@@ -22,7 +22,7 @@ use crate::{Done, Job, Reader, Settings, StreamId};
 /// In place of a position, so that the file never changes its size.
 const NO_DOUBT: u64 = u64::MAX;
 
-/// One endpoint's data folder. Clones are handles to it, for the threads of the two lanes and for readers.
+/// One endpoint's data folder. Clones are handles to it, for the threads of the two workers and for readers.
 #[derive(Clone)]
 pub struct Store(Arc<Shared>);
 
@@ -169,7 +169,7 @@ impl Store {
         }
     }
 
-    /// Both lanes write checkpoints, and the one that comes second may have the older.
+    /// Both workers write checkpoints, and the one that comes second may have the older.
     fn keep_checkpoint(&self, checkpoint: &Checkpoint) -> io::Result<()> {
         let mut kept = lock(&self.0.checkpoint);
         let is_newer = kept.get().is_none_or(|old| old.mark.position < checkpoint.mark.position);
