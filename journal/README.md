@@ -1,7 +1,8 @@
 # The journal
 
 One file for each key decision: the problem and how it showed, the options with their numbers, the choice, and the wrong
-guesses. A figure here belongs to the code of its day. [The benchmarks](../docs/benchmarks.md) have the present ones.
+guesses. A figure here belongs to the code of its day. [The benchmarks](../docs/benchmarks.md) have the present ones, and
+[the glossary](../docs/glossary.md) explains the terms.
 
 ## The stream
 
@@ -59,4 +60,5 @@ guesses. A figure here belongs to the code of its day. [The benchmarks](../docs/
 - [Faulty links for 600 real processes](lab-links.md)
 - [Making SIGKILL a power cut](lab-power-cuts.md)
 - [Checking from outside](witness.md)
+- [Thirty minutes under attack](soak.md)
 - [Fuzzing code that is mostly signatures](fuzzing.md)
