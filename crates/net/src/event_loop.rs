@@ -5,10 +5,9 @@ use std::sync::mpsc;
 use std::task::Waker;
 
 use scree_base::{Charter, Instant, SecretKey, Verified};
-use scree_mesh::{Input, Machine};
+use scree_mesh::Machine;
 
 use crate::network::Transport;
-use crate::overlap::{self, LONG_TURN_BYTES, input_bytes, output_bytes};
 use crate::{Identity, Network};
 
 pub struct EventLoop<M, N: Network> {
@@ -17,18 +16,15 @@ pub struct EventLoop<M, N: Network> {
     clock: Clock,
     commands: mpsc::Receiver<Command<M>>,
     handle: Handle<M>,
-    /// Not a relay, whose memory has to stay small.
-    may_overlap: bool,
     is_stopped: bool,
 }
 
 impl<M: Machine, N: Network> EventLoop<M, N> {
     pub fn new(machine: M, network: N, identity: Identity) -> EventLoop<M, N> {
         let (sender, commands) = mpsc::channel();
-        let may_overlap = !identity.charter.node.is_relay();
         let links = network.into_links(identity);
         let handle = Handle { commands: sender, waker: links.waker() };
-        EventLoop { machine, links, clock: Clock::start(), commands, handle, may_overlap, is_stopped: false }
+        EventLoop { machine, links, clock: Clock::start(), commands, handle, is_stopped: false }
     }
 
     pub fn handle(&self) -> Handle<M> {
@@ -43,38 +39,32 @@ impl<M: Machine, N: Network> EventLoop<M, N> {
     /// block.
     pub fn run(mut self, mut tend: impl FnMut(&mut M, Instant)) -> io::Result<()> {
         while !self.is_stopped {
-            let sent_bytes = self.transmit(&mut tend);
-            let received_bytes = self.receive()?;
+            self.transmit(&mut tend);
+            self.receive()?;
             self.obey(self.clock.now());
-            if self.may_overlap && sent_bytes.max(received_bytes) >= LONG_TURN_BYTES {
-                self.run_overlapped(&mut tend)?;
-            }
         }
         Ok(())
     }
 
-    fn transmit(&mut self, tend: &mut impl FnMut(&mut M, Instant)) -> usize {
+    fn transmit(&mut self, tend: &mut impl FnMut(&mut M, Instant)) {
         let real_now = std::time::Instant::now();
-        let (now, mut bytes) = (self.clock.reading(real_now), 0);
+        let now = self.clock.reading(real_now);
         tend(&mut self.machine, now);
         while let Some(output) = self.machine.poll_output(now) {
-            bytes += output_bytes(&output);
             self.links.handle_output(real_now, output);
         }
         self.links.flush();
-        bytes
     }
 
     /// Timeouts are judged by the time of waking, so a pause of this process in mid-turn is not taken for silence.
-    fn receive(&mut self) -> io::Result<usize> {
+    fn receive(&mut self) -> io::Result<()> {
         let woken = self.links.wait(self.machine.poll_timeout().and_then(|deadline| self.clock.real(deadline)))?;
-        let (now, mut bytes) = (self.clock.reading(woken), 0);
-        self.links.receive(woken, |input| {
-            bytes += input_bytes(&input);
-            self.machine.handle_input(now, input);
-        });
-        ring_if_due(&mut self.machine, now);
-        Ok(bytes)
+        let now = self.clock.reading(woken);
+        self.links.receive(woken, |input| self.machine.handle_input(now, input));
+        if self.machine.poll_timeout().is_some_and(|deadline| deadline <= now) {
+            self.machine.handle_timeout(now);
+        }
+        Ok(())
     }
 
     fn obey(&mut self, now: Instant) {
@@ -88,40 +78,6 @@ impl<M: Machine, N: Network> EventLoop<M, N> {
                 Command::Stop => return self.is_stopped = true,
             }
         }
-    }
-
-    /// For as long as turns stay long. The machine is then one turn behind the connections, and keeps their time.
-    fn run_overlapped(&mut self, tend: &mut impl FnMut(&mut M, Instant)) -> io::Result<()> {
-        let (mut now, mut inputs, mut outputs) = (self.clock.now(), None::<Vec<Input>>, Vec::new());
-        while !self.is_stopped {
-            let (news, next_outputs) = overlap::turn(&mut self.links, outputs, || {
-                inputs.into_iter().for_each(|inputs| hear(&mut self.machine, now, inputs));
-                tend(&mut self.machine, now);
-                std::iter::from_fn(|| self.machine.poll_output(now)).collect()
-            })?;
-            (now, outputs) = (self.clock.reading(news.at), next_outputs);
-            let bytes = news.inputs.iter().map(input_bytes).chain(outputs.iter().map(output_bytes));
-            if bytes.sum::<usize>() < LONG_TURN_BYTES {
-                outputs.into_iter().for_each(|output| self.links.handle_output(news.at, output));
-                hear(&mut self.machine, now, news.inputs);
-                self.obey(now);
-                break;
-            }
-            inputs = Some(news.inputs);
-            self.obey(now);
-        }
-        Ok(())
-    }
-}
-
-fn hear(machine: &mut impl Machine, now: Instant, inputs: Vec<Input>) {
-    inputs.into_iter().for_each(|input| machine.handle_input(now, input));
-    ring_if_due(machine, now);
-}
-
-fn ring_if_due(machine: &mut impl Machine, now: Instant) {
-    if machine.poll_timeout().is_some_and(|deadline| deadline <= now) {
-        machine.handle_timeout(now);
     }
 }
 

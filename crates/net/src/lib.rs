@@ -1,10 +1,11 @@
-//! Runs a [`scree_mesh::Machine`] over real connections, on one thread, or two while an endpoint is very busy.
+//! Runs a [`scree_mesh::Machine`] over real connections, on one thread, or on two with [`Apart`].
 //!
 //! From the bottom: a [`Wire`] moves bytes, TLS proves who is at the other end, frames are cut from the plaintext,
 //! and the [`EventLoop`] hands them to the machine. On links that lose packets, [`Dual`] has QUIC stand in for the
 //! first two.
 
 mod alarm;
+mod apart;
 mod choice;
 mod connection;
 mod crowd;
@@ -15,7 +16,6 @@ mod identity;
 mod links;
 mod loss;
 mod network;
-mod overlap;
 mod peer;
 mod preamble;
 pub mod quic;
@@ -26,6 +26,7 @@ mod tls;
 mod udp;
 mod wire;
 
+pub use apart::Apart;
 pub use choice::{Carrier, Choice};
 pub use dual::Dual;
 pub use event_loop::{Clock, EventLoop, Handle};

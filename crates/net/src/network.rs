@@ -16,7 +16,7 @@ pub trait Network {
     fn into_links(self, identity: Identity) -> Self::Links;
 }
 
-pub trait Transport: Send {
+pub trait Transport: Send + 'static {
     fn waker(&self) -> Waker;
 
     /// Sleeps until there is work or the deadline has come. Returns the time of waking.

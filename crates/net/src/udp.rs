@@ -30,7 +30,7 @@ pub struct Batch<'a> {
 }
 
 /// The layer below QUIC. It never blocks: the [`crate::Wire`] beside it does the sleeping for both.
-pub trait Datagrams: Send {
+pub trait Datagrams: Send + 'static {
     /// What cannot be sent is lost, as it could be further on.
     fn send(&mut self, to: SocketAddr, batch: Batch);
 

@@ -25,7 +25,7 @@ pub enum Ready {
 }
 
 /// Byte streams to neighbours. Only `wait` blocks.
-pub trait Wire: Send {
+pub trait Wire: Send + 'static {
     /// The socket is not written to before its first [`Ready::Writable`].
     fn dial(&mut self, peer: NodeId, address: SocketAddr) -> io::Result<SocketId>;
 

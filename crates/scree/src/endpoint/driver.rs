@@ -31,7 +31,8 @@ pub struct Driver<R> {
     state: Mutex<State<R>>,
     /// Each worker has at most one job out, which bounds these queues.
     workers: [(Worker, mpsc::Sender<Job>); 2],
-    timer: mpsc::Sender<()>,
+    /// What the far end has under way bounds this queue. An empty list only has the timer set again.
+    news: mpsc::Sender<Vec<Event>>,
     port: Handle<Port>,
     clock: Clock,
 }
@@ -46,16 +47,16 @@ impl<R: Role> Driver<R> {
     /// Its threads last as long as the process.
     pub fn start(role: R, store: &Store, port: Handle<Port>, clock: Clock) -> io::Result<Arc<Driver<R>>> {
         let ((commit, commit_jobs), (background, background_jobs)) = (mpsc::channel(), mpsc::channel());
-        let (timer, nudges) = mpsc::channel();
+        let (news, arrivals) = mpsc::channel();
         let workers = [(Worker::Commit, commit), (Worker::Background, background)];
         let driver =
-            Arc::new(Driver { state: Mutex::new(State { role, timer_due: None }), workers, timer, port, clock });
+            Arc::new(Driver { state: Mutex::new(State { role, timer_due: None }), workers, news, port, clock });
         for (name, jobs) in [("commit", commit_jobs), ("background", background_jobs)] {
             let (driver, store) = (driver.clone(), store.clone());
             thread::Builder::new().name(name.into()).spawn(move || driver.run_worker(&store, &jobs))?;
         }
-        let timed = driver.clone();
-        thread::Builder::new().name("timer".into()).spawn(move || timed.run_timer(&nudges))?;
+        let fed = driver.clone();
+        thread::Builder::new().name("news".into()).spawn(move || fed.run_news(&arrivals))?;
         Ok(driver)
     }
 
@@ -71,21 +72,14 @@ impl<R: Role> Driver<R> {
             && state.timer_due.is_none_or(|due| deadline < due)
         {
             state.timer_due = Some(deadline);
-            self.timer.send(()).expect("the timer never ends");
+            self.handle_events(Vec::new());
         }
         result
     }
 
-    pub fn handle_events(&self, events: impl Iterator<Item = Event>) {
-        self.drive(|role, now| {
-            for event in events {
-                match event {
-                    Event::Item(item) => role.machine().handle_item(now, item),
-                    Event::Status(status) => role.machine().handle_status(now, status),
-                    Event::Convicted(_) => {}
-                }
-            }
-        });
+    /// Returns at once, so that the mesh thread neither waits for the lock nor checks receipts and digests.
+    pub fn handle_events(&self, events: Vec<Event>) {
+        self.news.send(events).expect("the thread for news never ends");
     }
 
     pub fn report(&self) -> Report {
@@ -120,9 +114,13 @@ impl<R: Role> Driver<R> {
         }
     }
 
-    fn run_timer(&self, nudges: &mpsc::Receiver<()>) {
+    /// Feeds the machine the port's events and the passing of time. Events that wait together share a commit.
+    fn run_news(&self, arrivals: &mpsc::Receiver<Vec<Event>>) {
+        let mut first = None;
         loop {
+            let events: Vec<_> = first.into_iter().chain(arrivals.try_iter()).flatten().collect();
             self.drive(|role, now| {
+                events.into_iter().for_each(|event| feed(event, role.machine(), now));
                 if role.machine().poll_timeout().is_some_and(|deadline| deadline <= now) {
                     role.machine().handle_timeout(now);
                 }
@@ -132,12 +130,20 @@ impl<R: Role> Driver<R> {
                 state.timer_due = state.role.machine().poll_timeout();
                 state.timer_due
             };
-            nudges.recv_timeout(due.map_or(std::time::Duration::MAX, |due| due - self.clock.now())).ok();
+            first = arrivals.recv_timeout(due.map_or(std::time::Duration::MAX, |due| due - self.clock.now())).ok();
         }
     }
 
     fn lock(&self) -> MutexGuard<'_, State<R>> {
         self.state.lock().expect("a panic in the machine is not survived")
+    }
+}
+
+fn feed(event: Event, machine: &mut impl Endpoint, now: Instant) {
+    match event {
+        Event::Item(item) => machine.handle_item(now, item),
+        Event::Status(status) => machine.handle_status(now, status),
+        Event::Convicted(_) => {}
     }
 }
 

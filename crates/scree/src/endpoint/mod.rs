@@ -1,8 +1,7 @@
 //! The sender or the receiver as a running process.
 //!
-//! The stream's machine sits behind a lock, and whichever thread has news for it feeds it: the mesh loop, the gRPC
-//! thread, the two disk threads or the timer. So a command crosses no thread that has no work to do for it. Nobody
-//! holds the lock across IO.
+//! The stream's machine sits behind a lock, and whichever thread has news for it feeds it: the gRPC threads, the two
+//! disk threads, or the one that brings it what the mesh has delivered and the time. Nobody holds the lock across IO.
 
 mod admin;
 mod casebook;
@@ -23,7 +22,7 @@ use anyhow::{Context, Result};
 use scree_base::{NodeId, Verified};
 use scree_log::Disk;
 use scree_mesh::{Event, Port};
-use scree_net::{EventLoop, Handle, Identity, Network};
+use scree_net::{Apart, EventLoop, Handle, Identity, Network};
 use scree_stream::{Receiver, Sender, Stop};
 use tonic::service::Routes;
 
@@ -52,7 +51,7 @@ pub fn run_endpoint(
     let papers = Papers::new(config.endpoint()?, identity.charter.clone(), disk.clone())?;
     let (endpoint, Identity { charter, key, .. }) = (config.endpoint()?, identity.clone());
     let port = Port::new(charter.clone(), key.clone(), endpoint.mesh.clone(), rand::random());
-    let mesh = EventLoop::new(port, network, identity);
+    let mesh = EventLoop::new(port, Apart(network), identity);
     let exclusions = Exclusions::start(disk.clone(), mesh.handle())?;
     let unreadable = || format!("cannot open the log in {}", endpoint.data.display());
     let (node, settings, seed) = (charter.node, endpoint.stream.clone(), rand::random());
@@ -112,7 +111,7 @@ fn run_mesh(mesh: EventLoop<Port, impl Network>, driver: &Driver<impl Role>, exc
             }
         }
         if !events.is_empty() {
-            driver.handle_events(events.drain(..));
+            driver.handle_events(std::mem::take(&mut events));
         }
     })
     .context("the mesh loop failed")
