@@ -1,9 +1,8 @@
-//! The valley, which is the part of the mesh that plans are made from, and shortest paths in it.
+//! The valley, which is the part of the mesh that plans are made from.
 //!
 //! It is the whole mesh unless that is vast or dense. Nothing here but its making costs more in a larger mesh.
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::cell::OnceCell;
 
 use itertools::Itertools;
 use rand::Rng;
@@ -12,7 +11,10 @@ use scree_base::{NodeId, Topology};
 
 use super::atlas::Atlas;
 pub use super::atlas::LinkIndex;
+use super::bearings::Bearings;
 use super::table::{Place, Table};
+use super::tree::Adjacency;
+pub use super::tree::Tree;
 use crate::limits::VALLEY_NODES_MAX;
 
 /// A node with more links than this has only some of them in the valley, so that planning does not cost the square of
@@ -26,10 +28,13 @@ const ENDPOINTS: [NodeId; 2] = [NodeId::SENDER, NodeId::RECEIVER];
 pub struct Graph {
     pub atlas: Atlas,
     edges: Table<Vec<Edge>>,
+    adjacency: OnceCell<Adjacency>,
     /// Kept up by the terrain.
     pub link_costs: Table<f32>,
     /// What a link costs as it enters the valley.
     pub unknown_link_ms: f32,
+    /// The scouts'. They are kept here so that they go before the valley changes, as copies of its tables have to.
+    pub bearings: Option<Bearings>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -47,21 +52,13 @@ pub struct Costs {
     pub nodes: Table<f32>,
 }
 
-/// The cheapest way from every node of the valley to one root. It never leads through an endpoint.
-#[derive(Debug)]
-pub struct Tree {
-    /// Without the cost of the node itself.
-    distances: Table<f32>,
-    next: Vec<Option<NodeId>>,
-}
-
 impl Graph {
     /// The valley of a vast mesh starts as the endpoints alone, and that of a dense one without links.
     pub fn new(topology: &Topology, unknown_link_ms: f32) -> Graph {
         let atlas = Atlas::new(topology);
         let edges = Table::new(atlas.node_count(), Vec::new());
-        let mut graph =
-            Graph { link_costs: Table::new(atlas.link_count(), f32::INFINITY), edges, atlas, unknown_link_ms };
+        let link_costs = Table::new(atlas.link_count(), f32::INFINITY);
+        let mut graph = Graph { link_costs, edges, atlas, unknown_link_ms, bearings: None, adjacency: OnceCell::new() };
         let founders = topology.nodes().take(if graph.is_vast() { ENDPOINTS.len() } else { usize::MAX }).collect_vec();
         for node in &founders {
             graph.edges.admit(node.index(), Vec::new);
@@ -82,6 +79,7 @@ impl Graph {
         if !self.is_dense() {
             return;
         }
+        self.begin_change();
         for link in self.link_costs.indices().collect_vec() {
             self.link_costs.remove(link);
         }
@@ -104,6 +102,7 @@ impl Graph {
     }
 
     pub fn evict(&mut self, relay: NodeId) {
+        self.begin_change();
         for edge in self.edges.remove(relay.index()).into_iter().flatten() {
             self.edges[edge.peer.index()].retain(|back| back.peer != relay);
             self.link_costs.remove(edge.link as usize);
@@ -144,33 +143,16 @@ impl Graph {
         path.windows(2).map(|pair| self.link(pair[0], pair[1]).filter(|_| !looped)).collect()
     }
 
-    /// Dijkstra's algorithm. `root` must be in the valley, and `costs` made since that last changed.
+    /// `root` must be in the valley, and `costs` made since that last changed.
     pub fn tree(&self, root: NodeId, costs: &Costs) -> Tree {
         debug_assert!(self.contains(root));
-        let mut tree =
-            Tree { distances: self.per_node(|_| f32::INFINITY), next: vec![None; self.edges.by_place.len()] };
-        tree.distances[root.index()] = 0.0;
-        let distances = &mut tree.distances.by_place;
-        // A node is queued with its own cost added, so the many dear ones come last and seldom improve on anything.
-        // The bits of a float that is not negative sort as the float does.
-        let key = |through: f32, node: NodeId| Reverse(u64::from(through.to_bits()) << 32 | node.index() as u64);
-        let mut frontier = BinaryHeap::from([key(0.0, root)]);
-        while let Some(Reverse(bits)) = frontier.pop() {
-            let (through, node) = (f32::from_bits((bits >> 32) as u32), NodeId::from_index(bits as u32 as usize));
-            let place = self.edges.place(node.index()) as usize;
-            if node != root && (through > distances[place] + costs.nodes.by_place[place] || !node.is_relay()) {
-                continue;
-            }
-            for edge in &self.edges.by_place[place] {
-                let (candidate, peer) =
-                    (through + costs.links.by_place[edge.link_place as usize], edge.peer_place as usize);
-                if candidate < distances[peer] {
-                    (distances[peer], tree.next[peer]) = (candidate, Some(node));
-                    frontier.push(key(candidate + costs.nodes.by_place[peer], edge.peer));
-                }
-            }
-        }
-        tree
+        let places =
+            self.edges.by_place.iter().map(|edges| edges.iter().map(|edge| (edge.peer_place, edge.link_place)));
+        Tree::grow(self.adjacency.get_or_init(|| Adjacency::new(places)), root, costs)
+    }
+
+    fn begin_change(&mut self) {
+        (self.bearings, self.adjacency) = Default::default();
     }
 
     fn is_dense(&self) -> bool {
@@ -190,6 +172,7 @@ impl Graph {
 
     fn admit(&mut self, node: NodeId) {
         if !self.contains(node) {
+            self.begin_change();
             self.edges.admit(node.index(), Vec::new);
             self.join_all(node);
         }
@@ -202,6 +185,7 @@ impl Graph {
 
     fn join(&mut self, one: NodeId, other: NodeId) {
         let Some(link) = self.link(one, other).filter(|&link| !self.link_costs.contains(link)) else { return };
+        self.begin_change();
         self.link_costs.admit(link, || self.unknown_link_ms);
         for (node, peer) in [(one, other), (other, one)] {
             let (peer_place, link_place) = (self.edges.place(peer.index()), self.link_costs.place(link));
@@ -215,20 +199,5 @@ impl Costs {
     pub fn add_to_nodes(&mut self, extra: &Table<f32>, factor: f32) {
         let pairs = self.nodes.by_place.iter_mut().zip(&extra.by_place);
         pairs.filter(|(cost, _)| cost.is_finite()).for_each(|(cost, extra)| *cost = (*cost + factor * extra).max(0.0));
-    }
-}
-
-impl Tree {
-    pub fn distance(&self, node: NodeId) -> f32 {
-        self.distances[node.index()]
-    }
-
-    /// From `node` to the root, both included.
-    pub fn walk(&self, node: NodeId) -> impl Iterator<Item = NodeId> {
-        std::iter::successors(Some(node), |node| self.next[self.distances.place(node.index()) as usize])
-    }
-
-    pub fn path(&self, node: NodeId) -> Option<Vec<NodeId>> {
-        self.distance(node).is_finite().then(|| self.walk(node).collect())
     }
 }

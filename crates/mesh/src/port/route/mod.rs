@@ -1,6 +1,7 @@
 //! Where packets should go: beliefs about the mesh, and the routes planned from them.
 
 mod atlas;
+mod bearings;
 mod detours;
 mod dragnet;
 mod fading;
@@ -15,6 +16,7 @@ mod scouts;
 mod spine;
 mod table;
 mod terrain;
+mod tree;
 mod trust;
 mod window;
 

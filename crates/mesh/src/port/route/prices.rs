@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use scree_base::Instant;
+use scree_base::{Instant, NodeId};
 
 use super::fading::{saturate, weight};
 use super::graph::{Costs, LinkIndex};
@@ -81,12 +81,14 @@ impl Terrain {
     }
 
     pub fn costs(&self, now: Instant, relay_rtts: impl Fn(&Trust) -> f32) -> Costs {
-        let unit = self.norms.penalty_unit_ms();
-        let nodes = self.graph.per_node(|node| {
-            let trust = &self.relays[node.index()];
-            if node.is_relay() { unit * (relay_rtts(trust) + self.intake_rtts(now, trust)) } else { 0.0 }
-        });
+        let nodes = self.graph.per_node(|node| self.node_ms(now, node, &relay_rtts));
         Costs { links: self.graph.link_costs.clone(), nodes }
+    }
+
+    pub fn node_ms(&self, now: Instant, node: NodeId, relay_rtts: impl Fn(&Trust) -> f32) -> f32 {
+        let trust = &self.relays[node.index()];
+        let rtts = if node.is_relay() { relay_rtts(trust) + self.intake_rtts(now, trust) } else { 0.0 };
+        self.norms.penalty_unit_ms() * rtts
     }
 
     /// A relay that took little over one link is presumed to take little over the others.

@@ -13,6 +13,7 @@ use scree_base::{Instant, NodeId};
 
 use super::graph::{Costs, Tree};
 use super::lanes::Lanes;
+use super::table::Table;
 use super::terrain::Terrain;
 use super::trust::Trust;
 use crate::limits::{MAP_EXITS_MAX, VALLEY_NODES_MAX};
@@ -53,6 +54,8 @@ struct Outlook<'a> {
     costs: Costs,
     /// Rooted at the sender and at the receiver.
     trees: [Tree; 2],
+    /// What it costs to go on to each of them from outside the valley, by way of each node.
+    landings_ms: [Table<f32>; 2],
 }
 
 impl Prospector {
@@ -113,13 +116,27 @@ fn shift(now: Instant, terrain: &mut Terrain, lanes: &Lanes, rng: &mut impl Rng)
 impl<'a> Outlook<'a> {
     fn new(now: Instant, terrain: &'a Terrain, costs: Costs) -> Outlook<'a> {
         let trees = [NodeId::SENDER, NodeId::RECEIVER].map(|end| terrain.graph.tree(end, &costs));
-        Outlook { now, terrain, nodes: terrain.graph.nodes().collect(), costs, trees }
+        let landing_ms =
+            |tree: &Tree, node: NodeId| terrain.graph.unknown_link_ms + costs.nodes[node.index()] + tree.distance(node);
+        let landings_ms = trees.each_ref().map(|tree| terrain.graph.per_node(|node| landing_ms(tree, node)));
+        Outlook { now, terrain, nodes: terrain.graph.nodes().collect(), costs, trees, landings_ms }
     }
 
     /// From endpoint to endpoint, cheapest first.
     fn best_ways(&self, rng: &mut impl Rng) -> Vec<Vec<NodeId>> {
-        let drawn = (0..DRAWS_PER_ROUND).filter_map(|_| self.draw_way(rng));
-        drawn.sorted_by(|one, other| one.0.total_cmp(&other.0)).map(|(_, way)| way).collect()
+        let mut ways: Vec<(f32, Vec<NodeId>)> = Vec::new();
+        for _ in 0..DRAWS_PER_ROUND {
+            let bar_ms = ways.get(self.ways_wanted() - 1).map_or(f32::INFINITY, |&(cost_ms, _)| cost_ms);
+            if let Some(drawn) = self.draw_way(bar_ms, rng) {
+                ways.insert(ways.partition_point(|&(cost_ms, _)| cost_ms <= drawn.0), drawn);
+            }
+        }
+        ways.into_iter().map(|(_, way)| way).collect()
+    }
+
+    /// Nearly every way brings a newcomer or more.
+    fn ways_wanted(&self) -> usize {
+        VALLEY_NODES_MAX.saturating_sub(self.nodes.len()).max(NEWCOMERS_PER_ROUND)
     }
 
     /// The relays that make room for the newcomers.
@@ -131,31 +148,34 @@ impl<'a> Outlook<'a> {
         ranked.k_largest(count).map(|(.., relay)| relay).collect()
     }
 
-    /// The first step goes anywhere outside the valley, so that every path of the mesh can be reached in the end.
-    fn draw_way(&self, rng: &mut impl Rng) -> Option<(f32, Vec<NodeId>)> {
+    /// The first step goes anywhere outside the valley, so that every path of the mesh can be reached in the end. A
+    /// way that costs `bar_ms` is given up.
+    fn draw_way(&self, mut bar_ms: f32, rng: &mut impl Rng) -> Option<(f32, Vec<NodeId>)> {
         let (graph, side) = (&self.terrain.graph, usize::from(rng.random::<bool>()));
         let (behind, goal) = (&self.trees[side], NodeId::from_index(1 - side));
         let start = self.draw_start(side, rng)?;
+        let mut cost_ms = behind.distance(start) + self.costs.nodes[start.index()];
         let mut way = behind.path(start)?;
         way.reverse();
-        let mut cost_ms = behind.distance(start) + self.costs.nodes[start.index()];
         let mut next = graph.atlas.any_peer(start, rng, |peer| !graph.contains(peer));
-        let mut best: Option<(f32, usize, NodeId)> = None;
+        let mut best = None;
         while let Some(relay) = next.filter(|_| way.len() < MAP_EXITS_MAX) {
             cost_ms += graph.unknown_link_ms + self.outsider_ms(relay);
-            way.push(relay);
-            if let Some((rest_ms, landing)) = self.landing(&way, goal)
-                && best.is_none_or(|(best_ms, ..)| cost_ms + rest_ms < best_ms)
-            {
-                best = Some((cost_ms + rest_ms, way.len(), landing));
+            if cost_ms + graph.unknown_link_ms >= bar_ms {
+                break;
             }
-            let is_lower = |peer| graph.atlas.hops(peer, goal) < graph.atlas.hops(relay, goal);
-            next = graph.atlas.any_peer(relay, rng, |peer| is_lower(peer) && !graph.contains(peer));
+            way.push(relay);
+            if let Some((rest_ms, landing)) = self.landing(&way, goal, bar_ms - cost_ms) {
+                (bar_ms, best) = (cost_ms + rest_ms, Some((way.len(), landing)));
+            }
+            let hops = graph.atlas.hops(relay, goal);
+            next =
+                graph.atlas.any_peer(relay, rng, |peer| graph.atlas.hops(peer, goal) < hops && !graph.contains(peer));
         }
-        let (cost_ms, length, landing) = best?;
+        let (length, landing) = best?;
         way.truncate(length);
         way.extend(self.trees[goal.index()].walk(landing));
-        Some((cost_ms, way))
+        Some((bar_ms, way))
     }
 
     /// One draw in a few starts at the endpoint, whose links are the scarcest.
@@ -169,14 +189,14 @@ impl<'a> Outlook<'a> {
         best.filter(|_| !rng.random_ratio(1, 16)).or(Some(NodeId::from_index(side)))
     }
 
-    /// The cheapest node of the valley for `way` to go on from without a loop, and what the rest costs.
-    fn landing(&self, way: &[NodeId], goal: NodeId) -> Option<(f32, NodeId)> {
-        let (graph, onward) = (&self.terrain.graph, &self.trees[goal.index()]);
-        let rest_ms = |peer: NodeId| graph.unknown_link_ms + self.costs.nodes[peer.index()] + onward.distance(peer);
-        let mut best = (f32::INFINITY, None);
-        for peer in graph.atlas.peers(*way.last()?) {
-            if rest_ms(peer) < best.0 && onward.walk(peer).all(|node| !way.contains(&node)) {
-                best = (rest_ms(peer), Some(peer));
+    /// The cheapest node of the valley for `way` to go on from without a loop, and what the rest costs, if that is
+    /// less than `bar_ms`.
+    fn landing(&self, way: &[NodeId], goal: NodeId, bar_ms: f32) -> Option<(f32, NodeId)> {
+        let mut best = (bar_ms, None);
+        for peer in self.terrain.graph.atlas.peers(*way.last()?) {
+            let rest_ms = self.landings_ms[goal.index()][peer.index()];
+            if rest_ms < best.0 && self.trees[goal.index()].walk(peer).all(|node| !way.contains(&node)) {
+                best = (rest_ms, Some(peer));
             }
         }
         Some((best.0, best.1?))

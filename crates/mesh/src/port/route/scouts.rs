@@ -6,11 +6,13 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use itertools::Itertools;
 use rand::Rng;
 use scree_base::{Instant, NodeId};
 
+use super::bearings::Bearings;
 use super::detours::Detours;
-use super::graph::{Costs, Tree};
+use super::graph::Costs;
 use super::norms::to_ms;
 use super::spine::Route;
 use super::terrain::Terrain;
@@ -33,6 +35,8 @@ const DRAGNET_SHARE: f32 = 0.75;
 const HINTS_MAX: usize = 4;
 /// Experiments whose route has a loop are passed over, up to this many at a time.
 const ATTEMPTS_MAX: usize = 8;
+/// Bearings are taken afresh if the route that they give has since become this much dearer.
+const DRIFT_RTTS_MAX: f32 = 0.25;
 
 #[derive(Debug, Default)]
 pub struct Scouts {
@@ -41,6 +45,14 @@ pub struct Scouts {
     crowded_at: Instant,
     /// Whether exclusions made the way much longer, and when that was worked out.
     hampered: (bool, Instant),
+    /// What the bearings were taken under.
+    terms: Terms,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+struct Terms {
+    tries_excluded: bool,
+    shuns_saturated: bool,
 }
 
 impl Scouts {
@@ -65,15 +77,21 @@ impl Scouts {
         if now - self.hampered.1 > HAMPER_CHECK_INTERVAL {
             self.hampered = (is_hampered(now, terrain, [origin, goal]), now);
         }
-        let costs = self.costs(now, terrain, needy || self.hampered.0);
-        let (outward, onward) = (terrain.graph.tree(origin, &costs), terrain.graph.tree(goal, &costs));
+        let terms = Terms {
+            tries_excluded: needy || self.hampered.0,
+            shuns_saturated: to_ms(now - self.crowded_at) < CROWDING_RTTS * terrain.norms.penalty_unit_ms(),
+        };
+        let earlier = terrain.graph.bearings.take().filter(|bearings| bearings.is_recent(now) && terms == self.terms);
+        let mut bearings = earlier.unwrap_or_else(|| terms.bearings(now, terrain, [origin, goal]));
+        self.terms = terms;
         let hinted = self.hints.pop_front().and_then(|spine| Route::new(now, terrain, spine));
-        let allowed = |route: &Route| route.relays().iter().all(|relay| costs.nodes[relay.index()].is_finite());
+        let allowed =
+            |route: &Route| route.relays().iter().all(|&relay| terms.node_ms(now, terrain, relay).is_finite());
         let is_dragging = terrain.is_famine && rng.random::<f32>() < DRAGNET_SHARE;
         let route = hinted
             .filter(allowed)
             .or_else(|| is_dragging.then(|| drag(now, terrain, [origin, goal], rng))?)
-            .or_else(|| experimental_route(now, terrain, &costs, [&outward, &onward], rng))?;
+            .or_else(|| experimental_route(now, terrain, (terms, &mut bearings), [origin, goal], rng))?;
         for relay in route.relays() {
             terrain.relays[relay.index()].scouted.set(now, 1.0);
         }
@@ -82,29 +100,49 @@ impl Scouts {
         }
         // High enough that the packet waits for the link under test to be dialled.
         let detours = Detours {
-            tree: &onward,
-            costs: &costs,
+            tree: &bearings.onward,
+            costs: &bearings.costs,
             per_node: 1,
             nested: false,
             rise: 3 * terrain.norms.slow_link_rtt(),
         };
-        Some(detours.add_to(now, terrain, route))
+        let route = detours.add_to(now, terrain, route);
+        terrain.graph.bearings = Some(bearings);
+        Some(route)
     }
+}
 
-    /// Unlike a lane's, these grow with every strike, so a search moves on from what keeps failing.
-    fn costs(&self, now: Instant, terrain: &Terrain, needy: bool) -> Costs {
-        let mut costs = terrain.costs(now, |trust| {
-            if trust.is_excluded(now) && !needy {
-                return f32::INFINITY;
-            }
-            let stranger =
-                if trust.is_proven() { 0.0 } else { STRANGER_RTTS + trust.strikes(now) + rest_rtts(now, trust) };
-            trust.doubt(now, terrain.norms.doubt) + trust.strikes(now).min(1.0) + stranger
-        });
-        if to_ms(now - self.crowded_at) < CROWDING_RTTS * terrain.norms.penalty_unit_ms() {
+impl Terms {
+    fn bearings(self, now: Instant, terrain: &Terrain, ends: [NodeId; 2]) -> Bearings {
+        let mut costs = terrain.costs(now, |trust| self.relay_rtts(now, terrain, trust));
+        if self.shuns_saturated {
             terrain.saturated_links(now).for_each(|link| costs.links[link] = f32::INFINITY);
         }
-        costs
+        Bearings::take(now, &terrain.graph, ends, costs)
+    }
+
+    /// Whether there has been bad news of `spine` since the bearings were taken. The relay `on_test` is judged afresh
+    /// anyway.
+    fn has_drifted(self, now: Instant, terrain: &Terrain, costs: &Costs, spine: &[NodeId], on_test: NodeId) -> bool {
+        let links = spine.iter().tuple_windows().filter_map(|(&from, &to)| terrain.graph.link(from, to));
+        let links_ms = links.map(|link| terrain.graph.link_costs[link] - costs.links[link]);
+        let nodes = spine.iter().filter(|&&node| node != on_test || terrain.is_excluded(now, node));
+        let nodes_ms = nodes.map(|&node| self.node_ms(now, terrain, node) - costs.nodes[node.index()]);
+        links_ms.chain(nodes_ms).sum::<f32>() > DRIFT_RTTS_MAX * terrain.norms.penalty_unit_ms()
+    }
+
+    fn node_ms(self, now: Instant, terrain: &Terrain, node: NodeId) -> f32 {
+        terrain.node_ms(now, node, |trust| self.relay_rtts(now, terrain, trust))
+    }
+
+    /// Unlike a lane's, this grows with every strike, so a search moves on from what keeps failing.
+    fn relay_rtts(self, now: Instant, terrain: &Terrain, trust: &Trust) -> f32 {
+        if trust.is_excluded(now) && !self.tries_excluded {
+            return f32::INFINITY;
+        }
+        let strikes = trust.strikes(now);
+        let stranger = if trust.is_proven() { 0.0 } else { STRANGER_RTTS + strikes + rest_rtts(now, trust) };
+        trust.doubt(now, terrain.norms.doubt) + strikes.min(1.0) + stranger
     }
 }
 
@@ -132,48 +170,45 @@ fn is_hampered(now: Instant, terrain: &Terrain, [origin, goal]: [NodeId; 2]) -> 
 fn experimental_route(
     now: Instant,
     terrain: &mut Terrain,
-    costs: &Costs,
-    [outward, onward]: [&Tree; 2],
+    (terms, bearings): (Terms, &mut Bearings),
+    ends: [NodeId; 2],
     rng: &mut impl Rng,
 ) -> Option<Route> {
     (0..ATTEMPTS_MAX).find_map(|_| {
-        let (from, to) = experiment(now, terrain, costs, [outward, onward], rng)?;
+        let (from, to) = experiment(now, terrain, bearings, rng)?;
+        let spine = bearings.spine_over(from, to);
+        if bearings.taken_at < now && terms.has_drifted(now, terrain, &bearings.costs, &spine, to) {
+            *bearings = terms.bearings(now, terrain, ends);
+            return None;
+        }
         let link = terrain.graph.link(from, to)?;
         terrain.link_mut(link).scouted.add(now, LINK_REST_HALF_LIFE, 1.0);
-        let mut spine: Vec<_> = outward.walk(from).collect();
-        spine.reverse();
-        spine.extend(onward.walk(to));
         Route::new(now, terrain, spine)
     })
 }
 
 /// The link that would give the best route if it were fast and its far relay honest.
-fn experiment(
-    now: Instant,
-    terrain: &Terrain,
-    costs: &Costs,
-    [outward, onward]: [&Tree; 2],
-    rng: &mut impl Rng,
-) -> Option<(NodeId, NodeId)> {
-    let (unit, link_rtt_ms) = (terrain.norms.penalty_unit_ms(), terrain.norms.link_rtt_ms);
-    let hope = |node: NodeId| {
-        let trust = &terrain.relays[node.index()];
-        let blamed = (trust.doubt(now, terrain.norms.doubt) - terrain.norms.doubt).max(0.0) + trust.strikes(now);
-        // The noise keeps an attacker from knowing what is tried next.
-        let own = unit * (blamed + rest_rtts(now, trust) + terrain.intake_rtts(now, trust))
-            + link_rtt_ms * rng.random::<f32>() / 4.0;
-        let open = costs.nodes[node.index()].is_finite() && (node.is_relay() || onward.distance(node) == 0.0);
-        if open { own + onward.distance(node) } else { f32::INFINITY }
-    };
-    let hopes = terrain.graph.per_node(hope);
+fn experiment(now: Instant, terrain: &Terrain, bearings: &Bearings, rng: &mut impl Rng) -> Option<(NodeId, NodeId)> {
+    let Bearings { costs, outward, onward, ranking, .. } = bearings;
+    let (unit, hope_ms) = (terrain.norms.penalty_unit_ms(), terrain.norms.hope_ms());
     let mut best = (f32::INFINITY, None);
-    for from in terrain.graph.nodes().filter(|&node| node.is_relay() || outward.distance(node) == 0.0) {
-        let reached = outward.distance(from) + costs.nodes[from.index()];
-        for (to, link) in terrain.graph.links(from) {
-            let mut score = reached + costs.links[link] + hopes[to.index()];
-            if score - link_rtt_ms < best.0 {
+    for &(through_ms, to) in ranking {
+        if through_ms - hope_ms >= best.0 {
+            break;
+        }
+        // The noise keeps an attacker from knowing what is tried next.
+        let own_ms = unit * misgivings_rtts(now, terrain, to) + terrain.norms.link_rtt_ms * rng.random::<f32>() / 4.0;
+        if through_ms + own_ms - hope_ms >= best.0 {
+            continue;
+        }
+        for (from, link) in
+            terrain.graph.links(to).filter(|&(from, _)| from.is_relay() || outward.distance(from) == 0.0)
+        {
+            let reached_ms = outward.distance(from) + costs.nodes[from.index()] + costs.links[link];
+            let mut score = reached_ms + own_ms + onward.distance(to);
+            if score - hope_ms < best.0 {
                 score += unit * LINK_REST_RTTS * terrain.links[link].scouted.get(now, LINK_REST_HALF_LIFE);
-                score -= if terrain.links[link].is_measured() { 0.0 } else { terrain.norms.hope_ms() };
+                score -= if terrain.links[link].is_measured() { 0.0 } else { hope_ms };
                 if score < best.0 && outward.walk(from).all(|earlier| earlier != to) {
                     best = (score, Some((from, to)));
                 }
@@ -181,6 +216,13 @@ fn experiment(
         }
     }
     best.1
+}
+
+/// What speaks against trying a relay. Being a stranger does not.
+fn misgivings_rtts(now: Instant, terrain: &Terrain, node: NodeId) -> f32 {
+    let trust = &terrain.relays[node.index()];
+    let blamed = (trust.doubt(now, terrain.norms.doubt) - terrain.norms.doubt).max(0.0) + trust.strikes(now);
+    blamed + rest_rtts(now, trust) + terrain.intake_rtts(now, trust)
 }
 
 fn rest_rtts(now: Instant, trust: &Trust) -> f32 {

@@ -76,6 +76,11 @@ impl<T> Table<T> {
         self.numbering.holders.iter().flatten().map(|&index| index as usize)
     }
 
+    /// A table of one value for the same entries.
+    pub fn filled<U: Clone>(&self, value: U) -> Table<U> {
+        Table { numbering: self.numbering.clone(), by_place: vec![value; self.by_place.len()] }
+    }
+
     /// A table of other values for the same entries.
     pub fn project<U: Clone>(&self, absent: U, mut value: impl FnMut(usize) -> U) -> Table<U> {
         let at = |holder: &Option<u32>| holder.map_or_else(|| absent.clone(), |index| value(index as usize));
