@@ -49,8 +49,10 @@ impl Signable for Charter {
 
 impl Charter {
     pub fn certificate(&self, node: NodeId) -> Option<&Signed<Certificate>> {
-        let found = self.certificates.binary_search_by_key(&node, |certificate| certificate.unverified().node);
-        found.ok().map(|index| &self.certificates[index])
+        let holder = |certificate: &Signed<Certificate>| certificate.unverified().node;
+        // An endpoint's charter usually lists every node, and a search through so many is slow.
+        let in_place = self.certificates.get(node.index()).filter(|certificate| holder(certificate) == node);
+        in_place.or_else(|| Some(&self.certificates[self.certificates.binary_search_by_key(&node, holder).ok()?]))
     }
 
     /// The charter's own signature vouches for the certificates in it.

@@ -55,10 +55,7 @@ impl Ledger {
     pub fn pass(&mut self, custody: &Signed<Custody>, certificate: &Signed<Certificate>) -> Result<(), Misbehavior> {
         let (claim, taker) = (custody.unverified(), certificate.unverified());
         let packet = Tally::from(claim.packet);
-        let addressed = (claim.taker, claim.giver, claim.giver_life) == (taker.node, self.node, self.life);
-        if !addressed || !claim.link.covers(packet) {
-            return Err(Misbehavior::FalseCustody);
-        }
+        self.check_address(claim, taker.node)?;
         custody.clone().verify(&taker.keys.signing).map_err(|_| Misbehavior::ForgedCustody)?;
 
         let mut passed = packet;
@@ -72,6 +69,12 @@ impl Ledger {
         let account = LinkAccount { passed, custody: custody.clone(), certificate: certificate.clone() };
         self.passed_to.insert(taker.node, account);
         Ok(())
+    }
+
+    /// Whether `claim` says that `taker` has taken a packet from this life.
+    pub fn check_address(&self, claim: &Custody, taker: NodeId) -> Result<(), Misbehavior> {
+        let addressed = (claim.taker, claim.giver, claim.giver_life) == (taker, self.node, self.life);
+        (addressed && claim.link.covers(claim.packet.into())).then_some(()).ok_or(Misbehavior::FalseCustody)
     }
 
     pub fn discard(&mut self, packet: PacketId, reason: Discard) {

@@ -1,6 +1,6 @@
 //! Collects what relays sign, and looks for statements that cannot be true. Delivery never waits for it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
 use scree_base::{Charter, Instant, NodeId, PublicKey, Signed};
@@ -27,7 +27,7 @@ const ALL_CHECKS_PER_S_MAX: f64 = 32.0;
 pub struct Auditor {
     root: PublicKey,
     /// Unverified. A signature is checked only when two statements clash.
-    latest: BTreeMap<NodeId, Signed<Custody>>,
+    latest: HashMap<NodeId, Signed<Custody>>,
     /// By reporter, so that a few liars use up nobody else's.
     checks: BTreeMap<NodeId, RateCap>,
     all_checks: RateCap,
@@ -49,7 +49,7 @@ impl Auditor {
     pub fn new(root: PublicKey) -> Auditor {
         Auditor {
             root,
-            latest: BTreeMap::new(),
+            latest: HashMap::new(),
             checks: BTreeMap::new(),
             all_checks: RateCap::new(ALL_CHECKS_PER_S_MAX),
             cases: BTreeMap::new(),

@@ -179,13 +179,15 @@ impl Flight {
     }
 
     /// Forgets the last step if the custody statement for it is forged, which leaves the packet with whoever showed it.
-    /// Signatures are worth checking only once somebody is to be blamed.
+    /// Signatures are worth checking only once somebody is to be blamed. The origin has seen the first step for itself,
+    /// and a holder that has made an excuse has owned up to its own.
     pub fn check_custody(&mut self, charter: &Charter) {
-        let &[.., giver, holder] = &self.path()[..] else { return };
+        let &[_, .., giver, holder] = &self.path()[..] else { return };
         let is_genuine = |custody: &Signed<Custody>| {
             charter.accepted_keys(holder).any(|keys| custody.clone().verify(&keys.signing).is_ok())
         };
-        if self.genuine_holder != Some(holder) && !self.hop_from(giver).is_some_and(is_genuine) {
+        let is_known = self.genuine_holder == Some(holder) || self.has_excuse(holder);
+        if !is_known && !self.hop_from(giver).is_some_and(is_genuine) {
             self.hops.retain(|custody| custody.unverified().giver != giver);
             self.excuses.retain(|&relay| relay != giver);
             return;

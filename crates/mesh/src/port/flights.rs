@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use scree_base::{Charter, Instant, Signed};
 
+use super::airspace::Airspace;
 use super::flight::{Cargo, Flight, Role, State};
 use super::route::{Lanes, Terrain};
 use super::seal::Ack;
@@ -26,8 +27,7 @@ const FLAT_TIMEOUT_MIN: Duration = Duration::from_millis(100);
 
 #[derive(Debug, Default)]
 pub struct Flights {
-    by_serial: BTreeMap<u64, Flight>,
-    serials: BTreeMap<PacketId, u64>,
+    airspace: Airspace,
     /// By cargo, until no copy on a lane is moving any more, or it has to go again anyway.
     shipments: BTreeMap<u64, Shipment>,
     /// From launch to acknowledgement on a lane, queues included.
@@ -67,20 +67,19 @@ impl Flights {
             let shipment = Shipment { range, moving_copies: 0, resend_at: None, patient_until: now };
             self.shipments.entry(flight.cargo.first_serial).or_insert(shipment).moving_copies += 1;
         }
-        self.serials.insert(flight.id, serial);
-        self.by_serial.insert(serial, flight);
+        self.airspace.insert(serial, Box::new(flight));
     }
 
     pub fn get(&self, packet: PacketId) -> Option<&Flight> {
-        self.by_serial.get(self.serials.get(&packet)?)
+        self.airspace.get(packet)
     }
 
     pub fn any_moving(&self) -> bool {
-        self.by_serial.values().rev().any(|flight| flight.state == State::Moving && flight.role != Role::Flood)
+        self.airspace.moving().rev().any(|flight| flight.role != Role::Flood)
     }
 
     pub fn get_mut(&mut self, packet: PacketId) -> Option<&mut Flight> {
-        self.by_serial.get_mut(self.serials.get(&packet)?)
+        self.airspace.get_mut(packet)
     }
 
     /// Has the cargo sent again at `at` if it is not acknowledged by then, even though copies of it are still moving.
@@ -105,22 +104,19 @@ impl Flights {
         packet: PacketId,
         ack: &Ack,
     ) -> Vec<Range<u64>> {
-        let Some(&serial) = self.serials.get(&packet) else { return Vec::new() };
+        let Some((serial, mut flight)) = self.airspace.remove(packet) else { return Vec::new() };
         let mut arrived = Vec::new();
         let mut note_arrival = |flight: &mut Flight| {
             if !std::mem::replace(&mut flight.arrived, true) && flight.cargo.ticket == Some(ack.ticket) {
                 arrived.push(flight.cargo.range.clone());
             }
         };
-        let listed =
-            self.by_serial.range_mut(ack.arrivals.serials()).filter(|(serial, _)| ack.arrivals.contains(**serial));
-        listed.for_each(|(_, flight)| note_arrival(flight));
-        let mut flight = self.by_serial.remove(&serial).expect("each serial has its flight");
+        self.airspace.handle_arrivals(&ack.arrivals, &mut note_arrival);
         note_arrival(&mut flight);
         if flight.state != State::Acknowledged {
             self.settle(now, (terrain, lanes), serial, &mut flight);
         }
-        self.by_serial.insert(serial, flight);
+        self.airspace.insert(serial, flight);
         arrived
     }
 
@@ -131,8 +127,7 @@ impl Flights {
         charter: &Charter,
     ) -> Mishaps {
         let mut mishaps = Mishaps::default();
-        let due: Vec<_> = self.by_serial.extract_if(.., |_, flight| flight.deadline <= now).collect();
-        for (serial, mut flight) in due {
+        for (serial, mut flight) in self.airspace.take_due(now) {
             let is_routed = flight.route.is_some() && flight.role != Role::Audit;
             let kept_for = match flight.state {
                 State::Moving => {
@@ -150,13 +145,10 @@ impl Flights {
                     mishaps.exhibits.extend(flight.handle_loss(now, terrain));
                     HOLD_TIME_MAX
                 }
-                _ => {
-                    self.serials.remove(&flight.id);
-                    continue;
-                }
+                _ => continue,
             };
             flight.deadline = now + kept_for;
-            self.by_serial.insert(serial, flight);
+            self.airspace.insert(serial, flight);
         }
         let is_due = |shipment: &Shipment| {
             shipment.patient_until <= now
@@ -169,10 +161,10 @@ impl Flights {
 
     /// Forgets every packet, and blames nobody.
     pub fn abandon(&mut self, terrain: &mut Terrain) {
-        for flight in std::mem::take(&mut self.by_serial).values().filter(|flight| flight.state == State::Moving) {
+        for flight in std::mem::take(&mut self.airspace).moving() {
             self.ground(terrain, flight);
         }
-        (self.serials, self.shipments) = Default::default();
+        self.shipments.clear();
     }
 
     fn settle(&mut self, now: Instant, (terrain, lanes): (&mut Terrain, &mut Lanes), serial: u64, flight: &mut Flight) {

@@ -1,6 +1,7 @@
 //! An endpoint's door to the mesh. Both ends have one, and each direction is routed and defended on its own.
 
 mod acks;
+mod airspace;
 mod auditor;
 mod blame;
 mod dispatch;
@@ -19,7 +20,7 @@ mod strain;
 mod survey;
 mod threat;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{HashMap, VecDeque};
 use std::num::NonZeroU8;
 use std::time::Duration;
 
@@ -85,7 +86,7 @@ pub struct Port {
     lookout: Lookout,
     prospector: Prospector,
     search: Search,
-    report_keys: BTreeMap<NodeId, ReportKey>,
+    report_keys: HashMap<NodeId, ReportKey>,
     /// Only the sender collects records.
     auditor: Option<Auditor>,
     /// To be told to the receiver.
@@ -165,7 +166,7 @@ impl Port {
             lookout: Lookout::default(),
             prospector: Prospector::default(),
             search: Search::default(),
-            report_keys: BTreeMap::new(),
+            report_keys: HashMap::new(),
             exclusions: VecDeque::new(),
             traffic: Traffic::default(),
             acks: Acks::default(),

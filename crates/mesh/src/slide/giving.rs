@@ -109,7 +109,12 @@ impl Slide {
         true
     }
 
+    /// Nobody asks for an endpoint's books, and its connection has shown who spoke. So it leaves the signature unchecked
+    /// until that is to be evidence.
     fn book_passed(&mut self, taker: NodeId, custody: &Signed<Custody>) -> Result<(), Misbehavior> {
+        if !self.charter.node.is_relay() {
+            return self.ledger.check_address(custody.unverified(), taker);
+        }
         let untried = Err(Misbehavior::ForgedCustody);
         self.charter.accepted(taker).fold(untried, |booked, key| booked.or_else(|_| self.ledger.pass(custody, key)))
     }

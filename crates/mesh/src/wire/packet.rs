@@ -72,7 +72,7 @@ pub struct Exit {
 }
 
 /// The first half of the header's hash.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct PacketId(pub u128);
 
 impl Header {
