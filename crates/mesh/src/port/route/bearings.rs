@@ -1,6 +1,6 @@
-//! The best ways from the origin to everywhere and from everywhere to the goal, which serve several scouts in a row.
+//! The best ways from the origin to everywhere and from everywhere to the goal.
 //!
-//! Working them out afresh for each took a quarter of the sender's time in a vast mesh.
+//! In a vast mesh they serve several scouts in a row. Working them out for each took a quarter of the sender's time.
 
 use std::time::Duration;
 
@@ -34,8 +34,9 @@ impl Bearings {
         Bearings { costs, outward, onward, ranking, taken_at: now }
     }
 
-    pub fn is_recent(&self, now: Instant) -> bool {
-        now - self.taken_at < LIFE
+    /// In a smaller mesh scouts are fewer, and fresh bearings for each are worth their price.
+    pub fn serve_again(&self, now: Instant, graph: &Graph) -> bool {
+        graph.is_vast() && now - self.taken_at < LIFE
     }
 
     /// From the origin to the goal, over the link between `from` and `to`. It may have a loop.

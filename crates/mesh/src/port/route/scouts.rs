@@ -81,7 +81,11 @@ impl Scouts {
             tries_excluded: needy || self.hampered.0,
             shuns_saturated: to_ms(now - self.crowded_at) < CROWDING_RTTS * terrain.norms.penalty_unit_ms(),
         };
-        let earlier = terrain.graph.bearings.take().filter(|bearings| bearings.is_recent(now) && terms == self.terms);
+        let earlier = terrain
+            .graph
+            .bearings
+            .take()
+            .filter(|bearings| bearings.serve_again(now, &terrain.graph) && terms == self.terms);
         let mut bearings = earlier.unwrap_or_else(|| terms.bearings(now, terrain, [origin, goal]));
         self.terms = terms;
         let hinted = self.hints.pop_front().and_then(|spine| Route::new(now, terrain, spine));
