@@ -65,6 +65,11 @@ their data folder.
 Clients' TLS certificates do expire, since other tools and authorities expect it, but only for new connections. A producer
 stays connected for months and would find out at the worst moment, so the endpoint warns about connected clients too.
 
+A later reader asked whether an operator would not expect more than a warning. Two stricter rules were weighed, and neither was
+built. Cutting an open connection when its certificate expires would stop commands on a date, with nobody present, and `revoked`
+already cuts one on purpose. Refusing to *start* on an expired charter would turn the next power cut into the outage. What an operator
+could wrongly expect is that expiry ends a relay's lease, so the guide now says that it does not.
+
 Mutual TLS is cheap: for 400,000 messages of 1 KB, the sender took 2.82 and 2.60 s of CPU without it, and 2.93 and 2.83 s with it.
 
 ## One key under two roots

@@ -39,3 +39,6 @@ against one relay by having others convicted. Memory and the time to start need 
 Memory holds the last two volumes and the running terms. A start reads those two, and older ones only as far back as the
 longest term reaches, which is a day. `/exclusions` is written out a volume at a time. One price remains: an offence that
 is no longer in memory can earn a second term, and the doubling starts again for such a relay.
+
+On a folder filled with 327,680 old cases, in one run on a busy machine, the sender started in 0.16 s and 22 MB. The whole list took
+1.6 s, four viewers at once raised its memory to 32 MB, and the oldest evidence took 1.0 s to find.

@@ -34,3 +34,14 @@ memory, 80 MB for each second at the full rate, and serve the fault campaigns.
 - The waits left out messages that were never saved. An overloaded run showed a p99 of 0. They now count until the end.
 - The first hunt for a lone dropper reported that a cook was never caught. It had lost nothing: the route had moved on
   by itself before its first drop. The dropper now follows the busiest route until it has lost a packet.
+
+## What it showed at first
+
+These weaknesses stood at def857e, and led to the work on lossy and narrow links. Each is 14 s of one seed on 600 relays, at 40,000 messages a second:
+
+| workload | outcome |
+|---|---|
+| 400 corrupt and flapping, with every delay ten times as long (round trip 300 ms) | 16,400 a second saved |
+| calm, 1% of network packets lost on every link | 3,700 a second saved |
+| calm, 0.1% lost on every link, or every link at 100 Mbit/s | the full rate, but a median wait of 160 ms |
+| 400 of `turncoat`, `volley` or `dawdle`, flapping | the full rate; p99 of 175, 122 and 78 ms over a round trip of about 30 |

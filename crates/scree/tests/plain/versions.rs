@@ -40,6 +40,17 @@ fn the_stream_goes_on_from_the_data_folders_of_an_earlier_version() {
 }
 
 #[test]
+fn exclusions_are_listed_from_every_volume() {
+    let mut mesh = mesh_beside_old_files();
+    for volume in ["exclusions", "exclusions-2", "exclusions-3"] {
+        fs::copy(mesh.path("old/sender/exclusions.0"), mesh.path(&format!("sender/data/{volume}.0"))).unwrap();
+    }
+    mesh.start("sender");
+    let exclusions: Vec<serde_json::Value> = serde_json::from_str(&mesh.get("sender", "/exclusions").1).unwrap();
+    assert_eq!(exclusions.len(), 6);
+}
+
+#[test]
 fn the_receipts_evidence_and_charters_of_an_earlier_version_hold() {
     let mesh = mesh_beside_old_files();
     let receipt = mesh.succeed("receipt verify --root-key old/root.pub --charter old/charter old/receipt", "");
