@@ -29,3 +29,13 @@ the ports about 180. Filling a relay's buffer takes hundreds of signatures, so t
   check for every hop of every packet. A cap for each reporter replaced it.
 - Endless claimed round trips were expected to inflate the average over the mesh. Two attempts on four relays did not show it.
 - Reading found five bugs and the fuzzer three. The five are all about cost or delay, which the targets had no check for.
+
+## QUIC
+
+Random bytes never get past the encryption of a first packet, although anybody can derive its keys. So `calls` opens a real one, lets
+the input flip its bits, and seals it again, which reaches our check of the pass and the library's parsers behind it. It runs at about
+350 inputs a second, and `parity` at 1,200. Neither found a bug. `calls` failed once, after 112,000 inputs, by a mistake of its own: it
+allowed 100 calls, each is opened twice, and that passed the stated limit of 128 first packets at once. It now makes 60.
+
+Two bugs were planted. `calls` caught a skipped check of the pass. `parity` at first missed short datagrams being filled up, since
+it set all senders' bytes in against all bytes out, and the honest sender's parity covered the difference. It now keeps an account for each.

@@ -8,6 +8,7 @@ mod cast;
 mod clock;
 mod decoders;
 mod port;
+mod quic;
 mod relay;
 
 use std::path::{Path, PathBuf};
@@ -27,7 +28,7 @@ pub struct Target {
 /// Borsh reserves up to 1 MiB on the word of a length field. No decoder may take much more than that.
 const DECODER_HEAP_BYTES_MAX: usize = (1 << 20) + (256 << 10);
 
-pub const TARGETS: [Target; 14] = [
+pub const TARGETS: [Target; 16] = [
     Target::decoder("frame", link::frame, link::frame_seeds),
     Target::decoder("connection", link::connection, link::connection_seeds),
     Target::decoder("record", account::record, account::record_seeds),
@@ -39,6 +40,8 @@ pub const TARGETS: [Target; 14] = [
     Target::decoder("config", files::config, files::config_seeds),
     Target::decoder("keys", files::keys, files::keys_seeds),
     Target { name: "log", run: log::folder, seeds: log::folder_seeds, heap_bytes_max: log::HEAP_BYTES_MAX },
+    Target { name: "parity", run: quic::parity::datagrams, seeds: Vec::new, heap_bytes_max: quic::HEAP_BYTES_MAX },
+    Target { name: "calls", run: quic::calls::first_packets, seeds: Vec::new, heap_bytes_max: quic::HEAP_BYTES_MAX },
     Target { name: "relay", run: relay::skirmish, seeds: Vec::new, heap_bytes_max: relay::HEAP_BYTES_MAX },
     Target { name: "siege", run: relay::siege, seeds: Vec::new, heap_bytes_max: relay::HEAP_BYTES_MAX },
     Target { name: "port", run: port::run, seeds: Vec::new, heap_bytes_max: port::HEAP_BYTES_MAX },

@@ -15,10 +15,10 @@ use scree_base::{NodeId, decode, encode};
 use crate::cast::Cast;
 
 /// Its key signs nothing but the truth.
-const HONEST: NodeId = NodeId::relay(0);
-const CORRUPT: NodeId = NodeId::relay(1);
+pub const HONEST: NodeId = NodeId::relay(0);
+pub const CORRUPT: NodeId = NodeId::relay(1);
 
-static CAST: LazyLock<Cast> =
+pub static CAST: LazyLock<Cast> =
     LazyLock::new(|| Cast::new(2, vec![(NodeId::SENDER, HONEST), (HONEST, CORRUPT), (CORRUPT, NodeId::RECEIVER)]));
 
 /// Also checks that no other bytes decode to the same value, without which a signature would not cover every bit.
