@@ -4,7 +4,7 @@
 
 In slide as published, a relay's height is its backlog and nothing else. Packets find the receiver because it is always
 empty, and a slope builds up behind it. That needs no knowledge of the mesh, which is its charm. But a slope is made of
-waiting packets, and what we are judged by is waiting.
+waiting packets, and the wait is what matters most.
 
 ## Options
 

@@ -8,7 +8,7 @@ use scree_mesh::{Conviction, Machine, Port, Settings};
 
 use crate::Score;
 
-/// A first offender's term.
+/// For every offence. The daemon starts at half of this, and doubles it with each.
 const EXCLUSION_TERM: Duration = Duration::from_secs(60);
 
 /// All that a node is started with.
