@@ -1,4 +1,4 @@
-//! Which protocol carries which link: TCP, which is cheaper, until packets are lost at a steady rate.
+//! Which protocol carries which link: TCP, which is cheaper, until packets are lost at a rate that it cannot bear.
 //!
 //! It does no IO, so the simulator makes the same choices. A time is a span since any one moment.
 
@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use scree_base::NodeId;
 
-use crate::loss::LossRate;
+use crate::loss::{LossRate, Path, SEGMENT_BYTES};
 
 /// Loss on a link outlasts its connections, and each time that it has to be found anew, some commands wait.
 const LOSS_MEMORY: Duration = Duration::from_secs(600);
@@ -32,11 +32,15 @@ pub enum Carrier {
 pub struct Choice {
     links: BTreeMap<NodeId, Record>,
     all_lossy_until: Duration,
+    /// Of the latest loss over TCP. It stands in for the path of a link that has had none.
+    latest_path: Option<Path>,
 }
 
 #[derive(Default)]
 struct Record {
     loss: LossRate,
+    /// Of the link's latest loss over TCP.
+    path: Option<Path>,
     proved_lossy: Option<Duration>,
     hearsay_until: Duration,
     /// Of the latest connection.
@@ -51,13 +55,22 @@ impl Choice {
         self.record(peer).loss.add_frame(bytes);
     }
 
-    /// Something of this neighbour's has arrived ahead of a missing packet.
+    /// A segment of this neighbour's has arrived ahead of a missing one.
+    pub fn handle_tcp_loss(&mut self, now: Duration, peer: NodeId, path: Path) {
+        self.latest_path = Some(path);
+        let record = self.record(peer);
+        (record.path, record.loss.segment_bytes) = (Some(path), path.segment_bytes);
+        self.handle_loss(now, peer);
+    }
+
+    /// Counts a loss, over either protocol, for what it would cost TCP.
     ///
     /// Two lossy links make all of the node's suspect, or each would have to hold up commands before it moved. One does
     /// not, as the neighbour can fake it.
     pub fn handle_loss(&mut self, now: Duration, peer: NodeId) {
+        let weight = self.record(peer).path.or(self.latest_path).map_or(1.0, Path::weight);
         let record = self.record(peer);
-        if record.loss.add_loss(now) {
+        if record.loss.add_loss(now, weight) {
             record.proved_lossy = Some(now);
             if self.links.values().filter(|record| record.proved_lossy_within(now, COINCIDENCE)).count() > 1 {
                 self.all_lossy_until = now + LOSS_MEMORY;
@@ -69,7 +82,7 @@ impl Choice {
         let record = self.record(peer);
         (record.carrier, record.dialling_since) = (Some(carrier), None);
         if carrier == Carrier::Quic {
-            record.failed_moves = 0;
+            (record.failed_moves, record.loss.segment_bytes) = (0, SEGMENT_BYTES);
             if record.hearsay_until <= now {
                 record.hearsay_until = now + HEARSAY_MEMORY;
             }
@@ -138,6 +151,24 @@ mod tests {
                 assert_eq!((choice.start_move(now, peer), choice.dial(now, peer)), (false, &[Tcp][..]));
             }
         }
+    }
+
+    /// Whether a link moves within a minute of the whole stream, if one segment in `every` is lost.
+    fn moves(round_trip_ms: u64, segment_bytes: usize, every: usize) -> bool {
+        let (mut choice, peer) = (Choice::default(), PEERS[0]);
+        let path = Path { round_trip: Duration::from_millis(round_trip_ms), segment_bytes };
+        let pause = Duration::from_secs_f64((segment_bytes * every) as f64 / 41e6);
+        (1..).map(|count| pause * count).take_while(|now| now.as_secs() < 60).any(|now| {
+            choice.handle_frame(peer, segment_bytes * every);
+            choice.handle_tcp_loss(now, peer, path);
+            choice.start_move(now, peer)
+        })
+    }
+
+    #[test]
+    fn a_link_moves_only_if_its_loss_would_hold_tcp_back() {
+        assert_eq!([moves(0, 65_000, 300), moves(1, 1448, 1000), moves(20, 60_000, 1000)], [false; 3]);
+        assert_eq!([moves(5, 1448, 1000), moves(2, 1448, 1000), moves(40, 60_000, 100)], [true; 3]);
     }
 
     #[test]

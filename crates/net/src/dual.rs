@@ -14,7 +14,7 @@ use scree_mesh::{Input, Output};
 use crate::links::Links;
 use crate::network::Transport;
 use crate::quic::Quic;
-use crate::{Carrier, Choice, Datagrams, Identity, Network, Wire};
+use crate::{Carrier, Choice, Datagrams, Disorder, Identity, Network, Wire};
 
 /// How often the kernel is asked about a connection that is in use.
 const LOOK_GAP: Duration = Duration::from_millis(10);
@@ -146,9 +146,9 @@ impl<W: Wire, D: Datagrams> DualLinks<W, D> {
         if self.only.is_some() || now < look.next_at {
             return;
         }
-        let early_segments = self.tcp.early_segments(node);
+        let Some(Disorder { early_segments, path }) = self.tcp.disorder(node) else { return };
         if early_segments > look.early_segments {
-            self.choice.handle_loss(now - self.start, node);
+            self.choice.handle_tcp_loss(now - self.start, node, path);
         }
         *look = Look { early_segments, next_at: now + LOOK_GAP };
         if self.choice.start_move(now - self.start, node) {

@@ -16,7 +16,7 @@ use crate::network::Transport;
 use crate::peer::{Direction, Peer};
 use crate::rate::Warnings;
 use crate::tls::Tls;
-use crate::{Identity, Ready, SocketId, Wire};
+use crate::{Disorder, Identity, Ready, SocketId, Wire};
 
 /// Keeps a relay's memory apart from its degree. [`crowd`] says which connection makes way.
 const RELAY_CONNECTIONS_MAX: usize = 64;
@@ -85,8 +85,8 @@ impl<W: Wire> Links<W> {
         self.inputs.retain(|input| !matches!(input, Input::Disconnected(lost) if *lost == node));
     }
 
-    pub(crate) fn early_segments(&self, node: NodeId) -> u32 {
-        self.peers.get(&node).and_then(|peer| peer.connection).map_or(0, |socket| self.wire.early_segments(socket))
+    pub(crate) fn disorder(&self, node: NodeId) -> Option<Disorder> {
+        self.wire.disorder(self.peers.get(&node)?.connection?)
     }
 }
 

@@ -5,15 +5,27 @@ use std::time::Duration;
 /// An overflowing queue drops many packets at once, and TCP slows down but once for them all.
 const BURST_TIME: Duration = Duration::from_millis(20);
 /// What Ethernet leaves of a packet for TCP's data.
-const SEGMENT_BYTES: usize = 1448;
-/// A loss is made up for by this many segments: 0.03%, between a busy machine's 0.01% and the 0.1% of a bad link.
+pub(crate) const SEGMENT_BYTES: usize = 1448;
+/// Three quarters of the stream, which is all that busy machines got from QUIC. TCP that carries as much should stay.
+const ENOUGH_BYTES_PER_S: f64 = 30e6;
+/// Above 0.5% even a short path waits often for TCP's timer, which takes 200 ms whatever the round trip.
+const WEIGHT_MIN: f64 = 1.0 / 16.0;
+/// A loss of full weight is made up for by this many segments: 0.03%, between a busy machine's 0.01% and the 0.1% of a bad link.
 const SEGMENTS_PER_LOSS: f64 = 3000.0;
-/// It takes this long as well. With more losses than that, a busy link's window never regains its size.
+/// It takes this long as well. With more losses than that, the window of a long, busy link never regains its size.
 const TIME_PER_LOSS: Duration = Duration::from_secs(1);
 /// One loss gives no rate. A second is not excused, since commands wait for as long as a new link is in doubt.
 const FIRST_CREDIT: f64 = 1.0;
 /// A clean past excuses a bad moment, but must not hide for long that the link has changed.
 const CREDIT_MAX: f64 = 5.0;
+
+/// What decides how much a loss costs TCP.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Path {
+    /// The least that was seen, so a busy machine's queues are no part of it.
+    pub round_trip: Duration,
+    pub segment_bytes: usize,
+}
 
 /// Of what one neighbour sends.
 pub(crate) struct LossRate {
@@ -21,28 +33,43 @@ pub(crate) struct LossRate {
     credit: f64,
     last_loss: Option<Duration>,
     segments_since: usize,
+    pub segment_bytes: usize,
+}
+
+impl Path {
+    pub fn over_ethernet(round_trip: Duration) -> Path {
+        Path { round_trip, segment_bytes: SEGMENT_BYTES }
+    }
+
+    /// The share of a whole loss that one on this path counts for. TCP needs `window² / 1.5` segments between losses
+    /// to keep a window (Mathis and others, 1997), so it shrugs them off where the way is short or segments are large.
+    pub(crate) fn weight(self) -> f64 {
+        let window = ENOUGH_BYTES_PER_S * self.round_trip.as_secs_f64() / self.segment_bytes.max(1) as f64;
+        (window * window / 1.5 / SEGMENTS_PER_LOSS).clamp(WEIGHT_MIN, 1.0)
+    }
 }
 
 impl Default for LossRate {
     fn default() -> LossRate {
-        LossRate { credit: FIRST_CREDIT, last_loss: None, segments_since: 0 }
+        LossRate { credit: FIRST_CREDIT, last_loss: None, segments_since: 0, segment_bytes: SEGMENT_BYTES }
     }
 }
 
 impl LossRate {
     pub fn add_frame(&mut self, bytes: usize) {
-        self.segments_since += bytes.div_ceil(SEGMENT_BYTES);
+        self.segments_since += bytes.div_ceil(self.segment_bytes.max(1));
     }
 
     /// Returns whether this loss is one too many.
-    pub fn add_loss(&mut self, now: Duration) -> bool {
+    pub fn add_loss(&mut self, now: Duration, weight: f64) -> bool {
         let pause = self.last_loss.map_or(Duration::MAX, |last| now - last);
         if pause < BURST_TIME {
             return false;
         }
-        let earned = (self.segments_since as f64 / SEGMENTS_PER_LOSS).min(pause.div_duration_f64(TIME_PER_LOSS));
-        let credit = (self.credit + earned).min(CREDIT_MAX) - 1.0;
-        *self = LossRate { credit: credit.max(0.0), last_loss: Some(now), segments_since: 0 };
+        let earned_max = if weight < 1.0 { CREDIT_MAX } else { pause.div_duration_f64(TIME_PER_LOSS) };
+        let earned = (self.segments_since as f64 / SEGMENTS_PER_LOSS).min(earned_max);
+        let credit = (self.credit + earned).min(CREDIT_MAX) - weight;
+        *self = LossRate { credit: credit.max(0.0), last_loss: Some(now), segments_since: 0, ..*self };
         credit < 0.0
     }
 }
@@ -57,7 +84,7 @@ mod tests {
         let losses = (1..=1_000_000).filter_map(|segment| {
             rate.add_frame(SEGMENT_BYTES);
             let now = start + Duration::from_secs(segment.into()) / segments_per_s;
-            (segment >= every && segment % every < burst).then(|| rate.add_loss(now))
+            (segment >= every && segment % every < burst).then(|| rate.add_loss(now, 1.0))
         });
         (1..).zip(losses).find_map(|(number, excess)| excess.then_some(number))
     }
@@ -79,6 +106,13 @@ mod tests {
     #[test]
     fn light_loss_shows_where_it_keeps_a_busy_window_small() {
         assert!(first_excess(&mut LossRate::default(), 30_000, 1, 10_000).is_some());
+    }
+
+    #[test]
+    fn a_loss_weighs_less_on_a_short_path_or_among_large_segments() {
+        let weight = |ms, segment_bytes| Path { round_trip: Duration::from_millis(ms), segment_bytes }.weight();
+        assert_eq!([weight(4, 1448), weight(150, 60_000)], [1.0; 2]);
+        assert_eq!([weight(0, 1448), weight(2, 9000), weight(20, 60_000)], [WEIGHT_MIN; 3]);
     }
 
     #[test]

@@ -18,7 +18,7 @@ use scree_base::NodeId;
 use crate::alarm::Alarm;
 use crate::preamble::{PREAMBLE_BYTES, Preambles};
 use crate::rate::Warnings;
-use crate::{Identity, Ready, SocketId, Wire};
+use crate::{Disorder, Identity, Ready, SocketId, Wire};
 
 /// Callers that have not said who they are. The oldest makes way; a neighbour says so in its first packet.
 const CALLERS_MAX: usize = 128;
@@ -214,8 +214,8 @@ impl Wire for Tcp {
         stream.write_vectored(buffers)
     }
 
-    fn early_segments(&self, socket: SocketId) -> u32 {
-        self.sockets.get(&socket).map_or(0, |socket| crate::tcp_info::early_segments(&socket.stream))
+    fn disorder(&self, socket: SocketId) -> Option<Disorder> {
+        self.sockets.get(&socket).map(|socket| crate::tcp_info::disorder(&socket.stream))
     }
 
     fn close(&mut self, socket: SocketId) {

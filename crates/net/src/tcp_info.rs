@@ -1,15 +1,23 @@
 //! What the kernel has seen of a TCP connection.
 
 use std::os::fd::AsRawFd;
+use std::time::Duration;
 
-/// Segments that arrived ahead of a missing one. Kernels before 5.4 do not count them, and leave the zero.
+use crate::{Disorder, Path};
+
+/// Kernels before 5.4 do not count early segments, and leave the zero.
 #[expect(unsafe_code, reason = "no library offers TCP_INFO safely")]
-pub(crate) fn early_segments(socket: &impl AsRawFd) -> u32 {
+pub(crate) fn disorder(socket: &impl AsRawFd) -> Disorder {
     let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
     // SAFETY: the struct holds integers alone, so any bytes are valid. The kernel writes `length` of them at most.
-    unsafe {
+    let info = unsafe {
         let mut info: libc::tcp_info = std::mem::zeroed();
         libc::getsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_INFO, (&raw mut info).cast(), &mut length);
-        info.tcpi_rcv_ooopack
+        info
+    };
+    let round_trip = Duration::from_micros(info.tcpi_min_rtt.into());
+    Disorder {
+        early_segments: info.tcpi_rcv_ooopack,
+        path: Path { round_trip, segment_bytes: info.tcpi_snd_mss as usize },
     }
 }

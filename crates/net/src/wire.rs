@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use scree_base::NodeId;
 
-use crate::Identity;
+use crate::{Identity, Path};
 
 /// Names one socket. A wire never uses a number twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -24,6 +24,14 @@ pub enum Ready {
     Writable(SocketId),
 }
 
+/// What a socket's reader can tell of loss.
+#[derive(Clone, Copy, Debug)]
+pub struct Disorder {
+    /// How many network packets have arrived ahead of a missing one. A busy machine also reorders a few.
+    pub early_segments: u32,
+    pub path: Path,
+}
+
 /// Byte streams to neighbours. Only `wait` blocks.
 pub trait Wire: Send + 'static {
     /// The socket is not written to before its first [`Ready::Writable`].
@@ -34,8 +42,8 @@ pub trait Wire: Send + 'static {
 
     fn write(&mut self, socket: SocketId, buffers: &[IoSlice]) -> io::Result<usize>;
 
-    /// How many network packets have arrived ahead of a missing one.
-    fn early_segments(&self, socket: SocketId) -> u32;
+    /// Nothing, unless the socket is open.
+    fn disorder(&self, socket: SocketId) -> Option<Disorder>;
 
     /// Called once for each socket that was dialled or accepted, also after an error.
     fn close(&mut self, socket: SocketId);

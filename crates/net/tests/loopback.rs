@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use scree_base::{Authority, Instant, NodeId, SecretKey, Topology};
 use scree_mesh::{FRAME_BYTES_MAX, Input, Machine, Output, Transmit};
-use scree_net::{Carrier, Dual, EventLoop, Handle, Identity, Network, Ready, SocketId, Tcp, Udp, Wire};
+use scree_net::{Carrier, Disorder, Dual, EventLoop, Handle, Identity, Network, Path, Ready, SocketId, Tcp, Udp, Wire};
 
 const HUB: NodeId = NodeId::relay(0);
 const SPOKE: NodeId = NodeId::relay(1);
@@ -310,8 +310,9 @@ impl SeesLoss {
 }
 
 impl Wire for SeesLoss {
-    fn early_segments(&self, _: SocketId) -> u32 {
-        self.1.replace(self.1.get() + 1) + 1
+    fn disorder(&self, _: SocketId) -> Option<Disorder> {
+        let path = Path::over_ethernet(Duration::from_millis(5));
+        Some(Disorder { early_segments: self.1.replace(self.1.get() + 1) + 1, path })
     }
 
     fn dial(&mut self, peer: NodeId, address: SocketAddr) -> io::Result<SocketId> {

@@ -8,7 +8,7 @@ use scree_base::{NodeId, Topology};
 use scree_faults::{Dial, FRAMING_BYTES, Link, LinkChange, Links, Pipe, SEND_BUFFER_BYTES_MAX, quic_bytes};
 use scree_mesh::limits::{DIAL_PRECEDENCE, KEEP_TIME};
 use scree_mesh::{FRAME_BYTES_MAX, Input, Output, Transmit};
-use scree_net::{Carrier, Choice};
+use scree_net::{Carrier, Choice, Path};
 
 use crate::agenda::{Agenda, Alarm};
 
@@ -267,6 +267,7 @@ impl Network {
         while let Some(connection) = self.connections.get_mut(&id) {
             let (source, target) = (connection.ends[from].node, connection.ends[1 - from].node);
             let link = self.hosts[source.index()].link(target);
+            let path = Path::over_ethernet(2 * link.delay());
             match connection.ends[from].outbound.pop(now, link) {
                 None => return connection.ends[from].arm(&mut self.agenda, now, link, id, from),
                 Some(_) if connection.ends[1 - from].closed => {}
@@ -274,19 +275,19 @@ impl Network {
                 Some(Parcel::Frame(frame)) => {
                     self.hosts[target.index()].choice.handle_frame(source, frame.len());
                     self.inputs.push_back((target, Input::Frame(source, frame)));
-                    self.look_for_loss(now, id, from);
+                    self.look_for_loss(now, id, from, path);
                 }
                 Some(Parcel::Close) => self.disconnect(now, target, source),
             }
         }
     }
 
-    fn look_for_loss(&mut self, now: Duration, id: ConnectionId, from: usize) {
+    fn look_for_loss(&mut self, now: Duration, id: ConnectionId, from: usize, path: Path) {
         let connection = self.connections.get_mut(&id).expect("it has just delivered");
         let (node, source) = (connection.ends[1 - from].node, &mut connection.ends[from]);
         let (peer, choice) = (source.node, &mut self.hosts[node.index()].choice);
         if std::mem::replace(&mut source.early_seen, source.outbound.early_segments()) < source.early_seen {
-            choice.handle_loss(now, peer);
+            choice.handle_tcp_loss(now, peer, path);
         }
         if connection.carrier == Carrier::Tcp && choice.start_move(now, peer) {
             self.dial(Call { dialler: node, callee: peer, began: now, carrier: Carrier::Quic });

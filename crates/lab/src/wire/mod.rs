@@ -22,7 +22,7 @@ use std::time::{Duration, Instant};
 
 use scree_base::{Charter, NodeId};
 use scree_faults::Dial;
-use scree_net::{PREAMBLE_BYTES, Ready, SocketId, Wire};
+use scree_net::{Disorder, PREAMBLE_BYTES, Path, Ready, SocketId, Wire};
 
 use crate::board::{Board, Gauge};
 use crate::clock;
@@ -169,14 +169,17 @@ impl<W: Wire> Wire for FaultyWire<W> {
         Ok(count)
     }
 
-    fn early_segments(&self, id: SocketId) -> u32 {
-        match self.connections.get(&id) {
-            Some(Connection { stage: Stage::Open(socket), .. }) => {
-                // Between hosts the real network may lose packets too.
-                socket.early_segments() + self.real.early_segments(socket.real)
-            }
-            _ => 0,
-        }
+    /// Between hosts the real network may lose packets too, on a path of its own.
+    fn disorder(&self, id: SocketId) -> Option<Disorder> {
+        let Stage::Open(socket) = &self.connections.get(&id)?.stage else { return None };
+        let real = self.real.disorder(socket.real)?;
+        Some(match socket.early_segments() {
+            0 => real,
+            modelled => Disorder {
+                early_segments: modelled + real.early_segments,
+                path: Path::over_ethernet(socket.round_trip + real.path.round_trip),
+            },
+        })
     }
 
     fn close(&mut self, id: SocketId) {

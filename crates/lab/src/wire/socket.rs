@@ -18,6 +18,8 @@ const HELD_FROM_ABROAD_BYTES_MAX: usize = 4 << 20;
 
 pub struct Socket {
     pub real: SocketId,
+    /// Of the emulated link.
+    pub round_trip: Duration,
     abroad: bool,
     /// The end of a write that the kernel had no room for.
     unsent: Vec<u8>,
@@ -45,6 +47,7 @@ impl Socket {
     pub fn new(real: SocketId, abroad: bool) -> Socket {
         Socket {
             real,
+            round_trip: Duration::ZERO,
             abroad,
             unsent: Vec::new(),
             unstamper: Unstamper::default(),
@@ -63,6 +66,7 @@ impl Socket {
 
     /// Moves bytes from the kernel onto the link, and off the link once they are due. Returns whether any arrived.
     pub fn advance(&mut self, wire: &mut impl Wire, link: &mut Link, now: Duration, scratch: &mut [u8]) -> bool {
+        self.round_trip = 2 * link.delay();
         while self.wants_input() {
             self.take_input(wire, link, now, scratch);
         }

@@ -146,7 +146,7 @@ fn capacity_and_loss_slow_a_transfer() {
 #[test]
 fn the_reader_can_tell_loss_from_an_outage() {
     let mut pair = Pair::connected();
-    let early_segments = |pair: &Pair| pair.callee.wire.early_segments(pair.callee.socket.unwrap());
+    let early_segments = |pair: &Pair| pair.callee.wire.disorder(pair.callee.socket.unwrap()).unwrap().early_segments;
     pair.change(LinkChange::Flap(Flap { up_s: [0.1, 0.3], down_s: [0.05, 0.1], seed: 1 }));
     assert!((0..2000).any(|_| pair.transfer(&[7; 10_000]) >= Duration::from_millis(200)));
     assert_eq!(early_segments(&pair), 0);
