@@ -156,7 +156,7 @@ mod tests {
     /// Whether a link moves within a minute of the whole stream, if one segment in `every` is lost.
     fn moves(round_trip_ms: u64, segment_bytes: usize, every: usize) -> bool {
         let (mut choice, peer) = (Choice::default(), PEERS[0]);
-        let path = Path { round_trip: Duration::from_millis(round_trip_ms), segment_bytes };
+        let path = Path { segment_bytes, ..Path::over_ethernet(Duration::from_millis(round_trip_ms)) };
         let pause = Duration::from_secs_f64((segment_bytes * every) as f64 / 41e6);
         (1..).map(|count| pause * count).take_while(|now| now.as_secs() < 60).any(|now| {
             choice.handle_frame(peer, segment_bytes * every);

@@ -22,8 +22,10 @@ const CREDIT_MAX: f64 = 5.0;
 /// What decides how much a loss costs TCP.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Path {
-    /// The least that was seen, so a busy machine's queues are no part of it.
+    /// The least that was seen.
     pub round_trip: Duration,
+    /// What queues have lately added to it.
+    pub queue: Duration,
     pub segment_bytes: usize,
 }
 
@@ -38,12 +40,16 @@ pub(crate) struct LossRate {
 
 impl Path {
     pub fn over_ethernet(round_trip: Duration) -> Path {
-        Path { round_trip, segment_bytes: SEGMENT_BYTES }
+        Path { round_trip, queue: Duration::ZERO, segment_bytes: SEGMENT_BYTES }
     }
 
     /// The share of a whole loss that one on this path counts for. TCP needs `window² / 1.5` segments between losses
     /// to keep a window (Mathis and others, 1997), so it shrugs them off where the way is short or segments are large.
+    /// Where the wait in queues outlasts the way, a link or a machine is full, and QUIC would only add to its load.
     pub(crate) fn weight(self) -> f64 {
+        if self.queue > self.round_trip {
+            return WEIGHT_MIN;
+        }
         let window = ENOUGH_BYTES_PER_S * self.round_trip.as_secs_f64() / self.segment_bytes.max(1) as f64;
         (window * window / 1.5 / SEGMENTS_PER_LOSS).clamp(WEIGHT_MIN, 1.0)
     }
@@ -110,9 +116,16 @@ mod tests {
 
     #[test]
     fn a_loss_weighs_less_on_a_short_path_or_among_large_segments() {
-        let weight = |ms, segment_bytes| Path { round_trip: Duration::from_millis(ms), segment_bytes }.weight();
+        let weight =
+            |ms, segment_bytes| Path { segment_bytes, ..Path::over_ethernet(Duration::from_millis(ms)) }.weight();
         assert_eq!([weight(4, 1448), weight(150, 60_000)], [1.0; 2]);
         assert_eq!([weight(0, 1448), weight(2, 9000), weight(20, 60_000)], [WEIGHT_MIN; 3]);
+    }
+
+    #[test]
+    fn a_loss_behind_a_long_queue_weighs_least() {
+        let path = Path::over_ethernet(Duration::from_millis(5));
+        assert_eq!([2, 10].map(|ms| Path { queue: Duration::from_millis(ms), ..path }.weight()), [1.0, WEIGHT_MIN]);
     }
 
     #[test]

@@ -15,9 +15,10 @@ pub(crate) fn disorder(socket: &impl AsRawFd) -> Disorder {
         libc::getsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_INFO, (&raw mut info).cast(), &mut length);
         info
     };
-    let round_trip = Duration::from_micros(info.tcpi_min_rtt.into());
-    Disorder {
-        early_segments: info.tcpi_rcv_ooopack,
-        path: Path { round_trip, segment_bytes: info.tcpi_snd_mss as usize },
-    }
+    let path = Path {
+        round_trip: Duration::from_micros(info.tcpi_min_rtt.into()),
+        queue: Duration::from_micros(info.tcpi_rtt.saturating_sub(info.tcpi_min_rtt).into()),
+        segment_bytes: info.tcpi_snd_mss as usize,
+    };
+    Disorder { early_segments: info.tcpi_rcv_ooopack, path }
 }
