@@ -167,7 +167,7 @@ mod tests {
 
     #[test]
     fn a_link_moves_only_if_its_loss_would_hold_tcp_back() {
-        assert_eq!([moves(0, 65_000, 300), moves(1, 1448, 1000), moves(20, 60_000, 1000)], [false; 3]);
+        assert_eq!([moves(0, 65_000, 1000), moves(1, 1448, 1000), moves(20, 60_000, 1000)], [false; 3]);
         assert_eq!([moves(5, 1448, 1000), moves(2, 1448, 1000), moves(40, 60_000, 100)], [true; 3]);
     }
 
