@@ -38,6 +38,7 @@ guesses. A figure here belongs to the code of its day. [The benchmarks](../docs/
 - [Links: one thread, TCP and rustls](links.md)
 - [TCP or QUIC under packet loss](tcp-or-quic.md)
 - [Lossy links with no setting](lossy-links.md)
+- [What a loss weighs](weight-of-a-loss.md)
 
 ## Speed and scale
 

@@ -65,9 +65,9 @@ Simulated `corvane`, 12 s, p99 in ms, at the full rate. The trials used a simple
 `bench/unlike lossy` gave 39,970 a second on two seeds, with a p99 of 92 and 96 ms. The lab's chain held the full rate, with a p99
 of 131 ms at 0.1% and 61 ms at 1% on a busy machine. Two corrupt neighbours can still move all of a node's links.
 
-**On real machines the new rule was not enough.** Three busy ones (`6474cd4`) dropped about 0.1% in their own queues, which is a rate,
-so links moved, and `corvane` saved 17,940 a second against 40,156 on TCP ([journal](many-machines.md)). The 60 were not run again with
-links free to move.
+**On real machines the new rule was not enough.** Three busy ones (`6474cd4`) resent about 0.1% of their segments, and
+links moved, and `corvane` saved 17,940 a second against 40,156 on TCP ([journal](many-machines.md)). Each loss is now
+[weighed by its path](weight-of-a-loss.md).
 
 Real processes with the new rule (`c3e91a7`), under the independent audit: 30 s at 40,000 a second, on all 32 cores of a shared
 machine. These are all the runs. Each held the rate, and none had a violation or a refusal.
