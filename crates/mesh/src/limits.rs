@@ -25,6 +25,9 @@ pub const FRAME_BYTES_MAX: usize = 136 << 10;
 pub const BUFFER_BYTES_MAX: usize = 6 << 20;
 /// The most that one link can fill: 100 ms of the stream, enough for full rate over links with a round trip of 50 ms.
 pub const LINK_BUFFER_BYTES_MAX: usize = 4 << 20;
+/// Both bounds grow in step with links that are longer than this, since a packet is held for a round trip.
+pub const BUFFER_LINK_RTT: Duration = Duration::from_millis(25);
+pub const BUFFER_STRETCH_MAX: f32 = 3.0;
 /// A packet counts as at least this much, so that the bounds on bytes also bound the number of packets.
 pub const PACKET_WEIGHT_BYTES_MIN: usize = 8 << 10;
 /// A packet that nobody has signed for by then is discarded, and the discard is booked.
@@ -67,6 +70,11 @@ pub const CHATTER_PER_S_MAX: f64 = 4.0 * ANSWERS_PER_S_MAX;
 
 /// How far an endpoint sends past what is acknowledged, and so the most that the other keeps for reordering.
 pub const REORDER_BYTES_MAX: u64 = 64 << 20;
+
+/// By what the buffers grow in a mesh whose slower links have this round trip.
+pub fn buffer_stretch(link_rtt: Duration) -> f32 {
+    link_rtt.div_duration_f32(BUFFER_LINK_RTT).clamp(1.0, BUFFER_STRETCH_MAX)
+}
 
 const _: () = assert!(
     PACKET_DATA_BYTES_MAX + MAP_EXITS_MAX * 12 + WATCH_REQUESTS_MAX * 8 + STATUS_BYTES_MAX + 1024 <= FRAME_BYTES_MAX

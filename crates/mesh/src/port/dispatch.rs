@@ -10,7 +10,7 @@ use super::flight::Role;
 use super::launch::Body;
 use super::outbox::length;
 use super::route::Route;
-use super::threat::COPIES_MAX;
+use super::threat::USUAL_COPIES;
 use super::{Ground, Port};
 use crate::limits::{MAP_EXITS_MAX, PACKET_DATA_BYTES_MAX};
 use crate::slide::JITTER;
@@ -34,8 +34,10 @@ const WINDOW_PACKETS_MIN: usize = 4;
 const NARROW_PACKETS: usize = 8;
 /// With more than this waiting, spare copies on narrow routes would take the place of first ones.
 const BACKLOG_PACKETS: usize = 8;
-/// A narrow route takes spare copies only up to this share of its limit. Detours and resends need the rest.
-const SPARE_LOAD_MAX: f32 = 0.4;
+/// A narrow route takes a packet's second copy up to this share of its limit, and detours and resends need the rest.
+const SECOND_LOAD_MAX: f32 = 0.7;
+/// Further copies stop sooner. The stream is as slow as its worst packets, so two each beat three for some.
+const SPARE_LOAD_MAX: f32 = 0.25;
 /// A stream of single commands learns less about the mesh than a busy one, and has bandwidth to make up for that.
 const LIGHT_DEMAND_BYTES_MAX: f32 = 8e3;
 const LIGHT_COPIES: usize = 5;
@@ -94,7 +96,7 @@ impl Port {
     pub(super) fn copies(&self, now: Instant) -> usize {
         let is_light = self.terrain.norms.demand_bytes < LIGHT_DEMAND_BYTES_MAX;
         let adaptive = match self.flights.threat.copies(now) {
-            COPIES_MAX if is_light => LIGHT_COPIES,
+            USUAL_COPIES..LIGHT_COPIES if is_light => LIGHT_COPIES,
             copies => copies,
         };
         self.settings.copies.map_or(adaptive, |fixed| fixed.get().into())
@@ -173,16 +175,28 @@ impl Port {
     /// Those of `others` that get a further copy of `range`.
     fn spare_routes<'a>(&self, now: Instant, others: &'a [Arc<Route>], range: &Range<u64>) -> Vec<&'a Arc<Route>> {
         let is_resend = self.outbox.is_resend(range);
-        let copies = self.copies(now).min(if range.is_empty() { COPIES_MAX } else { usize::MAX });
-        let wanted =
-            if is_resend { (copies + 1).min(copies.max(COPIES_MAX)) } else { copies.min(self.affordable_copies(now)) };
-        let is_backlogged = self.outbox.unsent_bytes() > BACKLOG_PACKETS * length(range).max(SMALL_PACKET_BYTES);
-        let crowds = |route: &Route| {
-            route.is_narrow(now, &self.terrain)
-                && (is_backlogged || route.load(now, &self.terrain, f32::INFINITY) > SPARE_LOAD_MAX)
+        let copies = self.copies(now).min(if range.is_empty() { USUAL_COPIES } else { usize::MAX });
+        let wanted = if is_resend {
+            (copies + 1).min(copies.max(USUAL_COPIES))
+        } else {
+            copies.min(self.affordable_copies(now))
         };
-        let has_room = |route: &&Arc<Route>| route.has_room(now, &self.terrain, length(range));
-        others.iter().filter(has_room).filter(|route| is_resend || !crowds(route)).take(wanted - 1).collect()
+        let is_backlogged = self.outbox.unsent_bytes() > BACKLOG_PACKETS * length(range).max(SMALL_PACKET_BYTES);
+        let mut spares = Vec::new();
+        for route in others {
+            let load_max = if spares.is_empty() { SECOND_LOAD_MAX } else { SPARE_LOAD_MAX };
+            let crowds = || {
+                route.is_narrow(now, &self.terrain)
+                    && (is_backlogged || route.load(now, &self.terrain, f32::INFINITY) > load_max)
+            };
+            if spares.len() + 1 < wanted
+                && route.has_room(now, &self.terrain, length(range))
+                && (is_resend || !crowds())
+            {
+                spares.push(route);
+            }
+        }
+        spares
     }
 
     fn send_flat(&mut self, now: Instant) -> bool {
@@ -218,13 +232,18 @@ impl Port {
     }
 
     fn take_body(&mut self, now: Instant, range: Range<u64>) -> Body {
-        self.traffic.resends += u64::from(self.outbox.is_resend(&range));
+        if self.outbox.is_resend(&range) {
+            self.traffic.resends += 1;
+            self.flights.threat.note_miss(now, self.rtt_scale());
+        }
+        let is_short = self.lanes.is_scarce || self.terrain.is_famine || self.strain.is_strained(now);
+        self.flights.threat.note_shortage(now, is_short);
         self.outbox.handle_sent(range.clone());
         self.seal_body(now, range, None)
     }
 
     fn is_scout_due(&self, now: Instant) -> bool {
-        let packets = if self.terrain.graph.is_vast() && self.copies(now) >= COPIES_MAX {
+        let packets = if self.terrain.graph.is_vast() && self.copies(now) >= USUAL_COPIES {
             VAST_SCOUT_PACKETS
         } else if self.terrain.is_rough || !self.lanes.is_ample {
             EAGER_SCOUT_PACKETS

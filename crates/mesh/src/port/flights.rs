@@ -140,6 +140,9 @@ impl Flights {
                 }
                 State::Overdue { .. } if is_routed => {
                     self.threat.note(now, flight.role, true);
+                    if flight.role == Role::Lane {
+                        self.threat.note_arrival(now, flight.arrived);
+                    }
                     self.lost_on_lanes += u64::from(flight.role == Role::Lane);
                     flight.check_custody(charter);
                     mishaps.exhibits.extend(flight.handle_loss(now, terrain));
@@ -192,6 +195,9 @@ impl Flights {
         }
         if flight.state != State::Lost {
             self.threat.note(now, flight.role, false);
+            if flight.role == Role::Lane {
+                self.threat.note_arrival(now, true);
+            }
         } else if flight.role == Role::Scout {
             self.threat.forgive_scout(now);
         }

@@ -5,12 +5,24 @@ use std::time::Duration;
 use scree_base::Instant;
 
 use super::flight::Role;
-use super::route::FailureShare;
+use super::route::{Fading, FailureShare};
 
 /// With three lanes that each fail one time in twenty, a packet misses all of them about once in ten thousand.
-pub const COPIES_MAX: usize = 3;
+pub const USUAL_COPIES: usize = 3;
+/// An endpoint has few honest neighbours, and further lanes would share them.
+const COPIES_MAX: usize = 6;
 /// Copies are added until the chance of losing them all is below this.
 const LOSS_CHANCE_MAX: f32 = 1e-4;
+/// Beyond the usual number, only until it is below this. A miss holds up some 30 packets, so such a chance still shows
+/// in the slowest hundredth.
+const MISS_CHANCE_MAX: f32 = 1e-3;
+/// Lanes can fail together more often than chance has it. So each time that this many misses add up costs a copy more.
+const MISSES_PER_COPY: f32 = 2.0;
+const MISS_HALF_LIFE: Duration = Duration::from_secs(8);
+/// Resends within this many round trips belong to one miss.
+const MISS_RTTS: u32 = 4;
+/// If more than this share of the packets met a shortage, further copies would add to it.
+const SHORTAGE_MAX: f32 = 0.15;
 /// A lane fails about this much less often than a scout does. It lets scouts warn of an attack before it hurts.
 const SCOUT_WARNING: f32 = 0.05;
 /// From here on three lanes together miss more than one packet in 300.
@@ -21,8 +33,13 @@ const QUIET_TIME: Duration = Duration::from_secs(3);
 #[derive(Debug, Default)]
 pub struct Threat {
     lanes: FailureShare,
+    /// Like `lanes`, but a packet counts as lost only if it never arrived, and not if word of it was lost.
+    arrivals: FailureShare,
     scouts: FailureShare,
     lane_lost_at: Option<Instant>,
+    misses: Fading,
+    missed_at: Instant,
+    shortages: FailureShare,
 }
 
 impl Threat {
@@ -37,14 +54,36 @@ impl Threat {
         }
     }
 
+    pub fn note_arrival(&mut self, now: Instant, arrived: bool) {
+        self.arrivals.note(now, !arrived);
+    }
+
+    /// No copy of some packet came through in time.
+    pub fn note_miss(&mut self, now: Instant, rtt: Duration) {
+        if now - self.missed_at > MISS_RTTS * rtt {
+            self.misses.add(now, MISS_HALF_LIFE, 1.0);
+        }
+        self.missed_at = now;
+    }
+
+    /// For each packet, whether bandwidth or CPU was short.
+    pub fn note_shortage(&mut self, now: Instant, is_short: bool) {
+        self.shortages.note(now, is_short);
+    }
+
     /// A scout that was given up has come through after all. On links never dialled before, that is no sign of attack.
     pub fn forgive_scout(&mut self, now: Instant) {
         self.scouts.forgive(now);
     }
 
     pub fn copies(&self, now: Instant) -> usize {
-        let failure = self.lane_failure(now);
-        (1..COPIES_MAX).find(|&copies| failure.powi(copies as i32) < LOSS_CHANCE_MAX).unwrap_or(COPIES_MAX)
+        let usual = copies_needed(self.lane_failure(now), LOSS_CHANCE_MAX, USUAL_COPIES);
+        if self.shortages.get(now) > SHORTAGE_MAX {
+            return usual;
+        }
+        let by_chance = copies_needed(self.arrivals.get(now), MISS_CHANCE_MAX, COPIES_MAX);
+        let by_misses = (self.misses.get(now, MISS_HALF_LIFE) / MISSES_PER_COPY) as usize;
+        (usual.max(by_chance) + by_misses).min(COPIES_MAX)
     }
 
     pub fn is_quiet(&self, now: Instant) -> bool {
@@ -58,4 +97,8 @@ impl Threat {
     fn lane_failure(&self, now: Instant) -> f32 {
         self.lanes.get(now).max(SCOUT_WARNING * self.scouts.get(now))
     }
+}
+
+fn copies_needed(failure: f32, chance_max: f32, copies_max: usize) -> usize {
+    (1..copies_max).find(|&copies| failure.powi(copies as i32) < chance_max).unwrap_or(copies_max)
 }

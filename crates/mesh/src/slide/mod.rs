@@ -47,6 +47,8 @@ pub struct Slide {
     pub draining: bool,
     /// Oldest first.
     buffer: VecDeque<Held>,
+    /// It follows the latest map, which an endpoint has signed. So no neighbour can talk the buffer up.
+    stretch: f32,
     flooder: Flooder,
     watch: Watch,
     reports: VecDeque<Progress>,
@@ -89,6 +91,7 @@ impl Slide {
             seen: Seen::default(),
             draining: false,
             buffer: VecDeque::new(),
+            stretch: 1.0,
             flooder: Flooder::default(),
             watch: Watch::default(),
             reports: VecDeque::new(),

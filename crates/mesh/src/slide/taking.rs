@@ -4,7 +4,7 @@ use scree_base::{Instant, Life, NodeId};
 
 use super::held::Held;
 use super::{Arrival, Slide};
-use crate::limits::{BUFFER_BYTES_MAX, LINK_BUFFER_BYTES_MAX};
+use crate::limits::{BUFFER_BYTES_MAX, LINK_BUFFER_BYTES_MAX, buffer_stretch};
 use crate::wire::{Course, Frame, Level, Misbehavior, Packet, Refusal};
 
 /// What quiet links can never take from the room, or neighbours could close a relay to all others by not answering.
@@ -25,6 +25,9 @@ impl Slide {
         let mut level = self.level(giver);
         level.room_bytes = level.room_bytes.saturating_sub(packet.weight_bytes() as u32);
         let packet = packet.verify(&self.charter)?;
+        if let Course::Shaped(map) = &packet.course {
+            self.stretch = buffer_stretch(map.link_rtt.into());
+        }
         self.seen.insert(&packet);
         self.links.keep(now, giver);
         let custody = self.key.sign(self.ledger.take(giver, giver_life, packet.id()));
@@ -85,9 +88,10 @@ impl Slide {
         let weight = |of: &dyn Fn(&&Held) -> bool| self.buffer.iter().filter(of).map(Held::weight_bytes).sum::<usize>();
         let stranded = if self.charter.node.is_relay() { self.links.stranded_bytes() } else { 0 };
         let (all, own) = (weight(&|held| held.giver.is_some()), weight(&|held| held.giver == Some(giver)));
-        let unheld = BUFFER_BYTES_MAX.saturating_sub(all);
+        let stretched = |bytes: usize| (self.stretch * bytes as f32) as usize;
+        let unheld = stretched(BUFFER_BYTES_MAX).saturating_sub(all);
         let free = unheld.saturating_sub(stranded).max(unheld.min(UNSTRANDED_BYTES_MIN));
         let share = if 2 * own >= all { 2 * free } else { free };
-        share.min(LINK_BUFFER_BYTES_MAX).saturating_sub(own).min(free)
+        share.min(stretched(LINK_BUFFER_BYTES_MAX)).saturating_sub(own).min(free)
     }
 }

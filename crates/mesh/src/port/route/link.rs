@@ -7,7 +7,7 @@ use scree_base::Instant;
 use super::fading::{Fading, saturate, weight};
 use super::norms::{Norms, from_ms, to_ms};
 use super::window::{Window, queue_target};
-use crate::limits::{HOLD_TIME_MAX, LINK_BUFFER_BYTES_MAX};
+use crate::limits::{HOLD_TIME_MAX, LINK_BUFFER_BYTES_MAX, buffer_stretch};
 use crate::slide::TIMED_BYTES_MIN;
 use crate::wire::LinkNews;
 
@@ -27,6 +27,8 @@ const DOWN_RTTS: f32 = 3.0;
 const DETOUR_RTTS: f32 = 0.5;
 /// For a link that is said to be up, and that a packet has had to go round.
 const BYPASS_RTTS: f32 = 1.0;
+/// A lane that is only a little too narrow still has to skip copies, and a liar can make any long link look so.
+const NARROW_RTTS_MIN: f32 = 1.0;
 /// One throttled link has to outweigh all the suspicion that a long honest path collects from its neighbours.
 const NARROW_RTTS_MAX: f32 = 60.0;
 
@@ -61,6 +63,10 @@ pub struct LinkBelief {
 impl LinkBelief {
     pub fn is_measured(&self) -> bool {
         self.rtt_ms.is_some()
+    }
+
+    pub fn has_width(&self) -> bool {
+        self.ms_per_mib.is_some()
     }
 
     pub fn is_down(&self) -> bool {
@@ -209,12 +215,14 @@ impl LinkBelief {
 
     /// A long link is narrow too, since a packet takes up buffer for a round trip on each side of a relay.
     fn pace_ms_per_mib(&self, norms: &Norms) -> f32 {
-        let buffer_ms_per_mib = 2.0 * self.rtt_ms.unwrap_or(norms.link_rtt_ms) * MIB / LINK_BUFFER_BYTES_MAX as f32;
+        let rtts = (2.0 / buffer_stretch(norms.slow_link_rtt())).max(1.0);
+        let buffer_ms_per_mib = rtts * self.rtt_ms.unwrap_or(norms.link_rtt_ms) * MIB / LINK_BUFFER_BYTES_MAX as f32;
         self.crossing_ms(norms, MIB).max(buffer_ms_per_mib).max(MS_PER_MIB_MIN)
     }
 }
 
 /// The penalty for something that takes no more than `limit_bytes` at a time.
 pub fn narrow_rtts(norms: &Norms, limit_bytes: f32) -> f32 {
-    (norms.demand_bytes / limit_bytes - 1.0).clamp(0.0, NARROW_RTTS_MAX)
+    let excess = norms.demand_bytes / limit_bytes - 1.0;
+    if excess > 0.0 { (NARROW_RTTS_MIN + excess).min(NARROW_RTTS_MAX) } else { 0.0 }
 }

@@ -84,9 +84,12 @@ impl Route {
         self.limit_bytes(now, terrain) < terrain.norms.demand_bytes
     }
 
-    /// Whether it is carrying much of the stream, and has shown no limit that matters.
+    /// Whether it has shown no limit that matters. In a famine only carrying much of the stream shows that, since a
+    /// throttle lets single packets through at full speed.
     pub fn is_wide(&self, now: Instant, terrain: &Terrain) -> bool {
-        !self.is_narrow(now, terrain) && self.capacity_bytes(now, terrain) >= WIDE_SHARE * terrain.norms.demand_bytes
+        let is_timed = !terrain.is_famine && self.beliefs(terrain).all(LinkBelief::has_width);
+        let is_loaded = || self.carried_bytes(now, terrain) >= WIDE_SHARE * terrain.norms.demand_bytes;
+        !self.is_narrow(now, terrain) && (is_timed || is_loaded())
     }
 
     /// Its limit if it is narrow, and otherwise what it has lately been seen to carry.
