@@ -10,7 +10,7 @@ use super::flight::Role;
 use super::launch::Body;
 use super::outbox::length;
 use super::route::Route;
-use super::threat::USUAL_COPIES;
+use super::threat::{COPIES_MAX, USUAL_COPIES};
 use super::{Ground, Port};
 use crate::limits::{MAP_EXITS_MAX, PACKET_DATA_BYTES_MAX};
 use crate::slide::JITTER;
@@ -38,6 +38,8 @@ const BACKLOG_PACKETS: usize = 8;
 const SECOND_LOAD_MAX: f32 = 0.7;
 /// Further copies stop sooner. The stream is as slow as its worst packets, so two each beat three for some.
 const SPARE_LOAD_MAX: f32 = 0.25;
+/// Under load an acknowledgement comes every few milliseconds.
+const SILENCE_MIN: Duration = Duration::from_millis(15);
 /// A stream of single commands learns less about the mesh than a busy one, and has bandwidth to make up for that.
 const LIGHT_DEMAND_BYTES_MAX: f32 = 8e3;
 const LIGHT_COPIES: usize = 5;
@@ -75,6 +77,7 @@ impl Port {
             self.terrain.dragnet.clear();
         }
         self.terrain.is_rough = self.flights.threat.is_rough(now);
+        self.terrain.is_alarmed = self.flights.threat.is_alarmed(now);
         self.terrain.is_quiet = self.flights.threat.is_quiet(now);
         self.prospector.tend(now, &mut self.terrain, &self.lanes, &mut self.rng);
         let has_time_left = self.send_data(now);
@@ -83,7 +86,7 @@ impl Port {
             self.send_lone_scout(now);
             self.send_audit(now);
         }
-        if let Some(reach) = self.search.poll(now, rtt, self.terrain.graph.is_vast()) {
+        if let Some(reach) = self.search.poll(now, rtt, self.terrain.graph.is_vast(), !self.lanes.routes.is_empty()) {
             self.flood(now, self.flood_course(reach), None);
         }
     }
@@ -96,10 +99,17 @@ impl Port {
     pub(super) fn copies(&self, now: Instant) -> usize {
         let is_light = self.terrain.norms.demand_bytes < LIGHT_DEMAND_BYTES_MAX;
         let adaptive = match self.flights.threat.copies(now) {
+            _ if self.is_cut_off(now) => COPIES_MAX,
             USUAL_COPIES..LIGHT_COPIES if is_light => LIGHT_COPIES,
             copies => copies,
         };
         self.settings.copies.map_or(adaptive, |fixed| fixed.get().into())
+    }
+
+    /// All lanes seem to have failed at once. Many are then tried side by side.
+    fn is_cut_off(&self, now: Instant) -> bool {
+        let is_silent = now - self.heard_at > SILENCE_MIN.max(self.rtt_scale() / 2);
+        is_silent && self.terrain.is_alarmed && !self.terrain.is_famine && self.flights.threat.has_slack(now)
     }
 
     /// Returns false if it was the end of the turn that stopped it.
@@ -156,6 +166,9 @@ impl Port {
         let spares = self.spare_routes(now, &order[first + 1..], &range);
         let routes: Vec<_> = [&order[first]].into_iter().chain(spares).cloned().collect();
         let expected = routes.iter().map(|route| route.transit(now, &self.terrain)).min().unwrap_or_default();
+
+        let is_short = self.lanes.is_scarce || self.terrain.is_famine || self.strain.is_strained(now);
+        self.flights.threat.note_shortage(now, is_short);
 
         let body = self.take_body(now, range);
         routes.into_iter().for_each(|route| self.launch(now, &body, Role::Lane, route));
@@ -232,12 +245,7 @@ impl Port {
     }
 
     fn take_body(&mut self, now: Instant, range: Range<u64>) -> Body {
-        if self.outbox.is_resend(&range) {
-            self.traffic.resends += 1;
-            self.flights.threat.note_miss(now, self.rtt_scale());
-        }
-        let is_short = self.lanes.is_scarce || self.terrain.is_famine || self.strain.is_strained(now);
-        self.flights.threat.note_shortage(now, is_short);
+        self.traffic.resends += u64::from(self.outbox.is_resend(&range));
         self.outbox.handle_sent(range.clone());
         self.seal_body(now, range, None)
     }

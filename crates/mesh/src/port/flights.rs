@@ -48,8 +48,8 @@ struct Shipment {
 /// What the passing of deadlines calls for.
 #[derive(Debug, Default)]
 pub struct Mishaps {
-    /// What is acknowledged meanwhile is not sent again.
-    pub resend: Vec<Range<u64>>,
+    /// By cargo. What is acknowledged meanwhile is not sent again.
+    pub resend: Vec<(u64, Range<u64>)>,
     pub exhibits: Vec<Signed<Custody>>,
 }
 
@@ -141,7 +141,7 @@ impl Flights {
                 State::Overdue { .. } if is_routed => {
                     self.threat.note(now, flight.role, true);
                     if flight.role == Role::Lane {
-                        self.threat.note_arrival(now, flight.arrived);
+                        self.threat.note_fate(now, &flight);
                     }
                     self.lost_on_lanes += u64::from(flight.role == Role::Lane);
                     flight.check_custody(charter);
@@ -157,8 +157,11 @@ impl Flights {
             shipment.patient_until <= now
                 && (shipment.moving_copies == 0 || shipment.resend_at.is_some_and(|at| at <= now))
         };
-        mishaps.resend =
-            self.shipments.extract_if(.., |_, shipment| is_due(shipment)).map(|(_, due)| due.range).collect();
+        mishaps.resend = self
+            .shipments
+            .extract_if(.., |_, shipment| is_due(shipment))
+            .map(|(cargo, due)| (cargo, due.range))
+            .collect();
         mishaps
     }
 
@@ -196,7 +199,7 @@ impl Flights {
         if flight.state != State::Lost {
             self.threat.note(now, flight.role, false);
             if flight.role == Role::Lane {
-                self.threat.note_arrival(now, true);
+                self.threat.note_fate(now, flight);
             }
         } else if flight.role == Role::Scout {
             self.threat.forgive_scout(now);

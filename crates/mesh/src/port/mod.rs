@@ -221,7 +221,11 @@ impl Port {
 
     fn tick(&mut self, now: Instant) {
         let mishaps = self.flights.handle_timeout(now, (&mut self.terrain, &mut self.lanes), &self.slide.charter);
-        mishaps.resend.into_iter().for_each(|range| self.outbox.handle_loss(range));
+        for (cargo, range) in mishaps.resend {
+            if self.outbox.handle_loss(range) {
+                self.flights.threat.note_resend(now, cargo);
+            }
+        }
         if let Some(auditor) = &mut self.auditor {
             mishaps.exhibits.into_iter().for_each(|exhibit| auditor.open_case(now, exhibit));
         }

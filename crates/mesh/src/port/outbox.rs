@@ -103,10 +103,12 @@ impl Outbox {
         }
     }
 
-    pub fn handle_loss(&mut self, range: Range<u64>) {
+    /// Returns whether any of it has to go again.
+    pub fn handle_loss(&mut self, range: Range<u64>) -> bool {
         for unacked in self.unacked.overlapping(&range).filter(|_| !range.is_empty()) {
             self.unsent.insert(unacked.start.max(range.start)..unacked.end.min(range.end));
         }
+        !range.is_empty() && self.unacked.overlaps(&range)
     }
 
     /// Returns how many bytes were news.

@@ -22,6 +22,8 @@ const PATIENT_FLOODS: u32 = 6;
 const VAST_FLOOD_GAP: Duration = Duration::from_secs(30);
 /// The reach that was needed is kept for a stall that follows within this time.
 const MEMORY: Duration = Duration::from_secs(5);
+/// For a stall that leaves no lane at all, and so is no mere hiccup.
+const LANELESS_MEMORY: Duration = Duration::from_secs(60);
 
 #[derive(Debug, Default)]
 pub struct Search {
@@ -48,12 +50,12 @@ impl Search {
     }
 
     /// The reach of a flood that is due now.
-    pub fn poll(&mut self, now: Instant, rtt: Duration, is_vast: bool) -> Option<u16> {
+    pub fn poll(&mut self, now: Instant, rtt: Duration, is_vast: bool, has_lanes: bool) -> Option<u16> {
         let since = self.flooded_at.map_or(Duration::MAX, |at| now - at);
         if !self.is_stalled(now, rtt) || since < STEPS[self.step].1.max(3 * rtt) {
             return None;
         }
-        if self.unanswered == 0 && since > MEMORY {
+        if self.unanswered == 0 && since > if has_lanes { MEMORY } else { LANELESS_MEMORY } {
             self.step = 0;
         } else if self.unanswered >= if self.step < PATIENT_STEP { 1 } else { PATIENT_FLOODS } {
             (self.step, self.unanswered) = ((self.step + 1).min(STEPS.len() - 1), 0);
@@ -80,7 +82,7 @@ mod tests {
         let full_floods = |is_vast| {
             let (mut search, rtt) = (Search::default(), Duration::from_millis(30));
             let times = (0..1000).map(|tenth| Instant::START + tenth * Duration::from_millis(100));
-            times.filter(|&now| search.poll(now, rtt, is_vast) == Some(u16::MAX)).count()
+            times.filter(|&now| search.poll(now, rtt, is_vast, false) == Some(u16::MAX)).count()
         };
         assert!(full_floods(false) > 40);
         assert_eq!(full_floods(true), 4);

@@ -4,13 +4,13 @@ use std::time::Duration;
 
 use scree_base::Instant;
 
-use super::flight::Role;
+use super::flight::{Flight, Role};
 use super::route::{Fading, FailureShare};
 
 /// With three lanes that each fail one time in twenty, a packet misses all of them about once in ten thousand.
 pub const USUAL_COPIES: usize = 3;
 /// An endpoint has few honest neighbours, and further lanes would share them.
-const COPIES_MAX: usize = 6;
+pub const COPIES_MAX: usize = 6;
 /// Copies are added until the chance of losing them all is below this.
 const LOSS_CHANCE_MAX: f32 = 1e-4;
 /// Beyond the usual number, only until it is below this. A miss holds up some 30 packets, so such a chance still shows
@@ -19,8 +19,8 @@ const MISS_CHANCE_MAX: f32 = 1e-3;
 /// Lanes can fail together more often than chance has it. So each time that this many misses add up costs a copy more.
 const MISSES_PER_COPY: f32 = 2.0;
 const MISS_HALF_LIFE: Duration = Duration::from_secs(8);
-/// Resends within this many round trips belong to one miss.
-const MISS_RTTS: u32 = 4;
+/// A loss is sure only some 150 ms after the packet was overdue. Until such counts come in, a resend raises the alarm.
+const ALARM_TIME: Duration = Duration::from_millis(400);
 /// If more than this share of the packets met a shortage, further copies would add to it.
 const SHORTAGE_MAX: f32 = 0.15;
 /// A lane fails about this much less often than a scout does. It lets scouts warn of an attack before it hurts.
@@ -38,7 +38,9 @@ pub struct Threat {
     scouts: FailureShare,
     lane_lost_at: Option<Instant>,
     misses: Fading,
-    missed_at: Instant,
+    alarmed_until: Instant,
+    /// The cargo whose resend raised the alarm, until it is known whether that was needed.
+    missing_cargo: Option<u64>,
     shortages: FailureShare,
 }
 
@@ -54,16 +56,27 @@ impl Threat {
         }
     }
 
-    pub fn note_arrival(&mut self, now: Instant, arrived: bool) {
-        self.arrivals.note(now, !arrived);
-    }
-
-    /// No copy of some packet came through in time.
-    pub fn note_miss(&mut self, now: Instant, rtt: Duration) {
-        if now - self.missed_at > MISS_RTTS * rtt {
+    /// What became of a copy on a lane.
+    pub fn note_fate(&mut self, now: Instant, flight: &Flight) {
+        self.arrivals.note(now, !flight.arrived);
+        // A copy that came the planned way was only slow. The machines may be busy, and more copies would add to that.
+        let is_verdict =
+            |cargo: &mut u64| *cargo == flight.cargo.first_serial && (!flight.arrived || flight.kept_to_spine());
+        if self.missing_cargo.take_if(is_verdict).is_some() && !flight.arrived {
             self.misses.add(now, MISS_HALF_LIFE, 1.0);
         }
-        self.missed_at = now;
+    }
+
+    /// No copy of this cargo came through in time.
+    pub fn note_resend(&mut self, now: Instant, cargo: u64) {
+        if !self.is_alarmed(now) {
+            self.missing_cargo = Some(cargo);
+        }
+        self.alarmed_until = now + ALARM_TIME;
+    }
+
+    pub fn is_alarmed(&self, now: Instant) -> bool {
+        now < self.alarmed_until
     }
 
     /// For each packet, whether bandwidth or CPU was short.
@@ -78,12 +91,17 @@ impl Threat {
 
     pub fn copies(&self, now: Instant) -> usize {
         let usual = copies_needed(self.lane_failure(now), LOSS_CHANCE_MAX, USUAL_COPIES);
-        if self.shortages.get(now) > SHORTAGE_MAX {
+        if !self.has_slack(now) {
             return usual;
         }
         let by_chance = copies_needed(self.arrivals.get(now), MISS_CHANCE_MAX, COPIES_MAX);
+        let by_alarm = if self.is_alarmed(now) { USUAL_COPIES } else { 1 };
         let by_misses = (self.misses.get(now, MISS_HALF_LIFE) / MISSES_PER_COPY) as usize;
-        (usual.max(by_chance) + by_misses).min(COPIES_MAX)
+        (usual.max(by_chance).max(by_alarm) + by_misses).min(COPIES_MAX)
+    }
+
+    pub fn has_slack(&self, now: Instant) -> bool {
+        self.shortages.get(now) <= SHORTAGE_MAX
     }
 
     pub fn is_quiet(&self, now: Instant) -> bool {
@@ -101,4 +119,35 @@ impl Threat {
 
 fn copies_needed(failure: f32, chance_max: f32, copies_max: usize) -> usize {
     (1..copies_max).find(|&copies| failure.powi(copies as i32) < chance_max).unwrap_or(copies_max)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// After a second in which one copy in `one_in` was lost.
+    fn threat(one_in: u32) -> Threat {
+        let mut threat = Threat::default();
+        for copy in 0..1500 {
+            threat.note(Instant::START, Role::Lane, copy % one_in == 1);
+            threat.arrivals.note(Instant::START, copy % one_in == 1);
+        }
+        threat
+    }
+
+    #[test]
+    fn copies_follow_the_losses_unless_they_would_add_to_a_shortage() {
+        assert_eq!([1, 200, 20, 7, 3].map(|one_in| threat(one_in).copies(Instant::START)), [1, 2, 3, 4, 6]);
+
+        let mut short = threat(3);
+        (0..100).for_each(|_| short.note_shortage(Instant::START, true));
+        assert_eq!(short.copies(Instant::START), USUAL_COPIES);
+    }
+
+    #[test]
+    fn a_resend_brings_the_usual_copies_at_once_and_for_a_moment() {
+        let mut calm = Threat::default();
+        calm.note_resend(Instant::START, 1);
+        assert_eq!([Instant::START, Instant::START + ALARM_TIME].map(|now| calm.copies(now)), [USUAL_COPIES, 1]);
+    }
 }

@@ -29,7 +29,7 @@ const DETOURS_PER_NODE: usize = 2;
 const DETOUR_RISE: Duration = JITTER;
 /// What a lane pays for a relay or link that an earlier lane has too: they would fail together.
 const SHARED_RTTS: f32 = 1.0;
-/// A lane over a link that an earlier lane can fill by itself adds no capacity.
+/// For a link that cannot carry the stream twice over.
 const SHARED_NARROW_RTTS: f32 = 100.0;
 /// A full lane is as attractive as an empty one that takes this many more round trips.
 const LOAD_WEIGHT: f32 = 2.0;
@@ -207,7 +207,7 @@ fn discourage(now: Instant, terrain: &Terrain, route: &Route, costs: &mut Costs)
         costs.nodes[relay.index()] += unit * SHARED_RTTS;
     }
     for &link in &route.links {
-        let narrow = terrain.links[link].limit_bytes(now, &terrain.norms) < terrain.norms.demand_bytes;
+        let narrow = terrain.links[link].limit_bytes(now, &terrain.norms) < 2.0 * terrain.norms.demand_bytes;
         costs.links[link] += unit * if narrow { SHARED_NARROW_RTTS } else { SHARED_RTTS };
     }
 }

@@ -48,6 +48,8 @@ pub struct Terrain {
     pub is_quiet: bool,
     /// Lanes lose so many that copies alone do not cover it.
     pub is_rough: bool,
+    /// Data has just had to be sent again.
+    pub is_alarmed: bool,
     pub dragnet: Dragnet,
     pub(super) pricing: Pricing,
     /// How relays that had served scouts well fared under a lane's load.
@@ -68,6 +70,7 @@ impl Terrain {
             is_famine: false,
             is_quiet: true,
             is_rough: false,
+            is_alarmed: false,
             dragnet: Dragnet::default(),
             pricing: Pricing::default(),
             auditions: FailureShare::default(),
@@ -181,12 +184,14 @@ impl Terrain {
     pub fn handle_lane_loss(&mut self, now: Instant, link: LinkIndex, relay: NodeId, sent_at: Instant) {
         let trust = &mut self.relays[relay.index()];
         let novelty = trust.novelty(now);
-        if trust.fail_lane(now, sent_at) {
+        let is_failure = trust.fail_lane(now, sent_at);
+        // Novices that lose only the odd packet are as bad, if they all lose the same one.
+        if is_failure || self.is_alarmed {
             self.auditions.note_share(now, novelty, true);
-            if self.is_famine {
-                self.link_mut(link).window.handle_collapse(now);
-                self.narrow_links.insert(link);
-            }
+        }
+        if is_failure && self.is_famine {
+            self.link_mut(link).window.handle_collapse(now);
+            self.narrow_links.insert(link);
         }
     }
 
