@@ -13,7 +13,7 @@ const SPAN_S_MAX: f64 = 1e7;
 /// Finding the present period takes a step for each earlier one.
 const FLAP_CYCLE_S_MIN: f64 = 0.001;
 const MBIT_S_MIN: f64 = 0.001;
-/// A narrow link queues a round trip's worth of datagrams, as routers are sized to, but no less than either of these.
+/// A narrow link queues a round trip's worth of packets, as routers are sized to, but no less than either of these.
 const QUEUE_MIN: Duration = Duration::from_millis(20);
 const QUEUE_BYTES_MIN: usize = 64 << 10;
 /// IP, UDP and Ethernet framing.
@@ -136,11 +136,14 @@ impl Link {
         self.shape.mbit_s.map_or(Duration::ZERO, |mbit_s| Duration::from_secs_f64(bytes as f64 * 8e-6 / mbit_s))
     }
 
+    pub(crate) fn queue_max(&self) -> Duration {
+        QUEUE_MIN.max(2 * self.delay()).max(self.wire_time(QUEUE_BYTES_MIN))
+    }
+
     /// When a datagram that fits one network packet arrives, barring an outage. `None` if it is lost or finds the queue
     /// full.
     pub fn carry_datagram(&mut self, sent: Duration, bytes: usize) -> Option<Duration> {
-        let queue_max = QUEUE_MIN.max(2 * self.delay()).max(self.wire_time(QUEUE_BYTES_MIN));
-        if self.busy_until > sent + queue_max {
+        if self.busy_until > sent + self.queue_max() {
             return None;
         }
         let mut leaves = sent;

@@ -21,7 +21,7 @@ const SYN_TIMEOUT: Duration = Duration::from_secs(1);
 /// On a link that loses everything, the search for a segment's lucky try has to end somewhere.
 const RETRIES_MAX: u32 = 15;
 
-/// One direction of one connection. It carries writes of any type `T`, in order, and loses none.
+/// One direction of one connection. It carries writes of any type `T`, in order, and loses none unless it is reset.
 ///
 /// `push`, then `pop` until it is dry, then sleep until `wake_at`. Always pass the same [`Link`].
 #[derive(Debug)]
@@ -37,6 +37,8 @@ pub struct Pipe<T> {
     /// Until the first loss, the window grows by what is sent.
     slow_start_bytes: Option<usize>,
     over_quic: bool,
+    /// Nothing is sent a second time.
+    is_reset: bool,
 }
 
 /// What the link and the protocol do to one write.
@@ -80,6 +82,7 @@ impl<T> Default for Pipe<T> {
             early_segments: 0,
             slow_start_bytes: Some(FIRST_WINDOW_BYTES),
             over_quic: false,
+            is_reset: false,
         }
     }
 }
@@ -113,6 +116,25 @@ impl<T> Pipe<T> {
         self.transmit(now, link);
     }
 
+    /// The writer's kernel drops what it holds. What has left the wire still arrives, and what the link had queued
+    /// still takes its time. `notice` follows that once, and the link may lose it.
+    pub fn reset(&mut self, now: Duration, link: &mut Link, notice: T) {
+        self.transmit(now, link);
+        let flying = self.writes.iter().take(self.flying);
+        let gone = flying.take_while(|write| write.arrives <= now + link.delay()).count();
+        if self.backoff.take().is_none() && gone < self.writes.len() {
+            let waiting_bytes = self.writes.iter().skip(self.flying).map(|write| write.bytes).sum();
+            let queue = link.busy_until.saturating_sub(now) + link.wire_time(waiting_bytes);
+            let others_until = if gone < self.flying { now } else { link.busy_until };
+            link.busy_until = others_until.max(now + queue.min(link.queue_max()));
+        }
+        self.keep_first(gone);
+        (self.is_reset, self.paced_until) = (true, now);
+        if !link.loses() {
+            self.push(now, link, notice, 0);
+        }
+    }
+
     /// The next write that has reached the far end.
     pub fn pop(&mut self, now: Duration, link: &mut Link) -> Option<T> {
         loop {
@@ -124,6 +146,10 @@ impl<T> Pipe<T> {
                 self.bytes -= first.bytes;
                 self.early_segments += u32::from(first.early);
                 return self.writes.pop_front().map(|write| write.item);
+            }
+            if self.is_reset {
+                self.keep_first(0);
+                return None;
             }
             let timeout = if self.over_quic { quic::probe_timeout(link) } else { first_timeout(link) };
             self.backoff = Some(Backoff::new(first.sent, timeout));
@@ -139,6 +165,11 @@ impl<T> Pipe<T> {
             None if self.flying > 0 => first.arrives,
             None => self.paced_until.max(link.busy_until),
         })
+    }
+
+    fn keep_first(&mut self, count: usize) {
+        self.bytes -= self.writes.drain(count..).map(|write| write.bytes).sum::<usize>();
+        self.flying = count;
     }
 
     /// Only a retransmission can find out that the link is back. It goes alone, and the rest follows its answer.
@@ -317,6 +348,25 @@ mod tests {
         pipe.push(ms(2100), &mut link, 2, 100);
         let resumed = ms(210 + 420 + 840 + 1680 + 15);
         assert_eq!(arrivals(&mut pipe, &mut link, ms(9000)), [(1, resumed), (2, resumed)]);
+    }
+
+    #[test]
+    fn a_reset_drops_all_but_the_queue_of_the_link() {
+        let (mut link, mut pipe) = (link(Shape { mbit_s: Some(0.524288), ..Shape::default() }), Pipe::default());
+        (1..30).for_each(|item| pipe.push(ms(0), &mut link, item, 128 << 10));
+        pipe.reset(ms(500), &mut link, 0);
+        let [(0, heard)] = arrivals(&mut pipe, &mut link, Duration::MAX)[..] else { panic!("only the reset arrives") };
+        assert_eq!(heard.as_millis(), 500 + 1000 + 1 + 5);
+    }
+
+    #[test]
+    fn a_reset_is_not_repeated_after_an_outage() {
+        let (mut link, mut pipe) = (link(Shape::default()), Pipe::default());
+        link.apply(ms(0), LinkChange::Down);
+        pipe.push(ms(1), &mut link, 1, 100);
+        pipe.reset(ms(2), &mut link, 0);
+        link.apply(ms(3), LinkChange::Up);
+        assert_eq!(arrivals(&mut pipe, &mut link, Duration::MAX), []);
     }
 
     #[test]

@@ -130,7 +130,9 @@ impl<W: Wire> Transport for Links<W> {
             Output::Close(node) => {
                 tracing::debug!("gave up the connection to {node}");
                 if let Some(socket) = self.peers.get(&node).and_then(|peer| peer.connection) {
-                    self.close(socket);
+                    // Or the kernel would go on sending it all, and keep a narrow link from the next connection.
+                    self.wire.reset(socket);
+                    self.forget(socket);
                 }
                 self.inputs.retain(|input| !matches!(input, Input::Disconnected(lost) if *lost == node));
             }
@@ -309,9 +311,13 @@ impl<W: Wire> Links<W> {
 
     /// Returns the neighbour that this leaves without a connection.
     fn close(&mut self, socket: SocketId) -> Option<NodeId> {
+        self.sockets.contains_key(&socket).then(|| self.wire.close(socket))?;
+        self.forget(socket)
+    }
+
+    fn forget(&mut self, socket: SocketId) -> Option<NodeId> {
         let (node, _) = self.sockets.remove(&socket)?;
         self.handshakes.remove(&socket);
-        self.wire.close(socket);
         self.peers.get_mut(&node)?.forget(socket).then_some(node)
     }
 

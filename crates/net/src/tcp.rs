@@ -222,6 +222,18 @@ impl Wire for Tcp {
         self.sockets.remove(&socket);
     }
 
+    fn reset(&mut self, socket: SocketId) {
+        if let Some(socket) = self.sockets.remove(&socket) {
+            rustix::net::sockopt::set_socket_linger(&socket.stream, Some(Duration::ZERO)).ok();
+        }
+    }
+
+    fn take_reset(&mut self, socket: SocketId) -> bool {
+        let socket = self.sockets.get(&socket).filter(|socket| socket.hung_up);
+        let error = socket.and_then(|socket| socket.stream.take_error().ok()?);
+        error.is_some_and(|error| error.kind() == ErrorKind::ConnectionReset)
+    }
+
     fn wait(&mut self, deadline: Option<Instant>, ready: &mut Vec<Ready>) -> io::Result<()> {
         self.sleep(deadline)?;
         let mut speaking = Vec::new();

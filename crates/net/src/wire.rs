@@ -48,6 +48,15 @@ pub trait Wire: Send + 'static {
     /// Called once for each socket that was dialled or accepted, also after an error.
     fn close(&mut self, socket: SocketId);
 
+    /// Instead of `close`. What the kernel has yet to send is dropped, and the far end is told only once.
+    fn reset(&mut self, socket: SocketId);
+
+    /// Whether the far end has reset the socket, unless a read or a write has already said so. Bytes that came earlier
+    /// may still be unread.
+    fn take_reset(&mut self, _socket: SocketId) -> bool {
+        false
+    }
+
     /// Appends to `ready`. Sleeps until there is news, a wake or the deadline, and may return sooner.
     fn wait(&mut self, deadline: Option<Instant>, ready: &mut Vec<Ready>) -> io::Result<()>;
 

@@ -331,6 +331,10 @@ impl Wire for SeesLoss {
         self.0.close(socket);
     }
 
+    fn reset(&mut self, socket: SocketId) {
+        self.0.reset(socket);
+    }
+
     fn wait(&mut self, deadline: Option<std::time::Instant>, ready: &mut Vec<Ready>) -> io::Result<()> {
         self.0.wait(deadline, ready)
     }

@@ -117,7 +117,7 @@ impl Network {
                 }
             }
             Output::Keep(peer) => self.keep(now, node, peer),
-            Output::Close(peer) => self.close(now, node, peer),
+            Output::Close(peer) => self.reset(now, node, peer),
         }
     }
 
@@ -270,6 +270,8 @@ impl Network {
             let path = Path::over_ethernet(2 * link.delay());
             match connection.ends[from].outbound.pop(now, link) {
                 None => return connection.ends[from].arm(&mut self.agenda, now, link, id, from),
+                // It has not heard, so the far end's kernel tells it again.
+                Some(Parcel::Frame(_)) if connection.ends[1 - from].is_gone() => self.reset_end(now, id, target),
                 Some(_) if connection.ends[1 - from].closed => {}
                 Some(Parcel::Open) => self.accept(now, id, target, source),
                 Some(Parcel::Frame(frame)) => {
@@ -308,9 +310,32 @@ impl Network {
     /// What the kernel already holds still goes out, ahead of the news that the connection is over.
     fn close_end(&mut self, now: Duration, id: ConnectionId, node: NodeId) {
         self.push(now, id, node, Parcel::Close, 0);
+        self.note_closed(now, id, node);
+    }
+
+    fn reset(&mut self, now: Duration, node: NodeId, peer: NodeId) {
+        if let Some(id) = self.hosts[node.index()].connections.remove(&peer) {
+            self.reset_end(now, id, node);
+            self.note_closed(now, id, node);
+        }
+    }
+
+    fn reset_end(&mut self, now: Duration, id: ConnectionId, node: NodeId) {
+        let connection = self.connections.get_mut(&id).expect("a connection outlives its open ends");
+        let from = connection.side(node);
+        let link = self.hosts[node.index()].link(connection.ends[1 - from].node);
+        connection.ends[from].outbound.reset(now, link, Parcel::Close);
+        connection.ends[from].arm(&mut self.agenda, now, link, id, from);
+    }
+
+    /// Once both ends have closed, each kernel resets the other.
+    fn note_closed(&mut self, now: Duration, id: ConnectionId, node: NodeId) {
         let connection = self.connections.get_mut(&id).expect("an end is closed once");
         connection.ends[connection.side(node)].closed = true;
         if connection.ends.iter().all(|end| end.closed) {
+            for node in connection.ends.each_ref().map(|end| end.node) {
+                self.reset_end(now, id, node);
+            }
             self.connections.remove(&id);
         }
     }
@@ -341,6 +366,10 @@ impl Connection {
 }
 
 impl End {
+    fn is_gone(&self) -> bool {
+        self.closed && self.outbound.is_empty()
+    }
+
     fn arm(&mut self, agenda: &mut Agenda<Entry>, now: Duration, link: &Link, connection: ConnectionId, from: usize) {
         if let Some(at) = self.outbound.wake_at(link) {
             self.alarm.set(agenda, at.max(now), Entry::Arrival { connection, from });

@@ -89,6 +89,16 @@ impl<W: Wire> FaultyWire<W> {
         self.next_id
     }
 
+    /// Returns the real socket, which is still open.
+    fn remove(&mut self, id: SocketId) -> Option<SocketId> {
+        self.alarms.remove(&id);
+        let Connection { peer, stage: Stage::Open(socket), .. } = self.connections.remove(&id)? else { return None };
+        let real = socket.real;
+        socket.abandon(self.links.from(peer), clock::now());
+        self.by_real_id.remove(&real);
+        Some(real)
+    }
+
     fn handle_real(&mut self, event: Ready, ready: &mut Vec<Ready>) -> Option<()> {
         match event {
             Ready::Accepted(real, peer) => {
@@ -163,7 +173,11 @@ impl<W: Wire> Wire for FaultyWire<W> {
 
     fn write(&mut self, id: SocketId, buffers: &[IoSlice]) -> io::Result<usize> {
         let connection = self.connections.get_mut(&id).ok_or(ErrorKind::NotConnected)?;
-        let count = connection.socket()?.write(&mut self.real, buffers)?;
+        let (peer, socket) = (connection.peer, connection.socket()?);
+        let count = socket.write(&mut self.real, buffers)?;
+        if socket.provoke_reset(|| clock::now() + self.links.from(peer).delay()) {
+            self.alarms.insert(id, Duration::ZERO);
+        }
         self.board.add(Gauge::BytesOut, (count + std::mem::take(&mut connection.uncounted_bytes)) as u64);
         self.board.add(Gauge::StampBytesOut, STAMP_BYTES as u64);
         Ok(count)
@@ -183,10 +197,14 @@ impl<W: Wire> Wire for FaultyWire<W> {
     }
 
     fn close(&mut self, id: SocketId) {
-        self.alarms.remove(&id);
-        if let Some(Connection { stage: Stage::Open(socket), .. }) = self.connections.remove(&id) {
-            self.by_real_id.remove(&socket.real);
-            self.real.close(socket.real);
+        if let Some(real) = self.remove(id) {
+            self.real.close(real);
+        }
+    }
+
+    fn reset(&mut self, id: SocketId) {
+        if let Some(real) = self.remove(id) {
+            self.real.reset(real);
         }
     }
 

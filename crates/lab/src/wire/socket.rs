@@ -25,6 +25,8 @@ pub struct Socket {
     unsent: Vec<u8>,
     unstamper: Unstamper,
     inflow: Inflow,
+    /// When the far end's kernel sends a reset, for the first time or because a write shows that the last was lost.
+    reset_at: Option<Duration>,
     travelling: Pipe<Piece>,
     arrived: VecDeque<Piece>,
     held_bytes: usize,
@@ -35,6 +37,7 @@ enum Inflow {
     Waiting,
     Dry,
     Ended,
+    Reset,
 }
 
 enum Piece {
@@ -52,6 +55,7 @@ impl Socket {
             unsent: Vec::new(),
             unstamper: Unstamper::default(),
             inflow: Inflow::Waiting,
+            reset_at: None,
             travelling: Pipe::default(),
             arrived: VecDeque::new(),
             held_bytes: 0,
@@ -70,14 +74,34 @@ impl Socket {
         while self.wants_input() {
             self.take_input(wire, link, now, scratch);
         }
+        if wire.take_reset(self.real) {
+            self.note_reset();
+        }
         let before = self.arrived.len();
         self.arrived.extend(std::iter::from_fn(|| self.travelling.pop(now, link)));
+        if self.reset_at.take_if(|at| *at <= now).is_some() {
+            self.travelling.reset(now, link, Piece::End);
+        }
         self.arrived.len() > before
     }
 
     /// When `advance` next has something to do.
     pub fn wake_at(&self, link: &Link) -> Option<Duration> {
-        if self.wants_input() { Some(Duration::ZERO) } else { self.travelling.wake_at(link) }
+        let at_once = self.wants_input().then_some(Duration::ZERO);
+        [at_once, self.reset_at, self.travelling.wake_at(link)].into_iter().flatten().min()
+    }
+
+    /// To be called after each write, which makes the far end repeat a reset that was lost. Returns whether one is due.
+    pub fn provoke_reset(&mut self, arrival: impl FnOnce() -> Duration) -> bool {
+        if self.inflow == Inflow::Reset && self.travelling.is_empty() {
+            self.reset_at.get_or_insert_with(arrival);
+        }
+        self.reset_at.is_some()
+    }
+
+    /// The far end is reset by what it sends next. What the link has queued by then still takes its time.
+    pub fn abandon(mut self, link: &mut Link, now: Duration) {
+        self.travelling.reset(now, link, Piece::End);
     }
 
     pub fn early_segments(&self) -> u32 {
@@ -119,7 +143,7 @@ impl Socket {
         let stamp = stamp(clock::now(), length);
         parts[0] = IoSlice::new(&stamp);
         let mut rest = &mut parts[..];
-        let written = write_quietly(wire, self.real, rest, STAMP_BYTES + length);
+        let written = self.write_quietly(wire, rest, STAMP_BYTES + length);
         IoSlice::advance_slices(&mut rest, written);
         rest.iter().for_each(|part| self.unsent.extend_from_slice(part));
         self.flush(wire);
@@ -129,9 +153,11 @@ impl Socket {
     /// Returns whether the kernel now has all that was written.
     pub fn flush(&mut self, wire: &mut impl Wire) -> bool {
         while !self.unsent.is_empty() {
-            match write_quietly(wire, self.real, &[IoSlice::new(&self.unsent)], self.unsent.len()) {
-                0 => return false,
-                written => self.unsent = self.unsent.split_off(written),
+            let mut unsent = std::mem::take(&mut self.unsent);
+            let written = self.write_quietly(wire, &[IoSlice::new(&unsent)], unsent.len());
+            self.unsent = if written == 0 { unsent } else { unsent.split_off(written) };
+            if written == 0 {
+                return false;
             }
         }
         true
@@ -140,6 +166,7 @@ impl Socket {
     fn take_input(&mut self, wire: &mut impl Wire, link: &mut Link, now: Duration, scratch: &mut [u8]) {
         match wire.read(self.real, scratch) {
             Err(error) if error.kind() == ErrorKind::WouldBlock => self.inflow = Inflow::Dry,
+            Err(error) if error.kind() == ErrorKind::ConnectionReset => self.note_reset(),
             Ok(0) | Err(_) => {
                 self.inflow = Inflow::Ended;
                 self.travelling.push(now, link, Piece::End, 0);
@@ -155,9 +182,19 @@ impl Socket {
             }
         }
     }
-}
 
-/// What is written to a broken connection vanishes.
-fn write_quietly(wire: &mut impl Wire, socket: SocketId, parts: &[IoSlice], length: usize) -> usize {
-    wire.write(socket, parts).unwrap_or_else(|error| if error.kind() == ErrorKind::WouldBlock { 0 } else { length })
+    /// What is written to a broken connection vanishes.
+    fn write_quietly(&mut self, wire: &mut impl Wire, parts: &[IoSlice], length: usize) -> usize {
+        match wire.write(self.real, parts).map_err(|error| error.kind()) {
+            Ok(count) => return count,
+            Err(ErrorKind::WouldBlock) => return 0,
+            Err(ErrorKind::ConnectionReset) => self.note_reset(),
+            Err(_) => {}
+        }
+        length
+    }
+
+    fn note_reset(&mut self) {
+        (self.inflow, self.reset_at) = (Inflow::Reset, Some(Duration::ZERO));
+    }
 }

@@ -174,6 +174,32 @@ fn an_outage_hides_data_and_the_close_until_a_retransmission() {
 }
 
 #[test]
+fn a_reset_drops_what_a_narrow_link_has_not_queued() {
+    let mut pair = Pair::connected();
+    pair.change(LinkChange::Shape(Shape { mbit_s: Some(1.0), ..Shape::default() }));
+    let began = Instant::now();
+    (0..30).for_each(|_| drop(pair.caller.write(&[7; 100_000])));
+    pair.wait(QUIET);
+    pair.caller.wire.reset(pair.caller.socket.unwrap());
+    pair.until(|pair| pair.callee.ended);
+    assert!(pair.callee.received.len() < 1_000_000);
+    assert!(began.elapsed() >= Duration::from_millis(520), "the link queues 64 KiB");
+}
+
+#[test]
+fn a_reset_that_meets_an_outage_comes_again_only_for_a_write() {
+    let mut pair = Pair::connected();
+    pair.change(LinkChange::Down);
+    pair.caller.wire.reset(pair.caller.socket.unwrap());
+    pair.wait(QUIET);
+    pair.change(LinkChange::Up);
+    pair.wait(7 * QUIET);
+    assert!(!pair.callee.ended);
+    pair.callee.write(b"anyone?").unwrap();
+    pair.until(|pair| pair.callee.ended);
+}
+
+#[test]
 fn a_dial_into_an_outage_waits_for_its_second_syn() {
     let (mut pair, began) = (Pair::new(), Instant::now());
     pair.change(LinkChange::Down);
