@@ -12,6 +12,8 @@ use crate::expiry::Expiry;
 const SILENCE_S: f32 = 1.5;
 /// Exceeds the silence by more than a survey's age, so that a stall is never put down to slowness for want of news.
 const STALL_S: f64 = 3.0;
+/// A mesh that will take longer over what it has been handed is choked, however evenly it delivers.
+const DELIVERY_S_MAX: f64 = 60.0;
 /// Of the spans that were lost. The rest are in the report.
 const SPANS_SHOWN_MAX: usize = 3;
 
@@ -98,17 +100,27 @@ impl Facts<'_> {
     fn stall(&self) -> Option<Finding> {
         let window = self.window.filter(|window| window.oldest_s > STALL_S && self.report.state == State::Running)?;
         let stall = format!("Nothing has been saved for {:.0} s", window.stalled_s);
+        let trickle = "the receiver answers, but hardly any data gets through the mesh";
         Some(if window.stalled_s <= STALL_S {
-            let lag = format!("The stream is {:.0} s behind", window.oldest_s);
-            warning("behind", format!("{lag}: the mesh or a disk takes less than the producers offer."))
+            match self.delivery_s().filter(|&delivery_s| delivery_s > DELIVERY_S_MAX) {
+                Some(delivery_s) => critical("trickle", format!("What waits will take {delivery_s:.0} s: {trickle}.")),
+                None => {
+                    let lag = format!("The stream is {:.0} s behind", window.oldest_s);
+                    warning("behind", format!("{lag}: the mesh or a disk takes less than the producers offer."))
+                }
+            }
         } else if self.report.synced_through == self.report.saved_through {
             critical("disk_hangs", format!("{stall}: the sender's disk has yet to finish a write."))
         } else if self.survey?.undelivered_bytes == 0 {
             let cause = "the receiver has the messages, but signs no receipt. Its disk may be full; see its status";
             critical("receiver_not_saving", format!("{stall}: {cause}."))
         } else {
-            critical("trickle", format!("{stall}: the receiver answers, but hardly any data gets through the mesh."))
+            critical("trickle", format!("{stall}: {trickle}."))
         })
+    }
+
+    fn delivery_s(&self) -> Option<f64> {
+        Some(self.survey?.undelivered_bytes as f64 / self.window?.saved_bytes_per_s?)
     }
 
     fn refusal(&self) -> Option<Finding> {

@@ -12,6 +12,8 @@ use serde::{Deserialize, Serialize};
 const WAIT_MAX: Duration = Duration::from_secs(24 * 3600);
 /// A refusal is shown for this long. Clients that retry renew it many times over.
 const REFUSAL_MEMORY: Duration = Duration::from_secs(5);
+/// The rate of saving is taken over at least this long, so that one batch more or less does not decide it.
+const RATE_SPAN: Duration = Duration::from_secs(3);
 pub const REFUSAL_NAMES: [(Reason, &str); 6] = [
     (Reason::WindowFull, "window_full"),
     (Reason::OutOfSequence, "out_of_sequence"),
@@ -28,6 +30,9 @@ pub struct Gauge {
     /// Oldest first. Each holds at least one unsaved message, so the window bounds them.
     arrivals: VecDeque<Arrival>,
     saved_at: Instant,
+    /// The saved position at some moment since which messages have been waiting.
+    rate_mark: (u64, Instant),
+    saved_per_s: Option<f64>,
     waits: Waits,
     /// In the order of [`REFUSAL_NAMES`].
     refusals: [Refusals; REFUSAL_NAMES.len()],
@@ -57,6 +62,9 @@ pub struct Window {
     pub oldest_s: f64,
     /// How long messages have waited with none saved.
     pub stalled_s: f64,
+    /// Lately, if messages have been waiting all the while.
+    #[serde(skip)]
+    pub saved_bytes_per_s: Option<f64>,
     #[serde(skip)]
     pub refusal_counts: [u64; REFUSAL_NAMES.len()],
     #[serde(skip)]
@@ -75,6 +83,8 @@ impl Gauge {
             bytes_max: settings.window_bytes,
             arrivals: VecDeque::new(),
             saved_at: Instant::START,
+            rate_mark: (0, Instant::START),
+            saved_per_s: None,
             waits: Waits::default(),
             refusals: Default::default(),
         }
@@ -92,6 +102,7 @@ impl Gauge {
         if fill.saved_through > before.saved_through {
             self.saved_at = now;
         }
+        self.measure_rate(now);
         let after = self.arrivals.back().map_or(fill.saved_through, |arrival| arrival.through);
         if fill.taken_through > after {
             self.arrivals.push_back(Arrival { after, through: fill.taken_through, at: now });
@@ -111,13 +122,15 @@ impl Gauge {
             let (at, detail) = refusals.last.as_ref()?;
             (now - *at < REFUSAL_MEMORY).then(|| (reason, detail.clone()))
         });
+        let messages = self.fill.taken_through.saturating_sub(self.fill.saved_through);
         Window {
-            messages: self.fill.taken_through.saturating_sub(self.fill.saved_through),
+            messages,
             messages_max: self.messages_max,
             bytes: self.fill.bytes,
             bytes_max: self.bytes_max,
             oldest_s: (now - oldest_at).as_secs_f64(),
             stalled_s: (now - oldest_at.max(self.saved_at)).as_secs_f64(),
+            saved_bytes_per_s: self.saved_per_s.map(|rate| rate * self.fill.bytes as f64 / messages.max(1) as f64),
             refusal_counts: self.refusals.each_ref().map(|refusals| refusals.count),
             recent_refusals: recent.collect(),
         }
@@ -126,6 +139,16 @@ impl Gauge {
     /// Trades the waits since the last trade for the caller's, which should be empty.
     pub fn swap_waits(&mut self, waits: &mut Waits) {
         std::mem::swap(&mut self.waits, waits);
+    }
+
+    fn measure_rate(&mut self, now: Instant) {
+        let ((marked, marked_at), saved) = (self.rate_mark, self.fill.saved_through);
+        if self.arrivals.is_empty() {
+            (self.rate_mark, self.saved_per_s) = ((saved, now), None);
+        } else if self.saved_at == now && now - marked_at >= RATE_SPAN {
+            self.saved_per_s = Some(saved.saturating_sub(marked) as f64 / (now - marked_at).as_secs_f64());
+            self.rate_mark = (saved, now);
+        }
     }
 }
 
@@ -177,6 +200,12 @@ mod tests {
         assert_eq!((gauge.waits.0.len(), quantiles), (100, [10.0, 100.0]));
         let window = gauge.read(at(1100));
         assert_eq!((window.messages, window.oldest_s, window.stalled_s), (10, 1.0, 1.0));
+    }
+
+    #[test]
+    fn the_rate_leaves_out_the_time_in_which_nothing_waited() {
+        let steps = [(0, 0, 5), (10, 5, 5), (60_000, 5, 105), (62_000, 7, 105), (64_000, 13, 105)];
+        assert_eq!([4, 5].map(|count| gauge_after(&steps[..count]).saved_per_s), [None, Some(2.0)]);
     }
 
     #[test]
