@@ -22,6 +22,7 @@ guesses. A figure here belongs to the code of its day. [The benchmarks](../docs/
 - [Packet size against wait](packet-size.md)
 - [Narrow links and throttles](narrow-links.md)
 - [Measuring a link's width with one packet](link-width.md)
+- [Links that narrow all at once](narrowing.md)
 - [Knowing the next lane before it is needed](watched-links.md)
 - [Bad luck is not evidence](bad-luck.md)
 - [Finding the only path when everybody lies](elimination.md)

@@ -74,4 +74,4 @@ It failed 4 times in 24. So a link that is not passing packets just now is offer
 With the second, the sender still wrote 3 to 7 MB in the first second. Queues had probably inflated the idle round trip, and a late answer lifted the bound.
 
 **This helps only where links are short.** At 7 ms the bound is 3.5 MB, so a distant link that narrows that far can still be blocked for a minute.
-Not tried: resetting a connection that is given up, so that its queue goes with it.
+That bound has since been [replaced](narrowing.md).

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 /// Large enough that signatures cost little at full rate, small enough to cross a slow link in good time.
 pub const PACKET_DATA_BYTES_MAX: usize = 128 << 10;
+/// A link's width is measured with packets of this size or more. Smaller ones show only how busy the neighbour is.
+pub const TIMED_BYTES_MIN: usize = 4 << 10;
 /// What a flood carries. Every link of the mesh may see it.
 pub const FLOOD_DATA_BYTES_MAX: usize = 1200;
 /// Detours are left out of a map that would have more exits.

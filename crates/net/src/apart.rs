@@ -11,10 +11,9 @@ use std::time::{Duration, Instant};
 use std::{io, mem};
 
 use scree_base::NodeId;
-use scree_mesh::limits::PACKET_DATA_BYTES_MAX;
+use scree_mesh::limits::{PACKET_DATA_BYTES_MAX, TIMED_BYTES_MIN};
 use scree_mesh::{Input, Output};
 
-use crate::connection::SEND_AT_ONCE_BYTES;
 use crate::network::Transport;
 use crate::{Identity, Network};
 
@@ -150,7 +149,7 @@ impl Transport for ApartLinks {
 
     /// A packet does not wait for the next to be signed.
     fn handle_output(&mut self, _: Instant, output: Output) {
-        let is_large = matches!(&output, Output::Send(_, transmit) if transmit.body.len() >= SEND_AT_ONCE_BYTES);
+        let is_large = matches!(&output, Output::Send(_, transmit) if transmit.body.len() >= TIMED_BYTES_MIN);
         self.orders.push(Order::Output { output, heard: self.heard });
         if is_large {
             self.flush();

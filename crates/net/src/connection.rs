@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use scree_mesh::Transmit;
-use scree_mesh::limits::NOTE_FRAME_BYTES_MIN;
+use scree_mesh::limits::{NOTE_FRAME_BYTES_MIN, TIMED_BYTES_MIN};
 
 use crate::frame::{Deframer, FrameError, Framed, Outbox};
 use crate::links::READ_BYTES_PER_TURN;
@@ -13,8 +13,6 @@ use crate::{SocketId, Wire};
 
 /// Encrypted ahead of the socket, plus one frame. It is a copy, which a stalled neighbour makes us hold.
 const ENCRYPT_AHEAD_BYTES: usize = 64 << 10;
-/// One TLS record. From here on, sharing a system call saves little.
-pub(crate) const SEND_AT_ONCE_BYTES: usize = 16 << 10;
 /// Each frame costs memory and time however short it is. An honest neighbour's turn has 3,300 notes and
 /// 512 other answers at most.
 pub(crate) const FRAMES_PER_TURN_MAX: usize = 4096;
@@ -97,11 +95,15 @@ impl Connection {
         Ok(true)
     }
 
-    /// A small frame waits for the next flush, and so for company. A packet does not wait for the next to be signed.
+    /// A small frame waits for the next flush, and so for company. A packet does not wait for the next to be signed,
+    /// and shares no record: frames that can only be opened together would hide the link's width.
     pub fn send(&mut self, wire: &mut impl Wire, transmit: Transmit) -> Result<(), Broken> {
-        let large = transmit.body.len() >= SEND_AT_ONCE_BYTES;
+        if transmit.body.len() < TIMED_BYTES_MIN {
+            return Ok(self.outbox.push(transmit)?);
+        }
+        self.flush(wire)?;
         self.outbox.push(transmit)?;
-        if large { self.flush(wire) } else { Ok(()) }
+        self.flush(wire)
     }
 
     /// Writes until nothing is left or the socket is full.

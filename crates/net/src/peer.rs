@@ -74,6 +74,13 @@ impl Peer {
         self.connection.is_none() && !progressing && self.dials.allows(now)
     }
 
+    /// Whether the dials that are under way have waited as long again as they took to make.
+    pub fn has_backed_off(&self, now: Instant) -> bool {
+        let dials = || self.attempts.iter().filter(|attempt| attempt.direction == Direction::Dialled);
+        let span = dials().next().zip(dials().next_back());
+        span.is_none_or(|(first, last)| now - last.started >= last.started - first.started)
+    }
+
     pub fn may_call(&self, now: Instant) -> bool {
         self.calls_paid_until < now + HANDSHAKE_GAP * HANDSHAKE_BURST
     }
@@ -162,6 +169,16 @@ mod tests {
     fn the_oldest_attempts_are_spared() {
         let mut peer = peer_with(true, &[Dialled; ATTEMPTS_MAX]);
         assert_eq!(peer.begin(Instant::now(), SocketId(99), Dialled), Some(SocketId(ATTEMPTS_SPARED)));
+    }
+
+    #[test]
+    fn unanswered_dials_back_off() {
+        let (start, mut peer) = (Instant::now(), peer_with(true, &[]));
+        let mut dial = |tenths: u32| {
+            let now = start + tenths * Duration::from_millis(100);
+            peer.has_backed_off(now).then(|| peer.begin(now, SocketId(tenths as usize), Dialled)).is_some()
+        };
+        assert!((0..40).filter(|&tenths| dial(tenths)).eq([0, 1, 2, 4, 8, 16, 32]));
     }
 
     #[test]

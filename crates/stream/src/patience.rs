@@ -27,15 +27,16 @@ impl Patience {
         self.deadline = None;
     }
 
-    pub fn note_progress(&mut self) {
-        (self.span, self.deadline) = (PATIENCE_MIN.max(self.span / 2), None);
+    /// The next item may well take as long as this one, and giving up on it would waste the part that has crossed.
+    pub fn note_progress(&mut self, now: Instant) {
+        let span = (self.span / 2).max(3 * self.waited(now));
+        (self.span, self.deadline) = (span.clamp(PATIENCE_MIN, PATIENCE_MAX), None);
     }
 
     /// For items that come in bursts. The short gaps within one say nothing of how long the next will queue.
     pub fn note_part_of_burst(&mut self, now: Instant) {
-        let waited = self.deadline.map_or(Duration::ZERO, |deadline| now + self.span - deadline);
-        self.longest_wait = self.longest_wait.max(waited);
-        self.note_progress();
+        self.longest_wait = self.longest_wait.max(self.waited(now));
+        self.note_progress(now);
         self.span = self.span.max(self.longest_wait * 2).min(PATIENCE_MAX);
     }
 
@@ -50,6 +51,10 @@ impl Patience {
 
     pub fn deadline(&self) -> Option<Instant> {
         self.deadline
+    }
+
+    fn waited(&self, now: Instant) -> Duration {
+        self.deadline.map_or(Duration::ZERO, |deadline| now + self.span - deadline)
     }
 }
 

@@ -241,6 +241,7 @@ impl Port {
         let window_bytes = narrowest.into_iter().fold(self.pace.window_bytes(now, self.rtt_scale()), usize::min);
         let small = (window_bytes / WINDOW_PACKETS_MIN).min(SMALL_PACKET_BYTES);
         let bytes_max = narrowest.map_or(window_bytes / WINDOW_PACKETS_MIN, |limit| small.max(limit / NARROW_PACKETS));
+        let bytes_max = route.map_or(bytes_max, |route| bytes_max.min(route.packet_bytes_max(&self.terrain)));
         bytes_max.clamp(PACKET_DATA_BYTES_MIN, PACKET_DATA_BYTES_MAX)
     }
 
@@ -282,7 +283,7 @@ impl Port {
         };
         if now - self.rhythm.scout_at >= interval
             && let Some(route) = self.plan_scout(now)
-            && self.slide.links.get(route.spine[1]).is_none_or(|link| !link.is_jammed(now))
+            && !self.is_jammed(now, &route)
         {
             let bytes_max = self.packet_bytes_max(now, Some(&route)).min(SEARCH_SCOUT_BYTES_MAX);
             // If lanes deliver and still the stream starves, it is not enough for a relay to take one packet, or a
@@ -296,6 +297,14 @@ impl Port {
             }
             self.launch(now, &body, Role::Scout, route);
         }
+    }
+
+    /// Lone scouts go without regard to room. On a narrow link they would leave none for the lanes, ever.
+    fn is_jammed(&self, now: Instant, route: &Route) -> bool {
+        let crowds_lane =
+            |&link| self.lanes.uses_link(link) && self.terrain.links[link].is_crowded(now, &self.terrain.norms);
+        route.links.iter().any(crowds_lane)
+            || self.slide.links.get(route.spine[1]).is_some_and(|link| link.is_jammed(now))
     }
 
     fn plan_scout(&mut self, now: Instant) -> Option<Arc<Route>> {

@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use scree_base::{Instant, NodeId};
 
-use super::width::{TIMED_BYTES_MIN, Width};
+use super::width::Width;
 use super::{RateCap, Rtt};
 use crate::limits::{
-    ANSWERS_PER_S_MAX, CHATTER_PER_S_MAX, CONTROL_BYTES_PER_S_MAX, FLOODS_PER_S_MAX, LINK_BUFFER_BYTES_MAX,
-    PACKET_DATA_BYTES_MAX, PACKET_WEIGHT_BYTES_MIN,
+    ANSWERS_PER_S_MAX, CHATTER_PER_S_MAX, CONTROL_BYTES_PER_S_MAX, FLOODS_PER_S_MAX, HOLD_TIME_MAX,
+    LINK_BUFFER_BYTES_MAX, PACKET_DATA_BYTES_MAX, PACKET_WEIGHT_BYTES_MIN, TIMED_BYTES_MIN,
 };
 use crate::wire::{Level, LinkNews, PacketId};
 
@@ -32,10 +32,10 @@ const SILENCE_DOUBLINGS_MAX: u32 = 4;
 const SLOWEST_BYTES_PER_S: f64 = 250e3;
 /// Far beyond the queue that a lane keeps on any link that can carry a stream.
 const JAM_TIME: Duration = Duration::from_millis(300);
-/// Until its first packet is signed for, a link is offered no more than would fill a round trip at this rate.
-const FASTEST_BYTES_PER_S: f64 = 500e6;
-/// One full packet, or a few small ones.
-const UNTIMED_ROOM_BYTES_MIN: usize = 32 << 10;
+/// What a link is offered after its offers were cut off, until one of these shows its width. Each further cut halves it.
+const PACKETS_AFTER_CUT: usize = 4;
+/// A ping and one packet, which may take as long as they need on a very narrow link.
+const EXPIRED_QUESTIONS_MAX: usize = 2;
 /// A new connection needs two round trips before it carries anything.
 const DIAL_RTTS: u32 = 3;
 
@@ -46,9 +46,11 @@ pub struct Link {
     down: bool,
     /// Since it last answered in time.
     closes: u32,
-    /// Closes with a packet unanswered, since it last answered a long one in time.
+    /// Connections that ended in silence with a packet unanswered, since it last answered a long one in time.
     cut_offers: u32,
     dialing: Option<Dialing>,
+    /// How long the connection took to make, until its first answer. That may have to pass the same queue.
+    dial_time: Duration,
     /// Also if the last dial got through, or a neighbour that hangs up at once would be called without pause.
     dial_again_at: Instant,
     /// Offers, perhaps after one ping, oldest first.
@@ -58,10 +60,6 @@ pub struct Link {
     /// The round trip of a ping with nothing queued, or the origin's guess until there is a sample.
     idle_rtt: Duration,
     idle_timed_at: Option<Instant>,
-    /// Unlike `idle_rtt`, no queue can raise it.
-    least_rtt: Duration,
-    /// When a long packet was last answered in time.
-    prompt_at: Option<Instant>,
     width: Width,
     level: Level,
     /// Our own bound on what is unanswered. It collapses when the neighbour refuses what it claimed to have room for.
@@ -106,14 +104,13 @@ impl Link {
             closes: 0,
             cut_offers: 0,
             dialing: None,
+            dial_time: Duration::ZERO,
             dial_again_at: Instant::START,
             questions: VecDeque::new(),
             answered_at: None,
             rtt: None,
             idle_rtt: Duration::from_millis(50),
             idle_timed_at: None,
-            least_rtt: Duration::from_secs(1),
-            prompt_at: None,
             width: Width::default(),
             level: Link::EMPTY,
             trusted_room_bytes: LINK_BUFFER_BYTES_MAX,
@@ -129,8 +126,16 @@ impl Link {
     }
 
     pub fn set_connected(&mut self, connected: bool) {
+        // From here an outage looks just like a link that has become too narrow for its queue.
+        if self.down && self.offered_bytes() > 0 {
+            (self.cut_offers, self.width) = ((self.cut_offers + 1).min(SILENCE_DOUBLINGS_MAX), Width::default());
+        }
         (self.connected, self.down) = (connected, !connected && !self.questions.is_empty());
         (self.dialing, self.questions, self.level) = (None, VecDeque::new(), Link::EMPTY);
+    }
+
+    pub fn note_dial_through(&mut self, now: Instant) {
+        self.dial_time = self.dialing.as_ref().map_or(Duration::ZERO, |dialing| HOLD_TIME_MAX.min(now - dialing.since));
     }
 
     pub fn is_connected(&self) -> bool {
@@ -181,7 +186,7 @@ impl Link {
         let offered = self.offered_bytes();
         let is_trusted = self.refused_at.is_none_or(|at| now - at >= FULL_PAUSE) && offered <= self.trusted_room_bytes;
         let is_trusted = is_trusted && (now >= self.wary_until || offered <= WARY_ROOM_BYTES);
-        let is_trusted = is_trusted && offered < self.untimed_room_bytes(now);
+        let is_trusted = is_trusted && (offered == 0 || self.is_wide_enough(now, offered));
         self.connected && !self.down && is_trusted && offered + weight_bytes <= self.level.room_bytes as usize
     }
 
@@ -226,10 +231,6 @@ impl Link {
             );
         }
         let sample = now - question.asked_at;
-        self.least_rtt = self.least_rtt.min(sample);
-        if !self.down && question.bytes >= TIMED_BYTES_MIN && self.width.crossing(question.bytes) < 4 * JITTER {
-            self.prompt_at = Some(now);
-        }
         // An answer that sat out an outage measures the outage.
         let sample = if self.down && self.rtt.is_some() { sample.min(2 * self.patience()) } else { sample };
         if self.rtt.is_none() || sample < self.idle_rtt {
@@ -245,7 +246,7 @@ impl Link {
             self.closes = 0;
             self.cut_offers = if question.bytes < TIMED_BYTES_MIN { self.cut_offers } else { 0 };
         }
-        (self.answered_at, self.down, self.level) = (Some(now), false, level);
+        (self.answered_at, self.down, self.level, self.dial_time) = (Some(now), false, level, Duration::ZERO);
         true
     }
 
@@ -281,12 +282,9 @@ impl Link {
             return Some(dialing.since + self.idle_rtt * DIAL_RTTS + JITTER);
         };
         let silent_since = oldest.asked_at.max(self.answered_at.unwrap_or_default());
-        if !self.down {
-            return Some(silent_since + self.patience() + 2 * self.width.crossing(oldest.bytes));
-        }
-        let crossing =
-            Duration::from_secs_f64(oldest.weight_bytes() as f64 / SLOWEST_BYTES_PER_S) * (1 << self.cut_offers);
-        Some(silent_since + (SILENCE_BEFORE_CLOSE * (1 << self.closes)).max(4 * self.patience()) + crossing)
+        // A trickle of answers is no reason to work through a queue of packets that have expired.
+        let expired_at = self.questions.get(EXPIRED_QUESTIONS_MAX).map(|question| question.asked_at + HOLD_TIME_MAX);
+        expired_at.into_iter().chain([silent_since + self.silence_max(oldest)]).min()
     }
 
     pub fn handle_timeout(&mut self, now: Instant) -> Option<Alarm> {
@@ -295,16 +293,27 @@ impl Link {
             return Some(Alarm::Down);
         }
         self.closes = (self.closes + 1).min(SILENCE_DOUBLINGS_MAX);
-        self.cut_offers = (self.cut_offers + u32::from(self.questions[0].packet.is_some())).min(SILENCE_DOUBLINGS_MAX);
         Some(Alarm::Close)
     }
 
-    /// A link that is not passing packets just now may have become narrow, and what it is offered cannot be called back.
-    fn untimed_room_bytes(&self, now: Instant) -> usize {
-        if self.prompt_at.is_some_and(|at| now - at < 4 * JITTER) {
-            return usize::MAX;
+    /// Whether one more packet may be queued behind those that are offered.
+    fn is_wide_enough(&self, now: Instant, offered_bytes: usize) -> bool {
+        if self.width.is_known(now) {
+            return self.questions.len() < 2 || self.width.crossing(offered_bytes) < self.idle_rtt + JAM_TIME;
         }
-        UNTIMED_ROOM_BYTES_MIN.max((FASTEST_BYTES_PER_S * self.least_rtt.as_secs_f64()) as usize)
+        let Some(further_cuts) = self.cut_offers.checked_sub(1) else { return true };
+        let timed = self.questions.iter().filter(|question| question.bytes >= TIMED_BYTES_MIN);
+        timed.count() < (PACKETS_AFTER_CUT >> further_cuts).max(1)
+    }
+
+    /// Until the next alarm.
+    fn silence_max(&self, oldest: &Question) -> Duration {
+        if !self.down {
+            return self.patience() + 2 * self.width.crossing(oldest.bytes);
+        }
+        let crossing = Duration::from_secs_f64(oldest.weight_bytes() as f64 / SLOWEST_BYTES_PER_S);
+        let silence = (SILENCE_BEFORE_CLOSE * (1 << self.closes)).max(4 * self.patience()).max(2 * self.dial_time);
+        silence + crossing * (1 << self.cut_offers)
     }
 
     /// How long an answer may take before the link counts as down.

@@ -25,7 +25,6 @@ pub use rtt::Rtt;
 use scree_base::{Charter, Instant, Life, NodeId, PublicKeys, SecretKey, Verified};
 pub use watch::WATCH_LEASE;
 use watch::Watch;
-pub use width::TIMED_BYTES_MIN;
 
 use crate::account::Ledger;
 use crate::wire::{Course, Frame, Misbehavior, Note, PacketId, Report, VerifiedPacket};
@@ -185,7 +184,9 @@ impl Slide {
     }
 
     fn handle_connection(&mut self, now: Instant, peer: NodeId, connected: bool) {
-        if !connected {
+        if connected {
+            self.links.entry(peer).note_dial_through(now);
+        } else {
             self.links.entry(peer).handle_hang_up(now);
         }
         self.links.set_connected(peer, connected);

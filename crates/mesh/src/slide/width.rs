@@ -7,10 +7,9 @@ use std::time::Duration;
 use scree_base::Instant;
 
 use super::JITTER;
+use crate::limits::TIMED_BYTES_MIN;
 use crate::wire::Micros;
 
-/// Smaller packets show only how busy the neighbour is.
-pub const TIMED_BYTES_MIN: usize = 4 << 10;
 /// What checking and signing for a packet take. Only large packets are timed that finely.
 const HANDLING: Duration = Duration::from_millis(1);
 const LARGE_BYTES_MIN: usize = 16 << 10;
@@ -18,6 +17,8 @@ const LARGE_BYTES_MIN: usize = 16 << 10;
 const DECAY: f32 = 7.0 / 8.0;
 /// One stall says little, so a packet counts as at most this many times slower than was expected.
 const SURPRISE_MAX: u32 = 4;
+/// More than a busy machine is likely to add twice in a row. After two such packets the link's past counts no more.
+const STALL_MIN: Duration = Duration::from_millis(100);
 /// Or a link that was once thought narrow, and is avoided for it, would be for ever.
 const MEMORY: Duration = Duration::from_secs(30);
 
@@ -26,6 +27,8 @@ pub struct Width {
     seconds: f32,
     bytes: f32,
     timed_at: Option<Instant>,
+    /// The last packet took more than [`STALL_MIN`] longer than it counted for.
+    has_stalled: bool,
 }
 
 impl Width {
@@ -37,8 +40,10 @@ impl Width {
         }
         let handling = if bytes < LARGE_BYTES_MIN { JITTER } else { HANDLING };
         let taken = if queued { taken } else { taken.saturating_sub(handling) };
-        let (taken, decay) = match self.is_known(now) {
-            true => (taken.min(SURPRISE_MAX * self.crossing(bytes) + JITTER), DECAY),
+        let plausible = SURPRISE_MAX * self.crossing(bytes) + JITTER;
+        let had_stalled = std::mem::replace(&mut self.has_stalled, taken > plausible + STALL_MIN);
+        let (taken, decay) = match self.is_known(now) && !(had_stalled && self.has_stalled) {
+            true => (taken.min(plausible), DECAY),
             false => (taken, 0.0),
         };
         self.seconds = self.seconds * decay + taken.as_secs_f32();
@@ -54,7 +59,7 @@ impl Width {
         self.is_known(now).then(|| self.crossing(1 << 20).into())
     }
 
-    fn is_known(&self, now: Instant) -> bool {
+    pub fn is_known(&self, now: Instant) -> bool {
         self.timed_at.is_some_and(|at| now - at < MEMORY)
     }
 }

@@ -17,13 +17,12 @@ use std::{io, iter, mem};
 use bytes::{Bytes, BytesMut};
 use quinn_proto::{Connection, ConnectionHandle, DatagramEvent, Endpoint, EndpointEvent, Event, Incoming, VarInt};
 use scree_base::NodeId;
-use scree_mesh::limits::BUFFER_BYTES_MAX;
+use scree_mesh::limits::{BUFFER_BYTES_MAX, TIMED_BYTES_MIN};
 use scree_mesh::{Input, Transmit};
 
 use self::handshake::Handshakes;
 pub use self::parity::{Arrival, GROUP_BYTES_MAX, HEADER_BYTES, Mender, Protector};
 use self::session::{Broken, Outlet, Session};
-use crate::connection::SEND_AT_ONCE_BYTES;
 use crate::crowd::{self, Peers};
 use crate::links::{HANDSHAKES_MAX, connections_max};
 use crate::peer::{Direction, Peer};
@@ -129,7 +128,10 @@ impl<D: Datagrams> Quic<D> {
 
     pub fn send(&mut self, node: NodeId, transmit: Transmit) {
         let Some(id) = self.connection(node) else { return };
-        let large = transmit.body.len() >= SEND_AT_ONCE_BYTES;
+        let large = transmit.body.len() >= TIMED_BYTES_MIN;
+        if large && self.unflushed.remove(&id) {
+            self.transmit(id);
+        }
         match self.sessions.get_mut(&id).expect("a peer's connection is open").write(transmit) {
             Ok(()) if large => self.transmit(id),
             Ok(()) => drop(self.unflushed.insert(id)),
@@ -191,7 +193,9 @@ impl<D: Datagrams> Quic<D> {
     fn call(&mut self, now: Instant, node: NodeId) -> io::Result<()> {
         let address = self.handshakes.identity.addresses.get(&node).copied();
         let address = address.ok_or_else(|| io::Error::other("it has no address"))?;
-        if self.peer(now, node).may_dial(now) {
+        // A call and its answers take up to 10 KB. Ten a second would keep a narrow link too full for any to end.
+        let peer = self.peer(now, node);
+        if peer.has_backed_off(now) && peer.may_dial(now) {
             let config = self.handshakes.client(node)?;
             let call = self.endpoint.connect(now, config, address, "0.0.0.0").map_err(io::Error::other)?;
             self.begin(now, node, call, Direction::Dialled);

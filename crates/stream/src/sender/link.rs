@@ -1,6 +1,6 @@
 //! The sender's course through one session: compare the logs, make up the difference, then stream.
 
-use scree_base::{BadSignature, Verified};
+use scree_base::{BadSignature, Instant, Verified};
 
 use super::Sender;
 use super::backlog::Backlog;
@@ -77,7 +77,7 @@ impl Link {
 }
 
 impl Sender {
-    pub(super) fn begin_session(&mut self, grant: Grant) {
+    pub(super) fn begin_session(&mut self, now: Instant, grant: Grant) {
         let Ok(receipt) = self.verify(&grant) else { return };
         self.candidacy.note_won();
         self.patience.restart();
@@ -93,10 +93,10 @@ impl Sender {
         let Grant { session, is_hiding, .. } = grant;
         self.link = Some(Link { session, receipt, is_hiding, far, phase: Phase::Undecided });
         self.decide();
-        self.handle_grant(grant);
+        self.handle_grant(now, grant);
     }
 
-    pub(super) fn handle_grant(&mut self, grant: Grant) {
+    pub(super) fn handle_grant(&mut self, now: Instant, grant: Grant) {
         let Some(link) = &mut self.link else { return };
         self.keeper.confirmed = grant.confirmed;
         self.keeper.handle_holdings(grant.holdings);
@@ -110,7 +110,7 @@ impl Sender {
             && let Ok(receipt) = self.verify(&grant)
         {
             self.link.as_mut().expect("it was there above").receipt = receipt;
-            self.note_progress();
+            self.note_progress(now);
         }
         self.apply_receipt();
         if self.candidacy.note_agreed(grant.agreed) && self.intake.is_none() {
@@ -118,15 +118,15 @@ impl Sender {
         }
     }
 
-    pub(super) fn handle_piece(&mut self, piece: Piece, body: &[u8]) {
+    pub(super) fn handle_piece(&mut self, now: Instant, piece: Piece, body: &[u8]) {
         let Some(Link { phase, receipt: Some(receipt), .. }) = &mut self.link else { return };
         let Phase::Fetching { assembly, cut_after } = phase else { return };
         match assembly.add(piece, body, self.identity.far_keys()) {
-            Ok(None) => self.patience.note_progress(),
+            Ok(None) => self.patience.note_progress(now),
             Ok(Some(checkpoint)) if checkpoint.receipt() == **receipt => {
                 self.adoption = Some(Adoption { checkpoint, cut_after: *cut_after });
                 *phase = Phase::Undecided;
-                self.note_progress();
+                self.note_progress(now);
             }
             Ok(Some(_)) | Err(Broken) => self.candidacy.set_stalled(true),
         }
@@ -150,8 +150,8 @@ impl Sender {
         grant.receipt.as_ref().map(|receipt| receipt.verify_any(self.identity.far_keys())).transpose()
     }
 
-    fn note_progress(&mut self) {
-        self.patience.note_progress();
+    fn note_progress(&mut self, now: Instant) {
+        self.patience.note_progress(now);
         self.candidacy.set_stalled(false);
     }
 

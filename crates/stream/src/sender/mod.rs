@@ -165,7 +165,7 @@ impl Endpoint for Sender {
         let Ok(Item { session, kind, body }) = Item::decode(&item) else { return };
         match kind {
             _ if self.link.as_ref().is_none_or(|link| link.session != session) => {}
-            Kind::Piece(piece) => self.handle_piece(piece, &body),
+            Kind::Piece(piece) => self.handle_piece(now, piece, &body),
             Kind::Refill(refill) => self.keeper.handle_refill(now, refill, body),
             Kind::Batch(_) => {}
         }
@@ -175,8 +175,8 @@ impl Endpoint for Sender {
     fn handle_status(&mut self, now: Instant, status: Bytes) {
         let Ok(status) = decode(&status) else { return };
         match self.candidacy.hear(status, self.link.as_ref().map(|link| link.session)) {
-            Heard::NewSession(grant) => self.begin_session(grant),
-            Heard::SameSession(grant) => self.handle_grant(grant),
+            Heard::NewSession(grant) => self.begin_session(now, grant),
+            Heard::SameSession(grant) => self.handle_grant(now, grant),
             Heard::Fenced => self.handle_fenced(),
             Heard::Nothing => {}
         }

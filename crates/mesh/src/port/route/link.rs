@@ -7,8 +7,7 @@ use scree_base::Instant;
 use super::fading::{Fading, saturate, weight};
 use super::norms::{Norms, from_ms, to_ms};
 use super::window::{Window, queue_target};
-use crate::limits::{HOLD_TIME_MAX, LINK_BUFFER_BYTES_MAX, buffer_stretch};
-use crate::slide::TIMED_BYTES_MIN;
+use crate::limits::{HOLD_TIME_MAX, LINK_BUFFER_BYTES_MAX, TIMED_BYTES_MIN, buffer_stretch};
 use crate::wire::LinkNews;
 
 const MIB: f32 = (1 << 20) as f32;
@@ -20,6 +19,8 @@ const PACE_GAIN: f32 = 1.25;
 const CEILING_GAIN: f32 = 1.5;
 /// The origin looks again at least this often, so a link that is given this much never runs dry.
 const PACE_AHEAD_MAX: Duration = Duration::from_micros(2500);
+/// Windows grow with the round trip, packets with windows, and the round trip with packets. This ends that circle.
+const PACKET_TIME_MAX: Duration = Duration::from_millis(100);
 
 /// What a link costs that has just been reported down.
 const DOWN_RTTS: f32 = 3.0;
@@ -45,6 +46,8 @@ pub struct LinkBelief {
     /// What its relay says.
     rtt_ms: Option<f32>,
     ms_per_mib: Option<f32>,
+    /// It has been down, and its relay has timed no packet since.
+    pub is_untimed: bool,
     /// What packets have borne out, by the origin's own clock.
     fastest_seen_ms: Option<f32>,
     seen_ms_per_mib: Option<f32>,
@@ -124,10 +127,20 @@ impl LinkBelief {
         })
     }
 
+    /// The most that it passes in good time.
+    pub fn packet_bytes_max(&self, norms: &Norms) -> f32 {
+        to_ms(PACKET_TIME_MAX) / self.crossing_ms(norms, MIB) * MIB
+    }
+
     pub fn has_room(&self, now: Instant, norms: &Norms, bytes: usize) -> bool {
         let in_flight_bytes = self.window.in_flight_bytes();
         let fits = in_flight_bytes == 0 || (in_flight_bytes + bytes) as f32 <= self.limit_bytes(now, norms);
         fits && self.window.backlog(now) <= PACE_AHEAD_MAX
+    }
+
+    /// It is full, and will be for a while.
+    pub fn is_crowded(&self, now: Instant, norms: &Norms) -> bool {
+        self.explains(norms, PACKET_TIME_MAX) && !self.has_room(now, norms, TIMED_BYTES_MIN)
     }
 
     /// Whether it is slow enough for what is under way on it to explain a wait of `queued`. If not, the link or a relay
@@ -151,8 +164,10 @@ impl LinkBelief {
                 }
                 (self.up_at, self.rtt_ms) = (Some(now), Some(to_ms(HOLD_TIME_MAX.min(rtt.into()))));
                 self.ms_per_mib = per_mib.map(|span| to_ms(span.into()).min(MS_PER_MIB_MAX));
+                self.is_untimed &= per_mib.is_none();
+                self.seen_ms_per_mib.take_if(|_| self.is_untimed);
             }
-            LinkNews::Down { .. } => self.down_at = Some(now),
+            LinkNews::Down { .. } => (self.down_at, self.is_untimed) = (Some(now), true),
         }
         let is_down = matches!(news, LinkNews::Down { .. });
         if is_stranger {

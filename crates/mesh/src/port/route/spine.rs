@@ -8,7 +8,7 @@ use super::detours::DETOUR_LINKS_MAX;
 use super::graph::LinkIndex;
 use super::link::LinkBelief;
 use super::terrain::Terrain;
-use crate::limits::{MAP_EXITS_MAX, STATUS_BYTES_MAX};
+use crate::limits::{MAP_EXITS_MAX, STATUS_BYTES_MAX, TIMED_BYTES_MIN};
 use crate::port::acks::ACKS_PER_PACKET_MAX;
 use crate::wire::{Exit, Map};
 
@@ -116,6 +116,15 @@ impl Route {
         } else {
             f32::INFINITY
         }
+    }
+
+    /// In a famine, a link that fell silent may only have become too narrow for the packets that it was given.
+    pub fn packet_bytes_max(&self, terrain: &Terrain) -> usize {
+        let bytes_max = |link: &LinkBelief| match terrain.is_famine && link.is_untimed {
+            true => TIMED_BYTES_MIN,
+            false => link.packet_bytes_max(&terrain.norms) as usize,
+        };
+        self.beliefs(terrain).map(bytes_max).min().unwrap_or_default()
     }
 
     /// The share of its limit that the busiest link has under way. No link is credited with more than
