@@ -140,7 +140,8 @@ fn capacity_and_loss_slow_a_transfer() {
     pair.change(LinkChange::Shape(Shape { mbit_s: Some(8.0), ..Shape::default() }));
     assert!(pair.transfer(&[7; 200_000]) >= Duration::from_millis(200));
     pair.change(LinkChange::Shape(Shape { delay_ms: 2.0, loss: 0.02, mbit_s: None }));
-    assert!(pair.transfer(&[7; 1_000_000]) >= Duration::from_millis(200));
+    // Long enough that a lucky first write, which keeps its slow start, cannot decide it.
+    assert!(pair.transfer(&vec![7; 4_000_000]) >= Duration::from_millis(800));
 }
 
 #[test]
