@@ -223,7 +223,7 @@ impl Port {
         let mishaps = self.flights.handle_timeout(now, (&mut self.terrain, &mut self.lanes), &self.slide.charter);
         for (cargo, range) in mishaps.resend {
             if self.outbox.handle_loss(range) {
-                self.flights.threat.note_resend(now, cargo);
+                self.flights.threat.note_resend(now, self.rtt_scale(), cargo);
             }
         }
         if let Some(auditor) = &mut self.auditor {

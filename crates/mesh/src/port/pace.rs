@@ -6,6 +6,7 @@ use scree_base::Instant;
 
 use super::outbox::Outbox;
 use super::route::Fading;
+use crate::limits::PACKET_DATA_BYTES_MAX;
 
 /// What may be under way before anything is known. Little, in case the only path is narrow.
 const WINDOW_BYTES_MIN: f32 = 128e3;
@@ -19,6 +20,8 @@ const BACKLOG_DEMAND_BYTES_MAX: f32 = 1e6;
 const BEHIND_TIME_MIN: Duration = Duration::from_millis(150);
 /// Being behind for this many times as long is a famine.
 const FAMINE_FACTOR: u32 = 5;
+/// The backlog that a mishap leaves is gone sooner.
+const OVERLOAD_TIME_MIN: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Default)]
 pub struct Pace {
@@ -28,6 +31,8 @@ pub struct Pace {
     mark: Option<(u64, Instant)>,
     /// How long the data of the last mark waited.
     last_wait: Duration,
+    /// When all data was last on its way.
+    drained_at: Instant,
 }
 
 impl Pace {
@@ -44,6 +49,9 @@ impl Pace {
         if let Some((_, at)) = self.mark.take_if(|(end, _)| *end <= outbox.through()) {
             self.last_wait = now - at;
         }
+        if outbox.unsent_bytes() < PACKET_DATA_BYTES_MAX {
+            self.drained_at = now;
+        }
         if outbox.is_empty() {
             self.last_wait = Duration::ZERO;
         } else {
@@ -58,6 +66,11 @@ impl Pace {
 
     pub fn is_famine(&self, now: Instant, rtt: Duration) -> bool {
         self.wait(now) > FAMINE_FACTOR * BEHIND_TIME_MIN.max(4 * rtt)
+    }
+
+    /// For some time more has been offered than gets through.
+    pub fn is_overloaded(&self, now: Instant, rtt: Duration) -> bool {
+        now - self.drained_at > OVERLOAD_TIME_MIN.max(8 * rtt)
     }
 
     pub fn window_bytes(&self, now: Instant, rtt: Duration) -> usize {

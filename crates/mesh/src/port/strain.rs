@@ -11,6 +11,8 @@ const TURN_PACKETS_MAX: u64 = 6;
 const TURN_GAP: Duration = Duration::from_micros(1);
 /// An endpoint counts as strained for this long after a turn was too short for it. That is several turns.
 const STRAIN_TIME: Duration = Duration::from_millis(20);
+/// Any endpoint is strained for a moment when a window opens, but not for this long.
+const CHRONIC_TIME: Duration = Duration::from_millis(200);
 /// Each time that the backlog holds this part of a window, a packet gets one copy less. A backlog that the mesh has
 /// caused may be the work of an attacker, so then copies are given up later.
 const COPY_STEPS_PER_WINDOW: usize = 2;
@@ -21,6 +23,7 @@ pub struct Strain {
     turn_at: Instant,
     /// The last serial before the present turn.
     turn_after: u64,
+    since: Instant,
     until: Instant,
 }
 
@@ -31,6 +34,7 @@ impl Strain {
             (self.turn_at, self.turn_after) = (now, serial);
         }
         (serial - self.turn_after >= TURN_PACKETS_MAX).then(|| {
+            self.since = if self.is_strained(now) { self.since } else { now };
             self.until = now + STRAIN_TIME;
             now + TURN_GAP
         })
@@ -38,6 +42,10 @@ impl Strain {
 
     pub fn is_strained(&self, now: Instant) -> bool {
         now < self.until
+    }
+
+    pub fn is_chronic(&self, now: Instant) -> bool {
+        self.is_strained(now) && now - self.since > CHRONIC_TIME
     }
 
     /// Copies save a packet the wait for a resend. Behind a backlog they only make the wait longer for all the others.

@@ -39,6 +39,8 @@ pub struct Threat {
     lane_lost_at: Option<Instant>,
     misses: Fading,
     alarmed_until: Instant,
+    /// A copy that was only slow has come in by then.
+    believed_from: Instant,
     /// The cargo whose resend raised the alarm, until it is known whether that was needed.
     missing_cargo: Option<u64>,
     shortages: FailureShare,
@@ -59,18 +61,22 @@ impl Threat {
     /// What became of a copy on a lane.
     pub fn note_fate(&mut self, now: Instant, flight: &Flight) {
         self.arrivals.note(now, !flight.arrived);
-        // A copy that came the planned way was only slow. The machines may be busy, and more copies would add to that.
-        let is_verdict =
-            |cargo: &mut u64| *cargo == flight.cargo.first_serial && (!flight.arrived || flight.kept_to_spine());
-        if self.missing_cargo.take_if(is_verdict).is_some() && !flight.arrived {
+        if self.missing_cargo != Some(flight.cargo.first_serial) {
+            return;
+        }
+        if !flight.arrived {
             self.misses.add(now, MISS_HALF_LIFE, 1.0);
+            self.missing_cargo = None;
+        } else if flight.kept_to_spine() {
+            // It was only slow. The machines may be busy, and more copies would add to that.
+            (self.missing_cargo, self.alarmed_until) = (None, now);
         }
     }
 
     /// No copy of this cargo came through in time.
-    pub fn note_resend(&mut self, now: Instant, cargo: u64) {
+    pub fn note_resend(&mut self, now: Instant, rtt: Duration, cargo: u64) {
         if !self.is_alarmed(now) {
-            self.missing_cargo = Some(cargo);
+            (self.missing_cargo, self.believed_from) = (Some(cargo), now + rtt);
         }
         self.alarmed_until = now + ALARM_TIME;
     }
@@ -95,7 +101,7 @@ impl Threat {
             return usual;
         }
         let by_chance = copies_needed(self.arrivals.get(now), MISS_CHANCE_MAX, COPIES_MAX);
-        let by_alarm = if self.is_alarmed(now) { USUAL_COPIES } else { 1 };
+        let by_alarm = if self.is_alarmed(now) && now >= self.believed_from { USUAL_COPIES } else { 1 };
         let by_misses = (self.misses.get(now, MISS_HALF_LIFE) / MISSES_PER_COPY) as usize;
         (usual.max(by_chance).max(by_alarm) + by_misses).min(COPIES_MAX)
     }
@@ -145,9 +151,10 @@ mod tests {
     }
 
     #[test]
-    fn a_resend_brings_the_usual_copies_at_once_and_for_a_moment() {
-        let mut calm = Threat::default();
-        calm.note_resend(Instant::START, 1);
-        assert_eq!([Instant::START, Instant::START + ALARM_TIME].map(|now| calm.copies(now)), [USUAL_COPIES, 1]);
+    fn a_resend_that_stays_unexplained_brings_the_usual_copies_for_a_moment() {
+        let (mut calm, rtt) = (Threat::default(), Duration::from_millis(30));
+        calm.note_resend(Instant::START, rtt, 1);
+        let copies = [Duration::ZERO, rtt, ALARM_TIME].map(|after| calm.copies(Instant::START + after));
+        assert_eq!(copies, [1, USUAL_COPIES, 1]);
     }
 }

@@ -116,6 +116,7 @@ impl Lanes {
         let kept = self.worth_keeping(now, terrain);
         let is_scarce = (terrain.is_famine || kept.iter().any(|route| route.is_narrow(now, terrain)))
             && !kept.iter().any(|route| route.is_wide(now, terrain));
+        let is_scarce = is_scarce || (self.is_scarce && terrain.is_overloaded);
         let (routes, wanted) = if is_scarce { (kept, LANES_MAX) } else { (Vec::new(), copies) };
         (self.routes, self.copies, self.is_scarce, self.candidate) = (routes, copies, is_scarce, None);
         (self.planned_at, self.is_stale, self.is_ample) = (Some(now), false, true);

@@ -109,9 +109,9 @@ impl Route {
             && self.beliefs(terrain).all(|link| link.has_room(now, &terrain.norms, bytes))
     }
 
-    /// In a famine most routes are traps, and what they swallow is missed on the good ones. So each starts slowly.
+    /// Behind a backlog, untried routes may be traps, and what they swallow is missed on the good ones. So each starts slowly.
     pub fn credit_bytes(&self, now: Instant, terrain: &Terrain) -> f32 {
-        if terrain.is_famine {
+        if terrain.is_famine || terrain.is_overloaded {
             FIRST_CREDIT_BYTES + CREDIT_GAIN * self.carried_bytes(now, terrain)
         } else {
             f32::INFINITY

@@ -44,6 +44,8 @@ pub struct Terrain {
     pub norms: Norms,
     /// The stream has been starved for longer than any one mishap lasts.
     pub is_famine: bool,
+    /// The lanes cannot keep up, though the stream may be far from starving.
+    pub is_overloaded: bool,
     /// No lane has lost a packet lately.
     pub is_quiet: bool,
     /// Lanes lose so many that copies alone do not cover it.
@@ -68,6 +70,7 @@ impl Terrain {
             graph,
             norms: Norms::default(),
             is_famine: false,
+            is_overloaded: false,
             is_quiet: true,
             is_rough: false,
             is_alarmed: false,
