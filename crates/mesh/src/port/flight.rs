@@ -198,11 +198,12 @@ impl Flight {
     /// Its route, if it went the whole spine without being held up.
     pub fn clear_run(&self) -> Option<&Arc<Route>> {
         let is_clear = self.state == State::Moving && self.excuses.is_empty() && !self.met_refusal;
-        self.route.as_ref().filter(|_| is_clear && self.kept_to_spine())
+        self.route.as_ref().filter(|route| is_clear && self.path() == route.spine)
     }
 
+    /// As far as reports have come in.
     pub fn kept_to_spine(&self) -> bool {
-        self.route.as_ref().is_some_and(|route| self.path() == route.spine)
+        self.route.as_ref().is_some_and(|route| route.spine.starts_with(&self.path()))
     }
 
     pub fn has_excuse(&self, relay: NodeId) -> bool {

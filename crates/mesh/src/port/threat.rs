@@ -67,10 +67,11 @@ impl Threat {
         if !flight.arrived {
             self.misses.add(now, MISS_HALF_LIFE, 1.0);
             self.missing_cargo = None;
-        } else if flight.kept_to_spine() {
-            // It was only slow. The machines may be busy, and more copies would add to that.
-            (self.missing_cargo, self.alarmed_until) = (None, now);
+            return;
         }
+        // It was only late. If it even came the planned way, the machines are busy, and copies would add to that.
+        self.alarmed_until = now;
+        self.missing_cargo.take_if(|_| flight.kept_to_spine());
     }
 
     /// No copy of this cargo came through in time.

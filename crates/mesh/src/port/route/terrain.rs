@@ -28,6 +28,8 @@ const SLANDER_CREDENCE: f32 = 0.2;
 const EARLY_OUTAGE_STRIKES: f32 = 0.5;
 /// For a relay that hides an outage. An honest one looks like it only if a link stalls for a moment.
 const FALSE_NEWS_STRIKES: f32 = 0.5;
+/// Novices that lose only the odd packet are worse than traps, if they all lose the same one and it has to go again.
+const VOLLEY_AUDITIONS: f32 = 4.0;
 /// Throttles count as common from about two new ones a second.
 const THROTTLE_HALF_LIFE: Duration = Duration::from_secs(4);
 const COMMON_THROTTLES_MIN: f32 = 10.0;
@@ -187,14 +189,14 @@ impl Terrain {
     pub fn handle_lane_loss(&mut self, now: Instant, link: LinkIndex, relay: NodeId, sent_at: Instant) {
         let trust = &mut self.relays[relay.index()];
         let novelty = trust.novelty(now);
-        let is_failure = trust.fail_lane(now, sent_at);
-        // Novices that lose only the odd packet are as bad, if they all lose the same one.
-        if is_failure || self.is_alarmed {
+        if trust.fail_lane(now, sent_at) {
             self.auditions.note_share(now, novelty, true);
-        }
-        if is_failure && self.is_famine {
-            self.link_mut(link).window.handle_collapse(now);
-            self.narrow_links.insert(link);
+            if self.is_famine {
+                self.link_mut(link).window.handle_collapse(now);
+                self.narrow_links.insert(link);
+            }
+        } else if self.is_alarmed && trust.has_delivered_after(sent_at) {
+            self.auditions.note_share(now, VOLLEY_AUDITIONS * novelty, true);
         }
     }
 

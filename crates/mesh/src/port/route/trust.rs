@@ -94,6 +94,11 @@ impl Trust {
         self.judged.is_some_and(|(doubt, at)| doubt > 0.0 && at >= since)
     }
 
+    /// For a lane, a packet that was sent later than this.
+    pub fn has_delivered_after(&self, sent_at: Instant) -> bool {
+        self.lane_delivered_through >= sent_at
+    }
+
     pub fn is_proven(&self) -> bool {
         self.counts.delivered > 0 && self.judged.is_some_and(|(doubt, _)| doubt < PROVEN_DOUBT_MAX)
     }
@@ -159,7 +164,7 @@ impl Trust {
     /// delivered later packets of the lane was more likely stuck behind a bad neighbour. Returns false
     /// for that, and for the further losses of one failure.
     pub fn fail_lane(&mut self, now: Instant, sent_at: Instant) -> bool {
-        let is_failure = self.lane_delivered_through < sent_at && self.lane_failed_at < sent_at;
+        let is_failure = !self.has_delivered_after(sent_at) && self.lane_failed_at < sent_at;
         if is_failure {
             let strikes = NOVICE_STRIKES * self.novelty(now);
             self.strikes.add(now, self.strike_half_life(now), strikes);
