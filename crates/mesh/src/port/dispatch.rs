@@ -156,6 +156,7 @@ impl Port {
 
     fn send_on_lanes(&mut self, now: Instant) -> bool {
         let (copies, ends) = (self.copies(now), self.ends());
+        self.lanes.stripes = self.pace.stripes(now);
         self.lanes.refresh(now, &mut self.terrain, ends, copies, self.strain.is_strained(now));
         let is_resend = self.unsent(1).is_some_and(|range| self.outbox.is_resend(&range));
         let order = if is_resend { self.lanes.routes.clone() } else { self.lanes.in_order_of_use(now, &self.terrain) };

@@ -1,5 +1,6 @@
 //! How much an endpoint may have under way in all, and whether the mesh keeps up with what it is offered.
 
+use std::f32::consts::LN_2;
 use std::time::Duration;
 
 use scree_base::Instant;
@@ -22,11 +23,15 @@ const BEHIND_TIME_MIN: Duration = Duration::from_millis(150);
 const FAMINE_FACTOR: u32 = 5;
 /// The backlog that a mishap leaves is gone sooner.
 const OVERLOAD_TIME_MIN: Duration = Duration::from_secs(1);
+/// A relay is one thread, and this keeps it well under half busy, so that it does not build up a queue.
+const STRIPE_BYTES_PER_S_MAX: f32 = 100e6;
+const RATE_HALF_LIFE: Duration = Duration::from_millis(100);
 
 #[derive(Debug, Default)]
 pub struct Pace {
     acked_bytes: Fading,
     peak_bytes: Fading,
+    recent_bytes: Fading,
     /// The end of the outbox at some moment, for as long as the data up to there is not all acknowledged.
     mark: Option<(u64, Instant)>,
     /// How long the data of the last mark waited.
@@ -37,6 +42,7 @@ pub struct Pace {
 
 impl Pace {
     pub fn handle_acked(&mut self, now: Instant, rtt: Duration, bytes: u64) {
+        self.recent_bytes.add(now, RATE_HALF_LIFE, bytes as f32);
         self.acked_bytes.add(now, rtt, bytes as f32);
         let acked_bytes = self.acked_bytes.get(now, rtt);
         if acked_bytes > self.peak_bytes.get(now, PEAK_HALF_LIFE) {
@@ -76,6 +82,12 @@ impl Pace {
     pub fn window_bytes(&self, now: Instant, rtt: Duration) -> usize {
         let proven_bytes = (WINDOW_GAIN * self.acked_bytes.get(now, rtt)).max(self.peak_bytes.get(now, PEAK_HALF_LIFE));
         (WINDOW_BYTES_MIN + proven_bytes) as usize
+    }
+
+    /// Over how many lanes the stream is to be dealt out. It is one at all but the highest rates.
+    pub fn stripes(&self, now: Instant) -> usize {
+        let bytes_per_s = self.recent_bytes.get(now, RATE_HALF_LIFE) * LN_2 / RATE_HALF_LIFE.as_secs_f32();
+        1 + (bytes_per_s / STRIPE_BYTES_PER_S_MAX) as usize
     }
 
     /// How much the stream would have under way if it could.

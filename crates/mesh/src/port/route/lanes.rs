@@ -49,6 +49,8 @@ pub struct Lanes {
     pub is_ample: bool,
     /// No lane can carry the stream by itself, so there are many and they share it.
     pub is_scarce: bool,
+    /// Into how many shares the stream is dealt, because one relay could not keep up with all of it.
+    pub stripes: usize,
     champion: Champion,
     /// A route that scouts have just found clear. It gets the next free place, whatever is believed of its relays.
     nominee: Option<Arc<Route>>,
@@ -94,6 +96,8 @@ impl Lanes {
                 let load = route.load(now, terrain, widest_bytes);
                 route.transit(now, terrain).mul_f32(1.0 + LOAD_WEIGHT * load) + route.backlog(now, terrain)
             });
+        } else if self.stripes > 1 {
+            routes.sort_by_cached_key(|route| route.in_flight_bytes(terrain));
         }
         routes
     }
@@ -106,6 +110,7 @@ impl Lanes {
         copies: usize,
         is_strained: bool,
     ) {
+        let copies = copies.max(LANES_MAX.min(copies + self.stripes.saturating_sub(1)));
         let life =
             if self.is_stale { PLAN_LIFE_MIN } else { PLAN_LIFE } * if is_strained { STRAINED_PLAN_LIVES } else { 1 };
         if copies <= self.copies && self.planned_at.is_some_and(|at| now - at < life) {

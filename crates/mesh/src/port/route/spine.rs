@@ -104,9 +104,13 @@ impl Route {
     }
 
     pub fn has_room(&self, now: Instant, terrain: &Terrain, bytes: usize) -> bool {
-        let in_flight_bytes = self.beliefs(terrain).map(|link| link.window.in_flight_bytes()).min().unwrap_or_default();
-        (in_flight_bytes as f32) < self.credit_bytes(now, terrain)
+        (self.in_flight_bytes(terrain) as f32) < self.credit_bytes(now, terrain)
             && self.beliefs(terrain).all(|link| link.has_room(now, &terrain.norms, bytes))
+    }
+
+    /// On the link that has least, since others may be shared.
+    pub fn in_flight_bytes(&self, terrain: &Terrain) -> usize {
+        self.beliefs(terrain).map(|link| link.window.in_flight_bytes()).min().unwrap_or_default()
     }
 
     /// Behind a backlog, untried routes may be traps, and what they swallow is missed on the good ones. So each starts slowly.
