@@ -4,6 +4,7 @@
 mod charter;
 mod keys;
 mod name;
+mod rope;
 mod signed;
 mod time;
 mod topology;
@@ -11,6 +12,7 @@ mod topology;
 pub use charter::{Authority, Certificate, Charter, Edition};
 pub use keys::{PublicKey, PublicKeys, SecretKey};
 pub use name::{BadName, Life, NodeId};
+pub use rope::Rope;
 pub use signed::{BadSignature, Malformed, Signable, Signed, Verified, decode, encode};
 pub use time::Instant;
 pub use topology::{BadTopology, Topology};

@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
 use scree_base::{Instant, NodeId, decode, encode};
 use scree_faults::{Disk, Due, Unsynced};
 use scree_mesh::{Event, Machine, Port};
@@ -71,7 +70,7 @@ impl Ends for Ports {
         let output_before = self.progress.output;
         while let Some(event) = port.poll_event() {
             match event {
-                Event::Item(item) => self.receive(now, &item, score),
+                Event::Item(item) => self.receive(now, &item.join(), score),
                 Event::Status(status) if node == NodeId::SENDER => self.hear(now, &status, &mut port, score),
                 Event::Status(_) => {}
                 Event::Convicted(conviction) => exclude(&mut port, &conviction, now, clock, score),
@@ -116,7 +115,7 @@ impl Ports {
             if item.is_empty() {
                 return;
             }
-            port.send(Bytes::from(item), payload_bytes);
+            port.send(item.into(), payload_bytes);
         }
     }
 

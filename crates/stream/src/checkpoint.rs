@@ -50,7 +50,7 @@ impl Checkpoint {
         let bytes = encode(self);
         let seal = key.sign(Seal { bytes: bytes.len() as u64, digest: Digest::of(&bytes) });
         for (offset, body) in (0..).step_by(PIECE_BYTES).zip(bytes.chunks(PIECE_BYTES)) {
-            outbox.send(session, Kind::Piece(Piece { seal: seal.clone(), offset }), body, 0);
+            outbox.send(session, Kind::Piece(Piece { seal: seal.clone(), offset }), body.to_vec().into(), 0);
         }
     }
 }
@@ -105,7 +105,7 @@ mod tests {
         checkpoint.send(&key(), Session(0), &mut outbox);
         let piece = |call| {
             let PortCall::Send { item, .. } = call else { return None };
-            let Item { kind: Kind::Piece(piece), body, .. } = Item::decode(&item).ok()? else { return None };
+            let Item { kind: Kind::Piece(piece), body, .. } = Item::decode(&item.join()).ok()? else { return None };
             Some((piece, body))
         };
         (checkpoint, std::iter::from_fn(|| piece(outbox.pop()?)).collect())

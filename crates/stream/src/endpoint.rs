@@ -1,7 +1,7 @@
 //! What the two ends have in common, for whoever runs them.
 
 use bytes::Bytes;
-use scree_base::{Charter, Instant, SecretKey, Verified};
+use scree_base::{Charter, Instant, Rope, SecretKey, Verified};
 
 use crate::{Done, Job, Report, Worker};
 
@@ -25,10 +25,10 @@ pub trait Endpoint {
 }
 
 /// To be made in order.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug)]
 pub enum PortCall {
     Send {
-        item: Bytes,
+        item: Rope,
         payload_bytes: u32,
     },
     /// Forget the items that are not yet delivered.

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use borsh::BorshSerialize;
+use bytes::Bytes;
 use scree_base::encode;
 
 use crate::PortCall;
@@ -15,7 +16,7 @@ pub struct Outbox {
 }
 
 impl Outbox {
-    pub fn send(&mut self, session: Session, kind: Kind, body: &[u8], payload_bytes: u32) {
+    pub fn send(&mut self, session: Session, kind: Kind, body: Bytes, payload_bytes: u32) {
         self.calls.push_back(PortCall::Send { item: Item::encode(session, kind, body), payload_bytes });
     }
 

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use scree_base::{Life, Malformed, Signed};
+use scree_base::{Life, Malformed, Rope, Signed};
 
 use crate::checkpoint::Seal;
 use crate::{Digest, Receipt, Stop};
@@ -142,8 +142,8 @@ pub struct Refill {
 }
 
 impl Item {
-    pub fn encode(session: Session, kind: Kind, body: &[u8]) -> Bytes {
-        [&scree_base::encode(&(session, kind)), body].concat().into()
+    pub fn encode(session: Session, kind: Kind, body: Bytes) -> Rope {
+        Rope::from_iter([scree_base::encode(&(session, kind)).into(), body])
     }
 
     pub fn decode(bytes: &Bytes) -> Result<Item, Malformed> {

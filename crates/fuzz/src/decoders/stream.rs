@@ -27,7 +27,7 @@ pub fn message(input: &[u8]) {
     decode_exactly::<SenderStatus>(input);
     decode_exactly::<ReceiverStatus>(input);
     let Ok(Item { session, kind, body }) = Item::decode(&Bytes::copy_from_slice(input)) else { return };
-    assert_eq!(Item::encode(session, kind, &body), input);
+    assert_eq!(Item::encode(session, kind, body.clone()).join(), input);
     if let Ok(batch) = Batch::parse(body) {
         assert!(!batch.span().is_empty() && !batch.counts.is_empty());
         assert!((batch.payload_bytes as usize) < batch.bytes.len());
@@ -39,7 +39,7 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
     vec![
         encode(&SenderStatus::default()),
         encode(&ReceiverStatus { promised: None, withdrawn_epoch: 0, challenge: session, grant: None }),
-        Item::encode(session, Kind::Batch(Mark::origin(STREAM).digest), &first_batch()).into(),
+        Item::encode(session, Kind::Batch(Mark::origin(STREAM).digest), first_batch().into()).join().into(),
     ]
 }
 

@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use bytes::{Buf, Bytes, BytesMut};
+use bytes::{Buf, Bytes};
 use rand::Rng;
-use scree_base::Life;
+use scree_base::{Life, Rope};
 
 use super::outbox::LENGTH_BYTES;
 use super::seal::{Envelope, Ticket};
@@ -25,7 +25,9 @@ pub struct Assembly {
     life: Life,
     ticket: Ticket,
     /// The bytes just before `through` that are not yet a whole item.
-    partial: BytesMut,
+    partial: Rope,
+    /// Of the item that they begin, once its prefix has been taken off.
+    length: Option<usize>,
     through: u64,
     ahead: BTreeMap<u64, Bytes>,
 }
@@ -40,7 +42,7 @@ impl Inbox {
             let ticket = std::mem::replace(&mut self.open_ticket, Ticket(rng.random()));
             self.assemblies.retain(|assembly| assembly.life != life);
             let (partial, ahead) = Default::default();
-            self.assemblies.push_front(Assembly { life, ticket, partial, through: 0, ahead });
+            self.assemblies.push_front(Assembly { life, ticket, partial, length: None, through: 0, ahead });
             self.assemblies.truncate(ASSEMBLIES_MAX);
         }
         self.assemblies.iter_mut().find(|assembly| assembly.life == life && Some(assembly.ticket) == ticket)
@@ -56,7 +58,7 @@ impl Inbox {
 impl Assembly {
     pub fn insert(&mut self, envelope: &Envelope, data: Bytes) {
         if envelope.floor > self.through {
-            self.partial.clear();
+            (self.partial, self.length) = Default::default();
             self.through = envelope.floor;
         }
         if self.ahead.get(&envelope.offset).map_or(0, Bytes::len) < data.len() {
@@ -64,18 +66,17 @@ impl Assembly {
         }
         while let Some(entry) = self.ahead.first_entry().filter(|entry| *entry.key() <= self.through) {
             let (offset, data) = entry.remove_entry();
-            let fresh = data.get((self.through - offset) as usize..).unwrap_or_default();
-            self.partial.extend_from_slice(fresh);
+            let fresh = data.slice(data.len().min((self.through - offset) as usize)..);
             self.through += fresh.len() as u64;
+            self.partial.push(fresh);
         }
     }
 
-    pub fn poll_item(&mut self) -> Option<Bytes> {
-        let length = u32::from_le_bytes(*self.partial.first_chunk()?) as usize;
-        (self.partial.len() >= LENGTH_BYTES + length).then(|| {
-            self.partial.advance(LENGTH_BYTES);
-            self.partial.split_to(length).freeze()
-        })
+    pub fn poll_item(&mut self) -> Option<Rope> {
+        if self.length.is_none() {
+            self.length = Some(self.partial.split_to(LENGTH_BYTES)?.join().get_u32_le() as usize);
+        }
+        self.partial.split_to(self.length?).inspect(|_| self.length = None)
     }
 }
 
@@ -95,7 +96,7 @@ mod tests {
             let mut rng = ChaCha20Rng::seed_from_u64(seed);
             let items: Vec<Bytes> = sizes.iter().map(|&size| (0..size).map(|_| rng.random::<u8>()).collect()).collect();
             let (mut outbox, mut inbox, life) = (Outbox::default(), Inbox::new(&mut rng), Life::draw(&mut rng));
-            items.iter().for_each(|item| outbox.push(item.clone(), 0));
+            items.iter().for_each(|item| outbox.push(item.clone().into(), 0));
             let (ticket, mut under_way, mut output) = (Some(inbox.standing(life).0), Vec::new(), Vec::new());
             while !outbox.is_empty() {
                 if let Some(range) = outbox.next_unsent(rng.random_range(1..400)) {
@@ -112,7 +113,7 @@ mod tests {
                 let assembly = inbox.admit(life, ticket, &mut rng).unwrap();
                 let envelope = Envelope { ticket, floor, offset: range.start, status: Status::default(), answer: None, exclusion: None };
                 assembly.insert(&envelope, data);
-                output.extend(std::iter::from_fn(|| assembly.poll_item()));
+                output.extend(std::iter::from_fn(|| assembly.poll_item()).map(Rope::join));
                 outbox.handle_ack(range);
             }
             prop_assert_eq!(output, items);

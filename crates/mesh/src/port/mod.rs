@@ -36,7 +36,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 pub use route::{Counts, Standing};
 use route::{Lanes, Lookout, Prospector, Scouts, Terrain};
-use scree_base::{Charter, Instant, Life, NodeId, SecretKey, Verified};
+use scree_base::{Charter, Instant, Life, NodeId, Rope, SecretKey, Verified};
 use seal::{Seal, Status, Ticket};
 use search::Search;
 use serde::{Deserialize, Serialize};
@@ -127,7 +127,7 @@ pub enum Ground {
 
 #[derive(Clone, Debug)]
 pub enum Event {
-    Item(Bytes),
+    Item(Rope),
     /// The far end's status has changed.
     Status(Bytes),
     /// To be put to a [`crate::Docket`], which says whether to [`Port::exclude`] the relay.
@@ -175,7 +175,7 @@ impl Port {
     }
 
     /// `payload_bytes` is how much of the item is client payload, for traffic statistics.
-    pub fn send(&mut self, item: Bytes, payload_bytes: u32) {
+    pub fn send(&mut self, item: Rope, payload_bytes: u32) {
         self.outbox.push(item, payload_bytes);
     }
 

@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use bytes::Bytes;
 use rangemap::RangeSet;
+use scree_base::Rope;
 
 use super::seal::TAG_BYTES;
 use crate::limits::REORDER_BYTES_MAX;
@@ -27,12 +27,12 @@ pub struct Outbox {
 #[derive(Debug)]
 struct Item {
     start: u64,
-    bytes: Bytes,
+    bytes: Rope,
     payload_bytes: u32,
 }
 
 impl Outbox {
-    pub fn push(&mut self, bytes: Bytes, payload_bytes: u32) {
+    pub fn push(&mut self, bytes: Rope, payload_bytes: u32) {
         let item = Item { start: self.end, bytes, payload_bytes };
         self.end = item.end();
         self.unacked.insert(item.start..self.end);
@@ -131,9 +131,11 @@ impl Outbox {
         let mut payload_bytes = 0;
         for item in self.items.range(first..).take_while(|item| item.start < range.end) {
             let prefix = (item.bytes.len() as u32).to_le_bytes();
-            for (start, part) in [(item.start, &prefix[..]), (item.start + LENGTH_BYTES as u64, &item.bytes[..])] {
+            let mut start = item.start;
+            for part in [&prefix[..]].into_iter().chain(item.bytes.strands()) {
                 let index = |offset: u64| (offset.saturating_sub(start) as usize).min(part.len());
                 out.extend_from_slice(&part[index(range.start)..index(range.end)]);
+                start += part.len() as u64;
             }
             let whole = item.start..item.end();
             payload_bytes += u64::from(item.payload_bytes) * overlap(&whole, range) / (whole.end - whole.start);

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use scree_base::{Instant, Life, NodeId};
 
 use super::acks::WayBack;
@@ -15,7 +16,7 @@ use crate::wire::{Course, Frame, LinkNews, Note, Outcome, PacketId, Report, Repo
 impl Port {
     pub(super) fn handle_arrival(&mut self, now: Instant, arrival: Arrival) {
         match arrival {
-            Arrival::Packet { giver, packet } => self.handle_packet(now, giver, &packet),
+            Arrival::Packet { giver, packet } => self.handle_packet(now, giver, packet),
             Arrival::Flood { trail, packet, .. } => self.handle_flood(now, trail, &packet),
             Arrival::Note { from, packet, note } => self.handle_note(now, from, packet, note),
         }
@@ -42,17 +43,20 @@ impl Port {
         }
     }
 
-    fn handle_packet(&mut self, now: Instant, giver: NodeId, packet: &VerifiedPacket) {
+    fn handle_packet(&mut self, now: Instant, giver: NodeId, packet: VerifiedPacket) {
         self.slide.ledger.discard(packet.id(), Discard::Arrived);
-        let events_before = self.events.len();
-        if self.unpack(now, packet).is_some() {
+        let (events_before, way) = (self.events.len(), WayBack { packet: packet.id(), life: packet.life, giver });
+        if self.unpack(now, packet.into_body()).is_some() {
             let completed_items = self.events.range(events_before..).any(|event| matches!(event, Event::Item(_)));
-            self.acks.handle_packet(now, WayBack { packet: packet.id(), life: packet.life, giver }, completed_items);
+            self.acks.handle_packet(now, way, completed_items);
         }
     }
 
     fn handle_flood(&mut self, now: Instant, trail: Vec<NodeId>, packet: &VerifiedPacket) {
-        let (Course::Flood { .. }, Some(envelope)) = (&packet.course, self.unpack(now, packet)) else { return };
+        let (Course::Flood { .. }, Some(envelope)) = (&packet.course, self.unpack(now, packet.packet().body.clone()))
+        else {
+            return;
+        };
         self.hint(trail.iter().rev().copied());
         match envelope.answer {
             Some(answer) if self.flights.get(answer.packet).is_some() => {
@@ -72,8 +76,8 @@ impl Port {
         self.scouts.hint([self.slide.charter.node].into_iter().chain(relays).chain([self.far_end]).collect());
     }
 
-    fn unpack(&mut self, now: Instant, packet: &VerifiedPacket) -> Option<Envelope> {
-        let (life, envelope, data) = self.seal.open::<Envelope>(None, &packet.packet().body)?;
+    fn unpack(&mut self, now: Instant, body: Bytes) -> Option<Envelope> {
+        let (life, envelope, data) = self.seal.open::<Envelope>(None, body)?;
         self.heard_at = now;
         if let Some(assembly) = self.inbox.admit(life, envelope.ticket, &mut self.rng) {
             assembly.insert(&envelope, data);
@@ -113,7 +117,7 @@ impl Port {
                 }
             }
             Note::Ack(sealed) => {
-                if let Some((life, ack, _)) = self.seal.open(Some(packet), &sealed) {
+                if let Some((life, ack, _)) = self.seal.open(Some(packet), sealed) {
                     self.handle_ack(now, packet, life, ack);
                 }
             }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
+use bytes::{Buf, Bytes, BytesMut};
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use scree_base::{Life, NodeId, PublicKeys, SecretKey, encode};
 
@@ -137,15 +137,17 @@ impl Seal {
         sealed.into()
     }
 
-    /// Returns the far end's life, the head, and what follows it.
-    pub fn open<T: BorshDeserialize>(&self, about: Option<PacketId>, mut sealed: &[u8]) -> Option<(Life, T, Bytes)> {
-        let label @ Label { life, nonce, wrapped } = Label::deserialize(&mut sealed).ok()?;
+    /// Returns the far end's life, the head, and what follows it. It works in place if `sealed` is not shared.
+    pub fn open<T: BorshDeserialize>(&self, about: Option<PacketId>, mut sealed: Bytes) -> Option<(Life, T, Bytes)> {
+        let label @ Label { life, nonce, wrapped } = Label::deserialize(&mut &sealed[..]).ok()?;
+        sealed.advance(borsh::object_length(&label).ok()?);
         let direct = self.shared.iter().map(|shared| life_key(shared, self.far_end, life));
-        let unwrap = |shared| Some(label.wrap(shared, (self.far_end, about), sealed, wrapped?));
-        let plain = direct.chain(self.shared.iter().filter_map(unwrap)).find_map(|key| {
-            let (mut plain, nonce) = (sealed.to_vec(), Nonce::assume_unique_for_key(nonce));
+        let unwrap = |shared| Some(label.wrap(shared, (self.far_end, about), &sealed, wrapped?));
+        let keys: Vec<_> = direct.chain(self.shared.iter().filter_map(unwrap)).collect();
+        let plain = std::iter::repeat_n(sealed, keys.len()).zip(keys).find_map(|(ciphertext, key)| {
+            let (mut plain, nonce) = (BytesMut::from(ciphertext), Nonce::assume_unique_for_key(nonce));
             let length = cipher(&key).open_in_place(nonce, Aad::from(encode(&about)), &mut plain).ok()?.len();
-            Some(Bytes::from(plain).slice(..length))
+            Some(plain.freeze().slice(..length))
         })?;
         let mut rest = &plain[..];
         let head = T::deserialize(&mut rest).ok()?;
@@ -192,7 +194,7 @@ mod tests {
     }
 
     fn is_heard(mut sealer: Seal, opener: &Seal) -> bool {
-        opener.open::<u8>(None, &sealer.seal(None, &9u8, |_| {})).is_some()
+        opener.open::<u8>(None, sealer.seal(None, &9u8, |_| {})).is_some()
     }
 
     #[test]
@@ -215,8 +217,8 @@ mod tests {
         let (before_wrap, ciphertext) = (own.len() - TAG_BYTES - 2, &own[own.len() - TAG_BYTES - 1..]);
         let forged = [&own[..before_wrap], &overheard[before_wrap..][..33], ciphertext].concat();
         let sender = seal(NodeId::SENDER, 2, &[3]);
-        assert!(sender.open::<u8>(about, &overheard).is_some());
-        assert!(sender.open::<u8>(about, &forged).is_none());
+        assert!(sender.open::<u8>(about, overheard).is_some());
+        assert!(sender.open::<u8>(about, forged.into()).is_none());
     }
 
     #[test]

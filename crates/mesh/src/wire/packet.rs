@@ -123,6 +123,10 @@ impl VerifiedPacket {
         self.signer
     }
 
+    pub fn into_body(self) -> Bytes {
+        self.packet.body
+    }
+
     pub fn packet(&self) -> &Packet {
         &self.packet
     }

@@ -141,7 +141,7 @@ impl<R: Role> Driver<R> {
 
 fn feed(event: Event, machine: &mut impl Endpoint, now: Instant) {
     match event {
-        Event::Item(item) => machine.handle_item(now, item),
+        Event::Item(item) => machine.handle_item(now, item.join()),
         Event::Status(status) => machine.handle_status(now, status),
         Event::Convicted(_) => {}
     }

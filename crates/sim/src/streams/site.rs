@@ -79,7 +79,7 @@ impl<E: Endpoint> Running<E> {
     pub fn take_inputs(&mut self, now: Duration, clock: Instant, score: &mut Score) {
         while let Some(event) = self.port.poll_event() {
             match event {
-                Event::Item(item) => self.endpoint.handle_item(clock, item),
+                Event::Item(item) => self.endpoint.handle_item(clock, item.join()),
                 Event::Status(status) => self.endpoint.handle_status(clock, status),
                 Event::Convicted(conviction) => exclude(&mut self.port, &conviction, now, clock, score),
             }

@@ -38,7 +38,7 @@ impl Supply {
         let Some(want) = self.want.as_mut().filter(|_| self.is_fetching) else { return };
         self.is_fetching = false;
         for (refill, body) in found {
-            outbox.send(session, Kind::Refill(refill), &body, batch::payload_bytes(&body));
+            outbox.send(session, Kind::Refill(refill), body.clone(), batch::payload_bytes(&body));
             self.sent_bytes += body.len() as u64;
             want.first = refill.last.saturating_add(1);
             if body.is_empty() {

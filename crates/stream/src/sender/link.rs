@@ -142,7 +142,7 @@ impl Sender {
     pub(super) fn send_batches(&mut self) {
         let Some(Link { session, phase: Phase::Open { .. }, .. }) = self.link else { return };
         while let Some(batch) = self.backlog.next_to_send() {
-            self.outbox.send(session, Kind::Batch(batch.end.digest), &batch.bytes, batch.payload_bytes);
+            self.outbox.send(session, Kind::Batch(batch.end.digest), batch.bytes.clone(), batch.payload_bytes);
         }
     }
 
