@@ -127,8 +127,11 @@ impl Port {
         true
     }
 
+    /// A stream that needs several lanes for one copy gets fewer, or they would use up the CPU that it needs itself.
     fn affordable_copies(&self, now: Instant) -> usize {
-        self.strain.affordable_copies(now, self.outbox.unsent_bytes(), self.pace.window_bytes(now, self.rtt_scale()))
+        let window_bytes = self.pace.window_bytes(now, self.rtt_scale());
+        let within_rate = (COPIES_MAX / self.pace.stripes(now)).max(1);
+        self.strain.affordable_copies(now, self.outbox.unsent_bytes(), window_bytes).min(within_rate)
     }
 
     /// A packet waits for more data only if the last one has just left, so a lone command never waits.
