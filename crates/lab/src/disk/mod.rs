@@ -7,6 +7,7 @@ mod journal;
 mod undo;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
@@ -23,12 +24,18 @@ pub struct VolatileDisk<D> {
     undo: Undo,
     names: Mutex<Journal>,
     /// By inode. A sync through one handle covers the writes through all.
-    open_files: Mutex<BTreeMap<u64, Weak<Mutex<Journal>>>>,
+    open_files: Mutex<BTreeMap<u64, Weak<Mutex<Writes>>>>,
 }
 
 struct VolatileFile {
     real: Box<dyn File>,
-    writes: Arc<Mutex<Journal>>,
+    writes: Arc<Mutex<Writes>>,
+}
+
+struct Writes {
+    journal: Journal,
+    /// A stretch that is known to hold zeros. Reading them back took a quarter of a log's thread.
+    zeros: Range<u64>,
 }
 
 impl<D: Disk> VolatileDisk<D> {
@@ -42,7 +49,7 @@ impl<D: Disk> VolatileDisk<D> {
         open_files.retain(|_, writes| writes.strong_count() > 0);
         let writes = match open_files.get(&inode).and_then(Weak::upgrade) {
             Some(writes) => writes,
-            None => Arc::new(Mutex::new(Journal::open(&self.undo.writes(inode))?)),
+            None => Arc::new(Mutex::new(Writes { journal: Journal::open(&self.undo.writes(inode))?, zeros: 0..0 })),
         };
         open_files.insert(inode, Arc::downgrade(&writes));
         Ok(Box::new(VolatileFile { real, writes }))
@@ -123,12 +130,12 @@ impl<D: Disk> Disk for VolatileDisk<D> {
 }
 
 impl VolatileFile {
-    fn before(&self, offset: u64, length: u64) -> io::Result<Before> {
+    fn before(&self, zeros: &Range<u64>, offset: u64, length: u64) -> io::Result<Before> {
         let size = self.real.size()?;
-        let mut bytes = vec![0; length.min(size.saturating_sub(offset)) as usize];
+        let is_known = zeros.start <= offset && offset + length <= zeros.end;
+        let mut bytes = vec![0; if is_known { 0 } else { length.min(size.saturating_sub(offset)) as usize }];
         self.real.read_at(offset, &mut bytes)?;
-        // A log mostly overwrites zeros. Folding has no early exit, which lets it run many bytes at a time.
-        if bytes.iter().fold(0, |any, byte| any | byte) == 0 {
+        if is_zeros(&bytes) {
             bytes.clear();
         }
         Ok(Before { size, offset, length, bytes })
@@ -141,8 +148,12 @@ impl File for VolatileFile {
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        let mut writes = lock(&self.writes);
-        writes.push(&self.before(offset, bytes.len() as u64)?)?;
+        let (Writes { journal, zeros }, end) = (&mut *lock(&self.writes), offset + bytes.len() as u64);
+        journal.push(&self.before(zeros, offset, bytes.len() as u64)?)?;
+        if offset == zeros.end && is_zeros(bytes) {
+            return self.real.write_at(offset, bytes).map(|()| zeros.end = end);
+        }
+        zeros.start = zeros.start.max(end);
         self.real.write_at(offset, bytes)
     }
 
@@ -151,16 +162,22 @@ impl File for VolatileFile {
     }
 
     fn truncate(&self, size: u64) -> io::Result<()> {
-        let mut writes = lock(&self.writes);
-        writes.push(&self.before(size, self.real.size()?.saturating_sub(size))?)?;
+        let Writes { journal, zeros } = &mut *lock(&self.writes);
+        journal.push(&self.before(zeros, size, self.real.size()?.saturating_sub(size))?)?;
+        zeros.end = zeros.end.min(size);
         self.real.truncate(size)
     }
 
     fn sync(&self) -> io::Result<()> {
-        let mark = lock(&self.writes).mark();
+        let mark = lock(&self.writes).journal.mark();
         self.real.sync()?;
-        lock(&self.writes).forget_before(mark)
+        lock(&self.writes).journal.forget_before(mark)
     }
+}
+
+/// Folding has no early exit, which lets it run many bytes at a time.
+fn is_zeros(bytes: &[u8]) -> bool {
+    bytes.chunks(1024).all(|chunk| chunk.iter().fold(0, |any, byte| any | byte) == 0)
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -203,6 +220,19 @@ mod tests {
             disk.open("a")?.write_at(0, &[3; 1024])
         });
         assert_eq!(found, [[2, 2], [2, 3], [3, 2], [3, 3]].map(|fill| [sectors(&fill), None]).into());
+    }
+
+    #[test]
+    fn zeros_come_back_only_where_they_were_the_last_thing_synced() {
+        let found = outcomes(|disk| {
+            let file = disk.open("a")?;
+            file.write_at(0, &[0; 1024])?;
+            file.write_at(0, &[2; 512])?;
+            file.sync()?;
+            file.write_at(512, &[3; 512])?;
+            file.write_at(0, &[3; 512])
+        });
+        assert_eq!(found, [[2, 0], [2, 3], [3, 0], [3, 3]].map(|fill| [sectors(&fill), None]).into());
     }
 
     #[test]
