@@ -46,7 +46,7 @@ pub struct Slide {
     pub draining: bool,
     /// Oldest first.
     buffer: VecDeque<Held>,
-    /// It follows the latest map, which an endpoint has signed. So no neighbour can talk the buffer up.
+    /// It follows the latest map. Relays that make their own links slow can raise it, but only to its bound.
     stretch: f32,
     flooder: Flooder,
     watch: Watch,
