@@ -106,17 +106,17 @@ impl LinkBelief {
     pub fn price_ms(&self, now: Instant, norms: &Norms) -> f32 {
         let down =
             self.down_at.filter(|_| self.is_down()).map_or(0.0, |at| DOWN_RTTS * weight(now - at, DOWN_HALF_LIFE));
-        let outage = down + self.uncertainty_rtts(now, norms);
+        let outage = down + self.risk_rtts(now, norms);
         let bypass = self.bypassed_at.map_or(0.0, |at| BYPASS_RTTS * weight(now - at, DOWN_HALF_LIFE));
         let narrow = narrow_rtts(norms, self.limit_bytes(now, norms));
         let strikes = saturate(self.strikes.get(now, STRIKE_HALF_LIFE));
         self.transit_ms(now, norms) + norms.penalty_unit_ms() * (outage + bypass + narrow + strikes)
     }
 
-    /// The part of its price that fresh news of its being up would remove.
-    fn uncertainty_rtts(&self, now: Instant, norms: &Norms) -> f32 {
+    /// It may fail under the lane, and without fresh news it may have failed already. So short routes are preferred.
+    fn risk_rtts(&self, now: Instant, norms: &Norms) -> f32 {
         let freshness = self.up_at.filter(|_| !self.is_down()).map_or(0.0, |at| weight(now - at, UP_HALF_LIFE));
-        DETOUR_RTTS * norms.down_share * (1.0 - freshness)
+        DETOUR_RTTS * norms.down_share * (2.0 - freshness)
     }
 
     /// How much may be under way over it: what its queue has shown, or else what its relay says that it carries.
