@@ -59,6 +59,7 @@ impl Cursor {
     /// The first intact record that is not wholly before the position.
     fn scan(&mut self, segment: &Segment) -> io::Result<Option<Record>> {
         if self.place.as_ref().is_none_or(|(id, _)| *id != segment.id) {
+            self.place.take().into_iter().for_each(|(left, _)| self.log.note_read(left));
             self.place = self.open(segment.id)?.map(|file| (segment.id, Scanner::new(file, segment.id.salt)));
         }
         let Some((_, scanner)) = &mut self.place else { return Ok(None) };

@@ -1,5 +1,6 @@
 //! The set of segments, and the slow work of keeping it.
 
+use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -18,7 +19,7 @@ struct Shared {
     index: Mutex<Index>,
     spares: Spares,
     /// Segments that their appenders have left, waiting to be sealed.
-    finished: Mutex<Vec<SegmentId>>,
+    finished: Mutex<VecDeque<SegmentId>>,
 }
 
 /// The segment that [`Log::drop_oldest`] would remove.
@@ -109,7 +110,13 @@ impl Log {
     }
 
     pub(crate) fn note_finished(&self, id: SegmentId) {
-        lock(&self.0.finished).push(id);
+        lock(&self.0.finished).push_back(id);
+    }
+
+    /// A reader that lags would otherwise bring back for good what [`Log::evict_before`] has let go.
+    pub(crate) fn note_read(&self, id: SegmentId) {
+        let next = self.index().iter().find(|segment| segment.id > id).filter(|next| next.sealed).map(|next| next.id);
+        next.into_iter().for_each(|next| self.evict_before(next));
     }
 
     fn oldest_sealed(&self) -> Option<Segment> {
@@ -118,7 +125,7 @@ impl Log {
 
     fn seal_finished(&self) -> io::Result<()> {
         loop {
-            let Some(id) = lock(&self.0.finished).pop() else { return Ok(()) };
+            let Some(id) = lock(&self.0.finished).pop_front() else { return Ok(()) };
             or_if_gone(self.seal(id), ()).inspect_err(|_| self.note_finished(id))?;
         }
     }
