@@ -265,8 +265,9 @@ impl Port {
         } else {
             SCOUT_PACKETS
         };
-        let rested =
-            now - self.rhythm.scout_at >= SCOUT_INTERVAL_MIN * packets.min(EAGER_SCOUT_PACKETS) / EAGER_SCOUT_PACKETS;
+        let interval = SCOUT_INTERVAL_MIN * packets.min(EAGER_SCOUT_PACKETS) / EAGER_SCOUT_PACKETS;
+        // A stream that fills three lanes or more has little CPU to spare, and hears from many relays anyway.
+        let rested = now - self.rhythm.scout_at >= interval * (self.pace.stripes(now) as u32 - 1).max(1);
         rested && self.rhythm.packets_since_scout + 1 >= packets && !self.is_starved(now)
     }
 
