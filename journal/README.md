@@ -46,6 +46,7 @@ guesses. A figure here belongs to the code of its day. [The benchmarks](../docs/
 - [The threads of an endpoint](endpoint-threads.md)
 - [Where the wait goes, beyond the links](fixed-costs.md)
 - [An endpoint that is short of CPU](overload.md)
+- [Halving the mesh thread, and 400,000 a second](mesh-thread.md)
 - [Planning in a mesh of 200,000 relays](valley.md)
 - [A relay's memory, and a crowd at its door](relay-memory.md)
 - [One lab across many machines](many-machines.md)

@@ -58,7 +58,7 @@ CPU, and had shown 200,000 relays at full rate. I expected a smaller valley to b
 | p99, ms | 122 | 151 | 616 | 733 |
 | the sender's µs for a packet | 616 | 495 | 445 | 439 |
 
-It stays at 1,024. Fewer and larger packets help more, as the table above shows. Planning on a thread of its own is the remedy that is left.
+It stays at 1,024. Fewer and larger packets help more, as the table above shows. The thread's work has since been [halved](mesh-thread.md).
 
 **Two runs broke promises, through my script.** It restarted the hosts under a run that was still draining, whose checker saw
 its counts go back. That run's successor was left alive and submitted to the next mesh, whose checker rightly reported forged messages. A run

@@ -40,12 +40,13 @@ Above 40,000 means that an earlier backlog was draining.
 - **Watching links.** The pinned `calm` lost a quarter when that came in, and I blamed its dials and pings. A strained sender now
   asks for none. That gave 32,000 on another seed, so the guess explains little of it, and the rest is not traced.
 
-## What limits `ceiling` now
+## What limited `ceiling` then
 
 The sender's machine takes 350 µs a packet and is 91% busy: about 100 for its signature and the check of the first custody statement,
 115 to copy, seal and hash, and the rest to plan and to read reports. The receiver's is close behind, with a third of its time in
 BLAKE3, once for the packet and once for the batch. 400,000 a second needs both under 270 µs, and more for a short wait. That
-would take sealing and checking on further threads, which the machines, having no threads, would have to ask for as jobs.
+would take sealing and checking on further threads, which the machines, having no threads, would have to ask for as jobs. That guess was
+wrong, and the second thread is now there for good ([mesh-thread.md](mesh-thread.md)).
 
 `Slide::slide` walks the whole buffer at each answer, and I expected to have to fix that. It took 2% of the sender's thread, and
 0.5% once turns were short.
