@@ -76,8 +76,7 @@ impl Port {
         if !self.is_starved(now) {
             self.terrain.dragnet.clear();
         }
-        self.terrain.is_overloaded =
-            self.pace.is_overloaded(now, rtt) && !self.strain.is_chronic(now) && self.lanes.has_mainstay(now, rtt);
+        self.terrain.is_overloaded = self.pace.is_overloaded(now, rtt) && !self.strain.is_chronic(now);
         self.terrain.is_rough = self.flights.threat.is_rough(now);
         self.terrain.is_alarmed = self.flights.threat.is_alarmed(now);
         self.terrain.is_quiet = self.flights.threat.is_quiet(now);

@@ -35,7 +35,6 @@ const SHARED_NARROW_RTTS: f32 = 100.0;
 const LOAD_WEIGHT: f32 = 2.0;
 /// In a famine a new lane has this long to show what it carries.
 const TRIAL_RTTS: u32 = 4;
-const MAINSTAY_RTTS: u32 = 8;
 const CHAMPION_HALF_LIFE: Duration = Duration::from_secs(5);
 /// A lane that carries less than this share of the demand makes way for an untried one, unless it is the widest.
 const USEFUL_SHARE: f32 = 0.25 / LANES_MAX as f32;
@@ -77,11 +76,6 @@ impl Lanes {
         if !route.links.iter().all(|&link| self.uses_link(link)) {
             self.nominee = Some(route);
         }
-    }
-
-    /// Whether some lane has lasted long enough for a slow start. Where none does, starting slowly would never end.
-    pub fn has_mainstay(&self, now: Instant, rtt: Duration) -> bool {
-        self.routes.iter().any(|route| now - route.planned_at > MAINSTAY_RTTS * rtt)
     }
 
     pub fn uses_link(&self, link: LinkIndex) -> bool {

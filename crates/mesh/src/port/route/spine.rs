@@ -17,6 +17,8 @@ const HOP_NOTE_BYTES: u32 = 560;
 const ACK_NOTE_BYTES: u32 = STATUS_BYTES_MAX as u32 + 160;
 /// Of the demand. A route that has carried this much is not doubted for its width.
 const WIDE_SHARE: f32 = 0.6;
+/// Where every novice is a trap. It rises as that share falls, or lanes that last only a few round trips, as they do
+/// over long links that flap, would never get up to speed.
 const FIRST_CREDIT_BYTES: f32 = 64e3;
 const CREDIT_GAIN: f32 = 2.5;
 /// How long relays may hold a packet, however short the round trip.
@@ -116,7 +118,7 @@ impl Route {
     /// Behind a backlog, untried routes may be traps, and what they swallow is missed on the good ones. So each starts slowly.
     pub fn credit_bytes(&self, now: Instant, terrain: &Terrain) -> f32 {
         if terrain.is_famine || terrain.is_overloaded {
-            FIRST_CREDIT_BYTES + CREDIT_GAIN * self.carried_bytes(now, terrain)
+            FIRST_CREDIT_BYTES / terrain.auditions.get(now).powi(2) + CREDIT_GAIN * self.carried_bytes(now, terrain)
         } else {
             f32::INFINITY
         }

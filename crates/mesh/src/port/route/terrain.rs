@@ -46,7 +46,7 @@ pub struct Terrain {
     pub norms: Norms,
     /// The stream has been starved for longer than any one mishap lasts.
     pub is_famine: bool,
-    /// Lasting lanes cannot keep up, though the stream may be far from starving.
+    /// The lanes cannot keep up, though the stream may be far from starving.
     pub is_overloaded: bool,
     /// No lane has lost a packet lately.
     pub is_quiet: bool,
