@@ -173,7 +173,7 @@ impl Port {
         let expected = routes.iter().map(|route| route.transit(now, &self.terrain)).min().unwrap_or_default();
 
         let is_short = self.lanes.is_scarce || self.terrain.is_famine || self.strain.is_strained(now);
-        self.flights.threat.note_shortage(now, is_short);
+        self.flights.threat.note_shortage(now, is_short || self.is_uplink_full(now, &routes));
 
         let body = self.take_body(now, range);
         routes.into_iter().for_each(|route| self.launch(now, &body, Role::Lane, route));
@@ -188,6 +188,12 @@ impl Port {
             self.send_scout(now, &body, follower);
         }
         true
+    }
+
+    /// An endpoint's links often share one line. Its queue makes all lanes late, which more copies would make worse.
+    fn is_uplink_full(&self, now: Instant, routes: &[Arc<Route>]) -> bool {
+        let first_links = routes.iter().filter_map(|route| self.slide.links.get(route.spine[1]));
+        2 * first_links.filter(|link| link.is_queued(now)).count() >= routes.len()
     }
 
     /// Those of `others` that get a further copy of `range`.

@@ -259,6 +259,11 @@ impl Link {
         self.questions.front().map_or(Duration::ZERO, |oldest| now - (oldest.asked_at + self.idle_time(oldest.bytes)))
     }
 
+    /// Its oldest question has waited behind something, and it is not just down.
+    pub fn is_queued(&self, now: Instant) -> bool {
+        !self.down && self.questions.front().is_some_and(|oldest| now - oldest.asked_at > self.idle_rtt + JITTER)
+    }
+
     /// It is working through a long queue, at whose end one more packet would only expire and hold up the next.
     pub fn is_jammed(&self, now: Instant) -> bool {
         let Some(oldest) = self.questions.front() else { return false };
