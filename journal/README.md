@@ -17,6 +17,7 @@ guesses. A figure here belongs to the code of its day. [The benchmarks](../docs/
 - [Flat ground or shaped](flat-ground.md)
 - [Excuses are free, so they cannot be trusted](blame.md)
 - [A fixed or an adaptive number of copies](number-of-copies.md)
+- [More than three copies](more-copies.md)
 - [Whole copies or an erasure code](copies-or-erasure-code.md)
 - [Reports that stream back, or reports collected on a stall](streamed-or-collected-reports.md)
 - [Packet size against wait](packet-size.md)
@@ -26,6 +27,7 @@ guesses. A figure here belongs to the code of its day. [The benchmarks](../docs/
 - [Knowing the next lane before it is needed](watched-links.md)
 - [Bad luck is not evidence](bad-luck.md)
 - [Finding the only path when everybody lies](elimination.md)
+- [When a new lane starts slowly](slow-start.md)
 
 ## Evidence and keys
 

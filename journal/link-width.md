@@ -38,7 +38,7 @@ lanes lose more than 15%.
 
 **Not solved.** On `thin` the eight honest links of an endpoint carry about three copies and no more, so copies give way and each outage is felt.
 On `wide-area` a lane is hit by an outage two fifths of the time, and the tail is two resends. Smaller packets for the first, and more
-than three copies for the second, have not been tried.
+than three copies for the second, were [tried later](more-copies.md).
 
 ## Paths below 1 Mbit/s
 

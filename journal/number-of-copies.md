@@ -62,4 +62,4 @@ Add `--seconds 8` for the short runs. Waits leave out the first half of a run. B
 - CPU is the simulator's user and system time, as a proxy for the mesh's. The machine was shared: the same work took 30 s
   once and 40 s another time.
 - The simulator charges no time for computing and has no disks here, so the waits rank designs and are not results.
-- The routing has changed since that commit.
+- The routing has changed since that commit, and the port now sends [up to six copies](more-copies.md).
