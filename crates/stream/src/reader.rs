@@ -14,7 +14,9 @@ use crate::{Message, Stop, Store};
 pub struct Horizon {
     /// The last position that is synced.
     pub through: u64,
-    /// The receiver has heard afresh from the sender, and has all that any reader can have seen before.
+    /// The receiver has heard afresh from the sender, and has all that was ever saved. Readers are held until then.
+    pub is_serving: bool,
+    /// It also has all that any reader can have seen before. Only then does it say where the stream ends.
     pub caught_up: bool,
     pub(crate) stop: Option<Stop>,
     pub(crate) floor: u64,
@@ -72,7 +74,7 @@ impl Reader {
         match horizon.stop {
             Some(stop) if !self.allow_behind || position > head => Err(ReadError::Stopped(stop)),
             _ if horizon.caught_up && position - 1 > head => Err(ReadError::Ahead { position, head }),
-            _ => Ok(horizon.caught_up || self.allow_behind),
+            _ => Ok(horizon.is_serving || self.allow_behind),
         }
     }
 

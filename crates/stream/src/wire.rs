@@ -48,11 +48,18 @@ pub enum Verdict {
     Behind,
     /// The receiver's disk is a backup. It is to drop its doubtful tail, and start over.
     Rewind,
-    /// The logs agree. No reader can have seen past `head` before this session.
-    Open {
-        head: u64,
-    },
+    /// The logs agree.
+    Open(Extent),
     Stopped(Stop),
+}
+
+/// How far the stream can have got before this session.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Extent {
+    /// No producer has been told that more is saved.
+    pub saved: u64,
+    /// No reader has seen more.
+    pub head: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -19,7 +19,7 @@ use crate::identity::Identity;
 use crate::job::{Commit, Commits, Outcome};
 use crate::keeper::Keeper;
 use crate::outbox::Outbox;
-use crate::wire::{Claim, Grant, Item, Kind, SenderStatus, Standing, Verdict};
+use crate::wire::{Claim, Extent, Grant, Item, Kind, SenderStatus, Standing, Verdict};
 use crate::{Done, Endpoint, Horizon, Job, OpenError, PortCall, Report, Settings, Stop, Store, Worker};
 
 /// Drive it as an [`Endpoint`], and pass its [`Receiver::horizon`] to readers.
@@ -30,8 +30,8 @@ pub struct Receiver {
     gate: Gate,
     link: Option<Link>,
     ledger: Ledger,
-    /// The lowest head that a sender has announced to this life. Readers are held until it is reached.
-    target: Option<u64>,
+    /// The lowest that senders have announced to this life.
+    target: Option<Extent>,
     reader_ahead: Option<Stop>,
     commits: Commits,
     keeper: Keeper,
@@ -95,6 +95,7 @@ impl Receiver {
     pub fn horizon(&self) -> Horizon {
         Horizon {
             through: self.ledger.readable_through(),
+            is_serving: self.target.is_some_and(|target| self.ledger.position() >= target.saved),
             caught_up: self.is_caught_up(),
             stop: self.stop(),
             floor: self.keeper.retention.floor,
@@ -125,7 +126,7 @@ impl Receiver {
     }
 
     fn is_caught_up(&self) -> bool {
-        self.target.is_some_and(|target| self.ledger.position() >= target)
+        self.target.is_some_and(|target| self.ledger.position() >= target.head)
     }
 
     fn own_stop(&self) -> Option<Stop> {
@@ -148,9 +149,10 @@ impl Receiver {
                 self.ledger.queue_rewind();
                 self.end_session();
             }
-            (Verdict::Open { head }, _) => {
+            (Verdict::Open(extent), _) => {
                 agree(&mut self.gate, &mut self.ledger);
-                self.target = Some(self.target.map_or(head, |target| target.min(head)));
+                let Extent { saved, head } = self.target.unwrap_or(extent);
+                self.target = Some(Extent { saved: saved.min(extent.saved), head: head.min(extent.head) });
                 self.keeper.open_exchange();
                 self.keeper.handle_holdings(standing.holdings);
             }

@@ -8,7 +8,7 @@ use super::intake::Intake;
 use super::reconcile::{Far, Plan, reconcile};
 use crate::checkpoint::{Assembly, Broken, Checkpoint};
 use crate::receipt::self_contained;
-use crate::wire::{Grant, Holdings, Kind, Piece, Session, Standing, Verdict};
+use crate::wire::{Extent, Grant, Holdings, Kind, Piece, Session, Standing, Verdict};
 use crate::{Receipt, Stop};
 
 pub struct Link {
@@ -30,9 +30,7 @@ enum Phase {
         assembly: Assembly,
         cut_after: Option<u64>,
     },
-    Open {
-        head: u64,
-    },
+    Open(Extent),
     Stopped(Stop),
 }
 
@@ -51,7 +49,7 @@ impl Link {
             Phase::Undecided => return None,
             Phase::Rewinding => Verdict::Rewind,
             Phase::Fetching { .. } => Verdict::Behind,
-            Phase::Open { head } => stop.map_or(Verdict::Open { head }, Verdict::Stopped),
+            Phase::Open(extent) => stop.map_or(Verdict::Open(extent), Verdict::Stopped),
             Phase::Stopped(stop) => Verdict::Stopped(stop),
         };
         Some(Standing { session: self.session, verdict, holdings })
@@ -61,7 +59,7 @@ impl Link {
     pub fn is_waiting(&self, backlog: &Backlog) -> bool {
         match self.phase {
             Phase::Fetching { .. } => true,
-            Phase::Open { .. } => self.position() < Some(backlog.synced_position()),
+            Phase::Open(_) => self.position() < Some(backlog.synced_position()),
             Phase::Undecided | Phase::Rewinding | Phase::Stopped(_) => false,
         }
     }
@@ -106,7 +104,7 @@ impl Sender {
         let is_news = grant.receipt.as_ref().map(|receipt| receipt.unverified().mark.position) > link.position();
         link.is_hiding &= grant.is_hiding;
         if is_news
-            && matches!(link.phase, Phase::Open { .. })
+            && matches!(link.phase, Phase::Open(_))
             && let Ok(receipt) = self.verify(&grant)
         {
             self.link.as_mut().expect("it was there above").receipt = receipt;
@@ -140,7 +138,7 @@ impl Sender {
     }
 
     pub(super) fn send_batches(&mut self) {
-        let Some(Link { session, phase: Phase::Open { .. }, .. }) = self.link else { return };
+        let Some(Link { session, phase: Phase::Open(_), .. }) = self.link else { return };
         while let Some(batch) = self.backlog.next_to_send() {
             self.outbox.send(session, Kind::Batch(batch.end.digest), batch.bytes.clone(), batch.payload_bytes);
         }
@@ -159,6 +157,9 @@ impl Sender {
         let is_undecided = |link: &&mut Link| matches!(link.phase, Phase::Undecided) && self.adoption.is_none();
         let Some(link) = self.link.as_mut().filter(is_undecided) else { return };
         let plan = reconcile(self.backlog.history(), link.far);
+        // Saved counts are not synced, so an earlier life may have reported all that is on this disk.
+        let head = self.backlog.synced_position();
+        let saved = if self.intake.is_some() { self.backlog.saved_position() } else { head };
         link.phase = match plan {
             // This process has given answers, and must not take them back.
             Ok(Plan::Adopt { .. }) if self.intake.is_some() => {
@@ -166,13 +167,13 @@ impl Sender {
             }
             Ok(Plan::Adopt { cut_after }) => Phase::Fetching { assembly: Assembly::default(), cut_after },
             Ok(Plan::Rewind) => Phase::Rewinding,
-            Ok(Plan::Resume | Plan::Offer) => Phase::Open { head: self.backlog.synced_position() },
+            Ok(Plan::Resume | Plan::Offer) => Phase::Open(Extent { saved, head }),
             Err(stop) => Phase::Stopped(stop),
         };
         if let (Ok(Plan::Offer), Some(saved)) = (plan, self.backlog.saved()) {
             saved.send(&self.identity.key, link.session, &mut self.outbox);
         }
-        if let Phase::Open { .. } = link.phase {
+        if let Phase::Open(_) = link.phase {
             self.keeper.open_exchange();
             self.apply_receipt();
         }
@@ -180,8 +181,7 @@ impl Sender {
 
     /// The only place where messages become saved.
     fn apply_receipt(&mut self) {
-        let Some(Link { receipt: Some(receipt), is_hiding: false, phase: phase @ Phase::Open { .. }, .. }) =
-            &mut self.link
+        let Some(Link { receipt: Some(receipt), is_hiding: false, phase: phase @ Phase::Open(_), .. }) = &mut self.link
         else {
             return;
         };
@@ -197,7 +197,7 @@ impl Sender {
     }
 
     fn begin_intake(&mut self) {
-        if let Some(Link { receipt: Some(receipt), is_hiding: false, phase: Phase::Open { .. }, .. }) = &self.link
+        if let Some(Link { receipt: Some(receipt), is_hiding: false, phase: Phase::Open(_), .. }) = &self.link
             && receipt.mark.position == self.backlog.synced_position()
         {
             let proof = self_contained(self.identity.certificate(receipt.signer()), receipt);

@@ -119,6 +119,8 @@ impl Checker {
     pub fn check_horizon(&self, horizon: &Horizon) -> Result<(), Violation> {
         let (through, output) = (horizon.through, self.output());
         require!(!horizon.caught_up || through >= output, "answered behind", "at {through}, after output of {output}");
+        let saved = self.producers.iter().filter_map(|producer| producer.saved.last()).max().copied().unwrap_or(0);
+        require!(!horizon.is_serving || through >= saved, "served behind", "at {through}, after {saved} were saved");
         Ok(())
     }
 

@@ -107,6 +107,10 @@ impl Model for Handshake {
             Property::always("a position never changes", |_, state: &State| {
                 !state.receiver.is_caught_up || state.output.is_prefix_of(state.receiver.disk.log())
             }),
+            Property::always("an early reader gets all that is saved, unchanged", |_, state: &State| {
+                let log = state.receiver.disk.log();
+                !state.receiver.is_serving || (state.saved.is_prefix_of(log) && state.output.agrees_with(log))
+            }),
             Property::always("nor does it for an allow_behind reader", |_, state: &State| {
                 state.output.agrees_with(state.receiver.disk.shown)
             }),
@@ -223,6 +227,7 @@ fn each_rule_is_needed() {
     assert_fails(Flaw::NoChallenge, &[Fault::Empty(End::Sender)], 3, 2);
     assert_fails(Flaw::NoFence, &[Fault::Empty(End::Sender)], 3, 2);
     assert_fails(Flaw::ReadyAtOnce, &[Fault::Restore(End::Sender)], 3, 2);
+    assert_fails(Flaw::ServesAtOnce, &[Fault::Empty(End::Receiver)], 3, 2);
     assert_fails(Flaw::SavedWhileHidden, &[Fault::Crash(End::Receiver)], 3, 2);
     assert_fails(Flaw::NoWithdrawal, &DEAD_BRANCH, 1, 0);
     assert_fails(Flaw::NoRise, &DEAD_CLONE[..3], 3, 0);

@@ -52,6 +52,7 @@ pub enum Message {
     Claim(Claim),
     Grant(Grant),
     Rewind { session: u8 },
+    Open { session: u8, saved: Log },
     Batches { session: u8, log: Log },
     Receipt { session: u8, log: Log },
 }

@@ -30,6 +30,8 @@ pub enum Flaw {
     NoRise,
     /// A newcomer bids the very next epoch.
     NoFreeEpoch,
+    /// A restarted receiver serves readers as soon as a sender has agreed.
+    ServesAtOnce,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -87,6 +89,9 @@ impl State {
         if self.output.is_prefix_of(receiver.disk.shown) {
             self.output = receiver.disk.shown;
         }
+        if receiver.is_serving && receiver.is_idle() && self.output.is_prefix_of(receiver.disk.log()) {
+            self.output = receiver.disk.log();
+        }
         if let [sender] = &senders.iter().filter(|sender| !sender.disk.is_fenced).collect::<Vec<_>>()[..]
             && (sender.is_ready && receiver.is_caught_up && sender.session == receiver.session)
         {
@@ -101,7 +106,7 @@ impl State {
                 senders.iter().any(|sender| (sender.life, sender.turn) == (grant.claim.ballot.1, grant.claim.turn))
             }
             Message::Receipt { session, .. } => senders.iter().any(|sender| sender.session == Some(session)),
-            Message::Rewind { session } | Message::Batches { session, .. } => {
+            Message::Rewind { session } | Message::Open { session, .. } | Message::Batches { session, .. } => {
                 receiver.session == Some(session) || self.flaw == Some(Flaw::NoFence)
             }
         });

@@ -13,7 +13,16 @@ pub struct Receiver {
     pub session: Option<u8>,
     /// The model takes no checkpoints, so after a start the whole log is in doubt.
     has_doubtful_tail: bool,
+    /// It has all that was saved, and so serves readers before it has caught up.
+    pub is_serving: bool,
     pub is_caught_up: bool,
+}
+
+impl Receiver {
+    /// Nothing in its log awaits a second sync.
+    pub fn is_idle(&self) -> bool {
+        self.work.is_none()
+    }
 }
 
 /// It hears nothing more until this is on disk and answered.
@@ -46,6 +55,11 @@ impl State {
             Message::Rewind { session } if receiver.session == Some(session) => {
                 (receiver.disk.log, receiver.disk.shown) = (Some(Log::default()), Log::default());
                 (receiver.session, receiver.has_doubtful_tail) = (None, false);
+            }
+            Message::Open { session, saved } if receiver.session == Some(session) && !receiver.is_caught_up => {
+                receiver.has_doubtful_tail = false;
+                receiver.is_serving |=
+                    receiver.disk.log().len() >= saved.len() || self.flaw == Some(Flaw::ServesAtOnce);
             }
             Message::Batches { session, log }
                 if receiver.session == Some(session) || self.flaw == Some(Flaw::NoFence) =>
@@ -89,7 +103,7 @@ impl State {
         match self.receiver.work.take_if(|_| is_synced) {
             Some(Work::Promise(claim)) => self.grant(claim),
             Some(Work::Append(log)) => {
-                self.receiver.is_caught_up = true;
+                (self.receiver.is_caught_up, self.receiver.is_serving) = (true, false);
                 self.network.extend(self.receiver.session.map(|session| Message::Receipt { session, log }));
             }
             None => {}

@@ -82,6 +82,8 @@ impl State {
         if sender.is_ready && (!is_hiding || self.flaw == Some(Flaw::SavedWhileHidden)) {
             self.saved = self.saved.longer(far.unwrap_or_default());
         }
+        // One that is not ready names all that it has, which `Batches` stands for.
+        self.network.extend(sender.is_ready.then_some(Message::Open { session: claim.challenge, saved: self.saved }));
         self.network.insert(Message::Batches { session: claim.challenge, log: sender.disk.log() });
     }
 }

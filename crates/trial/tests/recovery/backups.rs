@@ -20,6 +20,27 @@ fn a_reader_shows_up_a_rollback_of_both_ends() -> Outcome {
     Ok(())
 }
 
+#[test]
+fn readers_wait_for_what_was_saved_and_not_for_the_backlog() -> Outcome {
+    let world = &mut world()?;
+    let backup = world.receiver.disk.snapshot();
+    offer(world, 50)?;
+    drain(world)?;
+    let saved = world.checker.output();
+    world.receiver.kill();
+    offer(world, 40)?;
+    world.start_receiver().unwrap();
+    world.run_until("readers to be served", |world| receiver(world).horizon().is_serving)?;
+    assert!(!receiver(world).horizon().caught_up);
+    assert!(read(world, saved, false).is_ok_and(|count| count > 0));
+    assert!(matches!(read(world, saved + 10, false), Ok(0)), "it cannot yet say where the stream ends");
+
+    restart_receiver_on(world, backup);
+    world.run_until("readers to be served", |world| receiver(world).horizon().is_serving)?;
+    assert!(receiver(world).horizon().through >= saved);
+    drain(world)
+}
+
 /// Seeds 6277 and 8186: the backup has a batch that was never synced, and the stream went on without it.
 #[test]
 fn a_dead_branch_in_a_receivers_backup_is_dropped() -> Outcome {

@@ -86,7 +86,7 @@ impl Facts<'_> {
     }
 
     fn catching_up(&self) -> Option<Finding> {
-        let meanwhile = if self.window.is_some() { "refuses messages" } else { "holds its readers" };
+        let meanwhile = if self.window.is_some() { "refuses messages" } else { "may hold its readers" };
         (self.report.state == State::CatchingUp).then(|| {
             let advice = "If this lasts, see the other's status.";
             critical(
