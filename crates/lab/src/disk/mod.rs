@@ -19,6 +19,9 @@ use journal::Journal;
 use undo::{Before, NameChange};
 pub use undo::{Undo, if_present};
 
+/// A start cuts up to a whole segment of zeros off its log. Fresh memory for them all would slow it.
+const SLICE_BYTES: usize = 256 << 10;
+
 pub struct VolatileDisk<D> {
     real: D,
     undo: Undo,
@@ -133,10 +136,15 @@ impl VolatileFile {
     fn before(&self, zeros: &Range<u64>, offset: u64, length: u64) -> io::Result<Before> {
         let size = self.real.size()?;
         let is_known = zeros.start <= offset && offset + length <= zeros.end;
-        let mut bytes = vec![0; if is_known { 0 } else { length.min(size.saturating_sub(offset)) as usize }];
-        self.real.read_at(offset, &mut bytes)?;
-        if is_zeros(&bytes) {
-            bytes.clear();
+        let unknown = if is_known { 0 } else { length.min(size.saturating_sub(offset)) as usize };
+        let (mut bytes, mut buffer) = (Vec::new(), vec![0; unknown.min(SLICE_BYTES)]);
+        for start in (0..unknown).step_by(SLICE_BYTES) {
+            let slice = &mut buffer[..SLICE_BYTES.min(unknown - start)];
+            self.real.read_at(offset + start as u64, slice)?;
+            if !is_zeros(slice) {
+                bytes.resize(start, 0);
+                bytes.extend_from_slice(slice);
+            }
         }
         Ok(Before { size, offset, length, bytes })
     }
