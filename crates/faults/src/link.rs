@@ -94,8 +94,17 @@ impl Link {
             LinkChange::Up => self.state = State::Up { since },
             LinkChange::Down => self.state = State::Down,
             LinkChange::Flap(flap) => self.state = State::Flapping(Period::first(flap, self.name, at, since)),
-            LinkChange::Shape(shape) => self.shape = shape,
+            LinkChange::Shape(shape) => self.reshape(at, shape),
         }
+    }
+
+    /// What is queued drains faster once the link has widened.
+    pub fn reshape(&mut self, at: Duration, shape: Shape) {
+        let [old, new] = [self.shape, shape].map(|shape| shape.mbit_s.unwrap_or(f64::INFINITY));
+        if new > old && self.busy_until > at {
+            self.busy_until = at + (self.busy_until - at).mul_f64(old / new);
+        }
+        self.shape = shape;
     }
 
     /// When its last outage ended, or `None` during one. `now` should not go back.
@@ -216,6 +225,16 @@ mod tests {
                 assert_eq!(back.up_since(now), since);
             }
         }
+    }
+
+    #[test]
+    fn a_queue_drains_at_the_new_rate_once_the_link_widens() {
+        let mut link = Link::new(NodeId::SENDER, NodeId::RECEIVER, 1);
+        let shape = |mbit_s| LinkChange::Shape(Shape { mbit_s: Some(mbit_s), ..Shape::default() });
+        link.apply(Duration::ZERO, shape(0.25));
+        link.busy_until = Duration::from_secs(5);
+        link.apply(Duration::from_secs(1), shape(1.0));
+        assert_eq!(link.busy_until, Duration::from_secs(2));
     }
 
     #[test]

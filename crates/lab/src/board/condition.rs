@@ -53,6 +53,10 @@ impl Condition {
         self.switch = Some(Switch { change, at_ns: clock::to_nanos(at), up_since_ns });
     }
 
+    pub fn shape(&self) -> Shape {
+        self.shape
+    }
+
     pub fn note_peer_turned(&mut self, corrupt: bool) {
         self.peer_allegiance = match self.peer_allegiance {
             _ if corrupt => Allegiance::Corrupt,

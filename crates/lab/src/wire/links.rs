@@ -8,6 +8,7 @@ use scree_base::NodeId;
 use scree_faults::Link;
 
 use crate::board::Board;
+use crate::clock;
 
 pub struct Links {
     node: NodeId,
@@ -55,6 +56,7 @@ impl Links {
             abroad: false,
         });
         if let Some(condition) = self.board.link(known.rank).news(&mut known.version) {
+            known.link.reshape(clock::now(), condition.shape());
             condition.impose(&mut known.link);
             known.abroad = condition.peer_abroad;
         }
