@@ -11,6 +11,7 @@ guesses. A figure here belongs to the code of its day. [The benchmarks](../docs/
 - [The log: what a commit costs, and what a start must read](stream-log.md)
 - [A second sync before every receipt](second-sync.md)
 - [Two gaps in recovery: a late fence, and saved data that was hidden](fencing-and-doubt.md)
+- [What a restart waits for](restart-time.md)
 
 ## Routing
 
