@@ -10,7 +10,6 @@ use super::flight::Role;
 use super::launch::Body;
 use super::outbox::length;
 use super::route::Route;
-use super::threat::{COPIES_MAX, USUAL_COPIES};
 use super::{Ground, Port};
 use crate::limits::{MAP_EXITS_MAX, PACKET_DATA_BYTES_MAX};
 use crate::slide::JITTER;
@@ -18,49 +17,22 @@ use crate::wire::Course;
 
 /// An idle stream sends empty packets, so that routes stay known and statuses keep flowing.
 pub const IDLE_INTERVAL: Duration = Duration::from_millis(40);
-/// One packet in this many is copied onto a scout's route.
-const SCOUT_PACKETS: u32 = 8;
-/// While good routes are hard to come by.
-const EAGER_SCOUT_PACKETS: u32 = 4;
-/// In a vast mesh under attack, where a scout proves one route and not the dozens that cross it.
-const VAST_SCOUT_PACKETS: u32 = 2;
-const SCOUT_INTERVAL_MIN: Duration = Duration::from_millis(8);
-/// For scouts that go by themselves, in a famine or while there is no lane.
-const SEARCH_SCOUT_INTERVAL: Duration = Duration::from_millis(4);
-const SEARCH_SCOUT_BYTES_MAX: usize = 32 << 10;
 /// A window holds at least this many packets, so that it can be kept full and one loss does not empty it.
 const WINDOW_PACKETS_MIN: usize = 4;
 /// Each relay waits for a whole packet before it passes it on, so a narrow route gets many small ones.
 const NARROW_PACKETS: usize = 8;
-/// With more than this waiting, spare copies on narrow routes would take the place of first ones.
-const BACKLOG_PACKETS: usize = 8;
-/// A narrow route takes a packet's second copy up to this share of its limit, and detours and resends need the rest.
-const SECOND_LOAD_MAX: f32 = 0.7;
-/// Further copies stop sooner. The stream is as slow as its worst packets, so two each beat three for some.
-const SPARE_LOAD_MAX: f32 = 0.25;
-/// Under load an acknowledgement comes every few milliseconds.
-const SILENCE_MIN: Duration = Duration::from_millis(15);
-/// A stream of single commands learns less about the mesh than a busy one, and has bandwidth to make up for that.
-const LIGHT_DEMAND_BYTES_MAX: f32 = 8e3;
-const LIGHT_COPIES: usize = 5;
 /// A narrow route cuts packets below this only if its window could not hold enough of them.
-const SMALL_PACKET_BYTES: usize = 16 << 10;
+pub const SMALL_PACKET_BYTES: usize = 16 << 10;
 /// Each packet costs a header and signatures at every hop, whatever its size.
 const PACKET_DATA_BYTES_MIN: usize = 4 << 10;
 
-/// When things were last sent.
+/// When packets are due.
 #[derive(Debug, Default)]
 pub struct Rhythm {
     packet_at: Option<Instant>,
     /// When the next packet is due, if only the time holds it back.
     pub next_packet_at: Option<Instant>,
     pub status_changed: bool,
-    scout_at: Instant,
-    packets_since_scout: u32,
-    /// The route of the last scout, if the next packet is to follow it closely.
-    scout_to_follow: Option<Arc<Route>>,
-    candidate_at: Instant,
-    champion_at: Instant,
 }
 
 impl Port {
@@ -97,22 +69,6 @@ impl Port {
         self.pace.is_behind(now, self.rtt_scale()) || self.search.is_stalled(now, self.rtt_scale())
     }
 
-    pub(super) fn copies(&self, now: Instant) -> usize {
-        let is_light = self.terrain.norms.demand_bytes < LIGHT_DEMAND_BYTES_MAX;
-        let adaptive = match self.flights.threat.copies(now) {
-            _ if self.is_cut_off(now) => COPIES_MAX,
-            USUAL_COPIES..LIGHT_COPIES if is_light => LIGHT_COPIES,
-            copies => copies,
-        };
-        self.settings.copies.map_or(adaptive, |fixed| fixed.get().into())
-    }
-
-    /// All lanes seem to have failed at once. Many are then tried side by side.
-    fn is_cut_off(&self, now: Instant) -> bool {
-        let is_silent = now - self.heard_at > SILENCE_MIN.max(self.rtt_scale() / 2);
-        is_silent && self.terrain.is_alarmed && !self.terrain.is_famine && self.flights.threat.has_slack(now)
-    }
-
     /// Returns false if it was the end of the turn that stopped it.
     fn send_data(&mut self, now: Instant) -> bool {
         while self.is_packet_due(now) {
@@ -125,13 +81,6 @@ impl Port {
             }
         }
         true
-    }
-
-    /// A stream that needs several lanes for one copy gets fewer, or they would use up the CPU that it needs itself.
-    fn affordable_copies(&self, now: Instant) -> usize {
-        let window_bytes = self.pace.window_bytes(now, self.rtt_scale());
-        let within_rate = (COPIES_MAX / self.pace.stripes(now)).max(1);
-        self.strain.affordable_copies(now, self.outbox.unsent_bytes(), window_bytes).min(within_rate)
     }
 
     /// A packet waits for more data only if the last one has just left, so a lone command never waits.
@@ -166,14 +115,13 @@ impl Port {
         let fitting = |(index, route): (usize, &Arc<Route>)| Some((index, self.range_for(now, Some(route))?));
         let Some((first, range)) = order.iter().enumerate().find_map(fitting) else { return false };
 
-        let follower = self.rhythm.scout_to_follow.take();
+        let follower = self.scouting.scout_to_follow.take();
         let with_scout = !is_resend && (follower.is_some() || self.is_scout_due(now));
         let spares = self.spare_routes(now, &order[first + 1..], &range);
         let routes: Vec<_> = [&order[first]].into_iter().chain(spares).cloned().collect();
         let expected = routes.iter().map(|route| route.transit(now, &self.terrain)).min().unwrap_or_default();
 
-        let is_short = self.lanes.is_scarce || self.terrain.is_famine || self.strain.is_strained(now);
-        self.flights.threat.note_shortage(now, is_short || self.is_uplink_full(now, &routes));
+        self.flights.threat.note_shortage(now, self.is_short(now, &routes));
 
         let body = self.take_body(now, range);
         routes.into_iter().for_each(|route| self.launch(now, &body, Role::Lane, route));
@@ -183,44 +131,11 @@ impl Port {
         if !is_resend && self.affordable_copies(now) == 1 {
             self.flights.be_patient(now, &body.cargo);
         }
-        self.rhythm.packets_since_scout += 1;
+        self.scouting.packets_since_scout += 1;
         if with_scout {
             self.send_scout(now, &body, follower);
         }
         true
-    }
-
-    /// An endpoint's links often share one line. Its queue makes all lanes late, which more copies would make worse.
-    fn is_uplink_full(&self, now: Instant, routes: &[Arc<Route>]) -> bool {
-        let first_links = routes.iter().filter_map(|route| self.slide.links.get(route.spine[1]));
-        2 * first_links.filter(|link| link.is_queued(now)).count() >= routes.len()
-    }
-
-    /// Those of `others` that get a further copy of `range`.
-    fn spare_routes<'a>(&self, now: Instant, others: &'a [Arc<Route>], range: &Range<u64>) -> Vec<&'a Arc<Route>> {
-        let is_resend = self.outbox.is_resend(range);
-        let copies = self.copies(now).min(if range.is_empty() { USUAL_COPIES } else { usize::MAX });
-        let wanted = if is_resend {
-            (copies + 1).min(copies.max(USUAL_COPIES))
-        } else {
-            copies.min(self.affordable_copies(now))
-        };
-        let is_backlogged = self.outbox.unsent_bytes() > BACKLOG_PACKETS * length(range).max(SMALL_PACKET_BYTES);
-        let mut spares = Vec::new();
-        for route in others {
-            let load_max = if spares.is_empty() { SECOND_LOAD_MAX } else { SPARE_LOAD_MAX };
-            let crowds = || {
-                route.is_narrow(now, &self.terrain)
-                    && (is_backlogged || route.load(now, &self.terrain, f32::INFINITY) > load_max)
-            };
-            if spares.len() + 1 < wanted
-                && route.has_room(now, &self.terrain, length(range))
-                && (is_resend || !crowds())
-            {
-                spares.push(route);
-            }
-        }
-        spares
     }
 
     fn send_flat(&mut self, now: Instant) -> bool {
@@ -242,11 +157,11 @@ impl Port {
         (fits && route.is_none_or(|route| route.has_room(now, &self.terrain, length(&range)))).then_some(range)
     }
 
-    fn unsent(&self, bytes_max: usize) -> Option<Range<u64>> {
+    pub(super) fn unsent(&self, bytes_max: usize) -> Option<Range<u64>> {
         self.outbox.next_unsent(bytes_max).filter(|_| self.ticket.is_some())
     }
 
-    fn packet_bytes_max(&self, now: Instant, route: Option<&Route>) -> usize {
+    pub(super) fn packet_bytes_max(&self, now: Instant, route: Option<&Route>) -> usize {
         let narrowest = route
             .map(|route| route.limit_bytes(now, &self.terrain).min(route.credit_bytes(now, &self.terrain)) as usize);
         let window_bytes = narrowest.into_iter().fold(self.pace.window_bytes(now, self.rtt_scale()), usize::min);
@@ -262,82 +177,12 @@ impl Port {
         self.seal_body(now, range, None)
     }
 
-    fn is_scout_due(&self, now: Instant) -> bool {
-        let packets = if self.terrain.graph.is_vast() && self.copies(now) >= USUAL_COPIES {
-            VAST_SCOUT_PACKETS
-        } else if self.terrain.is_rough || !self.lanes.is_ample {
-            EAGER_SCOUT_PACKETS
-        } else {
-            SCOUT_PACKETS
-        };
-        let interval = SCOUT_INTERVAL_MIN * packets.min(EAGER_SCOUT_PACKETS) / EAGER_SCOUT_PACKETS;
-        // A stream that fills three lanes or more has little CPU to spare, and hears from many relays anyway.
-        let rested = now - self.rhythm.scout_at >= interval * (self.pace.stripes(now) as u32 - 1).max(1);
-        rested && self.rhythm.packets_since_scout + 1 >= packets && !self.is_starved(now)
-    }
-
-    /// Where relays throttle, scouts go in pairs: a throttle lets the first through, and holds up the second.
-    fn send_scout(&mut self, now: Instant, body: &Body, follower: Option<Arc<Route>>) {
-        let is_leader = follower.is_none();
-        let route = follower.or_else(|| self.plan_scout(now));
-        if let Some(route) = route.filter(|route| route.has_room(now, &self.terrain, length(&body.cargo.range))) {
-            self.rhythm.scout_to_follow = (is_leader && self.terrain.has_throttles(now)).then(|| route.clone());
-            self.launch(now, body, Role::Scout, route);
-        }
-    }
-
-    /// While the stream is starved or idle, scouts go by themselves, usually with the data that is needed most.
-    fn send_lone_scout(&mut self, now: Instant) {
-        let interval = match (self.lanes.routes.is_empty() || self.terrain.is_famine, self.is_starved(now)) {
-            (true, _) => SEARCH_SCOUT_INTERVAL,
-            (false, true) => SCOUT_INTERVAL_MIN,
-            (false, false) => IDLE_INTERVAL,
-        };
-        if now - self.rhythm.scout_at >= interval
-            && let Some(route) = self.plan_scout(now)
-            && !self.is_jammed(now, &route)
-        {
-            let bytes_max = self.packet_bytes_max(now, Some(&route)).min(SEARCH_SCOUT_BYTES_MAX);
-            // If lanes deliver and still the stream starves, it is not enough for a relay to take one packet, or a
-            // scrap.
-            let is_pair = self.terrain.is_famine && !self.lanes.routes.is_empty();
-            let range = self.unsent(bytes_max).filter(|_| is_pair).unwrap_or(self.outbox.oldest_unacked(bytes_max));
-            let body = self.seal_body(now, range, None);
-            if is_pair {
-                self.launch(now, &body, Role::Scout, route.clone());
-                self.rhythm.scout_at += interval;
-            }
-            self.launch(now, &body, Role::Scout, route);
-        }
-    }
-
     /// Lone scouts go without regard to room. On a narrow link they would leave none for the lanes, ever.
-    fn is_jammed(&self, now: Instant, route: &Route) -> bool {
+    pub(super) fn is_jammed(&self, now: Instant, route: &Route) -> bool {
         let crowds_lane =
             |&link| self.lanes.uses_link(link) && self.terrain.links[link].is_crowded(now, &self.terrain.norms);
         route.links.iter().any(crowds_lane)
             || self.slide.links.get(route.spine[1]).is_some_and(|link| link.is_jammed(now))
-    }
-
-    fn plan_scout(&mut self, now: Instant) -> Option<Arc<Route>> {
-        (self.rhythm.scout_at, self.rhythm.packets_since_scout) = (now, 0);
-        if now - self.rhythm.candidate_at > self.rtt_scale()
-            && let Some(spine) = self.lanes.candidate.take()
-        {
-            self.rhythm.candidate_at = now;
-            self.scouts.hint(spine);
-        }
-        if let Some(champion) = self.lanes.absent_champion().filter(|_| self.terrain.is_famine)
-            && now - self.rhythm.champion_at > self.rtt_scale()
-        {
-            self.rhythm.champion_at = now;
-            self.scouts.hint(champion.spine.clone());
-        }
-        let (needy, ends) = (self.is_starved(now) || !self.lanes.is_ample, self.ends());
-        if let Some(spine) = self.prospector.poll_rehearsal(now, &self.terrain, ends) {
-            self.scouts.hint(spine);
-        }
-        self.scouts.plan(now, &mut self.terrain, ends, needy, &mut self.rng).map(Arc::new)
     }
 
     fn send_audit(&mut self, now: Instant) {
@@ -358,7 +203,7 @@ impl Port {
         Course::Flood { reach, within }
     }
 
-    fn ends(&self) -> [NodeId; 2] {
+    pub(super) fn ends(&self) -> [NodeId; 2] {
         [self.slide.charter.node, self.far_end]
     }
 }

@@ -4,6 +4,7 @@ mod acks;
 mod airspace;
 mod auditor;
 mod blame;
+mod copies;
 mod dispatch;
 mod flight;
 mod flights;
@@ -14,6 +15,7 @@ mod pace;
 mod receive;
 mod reload;
 mod route;
+mod scouting;
 mod seal;
 mod search;
 mod strain;
@@ -36,6 +38,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 pub use route::{Counts, Standing};
 use route::{Lanes, Lookout, Prospector, Scouts, Terrain};
+use scouting::Scouting;
 use scree_base::{Charter, Instant, Life, NodeId, Rope, SecretKey, Verified};
 use seal::{Seal, Status, Ticket};
 use search::Search;
@@ -83,6 +86,7 @@ pub struct Port {
     terrain: Terrain,
     lanes: Lanes,
     scouts: Scouts,
+    scouting: Scouting,
     lookout: Lookout,
     prospector: Prospector,
     search: Search,
@@ -163,6 +167,7 @@ impl Port {
             flights: Flights::default(),
             lanes: Lanes::default(),
             scouts: Scouts::default(),
+            scouting: Scouting::default(),
             lookout: Lookout::default(),
             prospector: Prospector::default(),
             search: Search::default(),

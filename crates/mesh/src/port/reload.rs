@@ -4,7 +4,6 @@ use scree_base::{Charter, Instant, NodeId, SecretKey, Verified};
 
 use super::Port;
 use super::auditor::Auditor;
-use super::dispatch::Rhythm;
 use super::route::{Lanes, Prospector, Scouts, Trust};
 
 impl Port {
@@ -36,7 +35,7 @@ impl Port {
     fn abandon_flights(&mut self) {
         self.flights.abandon(&mut self.terrain);
         self.outbox.rewind();
-        self.rhythm = Rhythm::default();
+        (self.rhythm, self.scouting) = Default::default();
         self.rhythm.status_changed = true;
     }
 
