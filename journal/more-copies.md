@@ -28,6 +28,7 @@ So more copies beat any rule of blame that I had found, unless they take bandwid
 
 Neither counts lateness. A busy machine makes all copies late, and more of them would make it busier. Beyond three, copies also stop while
 lanes are narrow or the sender is short of CPU. My first version stopped them for 2 s after any such moment, and the misses then all fell into those pauses.
+Later, each burst of resends counted as a lack of CPU, which held the copies at three just when they were failing (`sleepers`, first 8 s: 83 against 64).
 I had not thought of an uplink that all the sender's links share; real machines showed that ([many-machines.md](many-machines.md)).
 
 ## When all lanes fail at once

@@ -23,5 +23,8 @@ The third was on the main branch for a quarter of an hour, since I had not run t
 links flap, a lane lasts about four round trips. One that starts from 64 KB never gets up to speed, so the backlog that caused the slow start never went.
 
 **That trap had been there all along, in the famine.** I wrote `wide-area-backlog` to see: the receiver is cut off for 6 s. Of 20,000 messages a
-second, one seed then saved 5,500 for as long as I watched. So the first credit is now 64 KB divided by the square of the share of novices that lately failed a lane.
+second, one seed then saved 5,500 for as long as I watched. So the first credit is now 64 KB divided by a power of the share of novices that lately failed a lane.
 Among throttles and turncoats that share is above 0.85, and it falls to 0.3 within seconds of an honest outage. All three seeds now clear the backlog within 11 s.
+
+The power was two at first. On five new seeds `patchy` then had a p99 of 337 ms, two of them at 1.4 s, and `wide-area` 523. With four they have 216 and 448, and the lone
+path keeps 87 to 98%. Slowing lanes only above a share of 0.75 gained `wide-area` a little more (376), and cost the lone path among mixed attacks (80%). The promise came first.

@@ -118,7 +118,7 @@ impl Route {
     /// Behind a backlog, untried routes may be traps, and what they swallow is missed on the good ones. So each starts slowly.
     pub fn credit_bytes(&self, now: Instant, terrain: &Terrain) -> f32 {
         if terrain.is_famine || terrain.is_overloaded {
-            FIRST_CREDIT_BYTES / terrain.auditions.get(now).powi(2) + CREDIT_GAIN * self.carried_bytes(now, terrain)
+            FIRST_CREDIT_BYTES / terrain.auditions.get(now).powi(4) + CREDIT_GAIN * self.carried_bytes(now, terrain)
         } else {
             f32::INFINITY
         }
