@@ -145,6 +145,34 @@ At 1% with flapping, the simulator held the full rate against all 18 kinds of at
 violation in the 12 that it played, at 10,000 a second: p99 was 52 to 108 ms, except under `flood`, where it was 3.9 s against
 168 ms on clean links.
 
+## Why real waits were longer than simulated ones
+
+It was the cores. These runs had 14 of a shared machine, and their idle share was read in the middle of each (`6a78992`, the lab's checker,
+12 s after warm-up). Figures of one seed share a row.
+
+| workload | a second | loss | simulated p99, ms | real p99 at that idle share | cores |
+|---|---|---|---|---|---|
+| `calm` | 40,000 | none | | 34 at 51% | 4.6 |
+| | | 1% | | 53 at 23% | 9.7 |
+| | | 1%, another seed | 38 | 55 at 25%. Where I did not look at the share: 126, 148, 230, 620 | 8.3 to 9.5 |
+| `corvane` | 40,000 | none | | 57 at 27%. On 8 cores, 811 | 9.4 |
+| | | 0.1% | 50 | 214 at 12% | 11.3 |
+| | | 1% | 56 | 665 at 13%. On 8 cores it saved only 27,500 a second | 11.4 |
+| | 15,000 | none | | 55 at 27% | 7.9 |
+| | | 0.1% | 52 | 170 at 20% | 9.6 |
+| | | 1% | 53 | 57 at 23%, 64 at 22%, 115 at 19% | 10.0 to 10.6 |
+| | | 1%, another seed | 48 | 810 at 10% | 9.2 |
+
+With over a fifth of the cores idle, real waits are the simulated ones plus the disks. Below that they grow fast, and a clean mesh does the
+same when it is squeezed. Loss brings that point nearer, and that part is ours:
+
+- **Copies.** A lane that moves onto a link which is still on TCP loses packets to its timer, about five a second. So lossy `calm` sends
+  two or three copies, and costs twice the CPU. The simulator does the same, but has no CPU to run out of.
+- **QUIC** adds a fifth to `corvane`. The profile is flat: copying is 6%, and no function of quinn or of the parity reaches 1%.
+
+I expected QUIC's acknowledgements to be much of it, since the cost hardly falls with the rate. Acknowledging every eighth packet took 184 and
+181 s of CPU against 180 and 184, and every packet 192. Neither was kept, so **the cost is explained and not cured.**
+
 ## What is left
 
 - `calm` keeps two or three copies long after its links have moved, since the first stalls looked like an attack.
