@@ -52,3 +52,8 @@ workload shaped it stayed at zero for good. It now reads all of them from the bo
 | A higher trim threshold in glibc | 9.9 cores, within the spread | |
 | Forwarding before signing custody | not built | one signature is a tenth of a relay's turn: 0.2 ms of the whole wait |
 | Letting reports wait for company | not built | the origin times each link by them |
+
+## Later: a packet every 2.25 ms
+
+More threads at the endpoints ([mesh-thread.md](mesh-thread.md)) took `corvane` to between 9.5 and 10.1 cores, against a limit of 10. By the row for 3 ms above,
+a quarter of a millisecond more between packets should give back 0.4 cores, for at most that much wait. It was not timed by itself; [the benchmarks](../docs/benchmarks.md) include it.

@@ -115,7 +115,7 @@ pub struct Settings {
 
 impl Default for Settings {
     fn default() -> Settings {
-        Settings { ground: Ground::Shaped, copies: None, packet_interval_us: 2000 }
+        Settings { ground: Ground::Shaped, copies: None, packet_interval_us: 2250 }
     }
 }
 
