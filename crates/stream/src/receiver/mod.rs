@@ -28,7 +28,7 @@ use crate::{Done, Endpoint, Horizon, Job, OpenError, PortCall, Report, Settings,
 pub struct Receiver {
     identity: Identity,
     gate: Gate,
-    link: Option<Link>,
+    dialogue: Option<Dialogue>,
     ledger: Ledger,
     /// The lowest that senders have announced to this life.
     target: Option<Extent>,
@@ -39,7 +39,7 @@ pub struct Receiver {
 }
 
 /// One session.
-struct Link {
+struct Dialogue {
     claim: Claim,
     assembly: Assembly,
     has_sent_checkpoint: bool,
@@ -73,7 +73,7 @@ impl Receiver {
         recovered.retention.confirmations = settings.readers.into_iter().map(confirmed).collect();
         let mut receiver = Receiver {
             gate: Gate::new(recovered.term, rng),
-            link: None,
+            dialogue: None,
             ledger: Ledger::new(
                 recovered.checkpoint,
                 &recovered.batches,
@@ -134,14 +134,17 @@ impl Receiver {
     }
 
     fn stop(&self) -> Option<Stop> {
-        self.own_stop().or_else(|| self.link.as_ref()?.far_stop)
+        self.own_stop().or_else(|| self.dialogue.as_ref()?.far_stop)
     }
 
     fn handle_standing(&mut self, standing: Standing) {
-        let Some(link) = self.link.as_mut().filter(|link| link.claim.challenge == standing.session) else { return };
+        let Some(dialogue) = self.dialogue.as_mut().filter(|dialogue| dialogue.claim.challenge == standing.session)
+        else {
+            return;
+        };
         match (standing.verdict, self.ledger.synced()) {
-            (Verdict::Behind, Some(synced)) if !link.has_sent_checkpoint => {
-                link.has_sent_checkpoint = true;
+            (Verdict::Behind, Some(synced)) if !dialogue.has_sent_checkpoint => {
+                dialogue.has_sent_checkpoint = true;
                 synced.send(&self.identity.key, standing.session, &mut self.outbox);
             }
             (Verdict::Behind, _) => {}
@@ -156,12 +159,14 @@ impl Receiver {
                 self.keeper.open_exchange();
                 self.keeper.handle_holdings(standing.holdings);
             }
-            (Verdict::Stopped(stop), _) => link.far_stop = Some(stop),
+            (Verdict::Stopped(stop), _) => dialogue.far_stop = Some(stop),
         }
     }
 
     fn take_item(&mut self, now: Instant, item: Item) -> Result<(), Broken> {
-        let Some(link) = self.link.as_mut().filter(|link| link.claim.challenge == item.session) else { return Ok(()) };
+        let Some(dialogue) = self.dialogue.as_mut().filter(|dialogue| dialogue.claim.challenge == item.session) else {
+            return Ok(());
+        };
         // Only an open session has items, and they can overtake the status that says so.
         agree(&mut self.gate, &mut self.ledger);
         match item.kind {
@@ -170,7 +175,7 @@ impl Receiver {
                 self.ledger.queue(batch.ok_or(Broken)?)?;
             }
             Kind::Piece(piece) => {
-                if let Some(checkpoint) = link.assembly.add(piece, &item.body, self.identity.far_keys())? {
+                if let Some(checkpoint) = dialogue.assembly.add(piece, &item.body, self.identity.far_keys())? {
                     self.ledger.queue_adoption(checkpoint)?;
                 }
             }
@@ -180,7 +185,7 @@ impl Receiver {
     }
 
     fn end_session(&mut self) {
-        self.link = None;
+        self.dialogue = None;
         self.keeper.set_session(None);
         self.outbox.clear();
     }
@@ -191,7 +196,8 @@ impl Receiver {
             && let Some(claim) = self.gate.admit()
         {
             self.keeper.set_session(Some(claim.challenge));
-            self.link = Some(Link { claim, assembly: Assembly::default(), has_sent_checkpoint: false, far_stop: None });
+            self.dialogue =
+                Some(Dialogue { claim, assembly: Assembly::default(), has_sent_checkpoint: false, far_stop: None });
         }
     }
 
@@ -212,7 +218,7 @@ impl Receiver {
     }
 
     fn grant(&self) -> Option<Grant> {
-        let Claim { challenge: session, turn, .. } = self.link.as_ref()?.claim;
+        let Claim { challenge: session, turn, .. } = self.dialogue.as_ref()?.claim;
         Some(Grant {
             session,
             turn,

@@ -2,8 +2,8 @@
 
 mod backlog;
 mod candidacy;
+mod dialogue;
 mod intake;
-mod link;
 mod reconcile;
 
 use std::sync::Arc;
@@ -16,9 +16,9 @@ use scree_log::Disk;
 
 use self::backlog::Backlog;
 use self::candidacy::{Candidacy, Heard};
+use self::dialogue::Dialogue;
 use self::intake::Intake;
 pub use self::intake::{Answer, Reason, Refusal};
-use self::link::Link;
 use crate::identity::Identity;
 use crate::job::{Commit, Commits, Outcome};
 use crate::keeper::Keeper;
@@ -34,12 +34,12 @@ pub struct Sender {
     identity: Identity,
     settings: Settings,
     candidacy: Candidacy,
-    link: Option<Link>,
+    dialogue: Option<Dialogue>,
     backlog: Backlog,
     /// Begins once all that the disk held at the start is saved. Until then no producer's counts are certain.
     intake: Option<Intake>,
     /// The receiver's checkpoint, on its way to disk, and where to cut the log.
-    adoption: Option<link::Adoption>,
+    adoption: Option<dialogue::Adoption>,
     commits: Commits,
     keeper: Keeper,
     patience: Patience,
@@ -70,7 +70,7 @@ impl Sender {
             identity,
             settings,
             candidacy: Candidacy::new(Life::draw(&mut rng), recovered.term),
-            link: None,
+            dialogue: None,
             backlog: Backlog::new(recovered.checkpoint, recovered.batches, recovered.reach),
             intake: None,
             adoption: None,
@@ -112,7 +112,7 @@ impl Sender {
 
     fn stop(&self) -> Option<Stop> {
         let fenced = self.candidacy.is_fenced().then_some(Stop::Fenced);
-        fenced.or(self.keeper.stop()).or_else(|| self.link.as_ref()?.stop())
+        fenced.or(self.keeper.stop()).or_else(|| self.dialogue.as_ref()?.stop())
     }
 
     fn next_commit(&mut self) -> Option<Commit> {
@@ -150,11 +150,11 @@ impl Sender {
             return self.patience.watch(now, false);
         }
         self.send_batches();
-        self.patience.watch(now, self.link.as_ref().is_some_and(|link| link.is_waiting(&self.backlog)));
+        self.patience.watch(now, self.dialogue.as_ref().is_some_and(|dialogue| dialogue.is_waiting(&self.backlog)));
     }
 
     fn handle_fenced(&mut self) {
-        self.link = None;
+        self.dialogue = None;
         self.outbox.clear();
         self.intake.iter_mut().for_each(Intake::alert_all);
     }
@@ -164,7 +164,7 @@ impl Endpoint for Sender {
     fn handle_item(&mut self, now: Instant, item: Bytes) {
         let Ok(Item { session, kind, body }) = Item::decode(&item) else { return };
         match kind {
-            _ if self.link.as_ref().is_none_or(|link| link.session != session) => {}
+            _ if self.dialogue.as_ref().is_none_or(|dialogue| dialogue.session != session) => {}
             Kind::Piece(piece) => self.handle_piece(now, piece, &body),
             Kind::Refill(refill) => self.keeper.handle_refill(now, refill, body),
             Kind::Batch(_) => {}
@@ -174,7 +174,7 @@ impl Endpoint for Sender {
 
     fn handle_status(&mut self, now: Instant, status: Bytes) {
         let Ok(status) = decode(&status) else { return };
-        match self.candidacy.hear(status, self.link.as_ref().map(|link| link.session)) {
+        match self.candidacy.hear(status, self.dialogue.as_ref().map(|dialogue| dialogue.session)) {
             Heard::NewSession(grant) => self.begin_session(now, grant),
             Heard::SameSession(grant) => self.handle_grant(now, grant),
             Heard::Fenced => self.handle_fenced(),
@@ -213,8 +213,10 @@ impl Endpoint for Sender {
 
     fn poll_port(&mut self) -> Option<PortCall> {
         self.outbox.pop().or_else(|| {
-            let standing =
-                self.link.as_ref().and_then(|link| link.standing(self.keeper.stop(), self.keeper.holdings()));
+            let standing = self
+                .dialogue
+                .as_ref()
+                .and_then(|dialogue| dialogue.standing(self.keeper.stop(), self.keeper.holdings()));
             self.outbox.publish(&SenderStatus { claim: self.candidacy.claim(), standing })
         })
     }
@@ -239,7 +241,7 @@ impl Endpoint for Sender {
             producers: saved.map_or(0, |saved| saved.counts.producers()),
             ..self.keeper.report()
         };
-        report.only_one_copy |= self.link.as_ref().is_none_or(|link| link.is_behind(&self.backlog));
+        report.only_one_copy |= self.dialogue.as_ref().is_none_or(|dialogue| dialogue.is_behind(&self.backlog));
         report.in_state(self.stop(), self.commits.failure(), self.intake.is_some())
     }
 }

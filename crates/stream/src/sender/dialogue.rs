@@ -11,7 +11,7 @@ use crate::receipt::self_contained;
 use crate::wire::{Extent, Grant, Holdings, Kind, Piece, Session, Standing, Verdict};
 use crate::{Receipt, Stop};
 
-pub struct Link {
+pub struct Dialogue {
     pub session: Session,
     /// The highest of this session. `None` while the receiver's disk is empty.
     receipt: Option<Verified<Receipt>>,
@@ -39,7 +39,7 @@ pub struct Adoption {
     pub cut_after: Option<u64>,
 }
 
-impl Link {
+impl Dialogue {
     pub fn stop(&self) -> Option<Stop> {
         if let Phase::Stopped(stop) = self.phase { Some(stop) } else { None }
     }
@@ -89,25 +89,25 @@ impl Sender {
             has_gone_back: grant.agreed < self.candidacy.agreed(),
         };
         let Grant { session, is_hiding, .. } = grant;
-        self.link = Some(Link { session, receipt, is_hiding, far, phase: Phase::Undecided });
+        self.dialogue = Some(Dialogue { session, receipt, is_hiding, far, phase: Phase::Undecided });
         self.decide();
         self.handle_grant(now, grant);
     }
 
     pub(super) fn handle_grant(&mut self, now: Instant, grant: Grant) {
-        let Some(link) = &mut self.link else { return };
+        let Some(dialogue) = &mut self.dialogue else { return };
         self.keeper.confirmed = grant.confirmed;
         self.keeper.handle_holdings(grant.holdings);
         if let Some(stop) = grant.stop {
-            link.phase = Phase::Stopped(stop);
+            dialogue.phase = Phase::Stopped(stop);
         }
-        let is_news = grant.receipt.as_ref().map(|receipt| receipt.unverified().mark.position) > link.position();
-        link.is_hiding &= grant.is_hiding;
+        let is_news = grant.receipt.as_ref().map(|receipt| receipt.unverified().mark.position) > dialogue.position();
+        dialogue.is_hiding &= grant.is_hiding;
         if is_news
-            && matches!(link.phase, Phase::Open(_))
+            && matches!(dialogue.phase, Phase::Open(_))
             && let Ok(receipt) = self.verify(&grant)
         {
-            self.link.as_mut().expect("it was there above").receipt = receipt;
+            self.dialogue.as_mut().expect("it was there above").receipt = receipt;
             self.note_progress(now);
         }
         self.apply_receipt();
@@ -117,7 +117,7 @@ impl Sender {
     }
 
     pub(super) fn handle_piece(&mut self, now: Instant, piece: Piece, body: &[u8]) {
-        let Some(Link { phase, receipt: Some(receipt), .. }) = &mut self.link else { return };
+        let Some(Dialogue { phase, receipt: Some(receipt), .. }) = &mut self.dialogue else { return };
         let Phase::Fetching { assembly, cut_after } = phase else { return };
         match assembly.add(piece, body, self.identity.far_keys()) {
             Ok(None) => self.patience.note_progress(now),
@@ -138,7 +138,7 @@ impl Sender {
     }
 
     pub(super) fn send_batches(&mut self) {
-        let Some(Link { session, phase: Phase::Open(_), .. }) = self.link else { return };
+        let Some(Dialogue { session, phase: Phase::Open(_), .. }) = self.dialogue else { return };
         while let Some(batch) = self.backlog.next_to_send() {
             self.outbox.send(session, Kind::Batch(batch.end.digest), batch.bytes.clone(), batch.payload_bytes);
         }
@@ -154,16 +154,17 @@ impl Sender {
     }
 
     fn decide(&mut self) {
-        let is_undecided = |link: &&mut Link| matches!(link.phase, Phase::Undecided) && self.adoption.is_none();
-        let Some(link) = self.link.as_mut().filter(is_undecided) else { return };
-        let plan = reconcile(self.backlog.history(), link.far);
+        let is_undecided =
+            |dialogue: &&mut Dialogue| matches!(dialogue.phase, Phase::Undecided) && self.adoption.is_none();
+        let Some(dialogue) = self.dialogue.as_mut().filter(is_undecided) else { return };
+        let plan = reconcile(self.backlog.history(), dialogue.far);
         // Saved counts are not synced, so an earlier life may have reported all that is on this disk.
         let head = self.backlog.synced_position();
         let saved = if self.intake.is_some() { self.backlog.saved_position() } else { head };
-        link.phase = match plan {
+        dialogue.phase = match plan {
             // This process has given answers, and must not take them back.
             Ok(Plan::Adopt { .. }) if self.intake.is_some() => {
-                Phase::Stopped(Stop::Forked { position: link.position().unwrap_or(0) })
+                Phase::Stopped(Stop::Forked { position: dialogue.position().unwrap_or(0) })
             }
             Ok(Plan::Adopt { cut_after }) => Phase::Fetching { assembly: Assembly::default(), cut_after },
             Ok(Plan::Rewind) => Phase::Rewinding,
@@ -171,9 +172,9 @@ impl Sender {
             Err(stop) => Phase::Stopped(stop),
         };
         if let (Ok(Plan::Offer), Some(saved)) = (plan, self.backlog.saved()) {
-            saved.send(&self.identity.key, link.session, &mut self.outbox);
+            saved.send(&self.identity.key, dialogue.session, &mut self.outbox);
         }
-        if let Phase::Open(_) = link.phase {
+        if let Phase::Open(_) = dialogue.phase {
             self.keeper.open_exchange();
             self.apply_receipt();
         }
@@ -181,7 +182,8 @@ impl Sender {
 
     /// The only place where messages become saved.
     fn apply_receipt(&mut self) {
-        let Some(Link { receipt: Some(receipt), is_hiding: false, phase: phase @ Phase::Open(_), .. }) = &mut self.link
+        let Some(Dialogue { receipt: Some(receipt), is_hiding: false, phase: phase @ Phase::Open(_), .. }) =
+            &mut self.dialogue
         else {
             return;
         };
@@ -197,7 +199,7 @@ impl Sender {
     }
 
     fn begin_intake(&mut self) {
-        if let Some(Link { receipt: Some(receipt), is_hiding: false, phase: Phase::Open(_), .. }) = &self.link
+        if let Some(Dialogue { receipt: Some(receipt), is_hiding: false, phase: Phase::Open(_), .. }) = &self.dialogue
             && receipt.mark.position == self.backlog.synced_position()
         {
             let proof = self_contained(self.identity.certificate(receipt.signer()), receipt);
