@@ -20,7 +20,7 @@ pub struct Target {
     pub name: &'static str,
     run: fn(&[u8]),
     /// Valid inputs, made afresh so that they follow changes of format. No mutation could forge their signatures.
-    seeds: fn() -> Vec<Vec<u8>>,
+    pub seeds: fn() -> Vec<Vec<u8>>,
     /// The most that the heap may grow by while one input runs.
     heap_bytes_max: usize,
 }

@@ -4,10 +4,14 @@ use std::sync::LazyLock;
 
 use bytes::Bytes;
 use scree_base::{NodeId, encode};
-use scree_stream::wire::{Item, Kind, ReceiverStatus, SenderStatus, Session};
-use scree_stream::{Batch, Mark, Receipt, StreamId, verify_receipt};
+use scree_stream::wire::{
+    Ballot, Claim, Extent, Grant, Holdings, Item, Kind, ReceiverStatus, Refill, SenderStatus, Session, Standing,
+    Verdict, Want,
+};
+use scree_stream::{Batch, Mark, Receipt, Stop, StreamId, verify_receipt};
 
 use super::{CAST, CORRUPT, decode_exactly};
+use crate::cast::life;
 
 pub const STREAM: StreamId = StreamId([3; 16]);
 
@@ -35,8 +39,27 @@ pub fn message(input: &[u8]) {
 }
 
 pub fn message_seeds() -> Vec<Vec<u8>> {
-    let session = Session(1);
+    let (session, ballot) = (Session(1), Ballot { epoch: 2, life: life(3) });
+    let holdings =
+        Holdings { floor: 4, has_holes: true, want: Some(Want { id: 5, first: 6, last: 7, credit_bytes: 8 }) };
+    let standing = Standing { session, verdict: Verdict::Open(Extent { saved: 9, head: 10 }), holdings };
+    let grant = Grant {
+        session,
+        turn: 11,
+        receipt: Some(CAST.key(NodeId::RECEIVER).sign(Receipt { stream: STREAM, mark: Mark::origin(STREAM) })),
+        reach: 12,
+        has_doubtful_tail: true,
+        is_hiding: false,
+        agreed: Some(ballot),
+        confirmed: 13,
+        stop: Some(Stop::Forked { position: 14 }),
+        holdings,
+    };
+    let refill = Kind::Refill(Refill { want: 5, first: 1, last: 2, floor: 0 });
     vec![
+        encode(&SenderStatus { claim: Some(Claim { ballot, challenge: session, turn: 11 }), standing: Some(standing) }),
+        encode(&ReceiverStatus { promised: Some(ballot), withdrawn_epoch: 1, challenge: session, grant: Some(grant) }),
+        Item::encode(session, refill, first_batch().into()).join().into(),
         encode(&SenderStatus::default()),
         encode(&ReceiverStatus { promised: None, withdrawn_epoch: 0, challenge: session, grant: None }),
         Item::encode(session, Kind::Batch(Mark::origin(STREAM).digest), first_batch().into()).join().into(),

@@ -1,0 +1,14 @@
+//! Keeps the formats on the wire from changing unnoticed. The targets' seeds are the samples.
+
+use scree_base::encode;
+use scree_fuzz::Target;
+
+/// If one of these has to change, so does the version of that format. `docs/operations.md` says where each is.
+const DIGESTS: [(&str, &str); 3] =
+    [("connection", "f5a29a0f7f9a77b6"), ("frame", "59add2176992e4b5"), ("stream", "92c10c1e94b05496")];
+
+#[test]
+fn version_1_is_written_as_it_always_was() {
+    let digest = |name| blake3::hash(&encode(&(Target::named(name).unwrap().seeds)())).to_hex()[..16].to_owned();
+    assert_eq!(DIGESTS.map(|(name, _)| (name, digest(name))), DIGESTS.map(|(name, known)| (name, known.to_owned())));
+}
