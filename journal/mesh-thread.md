@@ -16,7 +16,7 @@ entries blamed planning and sealing, and proposed threads for both. `perf` on `c
 
 The thread went from 66% of a core to 33%. The threads that took over use 29% and 5%, so in all nothing was saved: waking
 them costs what the checks did. I had refused a thread for the connections before, for its two wake-ups at each end.
-They do not show in `corvane`'s p99, which was 50.5 ms in two runs against 51.5 to 53.1.
+They do not show in `corvane`'s p99, which was 50.5 to 51 ms in three runs against 51.5 to 53.1 on other seeds.
 
 Two threads can take each other's pauses for silence in the mesh. So a timeout waits until the connections have been looked at within 2 ms.
 
@@ -54,6 +54,7 @@ when the audit's warm-up ends. So what counts is the margin.
 | Items stay in pieces between stream and port, and packets are opened in place | the receiver's mesh thread: 85% of a core to 71-77% |
 | Each 100 MB/s gets another lane, and the least loaded goes first | p99 63, 83 and 115 ms. Without it 248, and with 60 MB/s 150. An earlier pair gave 83 against 381 |
 | Such a stream gets fewer copies, and fewer scouts | not timed alone. One or two late packets had doubled the traffic, and with it the lateness |
+| From 200 MB/s on, a resend waits 120 ms and gets no extra copies | resends behind a backlog: up to 100 in 0.7 s, to none. The effect on p99 was lost in the noise |
 | The lab's disk remembers where it wrote zeros | reading them back was a quarter of each commit thread. This was the rig's cost |
 
 One relay is one thread, and cannot carry 400 MB/s. Without stripes the router finds that out from queues, spreads the stream, forgets, and goes back to one lane.
@@ -66,6 +67,13 @@ Also tried: Ed25519 from `ring` signs in 26 µs against 18, and verifies in 45 a
 
 ## The first run on a fresh machine
 
-It was always the worst, at 353,000 to 408,000 a second, with half of the commit threads' time in the kernel's copy into pages never touched before. Sealed segments were meant to
+It was the worst of each set, at 353,000 to 408,000 a second, with half of the commit threads' time in the kernel's copy into pages never touched before. Sealed segments were meant to
 leave the page cache ([fixed-costs.md](fixed-costs.md)), yet it grew by 250 MB/s. Tracing showed a lagging reader bringing half of that back, for good. And two segments that were
-finished together were sealed newest first, so the older was never let go. Both are mended.
+finished together were sealed newest first, so the older was never let go. Both are mended. The cache now stays flat, and two first runs saved 441,000 and
+445,000 a second while they caught up. Their p99 was still 551 and 701 ms.
+
+## What is left
+
+The margin is 10 to 25%, and three runs in four still have part of their first second's backlog after the warm-up. The sender's mesh thread is then at 85 to 90%, the receiver's at
+75%, and the threads for connections and clients at 60 to 75%, so no one change would buy much. The slow runs also have more crossings without more resends, 7.4 to 7.8 against 6.5. My reading is that
+the receiver's queue makes links look narrow, and lanes move to longer routes that take more of the machine's CPU. I did not test that.

@@ -51,7 +51,7 @@ impl Port {
     ) -> Vec<&'a Arc<Route>> {
         let is_resend = self.outbox.is_resend(range);
         let copies = self.copies(now).min(if range.is_empty() { USUAL_COPIES } else { usize::MAX });
-        let wanted = if is_resend {
+        let wanted = if is_resend && !self.pace.is_torrent(now) {
             (copies + 1).min(copies.max(USUAL_COPIES))
         } else {
             copies.min(self.affordable_copies(now))

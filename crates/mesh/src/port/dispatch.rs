@@ -17,6 +17,8 @@ use crate::wire::Course;
 
 /// An idle stream sends empty packets, so that routes stay known and statuses keep flowing.
 pub const IDLE_INTERVAL: Duration = Duration::from_millis(40);
+/// Longer than the queues of busy machines, whose needless resends took an eighth of all packets.
+const TORRENT_PATIENCE: Duration = Duration::from_millis(120);
 /// A window holds at least this many packets, so that it can be kept full and one loss does not empty it.
 const WINDOW_PACKETS_MIN: usize = 4;
 /// Each relay waits for a whole packet before it passes it on, so a narrow route gets many small ones.
@@ -128,8 +130,10 @@ impl Port {
         let margin = if self.lanes.is_scarce { expected } else { expected / 4 };
         self.flights.hedge(&body.cargo, now + expected + margin + 2 * JITTER);
         // Behind a backlog an early resend speeds nothing up, and a needless one takes the place of fresh data.
-        if !is_resend && self.affordable_copies(now) == 1 {
-            self.flights.be_patient(now, &body.cargo);
+        if self.pace.is_torrent(now) {
+            self.flights.be_patient(now, &body.cargo, TORRENT_PATIENCE);
+        } else if !is_resend && self.affordable_copies(now) == 1 {
+            self.flights.be_patient(now, &body.cargo, Duration::ZERO);
         }
         self.scouting.packets_since_scout += 1;
         if with_scout {

@@ -90,9 +90,9 @@ impl Flights {
     }
 
     /// Has the cargo sent again only once it is later than others are, which is the time that TCP would wait.
-    pub fn be_patient(&mut self, now: Instant, cargo: &Cargo) {
+    pub fn be_patient(&mut self, now: Instant, cargo: &Cargo, at_least: Duration) {
         if let (Some(shipment), Some(trip)) = (self.shipments.get_mut(&cargo.first_serial), self.trip) {
-            shipment.patient_until = now + PATIENCE_MAX.min(trip.smoothed + 4 * trip.deviation);
+            shipment.patient_until = now + (trip.smoothed + 4 * trip.deviation).clamp(at_least, PATIENCE_MAX);
         }
     }
 

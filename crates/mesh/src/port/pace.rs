@@ -25,6 +25,7 @@ const FAMINE_FACTOR: u32 = 5;
 const OVERLOAD_TIME_MIN: Duration = Duration::from_secs(1);
 /// A relay is one thread, and this keeps it well under half busy, so that it does not build up a queue.
 const STRIPE_BYTES_PER_S_MAX: f32 = 100e6;
+const TORRENT_STRIPES_MIN: usize = 3;
 const RATE_HALF_LIFE: Duration = Duration::from_millis(100);
 
 #[derive(Debug, Default)]
@@ -88,6 +89,11 @@ impl Pace {
     pub fn stripes(&self, now: Instant) -> usize {
         let bytes_per_s = self.recent_bytes.get(now, RATE_HALF_LIFE) * LN_2 / RATE_HALF_LIFE.as_secs_f32();
         1 + (bytes_per_s / STRIPE_BYTES_PER_S_MAX) as usize
+    }
+
+    /// The stream is so fast that CPU is short at both ends, and a late packet is far more likely queued than lost.
+    pub fn is_torrent(&self, now: Instant) -> bool {
+        self.stripes(now) >= TORRENT_STRIPES_MIN
     }
 
     /// How much the stream would have under way if it could.
