@@ -105,3 +105,21 @@ impl Pace {
         self.mark.map_or(self.last_wait, |(_, at)| self.last_wait.max(now - at))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stripes_follow_the_rate_and_the_rated_load_has_one() {
+        let (mut pace, mut now) = (Pace::default(), Instant::START);
+        let stripes = [41, 410, 125, 0].map(|megabytes_per_s| {
+            for _ in 0..1000 {
+                now += Duration::from_millis(1);
+                pace.handle_acked(now, Duration::from_millis(30), megabytes_per_s * 1000);
+            }
+            (pace.stripes(now), pace.is_torrent(now))
+        });
+        assert_eq!(stripes, [(1, false), (5, true), (2, false), (1, false)]);
+    }
+}
