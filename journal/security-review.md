@@ -40,3 +40,28 @@ is finite and scouts do not depend on floods, so it is stated in [security.md](.
 
 No way was found to convict an honest relay without its key, to use a signature in another role, or to trip an assertion with news,
 levels, reports or trails. Datagrams that were flipped, cut, dropped and replayed did not change or reorder a frame over QUIC.
+
+## A third reading
+
+The second review ended at 8dad045. Somebody who wrote none of it then read the mesh and stream layers again, and each change to the
+product up to the last one, with one more question: which check did a speed-up leave out?
+
+| finding | how it showed | outcome |
+|---|---|---|
+| Below QUIC a turn was bounded by bytes and by batches. But a batch can hold 64 datagrams of 8 bytes, and each can open a group of parity | One turn's worth took 174 ms from a neighbour, and 26 ms from a stranger | Fixed: a datagram counts as 256 bytes, which makes a turn a thirtieth of that. Its test fails without the fix |
+| Convictions of others could flush out the evidence against a relay | By reading | [Fixed](exclusion-archive.md#keeping-them-after-all) |
+| A relay's buffer now follows the round trip in its maps, and a comment said that no neighbour could raise that. Slow links of their own do | By reading | Left, since the growth is bounded. [Stated](../docs/security.md#what-is-not-defended) |
+| The bounds on what a relay's connections hold did not grow with that buffer, so on long links it could cut off an honest neighbour | By reading; not run | Left. It costs a redial, and accuses nobody |
+| Late answers from the sender's neighbours switch off the copies beyond three | By reading | Left, and stated |
+| A scout is not sent into a jammed first link, so the search learns nothing from that turn | A lone path among colluders, simulated on three seeds, was found in 5 to 6 s. With half or all of the corrupt first hops choked, or half of them silent, it took 5 to 7 s | Left. I had expected it to stall the search |
+| A status gained a field and kept its version | A new receiver and an old sender saved nothing until both were new, and lost nothing | The formats on the wire are now pinned by a test, all but the envelope inside the encryption |
+
+Four shortcuts held.
+
+- An endpoint no longer verifies its first hop's custody. A forged one would once have taken the blame off that hop, so the first step is now
+  believed without it. Evidence still passes the full check.
+- A custody statement goes unchecked if its relay has made an excuse for the packet. That report is under the relay's own key.
+- Packets are decrypted in place. A failed try spoils only a copy, and nothing is used before its tag has held.
+- A restarted receiver serves readers once it has all that was saved. What they get is final, and it still names no end before it has caught up.
+
+No signed statement and no nonce changed.

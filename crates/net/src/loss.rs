@@ -10,7 +10,8 @@ pub(crate) const SEGMENT_BYTES: usize = 1448;
 const ENOUGH_BYTES_PER_S: f64 = 30e6;
 /// Above 0.2% even a short path waits often for TCP's timer, which takes 200 ms whatever the round trip.
 const WEIGHT_MIN: f64 = 1.0 / 6.0;
-/// A loss of full weight is made up for by this many segments: 0.03%, between a busy machine's 0.01% and the 0.1% of a bad link.
+/// A loss of full weight is made up for by this many segments: 0.03%, between a busy machine's 0.01% and the 0.1% of a
+/// bad link.
 const SEGMENTS_PER_LOSS: f64 = 3000.0;
 /// It takes this long as well. With more losses than that, the window of a long, busy link never regains its size.
 const TIME_PER_LOSS: Duration = Duration::from_secs(1);

@@ -32,7 +32,8 @@ const SILENCE_DOUBLINGS_MAX: u32 = 4;
 const SLOWEST_BYTES_PER_S: f64 = 250e3;
 /// Far beyond the queue that a lane keeps on any link that can carry a stream.
 const JAM_TIME: Duration = Duration::from_millis(300);
-/// What a link is offered after its offers were cut off, until one of these shows its width. Each further cut halves it.
+/// What a link is offered after its offers were cut off, until one of these shows its width. Each further cut halves
+/// it.
 const PACKETS_AFTER_CUT: usize = 4;
 /// A ping and one packet, which may take as long as they need on a very narrow link.
 const EXPIRED_QUESTIONS_MAX: usize = 2;

@@ -115,7 +115,8 @@ impl Route {
         self.beliefs(terrain).map(|link| link.window.in_flight_bytes()).min().unwrap_or_default()
     }
 
-    /// Behind a backlog, untried routes may be traps, and what they swallow is missed on the good ones. So each starts slowly.
+    /// Behind a backlog, untried routes may be traps, and what they swallow is missed on the good ones. So each starts
+    /// slowly.
     pub fn credit_bytes(&self, now: Instant, terrain: &Terrain) -> f32 {
         if terrain.is_famine || terrain.is_overloaded {
             FIRST_CREDIT_BYTES / terrain.auditions.get(now).powi(4) + CREDIT_GAIN * self.carried_bytes(now, terrain)
