@@ -76,16 +76,23 @@ impl Lab {
         self.dir.join(node).join("log")
     }
 
+    pub fn exclusions(&self) -> Result<Vec<Value>> {
+        Ok(serde_json::from_slice(&self.ask_sender("/exclusions")?)?)
+    }
+
     pub fn note_exclusions(&self, clients: &Clients) -> Result<()> {
-        let fetch = |path: &str| get(&format!("{}{path}", self.address("sender_admin")));
-        for exclusion in serde_json::from_slice::<Vec<Value>>(&fetch("/exclusions")?)? {
+        for exclusion in self.exclusions()? {
             let text = |key: &str| exclusion[key].as_str().with_context(|| format!("an exclusion lacks its {key}"));
             let term_s =
                 exclusion["until"].as_f64().zip(exclusion["since"].as_f64()).map(|(until, since)| until - since);
-            let convicts = self.verifier().verify("evidence", &fetch(text("evidence")?)?)?;
+            let convicts = self.verifier().verify("evidence", &self.ask_sender(text("evidence")?)?)?;
             clients.note(Event::Excluded { relay: text("relay")?.into(), term_s, convicts });
         }
         Ok(())
+    }
+
+    fn ask_sender(&self, path: &str) -> Result<Vec<u8>> {
+        get(&format!("{}{path}", self.address("sender_admin")))
     }
 }
 

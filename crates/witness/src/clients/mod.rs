@@ -99,6 +99,17 @@ impl Clients {
         self.runtime.block_on(reader::read_to_end(&self.shared, from))
     }
 
+    /// Reads from the start what the receiver has, whether or not it has heard from the sender. Gives how much that was.
+    pub fn read_behind(&self) -> Result<u64> {
+        let (mut end, mut next) = (ReadEnd::Broken, 1);
+        wait_until("the receiver shows what it has", || {
+            (end, next) = self.runtime.block_on(reader::read_behind(&self.shared));
+            end != ReadEnd::Broken
+        })?;
+        ensure!(end == ReadEnd::Complete, "a read with allow_behind ended at {next} with {end:?}");
+        Ok(next - 1)
+    }
+
     /// Reads to the end of the stream, through broken calls.
     pub fn reread(&self, mut from: u64) -> Result<()> {
         let mut end = ReadEnd::Broken;

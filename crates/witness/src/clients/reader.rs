@@ -1,4 +1,4 @@
-//! Readers. None sets `allow_behind`, so all that they are told must be current.
+//! Readers. All that they are told must be current, but for where the stream ends under `allow_behind`.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -18,7 +18,8 @@ const PROBE_OVERLAP: u64 = 100;
 pub async fn follow(shared: Arc<Shared>) {
     loop {
         let from = shared.followed_through.load(SeqCst) + 1;
-        read(&shared, from, false, |last| shared.followed_through.store(last, SeqCst)).await;
+        let request = ReadRequest { from_position: from, ..ReadRequest::default() };
+        read(&shared, request, |last| shared.followed_through.store(last, SeqCst)).await;
         sleep(RETRY_PAUSE).await;
     }
 }
@@ -32,8 +33,11 @@ pub async fn probe(shared: Arc<Shared>, first: u64) {
 }
 
 pub async fn read_to_end(shared: &Shared, from: u64) -> (ReadEnd, u64) {
-    let mut next = from;
-    (read(shared, from, true, |last| next = last + 1).await, next)
+    read_once(shared, ReadRequest { from_position: from, stop_at_end: true, allow_behind: false }).await
+}
+
+pub async fn read_behind(shared: &Shared) -> (ReadEnd, u64) {
+    read_once(shared, ReadRequest { from_position: 1, stop_at_end: true, allow_behind: true }).await
 }
 
 pub async fn stall(shared: Arc<Shared>) -> Result<()> {
@@ -48,12 +52,16 @@ pub async fn confirm(shared: &Shared, reader: &str, position: u64) -> Result<()>
     Ok(())
 }
 
-async fn read(shared: &Shared, from: u64, stop_at_end: bool, mut on_progress: impl FnMut(u64)) -> ReadEnd {
+async fn read_once(shared: &Shared, request: ReadRequest) -> (ReadEnd, u64) {
+    let mut next = request.from_position;
+    (read(shared, request, |last| next = last + 1).await, next)
+}
+
+async fn read(shared: &Shared, request: ReadRequest, mut on_progress: impl FnMut(u64)) -> ReadEnd {
     let call = shared.calls.fetch_add(1, SeqCst);
-    shared.recorder.note(Event::ReadAsked { call, from });
+    shared.recorder.note(Event::ReadAsked { call, from: request.from_position });
     let outcome: Result<()> = async {
         let mut client = ReceiverClient::new(shared.connect(&shared.receiver).await?);
-        let request = ReadRequest { from_position: from, stop_at_end, ..ReadRequest::default() };
         let mut responses = timeout(SILENCE_MAX, client.read(request)).await??.into_inner();
         while let Some(response) = timeout(SILENCE_MAX, responses.message()).await?? {
             note_output(shared, call, &response.messages);
@@ -63,7 +71,9 @@ async fn read(shared: &Shared, from: u64, stop_at_end: bool, mut on_progress: im
     }
     .await;
     let end = outcome.map_or_else(|error| error.downcast().map_or(ReadEnd::Broken, end_of), |()| ReadEnd::Complete);
-    shared.recorder.note(Event::ReadEnded { call, end: end.clone() });
+    if !request.allow_behind {
+        shared.recorder.note(Event::ReadEnded { call, end: end.clone() });
+    }
     end
 }
 

@@ -8,6 +8,7 @@ mod members;
 mod retention;
 mod siege;
 mod twins;
+mod unsaved;
 
 use std::path::Path;
 use std::sync::{Arc, Mutex};
@@ -25,11 +26,13 @@ pub use siege::refill;
 type Drill = fn(&mut Scene) -> Result<()>;
 
 /// The longest come first, so that the others run beside them.
-const DRILLS: [(&str, Drill); 27] = [
+const DRILLS: [(&str, Drill); 29] = [
     ("million-names", burdens::million_names),
     ("siege", siege::siege),
     ("rotation-in-siege", siege::rotation),
     ("lossy-siege", siege::lossy),
+    ("choked-siege", siege::choked),
+    ("shown-not-saved", unsaved::shown_not_saved),
     ("rotation", members::rotation),
     ("intruders", access::intruders),
     ("crashes", crashes::crashes),

@@ -51,6 +51,24 @@ pub fn lossy(scene: &mut Scene) -> Result<()> {
     lab.note_exclusions(&clients)
 }
 
+/// After each power cut all links narrow for so long that nodes give up connections with packets half sent.
+pub fn choked(scene: &mut Scene) -> Result<()> {
+    let (lab, clients) = besiege(scene)?;
+    let shape =
+        |mbit_s| lab.inject(&clients, &[json!({"do": "shape", "links": "all", "delay_ms": 2, "mbit_s": mbit_s})]);
+    cut_power_in_turn(&lab, &clients, || {
+        sleep_s(rand::random_range(0.0..0.6));
+        shape(0.2)?;
+        sleep_s(rand::random_range(1.0..4.0));
+        shape(10_000.0)
+    })?;
+    let resets: usize = HONEST.iter().map(|node| mentions(&lab.log(node), "gave up the connection")).sum();
+    ensure!(resets > 0, "no node of the honest path gave up a connection");
+    scene.figures.push(format!("the honest path's nodes gave up {resets} connections"));
+    finish(&clients, 1)?;
+    lab.note_exclusions(&clients)
+}
+
 /// Both endpoints and the honest path change keys, and corrupt relays are removed, amid power cuts.
 pub fn rotation(scene: &mut Scene) -> Result<()> {
     let (lab, clients) = besiege(scene)?;
@@ -101,11 +119,14 @@ fn cut_power_in_turn(lab: &Lab, clients: &Clients, after_each: impl Fn() -> Resu
     for disk in ["kept", "snapshot", "kept", "empty", "kept"] {
         for endpoint in ENDPOINTS {
             clients.await_progress(5000)?;
+            let listed = lab.exclusions()?;
             lab.cut_power(clients, endpoint, disk)?;
             after_each()?;
             lab.await_two_copies()?;
             if endpoint == SENDER && disk != "kept" {
                 clients.note(Event::SenderDiskDoubted(false));
+            } else {
+                ensure!(lab.exclusions()?.starts_with(&listed), "a power cut changed the exclusions {listed:?}");
             }
         }
     }
