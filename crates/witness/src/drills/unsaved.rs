@@ -18,6 +18,8 @@ const RELAYS: [&str; 2] = ["r0", "r1"];
 /// With the links' width, this makes the backlog of an outage take about half a second, in which the sender can be hit.
 const MESSAGES_PER_S: f64 = 1500.0;
 const LINK_MBIT_S: u32 = 80;
+/// So long that readers are ahead of the receipts by more than one commit brings back.
+const LINK_DELAY_MS: u32 = 100;
 /// The receiver's disk, and the sender's if it too loses power while the receiver catches up. One is always kept.
 const ROUNDS: [(&str, Option<&str>); 7] = [
     ("empty", None),
@@ -35,7 +37,7 @@ pub fn shown_not_saved(scene: &mut Scene) -> Result<()> {
     fs::write(&topology, json!({"relays": RELAYS.len(), "links": links}).to_string())?;
     let lab = Lab::up(&topology, &scene.dir.join("mesh"))?;
     let clients = scene.attend(lab.address("receiver_api"), lab.verifier())?;
-    lab.inject(&clients, &[json!({"do": "shape", "links": "all", "delay_ms": 20, "mbit_s": LINK_MBIT_S})])?;
+    lab.inject(&clients, &[json!({"do": "shape", "links": "all", "delay_ms": LINK_DELAY_MS, "mbit_s": LINK_MBIT_S})])?;
     clients.produce(&[lab.address("sender_api")], 4, MESSAGES_PER_S);
     clients.await_progress(1000)?;
     lab.inject(&clients, &[json!({"do": "snapshot", "nodes": [RECEIVER]})])?;
@@ -62,7 +64,7 @@ pub fn shown_not_saved(scene: &mut Scene) -> Result<()> {
 /// Kills the relays with the receipts that are under way, and gives how far the stream is saved.
 fn lose_receipts(lab: &Lab, clients: &Clients) -> Result<u64> {
     lab.inject(clients, &[json!({"do": "link_down", "links": [[SENDER, "r0"]]})])?;
-    sleep_s(0.2);
+    sleep_s(0.5);
     lab.inject(clients, &[json!({"do": "kill", "nodes": RELAYS}), json!({"do": "link_up", "links": "all"})])?;
     position(lab, SENDER, "saved_through").context("the sender gives no status")
 }
