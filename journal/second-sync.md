@@ -24,3 +24,19 @@ The original has to keep whatever it synced. Starting seals the file, so the dou
 **The entry itself can rot.** Seed 108573, one of 20,000 new ones, flipped a bit in it. No record was harmed, so nothing noticed, and the
 next start hid saved messages from `allow_behind`. The entry is now written twice in the same write, which makes it 72 bytes. That changes
 the course of every seed, so the proof is a test that flips each bit of such a file, and fails with one entry.
+
+## The sender's last commit
+
+**Problem.** Seed 205116, one of 20,000 new ones, made an accepted count go back on a kept disk. A power cut took the unsynced entry that
+vouched for the sender's last commit, and a bit then flipped in that commit. The start took it for a torn write and cut it, without a word.
+This had been written down as a limit, but any other rot in unsaved messages is named, and the checker rightly had no excuse for it.
+
+| option | outcome |
+|---|---|
+| Excuse it in the checker | A weaker test, and an accepted command still vanishes in silence. |
+| Tell rot from a tear by the bytes | Only a guess: a real disk may tear in any way. |
+| Sync twice, as the receiver does | One line, and one more sync on every command's way to being saved. Not built. |
+| Send after the first sync, and say *accepted* after the next | Chosen. Under load the next commit vouches for the last, so there is no further sync. |
+
+An idle sender syncs the entry by itself, and so does one that moves to a new file. A receipt that comes first accepts its messages too.
+The price is that *accepted* comes one commit later. The change gives the seed another course, so the proof is a story, which failed before it.

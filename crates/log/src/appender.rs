@@ -22,6 +22,8 @@ struct Tail {
     first: u64,
     next: u64,
     offset: u64,
+    /// Where the entry that vouches for the last commit belongs, while that entry is not known to be synced.
+    unvouched_at: Option<u64>,
 }
 
 impl Appender {
@@ -41,6 +43,7 @@ impl Appender {
 
     /// Returns once the records, which must follow one another, are synced.
     ///
+    /// All earlier commits are then vouched for on disk, and these are after [`Appender::vouch`].
     /// After an error they may yet turn up at the next start. Either append them again, with any more behind them,
     /// or call [`Appender::finish`].
     pub fn append(&mut self, records: &[Record]) -> io::Result<()> {
@@ -56,11 +59,23 @@ impl Appender {
         tail.offset = if self.syncs_twice {
             vouched.and_then(|end| tail.blank.file.sync().map(|()| end))?
         } else {
-            // Nobody waits for the entry, and the next append says the same, so it may fail.
+            // The next append says the same and `vouch` writes it again, so it may fail.
             vouched.unwrap_or(records_end)
         };
-        tail.next = span.last + 1;
+        (tail.next, tail.unvouched_at) = (span.last + 1, Some(records_end).filter(|_| !self.syncs_twice));
         self.log.index().extend(tail.id(), span, records_end);
+        Ok(())
+    }
+
+    /// Returns once damage to the last commit can no longer pass for a torn tail.
+    pub fn vouch(&mut self) -> io::Result<()> {
+        if let Some(tail) = &mut self.tail
+            && let Some(offset) = tail.unvouched_at
+        {
+            let end = tail.vouch(&mut self.buffer, offset, tail.synced_through(), 1)?;
+            tail.blank.file.sync()?;
+            (tail.offset, tail.unvouched_at) = (end, None);
+        }
         Ok(())
     }
 
@@ -75,13 +90,15 @@ impl Appender {
         let spares = self.log.spares();
         let usable = self.tail.as_ref().filter(|tail| tail.next == first && tail.offset < spares.segment_bytes);
         let wants_spare = self.uses_spares && usable.is_none_or(|tail| tail.blank.zeroed_bytes == 0);
-        let blank = match wants_spare.then(|| spares.take()).flatten() {
-            Some(spare) => spare,
-            None if usable.is_some() => return Ok(()),
-            None => spares.create()?,
-        };
+        if usable.is_some() && !(wants_spare && spares.is_ready()) {
+            return Ok(());
+        }
+        // An entry vouches only for its own file.
+        self.vouch()?;
+        let spares = self.log.spares();
+        let blank = wants_spare.then(|| spares.take()).flatten().map_or_else(|| spares.create(), Ok)?;
         self.finish();
-        self.tail = Some(Tail { blank, first, next: first, offset: 0 });
+        self.tail = Some(Tail { blank, first, next: first, offset: 0, unvouched_at: None });
         Ok(())
     }
 }

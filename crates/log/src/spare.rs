@@ -37,6 +37,10 @@ impl Spares {
         Spares { disk, segment_bytes, salts, unfinished: Mutex::default(), ready: Mutex::default() }
     }
 
+    pub fn is_ready(&self) -> bool {
+        lock(&self.ready).is_some()
+    }
+
     pub fn take(&self) -> Option<Blank> {
         lock(&self.ready).take()
     }

@@ -48,6 +48,8 @@ pub enum Commit {
         cut_after: Option<u64>,
     },
     Append(Vec<Record>),
+    /// The sender has nothing to append that would vouch for its last commit.
+    Vouch,
     /// A sender has agreed with all that the receiver found at its start.
     EndDoubt,
 }

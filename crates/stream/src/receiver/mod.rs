@@ -209,6 +209,7 @@ impl Receiver {
                 self.ledger.note_adopted(checkpoint, &self.identity.key);
             }
             Commit::EndDoubt => self.ledger.note_doubt_ended(),
+            Commit::Vouch => unreachable!("each of the receiver's commits vouches for itself"),
             Commit::Append(records) => {
                 self.keeper.note_appended(records.iter().map(|record| record.body.len()).sum());
                 self.ledger.note_synced(records.len(), &self.identity.key);

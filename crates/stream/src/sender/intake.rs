@@ -51,6 +51,8 @@ pub struct Intake {
     packer: Packer,
     /// Only the producers with unsaved messages, so the window bounds it.
     active: BTreeMap<ProducerId, Progress>,
+    /// The unsaved batches of the last commit, until the disk vouches for it.
+    unvouched: Option<Vec<Batch>>,
     /// Those that are owed an answer.
     moved: BTreeSet<ProducerId>,
     receipt: Bytes,
@@ -69,7 +71,7 @@ impl Intake {
     pub fn new(settings: &Settings, head: Mark, receipt: Bytes) -> Intake {
         let Settings { window_messages, window_bytes, .. } = *settings;
         let (packer, active, moved) = (Packer::after(head), BTreeMap::new(), BTreeSet::new());
-        Intake { window_messages, window_bytes, packer, active, moved, receipt }
+        Intake { window_messages, window_bytes, packer, active, unvouched: None, moved, receipt }
     }
 
     pub fn submit<P: AsRef<[u8]>>(
@@ -104,8 +106,18 @@ impl Intake {
         self.packer.seal().into_iter().for_each(|batch| backlog.push(batch));
     }
 
-    pub fn note_accepted(&mut self, batch: &Batch) {
-        for &(producer, seq) in batch.counts.iter() {
+    /// Each commit vouches for the one before it.
+    pub fn note_synced(&mut self, batches: Vec<Batch>) {
+        self.note_vouched();
+        self.unvouched = Some(batches);
+    }
+
+    pub fn is_vouch_due(&self) -> bool {
+        self.unvouched.is_some()
+    }
+
+    pub fn note_vouched(&mut self) {
+        for &(producer, seq) in self.unvouched.take().iter().flatten().flat_map(|batch| batch.counts.iter()) {
             self.active.get_mut(&producer).expect("its messages are unsaved").accepted = seq;
             self.moved.insert(producer);
         }
@@ -113,8 +125,13 @@ impl Intake {
 
     pub fn note_saved(&mut self, batches: &[Batch], receipt: Bytes) {
         self.receipt = receipt;
+        if let (Some(unvouched), Some(last)) = (&mut self.unvouched, batches.last()) {
+            unvouched.retain(|batch| batch.end.position > last.end.position);
+        }
         for &(producer, seq) in batches.iter().flat_map(|batch| batch.counts.iter()) {
-            if self.active[&producer].taken == seq {
+            let progress = self.active.get_mut(&producer).expect("its messages were unsaved");
+            progress.accepted = progress.accepted.max(seq);
+            if progress.taken == seq {
                 self.active.remove(&producer);
             }
             self.moved.insert(producer);

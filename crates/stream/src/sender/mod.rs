@@ -29,7 +29,8 @@ use crate::{Done, Endpoint, Job, OpenError, PortCall, ProducerId, Report, Settin
 
 /// Drive it as an [`Endpoint`], and drain [`Sender::poll_answer`] along with the port's calls.
 ///
-/// A message is answered as accepted, and goes to the port, only once its commit is done.
+/// A message goes to the port once its commit is done. It is answered as accepted once the next commit has vouched for
+/// it too, so that rot in it cannot pass for a torn write.
 pub struct Sender {
     identity: Identity,
     settings: Settings,
@@ -125,8 +126,9 @@ impl Sender {
         if self.candidacy.is_fenced() {
             return None;
         }
-        self.intake.as_mut()?.seal(&mut self.backlog);
-        self.backlog.unsynced().map(Commit::Append)
+        let intake = self.intake.as_mut()?;
+        intake.seal(&mut self.backlog);
+        self.backlog.unsynced().map(Commit::Append).or(intake.is_vouch_due().then_some(Commit::Vouch))
     }
 
     fn handle_committed(&mut self, commit: Commit) {
@@ -135,11 +137,11 @@ impl Sender {
             Commit::Adopt { checkpoint, .. } => self.handle_adopted(checkpoint),
             Commit::EndDoubt => unreachable!("only the receiver has doubts"),
             Commit::Append(records) => {
-                for batch in self.backlog.note_synced(records.len()) {
-                    self.keeper.note_appended(batch.bytes.len());
-                    self.intake.iter_mut().for_each(|intake| intake.note_accepted(batch));
-                }
+                self.keeper.note_appended(records.iter().map(|record| record.body.len()).sum());
+                let batches = self.backlog.note_synced(records.len()).cloned().collect();
+                self.intake.as_mut().expect("only what it took is appended").note_synced(batches);
             }
+            Commit::Vouch => self.intake.iter_mut().for_each(Intake::note_vouched),
         }
     }
 

@@ -162,6 +162,7 @@ impl Store {
             Commit::Term(term) => lock(&self.0.term).set(*term),
             Commit::EndDoubt => lock(&self.0.doubt).set(NO_DOUBT),
             Commit::Append(records) => lock(&self.0.head).append(records),
+            Commit::Vouch => lock(&self.0.head).vouch(),
             Commit::Adopt { checkpoint, cut_after } => {
                 cut_after.map_or(Ok(()), |position| self.0.log.cut_after(position))?;
                 self.keep_checkpoint(checkpoint)

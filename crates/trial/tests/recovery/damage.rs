@@ -1,5 +1,9 @@
 //! Disks that are full, damaged or of another stream.
 
+use rand::SeedableRng;
+use scree_stream::Worker;
+use scree_trial::{Dice, Process};
+
 use super::*;
 
 #[test]
@@ -38,6 +42,21 @@ fn damage_to_unsaved_messages_is_reported_at_every_start() -> Outcome {
     Ok(())
 }
 
+/// Seed 205116: the power cut took the entry that vouched for the last commit, so its rot passed for a torn tail.
+#[test]
+fn damage_to_a_message_accepted_just_before_a_power_cut_is_reported() -> Outcome {
+    const LAST_WORDS: &[u8] = b"accepted at the last moment";
+    for seed in 0..16 {
+        let world = &mut world()?;
+        accept_unsent(world, LAST_WORDS);
+        world.posts[0].host.cut_power(&mut Dice::seed_from_u64(seed));
+        damage_text(&world.posts[0].host.disk, LAST_WORDS);
+        world.start_sender(0).unwrap();
+        assert!(matches!(await_stop(world)?, Stop::Damaged { .. }));
+    }
+    Ok(())
+}
+
 #[test]
 fn damage_at_both_ends_is_named_to_readers() -> Outcome {
     let world = &mut world()?;
@@ -58,4 +77,25 @@ fn damaged_copy(world: &mut World, disk: &SimDisk, position: u64) -> SimDisk {
     let is_holder = |name: &&String| name.ends_with(".log") && name[21..41].parse::<u64>().unwrap() >= position;
     copy.flip_bit(copy.list().unwrap().iter().find(is_holder).unwrap(), 8 * 40);
     copy
+}
+
+/// Runs the sender's commits, and nothing else, until it has said that the payload is accepted.
+fn accept_unsent(world: &mut World, payload: &[u8]) {
+    let Process { endpoint, store, .. } = world.posts[0].host.process.as_mut().unwrap();
+    assert_eq!(endpoint.handle_submit("last", 1, &[payload]), None);
+    while endpoint.poll_answer().is_none_or(|(_, answer)| answer.accepted_through == 0) {
+        let job = endpoint.poll_job(world.now, Worker::Commit).unwrap();
+        endpoint.handle_done(world.now, store.run(job));
+    }
+}
+
+fn damage_text(disk: &SimDisk, text: &[u8]) {
+    for name in disk.list().unwrap() {
+        let file = disk.open(&name).unwrap();
+        let mut bytes = vec![0; file.size().unwrap() as usize];
+        file.read_at(0, &mut bytes).unwrap();
+        if let Some(offset) = bytes.windows(text.len()).position(|window| window == text) {
+            disk.flip_bit(&name, 8 * offset as u64);
+        }
+    }
 }

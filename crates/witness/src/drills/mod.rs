@@ -27,12 +27,12 @@ type Drill = fn(&mut Scene) -> Result<()>;
 
 /// The longest come first, so that the others run beside them.
 const DRILLS: [(&str, Drill); 29] = [
+    ("shown-not-saved", unsaved::shown_not_saved),
     ("million-names", burdens::million_names),
     ("siege", siege::siege),
     ("rotation-in-siege", siege::rotation),
     ("lossy-siege", siege::lossy),
     ("choked-siege", siege::choked),
-    ("shown-not-saved", unsaved::shown_not_saved),
     ("rotation", members::rotation),
     ("intruders", access::intruders),
     ("crashes", crashes::crashes),
