@@ -44,7 +44,7 @@ levels, reports or trails. Datagrams that were flipped, cut, dropped and replaye
 ## A third reading
 
 The second review ended at 8dad045. Somebody who wrote none of it then read the mesh and stream layers again, and each change to the
-product up to the last one, with one more question: which check did a speed-up leave out?
+product up to 83f8cd8, with one more question: which check did a speed-up leave out?
 
 | finding | how it showed | outcome |
 |---|---|---|
