@@ -48,6 +48,7 @@ resent), and one such segment moved all of a node's links. QUIC's small datagram
 
 A link now moves for [a rate of loss](lossy-links.md). That was not enough: on three busy machines links moved all the same, and the
 stream saved 17,940 a second where TCP alone saved 40,156. Loss that a machine's own overload causes still has to be told from a line's.
+That diagnosis was wrong: see [what a loss weighs](weight-of-a-loss.md).
 
 **The sender's mesh thread is the limit.** It was at 94 to 100% of a core in every attacked run in which I looked, even at 10,000
 messages a second. `perf` gave shortest paths 15 to 19% of it, and planning in all over a third. The simulator charges nothing for
@@ -63,3 +64,61 @@ It stays at 1,024. Fewer and larger packets help more, as the table above shows.
 **Two runs broke promises, through my script.** It restarted the hosts under a run that was still draining, whose checker saw
 its counts go back. That run's successor was left alive and submitted to the next mesh, whose checker rightly reported forged messages. A run
 now ends once an endpoint's host has ended.
+
+## A second round
+
+**2.6 s was not a regression.** Three machines had given a p99 of 188 ms at 853f395 and 2.6 s at 6474cd4. In turns on one set of machines (`corvane`, 24 s) they
+gave 303 and 159 ms, and 176 and 179. Holding the relays to two cores a machine gave 2.4 and 4.4 s, so slow machines explain it.
+
+The question came up again when fe9953d gave 2.0 s, so I ran its successor in turns too, for 45 s on that seed. It is open: the
+newer one is better twice and has the worst run, and both bad runs had their one episode between 34 and 41 s.
+
+| | p99, ms |
+|---|---|
+| 1cd5ef9 | 448 / 132 / 127 |
+| 8c8963c | 96 / 108 / 1,121 |
+| 8c8963c, held to three copies | 100 / 88 |
+
+**The sender's thread was not the limit, or not the only one.** Once it had been halved, `top -H` still showed it at 100%. Its line had the time of the whole
+process, which I saw only because that grew faster than the clock. `perf` gave it 22%. The 94 to 100% above may be the same mistake. 100 machines saved 37,392 a second, as before.
+
+**What the rest of the tail is not.** Three machines had a floor of 65 to 75 ms, with a stall of 100 to 150 ms every few seconds. Each row changes one thing.
+
+| suspect | machines | p99, ms | unchanged |
+|---|---|---|---|
+| the disks: logs in memory | 3 | 178, 193 | 125, 139 |
+| BBR on the clients' connections | 3 | 167 | |
+| cold TCP windows: large ones from the start | 10 | 325 | 218, 247 |
+| noise taken for a queue: 40 ms allowed, not 10 | 10 | 543 | |
+| noise taken for an outage: 12 ms allowed, not 5 | 10 | 279 | |
+| too many copies: two, or three | 10 | 252, 283 | |
+| too many packets: 3.5 ms apart | 10 | 290 | |
+| the load: 10,000 a second | 10 | 115 | |
+
+A probe beside a run saw no core stand still for 30 ms, and datagrams between machines took 1 to 3 ms, and 3 to 20 at p99. The simulator gives 51 ms for the job on 10 machines.
+
+**It is mostly the round trip.** The lab adds its delay to the network's, and the tunnels and a relay's work come on top. With 2 ms more on each link, the simulator's median at
+20,000 relays goes from 38 to 68 ms and its usual p99 from 80 to 160; with 4 ms, to 100 and 240. Real machines do worse than that. At 100 of them nearly half of all packets on lanes counted as lost,
+even at 15,000 a second. I did not find out how many of those were merely late.
+
+| 100 machines, one set | delay | saved a second | p99, ms |
+|---|---|---|---|
+| 1cd5ef9 | added | 37,392 | 2,216 |
+| d402ebb, with up to six copies | added | 37,059 | 2,744 |
+| that, with the cap below | added | 33,914 | 6,083 |
+| | own | 39,552 | 658 |
+| that, allowing 20 ms of jitter and 40 of queue | added | 39,093 | 1,517 |
+| | own | 40,023 | 320 |
+| that, with packets 4 ms apart | added | 38,471 | 2,152 |
+| or with two copies | added | 40,372 | 1,602 |
+
+More patience helped here and not at 10 machines. I did not keep it: as a constant it would delay every detour on a quiet network, and one that follows
+the measured jitter is something a corrupt relay can stretch. That is the next thing to design.
+
+**Six copies fill a shared line.** In the lab every link has a capacity of its own. On 10 machines, more copies took p99 from 218 to 325 ms up to 924, 537 and 356, and the median
+from 77 to 99 and more. The sender now adds none beyond three while half of its first links have a queue. That gave 290 and 1,275 ms, with medians of 81 and 101, and the worst row above.
+So the rule is reasoned, and its gain is not shown.
+
+**A thousand machines.** I rehearsed the start of 200,000 relays on one machine: 7 s for a host of relays and 35 s for an endpoint. But the machines came up at 2.2 s each, 300 in
+11 minutes, and all are paid for while the last are awaited. 1,000 would have cost some 1,200 core-hours before the first message, twice what was left. So I ran 200,000 relays on the 297.
+Beyond 256 machines these tunnels close when idle, so each host sent its peers a datagram every 5 s.
