@@ -44,3 +44,21 @@ The route that has carried most is remembered, and scouted while it is out. With
 **Tamperers** make their victims hang up, after which the giver offered all its packets again and lost them again. Dials are now 100 ms
 apart even if they succeed, and little is offered just after a hang-up. Link bytes for each byte delivered fell from 150 to 60, which is
 still three times too many.
+
+## On a busy machine the honest path collected failures
+
+**Problem.** With five meshes and seven fuzzers on one machine, the audit gave `lone` among throttles 26, 37 and 48% of its capacity, and `lone-mixed` 47%.
+Without the fuzzers the same seeds gave 77 to 98%, but a promise should not rest on an idle machine.
+
+**How I knew.** With 5 ms of wait for a core at each simulated turn, the path was still used well once found, but finding it took up to 20 s or more. I printed what the dragnet
+booked. Links of the honest path had up to 23 failures each in 19 s. A packet that was merely late counted, and the path's first links are tried most.
+
+Shares of capacity in seconds 15 to 30, simulated. Throttles ran with that wait on twelve seeds, and relays that delay every packet by 400 ms with 1 ms on three.
+
+| a failure is taken back | throttles | delayers |
+|---|---|---|
+| never | 26 to 87%, four seeds below half | 93 to 110% |
+| if the packet is acknowledged after all | 73 to 91% | **2 to 88%** |
+| **if it also moved on within about one more step's time** | 76 to 90% | 89 to 94% |
+
+The second row would have traded one broken promise for another. Delays of 30 and 60 ms, chosen to lie near the new limit, cost no throughput.

@@ -3,7 +3,7 @@
 use itertools::Itertools;
 use scree_base::{Instant, NodeId, Signed};
 
-use super::flight::{Flight, Role, State};
+use super::flight::{Flight, Mark, Role, State};
 use super::route::Terrain;
 use crate::account::Custody;
 
@@ -45,6 +45,7 @@ impl Flight {
             && let Some(link) = terrain.graph.link(ends[0], ends[1])
         {
             terrain.dragnet.handle_failure(now, self.sent_at, ends, link);
+            self.mark = Some(Mark { booked_at: now, ends, link, was_only_slow: false });
         }
         let mut doubts = match self.cause(terrain, &path) {
             Cause::Unexplained => {
@@ -76,6 +77,9 @@ impl Flight {
             if self.role == Role::Lane {
                 terrain.credit_lane(now, relay, self.sent_at);
             }
+        }
+        if let Some(mark) = self.mark.take().filter(|mark| mark.was_only_slow) {
+            terrain.dragnet.forgive(now, mark.booked_at, mark.ends, mark.link);
         }
         if let State::Overdue { suspect: Some(relay) } = self.state {
             terrain.relays[relay.index()].counts.late += 1;
