@@ -62,3 +62,7 @@ Shares of capacity in seconds 15 to 30, simulated. Throttles ran with that wait 
 | **if it also moved on within about one more step's time** | 76 to 90% | 89 to 94% |
 
 The second row would have traded one broken promise for another. Delays of 30 and 60 ms, chosen to lie near the new limit, cost no throughput.
+
+Two other tries came to nothing. Scouts shrink to about 9 KB under that wait, so a pair may slip through a throttle, but a floor of 16 or 32 KB found the
+path sooner on some of three seeds and later on others. Moving the failure to wherever a late packet finally stops helped under the wait, and on a quiet machine took one seed from 4 s to over 10.
+With real processes and the first load again, the chosen rule gave 44, 53, 57 and 66%, so one run in four still misses.
