@@ -204,6 +204,8 @@ fn a_new_root_key_takes_over_the_stream_and_the_old_one_is_shut_out() {
     }
     let install = format!("install --config r0/config.toml --charter {}", old.path("r0/charter").display());
     new.fail(&install, "", "is not signed by");
+    // Or it might call first, and the sender would have no need to dial.
+    old.kill("r0");
     old.configure("sender", |config| config.neighbours = [(NodeId::relay(0), new.config("r0").listen)].into());
     old.start("sender");
     wait_until("the old sender is turned away", || new.log("r0").contains("belongs to another mesh"));
