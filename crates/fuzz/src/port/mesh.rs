@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use bytes::Bytes;
 use scree_base::{Life, NodeId};
 use scree_mesh::account::Discard;
 use scree_mesh::wire::{Course, Frame, Map, Note, Outcome, Packet, PacketId, Refusal};
@@ -25,6 +26,8 @@ pub struct Mesh {
     /// What the relays claim that floods went through. `None` is the truth.
     pub trail: Option<Vec<NodeId>>,
     pub items_delivered: usize,
+    /// The status that each end was last given.
+    pub statuses: [Bytes; 2],
     pub convicted: Vec<NodeId>,
     connections: BTreeSet<(NodeId, NodeId)>,
     inputs: VecDeque<(NodeId, Input)>,
@@ -50,6 +53,7 @@ impl Mesh {
             recent: VecDeque::new(),
             trail: None,
             items_delivered: 0,
+            statuses: Default::default(),
             convicted: Vec::new(),
             connections: BTreeSet::new(),
             inputs: VecDeque::new(),
@@ -155,7 +159,7 @@ impl Mesh {
             match event {
                 Event::Item(_) => self.items_delivered += 1,
                 Event::Convicted(conviction) => self.convicted.push(conviction.verdict.relay),
-                Event::Status(_) => {}
+                Event::Status(status) => self.statuses[end.index()] = status,
             }
         }
     }

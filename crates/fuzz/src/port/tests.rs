@@ -1,8 +1,9 @@
 //! Lies that once cost the sender more than they should.
 
 use scree_mesh::wire::{Course, Map};
+use scree_mesh::{Port, Settings};
 
-use super::relays::{Books, Fate};
+use super::relays::{Books, CAST, Fate};
 use super::*;
 
 const LIAR: NodeId = CORRUPT[0];
@@ -66,6 +67,33 @@ fn a_neighbour_that_forges_custody_is_not_redialled_without_pause() {
     mesh.puppet(LIAR).conduct.books = Books::Forged;
     mesh.wait(SECOND);
     check_delivery(&mut mesh, 0);
+}
+
+/// The sender would claim the dead life's challenge for ever, and a receiver that waits for a claim says nothing new.
+#[test]
+fn a_status_held_back_from_a_dead_receiver_does_not_have_the_last_word() {
+    let (mut mesh, relays) = (Mesh::new(), || CORRUPT.into_iter().chain([HONEST]));
+    mesh.ports[1].send(vec![0; 100].into(), 0);
+    mesh.wait(SECOND);
+    relays().for_each(|relay| mesh.puppet(relay).conduct.fate = Fate::Dropped);
+    mesh.ports[1].set_status("dead".into());
+    mesh.ports[1].send(vec![0; 100].into(), 0);
+    let held_back = wait_for(&mut mesh, |passage| passage.origin == NodeId::RECEIVER);
+
+    restart_receiver(&mut mesh);
+    mesh.ports[1].set_status("alive".into());
+    relays().for_each(|relay| mesh.puppet(relay).conduct.fate = Fate::Passed);
+    mesh.wait(SECOND);
+    assert_eq!(mesh.statuses[0], "alive");
+    mesh.carry(held_back);
+    mesh.wait(SECOND);
+    assert_eq!(mesh.statuses[0], "alive");
+}
+
+fn restart_receiver(mesh: &mut Mesh) {
+    let end = NodeId::RECEIVER;
+    mesh.ports[1] = Port::new(CAST.charter(end).clone(), CAST.key(end).clone(), Settings::default(), [2; 32]);
+    CORRUPT.into_iter().chain([HONEST]).for_each(|relay| mesh.disconnect(relay, end));
 }
 
 fn packet_with_the_liar(suits: impl Fn(&Passage) -> bool) -> (Mesh, Passage) {

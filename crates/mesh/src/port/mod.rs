@@ -99,7 +99,7 @@ pub struct Port {
 
     inbox: Inbox,
     acks: Acks,
-    /// The newest status version heard from each recent life of the far end.
+    /// The newest status version heard from each recent life of the far end, the last one given first.
     far_versions: VecDeque<(Life, u64)>,
 }
 

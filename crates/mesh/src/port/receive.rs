@@ -181,9 +181,10 @@ impl Port {
         self.handle_status(life, ack.status);
     }
 
+    /// A status is given again after one of another life. That may be a dead life's, which relays have held back.
     fn handle_status(&mut self, life: Life, status: Status) {
         let known = self.far_versions.iter().find(|(known, _)| *known == life).map_or(0, |(_, version)| *version);
-        if status.version > known {
+        if status.version >= known.max(1) && self.far_versions.front() != Some(&(life, status.version)) {
             self.far_versions.retain(|(known, _)| *known != life);
             self.far_versions.push_front((life, status.version));
             self.far_versions.truncate(LIVES_MAX);
