@@ -225,6 +225,28 @@ mod tests {
         assert_eq!([is_connected_after(1500), is_connected_after(1500)], [true, false]);
     }
 
+    /// Hostile givers ignore a pause, so with packets and requests that they have held back the buffer is never empty.
+    #[test]
+    fn requests_for_a_record_cannot_keep_the_relay_shut() {
+        let (mut bench, [giver, taker, ..]) = (Bench::new(), HOSTILE);
+        let mut serials = 0..;
+        let mut offer = |bench: &mut Bench, course| {
+            let packet = CAST.packet((NodeId::SENDER, life(0)), serials.next().unwrap(), course, Bytes::new());
+            bench.connect(giver);
+            bench.send(giver, &Frame::Offer { giver_life: life(0), packet });
+        };
+        bench.connect(GIVER);
+        for _ in 0..200 {
+            offer(&mut bench, shaped(NodeId::RECEIVER, [(giver, RELAY), (RELAY, taker)]));
+            offer(&mut bench, shaped(RELAY, [(giver, RELAY)]));
+            bench.send(GIVER, &Frame::Ping);
+            bench.wait(Duration::from_millis(50));
+        }
+        let is_shut = |sent: &&_| matches!(sent, (GIVER, Frame::Pong { level: Level { room_bytes: 0, .. } }));
+        let shut = bench.to_honest.iter().filter(is_shut).count();
+        assert!((1..=20).contains(&shut), "it had no room for an honest giver {shut} times in 200");
+    }
+
     #[test]
     fn a_packet_for_flat_ground_cannot_be_replayed_for_ever() {
         let (mut bench, peer) = (Bench::new(), HOSTILE[0]);

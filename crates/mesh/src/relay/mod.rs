@@ -3,6 +3,7 @@
 mod crumbs;
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use crumbs::Crumbs;
 use rand::SeedableRng;
@@ -15,6 +16,11 @@ use crate::slide::{Arrival, Progress, Slide};
 use crate::wire::{Course, Frame, Note, Outcome, PacketId, ReportKey, VerifiedPacket};
 use crate::{Input, Machine, Output};
 
+/// Time for a buffer to run empty over the longest links. Corrupt givers can ignore a pause and keep it from that.
+const PAUSE_TIME_MAX: Duration = Duration::from_millis(250);
+/// From one pause to the next, so that requests which relays have held back cost honest givers a twentieth at most.
+const PAUSE_INTERVAL_MIN: Duration = Duration::from_secs(5);
+
 /// It keeps nothing on disk: each start is a new life with empty books.
 pub struct Relay {
     slide: Slide,
@@ -23,6 +29,7 @@ pub struct Relay {
     report_keys: BTreeMap<[u8; 32], ReportKey>,
     /// The newest request for a record. It is answered as soon as the buffer is empty.
     audit: Option<PacketId>,
+    pause_again_at: Instant,
 }
 
 impl Relay {
@@ -34,6 +41,7 @@ impl Relay {
             crumbs: Crumbs::default(),
             report_keys: BTreeMap::new(),
             audit: None,
+            pause_again_at: Instant::START,
         }
     }
 
@@ -64,10 +72,16 @@ impl Relay {
         self.crumbs.insert(now, packet.id(), giver, map.map_or(FLAT_NOTE_BYTES, |map| map.note_bytes));
         if map.is_some_and(|map| map.goal == self.slide.charter.node) {
             self.slide.ledger.discard(packet.id(), Discard::Arrived);
-            // Asked twice and never idle in between, it pauses for the moment that its buffer needs to run empty.
-            self.slide.draining = self.audit.replace(packet.id()).is_some();
+            self.handle_audit(now, packet.id());
         } else {
             self.slide.hold(now, packet, Some(giver));
+        }
+    }
+
+    /// Asked twice and never idle in between, it pauses for the moment that its buffer needs to run empty.
+    fn handle_audit(&mut self, now: Instant, request: PacketId) {
+        if self.audit.replace(request).is_some() && now >= self.pause_again_at {
+            (self.slide.paused_until, self.pause_again_at) = (now + PAUSE_TIME_MAX, now + PAUSE_INTERVAL_MIN);
         }
     }
 
@@ -89,7 +103,7 @@ impl Relay {
 
     fn answer_audit(&mut self, now: Instant) {
         if let Some(request) = self.audit.take_if(|_| self.slide.is_empty()) {
-            self.slide.draining = false;
+            self.slide.paused_until = Instant::START;
             let record = self.slide.key.sign(self.slide.ledger.record(*self.slide.charter.signer()));
             self.pass_back(now, request, None, Note::Record(record));
         }

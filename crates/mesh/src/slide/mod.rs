@@ -42,8 +42,8 @@ pub struct Slide {
     pub ledger: Ledger,
     pub links: Links,
     pub seen: Seen,
-    /// While set, neighbours are told that there is no room, so that the buffer runs empty.
-    pub draining: bool,
+    /// Until then neighbours are told that there is no room, so that the buffer runs empty.
+    pub paused_until: Instant,
     /// Oldest first.
     buffer: VecDeque<Held>,
     /// It follows the latest map. Relays that make their own links slow can raise it, but only to its bound.
@@ -88,7 +88,7 @@ impl Slide {
             key,
             links: Links::default(),
             seen: Seen::default(),
-            draining: false,
+            paused_until: Instant::START,
             buffer: VecDeque::new(),
             stretch: 1.0,
             flooder: Flooder::default(),

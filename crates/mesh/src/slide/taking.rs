@@ -22,7 +22,7 @@ impl Slide {
             self.answer(now, giver, |level| Frame::Refusal { packet: packet.header.unverified().id(), reason, level });
             return Ok(None);
         }
-        let mut level = self.level(giver);
+        let mut level = self.level(now, giver);
         level.room_bytes = level.room_bytes.saturating_sub(packet.weight_bytes() as u32);
         let packet = packet.verify(&self.charter)?;
         if let Course::Shaped(map) = &packet.course {
@@ -57,7 +57,7 @@ impl Slide {
     /// The level takes a walk through the buffer, so it is worked out only for an answer that may be sent.
     pub(super) fn answer(&mut self, now: Instant, peer: NodeId, frame: impl FnOnce(Level) -> Frame) {
         if self.links.entry(peer).answers.allow(now, 1) {
-            self.links.send(peer, &frame(self.level(peer)));
+            self.links.send(peer, &frame(self.level(now, peer)));
         }
     }
 
@@ -77,9 +77,9 @@ impl Slide {
         Ok((packet.weight_bytes() > self.room_bytes(giver)).then_some(Refusal::Full))
     }
 
-    fn level(&self, giver: NodeId) -> Level {
+    fn level(&self, now: Instant, giver: NodeId) -> Level {
         let backlog = if self.charter.node.is_relay() { self.backlog() } else { 0 };
-        Level { backlog, room_bytes: if self.draining { 0 } else { self.room_bytes(giver) as u32 } }
+        Level { backlog, room_bytes: if now < self.paused_until { 0 } else { self.room_bytes(giver) as u32 } }
     }
 
     /// A link may fill no more than is left free, so there is always room for another. The one that has brought most of
