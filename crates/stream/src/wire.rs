@@ -56,8 +56,8 @@ pub enum Verdict {
 /// How far the stream can have got before this session.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Extent {
-    /// No producer has been told that more is saved.
-    pub saved: u64,
+    /// Readers are held until the receiver has this. No producer has been told that more is saved.
+    pub due: u64,
     /// No reader has seen more.
     pub head: u64,
 }

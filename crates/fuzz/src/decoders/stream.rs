@@ -42,7 +42,7 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
     let (session, ballot) = (Session(1), Ballot { epoch: 2, life: life(3) });
     let holdings =
         Holdings { floor: 4, has_holes: true, want: Some(Want { id: 5, first: 6, last: 7, credit_bytes: 8 }) };
-    let standing = Standing { session, verdict: Verdict::Open(Extent { saved: 9, head: 10 }), holdings };
+    let standing = Standing { session, verdict: Verdict::Open(Extent { due: 9, head: 10 }), holdings };
     let grant = Grant {
         session,
         turn: 11,

@@ -30,7 +30,7 @@ pub struct Receiver {
     gate: Gate,
     dialogue: Option<Dialogue>,
     ledger: Ledger,
-    /// The lowest that senders have announced to this life.
+    /// The first that a sender has announced to this life, cut to the lowest head since.
     target: Option<Extent>,
     reader_ahead: Option<Stop>,
     commits: Commits,
@@ -95,7 +95,7 @@ impl Receiver {
     pub fn horizon(&self) -> Horizon {
         Horizon {
             through: self.ledger.readable_through(),
-            is_serving: self.target.is_some_and(|target| self.ledger.position() >= target.saved),
+            is_serving: self.target.is_some_and(|target| self.ledger.position() >= target.due),
             caught_up: self.is_caught_up(),
             stop: self.stop(),
             floor: self.keeper.retention.floor,
@@ -154,8 +154,8 @@ impl Receiver {
             }
             (Verdict::Open(extent), _) => {
                 agree(&mut self.gate, &mut self.ledger);
-                let Extent { saved, head } = self.target.unwrap_or(extent);
-                self.target = Some(Extent { saved: saved.min(extent.saved), head: head.min(extent.head) });
+                let Extent { due, head } = self.target.unwrap_or(extent);
+                self.target = Some(Extent { due: due.min(extent.head), head: head.min(extent.head) });
                 self.keeper.open_exchange();
                 self.keeper.handle_holdings(standing.holdings);
             }

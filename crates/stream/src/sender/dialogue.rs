@@ -158,9 +158,11 @@ impl Sender {
             |dialogue: &&mut Dialogue| matches!(dialogue.phase, Phase::Undecided) && self.adoption.is_none();
         let Some(dialogue) = self.dialogue.as_mut().filter(is_undecided) else { return };
         let plan = reconcile(self.backlog.history(), dialogue.far);
-        // Saved counts are not synced, so an earlier life may have reported all that is on this disk.
+        // Saved counts are not synced, so an earlier life may have reported all that is on this disk. And a receiver
+        // whose disk is old is to catch up in full before it answers.
+        let is_far_old = plan == Ok(Plan::Offer) || dialogue.far.has_gone_back;
         let head = self.backlog.synced_position();
-        let saved = if self.intake.is_some() { self.backlog.saved_position() } else { head };
+        let due = if self.intake.is_none() || is_far_old { head } else { self.backlog.saved_position() };
         dialogue.phase = match plan {
             // This process has given answers, and must not take them back.
             Ok(Plan::Adopt { .. }) if self.intake.is_some() => {
@@ -168,7 +170,7 @@ impl Sender {
             }
             Ok(Plan::Adopt { cut_after }) => Phase::Fetching { assembly: Assembly::default(), cut_after },
             Ok(Plan::Rewind) => Phase::Rewinding,
-            Ok(Plan::Resume | Plan::Offer) => Phase::Open(Extent { saved, head }),
+            Ok(Plan::Resume | Plan::Offer) => Phase::Open(Extent { due, head }),
             Err(stop) => Phase::Stopped(stop),
         };
         if let (Ok(Plan::Offer), Some(saved)) = (plan, self.backlog.saved()) {

@@ -41,6 +41,23 @@ fn readers_wait_for_what_was_saved_and_not_for_the_backlog() -> Outcome {
     drain(world)
 }
 
+#[test]
+fn a_receiver_that_is_seen_to_have_gone_back_holds_readers_until_it_has_the_backlog_too() -> Outcome {
+    for is_empty in [false, true] {
+        let world = &mut world()?;
+        let disk = if is_empty { SimDisk::default() } else { world.receiver.disk.snapshot() };
+        offer(world, 50)?;
+        drain(world)?;
+        world.receiver.kill();
+        offer(world, 40)?;
+        restart_receiver_on(world, disk);
+        world.run_until("readers to be served", |world| receiver(world).horizon().is_serving)?;
+        assert!(receiver(world).horizon().caught_up);
+        drain(world)?;
+    }
+    Ok(())
+}
+
 /// Seeds 6277 and 8186: the backup has a batch that was never synced, and the stream went on without it.
 #[test]
 fn a_dead_branch_in_a_receivers_backup_is_dropped() -> Outcome {
