@@ -8,7 +8,7 @@ const DIGESTS: [(&str, &str); 3] =
     [("connection", "f5a29a0f7f9a77b6"), ("frame", "59add2176992e4b5"), ("stream", "92c10c1e94b05496")];
 
 #[test]
-fn version_1_is_written_as_it_always_was() {
+fn each_version_is_written_as_it_always_was() {
     let digest = |name| blake3::hash(&encode(&(Target::named(name).unwrap().seeds)())).to_hex()[..16].to_owned();
     assert_eq!(DIGESTS.map(|(name, _)| (name, digest(name))), DIGESTS.map(|(name, known)| (name, known.to_owned())));
 }

@@ -5,6 +5,7 @@ use scree_mesh::{Port, Settings};
 
 use super::relays::{Books, CAST, Fate};
 use super::*;
+use crate::cast::life;
 
 const LIAR: NodeId = CORRUPT[0];
 const SECOND: Duration = Duration::from_secs(1);
@@ -88,6 +89,21 @@ fn a_status_held_back_from_a_dead_receiver_does_not_have_the_last_word() {
     mesh.carry(held_back);
     mesh.wait(SECOND);
     assert_eq!(mesh.statuses[0], "alive");
+}
+
+#[test]
+fn only_the_far_ends_packets_count_as_misheard() {
+    for origin in [NodeId::RECEIVER, NodeId::SENDER] {
+        let mut mesh = Mesh::new();
+        mesh.wait(SECOND);
+        CORRUPT.into_iter().chain([HONEST]).for_each(|relay| mesh.puppet(relay).conduct.fate = Fate::Dropped);
+        mesh.wait(Duration::from_millis(1));
+        let course = Course::Flood { reach: 0, within: Vec::new() };
+        let packet = CAST.packet((origin, life(0)), 1, course, "sealed by another version".into());
+        mesh.send(LIAR, NodeId::SENDER, &Frame::Flood { trail: Vec::new(), packet });
+        mesh.wait(Duration::ZERO);
+        assert_eq!(mesh.ports[0].survey(mesh.clock.now).misheard, origin == NodeId::RECEIVER);
+    }
 }
 
 fn restart_receiver(mesh: &mut Mesh) {

@@ -74,6 +74,8 @@ pub struct Port {
     watch_at: Instant,
     /// When the far end last said anything.
     heard_at: Instant,
+    /// When a packet last came that it had signed, and that did not open.
+    misheard_at: Instant,
 
     outbox: Outbox,
     status: Status,
@@ -157,6 +159,7 @@ impl Port {
             tick_at: Instant::START,
             watch_at: Instant::START,
             heard_at: Instant::START,
+            misheard_at: Instant::START,
             outbox: Outbox::default(),
             status: Status::default(),
             ticket: None,

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use scree_base::{Instant, Life, NodeId};
 
 use super::acks::WayBack;
@@ -11,7 +10,7 @@ use super::{Event, Port};
 use crate::account::{Conviction, Discard};
 use crate::limits::{LIVES_MAX, WATCHED_LINKS_MAX};
 use crate::slide::Arrival;
-use crate::wire::{Course, Frame, LinkNews, Note, Outcome, PacketId, Report, ReportKey, SealedReport, VerifiedPacket};
+use crate::wire::{Frame, LinkNews, Note, Outcome, PacketId, Report, ReportKey, SealedReport, VerifiedPacket};
 
 impl Port {
     pub(super) fn handle_arrival(&mut self, now: Instant, arrival: Arrival) {
@@ -46,17 +45,14 @@ impl Port {
     fn handle_packet(&mut self, now: Instant, giver: NodeId, packet: VerifiedPacket) {
         self.slide.ledger.discard(packet.id(), Discard::Arrived);
         let (events_before, way) = (self.events.len(), WayBack { packet: packet.id(), life: packet.life, giver });
-        if self.unpack(now, packet.into_body()).is_some() {
+        if self.unpack(now, packet).is_some() {
             let completed_items = self.events.range(events_before..).any(|event| matches!(event, Event::Item(_)));
             self.acks.handle_packet(now, way, completed_items);
         }
     }
 
     fn handle_flood(&mut self, now: Instant, trail: Vec<NodeId>, packet: &VerifiedPacket) {
-        let (Course::Flood { .. }, Some(envelope)) = (&packet.course, self.unpack(now, packet.packet().body.clone()))
-        else {
-            return;
-        };
+        let Some(envelope) = self.unpack(now, packet.clone()) else { return };
         self.hint(trail.iter().rev().copied());
         match envelope.answer {
             Some(answer) if self.flights.get(answer.packet).is_some() => {
@@ -76,8 +72,12 @@ impl Port {
         self.scouts.hint([self.slide.charter.node].into_iter().chain(relays).chain([self.far_end]).collect());
     }
 
-    fn unpack(&mut self, now: Instant, body: Bytes) -> Option<Envelope> {
-        let (life, envelope, data) = self.seal.open::<Envelope>(None, body)?;
+    fn unpack(&mut self, now: Instant, packet: VerifiedPacket) -> Option<Envelope> {
+        let body = Some(packet).filter(|packet| packet.origin == self.far_end)?.into_body();
+        let Some((life, envelope, data)) = self.seal.open::<Envelope>(None, body) else {
+            self.misheard_at = now;
+            return None;
+        };
         self.heard_at = now;
         if let Some(assembly) = self.inbox.admit(life, envelope.ticket, &mut self.rng) {
             assembly.insert(&envelope, data);

@@ -9,6 +9,8 @@ use scree_base::{Life, NodeId, PublicKeys, SecretKey, encode};
 
 use crate::wire::PacketId;
 
+/// Its version covers all that the endpoints say to each other, the stream's statuses and items too.
+const KEY_PURPOSE: &str = "scree 2 end-to-end key";
 /// What sealing appends.
 pub const TAG_BYTES: usize = ring::aead::MAX_TAG_LEN;
 
@@ -110,7 +112,7 @@ impl Seal {
     }
 
     pub fn rekey<'a>(&mut self, key: &SecretKey, far_keys: impl Iterator<Item = &'a PublicKeys>) {
-        self.shared = far_keys.map(|far_keys| key.agree(far_keys, "scree 1 end-to-end key")).collect();
+        self.shared = far_keys.map(|far_keys| key.agree(far_keys, KEY_PURPOSE)).collect();
     }
 
     /// Seals `head` and what `fill` appends to it. `about` is the packet that an acknowledgement is for.
@@ -219,6 +221,18 @@ mod tests {
         let sender = seal(NodeId::SENDER, 2, &[3]);
         assert!(sender.open::<u8>(about, overheard).is_some());
         assert!(sender.open::<u8>(about, forged.into()).is_none());
+    }
+
+    /// If this has to change, so does the version in [`KEY_PURPOSE`].
+    #[test]
+    fn version_2_is_sealed_as_it_always_was() {
+        let (ticket, status) = (Ticket(1), Status { version: 2, bytes: "status".into() });
+        let ack = Ack { ticket, through: 3, arrivals: Arrivals::default(), status: status.clone() };
+        let answer = Some(FloodAnswer { packet: PacketId(4), ack, trail: vec![NodeId::relay(5)] });
+        let exclusion = Some((NodeId::relay(6), 7));
+        let envelope = Envelope { ticket: Some(ticket), floor: 8, offset: 9, status, answer, exclusion };
+        let sealed = seal(NodeId::SENDER, 1, &[3, 4]).seal(None, &envelope, |plain| plain.push(10));
+        assert_eq!(&blake3::hash(&sealed).to_hex()[..16], "eddef4282bb048df");
     }
 
     #[test]

@@ -18,6 +18,8 @@ pub struct Survey {
     pub starved: bool,
     /// Since the far end was last heard, or else since the start. An idle sender still speaks many times a second.
     pub silence_s: f32,
+    /// In that silence it has signed a packet that does not open.
+    pub misheard: bool,
     /// Among those that the endpoint keeps watch on.
     pub neighbours_up: usize,
     /// Handed to the port, and not yet acknowledged by the far end's.
@@ -47,6 +49,7 @@ impl Port {
             copies: self.copies(now),
             starved: self.is_starved(now),
             silence_s: (now - self.heard_at).as_secs_f32(),
+            misheard: self.misheard_at > self.heard_at,
             neighbours_up: self.neighbours_up(now),
             undelivered_bytes: self.outbox.unacked_bytes(),
             lanes: self.lanes.routes.iter().map(|route| route.relays().to_vec()).collect(),

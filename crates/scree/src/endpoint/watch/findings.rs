@@ -68,9 +68,17 @@ impl Facts<'_> {
     }
 
     fn silence(&self) -> Option<Finding> {
-        let Survey { silence_s, neighbours_up, .. } = *self.survey.filter(|survey| survey.silence_s > SILENCE_S)?;
+        let Survey { silence_s, misheard, neighbours_up, .. } =
+            *self.survey.filter(|survey| survey.silence_s > SILENCE_S)?;
         let far_end = if self.window.is_some() { "receiver" } else { "sender" };
         let silence = format!("The {far_end} has not been heard for {silence_s:.0} s");
+        if misheard {
+            let cause = "It runs another version, or its charter lacks this endpoint's key.";
+            return Some(critical(
+                "not_understood",
+                format!("The {far_end}'s packets arrive, and do not open. {cause}"),
+            ));
+        }
         // The receiver does not test its own links.
         Some(if neighbours_up == 0 && self.window.is_some() {
             critical(
