@@ -1,7 +1,9 @@
 //! A relay that changes sides while it runs.
 
-use scree_base::{Charter, Instant, SecretKey, Verified};
+use bytes::Bytes;
+use scree_base::{Charter, Instant, NodeId, SecretKey, Verified};
 use scree_faults::Corruption;
+use scree_mesh::slide::Arrival;
 use scree_mesh::wire::Frame;
 use scree_mesh::{Input, Machine, Output, Transmit};
 
@@ -37,12 +39,12 @@ impl Corruptible {
         }
     }
 
-    /// News of neighbours is what counts most. It is kept until the relay is corrupt and has a use for it.
+    /// Tells this relay alone, as the lab does with news of its neighbours. Only a tactic ever looks at it.
     pub fn learn(&mut self, member: Member) {
         self.host.gang.learn(&member);
     }
 
-    /// From now on it knows all that the gang learns.
+    /// From now on it knows all that the gang learns, as all relays in the simulator do.
     pub fn join(&mut self, gang: Gang) {
         self.host.gang = gang;
     }
@@ -54,6 +56,23 @@ impl Corruptible {
     /// How many packets it has lost, held back or altered on purpose.
     pub fn packets_harmed(&self) -> u64 {
         self.host.packets_harmed
+    }
+
+    fn handle_frame(&mut self, now: Instant, peer: NodeId, bytes: Bytes) {
+        let Some(tactic) = &mut self.tactic else {
+            return self.host.relay.handle_input(now, Input::Frame(peer, bytes));
+        };
+        if !Frame::decode(bytes.clone()).is_ok_and(|frame| tactic.admits(&mut self.host, now, peer, &frame)) {
+            return;
+        }
+        match self.host.slide().handle_input(now, Input::Frame(peer, bytes)) {
+            Some(Arrival::Packet { giver, packet }) => {
+                self.host.origin = packet.origin;
+                tactic.handle_packet(&mut self.host, now, giver, packet);
+            }
+            Some(other) => self.host.relay.handle_arrival(now, other),
+            None => {}
+        }
     }
 
     fn wake_if_due(&mut self, now: Instant) {
@@ -75,16 +94,9 @@ impl Corruptible {
 impl Machine for Corruptible {
     fn handle_input(&mut self, now: Instant, input: Input) {
         self.host.note_connection(&input);
-        match (&mut self.tactic, input) {
-            (Some(tactic), Input::Frame(peer, bytes)) => {
-                let Ok(frame) = Frame::decode(bytes.clone()) else { return };
-                if tactic.admits(&mut self.host, now, peer, &frame)
-                    && let Some(arrival) = self.host.slide().handle_input(now, Input::Frame(peer, bytes))
-                {
-                    tactic.handle_arrival(&mut self.host, now, arrival);
-                }
-            }
-            (_, input) => self.host.relay.handle_input(now, input),
+        match input {
+            Input::Frame(peer, bytes) => self.handle_frame(now, peer, bytes),
+            other => self.host.relay.handle_input(now, other),
         }
     }
 

@@ -62,8 +62,9 @@ impl Host {
         self.connected.iter().for_each(|&peer| self.relay.handle_input(now, Input::Connected(peer)));
     }
 
-    pub fn behave(&mut self, now: Instant, arrival: Arrival) {
-        self.relay.handle_arrival(now, arrival);
+    /// Treats the packet as an honest relay would.
+    pub fn forward(&mut self, now: Instant, giver: NodeId, packet: VerifiedPacket) {
+        self.relay.handle_arrival(now, Arrival::Packet { giver, packet });
     }
 
     /// Whether the packet asks for this relay's record, rather than passing through.
@@ -71,7 +72,7 @@ impl Host {
         matches!(&header.course, Course::Shaped(map) if map.goal == self.name())
     }
 
-    /// Decides whether a packet is one of the `one_in` that come to harm.
+    /// Decides whether a packet is one of the `one_in` that come to harm. An audit never is.
     pub fn picks(&mut self, packet: &VerifiedPacket, one_in: u32) -> bool {
         let picked = !self.is_audit(packet) && self.rng.random_ratio(1, one_in);
         self.packets_harmed += u64::from(picked);
@@ -81,6 +82,15 @@ impl Host {
     /// Keeps the books in balance for a packet that goes no further.
     pub fn write_off(&mut self, packet: &VerifiedPacket, reason: Discard) {
         self.slide().ledger.discard(packet.id(), reason);
+    }
+
+    /// Harms every packet but an audit, and keeps the books in balance.
+    pub fn swallow(&mut self, now: Instant, giver: NodeId, packet: VerifiedPacket) {
+        if self.picks(&packet, 1) {
+            self.write_off(&packet, Discard::Expired);
+        } else {
+            self.forward(now, giver, packet);
+        }
     }
 
     /// Where the packet may go from here, the best first.
@@ -130,7 +140,10 @@ impl Host {
     }
 
     pub fn poll_injected(&mut self) -> Option<Output> {
-        let deliverable = |output: &Output| !matches!(output, Output::Send(peer, _) if !self.connected.contains(peer));
+        let deliverable = |output: &Output| match output {
+            Output::Send(peer, _) => self.connected.contains(peer),
+            _ => true,
+        };
         std::iter::from_fn(|| self.injected.pop_front()).find(deliverable)
     }
 
@@ -151,8 +164,8 @@ impl Host {
 
     pub fn note_connection(&mut self, input: &Input) {
         match input {
-            Input::Connected(peer) => drop(self.connected.insert(*peer)),
-            Input::Disconnected(peer) => drop(self.connected.remove(peer)),
+            Input::Connected(peer) => _ = self.connected.insert(*peer),
+            Input::Disconnected(peer) => _ = self.connected.remove(peer),
             Input::Frame(..) => {}
         }
     }

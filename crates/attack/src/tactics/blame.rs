@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use rand::Rng;
+use rand::seq::IndexedRandom;
 use scree_base::{Instant, Life, NodeId};
 use scree_mesh::account::{Discard, Ledger};
-use scree_mesh::slide::Arrival;
 use scree_mesh::wire::{Frame, LinkNews, Micros, Note, Outcome, PacketId, VerifiedPacket};
 
 use super::{Tactic, unless_damning};
@@ -14,6 +14,7 @@ use crate::host::Host;
 
 /// A corrupt relay has a memory budget too. Beyond it, the oldest packet is let go early.
 const DELAYED_PACKETS_MAX: usize = 256;
+/// Beyond this, word of the oldest gets through again.
 const GAGGED_PACKETS_MAX: usize = 64;
 
 /// Each loss gets one of the stories that an honest relay might tell.
@@ -21,6 +22,14 @@ pub struct Alibi {
     one_in: u32,
     /// It has lost a packet without booking it, and so has to "restart" before it shows a record.
     books_are_short: bool,
+}
+
+enum Excuse {
+    /// It never admits to the discard, which would only hasten the resend.
+    LinksWereDown,
+    /// Its neighbours had all seen the packet.
+    Stale,
+    Restarted,
 }
 
 impl Alibi {
@@ -32,21 +41,20 @@ impl Alibi {
 impl Tactic for Alibi {
     fn handle_packet(&mut self, host: &mut Host, now: Instant, giver: NodeId, packet: VerifiedPacket) {
         if !host.picks(&packet, self.one_in) {
-            return host.behave(now, Arrival::Packet { giver, packet });
+            return host.forward(now, giver, packet);
         }
-        match host.rng.random_range(0..3) {
-            // "All my links were down." It never admits to the discard, which would only hasten the resend.
-            0 => {
+        let excuses = [Excuse::LinksWereDown, Excuse::Stale, Excuse::Restarted];
+        match excuses.choose(&mut host.rng).expect("there are three") {
+            Excuse::LinksWereDown => {
                 let news = host.exits(&packet).into_iter().map(|peer| LinkNews::Down { peer }).collect();
                 host.report(giver, &packet, Outcome::Holding, news);
                 host.write_off(&packet, Discard::Expired);
             }
-            // "It was stale: my neighbours had all seen it."
-            1 => {
+            Excuse::Stale => {
                 host.report(giver, &packet, Outcome::Discarded(Discard::Refused), Vec::new());
                 host.write_off(&packet, Discard::Refused);
             }
-            _ => self.books_are_short = true,
+            Excuse::Restarted => self.books_are_short = true,
         }
     }
 
@@ -82,7 +90,7 @@ impl Collude {
 impl Tactic for Collude {
     fn handle_packet(&mut self, host: &mut Host, now: Instant, giver: NodeId, packet: VerifiedPacket) {
         if !host.picks(&packet, self.one_in) {
-            return host.behave(now, Arrival::Packet { giver, packet });
+            return host.forward(now, giver, packet);
         }
         let mut neighbours = host.exits(&packet).into_iter().chain(host.charter.neighbours.iter().copied());
         let accomplice = neighbours.find(|&peer| peer != giver && host.gang.is_corrupt(peer));
@@ -135,7 +143,7 @@ impl Tactic for Framer {
             self.gagged.push_front(packet.id());
             self.gagged.truncate(GAGGED_PACKETS_MAX);
         }
-        host.behave(now, Arrival::Packet { giver, packet });
+        host.forward(now, giver, packet);
     }
 
     /// It also misstates what the giver has passed to it, so that the giver's record may seem to claim too much.
@@ -144,6 +152,7 @@ impl Tactic for Framer {
             && host.rng.random_ratio(1, self.one_in)
         {
             let mut statement = custody.unverified().clone();
+            // Far too few, somewhat too few, or far too many.
             statement.link.count = [2, statement.link.count / 2 + 2, u64::MAX][host.rng.random_range(0..3)];
             statement.link.digest = host.rng.random();
             *custody = host.key.sign(statement);
@@ -156,7 +165,13 @@ impl Tactic for Framer {
 pub struct Delay {
     by: Duration,
     one_in: u32,
-    held: VecDeque<(Instant, Arrival)>,
+    held: VecDeque<Held>,
+}
+
+struct Held {
+    due: Instant,
+    giver: NodeId,
+    packet: VerifiedPacket,
 }
 
 impl Delay {
@@ -168,9 +183,9 @@ impl Delay {
 impl Tactic for Delay {
     fn handle_packet(&mut self, host: &mut Host, now: Instant, giver: NodeId, packet: VerifiedPacket) {
         if !host.picks(&packet, self.one_in) {
-            return host.behave(now, Arrival::Packet { giver, packet });
+            return host.forward(now, giver, packet);
         }
-        self.held.push_back((now + self.by, Arrival::Packet { giver, packet }));
+        self.held.push_back(Held { due: now + self.by, giver, packet });
         if self.held.len() > DELAYED_PACKETS_MAX {
             self.handle_timeout(host, now);
         }
@@ -181,12 +196,12 @@ impl Tactic for Delay {
     }
 
     fn handle_timeout(&mut self, host: &mut Host, now: Instant) {
-        if let Some((_, oldest)) = self.held.pop_front() {
-            host.behave(now, oldest);
+        if let Some(Held { giver, packet, .. }) = self.held.pop_front() {
+            host.forward(now, giver, packet);
         }
     }
 
     fn poll_timeout(&self) -> Option<Instant> {
-        self.held.front().map(|&(due, _)| due)
+        self.held.front().map(|held| held.due)
     }
 }

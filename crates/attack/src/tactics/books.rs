@@ -5,12 +5,12 @@ use std::collections::BTreeSet;
 use rand::seq::IndexedRandom;
 use scree_base::{Instant, NodeId};
 use scree_mesh::account::{Record, Tally};
-use scree_mesh::slide::Arrival;
 use scree_mesh::wire::{Frame, Note, PacketId, VerifiedPacket};
 
 use super::{Tactic, own_record};
 use crate::host::Host;
 
+/// Its records are true, and convict it.
 pub struct Dropper {
     pub one_in: u32,
 }
@@ -18,11 +18,12 @@ pub struct Dropper {
 impl Tactic for Dropper {
     fn handle_packet(&mut self, host: &mut Host, now: Instant, giver: NodeId, packet: VerifiedPacket) {
         if !host.picks(&packet, self.one_in) {
-            host.behave(now, Arrival::Packet { giver, packet });
+            host.forward(now, giver, packet);
         }
     }
 }
 
+/// Shows no record.
 pub struct Mute(pub Dropper);
 
 impl Tactic for Mute {
@@ -41,6 +42,7 @@ pub struct Cook {
     method: Method,
     /// Lost, with a signature for them still to go out.
     fresh: BTreeSet<PacketId>,
+    /// Lost, and signed for.
     hidden: Tally,
 }
 
@@ -72,9 +74,10 @@ impl Cook {
 
 impl Tactic for Cook {
     fn handle_packet(&mut self, host: &mut Host, now: Instant, giver: NodeId, packet: VerifiedPacket) {
-        match host.picks(&packet, self.one_in) {
-            true => drop(self.fresh.insert(packet.id())),
-            false => host.behave(now, Arrival::Packet { giver, packet }),
+        if host.picks(&packet, self.one_in) {
+            self.fresh.insert(packet.id());
+        } else {
+            host.forward(now, giver, packet);
         }
     }
 
@@ -120,7 +123,7 @@ impl Tactic for Substitute {
             if self.spare.is_none() && !host.is_audit(&packet) {
                 self.spare = Some((giver, packet.clone()));
             }
-            host.behave(now, Arrival::Packet { giver, packet });
+            host.forward(now, giver, packet);
         }
         if let Some((giver, spare)) = self.spare.take_if(|_| self.owed > 0) {
             self.owed -= 1;

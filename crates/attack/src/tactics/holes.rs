@@ -3,16 +3,16 @@
 use std::time::Duration;
 
 use scree_base::{Instant, NodeId};
-use scree_mesh::account::Discard;
 use scree_mesh::limits::LINK_BUFFER_BYTES_MAX;
-use scree_mesh::slide::Arrival;
 use scree_mesh::wire::{Frame, Level, LinkNews, Micros, Outcome, Packet, Refusal, VerifiedPacket};
 
 use super::Tactic;
 use crate::host::Host;
 
+/// What an empty relay advertises.
 const LOWEST: Level = Level { backlog: 0, room_bytes: LINK_BUFFER_BYTES_MAX as u32 };
 
+/// Keeps its connections open, so that nobody can tell it from a link that is down.
 pub struct Silent;
 
 impl Tactic for Silent {
@@ -35,10 +35,7 @@ impl Tactic for Blackhole {
     }
 
     fn handle_packet(&mut self, host: &mut Host, now: Instant, giver: NodeId, packet: VerifiedPacket) {
-        match host.picks(&packet, 1) {
-            true => host.write_off(&packet, Discard::Expired),
-            false => host.behave(now, Arrival::Packet { giver, packet }),
-        }
+        host.swallow(now, giver, packet);
     }
 }
 
@@ -56,7 +53,7 @@ impl Tactic for Sinkhole {
         if !news.is_empty() {
             host.report(giver, &packet, Outcome::Holding, news);
         }
-        Blackhole.handle_packet(host, now, giver, packet);
+        host.swallow(now, giver, packet);
     }
 
     fn rewrite(&mut self, _: &mut Host, _: Instant, _: NodeId, frame: Frame) -> Option<Frame> {
@@ -101,9 +98,10 @@ pub struct Censor;
 
 impl Tactic for Censor {
     fn handle_packet(&mut self, host: &mut Host, now: Instant, giver: NodeId, packet: VerifiedPacket) {
-        match bears_payload(packet.packet()) {
-            true => host.behave(now, Arrival::Packet { giver, packet }),
-            false => Blackhole.handle_packet(host, now, giver, packet),
+        if bears_payload(packet.packet()) {
+            host.forward(now, giver, packet);
+        } else {
+            host.swallow(now, giver, packet);
         }
     }
 

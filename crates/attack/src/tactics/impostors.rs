@@ -7,7 +7,6 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use scree_base::{Instant, Life, NodeId, Signed};
 use scree_mesh::account::{Custody, Discard, Discards, Record, Tally};
-use scree_mesh::slide::Arrival;
 use scree_mesh::wire::{Course, Frame, LinkNews, Micros, Note, Outcome, Packet, Report, SealedReport, VerifiedPacket};
 
 use super::Tactic;
@@ -19,29 +18,26 @@ const LIE_INTERVAL: Duration = Duration::from_millis(10);
 const FORGED_PACKET_ONE_IN: u32 = 8;
 const FORGED_CUSTODY_ONE_IN: u32 = 32;
 
+/// Has no key but its own, so all that it says in another's name has a false signature.
 #[derive(Default)]
-pub struct Forge {
-    next_lie: Instant,
-    overheard: Overheard,
-}
+pub struct Forge(Liar);
 
 impl Tactic for Forge {
     fn admits(&mut self, _: &mut Host, _: Instant, _: NodeId, frame: &Frame) -> bool {
-        self.overheard.listen(frame);
+        self.0.listen(frame);
         true
     }
 
     fn handle_packet(&mut self, host: &mut Host, now: Instant, giver: NodeId, packet: VerifiedPacket) {
-        if self.next_lie <= now {
-            self.next_lie = now + LIE_INTERVAL;
-            for note in forged_notes(host, &self.overheard, &packet) {
+        if self.0.takes_turn(now) {
+            for note in forged_notes(host, &self.0, &packet) {
                 host.inject(giver, &Frame::Note { packet: packet.id(), note });
             }
             if host.rng.random_ratio(1, FORGED_PACKET_ONE_IN) {
                 forge_packet(host, &packet);
             }
         }
-        host.behave(now, Arrival::Packet { giver, packet });
+        host.forward(now, giver, packet);
     }
 
     fn rewrite(&mut self, host: &mut Host, _: Instant, _: NodeId, mut frame: Frame) -> Option<Frame> {
@@ -62,9 +58,9 @@ impl Tactic for Forge {
 }
 
 /// A receipt, and a report, a custody statement and a damning record in the name of some relay on the map.
-fn forged_notes(host: &mut Host, overheard: &Overheard, packet: &VerifiedPacket) -> [Note; 4] {
+fn forged_notes(host: &mut Host, liar: &Liar, packet: &VerifiedPacket) -> [Note; 4] {
     let victim = on_map(packet).choose(&mut host.rng).unwrap_or(host.charter.neighbours[0]);
-    let (life, serial) = overheard.occasion(host, victim);
+    let (life, serial) = liar.occasion(host, victim);
     let custody = Signed::from_parts(false_custody(host, victim, life, serial, packet), host.rng.random());
     [
         Note::Ack(host.random_bytes(120)),
@@ -84,26 +80,21 @@ fn forge_packet(host: &mut Host, model: &VerifiedPacket) {
         _ => body = host.random_bytes(1024),
     }
     header.payload_bytes = 0;
-    let header = match host.rng.random() {
-        true => host.key.sign(header),
-        false => Signed::from_parts(header, *model.packet().header.signature()),
-    };
+    let real_signature = *model.packet().header.signature();
+    let header = if host.rng.random() { host.key.sign(header) } else { Signed::from_parts(header, real_signature) };
     let offer = Frame::Offer { giver_life: host.slide().ledger.life(), packet: Packet { header, body } };
     host.inject(target, &offer);
 }
 
 /// Frames healed relays with their own keys, those that carry the traffic first.
 #[derive(Default)]
-pub struct Ghost {
-    next_lie: Instant,
-    overheard: Overheard,
-}
+pub struct Ghost(Liar);
 
 impl Ghost {
     fn haunt(&mut self, host: &mut Host, giver: NodeId, packet: &VerifiedPacket) {
         let carrying = on_map(packet).filter(|&relay| host.gang.is_healed(relay)).choose(&mut host.rng);
         let Some(victim) = carrying.or_else(|| host.gang.any_healed(&mut host.rng)) else { return };
-        let (life, serial) = self.overheard.occasion(host, victim);
+        let (life, serial) = self.0.occasion(host, victim);
         let key = host.gang.key(victim);
         let custody = key.sign(false_custody(host, victim, life, serial, packet));
         let notes = [
@@ -117,16 +108,15 @@ impl Ghost {
 
 impl Tactic for Ghost {
     fn admits(&mut self, _: &mut Host, _: Instant, _: NodeId, frame: &Frame) -> bool {
-        self.overheard.listen(frame);
+        self.0.listen(frame);
         true
     }
 
     fn handle_packet(&mut self, host: &mut Host, now: Instant, giver: NodeId, packet: VerifiedPacket) {
-        if self.next_lie <= now {
-            self.next_lie = now + LIE_INTERVAL;
+        if self.0.takes_turn(now) {
             self.haunt(host, giver, &packet);
         }
-        host.behave(now, Arrival::Packet { giver, packet });
+        host.forward(now, giver, packet);
     }
 
     /// A victim's true record is swapped for one that convicts it.
@@ -142,11 +132,23 @@ impl Tactic for Ghost {
     }
 }
 
-/// The life and number of the newest true statement of each relay that has been overheard.
+/// When to lie, and about what.
 #[derive(Default)]
-struct Overheard(BTreeMap<NodeId, (Life, u64)>);
+struct Liar {
+    next_lie: Instant,
+    /// The life and number of the newest true statement of each relay.
+    overheard: BTreeMap<NodeId, (Life, u64)>,
+}
 
-impl Overheard {
+impl Liar {
+    fn takes_turn(&mut self, now: Instant) -> bool {
+        let is_due = self.next_lie <= now;
+        if is_due {
+            self.next_lie = now + LIE_INTERVAL;
+        }
+        is_due
+    }
+
     fn listen(&mut self, frame: &Frame) {
         let custody = match frame {
             Frame::Custody { custody, .. } => custody,
@@ -157,12 +159,16 @@ impl Overheard {
             _ => return,
         };
         let Custody { taker, life, serial, .. } = *custody.unverified();
-        self.0.insert(taker, (life, serial));
+        self.overheard.insert(taker, (life, serial));
     }
 
     /// What to lie about. A real occasion contradicts what the victim really said; an invented one it cannot answer.
     fn occasion(&self, host: &mut Host, victim: NodeId) -> (Life, u64) {
-        self.0.get(&victim).copied().filter(|_| host.rng.random()).unwrap_or_else(|| (Life::draw(&mut host.rng), 1))
+        self.overheard
+            .get(&victim)
+            .copied()
+            .filter(|_| host.rng.random())
+            .unwrap_or_else(|| (Life::draw(&mut host.rng), 1))
     }
 }
 

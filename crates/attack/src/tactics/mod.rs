@@ -10,7 +10,6 @@ mod tailored;
 use scree_base::{Instant, NodeId};
 use scree_faults::Attack;
 use scree_mesh::account::{Record, Tally};
-use scree_mesh::slide::Arrival;
 use scree_mesh::wire::{Frame, Note, VerifiedPacket};
 
 use crate::host::Host;
@@ -22,19 +21,9 @@ pub trait Tactic: Send {
         true
     }
 
-    fn handle_arrival(&mut self, host: &mut Host, now: Instant, arrival: Arrival) {
-        match arrival {
-            Arrival::Packet { giver, packet } => {
-                host.origin = packet.origin;
-                self.handle_packet(host, now, giver, packet);
-            }
-            other => host.behave(now, other),
-        }
-    }
-
-    /// The relay has signed for this packet.
+    /// The relay has signed for this packet. Unless it is forwarded or written off, the books are short of it.
     fn handle_packet(&mut self, host: &mut Host, now: Instant, giver: NodeId, packet: VerifiedPacket) {
-        host.behave(now, Arrival::Packet { giver, packet });
+        host.forward(now, giver, packet);
     }
 
     /// What goes out in place of a frame of the relay's.

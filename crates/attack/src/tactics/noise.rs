@@ -8,7 +8,6 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use scree_base::{Instant, NodeId};
 use scree_faults::FRAMING_BYTES;
-use scree_mesh::slide::Arrival;
 use scree_mesh::wire::{Course, Frame, Note, Packet, PacketId, VerifiedPacket};
 
 use super::Tactic;
@@ -16,8 +15,14 @@ use crate::host::Host;
 
 /// Of recent frames, and again of frames from the whole past.
 const TAPE_FRAMES_MAX: usize = 24;
+/// A replay goes out this often, and another with one frame in so many.
 const REPLAY_INTERVAL: Duration = Duration::from_millis(25);
+const REPLAY_ONE_IN: u32 = 4;
+/// A flip may break the encoding. After this many that do, the frame is left alone.
+const FLIPS_MAX: usize = 16;
 const FLOOD_INTERVAL: Duration = Duration::from_millis(20);
+/// Of the bursts. Each provocation costs the flooder its connection.
+const PROVOKE_ONE_IN: u32 = 25;
 /// Well within what a connection can queue. It caps a flood at 800 Mbit/s.
 const FLOOD_BURST_BYTES_MAX: usize = 2_000_000;
 
@@ -45,6 +50,7 @@ impl Replay {
 
 impl Tactic for Replay {
     fn rewrite(&mut self, host: &mut Host, _: Instant, peer: NodeId, frame: Frame) -> Option<Frame> {
+        // The first tape is a ring, and the second a uniform sample of all frames so far.
         let places = [self.frames_seen % TAPE_FRAMES_MAX, host.rng.random_range(0..=self.frames_seen)];
         for (tape, place) in [&mut self.recent, &mut self.ancient].into_iter().zip(places) {
             if tape.len() < TAPE_FRAMES_MAX {
@@ -54,7 +60,7 @@ impl Tactic for Replay {
             }
         }
         self.frames_seen += 1;
-        if host.rng.random_ratio(1, 4) {
+        if host.rng.random_ratio(1, REPLAY_ONE_IN) {
             self.play(host);
         }
         Some(frame)
@@ -105,7 +111,7 @@ fn flip(host: &mut Host, bytes: &[u8]) -> Bytes {
 
 fn flip_within<T: BorshSerialize + BorshDeserialize + Clone>(host: &mut Host, value: &T) -> T {
     let bytes = scree_base::encode(value);
-    (0..16).find_map(|_| scree_base::decode(&flip(host, &bytes)).ok()).unwrap_or_else(|| value.clone())
+    (0..FLIPS_MAX).find_map(|_| scree_base::decode(&flip(host, &bytes)).ok()).unwrap_or_else(|| value.clone())
 }
 
 /// Spends its rate on one honest neighbour at a time, mostly on what the neighbour cannot refuse.
@@ -121,7 +127,7 @@ impl Flood {
         Flood { bytes_per_s: mbit_s * 1e6 / 8.0, next: now, latest: None }
     }
 
-    /// Returns how many bytes it sent.
+    /// Half are pings and half junk notes, of which a quarter are about a real packet. Returns how many bytes it sent.
     fn send_one(&mut self, host: &mut Host, victim: NodeId) -> usize {
         let junk = Note::Ack(host.random_bytes(400));
         let (peer, frame) = match (host.rng.random_range(0..8), &self.latest) {
@@ -152,7 +158,7 @@ impl Flood {
 impl Tactic for Flood {
     fn handle_packet(&mut self, host: &mut Host, now: Instant, giver: NodeId, packet: VerifiedPacket) {
         self.latest = Some((giver, packet.id(), packet.packet().clone()));
-        host.behave(now, Arrival::Packet { giver, packet });
+        host.forward(now, giver, packet);
     }
 
     fn handle_timeout(&mut self, host: &mut Host, now: Instant) {
@@ -166,7 +172,7 @@ impl Tactic for Flood {
         while sent_bytes < budget_bytes.min(FLOOD_BURST_BYTES_MAX) {
             sent_bytes += self.send_one(host, victim);
         }
-        if host.rng.random_ratio(1, 25) {
+        if host.rng.random_ratio(1, PROVOKE_ONE_IN) {
             self.provoke(host, victim);
         }
     }

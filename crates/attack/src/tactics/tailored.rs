@@ -1,12 +1,10 @@
-//! Attacks that were thought up after the routing was finished, each against one thing that it relies on.
+//! Attacks that are aimed at this design, each against one thing that its routing relies on.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use scree_base::{Instant, NodeId};
-use scree_mesh::account::Discard;
-use scree_mesh::slide::Arrival;
-use scree_mesh::wire::{Frame, LinkNews, Outcome, VerifiedPacket};
+use scree_mesh::wire::{Frame, LinkNews, Micros, Outcome, VerifiedPacket};
 
 use super::blame::Delay;
 use super::holes::{Sinkhole, flatter, instant_link};
@@ -16,6 +14,7 @@ use crate::host::Host;
 /// Scouts never come as thickly as this many packets in this time, and a busy lane always does.
 const LANE_PACKETS: usize = 10;
 const LANE_TIME: Duration = Duration::from_millis(30);
+/// Many round trips, so that no lane would choose the link.
 const SMEARED_QUEUE: Duration = Duration::from_millis(300);
 
 /// Against copies, which help only if they are lost independently. All copies of a packet show the same hash of their
@@ -27,9 +26,10 @@ pub struct Volley {
 impl Tactic for Volley {
     fn handle_packet(&mut self, host: &mut Host, now: Instant, giver: NodeId, packet: VerifiedPacket) {
         let lot = u64::from_le_bytes(*packet.body_hash.first_chunk().expect("a hash has 32 bytes"));
-        match lot.is_multiple_of(self.one_in.into()) && host.picks(&packet, 1) {
-            true => host.write_off(&packet, Discard::Expired),
-            false => host.behave(now, Arrival::Packet { giver, packet }),
+        if lot.is_multiple_of(self.one_in.into()) {
+            host.swallow(now, giver, packet);
+        } else {
+            host.forward(now, giver, packet);
         }
     }
 
@@ -59,9 +59,10 @@ impl Tactic for Turncoat {
     fn handle_packet(&mut self, host: &mut Host, now: Instant, giver: NodeId, packet: VerifiedPacket) {
         self.arrivals.push_front(now);
         self.arrivals.truncate(LANE_PACKETS);
-        match self.arrivals.get(LANE_PACKETS - 1).is_some_and(|&earlier| now - earlier < LANE_TIME) {
-            true => self.on_lane.handle_packet(host, now, giver, packet),
-            false => host.behave(now, Arrival::Packet { giver, packet }),
+        if self.arrivals.get(LANE_PACKETS - 1).is_some_and(|&earlier| now - earlier < LANE_TIME) {
+            self.on_lane.handle_packet(host, now, giver, packet);
+        } else {
+            host.forward(now, giver, packet);
         }
     }
 
@@ -86,11 +87,7 @@ impl Tactic for Smear {
         Some(host.retell(frame, |gang, report| {
             let is_victim = |peer: NodeId| peer.is_relay() && !gang.is_corrupt(peer);
             for news in &mut report.news {
-                let (peer, mut claim) = (news.peer(), instant_link(news.peer()));
-                if let (LinkNews::Up { per_mib, is_full, .. }, true) = (&mut claim, is_victim(peer)) {
-                    (*per_mib, *is_full) = (Some(SMEARED_QUEUE.into()), true);
-                }
-                *news = claim;
+                *news = if is_victim(news.peer()) { choked_link(news.peer()) } else { instant_link(news.peer()) };
             }
             if let Outcome::Passed { custody, queued } = &mut report.outcome
                 && is_victim(custody.unverified().taker)
@@ -99,4 +96,8 @@ impl Tactic for Smear {
             }
         }))
     }
+}
+
+fn choked_link(peer: NodeId) -> LinkNews {
+    LinkNews::Up { peer, rtt: Micros(0), per_mib: Some(SMEARED_QUEUE.into()), is_full: true }
 }
