@@ -96,6 +96,12 @@ impl Load {
         self.window.unwrap_or(Self::WINDOW_DEFAULT)
     }
 
+    /// The seconds at which the hunter or the reaper strikes, given its `every_s`.
+    pub fn turns_s(&self, every_s: f64) -> impl Iterator<Item = f64> + use<> {
+        let end_s = self.seconds;
+        (1..).map(move |turn| f64::from(turn) * every_s).take_while(move |&at_s| at_s < end_s)
+    }
+
     pub fn schedule(&self, seed: u64) -> Schedule {
         let ends_s = self.rate.iter().skip(1).map(|step| step.0).chain([self.seconds]);
         let steps = self.rate.iter().zip(ends_s).scan(0.0, |end, (&(from_s, rate), to_s)| {

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Fault, Load};
 
-const TOPOLOGY_FILE: &str = "topology.json";
+pub const TOPOLOGY_FILE: &str = "topology.json";
 const FAULTS_FILE: &str = "faults.jsonl";
 const LOAD_FILE: &str = "load.json";
 
@@ -40,7 +40,7 @@ pub struct BadWorkload {
 impl Workload {
     /// Reads the folder, and checks that its parts fit each other.
     pub fn read(dir: &Path) -> Result<Workload, BadWorkload> {
-        let topology = read(&dir.join(TOPOLOGY_FILE), |text| parse(text, Topology::check))?;
+        let topology = read_topology(&dir.join(TOPOLOGY_FILE))?;
         let load = read(&dir.join(LOAD_FILE), |text| parse(text, Load::check))?;
         let neighbours = topology.neighbours();
         let mut faults: Vec<Timed> = read(&dir.join(FAULTS_FILE), |text| {
@@ -65,6 +65,10 @@ impl Workload {
         let place = self.faults.partition_point(|timed| timed.at <= at);
         self.faults.insert(place, Timed { at, fault });
     }
+}
+
+pub fn read_topology(path: &Path) -> Result<Topology, BadWorkload> {
+    read(path, |text| parse(text, Topology::check))
 }
 
 fn read<T>(path: &Path, parse: impl FnOnce(&str) -> Result<T, String>) -> Result<T, BadWorkload> {

@@ -32,6 +32,7 @@ pub use dual::Dual;
 pub use event_loop::{Clock, EventLoop, Handle};
 pub use frame::{Deframer, FrameError};
 pub use identity::Identity;
+pub use links::RELAY_CONNECTIONS_MAX;
 pub use loss::Path;
 pub use network::Network;
 pub use preamble::{PREAMBLE_BYTES, Preambles, Stranger};

@@ -18,8 +18,8 @@ use crate::rate::Warnings;
 use crate::tls::Tls;
 use crate::{Disorder, Identity, Ready, SocketId, Wire};
 
-/// Keeps a relay's memory apart from its degree. [`crowd`] says which connection makes way.
-const RELAY_CONNECTIONS_MAX: usize = 64;
+/// Keeps a relay's memory apart from its degree. `crowd` says which connection makes way.
+pub const RELAY_CONNECTIONS_MAX: usize = 64;
 /// An endpoint keeps many routes warm, and stays within the usual limit of 1,024 open files.
 const ENDPOINT_CONNECTIONS_MAX: usize = 640;
 /// On all of a relay's connections together: its whole buffer, whose bytes they share. The longest queue makes way.

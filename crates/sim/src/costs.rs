@@ -21,6 +21,7 @@ pub struct Costs {
 }
 
 impl Costs {
+    /// `nodes` begins with the two endpoints.
     pub(crate) fn new(seconds: f64, sender_time: Duration, packets: u64, nodes: Vec<Traffic>) -> Costs {
         let (ends, relays) = nodes.split_at(2);
         let carriers = relays.iter().filter(|traffic| traffic.payload_bytes >= CARRIER_PAYLOAD_BYTES_MIN);

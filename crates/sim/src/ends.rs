@@ -43,6 +43,7 @@ pub trait Ends {
     fn port(&self, node: NodeId) -> Option<&Port>;
 }
 
+/// What the daemon does with a conviction, once the score has checked it.
 pub fn exclude(port: &mut Port, conviction: &Conviction, now: Duration, clock: Instant, score: &mut Score) {
     score.note_exclusion(now, conviction.verdict.relay, &conviction.evidence.to_bytes());
     port.exclude(conviction.verdict.relay, clock + EXCLUSION_TERM);

@@ -7,16 +7,18 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use scree_base::{Instant, NodeId, decode, encode};
 use scree_faults::{Disk, Due, Unsynced};
 use scree_mesh::{Event, Machine, Port};
+use scree_stream::IN_FLIGHT_BYTES_MAX;
 
 use crate::ends::exclude;
 use crate::{Boot, Ends, Score};
 
+/// An item is closed once it has reached this size.
 const ITEM_BYTES_MAX: usize = 256 << 10;
-/// As in the stream layer.
-const UNDER_WAY_BYTES_MAX: u64 = 64 << 20;
 
 /// Checks that items arrive unaltered, once and in order for as long as neither end restarts.
+#[derive(Default)]
 pub struct Ports {
+    /// The sender's, then the receiver's, while they run.
     ports: [Option<Port>; 2],
     window: u64,
     /// From message number `saved` on.
@@ -24,9 +26,10 @@ pub struct Ports {
     saved: u64,
     sent: u64,
     under_way_bytes: u64,
-    /// The receiver's own, and the newest that the sender has heard.
     progress: Progress,
-    heard: Progress,
+    /// The receiver's restarts that the sender has heard of.
+    restarts_heard: u32,
+    /// After a restart of either end, messages may come twice or out of turn, and are then skipped.
     restarted: bool,
 }
 
@@ -39,8 +42,7 @@ struct Progress {
 
 impl Ends for Ports {
     fn new(window: u64, _seed: u64) -> Ports {
-        let (ports, unsaved, progress, heard) = Default::default();
-        Ports { ports, window, unsaved, saved: 0, sent: 0, under_way_bytes: 0, progress, heard, restarted: false }
+        Ports { window, ..Ports::default() }
     }
 
     fn start(&mut self, boot: Boot, _: Disk) {
@@ -99,24 +101,26 @@ impl Ends for Ports {
 
 impl Ports {
     fn send(&mut self, port: &mut Port) {
-        loop {
-            let (mut item, mut payload_bytes) = (Vec::new(), 0);
-            while item.len() < ITEM_BYTES_MAX
-                && self.sent - self.saved < self.window
-                && self.under_way_bytes < UNDER_WAY_BYTES_MAX
-                && let Some(due) = self.unsaved.get((self.sent - self.saved) as usize)
-            {
-                item.extend(encode(&(self.sent, due.bytes)));
-                item.resize(item.len() + due.bytes as usize, self.sent as u8);
-                payload_bytes += due.bytes;
-                self.under_way_bytes += u64::from(due.bytes);
-                self.sent += 1;
-            }
-            if item.is_empty() {
-                return;
-            }
+        while let Some((item, payload_bytes)) = self.next_item() {
             port.send(item.into(), payload_bytes);
         }
+    }
+
+    /// A message is its number and size, and then the number's lowest byte over and over.
+    fn next_item(&mut self) -> Option<(Vec<u8>, u32)> {
+        let (mut item, mut payload_bytes) = (Vec::new(), 0);
+        while item.len() < ITEM_BYTES_MAX
+            && self.sent - self.saved < self.window
+            && self.under_way_bytes < IN_FLIGHT_BYTES_MAX as u64
+            && let Some(due) = self.unsaved.get((self.sent - self.saved) as usize)
+        {
+            item.extend(encode(&(self.sent, due.bytes)));
+            item.resize(item.len() + due.bytes as usize, self.sent as u8);
+            payload_bytes += due.bytes;
+            self.under_way_bytes += u64::from(due.bytes);
+            self.sent += 1;
+        }
+        (!item.is_empty()).then_some((item, payload_bytes))
     }
 
     fn receive(&mut self, now: Duration, mut item: &[u8], score: &mut Score) {
@@ -148,8 +152,8 @@ impl Ports {
             score.note_saved(now, due);
         }
         self.sent = self.sent.max(self.saved);
-        if progress.restarts > self.heard.restarts {
-            self.heard = progress;
+        if progress.restarts > self.restarts_heard {
+            self.restarts_heard = progress.restarts;
             port.clear();
             self.rewind();
         }

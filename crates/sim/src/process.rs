@@ -16,13 +16,22 @@ pub struct Process {
     pub alarm: Alarm,
     started: Duration,
     jumped: Duration,
-    last_turn: (Duration, u32),
+    last_turn_at: Duration,
+    /// Taken at that time.
+    turns: u32,
 }
 
 impl Process {
     pub fn start(now: Duration) -> Process {
-        let (inbox, alarm) = Default::default();
-        Process { paused: false, inbox, alarm, started: now, jumped: Duration::ZERO, last_turn: (now, 0) }
+        Process {
+            paused: false,
+            inbox: Vec::new(),
+            alarm: Alarm::default(),
+            started: now,
+            jumped: Duration::ZERO,
+            last_turn_at: now,
+            turns: 0,
+        }
     }
 
     /// Each start begins at zero, so no two nodes need agree.
@@ -41,7 +50,8 @@ impl Process {
 
     /// Returns whether the machine is spinning.
     pub fn count_turn(&mut self, now: Duration) -> bool {
-        self.last_turn = (now, if self.last_turn.0 == now { self.last_turn.1 + 1 } else { 1 });
-        self.last_turn.1 > TURNS_AT_ONCE_MAX
+        self.turns = if self.last_turn_at == now { self.turns + 1 } else { 1 };
+        self.last_turn_at = now;
+        self.turns > TURNS_AT_ONCE_MAX
     }
 }

@@ -16,7 +16,13 @@ pub struct Relays {
 struct Slot {
     machine: Option<Corruptible>,
     /// The adversary's hold outlasts a restart.
-    held: Option<(Duration, Corruption)>,
+    hold: Option<Hold>,
+}
+
+#[derive(Clone, Copy)]
+struct Hold {
+    since: Duration,
+    corruption: Corruption,
 }
 
 impl Relays {
@@ -27,7 +33,7 @@ impl Relays {
     pub fn start(&mut self, relay: NodeId, mut machine: Corruptible) {
         machine.join(self.gang.clone());
         let slot = &mut self.slots[relay.index()];
-        if let Some((_, corruption)) = slot.held {
+        if let Some(Hold { corruption, .. }) = slot.hold {
             machine.corrupt(Instant::START, corruption);
         }
         slot.machine = Some(machine);
@@ -39,7 +45,7 @@ impl Relays {
 
     pub fn corrupt(&mut self, relay: NodeId, now: Duration, clock: Instant, corruption: Corruption) {
         let slot = &mut self.slots[relay.index()];
-        slot.held = Some((slot.held.map_or(now, |(since, _)| since), corruption));
+        slot.hold = Some(Hold { since: slot.hold.map_or(now, |hold| hold.since), corruption });
         if let Some(machine) = &mut slot.machine {
             machine.corrupt(clock, corruption);
         }
@@ -47,14 +53,14 @@ impl Relays {
 
     pub fn heal(&mut self, relay: NodeId, clock: Instant) {
         let slot = &mut self.slots[relay.index()];
-        slot.held = None;
+        slot.hold = None;
         if let Some(machine) = &mut slot.machine {
             machine.heal(clock);
         }
     }
 
     pub fn corrupt_since(&self, relay: NodeId) -> Option<Duration> {
-        self.slots[relay.index()].held.map(|(since, _)| since)
+        self.slots[relay.index()].hold.map(|hold| hold.since)
     }
 
     pub fn into_machines(self) -> impl Iterator<Item = Corruptible> {

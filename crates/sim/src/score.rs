@@ -3,35 +3,25 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use hdrhistogram::Histogram;
 use scree_base::{NodeId, PublicKey};
-use scree_faults::{Due, Load};
+use scree_faults::{Due, Headline, Load, Meter, WaitFigures, Waits};
 use scree_mesh::Evidence;
 use serde::Serialize;
 
 use crate::Traffic;
+use crate::simulation::LEAD_IN;
 
 /// One broken promise tends to bring thousands more.
 const VIOLATIONS_MAX: usize = 16;
 
+/// It is told the simulator's time, and gives times that count from the start of the load.
 pub struct Score {
-    load: Load,
-    load_start: Duration,
     root: PublicKey,
-    due: u64,
+    meter: Meter,
     /// When each unsaved message was due.
     unsaved: BTreeSet<Duration>,
-    saved: u64,
-    output: u64,
-    output_bytes: u64,
-    /// Messages and bytes, between the end of the warm-up and the end of the load.
-    saved_in_span: (u64, u64),
-    waits_us: Histogram<u64>,
-    seconds: Vec<(Second, Histogram<u64>)>,
-    first_output_s: Option<f64>,
-    /// Since when a message has been due and none output.
-    waiting_since_s: Option<f64>,
-    longest_gap_s: f64,
+    /// By the second in which the messages were saved.
+    waits_by_second: Vec<Waits>,
     ever_corrupt: BTreeSet<NodeId>,
     exclusions: Vec<Exclusion>,
     violations: Vec<String>,
@@ -81,22 +71,12 @@ pub struct Figures {
 }
 
 impl Score {
-    pub(crate) fn new(load: &Load, load_start: Duration, root: PublicKey) -> Score {
+    pub(crate) fn new(load: &Load, root: PublicKey) -> Score {
         Score {
-            load: load.clone(),
-            load_start,
             root,
-            due: 0,
+            meter: Meter::new(load),
             unsaved: BTreeSet::new(),
-            saved: 0,
-            output: 0,
-            output_bytes: 0,
-            saved_in_span: (0, 0),
-            waits_us: histogram(3),
-            seconds: Vec::new(),
-            first_output_s: None,
-            waiting_since_s: None,
-            longest_gap_s: 0.0,
+            waits_by_second: Vec::new(),
             ever_corrupt: BTreeSet::new(),
             exclusions: Vec::new(),
             violations: Vec::new(),
@@ -105,7 +85,7 @@ impl Score {
     }
 
     pub fn unsaved(&self) -> u64 {
-        self.due - self.saved
+        self.meter.due - self.meter.saved
     }
 
     pub fn exclusions(&self) -> &[Exclusion] {
@@ -113,48 +93,32 @@ impl Score {
     }
 
     pub fn second(&self, second: usize) -> Second {
-        self.seconds.get(second).map_or_else(Second::default, |(second, waits)| Second {
-            wait_p50_ms: quantile_ms(waits, 0.5),
-            wait_p99_ms: quantile_ms(waits, 0.99),
-            wait_max_ms: quantile_ms(waits, 1.0),
-            ..*second
-        })
+        let Some(waits) = self.waits_by_second.get(second) else { return Second::default() };
+        let WaitFigures { wait_p50_ms, wait_p99_ms, wait_max_ms, .. } = waits.figures();
+        Second { saved: waits.count(), wait_p50_ms, wait_p99_ms, wait_max_ms }
     }
 
     pub(crate) fn is_complete(&self) -> bool {
-        self.saved == self.due && self.output == self.due
+        self.meter.saved == self.meter.due && self.meter.output == self.meter.due
     }
 
     pub(crate) fn note_due(&mut self, due: Due) {
-        self.due += 1;
+        self.meter.note_due(due.at);
         self.unsaved.insert(due.at);
-        self.waiting_since_s.get_or_insert(due.at.as_secs_f64());
     }
 
     pub(crate) fn note_output(&mut self, now: Duration, bytes: u32) {
-        let now_s = self.seconds(now);
-        self.output += 1;
-        self.output_bytes += u64::from(bytes);
-        self.first_output_s.get_or_insert(now_s);
-        self.longest_gap_s = self.longest_gap_s.max(self.gap_s(now_s));
-        self.waiting_since_s = (self.output < self.due).then_some(now_s);
-        self.history.update(&now_s.to_le_bytes());
+        self.meter.note_output(since_load(now), bytes);
+        self.history.update(&since_load(now).as_secs_f64().to_le_bytes());
     }
 
     pub(crate) fn note_saved(&mut self, now: Duration, due: Due) {
-        let now_s = self.seconds(now);
-        let wait_us = (now - self.load_start - due.at).as_micros() as u64;
-        self.saved += 1;
+        let now = since_load(now);
+        self.meter.note_saved(now, due.at, due.bytes);
         self.unsaved.remove(&due.at);
-        if (self.load.warmup_s..self.load.seconds).contains(&now_s) {
-            self.saved_in_span = (self.saved_in_span.0 + 1, self.saved_in_span.1 + u64::from(due.bytes));
-        }
-        if due.at.as_secs_f64() >= self.load.warmup_s {
-            self.waits_us += wait_us;
-        }
-        self.seconds.resize_with(now_s as usize + 1, || (Second::default(), histogram(2)));
-        self.seconds[now_s as usize].0.saved += 1;
-        self.seconds[now_s as usize].1 += wait_us;
+        let second = now.as_secs() as usize;
+        self.waits_by_second.resize_with(second + 1, Waits::coarse);
+        self.waits_by_second[second].record(now - due.at);
     }
 
     pub(crate) fn note_corrupt(&mut self, relay: NodeId) {
@@ -170,38 +134,34 @@ impl Score {
         if !self.ever_corrupt.contains(&relay) {
             self.note_violation(now, format!("{relay} was never corrupt, and is excluded: {verdict}"));
         }
-        self.exclusions.push(Exclusion { at_s: self.seconds(now), relay, verdict: verdict.to_string() });
+        self.exclusions.push(Exclusion { at_s: since_load(now).as_secs_f64(), relay, verdict: verdict.to_string() });
     }
 
     pub(crate) fn note_violation(&mut self, now: Duration, what: String) {
         if self.violations.len() < VIOLATIONS_MAX {
-            self.violations.push(format!("{:.3} s: {what}", self.seconds(now)));
+            self.violations.push(format!("{:.3} s: {what}", since_load(now).as_secs_f64()));
         }
     }
 
-    pub(crate) fn figures(&self, now: Duration, traffic: impl Iterator<Item = Traffic>, connections: u64) -> Figures {
-        let (bytes, payload_bytes, frames) =
-            traffic.fold((0, 0, 0), |sum, node| (sum.0 + node.bytes, sum.1 + node.payload_bytes, sum.2 + node.frames));
-        let span_s = self.load.seconds.min(self.seconds(now)) - self.load.warmup_s;
-        let mut waits_us = self.waits_us.clone();
-        for &at in self.unsaved.range(Duration::from_secs_f64(self.load.warmup_s)..) {
-            waits_us += (now - self.load_start - at).as_micros() as u64;
-        }
+    /// `traffic` is that of all nodes together.
+    pub(crate) fn figures(&self, now: Duration, traffic: Traffic, connections: u64) -> Figures {
+        let Headline { saved_per_s, saved_mbit_s, waits, honest_rtt_ms, longest_gap_s, first_delivery_s, .. } =
+            self.meter.headline(since_load(now), self.unsaved.iter().copied());
         Figures {
-            messages_due: self.due,
+            messages_due: self.meter.due,
             messages_unsaved: self.unsaved(),
-            saved_per_s: self.saved_in_span.0 as f64 / span_s,
-            saved_mbit_s: self.saved_in_span.1 as f64 * 8e-6 / span_s,
-            wait_p50_ms: quantile_ms(&waits_us, 0.5),
-            wait_p99_ms: quantile_ms(&waits_us, 0.99),
-            wait_p999_ms: quantile_ms(&waits_us, 0.999),
-            wait_max_ms: quantile_ms(&waits_us, 1.0),
-            honest_rtt_ms: self.load.honest_rtt_ms,
-            longest_gap_s: self.longest_gap_s.max(self.gap_s(self.seconds(now))),
-            first_delivery_s: self.first_output_s,
-            link_payload_per_delivered_byte: payload_bytes as f64 / self.output_bytes.max(1) as f64,
-            control_share: 1.0 - payload_bytes as f64 / bytes.max(1) as f64,
-            frames,
+            saved_per_s,
+            saved_mbit_s,
+            wait_p50_ms: waits.wait_p50_ms,
+            wait_p99_ms: waits.wait_p99_ms,
+            wait_p999_ms: waits.wait_p999_ms,
+            wait_max_ms: waits.wait_max_ms,
+            honest_rtt_ms,
+            longest_gap_s,
+            first_delivery_s,
+            link_payload_per_delivered_byte: traffic.payload_bytes as f64 / self.meter.output_bytes.max(1) as f64,
+            control_share: 1.0 - traffic.payload_bytes as f64 / traffic.bytes.max(1) as f64,
+            frames: traffic.frames,
             connections,
             relays_corrupted: self.ever_corrupt.len(),
             relays_excluded: self.exclusions.iter().map(|exclusion| exclusion.relay).collect::<BTreeSet<_>>().len(),
@@ -210,22 +170,8 @@ impl Score {
             history: self.history.finalize().to_hex()[..16].to_owned(),
         }
     }
-
-    /// The longest part of the present wait for output that lies within one connected span.
-    fn gap_s(&self, now_s: f64) -> f64 {
-        let since_s = self.waiting_since_s.unwrap_or(now_s);
-        self.load.connected.iter().map(|&(from_s, to_s)| now_s.min(to_s) - since_s.max(from_s)).fold(0.0, f64::max)
-    }
-
-    fn seconds(&self, now: Duration) -> f64 {
-        now.saturating_sub(self.load_start).as_secs_f64()
-    }
 }
 
-fn histogram(digits: u8) -> Histogram<u64> {
-    Histogram::new(digits).expect("up to five digits are supported")
-}
-
-fn quantile_ms(waits_us: &Histogram<u64>, quantile: f64) -> f64 {
-    waits_us.value_at_quantile(quantile) as f64 / 1e3
+fn since_load(now: Duration) -> Duration {
+    now.saturating_sub(LEAD_IN)
 }

@@ -17,7 +17,7 @@ const DRAIN_S_MAX: f64 = 60.0;
 /// Of the faults that hit a node, this share is aimed at the endpoints.
 const ENDPOINT_SHARE: f64 = 0.2;
 
-pub struct Chaos {
+pub struct Trial {
     pub figures: Figures,
     pub faults: u32,
     /// From when the path was left alone until the last message was saved.
@@ -35,7 +35,7 @@ struct Storm<E> {
 }
 
 /// Any broken promise, a failure to finish included, is among the figures' violations.
-pub fn chaos<E: Ends>(seed: u64) -> Chaos {
+pub fn chaos<E: Ends>(seed: u64) -> Trial {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     let layout = *Layout::ALL.choose(&mut rng).expect("there are layouts");
     let mut recipe = Recipe::new(rng.random(), layout, rng.random_range(4..=24), draw_load(&mut rng));
@@ -56,7 +56,7 @@ pub fn chaos<E: Ends>(seed: u64) -> Chaos {
     if !finished {
         figures.violations.push(format!("unfinished with {} unsaved, though {core:?} works", figures.messages_unsaved));
     }
-    Chaos { figures, faults, drain_s: storm.simulation.seconds() - CHAOS_S }
+    Trial { figures, faults, drain_s: storm.simulation.seconds() - CHAOS_S }
 }
 
 fn draw_load(rng: &mut impl Rng) -> Load {
@@ -81,6 +81,7 @@ impl<E: Ends> Storm<E> {
         faults
     }
 
+    /// Of ten strikes, two turn a relay, three hit links, two are crashes, and the rest are one of each kind.
     fn strike(&mut self) {
         let nodes: Vec<NodeId> = self.simulation.nodes().collect();
         let among = if self.rng.random_bool(ENDPOINT_SHARE) { &[NodeId::SENDER, NodeId::RECEIVER] } else { &nodes[..] };
@@ -137,7 +138,8 @@ impl<E: Ends> Storm<E> {
     fn crash(&mut self, node: NodeId) {
         let unsynced = if self.rng.random() { Unsynced::Lost } else { Unsynced::Kept };
         let disks = [Disk::Kept, Disk::Snapshot, Disk::Empty];
-        let disk = if Some(node) == self.careless.far_end() { Disk::Kept } else { disks[self.rng.random_range(0..3)] };
+        let is_careful_end = Some(node) == self.careless.far_end();
+        let disk = if is_careful_end { Disk::Kept } else { disks[self.rng.random_range(0..3)] };
         self.interrupt(Fault::Kill { nodes: vec![node], unsynced }, Fault::Start { nodes: vec![node], disk });
     }
 

@@ -3,5 +3,5 @@
 mod chaos;
 mod pursuit;
 
-pub use chaos::{Chaos, chaos};
+pub use chaos::{Trial, chaos};
 pub use pursuit::{Pursuit, droppers, pursue};

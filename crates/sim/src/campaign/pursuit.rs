@@ -10,6 +10,7 @@ use crate::{Figures, Options, Ports, Simulation};
 const RELAYS: u32 = 24;
 /// Enough small messages to make packets as often as the full stream does.
 const RATE: f64 = 2000.0;
+/// For the lanes to form before the ambush.
 const SETTLE_S: f64 = 2.0;
 const LOOK_INTERVAL_S: f64 = 0.02;
 const DRAIN_S_MAX: f64 = 10.0;
@@ -76,10 +77,8 @@ fn survey(simulation: &Simulation<Ports>) -> Survey {
 
 fn is_avoided(survey: &Survey, attack: Attack, pair @ [dropper, next]: [NodeId; 2]) -> bool {
     let is_named = |relay| {
-        survey
-            .relays
-            .iter()
-            .any(|it| it.relay == relay && matches!(it.standing, Standing::Avoided | Standing::Excluded))
+        let standing = survey.relays.iter().find(|it| it.relay == relay).map(|it| it.standing);
+        matches!(standing, Some(Standing::Avoided | Standing::Excluded))
     };
     let shifts_blame = matches!(attack, Attack::Frame { .. } | Attack::Collude { .. });
     let uses_link = survey.lanes.iter().any(|lane| lane.windows(2).any(|hop| hop == pair));

@@ -1,14 +1,16 @@
 //! The loop that advances the virtual clock.
 
+mod faults;
+
 use std::iter::Peekable;
 use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
-use scree_attack::{Corruptible, Member};
+use scree_attack::Corruptible;
 use scree_base::{Authority, Charter, Instant, NodeId, PublicKey, SecretKey, Verified};
-use scree_faults::{Disk, Fault, Hunter, Load, Quarry, Schedule, Timed, Workload};
+use scree_faults::{Disk, Fault, Hunter, Load, Schedule, Timed, Workload};
 use scree_mesh::{Machine, Settings, Survey};
 
 use crate::agenda::Agenda;
@@ -18,6 +20,10 @@ use crate::process::Process;
 use crate::relays::Relays;
 use crate::{Boot, Costs, Ends, Figures, Score, Traffic};
 
+/// How long the mesh runs before the load starts. All times that go in or come out count from the load's start.
+pub(crate) const LEAD_IN: Duration = Duration::from_millis(200);
+/// How finely the end of a drain is timed.
+const DRAIN_STEP_S: f64 = 0.01;
 /// Messages that fall due this close together reach the sender together.
 const CLIENT_BATCH: Duration = Duration::from_micros(500);
 
@@ -27,13 +33,11 @@ pub struct Options {
     pub settings: Settings,
     /// The mean of the random wait for a core before each of a node's turns.
     pub jitter: Duration,
-    /// How long the mesh runs before the load starts. All times that go in or come out count from the load's start.
-    pub lead_in: Duration,
 }
 
 impl Options {
     pub fn new(seed: u64) -> Options {
-        Options { seed, settings: Settings::default(), jitter: Duration::ZERO, lead_in: Duration::from_millis(200) }
+        Options { seed, settings: Settings::default(), jitter: Duration::ZERO }
     }
 }
 
@@ -47,6 +51,7 @@ pub struct Simulation<E> {
     authority: Authority,
     root: PublicKey,
     keys: Vec<SecretKey>,
+    /// `None` while the node is down.
     processes: Vec<Option<Process>>,
     relays: Relays,
     ends: E,
@@ -54,11 +59,14 @@ pub struct Simulation<E> {
     messages: Peekable<Schedule>,
     /// All that were ever scheduled.
     faults: Vec<Fault>,
+    /// By [`NodeId::index`], as are `keys` and `processes`.
     payload_at_last_hunt: Vec<u64>,
     score: Score,
+    /// Of the real processor.
     sender_time: Duration,
 }
 
+/// What is due at the same time happens in this order.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Entry {
     Fault(usize),
@@ -84,7 +92,7 @@ impl<E: Ends> Simulation<E> {
             faults: Vec::new(),
             sender_time: Duration::ZERO,
             payload_at_last_hunt: vec![0; keys.len()],
-            score: Score::new(&load, options.lead_in, root.public().signing),
+            score: Score::new(&load, root.public().signing),
             root: root.public().signing,
             authority: Authority::new(root, topology, |node| keys[node.index()].public()).expect("a checked topology"),
             keys,
@@ -104,7 +112,7 @@ impl<E: Ends> Simulation<E> {
     }
 
     pub fn run_until(&mut self, seconds: f64) {
-        let end = self.time(seconds);
+        let end = time_at(seconds);
         loop {
             let (own, network) = (self.agenda.next_at(), self.network.next_at());
             let Some(at) = own.into_iter().chain(network).min().filter(|&at| at <= end) else { break };
@@ -123,40 +131,17 @@ impl<E: Ends> Simulation<E> {
     pub fn drain(&mut self, seconds_max: f64) -> bool {
         let deadline = self.seconds() + seconds_max;
         while !self.is_drained() && self.seconds() < deadline {
-            self.run_until(self.seconds() + 0.01);
+            self.run_until(self.seconds() + DRAIN_STEP_S);
         }
         self.is_drained()
     }
 
-    pub fn apply(&mut self, fault: &Fault) {
-        if let Some((links, change)) = fault.link_change() {
-            self.network.change_links(self.now, links, change);
-        }
-        for &node in fault.nodes() {
-            self.apply_to_node(fault, node);
-            self.wake(node, self.now);
-        }
-    }
-
-    pub fn schedule(&mut self, seconds: f64, fault: Fault) {
-        self.agenda.add(self.time(seconds), Entry::Fault(self.faults.len()));
-        self.faults.push(fault);
-    }
-
-    /// Moves a node's clock forward, as waking from suspension can.
-    pub fn jump_clock(&mut self, node: NodeId, by: Duration) {
-        if let Some(process) = &mut self.processes[node.index()] {
-            process.jump_clock(by);
-            self.wake(node, self.now);
-        }
-    }
-
     pub fn seconds(&self) -> f64 {
-        self.now.as_secs_f64() - self.options.lead_in.as_secs_f64()
+        self.now.as_secs_f64() - LEAD_IN.as_secs_f64()
     }
 
     pub fn figures(&self) -> Figures {
-        let traffic = self.nodes().map(|node| self.traffic(node));
+        let traffic = self.nodes().map(|node| self.traffic(node)).sum();
         self.score.figures(self.now, traffic, self.network.connections_made())
     }
 
@@ -191,6 +176,7 @@ impl<E: Ends> Simulation<E> {
         (0..self.keys.len()).map(NodeId::from_index)
     }
 
+    /// Charters are checked on all cores, since a vast mesh has 200,000.
     fn begin(&mut self, timeline: Vec<Timed>) {
         let (authority, root) = (&self.authority, &self.root);
         let nodes = (0..self.keys.len()).into_par_iter().map(NodeId::from_index);
@@ -203,11 +189,11 @@ impl<E: Ends> Simulation<E> {
             if at <= 0.0 { self.apply(&fault) } else { self.schedule(at, fault) }
         }
         if let Some(Hunter { every_s, .. }) = self.load.hunter {
-            for at in (1..).map(|turn| f64::from(turn) * every_s).take_while(|&at| at < self.load.seconds) {
-                self.agenda.add(self.time(at), Entry::Hunt);
+            for at in self.load.turns_s(every_s) {
+                self.agenda.add(time_at(at), Entry::Hunt);
             }
         }
-        self.agenda.add(self.options.lead_in, Entry::Load);
+        self.agenda.add(LEAD_IN, Entry::Load);
     }
 
     fn handle(&mut self, entry: Entry) {
@@ -225,13 +211,12 @@ impl<E: Ends> Simulation<E> {
     }
 
     fn offer_load(&mut self) {
-        let lead_in = self.options.lead_in;
-        while let Some(due) = self.messages.next_if(|due| lead_in + due.at <= self.now) {
+        while let Some(due) = self.messages.next_if(|due| LEAD_IN + due.at <= self.now) {
             self.score.note_due(due);
             self.ends.offer(due);
         }
         if let Some(next) = self.messages.peek() {
-            self.agenda.add((lead_in + next.at).max(self.now + CLIENT_BATCH), Entry::Load);
+            self.agenda.add((LEAD_IN + next.at).max(self.now + CLIENT_BATCH), Entry::Load);
         }
         self.wake(NodeId::SENDER, self.now);
     }
@@ -272,6 +257,7 @@ impl<E: Ends> Simulation<E> {
         }
     }
 
+    /// The wait for a core is drawn from an exponential distribution.
     fn wake(&mut self, node: NodeId, at: Duration) {
         let Some(process) = &mut self.processes[node.index()] else { return };
         let wait = match self.options.jitter {
@@ -279,32 +265,6 @@ impl<E: Ends> Simulation<E> {
             mean => mean.mul_f64(-(1.0 - self.rng.random::<f64>()).ln()),
         };
         process.alarm.set(&mut self.agenda, at + wait, Entry::Turn(node));
-    }
-
-    fn apply_to_node(&mut self, fault: &Fault, node: NodeId) {
-        let running = self.processes[node.index()].is_some();
-        match *fault {
-            Fault::Corrupt { corruption, .. } => {
-                self.relays.corrupt(node, self.now, self.clock(node), corruption);
-                self.score.note_corrupt(node);
-                self.tell_gang(node, true);
-            }
-            Fault::Heal { .. } if self.relays.corrupt_since(node).is_some() => {
-                self.relays.heal(node, self.clock(node));
-                self.tell_gang(node, false);
-            }
-            Fault::Kill { unsynced, .. } if running => {
-                self.processes[node.index()] = None;
-                self.network.set_answering(self.now, node, false);
-                self.network.close_all(self.now, node);
-                if node.is_relay() { self.relays.kill(node) } else { self.ends.kill(node, unsynced) }
-            }
-            Fault::Start { disk, .. } if !running => self.start(charter(&self.authority, &self.root, node), disk),
-            Fault::Pause { .. } => self.set_paused(node, true),
-            Fault::Resume { .. } => self.set_paused(node, false),
-            Fault::Snapshot { .. } if !node.is_relay() => self.ends.snapshot(node),
-            _ => {}
-        }
     }
 
     /// A relay keeps nothing on its disk, so all disks are alike to it.
@@ -320,39 +280,18 @@ impl<E: Ends> Simulation<E> {
         self.network.set_answering(self.now, node, true);
     }
 
-    fn set_paused(&mut self, node: NodeId, paused: bool) {
-        if let Some(process) = self.processes[node.index()].as_mut().filter(|process| process.paused != paused) {
-            process.paused = paused;
-            self.network.set_answering(self.now, node, !paused);
-        }
-    }
-
-    fn tell_gang(&mut self, relay: NodeId, corrupt: bool) {
-        self.relays.gang.learn(&Member { relay, key: self.keys[relay.index()].clone(), corrupt });
-    }
-
-    fn hunt(&mut self) {
-        let mut seen = Vec::new();
-        for relay in self.nodes().filter(|&node| self.relays.get(node).is_some()) {
-            let total = self.network.traffic(relay).payload_bytes;
-            let payload_bytes = total - std::mem::replace(&mut self.payload_at_last_hunt[relay.index()], total);
-            seen.push(Quarry { relay, payload_bytes, corrupt_since: self.relays.corrupt_since(relay) });
-        }
-        let faults = self.load.hunter.as_ref().map(|hunter| hunter.strike(seen));
-        faults.iter().flatten().for_each(|fault| self.apply(fault));
-    }
-
     fn is_drained(&self) -> bool {
         self.score.is_complete() && self.ends.is_settled()
-    }
-
-    fn time(&self, seconds: f64) -> Duration {
-        self.options.lead_in + Duration::from_secs_f64(seconds.max(0.0))
     }
 
     fn clock(&self, node: NodeId) -> Instant {
         self.processes[node.index()].as_ref().map_or(Instant::START, |process| process.clock(self.now))
     }
+}
+
+/// The simulator's time, so many seconds into the load.
+fn time_at(seconds: f64) -> Duration {
+    LEAD_IN + Duration::from_secs_f64(seconds.max(0.0))
 }
 
 fn charter(authority: &Authority, root: &PublicKey, node: NodeId) -> Verified<Charter> {

@@ -7,18 +7,18 @@ mod site;
 use std::sync::Arc;
 use std::time::Duration;
 
-use producers::Producers;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use readers::Readers;
 use scree_base::{Instant, NodeId};
 use scree_faults::{Disk, Due, Unsynced};
 use scree_log::SimDisk;
 use scree_mesh::{Machine, Port};
 use scree_stream::{Receiver, Sender, Settings, found};
-use site::Site;
 
 use crate::{Boot, Ends, Score};
+use producers::Producers;
+use readers::Readers;
+use site::Site;
 
 /// Small, so that short runs cross the ends of segments too.
 const SEGMENT_BYTES: u64 = 256 << 10;

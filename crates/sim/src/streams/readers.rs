@@ -12,6 +12,7 @@ const READ_BYTES_MAX: usize = 1 << 20;
 
 #[derive(Default)]
 pub struct Readers {
+    /// The follower, then the one that reads again.
     readers: Vec<Reader>,
     /// Producer and seq, by position.
     stream: Vec<(ProducerId, u64)>,

@@ -3,7 +3,7 @@
 use clap::Args;
 use rayon::prelude::*;
 use scree_sim::Ends;
-use scree_sim::campaign::{self, Pursuit};
+use scree_sim::campaign::{self, Pursuit, Trial};
 
 #[derive(Args)]
 pub struct Chaos {
@@ -24,6 +24,7 @@ pub struct Droppers {
 }
 
 impl Chaos {
+    /// Returns whether all promises held.
     pub fn play<E: Ends>(&self) -> bool {
         let play = |seed| {
             let trial = campaign::chaos::<E>(seed);
@@ -31,7 +32,7 @@ impl Chaos {
             (seed, trial)
         };
         let mut trials: Vec<_> = (self.first_seed..self.first_seed + self.seeds).into_par_iter().map(play).collect();
-        let total = |count: fn(&campaign::Chaos) -> u64| trials.iter().map(|(_, trial)| count(trial)).sum::<u64>();
+        let total = |count: fn(&Trial) -> u64| trials.iter().map(|(_, trial)| count(trial)).sum::<u64>();
         let failed = total(|trial| u64::from(!trial.figures.violations.is_empty()));
         println!(
             "{} seeds, {failed} failed: {} faults, {} messages, {} relays corrupted, {} exclusions verified",
@@ -52,6 +53,7 @@ impl Chaos {
 }
 
 impl Droppers {
+    /// Returns whether all promises held.
     pub fn play(&self) -> bool {
         let pursue = |&attack| (attack, campaign::pursue(attack, self.seed, self.seconds));
         let pursuits: Vec<_> = campaign::droppers(self.one_in).par_iter().map(pursue).collect();

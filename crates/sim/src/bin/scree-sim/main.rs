@@ -5,7 +5,7 @@ mod run;
 
 use std::process::ExitCode;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use clap::{Parser, Subcommand};
 use scree_sim::{Ports, Streams};
 
@@ -36,6 +36,7 @@ fn main() -> Result<ExitCode> {
         Command::Run(run) => run.play::<Ports>()?,
         Command::Chaos(chaos) if whole => chaos.play::<Streams>(),
         Command::Chaos(chaos) => chaos.play::<Ports>(),
+        Command::Droppers(_) if whole => bail!("droppers are pursued on the mesh layer alone"),
         Command::Droppers(droppers) => droppers.play(),
     };
     Ok(if held { ExitCode::SUCCESS } else { ExitCode::FAILURE })

@@ -53,6 +53,7 @@ struct Report {
 }
 
 impl Run {
+    /// Returns whether all promises held and all was saved.
     pub fn play<E: Ends>(&self) -> Result<bool> {
         let workload = self.workload()?;
         let seconds = workload.load.seconds;
@@ -84,6 +85,9 @@ impl Run {
     fn workload(&self) -> Result<Workload> {
         let mut workload = Workload::read(&self.workload)?;
         let load = &mut workload.load;
+        if load.reaper.is_some() {
+            eprintln!("The reaper is left out: only the lab plays it.");
+        }
         load.seconds = self.seconds.map_or(load.seconds, |seconds| seconds.min(load.seconds));
         load.warmup_s = load.warmup_s.min(load.seconds / 2.0);
         if let Some(rate) = self.rate {

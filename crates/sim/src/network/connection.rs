@@ -1,0 +1,91 @@
+//! One connection, with a pipe from each end.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use scree_base::NodeId;
+use scree_faults::{Link, Pipe};
+use scree_mesh::limits::DIAL_PRECEDENCE;
+use scree_net::Carrier;
+
+use super::Entry;
+use crate::agenda::{Agenda, Alarm};
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ConnectionId(pub u64);
+
+pub struct Connection {
+    /// The dialler's, then the callee's.
+    pub ends: [End; 2],
+    pub carrier: Carrier,
+    pub established: Duration,
+}
+
+pub struct End {
+    pub node: NodeId,
+    /// The earliest makes way when a relay has too many connections.
+    pub rank: Duration,
+    pub closed: bool,
+    pub outbound: Pipe<Parcel>,
+    pub alarm: Alarm,
+    /// The early segments of `outbound` that the far end has taken note of.
+    early_seen: u32,
+}
+
+pub enum Parcel {
+    /// The dialler's last flight of the handshake.
+    Open,
+    Frame(Bytes),
+    Close,
+}
+
+impl Connection {
+    pub fn new(now: Duration, dialler: NodeId, callee: NodeId, carrier: Carrier) -> Connection {
+        let ends = [End::new(dialler, now + DIAL_PRECEDENCE, carrier), End::new(callee, now, carrier)];
+        Connection { ends, carrier, established: now }
+    }
+
+    /// The node's place in `ends`.
+    pub fn side(&self, node: NodeId) -> usize {
+        usize::from(self.ends[1].node == node)
+    }
+
+    pub fn end(&self, node: NodeId) -> &End {
+        &self.ends[self.side(node)]
+    }
+}
+
+impl End {
+    fn new(node: NodeId, rank: Duration, carrier: Carrier) -> End {
+        let outbound = match carrier {
+            Carrier::Tcp => Pipe::default(),
+            Carrier::Quic => Pipe::over_quic(),
+        };
+        End { node, rank, closed: false, outbound, alarm: Alarm::default(), early_seen: 0 }
+    }
+
+    /// Closed, with nothing left on its way out.
+    pub fn is_gone(&self) -> bool {
+        self.closed && self.outbound.is_empty()
+    }
+
+    /// Whether a segment has reached the far end ahead of a lost one since the last call.
+    pub fn take_news_of_loss(&mut self) -> bool {
+        let early = self.outbound.early_segments();
+        std::mem::replace(&mut self.early_seen, early) < early
+    }
+
+    /// Call it after each change of `outbound`.
+    pub(super) fn arm(
+        &mut self,
+        agenda: &mut Agenda<Entry>,
+        now: Duration,
+        link: &Link,
+        connection: ConnectionId,
+        from: usize,
+    ) {
+        if let Some(at) = self.outbound.wake_at(link) {
+            self.alarm.set(agenda, at.max(now), Entry::Arrival { connection, from });
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! What each fault does to a simulated mesh.
+
+use std::time::Duration;
+
+use scree_attack::Member;
+use scree_base::NodeId;
+use scree_faults::{Fault, Quarry};
+
+use super::{Entry, Simulation, charter, time_at};
+use crate::Ends;
+
+impl<E: Ends> Simulation<E> {
+    pub fn apply(&mut self, fault: &Fault) {
+        if let Some((links, change)) = fault.link_change() {
+            self.network.change_links(self.now, links, change);
+        }
+        for &node in fault.nodes() {
+            self.apply_to_node(fault, node);
+            self.wake(node, self.now);
+        }
+    }
+
+    pub fn schedule(&mut self, seconds: f64, fault: Fault) {
+        self.agenda.add(time_at(seconds), Entry::Fault(self.faults.len()));
+        self.faults.push(fault);
+    }
+
+    /// Moves a node's clock forward, as waking from suspension can.
+    pub fn jump_clock(&mut self, node: NodeId, by: Duration) {
+        if let Some(process) = &mut self.processes[node.index()] {
+            process.jump_clock(by);
+            self.wake(node, self.now);
+        }
+    }
+
+    pub(super) fn hunt(&mut self) {
+        let mut seen = Vec::new();
+        for relay in self.nodes().filter(|&node| self.relays.get(node).is_some()) {
+            let total = self.network.traffic(relay).payload_bytes;
+            let payload_bytes = total - std::mem::replace(&mut self.payload_at_last_hunt[relay.index()], total);
+            seen.push(Quarry { relay, payload_bytes, corrupt_since: self.relays.corrupt_since(relay) });
+        }
+        let faults = self.load.hunter.as_ref().map(|hunter| hunter.strike(seen));
+        faults.iter().flatten().for_each(|fault| self.apply(fault));
+    }
+
+    fn apply_to_node(&mut self, fault: &Fault, node: NodeId) {
+        let running = self.processes[node.index()].is_some();
+        match *fault {
+            Fault::Corrupt { corruption, .. } => {
+                self.relays.corrupt(node, self.now, self.clock(node), corruption);
+                self.score.note_corrupt(node);
+                self.tell_gang(node, true);
+            }
+            Fault::Heal { .. } if self.relays.corrupt_since(node).is_some() => {
+                self.relays.heal(node, self.clock(node));
+                self.tell_gang(node, false);
+            }
+            Fault::Kill { unsynced, .. } if running => {
+                self.processes[node.index()] = None;
+                self.network.set_answering(self.now, node, false);
+                // Kinder than the lab, where a machine without power tells its neighbours nothing.
+                self.network.close_all(self.now, node);
+                if node.is_relay() { self.relays.kill(node) } else { self.ends.kill(node, unsynced) }
+            }
+            Fault::Start { disk, .. } if !running => self.start(charter(&self.authority, &self.root, node), disk),
+            Fault::Pause { .. } => self.set_paused(node, true),
+            Fault::Resume { .. } => self.set_paused(node, false),
+            Fault::Snapshot { .. } if !node.is_relay() => self.ends.snapshot(node),
+            _ => {}
+        }
+    }
+
+    fn set_paused(&mut self, node: NodeId, paused: bool) {
+        if let Some(process) = self.processes[node.index()].as_mut().filter(|process| process.paused != paused) {
+            process.paused = paused;
+            self.network.set_answering(self.now, node, !paused);
+        }
+    }
+
+    fn tell_gang(&mut self, relay: NodeId, corrupt: bool) {
+        self.relays.gang.learn(&Member { relay, key: self.keys[relay.index()].clone(), corrupt });
+    }
+}
