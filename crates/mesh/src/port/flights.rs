@@ -61,6 +61,7 @@ impl Flights {
             (None, Role::Flood) => flight.deadline = now + HOLD_TIME_MAX,
             (None, _) => flight.deadline = now + FLAT_TIMEOUT_MIN.max(2 * rtt.smoothed + 4 * rtt.deviation),
         }
+        flight.route.iter().for_each(|route| terrain.count_usage(now, route, flight.role == Role::Lane));
         terrain.handle_launch(now, flight.links(), flight.bytes());
         if flight.role == Role::Lane {
             let range = flight.cargo.range.clone();

@@ -16,6 +16,7 @@ mod scouts;
 mod spine;
 mod table;
 mod terrain;
+mod tolls;
 mod tree;
 mod trust;
 mod window;

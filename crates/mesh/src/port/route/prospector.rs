@@ -29,9 +29,6 @@ const NEWCOMERS_PER_ROUND: usize = 36;
 const START_CANDIDATES: usize = 4;
 const STRANGER_RTTS: f32 = 0.5;
 const EXCLUDED_RTTS: f32 = 2.0;
-/// What a way pays for a relay that carries lanes. Paths in a vast mesh seldom cross, so a valley grown round the best
-/// one would hold no other that does not fail with it.
-const CROWDING_RTTS: f32 = 1.0;
 /// One scout in this many rehearses a spare route.
 const REHEARSAL_SCOUTS: u32 = 4;
 /// Makes the best few spare routes take turns.
@@ -219,7 +216,6 @@ impl<'a> Outlook<'a> {
 fn relay_rtts(now: Instant, terrain: &Terrain, trust: &Trust) -> f32 {
     let stranger = if trust.is_proven() { 0.0 } else { STRANGER_RTTS };
     let excluded = if trust.is_barred(now) && !terrain.is_famine { EXCLUDED_RTTS } else { 0.0 };
-    let crowding = CROWDING_RTTS * (1.0 - trust.novelty(now));
     let strikes = if terrain.is_famine { trust.strikes(now).min(1.0) } else { trust.strikes(now) };
-    trust.doubt(now, terrain.norms.doubt) + strikes + stranger + excluded + crowding
+    trust.doubt(now, terrain.norms.doubt) + strikes + stranger + excluded + terrain.toll_rtts(now, trust)
 }

@@ -146,7 +146,7 @@ impl Terms {
         }
         let strikes = trust.strikes(now);
         let stranger = if trust.is_proven() { 0.0 } else { STRANGER_RTTS + strikes + rest_rtts(now, trust) };
-        trust.doubt(now, terrain.norms.doubt) + strikes.min(1.0) + stranger
+        trust.doubt(now, terrain.norms.doubt) + strikes.min(1.0) + stranger + terrain.toll_rtts(now, trust)
     }
 }
 
@@ -226,7 +226,7 @@ fn experiment(now: Instant, terrain: &Terrain, bearings: &Bearings, rng: &mut im
 fn misgivings_rtts(now: Instant, terrain: &Terrain, node: NodeId) -> f32 {
     let trust = &terrain.relays[node.index()];
     let blamed = (trust.doubt(now, terrain.norms.doubt) - terrain.norms.doubt).max(0.0) + trust.strikes(now);
-    blamed + rest_rtts(now, trust) + terrain.intake_rtts(now, trust)
+    blamed + rest_rtts(now, trust) + terrain.intake_rtts(now, trust) + terrain.toll_rtts(now, trust)
 }
 
 fn rest_rtts(now: Instant, trust: &Trust) -> f32 {

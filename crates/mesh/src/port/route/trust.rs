@@ -10,6 +10,7 @@ use scree_base::Instant;
 use serde::Serialize;
 
 use super::fading::{Fading, weight};
+use super::tolls::Usage;
 
 /// Of the gap between a relay's doubt and the mesh's average.
 const DOUBT_HALF_LIFE: Duration = Duration::from_secs(8);
@@ -45,6 +46,7 @@ pub struct Trust {
     parole_until: Instant,
     pub intake: Option<Intake>,
     pub scouted: Fading,
+    pub usage: Usage,
     pub counts: Counts,
 }
 
