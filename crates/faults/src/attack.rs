@@ -92,7 +92,7 @@ impl Attack {
         ]
     }
 
-    /// The catalogue as the main job has it: the more easily a kind is caught, the more rarely it picks a packet.
+    /// The catalogue as the main workload, `corvane`, has it: the more easily a kind is caught, the more rarely it picks a packet.
     pub fn main_job() -> [Attack; 18] {
         Attack::catalogue(200).map(|attack| match attack {
             Attack::Drop { .. } => Attack::Drop { one_in: 2000 },

@@ -11,7 +11,9 @@ use crate::{Corruption, Fault};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Hunter {
     pub every_s: f64,
+    /// How many relays it takes in one turn.
     pub count: usize,
+    /// To stay within this, it lets go of those that have been corrupt the longest.
     pub max_corrupt: usize,
     /// Never taken.
     #[serde(default)]

@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
+use std::ops::RangeInclusive;
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -11,8 +12,13 @@ use crate::{Fault, Links, Shape};
 
 /// Delays are whole multiples of this, which keeps the timeline down to a few events.
 const TICK_MS: f64 = 0.5;
-pub(crate) const METRO_TICKS: std::ops::RangeInclusive<u32> = 3..=10;
+/// The delay of a link within one region.
+pub(crate) const METRO_TICKS: RangeInclusive<u32> = 3..=10;
+/// A door is a relay that is linked to an endpoint.
 const DOORS_MAX: usize = 24;
+const WIDE_AREA_WIDTH_TICKS: f64 = 80.0;
+const WIDE_AREA_LINKS: usize = 6;
+const WIDE_AREA_DOORS: usize = 12;
 
 /// Every family is connected.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,7 +63,7 @@ impl Layout {
 impl Plan {
     /// Of a link that is given twice, the later delay counts.
     pub fn new(relays: u32, links: impl Iterator<Item = (NodeId, NodeId, u32)>) -> Plan {
-        Plan { relays, ticks: links.map(|(a, b, ticks)| ((a.min(b), a.max(b)), ticks)).collect() }
+        Plan { relays, ticks: links.map(|(a, b, ticks)| (ends(a, b), ticks)).collect() }
     }
 
     pub fn topology(&self) -> Topology {
@@ -65,7 +71,7 @@ impl Plan {
     }
 
     pub fn delay_ms(&self, a: NodeId, b: NodeId) -> f64 {
-        f64::from(self.ticks[&(a.min(b), a.max(b))]) * TICK_MS
+        f64::from(self.ticks[&ends(a, b)]) * TICK_MS
     }
 
     /// The events that give each link its delay.
@@ -79,6 +85,8 @@ impl Plan {
     }
 
     /// The cheapest path from sender to receiver, both included. `cost` is given a hop's far node and delay in ticks.
+    ///
+    /// Some costs are random draws, so the order of the calls is part of what a seed means. No library promises one.
     pub fn path(&self, mut cost: impl FnMut(NodeId, u32) -> Option<u32>) -> Option<Vec<NodeId>> {
         let neighbours = self.topology().neighbours();
         let mut came_from = vec![None; neighbours.len()];
@@ -89,7 +97,7 @@ impl Plan {
             }
             came_from[node.index()] = Some(from);
             for &next in &neighbours[node.index()] {
-                let step = cost(next, self.ticks[&(node.min(next), node.max(next))]);
+                let step = cost(next, self.ticks[&ends(node, next)]);
                 frontier.extend(step.map(|step| Reverse((total + step, next, node))));
             }
         }
@@ -125,27 +133,34 @@ impl Plan {
         self.join(NodeId::RECEIVER, if older.is_empty() { newer } else { older }, doors, rng);
     }
 
+    /// Places are on a unit square, with the endpoints at its left and right edges. Each joins earlier relays only.
     fn scatter(&mut self, all: &[NodeId], rng: &mut impl Rng) {
         let mut sites: Vec<(NodeId, f64, f64)> = Vec::new();
-        let mut places: Vec<_> = all.iter().map(|&relay| (relay, rng.random(), rng.random(), 6)).collect();
-        places.extend([(NodeId::SENDER, 0.0, 0.5, 12), (NodeId::RECEIVER, 1.0, 0.5, 12)]);
+        let mut places: Vec<_> =
+            all.iter().map(|&relay| (relay, rng.random(), rng.random(), WIDE_AREA_LINKS)).collect();
+        places.extend([(NodeId::SENDER, 0.0, 0.5, WIDE_AREA_DOORS), (NodeId::RECEIVER, 1.0, 0.5, WIDE_AREA_DOORS)]);
         for (node, x, y, links) in places {
-            let ticks_to =
-                |&(site, sx, sy): &(NodeId, f64, f64)| (1 + (80.0 * f64::hypot(x - sx, y - sy)) as u32, site);
-            let mut nearest: Vec<_> = sites.iter().map(ticks_to).collect();
+            let ticks_to = |to_x: f64, to_y: f64| 1 + (WIDE_AREA_WIDTH_TICKS * f64::hypot(x - to_x, y - to_y)) as u32;
+            let mut nearest: Vec<_> = sites.iter().map(|&(site, to_x, to_y)| (ticks_to(to_x, to_y), site)).collect();
             nearest.sort_unstable();
             for &(ticks, site) in nearest.iter().take(links).chain(nearest.choose(rng)) {
-                self.ticks.insert((node.min(site), node.max(site)), ticks);
+                self.ticks.insert(ends(node, site), ticks);
             }
             sites.extend(node.is_relay().then_some((node, x, y)));
         }
     }
 
+    /// Links `node` to up to `count` random others, and says which.
     fn join(&mut self, node: NodeId, among: &[NodeId], count: usize, rng: &mut impl Rng) -> Vec<NodeId> {
         let peers: Vec<NodeId> = among.choose_multiple(rng, count).copied().filter(|&peer| peer != node).collect();
         for &peer in &peers {
-            self.ticks.insert((node.min(peer), node.max(peer)), rng.random_range(METRO_TICKS));
+            self.ticks.insert(ends(node, peer), rng.random_range(METRO_TICKS));
         }
         peers
     }
+}
+
+/// Names a link the same way from either side.
+fn ends(a: NodeId, b: NodeId) -> (NodeId, NodeId) {
+    (a.min(b), a.max(b))
 }

@@ -1,5 +1,9 @@
 //! Fault events, workloads and models of TCP and QUIC over a bad link, shared by the lab and the simulator.
 //!
+//! - A [`Workload`] is a topology, a timeline of [`Fault`]s and a [`Load`]. A [`Recipe`] draws one from a seed.
+//! - A [`Hunter`] and a [`Reaper`] pick their victims during the run, by watching the traffic.
+//! - A [`Link`] is one direction of a wire, and a [`Pipe`] one connection over it.
+//!
 //! Nothing here reads a clock. A time is a `Duration` since an epoch that the caller picks for the whole mesh.
 #![forbid(unsafe_code)]
 
@@ -11,6 +15,8 @@ mod layout;
 mod link;
 mod load;
 mod meter;
+mod passage;
+mod pipe;
 mod quic;
 mod reaper;
 mod recipe;
@@ -25,9 +31,10 @@ pub use layout::Layout;
 pub use link::{Flap, Link, LinkChange, Shape};
 pub use load::{Due, Load, Schedule};
 pub use meter::{Headline, Meter, WaitFigures, Waits};
+pub use pipe::{Pipe, SEND_BUFFER_BYTES_MAX};
 pub use quic::quic_bytes;
 pub use reaper::{Blow, Reaper};
 pub use recipe::Recipe;
 pub use spread::Spread;
-pub use tcp::{Dial, FRAMING_BYTES, Pipe, SEND_BUFFER_BYTES_MAX};
+pub use tcp::{Dial, FRAMING_BYTES};
 pub use workload::{BadWorkload, TOPOLOGY_FILE, Timed, Workload, read_topology};

@@ -23,6 +23,7 @@ pub(crate) const DATAGRAM_OVERHEAD_BYTES: usize = 42;
 /// at the same times.
 #[derive(Clone, Debug)]
 pub struct Link {
+    /// The same for both directions, so that they draw the same periods.
     name: u64,
     state: State,
     shape: Shape,

@@ -19,15 +19,18 @@ pub struct Load {
     /// From which second on, how many messages a second.
     pub rate: Vec<(f64, f64)>,
     pub producers: u32,
+    /// Producer number `n`, from 1, sends in proportion to `n` to the power of `-zipf`. At 0 all send alike.
     #[serde(default)]
     pub zipf: f64,
     /// Bytes of payload, and their weight.
     pub sizes: Vec<(u32, f64)>,
+    /// The sender's window, in messages.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub window: Option<u64>,
     /// The spans of seconds in which delivery is known to be possible.
     #[serde(default)]
     pub connected: Vec<(f64, f64)>,
+    /// Of the fastest path that is honest at the start. Like the capacity, it serves only to judge the result.
     pub honest_rtt_ms: Option<f64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub honest_capacity_mbit_s: Option<f64>,
@@ -67,7 +70,7 @@ struct Step {
     end: f64,
 }
 
-/// Running totals.
+/// The running totals of a list of weights, for picking from it at random.
 #[derive(Clone, Debug)]
 struct Weights(Vec<f64>);
 
@@ -103,7 +106,7 @@ impl Load {
     }
 
     pub fn schedule(&self, seed: u64) -> Schedule {
-        let ends_s = self.rate.iter().skip(1).map(|step| step.0).chain([self.seconds]);
+        let ends_s = self.rate.iter().skip(1).map(|&(from_s, _)| from_s).chain([self.seconds]);
         let steps = self.rate.iter().zip(ends_s).scan(0.0, |end, (&(from_s, rate), to_s)| {
             let first = *end;
             *end += (to_s.min(self.seconds) - from_s).max(0.0) * rate;
@@ -112,8 +115,8 @@ impl Load {
         Schedule {
             steps: steps.collect(),
             producers: Weights::new((1..=self.producers).map(|rank| f64::from(rank).powf(-self.zipf))),
-            sizes: self.sizes.iter().map(|size| size.0).collect(),
-            size_weights: Weights::new(self.sizes.iter().map(|size| size.1)),
+            sizes: self.sizes.iter().map(|&(bytes, _)| bytes).collect(),
+            size_weights: Weights::new(self.sizes.iter().map(|&(_, weight)| weight)),
             dice: Dice::new(seed),
             issued: 0,
         }
@@ -123,15 +126,15 @@ impl Load {
         let rules = [
             (0.0 <= self.warmup_s && self.warmup_s < self.seconds, "the load must outlast its warm-up"),
             (self.producers > 0, "there must be a producer"),
-            (self.rate.is_sorted_by_key(|step| step.0), "the steps of the rate must be in order"),
-            (self.rate.iter().all(|step| step.0 >= 0.0 && step.1 >= 0.0), "a step of the rate is negative"),
-            (self.sizes.iter().all(|size| size.0 <= PAYLOAD_BYTES_MAX), "a payload is at most 64 KiB"),
-            (self.sizes.iter().all(|size| size.1 >= 0.0), "a size has a negative weight"),
-            (self.sizes.iter().any(|size| size.1 > 0.0), "there must be a size"),
+            (self.rate.is_sorted_by_key(|&(from_s, _)| from_s), "the steps of the rate must be in order"),
+            (self.rate.iter().all(|&(from_s, rate)| from_s >= 0.0 && rate >= 0.0), "a step of the rate is negative"),
+            (self.sizes.iter().all(|&(bytes, _)| bytes <= PAYLOAD_BYTES_MAX), "a payload is at most 64 KiB"),
+            (self.sizes.iter().all(|&(_, weight)| weight >= 0.0), "a size has a negative weight"),
+            (self.sizes.iter().any(|&(_, weight)| weight > 0.0), "there must be a size"),
             (self.hunter.iter().all(|hunter| hunter.every_s > 0.0), "the hunter's every_s must be above 0"),
             (self.reaper.iter().all(Reaper::has_time_to_watch), "the reaper's down_s must be well below its every_s"),
         ];
-        rules.into_iter().find(|rule| !rule.0).map_or(Ok(()), |rule| Err(rule.1))
+        rules.into_iter().try_for_each(|(holds, complaint)| if holds { Ok(()) } else { Err(complaint) })
     }
 }
 

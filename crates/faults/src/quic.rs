@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use crate::Link;
 use crate::link::DATAGRAM_OVERHEAD_BYTES;
-use crate::tcp::Passage;
+use crate::passage::{Passage, RETRIES_MAX};
 
 /// The sizes are those of `scree-net`'s parity.
 const PIECE_BYTES: usize = 1200;
@@ -14,10 +14,10 @@ const PIECE_HEADER_BYTES: usize = 7;
 /// The headers of QUIC and of its stream, and the tag.
 const PACKET_HEADER_BYTES: usize = 11 + 9 + 16;
 const GROUP_PIECES_MAX: usize = 14;
+/// A group of up to this many pieces gets one check piece, and a larger one two.
 const SMALL_GROUP_PIECES: usize = 3;
 /// How long the far end may put off an acknowledgement, which a probe has to allow for.
 const ACK_DELAY: Duration = Duration::from_millis(25);
-const RETRIES_MAX: usize = 15;
 
 /// What a write comes to with headers and parity.
 pub fn quic_bytes(bytes: usize) -> usize {
@@ -45,6 +45,7 @@ pub(crate) fn passage(link: &mut Link, bytes: usize) -> Passage {
     passage
 }
 
+/// One QUIC packet, cut into pieces of data and followed by pieces of parity. It survives as many losses as it has checks.
 struct Group {
     data: usize,
     checks: usize,
@@ -52,6 +53,7 @@ struct Group {
 }
 
 impl Group {
+    /// Draws how many of its pieces are lost.
     fn lost(&self, link: &mut Link) -> usize {
         (0..self.data + self.checks).filter(|_| link.loses()).count()
     }

@@ -16,6 +16,7 @@ const SPARED_PATHS: usize = 6;
 const SPARED_DOORS: usize = 8;
 /// In an open siege relays change sides in batches, since each batch may have to reach a thousand machines.
 const SWAP_BATCHES_PER_S: f64 = 5.0;
+/// A sleeper is a corrupt relay that behaves for its first packets.
 const SLEEPER_SHARE: f64 = 0.2;
 const SLEEPER_PACKETS_MAX: u64 = 2000;
 
@@ -72,6 +73,7 @@ impl Recipe {
         self.besiege(count, swaps_per_s, attacks, time_of)
     }
 
+    /// `time_of` is given the number of a swap, from 1.
     fn besiege(mut self, count: usize, swaps_per_s: f64, attacks: &[Attack], time_of: impl Fn(f64) -> f64) -> Recipe {
         let mut honest = self.shuffled_unspared();
         let mut corrupt = honest.split_off(honest.len().saturating_sub(count));
@@ -119,7 +121,7 @@ impl Recipe {
         self
     }
 
-    /// Cuts the power of `node` at `at`, and starts it on `disk` a second later. A snapshot is a second old.
+    /// Cuts the power of `node` at `at`, and starts it on `disk` a second later. A snapshot is taken a second before the cut.
     pub fn power_cut(mut self, at: f64, node: NodeId, disk: Disk) -> Recipe {
         if disk == Disk::Snapshot {
             self.workload.add(at - 1.0, Fault::Snapshot { nodes: vec![node] });
@@ -127,6 +129,7 @@ impl Recipe {
         self.workload.add(at, Fault::Kill { nodes: vec![node], unsynced: Unsynced::Lost });
         self.workload.add(at + 1.0, Fault::Start { nodes: vec![node], disk });
         if !node.is_relay() {
+            // The endpoint is down for one second, and has another to find its way back.
             let spans = std::mem::take(&mut self.workload.load.connected).into_iter();
             let split = spans.flat_map(|(from, to)| [(from, to.min(at)), (from.max(at + 2.0), to)]);
             self.workload.load.connected = split.filter(|(from, to)| from < to).collect();

@@ -13,6 +13,7 @@ const RANKS: u32 = 5;
 /// With those that others make to it, a relay has 31 links on average.
 const LINKS_ONWARD: usize = 12;
 const LINKS_SIDEWAYS: usize = 6;
+/// How many relays each endpoint is linked to.
 const DOORS: usize = 32;
 
 /// The relays are dealt to the machines in turn, so that those with nearby numbers do not share a machine and its line.
@@ -91,11 +92,9 @@ mod tests {
     fn every_relay_is_in_the_share_of_its_machine() {
         for (relays, machines) in [(600, 3), (2, 5), (200_000, 997)] {
             let spread = Spread { relays, machines };
-            assert!(
-                (0..relays)
-                    .all(|relay| spread.share(spread.machine_of(relay)).nth(spread.slot_of(relay) as usize)
-                        == Some(relay))
-            );
+            for relay in 0..relays {
+                assert_eq!(spread.share(spread.machine_of(relay)).nth(spread.slot_of(relay) as usize), Some(relay));
+            }
             assert_eq!((0..machines).map(|machine| spread.share(machine).len()).sum::<usize>(), relays as usize);
         }
     }
