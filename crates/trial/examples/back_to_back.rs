@@ -14,6 +14,9 @@ use scree_log::{Disk, Folder};
 use scree_stream::{Done, Endpoint, Job, PortCall, Receiver, Sender, Settings, State, Store, Worker, found};
 use scree_trial::Keys;
 
+/// So that commits and receipts get their turn while the load is being submitted.
+const TURN_MESSAGES_MAX: u64 = 2000;
+
 #[derive(Parser)]
 struct Args {
     folder: PathBuf,
@@ -30,6 +33,7 @@ struct Args {
 }
 
 enum Input {
+    /// What the other end has asked of its port.
     Far(PortCall),
     Done(Done),
 }
@@ -65,11 +69,11 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
 
 fn load(runner: &mut Runner<Sender>, args: &Args) {
     let (start, payloads) = (Instant::now(), vec![vec![7; args.message_bytes]; args.request_messages]);
-    let (mut taken, goal) =
-        (runner.endpoint.report().saved_through, runner.endpoint.report().saved_through + args.messages);
+    let mut taken = runner.endpoint.report().saved_through;
+    let goal = taken + args.messages;
     runner.run_until(|sender| {
         while sender.poll_answer().is_some() {}
-        let turn_ends = goal.min(taken + 2000);
+        let turn_ends = goal.min(taken + TURN_MESSAGES_MAX);
         while taken < turn_ends && sender.handle_submit(&format!("producer {taken}"), 1, &payloads).is_none() {
             taken += payloads.len() as u64;
         }

@@ -55,7 +55,7 @@ impl Channel {
         self.carry(now, parcel, dice);
     }
 
-    /// Like `send`, for what is not worth remembering.
+    /// Like `send`, but not kept for replay.
     pub fn carry(&mut self, now: Instant, parcel: Parcel, dice: &mut Dice) {
         let Weather { loss, repeat, hold, hold_max, .. } = self.weather;
         let copies = usize::from(!dice.random_bool(loss)) + usize::from(dice.random_bool(repeat));
@@ -79,7 +79,7 @@ impl Channel {
     }
 
     /// Something that was sent. The recent past is the likelier to do harm, so it gets half of the draws.
-    pub fn recall(&self, dice: &mut Dice) -> Option<Parcel> {
+    fn recall(&self, dice: &mut Dice) -> Option<Parcel> {
         let start = if dice.random() { self.history.len().saturating_sub(16) } else { 0 };
         self.history[start..].choose(dice).cloned()
     }

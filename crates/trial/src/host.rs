@@ -13,6 +13,7 @@ use crate::{Channel, Dice, Keys, Parcel};
 
 /// A port repeats its status for ever.
 const STATUS_PERIOD: Duration = Duration::from_millis(100);
+/// What a port takes.
 const STATUS_BYTES_MAX: usize = 512;
 
 pub trait Role: Endpoint + Sized {
@@ -48,6 +49,7 @@ pub struct Process<E> {
     /// As last given to the port.
     pub status: Option<Bytes>,
     repeat_at: Instant,
+    /// The far end's last status. A port passes on only changes.
     heard: Option<Bytes>,
     workers: [(Worker, Stage); 2],
 }

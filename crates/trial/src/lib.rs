@@ -2,7 +2,7 @@
 //!
 //! A [`World`] runs the product's sender and receiver on simulated disks, over a [`Channel`] that is worse than any
 //! port. [`run_trial`] sets every fault on it, then leaves it alone and demands that it finishes.
-//! The [`clients`] and their checker know nothing of the channel, and serve other simulations too.
+//! All the while the [`clients`] submit and read, and a checker holds what they are told against the promises.
 #![forbid(unsafe_code)]
 
 mod channel;
@@ -19,7 +19,7 @@ pub use host::{Host, Process, Role};
 pub use keys::Keys;
 pub use tally::Tally;
 pub use trial::run_trial;
-pub use world::{Post, World};
+pub use world::{Site, World};
 
 /// The one source of chance, so that a seed replays a run.
 pub type Dice = rand_chacha::ChaCha8Rng;

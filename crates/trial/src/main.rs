@@ -3,7 +3,6 @@
 use std::panic::catch_unwind;
 use std::process::ExitCode;
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 
 use clap::Parser;
@@ -22,24 +21,46 @@ struct Args {
 
 fn main() -> ExitCode {
     let Args { from, seeds } = Args::parse();
-    let (next, failures, total) = (AtomicU64::new(from), AtomicU64::new(0), Mutex::new(Tally::default()));
+    let (queue, results) = (Mutex::new(from..from + seeds), Mutex::new(Results::default()));
+    let next_seed = || queue.lock().expect("nothing panics with the lock").next();
     let work = || {
-        for seed in
-            std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed)).take_while(|seed| seed - from < seeds)
-        {
-            match catch_unwind(|| run_trial(seed).map_err(|violation| violation.to_string())) {
-                Ok(Ok(tally)) => total.lock().expect("merging cannot panic").merge(&tally),
-                failed => {
-                    failures.fetch_add(1, Ordering::Relaxed);
-                    println!("seed {seed}: {}", failed.ok().and_then(Result::err).as_deref().unwrap_or("panic"));
-                }
-            }
+        while let Some(seed) = next_seed() {
+            let outcome = run_caught(seed);
+            results.lock().expect("nothing panics with the lock").note(seed, outcome);
         }
     };
     thread::scope(|scope| {
-        (0..thread::available_parallelism().map_or(1, usize::from)).for_each(|_| drop(scope.spawn(work)))
+        for _ in 0..thread::available_parallelism().map_or(1, usize::from) {
+            scope.spawn(work);
+        }
     });
-    let failures = failures.into_inner();
-    println!("{}{failures} of {seeds} seeds failed", total.into_inner().expect("merging cannot panic"));
+    let Results { total, failures } = results.into_inner().expect("nothing panics with the lock");
+    println!("{total}{failures} of {seeds} seeds failed");
     if failures == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+/// An assertion in the product fails its seed, and the other seeds still run.
+fn run_caught(seed: u64) -> Result<Tally, String> {
+    match catch_unwind(|| run_trial(seed)) {
+        Ok(outcome) => outcome.map_err(|violation| violation.to_string()),
+        Err(_) => Err("panic".to_owned()),
+    }
+}
+
+#[derive(Default)]
+struct Results {
+    total: Tally,
+    failures: u64,
+}
+
+impl Results {
+    fn note(&mut self, seed: u64, outcome: Result<Tally, String>) {
+        match outcome {
+            Ok(tally) => self.total.merge(&tally),
+            Err(reason) => {
+                self.failures += 1;
+                println!("seed {seed}: {reason}");
+            }
+        }
+    }
 }

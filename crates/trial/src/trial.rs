@@ -6,9 +6,9 @@ use rand::{Rng, SeedableRng};
 use scree_log::SimDisk;
 use scree_stream::Settings;
 
-use crate::clients::{Follower, Violation};
+use crate::clients::{Follower, Violation, require};
 use crate::nemesis::Nemesis;
-use crate::{Dice, Host, Tally, World, require};
+use crate::{Dice, Host, Tally, World};
 
 const STORM: Duration = Duration::from_secs(20);
 const CALM_MAX: Duration = Duration::from_secs(600);
@@ -16,6 +16,7 @@ const CALM_MAX: Duration = Duration::from_secs(600);
 const ATTENTION: f64 = 0.04;
 
 pub fn run_trial(seed: u64) -> Result<Tally, Violation> {
+    // The world has dice of its own, which must not roll the same.
     let mut dice = Dice::seed_from_u64(!seed);
     let mut world = World::new(seed, draw_settings(&mut dice), dice.random_range(1..6));
     let mut nemesis = Nemesis::default();
@@ -25,7 +26,7 @@ pub fn run_trial(seed: u64) -> Result<Tally, Violation> {
     calm(&mut world, &mut nemesis)?;
     read_again(&mut world)?;
     read_the_senders_copy(&mut world)?;
-    world.checker.check_stream(world.posts[0].disk_id)?;
+    world.checker.check_stream(world.sites[0].disk_id)?;
     world.tally.add("messages", world.checker.output());
     world.tally.add("runs that pruned", world.receiver.report().is_some_and(|report| report.pruned_through > 0).into());
     Ok(world.tally)
@@ -44,6 +45,7 @@ fn draw_settings(dice: &mut Dice) -> Settings {
     }
 }
 
+/// `violence` is the chance of a fault in each step.
 fn storm(world: &mut World, nemesis: &mut Nemesis, violence: f64) -> Result<(), Violation> {
     while world.now.since_start() < STORM {
         if world.dice.random_bool(violence) {
@@ -76,6 +78,7 @@ fn read_again(world: &mut World) -> Result<(), Violation> {
     world.run_until("a second read", |world| world.followers[1].position() > world.checker.output())
 }
 
+/// An empty receiver can get the stream only from the sender's log.
 fn read_the_senders_copy(world: &mut World) -> Result<(), Violation> {
     world.receiver = Host::new(SimDisk::default());
     world.start_receiver().expect("an empty disk has no faults");

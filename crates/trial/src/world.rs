@@ -9,8 +9,8 @@ use scree_log::SimDisk;
 use scree_stream::wire::{ReceiverStatus, SenderStatus, Session};
 use scree_stream::{OpenError, Reason, Receiver, Report, Sender, Settings, State, found};
 
-use crate::clients::{Checker, Desk, Follower, Violation};
-use crate::{Channel, Dice, Host, Keys, Tally, require};
+use crate::clients::{Checker, Follower, Producers, Violation, require};
+use crate::{Channel, Dice, Host, Keys, Tally};
 
 const STEP: Duration = Duration::from_millis(5);
 /// Several times the longest patience of an endpoint.
@@ -21,35 +21,38 @@ pub struct World {
     pub dice: Dice,
     pub keys: Keys,
     pub settings: Settings,
-    /// More than one while a clone runs.
-    pub posts: Vec<Post>,
+    /// The senders. There is more than one while a clone runs.
+    pub sites: Vec<Site>,
     pub receiver: Host<Receiver>,
+    /// From the senders to the receiver.
     pub forward: Channel,
     pub back: Channel,
     pub checker: Checker,
     /// The first reads the whole stream once, and confirms as the first named reader if there is one.
     pub followers: Vec<Follower>,
-    pub confirmed: u64,
+    /// How far it has confirmed.
+    confirmed: u64,
     /// The chance, in each step, of a request with new messages. Resends go on regardless.
     pub load: f64,
     pub tally: Tally,
-    disks: u32,
+    last_disk_id: u32,
     /// How far the receiver's disk was synced when its process last said.
     pub receiver_synced: u64,
 }
 
 /// A sender's machine, and its producers.
-pub struct Post {
+pub struct Site {
     pub host: Host<Sender>,
+    /// Changes whenever the disk is replaced, since that voids what was only accepted.
     pub disk_id: u32,
-    desk: Option<Desk>,
+    producers: Option<Producers>,
     /// It was the last to be in session with the receiver.
     is_holder: bool,
     /// The receiver's log has grown under another sender, so this disk's unsaved messages may have lost their places.
     is_overtaken: bool,
 }
 
-impl Post {
+impl Site {
     fn session(&self) -> Option<Session> {
         let status: SenderStatus = decode(self.host.process.as_ref()?.status.as_ref()?).ok()?;
         Some(status.standing?.session)
@@ -68,7 +71,7 @@ impl World {
             checker: Checker::new(keys.root, producers, settings.window_messages),
             keys,
             settings,
-            posts: Vec::new(),
+            sites: Vec::new(),
             receiver: Host::new(receiver_disk),
             forward: Channel::default(),
             back: Channel::default(),
@@ -76,24 +79,30 @@ impl World {
             confirmed: 0,
             load: 0.0,
             tally: Tally::default(),
-            disks: 0,
+            last_disk_id: 0,
             receiver_synced: 0,
         };
-        world.add_post(sender_disk);
+        world.add_site(sender_disk);
         world.start_sender(0).and(world.start_receiver()).expect("nothing has failed yet");
         world
     }
 
     /// Its sender is not started.
-    pub fn add_post(&mut self, disk: SimDisk) {
-        self.disks += 1;
+    pub fn add_site(&mut self, disk: SimDisk) {
+        self.last_disk_id += 1;
         let host = Host::new(disk);
-        self.posts.push(Post { host, disk_id: self.disks, desk: None, is_holder: false, is_overtaken: false });
+        self.sites.push(Site {
+            host,
+            disk_id: self.last_disk_id,
+            producers: None,
+            is_holder: false,
+            is_overtaken: false,
+        });
     }
 
-    pub fn replace_sender_disk(&mut self, post: usize, disk: SimDisk) {
-        self.add_post(disk);
-        self.posts.swap_remove(post);
+    pub fn replace_sender_disk(&mut self, site: usize, disk: SimDisk) {
+        self.add_site(disk);
+        self.sites.swap_remove(site);
     }
 
     /// The receiver is not started. `synced` is how far it had synced when the backup was taken.
@@ -101,10 +110,10 @@ impl World {
         (self.receiver, self.receiver_synced) = (Host::new(disk), synced);
     }
 
-    pub fn start_sender(&mut self, post: usize) -> Result<(), OpenError> {
-        let post = &mut self.posts[post];
-        post.desk = Some(Desk::new(&self.checker, post.disk_id));
-        post.host.start(&self.keys, &self.settings, &mut self.dice)
+    pub fn start_sender(&mut self, site: usize) -> Result<(), OpenError> {
+        let site = &mut self.sites[site];
+        site.producers = Some(Producers::new(&self.checker, site.disk_id));
+        site.host.start(&self.keys, &self.settings, &mut self.dice)
     }
 
     pub fn start_receiver(&mut self) -> Result<(), OpenError> {
@@ -115,11 +124,11 @@ impl World {
     pub fn step(&mut self) -> Result<(), Violation> {
         self.now += STEP;
         let arrivals = self.back.take_arrivals(self.now, &mut self.dice);
-        for post in 0..self.posts.len() {
-            self.posts[post].host.deliver(&arrivals);
-            self.posts[post].host.step(self.now, &mut self.forward, &mut self.dice);
-            self.excuse_if_overtaken(post);
-            self.produce(post)?;
+        for site in 0..self.sites.len() {
+            self.sites[site].host.deliver(&arrivals);
+            self.sites[site].host.step(self.now, &mut self.forward, &mut self.dice);
+            self.excuse_if_overtaken(site);
+            self.produce(site)?;
         }
         self.note_holder();
         self.receiver.deliver(&self.forward.take_arrivals(self.now, &mut self.dice));
@@ -146,7 +155,7 @@ impl World {
 
     /// The senders' and then the receiver's.
     pub fn reports(&self) -> Vec<Option<Report>> {
-        self.posts.iter().map(|post| post.host.report()).chain([self.receiver.report()]).collect()
+        self.sites.iter().map(|site| site.host.report()).chain([self.receiver.report()]).collect()
     }
 
     /// By their own account, all ends are running and have a whole copy.
@@ -160,39 +169,39 @@ impl World {
     }
 
     /// An overtaken disk is as old as a backup, and counts as replaced. A process that has answered is not excused.
-    fn excuse_if_overtaken(&mut self, post: usize) {
-        let post = &mut self.posts[post];
-        if post.is_overtaken && post.host.report().is_some_and(|report| report.state == State::CatchingUp) {
-            self.disks += 1;
-            (post.disk_id, post.is_overtaken) = (self.disks, false);
-            post.desk.iter_mut().for_each(|desk| desk.disk = self.disks);
+    fn excuse_if_overtaken(&mut self, site: usize) {
+        let site = &mut self.sites[site];
+        if site.is_overtaken && site.host.report().is_some_and(|report| report.state == State::CatchingUp) {
+            self.last_disk_id += 1;
+            (site.disk_id, site.is_overtaken) = (self.last_disk_id, false);
+            site.producers.iter_mut().for_each(|producers| producers.disk = self.last_disk_id);
         }
     }
 
     fn note_holder(&mut self) {
         let Some(grant) = self.receiver_status().and_then(|status| status.grant) else { return };
-        let is_in_session = |post: &Post| post.session() == Some(grant.session);
-        if self.posts.iter().any(is_in_session) {
-            self.posts.iter_mut().for_each(|post| post.is_holder = is_in_session(post));
+        let is_in_session = |site: &Site| site.session() == Some(grant.session);
+        if self.sites.iter().any(is_in_session) {
+            self.sites.iter_mut().for_each(|site| site.is_holder = is_in_session(site));
         }
     }
 
     fn note_receiver_synced(&mut self) {
         let Some(synced) = self.receiver.report().map(|report| report.synced_through) else { return };
         if synced > std::mem::replace(&mut self.receiver_synced, synced) {
-            self.posts.iter_mut().for_each(|post| post.is_overtaken |= !post.is_holder);
+            self.sites.iter_mut().for_each(|site| site.is_overtaken |= !site.is_holder);
         }
     }
 
-    fn produce(&mut self, post: usize) -> Result<(), Violation> {
-        let Post { host, desk: Some(desk), .. } = &mut self.posts[post] else { return Ok(()) };
+    fn produce(&mut self, site: usize) -> Result<(), Violation> {
+        let Site { host, producers: Some(producers), .. } = &mut self.sites[site] else { return Ok(()) };
         let Some(process) = host.running(self.now) else { return Ok(()) };
-        desk.collect(&mut process.endpoint, &mut self.checker)?;
+        producers.collect(&mut process.endpoint, &mut self.checker)?;
         let fresh = if self.dice.random_bool(self.load) { self.dice.random_range(1..5) } else { 0 };
         if self.checker.producers() > 0 && (fresh > 0 || self.dice.random_bool(0.1)) {
-            desk.submit(&mut process.endpoint, &mut self.checker, fresh, &mut self.dice)?;
+            producers.submit(&mut process.endpoint, &mut self.checker, fresh, &mut self.dice)?;
         }
-        desk.refusals.drain(..).for_each(|reason| self.tally.note(refusal_event(reason)));
+        producers.refusals.drain(..).for_each(|reason| self.tally.note(refusal_event(reason)));
         Ok(())
     }
 

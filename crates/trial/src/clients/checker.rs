@@ -16,7 +16,6 @@ pub struct Violation {
 }
 
 /// Returns a [`Violation`] of `$check` unless `$holds`.
-#[macro_export]
 macro_rules! require {
     ($holds:expr, $check:literal, $($detail:tt)+) => {
         if !$holds {
@@ -24,6 +23,7 @@ macro_rules! require {
         }
     };
 }
+pub(crate) use require;
 
 pub struct Checker {
     root: PublicKey,
@@ -33,7 +33,7 @@ pub struct Checker {
     stream: Vec<(usize, u64)>,
     /// The highest position that the receiver has really signed for.
     signed: u64,
-    /// Spares verifying one receipt again for each producer.
+    /// The last receipt that was verified, and its position. That spares verifying it again for each producer.
     receipt: (Bytes, u64),
     /// Orders submissions and acceptances.
     tick: u64,
@@ -41,12 +41,13 @@ pub struct Checker {
 
 #[derive(Default)]
 struct Producer {
-    /// When each message was first submitted.
+    /// The tick at which each message was first submitted.
     submitted: Vec<u64>,
     /// For each disk that a sender has run on, when each message was first answered as accepted.
     accepted: BTreeMap<u32, Vec<u64>>,
     /// For each saved message, the position of the receipt that it first came with.
     saved: Vec<u64>,
+    /// The last seq that any reader has seen.
     output: u64,
 }
 
@@ -84,7 +85,7 @@ impl Checker {
 
     /// All that was ever submitted is saved and output.
     pub fn is_drained(&self) -> bool {
-        self.producers.iter().all(|p| p.saved.len() == p.submitted.len() && p.output == p.submitted.len() as u64)
+        (0..self.producers()).all(|id| [self.saved(id), self.producers[id].output] == [self.submitted(id); 2])
     }
 
     pub fn note_submitted(&mut self, producer: usize, through: u64) {
@@ -119,7 +120,7 @@ impl Checker {
     pub fn check_horizon(&self, horizon: &Horizon) -> Result<(), Violation> {
         let (through, output) = (horizon.through, self.output());
         require!(!horizon.caught_up || through >= output, "answered behind", "at {through}, after output of {output}");
-        let saved = self.producers.iter().filter_map(|producer| producer.saved.last()).max().copied().unwrap_or(0);
+        let saved = self.saved_position();
         require!(!horizon.is_serving || through >= saved, "served behind", "at {through}, after {saved} were saved");
         Ok(())
     }
@@ -152,15 +153,15 @@ impl Checker {
 
     /// What can be judged only once positions are known. `disk` is the sender's last.
     pub fn check_stream(&self, disk: u32) -> Result<(), Violation> {
-        let mut youngest = 0;
+        let mut latest_submission = 0;
         for (position, &(id, seq)) in (1..).zip(&self.stream) {
             let (producer, index) = (&self.producers[id], seq as usize - 1);
             let is_covered = producer.saved.get(index).is_none_or(|&receipt| receipt >= position);
             require!(is_covered, "receipt too short", "p{id} #{seq} was reported saved, and is at {position}");
             let accepted = producer.accepted.get(&disk).and_then(|ticks| ticks.get(index));
-            let is_in_time = accepted.is_none_or(|&accepted| accepted > youngest);
+            let is_in_time = accepted.is_none_or(|&accepted| accepted > latest_submission);
             require!(is_in_time, "overtaken", "p{id} #{seq} follows one that was submitted after it was accepted");
-            youngest = youngest.max(producer.submitted[index]);
+            latest_submission = latest_submission.max(producer.submitted[index]);
         }
         Ok(())
     }

@@ -2,8 +2,7 @@
 
 use scree_stream::{Horizon, Message, ReadError, Reader, Store};
 
-use super::{Checker, Violation};
-use crate::require;
+use super::{Checker, Violation, require};
 
 pub struct Follower {
     position: u64,

@@ -32,10 +32,18 @@ const DEAD_CLONE: [Fault; 4] =
 /// A successor and the sender before it both find a withdrawn promise.
 const RACE: [Fault; 2] = [Fault::Clone, Fault::Crash(End::Receiver)];
 
+const USUAL: Bounds = Bounds { sessions: 3, messages: 2 };
+
 struct Handshake {
     flaw: Option<Flaw>,
     /// They strike in this order, at every possible moment.
     faults: Vec<Fault>,
+    bounds: Bounds,
+}
+
+/// The search goes no further than this many of each.
+#[derive(Clone, Copy, Debug)]
+struct Bounds {
     sessions: u8,
     messages: u8,
 }
@@ -76,10 +84,11 @@ impl Model for Handshake {
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         for sender in 0..state.senders.len() {
-            actions.extend((state.messages < self.messages).then_some(Action::Submit(sender)));
+            actions.extend((state.messages < self.bounds.messages).then_some(Action::Submit(sender)));
             actions.extend(state.network.iter().map(|&message| Action::ToSender(sender, message)));
         }
-        let is_allowed = |message: &&Message| state.sessions < self.sessions || !matches!(message, Message::Claim(_));
+        let is_allowed =
+            |message: &&Message| state.sessions < self.bounds.sessions || !matches!(message, Message::Claim(_));
         actions.extend(state.network.iter().filter(is_allowed).map(|&message| Action::ToReceiver(message)));
         actions.push(Action::Sync);
         let faults = &self.faults[state.faults.into()..];
@@ -154,7 +163,8 @@ fn strike(state: &mut State, fault: Fault) -> Option<()> {
             replace(state, end, disk)?;
         }
         Fault::Clone => {
-            (state.senders.len() == 1).then(|| impair(state, End::Sender))??;
+            (state.senders.len() == 1).then_some(())?;
+            impair(state, End::Sender)?;
             state.add_sender(state.senders[0].disk);
         }
         Fault::LoseClone => lose_clone(state)?,
@@ -191,15 +201,15 @@ fn check(model: Handshake) -> impl Checker<Handshake> {
 }
 
 /// Gives the number of distinct states.
-fn assert_holds(faults: &[Fault], sessions: u8, messages: u8) -> usize {
-    let checker = check(Handshake { flaw: None, faults: faults.to_vec(), sessions, messages });
-    println!("{faults:?}, {sessions} sessions: {} states", checker.unique_state_count());
+fn assert_holds(faults: &[Fault], bounds: Bounds) -> usize {
+    let checker = check(Handshake { flaw: None, faults: faults.to_vec(), bounds });
+    println!("{faults:?}, {bounds:?}: {} states", checker.unique_state_count());
     checker.assert_properties();
     checker.unique_state_count()
 }
 
-fn assert_fails(flaw: Flaw, faults: &[Fault], sessions: u8, messages: u8) {
-    let checker = check(Handshake { flaw: Some(flaw), faults: faults.to_vec(), sessions, messages });
+fn assert_fails(flaw: Flaw, faults: &[Fault], bounds: Bounds) {
+    let checker = check(Handshake { flaw: Some(flaw), faults: faults.to_vec(), bounds });
     let is_failure = |name: &&str| checker.discovery_classification(name).to_string() == "counterexample";
     let broken =
         checker.discoveries().into_keys().find(is_failure).unwrap_or_else(|| panic!("{flaw:?} went unnoticed"));
@@ -208,7 +218,7 @@ fn assert_fails(flaw: Flaw, faults: &[Fault], sessions: u8, messages: u8) {
 
 #[test]
 fn the_handshake_survives_any_fault() {
-    FAULTS.iter().for_each(|&fault| _ = assert_holds(&[fault], 3, 2));
+    FAULTS.iter().for_each(|&fault| _ = assert_holds(&[fault], USUAL));
 }
 
 #[test]
@@ -216,28 +226,30 @@ fn the_handshake_survives_any_fault() {
 fn the_handshake_survives_any_two_faults_and_three_longer_stories() {
     let pairs = FAULTS.iter().flat_map(|&first| FAULTS.map(|second| [first, second]));
     let pairs = pairs.filter(|pair| *pair != [Fault::Clone; 2]);
-    let stories = assert_holds(&DEAD_BRANCH, 4, 2) + assert_holds(&DEAD_CLONE, 4, 1) + assert_holds(&RACE, 5, 1);
-    let states = stories + pairs.map(|pair| assert_holds(&pair, 3, 2)).sum::<usize>();
+    let stories = assert_holds(&DEAD_BRANCH, Bounds { sessions: 4, messages: 2 })
+        + assert_holds(&DEAD_CLONE, Bounds { sessions: 4, messages: 1 })
+        + assert_holds(&RACE, Bounds { sessions: 5, messages: 1 });
+    let states = stories + pairs.map(|pair| assert_holds(&pair, USUAL)).sum::<usize>();
     println!("{states} states in all");
 }
 
 #[test]
 fn each_rule_is_needed() {
-    assert_fails(Flaw::ReceiptBeforeSync, &[], 3, 2);
-    assert_fails(Flaw::NoChallenge, &[Fault::Empty(End::Sender)], 3, 2);
-    assert_fails(Flaw::NoFence, &[Fault::Empty(End::Sender)], 3, 2);
-    assert_fails(Flaw::ReadyAtOnce, &[Fault::Restore(End::Sender)], 3, 2);
-    assert_fails(Flaw::ServesAtOnce, &[Fault::Empty(End::Receiver)], 3, 2);
-    assert_fails(Flaw::SavedWhileHidden, &[Fault::Crash(End::Receiver)], 3, 2);
-    assert_fails(Flaw::NoWithdrawal, &DEAD_BRANCH, 1, 0);
-    assert_fails(Flaw::NoRise, &DEAD_CLONE[..3], 3, 0);
-    assert_fails(Flaw::NoRewind, &DEAD_BRANCH, 3, 2);
+    assert_fails(Flaw::ReceiptBeforeSync, &[], USUAL);
+    assert_fails(Flaw::NoChallenge, &[Fault::Empty(End::Sender)], USUAL);
+    assert_fails(Flaw::NoFence, &[Fault::Empty(End::Sender)], USUAL);
+    assert_fails(Flaw::ReadyAtOnce, &[Fault::Restore(End::Sender)], USUAL);
+    assert_fails(Flaw::ServesAtOnce, &[Fault::Empty(End::Receiver)], USUAL);
+    assert_fails(Flaw::SavedWhileHidden, &[Fault::Crash(End::Receiver)], USUAL);
+    assert_fails(Flaw::NoWithdrawal, &DEAD_BRANCH, Bounds { sessions: 1, messages: 0 });
+    assert_fails(Flaw::NoRise, &DEAD_CLONE[..3], Bounds { sessions: 3, messages: 0 });
+    assert_fails(Flaw::NoRewind, &DEAD_BRANCH, USUAL);
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn so_is_each_rule_that_only_a_long_story_breaks() {
-    assert_fails(Flaw::OneSync, &DEAD_BRANCH, 3, 2);
-    assert_fails(Flaw::CutUnvouched, &DEAD_BRANCH, 3, 2);
-    assert_fails(Flaw::NoFreeEpoch, &RACE, 5, 1);
+    assert_fails(Flaw::OneSync, &DEAD_BRANCH, USUAL);
+    assert_fails(Flaw::CutUnvouched, &DEAD_BRANCH, USUAL);
+    assert_fails(Flaw::NoFreeEpoch, &RACE, Bounds { sessions: 5, messages: 1 });
 }

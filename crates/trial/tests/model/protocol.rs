@@ -17,6 +17,7 @@ pub enum Flaw {
     NoFence,
     /// A restarted sender answers as soon as it has a disk.
     ReadyAtOnce,
+    /// The sender builds on a tail that the receiver has in doubt, even if the stream went on without it.
     NoRewind,
     /// A commit vouches for itself.
     OneSync,
@@ -49,6 +50,7 @@ pub struct State {
     pub output: Log,
     pub saved: Log,
     pub has_stopped: bool,
+    /// How many of each there have been.
     pub messages: u8,
     pub faults: u8,
     pub sessions: u8,
@@ -82,21 +84,35 @@ impl State {
         }
     }
 
-    /// Notes what can be read and any recovery, and forgets the messages that nobody can act on any more, which keeps
-    /// the search small.
+    /// Follows every step.
     pub fn settle(&mut self) {
-        let (receiver, senders) = (&self.receiver, &self.senders);
+        self.note_output();
+        self.note_recovery();
+        self.forget_dead_messages();
+    }
+
+    fn note_output(&mut self) {
+        let receiver = &self.receiver;
         if self.output.is_prefix_of(receiver.disk.shown) {
             self.output = receiver.disk.shown;
         }
         if receiver.is_serving && receiver.is_idle() && self.output.is_prefix_of(receiver.disk.log()) {
             self.output = receiver.disk.log();
         }
+    }
+
+    fn note_recovery(&mut self) {
+        let (receiver, senders) = (&self.receiver, &self.senders);
         if let [sender] = &senders.iter().filter(|sender| !sender.disk.is_fenced).collect::<Vec<_>>()[..]
             && (sender.is_ready && receiver.is_caught_up && sender.session == receiver.session)
         {
             self.impaired = None;
         }
+    }
+
+    /// Those that nobody can act on any more. Forgetting them keeps the search small.
+    fn forget_dead_messages(&mut self) {
+        let (receiver, senders) = (&self.receiver, &self.senders);
         self.network.retain(|message| match *message {
             Message::Status { promised, withdrawn_epoch, challenge } => {
                 challenge == receiver.challenge || promised > Ballot::default() || withdrawn_epoch > 0

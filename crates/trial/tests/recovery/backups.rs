@@ -5,7 +5,7 @@ use super::*;
 #[test]
 fn a_reader_shows_up_a_rollback_of_both_ends() -> Outcome {
     let world = &mut world_with(Settings { readers: vec!["reader".into()], ..settings() })?;
-    let backups = [world.posts[0].host.disk.snapshot(), world.receiver.disk.snapshot()];
+    let backups = [world.sites[0].host.disk.snapshot(), world.receiver.disk.snapshot()];
     offer(world, 50)?;
     drain(world)?;
     let (seen, [sender_disk, receiver_disk]) = (world.checker.output(), backups);
@@ -86,7 +86,7 @@ fn allow_behind_never_shows_a_dead_branch() -> Outcome {
     world.followers.push(Follower::new(1, false));
     drain(world)?;
 
-    world.posts[0].host.kill();
+    world.sites[0].host.kill();
     restart_receiver_on(world, backup);
     world.followers = vec![Follower::new(1, true)];
     world.run_for(A_WHILE)?;
@@ -95,8 +95,7 @@ fn allow_behind_never_shows_a_dead_branch() -> Outcome {
     world.followers.clear();
     world.start_sender(0).unwrap();
     world.run_until("a sender's word", |world| receiver(world).horizon().caught_up)?;
-    world.followers.push(Follower::new(1, true));
-    world.run_until("a second read", |world| world.followers[0].position() > world.checker.output())
+    read_again(world, true)
 }
 
 /// The sender's site is lost at the very moment that it reports a commit saved which a crash had left unvouched.
@@ -114,7 +113,7 @@ fn allow_behind_shows_all_that_is_saved() -> Outcome {
 
     world.run_until("more to be saved", |world| sender_report(world).saved_through > vouched)?;
     let saved = sender_report(world).saved_through;
-    world.posts[0].host.kill();
+    world.sites[0].host.kill();
     world.forward.flush();
     world.receiver.cut_power(&mut world.dice);
     world.start_receiver().unwrap();

@@ -3,13 +3,10 @@
 use super::*;
 
 #[test]
-fn a_fenced_clone_stays_fenced_and_refills_nobody() -> Outcome {
-    let world = &mut world()?;
-    world.add_post(world.posts[0].host.disk.snapshot());
-    world.start_sender(1).unwrap();
-    assert_eq!(await_stop(world)?, Stop::Fenced);
-    world.posts[1].host.kill();
-    world.posts[0].host.cut_power(&mut world.dice);
+fn a_fenced_sender_stays_fenced_and_refills_nobody() -> Outcome {
+    let world = &mut world_with_a_fenced_sender()?;
+    world.sites[1].host.kill();
+    world.sites[0].host.cut_power(&mut world.dice);
     world.start_sender(0).unwrap();
     restart_receiver_on(world, SimDisk::default());
     assert_eq!(await_stop(world)?, Stop::Fenced);
@@ -19,20 +16,16 @@ fn a_fenced_clone_stays_fenced_and_refills_nobody() -> Outcome {
 
 #[test]
 fn a_fenced_sender_with_the_only_copy_is_reinstated_without_loss() -> Outcome {
-    let world = &mut world()?;
-    world.add_post(world.posts[0].host.disk.snapshot());
-    world.start_sender(1).unwrap();
-    assert_eq!(await_stop(world)?, Stop::Fenced);
-    world.posts.truncate(1);
+    let world = &mut world_with_a_fenced_sender()?;
+    world.sites.truncate(1);
     restart_receiver_on(world, SimDisk::default());
 
-    world.posts[0].host.kill();
-    assert!(reinstate(Arc::new(world.posts[0].host.disk.clone())).unwrap());
+    world.sites[0].host.kill();
+    assert!(reinstate(Arc::new(world.sites[0].host.disk.clone())).unwrap());
     world.start_sender(0).unwrap();
     offer(world, 50)?;
     drain(world)?;
-    world.followers.push(Follower::new(1, false));
-    world.run_until("a second read", |world| world.followers[1].position() > world.checker.output())
+    read_again(world, false)
 }
 
 /// The receiver has withdrawn its promise to a clone, and the stream has gone on with the older sender.
@@ -46,7 +39,7 @@ fn a_clone_that_never_served_cannot_fence_the_survivor_later() -> Outcome {
         if restores_backup {
             restart_receiver_on(world, backup);
         } else {
-            world.posts[0].host.deliver(&[status]);
+            world.sites[0].host.deliver(&[status]);
         }
         world.run_for(A_WHILE)?;
         assert_eq!(sender_report(world).stop, None);
@@ -56,25 +49,37 @@ fn a_clone_that_never_served_cannot_fence_the_survivor_later() -> Outcome {
     Ok(())
 }
 
+/// The first sender has been outbid by its clone, which runs at the second site.
+fn world_with_a_fenced_sender() -> Result<World, Violation> {
+    let mut world = world()?;
+    start_clone(&mut world);
+    assert_eq!(await_stop(&mut world)?, Stop::Fenced);
+    Ok(world)
+}
+
+fn start_clone(world: &mut World) {
+    world.add_site(world.sites[0].host.disk.snapshot());
+    world.start_sender(1).unwrap();
+}
+
 /// Gives a backup that caught the clone's agreement before its sync, and the status that granted its session.
 /// The clone dies, the receiver loses that write, and the first sender hears of none of it.
 fn outlive_a_clone(world: &mut World) -> Result<(SimDisk, Parcel), Violation> {
     let promised = |world: &World| world.receiver_status().and_then(|status| status.promised);
     let first = promised(world);
-    world.posts[0].host.paused_until = world.now + 100 * A_WHILE;
-    world.add_post(world.posts[0].host.disk.snapshot());
-    world.start_sender(1).unwrap();
+    world.sites[0].host.paused_until = world.now + 100 * A_WHILE;
+    start_clone(world);
     world.run_until("the clone's session", |world| promised(world) > first)?;
     let (current, status) = (world.receiver.disk.snapshot(), encode(&world.receiver_status().unwrap()));
     world.receiver.disk.fail_syncs(u32::MAX);
     world.run_for(A_WHILE)?;
     let backup = world.receiver.disk.snapshot();
 
-    world.posts.truncate(1);
+    world.sites.truncate(1);
     world.forward.flush();
     world.back.flush();
     restart_receiver_on(world, current);
-    world.posts[0].host.process.as_mut().unwrap().inbox.clear();
-    world.posts[0].host.paused_until = world.now;
+    world.sites[0].host.process.as_mut().unwrap().inbox.clear();
+    world.sites[0].host.paused_until = world.now;
     Ok((backup, Parcel::Status(status.into())))
 }

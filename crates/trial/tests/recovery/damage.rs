@@ -17,11 +17,11 @@ fn a_disk_of_another_stream_stops_both_ends() -> Outcome {
 #[test]
 fn a_full_disk_is_refused_until_there_is_room() -> Outcome {
     let world = &mut world()?;
-    world.posts[0].host.disk.set_capacity(Some(0));
+    world.sites[0].host.disk.set_capacity(Some(0));
     world.load = 0.5;
     world.run_until("a refusal", |world| world.tally.get("refused: storage failed") > 10)?;
     assert_eq!(sender_report(world).state, State::StorageFailed);
-    world.posts[0].host.disk.set_capacity(None);
+    world.sites[0].host.disk.set_capacity(None);
     offer(world, 50)?;
     drain(world)
 }
@@ -31,7 +31,7 @@ fn damage_to_unsaved_messages_is_reported_at_every_start() -> Outcome {
     let world = &mut world()?;
     world.receiver.kill();
     offer(world, 150)?;
-    let (disk, head) = (world.posts[0].host.disk.clone(), sender_report(world).synced_through);
+    let (disk, head) = (world.sites[0].host.disk.clone(), sender_report(world).synced_through);
     let damaged = damaged_copy(world, &disk, head);
     world.start_receiver().unwrap();
     world.forward.flush();
@@ -49,8 +49,8 @@ fn damage_to_a_message_accepted_just_before_a_power_cut_is_reported() -> Outcome
     for seed in 0..16 {
         let world = &mut world()?;
         accept_unsent(world, LAST_WORDS);
-        world.posts[0].host.cut_power(&mut Dice::seed_from_u64(seed));
-        damage_text(&world.posts[0].host.disk, LAST_WORDS);
+        world.sites[0].host.cut_power(&mut Dice::seed_from_u64(seed));
+        damage_text(&world.sites[0].host.disk, LAST_WORDS);
         world.start_sender(0).unwrap();
         assert!(matches!(await_stop(world)?, Stop::Damaged { .. }));
     }
@@ -60,7 +60,7 @@ fn damage_to_a_message_accepted_just_before_a_power_cut_is_reported() -> Outcome
 #[test]
 fn damage_at_both_ends_is_named_to_readers() -> Outcome {
     let world = &mut world()?;
-    let disks = [world.posts[0].host.disk.clone(), world.receiver.disk.clone()];
+    let disks = [world.sites[0].host.disk.clone(), world.receiver.disk.clone()];
     let [sender_disk, receiver_disk] = disks.map(|disk| damaged_copy(world, &disk, 1));
     restart_sender_on(world, sender_disk);
     restart_receiver_on(world, receiver_disk);
@@ -74,14 +74,15 @@ fn damage_at_both_ends_is_named_to_readers() -> Outcome {
 fn damaged_copy(world: &mut World, disk: &SimDisk, position: u64) -> SimDisk {
     let copy = disk.snapshot();
     drop(scree_log::Log::open(Arc::new(copy.clone()), world.settings.segment_bytes, [0; 32]));
-    let is_holder = |name: &&String| name.ends_with(".log") && name[21..41].parse::<u64>().unwrap() >= position;
+    let last_position = |name: &str| name.split('-').nth(1).unwrap().parse::<u64>().unwrap();
+    let is_holder = |name: &&String| name.ends_with(".log") && last_position(name) >= position;
     copy.flip_bit(copy.list().unwrap().iter().find(is_holder).unwrap(), 8 * 40);
     copy
 }
 
 /// Runs the sender's commits, and nothing else, until it has said that the payload is accepted.
 fn accept_unsent(world: &mut World, payload: &[u8]) {
-    let Process { endpoint, store, .. } = world.posts[0].host.process.as_mut().unwrap();
+    let Process { endpoint, store, .. } = world.sites[0].host.process.as_mut().unwrap();
     assert_eq!(endpoint.handle_submit("last", 1, &[payload]), None);
     while endpoint.poll_answer().is_none_or(|(_, answer)| answer.accepted_through == 0) {
         let job = endpoint.poll_job(world.now, Worker::Commit).unwrap();

@@ -21,7 +21,7 @@ fn bad_requests_are_refused_whole() -> Outcome {
 #[test]
 fn a_restarted_receiver_holds_readers_until_it_hears_afresh() -> Outcome {
     let world = &mut world()?;
-    world.posts[0].host.kill();
+    world.sites[0].host.kill();
     world.start_receiver().unwrap();
     world.forward.weather.replay = 1.0;
     world.run_for(A_WHILE)?;

@@ -38,6 +38,7 @@ fn world() -> Result<World, Violation> {
     world_with(settings())
 }
 
+/// Submits until the sender has accepted this many more.
 fn offer(world: &mut World, messages: u64) -> Outcome {
     let goal = sender_report(world).synced_through + messages;
     world.load = 0.5;
@@ -49,11 +50,18 @@ fn offer(world: &mut World, messages: u64) -> Outcome {
 fn drain(world: &mut World) -> Outcome {
     world.run_for(A_WHILE)?;
     world.run_until("the drain", |world| world.checker.is_drained() && world.is_healthy())?;
-    world.checker.check_stream(world.posts[0].disk_id)
+    world.checker.check_stream(world.sites[0].disk_id)
+}
+
+/// A new reader must get the whole stream, and the checker sees to it that nothing has changed.
+fn read_again(world: &mut World, allow_behind: bool) -> Outcome {
+    let index = world.followers.len();
+    world.followers.push(Follower::new(1, allow_behind));
+    world.run_until("a second read", |world| world.followers[index].position() > world.checker.output())
 }
 
 fn sender(world: &mut World) -> &mut Sender {
-    &mut world.posts[0].host.process.as_mut().unwrap().endpoint
+    &mut world.sites[0].host.process.as_mut().unwrap().endpoint
 }
 
 fn receiver(world: &mut World) -> &mut Receiver {
@@ -80,6 +88,7 @@ fn read(world: &World, position: u64, allow_behind: bool) -> Result<usize, ReadE
     Ok(process.store.reader(position, allow_behind).read(&process.endpoint.horizon(), 1)?.len())
 }
 
+/// Of the first sender, which must then refuse all requests.
 fn await_stop(world: &mut World) -> Result<Stop, Violation> {
     world.run_until("a stop", |world| sender_report(world).stop.is_some())?;
     world.run_for(A_WHILE)?;

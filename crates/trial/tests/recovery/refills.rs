@@ -13,8 +13,7 @@ fn either_end_resumes_on_an_empty_disk_before_it_has_refilled() -> Outcome {
         offer(world, 50)?;
         drain(world)?;
     }
-    world.followers.push(Follower::new(1, false));
-    world.run_until("a second read", |world| world.followers[1].position() > world.checker.output())
+    read_again(world, false)
 }
 
 #[test]

@@ -3,14 +3,13 @@
 use rand::Rng;
 use scree_stream::{Answer, ProducerId, Reason, Sender};
 
-use super::{Checker, Violation, payload, producer_name};
-use crate::require;
+use super::{Checker, Violation, payload, producer_name, require};
 
 /// Make a new one whenever the sender starts. Producers ask where they stand, then send on from there.
-pub struct Desk {
+pub struct Producers {
     pub(crate) disk: u32,
     calls: Vec<Call>,
-    /// Why requests were refused, for the owner to drain.
+    /// Why requests were refused, for the caller to drain.
     pub refusals: Vec<Reason>,
 }
 
@@ -21,11 +20,11 @@ struct Call {
     saved: u64,
 }
 
-impl Desk {
+impl Producers {
     /// `disk` must change whenever the sender's disk is replaced, and only then.
-    pub fn new(checker: &Checker, disk: u32) -> Desk {
+    pub fn new(checker: &Checker, disk: u32) -> Producers {
         let call = |id| Call { producer: ProducerId::of(&producer_name(id)), next_seq: None, saved: checker.saved(id) };
-        Desk { disk, calls: (0..checker.producers()).map(call).collect(), refusals: Vec::new() }
+        Producers { disk, calls: (0..checker.producers()).map(call).collect(), refusals: Vec::new() }
     }
 
     /// One producer makes one request: what it has to resend, and up to `fresh` messages that are new.
@@ -37,12 +36,8 @@ impl Desk {
         dice: &mut impl Rng,
     ) -> Result<(), Violation> {
         let id = dice.random_range(0..self.calls.len());
-        let (first, last) = self.calls[id].next_seq.map_or((1, 0), |next| {
-            let repeats = if dice.random_bool(0.1) { dice.random_range(0..next.min(4)) } else { 0 };
-            (next - repeats, (checker.submitted(id) + fresh).min(next + dice.random_range(0..6)))
-        });
+        let (first, last) = self.calls[id].next_request(checker.submitted(id) + fresh, dice);
         checker.note_submitted(id, last);
-        self.calls[id].next_seq.iter_mut().for_each(|next| *next = (last + 1).max(*next));
         let payloads: Vec<_> = (first..=last).map(|seq| payload(id, seq)).collect();
         let answer = sender.handle_submit(&producer_name(id), first, &payloads);
         answer.map_or(Ok(()), |answer| self.handle_answer(id, answer, checker))
@@ -52,7 +47,7 @@ impl Desk {
     pub fn collect(&mut self, sender: &mut Sender, checker: &mut Checker) -> Result<(), Violation> {
         while let Some((producer, answer)) = sender.poll_answer() {
             let id = self.calls.iter().position(|call| call.producer == producer);
-            self.handle_answer(id.expect("only this desk submits"), answer, checker)?;
+            self.handle_answer(id.expect("no other producer submits"), answer, checker)?;
         }
         Ok(())
     }
@@ -63,12 +58,23 @@ impl Desk {
         if matches!(reason, Some(Reason::CatchingUp | Reason::Stopped)) {
             return Ok(());
         }
-        let is_fair = !matches!(reason, Some(Reason::TooLarge | Reason::OutOfSequence));
-        require!(is_fair, "refusal", "p{id} made a legal request, and got {:?}", answer.refusal);
+        let is_just = !matches!(reason, Some(Reason::TooLarge | Reason::OutOfSequence));
+        require!(is_just, "refusal", "p{id} made a legal request, and got {:?}", answer.refusal);
         checker.check_answer(self.disk, id, call.saved, &answer)?;
         call.saved = answer.saved_through;
-        let told = answer.refusal.map(|refusal| refusal.next_seq);
-        call.next_seq = told.or(call.next_seq).or(Some(answer.accepted_through + 1));
+        let resend_from = answer.refusal.map(|refusal| refusal.next_seq);
+        call.next_seq = resend_from.or(call.next_seq).or(Some(answer.accepted_through + 1));
         Ok(())
+    }
+}
+
+impl Call {
+    /// The first and last seq of a short request, which may overlap the one before. An empty one asks where to go on.
+    fn next_request(&mut self, seq_max: u64, dice: &mut impl Rng) -> (u64, u64) {
+        let Some(next) = self.next_seq else { return (1, 0) };
+        let repeats = if dice.random_bool(0.1) { dice.random_range(0..next.min(4)) } else { 0 };
+        let last = seq_max.min(next + dice.random_range(0..6));
+        self.next_seq = Some(next.max(last + 1));
+        (next - repeats, last)
     }
 }

@@ -1,0 +1,143 @@
+//! Every fault that the stream must survive, and the operator who restarts what has died.
+//!
+//! The one rule it keeps is the stated limit: it does lasting harm to one end's disk only while the other's is current.
+
+mod mischief;
+mod operator;
+
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use scree_log::{Disk, SimDisk};
+
+use crate::{Host, Weather, World};
+use mischief::{browse, change_weather, forge_receipt, upset};
+
+/// The name under which the tally counts a fault.
+type Event = &'static str;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum End {
+    Sender,
+    Receiver,
+}
+
+#[derive(Default)]
+pub struct Nemesis {
+    /// The end whose disk is not current.
+    impaired: Option<End>,
+    /// Whether a disk has ever rotted or lost a file. Without that, no report of damage is true.
+    has_damaged: bool,
+    sender_backups: Vec<Backup>,
+    receiver_backups: Vec<Backup>,
+}
+
+struct Backup {
+    disk: SimDisk,
+    /// How far the receiver had synced when this was taken.
+    receiver_synced: u64,
+}
+
+impl Nemesis {
+    /// Draws one fault. If it cannot happen just now, nothing does.
+    pub fn strike(&mut self, world: &mut World) {
+        let end = if world.dice.random() { End::Sender } else { End::Receiver };
+        let site = world.dice.random_range(0..world.sites.len());
+        let event = match (world.dice.random_range(0..20), end) {
+            (0..7, End::Sender) => Some(upset(&mut world.sites[site].host, world.now, &mut world.dice)),
+            (0..7, End::Receiver) => Some(upset(&mut world.receiver, world.now, &mut world.dice)),
+            (7..10, _) => Some(change_weather(world, end)),
+            (10, _) => forge_receipt(world),
+            (11, _) => Some(browse(world)),
+            (12..14, _) => self.back_up(world, end),
+            (14..17, _) => self.replace_disk(world, end, site),
+            (17..19, _) => self.rot(world, end, site),
+            _ => self.clone_sender(world),
+        };
+        event.into_iter().for_each(|event| world.tally.note(event));
+    }
+
+    /// Ends the faults that would last. Replays go on, since no relay can be kept from those.
+    pub fn relent(&mut self, world: &mut World) {
+        let fair = Weather { replay: 0.02, ..Weather::default() };
+        (world.forward.weather, world.back.weather) = (fair, fair);
+        for disk in world.sites.iter().map(|site| &site.host.disk).chain([&world.receiver.disk]) {
+            disk.crash_after(None);
+            disk.fail_syncs(0);
+            disk.set_capacity(None);
+        }
+    }
+
+    pub fn is_impaired(&self) -> bool {
+        self.impaired.is_some()
+    }
+
+    /// Fails if the other end's disk is not current.
+    fn impair(&mut self, end: End) -> Option<()> {
+        (*self.impaired.get_or_insert(end) == end).then_some(())
+    }
+
+    fn backups(&mut self, end: End) -> &mut Vec<Backup> {
+        if end == End::Sender { &mut self.sender_backups } else { &mut self.receiver_backups }
+    }
+
+    /// A copy of a running folder can miss a file that was being renamed.
+    fn back_up(&mut self, world: &mut World, end: End) -> Option<Event> {
+        let backup = (world.sites.len() == 1).then(|| disk_of(world, end, 0).snapshot())?;
+        let names = backup.list().ok()?;
+        if let Some(name) = names.choose(&mut world.dice).filter(|name| is_segment(name) && world.dice.random()) {
+            self.has_damaged = true;
+            backup.remove(name).ok()?;
+        }
+        let receiver_synced = world.receiver_synced;
+        self.backups(end).push(Backup { disk: backup, receiver_synced });
+        Some("backups")
+    }
+
+    fn replace_disk(&mut self, world: &mut World, end: End, site: usize) -> Option<Event> {
+        self.impair(end)?;
+        let backup = self.backups(end).choose(&mut world.dice).filter(|_| world.dice.random_bool(0.7));
+        match (backup, end) {
+            (Some(backup), End::Sender) => world.replace_sender_disk(site, backup.disk.snapshot()),
+            (Some(backup), End::Receiver) => world.restore_receiver(backup.disk.snapshot(), backup.receiver_synced),
+            (None, _) => empty_disk(world, end, site),
+        }
+        Some(if backup.is_some() { "disks rolled back" } else { "disks emptied" })
+    }
+
+    /// Rot takes longer than the kernel's writeback, and one flip is mended before the next.
+    fn rot(&mut self, world: &mut World, end: End, site: usize) -> Option<Event> {
+        let disk = disk_of(world, end, site);
+        let name = disk.list().ok()?.choose(&mut world.dice).filter(|_| self.impaired.is_none())?.clone();
+        let file = disk.open(&name).ok()?;
+        let bits = file.size().ok().filter(|&size| size > 0)? * 8;
+        file.sync().ok()?;
+        (self.impaired, self.has_damaged) = (Some(end), true);
+        disk.flip_bit(&name, world.dice.random_range(0..bits));
+        Some("bits flipped")
+    }
+
+    fn clone_sender(&mut self, world: &mut World) -> Option<Event> {
+        if world.sites.len() > 1 {
+            return None;
+        }
+        self.impair(End::Sender)?;
+        let backup = self.sender_backups.choose(&mut world.dice).filter(|_| world.dice.random());
+        world.add_site(backup.map_or(&world.sites[0].host.disk, |backup| &backup.disk).snapshot());
+        Some("clones started")
+    }
+}
+
+fn disk_of(world: &World, end: End, site: usize) -> SimDisk {
+    if end == End::Sender { world.sites[site].host.disk.clone() } else { world.receiver.disk.clone() }
+}
+
+fn empty_disk(world: &mut World, end: End, site: usize) {
+    match end {
+        End::Sender => world.replace_sender_disk(site, SimDisk::default()),
+        End::Receiver => world.receiver = Host::new(SimDisk::default()),
+    }
+}
+
+fn is_segment(name: &str) -> bool {
+    name.ends_with(".log") || name.ends_with(".open")
+}
