@@ -5,11 +5,22 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Stdio};
 
 use anyhow::{Context, Result};
+use rustix::process::Signal;
+use serde::Serialize;
 use serde_json::{Value, json};
 
 use crate::clients::Clients;
 use crate::record::Event;
-use crate::system::{self, Verifier, get, is_whole, program, wait_until};
+use crate::system::{self, SENDER, Verifier, get, program, wait_until};
+
+/// What a node finds when it starts after a power cut.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Disk {
+    Kept,
+    Empty,
+    Snapshot,
+}
 
 pub struct Lab {
     launcher: Child,
@@ -42,11 +53,10 @@ impl Lab {
     }
 
     pub fn await_two_copies(&self) -> Result<()> {
-        wait_until("both endpoints hold the stream", || {
-            ["sender", "receiver"].iter().all(|end| is_whole(&self.status(end)))
-        })
+        system::await_two_copies(|endpoint| self.status(endpoint))
     }
 
+    /// The record is told of each corruption first, so that the judge knows whom the sender may exclude.
     pub fn inject(&self, clients: &Clients, events: &[Value]) -> Result<()> {
         let corruptions = events.iter().filter(|event| event["do"] == "corrupt");
         for relay in corruptions.filter_map(|event| event["relays"].as_array()).flatten().filter_map(Value::as_str) {
@@ -56,14 +66,14 @@ impl Lab {
         posted.map(drop).context("the injector refused")
     }
 
-    /// Cuts the endpoint's power, and starts it on a `kept`, `empty` or `snapshot` disk.
-    pub fn cut_power(&self, clients: &Clients, endpoint: &str, disk: &str) -> Result<()> {
-        if endpoint == "sender" && disk != "kept" {
+    /// Starts the node again at once. The sender's exclusions are noted first if its disk is about to go.
+    pub fn cut_power(&self, clients: &Clients, node: &str, disk: Disk) -> Result<()> {
+        if node == SENDER && disk != Disk::Kept {
             self.note_exclusions(clients)?;
             clients.note(Event::SenderDiskDoubted(true));
         }
-        self.inject(clients, &[json!({"do": "kill", "nodes": [endpoint], "unsynced": "lost"})])?;
-        self.inject(clients, &[json!({"do": "start", "nodes": [endpoint], "disk": disk})])
+        self.inject(clients, &[json!({"do": "kill", "nodes": [node], "unsynced": "lost"})])?;
+        self.inject(clients, &[json!({"do": "start", "nodes": [node], "disk": disk})])
     }
 
     pub fn reload(&self, endpoint: &str) -> Result<()> {
@@ -98,7 +108,7 @@ impl Lab {
 
 impl Drop for Lab {
     fn drop(&mut self) {
-        system::signal(self.launcher.id(), "TERM").ok();
+        system::signal(self.launcher.id(), Signal::TERM).ok();
         self.launcher.wait().ok();
     }
 }

@@ -1,7 +1,7 @@
 //! `scree-witness` checks Scree from outside. It shares no code with the product or the lab.
 //!
 //! [`clients`] load a mesh and write a [`record`], which [`judge`] holds against the promises. [`drills`] start meshes
-//! and harm them. The exit status is 0 if all held, and 1 otherwise.
+//! and harm them, either as [`plain`] processes or under the [`lab`]. The exit status is 0 if all held, and 1 otherwise.
 
 mod clients;
 mod drills;
@@ -35,6 +35,7 @@ enum Command {
     },
     /// Time how fast each endpoint refills an empty disk, on a workload's mesh and under its faults
     Refill {
+        /// A folder with topology.json and faults.jsonl
         #[arg(long)]
         workload: PathBuf,
         /// The history to refill, at about 1 KB each
@@ -52,10 +53,13 @@ struct Watch {
     /// The sender's API, as HOST:PORT
     #[arg(long)]
     sender: String,
+    /// The receiver's API, as HOST:PORT
     #[arg(long)]
     receiver: String,
+    /// The file with the root's public key, for checking receipts
     #[arg(long)]
     root_key: PathBuf,
+    /// How long the load lasts
     #[arg(long, default_value_t = 60)]
     seconds: u64,
     /// Messages a second

@@ -15,7 +15,7 @@ pub struct Office {
     dir: PathBuf,
     mesh_dir: PathBuf,
     /// Those that still get their charters.
-    pub members: Vec<String>,
+    members: Vec<String>,
 }
 
 impl Office {
@@ -28,6 +28,7 @@ impl Office {
         Ok(Office { dir, mesh_dir: mesh_dir.to_owned(), members })
     }
 
+    /// Everybody learns the new key before the endpoint uses it, and forgets the old one after.
     pub fn rotate_endpoint(&self, endpoint: &str, take_up: TakeUp) -> Result<()> {
         let named = self.rekey(endpoint)?;
         self.distribute(named, take_up)?;
@@ -76,7 +77,7 @@ impl Office {
         Ok(self.members.iter().filter(is_named).cloned().collect())
     }
 
-    /// In a random order, since any is said to do.
+    /// In a random order, since the document says that any will do.
     pub fn distribute(&self, mut nodes: Vec<String>, take_up: TakeUp) -> Result<()> {
         nodes.shuffle(&mut rand::rng());
         nodes.iter().try_for_each(|node| self.install(node, &self.charter(node)).and_then(|()| take_up(node)))

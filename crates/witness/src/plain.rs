@@ -3,19 +3,16 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::net::TcpListener;
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 use std::sync::atomic::{AtomicU16, Ordering::SeqCst};
 
 use anyhow::{Context, Result, ensure};
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::system::{self, is_whole, program, run, wait_until};
+use crate::system::{self, ENDPOINTS, RECEIVER, SENDER, program, run, wait_until};
 
-pub const SENDER: &str = "sender";
-pub const RECEIVER: &str = "receiver";
-pub const ENDPOINTS: [&str; 2] = [SENDER, RECEIVER];
 pub const RELAYS: [&str; 4] = ["r0", "r1", "r2", "r3"];
 /// Ten for the mesh, and the rest for a second sender.
 const PORTS: u16 = 16;
@@ -61,7 +58,7 @@ impl Mesh {
     }
 
     pub fn await_two_copies(&self) -> Result<()> {
-        wait_until("both endpoints hold the stream", || ENDPOINTS.iter().all(|node| is_whole(&self.status(node))))
+        system::await_two_copies(|node| self.status(node))
     }
 
     /// Sets a dotted key in a node's config, for its next start.
@@ -81,7 +78,16 @@ impl Mesh {
     }
 
     pub fn start_all(&mut self) -> Result<()> {
-        RELAYS.iter().chain(&ENDPOINTS).try_for_each(|node| self.start(node))
+        self.start_each(&RELAYS)?;
+        self.start_each(&ENDPOINTS)
+    }
+
+    pub fn start_each(&mut self, nodes: &[&str]) -> Result<()> {
+        nodes.iter().try_for_each(|node| self.start(node))
+    }
+
+    pub fn kill_each(&mut self, nodes: &[&str]) -> Result<()> {
+        nodes.iter().try_for_each(|node| self.kill(node))
     }
 
     pub fn start(&mut self, node: &str) -> Result<()> {
@@ -94,6 +100,7 @@ impl Mesh {
         Ok(())
     }
 
+    /// Fails if the node has already died by itself.
     pub fn kill(&mut self, node: &str) -> Result<()> {
         let mut child = self.processes.remove(node).with_context(|| format!("{node} is not running"))?;
         ensure!(child.try_wait()?.is_none(), "{node} had died by itself");
@@ -104,6 +111,12 @@ impl Mesh {
 
     pub fn restart(&mut self, node: &str) -> Result<()> {
         self.kill(node)?;
+        self.start(node)
+    }
+
+    pub fn restart_empty(&mut self, node: &str) -> Result<()> {
+        self.kill(node)?;
+        self.wipe(node)?;
         self.start(node)
     }
 
@@ -120,7 +133,7 @@ impl Mesh {
         Ok(Some(fs::read_to_string(self.path(node, "log"))?.lines().last().unwrap_or_default().to_owned()))
     }
 
-    pub fn signal(&self, node: &str, signal: &str) -> Result<()> {
+    pub fn signal(&self, node: &str, signal: Signal) -> Result<()> {
         system::signal(self.processes[node].id(), signal)
     }
 
@@ -184,12 +197,6 @@ impl Drop for Mesh {
             run(Command::new("umount").arg(mount)).ok();
         }
     }
-}
-
-pub fn flip_bit(path: &Path, offset: u64) -> Result<()> {
-    let (file, mut byte) = (File::options().read(true).write(true).open(path)?, [0]);
-    file.read_exact_at(&mut byte, offset)?;
-    Ok(file.write_all_at(&[byte[0] ^ 1 << rand::random_range(0..8)], offset)?)
 }
 
 /// Below the ephemeral range, so that no outgoing connection takes the port of a node that is down.

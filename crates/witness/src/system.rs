@@ -5,8 +5,12 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
+pub const SENDER: &str = "sender";
+pub const RECEIVER: &str = "receiver";
+pub const ENDPOINTS: [&str; 2] = [SENDER, RECEIVER];
 /// Far longer than anything waited for should take, so that only a real stall reaches it.
 pub const PATIENCE: Duration = Duration::from_secs(90);
 
@@ -41,15 +45,16 @@ pub fn output(command: &mut Command) -> Result<String> {
     Ok(String::from_utf8_lossy(&output.stdout).into_owned())
 }
 
-pub fn signal(pid: u32, signal: &str) -> Result<()> {
-    run(Command::new("sh").args(["-c", &format!("kill -{signal} {pid}")]))
+pub fn signal(pid: u32, signal: Signal) -> Result<()> {
+    let process = Pid::from_raw(pid.try_into()?).context("0 is no process")?;
+    kill_process(process, signal).with_context(|| format!("cannot send {signal:?} to process {pid}"))
 }
 
 /// Waits until the node has logged that it took up its files.
 pub fn reload(pid: u32, log: &Path) -> Result<()> {
     wait_until("the process has started", || heeds_hangup(pid))?;
     let before = mentions(log, "reloaded");
-    signal(pid, "HUP")?;
+    signal(pid, Signal::HUP)?;
     wait_until(&format!("{} tells of a reload", log.display()), || mentions(log, "reloaded") > before)
 }
 
@@ -60,6 +65,7 @@ fn heeds_hangup(pid: u32) -> bool {
     masks.any(|mask| u64::from_str_radix(mask.trim(), 16).is_ok_and(|mask| mask & 1 == 1))
 }
 
+/// How often the log has these words.
 pub fn mentions(log: &Path, words: &str) -> usize {
     std::fs::read_to_string(log).unwrap_or_default().matches(words).count()
 }
@@ -74,9 +80,21 @@ pub fn status(admin: &str) -> Value {
     get(&format!("{admin}/status")).ok().and_then(|body| serde_json::from_slice(&body).ok()).unwrap_or_default()
 }
 
+pub fn is_running(status: &Value) -> bool {
+    status["state"] == "running"
+}
+
+pub fn is_stopped(status: &Value) -> bool {
+    status["state"] == "stopped"
+}
+
 /// Whether the endpoint runs, and says that every saved message is on both disks.
 pub fn is_whole(status: &Value) -> bool {
-    status["state"] == "running" && status["only_one_copy"] == false
+    is_running(status) && status["only_one_copy"] == false
+}
+
+pub fn await_two_copies(status_of: impl Fn(&str) -> Value) -> Result<()> {
+    wait_until("both endpoints hold the stream", || ENDPOINTS.iter().all(|endpoint| is_whole(&status_of(endpoint))))
 }
 
 /// Checks proofs offline, with the mesh's public root key.

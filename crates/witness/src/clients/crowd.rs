@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tonic::transport::Channel;
@@ -25,26 +25,29 @@ pub async fn submit_once_each(shared: &Arc<Shared>, sender: &str, numbers: impl 
     let mut calls = JoinSet::new();
     for (number, channel) in numbers.zip(channels.iter().cycle()) {
         if calls.len() >= CALLS_MAX {
-            calls.join_next().await.expect("calls are open")???;
+            calls.join_next().await.expect("calls are open")??;
         }
-        calls.spawn(timeout(PATIENCE, submit_once(shared.clone(), channel.clone(), format!("crowd-{number}").into())));
+        let call = submit_once(shared.clone(), channel.clone(), format!("crowd-{number}").into());
+        calls.spawn(async { timeout(PATIENCE, call).await? });
     }
-    calls.join_all().await.into_iter().try_for_each(|outcome| outcome?)
+    calls.join_all().await.into_iter().collect()
 }
 
 /// Closes its side at once, after which the sender owes it answers until the message is saved.
 async fn submit_once(shared: Arc<Shared>, channel: Channel, name: Name) -> Result<()> {
     let request = tokio_stream::once(note_request(&shared, &name, 1, 1));
     let mut answers = SenderClient::new(channel).submit(request).await?.into_inner();
-    let mut saved = None;
+    let mut is_saved = false;
     while let Some(answer) = answers.message().await? {
         let refusal = note_answer(&shared, &name, &answer);
         ensure!(refusal.is_none(), "{name} was refused: {refusal:?}");
-        saved = Some(answer.saved_through).filter(|&saved| saved > 0);
+        is_saved = answer.saved_through > 0;
     }
-    saved.map(drop).with_context(|| format!("the call of {name} ended before its message was saved"))
+    ensure!(is_saved, "the call of {name} ended before its message was saved");
+    Ok(())
 }
 
+/// Asks without end, and never takes an answer.
 pub async fn stall(shared: Arc<Shared>, sender: String) -> Result<()> {
     let questions = tokio_stream::iter(std::iter::repeat(question("stalled")));
     let _unread = SenderClient::new(shared.connect(&sender).await?).submit(questions).await?;

@@ -39,11 +39,19 @@ struct Shared {
     draining: AtomicBool,
     producers_started: AtomicU64,
     producers_done: AtomicU64,
-    calls: AtomicU64,
+    /// Numbers the reads in the record.
+    read_calls: AtomicU64,
     saved_messages: AtomicU64,
     /// The highest position that the following reader has got.
     followed_through: AtomicU64,
-    receipts: Mutex<Vec<(Name, u64, Vec<u8>)>>,
+    receipts: Mutex<Vec<KeptReceipt>>,
+}
+
+/// A receipt that came with an answer, to be verified after the run.
+struct KeptReceipt {
+    producer: Name,
+    saved: u64,
+    bytes: Vec<u8>,
 }
 
 impl Clients {
@@ -60,7 +68,7 @@ impl Clients {
             draining: AtomicBool::default(),
             producers_started: AtomicU64::default(),
             producers_done: AtomicU64::default(),
-            calls: AtomicU64::default(),
+            read_calls: AtomicU64::default(),
             saved_messages: AtomicU64::default(),
             followed_through: AtomicU64::new(from - 1),
             receipts: Mutex::default(),
@@ -101,23 +109,27 @@ impl Clients {
 
     /// Reads from the start what the receiver has, whether or not it has heard from the sender. Gives how much that was.
     pub fn read_behind(&self) -> Result<u64> {
-        let (mut end, mut next) = (ReadEnd::Broken, 1);
-        wait_until("the receiver shows what it has", || {
-            (end, next) = self.runtime.block_on(reader::read_behind(&self.shared));
-            end != ReadEnd::Broken
-        })?;
+        let read = || self.runtime.block_on(reader::read_behind(&self.shared));
+        let (end, next) = until_unbroken("the receiver shows what it has", read)?;
         ensure!(end == ReadEnd::Complete, "a read with allow_behind ended at {next} with {end:?}");
         Ok(next - 1)
     }
 
     /// Reads to the end of the stream, through broken calls.
     pub fn reread(&self, mut from: u64) -> Result<()> {
-        let mut end = ReadEnd::Broken;
-        wait_until("a read reaches the end of the stream", || {
-            (end, from) = self.read(from);
-            end != ReadEnd::Broken
+        let (end, next) = until_unbroken("a read reaches the end of the stream", || {
+            let (end, next) = self.read(from);
+            from = next;
+            (end, next)
         })?;
-        ensure!(end == ReadEnd::Complete, "a read ended at {from} with {end:?}");
+        ensure!(end == ReadEnd::Complete, "a read ended at {next} with {end:?}");
+        Ok(())
+    }
+
+    /// A read from here on must be told that data is lost, or that the receiver has stopped.
+    pub fn expect_fatal_read(&self, from: u64) -> Result<()> {
+        let (end, _) = until_unbroken("a read is told of the loss", || self.read(from))?;
+        ensure!(matches!(end, ReadEnd::Fatal(_)), "a read across a loss ended with {end:?}");
         Ok(())
     }
 
@@ -155,11 +167,13 @@ impl Clients {
         wait_until("all that was submitted is saved", || producers_done.load(SeqCst) == producers_started.load(SeqCst))
     }
 
+    /// Stops all clients, and adds what the verifier makes of their receipts.
     pub fn into_record(self, verifier: &Verifier) -> Result<Vec<Entry>> {
         drop(self.runtime);
         let receipts = self.shared.receipts.lock().unwrap();
-        for (producer, saved, receipt) in receipts.iter().step_by(receipts.len() / RECEIPTS_CHECKED_MAX + 1) {
-            let printed = verifier.verify("receipt", receipt)?;
+        for KeptReceipt { producer, saved, bytes } in receipts.iter().step_by(receipts.len() / RECEIPTS_CHECKED_MAX + 1)
+        {
+            let printed = verifier.verify("receipt", bytes)?;
             let covers =
                 printed.and_then(|text| text.strip_prefix("position ")?.split_whitespace().next()?.parse().ok());
             self.shared.recorder.note(Event::ReceiptChecked { producer: producer.clone(), saved: *saved, covers });
@@ -176,6 +190,16 @@ impl Shared {
         };
         Ok(endpoint.connect_timeout(Duration::from_secs(1)).connect().await?)
     }
+}
+
+/// Reads again for as long as the connection fails.
+fn until_unbroken(what: &str, mut read: impl FnMut() -> (ReadEnd, u64)) -> Result<(ReadEnd, u64)> {
+    let (mut end, mut next) = (ReadEnd::Broken, 0);
+    wait_until(what, || {
+        (end, next) = read();
+        end != ReadEnd::Broken
+    })?;
+    Ok((end, next))
 }
 
 fn digest(payload: &[u8]) -> u64 {

@@ -12,7 +12,7 @@ use tokio_stream::wrappers::ReceiverStream;
 use super::api::refusal::Reason;
 use super::api::sender_client::SenderClient;
 use super::api::{SubmitRequest, SubmitResponse};
-use super::{RETRY_PAUSE, SILENCE_MAX, Shared, digest};
+use super::{KeptReceipt, RETRY_PAUSE, SILENCE_MAX, Shared, digest};
 use crate::record::{Event, Name, Refusal, Run};
 
 const TICK: Duration = Duration::from_millis(5);
@@ -91,7 +91,8 @@ impl Producer {
             self.shared.saved_messages.fetch_add(answer.saved_through - self.saved, SeqCst);
             self.saved = answer.saved_through;
             if rand::random_ratio(1, RECEIPT_STRIDE) {
-                self.shared.receipts.lock().unwrap().push((self.name.clone(), self.saved, answer.receipt));
+                let receipt = KeptReceipt { producer: self.name.clone(), saved: self.saved, bytes: answer.receipt };
+                self.shared.receipts.lock().unwrap().push(receipt);
             }
         }
     }
@@ -114,6 +115,7 @@ impl Producer {
         Some(note_request(&self.shared, &self.name, first, last))
     }
 
+    /// The last seq that should have been submitted by now.
     fn due(&self) -> u64 {
         let scheduled = (self.start.elapsed().as_secs_f64() * self.messages_per_s) as u64;
         if self.shared.draining.load(SeqCst) { self.submitted } else { scheduled }

@@ -1,4 +1,4 @@
-//! Readers. All that they are told must be current, but for where the stream ends under `allow_behind`.
+//! Readers. All that they are told goes into the record, except where a read with `allow_behind` ends: that may be stale.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -57,24 +57,29 @@ async fn read_once(shared: &Shared, request: ReadRequest) -> (ReadEnd, u64) {
     (read(shared, request, |last| next = last + 1).await, next)
 }
 
-async fn read(shared: &Shared, request: ReadRequest, mut on_progress: impl FnMut(u64)) -> ReadEnd {
-    let call = shared.calls.fetch_add(1, SeqCst);
+async fn read(shared: &Shared, request: ReadRequest, on_progress: impl FnMut(u64)) -> ReadEnd {
+    let call = shared.read_calls.fetch_add(1, SeqCst);
     shared.recorder.note(Event::ReadAsked { call, from: request.from_position });
-    let outcome: Result<()> = async {
-        let mut client = ReceiverClient::new(shared.connect(&shared.receiver).await?);
-        let mut responses = timeout(SILENCE_MAX, client.read(request)).await??.into_inner();
-        while let Some(response) = timeout(SILENCE_MAX, responses.message()).await?? {
-            note_output(shared, call, &response.messages);
-            response.messages.last().into_iter().for_each(|last| on_progress(last.position));
-        }
-        Ok(())
-    }
-    .await;
-    let end = outcome.map_or_else(|error| error.downcast().map_or(ReadEnd::Broken, end_of), |()| ReadEnd::Complete);
+    let end = match take_output(shared, call, request, on_progress).await {
+        Ok(()) => ReadEnd::Complete,
+        Err(error) => error.downcast().map_or(ReadEnd::Broken, end_of),
+    };
     if !request.allow_behind {
         shared.recorder.note(Event::ReadEnded { call, end: end.clone() });
     }
     end
+}
+
+async fn take_output(shared: &Shared, call: u64, request: ReadRequest, mut on_progress: impl FnMut(u64)) -> Result<()> {
+    let mut client = ReceiverClient::new(shared.connect(&shared.receiver).await?);
+    let mut responses = timeout(SILENCE_MAX, client.read(request)).await??.into_inner();
+    while let Some(response) = timeout(SILENCE_MAX, responses.message()).await?? {
+        note_output(shared, call, &response.messages);
+        if let Some(last) = response.messages.last() {
+            on_progress(last.position);
+        }
+    }
+    Ok(())
 }
 
 fn end_of(status: Status) -> ReadEnd {

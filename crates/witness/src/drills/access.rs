@@ -8,11 +8,12 @@ use std::process::{Child, Command, Stdio};
 use anyhow::{Context, Result, ensure};
 use tonic::transport::{Certificate, ClientTlsConfig, Identity};
 
-use super::{MESSAGES_PER_S, Scene, finish};
+use super::{Scene, finish, start_load};
 use crate::clients::Clients;
-use crate::plain::{ENDPOINTS, Mesh, RECEIVER, SENDER};
-use crate::system::{output, program, run, wait_until};
+use crate::plain::Mesh;
+use crate::system::{ENDPOINTS, RECEIVER, SENDER, output, program, run, wait_until};
 
+/// A revoked certificate, two with too few rights, a foreign one and none at all, while the endpoints change their own.
 pub fn intruders(scene: &mut Scene) -> Result<()> {
     let mut mesh = scene.mesh()?;
     let (pki, foreign) = (Authority::init(scene.dir.join("pki"))?, Authority::init(scene.dir.join("foreign"))?);
@@ -25,7 +26,7 @@ pub fn intruders(scene: &mut Scene) -> Result<()> {
     mesh.start_all()?;
     let clients = Clients::start_with(&mesh.api(RECEIVER), 1, Some(pki.client("witness")?))?;
     let clients = scene.keep(clients, scene.verifier());
-    clients.produce(&[&mesh.api(SENDER)], 4, MESSAGES_PER_S);
+    start_load(&clients, &mesh);
     clients.await_progress(5000)?;
     let holders =
         [pki.dir.join("stolen"), pki.dir.join("operator"), pki.dir.join("plant"), foreign.dir.join("stranger")];
@@ -53,13 +54,13 @@ impl Authority {
         Ok(Authority { dir })
     }
 
-    /// Gives the serial.
+    /// Gives the certificate's serial number, by which it can be revoked.
     fn issue(&self, name: &str, rights: &[&str]) -> Result<String> {
         let printed = output(program("scree")?.args(["access", "issue", name, "--dir"]).arg(&self.dir).args(rights))?;
         Ok(printed.split_whitespace().last().context("no serial was printed")?.to_owned())
     }
 
-    /// Gives the endpoint a fresh certificate and this list, for its next start or reload.
+    /// Gives the endpoint a fresh certificate and a list of revoked ones, for its next start or reload.
     fn guard(&self, mesh: &Mesh, endpoint: &str, revoked: &[&str]) -> Result<()> {
         let name = format!("{endpoint}-{:x}", rand::random::<u64>());
         self.issue(&name, &["--host", "127.0.0.1"])?;

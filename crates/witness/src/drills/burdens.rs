@@ -4,9 +4,11 @@ use std::time::Instant;
 
 use anyhow::{Result, ensure};
 
-use super::{MESSAGES_PER_S, Scene, finish, replace_disk};
-use crate::plain::{ENDPOINTS, Mesh, SENDER};
+use super::{MESSAGES_PER_S, Scene, finish, replace_disk, start_load};
+use crate::plain::Mesh;
+use crate::system::{ENDPOINTS, SENDER};
 
+/// A million producers send one message each, and their counts must survive the loss of each disk.
 pub fn million_names(scene: &mut Scene) -> Result<()> {
     const NAMES: u64 = 1_000_000;
     let mut mesh = Mesh::init(scene.dir)?;
@@ -22,7 +24,7 @@ pub fn million_names(scene: &mut Scene) -> Result<()> {
         // A sender that had forgotten a name would have its message output again.
         clients.crowd(&sender, (0..NAMES).step_by(100))?;
     }
-    clients.produce(&[&sender], 4, MESSAGES_PER_S);
+    start_load(&clients, &mesh);
     finish(&clients, 1)
 }
 

@@ -2,12 +2,13 @@
 
 use anyhow::{Result, ensure};
 use rand::seq::IndexedRandom;
+use rustix::process::Signal;
 
-use super::{Scene, finish, replace_disk};
+use super::{PRODUCERS, Scene, back_up_both, backup_of, finish, replace_disk};
 use crate::clients::Clients;
-use crate::plain::{ENDPOINTS, Mesh, RECEIVER, RELAYS, SENDER};
+use crate::plain::RELAYS;
 use crate::record::{Event, ReadEnd, Refusal};
-use crate::system::{sleep_s, wait_until};
+use crate::system::{ENDPOINTS, RECEIVER, SENDER, is_running, is_stopped, sleep_s};
 
 /// Faults follow each other so closely that many strike during the recovery from the last.
 pub fn crashes(scene: &mut Scene) -> Result<()> {
@@ -17,9 +18,9 @@ pub fn crashes(scene: &mut Scene) -> Result<()> {
     for round in 0..40 {
         let nodes = victims.choose(&mut rand::rng()).expect("there are victims");
         let freeze = rand::random_ratio(1, 4);
-        nodes.iter().try_for_each(|node| if freeze { mesh.signal(node, "STOP") } else { mesh.kill(node) })?;
+        nodes.iter().try_for_each(|node| if freeze { mesh.signal(node, Signal::STOP) } else { mesh.kill(node) })?;
         sleep_s(rand::random_range(0.0..0.3));
-        nodes.iter().try_for_each(|node| if freeze { mesh.signal(node, "CONT") } else { mesh.start(node) })?;
+        nodes.iter().try_for_each(|node| if freeze { mesh.signal(node, Signal::CONT) } else { mesh.start(node) })?;
         sleep_s(rand::random_range(0.0..0.3));
         if round % 4 == 0 {
             clients.await_progress(500)?;
@@ -35,7 +36,7 @@ pub fn cut_off(scene: &mut Scene) -> Result<()> {
     mesh.configure_both("window_messages", WINDOW as i64)?;
     let clients = scene.load(&mut mesh)?;
     clients.note(Event::Window { messages: WINDOW });
-    ["r1", "r2"].iter().try_for_each(|relay| mesh.kill(relay))?;
+    mesh.kill_each(&["r1", "r2"])?;
     clients.note(Event::ReceiverAway(true));
     sleep_s(3.0);
     let is_full = |event: &Event| matches!(event, Event::Answered { refusal: Some(Refusal::WindowFull { .. }), .. });
@@ -51,27 +52,25 @@ pub fn cut_off(scene: &mut Scene) -> Result<()> {
     finish(&clients, 1)
 }
 
+/// Each endpoint comes back on a backup and on an empty disk, twice over.
 pub fn old_disks(scene: &mut Scene) -> Result<()> {
     let mut mesh = scene.mesh()?;
     let clients = scene.load(&mut mesh)?;
     back_up_both(&mut mesh)?;
-    for (node, copy) in
-        [(SENDER, Some("old-sender")), (RECEIVER, Some("old-receiver")), (SENDER, None), (RECEIVER, None)].repeat(2)
-    {
-        clients.await_progress(5000)?;
-        replace_disk(&mut mesh, &clients, node, copy)?;
+    for from_backup in [true, false, true, false] {
+        for node in ENDPOINTS {
+            clients.await_progress(5000)?;
+            replace_disk(&mut mesh, &clients, node, from_backup.then(|| backup_of(node)).as_deref())?;
+        }
     }
     // The refill itself is cut short again and again.
     for node in ENDPOINTS {
         mesh.await_two_copies()?;
         clients.note(Event::SenderDiskDoubted(node == SENDER));
-        mesh.kill(node)?;
-        mesh.wipe(node)?;
-        mesh.start(node)?;
+        mesh.restart_empty(node)?;
         for victim in ENDPOINTS.repeat(4) {
             sleep_s(rand::random_range(0.0..0.4));
-            mesh.kill(victim)?;
-            mesh.start(victim)?;
+            mesh.restart(victim)?;
         }
         clients.await_progress(5000)?;
     }
@@ -82,7 +81,7 @@ pub fn old_disks(scene: &mut Scene) -> Result<()> {
 pub fn second_loss_in_refill(scene: &mut Scene) -> Result<()> {
     let mut mesh = scene.mesh()?;
     let clients = scene.load(&mut mesh)?;
-    clients.produce(&[&mesh.api(SENDER)], 4, 30_000.0);
+    clients.produce(&[&mesh.api(SENDER)], PRODUCERS, 30_000.0);
     clients.await_progress(200_000)?;
     clients.drain()?;
     clients.reread(1)?;
@@ -90,30 +89,29 @@ pub fn second_loss_in_refill(scene: &mut Scene) -> Result<()> {
     clients.note(Event::SenderDiskDoubted(true));
     mesh.kill(RECEIVER)?;
     mesh.wipe(RECEIVER)?;
-    clients.produce(&[&mesh.api(SENDER)], 4, 2000.0);
+    clients.produce(&[&mesh.api(SENDER)], PRODUCERS, 2000.0);
     mesh.start(RECEIVER)?;
-    mesh.await_status(RECEIVER, "runs", |status| status["state"] == "running")?;
-    mesh.kill(SENDER)?;
-    mesh.wipe(SENDER)?;
-    mesh.start(SENDER)?;
-    expect_fatal_read(&clients, 1)?;
+    mesh.await_status(RECEIVER, "runs", is_running)?;
+    mesh.restart_empty(SENDER)?;
+    clients.expect_fatal_read(1)?;
     scene.figures.push(format!("the receiver reports as lost {}", mesh.status(RECEIVER)["lost"]));
     finish(&clients, clients.followed_through() + 1)
 }
 
+/// Both endpoints must stop, rather than begin a new stream in silence.
 pub fn two_empty_disks(scene: &mut Scene) -> Result<()> {
     let mut mesh = scene.mesh()?;
     let clients = scene.load(&mut mesh)?;
     mesh.await_two_copies()?;
     clients.note(Event::BothCopiesHarmed);
     clients.note(Event::SenderDiskDoubted(true));
-    ENDPOINTS.iter().try_for_each(|node| mesh.kill(node))?;
+    mesh.kill_each(&ENDPOINTS)?;
     mesh.copy(RECEIVER, "last-receiver")?;
     ENDPOINTS.iter().try_for_each(|node| mesh.wipe(node).and_then(|()| mesh.start(node)))?;
     for node in ENDPOINTS {
-        mesh.await_status(node, "stops", |status| status["state"] == "stopped")?;
+        mesh.await_status(node, "stops", is_stopped)?;
     }
-    expect_fatal_read(&clients, 1)?;
+    clients.expect_fatal_read(1)?;
     // Restoring either folder must be enough.
     mesh.kill(RECEIVER)?;
     mesh.copy("last-receiver", RECEIVER)?;
@@ -129,28 +127,14 @@ pub fn two_old_disks(scene: &mut Scene) -> Result<()> {
     finish(&clients, 1)?;
     let (_, next) = clients.read(1);
     // The judge would rightly call any later read stale, so this one is made by clients of its own.
-    ENDPOINTS.iter().chain(&RELAYS).try_for_each(|node| mesh.kill(node))?;
+    mesh.kill_each(&ENDPOINTS)?;
+    mesh.kill_each(&RELAYS)?;
     let [_, api, ..] = mesh.spare_addresses();
-    ENDPOINTS.iter().try_for_each(|node| mesh.copy(&format!("old-{node}"), node))?;
+    ENDPOINTS.iter().try_for_each(|node| mesh.copy(&backup_of(node), node))?;
     mesh.configure(RECEIVER, "endpoint.api", &*api)?;
     mesh.start_all()?;
     mesh.await_two_copies()?;
     let (end, _) = Clients::start(&api, next)?.read(next);
     ensure!(matches!(end, ReadEnd::OutOfRange(_) | ReadEnd::Fatal(_)), "a reader ahead of the stream got {end:?}");
     Ok(())
-}
-
-pub fn expect_fatal_read(clients: &Clients, from: u64) -> Result<()> {
-    let mut end = ReadEnd::Broken;
-    wait_until("a read is told of the loss", || {
-        (end, _) = clients.read(from);
-        end != ReadEnd::Broken
-    })?;
-    ensure!(matches!(end, ReadEnd::Fatal(_)), "a read across a loss ended with {end:?}");
-    Ok(())
-}
-
-pub fn back_up_both(mesh: &mut Mesh) -> Result<()> {
-    ENDPOINTS.iter().try_for_each(|node| mesh.kill(node))?;
-    ENDPOINTS.iter().try_for_each(|node| mesh.copy(node, &format!("old-{node}")).and_then(|()| mesh.start(node)))
 }

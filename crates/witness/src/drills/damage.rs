@@ -1,55 +1,64 @@
 //! Disks that rot or fill up.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde_json::Value;
 
-use super::crashes::expect_fatal_read;
-use super::{SEGMENT_BYTES, Scene, finish, replace_disk};
+use super::{SEGMENT_BYTES, Scene, doubt_disk, finish, replace_disk, start_load};
 use crate::clients::Clients;
-use crate::plain::{ENDPOINTS, Mesh, RECEIVER, SENDER, flip_bit};
+use crate::plain::Mesh;
 use crate::record::{Event, Refusal};
-use crate::system::{is_whole, sleep_s, wait_until};
+use crate::system::{ENDPOINTS, RECEIVER, SENDER, is_running, is_stopped, is_whole, sleep_s, wait_until};
 
 /// Each is kept twice, with the extensions 0 and 1.
 const STATE_FILES: [&str; 3] = ["checkpoint", "term", "retention"];
 
-/// Each log must be mended from the other, which is proved by then destroying that other.
+/// A bit flips in each kind of file that an endpoint keeps.
 pub fn bit_rot(scene: &mut Scene) -> Result<()> {
     let mut mesh = scene.mesh()?;
     let clients = scene.load(&mut mesh)?;
     for (rotten, other) in [(RECEIVER, SENDER), (SENDER, RECEIVER)] {
-        clients.await_progress(20_000)?;
-        mesh.await_two_copies()?;
-        mesh.kill(rotten)?;
-        rot_sealed_file(&mesh, rotten, 2)?;
-        mesh.start(rotten)?;
-        // Nobody reads the sender's log, so its damage must be found without help.
-        if rotten == RECEIVER {
-            clients.reread(1)?;
-        }
-        mesh.await_status(rotten, "mends its log", |status| status["refilled_bytes"].as_u64() > Some(0))?;
-        replace_disk(&mut mesh, &clients, other, None)?;
-        clients.reread(1)?;
+        rot_and_mend_log(&mut mesh, &clients, rotten, other)?;
     }
-    // The open files can rot as well, and so can either copy of the small files that are kept twice.
     for (node, copy) in [(SENDER, "0"), (RECEIVER, "0"), (SENDER, "1"), (RECEIVER, "1")] {
-        mesh.await_two_copies()?;
-        clients.drain()?;
-        mesh.kill(node)?;
-        rot_open_files(&mesh, node)?;
-        STATE_FILES.iter().try_for_each(|name| rot_state_file(&mesh, node, name, copy))?;
-        mesh.start(node)?;
-        clients.produce(&[&mesh.api(SENDER)], 4, super::MESSAGES_PER_S);
-        clients.await_progress(5000)?;
-        clients.reread(1)?;
+        rot_open_files_and_one_copy(&mut mesh, &clients, node, copy)?;
     }
     for node in ENDPOINTS {
         STATE_FILES.iter().try_for_each(|name| rot_both_copies_of(&mut mesh, &clients, node, name))?;
     }
     finish(&clients, 1)
+}
+
+/// The log must be mended from the other endpoint's, which is proved by then destroying that other.
+fn rot_and_mend_log(mesh: &mut Mesh, clients: &Clients, rotten: &str, other: &str) -> Result<()> {
+    clients.await_progress(20_000)?;
+    mesh.await_two_copies()?;
+    mesh.kill(rotten)?;
+    rot_sealed_file(mesh, rotten, 2)?;
+    mesh.start(rotten)?;
+    // Nobody reads the sender's log, so its damage must be found without help.
+    if rotten == RECEIVER {
+        clients.reread(1)?;
+    }
+    mesh.await_status(rotten, "mends its log", |status| status["refilled_bytes"].as_u64() > Some(0))?;
+    replace_disk(mesh, clients, other, None)?;
+    clients.reread(1)
+}
+
+/// The endpoint must carry on by itself, without the end of its log and with one copy of each state file.
+fn rot_open_files_and_one_copy(mesh: &mut Mesh, clients: &Clients, node: &str, copy: &str) -> Result<()> {
+    mesh.await_two_copies()?;
+    clients.drain()?;
+    mesh.kill(node)?;
+    rot_open_files(mesh, node)?;
+    STATE_FILES.iter().try_for_each(|name| rot_state_file(mesh, node, name, copy))?;
+    mesh.start(node)?;
+    start_load(clients, mesh);
+    clients.await_progress(5000)?;
+    clients.reread(1)
 }
 
 /// The endpoint must recover, or else refuse to start and name the file and a remedy that works.
@@ -69,12 +78,11 @@ fn rot_both_copies_of(mesh: &mut Mesh, clients: &Clients, node: &str, name: &str
     if let Some(words) = failure? {
         let is_clear = words.contains(&format!("{name} are damaged")) && words.contains("empty the data folder");
         ensure!(is_clear, "with its {name} damaged, the {node} said: {words}");
-        let note_doubt = |doubted| (node == SENDER).then(|| clients.note(Event::SenderDiskDoubted(doubted)));
-        note_doubt(true);
+        doubt_disk(clients, node, true);
         mesh.wipe(node)?;
         mesh.start(node)?;
         mesh.await_two_copies()?;
-        note_doubt(false);
+        doubt_disk(clients, node, false);
     }
     clients.await_progress(2000)
 }
@@ -92,8 +100,7 @@ pub fn missing_files(scene: &mut Scene) -> Result<()> {
         fs::remove_file(gone)?;
         fs::File::options().write(true).open(short)?.set_len(short_bytes / 2)?;
         if restart {
-            mesh.kill(harmed)?;
-            mesh.start(harmed)?;
+            mesh.restart(harmed)?;
         }
         clients.reread(1)?;
         // Refilling more than the missing file shows that the short one was noticed too.
@@ -112,15 +119,15 @@ pub fn rot_in_both_copies(scene: &mut Scene) -> Result<()> {
     clients.drain()?;
     clients.reread(1)?;
     clients.note(Event::BothCopiesHarmed);
-    ENDPOINTS.iter().try_for_each(|node| mesh.kill(node))?;
+    mesh.kill_each(&ENDPOINTS)?;
     let sealed = mesh.files(SENDER, "log")?;
     let middle = fs::read(&sealed[2])?;
     // Payloads are random, so these bytes mark the same message in both logs, unless they straddle two.
-    let marks = middle[middle.len() / 2..].chunks(32).take(20);
-    let mark = marks.into_iter().find(|mark| rot_at_mark(&mesh, RECEIVER, mark).is_ok()).context("no common bytes")?;
+    let mut marks = middle[middle.len() / 2..].chunks(32).take(20);
+    let mark = marks.find(|mark| rot_at_mark(&mesh, RECEIVER, mark).is_ok()).context("no common bytes")?;
     rot_at_mark(&mesh, SENDER, mark)?;
-    ENDPOINTS.iter().try_for_each(|node| mesh.start(node))?;
-    expect_fatal_read(&clients, 1)
+    mesh.start_each(&ENDPOINTS)?;
+    clients.expect_fatal_read(1)
 }
 
 /// Accepted messages that the receiver never got are damaged. The sender must say so, and not forget them in silence.
@@ -135,16 +142,14 @@ pub fn rot_in_the_only_copy(scene: &mut Scene) -> Result<()> {
         mesh.kill(SENDER)?;
         if in_open_file { rot_open_files(&mesh, SENDER) } else { rot_sealed_file(&mesh, SENDER, sealed + 3) }?;
         clients.note(Event::BothCopiesHarmed);
-        ENDPOINTS.iter().try_for_each(|node| mesh.start(node))?;
+        mesh.start_each(&ENDPOINTS)?;
         // The bit may have been in a write that was never synced. Then the judge sees to it that nothing is missing.
-        let has_decided = |status: &Value| status["state"] == "stopped" || in_open_file && status["state"] == "running";
+        let has_decided = |status: &Value| is_stopped(status) || in_open_file && is_running(status);
         mesh.await_status(SENDER, "reports the damage", has_decided)?;
         scene.figures.push(format!("the sender says {}", mesh.status(SENDER)["detail"]));
         sleep_s(0.3);
         clients.note(Event::SenderDiskDoubted(true));
-        mesh.kill(SENDER)?;
-        mesh.wipe(SENDER)?;
-        mesh.start(SENDER)?;
+        mesh.restart_empty(SENDER)?;
         mesh.await_two_copies()?;
         clients.note(Event::SenderDiskDoubted(false));
         clients.await_progress(2000)?;
@@ -167,8 +172,7 @@ pub fn full_disks(scene: &mut Scene) -> Result<()> {
             mesh.status(node)["state"] == "storage_failed"
         })?;
         if restart {
-            mesh.kill(node)?;
-            mesh.start(node)?;
+            mesh.restart(node)?;
         }
         sleep_s(1.0);
         drop(file);
@@ -211,5 +215,11 @@ fn rot_at_mark(mesh: &Mesh, node: &str, mark: &[u8]) -> Result<()> {
             return flip_bit(&path, offset as u64);
         }
     }
-    anyhow::bail!("the {node}'s log lacks the mark")
+    bail!("the {node}'s log lacks the mark")
+}
+
+fn flip_bit(path: &Path, offset: u64) -> Result<()> {
+    let (file, mut byte) = (fs::File::options().read(true).write(true).open(path)?, [0]);
+    file.read_exact_at(&mut byte, offset)?;
+    Ok(file.write_all_at(&[byte[0] ^ 1 << rand::random_range(0..8)], offset)?)
 }

@@ -6,9 +6,9 @@ use rand::seq::IndexedRandom;
 use super::{Scene, finish, replace_disk};
 use crate::clients::Clients;
 use crate::office::Office;
-use crate::plain::{ENDPOINTS, Mesh, RECEIVER, RELAYS, SENDER};
+use crate::plain::{Mesh, RELAYS};
 use crate::record::Event;
-use crate::system::sleep_s;
+use crate::system::{ENDPOINTS, RECEIVER, SENDER, sleep_s};
 
 /// Many round trips and retries, in which a shut path would have carried something.
 const SHUT_OUT_S: f64 = 3.0;

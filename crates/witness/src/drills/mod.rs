@@ -5,6 +5,7 @@ mod burdens;
 mod crashes;
 mod damage;
 mod members;
+mod refill;
 mod retention;
 mod siege;
 mod twins;
@@ -15,13 +16,16 @@ use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
+use rustix::process::Signal;
+use serde_json::Value;
 
 use crate::clients::Clients;
 use crate::judge::judge;
-use crate::plain::{Mesh, RECEIVER, SENDER};
+use crate::lab::Lab;
+use crate::plain::Mesh;
 use crate::record::{self, Event};
-use crate::system::{Verifier, sleep_s};
-pub use siege::refill;
+use crate::system::{ENDPOINTS, RECEIVER, SENDER, Verifier, sleep_s};
+pub use refill::refill;
 
 type Drill = fn(&mut Scene) -> Result<()>;
 
@@ -61,18 +65,21 @@ const DRILLS: [(&str, Drill); 29] = [
 /// Small log files, so that a few seconds of load seal and prune many.
 const SEGMENT_BYTES: i64 = 2 << 20;
 const MESSAGES_PER_S: f64 = 10_000.0;
+const PRODUCERS: u32 = 4;
 
 /// What a drill leaves to be judged, also when it fails half way.
 pub struct Scene<'a> {
     dir: &'a Path,
     clients: Option<(Arc<Clients>, Verifier)>,
+    /// Measurements, to be printed with the verdict.
     figures: Vec<String>,
 }
 
 pub fn run_all(names: &[String], jobs: usize) -> Result<bool> {
     let all = DRILLS.map(|(name, _)| name);
     ensure!(names.iter().all(|name| all.contains(&name.as_str())), "the drills are {}", all.join(", "));
-    let queue = Mutex::new(DRILLS.iter().filter(|(name, _)| names.is_empty() || names.iter().any(|n| n == name)));
+    let queue =
+        Mutex::new(DRILLS.iter().filter(|(name, _)| names.is_empty() || names.iter().any(|wanted| wanted == name)));
     let next = || queue.lock().unwrap().next();
     let work = || std::iter::from_fn(next).filter(|(name, drill)| !run_one(name, drill)).count();
     let failures: usize = std::thread::scope(|scope| {
@@ -122,18 +129,23 @@ impl Scene<'_> {
     /// Starts the mesh and a steady load, and waits until some of that is saved.
     fn load(&mut self, mesh: &mut Mesh) -> Result<Arc<Clients>> {
         mesh.start_all()?;
-        let clients = self.attend(&mesh.api(RECEIVER), self.verifier())?;
-        clients.produce(&[&mesh.api(SENDER)], 4, MESSAGES_PER_S);
+        let clients = self.keep(Clients::start(&mesh.api(RECEIVER), 1)?, self.verifier());
+        start_load(&clients, mesh);
         clients.await_progress(5000)?;
         Ok(clients)
     }
 
-    fn verifier(&self) -> Verifier {
-        Verifier { root_key: self.dir.join("root.pub") }
+    /// Starts a mesh under the lab, with readers and as yet no producers.
+    fn lab(&mut self, topology: &Value) -> Result<(Lab, Arc<Clients>)> {
+        let path = self.dir.join("topology.json");
+        std::fs::write(&path, topology.to_string())?;
+        let lab = Lab::up(&path, &self.dir.join("mesh"))?;
+        let clients = self.keep(Clients::start(lab.address("receiver_api"), 1)?, lab.verifier());
+        Ok((lab, clients))
     }
 
-    fn attend(&mut self, receiver: &str, verifier: Verifier) -> Result<Arc<Clients>> {
-        Ok(self.keep(Clients::start(receiver, 1)?, verifier))
+    fn verifier(&self) -> Verifier {
+        Verifier { root_key: self.dir.join("root.pub") }
     }
 
     /// Theirs is the record to be judged.
@@ -144,25 +156,42 @@ impl Scene<'_> {
     }
 }
 
+fn start_load(clients: &Clients, mesh: &Mesh) {
+    clients.produce(&[&mesh.api(SENDER)], PRODUCERS, MESSAGES_PER_S);
+}
+
+fn back_up_both(mesh: &mut Mesh) -> Result<()> {
+    mesh.kill_each(&ENDPOINTS)?;
+    ENDPOINTS.iter().try_for_each(|node| mesh.copy(node, &backup_of(node)).and_then(|()| mesh.start(node)))
+}
+
+/// The folder that `back_up_both` copies to.
+fn backup_of(node: &str) -> String {
+    format!("old-{node}")
+}
+
 /// Restarts an endpoint on an empty disk, or on a copy of its folder, and waits until it has refilled.
 fn replace_disk(mesh: &mut Mesh, clients: &Clients, node: &str, copy: Option<&str>) -> Result<()> {
     mesh.await_two_copies()?;
-    if node == SENDER {
-        clients.note(Event::SenderDiskDoubted(true));
-    }
+    doubt_disk(clients, node, true);
     mesh.kill(node)?;
     copy.map_or_else(|| mesh.wipe(node), |copy| mesh.copy(copy, node))?;
     // For a while it has nobody to ask, and must give no answer.
     let other = if node == SENDER { RECEIVER } else { SENDER };
-    mesh.signal(other, "STOP")?;
+    mesh.signal(other, Signal::STOP)?;
     mesh.start(node)?;
     sleep_s(0.3);
-    mesh.signal(other, "CONT")?;
+    mesh.signal(other, Signal::CONT)?;
     mesh.await_two_copies()?;
-    if node == SENDER {
-        clients.note(Event::SenderDiskDoubted(false));
-    }
+    doubt_disk(clients, node, false);
     Ok(())
+}
+
+/// Only the loss of the sender's disk excuses anything, so the judge is told of no other.
+fn doubt_disk(clients: &Clients, node: &str, doubted: bool) {
+    if node == SENDER {
+        clients.note(Event::SenderDiskDoubted(doubted));
+    }
 }
 
 /// The stream must still move, drain, and read the same from this position on.

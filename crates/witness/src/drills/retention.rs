@@ -2,12 +2,11 @@
 
 use anyhow::Result;
 
-use super::crashes::back_up_both;
-use super::{SEGMENT_BYTES, Scene, finish, replace_disk};
+use super::{SEGMENT_BYTES, Scene, back_up_both, backup_of, finish, replace_disk};
 use crate::clients::Clients;
-use crate::plain::{ENDPOINTS, Mesh, RECEIVER, SENDER};
+use crate::plain::Mesh;
 use crate::record::{Event, ReadEnd};
-use crate::system::{sleep_s, wait_until};
+use crate::system::{ENDPOINTS, RECEIVER, SENDER, sleep_s, wait_until};
 
 /// About 30,000 messages.
 const KEEP_BYTES: i64 = 16 * SEGMENT_BYTES;
@@ -21,12 +20,12 @@ pub fn empty_after_pruning(scene: &mut Scene) -> Result<()> {
     clients.crowd(&mesh.api(SENDER), 0..CROWD)?;
     clients.note(Event::Released { through: clients.followed_through() });
     clients.await_progress(60_000)?;
-    await_pruning(&mesh, &clients, 1)?;
+    await_pruning(&mesh, &clients)?;
     for node in ENDPOINTS.repeat(2) {
         replace_disk(&mut mesh, &clients, node, None)?;
         clients.await_progress(5000)?;
         clients.crowd(&mesh.api(SENDER), 0..CROWD)?;
-        await_pruning(&mesh, &clients, 1)?;
+        await_pruning(&mesh, &clients)?;
     }
     clients.await_progress(2000)?;
     clients.drain()?;
@@ -46,7 +45,7 @@ pub fn named_readers(scene: &mut Scene) -> Result<()> {
     clients.reread(1)?;
     clients.note(Event::Released { through: SLOW_THROUGH });
     clients.confirm("slow", SLOW_THROUGH)?;
-    await_pruning(&mesh, &clients, 1)?;
+    await_pruning(&mesh, &clients)?;
     for node in [RECEIVER, SENDER, RECEIVER] {
         replace_disk(&mut mesh, &clients, node, None)?;
         clients.confirm("quick", clients.followed_through())?;
@@ -65,8 +64,7 @@ pub fn unsaved_outlasts_pruning(scene: &mut Scene) -> Result<()> {
     mesh.kill(RECEIVER)?;
     clients.note(Event::ReceiverAway(true));
     sleep_s(4.0);
-    mesh.kill(SENDER)?;
-    mesh.start(SENDER)?;
+    mesh.restart(SENDER)?;
     sleep_s(2.0);
     clients.note(Event::ReceiverAway(false));
     mesh.start(RECEIVER)?;
@@ -84,15 +82,14 @@ pub fn old_after_pruning(scene: &mut Scene) -> Result<()> {
     clients.note(Event::Released { through: clients.followed_through() });
     clients.await_progress(40_000)?;
     for node in ENDPOINTS {
-        replace_disk(&mut mesh, &clients, node, Some(&format!("old-{node}")))?;
-        await_pruning(&mesh, &clients, 1)?;
+        replace_disk(&mut mesh, &clients, node, Some(&backup_of(node)))?;
+        await_pruning(&mesh, &clients)?;
     }
     finish(&clients, clients.followed_through() - 5000)
 }
 
-fn await_pruning(mesh: &Mesh, clients: &Clients, position: u64) -> Result<()> {
-    wait_until("a read of a pruned position is refused", || {
-        matches!(clients.read(position).0, ReadEnd::OutOfRange(_))
-    })?;
-    mesh.await_status(RECEIVER, "shows its pruning", |status| status["pruned_through"].as_u64() >= Some(position))
+/// Waits until the start of the stream is gone.
+fn await_pruning(mesh: &Mesh, clients: &Clients) -> Result<()> {
+    wait_until("a read of a pruned position is refused", || matches!(clients.read(1).0, ReadEnd::OutOfRange(_)))?;
+    mesh.await_status(RECEIVER, "shows its pruning", |status| status["pruned_through"].as_u64() > Some(0))
 }

@@ -4,9 +4,9 @@ use anyhow::Result;
 
 use super::{MESSAGES_PER_S, Scene, finish};
 use crate::clients::Clients;
-use crate::plain::{Mesh, RECEIVER, SENDER};
+use crate::plain::Mesh;
 use crate::record::Event;
-use crate::system::{is_whole, program, run, wait_until};
+use crate::system::{RECEIVER, SENDER, is_stopped, is_whole, program, run, wait_until};
 
 /// How a fenced sender takes the stream back.
 type Comeback = fn(&mut Mesh, &str) -> Result<()>;
@@ -15,7 +15,7 @@ const TWIN: &str = "twin";
 
 /// Each has one of the two paths to itself, so both are in the mesh at once.
 pub fn on_own_paths(scene: &mut Scene) -> Result<()> {
-    duel(scene, restart_empty, |mesh| {
+    duel(scene, refill, |mesh| {
         let [listen, .., nowhere] = mesh.spare_addresses();
         mesh.configure("r2", "neighbours.sender", listen)?;
         mesh.configure(SENDER, "neighbours.r2", &*nowhere)?;
@@ -25,7 +25,7 @@ pub fn on_own_paths(scene: &mut Scene) -> Result<()> {
 
 /// Both dial the same relays, which keep one connection for each neighbour.
 pub fn on_shared_links(scene: &mut Scene) -> Result<()> {
-    duel(scene, restart_empty, |_| Ok(()))
+    duel(scene, refill, |_| Ok(()))
 }
 
 /// The loser comes back on its own log, which ends in messages that the stream has gone on without.
@@ -33,17 +33,18 @@ pub fn reinstated(scene: &mut Scene) -> Result<()> {
     duel(scene, reinstate, |_| Ok(()))
 }
 
+/// Starts a twin from a copy of the sender's folder, and has the two take the stream from each other four times.
 fn duel(scene: &mut Scene, comeback: Comeback, rewire: fn(&Mesh) -> Result<()>) -> Result<()> {
     let mut mesh = scene.mesh()?;
     let clients = scene.load(&mut mesh)?;
     clients.drain()?;
-    [SENDER, "r2"].iter().try_for_each(|node| mesh.kill(node))?;
+    mesh.kill_each(&[SENDER, "r2"])?;
     mesh.copy(SENDER, TWIN)?;
     let mut addresses = ["listen", "endpoint.api", "endpoint.admin"].into_iter().zip(mesh.spare_addresses());
     addresses.try_for_each(|(key, address)| mesh.configure(TWIN, key, address))?;
     rewire(&mesh)?;
     clients.note(Event::SenderDiskDoubted(true));
-    ["r2", SENDER, TWIN].iter().try_for_each(|node| mesh.start(node))?;
+    mesh.start_each(&["r2", SENDER, TWIN])?;
     clients.produce(&[&mesh.api(SENDER), &mesh.api(TWIN)], 3, MESSAGES_PER_S / 2.0);
     clients.produce(&[&mesh.api(TWIN), &mesh.api(SENDER)], 3, MESSAGES_PER_S / 2.0);
     (0..4).try_for_each(|_| swap_roles(&mut mesh, &clients, comeback))?;
@@ -51,17 +52,16 @@ fn duel(scene: &mut Scene, comeback: Comeback, rewire: fn(&Mesh) -> Result<()>) 
 }
 
 fn swap_roles(mesh: &mut Mesh, clients: &Clients, comeback: Comeback) -> Result<()> {
-    let is_fenced = |mesh: &Mesh, node| mesh.status(node)["state"] == "stopped";
+    let is_fenced = |mesh: &Mesh, node| is_stopped(&mesh.status(node));
     wait_until("one sender is fenced", || is_fenced(mesh, SENDER) || is_fenced(mesh, TWIN))?;
     let (loser, winner) = if is_fenced(mesh, SENDER) { (SENDER, TWIN) } else { (TWIN, SENDER) };
     clients.await_progress(5000)?;
     mesh.await_status(winner, "holds the stream", is_whole)?;
     // The loser still runs, with a stale log that it must not offer to an empty receiver.
-    restart_empty(mesh, RECEIVER)?;
-    mesh.kill(loser)?;
-    mesh.start(loser)?;
+    refill(mesh, RECEIVER)?;
+    mesh.restart(loser)?;
     clients.await_progress(5000)?;
-    mesh.await_status(loser, "is still fenced", |status| status["state"] == "stopped")?;
+    mesh.await_status(loser, "is still fenced", is_stopped)?;
     comeback(mesh, loser)
 }
 
@@ -72,9 +72,7 @@ fn reinstate(mesh: &mut Mesh, node: &str) -> Result<()> {
     mesh.await_status(node, "has caught up", is_whole)
 }
 
-fn restart_empty(mesh: &mut Mesh, node: &str) -> Result<()> {
-    mesh.kill(node)?;
-    mesh.wipe(node)?;
-    mesh.start(node)?;
+fn refill(mesh: &mut Mesh, node: &str) -> Result<()> {
+    mesh.restart_empty(node)?;
     mesh.await_status(node, "has refilled", is_whole)
 }

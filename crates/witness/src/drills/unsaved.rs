@@ -2,17 +2,14 @@
 //!
 //! It serves again once it has what was saved. Until the rest has come, it must neither end a read nor refuse one.
 
-use std::fs;
-
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 
-use super::{Scene, finish};
+use super::{PRODUCERS, Scene, finish};
 use crate::clients::Clients;
-use crate::lab::Lab;
-use crate::plain::{RECEIVER, SENDER};
+use crate::lab::{Disk, Lab};
 use crate::record::Event;
-use crate::system::{sleep_s, wait_until};
+use crate::system::{RECEIVER, SENDER, sleep_s, wait_until};
 
 const RELAYS: [&str; 2] = ["r0", "r1"];
 /// With the links' width, this makes the backlog of an outage take about half a second, in which the sender can be hit.
@@ -21,24 +18,21 @@ const LINK_MBIT_S: u32 = 80;
 /// So long that readers are ahead of the receipts by more than one commit brings back.
 const LINK_DELAY_MS: u32 = 100;
 /// The receiver's disk, and the sender's if it too loses power while the receiver catches up. One is always kept.
-const ROUNDS: [(&str, Option<&str>); 7] = [
-    ("empty", None),
-    ("snapshot", None),
-    ("empty", Some("kept")),
-    ("snapshot", Some("kept")),
-    ("kept", None),
-    ("kept", Some("kept")),
-    ("kept", Some("empty")),
+const ROUNDS: [(Disk, Option<Disk>); 7] = [
+    (Disk::Empty, None),
+    (Disk::Snapshot, None),
+    (Disk::Empty, Some(Disk::Kept)),
+    (Disk::Snapshot, Some(Disk::Kept)),
+    (Disk::Kept, None),
+    (Disk::Kept, Some(Disk::Kept)),
+    (Disk::Kept, Some(Disk::Empty)),
 ];
 
 pub fn shown_not_saved(scene: &mut Scene) -> Result<()> {
-    let topology = scene.dir.join("topology.json");
     let links = [[SENDER, "r0"], RELAYS, ["r1", RECEIVER]];
-    fs::write(&topology, json!({"relays": RELAYS.len(), "links": links}).to_string())?;
-    let lab = Lab::up(&topology, &scene.dir.join("mesh"))?;
-    let clients = scene.attend(lab.address("receiver_api"), lab.verifier())?;
+    let (lab, clients) = scene.lab(&json!({"relays": RELAYS.len(), "links": links}))?;
     lab.inject(&clients, &[json!({"do": "shape", "links": "all", "delay_ms": LINK_DELAY_MS, "mbit_s": LINK_MBIT_S})])?;
-    clients.produce(&[lab.address("sender_api")], 4, MESSAGES_PER_S);
+    clients.produce(&[lab.address("sender_api")], PRODUCERS, MESSAGES_PER_S);
     clients.await_progress(1000)?;
     lab.inject(&clients, &[json!({"do": "snapshot", "nodes": [RECEIVER]})])?;
     let mut leads = Vec::new();
@@ -70,10 +64,10 @@ fn lose_receipts(lab: &Lab, clients: &Clients) -> Result<u64> {
 }
 
 /// It first runs without a path, so that it has only its own disk to go by.
-fn restart_receiver(lab: &Lab, clients: &Clients, disk: &str, saved: u64) -> Result<()> {
+fn restart_receiver(lab: &Lab, clients: &Clients, disk: Disk, saved: u64) -> Result<()> {
     lab.cut_power(clients, RECEIVER, disk)?;
     let held = clients.read_behind()?;
-    ensure!(disk != "kept" || held >= saved, "a current disk shows {held} of {saved} saved messages");
+    ensure!(disk != Disk::Kept || held >= saved, "a current disk shows {held} of {saved} saved messages");
     let (end, next) = clients.read(1);
     ensure!(next == 1, "a receiver that had heard from no sender served up to {next}, and then {end:?}");
     lab.inject(clients, &[json!({"do": "start", "nodes": RELAYS})])

@@ -17,7 +17,7 @@ fn survivors_of_disk_losses(record: &[Entry]) -> VecDeque<HashMap<&Name, u64>> {
     let (mut survivors, mut saved_so_far) = (VecDeque::new(), HashMap::new());
     for entry in record {
         match &entry.event {
-            Event::Answered { producer, saved, refusal: None, .. } => drop(saved_so_far.insert(producer, *saved)),
+            Event::Answered { producer, saved, refusal: None, .. } => _ = saved_so_far.insert(producer, *saved),
             Event::SenderDiskDoubted(true) => survivors.push_back(saved_so_far.clone()),
             _ => {}
         }
@@ -120,6 +120,7 @@ impl<'a> Replay<'a> {
         self.verdict.count("answers", 1);
     }
 
+    /// Adds an answer to what the clients know.
     fn believe(&mut self, producer: &'a Name, accepted: u64, saved: u64, entry: &Entry) {
         let (counts, known) = (self.producers.entry(producer).or_default(), &mut self.known);
         let position_of = |seq| self.stream.position_of(producer, seq);

@@ -23,11 +23,13 @@ pub enum Breach {
     Overtaken,
     /// Two reads disagree about a position.
     Forked,
+    /// A message was output with another payload than it was submitted with.
     Altered,
     /// A message was output that nobody had submitted by then.
     Forged,
     /// A saved message was never output.
     Lost,
+    /// With no loss of the sender's disk to excuse it.
     AcceptedWentBack,
     SavedWentBack,
     /// The counts do not obey saved <= accepted <= submitted.
@@ -43,8 +45,11 @@ pub enum Breach {
     StaleRead,
     /// A position that should be readable gave an error.
     Unreadable,
+    /// A relay was excluded that had never been corrupted.
     HonestExcluded,
+    /// An exclusion has no end, or lasts over a year.
     ExcludedForGood,
+    /// The evidence for an exclusion does not verify, or names another relay.
     BadEvidence,
 }
 
@@ -70,7 +75,7 @@ fn check_exclusions(record: &[Entry], verdict: &mut Verdict) {
     let mut corrupted = HashSet::new();
     for entry in record {
         match &entry.event {
-            Event::Corrupted { relay } => drop(corrupted.insert(relay)),
+            Event::Corrupted { relay } => _ = corrupted.insert(relay),
             Event::Excluded { relay, term_s, convicts } => {
                 verdict.count("exclusions", 1);
                 let is_named = |text: &String| text.split(|c: char| !c.is_alphanumeric()).any(|word| word == &**relay);
@@ -90,14 +95,19 @@ impl Verdict {
 
     fn require(&mut self, holds: bool, breach: Breach, entry: &Entry) {
         if !holds {
-            let describe = || format!("{:.300}", format!("at {:.3} s: {:?}", entry.at_s, entry.event));
-            self.breaches.entry(breach).or_insert_with(|| (0, describe())).0 += 1;
+            let (count, _) = self.breaches.entry(breach).or_insert_with(|| (0, describe(entry)));
+            *count += 1;
         }
     }
 
     fn count(&mut self, what: &'static str, more: u64) {
         *self.counts.entry(what).or_default() += more;
     }
+}
+
+/// Cut short, since a run can hold hundreds of digests.
+fn describe(entry: &Entry) -> String {
+    format!("at {:.3} s: {:?}", entry.at_s, entry.event).chars().take(300).collect()
 }
 
 impl fmt::Display for Verdict {

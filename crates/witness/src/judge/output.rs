@@ -8,7 +8,9 @@ use crate::record::{Entry, Event, Name, Run};
 
 #[derive(Default)]
 pub struct Stream<'a> {
+    /// Producer and seq, by position.
     messages: HashMap<u64, (&'a Name, u64)>,
+    /// In order of seq.
     producers: HashMap<&'a Name, Vec<Fate>>,
 }
 
@@ -23,7 +25,7 @@ pub fn rebuild_stream<'a>(record: &'a [Entry], verdict: &mut Verdict) -> Stream<
     for entry in record {
         match &entry.event {
             Event::Submitted(run) => stream.submit(run),
-            Event::ReadAsked { call, from } => drop(next_of_call.insert(call, *from)),
+            Event::ReadAsked { call, from } => _ = next_of_call.insert(call, *from),
             Event::Output { call, position, run } => {
                 let expected = next_of_call.insert(call, position + run.digests.len() as u64);
                 verdict.require(expected == Some(*position), Breach::Gap, entry);
@@ -54,7 +56,7 @@ impl<'a> Stream<'a> {
         for ((position, seq), &digest) in (first_position..).zip(run.first_seq..).zip(&run.digests) {
             match self.messages.entry(position) {
                 Occupied(known) => verdict.require(*known.get() == (&run.producer, seq), Breach::Forked, entry),
-                Vacant(slot) => drop(slot.insert((&run.producer, seq))),
+                Vacant(slot) => _ = slot.insert((&run.producer, seq)),
             }
             let fate = fates.as_mut().and_then(|fates| fates.get_mut(seq.checked_sub(1)? as usize));
             verdict.require(fate.is_some(), Breach::Forged, entry);
