@@ -10,6 +10,7 @@ mod decoders;
 mod port;
 mod quic;
 mod relay;
+mod script;
 
 use std::path::{Path, PathBuf};
 use std::{fs, io};

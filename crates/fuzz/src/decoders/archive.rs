@@ -3,8 +3,10 @@
 use std::io;
 use std::sync::Arc;
 
-use arbitrary::{Arbitrary, Unstructured};
+use arbitrary::Arbitrary;
 use scree_log::{Archive, Disk, SimDisk};
+
+use crate::script::steps;
 
 const NAME: &str = "archive";
 
@@ -18,10 +20,8 @@ enum Write<'a> {
 
 /// Whatever the files hold, an archive that opens can be added to, and then holds just one value more.
 pub fn files(input: &[u8]) {
-    let (mut input, disk) = (Unstructured::new(input), SimDisk::default());
-    while !input.is_empty()
-        && let Ok(write) = input.arbitrary::<Write>()
-    {
+    let disk = SimDisk::default();
+    for write in steps::<Write>(input) {
         // Some find a file missing, or the archive damaged.
         write.apply(&disk).ok();
     }

@@ -3,13 +3,14 @@
 use std::io;
 use std::sync::Arc;
 
-use arbitrary::{Arbitrary, Unstructured};
+use arbitrary::Arbitrary;
 use scree_base::{NodeId, encode};
 use scree_log::{Cursor, Disk, Log, RECORD_BYTES_MAX, Register, SimDisk};
 use scree_stream::{Endpoint, Mark, Receiver, Sender, Settings};
 
 use super::CAST;
 use super::stream::{STREAM, first_batch};
+use crate::script::steps;
 
 pub const HEAP_BYTES_MAX: usize = 2 * RECORD_BYTES_MAX;
 const SEGMENT_BYTES: u64 = 4 << 10;
@@ -58,29 +59,28 @@ enum Number {
 
 /// Whatever the folder holds, each end opens it or refuses it, and the log yields just what it says it holds.
 pub fn folder(input: &[u8]) {
-    let (mut input, disk) = (Unstructured::new(input), SimDisk::default());
-    let Ok(opener) = input.int_in_range(0..=3) else { return };
-    while !input.is_empty()
-        && let Ok(write) = input.arbitrary::<Write>()
-    {
+    let (&opener, input) = input.split_first().unwrap_or((&0, &[]));
+    let disk = SimDisk::default();
+    for write in steps::<Write>(input) {
         // Some name a file that is not there.
         write.apply(&disk).ok();
     }
     let (disk, settings) = (Arc::new(disk), Settings { segment_bytes: SEGMENT_BYTES, ..Settings::default() });
     let (charter, key) = (|end| CAST.charter(end), |end| CAST.key(end).clone());
-    match opener {
+    match opener % 4 {
         0 => _ = Sender::open(disk, charter(NodeId::SENDER), key(NodeId::SENDER), settings, [0; 32]).map(report),
         1 => _ = Receiver::open(disk, charter(NodeId::RECEIVER), key(NodeId::RECEIVER), settings, [0; 32]).map(report),
         _ => _ = Log::open(disk, SEGMENT_BYTES, [0; 32]).map(|log| read_all(&log)),
     }
 }
 
-/// Each kind of opener on a founded folder with one batch in it.
+/// Each kind of opener on a founded folder with one batch in it. The bytes spell a `Register` and an `Entry`.
 pub fn folder_seeds() -> Vec<Vec<u8>> {
     let (register, entry) = ([0, 0, 0, 0x90, 0, 0], [0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 2, 0, 0, 0, 0, 0, 0]);
     (0..3).map(|opener| [&[opener], &register[..], &entry].concat()).collect()
 }
 
+/// Making a report of whatever was found must not panic either.
 fn report<S>((endpoint, _): (impl Endpoint, S)) {
     endpoint.report();
 }
@@ -104,11 +104,8 @@ impl Write<'_> {
         match self {
             Write::Entry { segment, first, count, synced_through, body } => {
                 let body = body.map_or_else(first_batch, <[u8]>::to_vec);
-                append(
-                    disk,
-                    &open_name(segment),
-                    &entry(segment.into(), first.get(), count, synced_through.get(), &body),
-                )
+                let entry = entry(segment.into(), first.get(), count, synced_through.get(), &body);
+                append(disk, &open_name(segment), &entry)
             }
             Write::Noise { segment, bytes } => append(disk, &open_name(segment), bytes),
             Write::Seal { segment, first, last, bytes } => {

@@ -33,6 +33,7 @@ pub struct Mesh {
     inputs: VecDeque<(NodeId, Input)>,
 }
 
+/// A packet, and where it entered the mesh.
 #[derive(Clone)]
 pub struct Passage {
     pub origin: NodeId,
@@ -100,10 +101,11 @@ impl Mesh {
         }
     }
 
+    /// What the holder tells the origin, and who has the packet next.
     fn hop(&mut self, about: (NodeId, PacketId), map: &Map, holder: NodeId) -> (Option<Note>, Option<NodeId>) {
         let Some(next) = map.exits.iter().find(|exit| exit.from == holder).map(|exit| exit.to) else {
             let asked = self.puppet(holder);
-            return ((!asked.conduct.keeps_record).then(|| Note::Record(asked.record())), None);
+            return ((!asked.conduct.withholds_record).then(|| Note::Record(asked.record())), None);
         };
         let outcome = match self.puppet(holder).conduct.fate {
             Fate::Passed if next.is_relay() => {
@@ -147,11 +149,8 @@ impl Mesh {
                 Output::Keep(_) => {}
                 Output::Close(relay) => _ = self.connections.remove(&(relay, end)),
                 Output::Send(relay, transmit) => {
-                    self.handle_frame(
-                        end,
-                        relay,
-                        Frame::decode(on_the_wire(&transmit)).expect("a port's frames parse"),
-                    );
+                    let frame = Frame::decode(on_the_wire(&transmit)).expect("a port's frames parse");
+                    self.handle_frame(end, relay, frame);
                 }
             }
         }

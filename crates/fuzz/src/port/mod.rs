@@ -10,7 +10,7 @@ mod tests;
 
 use std::time::Duration;
 
-use arbitrary::{Arbitrary, Unstructured};
+use arbitrary::Arbitrary;
 use mesh::{Mesh, Passage};
 use relays::{CORRUPT, Conduct, HONEST};
 use scree_base::NodeId;
@@ -19,6 +19,7 @@ use scree_mesh::wire::{Frame, Note, Outcome};
 
 use crate::cast::life;
 use crate::clock::Magnitude;
+use crate::script::steps;
 
 pub const HEAP_BYTES_MAX: usize = 16 << 20;
 const WAIT_MAX: Duration = Duration::from_millis(400);
@@ -37,8 +38,11 @@ enum Step {
         bytes: Magnitude,
     },
     Behave(Liar, Conduct),
+    /// The relays that floods claim to have gone through, or `None` for the truth.
     Trail(Option<Vec<u8>>),
+    /// For this long.
     Exclude(Liar, Magnitude),
+    /// From the receiver if true, and else from the sender.
     Disconnect(Liar, bool),
     /// Something more about a recent packet.
     Add {
@@ -61,10 +65,8 @@ enum Extra {
 struct Liar(u8);
 
 pub fn run(input: &[u8]) {
-    let (mut input, mut mesh, mut items_sent) = (Unstructured::new(input), Mesh::new(), 0);
-    while !input.is_empty()
-        && let Ok(step) = input.arbitrary::<Step>()
-    {
+    let (mut mesh, mut items_sent) = (Mesh::new(), 0);
+    for step in steps::<Step>(input) {
         items_sent += usize::from(matches!(step, Step::Send { .. }));
         step.take(&mut mesh);
         mesh.wait(Duration::ZERO);

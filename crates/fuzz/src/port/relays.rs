@@ -38,9 +38,11 @@ pub struct Conduct {
     pub backlog: Magnitude,
     pub room: Option<Magnitude>,
     pub says_down: bool,
-    pub keeps_record: bool,
+    /// It does not answer when asked for its record.
+    pub withholds_record: bool,
 }
 
+/// What a relay does with the packets that it is offered.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Arbitrary)]
 pub enum Fate {
     #[default]
@@ -53,6 +55,7 @@ pub enum Fate {
     Ignored,
 }
 
+/// What is wrong with its custody statements and records.
 #[derive(Clone, Copy, Debug, Default, Arbitrary)]
 pub enum Books {
     #[default]
@@ -64,6 +67,7 @@ pub enum Books {
     InTheNameOf(u8),
 }
 
+/// Not a real relay: just enough of one to sign what its conduct calls for.
 pub struct Puppet {
     node: NodeId,
     ledger: Ledger,

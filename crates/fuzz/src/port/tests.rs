@@ -52,7 +52,7 @@ fn claiming_an_endless_round_trip_does_not_put_off_the_blame() {
 #[test]
 fn a_request_for_a_record_pays_for_checking_one_answer() {
     let (mut mesh, _) = packet_with_the_liar(|_| true);
-    mesh.puppet(LIAR).conduct.keeps_record = true;
+    mesh.puppet(LIAR).conduct.withholds_record = true;
     let request = wait_for(&mut mesh, |passage| passage.map().goal == LIAR);
     for books in [Books::Forged, Books::Huge] {
         mesh.puppet(LIAR).conduct.books = books;

@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::{Arc, LazyLock, Mutex};
 use std::time::Instant;
 
-use arbitrary::{Arbitrary, Unstructured};
+use arbitrary::Arbitrary;
 use rustls::Side;
 use rustls::crypto::ring::cipher_suite::TLS13_AES_128_GCM_SHA256;
 use rustls::quic::{DirectionalKeys, Version};
@@ -17,10 +17,13 @@ use scree_net::{Batch, Datagrams, Identity};
 
 use super::address;
 use crate::decoders::{CAST, CORRUPT, HONEST};
+use crate::script::steps;
 
 /// In the header of a first packet as this version writes it: the connection id, and the one byte of its number.
 const ID: Range<usize> = 6..26;
 const NUMBER: usize = 38;
+/// The part of its body from which the mask of the header is derived.
+const SAMPLE: Range<usize> = 3..19;
 const TAG_BYTES: usize = 16;
 /// The id holds the caller's name, two halves of a pass, and a nonce.
 const NAME: Range<usize> = 6..10;
@@ -46,8 +49,8 @@ struct Call {
 /// Only a call with the link's pass is answered, none connects, and the sender's own call still gets in afterwards.
 pub fn first_packets(input: &[u8]) {
     let (mut relay, mut protector) = (End::new(HONEST), Protector::default());
-    let (mut input, mut has_shown_pass) = (Unstructured::new(input), false);
-    for Call { flips, port } in std::iter::from_fn(|| next_call(&mut input)).take(CALLS_MAX) {
+    let mut has_shown_pass = false;
+    for Call { flips, port } in steps(input).take(CALLS_MAX) {
         let mut packet = GENUINE.clone();
         flips.iter().for_each(|&(place, bits)| packet[usize::from(place % 512)] ^= bits);
         let agrees = |range: Range<usize>| packet[range.clone()] == GENUINE[range];
@@ -59,10 +62,6 @@ pub fn first_packets(input: &[u8]) {
         assert!(relay.sent().is_empty() || has_shown_pass, "a stranger was answered");
     }
     assert_sender_gets_in(relay);
-}
-
-fn next_call(input: &mut Unstructured) -> Option<Call> {
-    if input.is_empty() { None } else { input.arbitrary().ok() }
 }
 
 fn assert_sender_gets_in(mut relay: End) {
@@ -79,7 +78,7 @@ fn open(mut packet: Vec<u8>) -> Vec<u8> {
     let keys = keys(&packet);
     let (header, body) = packet.split_at_mut(NUMBER + 1);
     let (first, rest) = header.split_first_mut().expect("it has a header");
-    keys.header.decrypt_in_place(&body[3..][..16], first, &mut rest[NUMBER - 1..]).expect("the sample fits");
+    keys.header.decrypt_in_place(&body[SAMPLE], first, &mut rest[NUMBER - 1..]).expect("the sample fits");
     keys.packet.decrypt_in_place(0, header, body).expect("the header is laid out as expected");
     packet.truncate(packet.len() - TAG_BYTES);
     packet
@@ -90,7 +89,7 @@ fn seal(mut packet: Vec<u8>) -> Vec<u8> {
     let (header, body) = packet.split_at_mut(NUMBER + 1);
     let tag = keys.packet.encrypt_in_place(header[NUMBER].into(), header, body).expect("it is short");
     let (first, rest) = header.split_first_mut().expect("it has a header");
-    keys.header.encrypt_in_place(&body[3..][..16], first, &mut rest[NUMBER - 1..]).expect("the sample fits");
+    keys.header.encrypt_in_place(&body[SAMPLE], first, &mut rest[NUMBER - 1..]).expect("the sample fits");
     [&packet, tag.as_ref()].concat()
 }
 
@@ -106,6 +105,7 @@ struct End {
 
 type Incoming = (SocketAddr, Vec<u8>);
 
+/// Stands in for a UDP socket.
 #[derive(Clone, Default)]
 struct Tray {
     incoming: Arc<Mutex<Vec<Incoming>>>,

@@ -1,10 +1,11 @@
 //! The mender, between an honest neighbour on a lossy link and others that send what they like.
 
-use arbitrary::{Arbitrary, Unstructured};
+use arbitrary::Arbitrary;
 use scree_net::Batch;
 use scree_net::quic::{Arrival, GROUP_BYTES_MAX, HEADER_BYTES, Mender, Protector};
 
 use super::address;
+use crate::script::steps;
 
 const HONEST_PORT: u16 = 0;
 /// Few enough that no table of open groups is full of senders with one group each.
@@ -38,11 +39,8 @@ struct Receiver {
 
 /// An honest packet survives the losses that its checks cover, and nobody gets more bytes out than they sent in.
 pub fn datagrams(input: &[u8]) {
-    let (mut input, mut protector, mut receiver) =
-        (Unstructured::new(input), Protector::default(), Receiver::default());
-    while !input.is_empty()
-        && let Ok(Round { bytes, lost, junk }) = input.arbitrary()
-    {
+    let (mut protector, mut receiver) = (Protector::default(), Receiver::default());
+    for Round { bytes, lost, junk } in steps(input) {
         let packet: Vec<u8> = (0..=usize::from(bytes) % GROUP_BYTES_MAX).map(|at| (at ^ (at / 251)) as u8).collect();
         let group = protector.protect(Batch { bytes: &packet, stride: packet.len() });
         let checks = group.datagrams().len() - packet.len().div_ceil(group.stride - HEADER_BYTES);

@@ -5,12 +5,13 @@
 
 mod step;
 mod stock;
+#[cfg(test)]
+mod tests;
 mod watch;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use arbitrary::Unstructured;
 use scree_base::{Life, NodeId};
 use scree_mesh::account::{Custody, Ledger};
 use scree_mesh::limits::{BUFFER_BYTES_MAX, HOLD_TIME_MAX};
@@ -22,6 +23,7 @@ use watch::Watch;
 
 use crate::cast::{life, on_the_wire};
 use crate::clock::{Clock, Magnitude};
+use crate::script::steps;
 
 /// The buffer, and a quarter as much for headers, crumbs, replay windows and this bench.
 pub const HEAP_BYTES_MAX: usize = BUFFER_BYTES_MAX + BUFFER_BYTES_MAX / 4;
@@ -32,10 +34,8 @@ const TIMEOUTS_PER_INPUT_MAX: usize = 8;
 
 /// A few steps, so that millions of inputs can be tried.
 pub fn skirmish(input: &[u8]) {
-    let (mut input, mut bench) = (Unstructured::new(input), Bench::new());
-    while !input.is_empty()
-        && let Ok(step) = input.arbitrary::<Step>()
-    {
+    let mut bench = Bench::new();
+    for step in steps::<Step>(input) {
         step.take(&mut bench, 0);
     }
     bench.finish();
@@ -43,26 +43,26 @@ pub fn skirmish(input: &[u8]) {
 
 /// Pairs of steps, each repeated up to thousands of times, so that every bound is reached.
 pub fn siege(input: &[u8]) {
-    let (mut input, mut bench, mut steps_left) = (Unstructured::new(input), Bench::new(), SIEGE_STEPS_MAX);
-    while !input.is_empty()
-        && let Ok((rounds, steps)) = input.arbitrary::<(u8, [Step; 2])>()
-    {
-        let rounds = (u32::from(Magnitude(rounds / 3)) as usize + 1).min(steps_left / steps.len());
-        (0..rounds).for_each(|round| steps.iter().for_each(|step| step.take(&mut bench, round)));
-        steps_left -= rounds * steps.len();
+    let (mut bench, mut steps_left) = (Bench::new(), SIEGE_STEPS_MAX);
+    for (rounds, pair) in steps::<(u8, [Step; 2])>(input) {
+        let rounds = (u32::from(Magnitude(rounds / 3)) as usize + 1).min(steps_left / pair.len());
+        (0..rounds).for_each(|round| pair.iter().for_each(|step| step.take(&mut bench, round)));
+        steps_left -= rounds * pair.len();
     }
     bench.finish();
 }
 
+/// The relay under test, and what its neighbours know of it.
 struct Bench {
     relay: Relay,
     /// Known from its first offer.
     relay_life: Life,
     clock: Clock,
     watch: Watch,
-    /// For each open connection, the offers and pings that await an answer.
+    /// For each open connection, the offers that await an answer, with `None` for a ping.
     connections: BTreeMap<NodeId, VecDeque<Option<PacketId>>>,
     ledgers: BTreeMap<NodeId, Ledger>,
+    /// All that the relay has sent to its honest neighbours.
     to_honest: Vec<(NodeId, Frame)>,
     inputs: usize,
     timeouts: usize,

@@ -23,7 +23,7 @@ const LIVES: u64 = 2 * LIVES_MAX as u64 + 3;
 pub static CAST: LazyLock<Cast> =
     LazyLock::new(|| Cast::new(6, HOSTILE.into_iter().chain([GIVER, TAKER]).map(|peer| (RELAY, peer)).collect()));
 
-pub static STOCK: LazyLock<Stock> = LazyLock::new(|| allocation_free(Stock::new));
+pub static STOCK: LazyLock<Stock> = LazyLock::new(|| made_elsewhere(Stock::new));
 
 pub struct Stock {
     /// Runs of 256 are alike in size.
@@ -40,6 +40,7 @@ impl Stock {
         let bodies = [64, PACKET_DATA_BYTES_MAX, PACKET_WEIGHT_BYTES_MIN, 64].map(|bytes| Bytes::from(vec![0; bytes]));
         let origin = |index: u64| (NodeId::from_index(index as usize % 2), life((index % LIVES) as u8));
         let packet = |index: u64| {
+            // Some serials leap far ahead of any replay window.
             let serial = if index % 61 == 60 { index << 52 } else { index };
             CAST.packet(origin(index), serial, course(index), bodies[index as usize / 256 % bodies.len()].clone())
         };
@@ -69,7 +70,7 @@ fn course(index: u64) -> Course {
     }
 }
 
-/// Keeps what is made once off the account of the input that happens to come first.
-fn allocation_free(make: fn() -> Stock) -> Stock {
+/// The heap is counted by thread, so this keeps the stock off the account of the input that happens to come first.
+fn made_elsewhere(make: fn() -> Stock) -> Stock {
     std::thread::spawn(make).join().expect("making the stock does not panic")
 }

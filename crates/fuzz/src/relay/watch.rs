@@ -47,6 +47,7 @@ impl Watch {
         }
     }
 
+    /// The latest packet that the relay signed for, or the one `age` before it.
     pub fn taken(&self, age: usize) -> Option<PacketId> {
         self.taken.get(age).copied()
     }
