@@ -1,6 +1,8 @@
-"""Meshes of real processes, under the lab's fault injector."""
+"""Meshes of real processes, most of them under the lab's fault injector."""
 
 import json
+import random
+import socket
 import subprocess
 import tempfile
 import threading
@@ -47,7 +49,7 @@ def write_topology(path, routes):
 
 
 class Mesh:
-    """Has the fields of `mesh.json`."""
+    """A running mesh under `scree-lab up`. It has the fields of `mesh.json`, such as `sender_api`."""
 
     def __init__(self, stack, folder, routes, window):
         topology, addresses = write_topology(folder / "topology.json", routes), folder / "mesh/mesh.json"
@@ -90,6 +92,38 @@ class Mesh:
             return tuple(finding["reason"] for finding in findings) == reasons and verdict
 
         return eventually(probe)
+
+
+class PlainMesh:
+    """The files that `scree init` writes for a mesh of one relay. The test starts the nodes itself."""
+
+    # One for each node's links, and two more for each endpoint.
+    PORTS = 7
+
+    def __init__(self, folder):
+        folder.mkdir(exist_ok=True)
+        self._folder, port = folder, free_ports(self.PORTS)
+        topology = write_topology(folder / "topology.json", [["sender", "r0", "receiver"]])
+        run_scree("init", "--topology", topology, "--dir", folder, "--first-port", str(port))
+        self.sender_api, self.receiver_api, self.sender_admin = (f"127.0.0.1:{port + step}" for step in range(3))
+
+    def path(self, node, name):
+        return self._folder / node / name
+
+    def command(self, node):
+        return [PROGRAMS / "scree", "relay" if node == "r0" else node, "--config", self.path(node, "config.toml")]
+
+
+def free_ports(count):
+    """The first of a run, below the range that the kernel deals out. It is random, so that two test runs seldom meet."""
+
+    def is_free(port):
+        with closing(socket.socket()) as probe:
+            return probe.connect_ex(("127.0.0.1", port)) != 0
+
+    firsts = list(range(9000, 10_000, count))
+    random.shuffle(firsts)
+    return next(first for first in firsts if all(map(is_free, range(first, first + count))))
 
 
 def fetch(url, body=None):

@@ -3,14 +3,12 @@
 import itertools
 import json
 import os
-import socket
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
 
 import grpc
 import pytest
 import scree
-from conftest import PROGRAMS, eventually, run_scree, start, write_topology
+from conftest import PATIENCE_S, PlainMesh, eventually, run_scree, start
 from google.protobuf.descriptor_pb2 import FileDescriptorProto
 from grpc_health.v1.health_pb2 import HealthCheckRequest, HealthCheckResponse
 from grpc_health.v1.health_pb2_grpc import HealthStub
@@ -50,12 +48,11 @@ def test_every_message_arrives_once_and_in_order_through_power_cuts_and_lost_dis
                 mesh.inject("link_up", links="all")
                 mesh.inject("start", nodes=[node], disk=disk)
                 producer.flush()
-        assert output.result(timeout=60) == [(seq, seq, payload(seq)) for seq in range(1, total + 1)]
+        assert output.result(timeout=PATIENCE_S) == [(seq, seq, payload(seq)) for seq in range(1, total + 1)]
     assert len(read_all(mesh)) == total
     (folder / "receipt").write_bytes(producer.receipt)
-    assert (
-        run_scree("receipt", "verify", "--root-key", mesh.root_key, folder / "receipt").stdout == f"position {total}\n"
-    )
+    verified = run_scree("receipt", "verify", "--root-key", mesh.root_key, folder / "receipt")
+    assert verified.stdout == f"position {total}\n"
 
 
 def test_a_full_window_pushes_back_and_nothing_refused_is_lost(make_mesh):
@@ -123,32 +120,36 @@ def test_reflection_serves_the_api_that_the_package_was_generated_from(mesh):
             assert fields(reflection.FindFileContainingSymbol(service)) == fields(generated)
 
 
-def test_the_package_and_scree_status_get_in_with_the_right_certificates(stack, folder):
-    def issue(name, *rights):
-        assert run_scree("access", "issue", name, "--dir", folder, *rights).returncode == 0
-        return scree.Tls(folder / "ca.crt", folder / f"{name}.crt", folder / f"{name}.key")
+def issue(folder, name, *rights):
+    assert run_scree("access", "issue", name, "--dir", folder, *rights).returncode == 0
+    return scree.Tls(folder / "ca.crt", folder / f"{name}.crt", folder / f"{name}.key")
 
+
+@pytest.fixture
+def guarded(stack, folder):
+    """A mesh whose endpoints ask for certificates, and log as JSON."""
+    mesh = PlainMesh(folder / "mesh")
+    run_scree("access", "init", "--dir", folder)
+    tls = issue(folder, "endpoint", "--host", "127.0.0.1")
+    for node in ["sender", "receiver"]:
+        with mesh.path(node, "config.toml").open("a") as config:
+            config.write(f'[endpoint.tls]\ncertificate = "{tls.certificate}"\n')
+            config.write(f'key = "{tls.key}"\nclient_ca = "{tls.ca}"\n')
+    for node in ["r0", "receiver", "sender"]:
+        with mesh.path(node, "log").open("w") as log:
+            start(stack, mesh.command(node), stderr=log, env=os.environ | {"SCREE_LOG_FORMAT": "json"})
+    return mesh
+
+
+def test_the_package_and_scree_status_get_in_with_the_right_certificates(guarded, folder):
     def status(tls):
         options = ["--ca", tls.ca, "--cert", tls.certificate, "--key", tls.key]
-        return run_scree("status", "--at", f"127.0.0.1:{port + 2}", *options)
+        return run_scree("status", "--at", guarded.sender_admin, *options)
 
-    port, topology = free_ports(7), write_topology(folder / "topology.json", [["sender", "r0", "receiver"]])
-    run_scree("init", "--topology", topology, "--dir", folder / "mesh", "--first-port", str(port))
-    run_scree("access", "init", "--dir", folder)
-    endpoint, operator = issue("endpoint", "--host", "127.0.0.1"), issue("operator", "--admin")
-    plant = issue("plant", "--submit", "plant", "--read")
-    for node in ["sender", "receiver"]:
-        with open(folder / f"mesh/{node}/config.toml", "a") as config:
-            config.write(f'[endpoint.tls]\ncertificate = "{endpoint.certificate}"\n')
-            config.write(f'key = "{endpoint.key}"\nclient_ca = "{endpoint.ca}"\n')
-    for role, node in [("relay", "r0"), ("receiver", "receiver"), ("sender", "sender")]:
-        log = stack.enter_context(open(folder / f"{node}.log", "w"))  # noqa: SIM115 - the stack closes it.
-        command = [PROGRAMS / "scree", role, "--config", folder / f"mesh/{node}/config.toml"]
-        start(stack, command, stderr=log, env=os.environ | {"SCREE_LOG_FORMAT": "json"})
-
+    operator, plant = issue(folder, "operator", "--admin"), issue(folder, "plant", "--submit", "plant", "--read")
     eventually(lambda: status(operator).returncode == 0)
     assert status(plant).returncode == 3 and "lacks scree:admin" in status(plant).stdout
-    sender, receiver = f"127.0.0.1:{port}", f"127.0.0.1:{port + 1}"
+    sender, receiver = guarded.sender_api, guarded.receiver_api
     with scree.Producer(sender, "plant", tls=plant) as producer:
         producer.send(b"open 17")
     with scree.Reader(receiver, stop_at_end=True, tls=plant) as reader:
@@ -157,15 +158,5 @@ def test_the_package_and_scree_status_get_in_with_the_right_certificates(stack, 
         other.send(b"trip")
     with pytest.raises(scree.Unreachable):
         scree.Producer(sender, "plant")
-    events = [json.loads(line) for line in (folder / "sender.log").read_text().splitlines()]
+    events = [json.loads(line) for line in guarded.path("sender", "log").read_text().splitlines()]
     assert any(event.get("api") == sender and event["level"] == "INFO" for event in events)
-
-
-def free_ports(count):
-    """Below the range that the kernel deals out."""
-
-    def is_free(port):
-        with closing(socket.socket()) as probe:
-            return probe.connect_ex(("127.0.0.1", port)) != 0
-
-    return next(first for first in range(9000, 10_000, count) if all(map(is_free, range(first, first + count))))

@@ -8,7 +8,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from conftest import PROGRAMS, ROOT, eventually, run_scree, start, write_topology
+from conftest import PROGRAMS, ROOT, PlainMesh, eventually, run_scree, start
 
 UNITS = ROOT / "deploy/systemd"
 INSTANCES = {"r0": "scree-relay", "sender": "scree-endpoint", "receiver": "scree-endpoint"}
@@ -26,6 +26,7 @@ def analyze(*arguments, units=""):
 
 
 def system_calls(name):
+    """Expands a group such as `@system-service`."""
     if not name.startswith("@"):
         return {name}
     members = [line.strip() for line in analyze("syscall-filter", name).splitlines()[1:]]
@@ -33,12 +34,20 @@ def system_calls(name):
 
 
 def allowed_calls(template):
-    allowed = set()
-    for sign, name in re.findall(
-        r"^SystemCallFilter=(~?)(.*)", (UNITS / f"{template}@.service").read_text(), re.MULTILINE
-    ):
+    allowed, unit = set(), (UNITS / f"{template}@.service").read_text()
+    for sign, name in re.findall(r"^SystemCallFilter=(~?)(.*)", unit, re.MULTILINE):
         allowed = allowed - system_calls(name) if sign else allowed | system_calls(name)
     return allowed
+
+
+def start_traced(stack, mesh, node):
+    """Has strace write the node's system calls to `calls` in its folder. Returns the node's own pid."""
+    with mesh.path(node, "log").open("w") as log:
+        tracer = start(stack, ["strace", "-f", "-o", mesh.path(node, "calls"), *mesh.command(node)], stderr=log)
+    eventually(lambda: re.search("serving|relaying", mesh.path(node, "log").read_text()))
+    pid = int(Path(f"/proc/{tracer.pid}/task/{tracer.pid}/children").read_text())
+    stack.callback(os.kill, pid, signal.SIGTERM)
+    return pid
 
 
 @pytest.mark.parametrize(("node", "template"), INSTANCES.items())
@@ -50,24 +59,14 @@ def test_a_unit_is_valid_and_hardened(folder, node, template):
 
 
 def test_a_node_makes_no_system_call_that_its_unit_forbids(folder, stack):
-    topology = write_topology(folder / "topology.json", [["sender", "r0", "receiver"]])
-    first_port = 30_000 + os.getpid() % 250 * 10
-    run_scree("init", "--topology", topology, "--dir", folder, "--first-port", str(first_port))
-    pids = []
-    for node in INSTANCES:
-        command = [PROGRAMS / "scree", "relay" if node == "r0" else node, "--config", folder / node / "config.toml"]
-        with (folder / node / "log").open("w") as log:
-            tracer = start(stack, ["strace", "-f", "-o", folder / node / "calls", *command], stderr=log)
-        eventually(lambda log=folder / node / "log": re.search("serving|relaying", log.read_text()))
-        pids.append(int(Path(f"/proc/{tracer.pid}/task/{tracer.pid}/children").read_text()))
-        stack.callback(os.kill, pids[-1], signal.SIGTERM)
-
-    subprocess.run([PROGRAMS / "scree", "send", "--to", f"127.0.0.1:{first_port}"], input=b"open\n", check=True)
-    assert json.loads(run_scree("status", "--json", "--at", f"127.0.0.1:{first_port + 2}").stdout)["saved_through"] == 1
-    for pid, (node, template) in zip(pids, INSTANCES.items(), strict=True):
-        os.kill(pid, signal.SIGHUP)
-        eventually(lambda log=folder / node / "log": "reloaded serial" in log.read_text())
-        made = set(re.findall(r"^\d+ +(\w+)\(", (folder / node / "calls").read_text(), re.MULTILINE))
+    mesh = PlainMesh(folder)
+    pids = {node: start_traced(stack, mesh, node) for node in INSTANCES}
+    subprocess.run([PROGRAMS / "scree", "send", "--to", mesh.sender_api], input=b"open\n", check=True)
+    assert json.loads(run_scree("status", "--json", "--at", mesh.sender_admin).stdout)["saved_through"] == 1
+    for node, template in INSTANCES.items():
+        os.kill(pids[node], signal.SIGHUP)
+        eventually(lambda node=node: "reloaded serial" in mesh.path(node, "log").read_text())
+        made = set(re.findall(r"^\d+ +(\w+)\(", mesh.path(node, "calls").read_text(), re.MULTILINE))
         assert "accept4" in made or "connect" in made
         assert made - allowed_calls(template) == set()
 
