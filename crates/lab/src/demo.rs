@@ -5,7 +5,9 @@ use std::path::Path;
 use anyhow::Result;
 use scree_faults::{Attack, Layout, Load, Recipe, Workload};
 
-use crate::{Interrupt, run};
+use crate::Interrupt;
+use crate::run::Play;
+use crate::usage::free_memory_mib;
 
 /// Each endpoint keeps this much of the stream, so that a long demo needs no more disk than a short one.
 const KEEP_SECONDS: f64 = 20.0;
@@ -41,28 +43,30 @@ pub fn show(program: &Path, seconds: u32) -> Result<bool> {
     let machine = Machine::measure()?;
     let scale = machine.largest_scale();
     if scale != SCALES[0] {
-        let (Machine { cores, memory_gib, disk_gib }, full) = (machine, SCALES[0]);
-        println!(
-            "This machine has {cores} cores, {memory_gib:.1} GiB of free memory and {disk_gib:.1} GiB of free disk."
-        );
-        print!("The full demo of {} relays needs {}, ", full.relays, full.cores);
-        println!("{:.1} and {:.1}, so this one is smaller.\n", full.memory_gib, full.disk_gib());
+        machine.explain_shortfall();
     }
-    println!("Starting {} relays, a sender and a receiver, each in its own process.", scale.relays);
-    println!("For {seconds} s, {} messages of 1 KiB a second cross the mesh while every link flaps.", scale.rate);
-    println!(
-        "{} relays are corrupt at any time. The adversary lets go of {} a second, and takes as many others.",
-        scale.corrupt(),
-        scale.swaps_per_s()
-    );
-    println!("A message is saved once the sender holds the receiver's signed receipt. Its wait runs until then.\n");
-    let (workload, keep_bytes) = (scale.workload(seconds.into()), Some(scale.keep_bytes() as u64));
-    let report = run::play(program, &workload, keep_bytes, &Interrupt::catch()?, |progress| println!("{progress}"))?;
+    scale.announce(seconds);
+    let play = Play {
+        workload: &scale.workload(seconds.into()),
+        keep_bytes: Some(scale.keep_bytes() as u64),
+        interrupt: Interrupt::catch()?,
+        on_progress: |progress| println!("{progress}"),
+    };
+    let report = play.on_this_machine(program)?;
     print!("\n{report}");
     Ok(report.violations.is_empty())
 }
 
 impl Scale {
+    fn announce(self, seconds: u32) {
+        let (Scale { relays, rate, .. }, corrupt, swaps) = (self, self.corrupt(), self.swaps_per_s());
+        println!("Starting {relays} relays, a sender and a receiver, each in its own process.");
+        println!("For {seconds} s, {rate} messages of 1 KiB a second cross the mesh while every link flaps.");
+        print!("{corrupt} relays are corrupt at any time. ");
+        println!("The adversary lets go of {swaps} a second, and takes as many others.");
+        println!("A message is saved once the sender holds the receiver's signed receipt. Its wait runs until then.\n");
+    }
+
     fn workload(self, seconds: f64) -> Workload {
         let recipe = Recipe::new(rand::random(), Layout::Layered, self.relays, Load::steady(seconds, self.rate));
         recipe.flap().siege(self.corrupt(), self.swaps_per_s().into(), &Attack::catalogue(ONE_IN)).build()
@@ -72,6 +76,7 @@ impl Scale {
         self.relays as usize * 2 / 3
     }
 
+    /// As in the main job, one relay in 60.
     fn swaps_per_s(self) -> u32 {
         self.relays / 60
     }
@@ -91,7 +96,7 @@ impl Machine {
         let disk = rustix::fs::statvfs(std::env::temp_dir())?;
         Ok(Machine {
             cores: std::thread::available_parallelism()?.get(),
-            memory_gib: gib(free_memory_bytes().unwrap_or_default()),
+            memory_gib: free_memory_mib() / 1024.0,
             disk_gib: gib(disk.f_bavail as f64 * disk.f_frsize as f64),
         })
     }
@@ -103,14 +108,14 @@ impl Machine {
         };
         larger.into_iter().find(fits).unwrap_or(smallest)
     }
-}
 
-/// A container's limit counts, if there is one.
-fn free_memory_bytes() -> Option<f64> {
-    let info = std::fs::read_to_string("/proc/meminfo").ok()?;
-    let kib: f64 = info.split_once("MemAvailable:")?.1.split_whitespace().next()?.parse().ok()?;
-    let limit = std::fs::read_to_string("/sys/fs/cgroup/memory.max").ok().and_then(|text| text.trim().parse().ok());
-    Some(f64::min(1024.0 * kib, limit.unwrap_or(f64::INFINITY)))
+    fn explain_shortfall(self) {
+        let (Machine { cores, memory_gib, disk_gib }, full) = (self, SCALES[0]);
+        print!("This machine has {cores} cores, ");
+        println!("{memory_gib:.1} GiB of free memory and {disk_gib:.1} GiB of free disk.");
+        print!("The full demo of {} relays needs {}, ", full.relays, full.cores);
+        println!("{:.1} and {:.1}, so this one is smaller.\n", full.memory_gib, full.disk_gib());
+    }
 }
 
 fn gib(bytes: f64) -> f64 {

@@ -4,9 +4,7 @@ use std::fs;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use scree_faults::{Attack, Load, Recipe, Spread};
-
-use crate::launcher::TOPOLOGY_FILE;
+use scree_faults::{Attack, Load, Recipe, Spread, TOPOLOGY_FILE};
 
 const RELAYS_PER_MACHINE: u32 = 200;
 /// Each relay changes sides about this often.

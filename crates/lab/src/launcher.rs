@@ -13,13 +13,10 @@ use rustix::io::Errno;
 use rustix::net::{self, AddressFamily, SocketFlags, SocketType};
 use rustix::process::{self, Pid, Signal, WaitOptions};
 use scree_base::Topology;
-use scree_faults::Load;
+use scree_faults::{Load, TOPOLOGY_FILE};
 use serde::{Deserialize, Serialize};
 
-use crate::tether::{Tether, raise_file_limit};
-
-pub(crate) const TOPOLOGY_FILE: &str = "topology.json";
-const ADDRESSES_FILE: &str = "mesh.json";
+use crate::tether::Tether;
 
 /// A running mesh. It ends when this is dropped, or when the thread that started it ends.
 pub struct Mesh {
@@ -61,18 +58,13 @@ struct Ports(Vec<OwnedFd>);
 
 impl Mesh {
     /// `program` is the `scree-lab` binary. Returns once every node listens.
-    pub fn start(
-        program: &Path,
-        topology: &Topology,
-        dir: &Path,
-        window: u64,
-        keep_bytes: Option<u64>,
-    ) -> Result<Mesh> {
-        raise_file_limit()?;
+    pub fn start(program: &Path, topology: &Topology, dir: &Path, retention: &Retention) -> Result<Mesh> {
+        // The launcher and the injector hold a few files for each node.
+        scree::process::raise_file_limit()?;
         let (dir, mut ports) = (std::path::absolute(dir)?, Ports::default());
         let addresses = topology.nodes().map(|_| ports.reserve()).collect::<Result<_>>()?;
         let (apis, admins) = ([ports.reserve()?, ports.reserve()?], [ports.reserve()?, ports.reserve()?]);
-        let plan = Retention { window, keep_bytes }.plan(topology, addresses, apis, admins);
+        let plan = retention.plan(topology, addresses, apis, admins);
         scree::init(&dir, &plan)?;
         fs::write(dir.join(TOPOLOGY_FILE), serde_json::to_vec(topology)?)?;
 
@@ -85,9 +77,7 @@ impl Mesh {
             injector: format!("http://{}", family.injector_address()?),
             root_key: scree::root_key_path(&dir),
         };
-        let draft = dir.join(ADDRESSES_FILE).with_extension("draft");
-        fs::write(&draft, serde_json::to_string_pretty(&addresses)? + "\n")?;
-        fs::rename(draft, dir.join(ADDRESSES_FILE))?;
+        addresses.publish(&dir)?;
         Ok(Mesh { addresses, family, _ports: ports })
     }
 
@@ -97,6 +87,18 @@ impl Mesh {
             Some(status) => bail!("the injector ended ({status})"),
             None => Ok(()),
         }
+    }
+}
+
+impl Addresses {
+    pub const FILE: &str = "mesh.json";
+
+    /// The file appears whole, since its appearance tells others that the mesh is up.
+    fn publish(&self, dir: &Path) -> Result<()> {
+        let path = dir.join(Addresses::FILE);
+        let draft = path.with_extension("draft");
+        fs::write(&draft, serde_json::to_string_pretty(self)? + "\n")?;
+        Ok(fs::rename(draft, path)?)
     }
 }
 
@@ -142,8 +144,8 @@ impl Drop for Family {
 impl Ports {
     fn reserve(&mut self) -> Result<SocketAddr> {
         let socket = net::socket_with(AddressFamily::INET, SocketType::STREAM, SocketFlags::CLOEXEC, None)?;
-        // Set only afterwards, so that no kernel can take it as leave to pick a port that is already shared.
         net::bind(&socket, &SocketAddr::from((Ipv4Addr::LOCALHOST, 0))).context("cannot find a free port")?;
+        // Set only after the bind, so that no kernel can take it as leave to pick a port that is already shared.
         net::sockopt::set_socket_reuseaddr(&socket, true)?;
         let address = net::getsockname(&socket)?.try_into()?;
         self.0.push(socket);
@@ -153,13 +155,4 @@ impl Ports {
         }
         Ok(address)
     }
-}
-
-pub fn read_topology(path: &Path) -> Result<Topology> {
-    let read = || -> Result<Topology> {
-        let topology: Topology = serde_json::from_slice(&fs::read(path)?)?;
-        topology.check()?;
-        Ok(topology)
-    };
-    read().with_context(|| format!("cannot use the topology {}", path.display()))
 }

@@ -22,4 +22,4 @@ mod usage;
 mod wire;
 
 pub use interrupt::Interrupt;
-pub use launcher::{Addresses, Mesh, Retention, read_topology};
+pub use launcher::{Addresses, Mesh, Retention};

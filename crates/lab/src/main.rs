@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::Parser;
-use scree_faults::Workload;
+use scree_faults::{Workload, read_topology};
 use scree_lab::hosts::{Hosts, share};
-use scree_lab::run::{self, Progress, Report};
-use scree_lab::{Interrupt, Mesh, Retention, demo, draw, injector, node, read_topology};
+use scree_lab::run::{Play, Report};
+use scree_lab::{Addresses, Interrupt, Mesh, Retention, demo, draw, injector, node};
 
 /// How soon `up` notices a signal, or the death of the injector.
 const WATCH_GAP: Duration = Duration::from_millis(50);
@@ -24,11 +24,11 @@ enum Command {
         seconds: u32,
     },
     /// Starts a mesh, plays a workload, checks every message and prints the figures.
-    Run(Play),
+    Run(PlayArgs),
     /// Like `run`, on a mesh whose shares have been started with `host`. It is their one injector.
     Conduct {
         #[command(flatten)]
-        play: Play,
+        args: PlayArgs,
         #[command(flatten)]
         hosts: Hosts,
     },
@@ -53,7 +53,7 @@ enum Command {
 }
 
 #[derive(clap::Args)]
-struct Play {
+struct PlayArgs {
     /// Holds topology.json, faults.jsonl and load.json.
     #[arg(long, value_name = "DIR")]
     workload: PathBuf,
@@ -81,12 +81,8 @@ fn execute(command: Command) -> Result<bool> {
     let program = std::env::current_exe()?;
     match command {
         Command::Demo { seconds } => demo::show(&program, seconds),
-        Command::Run(play) => {
-            play.report(|workload, interrupt| run::play(&program, workload, play.keep_bytes, interrupt, show))
-        }
-        Command::Conduct { play, hosts } => {
-            play.report(|workload, interrupt| run::play_across(&hosts, workload, play.keep_bytes, interrupt, show))
-        }
+        Command::Run(args) => args.play(|play| play.on_this_machine(&program)),
+        Command::Conduct { args, hosts } => args.play(|play| play.across(&hosts)),
         Command::Host(args) => share::serve(&args).map(|()| true),
         Command::Draw(args) => draw::write(&args).map(|()| true),
         Command::Up { topology, dir, retention } => up(&program, &topology, &dir, &retention).map(|()| true),
@@ -97,21 +93,23 @@ fn execute(command: Command) -> Result<bool> {
 
 fn up(program: &Path, topology: &Path, dir: &Path, retention: &Retention) -> Result<()> {
     let interrupt = Interrupt::catch()?;
-    let mut mesh = Mesh::start(program, &read_topology(topology)?, dir, retention.window, retention.keep_bytes)?;
-    eprintln!("The mesh is up: see {}. Ctrl-C ends it.", dir.join("mesh.json").display());
+    let mut mesh = Mesh::start(program, &read_topology(topology)?, dir, retention)?;
+    eprintln!("The mesh is up: see {}. Ctrl-C ends it.", dir.join(Addresses::FILE).display());
     while interrupt.sleep(WATCH_GAP).is_ok() {
         mesh.check()?;
     }
     Ok(())
 }
 
-fn show(progress: &Progress) {
-    eprintln!("{progress}");
-}
-
-impl Play {
-    fn report(&self, play: impl FnOnce(&Workload, &Interrupt) -> Result<Report>) -> Result<bool> {
-        let report = play(&Workload::read(&self.workload)?, &Interrupt::catch()?)?;
+impl PlayArgs {
+    /// Returns whether all promises held.
+    fn play(&self, on_mesh: impl FnOnce(&Play) -> Result<Report>) -> Result<bool> {
+        let report = on_mesh(&Play {
+            workload: &Workload::read(&self.workload)?,
+            keep_bytes: self.keep_bytes,
+            interrupt: Interrupt::catch()?,
+            on_progress: |progress| eprintln!("{progress}"),
+        })?;
         print!("{report}");
         if let Some(path) = &self.json {
             let text = serde_json::to_string_pretty(&report)? + "\n";

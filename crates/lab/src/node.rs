@@ -1,4 +1,5 @@
-//! One node's process: the product's code, inside the lab's three wrappers.
+//! One node's process: the product's code, above a faulty wire. An endpoint also gets a disk that can lose power, and a
+//! relay is a puppet.
 
 use std::ffi::CString;
 use std::path::PathBuf;

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::process::Command;
 
 use anyhow::{Result, ensure};
-use rustix::process::{Resource, Rlimit, Signal, getrlimit, set_parent_process_death_signal, setrlimit};
+use rustix::process::{Signal, set_parent_process_death_signal};
 
 #[derive(clap::Args)]
 pub struct Tether {
@@ -27,10 +27,4 @@ impl Tether {
         ensure!(parent_id() == self.parent, "the process that started this one has already ended");
         Ok(())
     }
-}
-
-/// The launcher and the injector hold a few files for each node, which the usual 1,024 would not cover.
-pub fn raise_file_limit() -> Result<()> {
-    let files = getrlimit(Resource::Nofile);
-    Ok(setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })?)
 }

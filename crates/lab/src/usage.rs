@@ -1,4 +1,6 @@
 //! What the kernel says of this machine and the nodes on it.
+//!
+//! The few fields are picked out by hand: the `procfs` crate refuses a whole file that lacks any of dozens of others.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -13,17 +15,25 @@ use crate::injector::NodeReport;
 
 /// The unit of `st_blocks`, whatever the file system's own.
 const BLOCK_BYTES: u64 = 512;
+const MIB: f64 = (1 << 20) as f64;
 
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 pub struct MachineUsage {
-    /// Those that run, each with its number of open descriptors.
-    pub nodes: Vec<(NodeId, ProcessUsage, usize)>,
+    /// Those that run.
+    pub nodes: Vec<NodeUsage>,
     pub folder_mib: f64,
     pub memory_used_mib: f64,
     /// Of all cores and all programs, since the machine started.
     pub cpu_busy_s: f64,
     pub cpu_idle_s: f64,
     pub load_average: f64,
+}
+
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+pub struct NodeUsage {
+    pub node: NodeId,
+    pub process: ProcessUsage,
+    pub descriptors: usize,
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -43,8 +53,10 @@ impl MachineUsage {
         let idle_ticks: f64 = ticks.iter().skip(3).take(2).sum();
         let nodes = ProcessUsage::of_nodes(reports).into_iter();
         MachineUsage {
-            nodes: nodes.map(|(node, usage)| (node, usage, count_descriptors(usage.pid))).collect(),
-            folder_mib: folder_bytes(dir, reports) as f64 / f64::from(1 << 20),
+            nodes: nodes
+                .map(|(node, process)| NodeUsage { node, process, descriptors: count_descriptors(process.pid) })
+                .collect(),
+            folder_mib: folder_bytes(dir, reports) as f64 / MIB,
             memory_used_mib: mib(&memory, "MemTotal:") - mib(&memory, "MemAvailable:"),
             cpu_busy_s: seconds(ticks.iter().sum::<f64>() - idle_ticks),
             cpu_idle_s: seconds(idle_ticks),
@@ -66,6 +78,13 @@ impl ProcessUsage {
         let (rss_mib, rss_peak_mib) = (mib(&status, "VmRSS:"), mib(&status, "VmHWM:"));
         Some(ProcessUsage { pid, rss_mib, rss_peak_mib, cpu_s: seconds(ticks) })
     }
+}
+
+/// A container's limit counts, if there is one.
+pub fn free_memory_mib() -> f64 {
+    let limit = fs::read_to_string("/sys/fs/cgroup/memory.max").ok().and_then(|text| text.trim().parse().ok());
+    let available_mib = mib(&fs::read_to_string("/proc/meminfo").unwrap_or_default(), "MemAvailable:");
+    available_mib.min(limit.unwrap_or(f64::INFINITY) / MIB)
 }
 
 pub fn count_descriptors(pid: u32) -> usize {

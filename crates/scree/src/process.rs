@@ -20,8 +20,7 @@ static HANGUPS: OnceLock<UnixStream> = OnceLock::new();
 /// has already synced, and one way of stopping means one way of recovering.
 pub fn prepare() -> Result<()> {
     log_to_stderr();
-    let files = getrlimit(Resource::Nofile);
-    setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })?;
+    raise_file_limit()?;
     for signal in [SIGTERM, SIGINT] {
         signal_hook::flag::register_conditional_shutdown(signal, 0, Arc::new(AtomicBool::new(true)))?;
     }
@@ -31,6 +30,12 @@ pub fn prepare() -> Result<()> {
     signal_hook::low_level::pipe::register(SIGHUP, handler)?;
     HANGUPS.get_or_init(|| hangups);
     Ok(())
+}
+
+/// As far as the system allows. The usual 1,024 are soon taken by connections.
+pub fn raise_file_limit() -> Result<()> {
+    let files = getrlimit(Resource::Nofile);
+    Ok(setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })?)
 }
 
 /// Returns whether there has been one since the last call. It may return false early.

@@ -71,9 +71,12 @@ impl Condition {
         let Switch { change, at_ns, up_since_ns } = self.switch.unwrap_or(untouched);
         let mut apply = |at_ns, change| link.apply(Duration::from_nanos(at_ns), change);
         apply(0, LinkChange::Shape(self.shape));
+        // An outage wipes out what the link remembers of its past, which is then told anew.
         apply(0, LinkChange::Down);
         if !self.peer_unpowered {
-            up_since_ns.into_iter().for_each(|since_ns| apply(since_ns, LinkChange::Up));
+            if let Some(since_ns) = up_since_ns {
+                apply(since_ns, LinkChange::Up);
+            }
             apply(at_ns, change);
         }
     }

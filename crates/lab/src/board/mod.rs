@@ -20,6 +20,7 @@ use scree_faults::Corruption;
 use cell::{CELL_WORDS, Cell};
 pub use condition::{Allegiance, Condition};
 
+/// In words. The gauges take the room of one cell.
 const GAUGES_START: usize = 0;
 const ORDERS_START: usize = CELL_WORDS;
 const LINKS_START: usize = 2 * CELL_WORDS;

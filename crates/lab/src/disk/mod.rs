@@ -25,6 +25,7 @@ const SLICE_BYTES: usize = 256 << 10;
 pub struct VolatileDisk<D> {
     real: D,
     undo: Undo,
+    /// Of changes of names.
     names: Mutex<Journal>,
     /// By inode. A sync through one handle covers the writes through all.
     open_files: Mutex<BTreeMap<u64, Weak<Mutex<Writes>>>>,
@@ -52,7 +53,9 @@ impl<D: Disk> VolatileDisk<D> {
         open_files.retain(|_, writes| writes.strong_count() > 0);
         let writes = match open_files.get(&inode).and_then(Weak::upgrade) {
             Some(writes) => writes,
-            None => Arc::new(Mutex::new(Writes { journal: Journal::open(&self.undo.writes(inode))?, zeros: 0..0 })),
+            None => {
+                Arc::new(Mutex::new(Writes { journal: Journal::open(&self.undo.writes_path(inode))?, zeros: 0..0 }))
+            }
         };
         open_files.insert(inode, Arc::downgrade(&writes));
         Ok(Box::new(VolatileFile { real, writes }))
@@ -61,8 +64,8 @@ impl<D: Disk> VolatileDisk<D> {
     /// Keeps the file, if there is one, beyond the loss of its name. Returns its inode.
     fn keep_in_limbo(&self, name: &str) -> io::Result<Option<u64>> {
         let Some(inode) = self.inode(name) else { return Ok(None) };
-        if !self.undo.limbo(inode).exists() {
-            fs::hard_link(self.undo.data.join(name), self.undo.limbo(inode))?;
+        if !self.undo.limbo_path(inode).exists() {
+            fs::hard_link(self.undo.data.join(name), self.undo.limbo_path(inode))?;
         }
         Ok(Some(inode))
     }
@@ -121,18 +124,12 @@ impl<D: Disk> Disk for VolatileDisk<D> {
         drop(names);
         self.real.sync()?;
         lock(&self.names).forget_before(mark)?;
-        for change in changes {
-            if let NameChange::Removed { inode, .. } | NameChange::Renamed { replaced_inode: Some(inode), .. } = change
-            {
-                if_present(fs::remove_file(self.undo.writes(inode)))?;
-                if_present(fs::remove_file(self.undo.limbo(inode)))?;
-            }
-        }
-        Ok(())
+        changes.iter().filter_map(NameChange::unnamed_inode).try_for_each(|inode| self.undo.forget_file(inode))
     }
 }
 
 impl VolatileFile {
+    /// What a change of this stretch is about to overwrite.
     fn before(&self, zeros: &Range<u64>, offset: u64, length: u64) -> io::Result<Before> {
         let size = self.real.size()?;
         let is_known = zeros.start <= offset && offset + length <= zeros.end;
@@ -156,8 +153,10 @@ impl File for VolatileFile {
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        let (Writes { journal, zeros }, end) = (&mut *lock(&self.writes), offset + bytes.len() as u64);
+        let Writes { journal, zeros } = &mut *lock(&self.writes);
         journal.push(&self.before(zeros, offset, bytes.len() as u64)?)?;
+        // A log fills a segment with zeros from the start, and then overwrites it from the start.
+        let end = offset + bytes.len() as u64;
         if offset == zeros.end && is_zeros(bytes) {
             return self.real.write_at(offset, bytes).map(|()| zeros.end = end);
         }

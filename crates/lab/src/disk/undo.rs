@@ -38,6 +38,17 @@ pub struct Undo {
     notes: PathBuf,
 }
 
+impl NameChange {
+    /// The file that it leaves without a name, if any.
+    pub fn unnamed_inode(&self) -> Option<u64> {
+        match *self {
+            NameChange::Created(_) => None,
+            NameChange::Renamed { replaced_inode, .. } => replaced_inode,
+            NameChange::Removed { inode, .. } => Some(inode),
+        }
+    }
+}
+
 impl Undo {
     pub fn beside(data: &Path) -> Undo {
         Undo { data: data.to_owned(), notes: data.with_extension("unsynced") }
@@ -48,13 +59,19 @@ impl Undo {
         Journal::open(&self.notes.join("names"))
     }
 
-    pub fn writes(&self, inode: u64) -> PathBuf {
+    pub fn writes_path(&self, inode: u64) -> PathBuf {
         self.notes.join(format!("{inode}.writes"))
     }
 
     /// Where a removed file is kept until its removal is synced.
-    pub fn limbo(&self, inode: u64) -> PathBuf {
+    pub fn limbo_path(&self, inode: u64) -> PathBuf {
         self.notes.join(format!("{inode}.removed"))
+    }
+
+    /// For a file whose removal has been synced.
+    pub fn forget_file(&self, inode: u64) -> io::Result<()> {
+        if_present(fs::remove_file(self.writes_path(inode)))?;
+        if_present(fs::remove_file(self.limbo_path(inode)))
     }
 
     /// Declares all of the data folder synced.
@@ -67,15 +84,16 @@ impl Undo {
         if !self.notes.exists() {
             return Ok(());
         }
-        let total = rng.random_bool(0.5);
+        let loses_all = rng.random_bool(0.5);
         let changes: Vec<NameChange> = self.names()?.notes()?;
-        let survivors = if total { 0 } else { rng.random_range(0..=changes.len()) };
+        let survivors = if loses_all { 0 } else { rng.random_range(0..=changes.len()) };
         changes[survivors..].iter().rev().try_for_each(|change| self.revert(change))?;
         for entry in fs::read_dir(&self.data)? {
             let entry = entry?;
-            let writes: Vec<Before> = Journal::open(&self.writes(entry.ino()))?.notes()?;
+            let writes: Vec<Before> = Journal::open(&self.writes_path(entry.ino()))?.notes()?;
             if !writes.is_empty() {
-                let (dice, choices) = (RandomState::new(), if total { 1 } else { writes.len() + 1 });
+                // A hash gives each sector one draw, however often it was written.
+                let (dice, choices) = (RandomState::new(), if loses_all { 1 } else { writes.len() + 1 });
                 let file = File::options().read(true).write(true).open(entry.path())?;
                 tear(&file, &writes, |sector| dice.hash_one(sector) as usize % choices)?;
             }
@@ -92,8 +110,8 @@ impl Undo {
         if_present(match change {
             NameChange::Created(name) => fs::remove_file(self.data.join(name)),
             NameChange::Renamed { from, to, replaced_inode } => restore(self.data.join(to), from)
-                .and_then(|()| replaced_inode.map_or(Ok(()), |inode| restore(self.limbo(inode), to))),
-            NameChange::Removed { name, inode } => restore(self.limbo(*inode), name),
+                .and_then(|()| replaced_inode.map_or(Ok(()), |inode| restore(self.limbo_path(inode), to))),
+            NameChange::Removed { name, inode } => restore(self.limbo_path(*inode), name),
         })
     }
 }
@@ -121,6 +139,7 @@ fn tear(file: &File, writes: &[Before], survivors: impl Fn(Option<u64>) -> usize
     Ok(())
 }
 
+/// Takes a missing file for success.
 pub fn if_present(outcome: io::Result<()>) -> io::Result<()> {
     outcome.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
 }

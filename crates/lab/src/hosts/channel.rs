@@ -19,6 +19,7 @@ const SILENCE_MAX: Duration = Duration::from_secs(5);
 const KEEPALIVE_GAP: Duration = Duration::from_secs(2);
 /// Also how long a stranger can keep one of a host's threads.
 const HANDSHAKE_WAIT_MAX: Duration = Duration::from_secs(10);
+/// As for `POST /events`.
 const MESSAGE_BYTES_MAX: usize = 64 << 20;
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -62,6 +63,7 @@ impl Channel {
         Channel::open(socket, Tls::new(own).server(&[*injector])?)
     }
 
+    /// The second encoding puts the length in front.
     pub fn send(&mut self, message: &impl BorshSerialize) -> Result<()> {
         self.0.write_all(&borsh::to_vec(&borsh::to_vec(message)?)?)?;
         Ok(self.0.flush()?)

@@ -92,12 +92,15 @@ impl Coordinator {
         }
     }
 
+    /// Gives each item once to every host that runs a node which it concerns.
     fn deal<T: Copy + PartialEq>(&self, items: &[T], concerns: impl Fn(T) -> Vec<NodeId>) -> BTreeMap<usize, Vec<T>> {
         let mut shares: BTreeMap<usize, Vec<T>> = BTreeMap::new();
         for &item in items {
             for node in concerns(item) {
                 let share = shares.entry(self.list.host_of(node)).or_default();
-                share.extend((share.last() != Some(&item)).then_some(item));
+                if share.last() != Some(&item) {
+                    share.push(item);
+                }
             }
         }
         shares
@@ -110,6 +113,7 @@ impl Coordinator {
         done.recv_timeout(patience).ok();
     }
 
+    /// Fails if a host has failed to apply an event since the last call.
     fn check_hosts(&self) -> Result<()> {
         for (line, address) in self.lines.iter().zip(self.list.hosts()) {
             if let Some(failure) = line.news().failure.take() {

@@ -43,6 +43,7 @@ pub struct News {
 }
 
 pub enum Errand {
+    /// With the time, on our clock, from which they count.
     Events(Duration, Vec<Fault>),
     Counts,
     Usage,
@@ -58,12 +59,20 @@ struct Job {
 
 struct Worker {
     address: SocketAddr,
-    keys: (SecretKey, PublicKey),
+    injector: SecretKey,
+    host: PublicKey,
     jobs: Receiver<Job>,
     news: Arc<Mutex<News>>,
     acquaintance: Option<Acquaintance>,
     /// Not yet confirmed, with their times on our clock. An event that arrives twice does no more than once.
-    backlog: Vec<(Duration, Vec<u8>)>,
+    backlog: Vec<Batch>,
+}
+
+/// The jobs that one exchange with the host serves, apart from their events.
+#[derive(Default)]
+struct Round {
+    request: Request,
+    tickets: Vec<Ticket>,
 }
 
 /// From the first call.
@@ -76,8 +85,15 @@ struct Acquaintance {
 impl Line {
     pub fn open(address: SocketAddr, injector: SecretKey, host: PublicKey) -> Line {
         let ((jobs, inbox), news) = (mpsc::channel(), Arc::<Mutex<News>>::default());
-        let keys = (injector, host);
-        let worker = Worker { address, keys, jobs: inbox, news: news.clone(), acquaintance: None, backlog: Vec::new() };
+        let worker = Worker {
+            address,
+            injector,
+            host,
+            jobs: inbox,
+            news: news.clone(),
+            acquaintance: None,
+            backlog: Vec::new(),
+        };
         std::thread::spawn(move || worker.run());
         Line { jobs, news }
     }
@@ -95,64 +111,76 @@ impl Line {
 
 impl Worker {
     fn run(mut self) {
-        loop {
-            let Err(trouble) = self.converse() else { return };
-            let mut news = lock(&self.news);
-            (news.in_touch, news.trouble) = (false, format!("{trouble:#}"));
-            news.has_ended = self.acquaintance.is_some() && is_rebuff(&trouble);
-            if news.has_ended {
+        while let Err(trouble) = self.converse() {
+            if self.note_trouble(&trouble) {
                 return;
             }
-            drop(news);
             std::thread::sleep(REDIAL_GAP);
-            let is_wanted = self.gather(None, &mut Request::default(), &mut Vec::new());
-            if !is_wanted || self.backlog.iter().map(|(_, events)| events.len()).sum::<usize>() > BACKLOG_BYTES_MAX {
+            // Nobody waits for a host that is out of touch, so only the events are kept.
+            let is_wanted = self.gather(&mut Round::default());
+            if !is_wanted || self.backlog.iter().map(|batch| batch.events.len()).sum::<usize>() > BACKLOG_BYTES_MAX {
                 return;
             }
         }
     }
 
+    /// Returns whether the host's share has ended.
+    fn note_trouble(&self, trouble: &anyhow::Error) -> bool {
+        let mut news = lock(&self.news);
+        (news.in_touch, news.trouble) = (false, format!("{trouble:#}"));
+        news.has_ended = self.acquaintance.is_some() && is_rebuff(trouble);
+        news.has_ended
+    }
+
     /// Ends well once the line is dropped.
     fn converse(&mut self) -> Result<()> {
-        let mut channel = Channel::call(self.address, &self.keys.0, &self.keys.1)?;
+        let mut channel = Channel::call(self.address, &self.injector, &self.host)?;
         let met = meet(&mut channel)?;
         let Acquaintance { life, clock_ahead_ns } = *self.acquaintance.get_or_insert(met);
         ensure!(life == met.life, io::Error::new(ErrorKind::InvalidData, "it was restarted"));
         self.exchange(&mut channel, Request { wants_counts: true, ..Request::default() }, clock_ahead_ns)?;
         lock(&self.news).in_touch = true;
         while let Ok(job) = self.jobs.recv() {
-            let (mut request, mut tickets) = (Request::default(), Vec::new());
             let posted_at = if let Job { errand: Errand::Events(at, _), ticket: None } = job { Some(at) } else { None };
-            self.gather(Some(job), &mut request, &mut tickets);
-            self.exchange(&mut channel, request, clock_ahead_ns).inspect_err(|_| lock(&self.news).in_touch = false)?;
+            let mut round = Round::default();
+            self.take_job(job, &mut round);
+            self.gather(&mut round);
+            // The tickets outlast the exchange, so that whoever waits finds the news up to date.
+            let outcome = self.exchange(&mut channel, round.request, clock_ahead_ns);
             let mut news = lock(&self.news);
+            news.in_touch = outcome.is_ok();
+            outcome?;
             news.lag_max = news.lag_max.max(posted_at.map_or(Duration::ZERO, |at| clock::now() - at));
         }
         Ok(())
     }
 
     /// Takes in all jobs that wait. Returns whether more may come.
-    fn gather(&mut self, mut first: Option<Job>, request: &mut Request, tickets: &mut Vec<Ticket>) -> bool {
+    fn gather(&mut self, round: &mut Round) -> bool {
         loop {
-            let Job { errand, ticket } = match first.take().map_or_else(|| self.jobs.try_recv(), Ok) {
-                Ok(job) => job,
+            match self.jobs.try_recv() {
+                Ok(job) => self.take_job(job, round),
                 Err(error) => return error == TryRecvError::Empty,
-            };
-            tickets.extend(ticket);
-            match errand {
-                Errand::Events(at, faults) => {
-                    self.backlog.push((at, serde_json::to_vec(&faults).expect("events are plain data")));
-                }
-                Errand::Counts => request.wants_counts = true,
-                Errand::Usage => request.wants_usage = true,
             }
         }
     }
 
+    fn take_job(&mut self, Job { errand, ticket }: Job, round: &mut Round) {
+        round.tickets.extend(ticket);
+        match errand {
+            Errand::Events(at, faults) => {
+                let events = serde_json::to_vec(&faults).expect("events are plain data");
+                self.backlog.push(Batch { at_ns: clock::to_nanos(at), events });
+            }
+            Errand::Counts => round.request.wants_counts = true,
+            Errand::Usage => round.request.wants_usage = true,
+        }
+    }
+
     fn exchange(&mut self, channel: &mut Channel, request: Request, clock_ahead_ns: i64) -> Result<()> {
-        let batches = self.backlog.iter().map(|(at, events)| Batch {
-            at_ns: clock::to_nanos(*at).saturating_add_signed(clock_ahead_ns),
-            events: events.clone(),
+        let batches = self.backlog.iter().map(|batch| Batch {
+            at_ns: batch.at_ns.saturating_add_signed(clock_ahead_ns),
+            events: batch.events.clone(),
         });
         channel.send(&Request { batches: batches.collect(), ..request })?;
         let Reply { failure, counts, usage, .. } = channel.receive()?;
@@ -160,7 +188,9 @@ impl Worker {
         let mut news = lock(&self.news);
         news.failure = news.failure.take().or(failure);
         news.usage = usage.or(news.usage.take());
-        counts.into_iter().for_each(|counts| news.counts = counts);
+        if let Some(counts) = counts {
+            news.counts = counts;
+        }
         Ok(())
     }
 }

@@ -22,7 +22,7 @@ pub(crate) use secret::Secret;
 #[group(skip)]
 pub struct Hosts {
     #[command(flatten)]
-    pub common: Common,
+    pub files: Files,
     /// Goes ahead if no more than this many hosts of relays fail to answer.
     #[arg(long, value_name = "HOSTS", default_value_t = 0)]
     pub absent_max: usize,
@@ -31,10 +31,10 @@ pub struct Hosts {
 /// What every host and the injector must be given alike.
 #[derive(clap::Args)]
 #[group(skip)]
-pub struct Common {
+pub struct Files {
     /// One NAME or NAME:PORT a line: the sender's host, the receiver's, then those of the relays.
-    #[arg(long, value_name = "FILE")]
-    pub hosts: PathBuf,
+    #[arg(long = "hosts", value_name = "FILE")]
+    pub list: PathBuf,
     /// At least 32 random bytes, from which all keys follow.
     #[arg(long, value_name = "FILE")]
     pub secret: PathBuf,

@@ -8,15 +8,15 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use scree_base::{NodeId, PublicKey, SecretKey, Topology};
+use scree_base::{NodeId, PublicKey, SecretKey};
+use scree_faults::read_topology;
 use scree_mesh::Settings;
 
 use super::channel::{Channel, Reply, Request};
-use super::{Common, HostList, Secret};
+use super::{Files, HostList, Secret};
 use crate::injector::{Boards, Fleet, Order};
-use crate::tether::raise_file_limit;
 use crate::usage::MachineUsage;
-use crate::{Interrupt, Retention, clock, read_topology};
+use crate::{Interrupt, Retention, clock};
 
 /// The injector needs one, and more only while its earlier calls time out. Further callers are hung up on.
 const CALLS_MAX: usize = 16;
@@ -25,7 +25,7 @@ const CALLS_MAX: usize = 16;
 #[group(skip)]
 pub struct Args {
     #[command(flatten)]
-    common: Common,
+    files: Files,
     /// This host's place in the list, from 0.
     #[arg(long)]
     index: usize,
@@ -37,7 +37,8 @@ pub struct Args {
     #[command(flatten)]
     retention: Retention,
     /// The endpoints' mesh settings, such as '{"copies":2}'.
-    #[arg(long, value_name = "JSON", default_value = "{}", value_parser = |text: &str| serde_json::from_str::<Settings>(text))]
+    #[arg(long, value_name = "JSON", default_value = "{}")]
+    #[arg(value_parser = |text: &str| serde_json::from_str::<Settings>(text))]
     settings: Settings,
 }
 
@@ -45,6 +46,7 @@ pub struct Args {
 struct Desk {
     key: SecretKey,
     injector: PublicKey,
+    /// As in [`Reply`].
     life: u64,
     dir: PathBuf,
     boards: Boards,
@@ -53,17 +55,19 @@ struct Desk {
 
 /// Returns on SIGTERM or SIGINT. The nodes end with this process.
 pub fn serve(args: &Args) -> Result<()> {
-    raise_file_limit()?;
+    scree::process::raise_file_limit()?;
     let (interrupt, dir) = (Interrupt::catch()?, std::path::absolute(&args.dir)?);
-    let (secret, mut topology) = (Secret::read(&args.common.secret)?, read_topology(&args.topology)?);
-    let list = HostList::read(&args.common.hosts, topology.relays)?;
+    let (secret, mut topology) = (Secret::read(&args.files.secret)?, read_topology(&args.topology)?);
+    let list = HostList::read(&args.files.list, topology.relays)?;
     let address = *list.hosts().get(args.index).context("--index is beyond the end of the host list")?;
     let nodes = list.share(args.index);
+    // A relay needs only its own links, and the mesh may have millions.
     if nodes.iter().all(|node| node.is_relay()) {
         topology.links.retain(|(a, b)| nodes.contains(a) || nodes.contains(b));
         topology.links.shrink_to_fit();
     }
-    found(&dir, &list, &topology, &secret, &nodes, args)?;
+    let plan = args.retention.plan(&topology, list.addresses(&topology), list.apis(), list.admins());
+    found(&dir, &scree::Plan { mesh: args.settings.clone(), ..plan }, &secret, &nodes)?;
     let fleet = Fleet::start(&dir, &topology, &nodes)?;
 
     let listener = TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
@@ -75,26 +79,13 @@ pub fn serve(args: &Args) -> Result<()> {
     fleet.obey(&inbox, &interrupt)
 }
 
-fn found(
-    dir: &Path,
-    list: &HostList,
-    topology: &Topology,
-    secret: &Secret,
-    nodes: &BTreeSet<NodeId>,
-    args: &Args,
-) -> Result<()> {
-    let mut plan = args.retention.plan(topology, list.addresses(topology), list.apis(), list.admins());
-    plan.mesh = args.settings.clone();
+fn found(dir: &Path, plan: &scree::Plan, secret: &Secret, nodes: &BTreeSet<NodeId>) -> Result<()> {
     let key_of = &|node| secret.node(node);
-    scree::init_share(
-        dir,
-        &plan,
-        scree::Secrets { root: secret.root(), key_of, stream_seed: secret.stream_seed() },
-        nodes,
-    )?;
+    let secrets = scree::Secrets { root: secret.root(), key_of, stream_seed: secret.stream_seed() };
+    scree::init_share(dir, plan, secrets, nodes)?;
 
     // A corrupt relay looks for its accomplices' keys in their folders, wherever they run.
-    let links = topology.links.iter().flat_map(|&(a, b)| [(a, b), (b, a)]);
+    let links = plan.topology.links.iter().flat_map(|&(a, b)| [(a, b), (b, a)]);
     let abroad = links.filter(|(own, other)| nodes.contains(own) && !nodes.contains(other) && other.is_relay());
     for relay in abroad.map(|(_, other)| other).collect::<BTreeSet<_>>() {
         let path = scree::key_path(dir, relay);
@@ -106,6 +97,7 @@ fn found(
 
 impl Desk {
     fn take_calls(self: Arc<Self>, listener: &TcpListener) {
+        // Each call's thread holds a clone.
         for socket in listener.incoming().flatten().filter(|_| Arc::strong_count(&self) <= CALLS_MAX) {
             let desk = self.clone();
             std::thread::spawn(move || desk.converse(socket).inspect_err(|error| eprintln!("A call ended: {error:#}")));

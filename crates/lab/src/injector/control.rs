@@ -30,11 +30,13 @@ pub trait Control: Sync {
         Vec::new()
     }
 
+    /// A place in the host list.
     fn machine_of(&self, node: NodeId) -> usize;
 
     fn reach(&self) -> Reach;
 }
 
+/// How well the injector is in touch with its machines.
 pub struct Reach {
     pub machines: usize,
     pub out_of_touch: Vec<usize>,

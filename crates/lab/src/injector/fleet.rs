@@ -104,8 +104,8 @@ impl Fleet {
 
     fn apply(&mut self, fault: &Fault, at: Duration) -> Result<()> {
         match fault {
-            Fault::Corrupt { relays, corruption } => self.turn(relays, Some(*corruption))?,
-            Fault::Heal { relays } => self.turn(relays, None)?,
+            Fault::Corrupt { relays, corruption } => self.change_sides(relays, Some(*corruption))?,
+            Fault::Heal { relays } => self.change_sides(relays, None)?,
             Fault::LinkDown { links } => self.change_links(links, LinkChange::Down, at),
             Fault::LinkUp { links } => self.change_links(links, LinkChange::Up, at),
             Fault::Flap { links, flap } => self.change_links(links, LinkChange::Flap(*flap), at),
@@ -125,7 +125,7 @@ impl Fleet {
     }
 
     /// The neighbours are not woken: those that are corrupt find the news when they next act.
-    fn turn(&self, relays: &[NodeId], orders: Option<Corruption>) -> Result<()> {
+    fn change_sides(&self, relays: &[NodeId], orders: Option<Corruption>) -> Result<()> {
         for &relay in relays {
             self.update_links_to(relay, |condition| condition.note_peer_turned(orders.is_some()));
             self.own(&self.neighbours[relay.index()]).for_each(|(_, process)| process.board.add(Gauge::Defections, 1));
@@ -148,6 +148,7 @@ impl Fleet {
         }
     }
 
+    /// The links fall silent first, so that no neighbour hears of a power cut.
     fn kill(&mut self, nodes: &[NodeId], unsynced: Unsynced) -> Result<()> {
         let unpowered = if unsynced == Unsynced::Lost { nodes } else { &[] };
         unpowered.iter().for_each(|&node| self.update_links_to(node, |condition| condition.peer_unpowered = true));

@@ -13,10 +13,10 @@ use std::sync::mpsc;
 
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
+use scree_faults::{TOPOLOGY_FILE, read_topology};
 use serde::{Deserialize, Serialize};
 
 use crate::Interrupt;
-use crate::launcher::{TOPOLOGY_FILE, read_topology};
 use crate::tether::Tether;
 pub use client::Client;
 pub(crate) use control::{Control, Local, Reach};

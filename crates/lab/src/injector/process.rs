@@ -19,16 +19,20 @@ use crate::tether::Tether;
 
 /// Still the injector's own code if a build has replaced the file meanwhile.
 const PROGRAM: &str = "/proc/self/exe";
+/// Room for an endpoint to check a long log, on a machine that is starting thousands of others.
 const START_WAIT_MAX: Duration = Duration::from_secs(100);
 const START_POLL_GAP: Duration = Duration::from_millis(1);
+/// Of the log of a node that ended by itself.
 const LAST_WORDS_LINES: usize = 5;
 
 pub struct Process {
     pub board: Arc<Board>,
     node: NodeId,
     mesh_dir: PathBuf,
+    /// An event counter, which the node has as its standard input.
     doorbell: File,
     child: Option<Child>,
+    /// [`Gauge::Starts`] as it was at the last spawn.
     starts_before: u64,
 }
 
@@ -46,7 +50,6 @@ impl Process {
     pub fn spawn(&mut self) -> Result<()> {
         let log = File::options().create(true).append(true).open(self.log_path())?;
         let mut command = Tether::command(Path::new(PROGRAM), "node");
-
         command.arg0("scree-lab").arg("--dir").arg(&self.mesh_dir);
         command.arg("--board").arg(self.board.path()).arg(self.node.to_string());
         command.stdin(self.doorbell.try_clone()?).stdout(log.try_clone()?).stderr(log);

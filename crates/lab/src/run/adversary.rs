@@ -6,13 +6,14 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use scree_base::NodeId;
-use scree_faults::{Disk, Fault, Hunter, Links, Quarry, Reaper, Shape, Timed};
+use scree_faults::{Disk, Fault, Links, Load, Quarry, Reaper, Shape, Timed};
 
 use super::Stage;
-use crate::injector::Control;
+use crate::injector::{Control, NodeReport};
 
 pub struct Adversary<'a> {
-    pub injector: &'a dyn Control,
+    injector: &'a dyn Control,
+    stage: &'a Stage,
     damage: Mutex<Damage>,
 }
 
@@ -20,6 +21,7 @@ pub struct Adversary<'a> {
 pub struct Damage {
     /// When each relay's present corruption began, on the run's clock.
     pub corrupt: BTreeMap<NodeId, Duration>,
+    /// On the wall clock, by which exclusions are dated.
     pub first_corrupt: BTreeMap<NodeId, SystemTime>,
     /// From just before the kill until just after the start.
     pub dead: BTreeSet<NodeId>,
@@ -29,8 +31,8 @@ pub struct Damage {
 }
 
 impl<'a> Adversary<'a> {
-    pub fn new(injector: &'a dyn Control) -> Adversary<'a> {
-        Adversary { injector, damage: Mutex::default() }
+    pub fn new(injector: &'a dyn Control, stage: &'a Stage) -> Adversary<'a> {
+        Adversary { injector, stage, damage: Mutex::default() }
     }
 
     pub fn damage(&self) -> MutexGuard<'_, Damage> {
@@ -38,56 +40,57 @@ impl<'a> Adversary<'a> {
     }
 
     /// Events that are due together go together, except those about processes.
-    pub fn play(&self, stage: &Stage, mut timeline: &[Timed]) -> Result<()> {
+    pub fn play(&self, mut timeline: &[Timed]) -> Result<()> {
         while let Some(first) = timeline.first() {
             let due = Duration::from_secs_f64(first.at.max(0.0));
-            stage.sleep_until(due)?;
-            let now_s = stage.now().as_secs_f64().max(first.at);
+            self.stage.sleep_until(due)?;
+            let now_s = self.stage.now().as_secs_f64().max(first.at);
             let count =
                 timeline.iter().take_while(|timed| timed.at <= now_s && !concerns_processes(&timed.fault)).count();
             let batch = timeline.split_off(..count.max(1)).expect("the count is within the timeline");
-            self.inject(stage, &batch.iter().map(|timed| timed.fault.clone()).collect::<Vec<_>>())?;
+            self.inject(&batch.iter().map(|timed| timed.fault.clone()).collect::<Vec<_>>())?;
             let mut damage = self.damage();
-            damage.lag_max = damage.lag_max.max(stage.now().saturating_sub(due));
+            damage.lag_max = damage.lag_max.max(self.stage.now().saturating_sub(due));
         }
         Ok(())
     }
 
-    pub fn hunt(&self, stage: &Stage, hunter: &Hunter, until_s: f64) -> Result<()> {
+    pub fn hunt(&self, load: &Load) -> Result<()> {
+        let Some(hunter) = &load.hunter else { return Ok(()) };
         let mut before = self.injector.nodes()?;
-        for at_s in (1..).map(|turn| f64::from(turn) * hunter.every_s).take_while(|&at_s| at_s < until_s) {
-            stage.sleep_until(Duration::from_secs_f64(at_s))?;
+        for at_s in load.turns_s(hunter.every_s) {
+            self.stage.sleep_until(Duration::from_secs_f64(at_s))?;
             let (reports, damage) = (self.injector.nodes()?, self.damage().clone());
             let running = reports.iter().filter(|(node, report)| report.pid.is_some() && !damage.paused.contains(node));
             let quarry = running.map(|(&relay, report)| Quarry {
                 relay,
-                payload_bytes: report.payload_bytes_out - before.get(&relay).unwrap_or(report).payload_bytes_out,
+                payload_bytes: payload_since(&before, relay, report),
                 corrupt_since: damage.corrupt.get(&relay).copied(),
             });
-            self.inject(stage, &hunter.strike(quarry))?;
+            self.inject(&hunter.strike(quarry))?;
             before = reports;
         }
         Ok(())
     }
 
-    pub fn reap(&self, stage: &Stage, reaper: &Reaper, until_s: f64) -> Result<()> {
-        let wait_for = |at_s: f64| stage.sleep_until(Duration::from_secs_f64(at_s.min(until_s)));
-        for at_s in (1..).map(|turn| f64::from(turn) * reaper.every_s).take_while(|&at_s| at_s < until_s) {
+    pub fn reap(&self, load: &Load) -> Result<()> {
+        let Some(reaper) = &load.reaper else { return Ok(()) };
+        let wait_for = |at_s: f64| self.stage.sleep_until(Duration::from_secs_f64(at_s.min(load.seconds)));
+        for at_s in load.turns_s(reaper.every_s) {
             wait_for(at_s - Reaper::WATCH_S)?;
             let before = self.injector.nodes()?;
             wait_for(at_s)?;
-            let traffic = self.injector.nodes()?.into_iter().map(|(node, report)| {
-                (node, report.payload_bytes_out - before.get(&node).unwrap_or(&report).payload_bytes_out)
-            });
+            let traffic =
+                self.injector.nodes()?.into_iter().map(|(node, report)| (node, payload_since(&before, node, &report)));
             let [blow, cure] = reaper.strike(traffic);
-            self.inject(stage, &[blow])?;
+            self.inject(&[blow])?;
             wait_for(at_s + reaper.down_s)?;
-            self.inject(stage, &[cure])?;
+            self.inject(&[cure])?;
         }
         Ok(())
     }
 
-    pub fn undo_everything(&self, stage: &Stage) -> Result<()> {
+    pub fn undo_everything(&self) -> Result<()> {
         let damage = self.damage().clone();
         let cures = [
             Fault::Resume { nodes: damage.paused.into_iter().collect() },
@@ -96,20 +99,19 @@ impl<'a> Adversary<'a> {
             Fault::LinkUp { links: Links::All },
             Fault::Shape { links: Links::All, shape: Shape::default() },
         ];
-        self.inject(stage, &cures)
+        self.inject(&cures)
     }
 
     /// An event takes effect at some point during the call. So what it excuses is noted before, and the rest after.
-    fn inject(&self, stage: &Stage, faults: &[Fault]) -> Result<()> {
+    fn inject(&self, faults: &[Fault]) -> Result<()> {
         for fault in faults {
-            self.damage().note_coming(stage.now(), fault);
+            self.damage().note_coming(self.stage.now(), fault);
             if matches!(fault, Fault::Start { nodes, disk } if *disk != Disk::Kept && nodes.contains(&NodeId::SENDER)) {
-                stage.ledger().handle_sender_disk_replaced(stage.now());
+                self.stage.ledger().handle_sender_disk_replaced(self.stage.now());
             }
         }
         // Relays change sides all the time, and must not wait for the slowest of many machines to confirm it.
-        let is_routine = |fault: &Fault| matches!(fault, Fault::Corrupt { .. } | Fault::Heal { .. });
-        if !stage.now().is_zero() && faults.iter().all(is_routine) {
+        if !self.stage.now().is_zero() && faults.iter().all(changes_sides) {
             self.injector.dispatch(faults)?;
         } else {
             self.injector.inject(faults)?;
@@ -147,5 +149,14 @@ impl Damage {
 }
 
 fn concerns_processes(fault: &Fault) -> bool {
-    fault.link_change().is_none() && !matches!(fault, Fault::Corrupt { .. } | Fault::Heal { .. })
+    fault.link_change().is_none() && !changes_sides(fault)
+}
+
+fn changes_sides(fault: &Fault) -> bool {
+    matches!(fault, Fault::Corrupt { .. } | Fault::Heal { .. })
+}
+
+/// Nothing, for a node whose host had not yet answered `before`.
+fn payload_since(before: &BTreeMap<NodeId, NodeReport>, node: NodeId, report: &NodeReport) -> u64 {
+    report.payload_bytes_out - before.get(&node).unwrap_or(report).payload_bytes_out
 }

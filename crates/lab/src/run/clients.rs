@@ -20,20 +20,12 @@ use super::trail::Mark;
 
 /// After a refusal or a broken call.
 const RETRY_GAP: Duration = Duration::from_millis(20);
+/// Well within the API's limit, and still room for the largest payload.
 const REQUEST_BYTES_MAX: u32 = 256 << 10;
 const REQUEST_MESSAGES_MAX: u64 = 256;
 /// A refusal wastes all that was sent behind it.
 const UNACCEPTED_MESSAGES_MAX: u64 = 4096;
 const QUEUED_REQUESTS_MAX: usize = 4;
-
-/// One producer's call.
-struct Call<'a> {
-    stage: &'a Stage,
-    producer: usize,
-    accepted: u64,
-    next_seq: u64,
-    held_until: Option<Instant>,
-}
 
 /// Submits each message as it falls due, and again until it is saved.
 pub async fn produce(stage: Arc<Stage>, producer: usize, sender: SocketAddr) {
@@ -79,6 +71,16 @@ async fn read(receiver: SocketAddr, from_position: u64) -> Result<Streaming<Read
     Ok(client.read(ReadRequest { from_position, ..ReadRequest::default() }).await?.into_inner())
 }
 
+/// One producer's call.
+struct Call<'a> {
+    stage: &'a Stage,
+    producer: usize,
+    accepted: u64,
+    next_seq: u64,
+    /// After a refusal.
+    held_until: Option<Instant>,
+}
+
 impl Call<'_> {
     /// Ends only when the call breaks.
     async fn run(mut self, sender: SocketAddr) -> Result<()> {
@@ -112,9 +114,8 @@ impl Call<'_> {
         answers: &mut Streaming<SubmitResponse>,
     ) -> Result<()> {
         loop {
-            requests
-                .send(SubmitRequest { producer: producer_name(self.producer), first_seq: 1, payloads: vec![] })
-                .await?;
+            let question = SubmitRequest { producer: producer_name(self.producer), first_seq: 1, payloads: Vec::new() };
+            requests.send(question).await?;
             let answer = answers.message().await?.context("the sender ended the call")?;
             if !is_catching_up(&answer) {
                 self.handle_answer(&answer, true);
@@ -139,6 +140,7 @@ impl Call<'_> {
     fn next_request(&mut self) -> Option<SubmitRequest> {
         let (stage, producer, first_seq) = (self.stage, self.producer, self.next_seq);
         let room = (self.accepted + 1 + UNACCEPTED_MESSAGES_MAX).saturating_sub(first_seq);
+        // A request for the whole window would be refused until all other producers had drained.
         let count_max = room.min(REQUEST_MESSAGES_MAX).min(stage.window.div_ceil(4));
         let (mut count, mut total_bytes) = (0, 0);
         let sizes = stage.ledger().submit(stage.now(), producer, first_seq, |bytes| {

@@ -26,13 +26,14 @@ pub struct CostFigures {
     pub relays: usize,
     pub relays_that_carried_payload: usize,
     pub machines: usize,
-    /// On which a relay did.
+    /// Those with a relay that carried some.
     pub machines_that_carried_payload: usize,
     pub relay_rss_max_mib: f64,
     pub honest_relay_rss_max_mib: f64,
     pub endpoint_rss_max_mib: f64,
     pub mesh_cpu_s: f64,
     pub sender_cpu_s: f64,
+    /// Of all bytes on links, those that were not payload.
     pub control_share: f64,
     /// Leaves out what relays sent while they were corrupt.
     pub honest_control_share: f64,
@@ -71,34 +72,38 @@ impl Costs {
     }
 
     pub fn figures(&self, delivered_bytes: u64, once_corrupt: &BTreeSet<NodeId>, control: &dyn Control) -> CostFigures {
-        let total = |count: fn(&NodeReport) -> u64| {
-            (self.last.values().map(count).sum::<u64>() - self.first.values().map(count).sum::<u64>()) as f64
-        };
-        let peak = |among: &dyn Fn(&NodeId) -> bool| {
-            self.rss_max_mib.iter().filter(|(node, _)| among(node)).fold(0.0, |peak, (_, &mib)| mib.max(peak))
-        };
-        let cpu_s = |among: fn(NodeId) -> bool| {
-            let lives = self.cpu_s.iter().filter(|((node, _), _)| among(*node));
-            lives.map(|(life, seconds)| seconds - self.cpu_before_s.get(life).unwrap_or(&0.0)).sum()
-        };
         let relays = || self.last.iter().filter(|(node, _)| node.is_relay());
         let carriers = || relays().filter(|(_, report)| report.payload_bytes_out > 0).map(|(&relay, _)| relay);
-        let payload_bytes = total(|report| report.payload_bytes_out);
+        let payload_bytes = self.growth(|report| report.payload_bytes_out);
         let honest_control_bytes = self.honest_bytes.saturating_sub(self.honest_payload_bytes);
         CostFigures {
             relays: relays().count(),
             relays_that_carried_payload: carriers().count(),
             machines: control.reach().machines,
             machines_that_carried_payload: BTreeSet::from_iter(carriers().map(|relay| control.machine_of(relay))).len(),
-            relay_rss_max_mib: peak(&|node| node.is_relay()),
-            honest_relay_rss_max_mib: peak(&|node| node.is_relay() && !once_corrupt.contains(node)),
-            endpoint_rss_max_mib: peak(&|node| !node.is_relay()),
-            mesh_cpu_s: cpu_s(|_| true),
-            sender_cpu_s: cpu_s(|node| node == NodeId::SENDER),
-            control_share: 1.0 - payload_bytes / total(|report| report.bytes_out),
+            relay_rss_max_mib: self.rss_max_mib_among(|node| node.is_relay()),
+            honest_relay_rss_max_mib: self.rss_max_mib_among(|node| node.is_relay() && !once_corrupt.contains(&node)),
+            endpoint_rss_max_mib: self.rss_max_mib_among(|node| !node.is_relay()),
+            mesh_cpu_s: self.cpu_s_among(|_| true),
+            sender_cpu_s: self.cpu_s_among(|node| node == NodeId::SENDER),
+            control_share: 1.0 - payload_bytes / self.growth(|report| report.bytes_out),
             honest_control_share: honest_control_bytes as f64 / self.honest_bytes as f64,
             honest_control_bytes,
             link_payload_per_delivered_byte: payload_bytes / delivered_bytes as f64,
         }
+    }
+
+    /// Of a count over all nodes, from the first sample to the last.
+    fn growth(&self, count: fn(&NodeReport) -> u64) -> f64 {
+        (self.last.values().map(count).sum::<u64>() - self.first.values().map(count).sum::<u64>()) as f64
+    }
+
+    fn rss_max_mib_among(&self, counts: impl Fn(NodeId) -> bool) -> f64 {
+        self.rss_max_mib.iter().filter(|&(&node, _)| counts(node)).fold(0.0, |peak, (_, &mib)| mib.max(peak))
+    }
+
+    fn cpu_s_among(&self, counts: impl Fn(NodeId) -> bool) -> f64 {
+        let lives = self.cpu_s.iter().filter(|&(&(node, _), _)| counts(node));
+        lives.map(|(life, seconds)| seconds - self.cpu_before_s.get(life).unwrap_or(&0.0)).sum()
     }
 }

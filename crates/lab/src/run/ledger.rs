@@ -6,9 +6,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use scree_api::v1::SubmitResponse;
 use scree_api::v1::refusal::Reason;
-use scree_faults::{Due, Load};
+use scree_faults::{Due, Headline, Load, Meter};
 
-use super::meter::Meter;
+use super::history::History;
 use super::payload::Output;
 use super::trail::Trail;
 use super::violations::{Check, Violations};
@@ -18,6 +18,8 @@ const RECEIPT_SAMPLE_GAP: Duration = Duration::from_millis(50);
 
 pub struct Ledger {
     pub meter: Meter,
+    pub history: History,
+    pub refusals: u64,
     pub violations: Violations,
     pub trail: Trail,
     /// A sample of receipts that are yet to be verified, each with a position that it has to cover.
@@ -27,7 +29,7 @@ pub struct Ledger {
     position: u64,
     /// The latest first submission among the messages output so far.
     output_submitted_at: Duration,
-    /// Acceptances from before then are void.
+    /// What was accepted before then may have been forgotten, and so has no claim to its place in the order.
     sender_disk_replaced_at: Option<Duration>,
     next_sample_at: Duration,
 }
@@ -60,6 +62,8 @@ impl Ledger {
     pub fn new(load: &Load, keep_bytes: Option<u64>) -> Ledger {
         Ledger {
             meter: Meter::new(load),
+            history: History::new(),
+            refusals: 0,
             violations: Violations::default(),
             trail: Trail::new(keep_bytes),
             receipts: Vec::new(),
@@ -76,6 +80,7 @@ impl Ledger {
         let entry = Entry { due_at: due.at, bytes: due.bytes, ..Entry::default() };
         self.accounts[due.producer as usize].unsettled.push_back(entry);
         self.meter.note_due(due.at);
+        self.history.note_due(due.at);
     }
 
     /// The sizes of the due messages from `first_seq` on, for as long as `fits` takes them. They count as submitted.
@@ -105,16 +110,9 @@ impl Ledger {
         if opens_call && std::mem::take(&mut account.may_fall_back) {
             account.accepted = account.saved;
         }
-        self.meter.refusals += u64::from(answer.refusal.is_some());
-        if let Some(check) = account.fault_in(answer, self.window) {
-            let Account { submitted, accepted, saved, .. } = account;
-            let (accepted_now, saved_now) = (answer.accepted_through, answer.saved_through);
-            let detail = format!(
-                "producer {producer} had submitted {submitted}, accepted {accepted} and saved {saved}, and was told \
-                 accepted {accepted_now}, saved {saved_now}, {:?}",
-                answer.refusal
-            );
-            return self.violations.flag(now, check, detail);
+        self.refusals += u64::from(answer.refusal.is_some());
+        if let Some(check) = account.first_broken_by(answer, self.window) {
+            return self.violations.flag(now, check, format_args!("producer {producer} {}", account.contrast(answer)));
         }
         for seq in account.accepted + 1..=answer.accepted_through {
             account.entry(seq).expect("it is submitted and not saved").accepted_at = Some(now);
@@ -122,6 +120,7 @@ impl Ledger {
         for seq in account.saved + 1..=answer.saved_through {
             let entry = account.entry(seq).expect("it is submitted and not saved");
             self.meter.note_saved(now, entry.due_at, entry.bytes);
+            self.history.note_wait(now, entry.due_at);
             if seq == answer.saved_through && now >= self.next_sample_at {
                 entry.receipt = Some(Bytes::copy_from_slice(&answer.receipt));
                 self.next_sample_at = now + RECEIPT_SAMPLE_GAP;
@@ -158,19 +157,20 @@ impl Ledger {
     }
 
     /// Whatever is unsettled now counts as lost or stalled.
-    pub fn close(&mut self, now: Duration) {
-        for (producer, account) in self.accounts.iter().enumerate() {
-            let (saved, output, due) =
-                (account.saved, account.output, account.settled + account.unsettled.len() as u64);
-            if account.settled < due {
-                let check = if saved > output { Check::Lost } else { Check::Stalled };
-                let detail = format_args!("producer {producer}: {due} due, {saved} saved, {output} output");
-                self.violations.flag(now, check, detail);
-            }
-            let unsaved = account.unsettled.iter().skip((saved - account.settled) as usize);
-            unsaved.for_each(|entry| self.meter.note_wait(now, entry.due_at));
+    pub fn close(&mut self, now: Duration) -> Headline {
+        for (producer, account) in self.accounts.iter().enumerate().filter(|(_, account)| !account.unsettled.is_empty())
+        {
+            let Account { settled, unsettled, saved, output, .. } = account;
+            let due = settled + unsettled.len() as u64;
+            let check = if saved > output { Check::Lost } else { Check::Stalled };
+            self.violations.flag(
+                now,
+                check,
+                format_args!("producer {producer}: {due} due, {saved} saved, {output} output"),
+            );
+            account.unsaved_due_at().for_each(|due_at| self.history.note_wait(now, due_at));
         }
-        self.meter.close_gap(now);
+        self.meter.headline(now, self.accounts.iter().flat_map(Account::unsaved_due_at))
     }
 
     fn book_output(&mut self, output: Output) -> Result<(), Check> {
@@ -197,7 +197,7 @@ impl Account {
         self.unsettled.get_mut(seq.checked_sub(self.settled + 1)? as usize)
     }
 
-    fn fault_in(&self, answer: &SubmitResponse, window: u64) -> Option<Check> {
+    fn first_broken_by(&self, answer: &SubmitResponse, window: u64) -> Option<Check> {
         let (accepted, saved) = (answer.accepted_through, answer.saved_through);
         let refusal = answer.refusal.as_ref();
         first_broken([
@@ -208,6 +208,18 @@ impl Account {
             (accepted.saturating_sub(saved) <= window, Check::Window),
             (refusal.is_none_or(|it| it.next_seq > accepted && it.reason() != Reason::TooLarge), Check::Refusal),
         ])
+    }
+
+    fn contrast(&self, answer: &SubmitResponse) -> String {
+        let Account { submitted, accepted, saved, .. } = self;
+        format!(
+            "had submitted {submitted}, accepted {accepted} and saved {saved}, and was told accepted {}, saved {}, {:?}",
+            answer.accepted_through, answer.saved_through, answer.refusal
+        )
+    }
+
+    fn unsaved_due_at(&self) -> impl Iterator<Item = Duration> {
+        self.unsettled.iter().skip((self.saved - self.settled) as usize).map(|entry| entry.due_at)
     }
 
     fn settle(&mut self, receipts: &mut Vec<(u64, Bytes)>) {

@@ -3,10 +3,11 @@
 use std::collections::BTreeSet;
 use std::fmt;
 
+use scree_faults::{Headline, WaitFigures};
 use serde::Serialize;
 
 use super::costs::CostFigures;
-use super::meter::{Slice, StreamFigures, WaitFigures};
+use super::history::Slice;
 use super::proofs::ProofFigures;
 use super::violations::Violation;
 use super::vitals::Vitals;
@@ -14,8 +15,14 @@ use super::vitals::Vitals;
 #[derive(Debug, Serialize)]
 pub struct Report {
     pub violations: Vec<Violation>,
+    pub messages_due: u64,
+    pub messages_saved: u64,
+    pub messages_output: u64,
+    pub refusals: u64,
     #[serde(flatten)]
-    pub stream: StreamFigures,
+    pub headline: Headline,
+    /// The warm-up included.
+    pub wait_all_max_ms: f64,
     #[serde(flatten)]
     pub costs: CostFigures,
     #[serde(flatten)]
@@ -23,13 +30,15 @@ pub struct Report {
     pub receipts_verified: usize,
     pub startup_s: f64,
     pub drain_s: f64,
+    /// The longest that an event took to be in force after it was due.
     pub fault_lag_max_s: f64,
     pub waits_over_time: Vec<Slice>,
+    /// One for each line of progress.
     pub seconds: Vec<Progress>,
     pub vitals: Vec<Vitals>,
 }
 
-/// The last second.
+/// What happened in the last second.
 #[derive(Debug, Serialize)]
 pub struct Progress {
     pub at_s: f64,
@@ -39,7 +48,7 @@ pub struct Progress {
     pub unsaved: u64,
     pub corrupt: usize,
     pub violations: usize,
-    /// By their places in the host list.
+    /// On the routes in use. Both lists give places in the host list.
     pub machines_in_use: BTreeSet<usize>,
     pub out_of_touch: Vec<usize>,
 }
@@ -70,19 +79,18 @@ impl fmt::Display for Report {
 
 impl Report {
     fn write_stream(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let stream = &self.stream;
-        let StreamFigures { messages_due: due, messages_saved: saved, messages_output: output, refusals, .. } = stream;
+        let Report { messages_due: due, messages_saved: saved, messages_output: output, refusals, headline, .. } = self;
         writeln!(f, "Messages  {due} due, {saved} saved, {output} output; {refusals} refusals")?;
-        write!(f, "Rate      {:.0} saved a second, {:.1} Mbit/s", stream.saved_per_s, stream.saved_mbit_s)?;
-        if let Some(share) = stream.saved_share_of_capacity {
+        write!(f, "Rate      {:.0} saved a second, {:.1} Mbit/s", headline.saved_per_s, headline.saved_mbit_s)?;
+        if let Some(share) = headline.saved_share_of_capacity {
             write!(f, ", {:.0}% of the honest path's capacity", 100.0 * share)?;
         }
-        let WaitFigures { wait_p50_ms: p50, wait_p99_ms: p99, wait_p999_ms: p999, wait_max_ms: max } = stream.waits;
+        let WaitFigures { wait_p50_ms: p50, wait_p99_ms: p99, wait_p999_ms: p999, wait_max_ms: max } = headline.waits;
         write!(f, "\nWait      p50 {p50:.1} ms, p99 {p99:.1} ms, p99.9 {p999:.1} ms, longest {max:.1} ms")?;
-        if let Some(round_trip) = stream.honest_rtt_ms {
+        if let Some(round_trip) = headline.honest_rtt_ms {
             write!(f, "; the best honest round trip is {round_trip:.0} ms")?;
         }
-        writeln!(f, "\nGaps      the output never stood still for more than {:.2} s", stream.longest_gap_s)
+        writeln!(f, "\nGaps      the output never stood still for more than {:.2} s", headline.longest_gap_s)
     }
 
     fn write_mesh(&self, f: &mut fmt::Formatter) -> fmt::Result {

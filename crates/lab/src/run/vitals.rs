@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use scree_base::NodeId;
+use scree_faults::WaitFigures;
 use serde::Serialize;
 
-use super::meter::WaitFigures;
 use crate::usage::{MachineUsage, ProcessUsage, count_descriptors};
 
 #[derive(Debug, Serialize)]
@@ -54,14 +54,9 @@ impl Footprint {
         let answered = || machines.iter().flatten();
         let nodes: BTreeMap<_, _> = answered()
             .flat_map(|machine| &machine.nodes)
-            .map(|&(node, ProcessUsage { rss_mib, .. }, descriptors)| (node, Usage { rss_mib, descriptors }))
+            .map(|it| (it.node, Usage { rss_mib: it.process.rss_mib, descriptors: it.descriptors }))
             .collect();
         let relays = nodes.iter().filter(|(node, _)| node.is_relay()).map(|(_, usage)| usage);
-        let whole = |&MachineUsage { cpu_busy_s, cpu_idle_s, memory_used_mib, .. }: &MachineUsage| Machine {
-            cpu_busy_s,
-            cpu_idle_s,
-            memory_used_mib,
-        };
         Footprint {
             sender: nodes.get(&NodeId::SENDER).copied().unwrap_or_default(),
             receiver: nodes.get(&NodeId::RECEIVER).copied().unwrap_or_default(),
@@ -70,8 +65,15 @@ impl Footprint {
             checker: Usage::own(),
             folder_mib: answered().map(|machine| machine.folder_mib).sum(),
             load_average: answered().map(|machine| machine.load_average).fold(0.0, f64::max),
-            machines: machines.iter().map(|machine| machine.as_ref().map(whole)).collect(),
+            machines: machines.iter().map(|machine| machine.as_ref().map(Machine::of)).collect(),
         }
+    }
+}
+
+impl Machine {
+    fn of(usage: &MachineUsage) -> Machine {
+        let MachineUsage { cpu_busy_s, cpu_idle_s, memory_used_mib, .. } = *usage;
+        Machine { cpu_busy_s, cpu_idle_s, memory_used_mib }
     }
 }
 

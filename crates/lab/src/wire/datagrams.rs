@@ -27,8 +27,9 @@ pub struct FaultyDatagrams<D> {
     links: Links,
     /// By the time of arrival, then by the order of coming.
     travelling: BTreeMap<(Duration, u64), Volley>,
-    volleys: u64,
+    volleys_launched: u64,
     held_bytes: usize,
+    /// Kept to spare each send an allocation.
     stamped: Vec<u8>,
 }
 
@@ -49,7 +50,7 @@ impl<D: Datagrams> FaultyDatagrams<D> {
             links: Links::new(charter.node, charter.neighbours.clone(), board.clone()),
             board,
             travelling: BTreeMap::new(),
-            volleys: 0,
+            volleys_launched: 0,
             held_bytes: 0,
             stamped: Vec::new(),
         }
@@ -60,9 +61,9 @@ impl<D: Datagrams> FaultyDatagrams<D> {
             let datagrams: Vec<_> = batch.datagrams().filter_map(<[u8]>::split_first_chunk::<STAMP_BYTES>).collect();
             for together in datagrams.chunk_by(|(a, _), (b, _)| a == b) {
                 if let Some((arrives, volley)) = Volley::launch(&mut self.links, from, together) {
-                    self.volleys += 1;
+                    self.volleys_launched += 1;
                     self.held_bytes += volley.bytes.len();
-                    self.travelling.insert((arrives, self.volleys), volley);
+                    self.travelling.insert((arrives, self.volleys_launched), volley);
                 }
             }
         });
@@ -90,7 +91,7 @@ impl<D: Datagrams> Datagrams for FaultyDatagrams<D> {
         while let Some(first) = self.travelling.first_entry().filter(|first| first.key().0 <= now) {
             let volley = first.remove();
             self.held_bytes -= volley.bytes.len();
-            if self.links.from(volley.peer).stayed_up(volley.sent, now) {
+            if self.links.incoming(volley.peer).stayed_up(volley.sent, now) {
                 deliver(volley.from, Batch { bytes: &volley.bytes, stride: volley.stride });
             }
         }
@@ -117,7 +118,7 @@ impl Volley {
         let (sent_ns, peer) = decode::<Stamp>(stamp).ok().filter(|&(_, peer)| links.is_neighbour(peer))?;
         let now = clock::now();
         let sent = if links.is_abroad(peer) { now } else { Duration::from_nanos(sent_ns).min(now) };
-        let link = links.from(peer);
+        let link = links.incoming(peer);
         let (mut bytes, mut arrives) = (Vec::with_capacity(datagrams.len() * first.len()), None);
         for (_, datagram) in datagrams {
             if let Some(time) = link.carry_datagram(sent, datagram.len()) {

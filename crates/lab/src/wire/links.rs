@@ -20,7 +20,9 @@ pub struct Links {
 
 struct Known {
     link: Link,
+    /// As for [`Board::link`].
     rank: usize,
+    /// Of the cell, when it was last read.
     version: u64,
     abroad: bool,
 }
@@ -35,7 +37,7 @@ impl Links {
     }
 
     /// The direction that leads from `peer` to this node.
-    pub fn from(&mut self, peer: NodeId) -> &mut Link {
+    pub fn incoming(&mut self, peer: NodeId) -> &mut Link {
         &mut self.current(peer).link
     }
 
@@ -56,6 +58,7 @@ impl Links {
             abroad: false,
         });
         if let Some(condition) = self.board.link(known.rank).news(&mut known.version) {
+            // `impose` knows no present time, from which a queue would have to drain faster.
             known.link.reshape(clock::now(), condition.shape());
             condition.impose(&mut known.link);
             known.abroad = condition.peer_abroad;

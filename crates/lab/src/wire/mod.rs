@@ -34,11 +34,14 @@ use stamp::STAMP_BYTES;
 
 /// Takes a full packet from the kernel in one call.
 const SCRATCH_BYTES: usize = 96 << 10;
+/// A time that has always passed.
+const AT_ONCE: Duration = Duration::ZERO;
 
 pub struct FaultyWire<W> {
     real: W,
     board: Arc<Board>,
     links: Links,
+    /// By the ids that the node knows, which a dial has before there is a real socket.
     connections: BTreeMap<SocketId, Connection>,
     by_real_id: BTreeMap<SocketId, SocketId>,
     /// When each connection that has something under way needs attention. An idle node has no timer.
@@ -52,14 +55,14 @@ pub struct FaultyWire<W> {
 
 struct Connection {
     peer: NodeId,
-    stage: Stage,
+    phase: Phase,
     /// The real wire sends a preamble with a dialler's first write.
     uncounted_bytes: usize,
     /// The node learns of a call only when the caller's first bytes have crossed the link.
     unannounced: bool,
 }
 
-enum Stage {
+enum Phase {
     /// The real dial, which takes no time, is put off until this one has got through.
     Dialling(Dial, SocketAddr),
     Open(Socket),
@@ -85,88 +88,91 @@ impl<W: Wire> FaultyWire<W> {
     fn add(&mut self, connection: Connection) -> SocketId {
         self.next_id.0 += 1;
         self.connections.insert(self.next_id, connection);
-        self.alarms.insert(self.next_id, Duration::ZERO);
+        self.alarms.insert(self.next_id, AT_ONCE);
         self.next_id
     }
 
     /// Returns the real socket, which is still open.
     fn remove(&mut self, id: SocketId) -> Option<SocketId> {
         self.alarms.remove(&id);
-        let Connection { peer, stage: Stage::Open(socket), .. } = self.connections.remove(&id)? else { return None };
+        let Connection { peer, phase: Phase::Open(socket), .. } = self.connections.remove(&id)? else { return None };
         let real = socket.real;
-        socket.abandon(self.links.from(peer), clock::now());
+        socket.abandon(self.links.incoming(peer), clock::now());
         self.by_real_id.remove(&real);
         Some(real)
     }
 
-    fn handle_real(&mut self, event: Ready, ready: &mut Vec<Ready>) -> Option<()> {
-        match event {
-            Ready::Accepted(real, peer) => {
-                let stage = Stage::Open(Socket::new(real, self.links.is_abroad(peer)));
-                let id = self.add(Connection { peer, stage, uncounted_bytes: 0, unannounced: true });
-                self.by_real_id.insert(real, id);
-            }
-            Ready::Readable(real) => {
-                let id = *self.by_real_id.get(&real)?;
-                self.connections.get_mut(&id)?.socket().ok()?.note_readable();
-                self.alarms.insert(id, Duration::ZERO);
-            }
-            Ready::Writable(real) => {
-                let id = *self.by_real_id.get(&real)?;
-                let connection = self.connections.get_mut(&id)?;
-                if connection.socket().ok()?.flush(&mut self.real) && !connection.unannounced {
-                    ready.push(Ready::Writable(id));
-                }
-            }
+    fn handle_real(&mut self, event: Ready, ready: &mut Vec<Ready>) {
+        let (Ready::Accepted(real, _) | Ready::Readable(real) | Ready::Writable(real)) = event;
+        if let Ready::Accepted(_, peer) = event {
+            let phase = Phase::Open(Socket::new(real, self.links.is_abroad(peer)));
+            let id = self.add(Connection { peer, phase, uncounted_bytes: 0, unannounced: true });
+            self.by_real_id.insert(real, id);
+            return;
         }
-        Some(())
+        let Some(&id) = self.by_real_id.get(&real) else { return };
+        let Some(Connection { phase: Phase::Open(socket), unannounced, .. }) = self.connections.get_mut(&id) else {
+            return;
+        };
+        if let Ready::Readable(_) = event {
+            socket.note_readable();
+            self.alarms.insert(id, AT_ONCE);
+        } else if socket.flush(&mut self.real) && !*unannounced {
+            ready.push(Ready::Writable(id));
+        }
+    }
+
+    fn ring_alarms(&mut self, ready: &mut Vec<Ready>) {
+        let (now, mut alarms) = (clock::now(), std::mem::take(&mut self.alarms));
+        alarms.retain(|&id, alarm| *alarm > now || self.advance(id, now, ready).map(|next| *alarm = next).is_some());
+        self.alarms = alarms;
     }
 
     /// Returns when the connection next needs attention.
     fn advance(&mut self, id: SocketId, now: Duration, ready: &mut Vec<Ready>) -> Option<Duration> {
         let connection = self.connections.get_mut(&id)?;
         let abroad = self.links.is_abroad(connection.peer);
-        let link = self.links.from(connection.peer);
-        match &mut connection.stage {
-            Stage::Dialling(dial, address) => {
+        let link = self.links.incoming(connection.peer);
+        match &mut connection.phase {
+            Phase::Dialling(dial, address) => {
                 if !dial.poll(now, link) {
                     return Some(dial.wake_at());
                 }
                 match self.real.dial(connection.peer, *address) {
                     Ok(real) => {
                         self.by_real_id.insert(real, id);
-                        connection.stage = Stage::Open(Socket::new(real, abroad));
+                        connection.phase = Phase::Open(Socket::new(real, abroad));
                     }
                     Err(_) => {
-                        connection.stage = Stage::Failed;
+                        connection.phase = Phase::Failed;
                         ready.push(Ready::Readable(id));
                     }
                 }
                 None
             }
-            Stage::Open(socket) => {
+            Phase::Open(socket) => {
                 if socket.advance(&mut self.real, link, now, &mut self.scratch) {
                     let call = std::mem::take(&mut connection.unannounced);
                     ready.push(if call { Ready::Accepted(id, connection.peer) } else { Ready::Readable(id) });
                 }
                 socket.wake_at(link)
             }
-            Stage::Failed => None,
+            Phase::Failed => None,
         }
     }
 }
 
 impl<W: Wire> Wire for FaultyWire<W> {
     fn dial(&mut self, peer: NodeId, address: SocketAddr) -> io::Result<SocketId> {
-        let stage = Stage::Dialling(Dial::new(clock::now(), self.links.from(peer)), address);
-        Ok(self.add(Connection { peer, stage, uncounted_bytes: PREAMBLE_BYTES, unannounced: false }))
+        let phase = Phase::Dialling(Dial::new(clock::now(), self.links.incoming(peer)), address);
+        Ok(self.add(Connection { peer, phase, uncounted_bytes: PREAMBLE_BYTES, unannounced: false }))
     }
 
     fn read(&mut self, id: SocketId, buffer: &mut [u8]) -> io::Result<usize> {
         let socket = self.connections.get_mut(&id).ok_or(ErrorKind::NotConnected)?.socket()?;
         let count = socket.read(buffer)?;
         if socket.wants_input() {
-            self.alarms.insert(id, Duration::ZERO);
+            self.alarms.insert(id, AT_ONCE);
         }
         Ok(count)
     }
@@ -175,8 +181,8 @@ impl<W: Wire> Wire for FaultyWire<W> {
         let connection = self.connections.get_mut(&id).ok_or(ErrorKind::NotConnected)?;
         let (peer, socket) = (connection.peer, connection.socket()?);
         let count = socket.write(&mut self.real, buffers)?;
-        if socket.provoke_reset(|| clock::now() + self.links.from(peer).delay()) {
-            self.alarms.insert(id, Duration::ZERO);
+        if socket.provoke_reset(|| clock::now() + self.links.incoming(peer).delay()) {
+            self.alarms.insert(id, AT_ONCE);
         }
         self.board.add(Gauge::BytesOut, (count + std::mem::take(&mut connection.uncounted_bytes)) as u64);
         self.board.add(Gauge::StampBytesOut, STAMP_BYTES as u64);
@@ -185,7 +191,7 @@ impl<W: Wire> Wire for FaultyWire<W> {
 
     /// Between hosts the real network may lose packets too, on a path of its own.
     fn disorder(&self, id: SocketId) -> Option<Disorder> {
-        let Stage::Open(socket) = &self.connections.get(&id)?.stage else { return None };
+        let Phase::Open(socket) = &self.connections.get(&id)?.phase else { return None };
         let real = self.real.disorder(socket.real)?;
         Some(match socket.early_segments() {
             0 => real,
@@ -221,10 +227,7 @@ impl<W: Wire> Wire for FaultyWire<W> {
             self.handle_real(event, ready);
         }
         self.real_ready = events;
-
-        let (now, mut alarms) = (clock::now(), std::mem::take(&mut self.alarms));
-        alarms.retain(|&id, alarm| *alarm > now || self.advance(id, now, ready).map(|next| *alarm = next).is_some());
-        self.alarms = alarms;
+        self.ring_alarms(ready);
         Ok(())
     }
 
@@ -244,10 +247,10 @@ impl<W: Wire> Wire for FaultyWire<W> {
 
 impl Connection {
     fn socket(&mut self) -> io::Result<&mut Socket> {
-        match &mut self.stage {
-            Stage::Dialling(..) => Err(ErrorKind::WouldBlock.into()),
-            Stage::Open(socket) => Ok(socket),
-            Stage::Failed => Err(ErrorKind::ConnectionRefused.into()),
+        match &mut self.phase {
+            Phase::Dialling(..) => Err(ErrorKind::WouldBlock.into()),
+            Phase::Open(socket) => Ok(socket),
+            Phase::Failed => Err(ErrorKind::ConnectionRefused.into()),
         }
     }
 }

@@ -8,6 +8,7 @@ use bytes::{Buf, Bytes};
 use scree_faults::{Link, Pipe};
 use scree_net::{SocketId, Wire};
 
+use super::AT_ONCE;
 use super::stamp::{STAMP_BYTES, Unstamper, WRITE_BYTES_MAX, stamp};
 use crate::clock;
 
@@ -20,6 +21,7 @@ pub struct Socket {
     pub real: SocketId,
     /// Of the emulated link.
     pub round_trip: Duration,
+    /// The far end is on another host, so its stamps mean nothing here.
     abroad: bool,
     /// The end of a write that the kernel had no room for.
     unsent: Vec<u8>,
@@ -29,12 +31,15 @@ pub struct Socket {
     reset_at: Option<Duration>,
     travelling: Pipe<Piece>,
     arrived: VecDeque<Piece>,
+    /// In `travelling` and `arrived`.
     held_bytes: usize,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Inflow {
-    Waiting,
+    /// The kernel may have bytes for us.
+    Pending,
+    /// It has none until it says so.
     Dry,
     Ended,
     Reset,
@@ -54,7 +59,7 @@ impl Socket {
             abroad,
             unsent: Vec::new(),
             unstamper: Unstamper::default(),
-            inflow: Inflow::Waiting,
+            inflow: Inflow::Pending,
             reset_at: None,
             travelling: Pipe::default(),
             arrived: VecDeque::new(),
@@ -64,7 +69,7 @@ impl Socket {
 
     pub fn note_readable(&mut self) {
         if self.inflow == Inflow::Dry {
-            self.inflow = Inflow::Waiting;
+            self.inflow = Inflow::Pending;
         }
     }
 
@@ -87,7 +92,7 @@ impl Socket {
 
     /// When `advance` next has something to do.
     pub fn wake_at(&self, link: &Link) -> Option<Duration> {
-        let at_once = self.wants_input().then_some(Duration::ZERO);
+        let at_once = self.wants_input().then_some(AT_ONCE);
         [at_once, self.reset_at, self.travelling.wake_at(link)].into_iter().flatten().min()
     }
 
@@ -110,7 +115,7 @@ impl Socket {
 
     pub fn wants_input(&self) -> bool {
         let bytes_max = if self.abroad { HELD_FROM_ABROAD_BYTES_MAX } else { HELD_BYTES_MAX };
-        self.inflow == Inflow::Waiting && self.held_bytes < bytes_max
+        self.inflow == Inflow::Pending && self.held_bytes < bytes_max
     }
 
     pub fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
@@ -134,6 +139,7 @@ impl Socket {
             return Err(ErrorKind::WouldBlock.into());
         }
         let mut length = 0;
+        // The first is the stamp's place, since the length is not yet known.
         let mut parts = vec![IoSlice::new(&[])];
         for buffer in buffers {
             let part = &buffer[..buffer.len().min(WRITE_BYTES_MAX - length)];
@@ -155,10 +161,11 @@ impl Socket {
         while !self.unsent.is_empty() {
             let mut unsent = std::mem::take(&mut self.unsent);
             let written = self.write_quietly(wire, &[IoSlice::new(&unsent)], unsent.len());
-            self.unsent = if written == 0 { unsent } else { unsent.split_off(written) };
             if written == 0 {
+                self.unsent = unsent;
                 return false;
             }
+            self.unsent = unsent.split_off(written);
         }
         true
     }
@@ -195,6 +202,6 @@ impl Socket {
     }
 
     fn note_reset(&mut self) {
-        (self.inflow, self.reset_at) = (Inflow::Reset, Some(Duration::ZERO));
+        (self.inflow, self.reset_at) = (Inflow::Reset, Some(AT_ONCE));
     }
 }

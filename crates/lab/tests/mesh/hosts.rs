@@ -3,14 +3,14 @@
 use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
-use std::process::{Child, Command, Stdio};
+use std::process::{Command, Stdio};
 
 use scree_base::NodeId;
 use scree_faults::{Attack, Disk, Load, Recipe, Spread, Workload};
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::rig::PROGRAM;
+use crate::rig::{PROGRAM, Process};
 
 const SPREAD: Spread = Spread { relays: 40, machines: 10 };
 const COMMON: [&str; 4] = ["--hosts", "hosts", "--secret", "secret"];
@@ -20,9 +20,6 @@ struct Hosts {
     addresses: Vec<String>,
     dir: TempDir,
 }
-
-/// Ends when it is dropped.
-struct Process(Child);
 
 #[test]
 fn one_injector_attacks_twelve_hosts_and_outlasts_one_of_them() {
@@ -98,12 +95,5 @@ impl Hosts {
         Process(
             command.current_dir(&self.dir).args(args).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap(),
         )
-    }
-}
-
-impl Drop for Process {
-    fn drop(&mut self) {
-        self.0.kill().ok();
-        self.0.wait().ok();
     }
 }

@@ -1,22 +1,13 @@
 //! `scree-lab up`, from the outside.
 
 use std::fs;
-use std::process::{Child, Command, Stdio};
+use std::process::{Command, Stdio};
 
 use rustix::process::{Pid, Signal, kill_process};
 use scree_lab::Addresses;
 use scree_lab::injector::Client;
 
-use crate::rig::{PROGRAM, chain, eventually, state};
-
-/// Also ends the launcher of a test that fails.
-struct Launcher(Child);
-
-impl Drop for Launcher {
-    fn drop(&mut self) {
-        self.0.kill().and_then(|()| self.0.wait()).ok();
-    }
-}
+use crate::rig::{PROGRAM, Process, chain, eventually, state};
 
 fn up(dir: &std::path::Path, topology: &str) -> Command {
     fs::write(dir.join("topology.json"), topology).unwrap();
@@ -34,7 +25,7 @@ fn parent(pid: u32) -> u32 {
 fn nothing_outlives_the_launcher() {
     for signal in [Signal::INT, Signal::TERM, Signal::KILL] {
         let dir = tempfile::tempdir().unwrap();
-        let mut launcher = Launcher(up(dir.path(), &chain().to_string()).stderr(Stdio::null()).spawn().unwrap());
+        let mut launcher = Process(up(dir.path(), &chain().to_string()).stderr(Stdio::null()).spawn().unwrap());
         let file = dir.path().join("mesh/mesh.json");
         eventually(|| file.exists());
         let injector = Client::new(&serde_json::from_slice::<Addresses>(&fs::read(file).unwrap()).unwrap().injector);

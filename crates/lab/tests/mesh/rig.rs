@@ -1,14 +1,15 @@
 //! A chain of sender, r0, r1 and receiver, with one producer.
 
 use std::path::Path;
+use std::process::Child;
 use std::time::{Duration, Instant};
 
 use scree_api::v1::receiver_client::ReceiverClient;
 use scree_api::v1::sender_client::SenderClient;
 use scree_api::v1::{ReadRequest, SubmitRequest, SubmitResponse};
 use scree_base::Topology;
-use scree_lab::Mesh;
 use scree_lab::injector::{Client, NodeReport};
+use scree_lab::{Mesh, Retention};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tokio::runtime::{self, Runtime};
@@ -28,6 +29,9 @@ pub struct Rig {
     submitted: u64,
     dir: TempDir,
 }
+
+/// Ends when it is dropped, also in a test that fails.
+pub struct Process(pub Child);
 
 pub fn chain() -> Value {
     json!({"relays": 2, "links": [["sender", "r0"], ["r0", "r1"], ["r1", "receiver"]]})
@@ -52,7 +56,9 @@ impl Rig {
     /// The chain has already carried one message.
     pub fn start() -> Rig {
         let (dir, topology) = (tempfile::tempdir().unwrap(), serde_json::from_value::<Topology>(chain()).unwrap());
-        let mesh = Mesh::start(Path::new(PROGRAM), &topology, dir.path(), 100_000, None).unwrap();
+        let mesh =
+            Mesh::start(Path::new(PROGRAM), &topology, dir.path(), &Retention { window: 100_000, keep_bytes: None })
+                .unwrap();
         let runtime = runtime::Builder::new_current_thread().enable_all().build().unwrap();
         let mut rig = Rig { injector: Client::new(&mesh.addresses.injector), mesh, runtime, submitted: 0, dir };
         rig.deliver(1);
@@ -122,5 +128,12 @@ impl Rig {
             let mut answers = SenderClient::new(channel).submit(requests).await.unwrap().into_inner();
             answers.message().await.unwrap().unwrap()
         })
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        self.0.kill().ok();
+        self.0.wait().ok();
     }
 }
