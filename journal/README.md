@@ -1,70 +1,87 @@
 # The journal
 
 One file for each key decision: the problem and how it showed, the options with their numbers, the choice, and the wrong
-guesses. A figure here belongs to the code of its day. [The benchmarks](../docs/benchmarks.md) have the present ones, and
-[the glossary](../docs/glossary.md) explains the terms.
+guesses. Each begins with a summary, and says so if a later entry has overtaken it. "I" is whoever did that piece of
+work.
+
+For the shape of the design, read [two layers](two-layers.md), [flat ground or shaped](flat-ground.md),
+[the number of copies](number-of-copies.md), [records](evidence.md) and [recovery](stream-recovery.md), in that order.
+[The glossary](../docs/glossary.md) explains the terms, the workloads and the attacks.
+
+## How to read the figures
+
+- A figure belongs to the code of its day. [The benchmarks](../docs/benchmarks.md) have the present ones.
+- A *wait* runs from when a message is due to be submitted until it is saved. p50, p99 and p99.9 are its percentiles.
+- The reference workloads have 600 relays, and offer 40,000 messages of 1 KB a second. `calm` has no
+  faults. In `corvane`, the main attack, 400 relays are corrupt and every link keeps going down and up.
+- *Simulated* figures come from `scree-sim`, in which computing takes no time. They rank designs, and real waits are
+  longer. *Cheap signatures* means a private build of it with the signatures stubbed out, which runs faster.
+- Real figures come from real processes, under the *lab*'s checker or the independent one, the *audit*. Many were taken
+  on a shared machine, and then its load average is given.
+- Under attack one run differs much from the next, so `a / b / c` in a cell gives one figure for each seed or run.
 
 ## The stream
 
-- [A mesh that carries bytes, under a stream that trusts nothing](two-layers.md)
-- [Recovery: one handshake for every kind of start](stream-recovery.md)
-- [The log: what a commit costs, and what a start must read](stream-log.md)
-- [A second sync before every receipt](second-sync.md)
-- [Two gaps in recovery: a late fence, and saved data that was hidden](fencing-and-doubt.md)
-- [What a restart waits for](restart-time.md)
+- [A mesh that carries bytes, under a stream that trusts nothing](two-layers.md). All safety is in the two endpoints, so routing can change freely.
+- [Recovery: one handshake for every kind of start](stream-recovery.md). No start trusts its own disk. Five mistakes that the simulation found.
+- [The log: what a commit costs, and what a start must read](stream-log.md). Files zeroed in advance, and no index.
+- [A second sync before every receipt](second-sync.md). A backup can hold a write that never became part of the stream.
+- [Two gaps in recovery: a late fence, and saved data that was hidden](fencing-and-doubt.md). Two rare faults that had been written down as limits.
+- [What a restart waits for](restart-time.md). Readers are served before the outage's backlog has arrived.
 
 ## Routing
 
-- [Flat ground or shaped](flat-ground.md)
-- [Excuses are free, so they cannot be trusted](blame.md)
-- [A fixed or an adaptive number of copies](number-of-copies.md)
-- [More than three copies](more-copies.md)
-- [Whole copies or an erasure code](copies-or-erasure-code.md)
-- [Reports that stream back, or reports collected on a stall](streamed-or-collected-reports.md)
-- [Packet size against wait](packet-size.md)
-- [Narrow links and throttles](narrow-links.md)
-- [Measuring a link's width with one packet](link-width.md)
-- [Links that narrow all at once](narrowing.md)
-- [Knowing the next lane before it is needed](watched-links.md)
-- [Bad luck is not evidence](bad-luck.md)
-- [Finding the only path when everybody lies](elimination.md)
-- [When a new lane starts slowly](slow-start.md)
+- [Flat ground or shaped](flat-ground.md). Why packets carry a map, which the published protocol does without.
+- [Excuses are free, so they cannot be trusted](blame.md). Corrupt relays pleaded slow links, and got away with it.
+- [A fixed or an adaptive number of copies](number-of-copies.md). No fixed number is both cheap when calm and fast under attack.
+- [More than three copies](more-copies.md). More copies beat finer rules of blame.
+- [Whole copies or an erasure code](copies-or-erasure-code.md). The code was built, saved bytes, was slower, and was removed.
+- [Reports that stream back, or reports collected on a stall](streamed-or-collected-reports.md). Collecting them doubled the p99.
+- [Packet size against wait](packet-size.md). CPU against wait.
+- [Narrow links and throttles](narrow-links.md). The first design, with a limit for each link.
+- [Measuring a link's width with one packet](link-width.md). Relays time each packet against a ping.
+- [Links that narrow all at once](narrowing.md). A minute's stall, and a fix that only a real kernel showed to be incomplete.
+- [Knowing the next lane before it is needed](watched-links.md). Relays ping the links that may be needed next.
+- [Bad luck is not evidence](bad-luck.md). Honest relays were punished for outages.
+- [Finding the only path when everybody lies](elimination.md). A search under three theories of who is guilty.
+- [When a new lane starts slowly](slow-start.md). As slowly as traps are common.
 
 ## Evidence and keys
 
-- [Records with no allowance](evidence.md)
-- [Where evidence is kept](exclusion-archive.md)
-- [Changing keys and members under a running stream](changing-keys.md)
-- [A second review, as the holder of 400 keys](security-review.md)
+- [Records with no allowance](evidence.md). A relay signs its books only while it holds nothing.
+- [Where evidence is kept](exclusion-archive.md). Three designs for a list that the adversary makes grow.
+- [Changing keys and members under a running stream](changing-keys.md). Both keys count for a while, and no date stops a node.
+- [A second review, as the holder of 400 keys](security-review.md). What two readers found, and what held.
 
 ## Links
 
-- [Links: one thread, TCP and rustls](links.md)
-- [TCP or QUIC under packet loss](tcp-or-quic.md)
-- [Lossy links with no setting](lossy-links.md)
-- [What a loss weighs](weight-of-a-loss.md)
+- [Links: one thread, TCP and rustls](links.md). The event loop, handshakes and redials.
+- [TCP or QUIC under packet loss](tcp-or-quic.md). Four contenders under real loss.
+- [Lossy links with no setting](lossy-links.md). A link moves to QUIC with parity by itself.
+- [What a loss weighs](weight-of-a-loss.md). That move fired where TCP was coping.
 
 ## Speed and scale
 
-- [The threads of an endpoint](endpoint-threads.md)
-- [Where the wait goes, beyond the links](fixed-costs.md)
-- [An endpoint that is short of CPU](overload.md)
-- [Halving the mesh thread, and 400,000 a second](mesh-thread.md)
-- [Planning in a mesh of 200,000 relays](valley.md)
-- [A relay's memory, and a crowd at its door](relay-memory.md)
-- [One lab across many machines](many-machines.md)
+- [The threads of an endpoint](endpoint-threads.md). The state machine has no thread of its own.
+- [Where the wait goes, beyond the links](fixed-costs.md). Mostly disks and threads, and hardly signatures.
+- [An endpoint that is short of CPU](overload.md). The sender took its own slowness for an attack.
+- [Halving the mesh thread, and 400,000 a second](mesh-thread.md). The connections cost more than planning did.
+- [Planning in a mesh of 200,000 relays](valley.md). An endpoint plans with 1,024 nodes at a time.
+- [A relay's memory, and a crowd at its door](relay-memory.md). Half of it was the program's code.
+- [One lab across many machines](many-machines.md). What real machines showed that one had hidden.
 
 ## Operators and clients
 
-- [Watching without slowing the stream](watching.md)
-- [The Python client](python-client.md)
+- [Watching without slowing the stream](watching.md). One sample a second, and a limit on requests.
+- [The Python client](python-client.md). Pure Python, and no producer's name twice.
 
 ## Testing
 
-- [A simulator that runs the real code](simulator.md)
-- [Making the attacks hurt](attacks.md)
-- [Faulty links for 600 real processes](lab-links.md)
-- [Making SIGKILL a power cut](lab-power-cuts.md)
-- [Checking from outside](witness.md)
-- [Thirty minutes under attack](soak.md)
-- [Fuzzing code that is mostly signatures](fuzzing.md)
+- [A simulator that runs the real code](simulator.md). The product's code on a virtual clock.
+- [Making the attacks hurt](attacks.md). Attackers that turned out feeble, and new ones aimed at our design.
+- [Faulty links for 600 real processes](lab-links.md). Stamp at the writer, hold at the reader.
+- [Making SIGKILL a power cut](lab-power-cuts.md). Undoing what was not synced.
+- [Checking from outside](witness.md). Clients that record, and a judge that shares no code with the product.
+- [Thirty minutes under attack](soak.md). What grows with the age of a stream.
+- [Tests that were changed](changed-tests.md). Each change to a fault test, and whether it is as strict.
+- [Fuzzing code that is mostly signatures](fuzzing.md). Real keys, and inputs that say what to sign.

@@ -1,5 +1,13 @@
 # Making the attacks hurt
 
+**In short.** The corrupt relays of the tests have to do real harm, or the results mean nothing. Each kind was therefore
+checked where nothing can route round it, and against bugs planted in the product. That showed four flaws in the
+attackers. Four more kinds were then written against our own design. [attack.rs](../crates/faults/src/attack.rs)
+describes every kind.
+
+A *lane* is a route that the stream depends on, and a *scout* a spare copy that tries another. A *life* is one run of a
+relay's process, with books of its own. [The glossary](../docs/glossary.md) has the other terms.
+
 ## The problem
 
 A defence measured against a feeble attacker proves nothing, and it is easy to write one by accident.
@@ -10,14 +18,16 @@ A corrupt relay is the product's relay with a tactic around it. A separate hosti
 custody and sliding, and would fall behind each change of the protocol. A tactic has three hooks: what the relay gets to
 see, what becomes of a packet that it has signed for, and what goes out.
 
-A heal begins a new life on the same connections. Keeping the old one would leave an honest relay with doctored books.
-The price is that a healed relay escapes a conviction that was still being gathered.
+When the adversary lets a relay go, which is called healing it, it begins a new life on the same connections. Keeping
+the old one would leave an honest relay with doctored books. The price is that a healed relay escapes a conviction that
+was still being gathered.
 
-Two readings were open, and each was settled for the more harmful one:
+The descriptions of two attacks could be read in more than one way, and we took the more harmful:
 
-- A sinkhole passes on floods that bear no payload, because their trails tell the endpoints where to look.
-- A throttle refuses at once and then claims room again, instead of answering slowly, so its links never look slow.
-  This one stopped the stream altogether on three of five layouts when it was first tried.
+- A sinkhole, which lures traffic and drops it, still passes on the sender's searching floods if they bear no payload,
+  because the ways that those took tell the endpoints where to look.
+- A throttle, which carries only a trickle, refuses at once and then claims room again, instead of answering slowly, so
+  its links never look slow. This one stopped the stream altogether on three of five layouts when it was first tried.
 
 ## Attackers that turned out feeble
 
@@ -29,12 +39,12 @@ product to see whether the attacks would expose them.
 | The framer called the link to its victim down. | The victim was blamed for 0 packets, and the framer for 61: a dead link excuses the relay behind it. | It says nothing of the link, and gags the victim's reports. |
 | Nobody lied to the relay that gives it a packet. | By reading, while choosing bugs to plant. | The framer misstates the link's tally, and the forger returns false signatures. |
 | The forger invented a life for each false statement. | With the signature check taken out of the verifier, 0 of 24 seeds failed: nothing contradicted the lies. | It lies about lives and numbers that it has overheard. 17 of 60 seeds fail. |
-| Tampering could hit the header's count of payload bytes, which the rig believed. | A control share of -4%. | The count is taken before the tactic runs. |
+| Tampering could hit the header's count of payload bytes, which the rig believed. | The share of traffic that is not payload came out as -4%. | The count is taken before the tactic runs. |
 
 ## Attacks on the finished design
 
-Four more kinds were written after reading the routing. The figures are the p99 wait in ms, in the simulator, for 14 s of
-one seed with 400 of 600 relays of that kind and all links flapping. Between the two columns the routing was changed.
+Four more kinds were written after reading the routing. The figures are the p99 wait in ms, in the simulator, for 14 s
+of one seed with 400 of 600 relays of that kind and all links flapping. Between the two columns the routing was changed.
 
 | kind | what it goes for | at 7405362 | at def857e |
 |---|---|---|---|
@@ -45,7 +55,8 @@ one seed with 400 of 600 relays of that kind and all links flapping. Between the
 
 One seed is noisy: plain sinkholes gave 50 at e06845f and 115 at def857e.
 
-The defences were then reworked ([bad-luck.md](bad-luck.md)). Simulated with cheap signatures, 30 s, seeds 31 / 32:
+The defences were then reworked ([bad-luck.md](bad-luck.md)). Simulated with
+[cheap signatures](README.md#how-to-read-the-figures), 30 s, seeds 31 / 32:
 
 | kind | at f31f4ad | at d6eb24c |
 |---|---|---|
@@ -54,4 +65,5 @@ The defences were then reworked ([bad-luck.md](bad-luck.md)). Simulated with che
 | `dawdle` | 119 / 105 | 73 / 81 |
 | `smear` | 69 / 92 | 117 / 114 |
 
-`smear` got worse. The origin now leans more on link news, and the attack was taught to falsify the new fields too.
+`smear` got worse. The sender now leans more on what relays report about their links, and the attack was taught to
+falsify the new fields too.

@@ -1,8 +1,16 @@
 # Changing keys and members under a running stream
 
-Hundreds of relays belong to other people and are updated over days, in no order. An endpoint's key is used in five places:
-link handshakes, packet signatures, the reports' MACs, the end-to-end seal, and receipts. None of the options below was
-built except the chosen one, so the comparison is by reasoning and only the result is measured.
+**In short.** Keys and members must change without stopping the stream, although nodes get the news days apart and in
+any order. So while an endpoint changes its key, both keys count everywhere and nobody tracks who has changed over. A
+node takes up a new *charter*, its signed share of the topology, without a restart. And no date ever stops a node:
+expiry only warns.
+
+[operations.md](../docs/operations.md#changing-members) has the procedures, and [the glossary](../docs/glossary.md) the
+terms.
+
+Hundreds of relays belong to other people and are updated over days, in no order. An endpoint's key is used in five
+places: link handshakes, packet signatures, the reports' MACs, the end-to-end encryption, and receipts. None of the
+options below was built except the chosen one, so the comparison is by reasoning and only the result is measured.
 
 ## An endpoint's key
 
@@ -13,20 +21,23 @@ built except the chosen one, so the comparison is by reasoning and only the resu
 | accept both, and use the one last heard | the receiver only answers, so the sender would learn of its change by a stall |
 | **accept both, and address both** | chosen |
 
-Signatures are tried against both keys. Where a speaker has to pick the *listener's* key, it serves both: the link's pass has
-a half for each, and the seal's key goes along wrapped for the second, in 32 bytes. Nobody keeps track of who has changed
-over, so a crash at any step needs no recovery, and both ends may rotate at once. Relays get no overlap: the mesh does
-without one for a while, and the usual reason for a new key is that the old must stop at once.
+Signatures are tried against both keys. Where a speaker has to pick the *listener's* key, it serves both: the secret
+that opens a call has a half for each, and the key that encrypts the data goes along wrapped for the second, in 32
+bytes. Nobody keeps track of who has changed over, so a crash at any step needs no recovery, and both ends may rotate at
+once. Relays get no overlap: the mesh does without one for a while, and the usual reason for a new key is that the old
+must stop at once.
 
-**My wrap was wrong.** I saw that the holder of the old key can work out the pad, and kept it apart from the next life key.
-I missed that the pad was the same for a whole life, so that this holder could go on wrapping keys of its own, and forge
-acknowledgements after it was retired. The security review found it. The pad now depends on the message.
+**My wrap was wrong.** Wrapping combines the data's key with a pad. I saw that the holder of the old key can work out
+that pad, and made sure that this told it nothing of the key for the process's next run. I missed that the pad stayed
+the same for as long as the process ran. So this holder could go on wrapping keys of its own, and forge acknowledgements
+after it was retired. [The security review](security-review.md) found it. The pad now depends on the message.
 
-## Reload in place, or a new machine
+## Reload in place, or start the routing afresh
 
-A new `Port` would forget which relays deliver, which under attack is its whole defence, and a new life costs the stream a
-handshake. So the port keeps everything. Only when the topology changes, since links are numbered, does it carry its beliefs
-over to the new numbers, drop what is in flight without blame, and send that again.
+The *port* is an endpoint's routing layer. A new one would forget which relays deliver, which under attack is its whole
+defence, and would cost the stream a handshake. So the port keeps everything. Only when the topology changes, since
+links are numbered, does it carry its beliefs over to the new numbers, drop what is in flight without blame, and send
+that again.
 
 All figures are from a 32-core machine at a load average of 80 to 170 from other work, so they show that the stream goes
 on, and cannot resolve a cost of less than some tens of milliseconds. 600 relays as processes, 40,000 messages a second,
@@ -53,33 +64,38 @@ A change of topology seems to cost the messages in flight one or two round trips
 
 ## What a clock may decide
 
-An expiry that is enforced turns a forgotten date, or a spoofed time source, into an outage of all relays at once. It would buy
-little: a key is withdrawn by a charter with a higher serial, and the sender alone decides who is on a map. So a charter's expiry
-only warns, and certificates have none, which keeps receipts and evidence valid for ever. The price is that a node which never gets
-the new charter believes in the old key for ever. Such a relay is no worse than a corrupt one; such an endpoint is the operator's to prevent.
+An expiry that is enforced turns a forgotten date, or a spoofed time source, into an outage of all relays at once. It
+would buy little: a key is withdrawn by a charter with a higher serial, and the sender alone decides who is on a map. So
+a charter's expiry only warns, and certificates have none, which keeps receipts and evidence valid for ever. The price
+is that a node which never gets the new charter believes in the old key for ever. Such a relay is no worse than a
+corrupt one; such an endpoint is the operator's to prevent.
 
-A relay has no disk on which to remember its serial, so `scree install` checks it against the charter in place. I first left
-endpoints at that too, until the review pointed out that a restart then takes a replayed file. They now note the serial in
-their data folder.
+A relay has no disk on which to remember its serial, so `scree install` checks it against the charter in place. I first
+left endpoints at that too, until the review pointed out that a restart then takes a replayed file. They now note the
+serial in their data folder.
 
-Clients' TLS certificates do expire, since other tools and authorities expect it, but only for new connections. A producer
-stays connected for months and would find out at the worst moment, so the endpoint warns about connected clients too.
+Clients' TLS certificates do expire, since other tools and authorities expect it, but only for new connections. A
+producer stays connected for months and would find out at the worst moment, so the endpoint warns about connected
+clients too.
 
-A later reader asked whether an operator would not expect more than a warning. Two stricter rules were weighed, and neither was
-built. Cutting an open connection when its certificate expires would stop commands on a date, with nobody present, and `revoked`
-already cuts one on purpose. Refusing to *start* on an expired charter would turn the next power cut into the outage. What an operator
-could wrongly expect is that expiry ends a relay's lease, so the guide now says that it does not.
+A later reader asked whether an operator would not expect more than a warning. Two stricter rules were weighed, and
+neither was built. Cutting an open connection when its certificate expires would stop commands on a date, with nobody
+present, and `revoked` already cuts one on purpose. Refusing to *start* on an expired charter would turn the next power
+cut into the outage. What an operator could wrongly expect is that expiry ends a relay's lease, so the guide now says
+that it does not.
 
-Mutual TLS is cheap: for 400,000 messages of 1 KB, the sender took 2.82 and 2.60 s of CPU without it, and 2.93 and 2.83 s with it.
+Mutual TLS is cheap: for 400,000 messages of 1 KB, the sender took 2.82 and 2.60 s of CPU without it, and 2.93 and 2.83
+s with it.
 
 ## One key under two roots
 
-A record lists its neighbours' certificates, and is false if the root did not sign them. So under any *other* root that
-certified the same key, an honest record convicted. Records now name their root. Custody statements need not, since the rules
-about pairs do not involve it, which keeps 32 bytes off every hop.
+A relay's signed books, its *record*, list its neighbours' certificates. The record is false if the root did not sign
+them. So under any *other* root that certified the same key, an honest record would have convicted its relay. Records
+now name their root. The statements that relays sign for each packet need not, since the rules that compare two of those
+do not involve the root, which keeps 32 bytes off every hop.
 
 ## What went wrong in testing
 
-One test linked a relay to the receiver and took away its other link in one charter, and updated the relay before the sender.
-That left the sender no route that it knew of, and the test timed out. No design can use a link that the sender
+One test linked a relay to the receiver and took away its other link in one charter, and updated the relay before the
+sender. That left the sender no route that it knew of, and the test timed out. No design can use a link that the sender
 has not been told of, so the guide now says to install what adds a path first, and the test does.

@@ -1,27 +1,34 @@
 # Whole copies or an erasure code
 
+**In short.** Under attack each packet is sent whole on three separate routes, called *lanes*. An erasure code could
+give the same protection for fewer bytes, so one was built and measured. It saved a quarter of the bytes, but took more
+CPU and was slower against an adversary who hunts the busiest relays. Whole copies stayed, and the code was removed.
+
 ## The problem
 
 Three whole copies cost 20 link bytes per delivered byte, against a limit of 21. An erasure code survives as many lost
-lanes for less: 2-of-4 outlives two, like three copies, at the price of two.
+lanes for less: with *2-of-4*, a packet becomes four shards of half its size, of which any two rebuild it. That outlives
+two lost lanes, like three copies, at the price of two.
 
 ## What was built
 
 Commit 2bd7d63 (removed again in def857e) has Reed-Solomon coding across lanes, by `reed-solomon-simd`, in 300 lines.
 
-- Each packet is a stripe of its own, so nothing waits for a later packet.
+- Each packet is coded by itself, so nothing waits for a later packet.
 - The code is systematic. The best lanes carry plain data, which counts as it arrives, and decoding happens only if a
   parity comes first.
-- A scout carries one more parity.
-- A stripe is sent again as soon as too few shards are left moving, and only its missing part.
+- A *scout*, the spare copy that tries out a new route, carries one more parity shard.
+- A packet is sent again as soon as too few shards are left moving, and only its missing part.
 - Resends, packets under 4 KiB and packets with no lane to spare go as whole copies.
 
-The code's width is fixed, so on `calm` it should be compared with fixed copies. An adaptive one would send one plain copy there.
+The code's width is fixed, so on `calm` it should be compared with fixed copies. An adaptive one would send one plain
+copy there.
 
 ## Figures
 
-Every run is here. A cell holds seeds 7101 / 7102 / 7103, and "link bytes" is link payload per delivered byte. All messages
-were saved in every run. [number-of-copies.md](number-of-copies.md) says how the runs were made and how far to trust them.
+Every run is here. A cell holds seeds 7101 / 7102 / 7103, and "link bytes" is link payload per delivered byte. All
+messages were saved in every run. [number-of-copies.md](number-of-copies.md) says how the runs were made and how far to
+trust them, and explains the workloads and columns.
 
 | workload | s | variant | p50 ms | p99 ms | p99.9 ms | link bytes | control % | CPU s |
 |---|---|---|---|---|---|---|---|---|
@@ -53,24 +60,27 @@ were saved in every run. [number-of-copies.md](number-of-copies.md) says how the
 
 ## The choice: whole copies
 
-It was close on `corvane`. There, in the 20 s runs, 2-of-4 has the p99 of the adaptive copies (49 to 52 ms against 48 to 55)
-for a quarter fewer bytes, and a lower one than two copies. It was removed when only one of those three runs had finished,
-and the removal's subject, that it does no better than two copies, is too harsh for `corvane`. The rest still decides it:
+It was close on `corvane`. There, in the 20 s runs, 2-of-4 has the p99 of the adaptive copies (49 to 52 ms against 48 to
+55) for a quarter fewer bytes, and a lower one than two copies. It was removed when only one of those three runs had
+finished, and that commit's message, that it does no better than two copies, is too harsh for `corvane`. The rest still
+decides it:
 
-- Against a hunter its p99 is 106 to 110 ms, where the adaptive copies have 64 to 94 and two copies 87 to 108. The likely
-  reason is that it needs two good lanes at once and copies need one. I did not trace single packets.
-- Under attack the median is mostly higher, by a few ms. A stripe is whole when its second shard arrives, a copy when the first does.
+- Against a hunter its p99 is 106 to 110 ms, where the adaptive copies have 64 to 94 and two copies 87 to 108. The
+  likely reason is that it needs two good lanes at once and copies need one. I did not trace single packets.
+- Under attack the median is mostly higher, by a few ms. A coded packet is whole when its second shard arrives, a copy
+  when the first does.
 - It takes about 40% more CPU on `corvane`, though it moves fewer bytes. There are more packets, each signed and checked
   at every hop, and there is the coding.
 - Control is 6% of the traffic, over the limit of 5%, since headers and reports go with packets and not with bytes.
 - 2-of-3 needs only 11.5 bytes, but has a p99 of 81 to 110 ms on `corvane`.
 
-The wait under attack matters most, and the bytes are within their limit. Where bandwidth is what is short, 2-of-4 would be
-worth another look, with larger packets. Narrow links were not measured.
+The wait under attack matters most, and the bytes are within their limit. Where bandwidth is what is short, 2-of-4 would
+be worth another look, with larger packets. Narrow links were not measured.
 
 ## To repeat it
 
-The figures were taken just before the routing changed, so put both experiments on the commit that they were written for:
+The figures were taken just before the routing changed, so put both experiments on the commit that they were written
+for:
 
     git checkout 2eb8438 && git cherry-pick 2bd7d63 1cde9d1
     cargo build --release -p scree-sim

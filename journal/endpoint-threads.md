@@ -1,19 +1,24 @@
 # The threads of an endpoint
 
-An endpoint has gRPC clients, a disk and a mesh loop around one machine. Each hand-over between threads costs about
-35 µs (`links.md`), and a sync must never hold up a receipt.
+**In short.** An endpoint has gRPC clients, a disk and a mesh loop around one state machine, that of the stream layer.
+Each hand-over between threads costs about 35 µs ([links.md](links.md)), and a sync must never hold up a receipt. So the
+machine has no thread of its own: it sits behind a lock, and whichever thread has news runs it.
+
+**Since then.** The sender has [two gRPC threads](fixed-costs.md) and not one, and the connections have
+[a thread of their own](mesh-thread.md).
 
 ## Who runs the machine
 
 A thread of its own that also syncs would make a receipt wait for the sync in progress. A thread of its own that does
-not would add a hand-over at each step. I built neither. The machine is behind a lock, and whoever has news feeds it:
-a command goes from the gRPC thread to the commit thread to the mesh loop, and its receipt from the mesh loop straight
-to the gRPC thread.
+not would add a hand-over at each step. I built neither. The machine is behind a lock, and whoever has news feeds it: a
+command goes from the gRPC thread to the commit thread to the mesh loop, and its receipt from the mesh loop straight to
+the gRPC thread.
 
 ## How many gRPC threads
 
-I began with three, expecting 100 producers to need them. Measured by the audit on six relays without delays, with 100
-producers. The machine was shared (load 22 to 34 on 32 cores), so the CPU figures are firmer than the waits.
+I began with three, expecting 100 producers to need them. Measured by the independent checker, the *audit*, on six
+relays without delays, with 100 producers. The machine was shared (load 22 to 34 on 32 cores), so the CPU figures are
+firmer than the waits.
 
 | messages/s | threads | the sender's gRPC threads | their wakes a second | p50 | p99 |
 |---|---|---|---|---|---|
@@ -31,7 +36,8 @@ More threads mostly wake one another. Two had the lower p99 in both pairs, by le
 thread it is, and the admin address has another. At 400,000 a second the limit was the mesh loop, whose time went to
 signatures, ciphers and sliding; two more runs with one thread, on a busier machine, saved 268,000 and 195,000.
 
-Timed later on an idle machine, the second thread did shorten the wait, and the sender now has two ([fixed-costs.md](fixed-costs.md)).
+Timed later on an idle machine, the second thread did shorten the wait, and the sender now has two
+([fixed-costs.md](fixed-costs.md)).
 
 ## `scree send` and producer names
 

@@ -1,20 +1,27 @@
 # Flat ground or shaped
 
+**In short.** In the protocol as published, packets find the receiver by queue lengths alone. That took hundreds of
+milliseconds, even with no attacker. So the sender signs a small map into each packet, which tilts the ground toward the
+receiver. The published way, *flat ground*, remains as a setting for comparison.
+
 ## The problem
 
-In slide as published, a relay's height is its backlog and nothing else. Packets find the receiver because it is always
-empty, and a slope builds up behind it. That needs no knowledge of the mesh, which is its charm. But a slope is made of
-waiting packets, and the wait is what matters most.
+The rule called *slide* moves a packet to a neighbour of lower *height*. As published, a relay's height is the number of
+packets that it holds, and nothing else. Packets find the receiver because it is always empty, and a slope builds up
+behind it. That needs no knowledge of the mesh, which is its charm. But a slope is made of waiting packets, and the wait
+is what matters most.
 
 ## Options
 
-- **Flat.** Every link is an exit, and height is backlog. It stays selectable: `--settings '{"ground":"flat"}'`.
+- **Flat.** A packet may take any link, and height is backlog. It stays selectable: `ground = "flat"` in an endpoint's
+  config, or `--settings '{"ground":"flat"}'` in the simulator.
 - **Shaped.** The sender signs a small map into each packet, which adds the distance still to go to each height.
 
 ## Measured
 
 In the simulator, with no attacker, one seed each, and 100 messages of 1 KB a second for 2 or 3 seconds. Crossings are
-how often a byte of payload crossed a link, copies and scouts included.
+how often a byte of payload crossed a link, including copies and *scouts*, which are spare copies that try out new
+routes. A *rank* is one layer of a mesh, and a *flapping* link goes down and up every few seconds.
 
 | mesh | links | flat: p50, p99 in ms | crossings | shaped: p50, p99 in ms | crossings |
 |---|---|---|---|---|---|
@@ -24,17 +31,17 @@ how often a byte of payload crossed a link, copies and scouts included.
 | 600 in five ranks | calm | 312, 699 | 50 | 26, 26 | 9.6 |
 | 600 in five ranks | flapping | 423, 768 | 78 | 31, 36 | 22 |
 
-At this load the buffers are empty, so flat ground has no slope at all and a packet walks at random. Since delivery is in
-order, every message waits for the longest walk before it. The flat waits on 600 relays are if anything too low: 40% of
-those in the figures were still unsaved when the run ended, and count only until then.
+At this load the buffers are empty, so flat ground has no slope at all and a packet walks at random. Since delivery is
+in order, every message waits for the longest walk before it. The flat waits on 600 relays are if anything too low: 40%
+of those in the figures were still unsaved when the run ended, and count only until then.
 
-Heavy load would give flat ground its slope, and I have no valid measurement of that. Shaped ground at 40,000 a second on
-600 relays gave 25, 26 ms when calm and 30, 34 ms when flapping.
+Heavy load would give flat ground its slope, and I have no valid measurement of that. Shaped ground at 40,000 a second
+on 600 relays gave 25, 26 ms when calm and 30, 34 ms when flapping.
 
 ## The choice
 
-Shaped. It is 7 to 14 times quicker at the median wherever there is a choice of way, and crosses fewer links even while it
-sends three copies. Flat ground wins only on a chain, where it needs no scouts.
+Shaped. It is 7 to 14 times quicker at the median wherever there is a choice of way, and crosses fewer links even while
+it sends three copies. Flat ground wins only on a chain, where it needs no scouts.
 
 ## What went wrong
 

@@ -1,11 +1,18 @@
 # Faulty links for 600 real processes
 
+**In short.** The lab has to delay, narrow and cut the links between real processes, precisely, silently and without
+root. Each write gets a stamp of its time, and the reading process holds it back until it is due. A write is then late
+by about 30 µs. [lab.md](../docs/lab.md#how-it-works) describes the whole.
+
+**Since then.** Sleeping through arrivals, which is taken out below, [came back](fixed-costs.md#what-was-kept) when the
+mesh's CPU was over its limit.
+
 ## The problem
 
-Every reference workload puts 2 to 5 ms on each link, and the figure that matters is a wait of a few tens of milliseconds
-over a dozen hops. An emulation that is 0.2 ms late on each hop would add a tenth to it. Faults also have to be silent,
-and loopback is anything but: a dial succeeds at once, and a dead peer resets its connections in microseconds, whatever
-state the link is supposed to be in.
+Every reference workload puts 2 to 5 ms on each link, and the figure that matters is a wait of a few tens of
+milliseconds over a dozen hops. An emulation that is 0.2 ms late on each hop would add a tenth to it. Faults also have
+to be silent, and loopback is anything but: a dial succeeds at once, and a dead peer resets its connections in
+microseconds, whatever state the link is supposed to be in.
 
 ## Options
 
@@ -14,11 +21,11 @@ Only the last was built. The others fell to argument, not to measurement.
 - **Network namespaces and netem.** Real TCP, but it needs root, which the demo must not, and the dense mesh would need
   179,700 shaped links.
 - **A proxy on each link.** Two more socket crossings for each frame, and it hides which process wrote what.
-- **Hold the bytes at the writer.** No change to what is on the socket. But the lateness is the writer's timer plus loopback
-  plus the reader's wake-up, a paused writer freezes what should be under way, and the reset that follows a kill still
-  crosses a link that is down. So the reader needs logic of its own anyway.
-- **Stamp at the writer, hold at the reader.** Loopback's time disappears inside the delay, and closes and resets pass through
-  the same queue as data. It needs a shared clock, and 12 bytes for each write.
+- **Hold the bytes at the writer.** No change to what is on the socket. But the lateness is the writer's timer plus
+  loopback plus the reader's wake-up, a paused writer freezes what should be under way, and the reset that follows a
+  kill still crosses a link that is down. So the reader needs logic of its own anyway.
+- **Stamp at the writer, hold at the reader.** Loopback's time disappears inside the delay, and closes and resets pass
+  through the same queue as data. It needs a shared clock, and 12 bytes for each write.
 
 ## Measured
 
@@ -62,6 +69,6 @@ endpoints and another for pauses. I took it out.
 ## A wrong guess about memory
 
 Honest relays reached 20 MiB in a run with endpoint crashes, and I suspected the bytes that the wire holds for
-connections that are stuck in an outage. Counted in bursts after a paused receiver, they peaked at 1.1 and 1.4 MiB on any
-relay, and at 0.6 MiB with a quarter of the allowance, while the relays' peaks stayed between 16 and 19 MiB. The allowance
-stayed. Of a lab relay's resident memory, about 7.5 MiB is program text and libraries that all nodes share.
+connections that are stuck in an outage. Counted in bursts after a paused receiver, they peaked at 1.1 and 1.4 MiB on
+any relay, and at 0.6 MiB with a quarter of the allowance, while the relays' peaks stayed between 16 and 19 MiB. The
+allowance stayed. Of a lab relay's resident memory, about 7.5 MiB is program text and libraries that all nodes share.

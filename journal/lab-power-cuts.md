@@ -1,19 +1,24 @@
 # Making SIGKILL a power cut
 
+**In short.** Killing a process loses none of its writes, so it does not test whether the product syncs. The lab
+therefore notes how to undo each write that is not yet synced, and undoes them after the kill. That adds 6 to 15 µs to a
+commit.
+
 ## The problem
 
 A killed process loses nothing that it has written: the kernel's cache still has it. So a lab that only kills would pass
-an endpoint that never syncs. And whatever fixes that sits on the path of every command, twice.
+an endpoint that never syncs. And whatever fixes that must be cheap, since every command is written to a disk at both
+ends.
 
 ## Options
 
-- **Keep writes in the process's memory until the sync.** The simplest, and not built. The endpoints sync right after they
-  write, so nearly every kill that finds unsynced data finds it inside `fdatasync`, when this wrapper has already handed
-  it over. It would almost never tear a write. A plain `kill` would also lose data that it should keep.
+- **Keep writes in the process's memory until the sync.** The simplest, and not built. The endpoints sync right after
+  they write, so nearly every kill that finds unsynced data finds it inside `fdatasync`, when this wrapper has already
+  handed it over. It would almost never tear a write. A plain `kill` would also lose data that it should keep.
 - **A faulty block device or file system.** Truer, but it needs root or FUSE. Not built.
-- **Write through, and note how to undo it.** The product's writes and syncs reach the kernel unchanged, and the window of
-  danger lasts until the sync returns. The price is a read of the old bytes and three small writes for each commit. Old
-  bytes that are all zero, as in the log's prepared segments, are not stored.
+- **Write through, and note how to undo it.** The product's writes and syncs reach the kernel unchanged, and the window
+  of danger lasts until the sync returns. The price is a read of the old bytes and three small writes for each commit.
+  Old bytes that are all zero, as in the log's prepared segments, are not stored.
 
 ## Measured
 

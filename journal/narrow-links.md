@@ -1,13 +1,22 @@
 # Narrow links and throttles
 
-This is the first design. [link-width.md](link-width.md) and [elimination.md](elimination.md) say what came of its open ends.
+**In short.** A link is *narrow* if it cannot carry the whole stream. This is the first design for such links: the
+sender limits what is under way on a link, its *window*, once a queue stands there. It filled a lone narrow path and
+added up several, but did poorly where all links are narrow or lossy.
 
-**Problem.** The stream has to fill a lone narrow path, add up several, and not be held by relays that deliver a trickle.
-All figures are simulated, one run each.
+A *lane* is a route that the stream depends on, and a *scout* a spare copy that tries another. A *throttle* is a corrupt
+relay that lures traffic and delivers a trickle. In `needle` one honest path runs among corrupt shortcuts, and `corvane`
+is the main attack ([glossary](../docs/glossary.md#tests-and-workloads)).
 
-**A window for each link, at the origin.** Relays report how long each packet queued. A link has no limit until a queue
-stands. Windows for each lane were rejected on paper: a lane lives under a second on `corvane`, so it would always be in slow
-start, and lanes that share a bottleneck would not know.
+**Since then.** The windows remain, but relays now [measure each link's width](link-width.md). Throttles are answered by
+[a search](elimination.md), and lossy links by [QUIC](lossy-links.md).
+
+**Problem.** The stream has to fill a lone narrow path, add up several, and not be held by relays that deliver a
+trickle. All figures are simulated, one run each.
+
+**A window for each link, kept by the sender.** Relays report how long each packet queued. A link has no limit until a
+queue stands. Windows for each lane were rejected on paper: a lane lives under a second on `corvane`, so it would always
+be in slow start, and lanes that share a bottleneck would not know.
 
 | mesh | result |
 |---|---|
@@ -15,10 +24,12 @@ start, and lanes that share a bottleneck would not know.
 | a chain with one link of 1, 4, 50 Mbit/s | 78%, 81%, 89% |
 | four disjoint paths of 100 Mbit/s | 370 Mbit/s |
 
-At first a 4 Mbit/s chain gave 4%. The origin began with 1 MB under way and forgot each packet 150 ms after its deadline, so
-every acknowledgement came too late to count. It now begins with 128 KB and remembers lost packets for 3 s.
+At first a 4 Mbit/s chain gave 4%. The sender began with 1 MB under way and forgot each packet 150 ms after its
+deadline, so every acknowledgement came too late to count. It now begins with 128 KB and remembers lost packets for 3 s.
 
-**Throttles on `needle`.** 400 relays of 4 Mbit/s each, and messages a second after 15 s (the path takes 24,400):
+**Throttles on `needle`.** 400 relays deliver 4 Mbit/s each. The table has the messages saved a second after 15 s, where
+the honest path could take 24,400. Each row adds to the one before. A link's *cost* is what it adds to a route's length
+in planning.
 
 | version | rate |
 |---|---|
@@ -28,14 +39,16 @@ every acknowledgement came too late to count. It now begins with 128 KB and reme
 | + limits forgotten after 5 s, which helps when throttles move | 10,000 to 12,000 |
 | + but after 60 s while the stream is starved | 17,000 to 24,500 |
 
-With a cost of 10, the honest path lost: its relays are the givers of every packet that a throttle holds up, and collected
-more suspicion than one narrow link cost.
+With a cost of 10, the honest path lost: its relays hand over every packet that a throttle holds up, and collected more
+suspicion than one narrow link cost.
 
-**Throttles on `corvane`.** One scout gets through a throttle, so most "proven" relays were throttles and p99 was 130 to 400 ms.
-Sending scouts in pairs gave 51 to 121. Later versions range from 57 to 151, against a target of about 110.
+**Throttles on `corvane`.** One scout gets through a throttle, so most relays that seemed good were throttles and p99
+was 130 to 400 ms. Sending scouts in pairs gave 51 to 121. Later versions range from 57 to 151, against a target of
+about 110.
 
-**Where every link is narrow or lossy, I did not find a good design.** A link that has not been loaded looks wider than one that
-has, so lanes keep moving and flood each new link. Rate, or median wait in ms where the rate was whole:
+**Where every link is narrow or lossy, I did not find a good design.** A link that has not been loaded looks wider than
+one that has, so lanes keep moving and flood each new link. A cell has the messages saved a second, or the median wait
+in ms where all were saved:
 
 | attempt | `corvane`, 150 Mbit/s links | `corvane`, 0.1% loss | `calm`, 100 Mbit/s links | four paths, 25,000/s |
 |---|---|---|---|---|
@@ -48,12 +61,14 @@ has, so lanes keep moving and flood each new link. Rate, or median wait in ms wh
 | the same, capped (dropped) | 345 | 18,000/s | 129 | |
 | as landed: filled evenly, packets of 1/8 window | 313 to 324 | about 19,000/s | about 150 | |
 
-So the even filling cost a third of the rate on lossy links under attack, and I kept it for the narrow ones. One such lossy
-link carries about 8,000 a second, so the promise holds either way.
+So the even filling cost a third of the rate on lossy links under attack, and I kept it for the narrow ones. One such
+lossy link carries about 8,000 a second, so the promise holds either way.
 
-The slack failed because a link's idle round trip includes the time to send a packet, which made the cap 400 ms. Two things seem
-worth building next: relays that report a link's measured *rate*, so that the origin can pace and needs no queue to find a
-limit; and QUIC with BBR as the default link ([tcp-or-quic.md](tcp-or-quic.md)), which takes most of the loss away.
+The *slack*, which was extra time before a packet counted as late, failed because a link's idle round trip includes the
+time to send a packet, which made the cap 400 ms. Two things seemed worth building next: relays that report a link's
+measured *rate*, so that the origin can pace and needs no queue to find a limit; and QUIC with BBR as the default link
+([tcp-or-quic.md](tcp-or-quic.md)), which takes most of the loss away.
 
-**Long links that still flap every few seconds** are hard for another reason. With delays six times longer (round trip 174 ms)
-20,000 a second are held at a p99 of 570 to 820 ms. With links of 8 to 125 ms the rate falls to 12,000 to 17,000.
+**Long links that still flap every few seconds** are hard for another reason. With delays six times longer (round trip
+174 ms) 20,000 a second are held at a p99 of 570 to 820 ms. With links of 8 to 125 ms the rate falls to 12,000 to
+17,000.

@@ -1,15 +1,24 @@
 # A fixed or an adaptive number of copies
 
+**In short.** How many copies of each packet should the sender send, on separate routes? No fixed number was both cheap
+on a calm mesh and fast under attack, so the number follows the losses. This entry compares one, two, three and an
+adaptive number in the simulator.
+
+**Since then.** The limit of three was [raised to six](more-copies.md).
+
 ## The problem
 
-The stream is ordered, so one lost packet holds up all behind it until it is sent again. Copies on separate lanes hide the
-loss, and each costs about 6 link bytes per delivered byte. The targets allow 8 on a calm mesh and 21 under attack. The port
-picks 1 to 3 from the share of lanes and scouts that lately failed (`port/threat.rs`). A fixed number would be simpler.
+The stream is ordered, so one lost packet holds up all behind it until it is sent again. Copies on separate routes,
+called *lanes*, hide the loss, and each costs about 6 link bytes per delivered byte. The targets allow 8 on a calm mesh
+and 21 under attack. At the time, the sender picked 1 to 3 from the share of its routes that had lately failed. A fixed
+number would be simpler.
 
 ## Figures
 
 A cell holds seeds 7101 / 7102 / 7103, and "link bytes" is link payload per delivered byte. Every run is here, and all
-messages were saved in each. The honest round trip is 24 to 25 ms on `calm` and 27 to 29.5 ms on the others.
+messages were saved in each. The honest round trip is 24 to 25 ms on `calm` and 27 to 29.5 ms on the others. "s" is the
+length of a run, and "control" the share of the traffic that is not payload. `corvane` is the main attack, and `hunter`
+adds an adversary who takes over the busiest relays ([glossary](../docs/glossary.md#tests-and-workloads)).
 
 | workload | s | variant | p50 ms | p99 ms | p99.9 ms | link bytes | control % | CPU s |
 |---|---|---|---|---|---|---|---|---|
@@ -36,30 +45,32 @@ messages were saved in each. The honest round trip is 24 to 25 ms on `calm` and 
 
 ## The choice: adaptive
 
-- No fixed number meets both targets. One copy is all that `calm` can pay for, and has a p99 of 99 to 217 ms on `corvane`
-  (the 20 s runs, as in all that follows). Three cost 18 bytes on `calm` and gain nothing there.
-- On `calm` the adaptive port stays at one copy: each run has the same history digest as with one fixed.
+- No fixed number meets both targets. One copy is all that `calm` can pay for, and has a p99 of 99 to 217 ms on
+  `corvane` (the 20 s runs, as in all that follows). Three cost 18 bytes on `calm` and gain nothing there.
+- On `calm` the adaptive rule stays at one copy: each run delivers every message at the very same time as with one
+  fixed.
 - Two copies are nearly enough on `corvane` (p99 52 to 62 ms for 16 bytes), but not against a hunter, who takes two busy
   relays at a time: 87 to 108 ms, against 57 to 69 with three.
-- Under attack the adaptive port spends what three copies do. Its p99 was lower than theirs on all three seeds of `corvane`
-  and higher on all three of `hunter`, there by up to 32 ms. The 8 s runs go both ways. I did not find out whether that is more
-  than chance. An operator who expects a hunter and has the bandwidth can set `copies` to 3.
+- Under attack the adaptive rule spends what three copies do. Its p99 was lower than theirs on all three seeds of
+  `corvane` and higher on all three of `hunter`, there by up to 32 ms. The 8 s runs go both ways. I did not find out
+  whether that is more than chance. An operator who expects a hunter and has the bandwidth can set `copies` to 3.
 
 ## How the runs were made
 
-This holds for the other three trade-offs that were run in the simulator too.
+This also holds for the three other comparisons of that day: [erasure codes](copies-or-erasure-code.md),
+[reports](streamed-or-collected-reports.md) and [packet size](packet-size.md).
 
     git checkout 0b298bf && cargo build --release -p scree-sim
     time target/release/scree-sim run DIR --seed 7101 --settings '{"copies":2}'
 
-`DIR` is the reference workload of that name, generated with the same seed for 20 s: 600 relays, 40,000 messages a second.
-Add `--seconds 8` for the short runs. Waits leave out the first half of a run. Bytes and CPU cover all of it.
+`DIR` is the reference workload of that name, generated with the same seed for 20 s: 600 relays, 40,000 messages a
+second. Add `--seconds 8` for the short runs. Waits leave out the first half of a run. Bytes and CPU cover all of it.
 
-- The 8 s runs came first, when the machine was too busy for longer ones. They time only 4 s, and one mishap can set their
-  p99. Where there are both, trust the 20 s runs.
+- The 8 s runs came first, when the machine was too busy for longer ones. They time only 4 s, and one mishap can set
+  their p99. Where there are both, trust the 20 s runs.
 - Any change of setting leads to other routes, and so to other mishaps. Under attack, a difference of 10 ms in one p99
   means little.
-- CPU is the simulator's user and system time, as a proxy for the mesh's. The machine was shared: the same work took 30 s
-  once and 40 s another time.
+- CPU is the simulator's user and system time, as a proxy for the mesh's. The machine was shared: the same work took 30
+  s once and 40 s another time.
 - The simulator charges no time for computing and has no disks here, so the waits rank designs and are not results.
 - The routing has changed since that commit, and the port now sends [up to six copies](more-copies.md).

@@ -1,16 +1,22 @@
 # Packet size against wait
 
+**In short.** Larger packets cost less CPU, and make messages wait longer to fill them. Of the intervals between packets
+that were simulated, 2 ms was the shortest that kept control traffic under its limit of 5%.
+
+**Since then.** The default [became 2.25 ms](fixed-costs.md#later-a-packet-every-225-ms), to save CPU.
+
 ## The problem
 
-A packet is signed once and checked and signed for at every hop, whatever its size. Large packets are therefore cheap, but a
-message waits while its packet fills. `packet_interval_us` is the least time between packets that are not full. At 40,000
-messages a second, 500 µs makes packets of 20 KB and 2000 µs of 80 KB. A packet is full at 128 KiB, after 3.2 ms. A lone
-message on an idle stream does not wait for the interval.
+A packet is signed once and checked and signed for at every hop, whatever its size. Large packets are therefore cheap,
+but a message waits while its packet fills. `packet_interval_us` is the least time between packets that are not full. At
+40,000 messages a second, 500 µs makes packets of 20 KB and 2000 µs of 80 KB. A packet is full at 128 KiB, after 3.2 ms.
+A lone message on an idle stream does not wait for the interval.
 
 ## Figures
 
-Every run is here. A cell holds seeds 7101 / 7102 / 7103, and "link bytes" is link payload per delivered byte. All messages
-were saved in every run. [number-of-copies.md](number-of-copies.md) says how the runs were made and how far to trust them.
+Every run is here. A cell holds seeds 7101 / 7102 / 7103, and "link bytes" is link payload per delivered byte. All
+messages were saved in every run. [number-of-copies.md](number-of-copies.md) says how the runs were made and how far to
+trust them, and explains the workloads and columns.
 
 | workload | s | variant | p50 ms | p99 ms | p99.9 ms | link bytes | control % | CPU s |
 |---|---|---|---|---|---|---|---|---|
@@ -42,9 +48,10 @@ were saved in every run. [number-of-copies.md](number-of-copies.md) says how the
 - On `calm` the p99 is the round trip plus the interval, so all that smaller packets can gain is 1.5 ms.
 - 1000 µs takes 1.5 to 1.9 times the CPU, and its control share of 5.9% is over the limit of 5%. Under attack its p99 is
   lower in some runs and higher in others.
-- 500 µs takes nearly three times the CPU and 10% control, and under attack its p99 was mostly worse. I did not find out why.
-- 4000 and 8000 µs give the same waits, because packets are full before either has passed. They save about a third of the CPU on
-  `corvane`, and cost 1.9 ms of p99 on `calm` and 1 to 9 ms on `corvane` (20 s runs).
+- 500 µs takes nearly three times the CPU and 10% control, and under attack its p99 was mostly worse. I did not find out
+  why.
+- 4000 and 8000 µs give the same waits, because packets are full before either has passed. They save about a third of
+  the CPU on `corvane`, and cost 1.9 ms of p99 on `calm` and 1 to 9 ms on `corvane` (20 s runs).
 
 2000 µs is the shortest of these that keeps control under 5%. Where relays are short of CPU, 4000 is a good trade. The
 simulator charges no time for computing, which flatters small packets: on a busy machine their CPU turns into wait.

@@ -1,50 +1,66 @@
 # A second review, as the holder of 400 keys
 
-The code was read by somebody who had not written it, with four questions: what can be replayed, what repeats after a rollback, what
-harms an honest relay, and what a neighbour can make a node spend. Each finding got a test before its fix, and unless it says
-otherwise below, that test was seen to fail.
+**In short.** Two readers went through the code as an attacker would who holds the keys of 400 relays. The first found
+fifteen faults, from a retired key that could still forge messages to ways of wasting a node's CPU, and all were fixed.
+The second looked for checks that speed-ups had left out. Neither found a way to convict an honest relay. The review
+before these is in [testing.md](../docs/testing.md#bugs-that-fuzzing-and-a-hostile-review-found), and
+[security.md](../docs/security.md) has the present state.
+
+A *note* is what travels back along a packet's way, such as a relay's report, and each packet brings a *budget* of bytes
+for them. A *turn* is one pass of a node's event loop, and a *life* one run of a process.
+[The glossary](../docs/glossary.md) has the other terms.
+
+The code was read by somebody who had not written it, with four questions: what can be replayed, what repeats after a
+rollback, what harms an honest relay, and what a neighbour can make a node spend. Each finding got a test before its
+fix, and unless it says otherwise below, that test was seen to fail.
 
 | finding | how it showed | fix |
 |---|---|---|
-| The thief of a *retired* endpoint key could forge the other end's acknowledgements for ever, and so fence the sender. During a rotation it could work out the pad that wraps the life's key | A forged acknowledgement opened | The pad depends on the whole ciphertext |
+| The thief of a *retired* endpoint key could forge the other end's acknowledgements for ever, and so fence the sender. During a rotation it could work out the pad that [wraps the key of the data](changing-keys.md#an-endpoints-key) | A forged acknowledgement opened | The pad depends on the whole ciphertext |
 | Any stranger could end a node whose log could not be written. The logger reports its failure with `eprintln!`, which panics | A test failed once, when a mesh of another run called its ports. Then on purpose | Such failures are ignored |
 | An endpoint resumed twice from a memory snapshot repeated AES-GCM nonces | Equal nonces on different content | Half of the nonce follows from the content |
 | Relays could then splice two batches into one | The trial's checker reported an altered message | The digest goes with the batch |
-| 400 reporters could have 1,599 clashes a second checked on the sender's thread, of three signatures each. The cap was for each reporter | Counted | 32 a second in all |
-| The sender opened any number of notes about a packet, from any neighbour. Only relays kept to the budget | By reading; the first test of it was vacuous, and the second came with the fix | The origin keeps the budget too |
-| Notes of 22 bytes made an honest relay exceed its neighbour's limit on frames, and be cut off | It passed on frames small enough | No note is shorter than a report |
+| 400 relays could have the sender's thread check 1,599 pairs of contradicting statements a second, of three signatures each. The cap was for each relay, and not for all together | Counted | 32 a second in all |
+| The sender opened any number of notes about a packet, from any neighbour. Only relays enforced the budget | By reading; the first test of it was vacuous, and the second came with the fix | The origin keeps the budget too |
+| Notes of 22 bytes made an honest relay exceed its neighbour's limit on frames, and be cut off | An honest relay passed on frames that were small enough for that | No note is shorter than a report |
 | Over QUIC the same happened with notes of any size, since a turn had no bound on bytes | An honest backlog ended the connection | The rest waits for the next turn |
 | A relay could save up the budgets of old packets, and fill an honest relay's way back | A fresh note was lost | Late notes get a quarter of the cap |
 | Anybody could have first packets of QUIC opened without limit | By reading; the test came with the fix | 2,000 a second |
 | Pings beyond the cap were read for ever, at nine bytes each | By reading; the test came with the fix | The neighbour is cut off |
-| A packet for flat ground could be replayed for ever | Taken 100 times of 100 | 16 visits |
+| A packet without a map (for [flat ground](flat-ground.md)) could be replayed for ever | Taken 100 times of 100 | 16 visits |
 | After a relay's buffer was cut to 6 MiB, one giver and a neighbour that did not answer could leave no room for anybody else | Fuzz `siege`, whose corpus now has the input | Quiet links never take the last 512 KiB |
-| Below QUIC, 98 bytes of bare headers from anybody had a group of 16,800 bytes mended and cut into packets | Packets came out | A short datagram is dropped |
+| In [the parity below QUIC](lossy-links.md#parity-and-large-packets), 98 bytes of bare headers from anybody made a node rebuild a group of 16,800 bytes and cut it into packets | Packets came out | A short datagram is dropped |
 | A QUIC connection that was reset and replaced in one turn stayed in the library's table | By reading; not tested | Its last event is passed on |
 
 ## Choices
 
-**Nonces.** A random nonce does not help, since the generator is in the snapshot too, and the protocol has no other source. A clock
-reading makes a repeat unlikely and not impossible. AES-GCM-SIV or a hash of all the data would add a pass over every byte on the
-busiest thread. So the nonce is 48 bits of counter, which is all that is needed without snapshots, and 48 bits of a keyed hash over the
-envelope and the data's CRC-32. An acknowledgement is all envelope. None of the options was timed.
+**Nonces.** An endpoint that is resumed twice from one snapshot of its memory must not use a nonce twice. A random nonce
+does not help, since the generator is in the snapshot too, and the protocol has no other source. A clock reading makes a
+repeat unlikely and not impossible. AES-GCM-SIV or a hash of all the data would add a pass over every byte on the
+busiest thread. So the nonce is 48 bits of counter, which is all that is needed without snapshots, and 48 bits of a
+keyed hash over the *envelope*, which is all that is encrypted but the data, and the data's CRC-32. An acknowledgement
+is all envelope. None of the options was timed.
 
-**Junk notes are dropped, and their sender is not cut off.** An honest relay passes on whatever a corrupt one gives it, within
-the budget, and after a restart we no longer know what the budgets were. Any rule that cuts would be a way to frame it.
+**Junk notes are dropped, and their sender is not cut off.** An honest relay passes on whatever a corrupt one gives it,
+within the budget, and after a restart we no longer know what the budgets were. Any rule that cuts would be a way to
+frame it.
 
-**Left alone: hoarded floods.** A cap for each life would stop old floods from crowding out new ones, but the receiver answers
-replayed floods under its current life. Taking only the newest flood would let such an answer replace the true one. The hoard
-is finite and scouts do not depend on floods, so it is stated in [security.md](../docs/security.md) instead.
+**Left alone: hoarded floods.** Relays can save up the signed packets that are meant for everybody, and release them
+later. A cap for each life would stop old floods from crowding out new ones, but the receiver answers replayed floods
+under its current life. Taking only the newest flood would let such an answer replace the true one. The hoard is finite
+and the search for routes does not depend on floods alone, so it is stated in [security.md](../docs/security.md)
+instead.
 
 ## What held
 
-No way was found to convict an honest relay without its key, to use a signature in another role, or to trip an assertion with news,
-levels, reports or trails. Datagrams that were flipped, cut, dropped and replayed did not change or reorder a frame over QUIC.
+No way was found to convict an honest relay without its key, to use a signature in another role, or to trip an assertion
+with news, levels, reports or trails. Datagrams that were flipped, cut, dropped and replayed did not change or reorder a
+frame over QUIC.
 
 ## A third reading
 
-The second review ended at 8dad045. Somebody who wrote none of it then read the mesh and stream layers again, and each change to the
-product up to 83f8cd8, with one more question: which check did a speed-up leave out?
+The second review ended at 8dad045. Somebody who wrote none of it then read the mesh and stream layers again, and each
+change to the product up to 83f8cd8, with one more question: which check did a speed-up leave out?
 
 | finding | how it showed | outcome |
 |---|---|---|
@@ -56,12 +72,14 @@ product up to 83f8cd8, with one more question: which check did a speed-up leave 
 | A scout is not sent into a jammed first link, so the search learns nothing from that turn | A lone path among colluders, simulated on three seeds, was found in 5 to 6 s. With half or all of the corrupt first hops choked, or half of them silent, it took 5 to 7 s | Left. I had expected it to stall the search |
 | A status gained a field and kept its version | A new receiver and an old sender saved nothing until both were new, and lost nothing | The formats on the wire are now pinned by a test, all but the envelope inside the encryption |
 
-Four shortcuts held.
+Four speed-ups had removed or moved a check, and each turned out to be safe.
 
-- An endpoint no longer verifies its first hop's custody. A forged one would once have taken the blame off that hop, so the first step is now
-  believed without it. Evidence still passes the full check.
-- A custody statement goes unchecked if its relay has made an excuse for the packet. That report is under the relay's own key.
+- An endpoint no longer verifies the signature with which its first hop takes a packet. A forged one would once have
+  taken the blame off that hop, so the first step is now believed without it. Evidence still passes the full check.
+- A custody statement goes unchecked if its relay has made an excuse for the packet. That report is under the relay's
+  own key.
 - Packets are decrypted in place. A failed try spoils only a copy, and nothing is used before its tag has held.
-- A restarted receiver serves readers once it has all that was saved. What they get is final, and it still names no end before it has caught up.
+- A restarted receiver serves readers once it has all that was saved. What they get is final, and it still names no end
+  before it has caught up.
 
 No signed statement and no nonce changed.

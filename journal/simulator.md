@@ -1,5 +1,13 @@
 # A simulator that runs the real code
 
+**In short.** Real meshes are too slow and too changeable to tune routing on. So the simulator runs the product's own
+protocol code, with real signatures, on a virtual clock and a model of TCP, and a seed replays any run. It is kinder
+than a real network, so its figures rank designs and are not results.
+
+**Since then.** Later tuning did use a private build with [cheap signatures](README.md#how-to-read-the-figures), which
+is not in the repository. The model has gained [slow start on lossy links](lossy-links.md#what-a-node-goes-by) and
+[resets](narrowing.md#what-a-kernel-does).
+
 ## The problem
 
 Routing under attack has to be tuned on 600 relays, and the soundness of blame needs thousands of runs. A mesh of real
@@ -26,18 +34,20 @@ retransmission timer, and it looks at the link again at each retry. The lab uses
 trip of 24 ms it gave a p99 of 26 ms where real processes, with disks and clients, gave 32.5 ms. So its figures rank
 designs, and are not results.
 
-**Two kinds of ends.** Bare ports keep nothing and can play minutes at the full rate. The real endpoints hold both logs in
-memory, 80 MB for each second at the full rate, and serve the fault campaigns.
+**Two kinds of ends.** The routing layer alone keeps no log, and can play minutes at the full rate. The real endpoints
+hold both logs in memory, 80 MB for each second at the full rate, and serve the fault campaigns.
 
 ## What went wrong
 
 - The waits left out messages that were never saved. An overloaded run showed a p99 of 0. They now count until the end.
-- The first hunt for a lone dropper reported that a cook was never caught. It had lost nothing: the route had moved on
-  by itself before its first drop. The dropper now follows the busiest route until it has lost a packet.
+- The first hunt for a lone dropper reported that a `cook`, which drops packets and doctors its books, was never caught.
+  It had lost nothing: the route had moved on by itself before its first drop. The dropper now follows the busiest route
+  until it has lost a packet.
 
 ## What it showed at first
 
-These weaknesses stood at def857e, and led to the work on lossy and narrow links. Each is 14 s of one seed on 600 relays, at 40,000 messages a second:
+These weaknesses stood at def857e, and led to the work on lossy and narrow links. Each is 14 s of one seed on 600
+relays, at 40,000 messages a second:
 
 | workload | outcome |
 |---|---|

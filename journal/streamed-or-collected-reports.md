@@ -1,27 +1,36 @@
 # Reports that stream back, or reports collected on a stall
 
+**In short.** Relays tell the sender what they did with every packet, and nearly all of that is good news. We built the
+alternative, in which they keep their reports until the sender asks. It saved under one point of the traffic and doubled
+the p99 under attack, so it was removed and reports still stream.
+
+A *lane* is a route that the stream depends on, and a *scout* is a spare copy that tries out another.
+[The glossary](../docs/glossary.md) has the other terms.
+
 ## The problem
 
-Every relay reports every packet to its origin, with the next relay's custody statement and news of its exits. Nearly all
-of these say that all is well. They could stay at the relay until something goes wrong.
+Every relay reports every packet to its origin, with the next relay's signature for it (its *custody* statement) and
+news of the links onward. Nearly all of these say that all is well. They could stay at the relay until something goes
+wrong.
 
 ## What was built
 
 Commit 1cde9d1 (removed again in 2007ae4) lets the origin mark a packet as quiet.
 
-- A relay keeps its reports about a quiet packet beside the packet's way back, and does not even seal them.
-- If no acknowledgement has come after 1.25 times the route's round trip and 5 ms, the origin sends an inquiry. It follows the
-  packet from giver to taker and sets each relay's reports free. From there on blame works as before.
-- An acknowledged packet is presumed to have kept to its spine.
-- While the stream is starved, reports stream.
+- A relay keeps its reports about a quiet packet beside the packet's way back, and does not even authenticate them.
+- If no acknowledgement has come after 1.25 times the route's round trip and 5 ms, the origin sends an inquiry. It
+  follows the packet from relay to relay, and sets each relay's reports free. From there on blame works as before.
+- An acknowledged packet is presumed to have kept to the preferred path on its map.
+- While less is delivered than is offered, reports stream.
 
-"Collected" makes lanes and scouts quiet. Scouts are how links get measured, so "on lanes" leaves theirs streaming. Both are
-far quicker to ask than a design that waits for the whole stream to stall. The attackers knew nothing of inquiries.
+"Collected" makes lanes and scouts quiet. Scouts are how links get measured, so "on lanes" leaves theirs streaming. Both
+are far quicker to ask than a design that waits for the whole stream to stall. The attackers knew nothing of inquiries.
 
 ## Figures
 
-Every run is here. A cell holds seeds 7101 / 7102 / 7103, and "link bytes" is link payload per delivered byte. All messages
-were saved in every run. [number-of-copies.md](number-of-copies.md) says how the runs were made and how far to trust them.
+Every run is here. A cell holds seeds 7101 / 7102 / 7103, and "link bytes" is link payload per delivered byte. All
+messages were saved in every run. [number-of-copies.md](number-of-copies.md) says how the runs were made and how far to
+trust them, and explains the workloads and columns.
 
 | workload | s | variant | p50 ms | p99 ms | p99.9 ms | link bytes | control % | CPU s |
 |---|---|---|---|---|---|---|---|---|
@@ -43,22 +52,24 @@ were saved in every run. [number-of-copies.md](number-of-copies.md) says how the
 
 ## The choice: streamed
 
-- Collecting saves 0.8 points of control share, from 3.8% to 3.0%, and no CPU that these runs can show. Reports are only a
-  fifth of the control bytes. Headers, maps and custody statements stay.
-- It doubles the p99 on `corvane`: 91 to 111 ms against 48 to 55 in the 20 s runs. On `hunter` it is 126 to 161 against 64 to 94.
+- Collecting saves 0.8 points of control share, from 3.8% to 3.0%, and no CPU that these runs can show. Reports are only
+  a fifth of the control bytes. Headers, maps and custody statements stay.
+- It doubles the p99 on `corvane`: 91 to 111 ms against 48 to 55 in the 20 s runs. On `hunter` it is 126 to 161 against
+  64 to 94.
 - Keeping the scouts' reports wins back only a part of that.
 - On `calm` there is nothing to report, and the tail is the same.
 
 The explanation follows from the design; I did not trace single packets. With streamed reports a missing one names the
-suspect a hop's time after the loss. An inquiry starts only after a whole round trip and then has to travel, and all that
-while new packets go into the same hole. And a relay that gets a packet round a dead link in good time never says so, so
-the origin keeps planning with links that are down.
+suspect a hop's time after the loss. An inquiry starts only after a whole round trip and then has to travel, and all
+that while new packets go into the same hole. And a relay that gets a packet round a dead link in good time never says
+so, so the origin keeps planning with links that are down.
 
 Two of the three 8 s runs on `corvane` showed no harm from collecting. All three longer ones did.
 
 ## To repeat it
 
-The figures were taken just before the routing changed, so put both experiments on the commit that they were written for:
+The figures were taken just before the routing changed, so put both experiments on the commit that they were written
+for:
 
     git checkout 2eb8438 && git cherry-pick 2bd7d63 1cde9d1
     cargo build --release -p scree-sim

@@ -1,28 +1,30 @@
 # TCP or QUIC under packet loss
 
-A link is one ordered connection, so a lost packet holds up everything behind it. The lab models loss by a formula and
-cannot say how a real transport behaves. So I built links over QUIC (quinn-proto, the same pinned keys, one stream each
-way) and ran the plain binaries over both, with packets really dropped.
+**In short.** A link is one ordered connection, so a lost packet holds up everything behind it. The lab models loss by a
+formula and cannot say how a real transport behaves. So I built links over QUIC (quinn-proto, the same pinned keys, one
+stream each way) and ran the plain binaries over both, with packets really dropped.
 
 I expected to remove QUIC afterwards. **With BBR it won clearly, and both stay.** On a chain at 40,000 messages a second
 with 0.1% loss, p99 was 41 ms over QUIC and about a second over the better TCP. The price is 20 to 25% more CPU on clean
 links. All four contenders are in commit `48f5f93`. QUIC with CUBIC lost, and `84cb8dd` removed it.
 
-TCP remained the default at first, since the lab could only harm a byte stream. Links now move to QUIC by themselves, and
-quinn's BBR has made way for parity and a window of our own: see [lossy-links.md](lossy-links.md).
+**Since then.** TCP remained the default at first, since the lab could only harm a byte stream. Links now move to QUIC
+by themselves, and quinn's BBR has made way for parity and a window of our own: see [lossy-links.md](lossy-links.md).
 
 ## Why it won
 
-It is the congestion controller more than the protocol.
+It is the congestion controller more than the protocol. CUBIC slows down at each loss, and BBR goes by the rate that it
+measures. quinn is the QUIC library.
 
 - **CUBIC** takes each loss for congestion. A chain carries 7,000 messages a second at 0.1%, and 1,200 to 2,700 at 1%,
   over either protocol. Parallel paths add up, and no more.
-- **The kernel's BBR** keeps the rate and ruins the tail, even with no loss: p99 was 390 ms on a clean chain. I suspected
-  the 200 ms floor of TCP's retransmission timer. But those runs had no timeouts, and a floor of 5 ms was no help in a
-  trial (p99 377 against 364 ms when clean, 1,410 against 982 ms at 1%). `ss` showed the cause: the window falls to four
-  packets for 200 ms, which is how BBR measures the round trip anew, as often as every 10 s on each link. Parallel paths
-  hide much of it. I did not take apart what loss adds to that.
-- **quinn's BBR** puts that measurement off while the application leaves the window unfilled, as a stream of commands does.
+- **The kernel's BBR** keeps the rate and ruins the tail, even with no loss: p99 was 390 ms on a clean chain. I
+  suspected the 200 ms floor of TCP's retransmission timer. But those runs had no timeouts, and a floor of 5 ms was no
+  help in a trial (p99 377 against 364 ms when clean, 1,410 against 982 ms at 1%). `ss` showed the cause: the window
+  falls to four packets for 200 ms, which is how BBR measures the round trip anew, as often as every 10 s on each link.
+  Parallel paths hide much of it. I did not take apart what loss adds to that.
+- **quinn's BBR** puts that measurement off while the application leaves the window unfilled, as a stream of commands
+  does.
 
 So on clean links TCP is as good as QUIC, provided that the system's default is CUBIC.
 
@@ -30,16 +32,16 @@ So on clean links TCP is as good as QUIC, provided that the system's default is 
 
 Each node had its own network namespace. A small program outside this repository joined them through TUN devices with an
 MTU of 1,500 bytes, delayed every packet by 2.5 ms and dropped packets at random in both directions. The chain has three
-relays and a round trip of 20 ms; the three paths have two relays each, and 15 ms. Logs were on tmpfs, to keep the disk out
-of it. The load was `cargo run --release -p scree-api --example load`: 1,000-byte messages, open loop, 3 s of warm-up
-and 20 s measured.
+relays and a round trip of 20 ms; the three paths have two relays each, and 15 ms. Logs were on tmpfs, to keep the disk
+out of it. The load was `cargo run --release -p scree-api --example load`: 1,000-byte messages, open loop, 3 s of
+warm-up and 20 s measured.
 
-The machines were otherwise idle virtual ones with 8 cores (AMD EPYC, Linux 7.3). The contenders at one rate and loss took
-turns on one machine, three times. Machines differ in speed, so compare CPU only within such a group.
+The machines were otherwise idle virtual ones with 8 cores (AMD EPYC, Linux 7.3). The contenders at one rate and loss
+took turns on one machine, three times. Machines differ in speed, so compare CPU only within such a group.
 
-Cells give the three runs in order. Waits run from due to saved; ∞ means still unsaved 2 s after the load ended. "Cores" is
-the median for all nodes together. It misses the kernel's work on arriving packets, which "all cores" includes, along with
-the emulation and the load. MiB is the largest relay's peak resident memory, without the kernel's socket buffers.
+Cells give the three runs in order. Waits run from due to saved; ∞ means still unsaved 2 s after the load ended. "Cores"
+is the median for all nodes together. It misses the kernel's work on arriving packets, which "all cores" includes, along
+with the emulation and the load. MiB is the largest relay's peak resident memory, without the kernel's socket buffers.
 
 ### Chain, 1,000 a second
 
@@ -128,8 +130,8 @@ the emulation and the load. MiB is the largest relay's peak resident memory, wit
 
 ### Again, with the version that stayed
 
-Commit `2eb8438` has bounds on QUIC's connections and turns, and later changes to the routing. "Narrow" limits the chain's
-third link to 50 Mbit/s with a queue of 20 ms. "Outage" silences all that the middle relay sends for 2 s.
+Commit `2eb8438` has bounds on QUIC's connections and turns, and later changes to the routing. "Narrow" limits the
+chain's third link to 50 Mbit/s with a queue of 20 ms. "Outage" silences all that the middle relay sends for 2 s.
 
 | case | links | saved a second | p50 ms | p99 ms | cores | all cores | MiB |
 |---|---|---|---|---|---|---|---|

@@ -1,16 +1,23 @@
 # What a loss weighs
 
-**Problem.** Links [move to QUIC](lossy-links.md) at a steady rate of loss. On three busy machines that had cut `corvane` from 40,156
-messages a second to 17,940, and the advice was `--links tcp`. A default should not be much worse than that.
+**In short.** The rule that moves lossy links to QUIC fired on real machines where TCP was coping well, and halved the
+rate there. It counted losses without asking what they cost TCP. Now each loss is weighed by the link's round trip and
+segment size. The price is that one short line with light loss stays on TCP when it should not.
 
-All runs are single ones of 14 to 24 s, on one set of shared virtual machines: three for 600 relays or a chain of three, and one for each endpoint.
+**Problem.** Links [move to QUIC](lossy-links.md) at a steady rate of loss. On three busy machines that had cut the main
+workload, `corvane`, from 40,156 messages a second to 17,940, and the advice was `--links tcp`. A default should not be
+much worse than that.
+
+All runs are single ones of 14 to 24 s, on one set of shared virtual machines: three for 600 relays or a chain of three,
+and one for each endpoint.
 
 ## What was really happening
 
-I had written that busy machines drop packets in their own queues. With no loss set, the kernel's counters said otherwise. The queues
-dropped nothing, and on the relays' machines 85 to 100% of the retransmissions were needless (DSACK). What the reader saw was a little
-**reordering**, even on loopback. And the collapse needs no shortage of cores: `--links quic` saved 26,226 a second with a quarter of them idle.
-These machines' tunnels cost by the packet, TCP's segments there have 60,000 bytes, and QUIC's datagrams 1,200.
+I had written that busy machines drop packets in their own queues. With no loss set, the kernel's counters said
+otherwise. The queues dropped nothing, and on the relays' machines 85 to 100% of the retransmissions were needless, as
+the far end's reports of duplicates (DSACK) showed. What the reader saw was a little **reordering**, even on loopback.
+And the collapse needs no shortage of cores: `--links quic` saved 26,226 a second with a quarter of them idle. These
+machines' tunnels cost by the packet, TCP's segments there have 60,000 bytes, and QUIC's datagrams 1,200.
 
 So the rule was wrong in kind. It asked how often a link loses, and not what that costs TCP.
 
@@ -23,13 +30,15 @@ So the rule was wrong in kind. It asked how often a link loses, and not what tha
 | larger datagrams where the path allows | Not built. It needs discovery of the path's MTU, and does nothing at 1,500 bytes. |
 | **weigh each loss by its path** | Chosen. The kernel already knows the round trip and the size of a segment. |
 
-By Mathis' formula, TCP needs `window² / 1.5` segments between losses to keep a window. A loss now costs that share of a link's
-credit, from a sixth to a whole. On Ethernet with a round trip of 4 ms or more nothing has changed, and so nothing in the reference workloads.
+By Mathis' formula, TCP needs `window² / 1.5` segments between losses to keep a window. A link has a credit of losses,
+and moves when that runs out. A loss used to cost one. It now costs from a sixth to a whole, and the less, the fewer
+clean segments TCP needs on that path. On Ethernet with a round trip of 4 ms or more nothing has changed, and so nothing
+in the reference workloads.
 
 ## Three corrections
 
-Real loss of 0.1%, an MTU of 1,500 and a round trip of 1 to 2 ms fill these machines' tunnels. `corvane` starts with a backlog there, so a
-rate above 40,000 means that it was catching up.
+Real loss of 0.1%, an MTU of 1,500 and a round trip of 1 to 2 ms fill these machines' tunnels. `corvane` starts with a
+backlog there, so a rate above 40,000 means that it was catching up.
 
 | rule | saved a second | p99, s |
 |---|---|---|
@@ -39,11 +48,12 @@ rate above 40,000 means that it was catching up.
 | and least where the queue outlasts the round trip; the least is 1/16 | 44,780 / 45,038 | 1.2 / 2.2 |
 | **the least is 1/6** | 45,350 / 39,117 | 2.1 / 2.0 |
 
-The second step failed because a connection that is born in a queue never sees the true round trip: `ss` showed least round trips of 3 to 11 ms,
-on a path of 1. But the smoothed ones were over twice the least on nearly all, which gave the third step.
+The rule for 30 MB/s failed because a connection that is born in a queue never sees the true round trip: `ss` showed
+least round trips of 3 to 11 ms, on a path of 1. But the smoothed ones were over twice the least on nearly all, which
+gave the next rule: a loss weighs least where the queue outlasts the round trip.
 
-That step lost a rescue. A short chain at 1% stayed on TCP and saved 8,562 a second, because losses within 20 ms count as one and so
-looked like 0.45%. Hence the last step.
+With a least weight of 1/16, a link that did need QUIC no longer got it. A short chain at 1% stayed on TCP and saved
+8,562 a second, because losses within 20 ms count as one and so looked like 0.45%. Hence the last row.
 
 ## Result
 
@@ -56,8 +66,8 @@ Saved a second, and p99 in ms, at 40,000 a second unless it says otherwise.
 | chain | 1,500, 2 ms, 1% | 40,002; 38 | 40,007; 71 | 6,150 of 10,000 |
 | chain | 1,500, 2 ms, 0.1% | 40,006; 69 | **30,302** | |
 
-**The last row is the price.** A lone, short line with light loss now stays on TCP, which carries three quarters of the stream there.
-From one link it looks like the full machines above. `--links quic` restores it.
+**The last row is the price.** A lone, short line with light loss now stays on TCP, which carries three quarters of the
+stream there. From one link it looks like the full machines above. `--links quic` restores it.
 
-The collapse with no loss set did not recur on this set of machines, with either rule, even with the relays on two cores each. Links did
-begin to move under the old one.
+The collapse with no loss set did not recur on this set of machines, with either rule, even with the relays on two cores
+each. Links did begin to move under the old one.

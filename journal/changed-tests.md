@@ -1,0 +1,72 @@
+# Tests that were changed
+
+**In short.** The easiest way to pass a fault test is to change it. So our rule is that a test which is wrong is
+replaced only by one as strict, and that somebody who did not write the change checks it. This is the record of those
+checks. Once the check showed that the test had been right and the product wrong. Verdicts in bold mark a test that
+became looser, or a model that became kinder.
+
+[testing.md](../docs/testing.md) describes the tools. The *trial* is the fault simulation of the two endpoints, and the
+seeds are its own. A *story* is a hand-written scenario in it, and a *drill* is one of the witness's.
+
+## The first review
+
+| test | was it wrong? | what it demands now |
+|---|---|---|
+| A hail of tiny frames cuts its sender off | Yes. The bound is on one turn, and a reader that keeps up never meets it. Holding the reader still left a race with TCP, and asserted no cut | 4,096 frames in a turn all arrive, and 4,097 end the connection. 200 runs of 200 passed |
+| Accepted never goes back (seeds 30, 40, 194, 217, 292) | Yes. A clone can give the positions of a disk's unsaved messages to others. But the change excused every disk that took the stream back | A disk is excused only if the receiver's log grew under another sender, and never within a process that has answered |
+| A position never changes, under `allow_behind` (seed 5368) | **No. It found a wrong answer**, and the change stopped all such readers on a restored receiver | They run again with no excuse, and [the system was fixed](second-sync.md) |
+| A disk is current again (seed 12307) | Yes. It missed a flipped bit in a commit not yet reported, so both copies were harmed, and the stream rightly named the loss | As changed: the log must be readable through its whole reach, also before a run may end |
+
+Three more changes were found to be as strict: a test of repeated reports waits for a packet that has a next hop, the simulated dropper follows the busiest route until its first loss, and the trial
+reads the receiver's synced position from its report, since the horizon now hides a doubtful commit. Four corrections to the
+[witness](witness.md) were accepted, each a little looser in one respect. **One is a relaxation:** the fuzzed decoders may
+use 1.25 MiB of heap and not 1 MiB, because Borsh reserves up to 1 MiB on reading a length.
+
+The `bit-rot` drill could have passed without finding a file to damage, and now fails if it finds none. It also damages both
+copies of each state file at each end, and demands a recovery, or a refusal that names the file and a remedy that works.
+
+## Later changes
+
+| test | the change | verdict |
+|---|---|---|
+| Fuzz `connection` (4d495e7) | A link's pass became two halves, and a call is admitted if either is genuine | As strict: still exactly those calls and no others. The secret that is checked is 16 bytes where it was 32 |
+| `a_new_relay_takes_over_from_all_that_are_removed` (4d495e7) | It timed out before it was first committed, and now links before it unlinks | The test was wrong: it removed the only path that the sender knew, and then nothing is promised. No limit changed |
+| `a_broken_config` (4d495e7) | Lost the case of a neighbour without an address | That mistake can no longer be made |
+| `a_reload_cuts_off_a_revoked_client_and_no_other` | It waited for "expires in 29 days", and now for "expires in" | The test was wrong: within the second of issue it is 30 days. As strict about who is cut off, but the count of days is no longer checked |
+| `only_a_valid_client_certificate_of_the_right_authority_gets_in` (69ff640) | It waits a second after issuing the expired certificate, and tries `read` too | The test was wrong: a certificate is valid through its last second. Stricter: every assertion stays, and four refused readers must now exit with `cannot reach` |
+| The model of TCP (ffaf5f5) | A lossy connection has slow start until its first loss, and only then the window that loss allows | Truer, and **kinder** from about its third round trip until that loss. Figures on lossy links before and after do not compare |
+| The model check's rewrite (1e76992) | Each write is a step; two properties and six left-out rules are new, and lives now both rise and fall | Stricter. All old properties, faults and bounds remain. Having no sender is excused only after the new fault, a lost clone |
+| Its dead clone (bdabe60) | Four sessions where it had five | **A smaller search**, of a story that never ran to its end with five. The rule that it is there for fails within three |
+| Fuzz `port`, on repeated reports (bdabe60) | Its body became a helper | The same steps and assertion |
+| The trial (9339b36) | Each start of a current receiver must show all that is saved | Stricter. Two planted bugs were reworded, and are the same bugs |
+| The recovery stories (17a9951) | Sorted into files | No line of a story was lost |
+| Moves to QUIC (39316e8) | The tests supply steady loss, where one loss did | The same assertions, of a rule that changed on purpose. Two new tests hold the other side of it |
+| The attacks, since f31f4ad | They follow new formats. `smear` claims a full link of 28 Mbit/s, since reports no longer carry a link's lag | No weaker: no rate, trigger or lie was dropped |
+| The tests of moves to QUIC (7f98336) | A loss now comes with its path, and they supply one of 5 ms | As strict: a loss on that path has the full weight that every loss had |
+| The model of TCP (385782b) | It knows resets, which the product now uses. One drops what has not left the wire, but for the link's queue, and can itself be lost | Truer, by [a kernel's behaviour](narrowing.md#what-a-kernel-does), and **kinder** on narrow links. It is a little kinder than a kernel in two ways: routers may queue more than its 64 KiB, and a reader's close frees the link half a round trip early. Figures on narrow links before and after do not compare |
+| The lab's disk (814045f, 4e419b4) | It remembers where it wrote zeros, and reads what a write replaces in slices | The same model: what a power cut restores is unchanged. It costs the log less time, so waits before and after differ a little |
+| The model of a link (3ec0755) | What is queued drains at the new rate once a link widens | Truer, and **kinder** in the moments after a widening |
+| The trial and the model check (6a78992) | Readers are served before the receiver has caught up, once it has all that was saved | Stricter: a check, a property, a story and a left-out rule were added, and none was changed. "Answered behind" still holds where the receiver names the stream's end, which is less than it covered before, by design |
+| The witness's readers (82cc6fa) | One new kind of read sets `allow_behind`, and where it ends is judged by its drill and not by the checker | As strict: what it is shown is still checked, and all other reads are recorded as before |
+| The drill `shown-not-saved` (8e05ff6) | Its links take 100 ms where they took 20, and it waits 0.5 s where it waited 0.2 before it kills the relays | No weaker: the same rounds and assertions, and more receipts are lost. The wait is for what is on those longer links |
+| Why that drill changed | It had passed, also with a planted bug that refuses readers ahead of the receiver | It now catches that bug. It never failed without one |
+| Three users of `Wire::disorder` (7f98336): `loopback.rs`, the lab's wire test and the simulated network | Each gives or reads a path beside the count of early segments | As strict: no assertion or rate of loss changed |
+| A short link stays on TCP (faae62a) | It loses 1 segment in 1,000 where it lost 1 in 300 | **Looser,** for a rule that changed on purpose: such a link may now move to QUIC |
+| An order does not reach a newer connection (509a366) | Moved to `apart.rs`, with a real second thread | As strict, and it also shows that a later order does arrive |
+| Fuzz `calls` (8009009) | 60 calls where a draft had 100 | The draft was wrong: it went past the burst of 128 first packets, beyond which honest calls are dropped by design. Nothing checks what follows such a flood here |
+| `a_reload_names_the_changes_that_take_a_restart` (fa5933c) | Corrected before it was first committed | Only the final form could be read. It demands both changed settings by name |
+| The trial (83f8cd8) | Seed 205116 failed, and [the product was fixed](second-sync.md#the-senders-last-commit) | Stricter: a story and the seed were added, and the checker is unchanged |
+
+## Tests that failed now and then
+
+Each failure was traced to its cause.
+
+| test | cause | change | verdict |
+|---|---|---|---|
+| `a_port_in_use` (f3a2637) | A forked child held a closed socket | Fresh ports for each round | As strict: the same three addresses and the same message |
+| `a_hole_in_both_logs_is_a_loss_and_no_refill_is_promised` (f9b1c44) | It could delete a file that lay past the checkpoint, where the stream rightly stops | It waits for the checkpoints | As strict: no assertion or limit changed |
+| `junk_is_harmless_and_crowds_out_nobody_else` (c5f4e2a) | It wanted the table of groups full at the end, and in 3 runs of 80 the last junk had just completed a group | The table must reach its bound and never pass it | Stricter: the bound is checked after every datagram |
+| `a_disk_that_takes_no_writes_is_named_from_either_end` (1693a36) | Another run's mesh called its ports, and **a warning that could not be written ended the receiver** | The product was fixed, and port ranges are reserved | As strict. The strangers that came by chance now have a test of their own |
+| `a_new_root_key_takes_over_the_stream_and_the_old_one_is_shut_out` | In 5 runs of 400 the old mesh's relay called the old sender first, which then had no need to dial | That relay is stopped first; 400 of 400 pass | As strict: the new relay must still turn the sender away |
+| `capacity_and_loss_slow_a_transfer` (fc1280a) | In 1 run of 200, chance spared the first write from loss, and it kept its slow start | 4 MB must take 800 ms, where 1 MB had to take 200 | The test was wrong. As strict about the rate, and looser about how much may pass before the first loss |
+| `test_a_narrow_mesh_is_behind_and_a_choked_one_a_trickle` (6b45a7b) | It found [two real faults](narrowing.md): choked links, and then a finding that flickered | The product was fixed both times | The test is unchanged. Its first half still shows that a mesh which is merely slow is not called critical |
