@@ -1,3 +1,5 @@
+//! Generates the API from `scree.proto`. `protox` spares the user from installing `protoc`.
+
 use std::path::Path;
 
 use prost::Message;

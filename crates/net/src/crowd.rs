@@ -4,6 +4,7 @@
 //! endpoint can bring that about. The others, *strangers*, take turns: the newest come first, and calls are spaced so
 //! that each stays long enough to hand over a packet.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
@@ -36,7 +37,7 @@ pub(crate) fn weakest_connection(peers: &Peers, newcomer: SocketId) -> Option<So
 /// Of the neighbour with the most attempts, so that one which stalls many loses its own first.
 pub(crate) fn weakest_attempt(peers: &Peers, now: Instant) -> Option<SocketId> {
     let trying = peers.values().filter(|peer| peer.attempts().len() > 0);
-    let weakest = trying.min_by_key(|peer| (peer.is_kept(now), usize::MAX - peer.attempts().len(), peer.rank));
+    let weakest = trying.min_by_key(|peer| (peer.is_kept(now), Reverse(peer.attempts().len()), peer.rank));
     weakest?.attempts().next()
 }
 

@@ -75,7 +75,10 @@ impl<M: Machine, N: Network> EventLoop<M, N> {
                     self.links.reload(*identity);
                     call(&mut self.machine, now);
                 }
-                Command::Stop => return self.is_stopped = true,
+                Command::Stop => {
+                    self.is_stopped = true;
+                    break;
+                }
             }
         }
     }

@@ -17,6 +17,8 @@ const ATTEMPTS_MAX: usize = 8;
 /// The oldest attempts are left to finish, or a link slower than that could never connect.
 const ATTEMPTS_SPARED: usize = 2;
 const ATTEMPT_AGE_MAX: Duration = Duration::from_secs(5);
+/// A dial that took longer has probably been repeated, and tells nothing of the round trip.
+const ROUND_TRIP_MAX: Duration = Duration::from_micros(312_500);
 /// Twice the pace of an honest dialler. At under a millisecond each, a neighbour can claim 2% of a core.
 pub(crate) const HANDSHAKE_GAP: Duration = Duration::from_millis(50);
 const HANDSHAKE_BURST: u32 = 2 * ATTEMPTS_MAX as u32;
@@ -35,6 +37,7 @@ pub(crate) struct Peer {
     /// Oldest first.
     attempts: Vec<Attempt>,
     we_break_ties: bool,
+    /// As in [`RateLimit`], but the gap that a call costs depends on the crowd.
     calls_paid_until: Instant,
     dials: RateLimit,
 }
@@ -108,7 +111,8 @@ impl Peer {
     pub fn note_writable(&mut self, now: Instant, socket: SocketId) {
         let ours = |attempt: &&mut Attempt| attempt.socket == socket && attempt.direction == Direction::Dialled;
         if let Some(attempt) = self.attempts.iter_mut().find(ours) {
-            attempt.answer_due.get_or_insert(now + (now - attempt.started).min(ATTEMPT_AGE_MAX / 16) * 3 / 2);
+            let round_trip = (now - attempt.started).min(ROUND_TRIP_MAX);
+            attempt.answer_due.get_or_insert(now + round_trip * 3 / 2);
         }
     }
 

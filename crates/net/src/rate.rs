@@ -3,6 +3,10 @@
 use std::fmt::Arguments;
 use std::time::{Duration, Instant};
 
+/// Enough to show what goes on, and under 9,000 lines a day.
+const WARNING_GAP: Duration = Duration::from_secs(10);
+const WARNING_BURST: u32 = 10;
+
 /// Allows one action per `gap`, after a first `burst`.
 pub(crate) struct RateLimit {
     gap: Duration,
@@ -33,7 +37,7 @@ pub(crate) struct Warnings {
 
 impl Warnings {
     pub const fn new() -> Warnings {
-        Warnings { limit: RateLimit::new(Duration::from_secs(10), 10), withheld: 0 }
+        Warnings { limit: RateLimit::new(WARNING_GAP, WARNING_BURST), withheld: 0 }
     }
 
     pub fn warn(&mut self, warning: Arguments) {

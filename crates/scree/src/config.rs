@@ -76,8 +76,8 @@ impl Config {
 
     /// Reads the key and the charter, and checks that they and this config belong together.
     pub fn identity(&self) -> Result<Identity> {
-        let (node, charter, key) =
-            (self.node, charter_file::read(&self.charter, &self.root_key)?, key_file::read_secret(&self.key)?);
+        let (node, charter) = (self.node, charter_file::read(&self.charter, &self.root_key)?);
+        let key = key_file::read_secret(&self.key)?;
         ensure!(charter.node == node, "{} is the charter of {}, not of {node}", self.charter.display(), charter.node);
         ensure!(charter.accepts(node, &key.public()), "{} is not the key of {node}", self.key.display());
         if let Some(stranger) = self.neighbours.keys().find(|&&other| !charter.is_neighbour(other)) {

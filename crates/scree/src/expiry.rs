@@ -48,6 +48,7 @@ pub fn unix_s() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
 }
 
+/// That many days from now, as a span since 1970.
 pub fn in_days(days: u32) -> Duration {
     Duration::from_secs(unix_s() + u64::from(days) * DAY_S)
 }

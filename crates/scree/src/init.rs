@@ -39,8 +39,7 @@ pub fn enrol(dir: &Path, plan: &Plan, keys: Vec<PublicKeys>) -> Result<()> {
     key_file::write_secret(&dir.join(ROOT_SECRET), &root)?;
     key_file::write_public(&root_key_path(dir), &root.public().signing)?;
     Office::found(dir, &roster)?;
-    Founding { dir, plan, root: root.public().signing, authority }
-        .write_nodes(&plan.topology.nodes().collect::<Vec<_>>())?;
+    Founding { dir, plan, root: root.public().signing, authority }.write_nodes(plan.topology.nodes())?;
     found_stream(dir, rand::random())
 }
 
@@ -56,6 +55,7 @@ pub fn init_share(dir: &Path, plan: &Plan, secrets: Secrets, nodes: &BTreeSet<No
     ensure!(!root_key_path(dir).exists(), "{} already holds a mesh", dir.display());
     let Secrets { root, key_of, stream_seed } = secrets;
     let has_endpoint = nodes.iter().any(|node| !node.is_relay());
+    // A relay's charter has the keys of its neighbours and of the endpoints. An endpoint's has all.
     let links = plan.topology.links.iter().filter(|(a, b)| nodes.contains(a) || nodes.contains(b));
     let mut known: BTreeSet<NodeId> = links.flat_map(|&(a, b)| [a, b]).chain(nodes.iter().copied()).collect();
     known.extend(plan.topology.nodes().filter(|node| has_endpoint || !node.is_relay()));
@@ -66,7 +66,7 @@ pub fn init_share(dir: &Path, plan: &Plan, secrets: Secrets, nodes: &BTreeSet<No
 
     fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
     key_file::write_public(&root_key_path(dir), &public)?;
-    Founding { dir, plan, root: public, authority }.write_nodes(&nodes.iter().copied().collect::<Vec<_>>())?;
+    Founding { dir, plan, root: public, authority }.write_nodes(nodes.iter().copied())?;
     nodes.iter().try_for_each(|&node| key_file::write_secret(&key_path(dir, node), &key_of(node)))?;
     if has_endpoint { found_stream(dir, stream_seed) } else { Ok(()) }
 }
@@ -86,12 +86,13 @@ struct Founding<'a> {
 
 impl Founding<'_> {
     /// On all cores, since a dense mesh's charters come to tens of megabytes to sign.
-    fn write_nodes(&self, nodes: &[NodeId]) -> Result<()> {
+    fn write_nodes(&self, nodes: impl Iterator<Item = NodeId>) -> Result<()> {
+        let nodes: Vec<NodeId> = nodes.collect();
         let share = nodes.len().div_ceil(std::thread::available_parallelism().map_or(1, NonZero::get)).max(1);
         let write = |&node: &NodeId| self.write_node(node).with_context(|| format!("cannot write the files of {node}"));
         std::thread::scope(|scope| {
-            let spawn = |nodes| scope.spawn(move || <[NodeId]>::iter(nodes).try_for_each(write));
-            let writers: Vec<_> = nodes.chunks(share).map(spawn).collect();
+            let writers = nodes.chunks(share).map(|nodes| scope.spawn(move || nodes.iter().try_for_each(write)));
+            let writers: Vec<_> = writers.collect();
             writers.into_iter().try_for_each(|writer| writer.join().expect("a writer does not panic"))
         })
     }

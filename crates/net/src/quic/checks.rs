@@ -1,5 +1,8 @@
 //! The two checks of RAID 6: P is the sum of the pieces in GF(256), and Q their sum weighted by powers of two.
 
+/// The polynomial that defines the field, without its highest bit.
+const POLYNOMIAL: u8 = 0x1d;
+
 /// P and Q. A short piece counts as filled up with zeros.
 pub fn checks<'a>(data: impl Iterator<Item = &'a [u8]>, width: usize) -> [Vec<u8>; 2] {
     let (mut p, mut q) = (vec![0; width], vec![0; width]);
@@ -45,7 +48,7 @@ fn scaled(bytes: &[u8], factor: u8) -> Vec<u8> {
 }
 
 fn doubled(value: u8) -> u8 {
-    value << 1 ^ if value < 0x80 { 0 } else { 0x1d }
+    value << 1 ^ if value < 0x80 { 0 } else { POLYNOMIAL }
 }
 
 fn product(a: u8, b: u8) -> u8 {
@@ -56,6 +59,7 @@ fn power(base: u8, exponent: usize) -> u8 {
     (0..exponent).fold(1, |total, _| product(total, base))
 }
 
+/// Any value but zero, to the power of 255, is one.
 fn inverse(value: u8) -> u8 {
     power(value, 254)
 }

@@ -23,6 +23,8 @@ const QUEUE_MIN: Duration = Duration::from_millis(5);
 /// A link has to lose a tenth of its datagrams at random to lose this many packets. It is rather a full queue or a
 /// policer.
 const HEAVY_LOSS_ONE_IN: u64 = 4;
+/// Congestion leaves this much of the window, as in CUBIC.
+const KEPT_PERCENT: u64 = 70;
 
 pub struct Windows;
 
@@ -61,7 +63,7 @@ impl Window {
         if heavy || round.lost_bytes > 0 && round.queued {
             // A busy machine looks like a queue, so a stray loss must not take away the room that is not in use.
             let full_bytes = if heavy { self.bytes.min(sent_bytes) } else { self.bytes };
-            self.bytes = (full_bytes * 7 / 10).max(BYTES_MIN);
+            self.bytes = (full_bytes * KEPT_PERCENT / 100).max(BYTES_MIN);
             self.ceiling_bytes = self.bytes;
         } else {
             let rise_bytes = self.ceiling_bytes / if round.queued { 8 } else { 4 };

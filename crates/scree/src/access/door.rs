@@ -45,7 +45,7 @@ impl Door {
     /// Without `access` it lets everybody in, in the clear.
     pub fn open(listener: TcpListener, access: Option<Arc<Access>>) -> io::Result<Door> {
         let (address, (admitted, clients)) = (listener.local_addr()?, mpsc::channel(1));
-        tokio::spawn(keep(listener, access, admitted));
+        tokio::spawn(keep_door(listener, access, admitted));
         Ok(Door { address, clients })
     }
 }
@@ -59,14 +59,15 @@ pub(crate) async fn for_admins(door: Door, routes: Router) -> io::Result<()> {
     axum::serve(door, routes.layer(guard).into_make_service_with_connect_info::<Rights>()).await
 }
 
-async fn keep(mut listener: TcpListener, access: Option<Arc<Access>>, admitted: mpsc::Sender<Client>) {
+/// Handshakes run side by side, and whoever passes is sent to `admitted`.
+async fn keep_door(mut listener: TcpListener, access: Option<Arc<Access>>, admitted: mpsc::Sender<Client>) {
     let (mut handshakes, mut by_age, mut quiet_until) = (JoinSet::new(), VecDeque::new(), Instant::now());
     loop {
         tokio::select! {
             (stream, from) = Listener::accept(&mut listener) => {
                 by_age.retain(|handshake: &AbortHandle| !handshake.is_finished());
                 if by_age.len() == HANDSHAKES_MAX {
-                    by_age.pop_front().iter().for_each(AbortHandle::abort);
+                    by_age.pop_front().expect("it is full").abort();
                 }
                 let access = access.clone();
                 by_age.push_back(handshakes.spawn(async move { (from, Client::admit(stream, access).await) }));

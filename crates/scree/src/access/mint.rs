@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose, SanType};
 
@@ -48,12 +48,11 @@ fn params(name: &str, hosts: Vec<String>, days: u32) -> Result<CertificateParams
 }
 
 fn authority(dir: &Path) -> Result<Issuer<'static, KeyPair>> {
-    let path = |extension| dir.join(AUTHORITY).with_extension(extension);
-    let key =
-        String::from_utf8(key_file::read_private(&path("key"))?).ok().and_then(|pem| KeyPair::from_pem(&pem).ok());
-    let key = key.ok_or_else(|| anyhow!("{} holds no private key in PEM form", path("key").display()))?;
-    let certificate =
-        fs::read_to_string(path("crt")).with_context(|| format!("cannot read {}", path("crt").display()))?;
+    let [key_path, path] = ["key", "crt"].map(|extension| dir.join(AUTHORITY).with_extension(extension));
+    // The parser's own error is left out, since it can quote the file.
+    let key = String::from_utf8(key_file::read_private(&key_path)?).ok().and_then(|pem| KeyPair::from_pem(&pem).ok());
+    let key = key.with_context(|| format!("{} holds no private key in PEM form", key_path.display()))?;
+    let certificate = fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))?;
     Ok(Issuer::from_ca_cert_pem(&certificate, key)?)
 }
 

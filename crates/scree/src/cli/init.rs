@@ -42,7 +42,8 @@ impl Init {
             None => scree::init(&self.dir, &plan)?,
         }
         println!("Created a mesh of {} relays. Each node needs only its own folder:", plan.topology.relays);
-        for node in plan.topology.nodes().take(NodeId::relay(1).index()) {
+        // The endpoints, and one relay as an example.
+        for node in plan.topology.nodes().take_while(|&node| node <= NodeId::relay(0)) {
             let command = if node.is_relay() { "relay".to_owned() } else { node.to_string() };
             println!("  scree {command} --config {}", scree::config_path(&self.dir, node).display());
         }

@@ -28,7 +28,7 @@ enum Links {
 
 impl Node {
     pub fn run_endpoint(self, role: NodeId) -> Result<()> {
-        let config = self.start(|node| node == role)?;
+        let config = self.prepare(|node| node == role)?;
         let identity = config.identity()?;
         config.endpoint()?.check_exposure()?;
         // Before any port, so that a second process on the same folder is told just that.
@@ -37,9 +37,9 @@ impl Node {
     }
 
     pub fn run_relay(self) -> Result<()> {
-        let config = self.start(NodeId::is_relay)?;
+        let config = self.prepare(NodeId::is_relay)?;
         let identity = config.identity()?;
-        relay(&config, self.network(&config, &identity)?, identity)
+        serve_relay(&config, self.network(&config, &identity)?, identity)
     }
 
     fn network(&self, config: &Config, identity: &Identity) -> Result<impl Network + use<>> {
@@ -53,7 +53,7 @@ impl Node {
         Ok(Dual { wire, datagrams, only })
     }
 
-    fn start(&self, fits: impl Fn(NodeId) -> bool) -> Result<Config> {
+    fn prepare(&self, fits: impl Fn(NodeId) -> bool) -> Result<Config> {
         scree::process::prepare()?;
         let config = Config::load(&self.config)?;
         ensure!(
@@ -66,7 +66,7 @@ impl Node {
     }
 }
 
-fn relay(config: &Config, network: impl Network, identity: Identity) -> Result<()> {
+fn serve_relay(config: &Config, network: impl Network, identity: Identity) -> Result<()> {
     let serial = identity.charter.edition.serial;
     tracing::info!(node = %config.node, serial, listen = %config.listen, "relaying");
     let relay = Relay::new(identity.charter.clone(), identity.key.clone(), rand::random());

@@ -84,7 +84,11 @@ impl Exclusions {
         async move {
             // The turn goes with the work, which outlasts a viewer that hangs up.
             let turn = reading.lock_owned().await;
-            tokio::task::spawn_blocking(move || (read(&index), turn).0).await?
+            let work = move || {
+                let _turn = turn;
+                read(&index)
+            };
+            tokio::task::spawn_blocking(work).await?
         }
     }
 }

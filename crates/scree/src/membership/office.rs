@@ -43,15 +43,18 @@ impl Office {
         replace_file(&self.dir.join(ROSTER), &serde_json::to_vec_pretty(&self.roster)?)?;
         let mut changed = Vec::new();
         for node in self.roster.topology.nodes() {
-            if self.file(&authority.charter(node)).with_context(|| format!("cannot write the files of {node}"))? {
+            if self
+                .file_charter(&authority.charter(node))
+                .with_context(|| format!("cannot write the files of {node}"))?
+            {
                 changed.push(node);
             }
         }
         Ok(changed)
     }
 
-    /// Returns false if the charter on file says the same.
-    fn file(&self, charter: &Signed<Charter>) -> Result<bool> {
+    /// Returns false if the charter on file says the same. A new relay gets a whole folder.
+    fn file_charter(&self, charter: &Signed<Charter>) -> Result<bool> {
         let node = charter.unverified().node;
         let path = charter_path(&self.dir, node);
         if charter_file::read_unverified(&path).is_ok_and(|old| says_same(&old, charter.unverified())) {
@@ -70,6 +73,7 @@ impl Office {
     }
 }
 
+/// Apart from the serial.
 fn says_same(old: &Signed<Charter>, new: &Charter) -> bool {
     let old = old.unverified().clone();
     *new == Charter { edition: Edition { serial: new.edition.serial, ..old.edition }, ..old }

@@ -51,6 +51,7 @@ impl fmt::Display for Paths {
     }
 }
 
+/// Each node is two points, a way in and a way out, and a relay's are joined by an edge that carries 1.
 fn network(topology: &Topology) -> DiGraph<(), u32> {
     let mut network = DiGraph::new();
     (0..2 * topology.node_count()).for_each(|_| _ = network.add_node(()));

@@ -217,10 +217,10 @@ pub fn wait_until(what: &str, mut holds: impl FnMut() -> bool) {
 fn free_ports() -> u16 {
     static TAKEN: AtomicU16 = AtomicU16::new(0);
     let own_range = 10_000 + (std::process::id() % 20) as u16 * 90 * (PORTS + 1);
-    let candidates = std::iter::repeat_with(|| own_range + TAKEN.fetch_add(PORTS + 1, Ordering::Relaxed));
+    let mut candidates = std::iter::repeat_with(|| own_range + TAKEN.fetch_add(PORTS + 1, Ordering::Relaxed));
     // Not by binding, since a child of another test could inherit that socket and hold the port a moment longer.
     let is_free = |port| TcpStream::connect(("127.0.0.1", port)).is_err();
     // One more port is held until this process ends, so that no other run takes the range while its nodes are down.
     let reserve = |port| TcpListener::bind(("127.0.0.1", port)).map(std::mem::forget).is_ok();
-    { candidates }.find(|&first| reserve(first + PORTS) && (first..first + PORTS).all(is_free)).unwrap()
+    candidates.find(|&first| reserve(first + PORTS) && (first..first + PORTS).all(is_free)).unwrap()
 }

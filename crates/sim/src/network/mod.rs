@@ -19,7 +19,8 @@ use crate::agenda::Agenda;
 use calling::Call;
 use connection::{Connection, ConnectionId, Parcel};
 
-/// The kernel's buffer and as much again in the daemon. A neighbour that lets more pile up is cut off.
+/// The kernel's buffer and as much again for the daemon, whose own bound is a little higher. A neighbour that lets more
+/// pile up is cut off.
 const QUEUED_BYTES_MAX: usize = 2 * SEND_BUFFER_BYTES_MAX;
 
 pub struct Network {

@@ -70,37 +70,28 @@ impl Facts<'_> {
     fn silence(&self) -> Option<Finding> {
         let Survey { silence_s, misheard, neighbours_up, .. } =
             *self.survey.filter(|survey| survey.silence_s > SILENCE_S)?;
-        let far_end = if self.window.is_some() { "receiver" } else { "sender" };
+        let far_end = if self.is_sender() { "receiver" } else { "sender" };
         let silence = format!("The {far_end} has not been heard for {silence_s:.0} s");
         if misheard {
             let cause = "It runs another version, or its charter lacks this endpoint's key.";
-            return Some(critical(
-                "not_understood",
-                format!("The {far_end}'s packets arrive, and do not open. {cause}"),
-            ));
+            let words = format!("The {far_end}'s packets arrive, and do not open. {cause}");
+            return Some(critical("not_understood", words));
         }
         // The receiver does not test its own links.
-        Some(if neighbours_up == 0 && self.window.is_some() {
-            critical(
-                "no_neighbours",
-                format!("{silence}, and no neighbouring relay answers. Check this site's network."),
-            )
+        Some(if neighbours_up == 0 && self.is_sender() {
+            let advice = "Check this site's network.";
+            critical("no_neighbours", format!("{silence}, and no neighbouring relay answers. {advice}"))
         } else {
-            critical(
-                "no_path",
-                format!("{silence}. Either it is down, or no path of honest relays and live links is left."),
-            )
+            let cause = "Either it is down, or no path of honest relays and live links is left.";
+            critical("no_path", format!("{silence}. {cause}"))
         })
     }
 
     fn catching_up(&self) -> Option<Finding> {
-        let meanwhile = if self.window.is_some() { "refuses messages" } else { "may hold its readers" };
+        let meanwhile = if self.is_sender() { "refuses messages" } else { "may hold its readers" };
         (self.report.state == State::CatchingUp).then(|| {
-            let advice = "If this lasts, see the other's status.";
-            critical(
-                "catching_up",
-                format!("This endpoint {meanwhile} until it has caught up with the other. {advice}"),
-            )
+            let words = format!("This endpoint {meanwhile} until it has caught up with the other.");
+            critical("catching_up", format!("{words} If this lasts, see the other's status."))
         })
     }
 
@@ -160,6 +151,10 @@ impl Facts<'_> {
 
     fn expiry(&self) -> Option<Finding> {
         self.first_expiry.is_near().then(|| warning("expiring", format!("Renewal is due: {}.", self.first_expiry)))
+    }
+
+    fn is_sender(&self) -> bool {
+        self.window.is_some()
     }
 
     fn detail(&self) -> &str {
