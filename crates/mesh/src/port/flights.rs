@@ -196,6 +196,7 @@ impl Flights {
             let best = lanes.routes.first().or(flight.route.as_ref());
             let ceiling = best.map_or(Duration::MAX, |route| route.idle_transit(terrain) * 3 / 2 + JITTER);
             terrain.norms.sample_rtt(ceiling.min(now - flight.sent_at));
+            best.into_iter().for_each(|route| terrain.norms.route_links = route.links.len() as u32);
         }
         if flight.state != State::Lost {
             self.threat.note(now, flight.role, false);

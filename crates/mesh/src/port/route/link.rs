@@ -230,7 +230,7 @@ impl LinkBelief {
 
     /// A long link is narrow too, since a packet takes up buffer for a round trip on each side of a relay.
     fn pace_ms_per_mib(&self, norms: &Norms) -> f32 {
-        let rtts = (2.0 / buffer_stretch(norms.slow_link_rtt())).max(1.0);
+        let rtts = (2.0 / buffer_stretch(norms.mapped_link_rtt())).max(1.0);
         let buffer_ms_per_mib = rtts * self.rtt_ms.unwrap_or(norms.link_rtt_ms) * MIB / LINK_BUFFER_BYTES_MAX as f32;
         self.crossing_ms(norms, MIB).max(buffer_ms_per_mib).max(MS_PER_MIB_MIN)
     }

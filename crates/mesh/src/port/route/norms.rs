@@ -2,10 +2,13 @@
 
 use std::time::Duration;
 
+use crate::limits::BUFFER_LINK_RTT;
 use crate::slide::Rtt;
 
 /// A guess, until links have been measured.
 pub const FIRST_LINK_RTT_MS: f32 = 10.0;
+/// Another, until a packet has come through.
+const FIRST_ROUTE_LINKS: u32 = 5;
 /// How much one sample moves an average.
 const GAIN: f32 = 1.0 / 32.0;
 /// On a mesh without delays, losses still cost a timeout.
@@ -20,6 +23,8 @@ const DOUBT_MIN: f32 = 0.02;
 #[derive(Debug)]
 pub struct Norms {
     rtt: Option<Rtt>,
+    /// Of the best route, which `rtt` follows.
+    pub route_links: u32,
     pub link_rtt_ms: f32,
     slow_link_rtt_ms: f32,
     /// What a fifth of the endpoint's own links beat. No relay can talk it down.
@@ -39,6 +44,7 @@ impl Default for Norms {
     fn default() -> Norms {
         Norms {
             rtt: None,
+            route_links: FIRST_ROUTE_LINKS,
             link_rtt_ms: FIRST_LINK_RTT_MS,
             slow_link_rtt_ms: FIRST_LINK_RTT_MS,
             own_fast_rtt_ms: FIRST_LINK_RTT_MS,
@@ -54,7 +60,7 @@ impl Default for Norms {
 impl Norms {
     /// From end to end. Until it is measured, that of a route of a few links.
     pub fn rtt(&self) -> Rtt {
-        self.rtt.unwrap_or_else(|| Rtt::new(5 * from_ms(self.link_rtt_ms)))
+        self.rtt.unwrap_or_else(|| Rtt::new(FIRST_ROUTE_LINKS * from_ms(self.link_rtt_ms)))
     }
 
     /// Every penalty is a multiple of the round trip, because that is what a lost packet costs.
@@ -65,6 +71,12 @@ impl Norms {
     /// What to allow for a link that has not been measured.
     pub fn slow_link_rtt(&self) -> Duration {
         from_ms(self.slow_link_rtt_ms)
+    }
+
+    /// The same as maps tell it, which also sizes the relays' buffers. Corrupt relays can make their own links slow,
+    /// and not those of an honest route, so it grows no further than to twice the best route's average.
+    pub fn mapped_link_rtt(&self) -> Duration {
+        self.slow_link_rtt().min(BUFFER_LINK_RTT.max(2 * self.rtt().smoothed / self.route_links))
     }
 
     /// A relay's claim to a faster link counts only as far as packets have borne it out.

@@ -50,7 +50,7 @@ impl Route {
             goal: *goal,
             exits: spine.windows(2).zip(&links).rev().map(exit).collect(),
             watch: Vec::new(),
-            link_rtt: terrain.norms.slow_link_rtt().into(),
+            link_rtt: terrain.norms.mapped_link_rtt().into(),
             patience: PATIENCE_MIN.max(3 * terrain.norms.rtt().smoothed).into(),
             note_bytes: (spine.len() + DETOUR_LINKS_MAX) as u32 * HOP_NOTE_BYTES + ACKS_PER_PACKET_MAX * ACK_NOTE_BYTES,
         };
