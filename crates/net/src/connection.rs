@@ -8,6 +8,7 @@ use scree_mesh::Transmit;
 use scree_mesh::limits::{NOTE_FRAME_BYTES_MIN, TIMED_BYTES_MIN};
 
 use crate::frame::{Deframer, FrameError, Framed, Outbox};
+use crate::hoard::Turnover;
 use crate::links::READ_BYTES_PER_TURN;
 use crate::{SocketId, Wire};
 
@@ -42,6 +43,8 @@ pub(crate) struct Connection {
     ciphertext_bytes: usize,
     pub writable: bool,
     pub hoarding_since: Option<Instant>,
+    /// Of its outbox.
+    pub turnover: Turnover,
 }
 
 impl Connection {
@@ -57,6 +60,7 @@ impl Connection {
             ciphertext_bytes: 0,
             writable,
             hoarding_since: None,
+            turnover: Turnover::default(),
         }
     }
 

@@ -12,6 +12,7 @@ mod crowd;
 mod dual;
 mod event_loop;
 mod frame;
+mod hoard;
 mod identity;
 mod links;
 mod loss;

@@ -6,12 +6,12 @@ use std::time::{Duration, Instant};
 use std::{io, mem};
 
 use scree_base::NodeId;
-use scree_mesh::limits::BUFFER_BYTES_MAX;
 use scree_mesh::{Input, Output, Transmit};
 
 use crate::connection::{Broken, Connection};
 use crate::crowd::{self, Peers};
 use crate::frame::FrameError;
+use crate::hoard::held_bytes_max;
 use crate::network::Transport;
 use crate::peer::{Direction, Peer};
 use crate::rate::Warnings;
@@ -22,8 +22,6 @@ use crate::{Disorder, Identity, Ready, SocketId, Wire};
 pub const RELAY_CONNECTIONS_MAX: usize = 64;
 /// An endpoint keeps many routes warm, and stays within the usual limit of 1,024 open files.
 const ENDPOINT_CONNECTIONS_MAX: usize = 640;
-/// On all of a relay's connections together: its whole buffer, whose bytes they share. The longest queue makes way.
-const RELAY_QUEUED_BYTES_MAX: usize = BUFFER_BYTES_MAX;
 /// What all strangers together can make a relay hold, in half-sent frames and unread answers.
 const STRANGERS_BYTES_MAX: usize = 1 << 20;
 /// When they hold more, the one that has been above this share the longest makes way.
@@ -251,12 +249,13 @@ impl<W: Wire> Links<W> {
     fn send(&mut self, now: Instant, node: NodeId, transmit: Transmit) {
         let Some(socket) = self.peers.get(&node).and_then(|peer| peer.connection) else { return };
         let (_, connection) = self.sockets.get_mut(&socket).expect("a peer's connection is open");
+        connection.turnover.add(now, transmit.head.len() + transmit.body.len());
         match connection.send(&mut self.wire, transmit) {
             Ok(()) => drop(self.unflushed.insert(socket)),
             Err(broken) => return self.fail(socket, &broken),
         }
-        if connection.queued_bytes() > QUEUE_UNCHECKED_BYTES && self.identity.charter.node.is_relay() {
-            self.shed_longest_queue();
+        if connection.queued_bytes() > QUEUE_UNCHECKED_BYTES {
+            self.shed_stalest_queue(now);
         }
         self.check_hoard(now, socket);
     }
@@ -278,12 +277,13 @@ impl<W: Wire> Links<W> {
         }
     }
 
-    fn shed_longest_queue(&mut self) {
-        let queues = || self.sockets.iter().map(|(&socket, (_, connection))| (connection.queued_bytes(), socket));
-        if queues().map(|(bytes, _)| bytes).sum::<usize>() > RELAY_QUEUED_BYTES_MAX
-            && let Some((_, longest)) = queues().max()
+    fn shed_stalest_queue(&mut self, now: Instant) {
+        let node = self.identity.charter.node;
+        let queues = self.sockets.iter().map(|(&socket, (_, it))| (socket, it.queued_bytes(), &it.turnover));
+        if queues.clone().map(|(_, bytes, _)| bytes).sum::<usize>() > held_bytes_max(node)
+            && let Some((stalest, ..)) = queues.max_by_key(|&(_, bytes, turnover)| turnover.staleness(now, node, bytes))
         {
-            self.fail(longest, &FrameError::OutboxFull.into());
+            self.fail(stalest, &FrameError::OutboxFull.into());
         }
     }
 

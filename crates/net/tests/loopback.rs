@@ -129,28 +129,49 @@ fn a_neighbour_that_does_not_read_is_cut_off() {
 #[test]
 fn neighbours_that_do_not_read_share_one_bound() {
     let star = Star::new(21);
-    check_shared_bound(|node| star.start(node));
+    check_shared_bound(HUB, 21, |node| star.start(node));
+}
+
+#[test]
+fn an_endpoints_neighbours_share_a_bound_too() {
+    let star = Star::around(NodeId::SENDER, 61);
+    check_shared_bound(NodeId::SENDER, 61, |node| star.start(node));
 }
 
 #[test]
 fn neighbours_that_do_not_acknowledge_share_one_bound_over_quic() {
     let star = Star::new(21);
-    check_shared_bound(|node| Node::start_quic(&star, star.identity(node)));
+    check_shared_bound(HUB, 21, |node| Node::start_quic(&star, star.identity(node)));
 }
 
-fn check_shared_bound(start: impl Fn(NodeId) -> Node) {
-    let (hub, frame) = (start(HUB), Bytes::from(vec![0; FRAME_BYTES_MAX]));
-    let stall = |number| {
-        let (spoke, (resume, pause)) = (start(NodeId::relay(number)), mpsc::channel::<()>());
-        spoke.output(Output::Dial(HUB));
-        assert!(matches!([hub.next(), spoke.next()], [Input::Connected(_), Input::Connected(HUB)]));
-        spoke.handle.call(move |_, _| pause.recv().unwrap_or_default());
-        (spoke, resume)
-    };
-    let _stalled: Vec<_> = (1..21).map(stall).collect();
+fn check_shared_bound(centre: NodeId, relays: u32, start: impl Fn(NodeId) -> Node) {
+    let (hub, frame) = (start(centre), Bytes::from(vec![0; FRAME_BYTES_MAX]));
+    let _stalled: Vec<_> = (1..relays).map(|number| stall((&hub, centre), start(NodeId::relay(number)))).collect();
     // Not quite enough to have any one of them cut off.
-    (1..21).for_each(|number| (0..44).for_each(|_| hub.send(NodeId::relay(number), frame.clone())));
+    (1..relays).for_each(|number| (0..44).for_each(|_| hub.send(NodeId::relay(number), frame.clone())));
     assert!(matches!(hub.next(), Input::Disconnected(_)));
+}
+
+/// Together they all but fill the bound, and each holds less than the honest link has under way.
+#[test]
+fn hoarders_cannot_have_a_busy_neighbour_cut_off_in_their_place() {
+    let (star, frame) = (Star::new(22), Bytes::from(vec![0; FRAME_BYTES_MAX]));
+    let start = |node| Node::start_quic(&star, star.identity(node));
+    let (hub, honest) = (start(HUB), start(SPOKE));
+    let _stalled: Vec<_> = (2..22).map(|number| stall((&hub, HUB), start(NodeId::relay(number)))).collect();
+    (2..22).for_each(|number| (0..2).for_each(|_| hub.send(NodeId::relay(number), frame.clone())));
+    let _slow = stall((&hub, HUB), honest);
+    (0..8).for_each(|_| hub.send(SPOKE, frame.clone()));
+    assert!(matches!(hub.next(), Input::Disconnected(hoarder) if hoarder != SPOKE));
+}
+
+/// Connects `spoke`, which then reads nothing for as long as the result is kept.
+fn stall((hub, centre): (&Node, NodeId), spoke: Node) -> (Node, mpsc::Sender<()>) {
+    let (resume, pause) = mpsc::channel();
+    spoke.output(Output::Dial(centre));
+    assert!(matches!([hub.next(), spoke.next()], [Input::Connected(_), Input::Connected(peer)] if peer == centre));
+    spoke.handle.call(move |_, _| pause.recv().unwrap_or_default());
+    (spoke, resume)
 }
 
 #[test]
@@ -214,7 +235,11 @@ fn root() -> SecretKey {
 
 impl Star {
     fn new(relays: u32) -> Star {
-        let topology = Topology { relays, links: (1..relays).map(|number| (HUB, NodeId::relay(number))).collect() };
+        Star::around(HUB, relays)
+    }
+
+    fn around(centre: NodeId, relays: u32) -> Star {
+        let topology = Topology { relays, links: (1..relays).map(|number| (centre, NodeId::relay(number))).collect() };
         let listeners = topology.nodes().map(|_| TcpListener::bind("127.0.0.1:0").unwrap()).collect();
         Star { authority: Authority::new(root(), topology, |node| key(node).public()).unwrap(), listeners }
     }

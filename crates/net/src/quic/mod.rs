@@ -17,22 +17,19 @@ use std::{io, iter, mem};
 use bytes::{Bytes, BytesMut};
 use quinn_proto::{Connection, ConnectionHandle, DatagramEvent, Endpoint, EndpointEvent, Event, Incoming, VarInt};
 use scree_base::NodeId;
-use scree_mesh::limits::{BUFFER_BYTES_MAX, TIMED_BYTES_MIN};
+use scree_mesh::limits::TIMED_BYTES_MIN;
 use scree_mesh::{Input, Transmit};
 
 use self::handshake::Handshakes;
 pub use self::parity::{Arrival, GROUP_BYTES_MAX, HEADER_BYTES, Mender, Protector};
 use self::session::{Broken, Outlet, Session};
 use crate::crowd::{self, Peers};
+use crate::hoard::held_bytes_max;
 use crate::links::{HANDSHAKES_MAX, connections_max};
 use crate::peer::{Direction, Peer};
 use crate::rate::{RateLimit, Warnings};
 use crate::{Datagrams, Identity, SocketId};
 
-/// For all neighbours together. Most of it is usually the relay's own buffer, shared. Who has most is cut off,
-/// strangers first.
-const RELAY_HELD_BYTES_MAX: usize = BUFFER_BYTES_MAX;
-const ENDPOINT_HELD_BYTES_MAX: usize = 64 << 20;
 /// Anybody can send a handshake's first packets, and each takes a key derivation to open. Under a flood, calls use TCP.
 const FIRST_PACKET_GAP: Duration = Duration::from_micros(500);
 const FIRST_PACKET_BURST: u32 = 128;
@@ -151,13 +148,9 @@ impl<D: Datagrams> Quic<D> {
         while let Some(id) = self.unflushed.pop_first() {
             self.transmit(id);
         }
-        let is_relay = self.handshakes.identity.charter.node.is_relay();
-        while self.held.values().sum::<usize>() > if is_relay { RELAY_HELD_BYTES_MAX } else { ENDPOINT_HELD_BYTES_MAX }
-        {
-            let is_stranger = |id: &SocketId| !self.peers[&self.sessions[id].node].is_kept(Instant::now());
-            let (&greediest, _) =
-                self.held.iter().max_by_key(|&(id, bytes)| (is_stranger(id), bytes)).expect("something is held");
-            self.fail(greediest, &Broken::Hoarding);
+        let node = self.handshakes.identity.charter.node;
+        while self.held.values().sum::<usize>() > held_bytes_max(node) {
+            self.fail(self.worst_hoarder(Instant::now(), node), &Broken::Hoarding);
         }
     }
 
@@ -265,6 +258,7 @@ impl<D: Datagrams> Quic<D> {
         let session = self.sessions.get_mut(&id).expect("it was just polled");
         let (node, mut frames) = (session.node, Vec::new());
         let outcome = session.read(&mut frames);
+        session.turnover.add(Instant::now(), frames.iter().map(Bytes::len).sum());
         self.inputs.extend(frames.into_iter().map(|frame| Input::Frame(node, frame)));
         match outcome {
             Ok(more) => self.unread.extend(more.then_some(id)),
@@ -297,6 +291,15 @@ impl<D: Datagrams> Quic<D> {
             0 => self.held.remove(&id),
             bytes => self.held.insert(id, bytes),
         };
+    }
+
+    /// Strangers come first.
+    fn worst_hoarder(&self, now: Instant, node: NodeId) -> SocketId {
+        let rank = |&(id, &bytes): &(&SocketId, &usize)| {
+            let session = &self.sessions[id];
+            (!self.peers[&session.node].is_kept(now), session.turnover.staleness(now, node, bytes))
+        };
+        *self.held.iter().max_by_key(rank).expect("something is held").0
     }
 
     fn fail(&mut self, id: SocketId, broken: &Broken) {

@@ -11,6 +11,7 @@ use super::held::{Early, Unacknowledged};
 use super::parity::{BATCH_GROUPS_MAX, GROUP_BYTES_MAX, HEADER_BYTES, Protector};
 use crate::connection::FRAMES_PER_TURN_MAX;
 use crate::frame::{Deframer, FrameError};
+use crate::hoard::Turnover;
 use crate::{Batch, Datagrams};
 
 /// As much as the socket gives in one turn. Only what has piled up behind a gap can be more, and the rest of that
@@ -32,6 +33,8 @@ pub(super) enum Broken {
 pub(super) struct Session {
     pub node: NodeId,
     pub connection: Connection,
+    /// Both ways.
+    pub turnover: Turnover,
     incoming: Option<StreamId>,
     early: Early,
     deframer: Deframer,
@@ -56,8 +59,18 @@ struct Turn<'a> {
 
 impl Session {
     pub fn new(node: NodeId, connection: Connection) -> Session {
-        let (incoming, early, deframer, outgoing, unacknowledged) = Default::default();
-        Session { node, connection, incoming, early, deframer, outgoing, unacknowledged, unsent_payload_bytes: 0 }
+        let (turnover, incoming, early, deframer, outgoing, unacknowledged) = Default::default();
+        Session {
+            node,
+            connection,
+            turnover,
+            incoming,
+            early,
+            deframer,
+            outgoing,
+            unacknowledged,
+            unsent_payload_bytes: 0,
+        }
     }
 
     pub fn held_bytes(&self) -> usize {
@@ -94,6 +107,7 @@ impl Session {
     pub fn write(&mut self, Transmit { head, body, payload_bytes }: Transmit) -> Result<(), Broken> {
         self.outgoing = self.outgoing.or_else(|| self.connection.streams().open(Dir::Uni));
         let length = (head.len() + body.len()) as u32;
+        self.turnover.add(Instant::now(), length as usize);
         let start = Bytes::from([&length.to_le_bytes(), &head[..]].concat());
         let mut parts = [start, body].map(|part| self.unacknowledged.lend(part));
         self.unsent_payload_bytes += payload_bytes as usize;
