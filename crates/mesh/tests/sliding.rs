@@ -152,6 +152,15 @@ impl Bench {
         }
     }
 
+    /// Drops the connection with all that is under way on it, as the layer below does when its queues are too long.
+    fn hang_up(&mut self, ends: [NodeId; 2]) {
+        self.under_way.retain(
+            |_, (to, input)| !matches!(input, Input::Frame(from, _) if ends.contains(from) && ends.contains(to)),
+        );
+        self.deliver(self.now, ends[0], Input::Disconnected(ends[1]));
+        self.deliver(self.now, ends[1], Input::Disconnected(ends[0]));
+    }
+
     fn deliver(&mut self, at: Instant, node: NodeId, input: Input) {
         self.sent += 1;
         self.under_way.insert((at, self.sent), (node, input));
@@ -175,4 +184,18 @@ fn packets_spill_round_a_narrow_link_and_still_use_it() {
     let bench = Bench::run(Middle::Narrow { bytes_per_s: 4e6 });
     assert_eq!(bench.delivered.len() as u64, PACKETS);
     assert!((200..300).contains(&bench.by_detour), "{} of 400 took the detour", bench.by_detour);
+}
+
+#[test]
+fn a_relay_keeps_what_it_has_signed_for_when_its_only_connection_onward_is_dropped() {
+    let mut bench = Bench::new();
+    for serial in 1..=PACKETS {
+        if serial % 100 == 0 {
+            bench.hang_up([R[0], R[1]]);
+        }
+        bench.inject(serial);
+        (0..4).for_each(|_| bench.step());
+    }
+    (0..1000).for_each(|_| bench.step());
+    assert_eq!(bench.delivered.len() as u64, PACKETS);
 }
