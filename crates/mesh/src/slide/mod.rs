@@ -46,7 +46,7 @@ pub struct Slide {
     pub paused_until: Instant,
     /// Oldest first.
     buffer: VecDeque<Held>,
-    /// It follows the latest map. Relays that make their own links slow can raise it, but only to its bound.
+    /// It follows the latest map, and so the links of the origin's best route.
     stretch: f32,
     flooder: Flooder,
     watch: Watch,

@@ -145,3 +145,19 @@ pub fn to_ms(span: Duration) -> f32 {
 pub fn from_ms(ms: f32) -> Duration {
     Duration::try_from_secs_f32(ms / 1e3).unwrap_or(Duration::MAX)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn slow_links_raise_the_buffers_only_if_the_best_route_has_them_too() {
+        let stretch = |route_ms| {
+            let mut norms = Norms::default();
+            norms.sample_rtt(Duration::from_millis(route_ms));
+            (0..100).for_each(|_| norms.sample_scouted_link(90.0, None));
+            crate::limits::buffer_stretch(norms.mapped_link_rtt())
+        };
+        assert_eq!([stretch(30), stretch(450)], [1.0, 3.0]);
+    }
+}
