@@ -56,7 +56,8 @@ impl Recipe {
         self
     }
 
-    /// Corrupts `count` relays, or as many as leaves a few honest paths. `swaps_per_s` of them change sides.
+    /// Corrupts `count` relays, or as many as leaves a few honest paths. `swaps_per_s` of them change sides,
+    /// unless those paths take up all honest relays.
     pub fn siege(mut self, count: usize, swaps_per_s: f64, attacks: &[Attack]) -> Recipe {
         self.spare_paths(SPARED_PATHS, (self.workload.topology.relays as usize).saturating_sub(count));
         self.besiege(count, swaps_per_s, attacks, |swap| swap / swaps_per_s)

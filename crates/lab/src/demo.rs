@@ -67,9 +67,14 @@ impl Scale {
         println!("A message is saved once the sender holds the receiver's signed receipt. Its wait runs until then.\n");
     }
 
+    /// On the smallest mesh the spared paths can take up all honest relays, and then none could change sides.
     fn workload(self, seconds: f64) -> Workload {
-        let recipe = Recipe::new(rand::random(), Layout::Layered, self.relays, Load::steady(seconds, self.rate));
-        recipe.flap().siege(self.corrupt(), self.swaps_per_s().into(), &Attack::catalogue(ONE_IN)).build()
+        let draw = || {
+            let recipe = Recipe::new(rand::random(), Layout::Layered, self.relays, Load::steady(seconds, self.rate));
+            recipe.flap().siege(self.corrupt(), self.swaps_per_s().into(), &Attack::catalogue(ONE_IN))
+        };
+        let can_move = |recipe: &Recipe| recipe.spared().count() + self.corrupt() < self.relays as usize;
+        std::iter::repeat_with(draw).find(can_move).expect("the draws never end").build()
     }
 
     fn corrupt(self) -> usize {
@@ -120,4 +125,19 @@ impl Machine {
 
 fn gib(bytes: f64) -> f64 {
     bytes / f64::from(1 << 30)
+}
+
+#[cfg(test)]
+mod tests {
+    use scree_faults::Fault;
+
+    use super::*;
+
+    #[test]
+    fn the_attack_moves_on_the_smallest_mesh_too() {
+        let [.., smallest] = SCALES;
+        for workload in (0..50).map(|_| smallest.workload(5.0)) {
+            assert!(workload.faults.iter().any(|timed| matches!(timed.fault, Fault::Heal { .. })));
+        }
+    }
 }
