@@ -71,7 +71,7 @@ committed.
 Copies alone did nothing for `wide-area`, because a relay keeps each packet for a round trip, so that its buffer limits
 the rate of a long link. Unlimited buffers gave 519, and with five copies 374. Buffers now grow with the mesh's link
 round trip, from 25 ms on and at most threefold. A cap of two gave 576. The cost is that relays which make their own
-links slow can raise an honest relay's bound from 6 to 18 MiB ([security.md](../docs/security.md)).
+links slow could raise an honest relay's bound from 6 to 18 MiB, until [a later review](security-review.md#the-larger-buffer).
 
 ## Smaller things that came of reading the slowest packets
 

@@ -1,8 +1,9 @@
 # A second review, as the holder of 400 keys
 
-**In short.** Two readers went through the code as an attacker would who holds the keys of 400 relays. The first found
+**In short.** Three readers went through the code as an attacker would who holds the keys of 400 relays. The first found
 fifteen faults, from a retired key that could still forge messages to ways of wasting a node's CPU, and all were fixed.
-The second looked for checks that speed-ups had left out. Neither found a way to convict an honest relay. The review
+The second looked for checks that speed-ups had left out. The third found that one held-back packet could stop the
+stream for good, and two ways to shut an honest link; all three are fixed. None found a way to convict an honest relay. The review
 before these is in [testing.md](../docs/testing.md#bugs-that-fuzzing-and-a-hostile-review-found), and
 [security.md](../docs/security.md) has the present state.
 
@@ -83,3 +84,53 @@ Four speed-ups had removed or moved a check, and each turned out to be safe.
   before it has caught up.
 
 No signed statement and no nonce changed.
+
+## A fourth reading
+
+Somebody who had written none of it read `base`, `stream`, `log`, `mesh`, `net` and the endpoints' daemon at cf70999, before reading the
+reviews above. The new question was how to stop the stream although an honest path exists. Nothing was found that loses data, gives a wrong
+answer, convicts an honest relay or panics. Each of the first five tests was seen to fail before its fix.
+
+| finding | how it showed | fix |
+|---|---|---|
+| **One packet could stop the stream for good.** The port gave each status once. A receiver that has refilled the sender puts statuses in packets too, so a relay could keep one until the receiver had restarted, and deliver it just after the new life's. The sender then claims a dead challenge, and the receiver has nothing new to say | The port's last word was the dead life's. That the two ends then wait for each other is by reading | A status is given again after one of another life |
+| A relay that is asked twice for its record shows no room until its buffer is empty. A corrupt giver ignores that, and keeps one packet in it | No room for an honest giver in 199 of 200 answers | The pause lasts 250 ms at most, once in 5 s |
+| When connections held too much, the one with most was cut off. Twenty neighbours with 280 KB each leave the honest link 700 KB, and it is the one that is cut | Just so, over QUIC | The one whose bytes stay longest is cut |
+| An endpoint's TCP queues had a bound each, and none together: 6 MiB for each of up to 640 neighbours | 60 neighbours that did not read, and none was cut | 64 MiB, as over QUIC. Under the old choice of victim this bound would have been an attack of its own |
+| A receiver on an old or empty disk served readers before it had the sender's backlog | It served while it was still catching up | See below |
+| Slow links of corrupt relays raised honest relays' buffers | Simulated | See below |
+| The status of 6a78992 still had no version of its own | Known | The endpoints' version is 2, and a test pins the envelope. A signed packet that does not open is reported as `not_understood` |
+
+**Why the first was missed.** The trial replays dead lives' statuses all the time. But its stand-in for the port passes on any status that differs from
+the last, which the real port did not. It does now.
+
+**Readers after a restart.** 6a78992 served readers once the receiver had all that was saved. A reader gets no wrong answer from that: what it is given
+is on the sender's disk and final, and no end is named until the receiver has caught up. But a node that comes back with an old disk should catch up before it answers
+at all. The sender can see most such disks: they are behind its saved mark, or have forgotten an agreement. For those it now names its whole backlog.
+A disk that has all that was saved looks current, and keeps the quick start. If it is a backup after all, a reader may for a moment be offered less than it once saw.
+
+**Mixed versions.** Reading the old status too would have spared one upgrade a pause, at the price of a second decoder for ever, and an old receiver
+would still have waited in silence. So the version was raised.
+
+### The larger buffer
+
+`corvane` was simulated with the corrupt relays fixed and 45 ms of delay on each of their links. Maps then told every relay to hold 2.1 to 3 times
+the usual 6 MiB. A relay cannot judge this by its own links, since most of those may be corrupt. A setting would close it, but nobody could choose one
+default for both kinds of mesh. The one delay that corrupt relays cannot raise is that of an honest route, so maps now tell at most twice the average link of the best one.
+
+| simulated for 20 s; p99 in ms, geometric mean | before | after |
+|---|---|---|
+| that attack, three seeds: the factor | 2.1 to 3, but for the first sample of one run | 1 in every sample |
+| its p99 | 46 | 43 |
+| `wide-area`, eight seeds. Six did not change; one went from 309 to 270, and one from 290 to 465 | 338 | 352 |
+| `wide-area-backlog`, eight seeds | 2,172 | 2,187 |
+| `uneven`, three seeds | 72 | 65 |
+| `long`, `corvane`, `hunter`, `patchy` and three kinds of `lone`, three seeds | | the same figures |
+
+The bound on a relay's connections stays at 6 MiB. Growing it would hand hoarders the same memory. It costs no packet: one is booked as passed only on
+its taker's signature, and a test drops a relay's only connection onward five times and loses none.
+
+**A wrong guess.** I expected junk to cost far more to parse than to decrypt. The worst frame of 128 KB, a report full of news, took 0.12 ms.
+
+**Left alone.** Resends that are cut at other offsets can overlap in the far end's reordering buffer, which then holds more than its 64 MiB of
+distinct data, until the gap is filled or the session is renewed. That is by reading; I did not try to make it grow.
