@@ -1,4 +1,4 @@
-//! What a port sends next: data on lanes, scouts, requests for records, and floods.
+//! What a port sends next: data on lanes, scouts, soundings, requests for records, and floods.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -31,7 +31,7 @@ const PACKET_DATA_BYTES_MIN: usize = 4 << 10;
 /// When packets are due.
 #[derive(Debug, Default)]
 pub struct Rhythm {
-    packet_at: Option<Instant>,
+    pub packet_at: Option<Instant>,
     /// When the next packet is due, if only the time holds it back.
     pub next_packet_at: Option<Instant>,
     pub status_changed: bool,
@@ -59,6 +59,7 @@ impl Port {
         // No other way would help an endpoint that is its own bottleneck.
         if has_time_left && self.settings.ground == Ground::Shaped {
             self.send_lone_scout(now);
+            self.send_sounding(now);
             self.send_audit(now);
         }
         if let Some(reach) = self.search.poll(now, rtt, self.terrain.graph.is_vast(), !self.lanes.routes.is_empty()) {

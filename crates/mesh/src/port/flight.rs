@@ -23,6 +23,8 @@ pub enum Role {
     /// Its data is sent again if all such copies of it go missing.
     Lane,
     Scout,
+    /// Empty, and sent only for the news that it brings back.
+    Sounding,
     Flood,
     /// Asks a relay for its record.
     Audit,

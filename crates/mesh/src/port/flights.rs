@@ -62,6 +62,9 @@ impl Flights {
             (None, _) => flight.deadline = now + FLAT_TIMEOUT_MIN.max(2 * rtt.smoothed + 4 * rtt.deviation),
         }
         flight.route.iter().for_each(|route| terrain.count_usage(now, route, flight.role == Role::Lane));
+        if flight.role != Role::Sounding {
+            terrain.norms.sample_packet(flight.bytes());
+        }
         terrain.handle_launch(now, flight.links(), flight.bytes());
         if flight.role == Role::Lane {
             let range = flight.cargo.range.clone();

@@ -1,4 +1,4 @@
-//! When scouts go, and what they carry. [`Scouts`](super::route::Scouts) chooses their routes.
+//! When scouts and soundings go, and what they carry. [`Scouts`](super::route::Scouts) chooses their routes.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,7 +10,7 @@ use super::dispatch::IDLE_INTERVAL;
 use super::flight::Role;
 use super::launch::Body;
 use super::outbox::length;
-use super::route::Route;
+use super::route::{Route, plan_sounding};
 use super::threat::USUAL_COPIES;
 
 /// One packet in this many is copied onto a scout's route.
@@ -23,6 +23,8 @@ const SCOUT_INTERVAL_MIN: Duration = Duration::from_millis(8);
 /// For scouts that go by themselves, in a famine or while there is no lane.
 const SEARCH_SCOUT_INTERVAL: Duration = Duration::from_millis(4);
 const SEARCH_SCOUT_BYTES_MAX: usize = 32 << 10;
+/// Each costs the mesh the signatures of a full packet. Twice as many found nothing more.
+const SOUNDING_INTERVAL: Duration = Duration::from_millis(6);
 
 /// When scouts were last sent.
 #[derive(Debug, Default)]
@@ -31,6 +33,7 @@ pub struct Scouting {
     pub packets_since_scout: u32,
     /// The route of the last scout, if the next packet is to follow it closely.
     pub scout_to_follow: Option<Arc<Route>>,
+    sounded_at: Instant,
     candidate_at: Instant,
     champion_at: Instant,
 }
@@ -82,6 +85,23 @@ impl Port {
                 self.scouting.scout_at += interval;
             }
             self.launch(now, &body, Role::Scout, route);
+        }
+    }
+
+    /// At most one for each packet, so an idle stream sends few. They make a working stream faster, and are left out
+    /// where one copy is enough or where CPU is short.
+    pub(super) fn send_sounding(&mut self, now: Instant) {
+        let (sounded_at, ends) = (self.scouting.sounded_at, self.ends());
+        // Not in the packet's own turn, where the planning would hold it up.
+        let follows_packet = self.rhythm.packet_at.is_some_and(|at| sounded_at < at && at < now);
+        let is_due = follows_packet && now - sounded_at >= SOUNDING_INTERVAL;
+        if !is_due || self.copies(now) == 1 || self.is_starved(now) || self.strain.is_strained(now) {
+            return;
+        }
+        self.scouting.sounded_at = now;
+        if let Some(route) = plan_sounding(now, &mut self.terrain, ends).filter(|route| !self.is_jammed(now, route)) {
+            let body = self.seal_body(now, self.outbox.oldest_unacked(0), None);
+            self.launch(now, &body, Role::Sounding, Arc::new(route));
         }
     }
 

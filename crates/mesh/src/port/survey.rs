@@ -38,6 +38,7 @@ pub struct Traffic {
     pub lost_on_lanes: u64,
     pub resends: u64,
     pub scouts: u64,
+    pub soundings: u64,
     pub floods: u64,
     pub audits: u64,
 }
@@ -70,6 +71,7 @@ impl Traffic {
         *match role {
             Role::Lane => &mut self.on_lanes,
             Role::Scout => &mut self.scouts,
+            Role::Sounding => &mut self.soundings,
             Role::Flood => &mut self.floods,
             Role::Audit => &mut self.audits,
         } += 1;

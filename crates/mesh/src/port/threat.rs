@@ -54,7 +54,7 @@ impl Threat {
         match role {
             Role::Lane => self.lanes.note(now, lost),
             Role::Scout => self.scouts.note(now, lost),
-            Role::Flood | Role::Audit => {}
+            Role::Sounding | Role::Flood | Role::Audit => {}
         }
     }
 

@@ -88,6 +88,11 @@ impl LinkBelief {
         self.up_at.max(self.down_at).is_some_and(|at| now - at <= span)
     }
 
+    /// What is left of the latest news, good or bad.
+    pub fn freshness(&self, now: Instant, half_life: Duration) -> f32 {
+        self.up_at.max(self.down_at).map_or(0.0, |at| weight(now - at, half_life))
+    }
+
     /// How long a packet should take to be signed for. If that is a guess, it is a generous one.
     pub fn transit(&self, now: Instant, norms: &Norms) -> Duration {
         if self.is_measured() { from_ms(self.transit_ms(now, norms)) } else { norms.slow_link_rtt() }
@@ -97,6 +102,11 @@ impl LinkBelief {
         self.idle_ms(norms) + self.excess_ms.get(now, EXCESS_HALF_LIFE)
     }
 
+    /// As if it were up, and fast unless measured.
+    pub fn hoped_ms(&self, now: Instant, norms: &Norms) -> f32 {
+        self.transit_ms(now, norms) - if self.is_measured() { 0.0 } else { norms.hope_ms() }
+    }
+
     /// For a packet of the usual size, with nothing queued.
     pub fn idle(&self, norms: &Norms) -> Duration {
         from_ms(self.idle_ms(norms))
@@ -104,8 +114,7 @@ impl LinkBelief {
 
     /// Its transit, and what it may cost besides to rely on it.
     pub fn price_ms(&self, now: Instant, norms: &Norms) -> f32 {
-        let down =
-            self.down_at.filter(|_| self.is_down()).map_or(0.0, |at| DOWN_RTTS * weight(now - at, DOWN_HALF_LIFE));
+        let down = if self.is_down() { DOWN_RTTS * self.freshness(now, DOWN_HALF_LIFE) } else { 0.0 };
         let outage = down + self.risk_rtts(now, norms);
         let bypass = self.bypassed_at.map_or(0.0, |at| BYPASS_RTTS * weight(now - at, DOWN_HALF_LIFE));
         let narrow = narrow_rtts(norms, self.limit_bytes(now, norms));
@@ -115,7 +124,7 @@ impl LinkBelief {
 
     /// It may fail under the lane, and without fresh news it may have failed already. So short routes are preferred.
     fn risk_rtts(&self, now: Instant, norms: &Norms) -> f32 {
-        let freshness = self.up_at.filter(|_| !self.is_down()).map_or(0.0, |at| weight(now - at, UP_HALF_LIFE));
+        let freshness = if self.is_down() { 0.0 } else { self.freshness(now, UP_HALF_LIFE) };
         DETOUR_RTTS * norms.down_share * (2.0 - freshness)
     }
 

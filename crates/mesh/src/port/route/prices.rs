@@ -21,7 +21,7 @@ const PAROLE_RTTS: f32 = 0.05;
 /// Where every novice fails. It falls with the square of that share, so a mesh with few traps pays next to nothing.
 const NOVICE_RTTS: f32 = 4.0;
 /// What an honest relay collects where links fail all the time. To count it would make lanes wander off the fast ways.
-const BAD_LUCK_STRIKES: f32 = 0.6;
+pub const BAD_LUCK_STRIKES: f32 = 0.6;
 /// Pricing every link for every plan took a sixth of the sender's mesh thread.
 const PRICE_LIFE: Duration = Duration::from_millis(200);
 
@@ -73,10 +73,7 @@ impl Terrain {
 
     /// As if every link were up, and those not yet measured were fast.
     pub fn hopeful_costs(&self, now: Instant) -> Costs {
-        let links = self.graph.link_costs.project(f32::INFINITY, |index| {
-            let link = &self.links[index];
-            link.transit_ms(now, &self.norms) - if link.is_measured() { 0.0 } else { self.norms.hope_ms() }
-        });
+        let links = self.graph.link_costs.project(f32::INFINITY, |index| self.links[index].hoped_ms(now, &self.norms));
         Costs { links, ..self.lane_costs(now) }
     }
 

@@ -125,7 +125,6 @@ impl Terrain {
     }
 
     pub fn handle_launch(&mut self, now: Instant, links: &[LinkIndex], bytes: usize) {
-        self.norms.sample_packet(bytes);
         for &index in links {
             self.update_link(index, |link, norms| link.handle_launch(now, norms, bytes));
         }

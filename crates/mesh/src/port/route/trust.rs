@@ -46,6 +46,7 @@ pub struct Trust {
     parole_until: Instant,
     pub intake: Option<Intake>,
     pub scouted: Fading,
+    pub sounded: Fading,
     pub usage: Usage,
     pub counts: Counts,
 }

@@ -98,8 +98,10 @@ impl Families {
         );
     }
 
-    fn add_traffic(&mut self, Traffic { on_lanes, lost_on_lanes, resends, scouts, floods, audits }: Traffic) {
-        let roles = [("lane", on_lanes), ("scout", scouts), ("flood", floods), ("audit", audits)];
+    fn add_traffic(&mut self, traffic: Traffic) {
+        let Traffic { on_lanes, lost_on_lanes, resends, scouts, soundings, floods, audits } = traffic;
+        let roles =
+            [("lane", on_lanes), ("scout", scouts), ("sounding", soundings), ("flood", floods), ("audit", audits)];
         self.each("packets_total", "Sent into the mesh.", "role", roles.map(|(role, count)| (role, count as f64)));
         self.one("lost_packets_total", "Sent on a lane and lost. Another copy may have arrived.", lost_on_lanes as f64);
         self.one("resends_total", "Times that data had to be sent again.", resends as f64);
