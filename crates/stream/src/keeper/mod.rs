@@ -236,6 +236,6 @@ impl Keeper {
     }
 
     fn prepare(&self) -> Option<Chore> {
-        self.spare_is_unfinished.then_some(Chore::Prepare)
+        (self.spare_is_unfinished && !self.schedule.is_torrent()).then_some(Chore::Prepare)
     }
 }

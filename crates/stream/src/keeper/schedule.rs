@@ -10,6 +10,7 @@ pub struct Schedule {
     appended_bytes: u64,
     tending: Due,
     checkpoint: Due,
+    is_torrent: bool,
 }
 
 /// At a time or at a count of bytes appended, whichever comes first.
@@ -34,7 +35,15 @@ impl Schedule {
 
     pub fn take_tending(&mut self, now: Instant) -> bool {
         let next = Due { at: now + TEND_PERIOD, bytes: self.appended_bytes + TEND_BYTES };
-        self.tending.take(now, self.appended_bytes, next)
+        let is_due_by_bytes = self.appended_bytes >= self.tending.bytes.max(TEND_BYTES);
+        let is_due = self.tending.take(now, self.appended_bytes, next);
+        self.is_torrent = if is_due { is_due_by_bytes } else { self.is_torrent };
+        is_due
+    }
+
+    /// The log grows so fast that it is tended for its bytes and not for the time.
+    pub fn is_torrent(&self) -> bool {
+        self.is_torrent
     }
 
     pub fn take_checkpoint(&mut self, now: Instant, producers: usize) -> bool {
