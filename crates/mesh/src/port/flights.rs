@@ -118,6 +118,10 @@ impl Flights {
         self.airspace.handle_arrivals(&ack.arrivals, &mut note_arrival);
         note_arrival(&mut flight);
         if flight.state != State::Acknowledged {
+            // Under an older ticket it has waited for the far end to restart, which says nothing of the queues.
+            if flight.role == Role::Lane && flight.cargo.ticket == Some(ack.ticket) {
+                self.trip.get_or_insert(Rtt::new(now - flight.sent_at)).update(now - flight.sent_at);
+            }
             self.settle(now, (terrain, lanes), serial, &mut flight);
         }
         self.airspace.insert(serial, flight);
@@ -180,9 +184,6 @@ impl Flights {
     fn settle(&mut self, now: Instant, (terrain, lanes): (&mut Terrain, &mut Lanes), serial: u64, flight: &mut Flight) {
         if flight.state == State::Moving {
             self.ground(terrain, flight);
-        }
-        if flight.role == Role::Lane {
-            self.trip.get_or_insert(Rtt::new(now - flight.sent_at)).update(now - flight.sent_at);
         }
         // The first packet made of a body would get through a throttle too.
         if terrain.is_famine
