@@ -271,18 +271,24 @@ mod tests {
 
     use super::*;
 
-    /// Stands in for the connections, and never sleeps.
+    /// Stands in for the connections.
     struct Script {
+        /// With one, it sleeps through inputs until it is woken, like a thread that has been paused.
+        bell: Option<Arc<Shared>>,
         inputs: mpsc::Receiver<Input>,
         outputs: mpsc::Sender<Output>,
     }
 
     impl Transport for Script {
         fn waker(&self) -> Waker {
-            Waker::noop().clone()
+            self.bell.clone().map_or(Waker::noop().clone(), Waker::from)
         }
 
-        fn wait(&mut self, _: Option<Instant>) -> io::Result<Instant> {
+        fn wait(&mut self, deadline: Option<Instant>) -> io::Result<Instant> {
+            if let Some(bell) = self.bell.as_ref().filter(|_| deadline.is_none()) {
+                bell.for_machine.wait_while(bell.lock(), |tray| !tray.is_machine_woken).unwrap().is_machine_woken =
+                    false;
+            }
             thread::yield_now();
             Ok(Instant::now())
         }
@@ -300,9 +306,9 @@ mod tests {
         fn reload(&mut self, _: Identity) {}
     }
 
-    fn start() -> (ApartLinks, mpsc::Sender<Input>, mpsc::Receiver<Output>) {
+    fn start(bell: Option<Arc<Shared>>) -> (ApartLinks, mpsc::Sender<Input>, mpsc::Receiver<Output>) {
         let ((input, inputs), (outputs, output)) = (mpsc::channel(), mpsc::channel());
-        (ApartLinks::start(Script { inputs, outputs }), input, output)
+        (ApartLinks::start(Script { bell, inputs, outputs }), input, output)
     }
 
     fn order(links: &mut ApartLinks, output: Output) {
@@ -312,7 +318,7 @@ mod tests {
 
     #[test]
     fn an_order_does_not_reach_a_connection_that_is_newer_than_it() {
-        let ((mut links, input, output), [renewed, steady]) = (start(), [0, 1].map(NodeId::relay));
+        let ((mut links, input, output), [renewed, steady]) = (start(None), [0, 1].map(NodeId::relay));
         input.send(Input::Connected(renewed)).unwrap();
         let now = links.wait(None).unwrap();
         order(&mut links, Output::Close(renewed));
@@ -328,7 +334,7 @@ mod tests {
 
     #[test]
     fn a_machine_that_falls_behind_stops_the_reading_and_not_the_writing() {
-        let ((mut links, input, output), peer) = (start(), NodeId::relay(0));
+        let ((mut links, input, output), peer) = (start(None), NodeId::relay(0));
         let (bound, mut turns) = (UNHEARD_BYTES_MAX / INPUT_OVERHEAD_BYTES, Vec::new());
         (0..3 * bound).for_each(|_| input.send(Input::Disconnected(peer)).unwrap());
         for _ in 0..3 {
@@ -340,5 +346,14 @@ mod tests {
             turns.push((links.heard - before) as usize);
         }
         assert_eq!(turns, [bound; 3]);
+    }
+
+    #[test]
+    fn a_timeout_does_not_overtake_what_has_reached_the_connections() {
+        let (mut links, input, _output) = start(Some(Arc::default()));
+        input.send(Input::Connected(NodeId::relay(0))).unwrap();
+        let now = links.wait(Some(Instant::now())).unwrap();
+        links.receive(now, drop);
+        assert_eq!(links.heard, 1);
     }
 }

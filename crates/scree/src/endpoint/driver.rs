@@ -154,3 +154,6 @@ fn apply(call: PortCall, port: &mut Port) {
         PortCall::SetStatus(status) => port.set_status(status),
     }
 }
+
+#[cfg(test)]
+mod tests;
