@@ -235,6 +235,7 @@ impl Keeper {
         fill.or_else(|| exchange.supply.poll_fetch())
     }
 
+    /// Zeros take as much of the disk as the stream does, and save a large commit next to nothing.
     fn prepare(&self) -> Option<Chore> {
         (self.spare_is_unfinished && !self.schedule.is_torrent()).then_some(Chore::Prepare)
     }

@@ -63,3 +63,24 @@ impl Due {
         is_due
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn a_torrent_begins_well_above_the_rated_load_and_ends_with_it() {
+        let (mut schedule, mut now) = (Schedule::default(), Instant::START);
+        let torrents = [41, 410, 125, 410, 0].map(|megabytes_per_s| {
+            for _ in 0..250 {
+                now += Duration::from_millis(1);
+                schedule.note_appended(megabytes_per_s * 1000);
+                schedule.take_tending(now);
+            }
+            schedule.is_torrent()
+        });
+        assert_eq!(torrents, [false, true, false, true, false]);
+    }
+}
