@@ -66,6 +66,7 @@ For the shape of the design, read [two layers](two-layers.md), [flat ground or s
 - [Where the wait goes, beyond the links](fixed-costs.md). Mostly disks and threads, and hardly signatures.
 - [An endpoint that is short of CPU](overload.md). The sender took its own slowness for an attack.
 - [Halving the mesh thread, and 400,000 a second](mesh-thread.md). The connections cost more than planning did.
+- [The wait by stages, and what bounds the top rate](stages.md). The tail is routes, and half of the disk's work was zeros.
 - [Planning in a mesh of 200,000 relays](valley.md). An endpoint plans with 1,024 nodes at a time.
 - [A relay's memory, and a crowd at its door](relay-memory.md). Half of it was the program's code.
 - [One lab across many machines](many-machines.md). What real machines showed that one had hidden.

@@ -5,7 +5,8 @@ which took seconds. It now serves them as soon as it has all that was ever saved
 from several seconds to about one.
 
 **Since then.** Readers are spared that wait only if the receiver's disk already has all that was saved. On an old or
-empty disk they wait for the backlog again (96f38c5).
+empty disk they wait for the backlog again (96f38c5). Joining the mesh while the log is read was tried, and gained
+nothing ([stages.md](stages.md#a-restart)).
 
 **Problem.** Delivery is to resume within a second of a restart on a kept disk. At full rate it took 1.0 to 1.6 s, and
 up to 5 s on a busy machine. A receiver cannot tell its disk from a backup, so it held its readers until it had all that

@@ -4,6 +4,8 @@
 writes into files that were filled with zeros beforehand, which took a third to a half off a commit's median time, and
 it has no index to load at a start.
 
+**Since then.** Above 160 MB/s no files are zeroed ([stages.md](stages.md#zeros-at-ten-times-the-load)).
+
 The log is a row of files, called *segments*. A *commit* is one write and its sync, and a *checkpoint* is a saved
 summary from which a start can carry on. [stream.md](../docs/stream.md#the-data-folder) has the format.
 
