@@ -32,6 +32,8 @@ enum Cause {
     Outage([NodeId; 2]),
     /// The last custodian said that it could not pass it on.
     Excuse([NodeId; 2]),
+    /// So it did, but a link further on was down, and had filled the relays before it.
+    Jam,
     Unexplained,
 }
 
@@ -52,6 +54,7 @@ impl Flight {
                 self.state = State::Overdue { suspect: Some(holder).filter(|node| node.is_relay()) };
                 vec![(holder, OVERDUE_DOUBT)]
             }
+            Cause::Jam => Vec::new(),
             _ if self.arrived => Vec::new(),
             Cause::Excuse(ends) => ends.map(|end| (end, EXCUSED_DOUBT)).into(),
             // One outage makes many packets late, and is one piece of news. Whoever signed for this one was alive.
@@ -96,6 +99,7 @@ impl Flight {
         let cause = self.cause(terrain, &path);
         match cause {
             Cause::Unexplained => self.strike_path(now, terrain, &path),
+            Cause::Jam => {}
             _ if self.arrived => {}
             Cause::Excuse(ends) => self.strike_ends(now, terrain, ends, EXCUSED_STRIKES),
             Cause::Outage(ends) => {
@@ -104,11 +108,20 @@ impl Flight {
         }
         let &[.., giver, holder] = &path[..] else { return None };
         let is_on_lane = self.role == Role::Lane && self.route.as_ref()?.relays().contains(&holder);
-        let has_reason = self.blocked == Some(holder) || matches!(cause, Cause::Outage(_));
+        let has_reason = self.blocked == Some(holder) || matches!(cause, Cause::Outage(_) | Cause::Jam);
         if is_on_lane && !self.arrived && !has_reason {
             terrain.handle_lane_loss(now, terrain.graph.link(giver, holder)?, holder, self.sent_at);
         }
         self.hop_from(giver).filter(|_| holder.is_relay() && !self.arrived && !self.has_excuse(holder)).cloned()
+    }
+
+    /// Relays hold packets for a link that is down until they are full, and then turn more away through no fault of
+    /// theirs. Nobody gains by feigning that: the link is avoided, and with it the route.
+    pub fn has_outage_beyond(&self, terrain: &Terrain, node: NodeId) -> bool {
+        let Some(route) = &self.route else { return false };
+        // Bounded, in case two detours lead into each other.
+        let onward = std::iter::successors(Some(node), |&node| route.next(node)).take(route.map.exits.len() + 1);
+        onward.tuple_windows().any(|(from, to)| self.met_outage(terrain, [from, to]))
     }
 
     fn strike_path(&self, now: Instant, terrain: &mut Terrain, path: &[NodeId]) {
@@ -136,15 +149,22 @@ impl Flight {
     }
 
     fn cause(&self, terrain: &Terrain, path: &[NodeId]) -> Cause {
-        let was_down = |&[from, to]: &[NodeId; 2]| {
-            terrain.graph.link(from, to).is_some_and(|link| terrain.links[link].was_down_since(self.sent_at))
-        };
         let mut links = self.exit(path).into_iter().chain(path.iter().tuple_windows().map(|(&from, &to)| [from, to]));
-        match (links.find(was_down), self.exit(path)) {
+        match (links.find(|&ends| self.met_outage(terrain, ends)), self.exit(path)) {
             (Some(ends), _) => Cause::Outage(ends),
-            (None, Some(ends)) if self.has_excuse(ends[0]) => Cause::Excuse(ends),
+            (None, Some(ends @ [holder, next])) if self.has_excuse(holder) => {
+                if self.has_outage_beyond(terrain, next) {
+                    Cause::Jam
+                } else {
+                    Cause::Excuse(ends)
+                }
+            }
             _ => Cause::Unexplained,
         }
+    }
+
+    fn met_outage(&self, terrain: &Terrain, [from, to]: [NodeId; 2]) -> bool {
+        terrain.graph.link(from, to).is_some_and(|link| terrain.links[link].was_down_since(self.sent_at))
     }
 
     /// The link that the last custodian blames, or else the one by which the packet came to it.

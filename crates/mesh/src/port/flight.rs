@@ -254,6 +254,8 @@ impl Flight {
         let queued = step.lag.max(queue_target(terrain.norms.rtt().smoothed));
         if self.role == Role::Lane && matches!(step.news, Some(LinkNews::Down { .. })) {
             terrain.handle_lane_outage(now, step.ends, self.sent_at);
+        } else if self.has_outage_beyond(terrain, step.ends[1]) {
+            return;
         } else if self.role == Role::Lane && step.is_narrow(terrain, queued) {
             terrain.handle_queue(now, (step.link, step.ends[1]), queued, 0);
         }

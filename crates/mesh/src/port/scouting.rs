@@ -20,6 +20,8 @@ const EAGER_SCOUT_PACKETS: u32 = 4;
 /// In a vast mesh under attack, where a scout proves one route and not the dozens that cross it.
 const VAST_SCOUT_PACKETS: u32 = 2;
 const SCOUT_INTERVAL_MIN: Duration = Duration::from_millis(8);
+/// For scouts that stand in for a missing lane. At the rated load that is one with every packet.
+const STAND_IN_INTERVAL_MIN: Duration = Duration::from_millis(2);
 /// For scouts that go by themselves, in a famine or while there is no lane.
 const SEARCH_SCOUT_INTERVAL: Duration = Duration::from_millis(4);
 const SEARCH_SCOUT_BYTES_MAX: usize = 32 << 10;
@@ -40,6 +42,9 @@ pub struct Scouting {
 
 impl Port {
     pub(super) fn is_scout_due(&self, now: Instant) -> bool {
+        if self.lacks_lanes(now) {
+            return now - self.scouting.scout_at >= STAND_IN_INTERVAL_MIN;
+        }
         let packets = if self.terrain.graph.is_vast() && self.copies(now) >= USUAL_COPIES {
             VAST_SCOUT_PACKETS
         } else if self.terrain.is_rough || !self.lanes.is_ample {
@@ -67,6 +72,7 @@ impl Port {
     pub(super) fn send_lone_scout(&mut self, now: Instant) {
         let interval = match (self.lanes.routes.is_empty() || self.terrain.is_famine, self.is_starved(now)) {
             (true, _) => SEARCH_SCOUT_INTERVAL,
+            (false, true) if self.lacks_lanes(now) => STAND_IN_INTERVAL_MIN,
             (false, true) => SCOUT_INTERVAL_MIN,
             (false, false) => IDLE_INTERVAL,
         };
@@ -103,6 +109,12 @@ impl Port {
             let body = self.seal_body(now, self.outbox.oldest_unacked(0), None);
             self.launch(now, &body, Role::Sounding, Arc::new(route));
         }
+    }
+
+    /// Too few routes through a vast mesh are known, and the search for more can have what their copies would cost.
+    fn lacks_lanes(&self, now: Instant) -> bool {
+        let is_short = self.lanes.routes.len() < self.copies(now).min(self.affordable_copies(now));
+        self.terrain.graph.is_vast() && is_short && !self.terrain.is_famine && !self.strain.is_strained(now)
     }
 
     fn plan_scout(&mut self, now: Instant) -> Option<Arc<Route>> {

@@ -29,6 +29,8 @@ const DETOURS_PER_NODE: usize = 2;
 const DETOUR_RISE: Duration = JITTER;
 /// What a lane pays for a relay or link that an earlier lane has too: they would fail together.
 const SHARED_RTTS: f32 = 1.0;
+/// Of lanes that keep apart, the first two may still share a link. It may be the only one that an endpoint has left.
+const SHARING_LANES_MAX: usize = 2;
 /// For a link that cannot carry the stream twice over.
 const SHARED_NARROW_RTTS: f32 = 100.0;
 /// A full lane is as attractive as an empty one that takes this many more round trips.
@@ -141,6 +143,9 @@ impl Lanes {
             self.is_ample &= !route.relays().iter().any(|&relay| self.uses_relay(relay));
             discourage(now, terrain, &route, &mut costs);
             self.routes.push(Arc::new(route));
+            if self.keeps_apart(terrain) && self.routes.len() >= SHARING_LANES_MAX {
+                self.routes.iter().flat_map(|route| &route.links).for_each(|&link| costs.links[link] = f32::INFINITY);
+            }
         }
         self.is_ample &= self.routes.len() == wanted;
     }
@@ -175,6 +180,12 @@ impl Lanes {
         self.champion.route.as_ref().filter(|champion| !self.routes.iter().any(|route| route.spine == champion.spine))
     }
 
+    /// A vast mesh often has fewer proven routes than copies are wanted. Further lanes would then pile onto the same
+    /// links, or onto dead ones, and jam the relays that the good lanes need. Scouts get their places.
+    fn keeps_apart(&self, terrain: &Terrain) -> bool {
+        terrain.graph.is_vast() && !self.is_scarce
+    }
+
     fn next_route(
         &mut self,
         now: Instant,
@@ -189,7 +200,8 @@ impl Lanes {
             return None;
         }
         let is_barred = |relay: &NodeId| terrain.relays[relay.index()].is_barred(now);
-        let is_needless = !self.routes.is_empty() && route.relays().iter().any(is_barred);
+        let is_cut = self.keeps_apart(terrain) && route.links.iter().any(|&link| terrain.links[link].is_cut(now));
+        let is_needless = !self.routes.is_empty() && (is_cut || route.relays().iter().any(is_barred));
         let is_new = !route.links.iter().all(|&link| self.uses_link(link));
         let detours =
             Detours { tree: &tree, costs, per_node: DETOURS_PER_NODE, nested: terrain.is_rough, rise: DETOUR_RISE };

@@ -76,6 +76,11 @@ impl LinkBelief {
         self.down_at > self.up_at
     }
 
+    /// It is down, and that news is fresh.
+    pub fn is_cut(&self, now: Instant) -> bool {
+        self.is_down() && self.has_news_within(now, DOWN_HALF_LIFE)
+    }
+
     pub fn was_down_since(&self, since: Instant) -> bool {
         self.down_at.is_some_and(|at| at >= since)
     }
