@@ -61,7 +61,6 @@ impl Flights {
             (None, Role::Flood) => flight.deadline = now + HOLD_TIME_MAX,
             (None, _) => flight.deadline = now + FLAT_TIMEOUT_MIN.max(2 * rtt.smoothed + 4 * rtt.deviation),
         }
-        flight.route.iter().for_each(|route| terrain.count_usage(now, route, flight.role == Role::Lane));
         if flight.role != Role::Sounding {
             terrain.norms.sample_packet(flight.bytes());
         }

@@ -88,11 +88,6 @@ impl Terrain {
         self.norms.penalty_unit_ms() * rtts
     }
 
-    /// For the search alone. In a smaller mesh the known routes cross so often that they have no narrows.
-    pub fn toll_rtts(&self, now: Instant, trust: &Trust) -> f32 {
-        if self.graph.is_vast() { trust.usage.toll_rtts(now, &self.usage) } else { 0.0 }
-    }
-
     /// A relay that took little over one link is presumed to take little over the others.
     pub fn intake_rtts(&self, now: Instant, trust: &Trust) -> f32 {
         trust.intake.map_or(0.0, |intake| {

@@ -99,6 +99,7 @@ impl Scouts {
         for relay in route.relays() {
             terrain.relays[relay.index()].scouted.set(now, 1.0);
         }
+        terrain.count_scout(now, route.relays());
         if route.links.iter().any(|&link| terrain.links[link].window.is_saturated(now)) {
             self.crowded_at = now;
         }

@@ -12,9 +12,7 @@ use super::graph::{Graph, LinkIndex};
 use super::link::LinkBelief;
 use super::norms::{FIRST_LINK_RTT_MS, Norms, to_ms};
 use super::prices::Pricing;
-use super::spine::Route;
 use super::table::Table;
-use super::tolls::Usage;
 use super::trust::{Intake, Trust};
 use super::window::Finding;
 use crate::wire::LinkNews;
@@ -60,8 +58,8 @@ pub struct Terrain {
     pub(super) pricing: Pricing,
     /// How relays that had served scouts well fared under a lane's load.
     pub(super) auditions: FailureShare,
-    /// Of the whole mesh.
-    pub(super) usage: Usage,
+    /// Recent ones, over any relays.
+    pub(super) scouts: Fading,
     throttles: Fading,
     /// Those that have had a limit.
     narrow_links: BTreeSet<LinkIndex>,
@@ -83,7 +81,7 @@ impl Terrain {
             dragnet: Dragnet::default(),
             pricing: Pricing::default(),
             auditions: FailureShare::default(),
-            usage: Usage::default(),
+            scouts: Fading::default(),
             throttles: Fading::default(),
             narrow_links: BTreeSet::new(),
         }
@@ -128,11 +126,6 @@ impl Terrain {
         for &index in links {
             self.update_link(index, |link, norms| link.handle_launch(now, norms, bytes));
         }
-    }
-
-    pub fn count_usage(&mut self, now: Instant, route: &Route, is_on_lane: bool) {
-        self.usage.count(now, is_on_lane);
-        route.relays().iter().for_each(|relay| self.relays[relay.index()].usage.count(now, is_on_lane));
     }
 
     /// Returns the link if the news is that it has just gone down.

@@ -1,43 +1,33 @@
-//! What the search for new routes pays for a relay that the stream already leans on.
+//! What the search for new routes pays for a relay that it keeps coming back to.
 //!
 //! The cheapest new route is nearly always a known one with a small change. In a vast mesh, where routes do not cross
 //! by chance, such a search grows a bush that ends in one neighbour of the far end, and loses it all with one link. So
-//! a relay charges by its share of the recent packets. The toll is highest wherever the known routes narrow, and that
-//! is where the valley and the scouts then look for a way round.
+//! a relay charges by its share of the recent scouts. The toll is highest wherever the known routes narrow, and that
+//! is where the valley and the scouts then look for a way round. Where there is none, the toll falls as they leave, so
+//! the only way through always keeps its part of them.
 
 use std::time::Duration;
 
-use scree_base::Instant;
+use scree_base::{Instant, NodeId};
 
-use super::fading::Fading;
+use super::terrain::Terrain;
+use super::trust::Trust;
 
-/// For a relay that every lane, or every scout, goes through. Even a third of it pays for a way over three strangers.
-const TOLL_RTTS: f32 = 6.0;
+/// For a relay that every scout goes through. Half of it pays for a way over three strangers.
+const TOLL_RTTS: f32 = 4.0;
 /// A few round trips, in which the scouts that went a way have shown what it is worth.
 const HALF_LIFE: Duration = Duration::from_millis(250);
 
-/// Recent packets, over one relay or in all.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Usage {
-    /// They show what would fail together.
-    on_lanes: Fading,
-    /// They show where the search is crowding. They are far fewer, and so are counted apart.
-    scouts: Fading,
-}
-
-impl Usage {
-    pub fn count(&mut self, now: Instant, is_on_lane: bool) {
-        let packets = if is_on_lane { &mut self.on_lanes } else { &mut self.scouts };
-        packets.add(now, HALF_LIFE, 1.0);
+impl Terrain {
+    pub fn count_scout(&mut self, now: Instant, relays: &[NodeId]) {
+        self.scouts.add(now, HALF_LIFE, 1.0);
+        relays.iter().for_each(|relay| self.relays[relay.index()].scouts.add(now, HALF_LIFE, 1.0));
     }
 
-    pub fn toll_rtts(&self, now: Instant, all: &Usage) -> f32 {
-        TOLL_RTTS * (share(now, &self.on_lanes, &all.on_lanes) + share(now, &self.scouts, &all.scouts))
+    /// In a smaller mesh the known routes cross so often that they have no narrows.
+    pub fn toll_rtts(&self, now: Instant, trust: &Trust) -> f32 {
+        let scouts = if self.graph.is_vast() { trust.scouts.get(now, HALF_LIFE) } else { 0.0 };
+        // Most relays have seen none, and each is priced for every plan.
+        if scouts == 0.0 { 0.0 } else { TOLL_RTTS * scouts / (1.0 + self.scouts.get(now, HALF_LIFE)) }
     }
-}
-
-fn share(now: Instant, part: &Fading, whole: &Fading) -> f32 {
-    let part = part.get(now, HALF_LIFE);
-    // Most relays have none, and this is asked of each for every plan.
-    if part == 0.0 { 0.0 } else { part / (1.0 + whole.get(now, HALF_LIFE)) }
 }

@@ -10,7 +10,6 @@ use scree_base::Instant;
 use serde::Serialize;
 
 use super::fading::{Fading, weight};
-use super::tolls::Usage;
 
 /// Of the gap between a relay's doubt and the mesh's average.
 const DOUBT_HALF_LIFE: Duration = Duration::from_secs(8);
@@ -47,7 +46,8 @@ pub struct Trust {
     pub intake: Option<Intake>,
     pub scouted: Fading,
     pub sounded: Fading,
-    pub usage: Usage,
+    /// Recent ones, for its toll.
+    pub scouts: Fading,
     pub counts: Counts,
 }
 
