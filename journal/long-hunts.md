@@ -1,0 +1,1 @@
+# A long hunt in a vast mesh
