@@ -13,7 +13,7 @@ use crate::slide::WATCH_LEASE;
 
 /// Often enough that a lease outlives the loss of one request. Delays and trust change little in that time.
 const ROUND_INTERVAL: Duration = WATCH_LEASE.checked_div(3).expect("three is not zero");
-const LINKS_PER_RELAY: usize = 4;
+const LINKS_PER_RELAY: usize = 2;
 /// A link is not worth watching if the best way on over it is this many round trips longer than the relay's best.
 const REGRET_RTTS_MAX: f32 = 0.3;
 /// Where links are down more seldom than this, watching them would only keep idle relays awake.

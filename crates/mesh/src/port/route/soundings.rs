@@ -66,3 +66,47 @@ fn relay_rtts(now: Instant, terrain: &Terrain, trust: &Trust) -> f32 {
     let sounded = trust.sounded.get(now, SOUNDED_HALF_LIFE);
     DOUBT_WEIGHT * trust.doubt(now, terrain.norms.doubt) + strikes + SOUNDED_RTTS * sounded
 }
+
+#[cfg(test)]
+mod tests {
+    use scree_base::Topology;
+
+    use super::*;
+    use crate::wire::LinkNews;
+
+    const ENDS: [NodeId; 2] = [NodeId::SENDER, NodeId::RECEIVER];
+    const FAST: NodeId = NodeId::relay(0);
+    const SLOW: NodeId = NodeId::relay(1);
+
+    /// Two relays side by side. All links have just been heard of.
+    fn terrain() -> Terrain {
+        let links = [FAST, SLOW].into_iter().flat_map(|relay| ENDS.map(|end| (end, relay))).collect();
+        let mut terrain = Terrain::new(&Topology { relays: 2, links });
+        for (relay, rtt_ms) in [(FAST, 10), (SLOW, 15)] {
+            for peer in ENDS {
+                let rtt = Duration::from_millis(rtt_ms).into();
+                terrain.handle_news(Instant::START, relay, LinkNews::Up { peer, rtt, per_mib: None, is_full: false });
+            }
+        }
+        terrain
+    }
+
+    fn sounded(terrain: &mut Terrain, after_ms: u64) -> Option<NodeId> {
+        plan_sounding(Instant::START + Duration::from_millis(after_ms), terrain, ENDS).map(|route| route.spine[1])
+    }
+
+    #[test]
+    fn a_fast_link_that_was_down_is_sounded_again_once_that_news_is_stale() {
+        let mut terrain = terrain();
+        terrain.handle_news(Instant::START + Duration::from_millis(150), FAST, LinkNews::Down { peer: ENDS[1] });
+        assert_eq!([200, 700].map(|after_ms| sounded(&mut terrain, after_ms)), [Some(SLOW), Some(FAST)]);
+    }
+
+    #[test]
+    fn neither_fresh_news_nor_an_excluded_relay_is_sounded() {
+        let mut terrain = terrain();
+        assert_eq!(sounded(&mut terrain, 50), None);
+        terrain.relays[FAST.index()].exclude(Instant::START + Duration::from_secs(30));
+        assert_eq!(sounded(&mut terrain, 700), Some(SLOW));
+    }
+}
