@@ -42,6 +42,7 @@ For the shape of the design, read [two layers](two-layers.md), [flat ground or s
 - [Measuring a link's width with one packet](link-width.md). Relays time each packet against a ping.
 - [Links that narrow all at once](narrowing.md). A minute's stall, and a fix that only a real kernel showed to be incomplete.
 - [Knowing the next lane before it is needed](watched-links.md). Relays ping the links that may be needed next.
+- [Soundings](soundings.md). Stale news of the fast links cost more than the attack did.
 - [Bad luck is not evidence](bad-luck.md). Honest relays were punished for outages.
 - [Finding the only path when everybody lies](elimination.md). A search under three theories of who is guilty.
 - [When a new lane starts slowly](slow-start.md). As slowly as traps are common.

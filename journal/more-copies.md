@@ -4,6 +4,8 @@
 far more than finer rules of blame had. So the sender may send up to six, where many fail and there is bandwidth for
 them. The entry also covers attacks that begin suddenly, and long links.
 
+**Since then.** [Soundings](soundings.md) lowered all these waits, and that entry tests again whether each rule here is needed.
+
 Each copy takes its own route, a *lane*. A *miss* is a packet of which no copy came through in time. *Crossings* count
 how often a byte crossed a link for each byte delivered. `corvane` is the main attack, and
 [the glossary](../docs/glossary.md#tests-and-workloads) describes the other workloads.

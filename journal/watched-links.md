@@ -5,6 +5,8 @@ already down. Now each packet's map asks its relays to ping the links that the s
 them. With [a rework of blame](bad-luck.md), that took the simulated p99 from 70 to 44 ms, where a sender that knew
 everything had 43.
 
+**Since then.** Relays now watch two links each and not four, since [soundings](soundings.md) bring much of the same news.
+
 A *lane* is a route that the stream depends on, and a *scout* a spare copy that tries another. A relay is *proven* if it
 delivered what it was last given. Blame is *circumstantial* if it falls on a relay that was only near a loss.
 [The glossary](../docs/glossary.md) has the other terms.

@@ -192,6 +192,14 @@ impl Flights {
         {
             lanes.nominate(route.clone());
         }
+        // Where bandwidth is short, an alarm comes of queues, and a route that one packet got through is no cure.
+        if terrain.is_alarmed
+            && self.threat.has_slack(now)
+            && flight.role != Role::Audit
+            && let Some(route) = flight.clear_run()
+        {
+            lanes.handle_survivor(now, terrain, route.clone());
+        }
         let has_lanes = !lanes.routes.is_empty();
         if flight.role == Role::Lane || (flight.role == Role::Scout && !has_lanes) {
             // Queues and spare lanes are left out. Or a slow route would stretch every timeout and every penalty, and

@@ -10,6 +10,7 @@ use super::detours::Detours;
 use super::fading::Fading;
 use super::graph::{Costs, LinkIndex};
 use super::spine::Route;
+use super::survivors::Survivors;
 use super::terrain::Terrain;
 use crate::slide::JITTER;
 
@@ -56,6 +57,7 @@ pub struct Lanes {
     champion: Champion,
     /// A route that scouts have just found clear. It gets the next free place, whatever is believed of its relays.
     nominee: Option<Arc<Route>>,
+    survivors: Survivors,
     copies: usize,
     is_stale: bool,
     planned_at: Option<Instant>,
@@ -78,6 +80,12 @@ impl Lanes {
         if !route.links.iter().all(|&link| self.uses_link(link)) {
             self.nominee = Some(route);
         }
+    }
+
+    /// A packet has gone the whole of `route` during an alarm. The first to do so calls for a new plan.
+    pub fn handle_survivor(&mut self, now: Instant, terrain: &Terrain, route: Arc<Route>) {
+        self.is_stale |= self.survivors.get(now, terrain).next().is_none();
+        self.survivors.insert(now, route);
     }
 
     pub fn uses_link(&self, link: LinkIndex) -> bool {
@@ -130,6 +138,14 @@ impl Lanes {
         if let Some(route) = self.nominee.take_if(|_| self.routes.len() < wanted).filter(|_| is_scarce) {
             self.routes.push(Arc::new(Route { planned_at: now, ..Arc::unwrap_or_clone(route) }));
         }
+        if terrain.is_alarmed && !is_scarce {
+            self.routes.extend(self.survivors.get(now, terrain).take(wanted - 1).cloned());
+        }
+        self.fill(now, terrain, ends, wanted);
+    }
+
+    /// Plans lanes until there are `wanted`, each on ground that avoids those before it.
+    fn fill(&mut self, now: Instant, terrain: &mut Terrain, ends: [NodeId; 2], wanted: usize) {
         let is_searching = terrain.is_famine && !self.routes.is_empty();
         let mut costs = if is_searching { terrain.famine_costs(now) } else { terrain.lane_costs(now) };
         self.routes.iter().for_each(|route| discourage(now, terrain, route, &mut costs));
@@ -153,9 +169,7 @@ impl Lanes {
     /// A link that has not been loaded always looks wider than one that has. Where all are narrow, planning afresh
     /// would therefore move the lanes for ever, and flood each new link before finding its limit.
     fn worth_keeping(&self, now: Instant, terrain: &Terrain) -> Vec<Arc<Route>> {
-        let is_working = |route: &&Arc<Route>| {
-            route.is_proven(terrain) && !route.links.iter().any(|&link| terrain.links[link].is_down())
-        };
+        let is_working = |route: &&Arc<Route>| route.is_working(terrain);
         let mut routes: Vec<_> = self.routes.iter().filter(is_working).cloned().collect();
         routes.sort_by_cached_key(|route| Reverse(route.capacity_bytes(now, terrain) as usize));
         let is_on_trial = |route: &Route| {

@@ -15,6 +15,7 @@ mod prospector;
 mod scouts;
 mod soundings;
 mod spine;
+mod survivors;
 mod table;
 mod terrain;
 mod tolls;

@@ -66,6 +66,10 @@ impl Route {
         self.relays().iter().all(|relay| terrain.relays[relay.index()].is_proven())
     }
 
+    pub fn is_working(&self, terrain: &Terrain) -> bool {
+        self.is_proven(terrain) && !self.beliefs(terrain).any(LinkBelief::is_down)
+    }
+
     /// The round trip to expect along the spine.
     pub fn transit(&self, now: Instant, terrain: &Terrain) -> Duration {
         self.links.iter().map(|&link| terrain.transit(now, link)).sum()
