@@ -6,6 +6,7 @@
 
 mod agenda;
 pub mod campaign;
+mod cores;
 mod costs;
 mod ends;
 mod network;

@@ -6,6 +6,7 @@ use scree_base::Instant;
 use scree_mesh::Input;
 
 use crate::agenda::Alarm;
+use crate::cores::Cores;
 
 /// A machine that asks for this many turns without time passing would hang its daemon.
 const TURNS_AT_ONCE_MAX: u32 = 10_000;
@@ -14,6 +15,9 @@ pub struct Process {
     pub paused: bool,
     pub inbox: Vec<Input>,
     pub alarm: Alarm,
+    /// What no core has been booked for yet.
+    pub unpaid_work: Duration,
+    core_at: Option<Duration>,
     started: Duration,
     jumped: Duration,
     last_turn_at: Duration,
@@ -27,6 +31,8 @@ impl Process {
             paused: false,
             inbox: Vec::new(),
             alarm: Alarm::default(),
+            unpaid_work: Duration::ZERO,
+            core_at: None,
             started: now,
             jumped: Duration::ZERO,
             last_turn_at: now,
@@ -46,6 +52,13 @@ impl Process {
 
     pub fn jump_clock(&mut self, by: Duration) {
         self.jumped += by;
+    }
+
+    /// Takes a place in the queue if it has none. Returns when its turn comes, unless that is now.
+    pub fn wait_for_core(&mut self, now: Duration, cores: &mut Cores) -> Option<Duration> {
+        let start = self.core_at.unwrap_or_else(|| cores.queue(now, std::mem::take(&mut self.unpaid_work)));
+        self.core_at = Some(start).filter(|&start| now < start);
+        self.core_at
     }
 
     /// Returns whether the machine is spinning.

@@ -124,3 +124,13 @@ fn one_crash_does_not_leave_a_relay_shunned_for_long() {
     assert!(survey.relays.iter().all(|relay| relay.standing != Standing::Avoided), "{survey:?}");
     assert!(survey.relays.iter().any(|it| it.relay == relay && it.standing == Standing::Trusted), "{survey:?}");
 }
+
+/// Only floods pass the sinkholes. One fetches the challenge, one the grant, one the agreement, and three find the path.
+#[test]
+fn the_handshake_takes_one_flood_for_each_step() {
+    let workload = Recipe::new(1, Layout::Layered, 200, light_load(2.0)).lone_path(10.0, &[Attack::Sinkhole]).build();
+    let mut simulation = Simulation::<Streams>::new(workload, Options::new(1));
+    let figures = simulation.run(1.0);
+    let floods = simulation.survey().unwrap().traffic.floods;
+    assert!(figures.messages_unsaved == 0 && floods <= 6, "{floods} floods: {figures:?}");
+}

@@ -3,7 +3,7 @@
 use itertools::Itertools;
 use scree_base::{Instant, NodeId, Signed};
 
-use super::flight::{Flight, Mark, Role, State};
+use super::flight::{Flight, Role, State};
 use super::route::Terrain;
 use crate::account::Custody;
 
@@ -43,12 +43,6 @@ impl Flight {
         self.state = State::Overdue { suspect: None };
         let path = self.path();
         let Some(&holder) = path.last().filter(|_| self.role != Role::Audit) else { return Vec::new() };
-        if let Some(ends) = self.fatal_link(&path).filter(|_| !self.arrived)
-            && let Some(link) = terrain.graph.link(ends[0], ends[1])
-        {
-            terrain.dragnet.handle_failure(now, self.sent_at, ends, link);
-            self.mark = Some(Mark { booked_at: now, ends, link, was_only_slow: false });
-        }
         let mut doubts = match self.cause(terrain, &path) {
             Cause::Unexplained => {
                 self.state = State::Overdue { suspect: Some(holder).filter(|node| node.is_relay()) };
@@ -81,9 +75,6 @@ impl Flight {
                 terrain.credit_lane(now, relay, self.sent_at);
             }
         }
-        if let Some(mark) = self.mark.take().filter(|mark| mark.was_only_slow) {
-            terrain.dragnet.forgive(now, mark.booked_at, mark.ends, mark.link);
-        }
         if let State::Overdue { suspect: Some(relay) } = self.state {
             terrain.relays[relay.index()].counts.late += 1;
             terrain.relays[relay.index()].strike(now, self.sent_at, LATE_STRIKES * terrain.norms.circumstance_weight());
@@ -96,6 +87,12 @@ impl Flight {
     pub fn handle_loss(&mut self, now: Instant, terrain: &mut Terrain) -> Option<Signed<Custody>> {
         self.state = State::Lost;
         let path = self.path();
+        // Not when it falls overdue. On busy machines many do, and most on the honest path, which is tried most.
+        if let Some(ends) = self.fatal_link(&path).filter(|_| !self.arrived)
+            && let Some(link) = terrain.graph.link(ends[0], ends[1])
+        {
+            terrain.dragnet.handle_failure(now, self.sent_at, ends, link);
+        }
         let cause = self.cause(terrain, &path);
         match cause {
             Cause::Unexplained => self.strike_path(now, terrain, &path),

@@ -10,6 +10,7 @@ use super::flight::Role;
 use super::launch::Body;
 use super::outbox::length;
 use super::route::Route;
+use super::seal::Errand;
 use super::{Ground, Port};
 use crate::limits::{MAP_EXITS_MAX, PACKET_DATA_BYTES_MAX};
 use crate::slide::JITTER;
@@ -46,7 +47,9 @@ impl Port {
             return self.search.handle_progress(now);
         }
         self.terrain.norms.demand_bytes = self.pace.demand_bytes(now, rtt, &self.outbox);
-        self.terrain.is_famine = self.pace.is_famine(now, rtt);
+        // A long queue on the one good lane stretches the round trip, and must not make the famine seem over.
+        self.terrain.is_famine =
+            self.pace.is_famine(now, rtt) || (self.lanes.has_mainstay(now) && self.pace.is_behind(now, rtt));
         if !self.is_starved(now) {
             self.terrain.dragnet.clear();
         }
@@ -62,9 +65,7 @@ impl Port {
             self.send_sounding(now);
             self.send_audit(now);
         }
-        if let Some(reach) = self.search.poll(now, rtt, self.terrain.graph.is_vast(), !self.lanes.routes.is_empty()) {
-            self.flood(now, self.flood_course(reach), None);
-        }
+        self.send_floods(now);
     }
 
     /// Less is being delivered than is offered.
@@ -179,7 +180,7 @@ impl Port {
     fn take_body(&mut self, now: Instant, range: Range<u64>) -> Body {
         self.traffic.resends += u64::from(self.outbox.is_resend(&range));
         self.outbox.handle_sent(range.clone());
-        self.seal_body(now, range, None)
+        self.seal_body(now, range, Errand::Plain)
     }
 
     /// Lone scouts go without regard to room. On a narrow link they would leave none for the lanes, ever.
@@ -195,17 +196,9 @@ impl Port {
         if let Some(auditor) = &mut self.auditor
             && let Some(route) = auditor.poll_request(now, &self.terrain, origin)
         {
-            let body = self.seal_body(now, self.outbox.oldest_unacked(0), None);
+            let body = self.seal_body(now, self.outbox.oldest_unacked(0), Errand::Plain);
             self.launch(now, &body, Role::Audit, Arc::new(route));
         }
-    }
-
-    /// In a vast mesh the relays outside the valley sleep until the search has no narrower step left.
-    fn flood_course(&self, reach: u16) -> Course {
-        let graph = &self.terrain.graph;
-        let mut within: Vec<_> = graph.nodes().filter(|_| graph.is_vast() && reach < u16::MAX).collect();
-        within.sort_unstable();
-        Course::Flood { reach, within }
     }
 
     pub(super) fn ends(&self) -> [NodeId; 2] {

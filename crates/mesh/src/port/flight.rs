@@ -15,9 +15,6 @@ use crate::limits::FLAT_NOTE_BYTES;
 use crate::slide::JITTER;
 use crate::wire::{LinkNews, Note, Outcome, PacketId, Report};
 
-/// About what a packet is allowed for one step, once more.
-const GRACE_JITTERS: u32 = 4;
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
     /// Its data is sent again if all such copies of it go missing.
@@ -58,7 +55,6 @@ pub struct Flight {
     note_bytes: BTreeMap<NodeId, u32>,
     /// The last of them that named a reason: its link was down, or its neighbour full.
     pub blocked: Option<NodeId>,
-    pub mark: Option<Mark>,
     met_refusal: bool,
     moved_at: Instant,
     genuine_holder: Option<NodeId>,
@@ -75,16 +71,6 @@ pub enum State {
     Lost,
     /// Kept a little longer, because the far end may acknowledge it again with a newer status.
     Acknowledged,
-}
-
-/// The link that the dragnet holds against a packet that fell overdue.
-#[derive(Debug)]
-pub struct Mark {
-    pub booked_at: Instant,
-    pub ends: [NodeId; 2],
-    pub link: LinkIndex,
-    /// The packet moved on soon after. A relay that holds packets up for longer is eliminated like any other.
-    pub was_only_slow: bool,
 }
 
 /// The link that a reporter was meant to take, and what is known of it.
@@ -113,7 +99,6 @@ impl Flight {
             excuses,
             note_bytes,
             blocked: None,
-            mark: None,
             met_refusal: false,
             moved_at,
             genuine_holder: None,
@@ -282,8 +267,6 @@ impl Flight {
             }
         }
         if moved {
-            let grace = GRACE_JITTERS * JITTER + terrain.norms.slow_link_rtt();
-            self.mark.iter_mut().for_each(|mark| mark.was_only_slow |= now - mark.booked_at < grace);
             self.moved_at = now;
             let holder = self.path().pop().unwrap_or(taker);
             self.expect_step(now, terrain, holder, Duration::ZERO);

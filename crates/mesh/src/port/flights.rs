@@ -32,6 +32,7 @@ pub struct Flights {
     shipments: BTreeMap<u64, Shipment>,
     /// From launch to acknowledgement on a lane, queues included.
     trip: Option<Rtt>,
+    lane_acked_at: Instant,
     pub threat: Threat,
     pub lost_on_lanes: u64,
 }
@@ -143,7 +144,7 @@ impl Flights {
                     if flight.handle_overdue(now, terrain).into_iter().any(|relay| lanes.uses_relay(relay)) {
                         lanes.invalidate();
                     }
-                    if is_routed { LOSS_DELAY_MIN.max(2 * terrain.norms.rtt().smoothed) } else { HOLD_TIME_MAX }
+                    if is_routed { loss_delay(terrain) } else { HOLD_TIME_MAX }
                 }
                 State::Overdue { .. } if is_routed => {
                     self.threat.note(now, flight.role, true);
@@ -184,6 +185,14 @@ impl Flights {
         if flight.state == State::Moving {
             self.ground(terrain, flight);
         }
+        if flight.role == Role::Lane {
+            self.lane_acked_at = now;
+        } else if flight.bytes() > 0
+            && now - self.lane_acked_at > loss_delay(terrain)
+            && let Some(route) = flight.clear_run()
+        {
+            lanes.seize(now, route);
+        }
         // The first packet made of a body would get through a throttle too.
         if terrain.is_famine
             && flight.role == Role::Scout
@@ -206,7 +215,7 @@ impl Flights {
             // so make room for slower ones.
             let best = lanes.routes.first().or(flight.route.as_ref());
             let ceiling = best.map_or(Duration::MAX, |route| route.idle_transit(terrain) * 3 / 2 + JITTER);
-            terrain.norms.sample_rtt(ceiling.min(now - flight.sent_at));
+            terrain.norms.sample_rtt(now, ceiling.min(now - flight.sent_at));
             best.into_iter().for_each(|route| terrain.norms.route_links = route.links.len() as u32);
         }
         if flight.state != State::Lost {
@@ -230,4 +239,8 @@ impl Flights {
             shipment.moving_copies -= 1;
         }
     }
+}
+
+fn loss_delay(terrain: &Terrain) -> Duration {
+    LOSS_DELAY_MIN.max(2 * terrain.norms.rtt().smoothed)
 }

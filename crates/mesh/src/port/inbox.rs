@@ -88,7 +88,7 @@ mod tests {
 
     use super::*;
     use crate::port::outbox::Outbox;
-    use crate::port::seal::Status;
+    use crate::port::seal::{Errand, Status};
 
     proptest! {
         #[test]
@@ -111,7 +111,7 @@ mod tests {
                     continue;
                 }
                 let assembly = inbox.admit(life, ticket, &mut rng).unwrap();
-                let envelope = Envelope { ticket, floor, offset: range.start, status: Status::default(), answer: None, exclusion: None };
+                let envelope = Envelope { ticket, floor, offset: range.start, status: Status::default(), errand: Errand::Plain, exclusion: None };
                 assembly.insert(&envelope, data);
                 output.extend(std::iter::from_fn(|| assembly.poll_item()).map(Rope::join));
                 outbox.handle_ack(range);

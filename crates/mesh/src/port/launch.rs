@@ -9,8 +9,7 @@ use scree_base::{Instant, NodeId};
 use super::Port;
 use super::flight::{Cargo, Flight, Role};
 use super::route::Route;
-use super::seal::{Envelope, FloodAnswer};
-use crate::limits::FLOOD_DATA_BYTES_MAX;
+use super::seal::{Envelope, Errand};
 use crate::wire::{Course, Header, VerifiedPacket};
 
 /// Sealed data, of which any number of packets can be made.
@@ -22,10 +21,10 @@ pub struct Body {
 }
 
 impl Port {
-    pub(super) fn seal_body(&mut self, now: Instant, range: Range<u64>, answer: Option<FloodAnswer>) -> Body {
+    pub(super) fn seal_body(&mut self, now: Instant, range: Range<u64>, errand: Errand) -> Body {
         let (ticket, floor, status) = (self.ticket, self.outbox.floor(), self.status.clone());
         let envelope =
-            Envelope { ticket, floor, offset: range.start, status, answer, exclusion: self.next_exclusion(now) };
+            Envelope { ticket, floor, offset: range.start, status, errand, exclusion: self.next_exclusion(now) };
         let mut payload_bytes = 0;
         let bytes = self.seal.seal(None, &envelope, |plain| payload_bytes = self.outbox.read(&range, plain));
         let cargo = Cargo { first_serial: self.serial + 1, range, ticket };
@@ -35,19 +34,11 @@ impl Port {
     pub(super) fn launch(&mut self, now: Instant, body: &Body, role: Role, route: Arc<Route>) {
         let mut map = route.map.clone();
         // Watching costs the relays dials and pings, and they may share the machine that is short of CPU.
-        if role != Role::Audit && !self.strain.is_strained(now) {
+        if role != Role::Audit && !self.strain.is_strained(now) && !self.terrain.is_starved_by_relays() {
             map.watch = self.lookout.requests(now, &self.terrain, &route.spine);
         }
         let packet = self.sign(now, body, role, Course::Shaped(map), Some(route));
         self.slide.hold(now, packet, None);
-    }
-
-    pub(super) fn flood(&mut self, now: Instant, course: Course, answer: Option<FloodAnswer>) {
-        let data_bytes_max = if answer.is_some() { 0 } else { FLOOD_DATA_BYTES_MAX };
-        let body = self.seal_body(now, self.outbox.oldest_unacked(data_bytes_max), answer);
-        let packet = self.sign(now, &body, Role::Flood, course, None);
-        self.slide.seen.insert(&packet);
-        self.slide.spread(now, &packet, Vec::new(), None);
     }
 
     pub(super) fn sign(

@@ -8,6 +8,7 @@ mod copies;
 mod dispatch;
 mod flight;
 mod flights;
+mod floods;
 mod inbox;
 mod launch;
 mod outbox;
@@ -31,6 +32,7 @@ use auditor::Auditor;
 use bytes::Bytes;
 use dispatch::{IDLE_INTERVAL, Rhythm};
 use flights::Flights;
+use floods::Call;
 use inbox::Inbox;
 use outbox::Outbox;
 use pace::Pace;
@@ -101,6 +103,7 @@ pub struct Port {
 
     inbox: Inbox,
     acks: Acks,
+    call: Option<Call>,
     /// The newest status version heard from each recent life of the far end, the last one given first.
     far_versions: VecDeque<(Life, u64)>,
 }
@@ -178,6 +181,7 @@ impl Port {
             exclusions: VecDeque::new(),
             traffic: Traffic::default(),
             acks: Acks::default(),
+            call: None,
             far_versions: VecDeque::new(),
         }
     }
@@ -228,6 +232,7 @@ impl Port {
     }
 
     fn tick(&mut self, now: Instant) {
+        self.terrain.norms.forget_stale_rtt(now);
         let mishaps = self.flights.handle_timeout(now, (&mut self.terrain, &mut self.lanes), &self.slide.charter);
         for (cargo, range) in mishaps.resend {
             if self.outbox.handle_loss(range) {
@@ -255,6 +260,9 @@ impl Port {
             }
             self.slide.links.poke(now, peer, STANDBY_PING_INTERVAL / 2);
         }
+        let watched = self.slide.charter.neighbours.iter().take(OWN_LINKS_WATCHED_MAX);
+        let pulse = watched.filter_map(|&peer| self.slide.links.get(peer)?.present_rtt(now)).min();
+        self.search.count_pulses(now, pulse);
     }
 }
 
@@ -277,6 +285,7 @@ impl Machine for Port {
     fn poll_output(&mut self, now: Instant) -> Option<Output> {
         self.slide.poll_output().or_else(|| {
             self.send_acks(now);
+            self.answer_again(now);
             self.dispatch(now);
             self.drain_own_reports(now);
             self.slide.poll_output()

@@ -77,7 +77,11 @@ impl Pace {
 
     /// For some time more has been offered than gets through.
     pub fn is_overloaded(&self, now: Instant, rtt: Duration) -> bool {
-        now - self.drained_at > OVERLOAD_TIME_MIN.max(8 * rtt)
+        self.backlog_age(now) > OVERLOAD_TIME_MIN.max(8 * rtt)
+    }
+
+    pub fn backlog_age(&self, now: Instant) -> Duration {
+        now - self.drained_at
     }
 
     pub fn window_bytes(&self, now: Instant, rtt: Duration) -> usize {

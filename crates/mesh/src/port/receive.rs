@@ -5,7 +5,7 @@ use std::time::Duration;
 use scree_base::{Instant, Life, NodeId};
 
 use super::acks::WayBack;
-use super::seal::{Ack, Arrivals, Envelope, FloodAnswer, Status};
+use super::seal::{Ack, Arrivals, Envelope, Status};
 use super::{Event, Port};
 use crate::account::{Conviction, Discard};
 use crate::limits::{LIVES_MAX, WATCHED_LINKS_MAX};
@@ -51,28 +51,7 @@ impl Port {
         }
     }
 
-    fn handle_flood(&mut self, now: Instant, trail: Vec<NodeId>, packet: &VerifiedPacket) {
-        let Some(envelope) = self.unpack(now, packet.clone()) else { return };
-        self.hint(trail.iter().rev().copied());
-        match envelope.answer {
-            Some(answer) if self.flights.get(answer.packet).is_some() => {
-                self.hint(answer.trail.into_iter());
-                self.search.handle_answer();
-                self.handle_ack(now, answer.packet, packet.life, answer.ack);
-            }
-            Some(_) => {}
-            None => {
-                let answer = FloodAnswer { packet: packet.id(), ack: self.ack(packet.life), trail };
-                self.flood(now, packet.course.clone(), Some(answer));
-            }
-        }
-    }
-
-    fn hint(&mut self, relays: impl Iterator<Item = NodeId>) {
-        self.scouts.hint([self.slide.charter.node].into_iter().chain(relays).chain([self.far_end]).collect());
-    }
-
-    fn unpack(&mut self, now: Instant, packet: VerifiedPacket) -> Option<Envelope> {
+    pub(super) fn unpack(&mut self, now: Instant, packet: VerifiedPacket) -> Option<Envelope> {
         let body = Some(packet).filter(|packet| packet.origin == self.far_end)?.into_body();
         let Some((life, envelope, data)) = self.seal.open::<Envelope>(None, body) else {
             self.misheard_at = now;
@@ -94,7 +73,7 @@ impl Port {
         Some(envelope)
     }
 
-    fn ack(&self, life: Life) -> Ack {
+    pub(super) fn ack(&self, life: Life) -> Ack {
         let (ticket, through) = self.inbox.standing(life);
         let mut arrivals = Arrivals::default();
         if let Some(window) = self.slide.seen.window(life) {
@@ -158,7 +137,7 @@ impl Port {
         }
     }
 
-    fn handle_ack(&mut self, now: Instant, packet: PacketId, life: Life, ack: Ack) {
+    pub(super) fn handle_ack(&mut self, now: Instant, packet: PacketId, life: Life, ack: Ack) {
         self.heard_at = now;
         // An answer to a packet sent under an older ticket may be older than the present ticket.
         let is_current = self.flights.get(packet).is_some_and(|flight| flight.cargo.ticket == self.ticket);
@@ -175,6 +154,9 @@ impl Port {
         let fresh_bytes: u64 =
             arrived.into_iter().chain(Some(0..ack.through)).map(|range| self.outbox.handle_ack(range)).sum();
         self.pace.handle_acked(now, self.rtt_scale(), fresh_bytes);
+        if fresh_bytes > 0 {
+            self.search.handle_delivery(now);
+        }
         if self.outbox.is_empty() || self.outbox.through() > through {
             self.search.handle_progress(now);
         }

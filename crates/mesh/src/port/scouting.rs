@@ -11,6 +11,7 @@ use super::flight::Role;
 use super::launch::Body;
 use super::outbox::length;
 use super::route::{Route, plan_sounding};
+use super::seal::Errand;
 use super::threat::USUAL_COPIES;
 
 /// One packet in this many is copied onto a scout's route.
@@ -24,6 +25,9 @@ const SCOUT_INTERVAL_MIN: Duration = Duration::from_millis(8);
 const STAND_IN_INTERVAL_MIN: Duration = Duration::from_millis(2);
 /// For scouts that go by themselves, in a famine or while there is no lane.
 const SEARCH_SCOUT_INTERVAL: Duration = Duration::from_millis(4);
+/// By then a search has had time to find the widest way. If one carries well, the search goes on at an idle pace, and
+/// leaves the CPU to it.
+const EAGER_SEARCH_TIME: Duration = Duration::from_secs(12);
 const SEARCH_SCOUT_BYTES_MAX: usize = 32 << 10;
 /// Each costs the mesh the signatures of a full packet. Twice as many found nothing more.
 const SOUNDING_INTERVAL: Duration = Duration::from_millis(6);
@@ -71,6 +75,7 @@ impl Port {
     /// While the stream is starved or idle, scouts go by themselves, usually with the data that is needed most.
     pub(super) fn send_lone_scout(&mut self, now: Instant) {
         let interval = match (self.lanes.routes.is_empty() || self.terrain.is_famine, self.is_starved(now)) {
+            _ if self.lanes.has_mainstay(now) && self.pace.backlog_age(now) > EAGER_SEARCH_TIME => IDLE_INTERVAL,
             (true, _) => SEARCH_SCOUT_INTERVAL,
             (false, true) if self.lacks_lanes(now) => STAND_IN_INTERVAL_MIN,
             (false, true) => SCOUT_INTERVAL_MIN,
@@ -85,7 +90,7 @@ impl Port {
             // scrap.
             let is_pair = self.terrain.is_famine && !self.lanes.routes.is_empty();
             let range = self.unsent(bytes_max).filter(|_| is_pair).unwrap_or(self.outbox.oldest_unacked(bytes_max));
-            let body = self.seal_body(now, range, None);
+            let body = self.seal_body(now, range, Errand::Plain);
             if is_pair {
                 self.launch(now, &body, Role::Scout, route.clone());
                 self.scouting.scout_at += interval;
@@ -106,7 +111,7 @@ impl Port {
         }
         self.scouting.sounded_at = now;
         if let Some(route) = plan_sounding(now, &mut self.terrain, ends).filter(|route| !self.is_jammed(now, route)) {
-            let body = self.seal_body(now, self.outbox.oldest_unacked(0), None);
+            let body = self.seal_body(now, self.outbox.oldest_unacked(0), Errand::Plain);
             self.launch(now, &body, Role::Sounding, Arc::new(route));
         }
     }

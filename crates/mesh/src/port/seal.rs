@@ -22,7 +22,7 @@ pub struct Envelope {
     pub floor: u64,
     pub offset: u64,
     pub status: Status,
-    pub answer: Option<FloodAnswer>,
+    pub errand: Errand,
     /// One of the sender's exclusions, each in turn, with the seconds it has left. Refills keep to them too.
     pub exclusion: Option<(NodeId, u32)>,
 }
@@ -67,7 +67,18 @@ impl Arrivals {
     }
 }
 
-/// The acknowledgement of a flood is flooded too, so that it needs no particular way back.
+/// What a packet is for, besides its data and status.
+#[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
+pub enum Errand {
+    /// If it is a flood, the answer is to retrace its trail. That costs a dozen frames.
+    #[default]
+    Plain,
+    Answer(FloodAnswer),
+    /// The answer is to be flooded as far, so that it needs no particular way back. That costs two frames a link.
+    Insist,
+}
+
+/// The acknowledgement of a flood.
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 pub struct FloodAnswer {
     pub packet: PacketId,
@@ -228,9 +239,9 @@ mod tests {
     fn version_2_is_sealed_as_it_always_was() {
         let (ticket, status) = (Ticket(1), Status { version: 2, bytes: "status".into() });
         let ack = Ack { ticket, through: 3, arrivals: Arrivals::default(), status: status.clone() };
-        let answer = Some(FloodAnswer { packet: PacketId(4), ack, trail: vec![NodeId::relay(5)] });
+        let errand = Errand::Answer(FloodAnswer { packet: PacketId(4), ack, trail: vec![NodeId::relay(5)] });
         let exclusion = Some((NodeId::relay(6), 7));
-        let envelope = Envelope { ticket: Some(ticket), floor: 8, offset: 9, status, answer, exclusion };
+        let envelope = Envelope { ticket: Some(ticket), floor: 8, offset: 9, status, errand, exclusion };
         let sealed = seal(NodeId::SENDER, 1, &[3, 4]).seal(None, &envelope, |plain| plain.push(10));
         assert_eq!(&blake3::hash(&sealed).to_hex()[..16], "eddef4282bb048df");
     }

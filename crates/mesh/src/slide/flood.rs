@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use scree_base::{Charter, Instant, NodeId};
+use scree_base::{Charter, Instant, Life, NodeId, encode};
 
 use super::Links;
 use crate::wire::{Course, Frame, VerifiedPacket};
@@ -13,6 +13,8 @@ const STEP_LINKS_MAX: usize = 48;
 const STEP_INTERVAL: Duration = Duration::from_millis(250);
 /// How long a flood waits for a link that is being dialled.
 const LINGER: Duration = Duration::from_secs(2);
+/// Pings and pongs would be two thirds of a flood's frames. Floods of full reach are further apart, so each has them.
+const PING_INTERVAL: Duration = Duration::from_millis(1500);
 
 #[derive(Debug, Default)]
 pub struct Flooder {
@@ -25,7 +27,7 @@ struct Flood {
     giver: Option<NodeId>,
     peers: Vec<NodeId>,
     links_left: usize,
-    /// A newer flood goes on from here, so every neighbour gets its turn however often the flood is replaced.
+    /// A newer wide flood goes on from here, so every neighbour gets its turn however often the flood is replaced.
     cursor: usize,
     stepped_at: Instant,
     awaiting_dial: Vec<NodeId>,
@@ -43,12 +45,14 @@ impl Flooder {
         let Course::Flood { reach, within } = &packet.course else { return };
         let is_within = |peer: &NodeId| within.is_empty() || within.binary_search(peer).is_ok();
         let peers: Vec<_> = charter.neighbours.iter().copied().filter(is_within).collect();
+        // A narrow flood takes the same links as the last one, or each would wait for thousands of new dials.
+        let older = self.floods.get(&packet.origin).filter(|_| usize::from(*reach) >= STEP_LINKS_MAX);
         let mut flood = Flood {
             frame: Frame::Flood { trail, packet: packet.packet().clone() },
             giver,
             links_left: peers.len().min((*reach).into()),
             peers,
-            cursor: self.floods.get(&packet.origin).map_or(packet.id().0 as u16 as usize, |older| older.cursor),
+            cursor: older.map_or_else(|| lot(packet.life, charter.node), |older| older.cursor),
             stepped_at: now,
             awaiting_dial: Vec::new(),
         };
@@ -102,6 +106,12 @@ impl Flood {
             self.awaiting_dial.push(peer);
         }
         // The ping finds a connection that is stuck in back-off, so that a later flood gets a new one.
-        links.poke(now, peer, Duration::ZERO);
+        links.poke(now, peer, PING_INTERVAL);
     }
+}
+
+/// Where among its neighbours a node begins.
+fn lot(life: Life, node: NodeId) -> usize {
+    let [high, low, ..] = *blake3::hash(&encode(&(life, node))).as_bytes();
+    u16::from_be_bytes([high, low]).into()
 }

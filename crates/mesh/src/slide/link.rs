@@ -57,6 +57,8 @@ pub struct Link {
     /// Offers, perhaps after one ping, oldest first.
     questions: VecDeque<Question>,
     answered_at: Option<Instant>,
+    /// How long that answer took, whatever the reason.
+    latest_rtt: Option<Duration>,
     rtt: Option<Rtt>,
     /// The round trip of a ping with nothing queued, or the origin's guess until there is a sample.
     idle_rtt: Duration,
@@ -109,6 +111,7 @@ impl Link {
             dial_again_at: Instant::START,
             questions: VecDeque::new(),
             answered_at: None,
+            latest_rtt: None,
             rtt: None,
             idle_rtt: Duration::from_millis(50),
             idle_timed_at: None,
@@ -232,6 +235,7 @@ impl Link {
             );
         }
         let sample = now - question.asked_at;
+        self.latest_rtt = Some(sample);
         // An answer that sat out an outage measures the outage.
         let sample = if self.down && self.rtt.is_some() { sample.min(2 * self.patience()) } else { sample };
         if self.rtt.is_none() || sample < self.idle_rtt {
@@ -258,6 +262,12 @@ impl Link {
     /// How far the link is behind with what it was handed.
     pub fn lag(&self, now: Instant) -> Duration {
         self.questions.front().map_or(Duration::ZERO, |oldest| now - (oldest.asked_at + self.idle_time(oldest.bytes)))
+    }
+
+    /// The round trip as far as it has shown by now. `None` while the link does not answer at all.
+    pub fn present_rtt(&self, now: Instant) -> Option<Duration> {
+        let waited = self.questions.front().map_or(Duration::ZERO, |oldest| now - oldest.asked_at);
+        Some(waited.max(self.latest_rtt?)).filter(|_| self.connected && self.closes == 0)
     }
 
     /// Its oldest question has waited behind something, and it is not just down.

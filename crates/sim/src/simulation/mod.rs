@@ -3,6 +3,7 @@
 mod faults;
 
 use std::iter::Peekable;
+use std::num::NonZeroUsize;
 use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
@@ -14,6 +15,7 @@ use scree_faults::{Disk, Fault, Hunter, Load, Schedule, Timed, Workload};
 use scree_mesh::{Machine, Settings, Survey};
 
 use crate::agenda::Agenda;
+use crate::cores::{Cores, input_work, output_work};
 use crate::costs::processor_time;
 use crate::network::Network;
 use crate::process::Process;
@@ -33,11 +35,13 @@ pub struct Options {
     pub settings: Settings,
     /// The mean of the random wait for a core before each of a node's turns.
     pub jitter: Duration,
+    /// How many cores all nodes share. By default work takes no time.
+    pub cores: Option<NonZeroUsize>,
 }
 
 impl Options {
     pub fn new(seed: u64) -> Options {
-        Options { seed, settings: Settings::default(), jitter: Duration::ZERO }
+        Options { seed, settings: Settings::default(), jitter: Duration::ZERO, cores: None }
     }
 }
 
@@ -48,6 +52,7 @@ pub struct Simulation<E> {
     now: Duration,
     agenda: Agenda<Entry>,
     network: Network,
+    cores: Cores,
     authority: Authority,
     root: PublicKey,
     keys: Vec<SecretKey>,
@@ -85,6 +90,7 @@ impl<E: Ends> Simulation<E> {
             now: Duration::ZERO,
             agenda: Agenda::new(),
             network: Network::new(&topology, rng.random()),
+            cores: Cores::new(options.cores.map_or(0, NonZeroUsize::get)),
             processes: topology.nodes().map(|_| None).collect(),
             relays: Relays::new(keys.len()),
             ends: E::new(load.window(), rng.random()),
@@ -226,6 +232,9 @@ impl<E: Ends> Simulation<E> {
         if !process.alarm.rings(self.now) || process.paused {
             return;
         }
+        if let Some(start) = process.wait_for_core(self.now, &mut self.cores) {
+            return process.alarm.set(&mut self.agenda, start, Entry::Turn(node));
+        }
         assert!(!process.count_turn(self.now), "{node} spins at {:?}", self.now);
         let (now, clock) = (self.now, process.clock(self.now));
         let running = machine(&mut self.relays, &mut self.ends, node);
@@ -238,8 +247,10 @@ impl<E: Ends> Simulation<E> {
         }
         let running = machine(&mut self.relays, &mut self.ends, node);
         while let Some(output) = running.poll_output(clock) {
+            process.unpaid_work += output_work(&output);
             self.network.handle_output(now, node, output);
         }
+        self.cores.queue(now, std::mem::take(&mut process.unpaid_work));
         let timeout = running.poll_timeout().map(|deadline| process.when(deadline));
         let chores = if node.is_relay() { None } else { self.ends.wake_at(node) };
         if let Some(at) = timeout.into_iter().chain(chores).min() {
@@ -250,6 +261,7 @@ impl<E: Ends> Simulation<E> {
     fn collect_inputs(&mut self) {
         while let Some((node, input)) = self.network.poll_input() {
             let Some(process) = &mut self.processes[node.index()] else { continue };
+            process.unpaid_work += input_work(&input);
             process.inbox.push(input);
             if process.inbox.len() == 1 {
                 self.wake(node, self.now);

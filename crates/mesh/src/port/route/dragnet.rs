@@ -55,17 +55,6 @@ impl Dragnet {
         }
     }
 
-    /// Takes back what was booked at `booked_at`, since that packet was only late. On busy machines many are, and the
-    /// honest path, which is tried most, would collect the most failures.
-    pub fn forgive(&mut self, now: Instant, booked_at: Instant, [giver, taker]: [NodeId; 2], link: LinkIndex) {
-        for suspect in [Suspect::Giver(giver), Suspect::Taker(taker), Suspect::Link(link)] {
-            if let Some(failures) = self.failures.get_mut(&suspect).filter(|failures| failures.latest_at == booked_at) {
-                failures.count.set(now, (failures.count.get(now, HALF_LIFE) - 1.0).max(0.0));
-                failures.latest_at = Instant::START;
-            }
-        }
-    }
-
     /// The books are for one famine. Corruption will have moved by the next.
     pub fn clear(&mut self) {
         self.failures.clear();

@@ -38,9 +38,16 @@ const SHARED_NARROW_RTTS: f32 = 100.0;
 const LOAD_WEIGHT: f32 = 2.0;
 /// In a famine a new lane has this long to show what it carries.
 const TRIAL_RTTS: u32 = 4;
+/// Scouts find throttles out more cheaply than lanes, whose packets fill the honest relay before each.
+const THROTTLED_TRIALS: usize = 2;
 const CHAMPION_HALF_LIFE: Duration = Duration::from_secs(5);
 /// A lane that carries less than this share of the demand makes way for an untried one, unless it is the widest.
 const USEFUL_SHARE: f32 = 0.25 / LANES_MAX as f32;
+/// Among traps, a lane that carries this share of the demand is a *mainstay*. It gets all that it has room for, and
+/// other routes are tried one at a time: each takes window, CPU and the buffers of the honest relays that it shares.
+const MAINSTAY_SHARE: f32 = 0.25;
+/// One late packet puts a lane in doubt, and the next acknowledgement brings it back.
+const MAINSTAY_MEMORY: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Default)]
 pub struct Lanes {
@@ -55,9 +62,13 @@ pub struct Lanes {
     /// Into how many shares the stream is dealt, because one relay could not keep up with all of it.
     pub stripes: usize,
     champion: Champion,
+    mainstay_at: Option<Instant>,
     /// A route that scouts have just found clear. It gets the next free place, whatever is believed of its relays.
     nominee: Option<Arc<Route>>,
     survivors: Survivors,
+    /// A route that delivered while no lane did. Unlike a survivor it comes first for the length of a trial whatever is
+    /// heard of it, since every trap that a scout falls into may slander its relays.
+    lifeline: Option<Arc<Route>>,
     copies: usize,
     is_stale: bool,
     planned_at: Option<Instant>,
@@ -88,6 +99,16 @@ impl Lanes {
         self.survivors.insert(now, route);
     }
 
+    /// Makes `route` the lifeline.
+    pub fn seize(&mut self, now: Instant, route: &Route) {
+        self.lifeline = Some(Arc::new(Route { planned_at: now, ..route.clone() }));
+        self.invalidate();
+    }
+
+    pub fn has_mainstay(&self, now: Instant) -> bool {
+        self.mainstay_at.is_some_and(|at| now - at < MAINSTAY_MEMORY)
+    }
+
     pub fn uses_link(&self, link: LinkIndex) -> bool {
         self.routes.iter().any(|route| route.links.contains(&link))
     }
@@ -109,6 +130,7 @@ impl Lanes {
         } else if self.stripes > 1 {
             routes.sort_by_cached_key(|route| route.in_flight_bytes(terrain));
         }
+        routes.sort_by_key(|route| !is_mainstay(now, terrain, route));
         routes
     }
 
@@ -132,7 +154,7 @@ impl Lanes {
         let is_scarce = (terrain.is_famine || kept.iter().any(|route| route.is_narrow(now, terrain)))
             && !kept.iter().any(|route| route.is_wide(now, terrain));
         let is_scarce = is_scarce || (self.is_scarce && terrain.is_overloaded);
-        let (routes, wanted) = if is_scarce { (kept, LANES_MAX) } else { (Vec::new(), copies) };
+        let (wanted, routes) = if is_scarce { (self.places(now, terrain, &kept), kept) } else { (copies, Vec::new()) };
         (self.routes, self.copies, self.is_scarce, self.candidate) = (routes, copies, is_scarce, None);
         (self.planned_at, self.is_stale, self.is_ample) = (Some(now), false, true);
         if let Some(route) = self.nominee.take_if(|_| self.routes.len() < wanted).filter(|_| is_scarce) {
@@ -140,6 +162,11 @@ impl Lanes {
         }
         if terrain.is_alarmed && !is_scarce {
             self.routes.extend(self.survivors.get(now, terrain).take(wanted - 1).cloned());
+        }
+        self.lifeline.take_if(|route| !is_young(now, terrain, route));
+        if let Some(lifeline) = &self.lifeline {
+            self.routes.retain(|route| route.spine != lifeline.spine);
+            self.routes.insert(0, lifeline.clone());
         }
         self.fill(now, terrain, ends, wanted);
     }
@@ -166,21 +193,31 @@ impl Lanes {
         self.is_ample &= self.routes.len() == wanted;
     }
 
+    /// How many lanes there are to be while capacity is short.
+    fn places(&mut self, now: Instant, terrain: &Terrain, kept: &[Arc<Route>]) -> usize {
+        if kept.iter().any(|route| is_mainstay(now, terrain, route)) {
+            self.mainstay_at = Some(now);
+        }
+        let useful = kept.iter().filter(|route| is_useful(now, terrain, route)).count();
+        let on_trial = match (self.has_mainstay(now), terrain.is_famine && terrain.has_throttles(now)) {
+            (true, _) => 1,
+            (false, true) => THROTTLED_TRIALS,
+            (false, false) => LANES_MAX,
+        };
+        LANES_MAX.min(useful + on_trial)
+    }
+
     /// A link that has not been loaded always looks wider than one that has. Where all are narrow, planning afresh
     /// would therefore move the lanes for ever, and flood each new link before finding its limit.
     fn worth_keeping(&self, now: Instant, terrain: &Terrain) -> Vec<Arc<Route>> {
         let is_working = |route: &&Arc<Route>| route.is_working(terrain);
         let mut routes: Vec<_> = self.routes.iter().filter(is_working).cloned().collect();
         routes.sort_by_cached_key(|route| Reverse(route.capacity_bytes(now, terrain) as usize));
-        let is_on_trial = |route: &Route| {
-            terrain.is_famine
-                && now - route.planned_at < TRIAL_RTTS * route.idle_transit(terrain)
-                && !route.is_narrow(now, terrain)
-        };
-        let is_useful = |route: &Route| route.capacity_bytes(now, terrain) >= USEFUL_SHARE * terrain.norms.demand_bytes;
+        let is_on_trial =
+            |route: &Route| terrain.is_famine && is_young(now, terrain, route) && !route.is_narrow(now, terrain);
         // The widest always stays. One place stays open, so that the search for a wider one never ends.
         let is_kept = |&(rank, route): &(usize, &Arc<Route>)| {
-            rank == 0 || is_on_trial(route) || (rank < LANES_MAX - 1 && is_useful(route))
+            rank == 0 || is_on_trial(route) || (rank < LANES_MAX - 1 && is_useful(now, terrain, route))
         };
         let mut routes: Vec<_> = routes.iter().enumerate().filter(is_kept).map(|(_, route)| route.clone()).collect();
         if let Some(champion) = self.absent_champion().filter(|_| terrain.is_famine).filter(is_working) {
@@ -233,6 +270,20 @@ impl Champion {
     }
 }
 
+fn is_young(now: Instant, terrain: &Terrain, route: &Route) -> bool {
+    now - route.planned_at < TRIAL_RTTS * route.idle_transit(terrain)
+}
+
+fn is_useful(now: Instant, terrain: &Terrain, route: &Route) -> bool {
+    route.capacity_bytes(now, terrain) >= USEFUL_SHARE * terrain.norms.demand_bytes
+}
+
+fn is_mainstay(now: Instant, terrain: &Terrain, route: &Route) -> bool {
+    terrain.is_famine
+        && terrain.has_traps(now)
+        && route.carried_bytes(now, terrain) >= MAINSTAY_SHARE * terrain.norms.demand_bytes
+}
+
 fn discourage(now: Instant, terrain: &Terrain, route: &Route, costs: &mut Costs) {
     let unit = terrain.norms.penalty_unit_ms();
     for relay in route.relays() {
@@ -241,5 +292,27 @@ fn discourage(now: Instant, terrain: &Terrain, route: &Route, costs: &mut Costs)
     for &link in &route.links {
         let narrow = terrain.links[link].limit_bytes(now, &terrain.norms) < 2.0 * terrain.norms.demand_bytes;
         costs.links[link] += unit * if narrow { SHARED_NARROW_RTTS } else { SHARED_RTTS };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use scree_base::Topology;
+
+    use super::*;
+
+    #[test]
+    fn a_lifeline_comes_before_a_shorter_proven_route_for_the_length_of_a_trial() {
+        let (ends, [short, first, second]) = ([NodeId::SENDER, NodeId::RECEIVER], [0, 1, 2].map(NodeId::relay));
+        let (proven, doubted) = (vec![ends[0], short, ends[1]], vec![ends[0], first, second, ends[1]]);
+        let links = proven.windows(2).chain(doubted.windows(2)).map(|pair| (pair[0], pair[1])).collect();
+        let (mut terrain, mut lanes) = (Terrain::new(&Topology { relays: 3, links }), Lanes::default());
+        terrain.credit(Instant::START, short, false);
+        lanes.seize(Instant::START, &Route::new(Instant::START, &terrain, doubted.clone()).unwrap());
+        let best = [100, 200].map(|ms| {
+            lanes.refresh(Instant::START + Duration::from_millis(ms), &mut terrain, ends, 1, false);
+            lanes.routes[0].spine.clone()
+        });
+        assert_eq!(best, [doubted, proven]);
     }
 }

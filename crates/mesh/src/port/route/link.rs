@@ -19,6 +19,8 @@ const PACE_GAIN: f32 = 1.25;
 const CEILING_GAIN: f32 = 1.5;
 /// The origin looks again at least this often, so a link that is given this much never runs dry.
 const PACE_AHEAD_MAX: Duration = Duration::from_micros(2500);
+/// An origin that is short of CPU looks far less often. In a famine a link that runs dry costs more than a queue does.
+const FAMINE_PACE_AHEAD_MAX: Duration = Duration::from_millis(17);
 /// Windows grow with the round trip, packets with windows, and the round trip with packets. This ends that circle.
 const PACKET_TIME_MAX: Duration = Duration::from_millis(100);
 
@@ -146,15 +148,15 @@ impl LinkBelief {
         to_ms(PACKET_TIME_MAX) / self.crossing_ms(norms, MIB) * MIB
     }
 
-    pub fn has_room(&self, now: Instant, norms: &Norms, bytes: usize) -> bool {
+    pub fn has_room(&self, now: Instant, norms: &Norms, bytes: usize, is_famine: bool) -> bool {
         let in_flight_bytes = self.window.in_flight_bytes();
         let fits = in_flight_bytes == 0 || (in_flight_bytes + bytes) as f32 <= self.limit_bytes(now, norms);
-        fits && self.window.backlog(now) <= PACE_AHEAD_MAX
+        fits && self.window.backlog(now) <= if is_famine { FAMINE_PACE_AHEAD_MAX } else { PACE_AHEAD_MAX }
     }
 
     /// It is full, and will be for a while.
     pub fn is_crowded(&self, now: Instant, norms: &Norms) -> bool {
-        self.explains(norms, PACKET_TIME_MAX) && !self.has_room(now, norms, TIMED_BYTES_MIN)
+        self.explains(norms, PACKET_TIME_MAX) && !self.has_room(now, norms, TIMED_BYTES_MIN, false)
     }
 
     /// Whether it is slow enough for what is under way on it to explain a wait of `queued`. If not, the link or a relay

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use scree_base::Instant;
+
 use crate::limits::BUFFER_LINK_RTT;
 use crate::slide::Rtt;
 
@@ -9,6 +11,9 @@ use crate::slide::Rtt;
 pub const FIRST_LINK_RTT_MS: f32 = 10.0;
 /// Another, until a packet has come through.
 const FIRST_ROUTE_LINKS: u32 = 5;
+/// Only deliveries measure the round trip. One taken while machines were busy would otherwise slow the whole of a
+/// search that follows. While anything at all gets through, samples are closer together than this.
+const RTT_LIFE: Duration = Duration::from_millis(500);
 /// How much one sample moves an average.
 const GAIN: f32 = 1.0 / 32.0;
 /// On a mesh without delays, losses still cost a timeout.
@@ -23,6 +28,7 @@ const DOUBT_MIN: f32 = 0.02;
 #[derive(Debug)]
 pub struct Norms {
     rtt: Option<Rtt>,
+    rtt_sampled_at: Instant,
     /// Of the best route, which `rtt` follows.
     pub route_links: u32,
     pub link_rtt_ms: f32,
@@ -44,6 +50,7 @@ impl Default for Norms {
     fn default() -> Norms {
         Norms {
             rtt: None,
+            rtt_sampled_at: Instant::START,
             route_links: FIRST_ROUTE_LINKS,
             link_rtt_ms: FIRST_LINK_RTT_MS,
             slow_link_rtt_ms: FIRST_LINK_RTT_MS,
@@ -58,7 +65,7 @@ impl Default for Norms {
 }
 
 impl Norms {
-    /// From end to end. Until it is measured, that of a route of a few links.
+    /// From end to end. Unless it has been measured lately, that of a route of a few links.
     pub fn rtt(&self) -> Rtt {
         self.rtt.unwrap_or_else(|| Rtt::new(FIRST_ROUTE_LINKS * from_ms(self.link_rtt_ms)))
     }
@@ -94,8 +101,13 @@ impl Norms {
         HALVING_DOWN_SHARE / (HALVING_DOWN_SHARE + self.down_share)
     }
 
-    pub fn sample_rtt(&mut self, sample: Duration) {
+    pub fn sample_rtt(&mut self, now: Instant, sample: Duration) {
         self.rtt.get_or_insert(Rtt::new(sample)).update(sample);
+        self.rtt_sampled_at = now;
+    }
+
+    pub fn forget_stale_rtt(&mut self, now: Instant) {
+        self.rtt.take_if(|_| now - self.rtt_sampled_at > RTT_LIFE);
     }
 
     /// An endpoint's own links are the only ones that it can time before any packet has crossed. It does so often.
@@ -151,10 +163,21 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_round_trip_from_a_busy_moment_does_not_outlast_a_stall() {
+        let (mut norms, busy) = (Norms::default(), Duration::from_millis(800));
+        norms.sample_rtt(Instant::START, busy);
+        let rtts = [RTT_LIFE, 2 * RTT_LIFE].map(|stall| {
+            norms.forget_stale_rtt(Instant::START + stall);
+            norms.rtt().smoothed
+        });
+        assert_eq!(rtts, [busy, Norms::default().rtt().smoothed]);
+    }
+
+    #[test]
     fn slow_links_raise_the_buffers_only_if_the_best_route_has_them_too() {
         let stretch = |route_ms| {
             let mut norms = Norms::default();
-            norms.sample_rtt(Duration::from_millis(route_ms));
+            norms.sample_rtt(Instant::START, Duration::from_millis(route_ms));
             (0..100).for_each(|_| norms.sample_scouted_link(90.0, None));
             crate::limits::buffer_stretch(norms.mapped_link_rtt())
         };

@@ -107,7 +107,7 @@ impl Scouts {
         let detours = Detours {
             tree: &bearings.onward,
             costs: &bearings.costs,
-            per_node: 1,
+            per_node: usize::from(!(is_dragging && terrain.is_starved_by_relays())),
             nested: false,
             rise: 3 * terrain.norms.slow_link_rtt(),
         };

@@ -111,7 +111,7 @@ impl Route {
 
     pub fn has_room(&self, now: Instant, terrain: &Terrain, bytes: usize) -> bool {
         (self.in_flight_bytes(terrain) as f32) < self.credit_bytes(now, terrain)
-            && self.beliefs(terrain).all(|link| link.has_room(now, &terrain.norms, bytes))
+            && self.beliefs(terrain).all(|link| link.has_room(now, &terrain.norms, bytes, terrain.is_famine))
     }
 
     /// On the link that has least, since others may be shared.

@@ -33,6 +33,9 @@ const VOLLEY_AUDITIONS: f32 = 4.0;
 /// Throttles count as common from about two new ones a second.
 const THROTTLE_HALF_LIFE: Duration = Duration::from_secs(4);
 const COMMON_THROTTLES_MIN: f32 = 10.0;
+/// Half of what it is where all links flap, and more than busy machines make it seem.
+const STEADY_DOWN_SHARE_MAX: f32 = 0.12;
+const COMMON_TRAPS_SHARE: f32 = 0.4;
 /// How long beliefs are kept about a link that is outside the valley.
 const FAR_LINK_MEMORY: Duration = Duration::from_secs(5);
 
@@ -112,6 +115,16 @@ impl Terrain {
     /// Whether one packet getting through a relay proves too little.
     pub fn has_throttles(&self, now: Instant) -> bool {
         self.throttles.get(now, THROTTLE_HALF_LIFE) > COMMON_THROTTLES_MIN
+    }
+
+    /// Whether many relays that serve scouts well fail under a lane.
+    pub fn has_traps(&self, now: Instant) -> bool {
+        self.auditions.get(now) > COMMON_TRAPS_SHARE
+    }
+
+    /// The stream starves although links stay up. Ways round them would then only cost dials, and lead into traps.
+    pub fn is_starved_by_relays(&self) -> bool {
+        self.is_famine && self.norms.down_share < STEADY_DOWN_SHARE_MAX
     }
 
     pub fn is_excluded(&self, now: Instant, relay: NodeId) -> bool {

@@ -1,6 +1,7 @@
 //! One workload, in detail.
 
 use std::collections::BTreeSet;
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -25,6 +26,9 @@ pub struct Run {
     /// The mean wait for a core before each turn of a node
     #[arg(long, default_value_t = 0)]
     jitter_us: u64,
+    /// Has all nodes share this many cores, as in the lab
+    #[arg(long)]
+    cores: Option<NonZeroUsize>,
     /// The ports' settings as JSON, such as '{"ground":"flat"}'
     #[arg(long)]
     settings: Option<String>,
@@ -99,7 +103,7 @@ impl Run {
     fn options(&self) -> Result<Options> {
         let settings = self.settings.as_deref().map(serde_json::from_str).transpose().context("bad --settings")?;
         let jitter = Duration::from_micros(self.jitter_us);
-        Ok(Options { settings: settings.unwrap_or_default(), jitter, ..Options::new(self.seed) })
+        Ok(Options { settings: settings.unwrap_or_default(), jitter, cores: self.cores, ..Options::new(self.seed) })
     }
 }
 
