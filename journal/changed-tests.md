@@ -56,6 +56,8 @@ copies of each state file at each end, and demands a recovery, or a refusal that
 | Fuzz `calls` (8009009) | 60 calls where a draft had 100 | The draft was wrong: it went past the burst of 128 first packets, beyond which honest calls are dropped by design. Nothing checks what follows such a flood here |
 | `a_reload_names_the_changes_that_take_a_restart` (fa5933c) | Corrected before it was first committed | Only the final form could be read. It demands both changed settings by name |
 | The trial (83f8cd8) | Seed 205116 failed, and [the product was fixed](second-sync.md#the-senders-last-commit) | Stricter: a story and the seed were added, and the checker is unchanged |
+| The shared bound on connections (65259d4) | Its set-up became a function, for two new tests | As strict: the same 20 neighbours, 44 frames each and assertion |
+| The attacks (36e3fdf) and the lab's ledger (e2a9f9c) | Tidied, with names for their odds and moves | No weaker: every rate, trigger and check was found again |
 
 ## Tests that failed now and then
 

@@ -5,11 +5,10 @@ writes into files that were filled with zeros beforehand, which took a third to 
 it has no index to load at a start.
 
 **Since then.** Above 160 MB/s no files are zeroed ([stages.md](stages.md#zeros-at-ten-times-the-load)).
+The second sync that the last section avoids came after all, [at the receiver](second-sync.md).
 
 The log is a row of files, called *segments*. A *commit* is one write and its sync, and a *checkpoint* is a saved
 summary from which a start can carry on. [stream.md](../docs/stream.md#the-data-folder) has the format.
-
-**Since then.** The second sync that the last section avoids came after all, [at the receiver](second-sync.md).
 
 ## Pre-written or growing files
 
