@@ -1,6 +1,10 @@
 //! Meshes with more relays than an endpoint plans with.
 
+use std::num::NonZeroU8;
+
+use scree_base::NodeId;
 use scree_faults::{Attack, Fault, Load, Recipe, Spread, Unsynced};
+use scree_mesh::Settings;
 use scree_mesh::limits::VALLEY_NODES_MAX;
 use scree_sim::{Options, Ports, Simulation};
 
@@ -40,4 +44,16 @@ fn the_stream_outlives_every_relay_of_the_valley_but_its_doors() {
 fn a_lone_honest_path_is_found_wherever_it_lies() {
     let figures = simulate(recipe(4.0).lone_path(10.0, &[Attack::Sinkhole])).run(30.0);
     assert!(figures.violations.is_empty() && figures.messages_unsaved == 0, "{figures:?}");
+}
+
+#[test]
+fn the_receivers_last_two_neighbours_are_found_and_get_one_lane_each() {
+    let doors = recipe(3.0).topology().neighbours().swap_remove(NodeId::RECEIVER.index());
+    let settings = Settings { copies: NonZeroU8::new(6), ..Settings::default() };
+    let mut simulation = Simulation::<Ports>::new(recipe(3.0).build(), Options { settings, ..Options::new(1) });
+    simulation.apply(&Fault::Kill { nodes: doors[2..].to_vec(), unsynced: Unsynced::Lost });
+    let figures = simulation.run(1.0);
+    assert!(figures.violations.is_empty() && figures.messages_unsaved == 0, "{figures:?}");
+    let lanes = simulation.survey().unwrap().lanes;
+    assert!(lanes.len() == 2 && lanes[0].last() != lanes[1].last(), "{lanes:?}");
 }
