@@ -1,1 +1,103 @@
 # A long hunt in a vast mesh
+
+**In short.** A mesh of 20,000 relays stalled for seconds once the hunter had been at work for half a minute. The honest
+paths were all still there. The sender's search had settled on one or two of the receiver's neighbours, and when their
+links failed it jammed and blamed the honest relays before them. A toll now spreads the search, and p99 over 100 s went
+from 2.0 s to 58 ms.
+
+A *door* is an endpoint's neighbour. Figures are simulated, with cheap signatures, at 40,000 messages a second on the
+job of `scree-lab draw --machines 100`. Except in the result's first row, corrupt relays that flood were given another attack, to save time.
+
+## What was there
+
+The explanation so far was that the hunter eats the honest relays behind the doors, and that healed relays keep their
+strikes. So I first had a copy of the simulator print what only it knows: every 5 s, the live paths that share no relay.
+
+| seed 7402, second | 5 | 20 | 35 | 50 | 60 |
+|---|---|---|---|---|---|
+| such paths of honest relays | 9 | 7 | 7 | 9 | 7 |
+| the best one's round trip, ms | 31 | 34 | 31 | 31 | 29 |
+| the receiver's doors that deliver nearly all, honest or not | 19 | 20 | 20 | 20 | 20 |
+| those of them that the sender trusted | 8 | 1 | 1 | 1 | 2 |
+| such paths of relays that it trusted | 3 | 1 | 0 | 1 | 1 |
+
+Nothing wore out but the sender's knowledge. A scout tries the cheapest new link and goes on by the best known way, and so
+nearly all ended at the same few doors. Finding another takes three strangers in a row, which never came out cheapest.
+The sender's own doors stayed known, presumably since it watches those links itself. Strikes fade as they did before.
+
+## A toll
+
+The remedy is a price for crowding, which is highest at whatever cut the known routes share, and needs no notion of a door.
+The valley already had one, of a round trip for a relay that had carried lanes in the last 20 s. Scouts did not pay it.
+
+Here a relay charges so many round trips, times its share of the recent packets. The links have 2 ms more each way.
+
+| toll for lanes' packets, for scouts | half-life, s | p99 of 40 s on two seeds, ms |
+|---|---|---|
+| none | | 1,733 / 1,782 |
+| 6, 6 | 0.25 | 112 / 134 |
+| 3, 3 | 0.25 | 82 / 107 |
+| 3, 3 | 1 | 394 / 1,063 |
+| 6, 0 | 0.25 | 158 / 1,664 |
+| 0, 6 | 0.25 | 84 / 148 |
+
+**I chose the second row, and it was wrong.** It showed when I left the receiver a single door. All lanes pay the full toll there
+for ever, so the search spent itself on the 31 dead doors, and none on ways to the live one. A toll on scouts alone
+cannot do that, since it falls as they leave.
+
+| one door, whose link stays up | p99 of 15 s on three seeds, ms |
+|---|---|
+| before all this | 1,421 / 4,098 / 3,064 |
+| with the changes below, and no toll | 258 / 6,484 / 128 |
+| 6, 6 | 7,471 / 10,945 / 4,139 |
+| 0, 6 | 628 / 3,602 / 109 |
+| **0, 4** | 101 / 250 / 119 |
+
+## The jam
+
+With the longer links and 17 of the 100 machines lost, the toll was not enough: p99 was 0.8 to 13 s. Held to three copies it was 0.2 to 0.8 s,
+so the sender was harming itself. A trace showed how. It wanted six lanes and knew two or three routes, so the others shared their links, or crossed links that were known
+to be down. Relays held packets for the dead link, filled up, and refused more. Each refusal counted against an honest relay,
+until no proven route was left.
+
+For these trials the hunter was also twice as fast, and the tolls were 6 and 6. Seeds differ more than most rows do.
+
+| change | p99 of 25 s, ms, seeds 5 / 6 | seeds 5 / 7 / 8 / 9 |
+|---|---|---|
+| none | 1,603 / 1,803 | |
+| more scouts while starved, and none in pairs | 1,373 / 1,108 | |
+| A: no blame for a jam behind an outage, and one doubt for a run of excuses | 1,352 / 181 | |
+| B: no lane over a dead link, nor a third on one link | 1,349 / 303 | |
+| A and B | 931 / 175 | |
+| that, with no second lane on a link, and more scouts while starved | | 166 / 147 / 637 / 269 |
+| that, and a scout in the place of a missing lane | | 594 / 151 / 524 / 154 |
+| that, with a doubt for every excuse again | | 228 / 150 / 451 / 212 |
+| the last but one, planning round used links and not stopping at them | | 294 / 147 / 196 / 182 |
+| **as it stands**, with soundings and tolls of 0 and 4 | | 614 / 157 / 178 / 151 |
+
+The rule about excuses did nothing that I could see, and is left out. The first two lanes may still share a link. Forbidding
+that was a little better here and with two doors, and worse with one (205 / 1,326 / 201 against 112 / 411 / 116).
+
+Only the rule about jams applies to smaller meshes too. Geometric means of p99, without it and with it:
+
+| `calm` | `corvane` | `hunter` | `wide-area` | `long` | `patchy` |
+|---|---|---|---|---|---|
+| 29.6, 29.6 | 38.5, 38.9 | 44.9, 44.5 | 361, 314 | 163, 152 | 139, 144 |
+
+`calm` and `long` had three seeds, and the others six. Lone paths among 600 relays gave the same figures either way. Among 3,000, with
+and without toll and rule, they were found within 4.7 and 7.6 s against sinkholes, and used about as well.
+
+## Result
+
+On seeds that took no part in the choice, but for 7402. The change includes the soundings, which came in meanwhile.
+
+| 20,000 relays | s | p99 before, ms | now |
+|---|---|---|---|
+| the job as drawn, seeds 7402 / 21 / 22 | 100 | 2,386 / 2,189 / 1,638 | 54 / 55 / 65 |
+| 2 ms more on each link | 60 | 1,355 / 1,924 | 143 / 163 |
+| 4 ms more | 60 | 3,275 / 2,634 | 207 / 200 |
+| 2 ms more, and 17 machines lost after 10 s | 60 | 5,030 / 4,399 | 520 / 564 |
+
+**What is left.** After the loss of machines there are still stalls of up to a second. Held to three copies, those runs gave 227 and 471 ms,
+so further copies may cost more than they bring there, though with 4 ms more they helped (282 / 269 without). The sender trusts 4 to 6 separate paths, where some 16 would serve.
+None of this has yet run on real machines.

@@ -4,6 +4,8 @@
 subset of at most 1,024 nodes, the *valley*, and keeps drawing random ways through the rest to find better ones. The
 cost of a packet no longer grows with the mesh. Waits are longer there than at 600 relays.
 
+**Since then.** The price for relays on lanes has given way to [a toll on scouts](long-hunts.md).
+
 A *lane* is a route that the stream depends on, and a *scout* a spare copy that tries another. A relay is *proven* if it
 delivered what it was last given. A *flood* is the last resort, a packet that relays pass to many neighbours. All
 figures are simulated. [protocol.md](../docs/protocol.md#the-valley) has the design, and [scale.md](../docs/scale.md)
