@@ -69,7 +69,7 @@ For the shape of the design, read [two layers](two-layers.md), [flat ground or s
 - [Halving the mesh thread, and 400,000 a second](mesh-thread.md). The connections cost more than planning did.
 - [The wait by stages, and what bounds the top rate](stages.md). The tail is routes, and half of the disk's work was zeros.
 - [Planning in a mesh of 200,000 relays](valley.md). An endpoint plans with 1,024 nodes at a time.
-- [A long hunt in a vast mesh](long-hunts.md): why the search settled on one way in, and the toll that spreads it.
+- [A long hunt in a vast mesh](long-hunts.md). The honest paths were there, and the search had settled on one way in.
 - [A relay's memory, and a crowd at its door](relay-memory.md). Half of it was the program's code.
 - [One lab across many machines](many-machines.md). What real machines showed that one had hidden.
 
