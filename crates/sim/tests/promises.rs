@@ -125,12 +125,18 @@ fn one_crash_does_not_leave_a_relay_shunned_for_long() {
     assert!(survey.relays.iter().any(|it| it.relay == relay && it.standing == Standing::Trusted), "{survey:?}");
 }
 
-/// Only floods pass the sinkholes. One fetches the challenge, one the grant, one the agreement, and three find the path.
+/// Only floods pass the sinkhole. One fetches the challenge, one the grant and one the agreement.
 #[test]
 fn the_handshake_takes_one_flood_for_each_step() {
-    let workload = Recipe::new(1, Layout::Layered, 200, light_load(2.0)).lone_path(10.0, &[Attack::Sinkhole]).build();
+    let sinkhole = NodeId::relay(0);
+    let topology = Topology { relays: 1, links: vec![(NodeId::SENDER, sinkhole), (sinkhole, NodeId::RECEIVER)] };
+    let mut workload = Workload { topology, faults: Vec::new(), load: light_load(3.0) };
+    workload.add(0.0, Fault::Shape { links: Links::All, shape: Shape { delay_ms: 2.0, ..Shape::default() } });
+    workload.add(0.0, Fault::Corrupt { relays: vec![sinkhole], corruption: Attack::Sinkhole.into() });
     let mut simulation = Simulation::<Streams>::new(workload, Options::new(1));
-    let figures = simulation.run(1.0);
-    let floods = simulation.survey().unwrap().traffic.floods;
-    assert!(figures.messages_unsaved == 0 && floods <= 6, "{floods} floods: {figures:?}");
+    let has_data = (1..300).any(|step| {
+        simulation.run_until(f64::from(step) / 100.0);
+        simulation.survey().unwrap().undelivered_bytes > 0
+    });
+    assert_eq!((has_data, simulation.survey().unwrap().traffic.floods), (true, 3));
 }
