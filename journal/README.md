@@ -45,6 +45,7 @@ For the shape of the design, read [two layers](two-layers.md), [flat ground or s
 - [Soundings](soundings.md). Stale news of the fast links cost more than the attack did.
 - [Bad luck is not evidence](bad-luck.md). Honest relays were punished for outages.
 - [Finding the only path when everybody lies](elimination.md). A search under three theories of who is guilty.
+- [A search that got in its own way](busy-search.md). Its floods made honest relays late, and the sender believed the lateness.
 - [When a new lane starts slowly](slow-start.md). As slowly as traps are common.
 
 ## Evidence and keys

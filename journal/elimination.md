@@ -5,6 +5,9 @@ shifting the blame, the sender never found it. It now searches by elimination, u
 guilty of each loss. That search is called the *dragnet*. It found the path within seconds against each attack that was
 tried.
 
+**Since then.** The misses on busy machines [had other causes](busy-search.md). A failure is now booked only when its
+packet counts as lost, and none is taken back.
+
 A *scout* is a spare copy of a packet that tries a route, and a *lane* a route that the stream depends on. Of the two
 ends of a hand-over, the *giver* passes the packet and the *taker* receives it. A *famine* is a time in which less is
 delivered than is offered. [The glossary](../docs/glossary.md) describes the attacks.
