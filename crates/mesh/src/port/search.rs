@@ -4,8 +4,6 @@ use std::time::Duration;
 
 use scree_base::Instant;
 
-use crate::slide::JITTER;
-
 /// However short the round trip, a resend gets its chance before a flood.
 const STALL_MIN: Duration = Duration::from_millis(150);
 /// While later data gets through, a flood would bring little, and its dials would make honest relays late just as the
@@ -30,6 +28,8 @@ const VAST_FLOOD_GAP: Duration = Duration::from_secs(30);
 /// A flood is given this many *pulses*, or round trips of the quickest own link, which no corrupt neighbour can lengthen.
 /// Where even that link is slow, machines are busy, most likely with the last flood, and a wider one would bury them.
 const PULSES: f32 = 32.0;
+/// A link may answer in no time at all.
+const PULSE_MIN: Duration = Duration::from_micros(2500);
 const PULSES_TIME_MAX: Duration = Duration::from_secs(2);
 /// The reach that was needed is kept for a stall that follows within this time.
 const MEMORY: Duration = Duration::from_secs(5);
@@ -38,8 +38,9 @@ const LANELESS_MEMORY: Duration = Duration::from_secs(60);
 
 #[derive(Debug, Default)]
 pub struct Search {
-    /// Since the latest flood, and when they were last counted.
-    pulses: (f32, Instant),
+    /// Since the latest flood.
+    pulses: f32,
+    counted_at: Instant,
     /// `None` until the far end is first heard.
     progress_at: Option<Instant>,
     /// When any data last arrived, if not the oldest.
@@ -63,9 +64,8 @@ impl Search {
 
     /// `pulse` is `None` while no link answers.
     pub fn count_pulses(&mut self, now: Instant, pulse: Option<Duration>) {
-        let (count, counted_at) = self.pulses;
-        self.pulses =
-            (count + pulse.map_or(0.0, |pulse| (now - counted_at).div_duration_f32(pulse.max(JITTER / 2))), now);
+        let span = now - std::mem::replace(&mut self.counted_at, now);
+        self.pulses += pulse.map_or(0.0, |pulse| span.div_duration_f32(pulse.max(PULSE_MIN)));
     }
 
     pub fn handle_answer(&mut self) {
@@ -92,7 +92,7 @@ impl Search {
         } else if self.unanswered >= if self.step < PATIENT_STEP { 1 } else { PATIENT_FLOODS } {
             (self.step, self.unanswered) = ((self.step + 1).min(STEPS.len() - 1), 0);
         }
-        (self.flooded_at, self.pulses) = (Some(now), (0.0, now));
+        (self.flooded_at, self.counted_at, self.pulses) = (Some(now), now, 0.0);
         self.unanswered += 1;
         let reach = STEPS[self.step].0;
         if is_vast && reach == u16::MAX {
@@ -104,6 +104,7 @@ impl Search {
         Some(reach)
     }
 
+    /// Later data gets through, and the oldest has not been stuck for long.
     fn is_trickling(&self, now: Instant, rtt: Duration) -> bool {
         self.delivered_at.is_some_and(|at| now - at <= stall_time(rtt))
             && self.progress_at.is_some_and(|at| now - at < TRICKLE_STALL)
@@ -113,7 +114,7 @@ impl Search {
     fn has_had_its_time(&self, since: Duration, rtt: Duration) -> bool {
         let is_cold = self.progress_at.is_none() && !self.was_answered && self.step == 0;
         let gap = if is_cold { COLD_GAP } else { STEPS[self.step].1 };
-        since >= gap.max(3 * rtt) && (self.pulses.0 >= PULSES || since >= PULSES_TIME_MAX)
+        since >= gap.max(3 * rtt) && (self.pulses >= PULSES || since >= PULSES_TIME_MAX)
     }
 }
 
@@ -159,7 +160,7 @@ mod tests {
             let (mut search, rtt) = (Search::default(), Duration::from_millis(30));
             let times = (0..1000).map(|tenth| Instant::START + tenth * Duration::from_millis(100));
             let reaches = times.filter_map(|now| {
-                search.count_pulses(now, Some(JITTER));
+                search.count_pulses(now, Some(2 * PULSE_MIN));
                 search.poll(now, rtt, is_vast, false)
             });
             reaches.filter(|&reach| reach == u16::MAX).count()
