@@ -61,7 +61,21 @@ Real runs on three cores still lost half of the path once it was found. The caus
 | A failure is booked when its packet counts as lost, not when it is overdue. That replaced the rule for taking failures back. | 67 and 51%, with the path found in 8 to 9 s |
 | The famine lasts while a mainstay is behind. Its queue had stretched the round trip until the famine seemed over, and the path lost its place. | 90 and 83% |
 
-FINAL
+## The final code
+
+Real processes under the audit, 30 s unless the share is left out, built without link-time optimisation. No run had a violation.
+
+| the other relays | cores | seeds | % of the path | first delivery, s |
+|---|---|---|---|---|
+| sinkholes | 7 | 81002; 81003, 90001, 90002 | 93 | 1.0; 1.3, 0.9, 1.6 |
+| | 3 | 90006 | | 1.6 |
+| sinkholes, and the path flaps | 7 | 81003, 81001 | | 1.6, 1.4 |
+| | 3 | 81002 | 79 | 1.5 |
+| throttles | 3 | 11101, 11103, 81001, 90003, 90004 | 82, 86, 88, 86, 89 | 0.1 |
+| | 2 | 11101 | 67 | 0.1 |
+| `lone-mixed` | 3 | 90005 | 84 | 1.7 |
+| delay every packet by 400 ms | 7 | 81001, twice | 93 | 0.1, 2.8 |
+| | 3 | 90007 | **53** | **3.4** |
 
 ## What it costs, and what remains
 
@@ -69,4 +83,5 @@ FINAL
 - `corvane`, `calm`, `hunter`, `wide-area`, `long` and `patchy` did not change beyond their spread between seeds.
 - Once a mainstay has carried for 12 s, a wider path that opens later is looked for at a fifth of the pace or less.
 - **Relays that pass every flood and lose or delay every packet still need the elimination**, so the first delivery is not bounded by a few round trips against all.
+  Among framers it took 3.3 to 3.6 s, simulated, and among 3,000 relays with sinkholes 8 to 10 s.
   A flood would have to carry a whole batch for that, which is up to 128 KiB on each of 9,600 links.
