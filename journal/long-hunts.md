@@ -98,6 +98,9 @@ On seeds that took no part in the choice, but for 7402. The change includes the 
 | 4 ms more | 60 | 3,275 / 2,634 | 207 / 200 |
 | 2 ms more, and 17 machines lost after 10 s | 60 | 5,030 / 4,399 | 520 / 564 |
 
+A last check, after the changes for lone paths had come in too, ran 60 s on seeds 7402, 31 and 32. It gave 51 / 50 / 52 ms, and 144 / 188 / 171 with
+longer links and lost machines. The single door gave 89 / **4,387** / 183, so its second seed is no better than at the start. I did not trace that.
+
 **What is left.** After the loss of machines there are still stalls of up to a second. Held to three copies, those runs gave 227 and 471 ms,
 so further copies may cost more than they bring there, though with 4 ms more they helped (282 / 269 without). The sender trusts 4 to 6 separate paths, where some 16 would serve.
 None of this has yet run on real machines.
