@@ -53,7 +53,7 @@ For the shape of the design, read [two layers](two-layers.md), [flat ground or s
 - [Records with no allowance](evidence.md). A relay signs its books only while it holds nothing.
 - [Where evidence is kept](exclusion-archive.md). Three designs for a list that the adversary makes grow.
 - [Changing keys and members under a running stream](changing-keys.md). Both keys count for a while, and no date stops a node.
-- [A second review, as the holder of 400 keys](security-review.md). What two readers found, and what held.
+- [A second review, as the holder of 400 keys](security-review.md). What three readers found, and what held.
 
 ## Links
 

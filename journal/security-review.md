@@ -109,6 +109,9 @@ is on the sender's disk and final, and no end is named until the receiver has ca
 at all. The sender can see most such disks: they are behind its saved mark, or have forgotten an agreement. For those it now names its whole backlog.
 A disk that has all that was saved looks current, and keeps the quick start. If it is a backup after all, a reader may for a moment be offered less than it once saw.
 
+That has a price where CPU is short. On an overloaded machine the longest gap of `crash` was 1.0, 1.2, 3.7 and 4.7 s, against 0.4 and 0.9 s before. The
+builds differed in optimisation too, and the worst run also had a p99 of 10.5 s against about 3, which I did not trace. In the simulator, with real endpoints, the gap stayed at 0.1 s or less either way.
+
 **Mixed versions.** Reading the old status too would have spared one upgrade a pause, at the price of a second decoder for ever, and an old receiver
 would still have waited in silence. So the version was raised.
 
@@ -134,3 +137,14 @@ its taker's signature, and a test drops a relay's only connection onward five ti
 
 **Left alone.** Resends that are cut at other offsets can overlap in the far end's reordering buffer, which then holds more than its 64 MiB of
 distinct data, until the gap is filled or the session is renewed. That is by reading; I did not try to make it grow.
+
+### The changes that followed
+
+The same reader then read every change to the product up to a3391f2: soundings, survivors, lifelines, tolls, jams and the answers that retrace a trail.
+
+| finding | how it showed | outcome |
+|---|---|---|
+| A lifeline comes first for four of its round trips, whatever is heard of it. Its own relays state those, at up to 3 s a link | After one such report it was still the only lane 2 s later | Fixed: one second at most |
+| An empty packet can make a route a survivor, and an accomplice's false outage excuses a loss | By reading | Left, and [stated](../docs/security.md#what-is-not-defended). A lane is still planned by trust, and the search keeps its own books |
+| A forged trail decides where a flood's answer goes | By reading | Left, and stated. If answers stay away, the next floods widen and then insist on a flooded answer |
+| A narrow flood from a hoard sets back a dense relay's turn through its neighbours | By reading | Left. It needs a fresh one for each flood, like the other uses of a hoard |

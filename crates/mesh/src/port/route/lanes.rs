@@ -38,6 +38,8 @@ const SHARED_NARROW_RTTS: f32 = 100.0;
 const LOAD_WEIGHT: f32 = 2.0;
 /// In a famine a new lane has this long to show what it carries.
 const TRIAL_RTTS: u32 = 4;
+/// Or a lifeline's relays could keep it first for a minute, by saying that their links take seconds.
+const LIFELINE_TIME_MAX: Duration = Duration::from_secs(1);
 /// Scouts find throttles out more cheaply than lanes, whose packets fill the honest relay before each.
 const THROTTLED_TRIALS: usize = 2;
 const CHAMPION_HALF_LIFE: Duration = Duration::from_secs(5);
@@ -163,7 +165,7 @@ impl Lanes {
         if terrain.is_alarmed && !is_scarce {
             self.routes.extend(self.survivors.get(now, terrain).take(wanted - 1).cloned());
         }
-        self.lifeline.take_if(|route| !is_young(now, terrain, route));
+        self.lifeline.take_if(|route| !is_young(now, terrain, route) || now - route.planned_at > LIFELINE_TIME_MAX);
         if let Some(lifeline) = &self.lifeline {
             self.routes.retain(|route| route.spine != lifeline.spine);
             self.routes.insert(0, lifeline.clone());
@@ -300,6 +302,7 @@ mod tests {
     use scree_base::Topology;
 
     use super::*;
+    use crate::wire::LinkNews;
 
     #[test]
     fn a_lifeline_comes_before_a_shorter_proven_route_for_the_length_of_a_trial() {
@@ -314,5 +317,16 @@ mod tests {
             lanes.routes[0].spine.clone()
         });
         assert_eq!(best, [doubted, proven]);
+    }
+
+    #[test]
+    fn a_lifeline_cannot_stay_by_claiming_an_endless_round_trip() {
+        let (ends, liar) = ([NodeId::SENDER, NodeId::RECEIVER], NodeId::relay(0));
+        let mut terrain = Terrain::new(&Topology { relays: 1, links: ends.map(|end| (end, liar)).into() });
+        let (mut lanes, start, rtt) = (Lanes::default(), Instant::START, Duration::MAX.into());
+        lanes.seize(start, &Route::new(start, &terrain, vec![ends[0], liar, ends[1]]).unwrap());
+        terrain.handle_news(start, liar, LinkNews::Up { peer: ends[1], rtt, per_mib: None, is_full: false });
+        lanes.refresh(start + Duration::from_secs(2), &mut terrain, ends, 1, false);
+        assert!(lanes.routes.is_empty());
     }
 }
