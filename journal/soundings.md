@@ -2,7 +2,7 @@
 
 **In short.** Under the main attack the sender's best route was 5 ms slower than the best that existed, and its second
 and third were 8 ms slower. It knew the fast links, but its news of them was seconds old, so it did not dare use them.
-Empty packets now check the fastest ways about 130 times a second. The simulated p99 fell from 44 to 39 ms, for no
+Empty packets now check the fastest ways about 85 times a second. The simulated p99 fell from 44 to 39 ms, for no
 payload bandwidth. [The benchmarks](../docs/benchmarks.md) have the real figures.
 
 Figures are simulated, with [cheap signatures](README.md#how-to-read-the-figures), as geometric means over the seeds.
@@ -60,6 +60,23 @@ Three times as many of those made things worse. What helps is to go over the sam
 
 **What it gives away.** An empty packet now proves a relay fit for a lane, and a relay can tell it from a real one. That is
 nothing new: it could tell a scout from a lane before, which is what `turncoat` does. Only carrying a lane makes a veteran.
+
+## Real processes, and half as many
+
+Up to here a sounding left every 6 ms. That version (937a4a1) ran alternately with the one before it (c45377b) on a quiet 32-core machine:
+`corvane` for 24 s under the audit, seeds 15001 to 15003, with thin link-time optimisation.
+
+| | p50 | p99 | cores |
+|---|---|---|---|
+| before | 40.5 / 43.5 / 41.8 | 49.5 / 52.1 / 54.2 | 9.8 / 9.3 / 9.3 |
+| a sounding every 6 ms | 40.1 / 40.1 / 41.4 | 47.6 / 47.6 / 49.0 | 10.9 / 10.1 / 10.6 |
+
+The gain was real, but I had reckoned on 0.4 cores and it took a whole one, against a limit of 10 in all. So I looked for the fewest that would do, on six simulated seeds:
+
+| p99 | every 6 ms | **every 11 ms** | and half the scouts | and no detours for soundings | every 17 ms, half the scouts |
+|---|---|---|---|---|---|
+| `corvane` | 42.8 | **42.7** | 43.0 | 45.3 | 44.2 |
+| `hunter` | 47.1 | **46.5** | 49.3 | 51.2 | 49.9 |
 
 ## What was tried on top, and left out
 

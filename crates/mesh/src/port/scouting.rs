@@ -29,8 +29,8 @@ const SEARCH_SCOUT_INTERVAL: Duration = Duration::from_millis(4);
 /// leaves the CPU to it.
 const EAGER_SEARCH_TIME: Duration = Duration::from_secs(12);
 const SEARCH_SCOUT_BYTES_MAX: usize = 32 << 10;
-/// Each costs the mesh the signatures of a full packet. Twice as many found nothing more.
-const SOUNDING_INTERVAL: Duration = Duration::from_millis(6);
+/// Each costs the mesh the signatures of a full packet, and often a dial. Twice as many found nothing more.
+const SOUNDING_INTERVAL: Duration = Duration::from_millis(11);
 
 /// When scouts were last sent.
 #[derive(Debug, Default)]
