@@ -8,7 +8,8 @@ before anything else. The simulator can now have its nodes share a few cores, an
 
 A *flood* is a small packet that each relay passes to many neighbours; its *reach* is how many, and its *trail* the way
 that it came. A *scout* tries a route, and a *lane* is a route that the stream depends on. The workload is
-`bench/unlike lone`: one honest path of ten relays, whose neighbours are all corrupt. Real runs shared their host with other
+`bench/unlike lone`: one honest path of ten relays, whose neighbours are all corrupt. A *trap* is a route
+that looks good and delivers little or nothing, and a *famine* is a time in which less is delivered than is offered. Real runs shared their host with other
 work, but had the cores named to themselves.
 
 ## The first delivery
@@ -32,7 +33,7 @@ run of seed 81002 on 7 cores took 10.5 s, and the third 5.7. No flood had been d
 | and the second answer, and narrow floods on the same links | 1.5, 1.5, 1.4 |
 | the final code | 1.0, 1.3, 0.9, 1.6 |
 
-Pulses took three tries. A link's smoothed round trip caps what it takes for an outage, and showed 20 ms while the mesh was seconds behind.
+Pulses took three tries. A link's smoothed round trip discounts samples so long that they look like an outage, and so showed 20 ms while the mesh was seconds behind.
 The latest raw sample showed it, but fell just before the answer came, and let the wider flood go 25 ms too early. Pulses are
 therefore counted up as time passes, much as the flood itself advances.
 
@@ -56,14 +57,14 @@ Real runs on three cores still lost half of the path once it was found. The caus
 | change | seeds 11101 and 11103 |
 |---|---|
 | Only the changes for the first delivery | 3% on the first |
-| Fewer floods. The lane that carries comes first, and may be given 17 ms ahead: a late sender left it dry and filled the traps. | 49 and 58% |
+| Fewer floods. The lane that carries comes first, and may be given data for 17 ms ahead, since a late sender left it dry and filled the traps. | 49 and 58% |
 | Beside such a *mainstay*, one lane is on trial, not seven, and after 12 s the scouts slow down. Among throttles two are on trial. Scouts get no detours and no watches while links stay up. | 63 and 71% |
 | A failure is booked when its packet counts as lost, not when it is overdue. That replaced the rule for taking failures back. | 67 and 51%, with the path found in 8 to 9 s |
 | The famine lasts while a mainstay is behind. Its queue had stretched the round trip until the famine seemed over, and the path lost its place. | 90 and 83% |
 
 ## The final code
 
-Real processes under the audit, 30 s unless the share is left out, built without link-time optimisation. No run had a violation.
+Real processes under the audit, built without link-time optimisation. The runs for which a share is given lasted 30 s. No run had a violation.
 
 | the other relays | cores | seeds | % of the path | first delivery, s |
 |---|---|---|---|---|
@@ -83,5 +84,5 @@ Real processes under the audit, 30 s unless the share is left out, built without
 - `corvane`, `calm`, `hunter`, `wide-area`, `long` and `patchy` did not change beyond their spread between seeds.
 - Once a mainstay has carried for 12 s, a wider path that opens later is looked for at a fifth of the pace or less.
 - **Relays that pass every flood and lose or delay every packet still need the elimination**, so the first delivery is not bounded by a few round trips against all.
-  Among framers it took 3.3 to 3.6 s, simulated, and among 3,000 relays with sinkholes 8 to 10 s.
+  Among relays that `frame` their neighbours it took 3.3 to 3.6 s, simulated, and among 3,000 relays with sinkholes 8 to 10 s.
   A flood would have to carry a whole batch for that, which is up to 128 KiB on each of 9,600 links.

@@ -57,6 +57,9 @@ copies of each state file at each end, and demands a recovery, or a refusal that
 | `a_reload_names_the_changes_that_take_a_restart` (fa5933c) | Corrected before it was first committed | Only the final form could be read. It demands both changed settings by name |
 | The trial (83f8cd8) | Seed 205116 failed, and [the product was fixed](second-sync.md#the-senders-last-commit) | Stricter: a story and the seed were added, and the checker is unchanged |
 | The shared bound on connections (65259d4) | Its set-up became a function, for two new tests | As strict: the same 20 neighbours, 44 frames each and assertion |
+| The simulator (481a732) | Split by mechanism. It shares the lab's meter | As strict: every fault, bound and violation was found again. `droppers --whole` is now refused, where the option was ignored |
+| The simulator's cores (a3391f2) | Nodes can queue for a few cores, and two new tests have them do so | Stricter. Without `--cores` nobody waits, so the older tests run as they did |
+| The lab's run, wire and disk (e2a9f9c) | Split and renamed | As strict: the same checks, the same 60 s for a stall, and the same losses in a power cut |
 | The attacks (36e3fdf) and the lab's ledger (e2a9f9c) | Tidied, with names for their odds and moves | No weaker: every rate, trigger and check was found again |
 | `the_handshake_takes_one_flood_for_each_step` (ca29b5e) | It had passed with its fix switched off, and never failed. It now runs on a chain with one sinkhole, and not among 200 relays | Stricter about the handshake: exactly three floods, where six were allowed for it and the search together. It no longer counts the search's floods, and leaves delivery to the other tests of a lone path |
 

@@ -2,10 +2,11 @@
 
 **In short.** A mesh of 20,000 relays stalled for seconds once the hunter had been at work for half a minute. The honest
 paths were all still there. The sender's search had settled on one or two of the receiver's neighbours, and when their
-links failed it jammed and blamed the honest relays before them. A toll now spreads the search, and p99 over 100 s went
+links failed it jammed and blamed the honest relays before them. A *toll* on the relays that the search uses most now spreads it, and p99 over 100 s went
 from 2.0 s to 58 ms.
 
-A *door* is an endpoint's neighbour. Figures are simulated, with cheap signatures, at 40,000 messages a second on the
+The *hunter* keeps corrupting the busiest honest relays. A *door* is an endpoint's neighbour, a *lane* is a route that the stream
+depends on, and a *scout* tries another. Figures are simulated, with cheap signatures, at 40,000 messages a second on the
 job of `scree-lab draw --machines 100`. Except in the result's first row, corrupt relays that flood were given another attack, to save time.
 
 ## What was there
@@ -28,9 +29,10 @@ The sender's own doors stayed known, presumably since it watches those links its
 ## A toll
 
 The remedy is a price for crowding, which is highest at whatever cut the known routes share, and needs no notion of a door.
-The valley already had one, of a round trip for a relay that had carried lanes in the last 20 s. Scouts did not pay it.
+The *valley*, which is the part of a vast mesh that the sender plans with, already had one: a round trip for a relay that had carried lanes in the last 20 s. Scouts did not pay it.
 
-Here a relay charges so many round trips, times its share of the recent packets. The links have 2 ms more each way.
+In the planner's sums, a relay now costs its share of the recent packets times the toll, which is in round trips. The half-life
+says how recent. For these trials each link had 2 ms more delay each way.
 
 | toll for lanes' packets, for scouts | half-life, s | p99 of 40 s on two seeds, ms |
 |---|---|---|
@@ -45,7 +47,7 @@ Here a relay charges so many round trips, times its share of the recent packets.
 for ever, so the search spent itself on the 31 dead doors, and none on ways to the live one. A toll on scouts alone
 cannot do that, since it falls as they leave.
 
-| one door, whose link stays up | p99 of 15 s on three seeds, ms |
+| tolls, with one door whose link stays up | p99 of 15 s on three seeds, ms |
 |---|---|
 | before all this | 1,421 / 4,098 / 3,064 |
 | with the changes below, and no toll | 258 / 6,484 / 128 |
@@ -75,7 +77,7 @@ For these trials the hunter was also twice as fast, and the tolls were 6 and 6. 
 | the last but one, planning round used links and not stopping at them | | 294 / 147 / 196 / 182 |
 | **as it stands**, with soundings and tolls of 0 and 4 | | 614 / 157 / 178 / 151 |
 
-The rule about excuses did nothing that I could see, and is left out. The first two lanes may still share a link. Forbidding
+An *excuse* is a relay's word that it could not pass a packet on. The rule about a run of them did nothing that I could see, and is left out. The first two lanes may still share a link. Forbidding
 that was a little better here and with two doors, and worse with one (205 / 1,326 / 201 against 112 / 411 / 116).
 
 Only the rule about jams applies to smaller meshes too. Geometric means of p99, without it and with it:
@@ -84,8 +86,8 @@ Only the rule about jams applies to smaller meshes too. Geometric means of p99, 
 |---|---|---|---|---|---|
 | 29.6, 29.6 | 38.5, 38.9 | 44.9, 44.5 | 361, 314 | 163, 152 | 139, 144 |
 
-`calm` and `long` had three seeds, and the others six. Lone paths among 600 relays gave the same figures either way. Among 3,000, with
-and without toll and rule, they were found within 4.7 and 7.6 s against sinkholes, and used about as well.
+`calm` and `long` had three seeds, and the others six. Lone paths among 600 relays gave the same figures either way. Among 3,000 relays
+with sinkholes they were found within 4.7 s with the toll and the rule, and 7.6 s without, and were used about as well.
 
 ## Result
 

@@ -6,6 +6,7 @@ Empty packets now check the fastest ways about 85 times a second. The simulated 
 payload bandwidth. [The benchmarks](../docs/benchmarks.md) have the real figures.
 
 Figures are simulated, with [cheap signatures](README.md#how-to-read-the-figures), as geometric means over the seeds.
+Waits and round trips are in ms. A *lane* is a route that the stream depends on, and a *scout* is a spare copy of a packet that tries another.
 
 ## The problem, and how I knew
 
@@ -59,7 +60,7 @@ Three times as many of those made things worse. What helps is to go over the sam
 | `turncoat` | 54 | 50 | `thin` | 236 | 227 |
 
 **What it gives away.** An empty packet now proves a relay fit for a lane, and a relay can tell it from a real one. That is
-nothing new: it could tell a scout from a lane before, which is what `turncoat` does. Only carrying a lane makes a veteran.
+nothing new: it could tell a scout from a lane before, which is what `turncoat` does. A relay is still fully trusted only once it has carried a lane.
 
 ## Real processes, and half as many
 
@@ -71,7 +72,8 @@ Up to here a sounding left every 6 ms. That version (937a4a1) ran alternately wi
 | before | 40.5 / 43.5 / 41.8 | 49.5 / 52.1 / 54.2 | 9.8 / 9.3 / 9.3 |
 | a sounding every 6 ms | 40.1 / 40.1 / 41.4 | 47.6 / 47.6 / 49.0 | 10.9 / 10.1 / 10.6 |
 
-The gain was real, but I had reckoned on 0.4 cores and it took a whole one, against a limit of 10 in all. So I looked for the fewest that would do, on six simulated seeds:
+The gain was real, but I had reckoned on 0.4 cores and it took a whole one, against a limit of 10 in all. So I looked for the fewest soundings that would do, on six simulated seeds.
+The third and fourth columns keep the 11 ms and save elsewhere too.
 
 | p99 | every 6 ms | **every 11 ms** | and half the scouts | and no detours for soundings | every 17 ms, half the scouts |
 |---|---|---|---|---|---|
@@ -80,7 +82,7 @@ The gain was real, but I had reckoned on 0.4 cores and it took a whole one, agai
 
 ## What was tried on top, and left out
 
-Mostly six new seeds, with 0.4 ms of waiting for a core at each turn, where the chosen design has a p99 of 42.8.
+Mostly six new seeds, with 0.4 ms of waiting for a core at each of a node's turns. Without any of these changes the p99 there is 42.8.
 
 | | p99 | why not |
 |---|---|---|
@@ -94,7 +96,7 @@ Mostly six new seeds, with 0.4 ms of waiting for a core at each turn, where the 
 
 With soundings under way, some route usually gets through even when a whole region has fallen. Yet the next plan would lead to the
 next dead relay, since nearly all beliefs were out of date. I had [twice failed](more-copies.md) to fix that by pricing relays. Now a
-route that has just worked from end to end simply becomes a lane while the alarm lasts ([`survivors.rs`](../crates/mesh/src/port/route/survivors.rs)).
+route that has just worked from end to end simply becomes a lane during the *alarm* that follows a resend ([`survivors.rs`](../crates/mesh/src/port/route/survivors.rs)).
 
 | longest wait, on sets of 12 or 16 seeds | without | up to two such routes | up to four, as kept | a burst of soundings instead |
 |---|---|---|---|---|
@@ -106,9 +108,9 @@ from 140 to 209. So it is now off where there is no slack, and narrow routes do 
 
 ## Are all the rules for copies still needed?
 
-The number of copies has several special cases, and I hoped that soundings had made some of them idle. I took them out one at a time.
+The rule for the number of copies has several special cases, and I hoped that soundings had made some of them idle. I took them out one at a time.
 
-| without | measured by | with it | without it |
+| special case | measured by | with it | without it |
 |---|---|---|---|
 | five copies for single commands | `trickle`, longest wait, six seeds | 51 | 78 |
 | six when the far end falls silent | `onset`, p99, eight seeds | 92 | 109 |

@@ -23,7 +23,7 @@ Quiet, in ms, for 02fa12e on seed 15001. Each column is the mean over the messag
 | sealing, and the first signature | 0.12 | 0.13 | 0.13 | 0.13 | 0.14 | 0.14 |
 | **the way out**, until opened and in order | 14.8 | 15.5 | 19.0 | 23.1 | 5.5 | 25.0 |
 | to the receiver's machine, and its digest | 0.12 | 0.10 | 0.16 | 0.20 | 0.46 | 1.5 |
-| until synced twice | 0.92 | 1.42 | 1.04 | 1.48 | 5.0 | 19.5 |
+| until [synced twice](second-sync.md) | 0.92 | 1.42 | 1.04 | 1.48 | 5.0 | 19.5 |
 | the receipt, to the port | 0.12 | 0.24 | 0.18 | 0.20 | 0.23 | 1.1 |
 | until an acknowledgement takes it | 0.00 | 0.01 | 0.01 | 0.02 | 0.01 | 0.09 |
 | **the way back** | 13.4 | 14.4 | 17.7 | 22.5 | 1.8 | 4.9 |
@@ -48,7 +48,7 @@ An earlier run of `calm` had a p99 of 53 ms. Six quiet ones gave 36 to 39, and i
 
 ## Zeros at ten times the load
 
-Commits go to files that were [zeroed beforehand](stream-log.md), so on `ceiling` two ends wrote 1.6 GB/s, and each background thread was
+Commits go to files that were [zeroed beforehand](stream-log.md), so on `ceiling` the two endpoints wrote 1.6 GB/s, and each background thread was
 zeroing 80% of the time. The Xeon's disk took 1.2 to 1.8 GB/s from two plain writers. Zeroing now pauses while a log grows by more than 160 MB/s.
 
 | quiet | before | now |
@@ -73,11 +73,11 @@ had held through the outage counted as trips. They no longer do.
 
 | | before | now |
 |---|---|---|
-| that estimate when the session begins, ms, 8 restarts each on the Xeon | 750 to 1,530 | 70 to 120 in four; 650 to 1,560 in four, perhaps from real queues at a load of 120 to 190 |
+| the estimate of a trip when the session begins, ms, 8 restarts each on the Xeon | 750 to 1,530 | 70 to 120 in four; 650 to 1,560 in four, perhaps from real queues at a load of 120 to 190 |
 | quiet, from the new session to the first commit, ms, 12 restarts each | 30 to 350, three over 150 | 39 to 121 |
 | quiet, the longest gap, s | 0.43 / 0.61 / 0.44 | 0.47 / 0.46 / 0.45 |
 
-The quiet runs of the new code also had the first of these two, and I did not time it apart.
+Two more changes were tried and removed. The quiet runs of the new code above still had the first, and I did not time the fix without it.
 
 | option | measured | outcome |
 |---|---|---|
