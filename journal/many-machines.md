@@ -1,6 +1,6 @@
 # One lab across many machines
 
-**In short.** This entry is a diary of two rounds of runs on real machines. The lab was made to span hosts, and the
+**In short.** This entry is a diary of three rounds of runs on real machines. The lab was made to span hosts, and the
 machines then showed what one host had hidden: lines that several links share, the kernel's choice of congestion
 control, stray loss, and round trips that add up. Several first diagnoses were wrong, and are marked so. The long tail
 of waits on many machines was explained only in part.
@@ -149,3 +149,43 @@ above. So the rule is reasoned, and its gain is not shown.
 an endpoint. But the machines came up at 2.2 s each, 300 in 11 minutes, and all are paid for while the last are awaited.
 1,000 would have cost some 1,200 core-hours before the first message, twice what was left. So I ran 200,000 relays on
 the 297. Beyond 256 machines these tunnels close when idle, so each host sent its peers a datagram every 5 s.
+
+## A third round
+
+The runs were repeated at 9db4595, after [the search had been mended](long-hunts.md#on-real-machines). These are the
+figures that they replaced in [scale.md](../docs/scale.md#many-machines). a899bd1+ is that commit with the change of 4970fa8.
+
+| machines | commit, s of load | delay | saved a second | p50, ms | p99, ms |
+|---|---|---|---|---|---|
+| 3, three runs | 8c8963c, 45 | added | 39,991 each | 53 / 53 / 59 | 96 / 108 / 1,121 |
+| 3 | fe9953d, 60 | added | 40,003 | 74 | 2,029 |
+| 100 | a899bd1+, 36 | own | 40,013 | 57 | 247 |
+| 100 | a899bd1+, 36 | added | 37,798 | 276 | 1,896 |
+| 297 | 4970fa8, 40 | own | 40,146 | 69 | 392 |
+| 297, with 200,000 relays | 4970fa8, 40 | own | 7,765 | 24,789 | 39,027 |
+| 60 at four sites, 20,000 offered | fe9953d, 36 | own | 20,008 | 77 | 321 |
+| 60 at four sites | fe9953d, 36 | own | 37,588 / 34,434 | 931 / 2,515 | 2,611 / 4,321 |
+| that second seed, held to TCP | fe9953d, 36 | own | 38,007 | 877 | 1,801 |
+
+At a899bd1+, destroying 17 of 100 machines one by one did no harm at first. 8 s after the last, the stream fell to about
+half its rate, and stayed there until the attack ended.
+
+**Three machines got worse, and I could not blame the code.** Their p99 was 1.4 to 2.3 s. I first suspected the copies
+beyond three, and then a regression, so I ran these on the same machines, in this order.
+
+| `corvane`, 60 s | seed | saved a second | p99, s |
+|---|---|---|---|
+| 9db4595, held to three copies | 9103 | 41,270 | 2.2 |
+| | 9102 | 39,792 | 2.0 |
+| 8c8963c, 16 minutes later | 9102 | 38,243 | 4.0 |
+| 9db4595 | 9102 | 31,075 | 24 |
+| 8c8963c | 9103 | 27,798 | 37 |
+| 9db4595 | 9103 | 39,402 | 2.8 |
+
+By the last four, one machine was losing a third of its time to other tenants, and the other two were over 80% busy
+throughout. Each version won once, so that comparison is too noisy to rule out a small regression. A fresh set of
+machines then gave 0.18, 2.0 and 2.2 s. Both sets took 9.7 to 11.2 cores for the mesh, where the runs of 8c8963c in the
+second round had taken 6.8 to 8.1. In the turns above both versions took 11.
+
+My reading is that three such machines have too little to spare, so that catching up on a backlog overloads them and
+prolongs it. 100 machines of 2 cores share out the same work, and had no such episode.
