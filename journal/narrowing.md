@@ -76,6 +76,9 @@ the links idle and busy when they narrow. The lab's runs lasted 60 s, so 56 mean
 | 1 | 1.4 to 24; 85 to 90% | 1.2 to 13; 89 to 90% | 7 to 44; 5 to 66% | 1.9 to 9.4; 88 to 91% |
 | 10 | 0.4 to 6.2; 69 to 90% | 0.4 to 4.5; 73 to 91% | 0.6 to 5.5; 85 to 93% | 0.4 to 2.1; 82 to 94% |
 
+At 9db4595 the lab's six cases at 0.2 Mbit/s gave gaps of 7 to 28 s and shares of 59 to 90%, on a quiet machine; cf70999 beside it gave 7 to 31 s and 52 to 85%.
+Six runs of 30 s had gaps of 5 to 26 s. One case is `bench/audit --seed 17001 'bench/limits narrowing --seconds 60 --delay-ms 40 --mbit-s 0.2 --idle'`.
+
 On the kernel's chain at 0.2 Mbit/s the gaps were 73 and 64 s before, and are 12, 18 and 28 s; with `--links quic`, 24
 and 25 s. At 1 Mbit/s it went from 10.6 to 2.9 s. There a node's one queue takes its reports too, and the share from
 second 25 on was 36 to 43%, and 54%.
