@@ -77,7 +77,8 @@ the links idle and busy when they narrow. The lab's runs lasted 60 s, so 56 mean
 | 10 | 0.4 to 6.2; 69 to 90% | 0.4 to 4.5; 73 to 91% | 0.6 to 5.5; 85 to 93% | 0.4 to 2.1; 82 to 94% |
 
 At 9db4595 the lab's six cases at 0.2 Mbit/s gave gaps of 7 to 28 s and shares of 59 to 90%, on a quiet machine; cf70999 beside it gave 7 to 31 s and 52 to 85%.
-Six runs of 30 s had gaps of 5 to 26 s. One case is `bench/audit --seed 17001 'bench/limits narrowing --seconds 60 --delay-ms 40 --mbit-s 0.2 --idle'`.
+Those shares are of seconds 20 to 60, which begin before the stated warm-up of 30 s is over. I had first run the six for only 30 s: the gaps were 5 to 26 s, and seconds 10 to 30 gave
+0, 5, 11, 39, 63 and 79%. So the long warm-up is needed. One case is `bench/audit --seed 17001 'bench/limits narrowing --seconds 60 --delay-ms 40 --mbit-s 0.2 --idle'`.
 
 On the kernel's chain at 0.2 Mbit/s the gaps were 73 and 64 s before, and are 12, 18 and 28 s; with `--links quic`, 24
 and 25 s. At 1 Mbit/s it went from 10.6 to 2.9 s. There a node's one queue takes its reports too, and the share from
