@@ -15,7 +15,7 @@ For the shape of the design, read [two layers](two-layers.md), [flat ground or s
 - The reference workloads have 600 relays, and offer 40,000 messages of 1 KB a second. `calm` has no
   faults. In `corvane`, the main attack, 400 relays are corrupt and every link keeps going down and up.
 - *Simulated* figures come from `scree-sim`, in which computing takes no time. They rank designs, and real waits are
-  longer. *Cheap signatures* means a private build of it with the signatures stubbed out, which runs faster.
+  longer. *Cheap signatures* means a keyed hash in place of Ed25519, which runs faster.
 - Real figures come from real processes, under the *lab*'s checker or the independent one, the *audit*. Many were taken
   on a shared machine, and then its load average is given.
 - Under attack one run differs much from the next, so `a / b / c` in a cell gives one figure for each seed or run.
@@ -82,6 +82,7 @@ For the shape of the design, read [two layers](two-layers.md), [flat ground or s
 ## Testing
 
 - [A simulator that runs the real code](simulator.md). The product's code on a virtual clock.
+- [Cheap signatures that cannot reach the product](cheap-signatures.md). Why the switch is a function that the linker drops, and not a cargo feature.
 - [Making the attacks hurt](attacks.md). Attackers that turned out feeble, and new ones aimed at our design.
 - [Faulty links for 600 real processes](lab-links.md). Stamp at the writer, hold at the reader.
 - [Making SIGKILL a power cut](lab-power-cuts.md). Undoing what was not synced.

@@ -4,8 +4,8 @@
 protocol code, with real signatures, on a virtual clock and a model of TCP, and a seed replays any run. It is kinder
 than a real network, so its figures rank designs and are not results.
 
-**Since then.** Later tuning did use a private build with [cheap signatures](README.md#how-to-read-the-figures), which
-is not in the repository. The model has gained [slow start on lossy links](lossy-links.md#what-a-node-goes-by) and
+**Since then.** Later tuning used a private build with cheap signatures, and they are now
+[the default](cheap-signatures.md). The model has gained [slow start on lossy links](lossy-links.md#what-a-node-goes-by) and
 [resets](narrowing.md#what-a-kernel-does).
 
 ## The problem

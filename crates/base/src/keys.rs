@@ -3,11 +3,12 @@
 use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
+use ed25519_dalek::SigningKey;
 use rand::Rng;
 use x25519_dalek::StaticSecret;
 
-use crate::signed::{BadSignature, Signable, Signed, signing_bytes};
+use crate::scheme;
+use crate::signed::{Signable, Signed, signing_bytes};
 
 /// A node's or the root's secret. Both of its key pairs follow from one seed.
 #[derive(Clone)]
@@ -42,7 +43,7 @@ impl SecretKey {
     }
 
     pub fn sign<T: Signable>(&self, body: T) -> Signed<T> {
-        let signature = self.signing.sign(&signing_bytes(&body)).to_bytes();
+        let signature = scheme::sign(&self.signing, &signing_bytes(&body));
         Signed::from_parts(body, signature)
     }
 
@@ -55,14 +56,6 @@ impl SecretKey {
 /// An Ed25519 public key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct PublicKey(pub [u8; 32]);
-
-impl PublicKey {
-    pub(crate) fn verify(&self, message: &[u8], signature: &[u8; 64]) -> Result<(), BadSignature> {
-        VerifyingKey::from_bytes(&self.0)
-            .and_then(|key| key.verify_strict(message, &signature.into()))
-            .map_err(|_| BadSignature)
-    }
-}
 
 /// Its first 16 hexadecimal digits, which is enough for a person to tell keys apart.
 impl fmt::Display for PublicKey {

@@ -6,7 +6,7 @@ use std::ops::Deref;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::PublicKey;
+use crate::{PublicKey, scheme};
 
 /// A kind of statement.
 pub trait Signable: BorshSerialize {
@@ -26,7 +26,7 @@ impl<T: Signable> Signed<T> {
     }
 
     pub fn verify(self, signer: &PublicKey) -> Result<Verified<T>, BadSignature> {
-        signer.verify(&signing_bytes(&self.body), &self.signature)?;
+        scheme::verify(signer, &signing_bytes(&self.body), &self.signature)?;
         Ok(Verified { signed: self, signer: *signer })
     }
 

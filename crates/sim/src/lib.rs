@@ -14,6 +14,7 @@ mod ports;
 mod process;
 mod relays;
 mod score;
+mod signatures;
 mod simulation;
 mod streams;
 
@@ -22,5 +23,6 @@ pub use ends::{Boot, Ends};
 pub use network::Traffic;
 pub use ports::Ports;
 pub use score::{Exclusion, Figures, Score, Second};
+pub use signatures::use_cheap_signatures;
 pub use simulation::{Options, Simulation};
 pub use streams::Streams;

@@ -17,6 +17,9 @@ struct Arguments {
     /// Runs the real endpoints on simulated disks too, and not the mesh layer alone. Their logs are held in memory
     #[arg(long, global = true)]
     whole: bool,
+    /// Signs with Ed25519, and not with a keyed hash. The run is the same, and slower
+    #[arg(long, global = true)]
+    real_signatures: bool,
 }
 
 #[derive(Subcommand)]
@@ -30,7 +33,10 @@ enum Command {
 }
 
 fn main() -> Result<ExitCode> {
-    let Arguments { command, whole } = Arguments::parse();
+    let Arguments { command, whole, real_signatures } = Arguments::parse();
+    if !real_signatures {
+        scree_sim::use_cheap_signatures();
+    }
     let held = match command {
         Command::Run(run) if whole => run.play::<Streams>()?,
         Command::Run(run) => run.play::<Ports>()?,
