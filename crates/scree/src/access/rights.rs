@@ -33,7 +33,9 @@ impl Rights {
     pub fn require(&self, right: Right) -> Result<(), Status> {
         match self {
             Rights::Of(pass) if !pass.credential.uris.iter().any(|uri| right.is_granted_by(uri)) => {
-                Err(Status::permission_denied(format!("the certificate {} lacks {right}", pass.credential.name)))
+                // Cut short, since the client chose the name and gRPC carries errors in headers of a few KiB.
+                let (name, right) = (&pass.credential.name, right.to_string());
+                Err(Status::permission_denied(format!("the certificate {name} lacks {right:.300}")))
             }
             _ => Ok(()),
         }

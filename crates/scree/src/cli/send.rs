@@ -24,6 +24,9 @@ pub struct Send {
     /// Each line of input is the path of a file, which is sent as one message
     #[arg(long)]
     files: bool,
+    /// Send a last line that has no newline too. Without this it is an error, since the line may have been cut off
+    #[arg(long)]
+    unterminated: bool,
     /// The start of the producer's name. The rest is random, so that no run is taken for a repeat of another
     #[arg(long, default_value = "send")]
     label: String,
@@ -87,7 +90,11 @@ impl Send {
         if input.take(PAYLOAD_BYTES_MAX as u64 + 1).read_until(b'\n', &mut line).await? == 0 {
             return Ok(None);
         }
-        line.pop_if(|last| *last == b'\n');
+        let is_whole = line.pop_if(|last| *last == b'\n').is_some();
+        ensure!(
+            is_whole || self.unterminated || line.len() > PAYLOAD_BYTES_MAX,
+            "it has no newline and may have been cut off, so it was left out; `--unterminated` sends such a line"
+        );
         let message = if self.files { read_file(Path::new(OsStr::from_bytes(&line))).await? } else { line };
         ensure!(message.len() <= PAYLOAD_BYTES_MAX, "a message may have at most {PAYLOAD_BYTES_MAX} bytes");
         Ok(Some(message))

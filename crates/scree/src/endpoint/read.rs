@@ -16,8 +16,10 @@ use crate::access::{Right, Rights};
 
 /// Further calls are turned away until one ends. A stalled one holds about three responses.
 const CALLS_MAX: usize = 256;
-/// Well within the 4 MiB that gRPC clients take by default.
+/// A response ends with the message that fills this, so it is well within the 4 MiB that gRPC clients take by default.
 const RESPONSE_BYTES_MAX: usize = 256 << 10;
+/// The most that protobuf adds to a message's name and payload.
+const FRAMING_BYTES_MAX: usize = 40;
 
 pub struct Receiving {
     receiver: Receiver,
@@ -106,9 +108,9 @@ async fn follow(
     mut horizons: watch::Receiver<Horizon>,
     responses: &mpsc::Sender<Outcome>,
 ) -> Result<(), Status> {
-    let mut end = None;
+    let (mut end, gone) = (None, || Status::cancelled("the reader is gone"));
     loop {
-        let slot = responses.reserve().await.map_err(|_| Status::cancelled("the reader is gone"))?;
+        responses.reserve().await.map(drop).map_err(|_| gone())?;
         let horizon = horizons.borrow_and_update().clone();
         if request.stop_at_end && (horizon.caught_up || request.allow_behind) {
             end.get_or_insert(horizon.through);
@@ -117,8 +119,8 @@ async fn follow(
         let messages;
         (reader, messages) = read_batch(reader, horizon).await?;
         let dry = messages.is_empty() || reader.position() > through;
-        if !messages.is_empty() {
-            slot.send(Ok(ReadResponse { messages }));
+        for response in split(messages) {
+            responses.send(Ok(response)).await.map_err(|_| gone())?;
         }
         if end.is_some_and(|end| reader.position() > end) {
             return Ok(());
@@ -129,12 +131,27 @@ async fn follow(
     }
 }
 
-async fn read_batch(mut reader: Reader, horizon: Horizon) -> Result<(Reader, Vec<v1::Message>), Status> {
+async fn read_batch(mut reader: Reader, horizon: Horizon) -> Result<(Reader, Vec<Message>), Status> {
     let read = move || {
         let messages = reader.read(&horizon, RESPONSE_BYTES_MAX).map_err(encode_error)?;
-        Ok((reader, messages.into_iter().map(encode_message).collect()))
+        Ok((reader, messages))
     };
     tokio::task::spawn_blocking(read).await.map_err(|error| Status::internal(error.to_string()))?
+}
+
+/// A batch names its producer once and a response does so for each message, so one batch can fill many responses.
+fn split(messages: Vec<Message>) -> impl Iterator<Item = ReadResponse> {
+    let mut rest = messages.into_iter();
+    std::iter::from_fn(move || {
+        let mut bytes = 0;
+        let has_room = |message: &&Message| {
+            let before = bytes;
+            bytes += FRAMING_BYTES_MAX + message.producer.len() + message.payload.len();
+            before < RESPONSE_BYTES_MAX
+        };
+        let count = rest.as_slice().iter().take_while(has_room).count();
+        (count > 0).then(|| ReadResponse { messages: rest.by_ref().take(count).map(encode_message).collect() })
+    })
 }
 
 fn encode_message(Message { position, producer, seq, payload }: Message) -> v1::Message {

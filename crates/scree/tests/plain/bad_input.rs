@@ -136,3 +136,13 @@ fn a_proof_that_does_not_hold() {
     mesh.fail("evidence verify --root-key root.pub receipt", "", "not valid as evidence");
     mesh.fail("receipt verify --root-key root.pub missing", "", "cannot read missing");
 }
+
+#[test]
+fn a_last_line_without_a_newline_is_sent_only_on_request() {
+    let mesh = Mesh::running();
+    mesh.fail("send", "open 17\nopen 1", "line 2 of the input: it has no newline");
+    std::fs::write(mesh.path("order-1"), "open 1").unwrap();
+    mesh.fail("send --files", "order-1", "line 1 of the input: it has no newline");
+    mesh.succeed("send --unterminated", "close 4");
+    assert_eq!(mesh.succeed("read", ""), "open 17\nclose 4\n");
+}

@@ -88,3 +88,18 @@ async fn a_restarted_producer_repeats_what_it_is_unsure_of_and_cannot_leave_a_ga
     assert!(matches!(run(5, &["f"]).await, Err(ProducerError::SavedWentBack { .. })));
     assert_eq!(mesh.succeed("read --from 2", ""), "a\nb\nc\nd\n");
 }
+
+#[tokio::test]
+async fn long_names_on_short_messages_do_not_overfill_a_response() {
+    let mesh = ready_mesh();
+    submit(&mesh, vec![request(&"p".repeat(255), 1, 70_000, 0)]).await.unwrap();
+    assert!(mesh.succeed("read --from 2", "") == "\n".repeat(70_000));
+}
+
+#[tokio::test]
+async fn an_error_about_an_endless_name_still_reaches_the_client() {
+    let mesh = ready_mesh();
+    let confirm = scree_api::v1::ConfirmRequest { reader: "é".repeat(100_000), position: 1 };
+    let refused = ReceiverClient::new(channel(&mesh, "receiver").await).confirm(confirm).await;
+    assert_eq!(refused.unwrap_err().code(), Code::NotFound);
+}

@@ -51,9 +51,9 @@ fn a_disk_that_takes_no_writes_saves_nothing_until_it_does_again() {
     mesh.succeed("send", "first\n");
     for (node, complaint) in [("sender", "STORAGE_FAILED"), ("receiver", "gave up")] {
         fail_writes(&mut mesh, node, true);
-        mesh.fail(&format!("send --patience 2 --resume {node}"), node, complaint);
+        mesh.fail(&format!("send --patience 2 --resume {node}"), &format!("{node}\n"), complaint);
         fail_writes(&mut mesh, node, false);
-        mesh.succeed(&format!("send --resume {node}"), node);
+        mesh.succeed(&format!("send --resume {node}"), &format!("{node}\n"));
     }
     assert_eq!(mesh.succeed("read", ""), "first\nsender\nreceiver\n");
 }

@@ -42,7 +42,7 @@ fn a_second_send_is_never_taken_for_a_repeat_of_the_first() {
     let mesh = Mesh::running();
     assert_eq!(mesh.succeed("read", ""), "");
     mesh.succeed("send --label ops", "open\n\nclose\n");
-    mesh.succeed("send --label ops", "trip");
+    mesh.succeed("send --label ops", "trip\n");
     fs::write(mesh.path("file"), "two\nlines").unwrap();
     mesh.succeed("send --files", "file\n");
     assert_eq!(mesh.succeed("read", ""), "open\n\nclose\ntrip\ntwo\nlines\n");

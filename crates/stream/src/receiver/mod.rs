@@ -48,7 +48,8 @@ struct Dialogue {
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ConfirmError {
-    #[error("the receiver's settings name no reader {0:?}")]
+    /// The name is cut short, since gRPC carries errors in headers of a few KiB.
+    #[error("the receiver's settings name no reader \"{0:.255}\"")]
     UnknownReader(String),
     #[error("the receiver has yet to catch up with that position")]
     CatchingUp,
