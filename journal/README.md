@@ -82,6 +82,7 @@ For the shape of the design, read [two layers](two-layers.md), [flat ground or s
 ## Testing
 
 - [A simulator that runs the real code](simulator.md). The product's code on a virtual clock.
+- [Jitter and shared lines](shared-lines.md). One model for the lab and the simulator, set against real machines.
 - [Cheap signatures that cannot reach the product](cheap-signatures.md). Why the switch is a function that the linker drops, and not a cargo feature.
 - [Making the attacks hurt](attacks.md). Attackers that turned out feeble, and new ones aimed at our design.
 - [Faulty links for 600 real processes](lab-links.md). Stamp at the writer, hold at the reader.

@@ -3,6 +3,7 @@
 use scree_base::NodeId;
 use serde::{Deserialize, Serialize};
 
+use crate::link::check_mbit_s;
 use crate::{Corruption, Flap, LinkChange, Shape};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -31,6 +32,11 @@ pub enum Fault {
         links: Links,
         #[serde(flatten)]
         shape: Shape,
+    },
+    /// Without `mbit_s` the line is lifted.
+    Line {
+        nodes: Vec<NodeId>,
+        mbit_s: Option<f64>,
     },
     Kill {
         nodes: Vec<NodeId>,
@@ -97,7 +103,8 @@ impl Fault {
     pub fn nodes(&self) -> &[NodeId] {
         match self {
             Fault::Corrupt { relays, .. } | Fault::Heal { relays } => relays,
-            Fault::Kill { nodes, .. }
+            Fault::Line { nodes, .. }
+            | Fault::Kill { nodes, .. }
             | Fault::Pause { nodes }
             | Fault::Resume { nodes }
             | Fault::Snapshot { nodes }
@@ -111,6 +118,7 @@ impl Fault {
         match *self {
             Fault::Corrupt { corruption, .. } => Fault::Corrupt { relays: nodes, corruption },
             Fault::Heal { .. } => Fault::Heal { relays: nodes },
+            Fault::Line { mbit_s, .. } => Fault::Line { nodes, mbit_s },
             Fault::Kill { unsynced, .. } => Fault::Kill { nodes, unsynced },
             Fault::Pause { .. } => Fault::Pause { nodes },
             Fault::Resume { .. } => Fault::Resume { nodes },
@@ -156,6 +164,7 @@ impl Fault {
         }
         match self {
             Fault::Corrupt { corruption, .. } => corruption.attack.check().map_err(BadFault::OutOfRange),
+            Fault::Line { mbit_s, .. } => check_mbit_s(*mbit_s).map_err(BadFault::OutOfRange),
             _ => Ok(()),
         }
     }
@@ -192,6 +201,9 @@ mod tests {
             r#"{"do":"flap","links":"all","up_s":[2,6],"down_s":[0.5,2],"seed":7}"#,
             r#"{"do":"shape","links":"all"}"#,
             r#"{"do":"shape","links":"all","delay_ms":2.5,"loss":0.01,"mbit_s":200}"#,
+            r#"{"do":"shape","links":"all","jitter_ms":1}"#,
+            r#"{"do":"line","nodes":["sender","r1"],"mbit_s":600}"#,
+            r#"{"do":"line","nodes":["sender"]}"#,
             r#"{"do":"kill","nodes":["sender"],"unsynced":"lost"}"#,
             r#"{"do":"start","nodes":["sender"],"disk":"snapshot"}"#,
         ] {
@@ -208,6 +220,8 @@ mod tests {
             r#"{"do":"link_up","links":[["r0","r1"]]}"#,
             r#"{"do":"flap","links":"all","up_s":[0,0],"down_s":[0,0]}"#,
             r#"{"do":"shape","links":"all","loss":1.5}"#,
+            r#"{"do":"shape","links":"all","jitter_ms":-1}"#,
+            r#"{"do":"line","nodes":["sender"],"mbit_s":0}"#,
         ] {
             assert!(check(text).is_err(), "{text}");
         }

@@ -2,7 +2,8 @@
 //!
 //! - A [`Workload`] is a topology, a timeline of [`Fault`]s and a [`Load`]. A [`Recipe`] draws one from a seed.
 //! - A [`Hunter`] and a [`Reaper`] pick their victims during the run, by watching the traffic.
-//! - A [`Link`] is one direction of a wire, and a [`Pipe`] one connection over it.
+//! - A [`Link`] is one direction of a wire, and a [`Pipe`] one connection over it. A node's links share its
+//!   line, one of the [`Lines`].
 //!
 //! Nothing here reads a clock. A time is a `Duration` since an epoch that the caller picks for the whole mesh.
 #![forbid(unsafe_code)]
@@ -12,6 +13,7 @@ mod dice;
 mod fault;
 mod hunter;
 mod layout;
+mod line;
 mod link;
 mod load;
 mod meter;
@@ -28,6 +30,7 @@ pub use attack::{Attack, Corruption};
 pub use fault::{BadFault, Disk, Fault, Links, Unsynced};
 pub use hunter::{Hunter, Quarry};
 pub use layout::Layout;
+pub use line::Lines;
 pub use link::{Flap, Link, LinkChange, Shape};
 pub use load::{Due, Load, Schedule};
 pub use meter::{Headline, Meter, WaitFigures, Waits};

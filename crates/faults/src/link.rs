@@ -6,7 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use scree_base::NodeId;
 use serde::{Deserialize, Serialize};
 
+use crate::Lines;
 use crate::dice::Dice;
+use crate::line::{Queue, Way};
 
 /// Keeps every time within the range of a `Duration`.
 const SPAN_S_MAX: f64 = 1e7;
@@ -23,13 +25,15 @@ pub(crate) const DATAGRAM_OVERHEAD_BYTES: usize = 42;
 /// at the same times.
 #[derive(Clone, Debug)]
 pub struct Link {
-    /// The same for both directions, so that they draw the same periods.
-    name: u64,
+    from: NodeId,
+    to: NodeId,
+    lines: Option<Lines>,
     state: State,
     shape: Shape,
     /// All connections share the wire, which is taken until then.
     pub(crate) busy_until: Duration,
-    loss_dice: Dice,
+    /// For loss and jitter.
+    dice: Dice,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
@@ -54,6 +58,8 @@ pub struct Flap {
 pub struct Shape {
     /// One way.
     pub delay_ms: f64,
+    /// Each write takes up to this much longer. Order is kept.
+    pub jitter_ms: f64,
     /// The share of network packets that are lost.
     pub loss: f64,
     pub mbit_s: Option<f64>,
@@ -79,14 +85,20 @@ struct Period {
 impl Link {
     /// A perfect link. `seed` decides which packets are lost once it is lossy.
     pub fn new(from: NodeId, to: NodeId, seed: u64) -> Link {
-        let name = |a: NodeId, b: NodeId| (a.index() as u64) << 32 | b.index() as u64;
         Link {
-            name: name(from.min(to), from.max(to)),
+            from,
+            to,
+            lines: None,
             state: State::Up { since: Duration::ZERO },
             shape: Shape::default(),
             busy_until: Duration::ZERO,
-            loss_dice: Dice::new(seed).fork(name(from, to)),
+            dice: Dice::new(seed).fork(name(from, to)),
         }
+    }
+
+    /// The same link, sharing the lines of its two ends.
+    pub fn on(self, lines: &Lines) -> Link {
+        Link { lines: Some(lines.clone()), ..self }
     }
 
     pub fn apply(&mut self, at: Duration, change: LinkChange) {
@@ -94,7 +106,11 @@ impl Link {
         match change {
             LinkChange::Up => self.state = State::Up { since },
             LinkChange::Down => self.state = State::Down,
-            LinkChange::Flap(flap) => self.state = State::Flapping(Period::first(flap, self.name, at, since)),
+            LinkChange::Flap(flap) => {
+                // The same for both directions, so that they draw the same periods.
+                let name = name(self.from.min(self.to), self.from.max(self.to));
+                self.state = State::Flapping(Period::first(flap, name, at, since));
+            }
             LinkChange::Shape(shape) => self.reshape(at, shape),
         }
     }
@@ -137,32 +153,95 @@ impl Link {
         Duration::from_nanos((self.shape.delay_ms * 1e6) as u64)
     }
 
+    /// The mean, with empty queues.
+    pub fn round_trip(&self) -> Duration {
+        2 * self.delay() + Duration::from_nanos((self.shape.jitter_ms * 1e6) as u64)
+    }
+
+    /// What the lines of its ends add to a round trip.
+    pub fn queueing(&self, now: Duration) -> Duration {
+        let queues =
+            [self.from, self.to].map(|node| [Way::Out, Way::In].map(|way| self.lines.as_ref()?.queue(node, way)));
+        queues.iter().flatten().flatten().map(|queue| queue.backlog(now)).sum()
+    }
+
+    pub fn has_line(&self) -> bool {
+        self.line(Way::Out).or(self.line(Way::In)).is_some()
+    }
+
+    /// Draws the delay of one write.
+    pub fn draw_delay(&mut self) -> Duration {
+        let jitter_ms = if self.shape.jitter_ms > 0.0 { self.shape.jitter_ms * self.dice.share() } else { 0.0 };
+        self.delay() + Duration::from_nanos((jitter_ms * 1e6) as u64)
+    }
+
     /// Draws the fate of one network packet.
     pub(crate) fn loses(&mut self) -> bool {
-        self.shape.loss > 0.0 && self.loss_dice.share() < self.shape.loss
+        self.happens(self.shape.loss)
+    }
+
+    pub(crate) fn happens(&mut self, chance: f64) -> bool {
+        chance > 0.0 && self.dice.share() < chance
+    }
+
+    /// The writer's way out, or the reader's way in.
+    pub(crate) fn line(&self, way: Way) -> Option<Queue<'_>> {
+        let node = match way {
+            Way::Out => self.from,
+            Way::In => self.to,
+        };
+        self.lines.as_ref()?.queue(node, way)
+    }
+
+    /// From a write's first byte to its last, at the narrowest of the link and its two lines.
+    pub(crate) fn spread(&self, bytes: usize) -> Duration {
+        let lines = [Way::Out, Way::In].into_iter().filter_map(|way| Some(self.line(way)?.wire_time(bytes)));
+        lines.fold(self.wire_time(bytes), Duration::max)
     }
 
     pub(crate) fn wire_time(&self, bytes: usize) -> Duration {
-        self.shape.mbit_s.map_or(Duration::ZERO, |mbit_s| Duration::from_secs_f64(bytes as f64 * 8e-6 / mbit_s))
+        self.shape.mbit_s.map_or(Duration::ZERO, |mbit_s| wire_time(bytes, mbit_s))
     }
 
     pub(crate) fn queue_max(&self) -> Duration {
         QUEUE_MIN.max(2 * self.delay()).max(self.wire_time(QUEUE_BYTES_MIN))
     }
 
-    /// When a datagram that fits one network packet arrives, barring an outage. `None` if it is lost or finds the queue
-    /// full.
-    pub fn carry_datagram(&mut self, sent: Duration, bytes: usize) -> Option<Duration> {
+    /// When a datagram that fits one network packet has left the writer's line and the link's own queue. `None` if it
+    /// is lost or finds either full.
+    pub fn send_datagram(&mut self, mut sent: Duration, bytes: usize) -> Option<Duration> {
+        let bytes = bytes + DATAGRAM_OVERHEAD_BYTES;
+        if let Some(line) = self.line(Way::Out) {
+            sent += line.admit_datagram(sent, bytes)? + line.wire_time(bytes);
+        }
         if self.busy_until > sent + self.queue_max() {
             return None;
         }
         let mut leaves = sent;
         if self.shape.mbit_s.is_some() {
-            leaves = self.busy_until.max(sent) + self.wire_time(bytes + DATAGRAM_OVERHEAD_BYTES);
+            leaves = self.busy_until.max(sent) + self.wire_time(bytes);
             self.busy_until = leaves;
         }
-        (!self.loses()).then(|| leaves + self.delay())
+        (!self.loses()).then_some(leaves)
     }
+
+    /// When a datagram that comes to the reader's line `at` that time has crossed it. `None` if the line is full.
+    pub fn land_datagram(&self, at: Duration, bytes: usize) -> Option<Duration> {
+        let (Some(line), bytes) = (self.line(Way::In), bytes + DATAGRAM_OVERHEAD_BYTES) else { return Some(at) };
+        Some(at + line.admit_datagram(at, bytes)? + line.wire_time(bytes))
+    }
+}
+
+pub(crate) fn wire_time(bytes: usize, mbit_s: f64) -> Duration {
+    Duration::from_secs_f64(bytes as f64 * 8e-6 / mbit_s)
+}
+
+pub(crate) fn check_mbit_s(mbit_s: Option<f64>) -> Result<(), &'static str> {
+    if mbit_s.is_some_and(|mbit_s| mbit_s < MBIT_S_MIN) { Err("mbit_s must be at least 0.001") } else { Ok(()) }
+}
+
+fn name(from: NodeId, to: NodeId) -> u64 {
+    (from.index() as u64) << 32 | to.index() as u64
 }
 
 impl LinkChange {
@@ -177,9 +256,8 @@ impl LinkChange {
             }
             LinkChange::Shape(shape) if !is_range([0.0, shape.delay_ms / 1e3]) => Err("delay_ms is out of range"),
             LinkChange::Shape(shape) if !(0.0..=1.0).contains(&shape.loss) => Err("loss must be from 0 to 1"),
-            LinkChange::Shape(Shape { mbit_s: Some(mbit_s), .. }) if mbit_s < MBIT_S_MIN => {
-                Err("mbit_s must be at least 0.001")
-            }
+            LinkChange::Shape(shape) if !is_range([0.0, shape.jitter_ms / 1e3]) => Err("jitter_ms is out of range"),
+            LinkChange::Shape(shape) => check_mbit_s(shape.mbit_s),
             _ => Ok(()),
         }
     }

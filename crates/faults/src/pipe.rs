@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use crate::line::{Admission, LINE_QUEUE_MAX, Way};
 use crate::passage::{Backoff, Passage};
 use crate::{Link, quic, tcp};
 
@@ -17,6 +18,10 @@ pub struct Pipe<T> {
     writes: VecDeque<Write<T>>,
     /// How many of `writes`, from the front, are on the wire.
     flying: usize,
+    /// How many of those have their place on the reader's line.
+    landed: usize,
+    /// The reader's line is full of this connection until then.
+    landing_held_until: Duration,
     bytes: usize,
     /// Congestion control holds the next write back until then.
     paced_until: Duration,
@@ -42,6 +47,9 @@ struct Write<T> {
     bytes: usize,
     /// When it was pushed; once it is on the wire, when it set out.
     sent: Duration,
+    wire_bytes: usize,
+    /// When its last byte comes to the reader's line, if none is lost.
+    reaches: Duration,
     arrives: Duration,
     /// A segment of it reaches the far end ahead of a lost one.
     early: bool,
@@ -53,6 +61,8 @@ impl<T> Default for Pipe<T> {
         Pipe {
             writes: VecDeque::new(),
             flying: 0,
+            landed: 0,
+            landing_held_until: Duration::ZERO,
             bytes: 0,
             paced_until: Duration::ZERO,
             backoff: None,
@@ -88,7 +98,15 @@ impl<T> Pipe<T> {
 
     pub fn push(&mut self, now: Duration, link: &mut Link, item: T, bytes: usize) {
         self.bytes += bytes;
-        self.writes.push_back(Write { item, bytes, sent: now, arrives: Duration::MAX, early: false });
+        self.writes.push_back(Write {
+            item,
+            bytes,
+            sent: now,
+            wire_bytes: 0,
+            reaches: now,
+            arrives: Duration::MAX,
+            early: false,
+        });
         self.transmit(now, link);
     }
 
@@ -96,7 +114,7 @@ impl<T> Pipe<T> {
     /// still takes its time. `notice` follows that once, and the link may lose it.
     pub fn reset(&mut self, now: Duration, link: &mut Link, notice: T) {
         self.transmit(now, link);
-        let flying = self.writes.iter().take(self.flying);
+        let flying = self.writes.iter().take(if self.landing_held_until > now { self.landed } else { self.flying });
         let departed = flying.take_while(|write| write.arrives <= now + link.delay()).count();
         if self.backoff.take().is_none() && departed < self.writes.len() {
             let waiting_bytes = self.writes.iter().skip(self.flying).map(|write| write.bytes).sum();
@@ -116,9 +134,10 @@ impl<T> Pipe<T> {
         loop {
             self.retry(now, link);
             self.transmit(now, link);
-            let first = self.writes.front().filter(|first| self.flying > 0 && first.arrives <= now)?;
+            let first = self.writes.front().filter(|first| self.landed > 0 && first.arrives <= now)?;
             if link.stayed_up(first.sent, now) {
                 self.flying -= 1;
+                self.landed -= 1;
                 self.bytes -= first.bytes;
                 self.early_segments += u32::from(first.early);
                 return self.writes.pop_front().map(|write| write.item);
@@ -128,30 +147,32 @@ impl<T> Pipe<T> {
                 return None;
             }
             self.backoff = Some(Backoff::new(first.sent, self.protocol.first_timeout(link)));
-            self.flying = 0;
+            (self.flying, self.landed) = (0, 0);
         }
     }
 
     /// When `pop` next has something to do. A change of the link never brings that forward.
     pub fn wake_at(&self, link: &Link) -> Option<Duration> {
         let first = self.writes.front()?;
-        Some(match self.backoff {
-            Some(backoff) => backoff.retry_at,
-            None if self.flying > 0 => first.arrives,
-            None => self.paced_until.max(link.busy_until),
-        })
+        if let Some(backoff) = self.backoff {
+            return Some(backoff.retry_at);
+        }
+        // Others share a line, so a write has to take its place there on time.
+        let must_set_out = self.flying == 0 || self.flying < self.writes.len() && link.has_line();
+        let departure = must_set_out.then(|| self.paced_until.max(link.busy_until));
+        [(self.landed > 0).then_some(first.arrives), self.next_landing(), departure].into_iter().flatten().min()
     }
 
     fn keep_first(&mut self, count: usize) {
         self.bytes -= self.writes.drain(count..).map(|write| write.bytes).sum::<usize>();
-        self.flying = count;
+        (self.flying, self.landed) = (count, self.landed.min(count));
     }
 
     /// Only a retransmission can find out that the link is back. It goes alone, and the rest follows its answer.
     fn retry(&mut self, now: Duration, link: &mut Link) {
         while let Some(backoff) = self.backoff.take_if(|backoff| backoff.retry_at <= now) {
             if link.stayed_up(backoff.retry_at, now) {
-                self.paced_until = backoff.retry_at + 2 * link.delay();
+                self.paced_until = backoff.retry_at + link.round_trip();
             } else {
                 self.backoff = Some(backoff.doubled());
             }
@@ -160,22 +181,61 @@ impl<T> Pipe<T> {
 
     /// Times count from when the wire fell free, so a late call costs no capacity.
     fn transmit(&mut self, now: Duration, link: &mut Link) {
-        let mut ahead_arrives = self.flying.checked_sub(1).map(|last| self.writes[last].arrives);
+        let ahead = self.flying.checked_sub(1).map(|last| &self.writes[last]);
+        let (mut ahead_reaches, mut ahead_arrives) = ahead.map_or_else(Default::default, |it| (it.reaches, it.arrives));
         while self.backoff.is_none()
             && let Some(write) = self.writes.get_mut(self.flying)
         {
             let sent = write.sent.max(self.paced_until).max(link.busy_until);
             if sent > now {
-                return;
+                break;
             }
             let passage = self.protocol.passage(link, write.bytes);
             link.busy_until = sent + link.wire_time(passage.wire_bytes);
-            self.paced_until = sent + passage.pause;
-            write.sent = sent;
-            write.arrives = link.busy_until + link.delay() + passage.stall;
-            let overtakes = ahead_arrives.replace(write.arrives).is_some_and(|ahead| ahead > write.arrives);
-            write.early = passage.overtaken || overtakes && link.shape().loss > 0.0;
+            let line = link.line(Way::Out).map(|line| line.admit_write(sent, passage.wire_bytes)).unwrap_or_default();
+            self.paced_until = (sent + passage.pause).max(line.hold_until);
+            (write.sent, write.wire_bytes) = (sent, passage.wire_bytes);
+            write.reaches = ahead_reaches.max(sent + line.wait + link.spread(write.wire_bytes) + link.draw_delay());
+            write.arrives = write.reaches + passage.stall;
+            write.early = passage.overtaken || ahead_arrives > write.arrives && link.shape().loss > 0.0;
+            write.risk_overflow(link, &self.protocol, &line);
+            (ahead_reaches, ahead_arrives) = (write.reaches, write.arrives);
             self.flying += 1;
+        }
+        self.land(now, link);
+    }
+
+    /// A write's bytes cross the reader's line as they come, so an idle line adds nothing.
+    fn land(&mut self, now: Duration, link: &mut Link) {
+        while let Some(due) = self.next_landing() {
+            if let Some(line) = link.line(Way::In) {
+                if due > now {
+                    return;
+                }
+                let write = &mut self.writes[self.landed];
+                let wire_time = line.wire_time(write.wire_bytes);
+                let start = write.reaches.saturating_sub(wire_time).max(self.landing_held_until);
+                let admission = line.admit_write(start, write.wire_bytes);
+                write.arrives += (start + admission.wait + wire_time).saturating_sub(write.reaches);
+                write.risk_overflow(link, &self.protocol, &admission);
+                self.landing_held_until = admission.hold_until;
+            }
+            self.landed += 1;
+        }
+    }
+
+    fn next_landing(&self) -> Option<Duration> {
+        (self.landed < self.flying).then(|| self.writes[self.landed].reaches.max(self.landing_held_until))
+    }
+}
+
+impl<T> Write<T> {
+    /// A full queue loses packets in a row, which parity does not mend. What is sent again waits there again.
+    fn risk_overflow(&mut self, link: &mut Link, protocol: &Protocol, admission: &Admission) {
+        if link.happens(admission.loss) {
+            let is_alone = self.bytes <= tcp::SEGMENT_BYTES;
+            self.arrives += LINE_QUEUE_MAX + if is_alone { protocol.first_timeout(link) } else { link.round_trip() };
+            self.early |= !is_alone;
         }
     }
 }
@@ -202,7 +262,7 @@ mod tests {
 
     use super::*;
     use crate::tcp::SEGMENT_BYTES;
-    use crate::{LinkChange, Shape};
+    use crate::{Lines, LinkChange, Shape};
 
     const fn ms(ms: u64) -> Duration {
         Duration::from_millis(ms)
@@ -230,6 +290,68 @@ mod tests {
         second.push(ms(0), &mut link, 2, 10 * SEGMENT_BYTES);
         assert_eq!(arrivals(&mut first, &mut link, ms(99)), [(1, ms(15))]);
         assert_eq!(arrivals(&mut second, &mut link, ms(99)), [(2, ms(25))]);
+    }
+
+    #[test]
+    fn jitter_is_drawn_for_each_write_and_keeps_the_order() {
+        let (mut link, mut pipe) = (link(Shape { jitter_ms: 2.0, ..Shape::default() }), Pipe::default());
+        let mut late = Vec::new();
+        for item in 0..1000 {
+            let sent = ms(10) * item;
+            pipe.push(sent, &mut link, item, 100);
+            late.push(arrivals(&mut pipe, &mut link, Duration::MAX)[0].1 - sent - ms(5));
+        }
+        late.sort();
+        assert!([0, 250, 750, 999].map(|rank| (late[rank].as_micros() + 50) / 100) == [0, 5, 15, 20], "{late:?}");
+        (0..100).for_each(|item| pipe.push(ms(20_000), &mut link, item, 100));
+        assert!(arrivals(&mut pipe, &mut link, Duration::MAX).iter().map(|arrival| arrival.0).eq(0..100));
+        assert_eq!(pipe.early_segments(), 0);
+    }
+
+    /// Links of 5 ms, to or from the sender, whose line carries a write of ten segments in a millisecond. Each write is
+    /// a link's number, a time and a size. Returns each link's arrivals.
+    fn through_a_line(way: Way, writes: &[(u32, Duration, usize)]) -> [Vec<Duration>; 3] {
+        let lines = Lines::new(5);
+        lines.set(NodeId::SENDER, Some(121.12));
+        let mut wires = [0, 1, 2].map(NodeId::relay).map(|relay| {
+            let (from, to) = if let Way::Out = way { (NodeId::SENDER, relay) } else { (relay, NodeId::SENDER) };
+            let mut link = Link::new(from, to, 1).on(&lines);
+            link.reshape(ms(0), Shape { delay_ms: 5.0, ..Shape::default() });
+            (link, Pipe::default(), Vec::new())
+        });
+        let mut writes = writes.iter().peekable();
+        loop {
+            let wakes = wires.iter().filter_map(|(link, pipe, _)| pipe.wake_at(link));
+            let Some(now) = wakes.chain(writes.peek().map(|write| write.1)).min() else { break };
+            while let Some(&(number, _, bytes)) = writes.next_if(|write| write.1 <= now) {
+                let (link, pipe, _) = &mut wires[number as usize];
+                pipe.push(now, link, (), bytes);
+            }
+            for (link, pipe, arrivals) in &mut wires {
+                arrivals.extend(std::iter::from_fn(|| pipe.pop(now, link)).map(|()| now));
+            }
+        }
+        wires.map(|wire| wire.2)
+    }
+
+    #[test]
+    fn links_queue_for_their_line_each_way() {
+        for way in [Way::Out, Way::In] {
+            let arrivals = through_a_line(way, &[0, 1, 2].map(|number| (number, ms(9), 10 * SEGMENT_BYTES)));
+            assert_eq!(arrivals, [[ms(15)], [ms(16)], [ms(17)]]);
+        }
+    }
+
+    #[test]
+    fn a_full_line_is_shared_and_kept_busy_and_holds_others_up_by_its_queue() {
+        let bulk = (0..2000).map(|turn| (turn / 1000, ms(9), 10 * SEGMENT_BYTES));
+        let writes: Vec<_> = bulk.chain([(2, ms(1000), 100)]).collect();
+        for way in [Way::Out, Way::In] {
+            let [first, second, small] = through_a_line(way, &writes);
+            assert!((ms(1900)..ms(2100)).contains(&first[999]) && (ms(2014)..ms(2100)).contains(&second[999]));
+            assert!((ms(1045)..ms(1056)).contains(&small[0]), "{small:?}");
+            assert!(first.windows(2).any(|pair| pair[1] - pair[0] > ms(50)), "nothing was lost");
+        }
     }
 
     #[test]

@@ -25,7 +25,7 @@ pub fn quic_bytes(bytes: usize) -> usize {
 }
 
 pub(crate) fn probe_timeout(link: &Link) -> Duration {
-    3 * link.delay() + ACK_DELAY
+    3 * link.round_trip() / 2 + ACK_DELAY
 }
 
 pub(crate) fn passage(link: &mut Link, bytes: usize) -> Passage {
@@ -37,7 +37,7 @@ pub(crate) fn passage(link: &mut Link, bytes: usize) -> Passage {
         passage.overtaken |= 0 < lost && lost < datagrams - 1;
         if lost > group.checks {
             // Later packets reveal a loss within a round trip. A short one is often the last, and takes a probe.
-            let noticed = if group.data == 1 { probe_timeout(link) } else { 9 * link.delay() / 4 };
+            let noticed = if group.data == 1 { probe_timeout(link) } else { 9 * link.round_trip() / 8 };
             let tries = 1 + (0..RETRIES_MAX).take_while(|_| group.lost(link) > group.checks).count();
             passage.stall = passage.stall.max(noticed * tries as u32);
         }

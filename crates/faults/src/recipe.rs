@@ -96,7 +96,7 @@ impl Recipe {
     pub fn lone_path(mut self, mbit_s: f64, attacks: &[Attack]) -> Recipe {
         let path = self.spare_path();
         let (a, b) = (path[path.len() / 2 - 1], path[path.len() / 2]);
-        let shape = Shape { delay_ms: self.plan.delay_ms(a, b), loss: 0.0, mbit_s: Some(mbit_s) };
+        let shape = Shape { delay_ms: self.plan.delay_ms(a, b), mbit_s: Some(mbit_s), ..Shape::default() };
         self.workload.add(0.0, Fault::Shape { links: Links::Pairs(vec![(a, b)]), shape });
         self.workload.load.honest_capacity_mbit_s = Some(mbit_s);
         self.shuffled_unspared().into_iter().for_each(|relay| self.corrupt(0.0, relay, attacks));

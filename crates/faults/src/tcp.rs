@@ -19,36 +19,40 @@ const SYN_TIMEOUT: Duration = Duration::from_secs(1);
 #[derive(Clone, Copy, Debug)]
 pub struct Dial {
     sent: Duration,
-    answered: Duration,
+    round_trip: Duration,
     backoff: Backoff,
 }
 
 impl Dial {
     pub fn new(now: Duration, link: &Link) -> Dial {
-        Dial { sent: now, answered: now + 2 * link.delay(), backoff: Backoff::new(now, SYN_TIMEOUT) }
+        Dial::taking(now, link.round_trip() + link.queueing(now))
+    }
+
+    pub fn taking(now: Duration, round_trip: Duration) -> Dial {
+        Dial { sent: now, round_trip, backoff: Backoff::new(now, SYN_TIMEOUT) }
     }
 
     /// True once the connection stands. Until then, call it again at `wake_at`.
     pub fn poll(&mut self, now: Duration, link: &mut Link) -> bool {
-        while self.answered <= now {
+        while self.wake_at() <= now {
             // Either the call or its answer can be lost.
             if link.stayed_up(self.sent, now) && !link.loses() && !link.loses() {
                 return true;
             }
             self.sent = self.backoff.retry_at;
-            self.answered = self.sent + 2 * link.delay();
+            self.round_trip = link.round_trip() + link.queueing(now);
             self.backoff = self.backoff.doubled();
         }
         false
     }
 
     pub fn wake_at(&self) -> Duration {
-        self.answered
+        self.sent + self.round_trip
     }
 }
 
 pub(crate) fn first_timeout(link: &Link) -> Duration {
-    TIMEOUT_MIN + 2 * link.delay()
+    TIMEOUT_MIN + link.round_trip()
 }
 
 pub(crate) fn passage(link: &mut Link, bytes: usize, slow_start_bytes: &mut Option<usize>) -> Passage {
@@ -71,7 +75,7 @@ fn congestion_time(link: &Link, bytes: usize, slow_start_bytes: Option<usize>) -
         (_, Some(grown)) => (grown as f64 / (grown - bytes) as f64).log2(),
         (loss, None) => bytes as f64 / SEGMENT_BYTES as f64 * (loss / 1.5).sqrt(),
     };
-    (2 * link.delay()).mul_f64(round_trips)
+    link.round_trip().mul_f64(round_trips)
 }
 
 /// Draws which segments are lost. Gives the longest wait for one of them, and whether any was overtaken.
@@ -79,7 +83,7 @@ fn loss_stall(link: &mut Link, segments: usize) -> (Duration, bool) {
     if link.shape().loss == 0.0 {
         return (Duration::ZERO, false);
     }
-    let round_trip = 2 * link.delay();
+    let round_trip = link.round_trip();
     let (mut longest, mut overtaken) = (Duration::ZERO, false);
     for segment in 1..=segments {
         if !link.loses() {

@@ -8,10 +8,11 @@ use std::sync::Arc;
 use anyhow::{Result, bail};
 use scree::Config;
 use scree_base::NodeId;
+use scree_faults::Lines;
 use scree_log::Folder;
 use scree_net::{Carrier, Dual, EventLoop, Tcp, Udp};
 
-use crate::board::{Board, Gauge};
+use crate::board::{Board, Gauge, Memory};
 use crate::disk::{Undo, VolatileDisk};
 use crate::puppet::Puppet;
 use crate::tether::Tether;
@@ -27,6 +28,8 @@ pub struct Args {
     dir: PathBuf,
     #[arg(long)]
     board: PathBuf,
+    #[arg(long)]
+    lines: PathBuf,
     node: NodeId,
 }
 
@@ -36,11 +39,15 @@ pub fn run(args: &Args) -> Result<()> {
     scree::process::prepare()?;
     let config = Config::load(&scree::config_path(&args.dir, args.node))?;
     let (identity, board) = (config.identity()?, Arc::new(Board::open(&args.board)?));
+    let lines = Lines::in_memory(Memory::open(&args.lines)?);
     let tcp = Tcp::new(config.listen()?, &identity)?;
     tcp.wake_on(&std::io::stdin())?;
-    let datagrams = FaultyDatagrams::new(Udp::beside(&tcp)?, &identity.charter, board.clone());
-    let wire =
-        Dual { wire: FaultyWire::new(tcp, &identity.charter, board.clone()), datagrams, only: forced_carrier()? };
+    let datagrams = FaultyDatagrams::new(Udp::beside(&tcp)?, &identity.charter, board.clone(), lines.clone());
+    let wire = Dual {
+        wire: FaultyWire::new(tcp, &identity.charter, board.clone(), lines),
+        datagrams,
+        only: forced_carrier()?,
+    };
 
     let Some(endpoint) = &config.endpoint else {
         let relay = Puppet::new(&identity, args.dir.clone(), board.clone());

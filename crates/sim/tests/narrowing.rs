@@ -15,7 +15,7 @@ fn narrow(delay_ms: f64, mbit_s: f64) -> Figures {
     let load = Load { warmup_s: 30.0, rate, ..Load::steady(60.0, 0.0) };
     let mut workload = Workload { topology: Topology { relays: 4, links }, faults: Vec::new(), load };
     for (at, mbit_s) in [(0.0, None), (NARROWING_AT_S, Some(mbit_s))] {
-        workload.add(at, Fault::Shape { links: Links::All, shape: Shape { delay_ms, mbit_s, loss: 0.0 } });
+        workload.add(at, Fault::Shape { links: Links::All, shape: Shape { delay_ms, mbit_s, ..Shape::default() } });
     }
     Simulation::<Streams>::new(workload, Options::new(1)).run(0.0)
 }

@@ -5,30 +5,25 @@
 
 mod cell;
 mod condition;
+mod memory;
 
-use std::fs::File;
 use std::io;
-use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Release};
 
-use memmap2::MmapRaw;
-use rustix::fs::{MemfdFlags, memfd_create};
 use scree_faults::Corruption;
 
 use cell::{CELL_WORDS, Cell};
 pub use condition::{Allegiance, Condition};
+pub use memory::Memory;
 
 /// In words. The gauges take the room of one cell.
 const GAUGES_START: usize = 0;
 const ORDERS_START: usize = CELL_WORDS;
 const LINKS_START: usize = 2 * CELL_WORDS;
 
-pub struct Board {
-    file: File,
-    map: MmapRaw,
-}
+pub struct Board(Memory);
 
 #[derive(Clone, Copy)]
 pub enum Gauge {
@@ -45,21 +40,17 @@ pub enum Gauge {
 }
 
 impl Board {
-    /// The memory has no name in any folder, so it ends with the last process that uses it.
     pub fn create(links: usize) -> io::Result<Board> {
-        let file = File::from(memfd_create("scree-board", MemfdFlags::CLOEXEC)?);
-        file.set_len(((LINKS_START + links * CELL_WORDS) * size_of::<AtomicU64>()) as u64)?;
-        Ok(Board { map: MmapRaw::map_raw(&file)?, file })
+        Memory::create(LINKS_START + links * CELL_WORDS).map(Board)
     }
 
     /// Where another process can [`Board::open`] it.
     pub fn path(&self) -> PathBuf {
-        format!("/proc/{}/fd/{}", std::process::id(), self.file.as_raw_fd()).into()
+        self.0.path()
     }
 
     pub fn open(path: &Path) -> io::Result<Board> {
-        let file = File::options().read(true).write(true).open(path)?;
-        Ok(Board { map: MmapRaw::map_raw(&file)?, file })
+        Memory::open(path).map(Board)
     }
 
     pub fn get(&self, gauge: Gauge) -> u64 {
@@ -88,10 +79,7 @@ impl Board {
         &self.words()[GAUGES_START + gauge as usize]
     }
 
-    #[expect(unsafe_code, reason = "shared memory has no safe interface")]
     fn words(&self) -> &[AtomicU64] {
-        // SAFETY: the mapping starts on a page, lives as long as `self`, and its file never shrinks. Every process
-        // reaches it through this function alone, so all access is atomic.
-        unsafe { std::slice::from_raw_parts(self.map.as_ptr().cast(), self.map.len() / size_of::<AtomicU64>()) }
+        self.0.as_ref()
     }
 }

@@ -8,13 +8,13 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Signal, WaitId, WaitIdOptions, waitid};
 use scree_base::{NodeId, Topology};
-use scree_faults::{Corruption, Disk, Fault, LinkChange, Links, Unsynced};
+use scree_faults::{Corruption, Disk, Fault, Lines, LinkChange, Links, Unsynced};
 
 use super::order::{Boards, Failure, Order};
 use super::process::Process;
 use super::storage::Storage;
 use crate::Interrupt;
-use crate::board::{Condition, Gauge};
+use crate::board::{Condition, Gauge, Memory};
 
 /// How stale the pid of a node that died by itself can be.
 const REAP_GAP: Duration = Duration::from_millis(100);
@@ -24,6 +24,7 @@ pub struct Fleet {
     /// By [`NodeId::index`].
     neighbours: Vec<Vec<NodeId>>,
     processes: BTreeMap<NodeId, Process>,
+    lines: Lines,
 }
 
 /// What a node will be like once the events so far have been applied.
@@ -36,8 +37,11 @@ impl Fleet {
     /// `topology` need only have the links of `nodes`. Events may also name their neighbours on other hosts.
     pub fn start(dir: &Path, topology: &Topology, nodes: &BTreeSet<NodeId>) -> Result<Fleet> {
         let neighbours = topology.neighbours();
-        let processes = nodes.iter().map(|&node| Ok((node, Process::new(dir, node, neighbours[node.index()].len())?)));
-        let mut fleet = Fleet { dir: dir.to_owned(), processes: processes.collect::<Result<_>>()?, neighbours };
+        let lines = Memory::create(Lines::words(neighbours.len()))?;
+        let process =
+            |&node: &NodeId| Ok((node, Process::new(dir, node, neighbours[node.index()].len(), lines.path())?));
+        let processes = nodes.iter().map(process).collect::<Result<_>>()?;
+        let mut fleet = Fleet { dir: dir.to_owned(), processes, neighbours, lines: Lines::in_memory(lines) };
         for (node, peer) in fleet.own_links().filter(|(_, peer)| !nodes.contains(peer)) {
             fleet.update_link(node, peer, |condition| condition.peer_abroad = true);
         }
@@ -110,6 +114,7 @@ impl Fleet {
             Fault::LinkUp { links } => self.change_links(links, LinkChange::Up, at),
             Fault::Flap { links, flap } => self.change_links(links, LinkChange::Flap(*flap), at),
             Fault::Shape { links, shape } => self.change_links(links, LinkChange::Shape(*shape), at),
+            Fault::Line { nodes, mbit_s } => nodes.iter().for_each(|&node| self.lines.set(node, *mbit_s)),
             Fault::Kill { nodes, unsynced } => self.kill(nodes, *unsynced)?,
             Fault::Pause { nodes } => {
                 self.signal(nodes, Signal::STOP)?;

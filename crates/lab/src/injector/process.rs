@@ -29,6 +29,7 @@ pub struct Process {
     pub board: Arc<Board>,
     node: NodeId,
     mesh_dir: PathBuf,
+    lines: PathBuf,
     /// An event counter, which the node has as its standard input.
     doorbell: File,
     child: Option<Child>,
@@ -37,9 +38,9 @@ pub struct Process {
 }
 
 impl Process {
-    pub fn new(mesh_dir: &Path, node: NodeId, links: usize) -> Result<Process> {
+    pub fn new(mesh_dir: &Path, node: NodeId, links: usize, lines: PathBuf) -> Result<Process> {
         let (board, doorbell) = (Arc::new(Board::create(links)?), eventfd(0, EventfdFlags::CLOEXEC)?.into());
-        Ok(Process { board, node, mesh_dir: mesh_dir.to_owned(), doorbell, child: None, starts_before: 0 })
+        Ok(Process { board, node, mesh_dir: mesh_dir.to_owned(), lines, doorbell, child: None, starts_before: 0 })
     }
 
     pub fn is_alive(&self) -> bool {
@@ -51,7 +52,7 @@ impl Process {
         let log = File::options().create(true).append(true).open(self.log_path())?;
         let mut command = Tether::command(Path::new(PROGRAM), "node");
         command.arg0("scree-lab").arg("--dir").arg(&self.mesh_dir);
-        command.arg("--board").arg(self.board.path()).arg(self.node.to_string());
+        command.arg("--board").arg(self.board.path()).arg("--lines").arg(&self.lines).arg(self.node.to_string());
         command.stdin(self.doorbell.try_clone()?).stdout(log.try_clone()?).stderr(log);
         self.starts_before = self.board.get(Gauge::Starts);
         let child = self.child.insert(command.spawn().with_context(|| format!("cannot start {}", self.node))?);

@@ -26,6 +26,7 @@ pub struct Damage {
     /// From just before the kill until just after the start.
     pub dead: BTreeSet<NodeId>,
     pub paused: BTreeSet<NodeId>,
+    pub on_lines: BTreeSet<NodeId>,
     /// The longest that an event took to be in force after it was due.
     pub lag_max: Duration,
 }
@@ -98,6 +99,7 @@ impl<'a> Adversary<'a> {
             Fault::Heal { relays: damage.corrupt.into_keys().collect() },
             Fault::LinkUp { links: Links::All },
             Fault::Shape { links: Links::All, shape: Shape::default() },
+            Fault::Line { nodes: damage.on_lines.into_iter().collect(), mbit_s: None },
         ];
         self.inject(&cures)
     }
@@ -132,6 +134,7 @@ impl Damage {
                 Fault::Heal { .. } => _ = self.corrupt.remove(&node),
                 Fault::Kill { .. } => _ = self.dead.insert(node),
                 Fault::Pause { .. } => _ = self.paused.insert(node),
+                Fault::Line { .. } => _ = self.on_lines.insert(node),
                 _ => {}
             }
         }
@@ -149,7 +152,7 @@ impl Damage {
 }
 
 fn concerns_processes(fault: &Fault) -> bool {
-    fault.link_change().is_none() && !changes_sides(fault)
+    fault.link_change().is_none() && !changes_sides(fault) && !matches!(fault, Fault::Line { .. })
 }
 
 fn changes_sides(fault: &Fault) -> bool {

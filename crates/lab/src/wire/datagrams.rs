@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use scree_base::{Charter, NodeId, decode, encode};
+use scree_faults::{Lines, Link};
 use scree_net::{Batch, Datagrams};
 
 use super::links::Links;
@@ -28,6 +29,8 @@ pub struct FaultyDatagrams<D> {
     /// By the time of arrival, then by the order of coming.
     travelling: BTreeMap<(Duration, u64), Volley>,
     volleys_launched: u64,
+    /// When each neighbour's latest volley reaches this node's line. Jitter keeps the order.
+    reached: BTreeMap<NodeId, Duration>,
     held_bytes: usize,
     /// Kept to spare each send an allocation.
     stamped: Vec<u8>,
@@ -40,17 +43,20 @@ struct Volley {
     sent: Duration,
     bytes: Vec<u8>,
     stride: usize,
+    /// It has its place on this node's line.
+    landed: bool,
 }
 
 impl<D: Datagrams> FaultyDatagrams<D> {
-    pub fn new(real: D, charter: &Charter, board: Arc<Board>) -> FaultyDatagrams<D> {
+    pub fn new(real: D, charter: &Charter, board: Arc<Board>, lines: Lines) -> FaultyDatagrams<D> {
         FaultyDatagrams {
             real,
             node: charter.node,
-            links: Links::new(charter.node, charter.neighbours.clone(), board.clone()),
+            links: Links::new(charter.node, charter.neighbours.clone(), board.clone(), lines),
             board,
             travelling: BTreeMap::new(),
             volleys_launched: 0,
+            reached: BTreeMap::new(),
             held_bytes: 0,
             stamped: Vec::new(),
         }
@@ -60,10 +66,12 @@ impl<D: Datagrams> FaultyDatagrams<D> {
         self.real.receive(|from, batch| {
             let datagrams: Vec<_> = batch.datagrams().filter_map(<[u8]>::split_first_chunk::<STAMP_BYTES>).collect();
             for together in datagrams.chunk_by(|(a, _), (b, _)| a == b) {
-                if let Some((arrives, volley)) = Volley::launch(&mut self.links, from, together) {
+                if let Some((reaches, volley)) = Volley::launch(&mut self.links, from, together) {
+                    let reached = self.reached.entry(volley.peer).or_default();
+                    *reached = reaches.max(*reached);
                     self.volleys_launched += 1;
                     self.held_bytes += volley.bytes.len();
-                    self.travelling.insert((arrives, self.volleys_launched), volley);
+                    self.travelling.insert((*reached, self.volleys_launched), volley);
                 }
             }
         });
@@ -89,10 +97,17 @@ impl<D: Datagrams> Datagrams for FaultyDatagrams<D> {
         }
         let now = clock::now();
         while let Some(first) = self.travelling.first_entry().filter(|first| first.key().0 <= now) {
-            let volley = first.remove();
+            let ((at, number), mut volley) = first.remove_entry();
             self.held_bytes -= volley.bytes.len();
-            if self.links.incoming(volley.peer).stayed_up(volley.sent, now) {
+            let link = self.links.incoming(volley.peer);
+            if !link.stayed_up(volley.sent, now) {
+                continue;
+            }
+            if volley.landed || !link.has_line() {
                 deliver(volley.from, Batch { bytes: &volley.bytes, stride: volley.stride });
+            } else if let Some(arrives) = volley.land(at, link) {
+                self.held_bytes += volley.bytes.len();
+                self.travelling.insert((arrives, number), volley);
             }
         }
     }
@@ -108,7 +123,7 @@ impl<D: Datagrams> Datagrams for FaultyDatagrams<D> {
 }
 
 impl Volley {
-    /// Returns it with its time of arrival, unless nothing is left of it.
+    /// Returns it with the time at which it reaches the reader's line, unless nothing is left of it.
     fn launch(
         links: &mut Links,
         from: SocketAddr,
@@ -119,14 +134,23 @@ impl Volley {
         let now = clock::now();
         let sent = if links.is_abroad(peer) { now } else { Duration::from_nanos(sent_ns).min(now) };
         let link = links.incoming(peer);
-        let (mut bytes, mut arrives) = (Vec::with_capacity(datagrams.len() * first.len()), None);
+        let (mut bytes, mut leaves) = (Vec::with_capacity(datagrams.len() * first.len()), None);
         for (_, datagram) in datagrams {
-            if let Some(time) = link.carry_datagram(sent, datagram.len()) {
+            if let Some(time) = link.send_datagram(sent, datagram.len()) {
                 bytes.extend_from_slice(datagram);
-                arrives = Some(time);
+                leaves = Some(time);
             }
         }
-        Some((arrives?, Volley { peer, from, sent, bytes, stride: first.len() }))
+        Some((leaves? + link.draw_delay(), Volley { peer, from, sent, bytes, stride: first.len(), landed: false }))
+    }
+
+    /// Cuts off what the line has no room for. Returns when the rest has crossed it, if anything is left.
+    fn land(&mut self, at: Duration, link: &Link) -> Option<Duration> {
+        let crossed = self.bytes.chunks(self.stride.max(1)).map_while(|it| link.land_datagram(at, it.len()));
+        let (last, arrives) = crossed.enumerate().last()?;
+        self.bytes.truncate((last + 1) * self.stride);
+        self.landed = true;
+        Some(arrives)
     }
 }
 
@@ -163,11 +187,15 @@ mod tests {
 
     /// Sends one batch. Returns how many datagrams arrive, and how long they take.
     fn cross(change: LinkChange, datagrams: usize) -> (usize, Duration) {
+        cross_on(&Lines::new(2), change, datagrams)
+    }
+
+    fn cross_on(lines: &Lines, change: LinkChange, datagrams: usize) -> (usize, Duration) {
         let (there, here) = mpsc::channel();
         let [mut writer, mut reader] = [(ENDS.0, None), (ENDS.1, Some(here))].map(|(node, arrivals)| {
             let board = Arc::new(Board::create(1).unwrap());
             board.link(0).update(|condition| condition.change(ENDS, clock::now(), change));
-            FaultyDatagrams::new(Loopback(there.clone(), arrivals), &identity(node).charter, board)
+            FaultyDatagrams::new(Loopback(there.clone(), arrivals), &identity(node).charter, board, lines.clone())
         });
         let (began, mut arrived) = (Instant::now(), 0);
         writer.send(ADDRESS, Batch { bytes: &vec![0; datagrams * DATAGRAM_BYTES], stride: DATAGRAM_BYTES });
@@ -181,14 +209,31 @@ mod tests {
 
     #[test]
     fn each_datagram_of_a_batch_has_its_own_fate() {
-        let (arrived, took) = cross(LinkChange::Shape(Shape { delay_ms: 30.0, loss: 0.1, mbit_s: None }), 5000);
+        let (arrived, took) = cross(LinkChange::Shape(Shape { delay_ms: 30.0, loss: 0.1, ..Shape::default() }), 5000);
         assert!((4350..4650).contains(&arrived) && took >= Duration::from_millis(30));
     }
 
     #[test]
     fn a_narrow_link_queues_a_round_trip_and_drops_the_rest() {
-        let (arrived, took) = cross(LinkChange::Shape(Shape { delay_ms: 50.25, loss: 0.0, mbit_s: Some(10.0) }), 500);
+        let (arrived, took) =
+            cross(LinkChange::Shape(Shape { delay_ms: 50.25, mbit_s: Some(10.0), ..Shape::default() }), 500);
         assert!(arrived == 101 && took >= Duration::from_millis(151));
+    }
+
+    #[test]
+    fn the_line_of_either_end_queues_50_ms_and_drops_the_rest() {
+        for end in [ENDS.0, ENDS.1] {
+            let lines = Lines::new(2);
+            lines.set(end, Some(10.0));
+            let (arrived, took) = cross_on(&lines, LinkChange::Up, 500);
+            assert!(arrived == 50 && took >= Duration::from_millis(50), "{arrived} in {took:?}");
+        }
+    }
+
+    #[test]
+    fn jitter_holds_datagrams_up() {
+        let jitter = LinkChange::Shape(Shape { jitter_ms: 40.0, ..Shape::default() });
+        assert!((0..30).any(|_| cross(jitter, 1).1 >= Duration::from_millis(20)));
     }
 
     #[test]

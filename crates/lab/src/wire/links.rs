@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use scree_base::NodeId;
-use scree_faults::Link;
+use scree_faults::{Lines, Link};
 
 use crate::board::Board;
 use crate::clock;
@@ -14,6 +14,7 @@ pub struct Links {
     node: NodeId,
     neighbours: Vec<NodeId>,
     board: Arc<Board>,
+    lines: Lines,
     /// Only those that were ever used, which in a dense mesh are few.
     known: BTreeMap<NodeId, Known>,
 }
@@ -28,8 +29,8 @@ struct Known {
 }
 
 impl Links {
-    pub fn new(node: NodeId, neighbours: Vec<NodeId>, board: Arc<Board>) -> Links {
-        Links { node, neighbours, board, known: BTreeMap::new() }
+    pub fn new(node: NodeId, neighbours: Vec<NodeId>, board: Arc<Board>, lines: Lines) -> Links {
+        Links { node, neighbours, board, lines, known: BTreeMap::new() }
     }
 
     pub fn is_neighbour(&self, peer: NodeId) -> bool {
@@ -52,7 +53,7 @@ impl Links {
 
     fn current(&mut self, peer: NodeId) -> &mut Known {
         let known = self.known.entry(peer).or_insert_with(|| Known {
-            link: Link::new(peer, self.node, rand::random()),
+            link: Link::new(peer, self.node, rand::random()).on(&self.lines),
             rank: self.neighbours.binary_search(&peer).expect("connections follow the charter"),
             version: 0,
             abroad: false,

@@ -3,7 +3,8 @@
 //! Bytes cross loopback at once, each write with a stamp of its time. The reading end holds them until the link would
 //! have delivered them. So what is under way does not depend on the writer's process, and the time that loopback takes
 //! is part of the delay instead of an addition to it. Between hosts the time counts from the arrival of the bytes,
-//! so there the real network's delay is an addition.
+//! so there the real network's delay is an addition. The reader also books each write on the lines of both ends, which
+//! all processes of a host share.
 
 mod datagrams;
 mod doze;
@@ -21,7 +22,7 @@ use std::task::Waker;
 use std::time::{Duration, Instant};
 
 use scree_base::{Charter, NodeId};
-use scree_faults::Dial;
+use scree_faults::{Dial, Lines};
 use scree_net::{Disorder, PREAMBLE_BYTES, Path, Ready, SocketId, Wire};
 
 use crate::board::{Board, Gauge};
@@ -65,15 +66,15 @@ struct Connection {
 enum Phase {
     /// The real dial, which takes no time, is put off until this one has got through.
     Dialling(Dial, SocketAddr),
-    Open(Socket),
+    Open(Box<Socket>),
     Failed,
 }
 
 impl<W: Wire> FaultyWire<W> {
-    pub fn new(real: W, charter: &Charter, board: Arc<Board>) -> FaultyWire<W> {
+    pub fn new(real: W, charter: &Charter, board: Arc<Board>, lines: Lines) -> FaultyWire<W> {
         FaultyWire {
             real,
-            links: Links::new(charter.node, charter.neighbours.clone(), board.clone()),
+            links: Links::new(charter.node, charter.neighbours.clone(), board.clone(), lines),
             board,
             connections: BTreeMap::new(),
             by_real_id: BTreeMap::new(),
@@ -105,7 +106,7 @@ impl<W: Wire> FaultyWire<W> {
     fn handle_real(&mut self, event: Ready, ready: &mut Vec<Ready>) {
         let (Ready::Accepted(real, _) | Ready::Readable(real) | Ready::Writable(real)) = event;
         if let Ready::Accepted(_, peer) = event {
-            let phase = Phase::Open(Socket::new(real, self.links.is_abroad(peer)));
+            let phase = Phase::Open(Box::new(Socket::new(real, self.links.is_abroad(peer))));
             let id = self.add(Connection { peer, phase, uncounted_bytes: 0, unannounced: true });
             self.by_real_id.insert(real, id);
             return;
@@ -141,7 +142,7 @@ impl<W: Wire> FaultyWire<W> {
                 match self.real.dial(connection.peer, *address) {
                     Ok(real) => {
                         self.by_real_id.insert(real, id);
-                        connection.phase = Phase::Open(Socket::new(real, abroad));
+                        connection.phase = Phase::Open(Box::new(Socket::new(real, abroad)));
                     }
                     Err(_) => {
                         connection.phase = Phase::Failed;
@@ -197,7 +198,7 @@ impl<W: Wire> Wire for FaultyWire<W> {
             0 => real,
             modelled => Disorder {
                 early_segments: modelled + real.early_segments,
-                path: Path::over_ethernet(socket.round_trip + real.path.round_trip),
+                path: Path { queue: socket.queue, ..Path::over_ethernet(socket.round_trip + real.path.round_trip) },
             },
         })
     }

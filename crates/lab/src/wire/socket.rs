@@ -14,13 +14,17 @@ use crate::clock;
 
 /// The rest waits in the kernel, which in the end blocks the writer. Its stamps keep it from being late.
 const HELD_BYTES_MAX: usize = 256 << 10;
-/// From another host, what waits in the kernel does become late. This is more than a link has under way.
-const HELD_FROM_ABROAD_BYTES_MAX: usize = 4 << 20;
+/// From another host, or where a line is shared, what waits in the kernel does become late. This is more than a link
+/// has under way.
+const HELD_ON_TIME_BYTES_MAX: usize = 4 << 20;
 
 pub struct Socket {
     pub real: SocketId,
     /// Of the emulated link.
     pub round_trip: Duration,
+    /// What the lines add to it.
+    pub queue: Duration,
+    on_line: bool,
     /// The far end is on another host, so its stamps mean nothing here.
     abroad: bool,
     /// The end of a write that the kernel had no room for.
@@ -56,6 +60,8 @@ impl Socket {
         Socket {
             real,
             round_trip: Duration::ZERO,
+            queue: Duration::ZERO,
+            on_line: false,
             abroad,
             unsent: Vec::new(),
             unstamper: Unstamper::default(),
@@ -75,7 +81,7 @@ impl Socket {
 
     /// Moves bytes from the kernel onto the link, and off the link once they are due. Returns whether any arrived.
     pub fn advance(&mut self, wire: &mut impl Wire, link: &mut Link, now: Duration, scratch: &mut [u8]) -> bool {
-        self.round_trip = 2 * link.delay();
+        (self.round_trip, self.queue, self.on_line) = (2 * link.delay(), link.queueing(now), link.has_line());
         while self.wants_input() {
             self.take_input(wire, link, now, scratch);
         }
@@ -114,7 +120,7 @@ impl Socket {
     }
 
     pub fn wants_input(&self) -> bool {
-        let bytes_max = if self.abroad { HELD_FROM_ABROAD_BYTES_MAX } else { HELD_BYTES_MAX };
+        let bytes_max = if self.abroad || self.on_line { HELD_ON_TIME_BYTES_MAX } else { HELD_BYTES_MAX };
         self.inflow == Inflow::Pending && self.held_bytes < bytes_max
     }
 

@@ -23,6 +23,7 @@ struct End {
 struct Pair {
     caller: End,
     callee: End,
+    lines: Lines,
 }
 
 pub fn identity(node: NodeId) -> Identity {
@@ -33,11 +34,11 @@ pub fn identity(node: NodeId) -> Identity {
 }
 
 impl End {
-    fn new(node: NodeId) -> End {
+    fn new(node: NodeId, lines: Lines) -> End {
         let identity = identity(node);
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
         let (address, board) = (listener.local_addr().unwrap(), Arc::new(Board::create(1).unwrap()));
-        let wire = FaultyWire::new(Tcp::new(listener, &identity).unwrap(), &identity.charter, board);
+        let wire = FaultyWire::new(Tcp::new(listener, &identity).unwrap(), &identity.charter, board, lines);
         End { wire, address, socket: None, received: Vec::new(), ended: false }
     }
 
@@ -63,7 +64,8 @@ impl End {
 
 impl Pair {
     fn new() -> Pair {
-        Pair { caller: End::new(ENDS.0), callee: End::new(ENDS.1) }
+        let lines = Lines::new(2);
+        Pair { caller: End::new(ENDS.0, lines.clone()), callee: End::new(ENDS.1, lines.clone()), lines }
     }
 
     fn connected() -> Pair {
@@ -139,9 +141,18 @@ fn capacity_and_loss_slow_a_transfer() {
     let mut pair = Pair::connected();
     pair.change(LinkChange::Shape(Shape { mbit_s: Some(8.0), ..Shape::default() }));
     assert!(pair.transfer(&[7; 200_000]) >= Duration::from_millis(200));
-    pair.change(LinkChange::Shape(Shape { delay_ms: 2.0, loss: 0.02, mbit_s: None }));
+    pair.change(LinkChange::Shape(Shape { delay_ms: 2.0, loss: 0.02, ..Shape::default() }));
     // Long enough that a lucky first write, which keeps its slow start, cannot decide it.
     assert!(pair.transfer(&vec![7; 4_000_000]) >= Duration::from_millis(800));
+}
+
+#[test]
+fn the_line_of_either_end_slows_a_transfer() {
+    for end in [ENDS.0, ENDS.1] {
+        let mut pair = Pair::connected();
+        pair.lines.set(end, Some(80.0));
+        assert!(pair.transfer(&vec![7; 6_000_000]) >= Duration::from_millis(600));
+    }
 }
 
 #[test]
@@ -244,7 +255,7 @@ fn how_late_a_delayed_write_arrives() {
     for (bytes, delay_us) in [(100, 0), (100, 3000), (32 << 10, 0), (32 << 10, 3000)] {
         let pair = Pair::connected();
         pair.change(delay(delay_us as f64 / 1e3));
-        let Pair { mut caller, mut callee } = pair;
+        let Pair { mut caller, mut callee, .. } = pair;
         let writer = std::thread::spawn(move || {
             let write = |_| {
                 std::thread::sleep(Duration::from_micros(700));

@@ -132,6 +132,7 @@ impl<E: Ends> Storm<E> {
             delay_ms: self.log_uniform(0.1, 60.0),
             loss: if self.rng.random() { self.log_uniform(0.001, 0.2) } else { 0.0 },
             mbit_s: self.rng.random_bool(0.3).then(|| self.log_uniform(1.0, 100.0)),
+            ..Shape::default()
         }
     }
 

@@ -20,17 +20,19 @@ pub struct Call {
     pub callee: NodeId,
     pub began: Duration,
     pub carrier: Carrier,
+    pub round_trip: Duration,
 }
 
 impl Network {
     /// TCP's round trip, then that of TLS; QUIC has one for both. A dial that fails is left to the machine's next one.
-    pub(super) fn dial(&mut self, call: Call) {
-        let round_trip = 2 * self.hosts[call.dialler.index()].link(call.callee).delay();
-        let done = call.began + if call.carrier == Carrier::Quic { round_trip } else { 2 * round_trip };
-        self.agenda.add(done, Entry::Handshake(call));
+    pub(super) fn dial(&mut self, now: Duration, dialler: NodeId, callee: NodeId, carrier: Carrier) {
+        let link = self.hosts[dialler.index()].link(callee);
+        let round_trip = link.round_trip() + link.queueing(now);
+        let done = now + if carrier == Carrier::Quic { round_trip } else { 2 * round_trip };
+        self.agenda.add(done, Entry::Handshake(Call { dialler, callee, began: now, carrier, round_trip }));
     }
 
-    pub(super) fn finish_dial(&mut self, now: Duration, Call { dialler, callee, began, carrier }: Call) {
+    pub(super) fn finish_dial(&mut self, now: Duration, Call { dialler, callee, began, carrier, round_trip }: Call) {
         let answers = |node: NodeId| self.hosts[node.index()].answering_since.is_some_and(|since| since <= began);
         // Only a move from TCP to QUIC replaces a connection that stands.
         let present = self.hosts[dialler.index()].connections.get(&callee).map(|id| self.connections[id].carrier);
@@ -39,7 +41,7 @@ impl Network {
         }
         let link = self.hosts[dialler.index()].link(callee);
         let through = match carrier {
-            Carrier::Tcp => Dial::new(began, link).poll(now, link),
+            Carrier::Tcp => Dial::taking(began, round_trip).poll(now, link),
             Carrier::Quic => link.stayed_up(began, now) && link.shape().loss < 1.0,
         };
         if !through {
@@ -56,7 +58,8 @@ impl Network {
     /// When calls cross, QUIC stands, or else the call of the lower name.
     pub(super) fn accept(&mut self, now: Duration, id: ConnectionId, callee: NodeId, dialler: NodeId) {
         let (call, host) = (&self.connections[&id], &mut self.hosts[callee.index()]);
-        let delay = host.link(dialler).delay();
+        let link = host.link(dialler);
+        let delay = link.round_trip() - link.delay() + link.queueing(now);
         let crossed = |own: &Connection| own.ends[0].node == callee && call.established <= own.established + delay;
         let own = host.connections.get(&dialler).map(|own| &self.connections[own]);
         let outranked = own.is_some_and(|own| crossed(own) && (own.carrier, dialler) > (call.carrier, callee));

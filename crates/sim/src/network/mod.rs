@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use scree_base::{NodeId, Topology};
-use scree_faults::{FRAMING_BYTES, Link, LinkChange, Links, Pipe, SEND_BUFFER_BYTES_MAX, quic_bytes};
+use scree_faults::{FRAMING_BYTES, Lines, Link, LinkChange, Links, Pipe, SEND_BUFFER_BYTES_MAX, quic_bytes};
 use scree_mesh::limits::KEEP_TIME;
 use scree_mesh::{FRAME_BYTES_MAX, Input, Output, Transmit};
 use scree_net::{Carrier, Choice, Path};
@@ -25,6 +25,7 @@ const QUEUED_BYTES_MAX: usize = 2 * SEND_BUFFER_BYTES_MAX;
 
 pub struct Network {
     hosts: Vec<Host>,
+    pub lines: Lines,
     connections: BTreeMap<ConnectionId, Connection>,
     connections_made: u64,
     agenda: Agenda<Entry>,
@@ -62,8 +63,9 @@ enum Entry {
 
 impl Network {
     pub fn new(topology: &Topology, seed: u64) -> Network {
+        let lines = Lines::new(topology.nodes().count());
         let host = |(node, neighbours): (NodeId, Vec<NodeId>)| Host {
-            links: neighbours.iter().map(|&peer| Link::new(node, peer, seed)).collect(),
+            links: neighbours.iter().map(|&peer| Link::new(node, peer, seed).on(&lines)).collect(),
             neighbours,
             connections: BTreeMap::new(),
             answering_since: None,
@@ -73,6 +75,7 @@ impl Network {
         Network {
             hosts: topology.nodes().zip(topology.neighbours()).map(host).collect(),
             connections: BTreeMap::new(),
+            lines,
             connections_made: 0,
             agenda: Agenda::new(),
             inputs: VecDeque::new(),
@@ -84,7 +87,7 @@ impl Network {
             Output::Send(peer, transmit) => self.send(now, node, peer, &transmit),
             Output::Dial(peer) => {
                 for &carrier in self.hosts[node.index()].choice.dial(now, peer) {
-                    self.dial(Call { dialler: node, callee: peer, began: now, carrier });
+                    self.dial(now, node, peer, carrier);
                 }
             }
             Output::Keep(peer) => self.keep(now, node, peer),
@@ -161,7 +164,6 @@ impl Network {
         while let Some(connection) = self.connections.get_mut(&id) {
             let (source, target) = (connection.ends[from].node, connection.ends[1 - from].node);
             let link = self.hosts[source.index()].link(target);
-            let path = Path::over_ethernet(2 * link.delay());
             match connection.ends[from].outbound.pop(now, link) {
                 None => return connection.ends[from].arm(&mut self.agenda, now, link, id, from),
                 // The writer has not heard that the far end is gone, whose kernel tells it again.
@@ -171,22 +173,24 @@ impl Network {
                 Some(Parcel::Frame(frame)) => {
                     self.hosts[target.index()].choice.handle_frame(source, frame.len());
                     self.inputs.push_back((target, Input::Frame(source, frame)));
-                    self.look_for_loss(now, id, from, path);
+                    self.look_for_loss(now, id, from);
                 }
                 Some(Parcel::Close) => self.disconnect(now, target, source),
             }
         }
     }
 
-    fn look_for_loss(&mut self, now: Duration, id: ConnectionId, from: usize, path: Path) {
+    fn look_for_loss(&mut self, now: Duration, id: ConnectionId, from: usize) {
         let connection = self.connections.get_mut(&id).expect("it has just delivered");
         let (node, source) = (connection.ends[1 - from].node, &mut connection.ends[from]);
-        let (peer, choice) = (source.node, &mut self.hosts[node.index()].choice);
+        let (peer, host) = (source.node, &mut self.hosts[node.index()]);
         if source.take_news_of_loss() {
-            choice.handle_tcp_loss(now, peer, path);
+            let link = host.link(peer);
+            let path = Path { queue: link.queueing(now), ..Path::over_ethernet(2 * link.delay()) };
+            host.choice.handle_tcp_loss(now, peer, path);
         }
-        if connection.carrier == Carrier::Tcp && choice.start_move(now, peer) {
-            self.dial(Call { dialler: node, callee: peer, began: now, carrier: Carrier::Quic });
+        if connection.carrier == Carrier::Tcp && host.choice.start_move(now, peer) {
+            self.dial(now, node, peer, Carrier::Quic);
         }
     }
 

@@ -64,6 +64,7 @@ impl<E: Ends> Simulation<E> {
                 if node.is_relay() { self.relays.kill(node) } else { self.ends.kill(node, unsynced) }
             }
             Fault::Start { disk, .. } if !running => self.start(charter(&self.authority, &self.root, node), disk),
+            Fault::Line { mbit_s, .. } => self.network.lines.set(node, mbit_s),
             Fault::Pause { .. } => self.set_paused(node, true),
             Fault::Resume { .. } => self.set_paused(node, false),
             Fault::Snapshot { .. } if !node.is_relay() => self.ends.snapshot(node),
