@@ -74,13 +74,13 @@ impl Plan {
         f64::from(self.ticks[&ends(a, b)]) * TICK_MS
     }
 
-    /// The events that give each link its delay.
-    pub fn shapes(&self) -> impl Iterator<Item = Fault> + use<> {
+    /// The events that give each link its delay, and the rest of `shape`.
+    pub fn shapes(&self, shape: Shape) -> impl Iterator<Item = Fault> + use<> {
         let mut by_ticks: BTreeMap<u32, Vec<_>> = BTreeMap::new();
         self.ticks.iter().for_each(|(&link, &ticks)| by_ticks.entry(ticks).or_default().push(link));
-        by_ticks.into_iter().map(|(ticks, pairs)| Fault::Shape {
+        by_ticks.into_iter().map(move |(ticks, pairs)| Fault::Shape {
             links: Links::Pairs(pairs),
-            shape: Shape { delay_ms: f64::from(ticks) * TICK_MS, ..Shape::default() },
+            shape: Shape { delay_ms: f64::from(ticks) * TICK_MS, ..shape },
         })
     }
 

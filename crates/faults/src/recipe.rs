@@ -45,7 +45,7 @@ impl Recipe {
 
     fn on(plan: Plan, rng: ChaCha8Rng, load: Load) -> Recipe {
         let mut workload = Workload { topology: plan.topology(), faults: Vec::new(), load };
-        plan.shapes().for_each(|shape| workload.add(0.0, shape));
+        plan.shapes(Shape::default()).for_each(|shape| workload.add(0.0, shape));
         Recipe { rng, plan, workload, spared: BTreeSet::new() }
     }
 
@@ -53,6 +53,18 @@ impl Recipe {
     pub fn flap(mut self) -> Recipe {
         let flap = Flap { up_s: [1.5, 6.0], down_s: [0.4, 2.0], seed: self.rng.random::<u32>().into() };
         self.workload.add(0.0, Fault::Flap { links: Links::All, flap });
+        self
+    }
+
+    /// Gives every link jitter and loss, in place of any other shape so far but its delay.
+    pub fn rough_links(mut self, jitter_ms: f64, loss: f64) -> Recipe {
+        self.plan.shapes(Shape { jitter_ms, loss, ..Shape::default() }).for_each(|shape| self.workload.add(0.0, shape));
+        self
+    }
+
+    /// Puts every node behind a line of its own.
+    pub fn lines(mut self, mbit_s: f64) -> Recipe {
+        self.workload.add(0.0, Fault::Line { nodes: self.topology().nodes().collect(), mbit_s: Some(mbit_s) });
         self
     }
 
