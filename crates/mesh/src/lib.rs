@@ -14,6 +14,7 @@ mod machine;
 pub mod port;
 pub mod relay;
 pub mod slide;
+pub mod trace;
 pub mod wire;
 
 pub use account::{BadEvidence, Conviction, Docket, Evidence, Exclusion, Verdict};

@@ -6,8 +6,10 @@
 
 mod agenda;
 pub mod campaign;
+mod clock;
 mod cores;
 mod costs;
+mod decisions;
 mod ends;
 mod network;
 mod ports;
@@ -19,6 +21,7 @@ mod simulation;
 mod streams;
 
 pub use costs::Costs;
+pub use decisions::{Decisions, TraceLine};
 pub use ends::{Boot, Ends};
 pub use network::Traffic;
 pub use ports::Ports;

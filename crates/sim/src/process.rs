@@ -2,56 +2,40 @@
 
 use std::time::Duration;
 
-use scree_base::Instant;
 use scree_mesh::Input;
 
 use crate::agenda::Alarm;
+use crate::clock::Clock;
 use crate::cores::Cores;
 
 /// A machine that asks for this many turns without time passing would hang its daemon.
 const TURNS_AT_ONCE_MAX: u32 = 10_000;
 
 pub struct Process {
+    pub clock: Clock,
     pub paused: bool,
     pub inbox: Vec<Input>,
     pub alarm: Alarm,
     /// What no core has been booked for yet.
     pub unpaid_work: Duration,
     core_at: Option<Duration>,
-    started: Duration,
-    jumped: Duration,
     last_turn_at: Duration,
     /// Taken at that time.
     turns: u32,
 }
 
 impl Process {
-    pub fn start(now: Duration) -> Process {
+    pub fn start(now: Duration, clock: Clock) -> Process {
         Process {
+            clock,
             paused: false,
             inbox: Vec::new(),
             alarm: Alarm::default(),
             unpaid_work: Duration::ZERO,
             core_at: None,
-            started: now,
-            jumped: Duration::ZERO,
             last_turn_at: now,
             turns: 0,
         }
-    }
-
-    /// Each start begins at zero, so no two nodes need agree.
-    pub fn clock(&self, now: Duration) -> Instant {
-        Instant::START + (now - self.started + self.jumped)
-    }
-
-    /// The simulator's time at which the clock reads `reading`.
-    pub fn when(&self, reading: Instant) -> Duration {
-        (self.started + reading.since_start()).saturating_sub(self.jumped)
-    }
-
-    pub fn jump_clock(&mut self, by: Duration) {
-        self.jumped += by;
     }
 
     /// Takes a place in the queue if it has none. Returns when its turn comes, unless that is now.

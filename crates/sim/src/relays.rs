@@ -30,11 +30,11 @@ impl Relays {
         Relays { slots: std::iter::repeat_with(Slot::default).take(nodes).collect(), gang: Gang::default() }
     }
 
-    pub fn start(&mut self, relay: NodeId, mut machine: Corruptible) {
+    pub fn start(&mut self, relay: NodeId, clock: Instant, mut machine: Corruptible) {
         machine.join(self.gang.clone());
         let slot = &mut self.slots[relay.index()];
         if let Some(Hold { corruption, .. }) = slot.hold {
-            machine.corrupt(Instant::START, corruption);
+            machine.corrupt(clock, corruption);
         }
         slot.machine = Some(machine);
     }

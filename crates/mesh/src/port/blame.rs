@@ -6,6 +6,7 @@ use scree_base::{Instant, NodeId, Signed};
 use super::flight::{Flight, Role, State};
 use super::route::Terrain;
 use crate::account::Custody;
+use crate::trace::{self, Decision};
 
 /// Doubt that falls on a relay the moment a packet is overdue there. A delivery takes it back.
 const OVERDUE_DOUBT: f32 = 0.75;
@@ -94,6 +95,15 @@ impl Flight {
             terrain.dragnet.handle_failure(now, self.sent_at, ends, link);
         }
         let cause = self.cause(terrain, &path);
+        let charged = match (cause, &path[..]) {
+            (Cause::Unexplained, &[.., giver, holder]) => Some(([giver, holder], "no more was heard of it")),
+            (Cause::Excuse(ends), _) if !self.arrived => Some((ends, "its holder could not pass it on")),
+            (Cause::Outage(ends), _) if !self.arrived => Some((ends, "the link was reported down")),
+            _ => None,
+        };
+        if let Some((link, reason)) = charged {
+            trace::note(|| Decision::Charge { link, age: now - self.sent_at, reason });
+        }
         match cause {
             Cause::Unexplained => self.strike_path(now, terrain, &path),
             Cause::Jam => {}

@@ -10,6 +10,7 @@ use super::Port;
 use super::flight::{Cargo, Flight, Role};
 use super::route::Route;
 use super::seal::{Envelope, Errand};
+use crate::trace;
 use crate::wire::{Course, Header, VerifiedPacket};
 
 /// Sealed data, of which any number of packets can be made.
@@ -55,6 +56,7 @@ impl Port {
         let packet = VerifiedPacket::sign(&self.slide.key, header, body.bytes.clone());
         self.traffic.count(role);
         let flight = Flight::new(now, packet.id(), role, body.cargo.clone(), route);
+        trace::note(|| self.explain(now, serial, &flight));
         self.flights.launch(now, &mut self.terrain, serial, flight);
         packet
     }

@@ -4,9 +4,10 @@ use itertools::Itertools;
 use scree_base::{Instant, NodeId};
 use serde::Serialize;
 
-use super::flight::Role;
+use super::flight::{Flight, Role};
 use super::route::{Counts, Standing, Terrain};
 use super::{OWN_LINKS_WATCHED_MAX, Port};
+use crate::trace::Decision;
 use crate::wire::LinkNews;
 
 #[derive(Clone, Debug, Serialize)]
@@ -57,6 +58,24 @@ impl Port {
             traffic: Traffic { lost_on_lanes: self.flights.lost_on_lanes, ..self.traffic },
             relays: RelaySurvey::all(now, &self.terrain),
         }
+    }
+
+    pub(super) fn explain(&self, now: Instant, serial: u64, flight: &Flight) -> Decision {
+        let states = [
+            (self.is_starved(now), ", starved"),
+            (self.terrain.is_famine, ", long starved"),
+            (self.terrain.is_overloaded, ", routes overloaded"),
+            (self.terrain.is_rough, ", heavy loss"),
+            (self.terrain.is_alarmed, ", just resent"),
+            (self.lanes.is_scarce, ", short of bandwidth"),
+            (self.strain.is_strained(now), ", short of CPU"),
+        ];
+        let states: String = states.into_iter().filter_map(|(holds, state)| holds.then_some(state)).collect();
+        let path = flight.route.as_ref().map(|route| route.spine.clone()).unwrap_or_default();
+        let expected_ms = flight.route.as_ref().map_or(0, |route| route.transit(now, &self.terrain).as_millis());
+        let reason =
+            format!("{:?}, {expected_ms} ms expected, {} copies wanted{states}", flight.role, self.copies(now));
+        Decision::Send { serial, offset: flight.cargo.range.start, bytes: flight.bytes() as u64, path, reason }
     }
 
     fn neighbours_up(&self, now: Instant) -> usize {

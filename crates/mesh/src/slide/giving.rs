@@ -7,6 +7,7 @@ use scree_base::{Instant, NodeId, Signed};
 use super::held::WayState;
 use super::{JITTER, Progress, STANDBY_PING_INTERVAL, Slide};
 use crate::account::Custody;
+use crate::trace::{self, Decision};
 use crate::wire::{Course, Frame, Level, Misbehavior, Outcome, PacketId, Refusal, Report};
 
 /// How often waiting packets, which rise with time, are looked at again.
@@ -98,6 +99,7 @@ impl Slide {
             held.exits.iter().for_each(|way| self.links.poke(now, way.peer, JITTER));
             return false;
         };
+        trace::note(|| Decision::HandOver { exit: held.choice(&self.links, peer) });
         if held.is_stranded(&self.links) {
             held.queued_since = now;
         }

@@ -8,6 +8,7 @@ use super::link::JITTER;
 use super::{Links, STANDBY_PING_INTERVAL};
 use crate::account::Discard;
 use crate::limits::HOLD_TIME_MAX;
+use crate::trace::ExitChoice;
 use crate::wire::{Course, LinkNews, VerifiedPacket};
 
 /// What one waiting packet adds to a height: about the time between two packets at full rate.
@@ -103,6 +104,17 @@ impl Held {
             Some((way.elevation + PACKET_HEIGHT * link.backlog() + link.lag(now), way.peer))
         });
         heights.min_by_key(|&(height, _)| height).filter(|&(height, _)| height < own_height).map(|(_, peer)| peer)
+    }
+
+    /// Why `peer`, which [`Held::lower_exit`] has just chosen, comes first.
+    pub fn choice(&self, links: &Links, peer: NodeId) -> ExitChoice {
+        let elevation = self.exits.iter().find(|way| way.peer == peer).map(|way| way.elevation);
+        let lower = self.exits.iter().filter(|way| Some(way.elevation) < elevation);
+        match lower.map(|way| way.state == WayState::Open && is_live(links, way.peer)).max() {
+            None => ExitChoice::Planned,
+            Some(false) => ExitChoice::Detour,
+            Some(true) => ExitChoice::ByHeight,
+        }
     }
 
     /// Whether an exit could take it without a link coming back first.

@@ -127,6 +127,12 @@ impl Network {
         self.hosts[node.index()].answering_since = answering.then_some(now);
     }
 
+    /// False too if there is no such link.
+    pub fn stayed_up(&mut self, [from, to]: [NodeId; 2], since: Duration, now: Duration) -> bool {
+        let host = &mut self.hosts[from.index()];
+        host.neighbours.binary_search(&to).is_ok_and(|rank| host.links[rank].stayed_up(since, now))
+    }
+
     pub fn traffic(&self, node: NodeId) -> Traffic {
         self.hosts[node.index()].traffic
     }

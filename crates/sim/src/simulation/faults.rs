@@ -15,6 +15,9 @@ impl<E: Ends> Simulation<E> {
             self.network.change_links(self.now, links, change);
         }
         for &node in fault.nodes() {
+            if !self.is_sound(node) {
+                self.unsound_until[node.index()] = self.now;
+            }
             self.apply_to_node(fault, node);
             self.wake(node, self.now);
         }
@@ -28,7 +31,7 @@ impl<E: Ends> Simulation<E> {
     /// Moves a node's clock forward, as waking from suspension can.
     pub fn jump_clock(&mut self, node: NodeId, by: Duration) {
         if let Some(process) = &mut self.processes[node.index()] {
-            process.jump_clock(by);
+            process.clock.jump(by);
             self.wake(node, self.now);
         }
     }

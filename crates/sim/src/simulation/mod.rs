@@ -1,5 +1,6 @@
 //! The loop that advances the virtual clock.
 
+mod decisions;
 mod faults;
 
 use std::iter::Peekable;
@@ -12,15 +13,16 @@ use rayon::prelude::*;
 use scree_attack::Corruptible;
 use scree_base::{Authority, Charter, Instant, NodeId, PublicKey, SecretKey, Verified};
 use scree_faults::{Disk, Fault, Hunter, Load, Schedule, Timed, Workload};
-use scree_mesh::{Machine, Settings, Survey};
+use scree_mesh::{Machine, Settings, Survey, trace};
 
 use crate::agenda::Agenda;
+use crate::clock::Clock;
 use crate::cores::{Cores, input_work, output_work};
 use crate::costs::processor_time;
 use crate::network::Network;
 use crate::process::Process;
 use crate::relays::Relays;
-use crate::{Boot, Costs, Ends, Figures, Score, Traffic};
+use crate::{Boot, Costs, Decisions, Ends, Figures, Score, TraceLine, Traffic};
 
 /// How long the mesh runs before the load starts. All times that go in or come out count from the load's start.
 pub(crate) const LEAD_IN: Duration = Duration::from_millis(200);
@@ -37,11 +39,13 @@ pub struct Options {
     pub jitter: Duration,
     /// How many cores all nodes share. By default work takes no time.
     pub cores: Option<NonZeroUsize>,
+    /// Keeps the sender's decisions for [`Simulation::take_trace`].
+    pub trace: bool,
 }
 
 impl Options {
     pub fn new(seed: u64) -> Options {
-        Options { seed, settings: Settings::default(), jitter: Duration::ZERO, cores: None }
+        Options { seed, settings: Settings::default(), jitter: Duration::ZERO, cores: None, trace: false }
     }
 }
 
@@ -49,6 +53,7 @@ impl Options {
 pub struct Simulation<E> {
     options: Options,
     rng: ChaCha8Rng,
+    clock_rng: ChaCha8Rng,
     now: Duration,
     agenda: Agenda<Entry>,
     network: Network,
@@ -66,7 +71,11 @@ pub struct Simulation<E> {
     faults: Vec<Fault>,
     /// By [`NodeId::index`], as are `keys` and `processes`.
     payload_at_last_hunt: Vec<u64>,
+    /// When each node was last corrupt, dead or paused, if it is none of these now.
+    unsound_until: Vec<Duration>,
     score: Score,
+    decisions: Decisions,
+    trace: Vec<TraceLine>,
     /// Of the real processor.
     sender_time: Duration,
 }
@@ -98,6 +107,10 @@ impl<E: Ends> Simulation<E> {
             faults: Vec::new(),
             sender_time: Duration::ZERO,
             payload_at_last_hunt: vec![0; keys.len()],
+            unsound_until: vec![Duration::ZERO; keys.len()],
+            decisions: Decisions::default(),
+            trace: Vec::new(),
+            clock_rng: ChaCha8Rng::seed_from_u64(!options.seed),
             score: Score::new(&load, root.public().signing),
             root: root.public().signing,
             authority: Authority::new(root, topology, |node| keys[node.index()].public()).expect("a checked topology"),
@@ -207,12 +220,12 @@ impl<E: Ends> Simulation<E> {
             Entry::Fault(number) => self.apply(&self.faults[number].clone()),
             Entry::Hunt => self.hunt(),
             Entry::Load => self.offer_load(),
-            Entry::Turn(NodeId::SENDER) => {
-                let before = processor_time();
-                self.take_turn(NodeId::SENDER);
-                self.sender_time += processor_time() - before;
+            Entry::Turn(node) => {
+                let before = (node == NodeId::SENDER).then(processor_time);
+                let decisions = trace::listen(|| self.take_turn(node));
+                self.sender_time += before.map_or(Duration::ZERO, |before| processor_time() - before);
+                decisions.into_iter().for_each(|decision| self.judge(node, decision));
             }
-            Entry::Turn(node) => self.take_turn(node),
         }
     }
 
@@ -236,7 +249,7 @@ impl<E: Ends> Simulation<E> {
             return process.alarm.set(&mut self.agenda, start, Entry::Turn(node));
         }
         assert!(!process.count_turn(self.now), "{node} spins at {:?}", self.now);
-        let (now, clock) = (self.now, process.clock(self.now));
+        let (now, clock) = (self.now, process.clock.read(self.now));
         let running = machine(&mut self.relays, &mut self.ends, node);
         process.inbox.drain(..).for_each(|input| running.handle_input(clock, input));
         if running.poll_timeout().is_some_and(|deadline| deadline <= clock) {
@@ -251,7 +264,7 @@ impl<E: Ends> Simulation<E> {
             self.network.handle_output(now, node, output);
         }
         self.cores.queue(now, std::mem::take(&mut process.unpaid_work));
-        let timeout = running.poll_timeout().map(|deadline| process.when(deadline));
+        let timeout = running.poll_timeout().map(|deadline| process.clock.when(deadline));
         let chores = if node.is_relay() { None } else { self.ends.wake_at(node) };
         if let Some(at) = timeout.into_iter().chain(chores).min() {
             self.wake(node, at.max(now));
@@ -283,12 +296,13 @@ impl<E: Ends> Simulation<E> {
     fn start(&mut self, charter: Verified<Charter>, disk: Disk) {
         let node = charter.node;
         let (key, seed) = (self.keys[node.index()].clone(), self.rng.random());
+        let clock = Clock::draw(self.now, &mut self.clock_rng);
         if node.is_relay() {
-            self.relays.start(node, Corruptible::new(charter, key, seed));
+            self.relays.start(node, clock.read(self.now), Corruptible::new(charter, key, seed));
         } else {
             self.ends.start(Boot { charter, key, settings: self.options.settings.clone(), seed }, disk);
         }
-        self.processes[node.index()] = Some(Process::start(self.now));
+        self.processes[node.index()] = Some(Process::start(self.now, clock));
         self.network.set_answering(self.now, node, true);
     }
 
@@ -297,7 +311,7 @@ impl<E: Ends> Simulation<E> {
     }
 
     fn clock(&self, node: NodeId) -> Instant {
-        self.processes[node.index()].as_ref().map_or(Instant::START, |process| process.clock(self.now))
+        self.processes[node.index()].as_ref().map_or(Instant::START, |process| process.clock.read(self.now))
     }
 }
 

@@ -1,14 +1,16 @@
 //! One workload, in detail.
 
 use std::collections::BTreeSet;
+use std::fs::File;
+use std::io::{BufWriter, Write};
 use std::num::NonZeroUsize;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::Args;
 use scree_faults::{Fault, Unsynced, Workload};
-use scree_sim::{Costs, Ends, Figures, Options, Simulation};
+use scree_sim::{Costs, Decisions, Ends, Figures, Options, Simulation};
 use serde::Serialize;
 
 #[derive(Args)]
@@ -41,6 +43,9 @@ pub struct Run {
     /// Writes the sender's view of the mesh to this file, a JSON line for each second
     #[arg(long)]
     survey: Option<PathBuf>,
+    /// Writes each packet that the sender sends and each failure that it charges to this file, as JSON lines with reasons
+    #[arg(long)]
+    trace: Option<PathBuf>,
     /// Kills every relay on the lanes in use at the start of these seconds, for good
     #[arg(long, value_delimiter = ',')]
     raze_at: Vec<usize>,
@@ -50,6 +55,8 @@ pub struct Run {
 struct Report {
     #[serde(flatten)]
     figures: Figures,
+    #[serde(flatten)]
+    decisions: Decisions,
     #[serde(flatten)]
     costs: Costs,
     /// The median and the largest among the honest, at the end.
@@ -62,7 +69,8 @@ impl Run {
         let workload = self.workload()?;
         let seconds = workload.load.seconds;
         let mut simulation = Simulation::<E>::new(workload, self.options()?);
-        let mut surveys = String::new();
+        let (mut surveys, mut trace) =
+            (self.survey.as_deref().map(create).transpose()?, self.trace.as_deref().map(create).transpose()?);
         for second in 0..seconds.ceil() as usize {
             if self.raze_at.contains(&second) {
                 raze(&mut simulation);
@@ -72,16 +80,17 @@ impl Run {
             if self.verbose {
                 report_second(&simulation, second, exclusions_before);
             }
-            if self.survey.is_some() {
-                surveys += &(serde_json::to_string(&simulation.survey())? + "\n");
+            if let Some(file) = &mut surveys {
+                write_lines(file, [simulation.survey()])?;
             }
-        }
-        if let Some(path) = &self.survey {
-            std::fs::write(path, surveys).with_context(|| format!("cannot write {}", path.display()))?;
+            if let Some(file) = &mut trace {
+                write_lines(file, simulation.take_trace())?;
+            }
         }
         let figures = simulation.run(self.drain_s);
         let held = figures.violations.is_empty() && figures.messages_unsaved == 0;
-        let report = Report { figures, costs: simulation.costs(), relay_heap_kib: weigh_relays(simulation) };
+        let (decisions, costs) = (simulation.decisions().clone(), simulation.costs());
+        let report = Report { figures, decisions, costs, relay_heap_kib: weigh_relays(simulation) };
         println!("{}", serde_json::to_string_pretty(&report)?);
         Ok(held)
     }
@@ -102,9 +111,26 @@ impl Run {
 
     fn options(&self) -> Result<Options> {
         let settings = self.settings.as_deref().map(serde_json::from_str).transpose().context("bad --settings")?;
-        let jitter = Duration::from_micros(self.jitter_us);
-        Ok(Options { settings: settings.unwrap_or_default(), jitter, cores: self.cores, ..Options::new(self.seed) })
+        let (jitter, trace) = (Duration::from_micros(self.jitter_us), self.trace.is_some());
+        Ok(Options {
+            settings: settings.unwrap_or_default(),
+            jitter,
+            cores: self.cores,
+            trace,
+            ..Options::new(self.seed)
+        })
     }
+}
+
+fn create(path: &Path) -> Result<BufWriter<File>> {
+    File::create(path).map(BufWriter::new).with_context(|| format!("cannot write {}", path.display()))
+}
+
+fn write_lines(file: &mut impl Write, lines: impl IntoIterator<Item = impl Serialize>) -> Result<()> {
+    for line in lines {
+        writeln!(file, "{}", serde_json::to_string(&line)?)?;
+    }
+    Ok(file.flush()?)
 }
 
 fn raze<E: Ends>(simulation: &mut Simulation<E>) {
