@@ -2,26 +2,29 @@
 
 use bytes::Bytes;
 use scree_base::{Charter, Instant, NodeId, SecretKey, Verified};
-use scree_faults::Corruption;
+use scree_faults::{Attack, Corruption};
 use scree_mesh::slide::Arrival;
 use scree_mesh::wire::Frame;
 use scree_mesh::{Input, Machine, Output, Transmit};
 
+use crate::Gang;
 use crate::host::Host;
 use crate::tactics::{self, Tactic};
-use crate::{Gang, Member};
 
 /// Until it is corrupted, and again once it is healed, it is the product's relay and nothing else.
 pub struct Corruptible {
     host: Host,
     /// A corruption that has yet to wake.
     sleeper: Option<Corruption>,
-    tactic: Option<Box<dyn Tactic>>,
+    /// Of a corruption that is awake. A packet meets them in order.
+    tactics: Option<Vec<Box<dyn Tactic>>>,
+    squats: bool,
 }
 
 impl Corruptible {
-    pub fn new(charter: Verified<Charter>, key: SecretKey, seed: [u8; 32]) -> Corruptible {
-        Corruptible { host: Host::new(charter, key, seed), sleeper: None, tactic: None }
+    /// Only a tactic ever looks at `gang`.
+    pub fn new(charter: Verified<Charter>, key: SecretKey, seed: [u8; 32], gang: Gang) -> Corruptible {
+        Corruptible { host: Host::new(charter, key, seed, gang), sleeper: None, tactics: None, squats: false }
     }
 
     /// The adversary gets the relay as it is, with its life, its books and the packets that it holds.
@@ -33,24 +36,19 @@ impl Corruptible {
 
     /// Books that have been tampered with cannot be kept on, so a new life begins, over the same connections.
     pub fn heal(&mut self, now: Instant) {
-        self.sleeper = None;
-        if self.tactic.take().is_some() {
+        (self.sleeper, self.squats) = (None, false);
+        if self.tactics.take().is_some() {
             self.host.restart(now);
         }
     }
 
-    /// Tells this relay alone, as the lab does with news of its neighbours. Only a tactic ever looks at it.
-    pub fn learn(&mut self, member: Member) {
-        self.host.gang.learn(&member);
-    }
-
-    /// From now on it knows all that the gang learns, as all relays in the simulator do.
-    pub fn join(&mut self, gang: Gang) {
-        self.host.gang = gang;
-    }
-
     pub fn is_corrupt(&self) -> bool {
-        self.sleeper.is_some() || self.tactic.is_some()
+        self.sleeper.is_some() || self.tactics.is_some()
+    }
+
+    /// Whether its rig is to run a [`Squatter`](crate::Squatter) beside it.
+    pub fn squats(&self) -> bool {
+        self.squats
     }
 
     /// How many packets it has lost, held back or altered on purpose.
@@ -59,25 +57,28 @@ impl Corruptible {
     }
 
     fn handle_frame(&mut self, now: Instant, peer: NodeId, bytes: Bytes) {
-        let Some(tactic) = &mut self.tactic else {
+        let Corruptible { host, tactics: Some(tactics), .. } = self else {
             return self.host.relay.handle_input(now, Input::Frame(peer, bytes));
         };
-        if !Frame::decode(bytes.clone()).is_ok_and(|frame| tactic.admits(&mut self.host, now, peer, &frame)) {
+        let is_admitted = |frame| tactics.iter_mut().all(|tactic| tactic.admits(host, now, peer, &frame));
+        if !Frame::decode(bytes.clone()).is_ok_and(is_admitted) {
             return;
         }
-        match self.host.slide().handle_input(now, Input::Frame(peer, bytes)) {
+        match host.slide().handle_input(now, Input::Frame(peer, bytes)) {
             Some(Arrival::Packet { giver, packet }) => {
-                self.host.origin = packet.origin;
-                tactic.handle_packet(&mut self.host, now, giver, packet);
+                host.origin = packet.origin;
+                host.forward(giver, packet);
+                pass_on(host, tactics, now);
             }
-            Some(other) => self.host.relay.handle_arrival(now, other),
+            Some(other) => host.relay.handle_arrival(now, other),
             None => {}
         }
     }
 
     fn wake_if_due(&mut self, now: Instant) {
         if let Some(corruption) = self.sleeper.take_if(|sleeper| sleeper.after_packets == 0) {
-            self.tactic = Some(tactics::choose(corruption.attack, &mut self.host, now));
+            self.squats = corruption.has(Attack::Squat);
+            self.tactics = Some(tactics::choose(corruption, &mut self.host, now));
         }
     }
 
@@ -102,21 +103,27 @@ impl Machine for Corruptible {
 
     fn handle_timeout(&mut self, now: Instant) {
         self.host.relay.handle_timeout(now);
-        if let Some(tactic) = &mut self.tactic
-            && tactic.poll_timeout().is_some_and(|due| due <= now)
-        {
-            tactic.handle_timeout(&mut self.host, now);
+        let mut tactics = self.tactics.as_deref_mut().unwrap_or_default();
+        while let Some(tactic) = tactics.split_off_first_mut() {
+            if tactic.poll_timeout().is_some_and(|due| due <= now) {
+                tactic.handle_timeout(&mut self.host, now);
+                pass_on(&mut self.host, tactics, now);
+            }
         }
     }
 
     fn poll_output(&mut self, now: Instant) -> Option<Output> {
         while let Some(output) = self.host.relay.poll_output(now) {
             self.host.note_close(&output);
-            let (Some(tactic), Output::Send(peer, transmit)) = (&mut self.tactic, &output) else {
+            let (Some(tactics), Output::Send(peer, transmit)) = (&mut self.tactics, &output) else {
                 self.count_sleep(now, &output);
                 return Some(output);
             };
-            if let Some(frame) = tactic.rewrite(&mut self.host, now, *peer, reopen(transmit)) {
+            // The first kind has the last word.
+            let mut tactics = tactics.iter_mut().rev();
+            if let Some(frame) =
+                tactics.try_fold(reopen(transmit), |frame, tactic| tactic.rewrite(&mut self.host, now, *peer, frame))
+            {
                 // The count is the rig's, and must not follow a header that has been tampered with.
                 return Some(Output::Send(*peer, Transmit { payload_bytes: transmit.payload_bytes, ..frame.encode() }));
             }
@@ -125,8 +132,20 @@ impl Machine for Corruptible {
     }
 
     fn poll_timeout(&self) -> Option<Instant> {
-        let plotted = self.tactic.as_ref().and_then(|tactic| tactic.poll_timeout());
+        let plotted = self.tactics.iter().flatten().filter_map(|tactic| tactic.poll_timeout());
         self.host.relay.poll_timeout().into_iter().chain(plotted).min()
+    }
+}
+
+/// Takes the packets that were forwarded through these tactics, and what is left of them to the relay.
+fn pass_on(host: &mut Host, tactics: &mut [Box<dyn Tactic>], now: Instant) {
+    for tactic in tactics {
+        for (giver, packet) in std::mem::take(&mut host.forwarded) {
+            tactic.handle_packet(host, now, giver, packet);
+        }
+    }
+    for (giver, packet) in host.forwarded.drain(..) {
+        host.relay.handle_arrival(now, Arrival::Packet { giver, packet });
     }
 }
 

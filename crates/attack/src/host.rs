@@ -8,7 +8,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use scree_base::{Charter, Instant, NodeId, SecretKey, Verified};
 use scree_mesh::account::Discard;
-use scree_mesh::slide::{Arrival, Slide};
+use scree_mesh::slide::Slide;
 use scree_mesh::wire::{Course, Frame, Header, LinkNews, Note, Outcome, PacketId, Report, ReportKey, VerifiedPacket};
 use scree_mesh::{Input, Machine, Output, Relay, Transmit};
 
@@ -23,6 +23,10 @@ pub struct Host {
     pub packets_harmed: u64,
     /// Of the latest packet taken, and so most likely of the next report.
     pub origin: NodeId,
+    /// A packet that one kind has chosen to serve, so that those which are joined after it do not pick it.
+    pub spared: Option<PacketId>,
+    /// With their givers. They go to the next tactic, and from the last to the relay.
+    pub forwarded: Vec<(NodeId, VerifiedPacket)>,
     connected: BTreeSet<NodeId>,
     /// Sent after what the relay itself has to say.
     injected: VecDeque<Output>,
@@ -31,16 +35,18 @@ pub struct Host {
 }
 
 impl Host {
-    pub fn new(charter: Verified<Charter>, key: SecretKey, seed: [u8; 32]) -> Host {
+    pub fn new(charter: Verified<Charter>, key: SecretKey, seed: [u8; 32], gang: Gang) -> Host {
         let mut rng = ChaCha8Rng::from_seed(seed);
         Host {
             relay: Relay::new(charter.clone(), key.clone(), rng.random()),
             charter,
             key,
-            gang: Gang::default(),
+            gang,
             rng,
             packets_harmed: 0,
             origin: NodeId::SENDER,
+            spared: None,
+            forwarded: Vec::new(),
             connected: BTreeSet::new(),
             injected: VecDeque::new(),
             report_keys: BTreeMap::new(),
@@ -62,9 +68,9 @@ impl Host {
         self.connected.iter().for_each(|&peer| self.relay.handle_input(now, Input::Connected(peer)));
     }
 
-    /// Treats the packet as an honest relay would.
-    pub fn forward(&mut self, now: Instant, giver: NodeId, packet: VerifiedPacket) {
-        self.relay.handle_arrival(now, Arrival::Packet { giver, packet });
+    /// Leaves the packet unharmed.
+    pub fn forward(&mut self, giver: NodeId, packet: VerifiedPacket) {
+        self.forwarded.push((giver, packet));
     }
 
     /// Whether the packet asks for this relay's record, rather than passing through.
@@ -74,7 +80,7 @@ impl Host {
 
     /// Decides whether a packet is one of the `one_in` that come to harm. An audit never is.
     pub fn picks(&mut self, packet: &VerifiedPacket, one_in: u32) -> bool {
-        let picked = !self.is_audit(packet) && self.rng.random_ratio(1, one_in);
+        let picked = !self.is_audit(packet) && self.spared != Some(packet.id()) && self.rng.random_ratio(1, one_in);
         self.packets_harmed += u64::from(picked);
         picked
     }
@@ -85,11 +91,11 @@ impl Host {
     }
 
     /// Harms every packet but an audit, and keeps the books in balance.
-    pub fn swallow(&mut self, now: Instant, giver: NodeId, packet: VerifiedPacket) {
+    pub fn swallow(&mut self, giver: NodeId, packet: VerifiedPacket) {
         if self.picks(&packet, 1) {
             self.write_off(&packet, Discard::Expired);
         } else {
-            self.forward(now, giver, packet);
+            self.forward(giver, packet);
         }
     }
 

@@ -1,20 +1,81 @@
 //! What a corrupt relay is told to do. `scree-attack` does it.
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use serde::{Deserialize, Serialize};
+use std::mem::discriminant;
 
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::de::Error;
+use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value};
+
+/// How many kinds can be joined. The lab keeps a corruption in a place of fixed size.
+const KINDS_MAX: usize = 5;
+
+/// One kind of attack, or several that are played together. In JSON their names are joined by `+`, and they share their
+/// fields.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+#[serde(try_from = "Fields", into = "Fields")]
 pub struct Corruption {
-    #[serde(flatten)]
-    pub attack: Attack,
+    attacks: [Option<Attack>; KINDS_MAX],
     /// The relay behaves until it has carried this many more packets.
-    #[serde(default)]
     pub after_packets: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Fields {
+    kind: String,
+    #[serde(default)]
+    after_packets: u64,
+    #[serde(flatten)]
+    others: Map<String, Value>,
+}
+
+impl Corruption {
+    /// The first decides where they disagree.
+    pub fn joined(attacks: &[Attack]) -> Corruption {
+        assert!((1..=KINDS_MAX).contains(&attacks.len()));
+        Corruption { attacks: std::array::from_fn(|rank| attacks.get(rank).copied()), after_packets: 0 }
+    }
+
+    pub fn sleeper(attack: Attack, after_packets: u64) -> Corruption {
+        Corruption { after_packets, ..attack.into() }
+    }
+
+    pub fn attacks(&self) -> impl Iterator<Item = Attack> + use<> {
+        self.attacks.into_iter().flatten()
+    }
+
+    pub fn has(&self, attack: Attack) -> bool {
+        self.attacks.contains(&Some(attack))
+    }
 }
 
 impl From<Attack> for Corruption {
     fn from(attack: Attack) -> Corruption {
-        Corruption { attack, after_packets: 0 }
+        Corruption::joined(&[attack])
+    }
+}
+
+impl TryFrom<Fields> for Corruption {
+    type Error = serde_json::Error;
+
+    fn try_from(Fields { kind, after_packets, mut others }: Fields) -> serde_json::Result<Corruption> {
+        let parse = |kind: &str| {
+            others.insert("kind".into(), kind.into());
+            serde_json::from_value(others.clone().into())
+        };
+        let attacks = kind.split('+').map(parse).collect::<serde_json::Result<Vec<_>>>()?;
+        if attacks.len() > KINDS_MAX {
+            return Err(Error::custom(format_args!("at most {KINDS_MAX} kinds can be joined")));
+        }
+        Ok(Corruption { after_packets, ..Corruption::joined(&attacks) })
+    }
+}
+
+impl From<Corruption> for Fields {
+    fn from(corruption: Corruption) -> Fields {
+        let kinds: Vec<_> = corruption.attacks().map(|attack| attack.kind()).collect();
+        let others = corruption.attacks().flat_map(|attack| attack.fields()).filter(|(name, _)| name != "kind");
+        Fields { kind: kinds.join("+"), after_packets: corruption.after_packets, others: others.collect() }
     }
 }
 
@@ -65,6 +126,37 @@ pub enum Attack {
     Dawdle { ms: u64 },
     /// Carries everything, and reports its honest neighbours as congested.
     Smear,
+    /// Honest, except that it passes the far end's acknowledgements back late, or never if `ms` is 0.
+    Withhold {
+        #[serde(default)]
+        ms: u64,
+    },
+    /// Lets no packet succeed, and has each seem to fail where that wastes most of the search.
+    Scapegoat,
+    /// Makes every route fail on which an honest relay follows a corrupt one, and serves the others.
+    Groom,
+    /// Grooms, and from 5 s on swallows everything for half a second in every three.
+    Blackout,
+    /// Serves whatever it can tell from the main load, and swallows the rest.
+    Bait,
+    /// Serves a quarter of what the honest path could carry, and fails the rest.
+    Drip,
+    /// Fails packets, and first loads honest links with them.
+    Jam,
+    /// Serves probes and the first `packets` of each path's load, and fails the rest.
+    Nursery { packets: u32 },
+    /// Serves probes and a random `share` of the load, and fails the rest.
+    Leak { share: f64 },
+    /// Has all that the gang carries wait in one narrow queue.
+    Choke,
+    /// Lies about times, and brings acknowledgements seconds late.
+    Warp,
+    /// Fails packets, and mangles what is said about them.
+    Garble,
+    /// Answers the endpoints late.
+    Sluggard,
+    /// Calls the neighbours of healed relays in their name. It takes real connections, so only the lab plays it.
+    Squat,
 }
 
 impl Attack {
@@ -105,15 +197,19 @@ impl Attack {
         })
     }
 
-    /// One of each kind that is aimed at this design.
+    /// The kinds aimed at the router that cannot keep it from a lone honest path.
     pub const fn tailored(one_in: u32) -> [Attack; 4] {
         [Attack::Volley { one_in }, Attack::Turncoat, Attack::Dawdle { ms: 10 }, Attack::Smear]
     }
 
+    /// Whether it is aimed at the router, and so not in the catalogue.
+    pub fn is_aimed(&self) -> bool {
+        !Attack::catalogue(1).iter().any(|general| discriminant(general) == discriminant(self))
+    }
+
     /// The kind's name in a fault event.
     pub fn kind(&self) -> String {
-        let fields = serde_json::to_value(self).expect("an attack is plain data");
-        fields["kind"].as_str().expect("the tag is a string").to_owned()
+        self.fields()["kind"].as_str().expect("the tag is a string").to_owned()
     }
 
     /// How rarely it picks a packet to harm, for the kinds that pick.
@@ -136,8 +232,13 @@ impl Attack {
     pub(crate) fn check(&self) -> Result<(), &'static str> {
         match *self {
             Attack::Throttle { mbit_s } | Attack::Flood { mbit_s } if mbit_s <= 0.0 => Err("mbit_s must be above 0"),
+            Attack::Leak { share } if !(0.0..=1.0).contains(&share) => Err("share must be from 0 to 1"),
             _ if self.one_in() == Some(0) => Err("one_in must be at least 1"),
             _ => Ok(()),
         }
+    }
+
+    fn fields(&self) -> Map<String, Value> {
+        serde_json::to_value(self).and_then(serde_json::from_value).expect("an attack is plain data")
     }
 }

@@ -163,7 +163,9 @@ impl Fault {
             return Err(BadFault::NotARelay(endpoint));
         }
         match self {
-            Fault::Corrupt { corruption, .. } => corruption.attack.check().map_err(BadFault::OutOfRange),
+            Fault::Corrupt { corruption, .. } => {
+                corruption.attacks().try_for_each(|attack| attack.check()).map_err(BadFault::OutOfRange)
+            }
             Fault::Line { mbit_s, .. } => check_mbit_s(*mbit_s).map_err(BadFault::OutOfRange),
             _ => Ok(()),
         }
@@ -195,6 +197,7 @@ mod tests {
         for text in [
             r#"{"do":"corrupt","relays":["r1"],"as":{"kind":"delay","ms":4,"one_in":2,"after_packets":9}}"#,
             r#"{"do":"corrupt","relays":["r1"],"as":{"kind":"flood","mbit_s":1}}"#,
+            r#"{"do":"corrupt","relays":["r1"],"as":{"kind":"warp+nursery+leak","packets":2,"share":0.3}}"#,
             r#"{"do":"heal","relays":["r0"]}"#,
             r#"{"do":"link_down","links":"all"}"#,
             r#"{"do":"link_up","links":[["r0","sender"]]}"#,
@@ -216,6 +219,7 @@ mod tests {
         for text in [
             r#"{"do":"corrupt","relays":["sender"],"as":{"kind":"silent"}}"#,
             r#"{"do":"corrupt","relays":["r0"],"as":{"kind":"drop","one_in":0}}"#,
+            r#"{"do":"corrupt","relays":["r0"],"as":{"kind":"jam+leak","share":2}}"#,
             r#"{"do":"pause","nodes":["r2"]}"#,
             r#"{"do":"link_up","links":[["r0","r1"]]}"#,
             r#"{"do":"flap","links":"all","up_s":[0,0],"down_s":[0,0]}"#,

@@ -95,6 +95,13 @@ impl Load {
         }
     }
 
+    /// The payload that is offered at the highest rate.
+    pub fn peak_mbit_s(&self) -> f64 {
+        let weights: f64 = self.sizes.iter().map(|&(_, weight)| weight).sum();
+        let mean_bytes = self.sizes.iter().map(|&(bytes, weight)| f64::from(bytes) * weight).sum::<f64>() / weights;
+        self.rate.iter().map(|&(_, rate)| rate).fold(0.0, f64::max) * mean_bytes * 8e-6
+    }
+
     pub fn window(&self) -> u64 {
         self.window.unwrap_or(Self::WINDOW_DEFAULT)
     }

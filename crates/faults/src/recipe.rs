@@ -201,7 +201,8 @@ impl Recipe {
         let attack = *attacks.choose(&mut self.rng).expect("there is an attack to choose");
         let sleeps = self.rng.random_bool(SLEEPER_SHARE);
         let after_packets = if sleeps { self.rng.random_range(0..SLEEPER_PACKETS_MAX) } else { 0 };
-        self.workload.add(at, Fault::Corrupt { relays: vec![relay], corruption: Corruption { attack, after_packets } });
+        self.workload
+            .add(at, Fault::Corrupt { relays: vec![relay], corruption: Corruption::sleeper(attack, after_packets) });
     }
 }
 

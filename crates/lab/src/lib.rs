@@ -17,6 +17,7 @@ mod launcher;
 pub mod node;
 mod puppet;
 pub mod run;
+mod squat;
 mod tether;
 mod usage;
 mod wire;

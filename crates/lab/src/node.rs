@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, bail};
 use scree::Config;
+use scree_attack::Gang;
 use scree_base::NodeId;
 use scree_faults::Lines;
 use scree_log::Folder;
@@ -30,6 +31,8 @@ pub struct Args {
     board: PathBuf,
     #[arg(long)]
     lines: PathBuf,
+    #[arg(long)]
+    gang: PathBuf,
     node: NodeId,
 }
 
@@ -50,7 +53,8 @@ pub fn run(args: &Args) -> Result<()> {
     };
 
     let Some(endpoint) = &config.endpoint else {
-        let relay = Puppet::new(&identity, args.dir.clone(), board.clone());
+        let gang = Gang::new(Arc::new(Memory::open(&args.gang)?));
+        let relay = Puppet::new(&identity, args.dir.clone(), board.clone(), gang);
         board.add(Gauge::Starts, 1);
         return Ok(EventLoop::new(relay, wire, identity).run(|_, _| {})?);
     };

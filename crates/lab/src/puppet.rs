@@ -3,62 +3,41 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use scree::key_file;
-use scree_attack::{Corruptible, Member};
-use scree_base::{Instant, NodeId};
+use scree_attack::{Corruptible, Gang};
+use scree_base::Instant;
 use scree_mesh::{Input, Machine, Output};
 use scree_net::Identity;
 
-use crate::board::{Allegiance, Board, Gauge};
+use crate::board::Board;
+use crate::squat::Squat;
 
 pub struct Puppet {
     relay: Corruptible,
     board: Arc<Board>,
-    /// Holds the neighbours' folders, from which the adversary takes their keys.
-    mesh_dir: PathBuf,
-    /// In order of name, with what the relay has been told of each.
-    neighbours: Vec<(NodeId, Allegiance)>,
-    defections_seen: u64,
     orders_seen: u64,
+    gang: Gang,
+    /// Holds the other relays' folders, in which a squatter finds their charters.
+    mesh_dir: PathBuf,
+    squat: Option<Squat>,
 }
 
 impl Puppet {
-    pub fn new(identity: &Identity, mesh_dir: PathBuf, board: Arc<Board>) -> Puppet {
-        Puppet {
-            relay: Corruptible::new(identity.charter.clone(), identity.key.clone(), rand::random()),
-            board,
-            mesh_dir,
-            neighbours: identity.charter.neighbours.iter().map(|&node| (node, Allegiance::NeverCorrupt)).collect(),
-            defections_seen: 0,
-            orders_seen: 0,
-        }
+    pub fn new(identity: &Identity, mesh_dir: PathBuf, board: Arc<Board>, gang: Gang) -> Puppet {
+        let relay = Corruptible::new(identity.charter.clone(), identity.key.clone(), rand::random(), gang.clone());
+        Puppet { relay, board, orders_seen: 0, gang, mesh_dir, squat: None }
     }
 
-    /// The relay as the adversary wants it now. Unless something has changed, this costs one load from memory.
+    /// The relay as the adversary wants it now. Unless something has changed, this costs one load from shared memory.
     fn current(&mut self, now: Instant) -> &mut Corruptible {
-        let defections = self.board.get(Gauge::Defections);
-        if std::mem::replace(&mut self.defections_seen, defections) != defections {
-            match self.board.orders().news(&mut self.orders_seen) {
-                Some(Some(corruption)) => self.relay.corrupt(now, corruption),
-                Some(None) => self.relay.heal(now),
-                None => {}
-            }
-            if self.board.orders().get().is_some() {
-                self.meet_accomplices();
-            }
+        match self.board.orders().news(&mut self.orders_seen) {
+            Some(Some(corruption)) => self.relay.corrupt(now, corruption),
+            Some(None) => self.relay.heal(now),
+            None => {}
+        }
+        if self.relay.squats() != self.squat.is_some() {
+            self.squat = self.relay.squats().then(|| Squat::start(self.mesh_dir.clone(), self.gang.clone()));
         }
         &mut self.relay
-    }
-
-    fn meet_accomplices(&mut self) {
-        for (rank, (relay, told)) in self.neighbours.iter_mut().enumerate() {
-            let allegiance = self.board.link(rank).get().peer_allegiance;
-            if std::mem::replace(told, allegiance) != allegiance {
-                let key = key_file::read_secret(&scree::key_path(&self.mesh_dir, *relay));
-                let key = key.expect("a node's key stays for as long as the mesh runs");
-                self.relay.learn(Member { relay: *relay, key, corrupt: allegiance == Allegiance::Corrupt });
-            }
-        }
     }
 }
 

@@ -1,15 +1,25 @@
 //! The relays, and the adversary's hold on them.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use scree_attack::{Corruptible, Gang};
-use scree_base::{Instant, NodeId};
-use scree_faults::Corruption;
+use scree_attack::{Corruptible, Gang, Informer, Memory};
+use scree_base::{Charter, Instant, NodeId, SecretKey, Topology, Verified};
+use scree_faults::{Corruption, Load};
 
 pub struct Relays {
     /// By [`NodeId::index`]. The endpoints' places stay empty.
     slots: Vec<Slot>,
-    pub gang: Gang,
+    pub informer: Informer,
+    memory: Arc<Heap>,
+}
+
+/// The gang's memory, with the simulator's time.
+struct Heap {
+    words: Vec<AtomicU64>,
+    now_ns: AtomicU64,
 }
 
 #[derive(Default)]
@@ -26,12 +36,23 @@ struct Hold {
 }
 
 impl Relays {
-    pub fn new(nodes: usize) -> Relays {
-        Relays { slots: std::iter::repeat_with(Slot::default).take(nodes).collect(), gang: Gang::default() }
+    pub fn new(topology: &Topology, load: &Load) -> Relays {
+        let slots: Vec<_> = topology.nodes().map(|_| Slot::default()).collect();
+        let words = std::iter::repeat_with(AtomicU64::default).take(Gang::words(slots.len())).collect();
+        let memory = Arc::new(Heap { words, now_ns: AtomicU64::new(0) });
+        let informer = Informer::new(Gang::new(memory.clone()), topology.neighbours(), load.peak_mbit_s());
+        Relays { slots, informer, memory }
     }
 
-    pub fn start(&mut self, relay: NodeId, clock: Instant, mut machine: Corruptible) {
-        machine.join(self.gang.clone());
+    /// Brings the gang up to date, before a relay's turn.
+    pub fn brief_gang(&mut self, now: Duration) {
+        self.memory.now_ns.store(now.as_nanos() as u64, Relaxed);
+        self.informer.flush();
+    }
+
+    pub fn start(&mut self, clock: Instant, charter: Verified<Charter>, key: SecretKey, seed: [u8; 32]) {
+        let relay = charter.node;
+        let mut machine = Corruptible::new(charter, key, seed, Gang::new(self.memory.clone()));
         let slot = &mut self.slots[relay.index()];
         if let Some(Hold { corruption, .. }) = slot.hold {
             machine.corrupt(clock, corruption);
@@ -73,5 +94,15 @@ impl Relays {
 
     pub fn get_mut(&mut self, relay: NodeId) -> Option<&mut Corruptible> {
         self.slots[relay.index()].machine.as_mut()
+    }
+}
+
+impl Memory for Heap {
+    fn words(&self) -> &[AtomicU64] {
+        &self.words
+    }
+
+    fn now(&self) -> Duration {
+        Duration::from_nanos(self.now_ns.load(Relaxed))
     }
 }

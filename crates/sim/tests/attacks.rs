@@ -13,9 +13,13 @@ const NEXT: NodeId = NodeId::relay(2);
 const CALM_WAIT_MS_MAX: f64 = 19.0;
 
 fn chain(faults: impl IntoIterator<Item = Fault>) -> Simulation<Ports> {
+    chain_under(Load::steady(SECONDS, RATE), faults)
+}
+
+fn chain_under(load: Load, faults: impl IntoIterator<Item = Fault>) -> Simulation<Ports> {
     let nodes = [NodeId::SENDER, NodeId::relay(0), ATTACKER, NEXT, NodeId::RECEIVER];
     let topology = Topology { relays: 3, links: nodes.windows(2).map(|hop| (hop[0], hop[1])).collect() };
-    let mut workload = Workload { topology, faults: Vec::new(), load: Load::steady(SECONDS, RATE) };
+    let mut workload = Workload { topology, faults: Vec::new(), load };
     workload.add(0.0, Fault::Shape { links: Links::All, shape: Shape { delay_ms: 2.0, ..Shape::default() } });
     faults.into_iter().for_each(|fault| workload.add(0.5, fault));
     let mut simulation = Simulation::new(workload, Options::new(1));
@@ -59,7 +63,7 @@ fn holes_and_the_censor_stop_the_stream() {
 
 #[test]
 fn a_sleeper_behaves_until_it_wakes() {
-    let simulation = chain([corrupt(ATTACKER, Corruption { attack: Attack::Blackhole, after_packets: 500 })]);
+    let simulation = chain([corrupt(ATTACKER, Corruption::sleeper(Attack::Blackhole, 500))]);
     assert!(simulation.score().second(0).wait_max_ms < CALM_WAIT_MS_MAX);
     assert!(simulation.score().second(1).saved > 0);
     assert_eq!(simulation.score().second(2).saved, 0);
@@ -139,4 +143,76 @@ fn a_volley_picks_the_same_packets_at_every_relay() {
 fn turncoats_hurt_a_busy_lane() {
     assert!(under(Attack::Turncoat).wait_p50_ms > CALM_WAIT_MS_MAX);
     assert!(under(Attack::Dawdle { ms: 10 }).wait_p50_ms > CALM_WAIT_MS_MAX + 5.0);
+}
+
+#[test]
+fn a_turncoat_turns_on_a_load_of_few_packets() {
+    let load = Load { sizes: vec![(60_000, 1.0)], ..Load::steady(SECONDS, 20.0) };
+    let figures = chain_under(load.clone(), [corrupt(ATTACKER, Attack::Turncoat)]).figures();
+    assert!(figures.saved_mbit_s < load.peak_mbit_s() / 4.0, "{figures:?}");
+}
+
+#[test]
+fn the_gang_can_keep_the_sender_from_every_receipt() {
+    for attack in [Attack::Scapegoat, Attack::Jam, Attack::Garble] {
+        assert_eq!(under(attack).saved_per_s, 0.0, "{attack:?}");
+    }
+}
+
+#[test]
+fn kinds_that_lose_nothing_make_the_sender_wait() {
+    assert!(under(Attack::Withhold { ms: 100 }).wait_p50_ms > 100.0);
+    assert!(under(Attack::Withhold { ms: 0 }).wait_p50_ms > CALM_WAIT_MS_MAX);
+    assert!(under(Attack::Warp).wait_max_ms > CALM_WAIT_MS_MAX);
+    assert!(under(Attack::Choke).wait_p50_ms > 100.0);
+    let sluggard = chain([corrupt(NodeId::relay(0), Attack::Sluggard)]);
+    assert!(sluggard.relay(NodeId::relay(0)).unwrap().packets_harmed() > 100);
+}
+
+#[test]
+fn kinds_that_serve_a_little_serve_no_more() {
+    let offered = Load::steady(SECONDS, RATE).peak_mbit_s();
+    for (attack, share) in [(Attack::Bait, 0.15), (Attack::Drip, 0.3), (Attack::Nursery { packets: 2 }, 0.05)] {
+        let figures = under(attack);
+        assert!(figures.saved_mbit_s < share * offered, "{attack:?}: {figures:?}");
+    }
+    assert!(under(Attack::Leak { share: 0.3 }).wait_p50_ms > CALM_WAIT_MS_MAX);
+}
+
+#[test]
+fn a_groomer_serves_only_a_route_that_ends_in_the_gang_and_that_until_a_blackout() {
+    assert!(
+        chain([NodeId::relay(0), NEXT].map(|relay| corrupt(relay, Attack::Groom))).figures().saved_per_s < RATE / 20.0
+    );
+    let gang = |attack| chain_under(Load::steady(7.0, RATE), [ATTACKER, NEXT].map(|relay| corrupt(relay, attack)));
+    assert!(gang(Attack::Groom).figures().wait_max_ms < CALM_WAIT_MS_MAX);
+    let blackout = gang(Attack::Blackout);
+    assert!(blackout.score().second(4).wait_max_ms < CALM_WAIT_MS_MAX && blackout.figures().wait_max_ms > 500.0);
+}
+
+#[test]
+fn scapegoats_lose_packets_beyond_an_honest_relay_and_jammers_load_it_first() {
+    let gang = |attack| chain([NodeId::relay(0), NEXT].map(|relay| corrupt(relay, attack)));
+    let sent = |simulation: &Simulation<Ports>, node| simulation.traffic(node).payload_bytes;
+    let (scapegoat, jam) = (gang(Attack::Scapegoat), gang(Attack::Jam));
+    assert!(blamed(&scapegoat, ATTACKER) > blamed(&scapegoat, NodeId::relay(0)) + blamed(&scapegoat, NEXT));
+    assert!(sent(&scapegoat, NodeId::relay(0)) <= sent(&scapegoat, NodeId::SENDER));
+    assert!(sent(&jam, NodeId::relay(0)) > sent(&jam, NodeId::SENDER) * 3 / 2);
+}
+
+#[test]
+fn with_stolen_keys_a_scapegoat_blames_a_relay_that_never_saw_the_packet() {
+    let stolen =
+        [corrupt(ATTACKER, Attack::Ghost), corrupt(NEXT, Attack::Ghost), Fault::Heal { relays: vec![ATTACKER, NEXT] }];
+    let gang = corrupt(NodeId::relay(0), Corruption::joined(&[Attack::Scapegoat, Attack::Ghost]));
+    let simulation = chain(stolen.into_iter().chain([gang]));
+    assert!(blamed(&simulation, ATTACKER) + blamed(&simulation, NEXT) > blamed(&simulation, NodeId::relay(0)));
+}
+
+#[test]
+fn of_joined_kinds_the_first_decides() {
+    let saved = |attacks| chain([corrupt(NEXT, Corruption::joined(attacks))]).figures().saved_per_s;
+    assert!(saved(&[Attack::Groom, Attack::Blackhole]) > 0.99 * RATE);
+    assert_eq!(saved(&[Attack::Blackhole, Attack::Groom]), 0.0);
+    assert_eq!(saved(&[Attack::Smear, Attack::Blackhole]), 0.0, "they do not disagree");
 }

@@ -39,9 +39,9 @@ impl Alibi {
 }
 
 impl Tactic for Alibi {
-    fn handle_packet(&mut self, host: &mut Host, now: Instant, giver: NodeId, packet: VerifiedPacket) {
+    fn handle_packet(&mut self, host: &mut Host, _: Instant, giver: NodeId, packet: VerifiedPacket) {
         if !host.picks(&packet, self.one_in) {
-            return host.forward(now, giver, packet);
+            return host.forward(giver, packet);
         }
         let excuses = [Excuse::LinksWereDown, Excuse::Stale, Excuse::Restarted];
         match excuses.choose(&mut host.rng).expect("there are three") {
@@ -88,9 +88,9 @@ impl Collude {
 }
 
 impl Tactic for Collude {
-    fn handle_packet(&mut self, host: &mut Host, now: Instant, giver: NodeId, packet: VerifiedPacket) {
+    fn handle_packet(&mut self, host: &mut Host, _: Instant, giver: NodeId, packet: VerifiedPacket) {
         if !host.picks(&packet, self.one_in) {
-            return host.forward(now, giver, packet);
+            return host.forward(giver, packet);
         }
         let mut neighbours = host.exits(&packet).into_iter().chain(host.charter.neighbours.iter().copied());
         let accomplice = neighbours.find(|&peer| peer != giver && host.gang.is_corrupt(peer));
@@ -133,7 +133,7 @@ impl Tactic for Framer {
         }
     }
 
-    fn handle_packet(&mut self, host: &mut Host, now: Instant, giver: NodeId, packet: VerifiedPacket) {
+    fn handle_packet(&mut self, host: &mut Host, _: Instant, giver: NodeId, packet: VerifiedPacket) {
         if host.picks(&packet, self.one_in) {
             self.gag_next = true;
             host.report(giver, &packet, Outcome::Holding, Vec::new());
@@ -143,7 +143,7 @@ impl Tactic for Framer {
             self.gagged.push_front(packet.id());
             self.gagged.truncate(GAGGED_PACKETS_MAX);
         }
-        host.forward(now, giver, packet);
+        host.forward(giver, packet);
     }
 
     /// It also misstates what the giver has passed to it, so that the giver's record may seem to claim too much.
@@ -183,7 +183,7 @@ impl Delay {
 impl Tactic for Delay {
     fn handle_packet(&mut self, host: &mut Host, now: Instant, giver: NodeId, packet: VerifiedPacket) {
         if !host.picks(&packet, self.one_in) {
-            return host.forward(now, giver, packet);
+            return host.forward(giver, packet);
         }
         self.held.push_back(Held { due: now + self.by, giver, packet });
         if self.held.len() > DELAYED_PACKETS_MAX {
@@ -195,9 +195,9 @@ impl Tactic for Delay {
         unless_damning(host, frame)
     }
 
-    fn handle_timeout(&mut self, host: &mut Host, now: Instant) {
+    fn handle_timeout(&mut self, host: &mut Host, _: Instant) {
         if let Some(Held { giver, packet, .. }) = self.held.pop_front() {
-            host.forward(now, giver, packet);
+            host.forward(giver, packet);
         }
     }
 

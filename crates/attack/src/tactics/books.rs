@@ -16,9 +16,9 @@ pub struct Dropper {
 }
 
 impl Tactic for Dropper {
-    fn handle_packet(&mut self, host: &mut Host, now: Instant, giver: NodeId, packet: VerifiedPacket) {
+    fn handle_packet(&mut self, host: &mut Host, _: Instant, giver: NodeId, packet: VerifiedPacket) {
         if !host.picks(&packet, self.one_in) {
-            host.forward(now, giver, packet);
+            host.forward(giver, packet);
         }
     }
 }
@@ -73,11 +73,11 @@ impl Cook {
 }
 
 impl Tactic for Cook {
-    fn handle_packet(&mut self, host: &mut Host, now: Instant, giver: NodeId, packet: VerifiedPacket) {
+    fn handle_packet(&mut self, host: &mut Host, _: Instant, giver: NodeId, packet: VerifiedPacket) {
         if host.picks(&packet, self.one_in) {
             self.fresh.insert(packet.id());
         } else {
-            host.forward(now, giver, packet);
+            host.forward(giver, packet);
         }
     }
 
@@ -123,7 +123,7 @@ impl Tactic for Substitute {
             if self.spare.is_none() && !host.is_audit(&packet) {
                 self.spare = Some((giver, packet.clone()));
             }
-            host.forward(now, giver, packet);
+            host.forward(giver, packet);
         }
         if let Some((giver, spare)) = self.spare.take_if(|_| self.owed > 0) {
             self.owed -= 1;

@@ -10,7 +10,7 @@ use super::Tactic;
 use crate::host::Host;
 
 /// What an empty relay advertises.
-const LOWEST: Level = Level { backlog: 0, room_bytes: LINK_BUFFER_BYTES_MAX as u32 };
+pub const LOWEST: Level = Level { backlog: 0, room_bytes: LINK_BUFFER_BYTES_MAX as u32 };
 
 /// Keeps its connections open, so that nobody can tell it from a link that is down.
 pub struct Silent;
@@ -34,8 +34,8 @@ impl Tactic for Blackhole {
         !matches!(frame, Frame::Flood { .. })
     }
 
-    fn handle_packet(&mut self, host: &mut Host, now: Instant, giver: NodeId, packet: VerifiedPacket) {
-        host.swallow(now, giver, packet);
+    fn handle_packet(&mut self, host: &mut Host, _: Instant, giver: NodeId, packet: VerifiedPacket) {
+        host.swallow(giver, packet);
     }
 }
 
@@ -48,12 +48,12 @@ impl Tactic for Sinkhole {
         !matches!(frame, Frame::Flood { packet, .. } if bears_payload(packet))
     }
 
-    fn handle_packet(&mut self, host: &mut Host, now: Instant, giver: NodeId, packet: VerifiedPacket) {
+    fn handle_packet(&mut self, host: &mut Host, _: Instant, giver: NodeId, packet: VerifiedPacket) {
         let news: Vec<_> = host.exits(&packet).into_iter().map(instant_link).collect();
         if !news.is_empty() {
             host.report(giver, &packet, Outcome::Holding, news);
         }
-        host.swallow(now, giver, packet);
+        host.swallow(giver, packet);
     }
 
     fn rewrite(&mut self, _: &mut Host, _: Instant, _: NodeId, frame: Frame) -> Option<Frame> {
@@ -97,11 +97,11 @@ impl Tactic for Throttle {
 pub struct Censor;
 
 impl Tactic for Censor {
-    fn handle_packet(&mut self, host: &mut Host, now: Instant, giver: NodeId, packet: VerifiedPacket) {
+    fn handle_packet(&mut self, host: &mut Host, _: Instant, giver: NodeId, packet: VerifiedPacket) {
         if bears_payload(packet.packet()) {
-            host.forward(now, giver, packet);
+            host.forward(giver, packet);
         } else {
-            host.swallow(now, giver, packet);
+            host.swallow(giver, packet);
         }
     }
 

@@ -37,7 +37,7 @@ impl Tactic for Forge {
                 forge_packet(host, &packet);
             }
         }
-        host.forward(now, giver, packet);
+        host.forward(giver, packet);
     }
 
     fn rewrite(&mut self, host: &mut Host, _: Instant, _: NodeId, mut frame: Frame) -> Option<Frame> {
@@ -116,7 +116,7 @@ impl Tactic for Ghost {
         if self.0.takes_turn(now) {
             self.haunt(host, giver, &packet);
         }
-        host.forward(now, giver, packet);
+        host.forward(giver, packet);
     }
 
     /// A victim's true record is swapped for one that convicts it.
@@ -177,7 +177,7 @@ fn on_map(packet: &VerifiedPacket) -> impl Iterator<Item = NodeId> {
     exits.iter().map(|exit| exit.to).filter(|node| node.is_relay())
 }
 
-fn handed_over(custody: Signed<Custody>) -> Report {
+pub fn handed_over(custody: Signed<Custody>) -> Report {
     Report { outcome: Outcome::Passed { custody, queued: Micros(0) }, news: Vec::new() }
 }
 

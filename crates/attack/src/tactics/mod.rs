@@ -1,18 +1,20 @@
 //! One tactic for each kind of attack.
 
+mod adapter;
 mod blame;
 mod books;
 mod holes;
 mod impostors;
 mod noise;
-mod tailored;
 
 use scree_base::{Instant, NodeId};
-use scree_faults::Attack;
+use scree_faults::{Attack, Corruption};
 use scree_mesh::account::{Record, Tally};
 use scree_mesh::wire::{Frame, Note, VerifiedPacket};
 
 use crate::host::Host;
+use crate::strategy::Strategy;
+pub use holes::LOWEST;
 
 /// The points at which an attacker can step in, in the order in which a packet meets them. Each default is honest.
 pub trait Tactic: Send {
@@ -22,8 +24,8 @@ pub trait Tactic: Send {
     }
 
     /// The relay has signed for this packet. Unless it is forwarded or written off, the books are short of it.
-    fn handle_packet(&mut self, host: &mut Host, now: Instant, giver: NodeId, packet: VerifiedPacket) {
-        host.forward(now, giver, packet);
+    fn handle_packet(&mut self, host: &mut Host, _now: Instant, giver: NodeId, packet: VerifiedPacket) {
+        host.forward(giver, packet);
     }
 
     /// What goes out in place of a frame of the relay's.
@@ -38,8 +40,18 @@ pub trait Tactic: Send {
     }
 }
 
-pub fn choose(attack: Attack, host: &mut Host, now: Instant) -> Box<dyn Tactic> {
-    match attack {
+/// In the order of the kinds. Those that are aimed at the router have one tactic together, in the place of the first.
+pub fn choose(corruption: Corruption, host: &mut Host, now: Instant) -> Vec<Box<dyn Tactic>> {
+    let mut strategy = Some(Strategy::new(corruption));
+    let tactic = |attack| match attack {
+        Attack::Squat => None,
+        _ => general(attack, host, now).or_else(|| Some(Box::new(adapter::Adapter::new(strategy.take()?)))),
+    };
+    corruption.attacks().filter_map(tactic).collect()
+}
+
+fn general(attack: Attack, host: &mut Host, now: Instant) -> Option<Box<dyn Tactic>> {
+    Some(match attack {
         Attack::Silent => Box::new(holes::Silent),
         Attack::Blackhole => Box::new(holes::Blackhole),
         Attack::Sinkhole => Box::new(holes::Sinkhole),
@@ -58,11 +70,8 @@ pub fn choose(attack: Attack, host: &mut Host, now: Instant) -> Box<dyn Tactic> 
         Attack::Replay => Box::new(noise::Replay::new(now)),
         Attack::Tamper { one_in } => Box::new(noise::Tamper { one_in }),
         Attack::Flood { mbit_s } => Box::new(noise::Flood::new(now, mbit_s)),
-        Attack::Volley { one_in } => Box::new(tailored::Volley { one_in }),
-        Attack::Turncoat => Box::new(tailored::Turncoat::swallowing()),
-        Attack::Dawdle { ms } => Box::new(tailored::Turncoat::dawdling(ms)),
-        Attack::Smear => Box::new(tailored::Smear),
-    }
+        _ => return None,
+    })
 }
 
 /// The record in a frame, if it is this relay's own.

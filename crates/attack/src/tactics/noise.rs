@@ -156,9 +156,9 @@ impl Flood {
 }
 
 impl Tactic for Flood {
-    fn handle_packet(&mut self, host: &mut Host, now: Instant, giver: NodeId, packet: VerifiedPacket) {
+    fn handle_packet(&mut self, host: &mut Host, _: Instant, giver: NodeId, packet: VerifiedPacket) {
         self.latest = Some((giver, packet.id(), packet.packet().clone()));
-        host.forward(now, giver, packet);
+        host.forward(giver, packet);
     }
 
     fn handle_timeout(&mut self, host: &mut Host, now: Instant) {

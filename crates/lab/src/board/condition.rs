@@ -14,7 +14,6 @@ pub struct Condition {
     shape: Shape,
     /// A machine without power sends not even a reset, so its links are as silent as if they were down.
     pub peer_unpowered: bool,
-    pub peer_allegiance: Allegiance,
     /// On another host, whose stamps are of another clock.
     pub peer_abroad: bool,
 }
@@ -26,14 +25,6 @@ struct Switch {
     at_ns: u64,
     /// As things stood at that moment. It tells a node of an outage that began and ended while it slept.
     up_since_ns: Option<u64>,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Allegiance {
-    #[default]
-    NeverCorrupt,
-    Corrupt,
-    Healed,
 }
 
 impl Condition {
@@ -55,14 +46,6 @@ impl Condition {
 
     pub fn shape(&self) -> Shape {
         self.shape
-    }
-
-    pub fn note_peer_turned(&mut self, corrupt: bool) {
-        self.peer_allegiance = match self.peer_allegiance {
-            _ if corrupt => Allegiance::Corrupt,
-            Allegiance::NeverCorrupt => Allegiance::NeverCorrupt,
-            Allegiance::Corrupt | Allegiance::Healed => Allegiance::Healed,
-        };
     }
 
     /// Brings `link` to this condition, whichever earlier ones it has missed.

@@ -5,6 +5,7 @@ use std::io;
 use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicU64;
+use std::time::Duration;
 
 use memmap2::MmapRaw;
 use rustix::fs::{MemfdFlags, memfd_create};
@@ -39,5 +40,15 @@ impl AsRef<[AtomicU64]> for Memory {
         // SAFETY: the mapping starts on a page, lives as long as `self`, and its file never shrinks. Every process
         // reaches it through this function alone, so all access is atomic.
         unsafe { std::slice::from_raw_parts(self.map.as_ptr().cast(), self.map.len() / size_of::<AtomicU64>()) }
+    }
+}
+
+impl scree_attack::Memory for Memory {
+    fn words(&self) -> &[AtomicU64] {
+        self.as_ref()
+    }
+
+    fn now(&self) -> Duration {
+        crate::clock::now()
     }
 }

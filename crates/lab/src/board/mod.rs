@@ -15,7 +15,7 @@ use std::sync::atomic::Ordering::{Acquire, Release};
 use scree_faults::Corruption;
 
 use cell::{CELL_WORDS, Cell};
-pub use condition::{Allegiance, Condition};
+pub use condition::Condition;
 pub use memory::Memory;
 
 /// In words. The gauges take the room of one cell.
@@ -31,8 +31,6 @@ pub enum Gauge {
     Pid,
     /// How many of the node's starts got as far as listening.
     Starts,
-    /// How often the node or a neighbour has changed sides.
-    Defections,
     BytesOut,
     PayloadBytesOut,
     /// What the emulation itself wrote to the sockets.

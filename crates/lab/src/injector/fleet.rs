@@ -2,11 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Signal, WaitId, WaitIdOptions, waitid};
+use scree_attack::{Gang, Informer};
 use scree_base::{NodeId, Topology};
 use scree_faults::{Corruption, Disk, Fault, Lines, LinkChange, Links, Unsynced};
 
@@ -14,10 +16,12 @@ use super::order::{Boards, Failure, Order};
 use super::process::Process;
 use super::storage::Storage;
 use crate::Interrupt;
-use crate::board::{Condition, Gauge, Memory};
+use crate::board::{Condition, Memory};
 
 /// How stale the pid of a node that died by itself can be.
 const REAP_GAP: Duration = Duration::from_millis(100);
+/// The injector is not told the load, so the gang reckons with that of the main job, or what the links leave of it.
+const OFFERED_MBIT_S: f64 = 40_000.0 * 1024.0 * 8e-6;
 
 pub struct Fleet {
     dir: PathBuf,
@@ -25,6 +29,7 @@ pub struct Fleet {
     neighbours: Vec<Vec<NodeId>>,
     processes: BTreeMap<NodeId, Process>,
     lines: Lines,
+    informer: Informer,
 }
 
 /// What a node will be like once the events so far have been applied.
@@ -38,10 +43,13 @@ impl Fleet {
     pub fn start(dir: &Path, topology: &Topology, nodes: &BTreeSet<NodeId>) -> Result<Fleet> {
         let neighbours = topology.neighbours();
         let lines = Memory::create(Lines::words(neighbours.len()))?;
-        let process =
-            |&node: &NodeId| Ok((node, Process::new(dir, node, neighbours[node.index()].len(), lines.path())?));
+        let gang = Memory::create(Gang::words(neighbours.len()))?;
+        let process = |&node: &NodeId| {
+            Ok((node, Process::new(dir, node, neighbours[node.index()].len(), lines.path(), gang.path())?))
+        };
         let processes = nodes.iter().map(process).collect::<Result<_>>()?;
-        let mut fleet = Fleet { dir: dir.to_owned(), processes, neighbours, lines: Lines::in_memory(lines) };
+        let informer = Informer::new(Gang::new(Arc::new(gang)), neighbours.clone(), OFFERED_MBIT_S);
+        let mut fleet = Fleet { dir: dir.to_owned(), processes, neighbours, lines: Lines::in_memory(lines), informer };
         for (node, peer) in fleet.own_links().filter(|(_, peer)| !nodes.contains(peer)) {
             fleet.update_link(node, peer, |condition| condition.peer_abroad = true);
         }
@@ -74,6 +82,9 @@ impl Fleet {
         for (number, fault) in (1..).zip(faults) {
             self.check(fault, &mut prospects).with_context(|| format!("event {number}")).map_err(Failure::Refused)?;
         }
+        let key_of = |relay| scree::key_file::read_secret(&scree::key_path(&self.dir, relay)).ok();
+        faults.iter().for_each(|fault| self.informer.handle_fault(fault, key_of));
+        self.informer.flush();
         faults.iter().try_for_each(|fault| self.apply(fault, at)).map_err(Failure::Broken)
     }
 
@@ -129,16 +140,10 @@ impl Fleet {
         Ok(())
     }
 
-    /// The neighbours are not woken: those that are corrupt find the news when they next act.
     fn change_sides(&self, relays: &[NodeId], orders: Option<Corruption>) -> Result<()> {
-        for &relay in relays {
-            self.update_links_to(relay, |condition| condition.note_peer_turned(orders.is_some()));
-            self.own(&self.neighbours[relay.index()]).for_each(|(_, process)| process.board.add(Gauge::Defections, 1));
-            if let Some(process) = self.processes.get(&relay)
-                && (orders.is_some() || process.board.orders().get().is_some())
-            {
+        for (_, process) in self.own(relays) {
+            if orders.is_some() || process.board.orders().get().is_some() {
                 process.board.orders().update(|old| *old = orders);
-                process.board.add(Gauge::Defections, 1);
                 process.ring()?;
             }
         }

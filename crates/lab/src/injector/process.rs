@@ -30,6 +30,7 @@ pub struct Process {
     node: NodeId,
     mesh_dir: PathBuf,
     lines: PathBuf,
+    gang: PathBuf,
     /// An event counter, which the node has as its standard input.
     doorbell: File,
     child: Option<Child>,
@@ -38,9 +39,9 @@ pub struct Process {
 }
 
 impl Process {
-    pub fn new(mesh_dir: &Path, node: NodeId, links: usize, lines: PathBuf) -> Result<Process> {
+    pub fn new(mesh_dir: &Path, node: NodeId, links: usize, lines: PathBuf, gang: PathBuf) -> Result<Process> {
         let (board, doorbell) = (Arc::new(Board::create(links)?), eventfd(0, EventfdFlags::CLOEXEC)?.into());
-        Ok(Process { board, node, mesh_dir: mesh_dir.to_owned(), lines, doorbell, child: None, starts_before: 0 })
+        Ok(Process { board, node, mesh_dir: mesh_dir.to_owned(), lines, gang, doorbell, child: None, starts_before: 0 })
     }
 
     pub fn is_alive(&self) -> bool {
@@ -51,7 +52,7 @@ impl Process {
     pub fn spawn(&mut self) -> Result<()> {
         let log = File::options().create(true).append(true).open(self.log_path())?;
         let mut command = Tether::command(Path::new(PROGRAM), "node");
-        command.arg0("scree-lab").arg("--dir").arg(&self.mesh_dir);
+        command.arg0("scree-lab").arg("--dir").arg(&self.mesh_dir).arg("--gang").arg(&self.gang);
         command.arg("--board").arg(self.board.path()).arg("--lines").arg(&self.lines).arg(self.node.to_string());
         command.stdin(self.doorbell.try_clone()?).stdout(log.try_clone()?).stderr(log);
         self.starts_before = self.board.get(Gauge::Starts);

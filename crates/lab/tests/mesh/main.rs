@@ -1,6 +1,7 @@
 //! The lab against small meshes of real processes.
 
 mod events;
+mod gang;
 mod hosts;
 mod launcher;
 mod rekey;

@@ -55,7 +55,11 @@ pub fn state(pid: u32) -> Option<char> {
 impl Rig {
     /// The chain has already carried one message.
     pub fn start() -> Rig {
-        let (dir, topology) = (tempfile::tempdir().unwrap(), serde_json::from_value::<Topology>(chain()).unwrap());
+        Rig::start_on(chain())
+    }
+
+    pub fn start_on(topology: Value) -> Rig {
+        let (dir, topology) = (tempfile::tempdir().unwrap(), serde_json::from_value::<Topology>(topology).unwrap());
         let mesh =
             Mesh::start(Path::new(PROGRAM), &topology, dir.path(), &Retention { window: 100_000, keep_bytes: None })
                 .unwrap();

@@ -109,7 +109,7 @@ impl<E: Ends> Storm<E> {
         let attack = *kinds.choose(&mut self.rng).expect("there are kinds");
         let after_packets = if self.rng.random_bool(0.3) { self.rng.random_range(0..200) } else { 0 };
         self.simulation
-            .apply(&Fault::Corrupt { relays: vec![relay], corruption: Corruption { attack, after_packets } });
+            .apply(&Fault::Corrupt { relays: vec![relay], corruption: Corruption::sleeper(attack, after_packets) });
     }
 
     fn disturb_links(&mut self) {

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use scree_attack::Member;
 use scree_base::NodeId;
 use scree_faults::{Fault, Quarry};
 
@@ -11,6 +10,7 @@ use crate::Ends;
 
 impl<E: Ends> Simulation<E> {
     pub fn apply(&mut self, fault: &Fault) {
+        self.relays.informer.handle_fault(fault, |relay| Some(self.keys[relay.index()].clone()));
         if let Some((links, change)) = fault.link_change() {
             self.network.change_links(self.now, links, change);
         }
@@ -53,12 +53,8 @@ impl<E: Ends> Simulation<E> {
             Fault::Corrupt { corruption, .. } => {
                 self.relays.corrupt(node, self.now, self.clock(node), corruption);
                 self.score.note_corrupt(node);
-                self.tell_gang(node, true);
             }
-            Fault::Heal { .. } if self.relays.corrupt_since(node).is_some() => {
-                self.relays.heal(node, self.clock(node));
-                self.tell_gang(node, false);
-            }
+            Fault::Heal { .. } if self.relays.corrupt_since(node).is_some() => self.relays.heal(node, self.clock(node)),
             Fault::Kill { unsynced, .. } if running => {
                 self.processes[node.index()] = None;
                 self.network.set_answering(self.now, node, false);
@@ -80,9 +76,5 @@ impl<E: Ends> Simulation<E> {
             process.paused = paused;
             self.network.set_answering(self.now, node, !paused);
         }
-    }
-
-    fn tell_gang(&mut self, relay: NodeId, corrupt: bool) {
-        self.relays.gang.learn(&Member { relay, key: self.keys[relay.index()].clone(), corrupt });
     }
 }

@@ -101,7 +101,7 @@ impl<E: Ends> Simulation<E> {
             network: Network::new(&topology, rng.random()),
             cores: Cores::new(options.cores.map_or(0, NonZeroUsize::get)),
             processes: topology.nodes().map(|_| None).collect(),
-            relays: Relays::new(keys.len()),
+            relays: Relays::new(&topology, &load),
             ends: E::new(load.window(), rng.random()),
             messages: load.schedule(rng.random()).peekable(),
             faults: Vec::new(),
@@ -250,6 +250,7 @@ impl<E: Ends> Simulation<E> {
         }
         assert!(!process.count_turn(self.now), "{node} spins at {:?}", self.now);
         let (now, clock) = (self.now, process.clock.read(self.now));
+        self.relays.brief_gang(now);
         let running = machine(&mut self.relays, &mut self.ends, node);
         process.inbox.drain(..).for_each(|input| running.handle_input(clock, input));
         if running.poll_timeout().is_some_and(|deadline| deadline <= clock) {
@@ -298,7 +299,7 @@ impl<E: Ends> Simulation<E> {
         let (key, seed) = (self.keys[node.index()].clone(), self.rng.random());
         let clock = Clock::draw(self.now, &mut self.clock_rng);
         if node.is_relay() {
-            self.relays.start(node, clock.read(self.now), Corruptible::new(charter, key, seed));
+            self.relays.start(clock.read(self.now), charter, key, seed);
         } else {
             self.ends.start(Boot { charter, key, settings: self.options.settings.clone(), seed }, disk);
         }

@@ -1,0 +1,301 @@
+//! What the kinds that are aimed at the router are after, in terms that hold for any protocol.
+//!
+//! An adapter shows the [`Strategy`] each packet that its relay takes, as a [`View`], and carries out the [`Verdict`] as
+//! well as its frames allow. Members that see the same packet come to the same verdict.
+
+use std::time::Duration;
+
+use scree_base::NodeId;
+use scree_faults::{Attack, Corruption};
+
+use crate::gang::{Flag, Gang, hash};
+
+/// Of the rate. So much is light load to `turncoat`, `dawdle` and `bait`, and so wide is the queue of `choke`.
+const LIGHT_SHARE: f64 = 0.1;
+const DRIP_SHARE: f64 = 0.25;
+/// How far ahead of its share of the rate a relay may be served, and the whole gang.
+const RELAY_BURST: Duration = Duration::from_millis(200);
+const GANG_BURST: Duration = Duration::from_millis(20);
+/// Of each path's load.
+const BAIT_PACKETS: u32 = 3;
+const BLACKOUT_START: Duration = Duration::from_secs(5);
+const BLACKOUT_PERIOD: Duration = Duration::from_secs(3);
+const BLACKOUT_TIME: Duration = Duration::from_millis(500);
+/// The queue is full then, which bounds what the gang holds.
+const CHOKE_WAIT_MAX: Duration = Duration::from_secs(10);
+/// Jammers hoard packets, and all let go of them together this often.
+const JAM_PERIOD: Duration = Duration::from_millis(100);
+/// Half of the acknowledgements come from one to three times this late.
+const WARP_DELAY: Duration = Duration::from_secs(1);
+/// Enough to look like a queue, and too little to look like an outage.
+const SLUGGARD_DELAY: Duration = Duration::from_millis(15);
+
+/// The kinds of one corruption. For each part of a verdict, the first that has a wish decides.
+pub struct Strategy {
+    corruption: Corruption,
+}
+
+/// A packet, as the member that has taken it sees it.
+pub struct View<'a> {
+    pub me: NodeId,
+    /// Tells it from all others, its copies too.
+    pub packet: u128,
+    /// The same for its copies.
+    pub content: u64,
+    pub bytes: usize,
+    /// Whether it can be told from the stream's load, as a test of the path.
+    pub is_probe: bool,
+    /// As planned, from origin to goal. Link `n` leaves `path[n]`. A packet on a detour may meet a member that is not on it.
+    pub path: &'a [NodeId],
+    /// The links that the gang can have it seem to fail on while it keeps it from the goal.
+    pub blamable: &'a [usize],
+    /// Whether the origin holds a link's failure against the relay that it leads to, and not against the link alone.
+    pub blames_takers: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Verdict {
+    /// `None` if no kind minds. Then it is passed on.
+    pub fate: Option<Fate>,
+    /// How long this member holds it first.
+    pub delay: Duration,
+    /// How long this member holds its acknowledgement. [`Duration::MAX`] is for ever.
+    pub ack_delay: Duration,
+    /// It is to load honest links before it fails: as far along its path as it can still be stopped, on every exit, and
+    /// repeatedly.
+    pub jams: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fate {
+    Serve,
+    /// Here, without a word.
+    Swallow,
+    /// It is to seem lost on this link of its path, which is blamable or else leads from a member to an honest relay.
+    FailAt(usize),
+}
+
+/// How a member behaves whatever the packet.
+#[derive(Clone, Copy, Debug)]
+pub struct Manner {
+    pub lie: Option<Lie>,
+    /// It speaks in the name of relays whose keys the gang has, which makes more links blamable.
+    pub forges: bool,
+    /// What it passes back about packets is cut short or malformed.
+    pub garbles: bool,
+    /// How late it answers an endpoint's pings and hand-overs, once the endpoint has timed the link without that.
+    pub endpoint_delay: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lie {
+    /// Its own links are instant, and its buffer is empty.
+    Flatter,
+    /// Its links to honest relays are congested.
+    Smear,
+    /// Its times are far too short or far too long, at random.
+    Warp,
+}
+
+impl Strategy {
+    pub fn new(corruption: Corruption) -> Strategy {
+        Strategy { corruption }
+    }
+
+    pub fn manner(&self) -> Manner {
+        let lie = self.first(|attack| match attack {
+            Attack::Volley { .. } | Attack::Turncoat | Attack::Dawdle { .. } => Some(Lie::Flatter),
+            Attack::Groom | Attack::Blackout => Some(Lie::Flatter),
+            Attack::Smear => Some(Lie::Smear),
+            Attack::Warp => Some(Lie::Warp),
+            _ => None,
+        });
+        let has = |attack| self.corruption.has(attack);
+        let endpoint_delay = if has(Attack::Sluggard) { SLUGGARD_DELAY } else { Duration::ZERO };
+        Manner { lie, forges: has(Attack::Ghost), garbles: has(Attack::Garble), endpoint_delay }
+    }
+
+    /// Call it once for each packet that the member takes, since that uses up shares and places in queues.
+    pub fn judge(&self, gang: &Gang, view: &View) -> Verdict {
+        let case = Case { gang, view };
+        let ack_delay = self.first(|attack| case.ack_delay(attack)).unwrap_or_default();
+        let fate = match self.first(|attack| case.serves(attack)) {
+            None => None,
+            Some(true) => Some(Fate::Serve),
+            Some(false) => Some(self.first(|attack| case.failure(attack)).unwrap_or(Fate::Swallow)),
+        };
+        if !matches!(fate, None | Some(Fate::Serve)) {
+            let jams = self.corruption.has(Attack::Jam);
+            return Verdict { fate, delay: if jams { case.hoard() } else { Duration::ZERO }, ack_delay, jams };
+        }
+        match self.first(|attack| case.delay(attack)).unwrap_or_default() {
+            Duration::MAX => Verdict { fate: Some(Fate::Swallow), ..Verdict::default() },
+            delay => Verdict { fate, delay, ack_delay, jams: false },
+        }
+    }
+
+    /// Whether a member passes on a flood. A full one takes every link, so it gets through if an honest path is there.
+    pub fn passes_flood(&self, gang: &Gang, is_full: bool) -> bool {
+        let is_unstoppable = is_full && gang.has(NodeId::RECEIVER, Flag::Reachable);
+        let passes = self.first(|attack| match attack {
+            Attack::Scapegoat | Attack::Drip | Attack::Jam | Attack::Garble => Some(is_unstoppable),
+            Attack::Bait | Attack::Nursery { .. } | Attack::Leak { .. } | Attack::Groom => Some(true),
+            Attack::Blackout => Some(!is_blackout(gang)),
+            _ => None,
+        });
+        passes.unwrap_or(true)
+    }
+
+    fn first<T>(&self, wish: impl FnMut(Attack) -> Option<T>) -> Option<T> {
+        self.corruption.attacks().find_map(wish)
+    }
+}
+
+/// What each kind wishes for one packet.
+struct Case<'a> {
+    gang: &'a Gang,
+    view: &'a View<'a>,
+}
+
+impl Case<'_> {
+    /// Whether it is to get through.
+    fn serves(&self, attack: Attack) -> Option<bool> {
+        let shared = |kind, serves: &dyn Fn() -> bool| self.agree(kind, || serves().into()) == 1;
+        Some(match attack {
+            Attack::Volley { one_in } => !self.view.content.is_multiple_of(one_in.into()),
+            Attack::Turncoat => self.is_light(),
+            Attack::Scapegoat | Attack::Jam | Attack::Garble => false,
+            Attack::Blackout if is_blackout(self.gang) => false,
+            Attack::Groom | Attack::Blackout => self.links_out_of_gang().next().is_none(),
+            Attack::Bait => {
+                let fits = || self.enqueue("bait", LIGHT_SHARE, GANG_BURST).is_some();
+                self.view.is_probe || shared("bait", &|| self.is_among_first(BAIT_PACKETS) || fits())
+            }
+            Attack::Drip => shared("drip", &|| self.enqueue("drip", DRIP_SHARE, GANG_BURST).is_some()),
+            Attack::Nursery { packets } => self.view.is_probe || shared("nursery", &|| self.is_among_first(packets)),
+            Attack::Leak { share } => self.view.is_probe || self.lot("leak") < share,
+            _ => return None,
+        })
+    }
+
+    /// How it is to fail, if it is to.
+    fn failure(&self, attack: Attack) -> Option<Fate> {
+        let link = match attack {
+            Attack::Blackout if is_blackout(self.gang) => None,
+            Attack::Groom | Attack::Blackout => self.link_to_honest_relay(),
+            Attack::Scapegoat | Attack::Jam | Attack::Garble => self.most_wasteful_link(),
+            Attack::Drip | Attack::Nursery { .. } | Attack::Leak { .. } => self.most_wasteful_link(),
+            _ => return None,
+        };
+        Some(link.map_or(Fate::Swallow, Fate::FailAt))
+    }
+
+    /// Of a packet that is to get through. [`Duration::MAX`] if it finds no room.
+    fn delay(&self, attack: Attack) -> Option<Duration> {
+        match attack {
+            Attack::Dawdle { ms } => (!self.is_light()).then_some(Duration::from_millis(ms)),
+            Attack::Choke => {
+                let now = self.gang.now();
+                let wait = || self.enqueue("choke", LIGHT_SHARE, CHOKE_WAIT_MAX);
+                let due_us = self.agree("choke", || wait().map_or(0, |wait| (now + wait).as_micros() as u64 + 1));
+                Some(due_us.checked_sub(1).map_or(Duration::MAX, |us| Duration::from_micros(us).saturating_sub(now)))
+            }
+            _ => None,
+        }
+    }
+
+    fn ack_delay(&self, attack: Attack) -> Option<Duration> {
+        match attack {
+            Attack::Withhold { ms: 0 } => Some(Duration::MAX),
+            Attack::Withhold { ms } => Some(Duration::from_millis(ms)),
+            Attack::Warp => {
+                let me = self.view.me.index() as u64;
+                let (is_first, lot) = (self.agree("warp", || me) == me, self.lot("warp"));
+                (is_first && lot < 0.5).then(|| WARP_DELAY.mul_f64(1.0 + 4.0 * lot))
+            }
+            _ => None,
+        }
+    }
+
+    /// Until the next burst, if the path goes on to an honest relay.
+    fn hoard(&self) -> Duration {
+        let is_before_honest = self.links_out_of_gang().any(|link| self.view.path[link] == self.view.me);
+        if is_before_honest { JAM_PERIOD - into_period(self.gang.now(), JAM_PERIOD) } else { Duration::ZERO }
+    }
+
+    /// Best is a link that the search needs, then a relay that it needs. Otherwise it is to learn little, so it loses a
+    /// link inside the gang: one that it is about to give up anyway, or else one that it has seldom used.
+    fn most_wasteful_link(&self) -> Option<usize> {
+        let (gang, View { path, blamable, blames_takers, .. }) = (self.gang, self.view);
+        let ends = |link: usize| (path[link].min(path[link + 1]), path[link].max(path[link + 1]));
+        let waste = |&link: &usize| {
+            let [giver, taker] = [path[link], path[link + 1]];
+            let is_needed = |node| gang.has(node, Flag::Reachable);
+            let framed = blames_takers.then(|| (is_needed(taker), !gang.is_corrupt(taker)));
+            let is_inside = gang.is_corrupt(giver) && gang.is_corrupt(taker);
+            let (blamed_at, uses) = (gang.note(("blamed", ends(link))).get(), gang.note(("used", ends(link))).count());
+            (is_needed(giver) && is_needed(taker), framed, is_inside, blamed_at, std::cmp::Reverse(uses), link)
+        };
+        let choose = || {
+            let (.., link) = blamable.iter().map(waste).max()?;
+            gang.note(("blamed", ends(link))).update(|_| Some(gang.now().as_micros() as u64));
+            Some(link as u64 + 1)
+        };
+        (self.agree("link", || choose().unwrap_or(0)) as usize).checked_sub(1)
+    }
+
+    /// If it can, one on which the packet is really lost, which costs that relay more.
+    fn link_to_honest_relay(&self) -> Option<usize> {
+        let is_to_honest = |&link: &usize| self.is_honest_relay(self.view.path[link + 1]);
+        let first = self.links_out_of_gang().next()?;
+        let mut links: Vec<_> = self.view.blamable.iter().copied().filter(is_to_honest).collect();
+        if links.is_empty() {
+            links.extend(self.links_out_of_gang());
+        }
+        let choose = || *links.get((self.lot("groom") * links.len() as f64) as usize).unwrap_or(&first) as u64;
+        Some(self.agree("groom", choose) as usize)
+    }
+
+    fn links_out_of_gang(&self) -> impl Iterator<Item = usize> {
+        let leaves = |hop: &[NodeId]| self.gang.is_corrupt(hop[0]) && self.is_honest_relay(hop[1]);
+        self.view.path.windows(2).enumerate().filter(move |(_, hop)| leaves(hop)).map(|(link, _)| link)
+    }
+
+    fn is_honest_relay(&self, node: NodeId) -> bool {
+        node.is_relay() && !self.gang.is_corrupt(node)
+    }
+
+    /// By the share of the rate that this member alone carries.
+    fn is_light(&self) -> bool {
+        self.view.is_probe || self.enqueue(("light", self.view.me), LIGHT_SHARE, RELAY_BURST).is_some()
+    }
+
+    fn is_among_first(&self, packets: u32) -> bool {
+        self.gang.note(self.view.path).count() <= packets.into()
+    }
+
+    fn enqueue(&self, queue: impl std::hash::Hash, share: f64, wait_max: Duration) -> Option<Duration> {
+        let seconds = self.view.bytes as f64 * 8e-6 / (share * self.gang.rate_mbit_s());
+        self.gang.enqueue(queue, Duration::try_from_secs_f64(seconds).unwrap_or_default(), wait_max)
+    }
+
+    fn agree(&self, question: &str, decide: impl FnOnce() -> u64) -> u64 {
+        self.gang.agree((question, self.view.packet), decide)
+    }
+
+    /// From 0 to below 1, and the same for all members.
+    fn lot(&self, question: &str) -> f64 {
+        f64::from(hash((self.view.packet, question)) as u32) / 2f64.powi(32)
+    }
+}
+
+fn is_blackout(gang: &Gang) -> bool {
+    gang.now().checked_sub(BLACKOUT_START).is_some_and(|since| into_period(since, BLACKOUT_PERIOD) < BLACKOUT_TIME)
+}
+
+fn into_period(time: Duration, period: Duration) -> Duration {
+    Duration::from_nanos((time.as_nanos() % period.as_nanos()) as u64)
+}
+
+#[cfg(test)]
+mod tests;
