@@ -27,6 +27,7 @@ For the shape of the design, read [two layers](two-layers.md), [flat ground or s
 - [The log: what a commit costs, and what a start must read](stream-log.md). Files zeroed in advance, and no index.
 - [A second sync before every receipt](second-sync.md). A backup can hold a write that never became part of the stream.
 - [Two gaps in recovery: a late fence, and saved data that was hidden](fencing-and-doubt.md). Two rare faults that had been written down as limits.
+- [Pruned or lost, bad sectors, and readers that claim too much](losses.md). One floor for both ends made a loss look like pruning.
 - [What a restart waits for](restart-time.md). Readers are served before the outage's backlog has arrived.
 
 ## Routing

@@ -24,6 +24,18 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} reports {{ $labels.reason }}. `scree status` says more."
 
+      - alert: ScreeDataLost
+        expr: scree_lost_messages > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} saved messages are on neither disk. `scree status` at {{ $labels.instance }} says which."
+
+      - alert: ScreeReaderRefused
+        expr: scree_refused_readers > 0
+        labels: {severity: page}
+        annotations:
+          summary: "A reader claimed a position beyond the end. It has a bug, or both disks were rolled back."
+
       - alert: ScreeWindowFilling
         expr: scree_window_used_ratio > 0.5
         for: 30s

@@ -18,6 +18,8 @@ class Reader:
 
     It follows the stream until it is closed, or with `stop_at_end` until it has all that the receiver held. With
     `allow_behind` it reads what a restarted receiver has, without waiting until that has heard from the sender.
+    A reader that confirms should give its `name`, so that it gets nothing while the receiver refuses that name.
+    Reading confirms nothing.
     """
 
     def __init__(
@@ -27,11 +29,12 @@ class Reader:
         *,
         stop_at_end: bool = False,
         allow_behind: bool = False,
+        name: str = "",
         tls: Tls | None = None,
     ):
         #: Of the next message.
         self.position = from_position
-        self._options = {"stop_at_end": stop_at_end, "allow_behind": allow_behind}
+        self._options = {"stop_at_end": stop_at_end, "allow_behind": allow_behind, "reader": name}
         self._closed = threading.Event()
         self._channel = connect(address, tls)
         self._read = self._channel.unary_stream(

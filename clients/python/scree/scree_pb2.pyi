@@ -53,14 +53,16 @@ class Refusal(_message.Message):
     def __init__(self, reason: _Optional[_Union[Refusal.Reason, str]] = ..., next_seq: _Optional[int] = ..., detail: _Optional[str] = ...) -> None: ...
 
 class ReadRequest(_message.Message):
-    __slots__ = ("from_position", "allow_behind", "stop_at_end")
+    __slots__ = ("from_position", "allow_behind", "stop_at_end", "reader")
     FROM_POSITION_FIELD_NUMBER: _ClassVar[int]
     ALLOW_BEHIND_FIELD_NUMBER: _ClassVar[int]
     STOP_AT_END_FIELD_NUMBER: _ClassVar[int]
+    READER_FIELD_NUMBER: _ClassVar[int]
     from_position: int
     allow_behind: bool
     stop_at_end: bool
-    def __init__(self, from_position: _Optional[int] = ..., allow_behind: bool = ..., stop_at_end: bool = ...) -> None: ...
+    reader: str
+    def __init__(self, from_position: _Optional[int] = ..., allow_behind: bool = ..., stop_at_end: bool = ..., reader: _Optional[str] = ...) -> None: ...
 
 class ReadResponse(_message.Message):
     __slots__ = ("messages",)
@@ -89,5 +91,15 @@ class ConfirmRequest(_message.Message):
     def __init__(self, reader: _Optional[str] = ..., position: _Optional[int] = ...) -> None: ...
 
 class ConfirmResponse(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
+class ResetReaderRequest(_message.Message):
+    __slots__ = ("reader",)
+    READER_FIELD_NUMBER: _ClassVar[int]
+    reader: str
+    def __init__(self, reader: _Optional[str] = ...) -> None: ...
+
+class ResetReaderResponse(_message.Message):
     __slots__ = ()
     def __init__(self) -> None: ...

@@ -36,8 +36,8 @@ impl Reader {
         }
     }
 
-    /// Lets both endpoints prune through `position`, as far as the reader of this name is concerned. Waits out
-    /// any outage.
+    /// Lets both endpoints prune through `position`, as far as the reader of this name is concerned. Call it only
+    /// once those messages have had their effect. Waits out any outage.
     pub async fn confirm(&mut self, name: &str, position: u64) -> Result<(), Status> {
         loop {
             match self.client.confirm(ConfirmRequest { reader: name.to_owned(), position }).await {
@@ -50,7 +50,7 @@ impl Reader {
     async fn receive(&mut self) -> Result<Option<Vec<Message>>, Status> {
         let call = match &mut self.call {
             Some(call) => call,
-            None => self.call.insert(self.client.read(self.request).await?.into_inner()),
+            None => self.call.insert(self.client.read(self.request.clone()).await?.into_inner()),
         };
         match call.message().await? {
             Some(response) => {

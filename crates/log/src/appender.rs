@@ -5,7 +5,7 @@ use std::io;
 use crate::record::{self, Record};
 use crate::segment::SegmentId;
 use crate::spare::Blank;
-use crate::{Log, Span};
+use crate::{Log, Span, salvage};
 
 /// Writes runs of records. A log can have several, such as one at its head and one in a hole.
 pub struct Appender {
@@ -24,6 +24,8 @@ struct Tail {
     offset: u64,
     /// Where the entry that vouches for the last commit belongs, while that entry is not known to be synced.
     unvouched_at: Option<u64>,
+    /// A write has met a bad sector, and would meet it again.
+    is_bad: bool,
 }
 
 impl Appender {
@@ -47,6 +49,31 @@ impl Appender {
     /// After an error they may yet turn up at the next start. Either append them again, with any more behind them,
     /// or call [`Appender::finish`].
     pub fn append(&mut self, records: &[Record]) -> io::Result<()> {
+        self.on_good_file(|appender| appender.commit(records))
+    }
+
+    /// Returns once damage to the last commit can no longer pass for a torn tail.
+    pub fn vouch(&mut self) -> io::Result<()> {
+        self.on_good_file(Appender::sync_voucher)
+    }
+
+    /// Leaves the current segment to be sealed.
+    pub fn finish(&mut self) {
+        if let Some(tail) = self.tail.take() {
+            self.log.note_finished(tail.id());
+        }
+    }
+
+    /// A bad file is sealed at once, since only its name can still vouch for its last commit.
+    fn on_good_file(&mut self, write: impl FnOnce(&mut Appender) -> io::Result<()>) -> io::Result<()> {
+        if let Some(tail) = self.tail.as_ref().filter(|tail| tail.is_bad) {
+            self.log.seal_now(tail.id())?;
+            self.tail = None;
+        }
+        write(self).inspect_err(|error| self.tail.iter_mut().for_each(|tail| tail.is_bad = salvage::is_damage(error)))
+    }
+
+    fn commit(&mut self, records: &[Record]) -> io::Result<()> {
         let (Some(first), Some(last)) = (records.first(), records.last()) else { return Ok(()) };
         assert!(records.windows(2).all(|pair| pair[0].span.last + 1 == pair[1].span.first));
         let span = Span::new(first.span.first, last.span.last);
@@ -67,8 +94,7 @@ impl Appender {
         Ok(())
     }
 
-    /// Returns once damage to the last commit can no longer pass for a torn tail.
-    pub fn vouch(&mut self) -> io::Result<()> {
+    fn sync_voucher(&mut self) -> io::Result<()> {
         if let Some(tail) = &mut self.tail
             && let Some(offset) = tail.unvouched_at
         {
@@ -79,13 +105,6 @@ impl Appender {
         Ok(())
     }
 
-    /// Leaves the current segment to be sealed.
-    pub fn finish(&mut self) {
-        if let Some(tail) = self.tail.take() {
-            self.log.note_finished(tail.id());
-        }
-    }
-
     fn find_room(&mut self, first: u64) -> io::Result<()> {
         let spares = self.log.spares();
         let usable = self.tail.as_ref().filter(|tail| tail.next == first && tail.offset < spares.segment_bytes);
@@ -94,11 +113,11 @@ impl Appender {
             return Ok(());
         }
         // An entry vouches only for its own file.
-        self.vouch()?;
+        self.sync_voucher()?;
         let spares = self.log.spares();
         let blank = wants_spare.then(|| spares.take()).flatten().map_or_else(|| spares.create(), Ok)?;
         self.finish();
-        self.tail = Some(Tail { blank, first, next: first, offset: 0, unvouched_at: None });
+        self.tail = Some(Tail { blank, first, next: first, offset: 0, unvouched_at: None, is_bad: false });
         Ok(())
     }
 }

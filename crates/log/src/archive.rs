@@ -4,7 +4,7 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
 use crate::register::{FRAME_BYTES, decode, encode};
-use crate::{Disk, File};
+use crate::{Disk, File, salvage};
 
 /// Keeps values in two equal files, and none in memory. The first file is synced before the second is written, so a
 /// crash can tear only one, and rot in either is mended from the other at the next start.
@@ -38,12 +38,15 @@ impl Archive {
     ) -> io::Result<Archive> {
         let copies = Copies { disk, names: Arc::new([format!("{name}.0"), format!("{name}.1")]) };
         let mut archive = Archive { copies, end: 0, has_remains: true, names_synced: false };
-        let files = archive.copies.open()?;
+        let (files, mut is_renewed) = (archive.copies.open()?, false);
         loop {
             let [first, second] = files.each_ref().map(|file| read(file.as_deref(), archive.end));
             let (first, second) = (first?, second?);
             let Some(value) = first.as_ref().or(second.as_ref()) else { break };
             if first != second {
+                if !std::mem::replace(&mut is_renewed, true) {
+                    archive.copies.renew_bad()?;
+                }
                 // The copy that has it may not be synced, so that one is written again too.
                 archive.write(&encode(value))?;
             }
@@ -84,9 +87,7 @@ impl Archive {
 
     fn write(&mut self, bytes: &[u8]) -> io::Result<()> {
         for name in self.copies.names.iter() {
-            let file = self.copies.disk.create(name)?;
-            file.write_at(self.end, bytes)?;
-            file.sync()?;
+            salvage::overwrite(&*self.copies.disk, name, self.end, bytes)?;
             if !self.names_synced {
                 self.copies.disk.sync()?;
             }
@@ -111,10 +112,14 @@ impl Archived {
 impl Copies {
     fn open(&self) -> io::Result<[Option<Box<dyn File>>; 2]> {
         let [first, second] = self.names.each_ref().map(|name| match self.disk.open(name) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            Err(error) if error.kind() == ErrorKind::NotFound || salvage::is_damage(&error) => Ok(None),
             opened => opened.map(Some),
         });
         Ok([first?, second?])
+    }
+
+    fn renew_bad(&self) -> io::Result<()> {
+        self.names.iter().try_for_each(|name| salvage::renew_if_bad(&*self.disk, name))
     }
 
     fn damaged(&self) -> io::Error {
@@ -126,12 +131,12 @@ impl Copies {
 fn read(file: Option<&dyn File>, offset: u64) -> io::Result<Option<Vec<u8>>> {
     let Some(file) = file else { return Ok(None) };
     let mut length = [0; size_of::<u64>()];
-    file.read_at(offset, &mut length)?;
+    salvage::read(file, offset, &mut length)?;
     let frame_bytes = u64::from_le_bytes(length).saturating_add(FRAME_BYTES as u64);
     if frame_bytes > file.size()?.saturating_sub(offset) {
         return Ok(None);
     }
     let mut frame = vec![0; frame_bytes as usize];
-    file.read_at(offset, &mut frame)?;
+    salvage::read(file, offset, &mut frame)?;
     Ok(decode(&frame).map(<[u8]>::to_vec))
 }

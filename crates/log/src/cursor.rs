@@ -4,7 +4,7 @@ use std::io::{self, ErrorKind};
 
 use crate::record::{Record, Scanner};
 use crate::segment::{Segment, SegmentId, open_name};
-use crate::{File, Log, Span};
+use crate::{File, Log, Span, salvage};
 
 /// Yields synced records in order. It has one file open and one buffer, however far behind it is.
 ///
@@ -13,11 +13,17 @@ pub struct Cursor {
     log: Log,
     position: u64,
     place: Option<(SegmentId, Scanner)>,
+    uses_cache: bool,
 }
 
 impl Cursor {
     pub fn new(log: &Log, position: u64) -> Cursor {
-        Cursor { log: log.clone(), position, place: None }
+        Cursor { log: log.clone(), position, place: None, uses_cache: true }
+    }
+
+    /// Reads what the device holds, and so finds the damage beneath cached pages.
+    pub fn uncached(log: &Log, position: u64) -> Cursor {
+        Cursor { uses_cache: false, ..Cursor::new(log, position) }
     }
 
     pub fn position(&self) -> u64 {
@@ -81,8 +87,8 @@ impl Cursor {
     }
 
     fn open_if_there(&self, name: &str) -> io::Result<Option<Box<dyn File>>> {
-        match self.log.disk().open(name) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        match if self.uses_cache { self.log.disk().open(name) } else { self.log.disk().open_uncached(name) } {
+            Err(error) if error.kind() == ErrorKind::NotFound || salvage::is_damage(&error) => Ok(None),
             opened => opened.map(Some),
         }
     }

@@ -3,6 +3,9 @@
 use std::io;
 use std::time::Duration;
 
+/// The page cache reads no less, and direct reads that are aligned to it suit every device.
+pub(crate) const PAGE_BYTES: usize = 4096;
+
 /// One flat folder. A change of names may be undone by a power cut until [`Disk::sync`] has returned.
 pub trait Disk: Send + Sync {
     fn list(&self) -> io::Result<Vec<String>>;
@@ -10,6 +13,10 @@ pub trait Disk: Send + Sync {
     fn create(&self, name: &str) -> io::Result<Box<dyn File>>;
     /// Opens for reading and writing.
     fn open(&self, name: &str) -> io::Result<Box<dyn File>>;
+    /// Opens for reading what the device holds, and not what the page cache remembers of it.
+    fn open_uncached(&self, name: &str) -> io::Result<Box<dyn File>> {
+        self.open(name)
+    }
     /// Open files stay usable.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
     fn remove(&self, name: &str) -> io::Result<()>;
@@ -29,4 +36,8 @@ pub trait File: Send + Sync {
     fn truncate(&self, size: u64) -> io::Result<()>;
     /// After a failure the unsynced writes may still be readable, yet never reach the disk unless written again.
     fn sync(&self) -> io::Result<()>;
+    /// The least that can be unreadable.
+    fn sector_bytes(&self) -> usize {
+        PAGE_BYTES
+    }
 }

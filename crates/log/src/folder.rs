@@ -2,10 +2,13 @@
 
 use std::fs::{self, OpenOptions, TryLockError};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use rustix::fs::OFlags;
+
+use crate::disk::PAGE_BYTES;
 use crate::{Disk, File};
 
 /// A folder that no other process is using.
@@ -64,6 +67,17 @@ impl Disk for Folder {
         self.open_file(name, false)
     }
 
+    /// A file system without direct reads is asked to drop its cache instead.
+    fn open_uncached(&self, name: &str) -> io::Result<Box<dyn File>> {
+        match OpenOptions::new().read(true).custom_flags(OFlags::DIRECT.bits() as i32).open(self.path.join(name)) {
+            Err(error) if error.kind() == ErrorKind::InvalidInput => {
+                self.evict(name);
+                self.open(name)
+            }
+            opened => Ok(Box::new(Direct(opened?))),
+        }
+    }
+
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         fs::rename(self.path.join(from), self.path.join(to))
     }
@@ -118,9 +132,64 @@ impl File for fs::File {
     }
 }
 
+/// A file that is open for direct reads, whose offsets, lengths and buffers must all be aligned.
+struct Direct(fs::File);
+
+impl File for Direct {
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
+        let skipped = offset as usize % PAGE_BYTES;
+        let bytes = (skipped + buffer.len()).next_multiple_of(PAGE_BYTES);
+        let mut room = vec![0; bytes + PAGE_BYTES];
+        let start = room.as_ptr().addr().wrapping_neg() % PAGE_BYTES;
+        let (pages, mut filled) = (&mut room[start..start + bytes], 0);
+        // Only the file's end gives part of a page.
+        while filled < bytes && filled.is_multiple_of(PAGE_BYTES) {
+            match FileExt::read_at(&self.0, &mut pages[filled..], offset - skipped as u64 + filled as u64) {
+                Ok(0) => break,
+                Ok(read) => filled += read,
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                Err(error) => return Err(error),
+            }
+        }
+        let length = filled.saturating_sub(skipped).min(buffer.len());
+        buffer[..length].copy_from_slice(&pages[skipped..skipped + length]);
+        Ok(length)
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        File::write_at(&self.0, offset, bytes)
+    }
+
+    fn size(&self) -> io::Result<u64> {
+        self.0.size()
+    }
+
+    fn truncate(&self, size: u64) -> io::Result<()> {
+        self.0.truncate(size)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.0.sync()
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_uncached_read_gives_the_same_at_any_alignment() {
+        let scratch = tempfile::tempdir().unwrap();
+        let folder = Folder::lock(scratch.path()).unwrap();
+        let content: Vec<u8> = (0..10_000).map(|index| (index % 251) as u8).collect();
+        folder.create("file").unwrap().write_at(0, &content).unwrap();
+        let file = folder.open_uncached("file").unwrap();
+        for (offset, bytes) in [(0, 0), (0, 4096), (1, 4096), (4095, 2), (9000, 5000), (10_000, 1), (20_000, 1)] {
+            let mut buffer = vec![0; bytes];
+            let read = file.read_at(offset as u64, &mut buffer).unwrap();
+            assert_eq!(buffer[..read], content[offset.min(10_000)..(offset + bytes).min(10_000)]);
+        }
+    }
 
     #[test]
     fn a_folder_has_one_user_at_a_time() {

@@ -1,7 +1,7 @@
 //! A checksummed, segmented log over a real or a simulated disk.
 //!
 //! A [`Log`] holds records, each of which covers a [`Span`] of positions. It may have holes: a restored backup, a
-//! flipped bit and a refill in progress all look the same, as positions that are not [held](Log::held).
+//! flipped bit, a bad sector and a refill in progress all look the same, as positions that are not [held](Log::held).
 //! An [`Appender`] writes and any number of [`Cursor`]s read. Beside the log, a [`Register`] keeps a small value and
 //! an [`Archive`] a list that is never pruned.
 #![forbid(unsafe_code)]
@@ -15,6 +15,7 @@ mod log;
 mod record;
 mod recovery;
 mod register;
+mod salvage;
 mod segment;
 mod sim;
 mod spans;
@@ -27,7 +28,7 @@ pub use disk::{Disk, File};
 pub use folder::Folder;
 pub use log::{Log, Oldest};
 pub use record::{RECORD_BYTES_MAX, Record};
-pub use recovery::unvouched;
+pub use recovery::{unreadable_ends, unvouched};
 pub use register::Register;
 pub use sim::SimDisk;
 pub use spans::{Span, Spans};

@@ -58,6 +58,11 @@ impl Log {
         self.index().held().clone()
     }
 
+    /// The positions that cursors have found damaged, and that no other segment holds.
+    pub fn damaged(&self) -> Spans {
+        self.index().damaged()
+    }
+
     /// The highest position that was ever synced, even if it has been damaged since.
     pub fn reach(&self) -> u64 {
         self.index().iter().map(|segment| segment.last).max().unwrap_or(0)
@@ -111,6 +116,12 @@ impl Log {
 
     pub(crate) fn note_finished(&self, id: SegmentId) {
         lock(&self.0.finished).push_back(id);
+    }
+
+    /// May be called again after an error.
+    pub(crate) fn seal_now(&self, id: SegmentId) -> io::Result<()> {
+        or_if_gone(self.seal(id), ())?;
+        self.disk().sync()
     }
 
     /// A reader that lags would otherwise bring back for good what [`Log::evict_before`] has let go.

@@ -4,7 +4,7 @@ use std::io;
 
 use bytes::{Buf, BufMut, Bytes};
 
-use crate::{File, Span};
+use crate::{File, Span, salvage};
 
 /// No record's body is longer, so a reader's buffer is bounded whatever a file claims.
 pub const RECORD_BYTES_MAX: usize = 2 << 20;
@@ -85,11 +85,13 @@ pub(crate) struct Scanner {
     /// Where `buffer` starts.
     offset: u64,
     buffer: Bytes,
+    /// The end of the last sector that could not be read, or 0.
+    pub bad_until: u64,
 }
 
 impl Scanner {
     pub fn new(file: Box<dyn File>, salt: u64) -> Scanner {
-        Scanner { file, salt, offset: 0, buffer: Bytes::new() }
+        Scanner { file, salt, offset: 0, buffer: Bytes::new(), bad_until: 0 }
     }
 
     /// Looks at nothing from offset `end` on, since a writer may be busy there.
@@ -134,7 +136,9 @@ impl Scanner {
             let mut buffer = vec![0; left.min(bytes.max(READ_BYTES) as u64) as usize];
             let (known, unknown) = buffer.split_at_mut(self.buffer.len());
             known.copy_from_slice(&self.buffer);
-            let filled = known.len() + self.file.read_at(self.offset + known.len() as u64, unknown)?;
+            let read = salvage::read(&*self.file, self.offset + known.len() as u64, unknown)?;
+            self.bad_until = read.bad_until.unwrap_or(self.bad_until);
+            let filled = known.len() + read.bytes;
             buffer.truncate(filled);
             self.buffer = buffer.into();
         }

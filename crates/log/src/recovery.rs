@@ -4,7 +4,7 @@ use std::io;
 
 use crate::record::Scanner;
 use crate::segment::{Segment, SegmentId, open_name, salt_of_open_name};
-use crate::{Disk, File, Span, Spans};
+use crate::{Disk, File, Span, Spans, salvage};
 
 /// The first position of each commit that the next start will keep without knowing that it was ever synced. In a
 /// backup, such a commit may be one that the original went on to lose. Ask before opening the log, which forgets this.
@@ -13,7 +13,7 @@ pub fn unvouched(disk: &dyn Disk) -> io::Result<Vec<u64>> {
     let mut vouched: Spans = names.iter().filter_map(|name| Some(Segment::from_sealed_name(name)?.span())).collect();
     let mut kept = Vec::new();
     for salt in names.iter().filter_map(|name| salt_of_open_name(name)) {
-        let traces = scan(disk.open(&open_name(salt))?, salt)?;
+        let traces = scan(disk.open(&open_name(salt))?, salt)?.traces;
         let synced = traces.iter().map(|trace| trace.synced_through).max().unwrap_or(0);
         if let Some(Extent { span, .. }) = Extent::of(&traces) {
             vouched.insert(Span::new(span.first, synced));
@@ -24,13 +24,32 @@ pub fn unvouched(disk: &dyn Disk) -> io::Result<Vec<u64>> {
     Ok(kept.into_iter().filter_map(|span| Some(vouched.gaps_in(span).iter().next()?.first)).collect())
 }
 
+/// For each file that was being written and runs into a bad sector, the first position that it may have held there.
+/// Whatever vouched for that position is gone with it, so the next start takes it for a torn tail. Ask before that.
+pub fn unreadable_ends(disk: &dyn Disk) -> io::Result<Vec<u64>> {
+    let names = disk.list()?;
+    let sealed = names.iter().filter_map(|name| Segment::from_sealed_name(name));
+    let (mut reach, mut ends) = (sealed.map(|segment| segment.last).max().unwrap_or(0), Vec::new());
+    for salt in names.iter().filter_map(|name| salt_of_open_name(name)) {
+        let Scan { traces, bad_until } = scan(disk.open(&open_name(salt))?, salt)?;
+        let extent = Extent::of(&traces);
+        let (last, end) = (extent.as_ref().map(|extent| extent.span.last), extent.map_or(0, |extent| extent.bytes));
+        // No entry starts with a zero, so one that can be read shows that nothing more was written.
+        let mut next = [0];
+        let is_blank = disk.open(&open_name(salt))?.read_at(end, &mut next).is_ok() && next == [0];
+        ends.extend((bad_until > end && !is_blank).then_some(last));
+        reach = reach.max(last.unwrap_or(0));
+    }
+    Ok(ends.into_iter().map(|last| last.unwrap_or(reach) + 1).collect())
+}
+
 /// Seals the file with all that is known to have been synced, and whatever follows that without a gap.
 ///
 /// A bad record that was synced stays inside the segment's span, so that it shows as damage. Only a tail that no
 /// later entry vouches for is cut.
 pub(crate) fn recover(disk: &dyn Disk, salt: u64) -> io::Result<Option<Segment>> {
     let name = open_name(salt);
-    let Some(extent) = Extent::of(&scan(disk.open(&name)?, salt)?) else {
+    let Some(extent) = Extent::of(&scan(disk.open(&name)?, salt)?.traces) else {
         disk.remove(&name)?;
         return Ok(None);
     };
@@ -52,14 +71,19 @@ struct Trace {
     end: u64,
 }
 
-fn scan(file: Box<dyn File>, salt: u64) -> io::Result<Vec<Trace>> {
+struct Scan {
+    traces: Vec<Trace>,
+    bad_until: u64,
+}
+
+fn scan(file: Box<dyn File>, salt: u64) -> io::Result<Scan> {
     let size = file.size()?;
     let (mut scanner, mut traces) = (Scanner::new(file, salt), Vec::new());
     while let Some(entry) = scanner.next(size)? {
         let (span, end) = (entry.record.span, entry.end());
         traces.push(Trace { span, synced_through: entry.synced_through, offset: entry.offset, end });
     }
-    Ok(traces)
+    Ok(Scan { traces, bad_until: scanner.bad_until })
 }
 
 /// The part of a file that is worth keeping.
@@ -97,6 +121,6 @@ impl Extent {
 /// If the last life's final sync failed, its bytes may be in the page cache alone, and marked as clean.
 fn write_again(file: &dyn File, start: u64, end: u64) -> io::Result<()> {
     let mut bytes = vec![0; (end - start) as usize];
-    file.read_at(start, &mut bytes)?;
+    salvage::read(file, start, &mut bytes)?;
     file.write_at(start, &bytes)
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::{Buf, BufMut};
 
-use crate::Disk;
+use crate::{Disk, File, salvage};
 
 /// A length goes before a value, and a checksum behind it.
 pub(crate) const FRAME_BYTES: usize = 8 + 4;
@@ -30,7 +30,7 @@ impl Register {
     /// Gives the value too, if one was ever stored. It is an error if both copies are damaged.
     pub fn open(disk: Arc<dyn Disk>, name: &str) -> io::Result<(Register, Option<Vec<u8>>)> {
         let copies = [format!("{name}.0"), format!("{name}.1")];
-        let (first, value) = match [read(&*disk, &copies[0])?, read(&*disk, &copies[1])?] {
+        let (first, value) = match [read(disk.open(&copies[0]))?, read(disk.open(&copies[1]))?] {
             [Found::Intact(value), _] => (0, Some(value)),
             [_, Found::Intact(value)] => (1, Some(value)),
             // The second copy is made only once the first is synced.
@@ -40,6 +40,7 @@ impl Register {
         let mut register = Register { disk, copies, first, names_synced: false };
         if let Some(value) = &value {
             // What was read may be unsynced, and the other copy may be damaged or old.
+            register.renew_bad_copies()?;
             register.store(value)?;
         }
         Ok((register, value))
@@ -56,35 +57,42 @@ impl Register {
         Ok(())
     }
 
-    /// Rewrites a copy that has rotted, before the other can.
-    pub fn mend(&mut self) -> io::Result<()> {
-        match [read(&*self.disk, &self.copies[0])?, read(&*self.disk, &self.copies[1])?] {
-            [Found::Intact(value), Found::Damaged] => self.store_starting_with(1, &value),
-            [Found::Damaged, Found::Intact(value)] => self.store_starting_with(0, &value),
-            _ => Ok(()),
+    /// Stores `value`, the last one, again if a copy is damaged or gone.
+    pub fn mend(&mut self, value: &[u8]) -> io::Result<()> {
+        for copy in 0..2 {
+            if !matches!(read(self.disk.open_uncached(&self.copies[copy]))?, Found::Intact(_)) {
+                (self.first, self.names_synced) = (copy, false);
+                self.renew_bad_copies()?;
+                return self.store(value);
+            }
         }
+        Ok(())
     }
 
-    fn store_starting_with(&mut self, copy: usize, value: &[u8]) -> io::Result<()> {
-        self.first = copy;
-        self.store(value)
+    fn renew_bad_copies(&self) -> io::Result<()> {
+        self.copies.iter().try_for_each(|name| salvage::renew_if_bad(&*self.disk, name))
     }
 
     fn write(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
-        let file = self.disk.create(name)?;
-        file.write_at(0, bytes)?;
-        file.sync()?;
+        salvage::overwrite(&*self.disk, name, 0, bytes)?;
+        // No checksum would cover the rest of a longer value.
+        let file = self.disk.open(name)?;
+        if file.size()? > bytes.len() as u64 {
+            file.truncate(bytes.len() as u64)?;
+            file.sync()?;
+        }
         if self.names_synced { Ok(()) } else { self.disk.sync() }
     }
 }
 
-fn read(disk: &dyn Disk, name: &str) -> io::Result<Found> {
-    let file = match disk.open(name) {
+fn read(opened: io::Result<Box<dyn File>>) -> io::Result<Found> {
+    let file = match opened {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Found::Absent),
+        Err(error) if salvage::is_damage(&error) => return Ok(Found::Damaged),
         opened => opened?,
     };
     let mut bytes = vec![0; file.size()? as usize];
-    file.read_at(0, &mut bytes)?;
+    salvage::read(&*file, 0, &mut bytes)?;
     Ok(decode(&bytes).map_or(Found::Damaged, |value| Found::Intact(value.to_vec())))
 }
 

@@ -64,12 +64,18 @@ pub(crate) fn salt_of_open_name(name: &str) -> Option<u64> {
 pub(crate) struct Index {
     segments: BTreeMap<SegmentId, Segment>,
     held: Spans,
+    /// In any segment, even one that has been removed since.
+    damaged: Spans,
     bytes: u64,
 }
 
 impl Index {
     pub fn held(&self) -> &Spans {
         &self.held
+    }
+
+    pub fn damaged(&self) -> Spans {
+        self.damaged.without(&self.held)
     }
 
     pub fn bytes(&self) -> u64 {
@@ -110,6 +116,7 @@ impl Index {
 
     pub fn note_damage(&mut self, id: SegmentId, span: Span) {
         self.segments.entry(id).and_modify(|segment| segment.damaged.insert(span));
+        self.damaged.insert(span);
         self.recount(span);
     }
 

@@ -58,9 +58,17 @@ impl Spans {
 
     /// The part of `span` that is not in this set.
     pub fn gaps_in(&self, span: Span) -> Spans {
-        let mut gaps = Spans::from_iter([span]);
-        self.iter().for_each(|held| gaps.remove(held));
-        gaps
+        Spans::from_iter([span]).without(self)
+    }
+
+    pub fn without(&self, other: &Spans) -> Spans {
+        let mut rest = self.clone();
+        other.iter().for_each(|span| rest.remove(span));
+        rest
+    }
+
+    pub fn positions(&self) -> u64 {
+        self.iter().map(|span| span.last - span.first).fold(0, |sum, more| sum.saturating_add(more).saturating_add(1))
     }
 
     /// The span that contains `position`.

@@ -11,6 +11,7 @@ use scree_log::{Record, Span, Spans};
 use crate::Mark;
 use crate::checkpoint::Checkpoint;
 use crate::limits::RETRY_PERIOD;
+use crate::retention::{Floors, Limits, Overreach, Retention};
 use crate::wire::{Ballot, Refill};
 
 /// Who runs a job. The two may run side by side, and should.
@@ -85,14 +86,8 @@ pub struct Tend {
     pub retention: Retention,
     /// Every named reader has confirmed this position.
     pub confirmed: u64,
+    pub receivers_limits: Limits,
     pub is_filling: bool,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Retention {
-    /// One end or both have pruned up to here.
-    pub floor: u64,
-    pub confirmations: BTreeMap<String, u64>,
 }
 
 pub enum Yield {
@@ -114,7 +109,8 @@ pub enum Yield {
 pub struct Inventory {
     pub held: Spans,
     pub bytes: u64,
-    pub floor: u64,
+    pub floors: Floors,
+    pub refusals: BTreeMap<String, Overreach>,
     pub checkpoint_position: u64,
     /// The highest position that a reader has failed to find since the last inventory, or 0.
     pub awaited: u64,

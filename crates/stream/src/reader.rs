@@ -1,12 +1,13 @@
 //! The stream's output. A reader works on its own thread from the log, so a slow one holds up nobody.
 
+use std::collections::BTreeMap;
 use std::io;
 
 use scree_log::{Cursor, Span, Spans};
 
 use crate::batch::unpack;
 use crate::store::invalid;
-use crate::{Message, Stop, Store};
+use crate::{Message, Overreach, Stop, Store};
 
 /// How far readers may go. It comes from [`Receiver::horizon`](crate::Receiver::horizon), and changes whenever a
 /// reader that found nothing should try again.
@@ -18,6 +19,8 @@ pub struct Horizon {
     pub is_serving: bool,
     /// It also has all that any reader can have seen before. Only then does it say where the stream ends.
     pub caught_up: bool,
+    /// The named readers that are refused.
+    pub refusals: BTreeMap<String, Overreach>,
     pub(crate) stop: Option<Stop>,
     pub(crate) floor: u64,
     pub(crate) lost: Spans,
@@ -32,7 +35,7 @@ pub enum ReadError {
         "position {position} was asked for, but the stream ends at {head}; if a reader saw more, both ends lost it"
     )]
     Ahead { position: u64, head: u64 },
-    #[error("positions {span} were saved, and are now missing or damaged at both ends")]
+    #[error("positions {span} were saved, and are lost: neither end has them intact any more")]
     Lost { span: Span },
     #[error("the stream has stopped: {0}")]
     Stopped(Stop),

@@ -1,8 +1,12 @@
 //! What an operator sees of one endpoint.
 
+use std::collections::BTreeMap;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use scree_log::Spans;
 use serde::{Deserialize, Serialize};
+
+use crate::Overreach;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Report {
@@ -21,15 +25,21 @@ pub struct Report {
     pub saved_through: u64,
     /// Every named reader has confirmed this position. Absent if there are none.
     pub confirmed_through: Option<u64>,
+    /// How many named readers are refused until an operator resets them.
+    pub refused_readers: u32,
+    /// Which, and why. Only the receiver knows.
+    pub refusals: BTreeMap<String, Overreach>,
     pub producers: usize,
     pub log_bytes: u64,
-    /// One end or both have pruned up to here.
+    /// This end needs nothing up to here, since it or the receiver has pruned it.
     pub pruned_through: u64,
     /// Saved positions that this end lacks, and is refilling unless they are lost.
     pub missing: Spans,
-    /// Saved positions that both ends lack.
+    /// Saved positions that both ends lack, and that the receiver was to keep. Of those that only the far end
+    /// misses, this has the first span.
     pub lost: Spans,
-    /// Some saved data would not survive the loss of one disk, or the far end has not been heard to deny that.
+    pub lost_messages: u64,
+    /// One end lacks what it should have and the other may, or the far end has not been heard to deny that.
     pub only_one_copy: bool,
     pub refilled_bytes: u64,
 }
@@ -78,6 +88,4 @@ pub enum Stop {
          to give them up, so that producers resend, empty the sender's data folder"
     )]
     Damaged { first: u64, last: u64 },
-    #[error("a reader has confirmed position {confirmed}, but both logs end at {head}")]
-    ReaderAhead { confirmed: u64, head: u64 },
 }

@@ -5,6 +5,7 @@ use bytes::Bytes;
 use scree_base::{Life, Malformed, Rope, Signed};
 
 use crate::checkpoint::Seal;
+pub use crate::retention::{Floors, Limits};
 use crate::{Digest, Receipt, Stop};
 
 /// A sender's bid for the stream. The receiver serves only the highest that it has seen.
@@ -90,6 +91,8 @@ pub struct Grant {
     pub agreed: Option<Ballot>,
     /// Every named reader has confirmed this position.
     pub confirmed: u64,
+    pub refused_readers: u32,
+    pub limits: Limits,
     pub stop: Option<Stop>,
     pub holdings: Holdings,
 }
@@ -97,10 +100,19 @@ pub struct Grant {
 /// What either end says about the saved part of its log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Holdings {
-    /// Nothing up to here is refilled, because one end has pruned it.
-    pub floor: u64,
+    pub floors: Floors,
+    /// Other than what is lost.
     pub has_holes: bool,
+    pub loss: Option<Loss>,
     pub want: Option<Want>,
+}
+
+/// The first span of the saved positions that both ends lack, and how many there are in all.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Loss {
+    pub first: u64,
+    pub last: u64,
+    pub messages: u64,
 }
 
 /// Asks for the batches that cover some positions.
@@ -145,7 +157,7 @@ pub struct Refill {
     pub first: u64,
     pub last: u64,
     /// The giver's. An item can overtake the status, and what was pruned must not be taken for lost.
-    pub floor: u64,
+    pub floors: Floors,
 }
 
 impl Item {

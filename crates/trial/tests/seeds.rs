@@ -28,6 +28,7 @@ fn a_fixed_set_passes_and_reaches_the_rare_branches() {
         "refused: storage failed",
         "refused: window full",
         "runs that pruned",
+        "sectors made unreadable",
         "starts cut short",
     ] {
         assert!(total.get(event) > 10, "{event}:\n{total}");

@@ -90,7 +90,7 @@ pub fn is_stopped(status: &Value) -> bool {
 
 /// Whether the endpoint runs, and says that every saved message is on both disks.
 pub fn is_whole(status: &Value) -> bool {
-    is_running(status) && status["only_one_copy"] == false
+    is_running(status) && status["only_one_copy"] == false && status["lost_messages"] == 0
 }
 
 pub fn await_two_copies(status_of: impl Fn(&str) -> Value) -> Result<()> {

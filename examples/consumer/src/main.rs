@@ -38,16 +38,16 @@ async fn main() -> Result<()> {
     let arguments = Arguments::parse();
     let mut database = Connection::open(&arguments.database)?;
     database.execute_batch(SCHEMA)?;
-    let request = ReadRequest { from_position: applied(&database)? + 1, ..ReadRequest::default() };
+    // With the name, a receiver that has been rolled back refuses this consumer instead of letting it skip messages.
+    let (from_position, name) = (applied(&database)? + 1, arguments.name.clone().unwrap_or_default());
+    let request = ReadRequest { from_position, reader: name, ..ReadRequest::default() };
     let mut reader = Reader::new(scree_api::connect(&arguments.at).await?, request);
     while let Some(messages) = reader.next_batch().await? {
         let position = apply_batch(&mut database, &messages)?;
         println!("applied through {position}");
         // Only after the commit. A confirmation that is lost merely delays pruning until the next.
-        if let Some(name) = &arguments.name
-            && let Err(status) = reader.confirm(name, position).await
-        {
-            eprintln!("could not confirm: {}", status.message());
+        if let Some(name) = &arguments.name {
+            reader.confirm(name, position).await?;
         }
     }
     Ok(())

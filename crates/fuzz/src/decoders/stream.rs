@@ -5,8 +5,8 @@ use std::sync::LazyLock;
 use bytes::Bytes;
 use scree_base::{NodeId, encode};
 use scree_stream::wire::{
-    Ballot, Claim, Extent, Grant, Holdings, Item, Kind, ReceiverStatus, Refill, SenderStatus, Session, Standing,
-    Verdict, Want,
+    Ballot, Claim, Extent, Floors, Grant, Holdings, Item, Kind, Limits, Loss, ReceiverStatus, Refill, SenderStatus,
+    Session, Standing, Verdict, Want,
 };
 use scree_stream::{Batch, Mark, Receipt, Stop, StreamId, verify_receipt};
 
@@ -40,8 +40,9 @@ pub fn message(input: &[u8]) {
 
 pub fn message_seeds() -> Vec<Vec<u8>> {
     let (session, ballot) = (Session(1), Ballot { epoch: 2, life: life(3) });
+    let (floors, loss) = (Floors { sender: 4, receiver: 3 }, Some(Loss { first: 1, last: 2, messages: 2 }));
     let holdings =
-        Holdings { floor: 4, has_holes: true, want: Some(Want { id: 5, first: 6, last: 7, credit_bytes: 8 }) };
+        Holdings { floors, has_holes: true, loss, want: Some(Want { id: 5, first: 6, last: 7, credit_bytes: 8 }) };
     let standing = Standing { session, verdict: Verdict::Open(Extent { due: 9, head: 10 }), holdings };
     let grant = Grant {
         session,
@@ -52,10 +53,12 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
         is_hiding: false,
         agreed: Some(ballot),
         confirmed: 13,
+        refused_readers: 1,
+        limits: Limits::default(),
         stop: Some(Stop::Forked { position: 14 }),
         holdings,
     };
-    let refill = Kind::Refill(Refill { want: 5, first: 1, last: 2, floor: 0 });
+    let refill = Kind::Refill(Refill { want: 5, first: 1, last: 2, floors });
     vec![
         encode(&SenderStatus { claim: Some(Claim { ballot, challenge: session, turn: 11 }), standing: Some(standing) }),
         encode(&ReceiverStatus { promised: Some(ballot), withdrawn_epoch: 1, challenge: session, grant: Some(grant) }),

@@ -93,6 +93,10 @@ impl<D: Disk> Disk for VolatileDisk<D> {
         self.wrap(name, self.real.open(name)?)
     }
 
+    fn open_uncached(&self, name: &str) -> io::Result<Box<dyn File>> {
+        self.real.open_uncached(name)
+    }
+
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         let mut names = lock(&self.names);
         if self.inode(from).is_some() {

@@ -106,7 +106,7 @@ impl Rig {
     pub fn held_by_receiver(&self) -> usize {
         self.runtime.block_on(async {
             let channel = scree_api::connect(&self.mesh.addresses.receiver_api.to_string()).await.unwrap();
-            let request = ReadRequest { from_position: 1, allow_behind: true, stop_at_end: true };
+            let request = ReadRequest { from_position: 1, allow_behind: true, stop_at_end: true, ..Default::default() };
             let responses = ReceiverClient::new(channel).read(request).await.unwrap().into_inner();
             responses.fold(0, |count, response| count + response.unwrap().messages.len()).await
         })

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use rand::Rng;
 
-use self::content::Content;
+use self::content::{Content, SECTOR_BYTES};
 use crate::log::lock;
 use crate::{Disk, File};
 
@@ -72,7 +72,12 @@ impl SimDisk {
         lock(&self.state().names[name]).flip_bit(bit);
     }
 
-    /// A separate disk with what a backup program would read now.
+    /// Makes the sector at `offset` unreadable. The page cache hides that until a power cut or [`Disk::evict`].
+    pub fn spoil_sector(&self, name: &str, offset: u64) {
+        lock(&self.state().names[name]).spoil(offset as usize);
+    }
+
+    /// A separate disk with what a backup program would read now, and with the same bad sectors.
     pub fn snapshot(&self) -> SimDisk {
         let state = self.state();
         let copy =
@@ -130,7 +135,11 @@ impl Disk for SimDisk {
     }
 
     fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
-        Ok(Box::new(SimFile { disk: self.clone(), content: self.state().find(name)? }))
+        Ok(Box::new(SimFile { disk: self.clone(), content: self.state().find(name)?, uses_cache: true }))
+    }
+
+    fn open_uncached(&self, name: &str) -> io::Result<Box<dyn File>> {
+        Ok(Box::new(SimFile { disk: self.clone(), content: self.state().find(name)?, uses_cache: false }))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
@@ -160,16 +169,21 @@ impl Disk for SimDisk {
         state.earlier_names.clear();
         Ok(())
     }
+
+    fn evict(&self, name: &str) {
+        self.state().find(name).iter().for_each(|content| lock(content).evict());
+    }
 }
 
 struct SimFile {
     disk: SimDisk,
     content: Arc<Mutex<Content>>,
+    uses_cache: bool,
 }
 
 impl File for SimFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
-        Ok(lock(&self.content).read(offset as usize, buffer))
+        lock(&self.content).read(offset as usize, buffer, self.uses_cache)
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
@@ -177,7 +191,7 @@ impl File for SimFile {
         let room = state.capacity_bytes.map_or(u64::MAX, |capacity| capacity.saturating_sub(state.used_bytes()));
         let mut content = lock(&self.content);
         let fits = content.size().saturating_add(room).saturating_sub(offset).min(bytes.len() as u64) as usize;
-        content.write(offset as usize, &bytes[..fits], state.now);
+        content.write(offset as usize, &bytes[..fits], state.now)?;
         if fits < bytes.len() { Err(ErrorKind::StorageFull.into()) } else { Ok(()) }
     }
 
@@ -198,5 +212,9 @@ impl File for SimFile {
             content.forget_writes()
         }
         outcome
+    }
+
+    fn sector_bytes(&self) -> usize {
+        SECTOR_BYTES
     }
 }

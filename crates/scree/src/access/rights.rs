@@ -30,6 +30,11 @@ impl Rights {
         request.extensions().get::<Rights>().expect("every connection comes through a door").clone()
     }
 
+    /// Whether the certificate has this very right, and not just one with a `*` that covers it.
+    pub fn spells_out(&self, right: Right) -> bool {
+        matches!(self, Rights::Of(pass) if pass.credential.uris.contains(&right.to_string()))
+    }
+
     pub fn require(&self, right: Right) -> Result<(), Status> {
         match self {
             Rights::Of(pass) if !pass.credential.uris.iter().any(|uri| right.is_granted_by(uri)) => {

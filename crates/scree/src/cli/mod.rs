@@ -1,10 +1,12 @@
-//! The subcommands, each in the module of its name. `node` has the three daemons, `upkeep` and `verify` the small ones.
+//! The subcommands, each in the module of its name. `node` has the three daemons, and `readers`, `upkeep` and
+//! `verify` the small ones.
 
 mod access;
 mod init;
 mod member;
 mod node;
 mod read;
+mod readers;
 mod reinstate;
 mod send;
 mod status;
@@ -48,6 +50,10 @@ pub enum Command {
     Send(send::Send),
     /// Print the stream
     Read(read::Read),
+    /// Say how far a named reader has processed the stream, which lets the endpoints prune it
+    Confirm(readers::Confirm),
+    /// End the refusal of a named reader that claimed a position beyond the end
+    ResetReader(readers::ResetReader),
     /// Say whether the stream is healthy, and if not, why
     Status(status::Status),
     /// Work with the receiver's signed receipts
@@ -82,6 +88,8 @@ impl Command {
             Command::Reinstate(reinstate) => reinstate.run(),
             Command::Send(send) => run_client(send.run()),
             Command::Read(read) => run_client(read.run()),
+            Command::Confirm(confirm) => run_client(confirm.run()),
+            Command::ResetReader(reset) => run_client(reset.run()),
             Command::Receipt(Proof::Verify(verify)) => verify.receipt(),
             Command::Evidence(Proof::Verify(verify)) => verify.evidence(),
             Command::Completions { shell } => print_completions(shell),

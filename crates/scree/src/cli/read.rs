@@ -3,7 +3,7 @@
 use std::io::{self, BufWriter, ErrorKind, Write};
 use std::time::Duration;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, bail};
 use scree_api::Reader;
 use scree_api::v1::{Message, ReadRequest};
 use tonic::Status;
@@ -32,8 +32,11 @@ pub struct Read {
     /// Print position, producer, seq and the escaped payload, separated by tabs
     #[arg(long, short)]
     long: bool,
-    /// Confirm what was printed as this named reader, which lets the endpoints prune it
-    #[arg(long, value_name = "READER")]
+    /// Read as this named reader, and so not while it is refused. Only `scree confirm` confirms
+    #[arg(long = "as", value_name = "READER")]
+    reader: Option<String>,
+    /// Only there to tell old scripts what to do.
+    #[arg(long, hide = true)]
     confirm_as: Option<String>,
     #[command(flatten)]
     tls: TlsOptions,
@@ -41,17 +44,24 @@ pub struct Read {
 
 impl Read {
     pub async fn run(self) -> Result<()> {
-        let request =
-            ReadRequest { from_position: self.from, allow_behind: self.allow_behind, stop_at_end: !self.follow };
+        if let Some(name) = &self.confirm_as {
+            bail!(
+                "--confirm-as is gone, since printing a message does not show that it was processed. Read with \
+                 `--as {name} --long`, and have the consumer run `scree confirm --as {name} POSITION`"
+            );
+        }
+        let request = ReadRequest {
+            from_position: self.from,
+            allow_behind: self.allow_behind,
+            stop_at_end: !self.follow,
+            reader: self.reader.clone().unwrap_or_default(),
+        };
         let mut reader = Reader::new(self.tls.connect(&self.at).await?, request);
         while let Some(messages) = self.next_batch(&mut reader).await.map_err(refused)? {
             match self.print(&messages) {
                 // As in `scree read | head`.
                 Err(error) if error.kind() == ErrorKind::BrokenPipe => break,
                 printed => printed?,
-            }
-            if let Some((name, last)) = self.confirm_as.as_ref().zip(messages.last()) {
-                reader.confirm(name, last.position).await.map_err(refused)?;
             }
         }
         Ok(())
@@ -81,6 +91,6 @@ impl Read {
     }
 }
 
-fn refused(status: Status) -> anyhow::Error {
+pub fn refused(status: Status) -> anyhow::Error {
     anyhow!("the receiver refused: {}", status.message())
 }

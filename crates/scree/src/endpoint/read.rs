@@ -1,9 +1,12 @@
 //! The receiver's gRPC service.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use scree_api::v1::receiver_server::{self, ReceiverServer};
-use scree_api::v1::{self, ConfirmRequest, ConfirmResponse, ReadRequest, ReadResponse};
+use scree_api::v1::{
+    self, ConfirmRequest, ConfirmResponse, ReadRequest, ReadResponse, ResetReaderRequest, ResetReaderResponse,
+};
 use scree_base::Instant;
 use scree_stream::{ConfirmError, Endpoint, Horizon, Message, ReadError, Reader, Receiver, Store};
 use tokio::sync::{Semaphore, mpsc, watch};
@@ -20,6 +23,9 @@ const CALLS_MAX: usize = 256;
 const RESPONSE_BYTES_MAX: usize = 256 << 10;
 /// The most that protobuf adds to a message's name and payload.
 const FRAMING_BYTES_MAX: usize = 40;
+/// A change of a reader's standing is answered once it is on disk. That is looked for this often, for 5 s.
+const SYNC_CHECK_GAP: Duration = Duration::from_millis(10);
+const SYNC_CHECKS_MAX: usize = 500;
 
 pub struct Receiving {
     receiver: Receiver,
@@ -57,6 +63,18 @@ struct Service {
     seats: Arc<Semaphore>,
 }
 
+impl Service {
+    async fn once_synced(&self, ask: impl Fn(&mut Receiver) -> Result<(), ConfirmError>) -> Result<(), ConfirmError> {
+        for _ in 0..SYNC_CHECKS_MAX {
+            match self.driver.drive(|receiving, _| ask(&mut receiving.receiver)) {
+                Err(ConfirmError::Unsynced) => tokio::time::sleep(SYNC_CHECK_GAP).await,
+                answer => return answer,
+            }
+        }
+        Err(ConfirmError::Unsynced)
+    }
+}
+
 type Outcome = Result<ReadResponse, Status>;
 
 #[tonic::async_trait]
@@ -64,10 +82,19 @@ impl receiver_server::Receiver for Service {
     type ReadStream = ReceiverStream<Outcome>;
 
     async fn read(&self, request: Request<ReadRequest>) -> Result<Response<Self::ReadStream>, Status> {
-        Rights::of(&request).require(Right::Read)?;
+        let rights = Rights::of(&request);
+        rights.require(Right::Read)?;
         let request = request.into_inner();
         if request.from_position == 0 {
             return Err(Status::invalid_argument("positions start at 1"));
+        }
+        if !request.reader.is_empty() {
+            rights.require(Right::Confirm(&request.reader))?;
+            match self.once_synced(|receiver| receiver.check_reader(&request.reader, request.from_position - 1)).await {
+                // The read waits for that, and ends if the reader turns out to be ahead.
+                Err(ConfirmError::CatchingUp) => {}
+                checked => checked.map_err(encode_refusal)?,
+            }
         }
         let seat = self.seats.clone().try_acquire_owned();
         let seat = seat.map_err(|_| Status::unavailable(format!("{CALLS_MAX} calls are already open")))?;
@@ -77,7 +104,7 @@ impl receiver_server::Receiver for Service {
         tokio::spawn(async move {
             tokio::select! {
                 () = responses.closed() => {}
-                outcome = follow(request, reader, horizon, &responses) => {
+                outcome = follow(request, rights, reader, horizon, &responses) => {
                     if let Err(status) = outcome {
                         responses.send(Err(status)).await.ok();
                     }
@@ -91,19 +118,26 @@ impl receiver_server::Receiver for Service {
     async fn confirm(&self, request: Request<ConfirmRequest>) -> Result<Response<ConfirmResponse>, Status> {
         Rights::of(&request).require(Right::Confirm(&request.get_ref().reader))?;
         let ConfirmRequest { reader, position } = request.into_inner();
-        let confirmed = self.driver.drive(|receiving, _| receiving.receiver.handle_confirm(&reader, position));
-        confirmed.map_err(|error| match error {
-            ConfirmError::UnknownReader(_) => Status::not_found(error.to_string()),
-            ConfirmError::CatchingUp => Status::unavailable(error.to_string()),
-            ConfirmError::Stopped(_) => Status::failed_precondition(error.to_string()),
-        })?;
+        self.once_synced(|receiver| receiver.handle_confirm(&reader, position)).await.map_err(encode_refusal)?;
         Ok(Response::new(ConfirmResponse {}))
+    }
+
+    async fn reset_reader(
+        &self,
+        request: Request<ResetReaderRequest>,
+    ) -> Result<Response<ResetReaderResponse>, Status> {
+        Rights::of(&request).require(Right::Admin)?;
+        let reader = request.into_inner().reader;
+        self.once_synced(|receiver| receiver.reset_reader(&reader)).await.map_err(encode_refusal)?;
+        tracing::info!(reader, "an operator has reset a reader");
+        Ok(Response::new(ResetReaderResponse {}))
     }
 }
 
 /// Every reader is served from the log at its own pace, so the receiver buffers nothing for a slow one.
 async fn follow(
     request: ReadRequest,
+    rights: Rights,
     mut reader: Reader,
     mut horizons: watch::Receiver<Horizon>,
     responses: &mpsc::Sender<Outcome>,
@@ -112,6 +146,14 @@ async fn follow(
     loop {
         responses.reserve().await.map(drop).map_err(|_| gone())?;
         let horizon = horizons.borrow_and_update().clone();
+        // A call that gives no name is known by its certificate.
+        let is_caller = |name: &str| match request.reader.as_str() {
+            "" => rights.spells_out(Right::Confirm(name)),
+            given => given == name,
+        };
+        if let Some((_, &overreach)) = horizon.refusals.iter().find(|(name, _)| is_caller(name)) {
+            return Err(encode_refusal(ConfirmError::Refused(overreach)));
+        }
         if request.stop_at_end && (horizon.caught_up || request.allow_behind) {
             end.get_or_insert(horizon.through);
         }
@@ -165,5 +207,14 @@ fn encode_error(error: ReadError) -> Status {
         ReadError::Lost { .. } => Status::data_loss(message),
         ReadError::Stopped(..) => Status::failed_precondition(message),
         ReadError::Disk(..) => Status::unavailable(message),
+    }
+}
+
+fn encode_refusal(error: ConfirmError) -> Status {
+    let message = error.to_string();
+    match error {
+        ConfirmError::UnknownReader(_) => Status::not_found(message),
+        ConfirmError::CatchingUp | ConfirmError::Unsynced => Status::unavailable(message),
+        ConfirmError::Refused(_) => Status::failed_precondition(message),
     }
 }

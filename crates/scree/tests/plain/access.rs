@@ -70,12 +70,17 @@ fn a_client_may_do_what_its_certificate_says_and_no_more() {
     mesh.fail(&format!("send --label ops {plant}"), "trip\n", "CN=plant lacks scree:submit:ops-");
     mesh.fail(&format!("send --label plant {scada}"), "trip\n", "CN=scada lacks scree:submit:plant-");
     mesh.fail(&format!("read {plant}"), "", "lacks scree:read");
-    mesh.fail(&format!("read --confirm-as archive {scada}"), "", "lacks scree:confirm:archive");
-    assert_eq!(mesh.succeed(&format!("read --confirm-as scada {scada}"), ""), "open\n");
+    mesh.fail(&format!("confirm --as archive 1 {scada}"), "", "lacks scree:confirm:archive");
+    mesh.fail(&format!("read --as archive {scada}"), "", "lacks scree:confirm:archive");
+    assert_eq!(mesh.succeed(&format!("read --as scada {scada}"), ""), "open\n");
+    mesh.succeed(&format!("confirm --as scada 1 {scada}"), "");
+    mesh.fail(&format!("confirm --as scada 2 {scada}"), "", "scree reset-reader");
+    mesh.fail(&format!("read {scada}"), "", "scree reset-reader");
+    mesh.fail(&format!("reset-reader scada {scada}"), "", "lacks scree:admin");
 
     let status = format!("status --at {}", mesh.config("sender").endpoint.unwrap().admin);
     assert!(String::from_utf8(mesh.run(&status, "").stdout).unwrap().contains("If it has TLS, add --ca"));
-    client(&mesh, "operator", "--admin");
+    mesh.succeed(&format!("reset-reader scada {}", client(&mesh, "operator", "--admin")), "");
     assert_eq!(admin_answer(&mesh, "operator").unwrap(), "HTTP/1.0 200");
     assert_eq!(admin_answer(&mesh, "scada").unwrap(), "HTTP/1.0 403");
 }

@@ -146,13 +146,13 @@ impl Mesh {
         verdict
     }
 
-    /// Runs in the mesh's folder. `send` and `read` are pointed at the mesh.
+    /// Runs in the mesh's folder. Clients are pointed at the mesh.
     pub fn command(&self, arguments: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_scree"));
         command.current_dir(self.dir.path()).args(arguments.split_whitespace()).stdin(Stdio::null());
         match arguments.split(' ').next() {
             Some("send") => command.arg(format!("--to={}", self.api("sender"))),
-            Some("read") => command.arg(format!("--at={}", self.api("receiver"))),
+            Some("read" | "confirm" | "reset-reader") => command.arg(format!("--at={}", self.api("receiver"))),
             _ => &mut command,
         };
         command

@@ -115,13 +115,58 @@ fn a_hole_in_both_logs_is_a_loss_and_no_refill_is_promised() {
 }
 
 #[test]
+fn rot_in_the_only_copy_that_is_kept_is_a_loss_also_after_a_restart() {
+    let mut mesh = Mesh::init();
+    mesh.configure_stream(|stream| stream.segment_bytes = 1 << 20);
+    mesh.configure("sender", |config| config.endpoint.as_mut().unwrap().stream.keep_bytes = Some(0));
+    mesh.start_all();
+    mesh.succeed("send", &lines(1..=10_000));
+    wait_until("the sender has pruned", || mesh.status("sender")["pruned_through"].as_u64() > Some(0));
+    wait_until("a checkpoint", || checkpoint_position(&mesh, "receiver") == Some(10_000));
+    let oldest = fs::File::options().write(true).open(&segments(&mesh, "receiver")[0]).unwrap();
+    std::os::unix::fs::FileExt::write_all_at(&oldest, b"?", 0).unwrap();
+    mesh.fail("read", "", "were saved, and are lost");
+    for node in ["sender", "receiver"] {
+        expect(&mesh, node, &["data_lost"], 1, "positions 1 to");
+        assert!(!mesh.get(node, "/metrics").1.contains("scree_lost_messages 0\n"));
+    }
+    wait_until("the loss is on disk", || fs::read(mesh.path("receiver/data/alarms.1")).unwrap().len() > 50);
+    ["sender", "receiver"].into_iter().for_each(|node| mesh.kill(node));
+    mesh.start("receiver");
+    expect(&mesh, "receiver", &["no_path", "data_lost"], 2, "positions 1 to");
+    mesh.fail("read --allow-behind", "", "were saved, and are lost");
+}
+
+#[test]
+fn a_reader_that_is_beyond_the_end_is_refused_until_it_is_reset() {
+    let mut mesh = Mesh::init();
+    mesh.configure_stream(|stream| stream.readers = vec!["scada".into()]);
+    mesh.start_all();
+    for (saved, claim) in [(0, "confirm --as scada 5"), (10, "read --as scada --from 16")] {
+        mesh.succeed("send", "first\n");
+        mesh.fail(claim, "", "scree reset-reader");
+        mesh.kill("receiver");
+        mesh.start("receiver");
+        mesh.succeed("send", &"more\n".repeat(9));
+        mesh.fail(claim, "", "scree reset-reader");
+        mesh.fail("read --as scada", "", "scree reset-reader");
+        assert_eq!(mesh.succeed("read", "").lines().count(), saved + 10);
+        expect(&mesh, "sender", &["reader_refused"], 1, "beyond the end");
+        expect(&mesh, "receiver", &["reader_refused"], 1, &format!("claimed position {}", saved + 5));
+        mesh.succeed("reset-reader scada", "");
+        mesh.succeed(claim, "");
+        expect(&mesh, "sender", &[], 0, "");
+    }
+}
+
+#[test]
 fn a_failure_of_work_that_the_stream_does_not_wait_for_is_a_warning() {
     let mut mesh = Mesh::init();
     mesh.configure_stream(|stream| stream.readers = vec!["scada".into()]);
     mesh.start_all();
     mesh.succeed("send", "first\n");
     fail_writes(&mut mesh, "receiver", true);
-    mesh.succeed("read --confirm-as scada", "");
+    mesh.succeed("confirm --as scada 1", "");
     expect(&mesh, "receiver", &["upkeep_failed"], 1, "File too large");
 }
 

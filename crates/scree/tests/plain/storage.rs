@@ -66,8 +66,11 @@ fn only_what_a_named_reader_has_confirmed_is_pruned() {
     });
     mesh.start_all();
     mesh.succeed("send", &lines(1..=20_000));
-    mesh.fail("read --confirm-as nobody", "", "nobody");
-    assert!(mesh.succeed("read --confirm-as scada", "") == lines(1..=20_000));
+    mesh.fail("confirm --as nobody 1", "", "nobody");
+    mesh.fail("read --confirm-as scada", "", "scree confirm --as scada");
+    assert!(mesh.succeed("read --as scada", "") == lines(1..=20_000));
+    assert_eq!(mesh.status("receiver")["confirmed_through"], 0);
+    mesh.succeed("confirm --as scada", "1\n20000\n");
     wait_until("the start is pruned", || !mesh.run("read", "").status.success());
     mesh.fail("read", "", "position 1 is no longer kept");
     assert_eq!(mesh.succeed("read --from 20000", ""), lines(20_000..=20_000));

@@ -8,29 +8,32 @@ mod supply;
 use std::io;
 
 use bytes::Bytes;
-use scree_base::Instant;
+use scree_base::{Instant, NodeId};
 use scree_log::{Span, Spans};
 
 use self::pull::Pull;
 use self::schedule::Schedule;
 use self::supply::Supply;
 use crate::checkpoint::Checkpoint;
-use crate::job::{Chore, Inventory, Retention, Task, Tend, Yield};
+use crate::job::{Chore, Inventory, Task, Tend, Yield};
 use crate::outbox::Outbox;
 use crate::patience::Patience;
-use crate::wire::{Holdings, Refill, Session};
+use crate::retention::{Limits, Overreach, Retention};
+use crate::wire::{Holdings, Loss, Refill, Session};
 use crate::{Job, Report, Stop};
 
-#[derive(Default)]
 pub struct Keeper {
+    node: NodeId,
     pub retention: Retention,
     /// Every named reader has confirmed this position.
     pub confirmed: u64,
+    pub receivers_limits: Limits,
     inventory: Inventory,
     /// How far the inventory is to be searched for holes. It knows nothing of what was saved after its job began.
     surveyed_through: u64,
     holes: Spans,
     has_looked_for_holes: bool,
+    far_loss: Option<Loss>,
     /// The saved position when the job that is out began.
     job: Option<u64>,
     schedule: Schedule,
@@ -51,16 +54,39 @@ struct Exchange {
     /// Nothing is asked or served until the sender has found that the two logs agree.
     is_open: bool,
     far_has_holes: bool,
-    /// What the far end has said that it lacks.
+    /// What the far end has said that it lacks. The next session asks again, since its disk may have been restored.
     absent: Spans,
     pull: Option<Pull>,
     supply: Supply,
 }
 
 impl Keeper {
-    pub fn new(retention: Retention) -> Keeper {
-        let inventory = Inventory { floor: retention.floor, ..Inventory::default() };
-        Keeper { retention, inventory, ..Keeper::default() }
+    pub fn new(node: NodeId, retention: Retention) -> Keeper {
+        Keeper {
+            node,
+            inventory: Inventory {
+                floors: retention.floors,
+                refusals: retention.refusals.clone(),
+                ..Inventory::default()
+            },
+            retention,
+            confirmed: 0,
+            receivers_limits: Limits::default(),
+            surveyed_through: 0,
+            holes: Spans::default(),
+            has_looked_for_holes: false,
+            far_loss: None,
+            job: None,
+            schedule: Schedule::default(),
+            spare_is_unfinished: false,
+            exchange: None,
+            patience: Patience::default(),
+            awaited: 0,
+            wants: 0,
+            refilled_bytes: 0,
+            failure: None,
+            fork: None,
+        }
     }
 
     pub fn set_session(&mut self, session: Option<Session>) {
@@ -90,26 +116,33 @@ impl Keeper {
         self.find_holes();
     }
 
+    /// Has the retention written as soon as the worker is free.
+    pub fn hurry(&mut self) {
+        self.schedule.hurry();
+    }
+
     pub fn handle_holdings(&mut self, holdings: Holdings) {
         let Some(exchange) = &mut self.exchange else { return };
         exchange.far_has_holes = holdings.has_holes;
         exchange.supply.handle_want(holdings.want);
         if exchange.is_open {
-            self.retention.floor = self.retention.floor.max(holdings.floor);
+            self.retention.floors.raise(holdings.floors);
+            self.far_loss = holdings.loss;
         }
     }
 
     pub fn handle_refill(&mut self, now: Instant, refill: Refill, body: Bytes) {
         let Some(Exchange { pull: Some(pull), absent, .. }) = &mut self.exchange else { return };
-        self.retention.floor = self.retention.floor.max(refill.floor);
+        self.retention.floors.raise(refill.floors);
         if pull.handle_refill(refill, body, absent) {
             self.patience.note_part_of_burst(now);
+            self.find_holes();
         }
     }
 
     pub fn handle_done(&mut self, result: io::Result<Yield>, inventory: Inventory, outbox: &mut Outbox) {
         self.surveyed_through = self.surveyed_through.max(self.job.take().expect("a chore was out"));
-        self.retention.floor = self.retention.floor.max(inventory.floor);
+        self.retention.floors.raise(inventory.floors);
         self.awaited = if inventory.awaited > 0 { inventory.awaited } else { self.awaited };
         (self.inventory, self.has_looked_for_holes) = (inventory, true);
         self.find_holes();
@@ -145,17 +178,23 @@ impl Keeper {
     }
 
     pub fn holdings(&self) -> Holdings {
-        Holdings { floor: self.retention.floor, has_holes: self.may_have_holes(), want: self.pull().map(Pull::want) }
+        let lost = &self.retention.lost;
+        let loss = lost.iter().next().map(|Span { first, last }| Loss { first, last, messages: lost.positions() });
+        let want = self.pull().map(Pull::want);
+        Holdings { floors: self.retention.floors, has_holes: self.may_have_holes(), loss, want }
     }
 
     pub fn stop(&self) -> Option<Stop> {
         self.fork.map(|position| Stop::Forked { position })
     }
 
-    pub fn lost(&self) -> Spans {
-        let absent = self.exchange.iter().flat_map(|exchange| exchange.absent.iter());
-        let above_floor = absent.map(|span| Span::new(span.first.max(self.retention.floor + 1), span.last));
-        above_floor.collect()
+    /// This end needs nothing up to here.
+    pub fn floor(&self) -> u64 {
+        self.retention.floors.of(self.node)
+    }
+
+    pub fn synced_refusal(&self, reader: &str) -> Option<&Overreach> {
+        self.inventory.refusals.get(reader)
     }
 
     pub fn refilled_bytes(&self) -> u64 {
@@ -163,12 +202,15 @@ impl Keeper {
     }
 
     pub fn report(&self) -> Report {
+        let far_lost = self.far_loss.map(|loss| Span::new(loss.first, loss.last));
+        let lost: Spans = self.retention.lost.iter().chain(far_lost).collect();
         Report {
             detail: self.failure.clone(),
             log_bytes: self.inventory.bytes,
-            pruned_through: self.inventory.floor,
+            pruned_through: self.inventory.floors.of(self.node),
             missing: self.holes.clone(),
-            lost: self.lost(),
+            lost_messages: lost.positions().max(self.far_loss.map_or(0, |loss| loss.messages)),
+            lost,
             only_one_copy: self.may_have_holes()
                 || self.exchange.as_ref().is_none_or(|exchange| exchange.far_has_holes),
             refilled_bytes: self.refilled_bytes,
@@ -177,7 +219,7 @@ impl Keeper {
     }
 
     fn may_have_holes(&self) -> bool {
-        !self.has_looked_for_holes || !self.holes.is_empty()
+        !self.has_looked_for_holes || !self.holes.without(&self.retention.lost).is_empty()
     }
 
     fn pull(&self) -> Option<&Pull> {
@@ -186,7 +228,11 @@ impl Keeper {
 
     /// A hole that the far end has pruned still counts until the disk knows of that.
     fn find_holes(&mut self) {
-        self.holes = self.inventory.held.gaps_in(Span::new(self.inventory.floor + 1, self.surveyed_through));
+        let held = &self.inventory.held;
+        self.holes = held.gaps_in(Span::new(self.inventory.floors.of(self.node) + 1, self.surveyed_through));
+        let absent = self.exchange.iter().flat_map(|exchange| exchange.absent.iter());
+        self.retention.lost = self.retention.lost.iter().chain(absent).collect::<Spans>().without(held);
+        self.retention.lost.remove(Span::new(0, self.floor()));
     }
 
     fn handle_yield(&mut self, outcome: Yield, outbox: &mut Outbox) {
@@ -208,10 +254,10 @@ impl Keeper {
 
     /// Refills the oldest hole first, unless a reader is waiting further on.
     fn choose_pull(&mut self) {
+        let floor = self.floor();
         let Some(exchange) = self.exchange.as_mut().filter(|exchange| exchange.is_open) else { return };
-        let mut holes = self.holes.clone();
-        holes.remove(Span::new(1, self.retention.floor));
-        exchange.absent.iter().for_each(|span| holes.remove(span));
+        let mut holes = self.holes.without(&exchange.absent);
+        holes.remove(Span::new(1, floor));
         let urgent = holes.around(self.awaited).map(|hole| Span::new(self.awaited, hole.last));
         exchange.pull.take_if(|pull| pull.is_over() || urgent.is_some_and(|urgent| pull.is_short_of(urgent.first)));
         if let (None, Some(span)) = (&exchange.pull, urgent.or(holes.iter().next())) {
@@ -226,7 +272,8 @@ impl Keeper {
         let moved = saved.filter(|saved| saved.mark.position > self.inventory.checkpoint_position);
         let checkpoint = moved.filter(|saved| self.schedule.take_checkpoint(now, saved.counts.producers())).cloned();
         let (retention, is_filling) = (self.retention.clone(), self.pull().is_some());
-        Some(Chore::Tend(Tend { checkpoint, retention, confirmed: self.confirmed, is_filling }))
+        let Keeper { confirmed, receivers_limits, .. } = *self;
+        Some(Chore::Tend(Tend { checkpoint, retention, confirmed, receivers_limits, is_filling }))
     }
 
     fn refill(&mut self, saved: &Checkpoint) -> Option<Chore> {

@@ -2,6 +2,7 @@
 
 mod gate;
 mod ledger;
+mod readers;
 
 use std::sync::Arc;
 
@@ -13,13 +14,15 @@ use scree_log::Disk;
 
 use self::gate::Gate;
 use self::ledger::Ledger;
+pub use self::readers::ConfirmError;
+use self::readers::{Bounds, Readers};
 use crate::batch::Batch;
 use crate::checkpoint::{Assembly, Broken};
 use crate::identity::Identity;
 use crate::job::{Commit, Commits, Outcome};
 use crate::keeper::Keeper;
 use crate::outbox::Outbox;
-use crate::wire::{Claim, Extent, Grant, Item, Kind, SenderStatus, Standing, Verdict};
+use crate::wire::{Claim, Extent, Grant, Item, Kind, Limits, SenderStatus, Standing, Verdict};
 use crate::{Done, Endpoint, Horizon, Job, OpenError, PortCall, Report, Settings, Stop, Store, Worker};
 
 /// Drive it as an [`Endpoint`], and pass its [`Receiver::horizon`] to readers.
@@ -32,7 +35,7 @@ pub struct Receiver {
     ledger: Ledger,
     /// The first that a sender has announced to this life, cut to the lowest head since.
     target: Option<Extent>,
-    reader_ahead: Option<Stop>,
+    readers: Readers,
     commits: Commits,
     keeper: Keeper,
     outbox: Outbox,
@@ -44,17 +47,6 @@ struct Dialogue {
     assembly: Assembly,
     has_sent_checkpoint: bool,
     far_stop: Option<Stop>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum ConfirmError {
-    /// The name is cut short, since gRPC carries errors in headers of a few KiB.
-    #[error("the receiver's settings name no reader \"{0:.255}\"")]
-    UnknownReader(String),
-    #[error("the receiver has yet to catch up with that position")]
-    CatchingUp,
-    #[error("the stream has stopped: {0}")]
-    Stopped(Stop),
 }
 
 impl Receiver {
@@ -69,6 +61,8 @@ impl Receiver {
         let identity = Identity::new(NodeId::RECEIVER, charter, key)?;
         let mut rng = ChaCha20Rng::from_seed(seed);
         let (store, mut recovered) = Store::open(NodeId::RECEIVER, disk, &settings, rng.random())?;
+        let limits = Limits::of(&settings);
+        recovered.retention.refusals.retain(|name, _| settings.readers.contains(name));
         let known = std::mem::take(&mut recovered.retention.confirmations);
         let confirmed = |name: String| (name.clone(), known.get(&name).copied().unwrap_or(0));
         recovered.retention.confirmations = settings.readers.into_iter().map(confirmed).collect();
@@ -84,11 +78,12 @@ impl Receiver {
             ),
             identity,
             target: None,
-            reader_ahead: None,
+            readers: Readers::default(),
             commits: Commits::default(),
-            keeper: Keeper::new(recovered.retention),
+            keeper: Keeper::new(NodeId::RECEIVER, recovered.retention),
             outbox: Outbox::default(),
         };
+        receiver.keeper.receivers_limits = limits;
         receiver.recount_confirmed();
         Ok((receiver, store))
     }
@@ -99,27 +94,36 @@ impl Receiver {
             is_serving: self.target.is_some_and(|target| self.ledger.position() >= target.due),
             caught_up: self.is_caught_up(),
             stop: self.stop(),
-            floor: self.keeper.retention.floor,
-            lost: self.keeper.lost(),
+            floor: self.keeper.floor(),
+            lost: self.keeper.retention.lost.clone(),
+            refusals: self.keeper.retention.refusals.clone(),
             refilled_bytes: self.keeper.refilled_bytes(),
         }
     }
 
-    /// The named reader is done with all up to `position`. If the stream is shorter than that, both ends have lost
-    /// data, and the receiver stops until it is restarted.
+    /// The named reader is done with all up to `position`.
     pub fn handle_confirm(&mut self, reader: &str, position: u64) -> Result<(), ConfirmError> {
-        let (head, is_caught_up) = (self.ledger.position(), self.is_caught_up());
-        let confirmed = self.keeper.retention.confirmations.get_mut(reader);
-        let confirmed = confirmed.ok_or_else(|| ConfirmError::UnknownReader(reader.to_owned()))?;
-        if position <= head {
-            *confirmed = position.max(*confirmed);
-            self.recount_confirmed();
-            Ok(())
-        } else if is_caught_up {
-            Err(ConfirmError::Stopped(*self.reader_ahead.insert(Stop::ReaderAhead { confirmed: position, head })))
-        } else {
-            Err(ConfirmError::CatchingUp)
-        }
+        self.check_reader(reader, position)?;
+        self.keeper.retention.confirmations.entry(reader.to_owned()).and_modify(|old| *old = position.max(*old));
+        self.recount_confirmed();
+        Ok(())
+    }
+
+    /// The named reader has had all up to `position`. If the stream is shorter than that, either the reader has a bug
+    /// or both ends have lost data, and the reader is refused until it is reset.
+    pub fn check_reader(&mut self, reader: &str, position: u64) -> Result<(), ConfirmError> {
+        let bounds = self.bounds();
+        self.readers.check(&mut self.keeper, reader, position, bounds)
+    }
+
+    /// Ends a refusal, if there is one. What the reader had confirmed before stays.
+    pub fn reset_reader(&mut self, reader: &str) -> Result<(), ConfirmError> {
+        self.readers.reset(&mut self.keeper, reader)
+    }
+
+    fn bounds(&self) -> Bounds {
+        let synced = self.ledger.position();
+        Bounds { synced, end: self.target.map(|target| target.head.max(synced)) }
     }
 
     fn recount_confirmed(&mut self) {
@@ -130,12 +134,8 @@ impl Receiver {
         self.target.is_some_and(|target| self.ledger.position() >= target.head)
     }
 
-    fn own_stop(&self) -> Option<Stop> {
-        self.reader_ahead.or(self.keeper.stop())
-    }
-
     fn stop(&self) -> Option<Stop> {
-        self.own_stop().or_else(|| self.dialogue.as_ref()?.far_stop)
+        self.keeper.stop().or_else(|| self.dialogue.as_ref()?.far_stop)
     }
 
     fn handle_standing(&mut self, standing: Standing) {
@@ -157,6 +157,8 @@ impl Receiver {
                 agree(&mut self.gate, &mut self.ledger);
                 let Extent { due, head } = self.target.unwrap_or(extent);
                 self.target = Some(Extent { due: due.min(extent.head), head: head.min(extent.head) });
+                let bounds = self.bounds();
+                self.readers.judge(&mut self.keeper, bounds);
                 self.keeper.open_exchange();
                 self.keeper.handle_holdings(standing.holdings);
             }
@@ -230,7 +232,9 @@ impl Receiver {
             is_hiding: self.ledger.is_hiding(),
             agreed: self.gate.agreed(),
             confirmed: self.keeper.confirmed,
-            stop: self.own_stop(),
+            refused_readers: self.keeper.retention.refusals.len() as u32,
+            limits: self.keeper.receivers_limits,
+            stop: self.keeper.stop(),
             holdings: self.keeper.holdings(),
         })
     }
@@ -243,7 +247,7 @@ fn agree(gate: &mut Gate, ledger: &mut Ledger) {
 
 impl Endpoint for Receiver {
     fn handle_item(&mut self, now: Instant, item: Bytes) {
-        if self.own_stop().is_none() && Item::decode(&item).is_ok_and(|item| self.take_item(now, item).is_err()) {
+        if self.keeper.stop().is_none() && Item::decode(&item).is_ok_and(|item| self.take_item(now, item).is_err()) {
             self.end_session();
         }
     }
@@ -306,6 +310,8 @@ impl Endpoint for Receiver {
             saved_through: self.ledger.position(),
             confirmed_through: Some(self.keeper.confirmed).filter(|&position| position < u64::MAX),
             producers: synced.map_or(0, |synced| synced.counts.producers()),
+            refused_readers: self.keeper.retention.refusals.len() as u32,
+            refusals: self.keeper.retention.refusals.clone(),
             ..self.keeper.report()
         };
         report.only_one_copy |= self.ledger.is_hiding();

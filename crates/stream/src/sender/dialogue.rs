@@ -96,7 +96,8 @@ impl Sender {
 
     pub(super) fn handle_grant(&mut self, now: Instant, grant: Grant) {
         let Some(dialogue) = &mut self.dialogue else { return };
-        self.keeper.confirmed = grant.confirmed;
+        (self.keeper.confirmed, self.keeper.receivers_limits) = (grant.confirmed, grant.limits);
+        self.refused_readers = grant.refused_readers;
         self.keeper.handle_holdings(grant.holdings);
         if let Some(stop) = grant.stop {
             dialogue.phase = Phase::Stopped(stop);

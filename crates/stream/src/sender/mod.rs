@@ -43,6 +43,8 @@ pub struct Sender {
     adoption: Option<dialogue::Adoption>,
     commits: Commits,
     keeper: Keeper,
+    /// As the receiver last said.
+    refused_readers: u32,
     patience: Patience,
     outbox: Outbox,
 }
@@ -72,11 +74,16 @@ impl Sender {
             settings,
             candidacy: Candidacy::new(Life::draw(&mut rng), recovered.term),
             dialogue: None,
-            backlog: Backlog::new(recovered.checkpoint, recovered.batches, recovered.reach),
+            backlog: Backlog::new(
+                recovered.checkpoint,
+                recovered.batches,
+                recovered.reach.max(recovered.doubtful_from.unwrap_or(0)),
+            ),
             intake: None,
             adoption: None,
             commits: Commits::default(),
-            keeper: Keeper::new(recovered.retention),
+            keeper: Keeper::new(NodeId::SENDER, recovered.retention),
+            refused_readers: 0,
             patience: Patience::default(),
             outbox: Outbox::default(),
         };
@@ -241,6 +248,7 @@ impl Endpoint for Sender {
             saved_through: saved.map_or(0, |saved| saved.mark.position),
             confirmed_through: Some(self.keeper.confirmed).filter(|&position| position < u64::MAX),
             producers: saved.map_or(0, |saved| saved.counts.producers()),
+            refused_readers: self.refused_readers,
             ..self.keeper.report()
         };
         report.only_one_copy |= self.dialogue.as_ref().is_none_or(|dialogue| dialogue.is_behind(&self.backlog));

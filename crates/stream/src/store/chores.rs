@@ -4,32 +4,36 @@ use std::io;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use scree_log::{Appender, Cursor, Log, Oldest, Span};
+use scree_base::NodeId;
+use scree_log::{Appender, Cursor, Log, Span, Spans};
 
-use super::kept::Kept;
+use super::memory::Memory;
+use super::scrubber::Scrubber;
 use super::{Store, invalid};
 use crate::batch::Batch;
-use crate::job::{Chore, Inventory, Retention, Tend, Yield};
-use crate::limits::{FETCH_BYTES_MAX, SCRUB_BYTES, SCRUB_REST};
+use crate::job::{Chore, Inventory, Tend, Yield};
+use crate::limits::FETCH_BYTES_MAX;
+use crate::retention::{Floors, Limits};
 use crate::wire::Refill;
 use crate::{Mark, Settings};
 
 pub struct Chores {
+    node: NodeId,
     log: Log,
-    settings: Settings,
-    retention: Kept<Retention>,
+    limits: Limits,
+    memory: Memory,
     filler: Appender,
     /// Spares reading back the batch that was last filled in.
     filled: Option<Mark>,
     fetcher: Cursor,
-    scrubber: Cursor,
-    scrub_rest: u32,
+    scrubber: Scrubber,
 }
 
 impl Chores {
-    pub fn new(log: &Log, settings: Settings, retention: Kept<Retention>) -> Chores {
-        let (filler, fetcher, scrubber) = (Appender::background(log), Cursor::new(log, 1), Cursor::new(log, 1));
-        Chores { log: log.clone(), settings, retention, filler, filled: None, fetcher, scrubber, scrub_rest: 0 }
+    pub fn new(node: NodeId, log: &Log, settings: &Settings, memory: Memory) -> Chores {
+        let (filler, fetcher) = (Appender::background(log), Cursor::new(log, 1));
+        let scrubber = Scrubber::new(log, memory.damaged());
+        Chores { node, log: log.clone(), limits: Limits::of(settings), memory, filler, filled: None, fetcher, scrubber }
     }
 
     pub fn run(&mut self, store: &Store, chore: Chore) -> io::Result<Yield> {
@@ -43,9 +47,10 @@ impl Chores {
 
     pub fn inventory(&self, store: &Store) -> Inventory {
         Inventory {
-            held: self.log.held(),
+            held: self.log.held().without(self.scrubber.suspects()),
             bytes: self.log.bytes(),
-            floor: self.floor(),
+            floors: self.memory.floors(),
+            refusals: self.memory.refusals(),
             checkpoint_position: store.checkpoint_position(),
             awaited: store.0.awaited.swap(0, Ordering::Relaxed),
         }
@@ -56,73 +61,57 @@ impl Chores {
         if !tend.is_filling {
             self.filler.finish();
         }
-        let confirmed = if self.settings.drop_unconfirmed { u64::MAX } else { tend.confirmed };
-        let checkpointed = tend.checkpoint.map_or(Ok(()), |checkpoint| store.keep_checkpoint(&checkpoint));
+        let checkpointed = tend.checkpoint.as_ref().map_or(Ok(()), |checkpoint| store.keep_checkpoint(checkpoint));
         // The next start needs all that follows the checkpoint.
         let needless = store.checkpoint_position();
         let outcomes = [
             checkpointed,
-            self.keep_retention(Retention { floor: tend.retention.floor.min(needless), ..tend.retention }),
-            self.prune(confirmed.min(needless)),
+            self.memory.keep_pruning(tend.retention.floors.at_most(needless), tend.retention.confirmations.clone()),
+            self.prune(&tend, needless),
             self.scrub(store),
+            self.memory.keep_alarms(&self.damaged(), &tend.retention),
         ];
         let spare_is_unfinished = self.log.tend()?;
         outcomes.into_iter().collect::<io::Result<()>>().map(|()| Yield::Tended { spare_is_unfinished })
     }
 
-    fn floor(&self) -> u64 {
-        self.retention.get().map_or(0, |retention| retention.floor)
-    }
-
-    fn keep_retention(&mut self, retention: Retention) -> io::Result<()> {
-        let retention = Retention { floor: retention.floor.max(self.floor()), ..retention };
-        if self.retention.get() == Some(&retention) { Ok(()) } else { self.retention.set(retention) }
-    }
-
-    fn prune(&mut self, limit: u64) -> io::Result<()> {
-        while let Some(oldest) = self.log.oldest()?.filter(|oldest| oldest.last <= limit && self.is_expired(oldest)) {
-            // The floor goes first, or a crash would make this look like a hole.
-            self.keep_retention(Retention { floor: oldest.last, ..self.retention.get().cloned().unwrap_or_default() })?;
+    fn prune(&mut self, tend: &Tend, needless: u64) -> io::Result<()> {
+        while let Some(oldest) = self.log.oldest()?.filter(|oldest| oldest.last <= needless) {
+            let is_let_go = |limits: Limits| limits.let_go(&oldest, self.log.bytes(), tend.confirmed);
+            if !is_let_go(self.limits) {
+                break;
+            }
+            // The sender prunes for the receiver too, where that would do the same.
+            let receiver = if is_let_go(tend.receivers_limits) { oldest.last } else { 0 };
+            // The floors go first, or a crash would make this look like a hole.
+            self.memory.keep_pruning(Floors { sender: oldest.last, receiver }, self.memory.confirmations())?;
             self.log.drop_oldest()?;
         }
         Ok(())
     }
 
-    fn is_expired(&self, oldest: &Oldest) -> bool {
-        self.settings.keep_bytes.is_some_and(|bytes| self.log.bytes() - oldest.bytes >= bytes)
-            || self.settings.keep_seconds.is_some_and(|seconds| oldest.age.as_secs() >= seconds)
+    fn scrub(&mut self, store: &Store) -> io::Result<()> {
+        if self.scrubber.scrub()? { self.memory.mend().and(store.mend_registers()) } else { Ok(()) }
     }
 
-    /// Reads on through the log. The cursor notes any damage, which then shows in the inventory.
-    fn scrub(&mut self, store: &Store) -> io::Result<()> {
-        self.scrub_rest = self.scrub_rest.saturating_sub(1);
-        let mut bytes = 0;
-        while self.scrub_rest == 0 && bytes < SCRUB_BYTES {
-            if let Some(record) = self.scrubber.read()? {
-                bytes += record.body.len();
-            } else if let Some(held) = self.log.held().at_or_after(self.scrubber.position()) {
-                self.scrubber.seek(held.first.max(self.scrubber.position()));
-            } else {
-                (self.scrubber, self.scrub_rest) = (Cursor::new(&self.log, 1), SCRUB_REST);
-                self.retention.mend()?;
-                store.mend_registers()?;
-            }
-        }
-        Ok(())
+    fn damaged(&self) -> Spans {
+        let mut damaged: Spans = self.log.damaged().iter().chain(self.scrubber.suspects().iter()).collect();
+        damaged.remove(Span::new(0, self.memory.floors().of(self.node)));
+        damaged
     }
 
     fn fetch(&mut self, want: u64, span: Span) -> io::Result<Vec<(Refill, Bytes)>> {
-        let (mut found, mut bytes, floor) = (Vec::new(), 0, self.floor());
+        let (mut found, mut bytes, floors) = (Vec::new(), 0, self.memory.floors());
         self.fetcher.seek(span.first);
         while bytes < FETCH_BYTES_MAX && span.contains(self.fetcher.position()) {
             let first = self.fetcher.position();
             let Some(record) = self.fetcher.read()? else {
                 let last = self.log.held().at_or_after(first).map_or(span.last, |held| span.last.min(held.first - 1));
-                found.extend((first <= last).then_some((Refill { want, first, last, floor }, Bytes::new())));
+                found.extend((first <= last).then_some((Refill { want, first, last, floors }, Bytes::new())));
                 break;
             };
             bytes += record.body.len();
-            found.push((Refill { want, first, last: record.span.last, floor }, record.body));
+            found.push((Refill { want, first, last: record.span.last, floors }, record.body));
         }
         Ok(found)
     }

@@ -12,12 +12,14 @@ use super::invalid;
 pub struct Kept<T> {
     register: Register,
     value: Option<T>,
+    /// After a failed write, the disk may hold another value.
+    is_synced: bool,
 }
 
 impl<T: BorshSerialize + BorshDeserialize> Kept<T> {
     pub fn open(disk: Arc<dyn Disk>, name: &str) -> io::Result<Kept<T>> {
         let (register, bytes) = Register::open(disk, name)?;
-        Ok(Kept { register, value: bytes.as_deref().map(decode).transpose().map_err(invalid)? })
+        Ok(Kept { register, value: bytes.as_deref().map(decode).transpose().map_err(invalid)?, is_synced: true })
     }
 
     /// The last value that was synced.
@@ -26,12 +28,21 @@ impl<T: BorshSerialize + BorshDeserialize> Kept<T> {
     }
 
     pub fn mend(&mut self) -> io::Result<()> {
-        self.register.mend()
+        self.value.as_ref().map_or(Ok(()), |value| self.register.mend(&encode(value)))
+    }
+
+    /// Writes only a change.
+    pub fn update(&mut self, value: T) -> io::Result<()>
+    where
+        T: PartialEq,
+    {
+        if self.is_synced && self.get() == Some(&value) { Ok(()) } else { self.set(value) }
     }
 
     pub fn set(&mut self, value: T) -> io::Result<()> {
+        self.is_synced = false;
         self.register.store(&encode(&value))?;
-        self.value = Some(value);
+        (self.value, self.is_synced) = (Some(value), true);
         Ok(())
     }
 }

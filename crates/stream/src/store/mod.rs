@@ -2,6 +2,8 @@
 
 mod chores;
 mod kept;
+mod memory;
+mod scrubber;
 
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -14,9 +16,11 @@ use scree_log::{Appender, Cursor, Disk, Log};
 
 use self::chores::Chores;
 use self::kept::Kept;
+use self::memory::Memory;
 use crate::batch::Batch;
 use crate::checkpoint::Checkpoint;
-use crate::job::{Commit, Outcome, Retention, Task, Term};
+use crate::job::{Commit, Outcome, Task, Term};
+use crate::retention::Retention;
 use crate::{Done, Job, Reader, Settings, StreamId};
 
 /// In place of a position, so that the file never changes its size.
@@ -46,7 +50,8 @@ pub struct Recovered {
     pub batches: Vec<Batch>,
     /// The highest position that was ever synced.
     pub reach: u64,
-    /// From here on the receiver's log may hold a commit that a backup caught before its sync.
+    /// From here on the receiver's log may hold a commit that a backup caught before its sync. The sender's may
+    /// have held an accepted message here, on a bad sector.
     pub doubtful_from: Option<u64>,
 }
 
@@ -117,12 +122,18 @@ impl Store {
         let term = Kept::<Term>::open(disk.clone(), "term")?;
         let checkpoint = Kept::<Checkpoint>::open(disk.clone(), "checkpoint")?;
         let mut doubt = Kept::<u64>::open(disk.clone(), "doubt")?;
-        if node == NodeId::RECEIVER {
-            note_doubt(&*disk, &mut doubt, checkpoint.get().map_or(0, |checkpoint| checkpoint.mark.position))?;
-        }
+        let doubts = if node == NodeId::RECEIVER { scree_log::unvouched } else { scree_log::unreadable_ends };
+        let checkpoint_position = checkpoint.get().map_or(0, |checkpoint| checkpoint.mark.position);
+        // The receiver's doubt lasts until a sender ends it, and the sender's until that position is saved.
+        let known = doubt.get().copied().filter(|&first| node == NodeId::RECEIVER || first > checkpoint_position);
+        // Refills lie below the checkpoint.
+        let found = doubts(&*disk)?.into_iter().filter(|&first| first > checkpoint_position);
+        // Opening the log seals its tail, so this comes first. It is written at the first start in any case, so that a
+        // later one needs no room for it on a full disk.
+        doubt.update(found.chain(known).min().unwrap_or(NO_DOUBT))?;
         let log = Log::open(disk.clone(), settings.segment_bytes, seed)?;
         let head = Appender::urgent(&log);
-        let retention = Kept::<Retention>::open(disk, "retention")?;
+        let memory = Memory::open(node, disk, &log.held())?;
         let batches = match checkpoint.get() {
             Some(checkpoint) => batches_after(&log, checkpoint.mark.position)?,
             None if log.reach() > 0 => return Err(OpenError::NoCheckpoint),
@@ -130,7 +141,7 @@ impl Store {
         };
         let recovered = Recovered {
             term: term.get().copied().unwrap_or_default(),
-            retention: retention.get().cloned().unwrap_or_default(),
+            retention: memory.retention(),
             checkpoint: checkpoint.get().cloned(),
             batches,
             reach: log.reach(),
@@ -141,7 +152,7 @@ impl Store {
             doubt: doubt.into(),
             term: term.into(),
             checkpoint: checkpoint.into(),
-            chores: Chores::new(&log, settings.clone(), retention).into(),
+            chores: Chores::new(node, &log, settings, memory).into(),
             awaited: AtomicU64::new(0),
             log,
         };
@@ -186,15 +197,6 @@ impl Store {
     fn checkpoint_position(&self) -> u64 {
         lock(&self.0.checkpoint).get().map_or(0, |checkpoint| checkpoint.mark.position)
     }
-}
-
-/// Opening the log seals its tail, so the doubt has to be on disk first. Refills lie below the checkpoint.
-fn note_doubt(disk: &dyn Disk, doubt: &mut Kept<u64>, checkpoint_position: u64) -> io::Result<()> {
-    let known = doubt.get().copied().unwrap_or(NO_DOUBT);
-    let earliest =
-        scree_log::unvouched(disk)?.into_iter().filter(|&first| first > checkpoint_position).fold(known, u64::min);
-    // Written at the first start in any case, so that a later one needs no room for it on a full disk.
-    if doubt.get() == Some(&earliest) { Ok(()) } else { doubt.set(earliest) }
 }
 
 fn batches_after(log: &Log, position: u64) -> io::Result<Vec<Batch>> {

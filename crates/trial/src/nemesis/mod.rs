@@ -104,7 +104,7 @@ impl Nemesis {
         Some(if backup.is_some() { "disks rolled back" } else { "disks emptied" })
     }
 
-    /// Rot takes longer than the kernel's writeback, and one flip is mended before the next.
+    /// Rot takes longer than the kernel's writeback, and one fault is mended before the next.
     fn rot(&mut self, world: &mut World, end: End, site: usize) -> Option<Event> {
         let disk = disk_of(world, end, site);
         let name = disk.list().ok()?.choose(&mut world.dice).filter(|_| self.impaired.is_none())?.clone();
@@ -112,8 +112,19 @@ impl Nemesis {
         let bits = file.size().ok().filter(|&size| size > 0)? * 8;
         file.sync().ok()?;
         (self.impaired, self.has_damaged) = (Some(end), true);
-        disk.flip_bit(&name, world.dice.random_range(0..bits));
-        Some("bits flipped")
+        let bit = world.dice.random_range(0..bits);
+        if world.dice.random() {
+            disk.flip_bit(&name, bit);
+            return Some("bits flipped");
+        }
+        (0..world.dice.random_range(1..100))
+            .map(|more| bit / 8 + more)
+            .take_while(|&offset| offset < bits / 8)
+            .for_each(|offset| disk.spoil_sector(&name, offset));
+        if world.dice.random() {
+            disk.evict(&name);
+        }
+        Some("sectors made unreadable")
     }
 
     fn clone_sender(&mut self, world: &mut World) -> Option<Event> {

@@ -12,7 +12,7 @@ use crate::World;
 use crate::clients::{Violation, require};
 
 /// The small files that an endpoint keeps twice.
-const REGISTERS: [&str; 4] = ["term", "checkpoint", "retention", "doubt"];
+const REGISTERS: [&str; 6] = ["term", "checkpoint", "retention", "doubt", "floor", "alarms"];
 
 impl Nemesis {
     /// Looks in on both ends, and objects to any stop or refusal to start that has no cause.
@@ -27,6 +27,15 @@ impl Nemesis {
             Some(None) => {}
             Some(Some(stop)) => require!(matches!(stop, Stop::Damaged { .. }), "stopped", "the receiver: {stop}"),
         }
+        for report in world.reports().into_iter().flatten() {
+            require!(report.lost.is_empty() && report.refused_readers == 0, "false alarm", "{report:?}");
+        }
+        // Beyond a file's last record only the kernel's log tells of a bad sector, and a restart leaves it behind.
+        if let Some(end) = self.impaired.filter(|&end| !has_sound_open_files(&disk_of(world, end, 0)))
+            && world.dice.random_bool(0.1)
+        {
+            if end == End::Sender { world.sites[0].host.kill() } else { world.receiver.kill() }
+        }
         if self.impaired.is_some() && is_whole(world) {
             self.impaired = None;
             world.tally.note("recoveries completed");
@@ -37,6 +46,11 @@ impl Nemesis {
     /// One start in ten is cut short by another crash.
     fn restart(&mut self, world: &mut World, end: End, site: usize) -> Result<(), Violation> {
         let disk = disk_of(world, end, site);
+        if end == End::Sender && scree_log::unreadable_ends(&disk).is_ok_and(|ends| !ends.is_empty()) {
+            // The stated limit: with the end of its log may go what the sender had only accepted.
+            world.replace_sender_disk(site, disk.clone());
+            world.tally.note("ends of the sender's log unreadable");
+        }
         disk.crash_after(world.dice.random_bool(0.1).then(|| world.dice.random_range(1..20)));
         let started = if end == End::Sender { world.start_sender(site) } else { world.start_receiver() };
         if end == End::Receiver && world.dice.random_bool(0.3) {
@@ -91,6 +105,7 @@ fn is_whole(world: &World) -> bool {
     let is_intact = |(disk, report): (&SimDisk, Option<Report>)| {
         report.is_some_and(|report| has_intact_log(disk, report.pruned_through, report.synced_through))
             && has_intact_registers(disk)
+            && has_sound_open_files(disk)
     };
     world.sites.len() == 1 && world.is_healthy() && ends.into_iter().all(is_intact)
 }
@@ -104,10 +119,15 @@ fn has_intact_log(disk: &SimDisk, pruned: u64, synced: u64) -> bool {
 }
 
 fn has_intact_registers(disk: &SimDisk) -> bool {
-    let content = |name: String| {
-        let file = disk.open(&name).ok()?;
-        let mut bytes = vec![0; file.size().ok()? as usize];
-        file.read_at(0, &mut bytes).ok().map(|_| bytes)
-    };
-    REGISTERS.iter().all(|name| content(format!("{name}.0")) == content(format!("{name}.1")))
+    REGISTERS.iter().all(|name| content(disk, &format!("{name}.0")) == content(disk, &format!("{name}.1")))
+}
+
+fn has_sound_open_files(disk: &SimDisk) -> bool {
+    disk.list().into_iter().flatten().all(|name| !name.ends_with(".open") || content(disk, &name).is_some())
+}
+
+fn content(disk: &SimDisk, name: &str) -> Option<Vec<u8>> {
+    let file = disk.open_uncached(name).ok()?;
+    let mut bytes = vec![0; file.size().ok()? as usize];
+    file.read_at(0, &mut bytes).ok().map(|_| bytes)
 }

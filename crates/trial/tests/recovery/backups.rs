@@ -3,24 +3,6 @@
 use super::*;
 
 #[test]
-fn a_reader_shows_up_a_rollback_of_both_ends() -> Outcome {
-    let world = &mut world_with(Settings { readers: vec!["reader".into()], ..settings() })?;
-    let backups = [world.sites[0].host.disk.snapshot(), world.receiver.disk.snapshot()];
-    offer(world, 50)?;
-    drain(world)?;
-    let (seen, [sender_disk, receiver_disk]) = (world.checker.output(), backups);
-    let world = &mut World::new(1, world.settings.clone(), 0);
-    restart_sender_on(world, sender_disk);
-    restart_receiver_on(world, receiver_disk);
-    world.followers.clear();
-    world.run_until("service", |world| world.is_healthy())?;
-    assert!(matches!(read(world, seen + 1, false), Err(ReadError::Ahead { .. })));
-    assert!(matches!(receiver(world).handle_confirm("reader", seen), Err(ConfirmError::Stopped(_))));
-    assert!(matches!(await_stop(world)?, Stop::ReaderAhead { .. }));
-    Ok(())
-}
-
-#[test]
 fn readers_wait_for_what_was_saved_and_not_for_the_backlog() -> Outcome {
     let world = &mut world()?;
     let backup = world.receiver.disk.snapshot();

@@ -50,7 +50,25 @@ fn damage_to_a_message_accepted_just_before_a_power_cut_is_reported() -> Outcome
         let world = &mut world()?;
         accept_unsent(world, LAST_WORDS);
         world.sites[0].host.cut_power(&mut Dice::seed_from_u64(seed));
-        damage_text(&world.sites[0].host.disk, LAST_WORDS);
+        let (name, offset) = find_text(&world.sites[0].host.disk, LAST_WORDS);
+        world.sites[0].host.disk.flip_bit(&name, 8 * offset);
+        world.start_sender(0).unwrap();
+        assert!(matches!(await_stop(world)?, Stop::Damaged { .. }));
+    }
+    Ok(())
+}
+
+/// The sector takes the entry that vouched for the message too, so what is left looks like a torn tail.
+#[test]
+fn a_bad_sector_at_the_end_of_the_senders_log_is_reported_at_every_start() -> Outcome {
+    const LAST_WORDS: &[u8] = b"accepted at the last moment";
+    let world = &mut world()?;
+    accept_unsent(world, LAST_WORDS);
+    let disk = world.sites[0].host.disk.clone();
+    let (name, offset) = find_text(&disk, LAST_WORDS);
+    (offset..offset + 64).for_each(|offset| disk.spoil_sector(&name, offset));
+    world.sites[0].host.cut_power(&mut world.dice);
+    for _ in 0..2 {
         world.start_sender(0).unwrap();
         assert!(matches!(await_stop(world)?, Stop::Damaged { .. }));
     }
@@ -71,7 +89,7 @@ fn damage_at_both_ends_is_named_to_readers() -> Outcome {
 }
 
 /// Damages the first record of the segment that has `position`, after sealing it on a copy of the disk.
-fn damaged_copy(world: &mut World, disk: &SimDisk, position: u64) -> SimDisk {
+pub fn damaged_copy(world: &mut World, disk: &SimDisk, position: u64) -> SimDisk {
     let copy = disk.snapshot();
     drop(scree_log::Log::open(Arc::new(copy.clone()), world.settings.segment_bytes, [0; 32]));
     let last_position = |name: &str| name.split('-').nth(1).unwrap().parse::<u64>().unwrap();
@@ -90,13 +108,12 @@ fn accept_unsent(world: &mut World, payload: &[u8]) {
     }
 }
 
-fn damage_text(disk: &SimDisk, text: &[u8]) {
-    for name in disk.list().unwrap() {
+fn find_text(disk: &SimDisk, text: &[u8]) -> (String, u64) {
+    let find_in = |name: String| {
         let file = disk.open(&name).unwrap();
         let mut bytes = vec![0; file.size().unwrap() as usize];
         file.read_at(0, &mut bytes).unwrap();
-        if let Some(offset) = bytes.windows(text.len()).position(|window| window == text) {
-            disk.flip_bit(&name, 8 * offset as u64);
-        }
-    }
+        Some((name, bytes.windows(text.len()).position(|window| window == text)? as u64))
+    };
+    disk.list().unwrap().into_iter().find_map(find_in).unwrap()
 }

@@ -4,6 +4,8 @@ mod backups;
 mod clones;
 mod damage;
 mod inputs;
+mod losses;
+mod readers;
 mod refills;
 
 use std::sync::Arc;

@@ -33,11 +33,12 @@ pub async fn probe(shared: Arc<Shared>, first: u64) {
 }
 
 pub async fn read_to_end(shared: &Shared, from: u64) -> (ReadEnd, u64) {
-    read_once(shared, ReadRequest { from_position: from, stop_at_end: true, allow_behind: false }).await
+    read_once(shared, ReadRequest { from_position: from, stop_at_end: true, ..ReadRequest::default() }).await
 }
 
 pub async fn read_behind(shared: &Shared) -> (ReadEnd, u64) {
-    read_once(shared, ReadRequest { from_position: 1, stop_at_end: true, allow_behind: true }).await
+    read_once(shared, ReadRequest { from_position: 1, stop_at_end: true, allow_behind: true, ..ReadRequest::default() })
+        .await
 }
 
 pub async fn stall(shared: Arc<Shared>) -> Result<()> {
@@ -60,7 +61,7 @@ async fn read_once(shared: &Shared, request: ReadRequest) -> (ReadEnd, u64) {
 async fn read(shared: &Shared, request: ReadRequest, on_progress: impl FnMut(u64)) -> ReadEnd {
     let call = shared.read_calls.fetch_add(1, SeqCst);
     shared.recorder.note(Event::ReadAsked { call, from: request.from_position });
-    let end = match take_output(shared, call, request, on_progress).await {
+    let end = match take_output(shared, call, request.clone(), on_progress).await {
         Ok(()) => ReadEnd::Complete,
         Err(error) => error.downcast().map_or(ReadEnd::Broken, end_of),
     };

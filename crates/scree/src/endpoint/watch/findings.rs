@@ -2,7 +2,7 @@
 
 use itertools::Itertools;
 use scree_mesh::Survey;
-use scree_stream::{Reason, Report, State};
+use scree_stream::{Overreach, Reason, Report, State};
 use serde::{Deserialize, Serialize};
 
 use super::gauge::Window;
@@ -50,10 +50,21 @@ impl Facts<'_> {
     pub fn findings(&self) -> Vec<Finding> {
         if self.report.state == State::Stopped {
             let words = format!("The stream has stopped, and needs an operator: {}.", self.detail());
-            return vec![critical("stopped", words)];
+            return [Some(critical("stopped", words)), self.loss(), self.refused_reader()]
+                .into_iter()
+                .flatten()
+                .collect();
         }
         let hold_up = self.silence().or_else(|| self.catching_up()).or_else(|| self.stall());
-        let all = [self.storage(), hold_up, self.refusal(), self.loss(), self.one_copy(), self.expiry()];
+        let all = [
+            self.storage(),
+            hold_up,
+            self.refusal(),
+            self.loss(),
+            self.refused_reader(),
+            self.one_copy(),
+            self.expiry(),
+        ];
         all.into_iter().flatten().sorted_by_key(|finding| std::cmp::Reverse(finding.health)).collect()
     }
 
@@ -138,14 +149,33 @@ impl Facts<'_> {
     fn loss(&self) -> Option<Finding> {
         let spans = self.report.lost.iter().map(|span| format!("{} to {}", span.first, span.last));
         let spans = Some(spans.take(SPANS_SHOWN_MAX).join(", ")).filter(|spans| !spans.is_empty())?;
-        Some(warning("data_lost", format!("Saved messages are gone from both disks, among them positions {spans}.")))
+        let count = self.report.lost_messages;
+        Some(warning(
+            "data_lost",
+            format!("{count} saved messages are lost, and on neither disk, among them positions {spans}."),
+        ))
+    }
+
+    fn refused_reader(&self) -> Option<Finding> {
+        let describe = |(name, Overreach { position, head }): (&String, &Overreach)| {
+            format!("Reader {name:?} claimed position {position} while the stream ended at {head}.")
+        };
+        let claims = match self.report.refusals.iter().map(describe).join(" ") {
+            _ if self.report.refused_readers == 0 => return None,
+            claims if claims.is_empty() => {
+                "A reader claimed a position beyond the end; the receiver says which.".into()
+            }
+            claims => claims,
+        };
+        let advice = "Either it has a bug, or both disks were rolled back. It is refused until `scree reset-reader`.";
+        Some(warning("reader_refused", format!("{claims} {advice}")))
     }
 
     fn one_copy(&self) -> Option<Finding> {
         let words = "Some saved messages may be on one disk alone. Replace neither disk until the refill has ended.";
         let Report { only_one_copy, state, missing, lost, .. } = self.report;
-        // What both ends lack will never be refilled.
-        let is_refilling = *only_one_copy && *state == State::Running && (lost.is_empty() || missing != lost);
+        // Any other state implies one copy, and is only worth a second finding if there is a known hole.
+        let is_refilling = *only_one_copy && (*state == State::Running || !missing.without(lost).is_empty());
         is_refilling.then(|| warning("one_copy", words.to_owned()))
     }
 

@@ -41,6 +41,13 @@ impl Families {
         if let Some(position) = report.confirmed_through {
             self.one("confirmed_position", "The last position that all named readers have confirmed.", position as f64);
         }
+        self.one(
+            "refused_readers",
+            "Named readers that claimed a position beyond the end.",
+            report.refused_readers.into(),
+        );
+        self.one("missing_messages", "Saved, and damaged or absent on this disk.", report.missing.positions() as f64);
+        self.one("lost_messages", "Saved, meant to be kept, and on neither disk.", report.lost_messages as f64);
         self.one("charter_serial", "Of the charter in force.", summary.charter_serial as f64);
         self.one(
             "expiry_timestamp_seconds",

@@ -1,0 +1,85 @@
+//! Getting past sectors that cannot be read. They are taken for zeros, which no checksum lets through, so all that
+//! deals with rot deals with them too.
+
+use std::io::{self, ErrorKind};
+
+use rustix::io::Errno;
+
+use crate::{Disk, File};
+
+const COPY_BYTES: usize = 256 << 10;
+
+/// Whether the device or the file system's own checksums failed, and not something that passes, like a lack of memory.
+pub(crate) fn is_damage(error: &io::Error) -> bool {
+    matches!(
+        Errno::from_io_error(error),
+        Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN | Errno::NODATA | Errno::ILSEQ)
+    )
+}
+
+/// What [`read`] gave.
+pub(crate) struct Salvaged {
+    pub bytes: usize,
+    /// The end of the last sector that was replaced by zeros.
+    pub bad_until: Option<u64>,
+}
+
+/// Like [`File::read_at`].
+pub(crate) fn read(file: &dyn File, offset: u64, buffer: &mut [u8]) -> io::Result<Salvaged> {
+    match file.read_at(offset, buffer) {
+        Err(error) if is_damage(&error) => {}
+        read => return read.map(|bytes| Salvaged { bytes, bad_until: None }),
+    }
+    let end = file.size()?.clamp(offset, offset + buffer.len() as u64);
+    let (mut start, mut bad_until) = (offset, None);
+    while start < end {
+        let next = (start + 1).next_multiple_of(file.sector_bytes() as u64).min(end);
+        let sector = &mut buffer[(start - offset) as usize..(next - offset) as usize];
+        match file.read_at(start, sector) {
+            Err(error) if is_damage(&error) => {
+                sector.fill(0);
+                bad_until = Some(next);
+            }
+            read => drop(read?),
+        }
+        start = next;
+    }
+    Ok(Salvaged { bytes: (end - offset) as usize, bad_until })
+}
+
+/// Moves a file that has a bad sector onto good ones. A write cannot mend it in place, since the kernel has to read
+/// a page in order to change part of it. Call this only once the content is known from elsewhere: the fault may pass.
+pub(crate) fn renew_if_bad(disk: &dyn Disk, name: &str) -> io::Result<()> {
+    let file = match disk.open_uncached(name) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+        Err(error) if is_damage(&error) => return disk.remove(name),
+        opened => opened?,
+    };
+    let mut buffer = vec![0; file.size()?.min(COPY_BYTES as u64) as usize];
+    for offset in (0..file.size()?).step_by(COPY_BYTES) {
+        if read(&*file, offset, &mut buffer)?.bad_until.is_some() {
+            return renew(disk, name);
+        }
+    }
+    Ok(())
+}
+
+/// Writes and syncs, in a new file if the old one is damaged there.
+pub(crate) fn overwrite(disk: &dyn Disk, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+    let write = || disk.create(name).and_then(|file| file.write_at(offset, bytes).and_then(|()| file.sync()));
+    write().or_else(|error| if is_damage(&error) { renew(disk, name).and_then(|()| write()) } else { Err(error) })
+}
+
+fn renew(disk: &dyn Disk, name: &str) -> io::Result<()> {
+    let new_name = format!("{name}.new");
+    let (old, new) = (disk.open(name)?, disk.create(&new_name)?);
+    new.truncate(0)?;
+    let mut buffer = vec![0; COPY_BYTES];
+    for offset in (0..old.size()?).step_by(COPY_BYTES) {
+        let bytes = read(&*old, offset, &mut buffer)?.bytes;
+        new.write_at(offset, &buffer[..bytes])?;
+    }
+    new.sync()?;
+    disk.rename(&new_name, name)?;
+    disk.sync()
+}

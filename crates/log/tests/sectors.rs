@@ -1,0 +1,116 @@
+//! A sector that cannot be read is damage, in every kind of file.
+
+use std::sync::Arc;
+
+use scree_log::{Appender, Archive, Cursor, Disk, Log, Record, Register, SimDisk, Span};
+
+const RECORDS: u64 = 10;
+
+fn record(position: u64) -> Record {
+    Record { span: Span::new(position, position), body: vec![position as u8; 100].into() }
+}
+
+fn open(disk: &SimDisk, life: u8) -> Log {
+    Log::open(Arc::new(disk.clone()), 4000, [life; 32]).unwrap()
+}
+
+/// One commit for each record, all in the file that is named.
+fn written_log() -> (SimDisk, Log, String) {
+    let disk = SimDisk::default();
+    let log = open(&disk, 0);
+    let mut appender = Appender::urgent(&log);
+    (1..=RECORDS).for_each(|position| appender.append(&[record(position)]).unwrap());
+    let name = disk.list().unwrap().remove(0);
+    (disk, log, name)
+}
+
+fn spoil(disk: &SimDisk, name: &str, offset: u64) {
+    disk.spoil_sector(name, offset);
+    disk.evict(name);
+}
+
+fn readable(log: &Log) -> Vec<u64> {
+    (1..=RECORDS).filter(|&position| Cursor::new(log, position).read().unwrap() == Some(record(position))).collect()
+}
+
+fn is_sound(disk: &SimDisk) -> bool {
+    disk.list().unwrap().iter().all(|name| disk.open_uncached(name).unwrap().read_at(0, &mut [0; 4000]).is_ok())
+}
+
+#[test]
+fn a_segment_loses_only_the_record_on_the_sector_also_at_a_start() {
+    let (disk, log, name) = written_log();
+    spoil(&disk, &name, 420);
+    assert_eq!(readable(&log), [1, 2, 4, 5, 6, 7, 8, 9, 10]);
+    assert_eq!(log.held().around(3), None);
+    assert_eq!(readable(&open(&disk, 1)), [1, 2, 4, 5, 6, 7, 8, 9, 10]);
+}
+
+#[test]
+fn an_appender_leaves_a_file_that_it_cannot_write_to() {
+    for offset in (0..1500).step_by(20) {
+        let disk = SimDisk::default();
+        let log = open(&disk, 0);
+        log.tend().unwrap();
+        spoil(&disk, &disk.list().unwrap()[0], offset);
+        let mut appender = Appender::urgent(&log);
+        for position in 1..=RECORDS {
+            appender.append(&[record(position)]).or_else(|_| appender.append(&[record(position)])).unwrap();
+            appender.vouch().or_else(|_| appender.vouch()).unwrap();
+        }
+        assert_eq!(scree_log::unvouched(&disk).unwrap(), []);
+        assert_eq!(readable(&open(&disk, 1)).len() as u64, RECORDS);
+    }
+}
+
+#[test]
+fn a_register_is_mended_at_a_start_by_the_scrubber_and_by_a_write() {
+    for (copy, step) in ["value.0", "value.1"].into_iter().flat_map(|copy| (0..3).map(move |step| (copy, step))) {
+        let disk = SimDisk::default();
+        let open = || Register::open(Arc::new(disk.clone()), "value").unwrap();
+        let mut register = open().0;
+        [100, 70].into_iter().for_each(|bytes| register.store(&vec![7; bytes]).unwrap());
+        disk.spoil_sector(copy, 80);
+        if step == 0 {
+            register.mend(&[7; 70]).unwrap();
+        } else {
+            disk.evict(copy);
+            if step == 1 { register.store(&[7; 70]).unwrap() } else { drop(open()) }
+        }
+        assert!(is_sound(&disk), "{copy}, step {step}");
+        assert_eq!(open().1, Some(vec![7; 70]));
+    }
+}
+
+#[test]
+fn a_register_that_cannot_be_read_at_all_is_left_as_it_is() {
+    let disk = SimDisk::default();
+    Register::open(Arc::new(disk.clone()), "value").unwrap().0.store(b"x").unwrap();
+    ["value.0", "value.1"].into_iter().for_each(|copy| spoil(&disk, copy, 0));
+    let error = Register::open(Arc::new(disk.clone()), "value").err().unwrap();
+    assert_eq!((error.kind(), is_sound(&disk)), (std::io::ErrorKind::InvalidData, false));
+}
+
+#[test]
+fn an_archive_is_mended_from_its_other_copy() {
+    let disk = SimDisk::default();
+    let open = || {
+        let mut values = Vec::new();
+        let archive = Archive::open(Arc::new(disk.clone()), "list", |value, _| {
+            values.push(value.to_vec());
+            Ok(())
+        });
+        (archive.unwrap(), values)
+    };
+    let mut values: Vec<_> = (1..6).map(|value| vec![value; 50]).collect();
+    open().0.append(&values).unwrap();
+    for (copy, offset) in [("list.0", 60), ("list.1", 200), ("list.0", 0)] {
+        spoil(&disk, copy, offset);
+        assert_eq!((open().1, is_sound(&disk)), (values.clone(), true));
+    }
+    let mut archive = open().0;
+    spoil(&disk, "list.1", 309);
+    values.push(vec![6; 50]);
+    archive.append(&values[5..]).unwrap();
+    assert_eq!((open().1, is_sound(&disk)), (values, true));
+}

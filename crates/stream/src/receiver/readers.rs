@@ -1,0 +1,84 @@
+//! What named readers say that they have got to.
+
+use std::collections::BTreeMap;
+
+use crate::keeper::Keeper;
+use crate::retention::Overreach;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ConfirmError {
+    /// The name is cut short, since gRPC carries errors in headers of a few KiB.
+    #[error("the receiver's settings name no reader \"{0:.255}\"")]
+    UnknownReader(String),
+    #[error("the receiver has yet to catch up with that position")]
+    CatchingUp,
+    /// Ask again in a moment.
+    #[error("the receiver has yet to write this reader's standing to its disk")]
+    Unsynced,
+    #[error(
+        "this reader claimed position {} while the stream ended at {}, so it has a bug or both disks were rolled \
+         back; it is refused until an operator runs `scree reset-reader`", .0.position, .0.head
+    )]
+    Refused(Overreach),
+}
+
+/// A reader that claims more than the stream has is refused from then on. The positions that it claims will be given
+/// to other messages, and it would skip those.
+#[derive(Default)]
+pub struct Readers {
+    /// The highest of each reader from before the stream's end was known. The stream may grow past one before the
+    /// reader asks again.
+    unjudged: BTreeMap<String, u64>,
+}
+
+/// How far the stream goes.
+#[derive(Clone, Copy)]
+pub struct Bounds {
+    pub synced: u64,
+    /// No reader can have seen more. `None` until a sender has said so.
+    pub end: Option<u64>,
+}
+
+impl Readers {
+    /// The reader says that it has had all up to `position`.
+    pub fn check(
+        &mut self,
+        keeper: &mut Keeper,
+        name: &str,
+        position: u64,
+        bounds: Bounds,
+    ) -> Result<(), ConfirmError> {
+        if !keeper.retention.confirmations.contains_key(name) {
+            return Err(ConfirmError::UnknownReader(name.to_owned()));
+        }
+        if position > bounds.synced {
+            let highest = self.unjudged.entry(name.to_owned()).or_default();
+            *highest = position.max(*highest);
+            self.judge(keeper, bounds);
+        }
+        match keeper.retention.refusals.get(name) {
+            refusal if refusal != keeper.synced_refusal(name) => Err(ConfirmError::Unsynced),
+            Some(&overreach) => Err(ConfirmError::Refused(overreach)),
+            None if position > bounds.synced => Err(ConfirmError::CatchingUp),
+            None => Ok(()),
+        }
+    }
+
+    pub fn judge(&mut self, keeper: &mut Keeper, bounds: Bounds) {
+        let Some(head) = bounds.end else { return };
+        for (name, position) in std::mem::take(&mut self.unjudged) {
+            if position > head && !keeper.retention.refusals.contains_key(&name) {
+                keeper.retention.refusals.insert(name, Overreach { position, head });
+                keeper.hurry();
+            }
+        }
+    }
+
+    pub fn reset(&mut self, keeper: &mut Keeper, name: &str) -> Result<(), ConfirmError> {
+        self.unjudged.remove(name);
+        if keeper.retention.refusals.remove(name).is_some() {
+            keeper.hurry();
+        }
+        self.check(keeper, name, 0, Bounds { synced: 0, end: None })
+    }
+}

@@ -1,0 +1,72 @@
+//! How much of the stream is kept, and so what is missing by design and what is lost.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use scree_base::NodeId;
+use scree_log::{Oldest, Spans};
+use serde::Serialize;
+
+use crate::Settings;
+
+/// What the keeper remembers from one start to the next.
+#[derive(Clone, Debug, Default)]
+pub struct Retention {
+    pub floors: Floors,
+    pub confirmations: BTreeMap<String, u64>,
+    pub refusals: BTreeMap<String, Overreach>,
+    /// Saved positions that this end lacks, and that the far end was found to lack too.
+    pub lost: Spans,
+}
+
+/// For each end, the position up to which it needs nothing. Both ends know both, so either disk may be lost.
+///
+/// Readers are served by the receiver, so only its limits can excuse a missing message. The sender has no use for what
+/// they have let go, and its floor is never the lower.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Floors {
+    pub sender: u64,
+    pub receiver: u64,
+}
+
+impl Floors {
+    pub fn raise(&mut self, other: Floors) {
+        self.receiver = self.receiver.max(other.receiver);
+        self.sender = self.sender.max(other.sender).max(self.receiver);
+    }
+
+    pub fn at_most(self, position: u64) -> Floors {
+        Floors { sender: self.sender.min(position), receiver: self.receiver.min(position) }
+    }
+
+    pub fn of(self, node: NodeId) -> u64 {
+        if node == NodeId::SENDER { self.sender } else { self.receiver }
+    }
+}
+
+/// One end's settings for pruning. The default keeps everything.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Limits {
+    keep_bytes: Option<u64>,
+    keep_seconds: Option<u64>,
+    drop_unconfirmed: bool,
+}
+
+impl Limits {
+    pub fn of(&Settings { keep_bytes, keep_seconds, drop_unconfirmed, .. }: &Settings) -> Limits {
+        Limits { keep_bytes, keep_seconds, drop_unconfirmed }
+    }
+
+    pub fn let_go(self, oldest: &Oldest, log_bytes: u64, confirmed: u64) -> bool {
+        let is_expired = self.keep_bytes.is_some_and(|bytes| log_bytes - oldest.bytes >= bytes)
+            || self.keep_seconds.is_some_and(|seconds| oldest.age.as_secs() >= seconds);
+        is_expired && (self.drop_unconfirmed || oldest.last <= confirmed)
+    }
+}
+
+/// A named reader claimed to have got to `position` while the stream ended at `head`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct Overreach {
+    pub position: u64,
+    pub head: u64,
+}

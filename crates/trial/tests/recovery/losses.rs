@@ -1,0 +1,104 @@
+//! Saved messages that are gone, and the difference between that and pruning.
+
+use super::damage::damaged_copy;
+use super::*;
+
+/// The receiver keeps everything, and the sender next to nothing.
+fn world_with_one_copy() -> Result<World, Violation> {
+    let mut world = world()?;
+    world.settings.keep_bytes = Some(0);
+    world.start_sender(0).unwrap();
+    world.settings.keep_bytes = None;
+    world.run_until("pruning", |world| sender_report(world).pruned_through > 100)?;
+    drain(&mut world)?;
+    Ok(world)
+}
+
+fn is_named_as_lost(world: &mut World, position: u64) -> bool {
+    matches!(read(world, position, true), Err(ReadError::Lost { span }) if span.contains(position))
+        && receiver(world).report().lost.around(position).is_some()
+}
+
+#[test]
+fn rot_below_what_the_sender_keeps_is_a_loss_at_both_ends_and_after_a_restart() -> Outcome {
+    let world = &mut world_with_one_copy()?;
+    let intact = world.receiver.disk.snapshot();
+    let damaged = damaged_copy(world, &intact, 1);
+    restart_receiver_on(world, damaged);
+    world.run_for(A_WHILE)?;
+    assert!(is_named_as_lost(world, 1));
+    assert_eq!(sender_report(world).lost, receiver(world).report().lost);
+
+    world.sites[0].host.kill();
+    world.start_receiver().unwrap();
+    assert!(is_named_as_lost(world, 1));
+    world.run_for(A_WHILE)?;
+    assert!(is_named_as_lost(world, 1));
+
+    // The operator finds the file in a backup.
+    world.receiver.kill();
+    let first = world.receiver.disk.list().unwrap().into_iter().find(|name| name.ends_with(".log")).unwrap();
+    world.receiver.disk.flip_bit(&first, 8 * 40);
+    world.start_receiver().and(world.start_sender(0)).unwrap();
+    drain(world)?;
+    assert!(world.reports().into_iter().flatten().all(|report| report.lost.is_empty()));
+    read_again(world, false)
+}
+
+#[test]
+fn a_lost_disk_is_a_loss_of_all_that_only_it_kept() -> Outcome {
+    for keep_bytes in [None, Some(1 << 30)] {
+        let world = &mut world_with_one_copy()?;
+        world.settings.keep_bytes = keep_bytes;
+        restart_receiver_on(world, SimDisk::default());
+        world.run_for(A_WHILE)?;
+        assert!(is_named_as_lost(world, 1) && is_named_as_lost(world, 100));
+        offer(world, 50)?;
+        drain(world)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn an_empty_sender_is_not_refilled_with_what_it_had_pruned() -> Outcome {
+    let world = &mut world_with_one_copy()?;
+    let pruned_through = sender_report(world).pruned_through;
+    restart_sender_on(world, SimDisk::default());
+    drain(world)?;
+    let report = sender_report(world);
+    assert!(report.pruned_through == pruned_through && report.lost.is_empty());
+    Ok(())
+}
+
+#[test]
+fn a_bad_sector_under_the_page_cache_is_found_and_refilled_at_either_end() -> Outcome {
+    let world = &mut world()?;
+    for (end, disk) in [world.sites[0].host.disk.clone(), world.receiver.disk.clone()].into_iter().enumerate() {
+        // The page cache keeps the newest.
+        disk.spoil_sector(disk.list().unwrap().iter().rfind(|name| name.ends_with(".log")).unwrap(), 100);
+        let report = |world: &World| world.reports().swap_remove(end).unwrap();
+        world.run_until("a warning", |world| report(world).only_one_copy)?;
+        drain(world)?;
+        assert!(report(world).refilled_bytes > 0);
+    }
+    read_again(world, false)
+}
+
+/// The scrubber may take days to come back to it.
+#[test]
+fn damage_is_still_known_after_a_restart() -> Outcome {
+    let world = &mut world()?;
+    offer(world, 20_000)?;
+    drain(world)?;
+    world.sites[0].host.kill();
+    let (disk, position) = (world.receiver.disk.clone(), receiver(world).report().synced_through - 2000);
+    let damaged = damaged_copy(world, &disk, position);
+    restart_receiver_on(world, damaged);
+    world.run_until("the damage to be found", |world| !receiver(world).report().missing.is_empty())?;
+    world.run_for(A_WHILE)?;
+    let missing = receiver(world).report().missing;
+    world.start_receiver().unwrap();
+    world.run_for(Duration::from_millis(100))?;
+    assert_eq!(receiver(world).report().missing, missing);
+    Ok(())
+}

@@ -1,0 +1,74 @@
+//! Named readers that claim more than the stream has.
+
+use super::*;
+
+fn named() -> Settings {
+    Settings { readers: vec!["reader".into(), "other".into()], ..settings() }
+}
+
+/// Asks again until the answer is on disk, as the daemon does.
+fn confirm(world: &mut World, position: u64) -> Result<Result<(), ConfirmError>, Violation> {
+    let ask = |world: &mut World| receiver(world).handle_confirm("other", position);
+    world.run_until("an answer", |world| ask(world) != Err(ConfirmError::Unsynced))?;
+    Ok(ask(world))
+}
+
+fn alarms(world: &World) -> Vec<u32> {
+    world.reports().into_iter().flatten().map(|report| report.refused_readers).collect()
+}
+
+#[test]
+fn a_confirm_beyond_the_end_refuses_only_that_reader_until_it_is_reset() -> Outcome {
+    let world = &mut world_with(named())?;
+    let beyond = world.checker.output() + 10;
+    let refusal = confirm(world, beyond)?;
+    assert!(matches!(refusal, Err(ConfirmError::Refused(_))));
+    world.receiver.cut_power(&mut world.dice);
+    world.start_receiver().and(world.start_sender(0)).unwrap();
+    offer(world, 50)?;
+    drain(world)?;
+    assert_eq!([confirm(world, beyond)?, confirm(world, 1)?], [refusal.clone(), refusal]);
+    assert_eq!((alarms(world), receiver(world).report().confirmed_through), (vec![1, 1], Some(0)));
+    receiver(world).handle_confirm("reader", beyond).unwrap();
+
+    world.run_until("the reset", |world| receiver(world).reset_reader("other").is_ok())?;
+    world.receiver.cut_power(&mut world.dice);
+    world.start_receiver().unwrap();
+    drain(world)?;
+    assert_eq!((confirm(world, beyond)?, alarms(world)), (Ok(()), vec![0, 0]));
+    Ok(())
+}
+
+#[test]
+fn a_reader_shows_up_a_rollback_of_both_ends() -> Outcome {
+    let world = &mut world_with(named())?;
+    let backups = [world.sites[0].host.disk.snapshot(), world.receiver.disk.snapshot()];
+    offer(world, 50)?;
+    drain(world)?;
+    let (seen, [sender_disk, receiver_disk]) = (world.checker.output(), backups);
+    let world = &mut World::new(1, world.settings.clone(), 0);
+    restart_sender_on(world, sender_disk);
+    restart_receiver_on(world, receiver_disk);
+    world.followers.clear();
+    world.run_until("service", |world| world.is_healthy())?;
+    assert!(matches!(read(world, seen + 1, false), Err(ReadError::Ahead { .. })));
+    assert!(matches!(confirm(world, seen)?, Err(ConfirmError::Refused(_))));
+    world.run_for(A_WHILE)?;
+    assert_eq!(alarms(world), [1, 1]);
+    Ok(())
+}
+
+#[test]
+fn a_claim_during_the_catching_up_is_judged_by_where_the_stream_ended_then() -> Outcome {
+    for (excess, is_refused) in [(0, false), (1, true)] {
+        let world = &mut world_with(named())?;
+        let claim = world.checker.output() + excess;
+        restart_receiver_on(world, SimDisk::default());
+        assert_eq!(confirm(world, claim)?, Err(ConfirmError::CatchingUp));
+        drain(world)?;
+        offer(world, 50)?;
+        drain(world)?;
+        assert_eq!(confirm(world, claim)?.is_err(), is_refused);
+    }
+    Ok(())
+}
