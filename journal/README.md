@@ -79,6 +79,8 @@ For the shape of the design, read [two layers](two-layers.md), [flat ground or s
 
 - [Watching without slowing the stream](watching.md). One sample a second, and a limit on requests.
 - [The Python client](python-client.md). Pure Python, and no producer's name twice.
+- [Two producers under one name](twins.md). A checksum for each name, which the sender compares for each call.
+- [Forgetting producers' names](forgetting-names.md). By count and by the date in the name, never by a clock.
 
 ## Testing
 

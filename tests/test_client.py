@@ -4,6 +4,7 @@ import itertools
 import json
 import os
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 
 import grpc
 import pytest
@@ -66,6 +67,36 @@ def test_a_full_window_pushes_back_and_nothing_refused_is_lost(make_mesh):
             producer.send(b"one too many", timeout=0.1)
         mesh.inject("link_up", links="all")
     assert read_all(mesh) == [payload(seq) for seq in range(1, 101)]
+
+
+def test_millions_of_empty_messages_do_not_overfill_a_request(mesh):
+    total = 2_200_000
+    mesh.inject("kill", nodes=["receiver"])
+    with scree.Producer(mesh.sender_api, "plant", unsaved_max=total) as producer:
+        mesh.inject("kill", nodes=["sender"])
+        for _ in range(total):
+            producer.send(b"")
+        mesh.inject("start", nodes=["sender", "receiver"], disk="kept")
+    assert producer.saved_through == total
+
+
+def test_of_two_producers_under_one_name_only_one_is_told_saved(mesh):
+    with (
+        closing(scree.Producer(mesh.sender_api, "plant", first_seq=1)) as active,
+        closing(scree.Producer(mesh.sender_api, "plant", first_seq=1)) as standby,
+    ):
+        for producer in (active, standby):
+            producer.flush(producer.send(b"same"))
+        active.flush(active.send(b"open 17"))
+        with pytest.raises(scree.Refused, match="ALREADY_EXISTS"):
+            standby.flush(standby.send(b"open 18"))
+        assert standby.saved_through == 1
+        bookmark = active.bookmark
+        active.flush(active.send(b"close 4"))
+    with scree.Producer(mesh.sender_api, "plant", after=bookmark) as restarted:
+        restarted.send(b"close 4")
+        restarted.send(b"close 5")
+    assert read_all(mesh) == [b"same", b"open 17", b"close 4", b"close 5"]
 
 
 def test_a_name_is_used_again_only_on_purpose(mesh):

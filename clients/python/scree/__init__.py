@@ -1,8 +1,19 @@
 """A client for Scree that rides out the restarts of either endpoint."""
 
 from ._channel import Error, Refused, Tls, Unreachable
-from ._producer import PAYLOAD_BYTES_MAX, Producer
+from ._producer import PAYLOAD_BYTES_MAX, Producer, dated_name
 from ._reader import Reader
-from .scree_pb2 import Message
+from .scree_pb2 import Bookmark, Message
 
-__all__ = ["PAYLOAD_BYTES_MAX", "Error", "Message", "Producer", "Reader", "Refused", "Tls", "Unreachable"]
+__all__ = [
+    "PAYLOAD_BYTES_MAX",
+    "Bookmark",
+    "Error",
+    "Message",
+    "Producer",
+    "Reader",
+    "Refused",
+    "Tls",
+    "Unreachable",
+    "dated_name",
+]

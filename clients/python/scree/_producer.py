@@ -1,6 +1,8 @@
 """Submits messages and sends them again, across refusals and restarts, until they are saved."""
 
 import threading
+import time
+import uuid
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from typing import Self
@@ -8,18 +10,25 @@ from typing import Self
 import grpc
 
 from ._channel import RETRY_GAP_S, Error, Refused, Tls, connect, raise_unless_transient
-from .scree_pb2 import Refusal, SubmitRequest, SubmitResponse
+from .scree_pb2 import Bookmark, Refusal, SubmitRequest, SubmitResponse
 
 PAYLOAD_BYTES_MAX = 64 << 10
 _REQUEST_BYTES_MAX = 1 << 20
+# Keeps a request of empty messages, which is all framing, within gRPC's 4 MiB.
+_REQUEST_MESSAGES_MAX = 64 << 10
+
+
+def dated_name(label: str) -> str:
+    """A name for one run of a program. It is random, and shows its date so that the stream can forget it in time."""
+    return f"{label}-{uuid.uuid4().hex}@{int(time.time()):010}"
 
 
 class Producer:
     """Numbers its messages, and keeps each until the receiver has signed for it. Any thread may use it.
 
-    The sender skips a number that it already has under this name. That makes a resend safe, and would make a new
-    message under an old number vanish. So the name must be new, unless `first_seq` is given: the first message then has
-    that number, all before it must be saved, and from there on the program repeats what it may have sent before.
+    The name must be new, unless `after` gives an earlier run's `bookmark`: the program then repeats what it may have
+    sent after that. `first_seq` does the same with a number alone, before which all must be saved, but can fail once
+    the sender has pruned the repeats. If the stream has other messages under the same numbers, `Refused` is raised.
 
     `send` blocks while `unsaved_max` messages or `unsaved_bytes_max` bytes wait to be saved.
     """
@@ -29,6 +38,7 @@ class Producer:
         address: str,
         name: str,
         *,
+        after: Bookmark | None = None,
         first_seq: int | None = None,
         tls: Tls | None = None,
         unsaved_max: int = 64 << 10,
@@ -36,16 +46,23 @@ class Producer:
     ):
         if first_seq is not None and first_seq < 1:
             raise ValueError("messages are numbered from 1")
+        if after is not None and first_seq is not None:
+            raise ValueError("give either after or first_seq")
         self.name = name
-        #: The messages up to this number are saved.
-        self.saved_through = (first_seq or 1) - 1
+        #: For a later run's `after`. It is at `saved_through` or before.
+        self.bookmark = Bookmark(seq=(first_seq or 1) - 1) if after is None else after
+        #: This producer's own messages up to this number are in the stream.
+        self.saved_through = self.bookmark.seq
         #: The proof of that, as `scree receipt verify` reads it.
         self.receipt = b""
         #: Why nothing is being saved, as far as the sender has said.
         self.obstacle: str | None = None
-        self._must_be_new = first_seq is None
+        self._must_be_new = after is None and first_seq is None
+        # Where the backlog and each call start. It runs ahead of what is saved while repeats wait to be verified.
+        self._start = self.bookmark
+        self._unverifiable: Refusal | None = None
         self._backlog = _Backlog(self.saved_through, unsaved_max, unsaved_bytes_max)
-        self._batch_max = unsaved_max
+        self._batch_max = _REQUEST_MESSAGES_MAX
         self._failure: Exception | None = None
         self._changed = threading.Condition()
         self._channel = connect(address, tls)
@@ -62,7 +79,6 @@ class Producer:
         with self._changed:
             self._wait(lambda: not self._failure and self._backlog.has_room(), timeout)
             self._backlog.push(payload)
-            self._backlog.release_through(self.saved_through)
             self._changed.notify_all()
             return self._backlog.last_seq
 
@@ -70,7 +86,9 @@ class Producer:
         """Waits until message `seq` is saved, or else all that were sent. After a `TimeoutError` they still may be."""
         with self._changed:
             goal = self._backlog.last_seq if seq is None else seq
-            self._wait(lambda: self.saved_through >= goal, timeout)
+            self._wait(lambda: self.saved_through >= goal or self._is_stuck(), timeout)
+            if self.saved_through < goal:
+                raise Refused("UNVERIFIABLE", self._unverifiable.detail)
 
     def close(self) -> None:
         """Stops resending. What was not saved may still arrive, or not."""
@@ -93,6 +111,10 @@ class Producer:
         if not is_done():
             raise self._failure or TimeoutError(self.obstacle or "no receipt has come back")
 
+    def _is_stuck(self) -> bool:
+        """The sender cannot verify what it has been sent, unless more follows."""
+        return self._unverifiable is not None and self._unverifiable.next_seq > self._backlog.last_seq
+
     def _fail(self, failure: Exception) -> None:
         with self._changed:
             self._failure = self._failure or failure
@@ -102,21 +124,25 @@ class Producer:
         try:
             while not self._failure:
                 self.obstacle = self._call()
-                with self._changed:
-                    self._changed.wait_for(lambda: self._failure, RETRY_GAP_S)
+                self._pause()
         except Exception as failure:  # noqa: BLE001 - it is raised again in the threads that wait.
             self._fail(failure)
 
+    def _pause(self) -> None:
+        with self._changed:
+            self._changed.wait_for(lambda: self._failure, RETRY_GAP_S)
+
     def _call(self) -> str:
-        """Returns why it ended. A refusal ends it too, since the requests behind the refused one would all fail."""
+        """Returns why it ended."""
         call = _Call()
         answers = self._submit(self._requests(call))
         try:
             for answer in answers:
-                if answer.HasField("refusal"):
-                    return self._handle_refusal(answer.refusal, call)
                 with self._changed:
-                    self._handle_answer(answer, call)
+                    if answer.refusal.reason != Refusal.CATCHING_UP:
+                        self._handle_counts(answer, call)
+                    if answer.HasField("refusal") and (why := self._handle_refusal(answer.refusal, call)):
+                        return why
                     self._changed.notify_all()
             return "the sender ended the call"
         except grpc.RpcError as error:
@@ -129,8 +155,8 @@ class Producer:
                 self._changed.notify_all()
 
     def _requests(self, call: "_Call") -> Iterator[SubmitRequest]:
-        """The first is empty, and asks where to go on from."""
-        yield SubmitRequest(producer=self.name, first_seq=1)
+        """The first is empty, and says where the call starts."""
+        yield SubmitRequest(producer=self.name, first_seq=1, after=self._start)
         while True:
             with self._changed:
                 self._changed.wait_for(lambda: call.is_over or call.is_short_of(self._backlog.last_seq))
@@ -142,33 +168,52 @@ class Producer:
                 call.batch_largest = max(call.batch_largest, len(payloads))
             yield SubmitRequest(producer=self.name, first_seq=first_seq, payloads=payloads)
 
-    def _handle_answer(self, answer: SubmitResponse, call: "_Call") -> None:
-        accepted = answer.accepted_through
+    def _handle_counts(self, answer: SubmitResponse, call: "_Call") -> None:
+        accepted, saved = answer.accepted_through, max(self.saved_through, self._start.seq)
+        if not answer.HasField("verified_through"):
+            raise Error("the sender is too old to tell whose messages it has saved")
         if self._must_be_new and accepted:
-            raise Error(
-                f"the sender already has {accepted} messages from {self.name}: take a new name, or give first_seq"
-            )
-        if accepted < self.saved_through:
-            raise Error(f"{self.saved_through} messages should be saved, but the sender knows of only {accepted}")
+            raise Error(f"the sender already has {accepted} messages from {self.name}: take a new name, or resume")
+        if accepted < saved:
+            raise Error(f"{saved} messages should be saved, but the sender knows of only {accepted}")
         self._must_be_new = False
-        call.sent_through = max(call.sent_through or 0, accepted)
-        if answer.saved_through > self.saved_through:
-            self.saved_through, self.receipt, self.obstacle = answer.saved_through, answer.receipt, None
-            self._backlog.release_through(self.saved_through)
+        if call.sent_through is None:
+            call.sent_through = self._start.seq
+        if answer.HasField("bookmark") and answer.bookmark.seq >= self._start.seq:
+            self._start = answer.bookmark
+            self._backlog.release_through(self._start.seq)
+        if answer.verified_through > self.saved_through:
+            self.saved_through, self.receipt, self.obstacle = answer.verified_through, answer.receipt, None
+        if self._start.seq <= self.saved_through:
+            self.bookmark = self._start
 
-    def _handle_refusal(self, refusal: Refusal, call: "_Call") -> str:
+    def _handle_refusal(self, refusal: Refusal, call: "_Call") -> str | None:
+        """Returns why the call must end, if it must."""
         reason = Refusal.Reason.Name(refusal.reason)
-        # The sender's whole window may be smaller than a request.
-        if refusal.reason == Refusal.TOO_LARGE:
-            self._batch_max = call.batch_largest // 2
-            if not self._batch_max:
+        why = f"{reason}: {refusal.detail}"
+        match refusal.reason:
+            case Refusal.WINDOW_FULL:  # A new call would have to send the whole window again.
+                self.obstacle, call.sent_through = why, None
+                self._changed.notify_all()
+                self._pause()
+                call.sent_through = refusal.next_seq - 1
+            case Refusal.OUT_OF_SEQUENCE:  # That is how the requests behind a refused one fare.
+                pass
+            case Refusal.UNVERIFIABLE if self._start.checksum:
+                self.obstacle, self._unverifiable = why, refusal
+            case Refusal.TOO_LARGE if call.batch_largest > 1:  # The sender's whole window may be smaller.
+                self._batch_max = call.batch_largest // 2
+                return why
+            case Refusal.TOO_LARGE | Refusal.UNVERIFIABLE:
                 raise Refused(reason, refusal.detail)
-        return f"{reason}: {refusal.detail}"
+            case _:
+                return why
+        return None
 
 
 @dataclass
 class _Call:
-    #: `None` until the sender has said how far it has got.
+    #: `None` until the sender has answered, and during a pause.
     sent_through: int | None = None
     batch_largest: int = 0
     is_over: bool = False

@@ -7,26 +7,40 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class SubmitRequest(_message.Message):
-    __slots__ = ("producer", "first_seq", "payloads")
+    __slots__ = ("producer", "first_seq", "payloads", "after")
     PRODUCER_FIELD_NUMBER: _ClassVar[int]
     FIRST_SEQ_FIELD_NUMBER: _ClassVar[int]
     PAYLOADS_FIELD_NUMBER: _ClassVar[int]
+    AFTER_FIELD_NUMBER: _ClassVar[int]
     producer: str
     first_seq: int
     payloads: _containers.RepeatedScalarFieldContainer[bytes]
-    def __init__(self, producer: _Optional[str] = ..., first_seq: _Optional[int] = ..., payloads: _Optional[_Iterable[bytes]] = ...) -> None: ...
+    after: Bookmark
+    def __init__(self, producer: _Optional[str] = ..., first_seq: _Optional[int] = ..., payloads: _Optional[_Iterable[bytes]] = ..., after: _Optional[_Union[Bookmark, _Mapping]] = ...) -> None: ...
+
+class Bookmark(_message.Message):
+    __slots__ = ("seq", "checksum")
+    SEQ_FIELD_NUMBER: _ClassVar[int]
+    CHECKSUM_FIELD_NUMBER: _ClassVar[int]
+    seq: int
+    checksum: bytes
+    def __init__(self, seq: _Optional[int] = ..., checksum: _Optional[bytes] = ...) -> None: ...
 
 class SubmitResponse(_message.Message):
-    __slots__ = ("accepted_through", "saved_through", "refusal", "receipt")
+    __slots__ = ("accepted_through", "saved_through", "refusal", "receipt", "verified_through", "bookmark")
     ACCEPTED_THROUGH_FIELD_NUMBER: _ClassVar[int]
     SAVED_THROUGH_FIELD_NUMBER: _ClassVar[int]
     REFUSAL_FIELD_NUMBER: _ClassVar[int]
     RECEIPT_FIELD_NUMBER: _ClassVar[int]
+    VERIFIED_THROUGH_FIELD_NUMBER: _ClassVar[int]
+    BOOKMARK_FIELD_NUMBER: _ClassVar[int]
     accepted_through: int
     saved_through: int
     refusal: Refusal
     receipt: bytes
-    def __init__(self, accepted_through: _Optional[int] = ..., saved_through: _Optional[int] = ..., refusal: _Optional[_Union[Refusal, _Mapping]] = ..., receipt: _Optional[bytes] = ...) -> None: ...
+    verified_through: int
+    bookmark: Bookmark
+    def __init__(self, accepted_through: _Optional[int] = ..., saved_through: _Optional[int] = ..., refusal: _Optional[_Union[Refusal, _Mapping]] = ..., receipt: _Optional[bytes] = ..., verified_through: _Optional[int] = ..., bookmark: _Optional[_Union[Bookmark, _Mapping]] = ...) -> None: ...
 
 class Refusal(_message.Message):
     __slots__ = ("reason", "next_seq", "detail")
@@ -38,12 +52,14 @@ class Refusal(_message.Message):
         TOO_LARGE: _ClassVar[Refusal.Reason]
         CATCHING_UP: _ClassVar[Refusal.Reason]
         STORAGE_FAILED: _ClassVar[Refusal.Reason]
+        UNVERIFIABLE: _ClassVar[Refusal.Reason]
     REASON_UNSPECIFIED: Refusal.Reason
     WINDOW_FULL: Refusal.Reason
     OUT_OF_SEQUENCE: Refusal.Reason
     TOO_LARGE: Refusal.Reason
     CATCHING_UP: Refusal.Reason
     STORAGE_FAILED: Refusal.Reason
+    UNVERIFIABLE: Refusal.Reason
     REASON_FIELD_NUMBER: _ClassVar[int]
     NEXT_SEQ_FIELD_NUMBER: _ClassVar[int]
     DETAIL_FIELD_NUMBER: _ClassVar[int]

@@ -3,7 +3,7 @@
 //! A wait runs from when a message was due until it is saved, and includes up to a millisecond of this program's timer.
 
 use std::error::Error;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use bytes::Bytes;
 use scree_api::{Producer, Progress};
@@ -37,8 +37,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
     };
     let (rate, warm_up, seconds): (u32, u32, u32) = (rate.parse()?, warm_up.parse()?, seconds.parse()?);
     let channel = scree_api::connect(address).await?;
-    let name = format!("load-{}", SystemTime::UNIX_EPOCH.elapsed()?.as_nanos());
-    let producer = Producer::start(channel, name);
+    let producer = Producer::start(channel, scree_api::dated_name("load"));
     let schedule = Schedule { start: Instant::now(), rate, warm_up: rate * warm_up, total: rate * (warm_up + seconds) };
     let progress = producer.progress();
     tokio::spawn(offer(producer, schedule));

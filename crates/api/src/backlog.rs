@@ -27,10 +27,6 @@ impl Backlog {
         self.saved_through + self.payloads.len() as u64
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.payloads.is_empty()
-    }
-
     pub fn has_room(&self) -> bool {
         self.bytes < BYTES_MAX && self.payloads.len() < MESSAGES_MAX
     }

@@ -2,9 +2,9 @@
 //!
 //! ```no_run
 //! # async fn example() -> Result<(), Box<dyn std::error::Error>> {
-//! use scree_api::{Producer, Reader, connect, v1::ReadRequest};
+//! use scree_api::{Producer, Reader, connect, dated_name, v1::ReadRequest};
 //!
-//! let producer = Producer::start(connect("127.0.0.1:7400").await?, "plant-7".into());
+//! let producer = Producer::start(connect("127.0.0.1:7400").await?, dated_name("plant"));
 //! producer.send("open 17".into()).await?;
 //! let receipt = producer.finish().await?.receipt;
 //!
@@ -23,7 +23,7 @@ mod producer;
 mod reader;
 
 pub use channel::{CONNECTION_WINDOW_BYTES, FRAME_BYTES, STREAM_WINDOW_BYTES, Tls, Unreachable, connect, connect_with};
-pub use producer::{Producer, ProducerError, Progress};
+pub use producer::{Producer, ProducerError, Progress, dated_name};
 pub use reader::Reader;
 
 /// Generated from `proto/scree.proto`.

@@ -1,24 +1,32 @@
 //! Submits messages and sends them again, across refusals and restarts, until they are saved.
 
+use std::time::SystemTime;
+
 use bytes::Bytes;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinHandle;
 use tokio_stream::wrappers::ReceiverStream;
-use tonic::Status;
 use tonic::transport::Channel;
+use tonic::{Code, Status};
 
 use crate::PAYLOAD_BYTES_MAX;
 use crate::backlog::Backlog;
 use crate::channel::{RETRY_GAP, is_transient};
 use crate::v1::refusal::Reason;
 use crate::v1::sender_client::SenderClient;
-use crate::v1::{Refusal, SubmitRequest, SubmitResponse};
+use crate::v1::{Bookmark, Refusal, SubmitRequest, SubmitResponse};
 
 /// Between [`Producer::send`] and the task that submits.
 const QUEUED_MESSAGES_MAX: usize = 1024;
 
-/// Numbers its messages from 1. The sender skips those that it already has under this name, so a name must never be
-/// used again for different messages.
+/// A name for one run of a program. It is random, and shows its date so that the stream can forget it in time.
+pub fn dated_name(label: &str) -> String {
+    let unix_s = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs());
+    format!("{label}-{:032x}@{unix_s:010}", rand::random::<u128>())
+}
+
+/// Numbers its messages from 1. The sender skips those that it already has under this name, and if it has others under
+/// the same numbers, the producer fails with [`ProducerError::Conflict`].
 pub struct Producer {
     payloads: mpsc::Sender<Bytes>,
     progress: watch::Receiver<Progress>,
@@ -31,10 +39,13 @@ pub struct Progress {
     pub given: u64,
     /// How many the sender already had under this name when it first answered.
     pub skipped: Option<u64>,
+    /// This producer's own messages up to here are in the stream.
     pub saved_through: u64,
+    /// For [`Producer::resume`]. It is at `saved_through` or before.
+    pub bookmark: Bookmark,
     /// The receipt behind `saved_through`.
     pub receipt: Bytes,
-    /// Why the last call ended, until more is saved.
+    /// What was last in the way, until more is saved.
     pub obstacle: Option<String>,
 }
 
@@ -44,6 +55,12 @@ pub enum ProducerError {
     PayloadTooLarge(usize),
     #[error("the sender refused: {0}")]
     Refused(String),
+    #[error("{0}")]
+    Conflict(String),
+    #[error("{0}")]
+    Forgotten(String),
+    #[error("whether the stream has these very messages is unknown: {0}")]
+    Unverifiable(String),
     #[error("the sender reported {saved} messages saved, and now knows of only {accepted}")]
     SavedWentBack { saved: u64, accepted: u64 },
     #[error("the producer has stopped, and `finish` tells why")]
@@ -56,14 +73,22 @@ impl Producer {
         Producer::start_after(channel, name, 0)
     }
 
-    /// For a program that has restarted, and knows that its first `saved_through` messages are saved. It gives the rest
-    /// again in the same order, and the sender skips those that it has.
+    /// Like [`Producer::resume`], for a program that has kept only the number. To compare the messages that follow it,
+    /// the sender needs them in its log, so after pruning this can fail with [`ProducerError::Unverifiable`].
     pub fn start_after(channel: Channel, name: String, saved_through: u64) -> Producer {
+        Producer::resume(channel, name, Bookmark { seq: saved_through, checksum: Bytes::new() })
+    }
+
+    /// For a program that has restarted. It gives the messages after the bookmark again in the same order, and the
+    /// sender skips those that it has.
+    pub fn resume(channel: Channel, name: String, bookmark: Bookmark) -> Producer {
         let (payloads, input) = mpsc::channel(QUEUED_MESSAGES_MAX);
+        let (given, saved_through) = (bookmark.seq, bookmark.seq);
         let (report, progress) =
-            watch::channel(Progress { given: saved_through, saved_through, ..Progress::default() });
+            watch::channel(Progress { given, saved_through, bookmark: bookmark.clone(), ..Progress::default() });
         let (client, backlog) = (SenderClient::new(channel), Backlog::after(saved_through));
-        let submitter = Submitter { client, name, input: Some(input), backlog, batch_max: usize::MAX, report };
+        let submitter =
+            Submitter { client, name, input: Some(input), bookmark, backlog, batch_max: usize::MAX, report };
         Producer { payloads, progress, task: tokio::spawn(submitter.run()) }
     }
 
@@ -92,6 +117,8 @@ struct Submitter {
     name: String,
     /// `None` once the producer has finished giving.
     input: Option<mpsc::Receiver<Bytes>>,
+    /// Where the backlog and each call start. It runs ahead of what is saved while repeats wait to be verified.
+    bookmark: Bookmark,
     backlog: Backlog,
     /// Shrinks if the sender's window turns out to be smaller than a request.
     batch_max: usize,
@@ -106,50 +133,75 @@ enum Interruption {
 
 impl From<Status> for Interruption {
     fn from(status: Status) -> Interruption {
-        if is_transient(&status) {
-            Interruption::Passing(format!("the sender does not answer: {}", status.message()))
-        } else {
-            Interruption::Final(ProducerError::Refused(status.message().to_owned()))
+        let words = status.message().to_owned();
+        match status.code() {
+            _ if is_transient(&status) => Interruption::Passing(format!("the sender does not answer: {words}")),
+            Code::AlreadyExists => Interruption::Final(ProducerError::Conflict(words)),
+            Code::NotFound => Interruption::Final(ProducerError::Forgotten(words)),
+            _ => Interruption::Final(ProducerError::Refused(words)),
         }
     }
 }
 
+#[derive(Default)]
+struct Call {
+    sent_through: u64,
+    batch_largest: usize,
+    /// The sender cannot verify the messages before `next_seq`, unless more follow.
+    unverifiable: Option<Refusal>,
+}
+
 impl Submitter {
-    /// A refusal ends the call. The requests behind the refused one would all be refused too, and a new call is the
-    /// simplest way to tell their answers from fresh ones.
     async fn run(mut self) -> Result<(), ProducerError> {
         loop {
             match self.call().await {
                 Ok(()) => return Ok(()),
                 Err(Interruption::Final(error)) => return Err(error),
-                Err(Interruption::Passing(why)) => self.report.send_modify(|progress| progress.obstacle = Some(why)),
+                Err(Interruption::Passing(why)) => self.pause(why).await,
             }
-            tokio::time::sleep(RETRY_GAP).await;
         }
+    }
+
+    async fn pause(&self, why: String) {
+        self.report.send_modify(|progress| progress.obstacle = Some(why));
+        tokio::time::sleep(RETRY_GAP).await;
     }
 
     async fn call(&mut self) -> Result<(), Interruption> {
         let (requests, outgoing) = mpsc::channel(1);
-        requests.try_send(self.request(1, Vec::new())).expect("a new channel has room");
+        let first = SubmitRequest { after: Some(self.bookmark.clone()), ..self.request(1, Vec::new()) };
+        requests.try_send(first).expect("a new channel has room");
         let mut answers = self.client.submit(ReceiverStream::new(outgoing)).await?.into_inner();
-        let mut sent_through = self.handle_answer(answers.message().await?, 0)?;
-        let mut batch_largest = 0;
-        while self.input.is_some() || !self.backlog.is_empty() {
+        let mut call = Call { sent_through: self.bookmark.seq, ..Call::default() };
+        self.handle_answer(answers.message().await?, &mut call).await?;
+        while !self.is_finished(&call)? {
             tokio::select! {
                 biased;
-                answer = answers.message() => {
-                    sent_through = sent_through.max(self.handle_answer(answer?, batch_largest)?);
-                }
-                Ok(slot) = requests.reserve(), if sent_through < self.backlog.last_seq() => {
-                    let payloads = self.backlog.batch(sent_through + 1, self.batch_max);
+                answer = answers.message() => self.handle_answer(answer?, &mut call).await?,
+                Ok(slot) = requests.reserve(), if call.sent_through < self.backlog.last_seq() => {
+                    let payloads = self.backlog.batch(call.sent_through + 1, self.batch_max);
                     let count = payloads.len();
-                    slot.send(self.request(sent_through + 1, payloads));
-                    (sent_through, batch_largest) = (sent_through + count as u64, batch_largest.max(count));
+                    slot.send(self.request(call.sent_through + 1, payloads));
+                    call.sent_through += count as u64;
+                    call.batch_largest = call.batch_largest.max(count);
                 }
                 () = self.take_input(), if self.input.is_some() && self.backlog.has_room() => {}
             }
         }
         Ok(())
+    }
+
+    fn is_finished(&self, call: &Call) -> Result<bool, Interruption> {
+        let (last_seq, is_all_given) = (self.backlog.last_seq(), self.input.is_none());
+        let is_finished = is_all_given && self.report.borrow().saved_through >= last_seq;
+        let is_stuck = |refusal: &&Refusal| match self.bookmark.checksum.is_empty() {
+            true => last_seq > self.bookmark.seq,
+            false => is_all_given && !is_finished && refusal.next_seq > last_seq,
+        };
+        match call.unverifiable.as_ref().filter(is_stuck) {
+            Some(refusal) => Err(Interruption::Final(ProducerError::Unverifiable(refusal.detail.clone()))),
+            None => Ok(is_finished),
+        }
     }
 
     async fn take_input(&mut self) {
@@ -160,42 +212,64 @@ impl Submitter {
             self.input = None;
         }
         payloads.into_iter().for_each(|payload| self.backlog.push(payload));
-        self.backlog.release_through(self.report.borrow().saved_through);
         self.report.send_modify(|progress| progress.given = self.backlog.last_seq());
     }
 
-    /// Returns how far the sender has accepted.
-    fn handle_answer(&mut self, answer: Option<SubmitResponse>, batch_largest: usize) -> Result<u64, Interruption> {
-        let answer = answer.ok_or_else(|| Status::unavailable("it ended the call"))?;
-        if let Some(refusal) = answer.refusal {
-            return Err(self.handle_refusal(refusal, batch_largest));
+    async fn handle_answer(&mut self, answer: Option<SubmitResponse>, call: &mut Call) -> Result<(), Interruption> {
+        let mut answer = answer.ok_or_else(|| Status::unavailable("it ended the call"))?;
+        let Some(refusal) = answer.refusal.take() else { return self.handle_counts(answer) };
+        let why = format!("{}: {}", refusal.reason().as_str_name(), refusal.detail);
+        if refusal.reason() != Reason::CatchingUp {
+            self.handle_counts(answer)?;
         }
-        let (saved, accepted) = (self.report.borrow().saved_through, answer.accepted_through);
+        match refusal.reason() {
+            // A new call would have to send the whole window again.
+            Reason::WindowFull => {
+                call.sent_through = refusal.next_seq - 1;
+                self.pause(why).await;
+            }
+            // That is how the requests behind a refused one fare.
+            Reason::OutOfSequence => {}
+            Reason::Unverifiable => {
+                call.unverifiable = Some(refusal);
+                self.pause(why).await;
+            }
+            Reason::TooLarge if call.batch_largest < 2 => {
+                return Err(Interruption::Final(ProducerError::Refused(refusal.detail)));
+            }
+            Reason::TooLarge => {
+                self.batch_max = call.batch_largest / 2;
+                return Err(Interruption::Passing(why));
+            }
+            Reason::CatchingUp | Reason::StorageFailed | Reason::Unspecified => return Err(Interruption::Passing(why)),
+        }
+        Ok(())
+    }
+
+    fn handle_counts(&mut self, answer: SubmitResponse) -> Result<(), Interruption> {
+        let too_old = || Status::unimplemented("it is too old to tell whose messages it has saved");
+        let verified = answer.verified_through.ok_or_else(too_old)?;
+        let (saved, accepted) = (self.report.borrow().saved_through.max(self.bookmark.seq), answer.accepted_through);
         if accepted < saved {
             return Err(Interruption::Final(ProducerError::SavedWentBack { saved, accepted }));
         }
-        self.backlog.release_through(answer.saved_through);
+        if let Some(bookmark) = answer.bookmark.filter(|bookmark| bookmark.seq >= self.bookmark.seq) {
+            self.backlog.release_through(bookmark.seq);
+            self.bookmark = bookmark;
+        }
         self.report.send_modify(|progress| {
             progress.skipped.get_or_insert(accepted);
-            if answer.saved_through > saved {
-                (progress.saved_through, progress.receipt) = (answer.saved_through, answer.receipt);
-                progress.obstacle = None;
+            if verified > progress.saved_through {
+                (progress.saved_through, progress.receipt, progress.obstacle) = (verified, answer.receipt, None);
+            }
+            if self.bookmark.seq <= progress.saved_through {
+                progress.bookmark = self.bookmark.clone();
             }
         });
-        Ok(accepted)
-    }
-
-    fn handle_refusal(&mut self, refusal: Refusal, batch_largest: usize) -> Interruption {
-        if refusal.reason() == Reason::TooLarge {
-            self.batch_max = batch_largest / 2;
-        }
-        match self.batch_max {
-            0 => Interruption::Final(ProducerError::Refused(refusal.detail)),
-            _ => Interruption::Passing(format!("{}: {}", refusal.reason().as_str_name(), refusal.detail)),
-        }
+        Ok(())
     }
 
     fn request(&self, first_seq: u64, payloads: Vec<Bytes>) -> SubmitRequest {
-        SubmitRequest { producer: self.name.clone(), first_seq, payloads }
+        SubmitRequest { producer: self.name.clone(), first_seq, payloads, after: None }
     }
 }

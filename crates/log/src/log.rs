@@ -8,7 +8,7 @@ use std::time::Duration;
 use crate::recovery::recover;
 use crate::segment::{Index, Segment, SegmentId, open_name, salt_of_open_name};
 use crate::spare::Spares;
-use crate::{Disk, Spans};
+use crate::{Disk, Span, Spans};
 
 /// A handle to one log, to be cloned freely. No lock that an [`Appender`](crate::Appender) needs is held during IO.
 #[derive(Clone)]
@@ -61,6 +61,13 @@ impl Log {
     /// The positions that cursors have found damaged, and that no other segment holds.
     pub fn damaged(&self) -> Spans {
         self.index().damaged()
+    }
+
+    /// The positions around this one that one segment holds, which a cursor can read without a search.
+    pub fn segment_around(&self, position: u64) -> Option<Span> {
+        let index = self.index();
+        let (segment, held) = (index.holder_of(position)?.span(), index.held().around(position)?);
+        Some(Span::new(segment.first.max(held.first), segment.last.min(held.last)))
     }
 
     /// The highest position that was ever synced, even if it has been damaged since.

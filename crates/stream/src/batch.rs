@@ -2,16 +2,20 @@
 
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use scree_base::Malformed;
 use scree_log::{Record, Span};
 
 use crate::limits::{BATCH_BYTES_MAX, BATCH_BYTES_TARGET, COMMIT_BYTES_MAX};
+use crate::producers::{Count, Lifetime, checksum};
 use crate::{Digest, Mark, ProducerId};
 
 const MARK_BYTES: usize = 8 + 32;
-/// The name's length, the first seq and the count.
-const RUN_HEADER_BYTES: usize = 1 + 8 + 4;
+/// At most: the name's length, the first seq and the count, and after the messages the checksum and the lifetime.
+const RUN_FRAMING_BYTES: usize = 1 + 8 + 4 + 8 + 5;
+/// Set in a run's count, unless it is of format 1 and ends with its messages.
+const HAS_CHECKSUM: u32 = 1 << 31;
 const LENGTH_BYTES: usize = 4;
 /// Batches are cut from blocks of this size, so that most need no allocation.
 const ARENA_BYTES: usize = 1 << 20;
@@ -24,7 +28,7 @@ pub struct Batch {
     pub bytes: Bytes,
     pub payload_bytes: u32,
     /// Whose counts it raises, and to what.
-    pub counts: Arc<[(ProducerId, u64)]>,
+    pub counts: Arc<[(ProducerId, Count)]>,
 }
 
 /// The fields are slices of the batch that they came in.
@@ -39,15 +43,12 @@ pub struct Message {
 
 impl Batch {
     pub fn parse(bytes: Bytes) -> Result<Batch, Malformed> {
-        let (mut counts, mut payload_bytes, mut position) = (Vec::new(), 0, None);
+        let (mut counts, mut payload_bytes) = (Vec::new(), 0);
         let before = walk(&bytes, |seen| {
-            if seen.ends_run {
-                counts.push((ProducerId::of(seen.producer), seen.seq));
-            }
+            counts.extend(seen.count.map(|count| (ProducerId::of(seen.producer), count)));
             payload_bytes += seen.payload.len() as u32;
-            position = Some(seen.position);
         })?;
-        let end = Mark { position: position.ok_or(Malformed)?, digest: Digest::of(&bytes) };
+        let end = Mark { position: counts.last().ok_or(Malformed)?.1.position, digest: Digest::of(&bytes) };
         Ok(Batch { before, end, bytes, payload_bytes, counts: counts.into() })
     }
 
@@ -99,7 +100,8 @@ struct Seen<'a> {
     producer: &'a str,
     seq: u64,
     payload: &'a [u8],
-    ends_run: bool,
+    /// Comes with the last message of a run.
+    count: Option<Count>,
 }
 
 /// The only decoder of batches. Returns the mark before this one.
@@ -111,14 +113,22 @@ fn walk<'a>(mut bytes: &'a [u8], mut visit: impl FnMut(Seen<'a>)) -> Result<Mark
     let mut position = before.position;
     while let Some(&name_bytes) = bytes.split_off_first() {
         let producer = str::from_utf8(take(&mut bytes, name_bytes.into())?).map_err(|_| Malformed)?;
-        let (first_seq, count) = (take(&mut bytes, 8)?.get_u64_le(), take(&mut bytes, 4)?.get_u32_le().into());
+        let (first_seq, count) = (take(&mut bytes, 8)?.get_u64_le(), take(&mut bytes, 4)?.get_u32_le());
+        let (has_checksum, count) = (count & HAS_CHECKSUM != 0, u64::from(count & !HAS_CHECKSUM));
         // The number after the last must exist too.
         first_seq.max(position).checked_add(count + 1).ok_or(Malformed)?;
         for index in 0..count {
             let length = take(&mut bytes, LENGTH_BYTES)?.get_u32_le();
             let payload = take(&mut bytes, length as usize)?;
             position += 1;
-            visit(Seen { position, producer, seq: first_seq + index, payload, ends_run: index + 1 == count });
+            let mut seen = Seen { position, producer, seq: first_seq + index, payload, count: None };
+            if index + 1 == count {
+                let end =
+                    if has_checksum { BorshDeserialize::deserialize(&mut bytes) } else { Ok((0, Lifetime::Format1)) };
+                let (checksum, lifetime) = end.map_err(|_| Malformed)?;
+                seen.count = Some(Count { seq: seen.seq, checksum, position, lifetime });
+            }
+            visit(seen);
         }
     }
     Ok(before)
@@ -136,37 +146,37 @@ pub struct Packer {
     position: u64,
     buffer: BytesMut,
     payload_bytes: u32,
-    counts: Vec<(ProducerId, u64)>,
+    counts: Vec<(ProducerId, Count)>,
 }
 
 /// Consecutive messages of one producer.
 pub struct Run<'a, P> {
     pub name: &'a str,
     pub producer: ProducerId,
-    pub first_seq: u64,
+    /// What they follow.
+    pub after: Count,
     pub payloads: &'a [P],
 }
 
 impl<P: AsRef<[u8]>> Run<'_, P> {
     pub fn bytes(&self) -> usize {
-        self.header_bytes() + self.payloads.iter().map(packed_bytes).sum::<usize>()
+        self.framing_bytes() + self.payloads.iter().map(packed_bytes).sum::<usize>()
     }
 
-    fn header_bytes(&self) -> usize {
-        RUN_HEADER_BYTES + self.name.len()
+    fn framing_bytes(&self) -> usize {
+        RUN_FRAMING_BYTES + self.name.len()
     }
 
     /// Takes off as much as fills a batch of its own.
     fn take_front(&mut self) -> Self {
-        let mut bytes = MARK_BYTES + self.header_bytes();
+        let mut bytes = MARK_BYTES + self.framing_bytes();
         let fits = |payload: &&P| {
             bytes += packed_bytes(payload);
             bytes <= BATCH_BYTES_MAX
         };
         let (payloads, rest) = self.payloads.split_at(self.payloads.iter().take_while(fits).count());
-        let front = Run { payloads, ..*self };
-        (self.first_seq, self.payloads) = (self.first_seq + payloads.len() as u64, rest);
-        front
+        self.payloads = rest;
+        Run { payloads, ..*self }
     }
 }
 
@@ -187,15 +197,17 @@ impl Packer {
         self.buffer.len()
     }
 
-    /// Gives `sealed` the batches that fill up on the way. Names and payloads must be within their limits.
-    pub fn pack<P: AsRef<[u8]>>(&mut self, mut run: Run<P>, mut sealed: impl FnMut(Batch)) {
+    /// Gives `sealed` the batches that fill up on the way, and returns the producer's new count. Names and payloads
+    /// must be within their limits.
+    pub fn pack<P: AsRef<[u8]>>(&mut self, mut run: Run<P>, mut sealed: impl FnMut(Batch)) -> Count {
         while !run.payloads.is_empty() {
             let front = run.take_front();
             if self.buffer.len() + front.bytes() > BATCH_BYTES_TARGET {
                 self.seal().map(&mut sealed);
             }
-            self.write(&front);
+            run.after = self.write(&front);
         }
+        run.after
     }
 
     pub fn seal(&mut self) -> Option<Batch> {
@@ -209,21 +221,26 @@ impl Packer {
         Some(Batch { before, end, bytes, payload_bytes, counts: self.counts.drain(..).collect() })
     }
 
-    fn write<P: AsRef<[u8]>>(&mut self, run: &Run<P>) {
+    fn write<P: AsRef<[u8]>>(&mut self, run: &Run<P>) -> Count {
         if self.buffer.is_empty() {
             self.begin(run.bytes());
         }
         self.buffer.put_u8(run.name.len().try_into().expect("the name was checked"));
         self.buffer.put_slice(run.name.as_bytes());
-        self.buffer.put_u64_le(run.first_seq);
-        self.buffer.put_u32_le(run.payloads.len() as u32);
+        self.buffer.put_u64_le(run.after.seq + 1);
+        self.buffer.put_u32_le(run.payloads.len() as u32 | HAS_CHECKSUM);
+        self.position += run.payloads.len() as u64;
+        let mut count = Count { position: self.position, ..run.after };
         for payload in run.payloads.iter().map(AsRef::as_ref) {
             self.buffer.put_u32_le(payload.len() as u32);
             self.buffer.put_slice(payload);
             self.payload_bytes += payload.len() as u32;
+            count.seq += 1;
+            count.checksum = count.checksum.wrapping_add(checksum(count.seq, payload));
         }
-        self.position += run.payloads.len() as u64;
-        self.counts.push((run.producer, run.first_seq + run.payloads.len() as u64 - 1));
+        (count.checksum, count.lifetime).serialize(&mut (&mut self.buffer).writer()).expect("the buffer grows");
+        self.counts.push((run.producer, count));
+        count
     }
 
     fn begin(&mut self, run_bytes: usize) {
@@ -243,7 +260,7 @@ mod tests {
     fn pack(requests: &[(&str, Vec<Vec<u8>>)]) -> Vec<Batch> {
         let (mut packer, mut batches) = (Packer::after(Mark::origin(StreamId([1; 16]))), Vec::new());
         for (name, payloads) in requests {
-            let run = Run { name, producer: ProducerId::of(name), first_seq: 1, payloads };
+            let run = Run { name, producer: ProducerId::of(name), after: Count::default(), payloads };
             packer.pack(run, |batch| batches.push(batch));
         }
         batches.extend(packer.seal());

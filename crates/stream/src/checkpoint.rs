@@ -8,16 +8,23 @@ use crate::limits::PIECE_BYTES;
 use crate::outbox::Outbox;
 use crate::producers::Counts;
 use crate::wire::{Kind, Piece, Session};
-use crate::{Digest, Mark, PRODUCERS_MAX, Receipt, StreamId};
+use crate::{DATED_PRODUCERS_MAX, Digest, Mark, PRODUCERS_MAX, Receipt, StreamId};
 
-const CHECKPOINT_BYTES_MAX: usize = PRODUCERS_MAX * Counts::ENTRY_BYTES + 64;
+const CHECKPOINT_BYTES_MAX: usize = (PRODUCERS_MAX + DATED_PRODUCERS_MAX as usize) * Counts::ENTRY_BYTES + 128;
 
 /// Only ever at a mark that the receiver has synced, so it is never taken back.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
 pub struct Checkpoint {
     pub stream: StreamId,
     pub mark: Mark,
     pub counts: Counts,
+}
+
+impl BorshDeserialize for Checkpoint {
+    fn deserialize_reader<R: borsh::io::Read>(reader: &mut R) -> borsh::io::Result<Checkpoint> {
+        let (stream, mark): (StreamId, Mark) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Checkpoint { stream, mark, counts: Counts::read(reader, mark.position)? })
+    }
 }
 
 /// What an endpoint signs when it hands over a checkpoint.
@@ -33,12 +40,12 @@ impl Signable for Seal {
 
 impl Checkpoint {
     pub fn origin(stream: StreamId) -> Checkpoint {
-        Checkpoint { stream, mark: Mark::origin(stream), counts: Counts::default() }
+        Checkpoint { stream, mark: Mark::origin(stream), counts: Counts::new(DATED_PRODUCERS_MAX) }
     }
 
     pub fn advance(&mut self, batch: &Batch) {
         assert_eq!(batch.before, self.mark);
-        batch.counts.iter().for_each(|&(producer, seq)| self.counts.set(producer, seq));
+        batch.counts.iter().for_each(|&(producer, count)| self.counts.set(producer, count));
         self.mark = batch.end;
     }
 
@@ -93,7 +100,7 @@ mod tests {
 
     use super::*;
     use crate::wire::Item;
-    use crate::{PortCall, ProducerId};
+    use crate::{Count, PortCall, ProducerId};
 
     fn key() -> SecretKey {
         SecretKey::from_seed([1; 32])
@@ -101,7 +108,7 @@ mod tests {
 
     fn in_three_pieces() -> (Checkpoint, Vec<(Piece, Bytes)>) {
         let (mut checkpoint, mut outbox) = (Checkpoint::origin(StreamId([2; 16])), Outbox::default());
-        (1..25_000).for_each(|n| checkpoint.counts.set(ProducerId::of(&n.to_string()), n));
+        (1..15_000).for_each(|n| checkpoint.counts.set(ProducerId::of(&n.to_string()), Count::default()));
         checkpoint.send(&key(), Session(0), &mut outbox);
         let piece = |call| {
             let PortCall::Send { item, .. } = call else { return None };

@@ -6,9 +6,13 @@ use std::time::Duration;
 pub const PAYLOAD_BYTES_MAX: usize = 64 << 10;
 /// A name's length is one byte in a batch. Longer names are refused as too large.
 pub const PRODUCER_NAME_BYTES_MAX: usize = u8::MAX as usize;
-/// A count can never be forgotten, or a resend would be output twice. At about 50 bytes each, this many take
-/// 200 MiB. Further names are refused as too large.
+/// Of names without a date. Such a count can never be forgotten, or a resend would be output twice. At about 80 bytes
+/// each, this many take 320 MiB. Further ones are refused as too large.
 pub const PRODUCERS_MAX: usize = 1 << 22;
+/// Beyond this many dated names, a quarter are forgotten. At one a second, each is kept for two days or more.
+pub const DATED_PRODUCERS_MAX: u32 = 1 << 18;
+/// What one step of a lookup reads of the sender's log, give or take a segment.
+pub const LOOKUP_BYTES: usize = 64 << 20;
 
 /// The most that a port takes as one item.
 pub const ITEM_BYTES_MAX: usize = 1 << 20;
@@ -48,6 +52,6 @@ pub const PATIENCE_MIN: Duration = Duration::from_secs(2);
 /// Time for the largest item to cross a path of 130 kbit/s.
 pub const PATIENCE_MAX: Duration = Duration::from_secs(64);
 
-const _: () = assert!(PAYLOAD_BYTES_MAX + PRODUCER_NAME_BYTES_MAX + 64 <= BATCH_BYTES_TARGET);
+const _: () = assert!(PAYLOAD_BYTES_MAX + PRODUCER_NAME_BYTES_MAX + 128 <= BATCH_BYTES_TARGET);
 const _: () = assert!(BATCH_BYTES_TARGET <= BATCH_BYTES_MAX && PIECE_BYTES <= BATCH_BYTES_MAX);
 const _: () = assert!(BATCH_BYTES_MAX <= scree_log::RECORD_BYTES_MAX && BATCH_BYTES_MAX <= COMMIT_BYTES_MAX);

@@ -1,9 +1,16 @@
-//! How far each producer has come.
+//! How far each producer has come, and which names the stream has forgotten.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use twox_hash::XxHash3_64;
+
+/// A name that is dated further ahead of the sender's clock is kept for good. Forgetting it would bar all names until
+/// that date.
+const CLOCK_SKEW_S_MAX: u64 = 600;
+/// Stands where format 1 had the number of its entries, which was never this high.
+const FORMAT_2: u32 = u32::MAX;
 
 /// Stands for a producer's name, in the same small size however long the name is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
@@ -15,56 +22,206 @@ impl ProducerId {
     }
 }
 
-type Shard = BTreeMap<ProducerId, u64>;
+/// One producer's messages, up to some position of the stream.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Count {
+    pub seq: u64,
+    /// The wrapping sum of each message's [`checksum`]. So it is the same however they were batched, and a message can
+    /// be taken out again.
+    pub checksum: u64,
+    /// Message `seq` is here or before, and the next is after.
+    pub position: u64,
+    pub lifetime: Lifetime,
+}
 
-/// The last seq of every producer there ever was.
+/// Settled by a name's first message.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Lifetime {
+    #[default]
+    Permanent,
+    /// May be forgotten. This is the name's date, in Unix seconds.
+    Dated(u32),
+    /// Permanent too. Format 1 had no checksums, so this one's is 0 at its last message of that format, not at seq 0.
+    Format1,
+}
+
+impl Lifetime {
+    pub fn of(name: &str, unix_s: u64) -> Lifetime {
+        let date = date_of(name).filter(|&date| u64::from(date) <= unix_s.saturating_add(CLOCK_SKEW_S_MAX));
+        date.map_or(Lifetime::Permanent, Lifetime::Dated)
+    }
+
+    pub fn date(self) -> Option<u32> {
+        if let Lifetime::Dated(date) = self { Some(date) } else { None }
+    }
+}
+
+/// Tells a resend from another message. It guards against mistakes: whoever may write under a name needs no collision.
+pub fn checksum(seq: u64, payload: &[u8]) -> u64 {
+    // As a seed, the seq could be cancelled by a difference in a short payload.
+    XxHash3_64::oneshot([seq.to_le_bytes(), XxHash3_64::oneshot(payload).to_le_bytes()].as_flattened())
+}
+
+/// A dated name ends in `@` and ten digits.
+fn date_of(name: &str) -> Option<u32> {
+    let (_, digits) = name.rsplit_once('@')?;
+    (digits.len() == 10 && digits.bytes().all(|byte| byte.is_ascii_digit())).then(|| digits.parse().ok())?
+}
+
+type Shard = BTreeMap<ProducerId, Count>;
+
+/// Every name that the stream has had is either here, or dated no later than `forgotten_through`.
 ///
+/// All of it follows from the stream's batches and from no clock, so both ends, and any replay, forget the same names.
 /// Clones share their shards until one changes, so taking a checkpoint of a million counts holds up no command.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Counts {
     /// By the id's first byte.
     shards: Vec<Arc<Shard>>,
     producers: usize,
+    dated: usize,
+    dated_max: u32,
+    forgotten_through: Option<u32>,
 }
 
 impl Counts {
-    pub const ENTRY_BYTES: usize = 16 + 8;
+    pub const ENTRY_BYTES: usize = 16 + 3 * 8 + 5;
 
-    pub fn get(&self, producer: ProducerId) -> u64 {
-        self.shards[usize::from(producer.0[0])].get(&producer).copied().unwrap_or(0)
+    pub fn new(dated_max: u32) -> Counts {
+        Counts { shards: vec![Arc::default(); 256], producers: 0, dated: 0, dated_max, forgotten_through: None }
     }
 
-    pub fn set(&mut self, producer: ProducerId, seq: u64) {
-        let shard = Arc::make_mut(&mut self.shards[usize::from(producer.0[0])]);
-        self.producers += usize::from(shard.insert(producer, seq).is_none());
+    pub fn get(&self, producer: ProducerId) -> Option<Count> {
+        self.shards[usize::from(producer.0[0])].get(&producer).copied()
+    }
+
+    pub fn set(&mut self, producer: ProducerId, count: Count) {
+        self.insert(producer, count);
+        if self.dated > self.dated_max as usize {
+            self.forget();
+        }
+    }
+
+    /// For a name that has no count: whether it may once have had one.
+    pub fn may_have_forgotten(&self, name: &str) -> bool {
+        date_of(name).is_some_and(|date| Some(date) <= self.forgotten_through)
     }
 
     pub fn producers(&self) -> usize {
         self.producers
     }
-}
 
-impl Default for Counts {
-    fn default() -> Counts {
-        Counts { shards: vec![Arc::default(); 256], producers: 0 }
+    pub fn permanent(&self) -> usize {
+        self.producers - self.dated
+    }
+
+    /// `position` is the checkpoint's.
+    pub fn read(reader: &mut impl borsh::io::Read, position: u64) -> borsh::io::Result<Counts> {
+        let mut counts = Counts::new(crate::DATED_PRODUCERS_MAX);
+        match u32::deserialize_reader(reader)? {
+            FORMAT_2 => {
+                (counts.dated_max, counts.forgotten_through) = BorshDeserialize::deserialize_reader(reader)?;
+                for _ in 0..u32::deserialize_reader(reader)? {
+                    let (producer, count) = BorshDeserialize::deserialize_reader(reader)?;
+                    counts.insert(producer, count);
+                }
+            }
+            entries => {
+                for _ in 0..entries {
+                    let (producer, seq) = BorshDeserialize::deserialize_reader(reader)?;
+                    counts.insert(producer, Count { seq, checksum: 0, position, lifetime: Lifetime::Format1 });
+                }
+            }
+        }
+        Ok(counts)
+    }
+
+    fn insert(&mut self, producer: ProducerId, count: Count) {
+        let old = Arc::make_mut(&mut self.shards[usize::from(producer.0[0])]).insert(producer, count);
+        let dated = |count: Count| usize::from(count.lifetime.date().is_some());
+        self.producers += usize::from(old.is_none());
+        self.dated = self.dated + dated(count) - old.map_or(0, dated);
+    }
+
+    /// Takes the half of the dated names that has been idle longest, and forgets the older half of that. So a name in
+    /// use stays however old it is, and a few names with late dates cannot drag `forgotten_through` along.
+    fn forget(&mut self) {
+        let dated = |count: &Count| Some((count.lifetime.date()?, count.position));
+        let mut names: Vec<_> = self.shards.iter().flat_map(|shard| shard.values()).filter_map(dated).collect();
+        let median = (names.len() - 1) / 2;
+        let (_, &mut (_, idle_through), _) = names.select_nth_unstable_by_key(median, |&(_, position)| position);
+        let (_, &mut last, _) = names[..=median].select_nth_unstable(median / 2);
+        let goes = |name: (u32, u64)| name.1 <= idle_through && name <= last;
+        for shard in self.shards.iter_mut().map(Arc::make_mut) {
+            let before = shard.len();
+            shard.retain(|_, count| !dated(count).is_some_and(goes));
+            self.producers -= before - shard.len();
+            self.dated -= before - shard.len();
+        }
+        self.forgotten_through = self.forgotten_through.max(Some(last.0));
     }
 }
 
-/// Encoded as one list of pairs, in order of id.
+/// The counts are encoded as one list of pairs, in order of id.
 impl BorshSerialize for Counts {
     fn serialize<W: borsh::io::Write>(&self, writer: &mut W) -> borsh::io::Result<()> {
-        (self.producers as u32).serialize(writer)?;
+        (FORMAT_2, self.dated_max, self.forgotten_through, self.producers as u32).serialize(writer)?;
         self.shards.iter().flat_map(|shard| shard.iter()).try_for_each(|entry| entry.serialize(writer))
     }
 }
 
-impl BorshDeserialize for Counts {
-    fn deserialize_reader<R: borsh::io::Read>(reader: &mut R) -> borsh::io::Result<Counts> {
-        let mut counts = Counts::default();
-        for _ in 0..u32::deserialize_reader(reader)? {
-            let (producer, seq) = BorshDeserialize::deserialize_reader(reader)?;
-            counts.set(producer, seq);
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::DATED_PRODUCERS_MAX;
+
+    const NOW: u64 = 1_800_000_000;
+
+    fn name(date: u64) -> String {
+        format!("run@{date:010}")
+    }
+
+    fn write(counts: &mut Counts, name: &str, unix_s: u64, position: u64) {
+        let count = Count { seq: 1, checksum: 0, position, lifetime: Lifetime::of(name, unix_s) };
+        counts.set(ProducerId::of(name), count);
+    }
+
+    #[test]
+    fn a_name_each_second_stays_bounded_and_none_looks_new_again() {
+        let (mut counts, seconds) = (Counts::new(DATED_PRODUCERS_MAX), 4 * u64::from(DATED_PRODUCERS_MAX));
+        let (busy, early) = (name(NOW - 1), name(NOW + 10 * seconds));
+        for kept in ["plant", "worker@7", &early] {
+            write(&mut counts, kept, NOW, 0);
         }
-        Ok(counts)
+        for second in 0..seconds {
+            assert!(!counts.may_have_forgotten(&name(NOW + second)));
+            write(&mut counts, &name(NOW + second), NOW + second, 2 * second + 1);
+            assert!(second == 0 || counts.get(ProducerId::of(&busy)).is_some());
+            write(&mut counts, &busy, NOW, 2 * second + 2);
+        }
+        assert!(counts.producers() <= DATED_PRODUCERS_MAX as usize + 3);
+        let is_known = |name: &str| counts.get(ProducerId::of(name)).is_some();
+        assert!(["plant", "worker@7", &early].into_iter().all(is_known) && counts.permanent() == 3);
+        assert!((NOW..NOW + seconds).map(name).all(|name| is_known(&name) || counts.may_have_forgotten(&name)));
+        assert_eq!(Counts::read(&mut &scree_base::encode(&counts)[..], 0).unwrap(), counts);
+    }
+
+    #[test]
+    fn a_clock_that_steps_back_brings_no_name_back() {
+        let mut counts = Counts::new(4);
+        (0..20).for_each(|second| write(&mut counts, &name(NOW + second), NOW + second, second));
+        let through = counts.forgotten_through;
+        (0..20).for_each(|second| write(&mut counts, &name(second), second, 20 + second));
+        assert!(through.is_some() && counts.forgotten_through >= through);
+    }
+
+    /// If this has to change, so does the data folder's format.
+    #[test]
+    fn checksums_tell_order_and_stay_as_they_are() {
+        assert_ne!(
+            checksum(1, b"a").wrapping_add(checksum(2, b"b")),
+            checksum(1, b"b").wrapping_add(checksum(2, b"a"))
+        );
+        assert_eq!(checksum(1, b"open 17"), 3_446_246_209_730_829_148);
     }
 }

@@ -29,7 +29,9 @@ pub struct Report {
     pub refused_readers: u32,
     /// Which, and why. Only the receiver knows.
     pub refusals: BTreeMap<String, Overreach>,
+    /// Names that are remembered, and those of them that can never be forgotten.
     pub producers: usize,
+    pub permanent_producers: usize,
     pub log_bytes: u64,
     /// This end needs nothing up to here, since it or the receiver has pruned it.
     pub pruned_through: u64,

@@ -21,12 +21,14 @@ pub fn run_trial(seed: u64) -> Result<Tally, Violation> {
     let mut world = World::new(seed, draw_settings(&mut dice), dice.random_range(1..6));
     let mut nemesis = Nemesis::default();
     world.load = dice.random_range(0.02..0.2);
+    world.twins.load = dice.random_range(0.0..0.05);
     storm(&mut world, &mut nemesis, dice.random_range(0.003..0.04))?;
-    world.load = 0.0;
+    (world.load, world.twins.load) = (0.0, 0.0);
     calm(&mut world, &mut nemesis)?;
     read_again(&mut world)?;
     read_the_senders_copy(&mut world)?;
     world.checker.check_stream(world.sites[0].disk_id)?;
+    world.twins.check(&world.checker.twin_output)?;
     world.tally.add("messages", world.checker.output());
     world.tally.add("runs that pruned", world.receiver.report().is_some_and(|report| report.pruned_through > 0).into());
     Ok(world.tally)
@@ -64,7 +66,8 @@ fn calm(world: &mut World, nemesis: &mut Nemesis) -> Result<(), Violation> {
     loop {
         nemesis.attend(world)?;
         nemesis.relent(world);
-        if !nemesis.is_impaired() && world.checker.is_drained() && world.is_healthy() {
+        let is_read = world.twins.running() == 0 && world.checker.output() >= world.receiver_synced;
+        if !nemesis.is_impaired() && world.checker.is_drained() && is_read && world.is_healthy() {
             return Ok(());
         }
         require!(world.now < deadline, "stalled", "{:#?}", world.reports());

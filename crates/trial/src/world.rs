@@ -7,14 +7,16 @@ use rand::{Rng, SeedableRng};
 use scree_base::{Instant, decode};
 use scree_log::SimDisk;
 use scree_stream::wire::{ReceiverStatus, SenderStatus, Session};
-use scree_stream::{OpenError, Reason, Receiver, Report, Sender, Settings, State, found};
+use scree_stream::{OpenError, Reason, Receiver, Report, Sender, Settings, State, found_keeping};
 
-use crate::clients::{Checker, Follower, Producers, Violation, require};
+use crate::clients::{Checker, Follower, Producers, Server, Twins, Violation, require};
 use crate::{Channel, Dice, Host, Keys, Tally};
 
 const STEP: Duration = Duration::from_millis(5);
 /// Several times the longest patience of an endpoint.
 const WAIT_MAX: Duration = Duration::from_secs(600);
+/// So few that a short run forgets names.
+const DATED_PRODUCERS_MAX: u32 = 3;
 
 pub struct World {
     pub now: Instant,
@@ -34,7 +36,9 @@ pub struct World {
     confirmed: u64,
     /// The chance, in each step, of a request with new messages. Resends go on regardless.
     pub load: f64,
+    pub twins: Twins,
     pub tally: Tally,
+    sender_starts: u64,
     last_disk_id: u32,
     /// How far the receiver's disk was synced when its process last said.
     pub receiver_synced: u64,
@@ -46,6 +50,8 @@ pub struct Site {
     /// Changes whenever the disk is replaced, since that voids what was only accepted.
     pub disk_id: u32,
     producers: Option<Producers>,
+    /// Which of all the senders' starts its process had.
+    start: u64,
     /// It was the last to be in session with the receiver.
     is_holder: bool,
     /// The receiver's log has grown under another sender, so this disk's unsaved messages may have lost their places.
@@ -64,7 +70,12 @@ impl World {
     pub fn new(seed: u64, settings: Settings, producers: usize) -> World {
         let (mut dice, keys) = (Dice::seed_from_u64(seed), Keys::default());
         let [sender_disk, receiver_disk] = [SimDisk::default(), SimDisk::default()];
-        found([Arc::new(sender_disk.clone()), Arc::new(receiver_disk.clone())], dice.random()).expect("they are new");
+        found_keeping(
+            [Arc::new(sender_disk.clone()), Arc::new(receiver_disk.clone())],
+            dice.random(),
+            DATED_PRODUCERS_MAX,
+        )
+        .expect("they are new");
         let mut world = World {
             now: Instant::START,
             dice,
@@ -78,7 +89,9 @@ impl World {
             followers: vec![Follower::new(1, false)],
             confirmed: 0,
             load: 0.0,
+            twins: Twins::default(),
             tally: Tally::default(),
+            sender_starts: 0,
             last_disk_id: 0,
             receiver_synced: 0,
         };
@@ -95,6 +108,7 @@ impl World {
             host,
             disk_id: self.last_disk_id,
             producers: None,
+            start: 0,
             is_holder: false,
             is_overtaken: false,
         });
@@ -112,6 +126,8 @@ impl World {
 
     pub fn start_sender(&mut self, site: usize) -> Result<(), OpenError> {
         let site = &mut self.sites[site];
+        self.sender_starts += 1;
+        site.start = self.sender_starts;
         site.producers = Some(Producers::new(&self.checker, site.disk_id));
         site.host.start(&self.keys, &self.settings, &mut self.dice)
     }
@@ -194,9 +210,13 @@ impl World {
     }
 
     fn produce(&mut self, site: usize) -> Result<(), Violation> {
-        let Site { host, producers: Some(producers), .. } = &mut self.sites[site] else { return Ok(()) };
+        let Site { host, producers: Some(producers), start, .. } = &mut self.sites[site] else { return Ok(()) };
         let Some(process) = host.running(self.now) else { return Ok(()) };
-        producers.collect(&mut process.endpoint, &mut self.checker)?;
+        let answers = producers.collect(&mut process.endpoint, &mut self.checker)?;
+        let may_prune = self.settings.keep_bytes.or(self.settings.keep_seconds).is_some();
+        let server =
+            Server { process: *start, sender: &mut process.endpoint, store: &process.store, answers, may_prune };
+        self.twins.step(server, &mut self.dice, &mut self.tally)?;
         let fresh = if self.dice.random_bool(self.load) { self.dice.random_range(1..5) } else { 0 };
         if self.checker.producers() > 0 && (fresh > 0 || self.dice.random_bool(0.1)) {
             producers.submit(&mut process.endpoint, &mut self.checker, fresh, &mut self.dice)?;
@@ -226,9 +246,9 @@ impl World {
 fn refusal_event(reason: Reason) -> &'static str {
     match reason {
         Reason::WindowFull => "refused: window full",
-        Reason::OutOfSequence | Reason::TooLarge => "refused: bad request",
         Reason::CatchingUp => "refused: catching up",
         Reason::StorageFailed => "refused: storage failed",
         Reason::Stopped => "refused: stopped",
+        _ => "refused: bad request",
     }
 }

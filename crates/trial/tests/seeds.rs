@@ -23,6 +23,7 @@ fn a_fixed_set_passes_and_reaches_the_rare_branches() {
         "disks emptied",
         "disks rolled back",
         "handshakes replayed",
+        "lookups",
         "receipts forged",
         "recoveries completed",
         "refused: storage failed",
@@ -30,6 +31,9 @@ fn a_fixed_set_passes_and_reaches_the_rare_branches() {
         "runs that pruned",
         "sectors made unreadable",
         "starts cut short",
+        "twins: conflicts",
+        "twins: forgotten names refused",
+        "twins: unverifiable",
     ] {
         assert!(total.get(event) > 10, "{event}:\n{total}");
     }

@@ -114,7 +114,12 @@ impl Call<'_> {
         answers: &mut Streaming<SubmitResponse>,
     ) -> Result<()> {
         loop {
-            let question = SubmitRequest { producer: producer_name(self.producer), first_seq: 1, payloads: Vec::new() };
+            let question = SubmitRequest {
+                producer: producer_name(self.producer),
+                first_seq: 1,
+                payloads: Vec::new(),
+                after: None,
+            };
             requests.send(question).await?;
             let answer = answers.message().await?.context("the sender ended the call")?;
             if !is_catching_up(&answer) {
@@ -153,6 +158,7 @@ impl Call<'_> {
             producer: producer_name(producer),
             first_seq,
             payloads: payloads.collect(),
+            after: None,
         })
     }
 }

@@ -236,14 +236,14 @@ mod tests {
 
     /// If this has to change, so does the version in [`KEY_PURPOSE`].
     #[test]
-    fn version_2_is_sealed_as_it_always_was() {
+    fn version_3_is_sealed_as_it_always_was() {
         let (ticket, status) = (Ticket(1), Status { version: 2, bytes: "status".into() });
         let ack = Ack { ticket, through: 3, arrivals: Arrivals::default(), status: status.clone() };
         let errand = Errand::Answer(FloodAnswer { packet: PacketId(4), ack, trail: vec![NodeId::relay(5)] });
         let exclusion = Some((NodeId::relay(6), 7));
         let envelope = Envelope { ticket: Some(ticket), floor: 8, offset: 9, status, errand, exclusion };
         let sealed = seal(NodeId::SENDER, 1, &[3, 4]).seal(None, &envelope, |plain| plain.push(10));
-        assert_eq!(&blake3::hash(&sealed).to_hex()[..16], "eddef4282bb048df");
+        assert_eq!(&blake3::hash(&sealed).to_hex()[..16], "4792a802070116c8");
     }
 
     #[test]

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use scree_api::{PAYLOAD_BYTES_MAX, Producer, Progress};
+use scree_api::{PAYLOAD_BYTES_MAX, Producer, ProducerError, Progress, dated_name};
 use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncReadExt, BufReader};
 use tokio::sync::watch;
 use tokio::time::timeout;
@@ -30,7 +30,7 @@ pub struct Send {
     /// The start of the producer's name. The rest is random, so that no run is taken for a repeat of another
     #[arg(long, default_value = "send")]
     label: String,
-    /// Finish a run that failed. Give it the same input again: what the sender already has is skipped
+    /// Finish a run that failed. Give it the same input again: what the sender already has is compared, and skipped
     #[arg(long, value_name = "PRODUCER", conflicts_with = "label")]
     resume: Option<String>,
     /// Write the receipt for the last message to this file
@@ -43,10 +43,24 @@ pub struct Send {
     tls: TlsOptions,
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error("this machine's clock is behind the names that the stream has forgotten")]
+struct Outdated;
+
 impl Send {
     pub async fn run(self) -> Result<()> {
-        let name = self.resume.clone().unwrap_or_else(|| format!("{}-{:032x}", self.label, rand::random::<u128>()));
-        let producer = Producer::start(self.tls.connect(&self.to).await?, name.clone());
+        let name = self.resume.clone().unwrap_or_else(|| dated_name(&self.label));
+        match self.run_as(&name).await {
+            Err(error) if error.is::<Outdated>() => {
+                eprintln!("{Outdated}, so this run takes a name that is kept for good");
+                self.run_as(&name.replace('@', "-")).await
+            }
+            outcome => outcome,
+        }
+    }
+
+    async fn run_as(&self, name: &str) -> Result<()> {
+        let producer = Producer::start(self.tls.connect(&self.to).await?, name.to_owned());
         let progress = producer.progress();
         let outcome = tokio::select! {
             outcome = self.submit(producer) => outcome,
@@ -54,9 +68,14 @@ impl Send {
             _ = tokio::signal::ctrl_c() => Err(anyhow!("interrupted")),
         };
         let Progress { given, skipped, saved_through, receipt, .. } = progress.borrow().clone();
-        outcome.with_context(|| {
-            format!("only {saved_through} messages are known to be saved; to go on, repeat with `--resume {name}`")
-        })?;
+        if let Err(error) = outcome {
+            let saved = format!("only {saved_through} messages are known to be saved");
+            return Err(match error.downcast_ref() {
+                Some(ProducerError::Forgotten(_)) if skipped.is_none() && self.resume.is_none() => Outdated.into(),
+                Some(ProducerError::Forgotten(_) | ProducerError::Conflict(_)) => error.context(saved),
+                _ => error.context(format!("{saved}; to go on, repeat with `--resume {name}`")),
+            });
+        }
         let saved = format!("saved {given} message{} as {name}", if given == 1 { "" } else { "s" });
         match skipped.unwrap_or(0).min(given) {
             0 => eprintln!("{saved}"),
@@ -70,7 +89,9 @@ impl Send {
 
     /// What precedes a bad line is still saved, so that the count in the error is exact.
     async fn submit(&self, producer: Producer) -> Result<()> {
-        let fed = self.feed(&producer).await;
+        // No input is read for a name that the sender refuses.
+        let is_answered = producer.progress().wait_for(|progress| progress.skipped.is_some()).await.is_ok();
+        let fed = if is_answered { self.feed(&producer).await } else { Ok(()) };
         producer.finish().await?;
         fed
     }

@@ -11,7 +11,9 @@ use scree_log::{Disk, Folder};
 
 const FORMAT_PREFIX: &str = "format-";
 /// Without it, the files of a later version would be taken for damage, and be replaced.
-const FORMAT: &str = "format-1";
+const FORMAT: &str = "format-2";
+/// Such a folder is carried on in the new format, after which its own version refuses it.
+const EARLIER_FORMAT: &str = "format-1";
 
 /// Opens a data folder for this process alone.
 pub fn lock_data(path: &Path) -> Result<Arc<dyn Disk>> {
@@ -37,8 +39,9 @@ pub fn claim(disk: &dyn Disk, charter: &Verified<Charter>) -> Result<()> {
 }
 
 fn check(files: &[String], charter: &Verified<Charter>) -> Result<()> {
-    if let Some(other) = files.iter().find(|name| name.starts_with(FORMAT_PREFIX) && *name != FORMAT) {
-        bail!("the data folder has {other}, and this version reads only {FORMAT}");
+    let is_known = |name: &str| [EARLIER_FORMAT, FORMAT].contains(&name);
+    if let Some(other) = files.iter().find(|name| name.starts_with(FORMAT_PREFIX) && !is_known(name)) {
+        bail!("the data folder has {other}, and this version reads only up to {FORMAT}");
     }
     let (prefix, serial) = (charter_prefix(charter), charter.edition.serial);
     let newest = files.iter().filter_map(|name| name.strip_prefix(&prefix)?.parse().ok()).max().unwrap_or(serial);

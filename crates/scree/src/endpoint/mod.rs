@@ -59,7 +59,7 @@ pub fn run_endpoint(
         let (sender, store) = Sender::open(disk, &charter, key, settings, seed).with_context(unreadable)?;
         let driver =
             Driver::start(submit::Sending::new(sender, &endpoint.stream), &store, mesh.handle(), mesh.clock())?;
-        serve(config, papers, submit::service(driver.clone()), driver, exclusions, mesh, on_ready)
+        serve(config, papers, submit::service(driver.clone(), store), driver, exclusions, mesh, on_ready)
     } else {
         let (receiver, store) = Receiver::open(disk, &charter, key, settings, seed).with_context(unreadable)?;
         let driver = Driver::start(read::Receiving::new(receiver), &store, mesh.handle(), mesh.clock())?;

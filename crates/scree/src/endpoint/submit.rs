@@ -3,13 +3,15 @@
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::time::{Duration, SystemTime};
 
 use scree_api::REQUEST_BYTES_MAX;
 use scree_api::v1::sender_server::{self, SenderServer};
 use scree_api::v1::{self, SubmitRequest, SubmitResponse};
 use scree_base::Instant;
-use scree_stream::{Answer, Endpoint, ProducerId, Reason, Refusal, Sender, Settings};
+use scree_stream::{Answer, Bookmark, Endpoint, ProducerId, Reason, Refusal, Sender, Settings, Store, Verifier};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::{Sleep, sleep};
 use tokio_stream::Stream;
 use tonic::service::Routes;
 use tonic::{Request, Response, Status, Streaming};
@@ -24,6 +26,10 @@ const CALLS_MAX: usize = 10_000;
 /// Room for the framing of a full request of one-byte payloads. A longer request is not even decoded, and ends its
 /// call.
 const ENCODED_REQUEST_BYTES_MAX: usize = 4 * REQUEST_BYTES_MAX;
+/// Before each step of a lookup. Most calls go on sending meanwhile, and then need none.
+const LOOKUP_GAP: Duration = Duration::from_millis(50);
+/// Steps under way at once, so that a crowd of restarted producers leaves the disk to the stream.
+static LOOKUPS: Semaphore = Semaphore::const_new(2);
 
 pub struct Sending {
     sender: Sender,
@@ -57,13 +63,14 @@ impl Role for Sending {
     }
 }
 
-pub fn service(driver: Arc<Driver<Sending>>) -> Routes {
-    let service = Service { driver, seats: Arc::new(Semaphore::new(CALLS_MAX)) };
+pub fn service(driver: Arc<Driver<Sending>>, store: Store) -> Routes {
+    let service = Service { driver, store, seats: Arc::new(Semaphore::new(CALLS_MAX)) };
     Routes::new(SenderServer::new(service).max_decoding_message_size(ENCODED_REQUEST_BYTES_MAX))
 }
 
 struct Service {
     driver: Arc<Driver<Sending>>,
+    store: Store,
     seats: Arc<Semaphore>,
 }
 
@@ -76,10 +83,13 @@ impl sender_server::Sender for Service {
         Ok(Response::new(Call {
             _seat: seat.map_err(|_| Status::unavailable(format!("{CALLS_MAX} calls are already open")))?,
             driver: self.driver.clone(),
+            store: self.store.clone(),
             rights: Rights::of(&request),
             requests: Some(request.into_inner()),
             mailbox: Arc::default(),
             producer: None,
+            verifier: None,
+            lookup_gap: None,
             taken_through: 0,
             saved_through: 0,
         }))
@@ -90,12 +100,15 @@ impl sender_server::Sender for Service {
 struct Call {
     _seat: OwnedSemaphorePermit,
     driver: Arc<Driver<Sending>>,
+    store: Store,
     rights: Rights,
     /// `None` once the client has closed its side.
     requests: Option<Streaming<SubmitRequest>>,
     mailbox: Arc<Mailbox>,
     /// Set by the first request.
     producer: Option<String>,
+    verifier: Option<Verifier>,
+    lookup_gap: Option<Pin<Box<Sleep>>>,
     /// A client that closes its side is still answered until all that was taken from it is saved.
     taken_through: u64,
     saved_through: u64,
@@ -107,44 +120,97 @@ impl Stream for Call {
     fn poll_next(mut self: Pin<&mut Call>, context: &mut Context) -> Poll<Option<Self::Item>> {
         loop {
             if let Poll::Ready(answer) = self.mailbox.poll_take(context) {
-                self.saved_through = answer.saved_through;
-                return Poll::Ready(Some(response(answer)));
+                return Poll::Ready(Some(self.respond(answer)));
             }
-            let Some(requests) = &mut self.requests else {
-                return if self.saved_through >= self.taken_through { Poll::Ready(None) } else { Poll::Pending };
+            let verifier_is = |state: fn(&Verifier) -> bool| self.verifier.as_ref().is_some_and(state);
+            let is_done = self.saved_through >= self.taken_through || verifier_is(Verifier::has_given_up);
+            let (may_read, needs_lookup) = (!verifier_is(Verifier::needs_start), verifier_is(Verifier::needs_lookup));
+            let next = match &mut self.requests {
+                Some(requests) if may_read => Pin::new(requests).poll_next(context),
+                None if is_done => return Poll::Ready(None),
+                _ => Poll::Pending,
             };
-            match ready!(Pin::new(requests).poll_next(context)).transpose()? {
-                Some(request) => self.submit(&request)?,
-                None => self.requests = None,
+            match next {
+                Poll::Ready(Some(request)) => self.handle_request(request?)?,
+                Poll::Ready(None) => self.requests = None,
+                Poll::Pending if needs_lookup => ready!(self.poll_lookup(context))?,
+                Poll::Pending => return Poll::Pending,
             }
         }
     }
 }
 
 impl Call {
-    fn submit(&mut self, SubmitRequest { producer, first_seq, payloads }: &SubmitRequest) -> Result<(), Status> {
-        let first = self.producer.is_none();
-        if first {
-            self.rights.require(Right::Submit(producer))?;
+    fn handle_request(&mut self, request: SubmitRequest) -> Result<(), Status> {
+        let SubmitRequest { producer, first_seq, payloads, after } = request;
+        if after.is_some() && (self.producer.is_some() || !payloads.is_empty()) {
+            return Err(Status::invalid_argument("`after` belongs in a call's first request, without payloads"));
         }
-        let served = self.producer.get_or_insert_with(|| producer.clone());
-        if served != producer {
-            return Err(Status::invalid_argument("one call serves one producer: open another call for another name"));
-        }
-        let refused = self.driver.drive(|sending, now| {
-            if first {
-                sending.switchboard.connect(ProducerId::of(producer), self.mailbox.clone());
+        match &self.producer {
+            None => self.begin(producer, after)?,
+            Some(served) if *served == producer => {}
+            Some(_) => {
+                return Err(Status::invalid_argument(
+                    "one call serves one producer: open another call for another name",
+                ));
             }
-            let answer = sending.sender.handle_submit(producer, *first_seq, payloads);
+        }
+        if self.submit(first_seq, &payloads) && !payloads.is_empty() {
+            self.taken_through = self.taken_through.max(first_seq + (payloads.len() as u64 - 1));
+            self.lookup_gap = None;
+        }
+        Ok(())
+    }
+
+    fn begin(&mut self, producer: String, after: Option<v1::Bookmark>) -> Result<(), Status> {
+        self.rights.require(Right::Submit(&producer))?;
+        self.verifier = after.map(decode_bookmark).transpose()?.map(|after| Verifier::new(&producer, after));
+        self.driver.drive(|sending, _| {
+            sending.sender.set_clock(SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs()));
+            sending.switchboard.connect(ProducerId::of(&producer), self.mailbox.clone());
+        });
+        self.producer = Some(producer);
+        Ok(())
+    }
+
+    /// Says whether it got past without a refusal.
+    fn submit(&mut self, first_seq: u64, payloads: &[impl AsRef<[u8]>]) -> bool {
+        let producer = self.producer.as_deref().expect("the call has begun");
+        self.driver.drive(|sending, now| {
+            let answer = match &mut self.verifier {
+                Some(verifier) => sending.sender.handle_verified_submit(verifier, first_seq, payloads),
+                None => sending.sender.handle_submit(producer, first_seq, payloads),
+            };
             let refusal = answer.as_ref().and_then(|answer| answer.refusal.as_ref());
             let refused = refusal.inspect(|refusal| sending.gauge.handle_refusal(now, refusal)).is_some();
             answer.into_iter().for_each(|answer| self.mailbox.put(answer));
-            refused
-        });
-        if !refused && !payloads.is_empty() {
-            self.taken_through = self.taken_through.max(first_seq + (payloads.len() as u64 - 1));
+            !refused
+        })
+    }
+
+    fn poll_lookup(&mut self, context: &mut Context) -> Poll<Result<(), Status>> {
+        ready!(self.lookup_gap.get_or_insert_with(|| Box::pin(sleep(LOOKUP_GAP))).as_mut().poll(context));
+        self.lookup_gap = None;
+        if let (Some(verifier), Ok(_turn)) = (&mut self.verifier, LOOKUPS.try_acquire()) {
+            let outcome = tokio::task::block_in_place(|| verifier.look_up(&self.store));
+            outcome.map_err(|error| Status::unavailable(format!("the log cannot be read: {error}")))?;
+            self.submit(1, &[[]; 0]);
         }
-        Ok(())
+        Poll::Ready(Ok(()))
+    }
+
+    fn respond(&mut self, mut answer: Answer) -> Result<SubmitResponse, Status> {
+        let verification = self.verifier.as_mut().map(|verifier| verifier.judge(&mut answer));
+        let verified_through = verification.map(|verification| verification.verified_through);
+        self.saved_through = verified_through.unwrap_or(answer.saved.seq);
+        Ok(SubmitResponse {
+            accepted_through: answer.accepted_through,
+            saved_through: answer.saved.seq,
+            refusal: answer.refusal.map(encode_refusal).transpose()?,
+            receipt: answer.receipt,
+            verified_through,
+            bookmark: verification.and_then(|verification| verification.bookmark).map(encode_bookmark),
+        })
     }
 }
 
@@ -156,8 +222,13 @@ impl Drop for Call {
     }
 }
 
-fn response(Answer { accepted_through, saved_through, refusal, receipt }: Answer) -> Result<SubmitResponse, Status> {
-    Ok(SubmitResponse { accepted_through, saved_through, refusal: refusal.map(encode_refusal).transpose()?, receipt })
+fn decode_bookmark(v1::Bookmark { seq, checksum }: v1::Bookmark) -> Result<Bookmark, Status> {
+    let checksum = (!checksum.is_empty()).then(|| checksum[..].try_into().map(u64::from_le_bytes)).transpose();
+    Ok(Bookmark { seq, checksum: checksum.map_err(|_| Status::invalid_argument("the bookmark is not the sender's"))? })
+}
+
+fn encode_bookmark(Bookmark { seq, checksum }: Bookmark) -> v1::Bookmark {
+    v1::Bookmark { seq, checksum: checksum.into_iter().flat_map(u64::to_le_bytes).collect() }
 }
 
 fn encode_refusal(Refusal { reason, next_seq, detail }: Refusal) -> Result<v1::Refusal, Status> {
@@ -167,6 +238,9 @@ fn encode_refusal(Refusal { reason, next_seq, detail }: Refusal) -> Result<v1::R
         Reason::TooLarge => v1::refusal::Reason::TooLarge,
         Reason::CatchingUp => v1::refusal::Reason::CatchingUp,
         Reason::StorageFailed => v1::refusal::Reason::StorageFailed,
+        Reason::Unverifiable => v1::refusal::Reason::Unverifiable,
+        Reason::Conflict => return Err(Status::already_exists(detail)),
+        Reason::Forgotten => return Err(Status::not_found(detail)),
         Reason::Stopped => return Err(Status::failed_precondition(detail)),
     };
     Ok(v1::Refusal { reason: reason.into(), next_seq, detail })

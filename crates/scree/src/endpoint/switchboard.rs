@@ -76,7 +76,7 @@ mod tests {
 
     fn answer(accepted_through: u64, refusal: Option<Reason>) -> Answer {
         let refusal = refusal.map(|reason| Refusal { reason, next_seq: accepted_through + 1, detail: String::new() });
-        Answer { accepted_through, saved_through: 0, refusal, receipt: Default::default() }
+        Answer { accepted_through, refusal, ..Answer::default() }
     }
 
     #[test]

@@ -18,12 +18,17 @@ pub fn ready_mesh() -> Mesh {
     mesh
 }
 
-async fn channel(mesh: &Mesh, node: &str) -> Channel {
+pub async fn channel(mesh: &Mesh, node: &str) -> Channel {
     connect(&mesh.api(node).to_string()).await.unwrap()
 }
 
 pub fn request(producer: &str, first_seq: u64, count: usize, bytes: usize) -> SubmitRequest {
-    SubmitRequest { producer: producer.into(), first_seq, payloads: vec![Bytes::from(vec![b'x'; bytes]); count] }
+    SubmitRequest {
+        producer: producer.into(),
+        first_seq,
+        payloads: vec![Bytes::from(vec![b'x'; bytes]); count],
+        after: None,
+    }
 }
 
 /// Makes one call, closes the client's side, and collects the answers until the sender closes too.

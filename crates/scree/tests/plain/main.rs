@@ -11,4 +11,5 @@ mod signatures;
 mod status;
 mod storage;
 mod stream;
+mod twins;
 mod versions;

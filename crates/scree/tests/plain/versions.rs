@@ -28,6 +28,8 @@ fn the_stream_goes_on_from_the_data_folders_of_an_earlier_version() {
         fs::rename(mesh.path("old").join(node), mesh.path(node).join("data")).unwrap();
     }
     mesh.start_all();
+    mesh.fail("send --resume old", &lines(2..=21), "other messages");
+    mesh.succeed("send --resume old", &lines(1..=20));
     mesh.succeed("send --resume old", &lines(1..=20));
     assert!(mesh.succeed("read", "") == lines(1..=20));
     replace_disk(&mut mesh, "receiver");
@@ -61,9 +63,9 @@ fn the_receipts_evidence_and_charters_of_an_earlier_version_hold() {
 #[test]
 fn the_files_of_a_later_version_are_refused() {
     let mesh = Mesh::init();
-    fs::write(mesh.path("sender/data/format-2"), "").unwrap();
+    fs::write(mesh.path("sender/data/format-3"), "").unwrap();
     for command in ["sender --config sender/config.toml", "check --config sender/config.toml"] {
-        mesh.fail(command, "", "has format-2, and this version reads only format-1");
+        mesh.fail(command, "", "has format-3, and this version reads only up to format-2");
     }
     let mut charter = fs::read(mesh.path("r0/charter")).unwrap();
     charter[..15].copy_from_slice(b"scree charter 2");

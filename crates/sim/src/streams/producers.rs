@@ -93,10 +93,10 @@ impl Producer {
             }
             Some(_) => return Err(format!("{name} made a fair request, and got {:?}", answer.refusal)),
         }
-        if ![saved, answer.saved_through, answer.accepted_through, self.messages.len() as u64].is_sorted() {
+        if ![saved, answer.saved.seq, answer.accepted_through, self.messages.len() as u64].is_sorted() {
             return Err(format!("{name} has {saved} of {} saved, and got {answer:?}", self.messages.len()));
         }
-        self.saved = answer.saved_through;
+        self.saved = answer.saved.seq;
         self.messages[saved as usize..self.saved as usize].iter().for_each(|&due| score.note_saved(now, due));
         Ok(())
     }

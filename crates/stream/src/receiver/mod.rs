@@ -310,6 +310,7 @@ impl Endpoint for Receiver {
             saved_through: self.ledger.position(),
             confirmed_through: Some(self.keeper.confirmed).filter(|&position| position < u64::MAX),
             producers: synced.map_or(0, |synced| synced.counts.producers()),
+            permanent_producers: synced.map_or(0, |synced| synced.counts.permanent()),
             refused_readers: self.keeper.retention.refusals.len() as u32,
             refusals: self.keeper.retention.refusals.clone(),
             ..self.keeper.report()

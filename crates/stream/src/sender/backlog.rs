@@ -6,10 +6,11 @@ use scree_base::Verified;
 use scree_log::Record;
 
 use super::reconcile::History;
+use crate::Receipt;
 use crate::batch::{Batch, chain, commit_group};
 use crate::checkpoint::Checkpoint;
 use crate::limits::IN_FLIGHT_BYTES_MAX;
-use crate::{ProducerId, Receipt};
+use crate::producers::Counts;
 
 /// Each batch is synced, then sent, then saved. The window bounds how many there are.
 pub struct Backlog {
@@ -87,8 +88,8 @@ impl Backlog {
         self.saved.as_ref()
     }
 
-    pub fn saved_seq(&self, producer: ProducerId) -> u64 {
-        self.saved.as_ref().map_or(0, |saved| saved.counts.get(producer))
+    pub fn counts(&self) -> &Counts {
+        &self.saved.as_ref().expect("requests are taken only after a receipt").counts
     }
 
     pub fn saved_position(&self) -> u64 {

@@ -5,15 +5,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 
 use super::backlog::Backlog;
+use super::verifier::Verifier;
 use crate::batch::{Batch, Packer, Run};
+use crate::producers::{Count, Lifetime};
 use crate::{Mark, PAYLOAD_BYTES_MAX, PRODUCER_NAME_BYTES_MAX, PRODUCERS_MAX, ProducerId, Settings};
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+/// About a name, whoever has written under it. A [`Verifier`] tells what it means for one call.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Answer {
     pub accepted_through: u64,
-    pub saved_through: u64,
+    pub saved: Count,
     pub refusal: Option<Refusal>,
-    /// Covers `saved_through`, and passes [`verify_receipt`](crate::verify_receipt).
+    /// Covers `saved`, and passes [`verify_receipt`](crate::verify_receipt).
     pub receipt: Bytes,
 }
 
@@ -36,12 +39,18 @@ pub enum Reason {
     StorageFailed,
     /// The counts mean nothing, and an operator is needed. See [`Stop`](crate::Stop).
     Stopped,
+    /// The stream has other messages under the numbers that this call has sent. Nothing more is taken from it.
+    Conflict,
+    /// The call has stopped short of the producer's last message, and the log to compare it with is gone.
+    Unverifiable,
+    /// The counts mean nothing. The name is so old that the stream may have had it, and is refused for good.
+    Forgotten,
 }
 
 impl Answer {
     pub(super) fn without_counts(reason: Reason, detail: String) -> Answer {
         let refusal = Some(Refusal { reason, next_seq: 1, detail });
-        Answer { accepted_through: 0, saved_through: 0, refusal, receipt: Bytes::new() }
+        Answer { refusal, ..Answer::default() }
     }
 }
 
@@ -49,7 +58,7 @@ pub struct Intake {
     window_messages: u64,
     window_bytes: u64,
     packer: Packer,
-    /// Only the producers with unsaved messages, so the window bounds it.
+    /// Only the producers with unsaved messages or an answer due, so the window bounds it.
     active: BTreeMap<ProducerId, Progress>,
     /// The unsaved batches of the last commit, until the disk vouches for it.
     unvouched: Option<Vec<Batch>>,
@@ -61,11 +70,20 @@ pub struct Intake {
 #[derive(Clone, Copy)]
 struct Progress {
     /// Has a place in the stream, but may not be synced.
-    taken: u64,
+    taken: Count,
     accepted: u64,
+    /// A copy, since the stream may forget the name meanwhile.
+    saved: Count,
 }
 
-type Objection = (Reason, String);
+pub struct Request<'a, P> {
+    pub name: &'a str,
+    pub first_seq: u64,
+    pub payloads: &'a [P],
+    pub unix_s: u64,
+}
+
+pub type Objection = (Reason, String);
 
 impl Intake {
     pub fn new(settings: &Settings, head: Mark, receipt: Bytes) -> Intake {
@@ -78,21 +96,25 @@ impl Intake {
         &mut self,
         backlog: &mut Backlog,
         failure: Option<&str>,
-        name: &str,
-        first_seq: u64,
-        payloads: &[P],
+        request: Request<P>,
+        mut verifier: Option<&mut Verifier>,
     ) -> Option<Answer> {
-        let producer = ProducerId::of(name);
-        let progress = self.progress(backlog, producer);
-        let run = match new_part(Run { name, producer, first_seq, payloads }, progress.taken) {
-            Ok(run) if !run.payloads.is_empty() => run,
-            nothing => return Some(self.answer(backlog, producer, nothing.err())),
+        let (name, producer) = (request.name, ProducerId::of(request.name));
+        let Some(progress) = self.progress(backlog, producer, &request) else {
+            let detail =
+                format!("the stream has forgotten names as old as {name:.255}: take a new one, or check the clock");
+            return Some(Answer::without_counts(Reason::Forgotten, detail));
+        };
+        let run = match new_part(&request, progress, verifier.as_deref_mut()) {
+            Ok(payloads) if !payloads.is_empty() => Run { name, producer, after: progress.taken, payloads },
+            nothing => return Some(self.answer(progress, nothing.err())),
         };
         if let Err(objection) = self.check_room(backlog, &run).and(failure.map(storage_failed).map_or(Ok(()), Err)) {
-            return Some(self.answer(backlog, producer, Some(objection)));
+            return Some(self.answer(progress, Some(objection)));
         }
-        self.active.insert(producer, Progress { taken: progress.taken + run.payloads.len() as u64, ..progress });
-        self.packer.pack(run, |batch| backlog.push(batch));
+        let taken = self.packer.pack(run, |batch| backlog.push(batch));
+        self.active.insert(producer, Progress { taken, ..progress });
+        verifier.into_iter().for_each(|verifier| verifier.note_taken(taken));
         None
     }
 
@@ -117,8 +139,8 @@ impl Intake {
     }
 
     pub fn note_vouched(&mut self) {
-        for &(producer, seq) in self.unvouched.take().iter().flatten().flat_map(|batch| batch.counts.iter()) {
-            self.active.get_mut(&producer).expect("its messages are unsaved").accepted = seq;
+        for &(producer, count) in self.unvouched.take().iter().flatten().flat_map(|batch| batch.counts.iter()) {
+            self.active.get_mut(&producer).expect("its messages are unsaved").accepted = count.seq;
             self.moved.insert(producer);
         }
     }
@@ -128,12 +150,9 @@ impl Intake {
         if let (Some(unvouched), Some(last)) = (&mut self.unvouched, batches.last()) {
             unvouched.retain(|batch| batch.end.position > last.end.position);
         }
-        for &(producer, seq) in batches.iter().flat_map(|batch| batch.counts.iter()) {
+        for &(producer, saved) in batches.iter().flat_map(|batch| batch.counts.iter()) {
             let progress = self.active.get_mut(&producer).expect("its messages were unsaved");
-            progress.accepted = progress.accepted.max(seq);
-            if progress.taken == seq {
-                self.active.remove(&producer);
-            }
+            (progress.accepted, progress.saved) = (progress.accepted.max(saved.seq), saved);
             self.moved.insert(producer);
         }
     }
@@ -143,39 +162,40 @@ impl Intake {
         self.moved.extend(self.active.keys());
     }
 
-    pub fn poll_answer(&mut self, backlog: &Backlog, failure: Option<&str>) -> Option<(ProducerId, Answer)> {
+    pub fn poll_answer(&mut self, failure: Option<&str>) -> Option<(ProducerId, Answer)> {
         let producer = self.moved.pop_first()?;
-        let is_held_up =
-            |_: &&str| self.active.get(&producer).is_some_and(|progress| progress.accepted < progress.taken);
-        Some((producer, self.answer(backlog, producer, failure.filter(is_held_up).map(storage_failed))))
+        let progress = self.active[&producer];
+        if progress.saved == progress.taken {
+            self.active.remove(&producer);
+        }
+        let failure = failure.filter(|_| progress.accepted < progress.taken.seq);
+        Some((producer, self.answer(progress, failure.map(storage_failed))))
     }
 
-    fn progress(&self, backlog: &Backlog, producer: ProducerId) -> Progress {
-        self.active.get(&producer).copied().unwrap_or_else(|| {
-            let saved = backlog.saved_seq(producer);
-            Progress { taken: saved, accepted: saved }
+    /// `None` if the name may have been forgotten.
+    fn progress<P>(&self, backlog: &Backlog, producer: ProducerId, request: &Request<P>) -> Option<Progress> {
+        self.active.get(&producer).copied().or_else(|| {
+            let new = || Count { lifetime: Lifetime::of(request.name, request.unix_s), ..Count::default() };
+            let counts = backlog.counts();
+            let saved = counts.get(producer).or_else(|| (!counts.may_have_forgotten(request.name)).then(new))?;
+            Some(Progress { taken: saved, accepted: saved.seq, saved })
         })
     }
 
-    fn answer(&self, backlog: &Backlog, producer: ProducerId, objection: Option<Objection>) -> Answer {
-        let Progress { taken, accepted } = self.progress(backlog, producer);
-        Answer {
-            accepted_through: accepted,
-            saved_through: backlog.saved_seq(producer),
-            refusal: objection.map(|(reason, detail)| Refusal { reason, next_seq: taken + 1, detail }),
-            receipt: self.receipt.clone(),
-        }
+    fn answer(&self, Progress { taken, accepted, saved }: Progress, objection: Option<Objection>) -> Answer {
+        let refusal = objection.map(|(reason, detail)| Refusal { reason, next_seq: taken.seq + 1, detail });
+        Answer { accepted_through: accepted, saved, refusal, receipt: self.receipt.clone() }
     }
 
     fn check_room<P: AsRef<[u8]>>(&self, backlog: &Backlog, run: &Run<P>) -> Result<(), Objection> {
         let (messages, bytes) = (run.payloads.len() as u64, run.bytes() as u64);
         let unsaved = self.packer.position() - backlog.saved_position();
         let unsaved_bytes = (backlog.bytes() + self.packer.unsealed_bytes()) as u64;
-        let producers = backlog.saved().map_or(0, |saved| saved.counts.producers()) + self.active.len();
+        let adds_permanent = run.after.seq == 0 && run.after.lifetime.date().is_none();
         if messages > self.window_messages || bytes > self.window_bytes {
             Err((Reason::TooLarge, "the request is larger than the whole window".to_owned()))
-        } else if run.first_seq == 1 && producers >= PRODUCERS_MAX {
-            Err((Reason::TooLarge, format!("the stream has its limit of {PRODUCERS_MAX} producers; reuse a name")))
+        } else if adds_permanent && backlog.counts().permanent() + self.active.len() >= PRODUCERS_MAX {
+            Err((Reason::TooLarge, format!("the stream has its limit of {PRODUCERS_MAX} names; reuse one, or date it")))
         } else if unsaved + messages > self.window_messages || unsaved_bytes + bytes > self.window_bytes {
             Err((Reason::WindowFull, format!("{unsaved} messages, {unsaved_bytes} bytes, are waiting to be saved")))
         } else {
@@ -184,19 +204,24 @@ impl Intake {
     }
 }
 
-/// The part of a request that comes after `taken`.
-fn new_part<P: AsRef<[u8]>>(run: Run<P>, taken: u64) -> Result<Run<P>, Objection> {
-    if run.name.len() > PRODUCER_NAME_BYTES_MAX {
+/// The payloads that come after those taken.
+fn new_part<'a, P: AsRef<[u8]>>(
+    &Request { name, first_seq, payloads, .. }: &Request<'a, P>,
+    Progress { taken, saved, .. }: Progress,
+    verifier: Option<&mut Verifier>,
+) -> Result<&'a [P], Objection> {
+    if name.len() > PRODUCER_NAME_BYTES_MAX {
         return Err((Reason::TooLarge, format!("a producer's name may have {PRODUCER_NAME_BYTES_MAX} bytes")));
     }
-    if run.payloads.iter().any(|payload| payload.as_ref().len() > PAYLOAD_BYTES_MAX) {
+    if payloads.iter().any(|payload| payload.as_ref().len() > PAYLOAD_BYTES_MAX) {
         return Err((Reason::TooLarge, format!("a payload may have {PAYLOAD_BYTES_MAX} bytes")));
     }
-    if !run.payloads.is_empty() && !(1..=taken + 1).contains(&run.first_seq) {
-        return Err((Reason::OutOfSequence, format!("the next message is {}, not {}", taken + 1, run.first_seq)));
+    verifier.map_or(Ok(()), |verifier| verifier.check((saved, taken), first_seq, payloads))?;
+    let next = taken.seq + 1;
+    if !payloads.is_empty() && !(1..=next).contains(&first_seq) {
+        return Err((Reason::OutOfSequence, format!("the next message is {next}, not {first_seq}")));
     }
-    let repeats = (taken + 1).saturating_sub(run.first_seq);
-    Ok(Run { first_seq: taken + 1, payloads: run.payloads.get(repeats as usize..).unwrap_or_default(), ..run })
+    Ok(payloads.get(next.saturating_sub(first_seq) as usize..).unwrap_or_default())
 }
 
 fn storage_failed(failure: &str) -> Objection {

@@ -5,6 +5,7 @@ mod candidacy;
 mod dialogue;
 mod intake;
 mod reconcile;
+mod verifier;
 
 use std::sync::Arc;
 
@@ -17,8 +18,9 @@ use scree_log::Disk;
 use self::backlog::Backlog;
 use self::candidacy::{Candidacy, Heard};
 use self::dialogue::Dialogue;
-use self::intake::Intake;
 pub use self::intake::{Answer, Reason, Refusal};
+use self::intake::{Intake, Request};
+pub use self::verifier::{Bookmark, Verification, Verifier};
 use crate::identity::Identity;
 use crate::job::{Commit, Commits, Outcome};
 use crate::keeper::Keeper;
@@ -47,6 +49,7 @@ pub struct Sender {
     refused_readers: u32,
     patience: Patience,
     outbox: Outbox,
+    unix_s: u64,
 }
 
 /// What is in the sender's window: the positions after `saved_through`, up to `taken_through`.
@@ -86,27 +89,43 @@ impl Sender {
             refused_readers: 0,
             patience: Patience::default(),
             outbox: Outbox::default(),
+            unix_s: 0,
         };
         Ok((sender, store))
     }
 
+    /// The wall clock serves only to spot names that are dated in the future. No promise depends on it.
+    pub fn set_clock(&mut self, unix_s: u64) {
+        self.unix_s = unix_s;
+    }
+
     /// Gives an answer at once unless new messages were taken. Theirs comes from [`Sender::poll_answer`].
+    ///
+    /// Repeats are skipped by their numbers alone.
     pub fn handle_submit(&mut self, producer: &str, first_seq: u64, payloads: &[impl AsRef<[u8]>]) -> Option<Answer> {
-        let failure = self.commits.failure();
-        match (self.stop(), &mut self.intake) {
-            (Some(stop), _) => Some(Answer::without_counts(Reason::Stopped, stop.to_string())),
-            (None, Some(intake)) => intake.submit(&mut self.backlog, failure, producer, first_seq, payloads),
-            (None, None) => {
-                let detail = failure.unwrap_or("the sender is comparing its log with the receiver's");
-                Some(Answer::without_counts(Reason::CatchingUp, detail.to_owned()))
+        self.submit(producer, first_seq, payloads, None)
+    }
+
+    /// Like [`Sender::handle_submit`], but takes messages only after the call's own.
+    pub fn handle_verified_submit(
+        &mut self,
+        verifier: &mut Verifier,
+        first_seq: u64,
+        payloads: &[impl AsRef<[u8]>],
+    ) -> Option<Answer> {
+        if let Some(position) = verifier.missing.take() {
+            let Report { pruned_through, lost, .. } = self.keeper.report();
+            if position <= pruned_through || lost.around(position).is_some() {
+                verifier.note_gone();
             }
         }
+        self.submit(&verifier.producer(), first_seq, payloads, Some(verifier))
     }
 
     /// A producer whose counts have moved, or whose messages the disk has failed to take.
     pub fn poll_answer(&mut self) -> Option<(ProducerId, Answer)> {
         let stop = self.stop();
-        let (producer, answer) = self.intake.as_mut()?.poll_answer(&self.backlog, self.commits.failure())?;
+        let (producer, answer) = self.intake.as_mut()?.poll_answer(self.commits.failure())?;
         Some((producer, stop.map_or(answer, |stop| Answer::without_counts(Reason::Stopped, stop.to_string()))))
     }
 
@@ -115,6 +134,24 @@ impl Sender {
             saved_through: self.backlog.saved_position(),
             taken_through: self.intake.as_ref().map_or_else(|| self.backlog.synced_position(), Intake::position),
             bytes: self.backlog.bytes() as u64,
+        }
+    }
+
+    fn submit(
+        &mut self,
+        name: &str,
+        first_seq: u64,
+        payloads: &[impl AsRef<[u8]>],
+        verifier: Option<&mut Verifier>,
+    ) -> Option<Answer> {
+        let (failure, request) = (self.commits.failure(), Request { name, first_seq, payloads, unix_s: self.unix_s });
+        match (self.stop(), &mut self.intake) {
+            (Some(stop), _) => Some(Answer::without_counts(Reason::Stopped, stop.to_string())),
+            (None, Some(intake)) => intake.submit(&mut self.backlog, failure, request, verifier),
+            (None, None) => {
+                let detail = failure.unwrap_or("the sender is comparing its log with the receiver's");
+                Some(Answer::without_counts(Reason::CatchingUp, detail.to_owned()))
+            }
         }
     }
 
@@ -248,6 +285,7 @@ impl Endpoint for Sender {
             saved_through: saved.map_or(0, |saved| saved.mark.position),
             confirmed_through: Some(self.keeper.confirmed).filter(|&position| position < u64::MAX),
             producers: saved.map_or(0, |saved| saved.counts.producers()),
+            permanent_producers: saved.map_or(0, |saved| saved.counts.permanent()),
             refused_readers: self.refused_readers,
             ..self.keeper.report()
         };

@@ -20,8 +20,9 @@ use self::memory::Memory;
 use crate::batch::Batch;
 use crate::checkpoint::Checkpoint;
 use crate::job::{Commit, Outcome, Task, Term};
+use crate::producers::Counts;
 use crate::retention::Retention;
-use crate::{Done, Job, Reader, Settings, StreamId};
+use crate::{DATED_PRODUCERS_MAX, Done, Job, Reader, Settings, StreamId};
 
 /// In place of a position, so that the file never changes its size.
 const NO_DOUBT: u64 = u64::MAX;
@@ -78,7 +79,13 @@ impl From<io::Error> for OpenError {
 /// Starts a new stream in the two endpoints' folders. Nothing else ever does, so that two lost disks cannot pass
 /// for a fresh start.
 pub fn found(disks: [Arc<dyn Disk>; 2], seed: [u8; 32]) -> Result<(), OpenError> {
-    let origin = Checkpoint::origin(StreamId(ChaCha20Rng::from_seed(seed).random()));
+    found_keeping(disks, seed, DATED_PRODUCERS_MAX)
+}
+
+/// Like [`found`], with another number of dated names to keep. It is the stream's, so that both ends forget alike.
+pub fn found_keeping(disks: [Arc<dyn Disk>; 2], seed: [u8; 32], dated_max: u32) -> Result<(), OpenError> {
+    let stream = StreamId(ChaCha20Rng::from_seed(seed).random());
+    let origin = Checkpoint { counts: Counts::new(dated_max), ..Checkpoint::origin(stream) };
     let [first, second] = disks.map(|disk| Kept::<Checkpoint>::open(disk, "checkpoint"));
     let mut folders = [first?, second?];
     if folders.iter().any(|kept| kept.get().is_some()) {

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use scree_base::PublicKey;
 use scree_stream::{Answer, Horizon, Message, verify_receipt};
 
+use super::twins::TWIN_PREFIX;
 use super::{payload, producer_name};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -29,8 +30,11 @@ pub struct Checker {
     root: PublicKey,
     window: u64,
     producers: Vec<Producer>,
-    /// Producer and seq, by position.
-    stream: Vec<(usize, u64)>,
+    /// Producer and seq, by position. The twins' messages are in `twin_stream`.
+    stream: Vec<Option<(usize, u64)>>,
+    twin_stream: BTreeMap<u64, Message>,
+    /// The payloads under each of the twins' names.
+    pub twin_output: BTreeMap<Bytes, Vec<Bytes>>,
     /// The highest position that the receiver has really signed for.
     signed: u64,
     /// The last receipt that was verified, and its position. That spares verifying it again for each producer.
@@ -54,7 +58,18 @@ struct Producer {
 impl Checker {
     pub fn new(root: PublicKey, producers: usize, window: u64) -> Checker {
         let producers = (0..producers).map(|_| Producer::default()).collect();
-        Checker { root, window, producers, stream: Vec::new(), signed: 0, receipt: (Bytes::new(), 0), tick: 0 }
+        let (twin_stream, twin_output) = Default::default();
+        Checker {
+            root,
+            window,
+            producers,
+            stream: Vec::new(),
+            twin_stream,
+            twin_output,
+            signed: 0,
+            receipt: (Bytes::new(), 0),
+            tick: 0,
+        }
     }
 
     pub fn producers(&self) -> usize {
@@ -100,7 +115,7 @@ impl Checker {
 
     /// `disk` changes whenever the sender's is replaced. `saved_floor` is the least that this process may report.
     pub fn check_answer(&mut self, disk: u32, id: usize, saved_floor: u64, answer: &Answer) -> Result<(), Violation> {
-        let Answer { accepted_through: accepted, saved_through: saved, .. } = *answer;
+        let (accepted, saved) = (answer.accepted_through, answer.saved.seq);
         let position = self.check_receipt(&answer.receipt)?;
         let producer = &mut self.producers[id];
         let acceptances = producer.accepted.entry(disk).or_default();
@@ -128,16 +143,39 @@ impl Checker {
     /// A message that any reader got, for the first time or again.
     pub fn check_message(&mut self, message: &Message) -> Result<(), Violation> {
         let Message { position, seq, .. } = *message;
+        if message.producer.starts_with(TWIN_PREFIX.as_bytes()) {
+            return self.check_twin_message(message);
+        }
         let id = self.check_authentic(message)?;
         if let Some(&earlier) = self.stream.get(position as usize - 1) {
-            require!(earlier == (id, seq), "position changed", "{position} was {earlier:?}, and is now p{id} #{seq}");
+            require!(
+                earlier == Some((id, seq)),
+                "position changed",
+                "{position} was {earlier:?}, and is now p{id} #{seq}"
+            );
             return Ok(());
         }
         let last = self.producers[id].output;
         require!(position == self.output() + 1, "gap", "position {position} follows {}", self.output());
         require!(seq == last + 1, "not once and in order", "p{id} #{seq} follows #{last}, at {position}");
         self.producers[id].output = seq;
-        self.stream.push((id, seq));
+        self.stream.push(Some((id, seq)));
+        Ok(())
+    }
+
+    fn check_twin_message(&mut self, message: &Message) -> Result<(), Violation> {
+        let (position, output) = (message.position, self.output());
+        if position <= output {
+            let earlier = self.twin_stream.get(&position);
+            require!(earlier == Some(message), "position changed", "{earlier:?} is now {message:?}");
+            return Ok(());
+        }
+        let payloads = self.twin_output.entry(message.producer.clone()).or_default();
+        require!(position == output + 1, "gap", "position {position} follows {output}");
+        require!(message.seq == payloads.len() as u64 + 1, "not once and in order", "{message:?} after {payloads:?}");
+        payloads.push(message.payload.clone());
+        self.twin_stream.insert(position, message.clone());
+        self.stream.push(None);
         Ok(())
     }
 
@@ -154,7 +192,8 @@ impl Checker {
     /// What can be judged only once positions are known. `disk` is the sender's last.
     pub fn check_stream(&self, disk: u32) -> Result<(), Violation> {
         let mut latest_submission = 0;
-        for (position, &(id, seq)) in (1..).zip(&self.stream) {
+        for (position, &message) in (1..).zip(&self.stream) {
+            let Some((id, seq)) = message else { continue };
             let (producer, index) = (&self.producers[id], seq as usize - 1);
             let is_covered = producer.saved.get(index).is_none_or(|&receipt| receipt >= position);
             require!(is_covered, "receipt too short", "p{id} #{seq} was reported saved, and is at {position}");

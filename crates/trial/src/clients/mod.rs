@@ -3,11 +3,13 @@
 mod checker;
 mod follower;
 mod producers;
+mod twins;
 
 pub(crate) use checker::require;
 pub use checker::{Checker, Violation};
 pub use follower::Follower;
 pub use producers::Producers;
+pub use twins::{Server, Twins};
 
 use scree_stream::PAYLOAD_BYTES_MAX;
 

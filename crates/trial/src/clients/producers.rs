@@ -43,13 +43,20 @@ impl Producers {
         answer.map_or(Ok(()), |answer| self.handle_answer(id, answer, checker))
     }
 
-    /// Takes all the answers that the sender has.
-    pub fn collect(&mut self, sender: &mut Sender, checker: &mut Checker) -> Result<(), Violation> {
+    /// Takes all the answers that the sender has, and returns those for other producers.
+    pub fn collect(
+        &mut self,
+        sender: &mut Sender,
+        checker: &mut Checker,
+    ) -> Result<Vec<(ProducerId, Answer)>, Violation> {
+        let mut others = Vec::new();
         while let Some((producer, answer)) = sender.poll_answer() {
-            let id = self.calls.iter().position(|call| call.producer == producer);
-            self.handle_answer(id.expect("no other producer submits"), answer, checker)?;
+            match self.calls.iter().position(|call| call.producer == producer) {
+                Some(id) => self.handle_answer(id, answer, checker)?,
+                None => others.push((producer, answer)),
+            }
         }
-        Ok(())
+        Ok(others)
     }
 
     fn handle_answer(&mut self, id: usize, answer: Answer, checker: &mut Checker) -> Result<(), Violation> {
@@ -58,10 +65,10 @@ impl Producers {
         if matches!(reason, Some(Reason::CatchingUp | Reason::Stopped)) {
             return Ok(());
         }
-        let is_just = !matches!(reason, Some(Reason::TooLarge | Reason::OutOfSequence));
+        let is_just = matches!(reason, None | Some(Reason::WindowFull | Reason::StorageFailed));
         require!(is_just, "refusal", "p{id} made a legal request, and got {:?}", answer.refusal);
         checker.check_answer(self.disk, id, call.saved, &answer)?;
-        call.saved = answer.saved_through;
+        call.saved = answer.saved.seq;
         let resend_from = answer.refusal.map(|refusal| refusal.next_seq);
         call.next_seq = resend_from.or(call.next_seq).or(Some(answer.accepted_through + 1));
         Ok(())

@@ -124,14 +124,14 @@ impl Producer {
 
 /// Only asks for progress.
 pub fn question(producer: &str) -> SubmitRequest {
-    SubmitRequest { producer: producer.to_owned(), first_seq: 1, payloads: Vec::new() }
+    SubmitRequest { producer: producer.to_owned(), first_seq: 1, payloads: Vec::new(), after: None }
 }
 
 pub fn note_request(shared: &Shared, producer: &Name, first_seq: u64, last_seq: u64) -> SubmitRequest {
     let payloads: Vec<_> = (first_seq..=last_seq).map(|seq| payload(producer, seq)).collect();
     let digests = payloads.iter().map(|payload| digest(payload)).collect();
     shared.recorder.note(Event::Submitted(Run { producer: producer.clone(), first_seq, digests }));
-    SubmitRequest { producer: producer.to_string(), first_seq, payloads }
+    SubmitRequest { producer: producer.to_string(), first_seq, payloads, after: None }
 }
 
 pub fn note_answer(shared: &Shared, producer: &Name, answer: &SubmitResponse) -> Option<Refusal> {
@@ -140,7 +140,7 @@ pub fn note_answer(shared: &Shared, producer: &Name, answer: &SubmitResponse) ->
         (Reason::OutOfSequence, next_seq) => Refusal::OutOfSequence { next_seq },
         (Reason::StorageFailed, next_seq) => Refusal::StorageFailed { next_seq },
         (Reason::CatchingUp, _) => Refusal::CatchingUp,
-        (Reason::TooLarge | Reason::Unspecified, _) => Refusal::Other,
+        (Reason::TooLarge | Reason::Unverifiable | Reason::Unspecified, _) => Refusal::Other,
     });
     let (accepted, saved, has_receipt) = (answer.accepted_through, answer.saved_through, !answer.receipt.is_empty());
     shared.recorder.note(Event::Answered { producer: producer.clone(), accepted, saved, refusal, has_receipt });

@@ -2,7 +2,7 @@
 
 use itertools::Itertools;
 use scree_mesh::Survey;
-use scree_stream::{Overreach, Reason, Report, State};
+use scree_stream::{Overreach, PRODUCERS_MAX, Reason, Report, State};
 use serde::{Deserialize, Serialize};
 
 use super::gauge::Window;
@@ -16,6 +16,8 @@ const STALL_S: f64 = 3.0;
 const DELIVERY_S_MAX: f64 = 60.0;
 /// Of the spans that were lost. The rest are in the report.
 const SPANS_SHOWN_MAX: usize = 3;
+/// At one new name a second, this leaves five weeks.
+const PRODUCERS_WARNING: usize = PRODUCERS_MAX / 4;
 
 /// The values are the exit codes that monitoring systems expect of a check.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -64,6 +66,7 @@ impl Facts<'_> {
             self.refused_reader(),
             self.one_copy(),
             self.expiry(),
+            self.names(),
         ];
         all.into_iter().flatten().sorted_by_key(|finding| std::cmp::Reverse(finding.health)).collect()
     }
@@ -142,6 +145,9 @@ impl Facts<'_> {
         if let Some(detail) = window.refusal(Reason::TooLarge) {
             return Some(warning("too_large", format!("A producer was refused for sending too much: {detail}.")));
         }
+        if let Some(detail) = window.refusal(Reason::Conflict) {
+            return Some(warning("conflict", format!("A producer was refused: {detail}.")));
+        }
         let detail = window.refusal(Reason::OutOfSequence)?;
         Some(warning("out_of_sequence", format!("A producer was refused for skipping a number: {detail}.")))
     }
@@ -181,6 +187,13 @@ impl Facts<'_> {
 
     fn expiry(&self) -> Option<Finding> {
         self.first_expiry.is_near().then(|| warning("expiring", format!("Renewal is due: {}.", self.first_expiry)))
+    }
+
+    fn names(&self) -> Option<Finding> {
+        let names = Some(self.report.permanent_producers).filter(|&names| names >= PRODUCERS_WARNING)?;
+        let fill =
+            format!("The stream keeps {names} producers' names for good, and refuses new ones at {PRODUCERS_MAX}.");
+        Some(warning("many_names", format!("{fill} Have programs reuse or date their names, and check the clocks.")))
     }
 
     fn is_sender(&self) -> bool {

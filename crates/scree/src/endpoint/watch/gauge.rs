@@ -14,13 +14,16 @@ const WAIT_MAX: Duration = Duration::from_secs(24 * 3600);
 const REFUSAL_MEMORY: Duration = Duration::from_secs(5);
 /// The rate of saving is taken over at least this long, so that one batch more or less does not decide it.
 const RATE_SPAN: Duration = Duration::from_secs(3);
-pub const REFUSAL_NAMES: [(Reason, &str); 6] = [
+pub const REFUSAL_NAMES: [(Reason, &str); 9] = [
     (Reason::WindowFull, "window_full"),
     (Reason::OutOfSequence, "out_of_sequence"),
     (Reason::TooLarge, "too_large"),
     (Reason::CatchingUp, "catching_up"),
     (Reason::StorageFailed, "storage_failed"),
     (Reason::Stopped, "stopped"),
+    (Reason::Conflict, "conflict"),
+    (Reason::Unverifiable, "unverifiable"),
+    (Reason::Forgotten, "forgotten"),
 ];
 
 pub struct Gauge {

@@ -54,7 +54,8 @@ impl Families {
             "When the first charter or certificate runs out.",
             summary.first_expiry.unix_s as f64,
         );
-        self.one("producers", "Names that the stream has had messages from.", report.producers as f64);
+        self.one("producers", "Names that the stream remembers.", report.producers as f64);
+        self.one("permanent_producers", "Names that can never be forgotten.", report.permanent_producers as f64);
         self.one("log_bytes", "The size of the log.", report.log_bytes as f64);
         self.one("refilled_bytes_total", "Copied from the other endpoint's log.", report.refilled_bytes as f64);
         if let Some(bytes) = summary.disk_free_bytes {

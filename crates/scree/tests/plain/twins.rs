@@ -1,0 +1,99 @@
+//! Two producers under one name, true resends that must not be taken for that, and names that are forgotten.
+
+use std::fs;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use scree_api::v1::Bookmark;
+use scree_api::{Producer, ProducerError, Progress};
+use scree_log::{Disk, Folder};
+use tonic::Code;
+
+use crate::clients::{channel, ready_mesh, request, submit};
+use crate::mesh::{Mesh, lines, wait_until};
+use crate::storage::replace_disk;
+
+#[test]
+fn a_run_is_resumed_only_with_the_same_input() {
+    let mesh = ready_mesh();
+    mesh.succeed("send --resume p", "a\nb\nc\n");
+    for other in ["a\nb\nx\n", "a\nx\nc\nd\n", "b\na\nc\n", "x\n"] {
+        mesh.fail("send --resume p", other, "other messages");
+    }
+    for same in ["a\n", "a\nb\nc\n", "a\nb\nc\nd\n"] {
+        mesh.succeed("send --resume p", same);
+    }
+    assert_eq!(mesh.succeed("read --from 2", ""), "a\nb\nc\nd\n");
+}
+
+async fn run(mesh: &Mesh, after: Bookmark, payloads: &str) -> Result<Progress, ProducerError> {
+    let producer = Producer::resume(channel(mesh, "sender").await, "p".into(), after);
+    for payload in payloads.bytes() {
+        producer.send(vec![payload].into()).await.ok();
+    }
+    producer.finish().await
+}
+
+fn without_checksum(seq: u64) -> Bookmark {
+    Bookmark { seq, ..Bookmark::default() }
+}
+
+#[tokio::test]
+async fn of_two_that_race_under_one_name_the_loser_is_told() {
+    let mesh = ready_mesh();
+    let outcomes = tokio::join!(run(&mesh, Bookmark::default(), "abc"), run(&mesh, Bookmark::default(), "abx"));
+    match outcomes {
+        (Ok(_), Err(ProducerError::Conflict(_))) => assert_eq!(mesh.succeed("read --from 2", ""), "a\nb\nc\n"),
+        (Err(ProducerError::Conflict(_)), Ok(_)) => assert_eq!(mesh.succeed("read --from 2", ""), "a\nb\nx\n"),
+        outcomes => panic!("{outcomes:?}"),
+    }
+    mesh.await_findings("sender", &["conflict"]);
+}
+
+#[tokio::test]
+async fn a_resend_is_told_from_a_twin_after_a_lost_disk_and_after_pruning() {
+    let mut mesh = Mesh::init();
+    mesh.configure_stream(|stream| stream.segment_bytes = 1 << 14);
+    mesh.start_all();
+    let bookmark = run(&mesh, Bookmark::default(), "ab").await.unwrap().bookmark;
+    run(&mesh, bookmark.clone(), "cd").await.unwrap();
+    mesh.succeed("send", &lines(1..=300));
+    replace_disk(&mut mesh, "sender");
+    assert!(matches!(run(&mesh, without_checksum(2), "xd").await, Err(ProducerError::Conflict(_))));
+    assert_eq!(run(&mesh, without_checksum(1), "bc").await.unwrap().saved_through, 3);
+
+    mesh.kill("sender");
+    mesh.configure_stream(|stream| stream.keep_bytes = Some(0));
+    mesh.start("sender");
+    wait_until("it has pruned", || {
+        mesh.succeed("send", &lines(1..=30));
+        mesh.status("sender")["pruned_through"].as_u64() > Some(4)
+    });
+    assert!(matches!(run(&mesh, without_checksum(2), "cd").await, Err(ProducerError::Unverifiable(_))));
+    assert!(matches!(run(&mesh, bookmark.clone(), "c").await, Err(ProducerError::Unverifiable(_))));
+    assert!(matches!(run(&mesh, bookmark.clone(), "xde").await, Err(ProducerError::Conflict(_))));
+    assert_eq!(run(&mesh, bookmark, "cde").await.unwrap().saved_through, 5);
+    assert_eq!(run(&mesh, without_checksum(5), "f").await.unwrap().saved_through, 6);
+}
+
+#[tokio::test]
+async fn a_forgotten_name_is_refused_for_good_and_send_outlives_a_wrong_clock() {
+    let mut mesh = Mesh::init();
+    let folders = ["sender", "receiver"].map(|node| {
+        let path = mesh.path(node).join("data");
+        fs::remove_dir_all(&path).and_then(|()| fs::create_dir(&path)).unwrap();
+        Arc::new(Folder::lock(&path).unwrap()) as Arc<dyn Disk>
+    });
+    scree_stream::found_keeping(folders, [0; 32], 4).unwrap();
+    mesh.start_all();
+    let ahead = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 500;
+    (0..20).for_each(|run| drop(mesh.succeed(&format!("send --resume run@{}", ahead + run), "once\n")));
+    assert!(mesh.status("receiver")["producers"].as_u64() <= Some(4));
+    replace_disk(&mut mesh, "sender");
+    mesh.fail(&format!("send --resume run@{ahead}"), "once\n", "has forgotten");
+    let plain = submit(&mesh, vec![request(&format!("run@{ahead}"), 1, 1, 1)]).await;
+    assert_eq!(plain.unwrap_err().code(), Code::NotFound);
+    mesh.succeed(&format!("send --resume run@{}", ahead + 19), "once\n");
+    mesh.succeed("send", "behind\n");
+    assert_eq!(mesh.succeed("read", ""), "once\n".repeat(20) + "behind\n");
+}

@@ -1,0 +1,201 @@
+//! Finds out whether the messages that the stream has under a name are the ones that a call has sent.
+
+use std::io;
+use std::sync::Arc;
+
+use scree_log::{Cursor, Log, Span};
+
+use super::intake::{Answer, Objection, Reason};
+use crate::Store;
+use crate::batch::unpack;
+use crate::limits::LOOKUP_BYTES;
+use crate::producers::{Count, Lifetime, checksum};
+use crate::store::invalid;
+
+/// A producer's own messages up to `seq`, in short.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Bookmark {
+    pub seq: u64,
+    /// Without it, whatever the stream has up to `seq` is taken for the producer's own.
+    pub checksum: Option<u64>,
+}
+
+/// Belongs to one call, which sends every message after its bookmark in order, also those that the sender has.
+///
+/// The call's checksum is compared with the stream's wherever both are known, and nothing new is taken before they have
+/// matched. That needs no disk, unless the call starts without a checksum, or stops, in the midst of what is saved.
+pub struct Verifier {
+    producer: Arc<str>,
+    /// All that the call has sent.
+    sent: Bookmark,
+    /// The checksums have matched here.
+    matched: u64,
+    saved: Count,
+    /// How far a lookup has come.
+    found: Option<Count>,
+    /// The position that the last lookup could not read.
+    pub(super) missing: Option<u64>,
+    /// The seq whose checksum the log can no longer tell.
+    unverifiable: Option<u64>,
+}
+
+/// What only a call with a [`Verifier`] is told.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Verification {
+    /// The call's own messages up to here are saved.
+    pub verified_through: u64,
+    /// Where the next call may start. The messages before it need not be kept, but only `verified_through` says that
+    /// they are in the stream.
+    pub bookmark: Option<Bookmark>,
+}
+
+impl Verifier {
+    pub fn new(producer: &str, after: Bookmark) -> Verifier {
+        let (producer, saved) = (producer.into(), Count::default());
+        Verifier { producer, sent: after, matched: 0, saved, found: None, missing: None, unverifiable: None }
+    }
+
+    /// Every answer for the producer passes through here on its way to the call.
+    pub fn judge(&mut self, answer: &mut Answer) -> Verification {
+        let Answer { saved, refusal, .. } = answer;
+        if saved.seq > self.saved.seq {
+            self.saved = *saved;
+        }
+        if let Some(refusal) = refusal {
+            refusal.next_seq = refusal.next_seq.min(self.sent.seq.saturating_add(1));
+        }
+        let bookmark = if saved.seq >= self.sent.seq {
+            self.sent.checksum.map(|_| self.sent)
+        } else {
+            (1..=self.matched)
+                .contains(&saved.seq)
+                .then_some(Bookmark { seq: saved.seq, checksum: Some(saved.checksum) })
+        };
+        Verification { verified_through: self.matched.min(saved.seq), bookmark }
+    }
+
+    /// Only the log can verify what has been sent. Alternate [`Verifier::look_up`] with requests without payloads.
+    pub fn needs_lookup(&self) -> bool {
+        self.is_unmatched() && self.sent.seq <= self.saved.seq && self.saved.seq > 0 && !self.has_given_up()
+    }
+
+    /// The call's bookmark had no checksum, and payloads are refused until that is looked up.
+    pub fn needs_start(&self) -> bool {
+        self.sent.checksum.is_none() && self.needs_lookup()
+    }
+
+    pub fn has_given_up(&self) -> bool {
+        self.is_unmatched() && self.unverifiable == Some(self.sent.seq)
+    }
+
+    /// Blocks while it reads about [`LOOKUP_BYTES`] of the sender's log, from the producer's last message back.
+    pub fn look_up(&mut self, store: &Store) -> io::Result<()> {
+        let (mut found, mut bytes) = (self.found.unwrap_or(self.saved), 0);
+        while found.seq != self.sent.seq && bytes < LOOKUP_BYTES && self.missing.is_none() {
+            found = self.walk_segment(store.log(), found, &mut bytes)?;
+            self.found = Some(found);
+        }
+        Ok(())
+    }
+
+    pub(super) fn producer(&self) -> Arc<str> {
+        self.producer.clone()
+    }
+
+    /// What the last lookup missed will not come back. If it was heading forwards, the way back may still be whole.
+    pub(super) fn note_gone(&mut self) {
+        if self.found.take_if(|found| found.seq < self.sent.seq).is_none() {
+            self.unverifiable = Some(self.sent.seq);
+        }
+    }
+
+    /// Goes through those payloads that are repeats. If it passes, the rest follow on from the call's own messages.
+    pub(super) fn check(
+        &mut self,
+        (saved, taken): (Count, Count),
+        first_seq: u64,
+        payloads: &[impl AsRef<[u8]>],
+    ) -> Result<(), Objection> {
+        self.saved = saved;
+        self.compare_saved()?;
+        let Bookmark { seq, checksum: sum } = &mut self.sent;
+        if *seq > taken.seq {
+            return Err((Reason::OutOfSequence, format!("the sender has {} messages, not {seq}", taken.seq)));
+        }
+        if !payloads.is_empty() {
+            let sum = sum.as_mut().ok_or((Reason::CatchingUp, format!("message {seq} has yet to be looked up")))?;
+            if first_seq != *seq + 1 {
+                return Err((Reason::OutOfSequence, format!("this call's next is {}, not {first_seq}", *seq + 1)));
+            }
+            for (repeat, payload) in (first_seq..=taken.seq).zip(payloads) {
+                (*seq, *sum) = (repeat, sum.wrapping_add(checksum(repeat, payload.as_ref())));
+            }
+        }
+        self.compare_saved()?;
+        if self.sent.checksum.is_some() {
+            self.compare(taken)?;
+        }
+        if self.has_given_up() {
+            let detail = format!("the log no longer has the messages after {}, to compare those before", self.sent.seq);
+            return Err((Reason::Unverifiable, format!("{detail}; give a bookmark, and send all {}", taken.seq)));
+        }
+        Ok(())
+    }
+
+    pub(super) fn note_taken(&mut self, taken: Count) {
+        (self.sent, self.matched) = (Bookmark { seq: taken.seq, checksum: Some(taken.checksum) }, taken.seq);
+    }
+
+    fn is_unmatched(&self) -> bool {
+        self.matched < self.sent.seq || self.sent.checksum.is_none()
+    }
+
+    fn compare_saved(&mut self) -> Result<(), Objection> {
+        let origin = (self.saved.lifetime != Lifetime::Format1).then(Count::default);
+        [origin, self.found, Some(self.saved)].into_iter().flatten().try_for_each(|count| self.compare(count))
+    }
+
+    fn compare(&mut self, Count { seq, checksum, .. }: Count) -> Result<(), Objection> {
+        if seq == self.sent.seq {
+            if *self.sent.checksum.get_or_insert(checksum) != checksum {
+                let numbers = format!("{} to {seq}", (self.matched + 1).min(seq));
+                let cause = "another program uses this name, or this is no true resend";
+                let detail = format!("the stream has other messages from {}, within {numbers}: {cause}", self.producer);
+                return Err((Reason::Conflict, detail));
+            }
+            self.matched = seq;
+        }
+        Ok(())
+    }
+
+    /// Moves `from` towards the call's last message. The log can be searched only by the segment, and only forwards.
+    fn walk_segment(&mut self, log: &Log, from: Count, bytes: &mut usize) -> io::Result<Count> {
+        let (goal, is_back) = (self.sent.seq, self.sent.seq < from.seq);
+        let next = from.position + u64::from(!is_back);
+        let Some(segment) = log.segment_around(next) else {
+            self.missing = Some(next);
+            return Ok(from);
+        };
+        let span = if is_back { Span::new(segment.first, next) } else { Span::new(next, segment.last) };
+        let (mut cursor, mut messages) = (Cursor::new(log, span.first), Vec::new());
+        let mut to = Count { position: if is_back { span.first - 1 } else { span.last }, ..from };
+        while span.contains(cursor.position()) {
+            let first = cursor.position();
+            let Some(record) = cursor.read()? else { return Ok(from) };
+            *bytes += record.body.len();
+            unpack(&record.body, first, &mut messages).map_err(invalid)?;
+            for message in messages.drain(..).filter(|message| message.producer == *self.producer) {
+                let term = || checksum(message.seq, &message.payload);
+                if (goal + 1..=from.seq).contains(&message.seq) {
+                    (to.seq, to.checksum) = (to.seq - 1, to.checksum.wrapping_sub(term()));
+                } else if (from.seq + 1..=goal).contains(&message.seq) {
+                    (to.seq, to.checksum) = (to.seq + 1, to.checksum.wrapping_add(term()));
+                }
+                if message.seq == goal {
+                    to.position = message.position;
+                }
+            }
+        }
+        Ok(to)
+    }
+}
