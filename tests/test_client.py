@@ -117,6 +117,8 @@ def test_a_name_is_used_again_only_on_purpose(mesh):
 def test_a_reader_is_told_what_it_cannot_have_and_can_be_closed_while_it_waits(mesh):
     with scree.Reader(mesh.receiver_api, 0) as reader, pytest.raises(scree.Refused, match="positions start at 1"):
         next(reader)
+    with scree.Reader(mesh.receiver_api, name="nobody") as reader, pytest.raises(scree.Refused, match="NOT_FOUND"):
+        next(reader)
     with ThreadPoolExecutor() as pool, scree.Reader(mesh.receiver_api) as reader:
         waiting = pool.submit(list, reader)
         with pytest.raises(scree.Refused, match="NOT_FOUND"):
