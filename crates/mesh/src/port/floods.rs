@@ -7,7 +7,7 @@ use scree_base::{Instant, Life, NodeId};
 
 use super::Port;
 use super::flight::Role;
-use super::seal::{Errand, FloodAnswer};
+use super::seal::{Errand, FloodAnswer, Ticket};
 use crate::limits::{FLOOD_DATA_BYTES_MAX, TRAIL_HOPS_MAX};
 use crate::wire::{Course, PacketId, VerifiedPacket};
 
@@ -19,6 +19,7 @@ const REPLY_TIME: Duration = Duration::from_millis(100);
 pub struct Call {
     packet: PacketId,
     life: Life,
+    ticket: Option<Ticket>,
     trail: Vec<NodeId>,
     way_back: Course,
     heard_at: Instant,
@@ -47,8 +48,8 @@ impl Port {
                 Course::Flood { reach: u16::MAX, within }
             }
         };
-        let status_version = self.status.version;
-        let call = Call { packet: packet.id(), life: packet.life, trail, way_back, heard_at: now, status_version };
+        let (life, ticket, status_version) = (packet.life, envelope.ticket, self.status.version);
+        let call = Call { packet: packet.id(), life, ticket, trail, way_back, heard_at: now, status_version };
         self.answer(now, &call);
         self.call = Some(call);
     }
@@ -62,15 +63,19 @@ impl Port {
     }
 
     fn answer(&mut self, now: Instant, call: &Call) {
-        let answer = FloodAnswer { packet: call.packet, ack: self.ack(call.life), trail: call.trail.clone() };
+        let Call { packet, life, ticket, .. } = *call;
+        let answer = FloodAnswer { packet, life, ticket, ack: self.ack(life), trail: call.trail.clone() };
         self.flood(now, call.way_back.clone(), Errand::Answer(answer));
     }
 
     fn handle_flood_answer(&mut self, now: Instant, life: Life, answer: FloodAnswer) {
+        // Or relays could save up answers, and keep a later search from widening.
         if self.flights.get(answer.packet).is_some() {
             self.hint(answer.trail.into_iter());
             self.search.handle_answer();
-            self.handle_ack(now, answer.packet, life, answer.ack);
+        }
+        if answer.life == self.slide.ledger.life() {
+            self.handle_ack(now, (answer.packet, answer.ticket), life, answer.ack);
         }
     }
 

@@ -191,6 +191,13 @@ impl Port {
         self.outbox.push(item, payload_bytes);
     }
 
+    /// Drops the item unless all others have arrived.
+    pub fn send_if_idle(&mut self, item: Rope) {
+        if self.outbox.is_empty() {
+            self.send(item, 0);
+        }
+    }
+
     /// Gives up the items that have not arrived yet.
     pub fn clear(&mut self) {
         self.outbox.clear();

@@ -5,7 +5,7 @@ use std::time::Duration;
 use scree_base::{Instant, Life, NodeId};
 
 use super::acks::WayBack;
-use super::seal::{Ack, Arrivals, Envelope, Status};
+use super::seal::{Ack, Arrivals, Envelope, Status, Ticket};
 use super::{Event, Port};
 use crate::account::{Conviction, Discard};
 use crate::limits::{LIVES_MAX, WATCHED_LINKS_MAX};
@@ -88,6 +88,7 @@ impl Port {
         if !flight.pay_for_note(from, &note) {
             return;
         }
+        let ticket = flight.cargo.ticket;
         match note {
             Note::Report(sealed) if flight.route.as_ref().is_some_and(|route| route.next(sealed.relay).is_some()) => {
                 let relay = sealed.relay;
@@ -97,7 +98,7 @@ impl Port {
             }
             Note::Ack(sealed) => {
                 if let Some((life, ack, _)) = self.seal.open(Some(packet), sealed) {
-                    self.handle_ack(now, packet, life, ack);
+                    self.handle_ack(now, (packet, ticket), life, ack);
                 }
             }
             Note::Record(record)
@@ -137,11 +138,17 @@ impl Port {
         }
     }
 
-    pub(super) fn handle_ack(&mut self, now: Instant, packet: PacketId, life: Life, ack: Ack) {
+    /// `ticket` is the one that the packet was sent under.
+    pub(super) fn handle_ack(
+        &mut self,
+        now: Instant,
+        (packet, ticket): (PacketId, Option<Ticket>),
+        life: Life,
+        ack: Ack,
+    ) {
         self.heard_at = now;
         // An answer to a packet sent under an older ticket may be older than the present ticket.
-        let is_current = self.flights.get(packet).is_some_and(|flight| flight.cargo.ticket == self.ticket);
-        if is_current && self.ticket != Some(ack.ticket) {
+        if ticket == self.ticket && self.ticket != Some(ack.ticket) {
             self.ticket = Some(ack.ticket);
             self.outbox.rewind();
             self.rhythm.status_changed = true;

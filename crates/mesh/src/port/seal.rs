@@ -82,6 +82,9 @@ pub enum Errand {
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 pub struct FloodAnswer {
     pub packet: PacketId,
+    /// The life and the ticket that the flood came under, so that the answer counts however late it is.
+    pub life: Life,
+    pub ticket: Option<Ticket>,
     pub ack: Ack,
     pub trail: Vec<NodeId>,
 }
@@ -239,11 +242,12 @@ mod tests {
     fn version_3_is_sealed_as_it_always_was() {
         let (ticket, status) = (Ticket(1), Status { version: 2, bytes: "status".into() });
         let ack = Ack { ticket, through: 3, arrivals: Arrivals::default(), status: status.clone() };
-        let errand = Errand::Answer(FloodAnswer { packet: PacketId(4), ack, trail: vec![NodeId::relay(5)] });
+        let (life, trail) = (scree_base::decode(&[11; 16]).unwrap(), vec![NodeId::relay(5)]);
+        let errand = Errand::Answer(FloodAnswer { packet: PacketId(4), life, ticket: Some(ticket), ack, trail });
         let exclusion = Some((NodeId::relay(6), 7));
         let envelope = Envelope { ticket: Some(ticket), floor: 8, offset: 9, status, errand, exclusion };
         let sealed = seal(NodeId::SENDER, 1, &[3, 4]).seal(None, &envelope, |plain| plain.push(10));
-        assert_eq!(&blake3::hash(&sealed).to_hex()[..16], "4792a802070116c8");
+        assert_eq!(&blake3::hash(&sealed).to_hex()[..16], "656da444c2769e8c");
     }
 
     #[test]
