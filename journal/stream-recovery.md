@@ -20,6 +20,7 @@ to deliver its backlog, once for each start.
 
 **Retransmission.** The mesh layer already retransmits, and loses data only around a restart. So the stream has no
 scheme of its own: on a gap or a long silence it starts a new session, which is the code that every start runs anyway.
+The silence was a mistake, and [no longer counts](slow-transfers.md).
 
 **Holes.** An old disk, an empty one and a flipped bit all end as a range that the log does not hold. One mechanism
 refills them, and it is the same at both ends.

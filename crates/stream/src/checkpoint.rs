@@ -7,7 +7,7 @@ use crate::batch::Batch;
 use crate::limits::PIECE_BYTES;
 use crate::outbox::Outbox;
 use crate::producers::Counts;
-use crate::wire::{Kind, Piece, Session};
+use crate::wire::{Kind, Partial, Piece, Session};
 use crate::{DATED_PRODUCERS_MAX, Digest, Mark, PRODUCERS_MAX, Receipt, StreamId};
 
 const CHECKPOINT_BYTES_MAX: usize = (PRODUCERS_MAX + DATED_PRODUCERS_MAX as usize) * Counts::ENTRY_BYTES + 128;
@@ -53,28 +53,42 @@ impl Checkpoint {
         Receipt { stream: self.stream, mark: self.mark }
     }
 
-    pub fn send(&self, key: &SecretKey, session: Session, outbox: &mut Outbox) {
+    /// Leaves out what the far end has already.
+    pub fn send(&self, key: &SecretKey, session: Session, far: Option<Partial>, outbox: &mut Outbox) {
         let bytes = encode(self);
         let seal = key.sign(Seal { bytes: bytes.len() as u64, digest: Digest::of(&bytes) });
-        for (offset, body) in (0..).step_by(PIECE_BYTES).zip(bytes.chunks(PIECE_BYTES)) {
+        let start = far.filter(|far| far.digest == seal.unverified().digest).map_or(0, |far| far.bytes);
+        let pieces = (0..).step_by(PIECE_BYTES).zip(bytes.chunks(PIECE_BYTES));
+        for (offset, body) in pieces.skip_while(|&(offset, _)| offset < start) {
             outbox.send(session, Kind::Piece(Piece { seal: seal.clone(), offset }), body.to_vec().into(), 0);
         }
     }
 }
 
-/// Gathers the one checkpoint of a session.
+/// Gathers a checkpoint, over as many sessions as that takes.
 #[derive(Default)]
 pub struct Assembly {
+    digest: Option<Digest>,
     bytes: Vec<u8>,
     received: u64,
 }
 
-/// A piece is missing or the whole is not what was signed. Only a new session helps.
+/// An item is missing, or is not what the far end sent. Only a new session helps.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Broken;
 
 impl Assembly {
+    /// For a new session. Says what the far end need not send again.
+    pub fn resume(&mut self) -> Option<Partial> {
+        self.digest.take_if(|_| self.bytes.is_empty());
+        Some(Partial { digest: self.digest?, bytes: self.received })
+    }
+
     pub fn add(&mut self, piece: Piece, body: &[u8], signers: &[PublicKey]) -> Result<Option<Checkpoint>, Broken> {
+        let digest = Some(piece.seal.unverified().digest);
+        if digest != self.digest {
+            *self = Assembly { digest, ..Assembly::default() };
+        }
         if piece.offset < self.received {
             return Ok(None);
         }
@@ -109,7 +123,7 @@ mod tests {
     fn in_three_pieces() -> (Checkpoint, Vec<(Piece, Bytes)>) {
         let (mut checkpoint, mut outbox) = (Checkpoint::origin(StreamId([2; 16])), Outbox::default());
         (1..15_000).for_each(|n| checkpoint.counts.set(ProducerId::of(&n.to_string()), Count::default()));
-        checkpoint.send(&key(), Session(0), &mut outbox);
+        checkpoint.send(&key(), Session(0), None, &mut outbox);
         let piece = |call| {
             let PortCall::Send { item, .. } = call else { return None };
             let Item { kind: Kind::Piece(piece), body, .. } = Item::decode(&item.join()).ok()? else { return None };

@@ -31,6 +31,8 @@ pub enum PortCall {
         item: Rope,
         payload_bytes: u32,
     },
+    /// Send this item only if all others are delivered, so that nothing piles up during an outage.
+    SendIfIdle(Rope),
     /// Forget the items that are not yet delivered.
     Clear,
     SetStatus(Bytes),

@@ -99,6 +99,8 @@ pub enum Yield {
     Filled {
         bytes: u64,
     },
+    /// What was to be filled in is no batch.
+    Malformed,
     Forked {
         position: u64,
     },

@@ -47,10 +47,8 @@ pub const CHECKPOINT_STEP_BYTES: usize = 4 << 20;
 
 /// How soon a failed commit is tried again.
 pub const RETRY_PERIOD: Duration = Duration::from_millis(250);
-/// The port loses items only around a restart, so a silence is first taken for a slow mesh.
-pub const PATIENCE_MIN: Duration = Duration::from_secs(2);
-/// Time for the largest item to cross a path of 130 kbit/s.
-pub const PATIENCE_MAX: Duration = Duration::from_secs(64);
+/// The last item is followed by a probe this often, until the far end has answered one.
+pub const PROBE_PERIOD: Duration = Duration::from_secs(1);
 
 const _: () = assert!(PAYLOAD_BYTES_MAX + PRODUCER_NAME_BYTES_MAX + 128 <= BATCH_BYTES_TARGET);
 const _: () = assert!(BATCH_BYTES_TARGET <= BATCH_BYTES_MAX && PIECE_BYTES <= BATCH_BYTES_MAX);

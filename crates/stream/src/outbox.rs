@@ -1,27 +1,58 @@
-//! Calls on their way to the port.
+//! Calls on their way to the port, and the numbering of a session's items.
 
 use std::collections::VecDeque;
 
 use borsh::BorshSerialize;
 use bytes::Bytes;
-use scree_base::encode;
+use scree_base::{Instant, encode};
 
 use crate::PortCall;
+use crate::limits::PROBE_PERIOD;
 use crate::wire::{Item, Kind, Session};
 
+/// No item is given up for being late. A lost one shows as a gap at the far end, at the next item or at a probe.
 #[derive(Default)]
 pub struct Outbox {
     calls: VecDeque<PortCall>,
     status: Vec<u8>,
+    /// How many items this session has had.
+    sent: u64,
+    /// The session, until the far end has said that it has all of those.
+    unconfirmed: Option<Session>,
+    probe_at: Option<Instant>,
 }
 
 impl Outbox {
     pub fn send(&mut self, session: Session, kind: Kind, body: Bytes, payload_bytes: u32) {
-        self.calls.push_back(PortCall::Send { item: Item::encode(session, kind, body), payload_bytes });
+        let item = Item { session, number: self.sent, kind, body }.encode();
+        self.calls.push_back(PortCall::Send { item, payload_bytes });
+        (self.sent, self.unconfirmed, self.probe_at) = (self.sent + 1, Some(session), None);
     }
 
+    /// Ends the session.
     pub fn clear(&mut self) {
-        self.calls = [PortCall::Clear].into();
+        *self =
+            Outbox { calls: [PortCall::Clear].into(), status: std::mem::take(&mut self.status), ..Outbox::default() };
+    }
+
+    pub fn handle_probed(&mut self, items: u64) {
+        if items >= self.sent {
+            (self.unconfirmed, self.probe_at) = (None, None);
+        }
+    }
+
+    /// To be called after sending, and at [`Outbox::probe_at`].
+    pub fn probe_if_due(&mut self, now: Instant) {
+        let Some(session) = self.unconfirmed else { return };
+        if self.probe_at.take_if(|at| *at <= now).is_some() {
+            let probe = Item { session, number: self.sent, kind: Kind::Probe, body: Bytes::new() };
+            self.calls.push_back(PortCall::SendIfIdle(probe.encode()));
+        }
+        self.probe_at.get_or_insert(now + PROBE_PERIOD);
+    }
+
+    pub fn probe_at(&self) -> Option<Instant> {
+        self.probe_at
     }
 
     pub fn pop(&mut self) -> Option<PortCall> {

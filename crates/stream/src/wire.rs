@@ -39,6 +39,8 @@ pub struct Claim {
 pub struct Standing {
     pub session: Session,
     pub verdict: Verdict,
+    /// How many of the receiver's items had arrived by its last probe.
+    pub probed: u64,
     pub holdings: Holdings,
 }
 
@@ -46,7 +48,7 @@ pub struct Standing {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Verdict {
     /// The sender is behind, and asks for the receiver's checkpoint.
-    Behind,
+    Behind(Option<Partial>),
     /// The receiver's disk is a backup. It is to drop its doubtful tail, and start over.
     Rewind,
     /// The logs agree.
@@ -94,7 +96,18 @@ pub struct Grant {
     pub refused_readers: u32,
     pub limits: Limits,
     pub stop: Option<Stop>,
+    pub partial: Option<Partial>,
+    /// How many of the sender's items had arrived by its last probe.
+    pub probed: u64,
     pub holdings: Holdings,
+}
+
+/// The front of a checkpoint, which earlier sessions have brought.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Partial {
+    /// Of the whole.
+    pub digest: Digest,
+    pub bytes: u64,
 }
 
 /// What either end says about the saved part of its log.
@@ -118,7 +131,7 @@ pub struct Loss {
 /// Asks for the batches that cover some positions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Want {
-    /// Rises with each new want.
+    /// Rises with each new want. Under one id the other fields never fall.
     pub id: u64,
     pub first: u64,
     pub last: u64,
@@ -126,9 +139,10 @@ pub struct Want {
     pub credit_bytes: u64,
 }
 
-/// An item is a session, a kind and a body.
 pub struct Item {
     pub session: Session,
+    /// How many this end has sent before it in the session, probes aside.
+    pub number: u64,
     pub kind: Kind,
     pub body: Bytes,
 }
@@ -142,6 +156,8 @@ pub enum Kind {
     Piece(Piece),
     /// The body is a batch that was wanted, or empty if the far end lacks these positions too.
     Refill(Refill),
+    /// Has no body. It shows whether the items before it have all arrived.
+    Probe,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -161,13 +177,13 @@ pub struct Refill {
 }
 
 impl Item {
-    pub fn encode(session: Session, kind: Kind, body: Bytes) -> Rope {
-        Rope::from_iter([scree_base::encode(&(session, kind)).into(), body])
+    pub fn encode(self) -> Rope {
+        Rope::from_iter([scree_base::encode(&(self.session, self.number, self.kind)).into(), self.body])
     }
 
     pub fn decode(bytes: &Bytes) -> Result<Item, Malformed> {
         let mut rest = &bytes[..];
-        let (session, kind) = BorshDeserialize::deserialize(&mut rest).map_err(|_| Malformed)?;
-        Ok(Item { session, kind, body: bytes.slice_ref(rest) })
+        let (session, number, kind) = BorshDeserialize::deserialize(&mut rest).map_err(|_| Malformed)?;
+        Ok(Item { session, number, kind, body: bytes.slice_ref(rest) })
     }
 }

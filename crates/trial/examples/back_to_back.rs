@@ -116,7 +116,9 @@ impl<E: Endpoint> Runner<E> {
         let now = scree_base::Instant::START + self.start.elapsed();
         for input in first.into_iter().chain(self.inbox.try_iter()) {
             match input {
-                Input::Far(PortCall::Send { item, .. }) => self.endpoint.handle_item(now, item.join()),
+                Input::Far(PortCall::Send { item, .. } | PortCall::SendIfIdle(item)) => {
+                    self.endpoint.handle_item(now, item.join())
+                }
                 Input::Far(PortCall::SetStatus(status)) => self.endpoint.handle_status(now, status),
                 Input::Far(PortCall::Clear) => {}
                 Input::Done(done) => self.endpoint.handle_done(now, done),

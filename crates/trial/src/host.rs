@@ -146,7 +146,9 @@ impl<E: Endpoint> Process<E> {
     fn call_port(&mut self, now: Instant, out: &mut Channel, dice: &mut Dice) {
         while let Some(call) = self.endpoint.poll_port() {
             match call {
-                PortCall::Send { item, .. } => out.send(now, Parcel::Item(item.join()), dice),
+                PortCall::Send { item, .. } | PortCall::SendIfIdle(item) => {
+                    out.send(now, Parcel::Item(item.join()), dice)
+                }
                 // Whatever has left the port arrives all the same, and here all has.
                 PortCall::Clear => {}
                 PortCall::SetStatus(status) => {

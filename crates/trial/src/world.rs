@@ -13,7 +13,6 @@ use crate::clients::{Checker, Follower, Producers, Server, Twins, Violation, req
 use crate::{Channel, Dice, Host, Keys, Tally};
 
 const STEP: Duration = Duration::from_millis(5);
-/// Several times the longest patience of an endpoint.
 const WAIT_MAX: Duration = Duration::from_secs(600);
 /// So few that a short run forgets names.
 const DATED_PRODUCERS_MAX: u32 = 3;

@@ -5,8 +5,8 @@ use std::sync::LazyLock;
 use bytes::Bytes;
 use scree_base::{NodeId, encode};
 use scree_stream::wire::{
-    Ballot, Claim, Extent, Floors, Grant, Holdings, Item, Kind, Limits, Loss, ReceiverStatus, Refill, SenderStatus,
-    Session, Standing, Verdict, Want,
+    Ballot, Claim, Extent, Floors, Grant, Holdings, Item, Kind, Limits, Loss, Partial, ReceiverStatus, Refill,
+    SenderStatus, Session, Standing, Verdict, Want,
 };
 use scree_stream::{Batch, Mark, Receipt, Stop, StreamId, verify_receipt};
 
@@ -30,8 +30,9 @@ pub fn receipt_seeds() -> Vec<Vec<u8>> {
 pub fn message(input: &[u8]) {
     decode_exactly::<SenderStatus>(input);
     decode_exactly::<ReceiverStatus>(input);
-    let Ok(Item { session, kind, body }) = Item::decode(&Bytes::copy_from_slice(input)) else { return };
-    assert_eq!(Item::encode(session, kind, body.clone()).join(), input);
+    let Ok(item) = Item::decode(&Bytes::copy_from_slice(input)) else { return };
+    let body = item.body.clone();
+    assert_eq!(item.encode().join(), input);
     if let Ok(batch) = Batch::parse(body) {
         assert!(!batch.span().is_empty() && !batch.counts.is_empty());
         assert!((batch.payload_bytes as usize) < batch.bytes.len());
@@ -43,7 +44,7 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
     let (floors, loss) = (Floors { sender: 4, receiver: 3 }, Some(Loss { first: 1, last: 2, messages: 2 }));
     let holdings =
         Holdings { floors, has_holes: true, loss, want: Some(Want { id: 5, first: 6, last: 7, credit_bytes: 8 }) };
-    let standing = Standing { session, verdict: Verdict::Open(Extent { due: 9, head: 10 }), holdings };
+    let standing = Standing { session, verdict: Verdict::Open(Extent { due: 9, head: 10 }), probed: 15, holdings };
     let grant = Grant {
         session,
         turn: 11,
@@ -56,16 +57,19 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
         refused_readers: 1,
         limits: Limits::default(),
         stop: Some(Stop::Forked { position: 14 }),
+        partial: Some(Partial { digest: Mark::origin(STREAM).digest, bytes: 16 }),
+        probed: 17,
         holdings,
     };
     let refill = Kind::Refill(Refill { want: 5, first: 1, last: 2, floors });
+    let item = |kind| Item { session, number: 18, kind, body: first_batch().into() }.encode().join().into();
     vec![
         encode(&SenderStatus { claim: Some(Claim { ballot, challenge: session, turn: 11 }), standing: Some(standing) }),
         encode(&ReceiverStatus { promised: Some(ballot), withdrawn_epoch: 1, challenge: session, grant: Some(grant) }),
-        Item::encode(session, refill, first_batch().into()).join().into(),
+        item(refill),
         encode(&SenderStatus::default()),
         encode(&ReceiverStatus { promised: None, withdrawn_epoch: 0, challenge: session, grant: None }),
-        Item::encode(session, Kind::Batch(Mark::origin(STREAM).digest), first_batch().into()).join().into(),
+        item(Kind::Batch(Mark::origin(STREAM).digest)),
     ]
 }
 

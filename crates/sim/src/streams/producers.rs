@@ -1,6 +1,6 @@
 //! Producers that follow the load's schedule, and resend until each message is saved.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use scree_faults::Due;
@@ -14,6 +14,8 @@ const REQUEST_MESSAGES_MAX: u64 = 15;
 
 pub struct Producers {
     by_id: BTreeMap<ProducerId, Producer>,
+    /// Those that may have a request to make. There can be a million others.
+    busy: BTreeSet<ProducerId>,
     request_messages_max: u64,
     /// After a refusal all hold back until then.
     pub retry_at: Option<Duration>,
@@ -30,36 +32,44 @@ struct Producer {
 
 impl Producers {
     pub fn new(window: u64) -> Producers {
-        Producers { by_id: BTreeMap::new(), request_messages_max: REQUEST_MESSAGES_MAX.min(window), retry_at: None }
+        let request_messages_max = REQUEST_MESSAGES_MAX.min(window);
+        Producers { by_id: BTreeMap::new(), busy: BTreeSet::new(), request_messages_max, retry_at: None }
     }
 
     pub fn offer(&mut self, due: Due) {
         let name = format!("p{}", due.producer);
         let entry = self.by_id.entry(ProducerId::of(&name));
+        self.busy.insert(*entry.key());
         entry.or_insert(Producer { name, messages: Vec::new(), saved: 0, next_seq: None }).messages.push(due);
     }
 
     pub fn reconnect(&mut self) {
         self.by_id.values_mut().for_each(|producer| producer.next_seq = None);
+        self.busy.extend(self.by_id.keys());
     }
 
     /// Takes the sender's answers, and submits what it has yet to accept.
     pub fn call(&mut self, now: Duration, sender: &mut Sender, score: &mut Score) -> Result<(), String> {
         while let Some((id, answer)) = sender.poll_answer() {
             self.by_id.get_mut(&id).ok_or("an answer came for a stranger")?.handle_answer(now, &answer, score)?;
+            self.busy.insert(id);
         }
         self.retry_at.take_if(|at| *at <= now);
         if self.retry_at.is_some() {
             return Ok(());
         }
-        for producer in self.by_id.values_mut() {
+        let mut turn = self.busy.first().copied();
+        while let Some(id) = turn {
+            self.busy.remove(&id);
+            turn = self.busy.range(id..).next().copied();
+            let producer = self.by_id.get_mut(&id).expect("it has been offered a message");
             while let Some((first_seq, payloads)) = producer.next_request(self.request_messages_max) {
                 let Some(answer) = sender.handle_submit(&producer.name, first_seq, &payloads) else { continue };
-                if answer.refusal.is_some() {
-                    self.retry_at = Some(now + RETRY_INTERVAL);
-                }
                 producer.handle_answer(now, &answer, score)?;
-                if answer.refusal.is_some() {
+                if let Some(refusal) = answer.refusal {
+                    self.retry_at = Some(now + RETRY_INTERVAL);
+                    self.busy.insert(id);
+                    turn.take_if(|_| refusal.reason == Reason::CatchingUp);
                     break;
                 }
             }

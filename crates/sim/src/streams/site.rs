@@ -100,6 +100,7 @@ impl<E: Endpoint> Running<E> {
         while let Some(call) = self.endpoint.poll_port() {
             match call {
                 PortCall::Send { item, payload_bytes } => self.port.send(item, payload_bytes),
+                PortCall::SendIfIdle(item) => self.port.send_if_idle(item),
                 PortCall::Clear => self.port.clear(),
                 PortCall::SetStatus(status) => self.port.set_status(status),
             }

@@ -17,7 +17,6 @@ use self::supply::Supply;
 use crate::checkpoint::Checkpoint;
 use crate::job::{Chore, Inventory, Task, Tend, Yield};
 use crate::outbox::Outbox;
-use crate::patience::Patience;
 use crate::retention::{Limits, Overreach, Retention};
 use crate::wire::{Holdings, Loss, Refill, Session};
 use crate::{Job, Report, Stop};
@@ -39,7 +38,6 @@ pub struct Keeper {
     schedule: Schedule,
     spare_is_unfinished: bool,
     exchange: Option<Exchange>,
-    patience: Patience,
     /// Where a reader is waiting.
     awaited: u64,
     wants: u64,
@@ -80,7 +78,6 @@ impl Keeper {
             schedule: Schedule::default(),
             spare_is_unfinished: false,
             exchange: None,
-            patience: Patience::default(),
             awaited: 0,
             wants: 0,
             refilled_bytes: 0,
@@ -131,13 +128,11 @@ impl Keeper {
         }
     }
 
-    pub fn handle_refill(&mut self, now: Instant, refill: Refill, body: Bytes) {
+    pub fn handle_refill(&mut self, refill: Refill, body: Bytes) {
         let Some(Exchange { pull: Some(pull), absent, .. }) = &mut self.exchange else { return };
         self.retention.floors.raise(refill.floors);
-        if pull.handle_refill(refill, body, absent) {
-            self.patience.note_part_of_burst(now);
-            self.find_holes();
-        }
+        pull.handle_refill(refill, body, absent);
+        self.find_holes();
     }
 
     pub fn handle_done(&mut self, result: io::Result<Yield>, inventory: Inventory, outbox: &mut Outbox) {
@@ -155,24 +150,16 @@ impl Keeper {
         }
     }
 
-    pub fn handle_timeout(&mut self, now: Instant) {
-        if self.patience.has_run_out(now) {
-            self.exchange.iter_mut().for_each(|exchange| exchange.pull = None);
-        }
-    }
-
     pub fn poll_job(&mut self, now: Instant, saved: Option<&Checkpoint>) -> Option<Job> {
         if self.job.is_some() {
             return None;
         }
         self.choose_pull();
-        self.patience.watch(now, self.pull().is_some());
         let chore = self.tend(now, saved).or_else(|| self.refill(saved?)).or_else(|| self.prepare())?;
         self.job = Some(saved.map_or(0, |saved| saved.mark.position));
         Some(Job(Task::Chore(chore)))
     }
 
-    /// Patience is looked at with each tending, and needs no timer of its own.
     pub fn poll_timeout(&self) -> Option<Instant> {
         self.job.is_none().then_some(self.schedule.tend_at())
     }
@@ -248,6 +235,7 @@ impl Keeper {
                 self.refilled_bytes += bytes;
                 self.exchange.iter_mut().flat_map(|exchange| &mut exchange.pull).for_each(Pull::note_written);
             }
+            Yield::Malformed => self.exchange.iter_mut().for_each(|exchange| exchange.pull = None),
             Yield::Forked { position } => (self.fork, self.exchange) = (Some(position), None),
         }
     }
@@ -259,7 +247,10 @@ impl Keeper {
         let mut holes = self.holes.without(&exchange.absent);
         holes.remove(Span::new(1, floor));
         let urgent = holes.around(self.awaited).map(|hole| Span::new(self.awaited, hole.last));
-        exchange.pull.take_if(|pull| pull.is_over() || urgent.is_some_and(|urgent| pull.is_short_of(urgent.first)));
+        exchange.pull.take_if(|pull| pull.is_over());
+        if let (Some(pull), Some(urgent)) = (&mut exchange.pull, urgent) {
+            pull.skip_to(urgent);
+        }
         if let (None, Some(span)) = (&exchange.pull, urgent.or(holes.iter().next())) {
             self.wants += 1;
             exchange.pull = Some(Pull::new(self.wants, span));
@@ -268,7 +259,10 @@ impl Keeper {
 
     fn tend(&mut self, now: Instant, saved: Option<&Checkpoint>) -> Option<Chore> {
         self.schedule.take_tending(now).then_some(())?;
-        self.exchange.iter_mut().for_each(|exchange| exchange.supply.allow_retry());
+        if let Some(exchange) = &mut self.exchange {
+            exchange.supply.allow_retry();
+            exchange.pull.iter_mut().for_each(Pull::allow_retry);
+        }
         let moved = saved.filter(|saved| saved.mark.position > self.inventory.checkpoint_position);
         let checkpoint = moved.filter(|saved| self.schedule.take_checkpoint(now, saved.counts.producers())).cloned();
         let (retention, is_filling) = (self.retention.clone(), self.pull().is_some());

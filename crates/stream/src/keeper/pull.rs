@@ -8,59 +8,64 @@ use crate::job::Chore;
 use crate::limits::REFILL_BYTES_MAX;
 use crate::wire::{Refill, Want};
 
-/// One want, from its first position to its last. If an item goes missing or a write fails, the pull just stalls,
-/// and is replaced when patience runs out.
+/// One want. It waits for as long as its session lasts, and keeps what arrives until that is written.
 pub struct Pull {
     want: Want,
-    /// What has yet to arrive.
-    rest: Span,
-    arrived: Vec<Bytes>,
-    /// Of the job that is out, or that failed.
-    writing_bytes: u64,
+    /// The position after the last that was answered.
+    next: u64,
+    arrived: Vec<(Refill, Bytes)>,
+    /// How many of `arrived` are in the job that is out, or that failed.
+    writing: usize,
 }
 
 impl Pull {
     pub fn new(id: u64, span: Span) -> Pull {
         let want = Want { id, first: span.first, last: span.last, credit_bytes: REFILL_BYTES_MAX };
-        Pull { want, rest: span, arrived: Vec::new(), writing_bytes: 0 }
+        Pull { want, next: span.first, arrived: Vec::new(), writing: 0 }
     }
 
     pub fn want(&self) -> Want {
         self.want
     }
 
-    /// Says whether it was the next item. Positions that the far end lacks go into `absent`, and end the pull.
-    pub fn handle_refill(&mut self, refill: Refill, body: Bytes, absent: &mut Spans) -> bool {
-        if refill.want != self.want.id || refill.first != self.rest.first || self.rest.is_empty() {
-            return false;
+    /// Does nothing unless `span` lies ahead. What is already on its way still counts.
+    pub fn skip_to(&mut self, span: Span) {
+        if span.first > self.next.max(self.want.first) {
+            (self.want.first, self.want.last) = (span.first, span.last.max(self.want.last));
         }
+    }
+
+    /// Positions that the far end lacks go into `absent`.
+    pub fn handle_refill(&mut self, refill: Refill, body: Bytes, absent: &mut Spans) {
+        if refill.want != self.want.id {
+            return;
+        }
+        self.next = refill.last.saturating_add(1);
         if body.is_empty() {
             absent.insert(Span::new(refill.first, refill.last));
-            self.rest.last = 0;
         } else {
-            self.arrived.push(body);
-            self.rest.first = refill.last.saturating_add(1);
+            self.arrived.push((refill, body));
         }
-        true
     }
 
     pub fn poll_fill(&mut self, saved: Mark) -> Option<Chore> {
-        if self.arrived.is_empty() || self.writing_bytes > 0 {
-            return None;
-        }
-        self.writing_bytes = self.arrived.iter().map(|body| body.len() as u64).sum();
-        Some(Chore::Fill { batches: std::mem::take(&mut self.arrived), saved })
+        let mut runs = self.arrived.chunk_by(|(one, _), (next, _)| one.last.saturating_add(1) == next.first);
+        let run = runs.next().filter(|_| self.writing == 0)?;
+        self.writing = run.len();
+        Some(Chore::Fill { batches: run.iter().map(|(_, body)| body.clone()).collect(), saved })
     }
 
     pub fn note_written(&mut self) {
-        self.want.credit_bytes += std::mem::take(&mut self.writing_bytes);
+        let written = self.arrived.drain(..std::mem::take(&mut self.writing));
+        self.want.credit_bytes += written.map(|(_, body)| body.len() as u64).sum::<u64>();
+    }
+
+    /// Only while no job is out.
+    pub fn allow_retry(&mut self) {
+        self.writing = 0;
     }
 
     pub fn is_over(&self) -> bool {
-        self.rest.is_empty() && self.arrived.is_empty() && self.writing_bytes == 0
-    }
-
-    pub fn is_short_of(&self, position: u64) -> bool {
-        self.rest.first < position
+        self.next > self.want.last && self.arrived.is_empty()
     }
 }

@@ -21,7 +21,10 @@ pub struct Supply {
 impl Supply {
     pub fn handle_want(&mut self, want: Option<Want>) {
         match (&mut self.want, want) {
-            (Some(old), Some(new)) if new.id == old.id => old.credit_bytes = old.credit_bytes.max(new.credit_bytes),
+            (Some(old), Some(new)) if new.id == old.id => {
+                (old.first, old.last) = (old.first.max(new.first), old.last.max(new.last));
+                old.credit_bytes = old.credit_bytes.max(new.credit_bytes);
+            }
             (old, Some(new)) if old.is_none_or(|old| new.id > old.id) => *self = Supply { want, ..Supply::default() },
             _ => {}
         }
@@ -40,10 +43,7 @@ impl Supply {
         for (refill, body) in found {
             outbox.send(session, Kind::Refill(refill), body.clone(), batch::payload_bytes(&body));
             self.sent_bytes += body.len() as u64;
-            want.first = refill.last.saturating_add(1);
-            if body.is_empty() {
-                want.last = 0;
-            }
+            want.first = want.first.max(refill.last.saturating_add(1));
         }
     }
 

@@ -19,10 +19,11 @@ use self::readers::{Bounds, Readers};
 use crate::batch::Batch;
 use crate::checkpoint::{Assembly, Broken};
 use crate::identity::Identity;
+use crate::inbox::Inbox;
 use crate::job::{Commit, Commits, Outcome};
 use crate::keeper::Keeper;
 use crate::outbox::Outbox;
-use crate::wire::{Claim, Extent, Grant, Item, Kind, Limits, SenderStatus, Standing, Verdict};
+use crate::wire::{Claim, Extent, Grant, Item, Kind, Limits, Partial, SenderStatus, Standing, Verdict};
 use crate::{Done, Endpoint, Horizon, Job, OpenError, PortCall, Report, Settings, Stop, Store, Worker};
 
 /// Drive it as an [`Endpoint`], and pass its [`Receiver::horizon`] to readers.
@@ -32,6 +33,7 @@ pub struct Receiver {
     identity: Identity,
     gate: Gate,
     dialogue: Option<Dialogue>,
+    assembly: Assembly,
     ledger: Ledger,
     /// The first that a sender has announced to this life, cut to the lowest head since.
     target: Option<Extent>,
@@ -44,7 +46,9 @@ pub struct Receiver {
 /// One session.
 struct Dialogue {
     claim: Claim,
-    assembly: Assembly,
+    inbox: Inbox,
+    /// As it was when the session began.
+    partial: Option<Partial>,
     has_sent_checkpoint: bool,
     far_stop: Option<Stop>,
 }
@@ -69,6 +73,7 @@ impl Receiver {
         let mut receiver = Receiver {
             gate: Gate::new(recovered.term, rng),
             dialogue: None,
+            assembly: Assembly::default(),
             ledger: Ledger::new(
                 recovered.checkpoint,
                 &recovered.batches,
@@ -143,12 +148,13 @@ impl Receiver {
         else {
             return;
         };
+        self.outbox.handle_probed(standing.probed);
         match (standing.verdict, self.ledger.synced()) {
-            (Verdict::Behind, Some(synced)) if !dialogue.has_sent_checkpoint => {
+            (Verdict::Behind(partial), Some(synced)) if !dialogue.has_sent_checkpoint => {
                 dialogue.has_sent_checkpoint = true;
-                synced.send(&self.identity.key, standing.session, &mut self.outbox);
+                synced.send(&self.identity.key, standing.session, partial, &mut self.outbox);
             }
-            (Verdict::Behind, _) => {}
+            (Verdict::Behind(_), _) => {}
             (Verdict::Rewind, _) => {
                 self.ledger.queue_rewind();
                 self.end_session();
@@ -166,23 +172,26 @@ impl Receiver {
         }
     }
 
-    fn take_item(&mut self, now: Instant, item: Item) -> Result<(), Broken> {
+    fn take_item(&mut self, item: Item) -> Result<(), Broken> {
         let Some(dialogue) = self.dialogue.as_mut().filter(|dialogue| dialogue.claim.challenge == item.session) else {
             return Ok(());
         };
         // Only an open session has items, and they can overtake the status that says so.
         agree(&mut self.gate, &mut self.ledger);
         match item.kind {
+            _ if !dialogue.inbox.admit(&item)? => {}
             Kind::Batch(digest) => {
+                self.assembly = Assembly::default();
                 let batch = Batch::parse(item.body).ok().filter(|batch| batch.end.digest == digest);
                 self.ledger.queue(batch.ok_or(Broken)?)?;
             }
             Kind::Piece(piece) => {
-                if let Some(checkpoint) = dialogue.assembly.add(piece, &item.body, self.identity.far_keys())? {
+                if let Some(checkpoint) = self.assembly.add(piece, &item.body, self.identity.far_keys())? {
                     self.ledger.queue_adoption(checkpoint)?;
                 }
             }
-            Kind::Refill(refill) => self.keeper.handle_refill(now, refill, item.body),
+            Kind::Refill(refill) => self.keeper.handle_refill(refill, item.body),
+            Kind::Probe => {}
         }
         Ok(())
     }
@@ -199,8 +208,8 @@ impl Receiver {
             && let Some(claim) = self.gate.admit()
         {
             self.keeper.set_session(Some(claim.challenge));
-            self.dialogue =
-                Some(Dialogue { claim, assembly: Assembly::default(), has_sent_checkpoint: false, far_stop: None });
+            let (inbox, partial) = (Inbox::default(), self.assembly.resume());
+            self.dialogue = Some(Dialogue { claim, inbox, partial, has_sent_checkpoint: false, far_stop: None });
         }
     }
 
@@ -222,7 +231,8 @@ impl Receiver {
     }
 
     fn grant(&self) -> Option<Grant> {
-        let Claim { challenge: session, turn, .. } = self.dialogue.as_ref()?.claim;
+        let dialogue = self.dialogue.as_ref()?;
+        let Claim { challenge: session, turn, .. } = dialogue.claim;
         Some(Grant {
             session,
             turn,
@@ -235,6 +245,8 @@ impl Receiver {
             refused_readers: self.keeper.retention.refusals.len() as u32,
             limits: self.keeper.receivers_limits,
             stop: self.keeper.stop(),
+            partial: dialogue.partial,
+            probed: dialogue.inbox.probed(),
             holdings: self.keeper.holdings(),
         })
     }
@@ -246,13 +258,13 @@ fn agree(gate: &mut Gate, ledger: &mut Ledger) {
 }
 
 impl Endpoint for Receiver {
-    fn handle_item(&mut self, now: Instant, item: Bytes) {
-        if self.keeper.stop().is_none() && Item::decode(&item).is_ok_and(|item| self.take_item(now, item).is_err()) {
+    fn handle_item(&mut self, _: Instant, item: Bytes) {
+        if self.keeper.stop().is_none() && Item::decode(&item).is_ok_and(|item| self.take_item(item).is_err()) {
             self.end_session();
         }
     }
 
-    fn handle_status(&mut self, _: Instant, status: Bytes) {
+    fn handle_status(&mut self, now: Instant, status: Bytes) {
         let Ok(SenderStatus { claim, standing }) = decode(&status) else { return };
         if claim.is_some_and(|claim| self.gate.promise(claim)) {
             self.end_session();
@@ -260,6 +272,7 @@ impl Endpoint for Receiver {
         } else if let Some(standing) = standing {
             self.handle_standing(standing);
         }
+        self.outbox.probe_if_due(now);
     }
 
     fn handle_done(&mut self, now: Instant, done: Done) {
@@ -269,11 +282,12 @@ impl Endpoint for Receiver {
                 self.commits.end(now, result).into_iter().for_each(|commit| self.handle_committed(commit));
             }
         }
+        self.outbox.probe_if_due(now);
     }
 
     fn handle_timeout(&mut self, now: Instant) {
         self.commits.handle_timeout(now);
-        self.keeper.handle_timeout(now);
+        self.outbox.probe_if_due(now);
     }
 
     fn poll_job(&mut self, now: Instant, worker: Worker) -> Option<Job> {
@@ -292,7 +306,7 @@ impl Endpoint for Receiver {
     }
 
     fn poll_timeout(&self) -> Option<Instant> {
-        [self.commits.retry_at(), self.keeper.poll_timeout()].into_iter().flatten().min()
+        [self.commits.retry_at(), self.keeper.poll_timeout(), self.outbox.probe_at()].into_iter().flatten().min()
     }
 
     fn reload(&mut self, charter: &Verified<Charter>, key: SecretKey) {

@@ -20,7 +20,7 @@ pub struct Candidacy {
     challenge: Option<Session>,
     /// The last status heard was not of the current session.
     is_out_of_step: bool,
-    is_stalled: bool,
+    is_broken: bool,
 }
 
 pub enum Heard {
@@ -33,7 +33,7 @@ pub enum Heard {
 
 impl Candidacy {
     pub fn new(life: Life, term: Term) -> Candidacy {
-        Candidacy { life, term, synced: term, turn: 0, challenge: None, is_out_of_step: true, is_stalled: false }
+        Candidacy { life, term, synced: term, turn: 0, challenge: None, is_out_of_step: true, is_broken: false }
     }
 
     pub fn hear(&mut self, status: ReceiverStatus, session: Option<Session>) -> Heard {
@@ -60,7 +60,7 @@ impl Candidacy {
 
     pub fn note_won(&mut self) {
         self.turn += 1;
-        (self.is_out_of_step, self.is_stalled) = (false, false);
+        (self.is_out_of_step, self.is_broken) = (false, false);
     }
 
     pub fn agreed(&self) -> Option<Ballot> {
@@ -75,14 +75,14 @@ impl Candidacy {
         self.has_served()
     }
 
-    /// A stalled sender asks for a new session, and stays in the old one until it has that.
-    pub fn set_stalled(&mut self, is_stalled: bool) {
-        self.is_stalled = is_stalled;
+    /// Asks for a new session. The sender stays in the old one until it has that.
+    pub fn note_broken(&mut self) {
+        self.is_broken = true;
     }
 
     pub fn claim(&self) -> Option<Claim> {
         let is_wanted =
-            (self.is_out_of_step || self.is_stalled) && !self.term.fenced && self.term.ballot == self.synced.ballot;
+            (self.is_out_of_step || self.is_broken) && !self.term.fenced && self.term.ballot == self.synced.ballot;
         Some(Claim { ballot: self.own_ballot()?, challenge: self.challenge?, turn: self.turn }).filter(|_| is_wanted)
     }
 

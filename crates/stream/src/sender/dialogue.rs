@@ -1,14 +1,15 @@
 //! The sender's course through one session: compare the logs, make up the difference, then stream.
 
-use scree_base::{BadSignature, Instant, Verified};
+use scree_base::{BadSignature, Verified};
 
 use super::Sender;
 use super::backlog::Backlog;
 use super::intake::Intake;
 use super::reconcile::{Far, Plan, reconcile};
 use crate::checkpoint::{Assembly, Broken, Checkpoint};
+use crate::inbox::Inbox;
 use crate::receipt::self_contained;
-use crate::wire::{Extent, Grant, Holdings, Kind, Piece, Session, Standing, Verdict};
+use crate::wire::{Extent, Grant, Holdings, Item, Kind, Partial, Piece, Session, Standing, Verdict};
 use crate::{Receipt, Stop};
 
 pub struct Dialogue {
@@ -19,6 +20,8 @@ pub struct Dialogue {
     is_hiding: bool,
     /// As it was when the session began.
     far: Far,
+    far_partial: Option<Partial>,
+    inbox: Inbox,
     phase: Phase,
 }
 
@@ -27,7 +30,7 @@ enum Phase {
     Undecided,
     Rewinding,
     Fetching {
-        assembly: Assembly,
+        partial: Option<Partial>,
         cut_after: Option<u64>,
     },
     Open(Extent),
@@ -48,20 +51,11 @@ impl Dialogue {
         let verdict = match self.phase {
             Phase::Undecided => return None,
             Phase::Rewinding => Verdict::Rewind,
-            Phase::Fetching { .. } => Verdict::Behind,
+            Phase::Fetching { partial, .. } => Verdict::Behind(partial),
             Phase::Open(extent) => stop.map_or(Verdict::Open(extent), Verdict::Stopped),
             Phase::Stopped(stop) => Verdict::Stopped(stop),
         };
-        Some(Standing { session: self.session, verdict, holdings })
-    }
-
-    /// Whether items are under way, whose loss only a new session would make good.
-    pub fn is_waiting(&self, backlog: &Backlog) -> bool {
-        match self.phase {
-            Phase::Fetching { .. } => true,
-            Phase::Open(_) => self.position() < Some(backlog.synced_position()),
-            Phase::Undecided | Phase::Rewinding | Phase::Stopped(_) => false,
-        }
+        Some(Standing { session: self.session, verdict, probed: self.inbox.probed(), holdings })
     }
 
     /// The receiver has lost saved data, and has yet to adopt the checkpoint.
@@ -75,10 +69,9 @@ impl Dialogue {
 }
 
 impl Sender {
-    pub(super) fn begin_session(&mut self, now: Instant, grant: Grant) {
+    pub(super) fn begin_session(&mut self, grant: Grant) {
         let Ok(receipt) = self.verify(&grant) else { return };
         self.candidacy.note_won();
-        self.patience.restart();
         self.outbox.clear();
         self.backlog.rewind();
         self.keeper.set_session(Some(grant.session));
@@ -88,28 +81,29 @@ impl Sender {
             has_doubtful_tail: grant.has_doubtful_tail,
             has_gone_back: grant.agreed < self.candidacy.agreed(),
         };
-        let Grant { session, is_hiding, .. } = grant;
-        self.dialogue = Some(Dialogue { session, receipt, is_hiding, far, phase: Phase::Undecided });
+        let Grant { session, is_hiding, partial: far_partial, .. } = grant;
+        let (inbox, phase) = (Inbox::default(), Phase::Undecided);
+        self.dialogue = Some(Dialogue { session, receipt, is_hiding, far, far_partial, inbox, phase });
         self.decide();
-        self.handle_grant(now, grant);
+        self.handle_grant(grant);
     }
 
-    pub(super) fn handle_grant(&mut self, now: Instant, grant: Grant) {
+    pub(super) fn handle_grant(&mut self, grant: Grant) {
         let Some(dialogue) = &mut self.dialogue else { return };
         (self.keeper.confirmed, self.keeper.receivers_limits) = (grant.confirmed, grant.limits);
         self.refused_readers = grant.refused_readers;
         self.keeper.handle_holdings(grant.holdings);
+        self.outbox.handle_probed(grant.probed);
         if let Some(stop) = grant.stop {
             dialogue.phase = Phase::Stopped(stop);
         }
         let is_news = grant.receipt.as_ref().map(|receipt| receipt.unverified().mark.position) > dialogue.position();
         dialogue.is_hiding &= grant.is_hiding;
-        if is_news
-            && matches!(dialogue.phase, Phase::Open(_))
-            && let Ok(receipt) = self.verify(&grant)
-        {
-            self.dialogue.as_mut().expect("it was there above").receipt = receipt;
-            self.note_progress(now);
+        if is_news && matches!(dialogue.phase, Phase::Open(_)) {
+            match self.verify(&grant) {
+                Ok(receipt) => self.dialogue.as_mut().expect("it was there above").receipt = receipt,
+                Err(BadSignature) => self.candidacy.note_broken(),
+            }
         }
         self.apply_receipt();
         if self.candidacy.note_agreed(grant.agreed) && self.intake.is_none() {
@@ -117,18 +111,17 @@ impl Sender {
         }
     }
 
-    pub(super) fn handle_piece(&mut self, now: Instant, piece: Piece, body: &[u8]) {
-        let Some(Dialogue { phase, receipt: Some(receipt), .. }) = &mut self.dialogue else { return };
-        let Phase::Fetching { assembly, cut_after } = phase else { return };
-        match assembly.add(piece, body, self.identity.far_keys()) {
-            Ok(None) => self.patience.note_progress(now),
-            Ok(Some(checkpoint)) if checkpoint.receipt() == **receipt => {
-                self.adoption = Some(Adoption { checkpoint, cut_after: *cut_after });
-                *phase = Phase::Undecided;
-                self.note_progress(now);
-            }
-            Ok(Some(_)) | Err(Broken) => self.candidacy.set_stalled(true),
+    pub(super) fn take_item(&mut self, item: Item) -> Result<(), Broken> {
+        let Some(dialogue) = self.dialogue.as_mut().filter(|dialogue| dialogue.session == item.session) else {
+            return Ok(());
+        };
+        match item.kind {
+            _ if !dialogue.inbox.admit(&item)? => {}
+            Kind::Piece(piece) => self.take_piece(piece, &item.body)?,
+            Kind::Refill(refill) => self.keeper.handle_refill(refill, item.body),
+            Kind::Batch(_) | Kind::Probe => {}
         }
+        Ok(())
     }
 
     pub(super) fn handle_adopted(&mut self, checkpoint: Checkpoint) {
@@ -149,9 +142,17 @@ impl Sender {
         grant.receipt.as_ref().map(|receipt| receipt.verify_any(self.identity.far_keys())).transpose()
     }
 
-    fn note_progress(&mut self, now: Instant) {
-        self.patience.note_progress(now);
-        self.candidacy.set_stalled(false);
+    fn take_piece(&mut self, piece: Piece, body: &[u8]) -> Result<(), Broken> {
+        if let Some(Dialogue { phase, receipt: Some(receipt), .. }) = &mut self.dialogue
+            && let Phase::Fetching { cut_after, .. } = *phase
+            && let Some(checkpoint) = self.assembly.add(piece, body, self.identity.far_keys())?
+        {
+            if checkpoint.receipt() != **receipt {
+                return Err(Broken);
+            }
+            (self.adoption, *phase) = (Some(Adoption { checkpoint, cut_after }), Phase::Undecided);
+        }
+        Ok(())
     }
 
     fn decide(&mut self) {
@@ -169,15 +170,16 @@ impl Sender {
             Ok(Plan::Adopt { .. }) if self.intake.is_some() => {
                 Phase::Stopped(Stop::Forked { position: dialogue.position().unwrap_or(0) })
             }
-            Ok(Plan::Adopt { cut_after }) => Phase::Fetching { assembly: Assembly::default(), cut_after },
+            Ok(Plan::Adopt { cut_after }) => Phase::Fetching { partial: self.assembly.resume(), cut_after },
             Ok(Plan::Rewind) => Phase::Rewinding,
             Ok(Plan::Resume | Plan::Offer) => Phase::Open(Extent { due, head }),
             Err(stop) => Phase::Stopped(stop),
         };
         if let (Ok(Plan::Offer), Some(saved)) = (plan, self.backlog.saved()) {
-            saved.send(&self.identity.key, dialogue.session, &mut self.outbox);
+            saved.send(&self.identity.key, dialogue.session, dialogue.far_partial, &mut self.outbox);
         }
         if let Phase::Open(_) = dialogue.phase {
+            self.assembly = Assembly::default();
             self.keeper.open_exchange();
             self.apply_receipt();
         }

@@ -21,12 +21,12 @@ use self::dialogue::Dialogue;
 pub use self::intake::{Answer, Reason, Refusal};
 use self::intake::{Intake, Request};
 pub use self::verifier::{Bookmark, Verification, Verifier};
+use crate::checkpoint::Assembly;
 use crate::identity::Identity;
 use crate::job::{Commit, Commits, Outcome};
 use crate::keeper::Keeper;
 use crate::outbox::Outbox;
-use crate::patience::Patience;
-use crate::wire::{Item, Kind, SenderStatus};
+use crate::wire::{Item, SenderStatus};
 use crate::{Done, Endpoint, Job, OpenError, PortCall, ProducerId, Report, Settings, Stop, Store, Worker};
 
 /// Drive it as an [`Endpoint`], and drain [`Sender::poll_answer`] along with the port's calls.
@@ -41,13 +41,13 @@ pub struct Sender {
     backlog: Backlog,
     /// Begins once all that the disk held at the start is saved. Until then no producer's counts are certain.
     intake: Option<Intake>,
+    assembly: Assembly,
     /// The receiver's checkpoint, on its way to disk, and where to cut the log.
     adoption: Option<dialogue::Adoption>,
     commits: Commits,
     keeper: Keeper,
     /// As the receiver last said.
     refused_readers: u32,
-    patience: Patience,
     outbox: Outbox,
     unix_s: u64,
 }
@@ -83,11 +83,11 @@ impl Sender {
                 recovered.reach.max(recovered.doubtful_from.unwrap_or(0)),
             ),
             intake: None,
+            assembly: Assembly::default(),
             adoption: None,
             commits: Commits::default(),
             keeper: Keeper::new(NodeId::SENDER, recovered.retention),
             refused_readers: 0,
-            patience: Patience::default(),
             outbox: Outbox::default(),
             unix_s: 0,
         };
@@ -189,14 +189,13 @@ impl Sender {
         }
     }
 
-    /// Ends every input: sends what may be sent, and keeps an eye on what is awaited.
+    /// Ends every input: sends what may be sent.
     fn settle(&mut self, now: Instant) {
-        if self.stop().is_some() {
-            self.keeper.set_session(None);
-            return self.patience.watch(now, false);
+        match self.stop() {
+            Some(_) => self.keeper.set_session(None),
+            None => self.send_batches(),
         }
-        self.send_batches();
-        self.patience.watch(now, self.dialogue.as_ref().is_some_and(|dialogue| dialogue.is_waiting(&self.backlog)));
+        self.outbox.probe_if_due(now);
     }
 
     fn handle_fenced(&mut self) {
@@ -208,12 +207,8 @@ impl Sender {
 
 impl Endpoint for Sender {
     fn handle_item(&mut self, now: Instant, item: Bytes) {
-        let Ok(Item { session, kind, body }) = Item::decode(&item) else { return };
-        match kind {
-            _ if self.dialogue.as_ref().is_none_or(|dialogue| dialogue.session != session) => {}
-            Kind::Piece(piece) => self.handle_piece(now, piece, &body),
-            Kind::Refill(refill) => self.keeper.handle_refill(now, refill, body),
-            Kind::Batch(_) => {}
+        if Item::decode(&item).is_ok_and(|item| self.take_item(item).is_err()) {
+            self.candidacy.note_broken();
         }
         self.settle(now);
     }
@@ -221,8 +216,8 @@ impl Endpoint for Sender {
     fn handle_status(&mut self, now: Instant, status: Bytes) {
         let Ok(status) = decode(&status) else { return };
         match self.candidacy.hear(status, self.dialogue.as_ref().map(|dialogue| dialogue.session)) {
-            Heard::NewSession(grant) => self.begin_session(now, grant),
-            Heard::SameSession(grant) => self.handle_grant(now, grant),
+            Heard::NewSession(grant) => self.begin_session(grant),
+            Heard::SameSession(grant) => self.handle_grant(grant),
             Heard::Fenced => self.handle_fenced(),
             Heard::Nothing => {}
         }
@@ -242,10 +237,6 @@ impl Endpoint for Sender {
 
     fn handle_timeout(&mut self, now: Instant) {
         self.commits.handle_timeout(now);
-        self.keeper.handle_timeout(now);
-        if self.patience.has_run_out(now) {
-            self.candidacy.set_stalled(true);
-        }
         self.settle(now);
     }
 
@@ -268,7 +259,7 @@ impl Endpoint for Sender {
     }
 
     fn poll_timeout(&self) -> Option<Instant> {
-        [self.commits.retry_at(), self.keeper.poll_timeout(), self.patience.deadline()].into_iter().flatten().min()
+        [self.commits.retry_at(), self.keeper.poll_timeout(), self.outbox.probe_at()].into_iter().flatten().min()
     }
 
     fn reload(&mut self, charter: &Verified<Charter>, key: SecretKey) {

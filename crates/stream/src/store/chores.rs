@@ -117,7 +117,9 @@ impl Chores {
     }
 
     fn fill(&mut self, bodies: Vec<Bytes>, saved: Mark) -> io::Result<Yield> {
-        let batches: Vec<Batch> = bodies.into_iter().map(Batch::parse).collect::<Result<_, _>>().map_err(invalid)?;
+        let Ok(batches) = bodies.into_iter().map(Batch::parse).collect::<Result<Vec<_>, _>>() else {
+            return Ok(Yield::Malformed);
+        };
         if let Some(position) = self.find_fork(&batches, saved)? {
             return Ok(Yield::Forked { position });
         }

@@ -7,6 +7,7 @@ mod inputs;
 mod losses;
 mod readers;
 mod refills;
+mod waits;
 
 use std::sync::Arc;
 use std::time::Duration;
