@@ -17,6 +17,8 @@ const QUEUE_UNDER_TCP: Duration = Duration::from_micros(42_500);
 /// What connections lose at a full queue, at least and at most. A lone connection on a wide line would lose less.
 const FULL_LOSS_MIN: f64 = 0.001;
 const FULL_LOSS_MAX: f64 = 0.1;
+/// About a packet of the stream. Smaller writes share a turn.
+const TURN_BYTES: usize = 32 << 10;
 const PACKET_BYTES: usize = 1514;
 const QUEUE_WORDS: usize = 3;
 
@@ -103,7 +105,7 @@ impl Queue<'_> {
         (self.backlog(at) < LINE_QUEUE_MAX).then(|| self.append(at, bytes).0)
     }
 
-    /// Connections that want more than the line has take turns, a write at a time. What does not fit the queue really
+    /// Connections that want more than the line has take turns. What does not fit the queue really
     /// waits at its writer, so a lone packet passes it. They lose what it takes to hold a window to half of the queue
     /// (Mathis and others, 1997).
     pub fn admit_write(&self, at: Duration, bytes: usize) -> Admission {
@@ -113,8 +115,9 @@ impl Queue<'_> {
             let window = LINE_QUEUE_MAX.div_duration_f64(self.wire_time(PACKET_BYTES)) / 2.0;
             loss = 1.0 - (1.0 - (1.5 / window.powi(2)).clamp(FULL_LOSS_MIN, FULL_LOSS_MAX)).powi(packets as i32);
         }
-        let skipped = if packets <= 1 { wait.saturating_sub(LINE_QUEUE_MAX) } else { Duration::ZERO };
-        Admission { wait: wait - skipped, hold_until: busy_until.saturating_sub(QUEUE_UNDER_TCP + skipped), loss }
+        let round = busy_until.saturating_sub(at + QUEUE_UNDER_TCP);
+        let hold_until = at + round * bytes.min(TURN_BYTES) as u32 / TURN_BYTES as u32;
+        Admission { wait: if packets <= 1 { wait.min(LINE_QUEUE_MAX) } else { wait }, hold_until, loss }
     }
 
     /// Returns the wait for its first byte, and when the queue falls empty.

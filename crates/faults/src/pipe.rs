@@ -355,6 +355,17 @@ mod tests {
     }
 
     #[test]
+    fn a_full_line_does_not_ration_small_writes_that_want_little_of_it() {
+        let bulk = (0..2000).map(|turn| (turn / 1000, ms(9), 10 * SEGMENT_BYTES));
+        let writes: Vec<_> = bulk.chain((0..200).map(|_| (2, ms(1000), 100))).collect();
+        for way in [Way::Out, Way::In] {
+            let [.., small] = through_a_line(way, &writes);
+            let one_loss = small.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap();
+            assert!(small[199] - small[0] - one_loss < ms(10), "{small:?}");
+        }
+    }
+
+    #[test]
     fn after_an_outage_the_connection_idles_until_its_next_retry() {
         let (mut link, mut pipe) = (link(Shape::default()), Pipe::default());
         pipe.push(ms(0), &mut link, 1, 100);
