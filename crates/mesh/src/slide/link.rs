@@ -56,6 +56,8 @@ pub struct Link {
     dial_again_at: Instant,
     /// Offers, perhaps after one ping, oldest first.
     questions: VecDeque<Question>,
+    /// Their weight, which each waiting packet asks for at each turn.
+    offered_bytes: usize,
     answered_at: Option<Instant>,
     /// How long that answer took, whatever the reason.
     latest_rtt: Option<Duration>,
@@ -110,6 +112,7 @@ impl Link {
             dial_time: Duration::ZERO,
             dial_again_at: Instant::START,
             questions: VecDeque::new(),
+            offered_bytes: 0,
             answered_at: None,
             latest_rtt: None,
             rtt: None,
@@ -136,6 +139,7 @@ impl Link {
         }
         (self.connected, self.down) = (connected, !connected && !self.questions.is_empty());
         (self.dialing, self.questions, self.level) = (None, VecDeque::new(), Link::EMPTY);
+        self.offered_bytes = 0;
     }
 
     pub fn note_dial_through(&mut self, now: Instant) {
@@ -196,7 +200,7 @@ impl Link {
 
     /// Not answered yet.
     pub fn offered_bytes(&self) -> usize {
-        self.questions.iter().map(Question::weight_bytes).sum()
+        self.offered_bytes
     }
 
     /// Or a neighbour could have the same packets sent to it without pause.
@@ -218,12 +222,15 @@ impl Link {
 
     pub fn ask(&mut self, now: Instant, packet: Option<PacketId>, bytes: usize) {
         let alone = self.questions.iter().all(|question| question.packet.is_none());
-        self.questions.push_back(Question { packet, bytes, asked_at: now, alone });
+        let question = Question { packet, bytes, asked_at: now, alone };
+        self.offered_bytes += question.weight_bytes();
+        self.questions.push_back(question);
     }
 
     /// Answers come in order. Returns false, and changes nothing, if this is not the one that is due.
     pub fn handle_answer(&mut self, now: Instant, packet: Option<PacketId>, level: Level) -> bool {
         let Some(question) = self.questions.pop_front_if(|question| question.packet == packet) else { return false };
+        self.offered_bytes -= question.weight_bytes();
         if self.rtt.is_some() {
             let earliest = question.asked_at + self.idle_rtt;
             let behind = self.answered_at.filter(|&at| at > earliest);
