@@ -19,3 +19,5 @@ bar does end up in the future. That refuses dated names and doubles nothing, and
 
 A name can be forgotten by the very receipt that saves its last message, so the sender keeps its own copy of the count until it has answered.
 Names in a checkpoint of format 1 are only hashes, and stay for good.
+
+Forgetting holds up each end for about 25 ms, once in 65,536 new names. It walks the permanent names too, so millions of those make it longer.

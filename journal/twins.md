@@ -22,3 +22,7 @@ The price: a new call must resend what is accepted and unsaved, where it used to
 `WINDOW_FULL`, which would now have cost up to 64 MiB each time, so they stay on the call instead.
 
 Calls without a bookmark behave as before. They may overlap their own requests freely, and there is nothing to compare that with.
+
+The checksum of a 1 KiB message took 0.15 to 0.18 µs, where the sender spends about 3.8. Four alternating runs through one relay, on a machine
+with twice as much load as cores, could not tell the two versions apart. Offered 40,000 a second, the sender took 11.7 to 15.5 µs a message
+before and 11.2 to 18.3 after. Offered 400,000, which neither reached there, it saved 120,000 to 252,000 before and 182,000 to 248,000 after.

@@ -212,3 +212,19 @@ fn warning(reason: &str, words: String) -> Finding {
 fn critical(reason: &str, words: String) -> Finding {
     Finding { health: Health::Critical, ..warning(reason, words) }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn names_that_are_kept_for_good_raise_a_warning_weeks_before_the_limit() {
+        let reasons = |permanent_producers| {
+            let report = Report { state: State::Running, permanent_producers, ..Report::default() };
+            let first_expiry = Expiry { unix_s: u32::MAX.into(), what: String::new() };
+            let facts = Facts { report: &report, first_expiry: &first_expiry, window: None, survey: None };
+            facts.findings().into_iter().map(|finding| finding.reason).join(" ")
+        };
+        assert_eq!([reasons(1_000_000), reasons(PRODUCERS_MAX - 35 * 24 * 3600)], ["", "many_names"]);
+    }
+}
