@@ -34,3 +34,6 @@ fail as before. An attack on the signature scheme itself cannot be simulated thi
 
 I had expected more. Of what is left on `corvane`, hashing packet bodies takes 16% and copying them 8 to 10%. Encryption takes 2% and the event queues 2%. The rest is spread over the
 protocol's own code. A cheaper hash of bodies would change packet ids, and with them the run, so it was left: a failure found with cheap signatures replays with real ones.
+
+On drawn meshes the slowest runs were not the busiest streams, but those in which many small packets wait at a relay. Each of them added up its link's unanswered offers at each
+turn, which took up to 70% of a run. With a running sum, one such run fell from 12.5 s to 2.4, with the same history. 300 s of `needle` take 108 s.
