@@ -1,4 +1,4 @@
-//! One tactic for each kind of attack.
+//! One tactic for each general kind of attack, and an adapter for those that are aimed at the router.
 
 mod adapter;
 mod blame;
