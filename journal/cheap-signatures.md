@@ -37,3 +37,6 @@ protocol's own code. A cheaper hash of bodies would change packet ids, and with 
 
 On drawn meshes the slowest runs were not the busiest streams, but those in which many small packets wait at a relay. Each of them added up its link's unanswered offers at each
 turn, which took up to 70% of a run. With a running sum, one such run fell from 12.5 s to 2.4, with the same history. 300 s of `needle` take 108 s.
+
+A hundred drawn meshes take about an hour of CPU on a busy machine, which would be two minutes on 32 cores. **But two of them each took over six minutes alone**, so the
+whole takes as long. Their relays hold many packets, and look at every one in each turn. That is the first router's own cost, and was left.
