@@ -22,6 +22,8 @@ pub struct Mesh {
     first_port: u16,
     processes: BTreeMap<String, Child>,
     mounts: Vec<PathBuf>,
+    /// For the nodes that start from now on.
+    pub environment: Vec<(&'static str, PathBuf)>,
 }
 
 impl Mesh {
@@ -32,7 +34,13 @@ impl Mesh {
         let mut init = program("scree")?;
         init.args(["init", "--first-port", &first_port.to_string(), "--topology"]).arg(topology).arg("--dir").arg(dir);
         run(&mut init)?;
-        Ok(Mesh { dir: dir.to_owned(), first_port, processes: BTreeMap::new(), mounts: Vec::new() })
+        Ok(Mesh {
+            dir: dir.to_owned(),
+            first_port,
+            processes: BTreeMap::new(),
+            mounts: Vec::new(),
+            environment: Vec::new(),
+        })
     }
 
     /// Addresses that `init` left unused.
@@ -53,8 +61,11 @@ impl Mesh {
     }
 
     pub fn await_finding(&self, node: &str, reason: &str) -> Result<()> {
-        let findings = || self.status(node)["findings"].as_array().cloned().unwrap_or_default();
-        wait_until(&format!("the {node} finds {reason}"), || findings().iter().any(|found| found["reason"] == reason))
+        wait_until(&format!("the {node} finds {reason}"), || self.has_finding(node, reason))
+    }
+
+    pub fn has_finding(&self, node: &str, reason: &str) -> bool {
+        self.status(node)["findings"].as_array().is_some_and(|all| all.iter().any(|found| found["reason"] == reason))
     }
 
     pub fn await_two_copies(&self) -> Result<()> {
@@ -94,9 +105,9 @@ impl Mesh {
         let config = self.config(node)?;
         let role = config["node"].as_str().filter(|name| ENDPOINTS.contains(name)).unwrap_or("relay");
         let log = File::options().create(true).append(true).open(self.path(node, "log"))?;
-        let child =
-            program("scree")?.args([role, "--config"]).arg(self.path(node, "config.toml")).stderr(log).spawn()?;
-        self.processes.insert(node.to_owned(), child);
+        let mut command = program("scree")?;
+        command.args([role, "--config"]).arg(self.path(node, "config.toml")).envs(self.environment.clone());
+        self.processes.insert(node.to_owned(), command.stderr(log).spawn()?);
         Ok(())
     }
 

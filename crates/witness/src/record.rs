@@ -31,6 +31,8 @@ pub enum Event {
         refusal: Option<Refusal>,
         has_receipt: bool,
     },
+    /// A producer that may share its name was told that these very messages are saved.
+    ToldSaved(Run),
     /// What `scree receipt verify` made of the receipt that came with this saved count.
     ReceiptChecked {
         producer: Name,

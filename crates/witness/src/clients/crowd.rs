@@ -6,6 +6,7 @@ use anyhow::{Result, ensure};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tonic::transport::Channel;
+use tonic::{Code, Status};
 
 use super::Shared;
 use super::api::sender_client::SenderClient;
@@ -17,20 +18,28 @@ const CONNECTIONS: usize = 16;
 /// Under the 10,000 calls that a sender takes at once.
 const CALLS_MAX: usize = 2000;
 
-pub async fn submit_once_each(shared: &Arc<Shared>, sender: &str, numbers: impl Iterator<Item = u64>) -> Result<()> {
+/// Gives how many of the names were refused as forgotten.
+pub async fn submit_once_each(shared: &Arc<Shared>, sender: &str, names: impl Iterator<Item = String>) -> Result<u64> {
     let mut channels = Vec::new();
     for _ in 0..CONNECTIONS {
         channels.push(shared.connect(sender).await?);
     }
-    let mut calls = JoinSet::new();
-    for (number, channel) in numbers.zip(channels.iter().cycle()) {
+    let (mut calls, mut forgotten) = (JoinSet::new(), 0);
+    for (name, channel) in names.zip(channels.iter().cycle()) {
         if calls.len() >= CALLS_MAX {
-            calls.join_next().await.expect("calls are open")??;
+            forgotten += calls.join_next().await.expect("calls are open")??;
         }
-        let call = submit_once(shared.clone(), channel.clone(), format!("crowd-{number}").into());
-        calls.spawn(async { timeout(PATIENCE, call).await? });
+        let call = submit_once(shared.clone(), channel.clone(), name.into());
+        calls.spawn(async {
+            match timeout(PATIENCE, call).await? {
+                Err(error) if error.downcast_ref().is_some_and(|status: &Status| status.code() == Code::NotFound) => {
+                    Ok(1)
+                }
+                outcome => outcome.map(|()| 0),
+            }
+        });
     }
-    calls.join_all().await.into_iter().collect()
+    calls.join_all().await.into_iter().chain([Ok(forgotten)]).sum()
 }
 
 /// Closes its side at once, after which the sender owes it answers until the message is saved.

@@ -1,6 +1,7 @@
 //! Producers and readers, written from the .proto file alone. They note what happens and judge nothing.
 
 mod crowd;
+mod namesake;
 mod producer;
 mod reader;
 
@@ -10,10 +11,12 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use tokio::runtime::Runtime;
+use tokio::time::timeout;
 use tonic::transport::{Channel, ClientTlsConfig, Endpoint};
+use tonic::{Code, Status};
 
-use crate::record::{Entry, Event, Name, ReadEnd, Recorder};
-use crate::system::{Verifier, wait_until};
+use crate::record::{Entry, Event, Name, ReadEnd, Recorder, Run};
+use crate::system::{PATIENCE, Verifier, wait_until};
 use producer::Producer;
 
 mod api {
@@ -91,7 +94,20 @@ impl Clients {
 
     /// Has the first message of each of these numbered producers saved, on one call for each.
     pub fn crowd(&self, sender: &str, numbers: impl Iterator<Item = u64>) -> Result<()> {
-        self.runtime.block_on(crowd::submit_once_each(&self.shared, sender, numbers))
+        let forgotten = self.count_forgotten(sender, numbers.map(|number| format!("crowd-{number}")))?;
+        ensure!(forgotten == 0, "{forgotten} names without a date were forgotten");
+        Ok(())
+    }
+
+    /// Like a crowd, in which the sender may refuse a name as forgotten.
+    pub fn count_forgotten(&self, sender: &str, names: impl Iterator<Item = String>) -> Result<u64> {
+        self.runtime.block_on(crowd::submit_once_each(&self.shared, sender, names))
+    }
+
+    /// Gives how many were verified as saved before a conflict, if there was one. It notes nothing.
+    pub fn submit_verified(&self, sender: &str, name: &str, payloads: &[Vec<u8>]) -> Result<u64> {
+        let submit = namesake::submit(&self.shared, sender, name, payloads);
+        Ok(self.runtime.block_on(async { timeout(PATIENCE, submit).await })?)
     }
 
     /// Opens calls that never take an answer: readers from position 1, and producers that ask without end.
@@ -136,6 +152,14 @@ impl Clients {
     pub fn confirm(&self, reader: &str, position: u64) -> Result<()> {
         let confirm = || self.runtime.block_on(reader::confirm(&self.shared, reader, position));
         wait_until("a confirmation is taken", || confirm().is_ok())
+    }
+
+    pub fn try_confirm(&self, reader: &str, position: u64) -> Result<Code> {
+        until_answered(|| self.runtime.block_on(reader::confirm(&self.shared, reader, position)))
+    }
+
+    pub fn try_read(&self, reader: &str, from: u64) -> Result<Code> {
+        until_answered(|| self.runtime.block_on(reader::begin_read(&self.shared, reader, from)))
     }
 
     pub fn note(&self, event: Event) {
@@ -200,6 +224,20 @@ fn until_unbroken(what: &str, mut read: impl FnMut() -> (ReadEnd, u64)) -> Resul
         end != ReadEnd::Broken
     })?;
     Ok((end, next))
+}
+
+/// Asks again until the receiver says yes, or no for good.
+fn until_answered(ask: impl Fn() -> Result<()>) -> Result<Code> {
+    let mut code = Code::Unavailable;
+    wait_until("the receiver answers a named reader", || {
+        code = ask().map_or_else(|error| error.downcast_ref().map_or(Code::Unavailable, Status::code), |()| Code::Ok);
+        !matches!(code, Code::Unavailable | Code::Unknown | Code::Cancelled)
+    })?;
+    Ok(code)
+}
+
+pub fn run_of(producer: &str, first_seq: u64, payloads: &[Vec<u8>]) -> Run {
+    Run { producer: producer.into(), first_seq, digests: payloads.iter().map(|payload| digest(payload)).collect() }
 }
 
 fn digest(payload: &[u8]) -> u64 {

@@ -12,8 +12,8 @@ use tokio_stream::wrappers::ReceiverStream;
 use super::api::refusal::Reason;
 use super::api::sender_client::SenderClient;
 use super::api::{SubmitRequest, SubmitResponse};
-use super::{KeptReceipt, RETRY_PAUSE, SILENCE_MAX, Shared, digest};
-use crate::record::{Event, Name, Refusal, Run};
+use super::{KeptReceipt, RETRY_PAUSE, SILENCE_MAX, Shared, run_of};
+use crate::record::{Event, Name, Refusal};
 
 const TICK: Duration = Duration::from_millis(5);
 /// With one payload of 64 KiB among them, this many stay well under the 1 MiB of a request.
@@ -129,8 +129,7 @@ pub fn question(producer: &str) -> SubmitRequest {
 
 pub fn note_request(shared: &Shared, producer: &Name, first_seq: u64, last_seq: u64) -> SubmitRequest {
     let payloads: Vec<_> = (first_seq..=last_seq).map(|seq| payload(producer, seq)).collect();
-    let digests = payloads.iter().map(|payload| digest(payload)).collect();
-    shared.recorder.note(Event::Submitted(Run { producer: producer.clone(), first_seq, digests }));
+    shared.recorder.note(Event::Submitted(run_of(producer, first_seq, &payloads)));
     SubmitRequest { producer: producer.to_string(), first_seq, payloads, after: None }
 }
 

@@ -53,6 +53,14 @@ pub async fn confirm(shared: &Shared, reader: &str, position: u64) -> Result<()>
     Ok(())
 }
 
+/// Takes one response under that name, and notes nothing.
+pub async fn begin_read(shared: &Shared, reader: &str, from: u64) -> Result<()> {
+    let request = ReadRequest { from_position: from, reader: reader.to_owned(), ..ReadRequest::default() };
+    let mut client = ReceiverClient::new(shared.connect(&shared.receiver).await?);
+    timeout(SILENCE_MAX, async { client.read(request).await?.into_inner().message().await }).await??;
+    Ok(())
+}
+
 async fn read_once(shared: &Shared, request: ReadRequest) -> (ReadEnd, u64) {
     let mut next = request.from_position;
     (read(shared, request, |last| next = last + 1).await, next)

@@ -184,7 +184,7 @@ pub fn full_disks(scene: &mut Scene) -> Result<()> {
     finish(&clients, 1)
 }
 
-fn rot_sealed_file(mesh: &Mesh, node: &str, index: usize) -> Result<()> {
+pub fn rot_sealed_file(mesh: &Mesh, node: &str, index: usize) -> Result<()> {
     let files = mesh.files(node, "log")?;
     ensure!(index < files.len(), "the {node} has sealed only {} files", files.len());
     flip_bit(&files[index], rand::random_range(0..fs::metadata(&files[index])?.len() / 2))

@@ -4,7 +4,10 @@ mod access;
 mod burdens;
 mod crashes;
 mod damage;
+mod losses;
 mod members;
+mod names;
+mod readers;
 mod refill;
 mod retention;
 mod siege;
@@ -30,15 +33,21 @@ pub use refill::refill;
 type Drill = fn(&mut Scene) -> Result<()>;
 
 /// The longest come first, so that the others run beside them.
-const DRILLS: [(&str, Drill); 29] = [
+const DRILLS: [(&str, Drill); 35] = [
     ("shown-not-saved", unsaved::shown_not_saved),
     ("million-names", burdens::million_names),
+    ("forgotten-names", names::forgotten_names),
+    ("bad-sectors", losses::bad_sectors),
     ("siege", siege::siege),
     ("rotation-in-siege", siege::rotation),
     ("lossy-siege", siege::lossy),
     ("choked-siege", siege::choked),
     ("rotation", members::rotation),
     ("intruders", access::intruders),
+    ("namesakes", names::namesakes),
+    ("namesakes-in-python", names::namesakes_in_python),
+    ("reader-ahead", readers::reader_ahead),
+    ("loss-below-the-sender", losses::loss_below_the_sender),
     ("crashes", crashes::crashes),
     ("old-disks", crashes::old_disks),
     ("twins-on-own-paths", twins::on_own_paths),

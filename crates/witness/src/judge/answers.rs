@@ -74,6 +74,13 @@ impl<'a> Replay<'a> {
                 self.believe(producer, *accepted, *saved, entry);
                 refusal.iter().for_each(|&refusal| self.check_refusal(refusal, *accepted, entry));
             }
+            Event::ToldSaved(run) => {
+                for (seq, &digest) in (run.first_seq..).zip(&run.digests) {
+                    let output = self.stream.digest_of(&run.producer, seq);
+                    self.verdict.require(output.is_some(), Breach::Lost, entry);
+                    self.verdict.require(output.is_none_or(|output| output == digest), Breach::Mistaken, entry);
+                }
+            }
             Event::ReceiptChecked { producer, saved, covers } => {
                 let needed = self.stream.position_of(producer, *saved);
                 self.verdict.require(covers.is_some() && *covers >= needed, Breach::BadReceipt, entry);

@@ -29,6 +29,8 @@ pub enum Breach {
     Forged,
     /// A saved message was never output.
     Lost,
+    /// A producer was told that its message is saved, and the stream has another under that number.
+    Mistaken,
     /// With no loss of the sender's disk to excuse it.
     AcceptedWentBack,
     SavedWentBack,

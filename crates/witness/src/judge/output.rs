@@ -1,7 +1,7 @@
 //! The first pass: all reads together must show one stream, made of what was submitted.
 
-use std::collections::HashMap;
 use std::collections::hash_map::Entry::{Occupied, Vacant};
+use std::collections::{HashMap, HashSet};
 
 use super::{Breach, Verdict};
 use crate::record::{Entry, Event, Name, Run};
@@ -12,10 +12,13 @@ pub struct Stream<'a> {
     messages: HashMap<u64, (&'a Name, u64)>,
     /// In order of seq.
     producers: HashMap<&'a Name, Vec<Fate>>,
+    /// Producer, seq and digest of what was submitted under a number that already had another payload.
+    rivals: HashSet<(&'a Name, u64, u64)>,
 }
 
 /// Of one submitted message.
 struct Fate {
+    /// The first that was submitted, until a rival is output.
     digest: u64,
     position: Option<u64>,
 }
@@ -42,12 +45,23 @@ pub fn rebuild_stream<'a>(record: &'a [Entry], verdict: &mut Verdict) -> Stream<
 
 impl<'a> Stream<'a> {
     pub fn position_of(&self, producer: &Name, seq: u64) -> Option<u64> {
-        self.producers.get(producer)?.get(seq.checked_sub(1)? as usize)?.position
+        self.fate(producer, seq)?.position
+    }
+
+    pub fn digest_of(&self, producer: &Name, seq: u64) -> Option<u64> {
+        self.fate(producer, seq).filter(|fate| fate.position.is_some()).map(|fate| fate.digest)
+    }
+
+    fn fate(&self, producer: &Name, seq: u64) -> Option<&Fate> {
+        self.producers.get(producer)?.get(seq.checked_sub(1)? as usize)
     }
 
     fn submit(&mut self, run: &'a Run) {
         let fates = self.producers.entry(&run.producer).or_default();
         let known = (fates.len() + 1).saturating_sub(run.first_seq as usize);
+        for (seq, &digest) in (run.first_seq..).zip(&run.digests).take(known) {
+            self.rivals.extend((fates[seq as usize - 1].digest != digest).then_some((&run.producer, seq, digest)));
+        }
         fates.extend(run.digests.iter().skip(known).map(|&digest| Fate { digest, position: None }));
     }
 
@@ -61,6 +75,9 @@ impl<'a> Stream<'a> {
             let fate = fates.as_mut().and_then(|fates| fates.get_mut(seq.checked_sub(1)? as usize));
             verdict.require(fate.is_some(), Breach::Forged, entry);
             if let Some(fate) = fate {
+                if fate.position.is_none() && self.rivals.contains(&(&run.producer, seq, digest)) {
+                    fate.digest = digest;
+                }
                 verdict.require(fate.digest == digest, Breach::Altered, entry);
                 verdict.require(*fate.position.get_or_insert(position) == position, Breach::Duplicate, entry);
             }

@@ -88,6 +88,17 @@ fn wrong_counts_are_caught() {
 }
 
 #[test]
+fn of_two_producers_under_one_name_only_the_one_in_the_stream_may_be_told_saved() {
+    let rivals = || [31, 32].map(|digest| Event::Submitted(run("c", 1, &[digest])));
+    let (second_wins, told) = (|| output(0, 4, run("c", 1, &[32])), |digest| Event::ToldSaved(run("c", 1, &[digest])));
+    assert_eq!(after_clean(rivals().into_iter().chain([second_wins(), told(32)])), []);
+    assert_eq!(after_clean(rivals().into_iter().chain([second_wins(), told(31)])), [Mistaken]);
+    assert_eq!(after_clean(rivals().into_iter().chain([told(31)])), [Lost]);
+    let reread = [second_wins(), Event::ReadAsked { call: 2, from: 4 }, output(2, 4, run("c", 1, &[31]))];
+    assert_eq!(after_clean(rivals().into_iter().chain(reread)), [Altered]);
+}
+
+#[test]
 fn a_lost_disk_excuses_the_accepted_count_alone() {
     let lost = || [Event::Submitted(run("a", 3, &[13])), answer("a", 3, 2), Event::SenderDiskDoubted(true)];
     assert_eq!(after_clean(lost().into_iter().chain([answer("a", 2, 2)])), []);
