@@ -14,13 +14,36 @@ fn a_checkpoint_that_takes_minutes_reaches_an_empty_receiver() {
 }
 
 #[test]
+#[ignore = "fails: it takes 5,900 s, since the way back uses 2% of a narrow path"]
+fn a_checkpoint_that_takes_minutes_reaches_an_empty_sender() {
+    let (workload, crossing_s) = lost_disk(NodeId::SENDER, 2.4e6, 0.2);
+    assert_saved_by(workload, 2.0 * crossing_s);
+}
+
+#[test]
+fn a_checkpoint_of_24_mb_reaches_an_empty_receiver() {
+    assert_saved_by(lost_disk(NodeId::RECEIVER, 24e6, 2.0).0, 600.0);
+}
+
+#[test]
 fn a_checkpoint_carries_on_after_each_restart_of_the_sender() {
-    assert_carries_on(NodeId::RECEIVER, NodeId::SENDER);
+    assert_carries_on(NodeId::RECEIVER, NodeId::SENDER, 7.2e6, 2.0);
 }
 
 #[test]
 fn a_checkpoint_carries_on_after_each_restart_of_the_receiver() {
-    assert_carries_on(NodeId::SENDER, NodeId::RECEIVER);
+    assert_carries_on(NodeId::SENDER, NodeId::RECEIVER, 7.2e6, 2.0);
+}
+
+#[test]
+fn a_checkpoint_carries_on_over_narrow_links_after_each_restart_of_the_sender() {
+    assert_carries_on(NodeId::RECEIVER, NodeId::SENDER, 2.4e6, 0.5);
+}
+
+#[test]
+#[ignore = "fails: it has not arrived after 1,000 s of such restarts"]
+fn a_checkpoint_carries_on_over_narrow_links_after_each_restart_of_the_receiver() {
+    assert_carries_on(NodeId::SENDER, NodeId::RECEIVER, 2.4e6, 0.5);
 }
 
 /// Floods carry some 700 bytes a second, so the batch needs over three minutes.
@@ -52,14 +75,37 @@ fn the_answer_to_a_flood_counts_after_eight_seconds() {
     assert_saved_by(workload, 400.0);
 }
 
+#[test]
+#[ignore = "fails: it takes 1,455 s, since floods carry some 700 bytes a second"]
+fn a_full_batch_crosses_in_floods_alone() {
+    let mut workload = lone_path(1, one_batch(15));
+    pass_floods_alone(&mut workload);
+    assert_saved_by(workload, 600.0);
+}
+
+#[test]
+#[ignore = "fails: the messages are not saved in 200 s"]
+fn the_answer_to_a_flood_counts_over_links_of_half_a_second() {
+    let mut workload = lone_path(9, Load::steady(2.0, 2.0));
+    shape(&mut workload, 0.0, 500.0, None);
+    pass_floods_alone(&mut workload);
+    assert_saved_by(workload, 200.0);
+}
+
+/// 4 MB need 66 s at the links' full rate.
+#[test]
+fn a_slow_refill_ends() {
+    let mut simulation = slow_refill();
+    simulation.run_until(5.0);
+    assert!(simulation.drain(95.0));
+    assert_eq!(simulation.figures().violations, [""; 0]);
+}
+
 /// The history is within one credit, so the port gets all of it at once. It must get nothing more, and carry that at
 /// half of the links' rate or better.
 #[test]
 fn a_slow_refill_is_sent_once() {
-    let mut workload = lone_path(1, Load { rate: vec![(0.0, 2000.0), (2.0, 0.0)], ..Load::steady(5.0, 0.0) });
-    shape(&mut workload, 3.0, 10.0, Some(0.5));
-    restart(&mut workload, 4.0, NodeId::RECEIVER, Disk::Empty);
-    let mut simulation = Simulation::<Streams>::new(workload, Options::new(1));
+    let mut simulation = slow_refill();
     let undelivered_bytes = |simulation: &Simulation<Streams>| simulation.survey().unwrap().undelivered_bytes as f64;
     simulation.run_until(15.0);
     let mut left_bytes = undelivered_bytes(&simulation);
@@ -72,9 +118,16 @@ fn a_slow_refill_is_sent_once() {
     assert_eq!(simulation.figures().violations, [""; 0]);
 }
 
+fn slow_refill() -> Simulation<Streams> {
+    let mut workload = lone_path(1, Load { rate: vec![(0.0, 2000.0), (2.0, 0.0)], ..Load::steady(5.0, 0.0) });
+    shape(&mut workload, 3.0, 10.0, Some(0.5));
+    restart(&mut workload, 4.0, NodeId::RECEIVER, Disk::Empty);
+    Simulation::new(workload, Options::new(1))
+}
+
 /// The giver never lives for as long as the checkpoint needs.
-fn assert_carries_on(taker: NodeId, giver: NodeId) {
-    let (mut workload, crossing_s) = lost_disk(taker, 7.2e6, 2.0);
+fn assert_carries_on(taker: NodeId, giver: NodeId, checkpoint_bytes: f64, mbit_s: f64) {
+    let (mut workload, crossing_s) = lost_disk(taker, checkpoint_bytes, mbit_s);
     (1..10).for_each(|turn| restart(&mut workload, 14.0 + 20.0 * f64::from(turn), giver, Disk::Kept));
     assert_saved_by(workload, 3.0 * crossing_s);
 }
