@@ -109,7 +109,7 @@ struct Call {
     producer: Option<String>,
     verifier: Option<Verifier>,
     lookup_gap: Option<Pin<Box<Sleep>>>,
-    /// A client that closes its side is still answered until all that was taken from it is saved.
+    /// A client that closes its side is still answered until its bookmark and all that was taken from it are saved.
     taken_through: u64,
     saved_through: u64,
 }
@@ -146,6 +146,10 @@ impl Call {
         if after.is_some() && (self.producer.is_some() || !payloads.is_empty()) {
             return Err(Status::invalid_argument("`after` belongs in a call's first request, without payloads"));
         }
+        let last_seq = match &after {
+            None if !payloads.is_empty() => Some(first_seq.saturating_add(payloads.len() as u64 - 1)),
+            after => after.as_ref().map(|bookmark| bookmark.seq),
+        };
         match &self.producer {
             None => self.begin(producer, after)?,
             Some(served) if *served == producer => {}
@@ -155,8 +159,10 @@ impl Call {
                 ));
             }
         }
-        if self.submit(first_seq, &payloads) && !payloads.is_empty() {
-            self.taken_through = self.taken_through.max(first_seq + (payloads.len() as u64 - 1));
+        if self.submit(first_seq, &payloads)
+            && let Some(last_seq) = last_seq
+        {
+            self.taken_through = self.taken_through.max(last_seq);
             self.lookup_gap = None;
         }
         Ok(())

@@ -4,7 +4,7 @@ use std::fs;
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use scree_api::v1::Bookmark;
+use scree_api::v1::{Bookmark, SubmitRequest};
 use scree_api::{Producer, ProducerError, Progress};
 use scree_log::{Disk, Folder};
 use tonic::Code;
@@ -48,6 +48,16 @@ async fn of_two_that_race_under_one_name_the_loser_is_told() {
         outcomes => panic!("{outcomes:?}"),
     }
     mesh.await_findings("sender", &["conflict"]);
+}
+
+/// A call broke after it had sent all and got a bookmark for that. The next has nothing left to send.
+#[tokio::test]
+async fn a_call_that_closes_after_its_bookmark_is_answered_until_that_is_verified() {
+    let mesh = ready_mesh();
+    let bookmark = run(&mesh, Bookmark::default(), "ab").await.unwrap().bookmark;
+    run(&mesh, bookmark.clone(), "cd").await.unwrap();
+    let answers = submit(&mesh, vec![SubmitRequest { after: Some(bookmark), ..request("p", 1, 0, 0) }]).await.unwrap();
+    assert_eq!(answers.last().unwrap().verified_through, Some(2));
 }
 
 #[tokio::test]
