@@ -79,6 +79,9 @@ fn spoil_end_of_log(
 ) -> Result<()> {
     mesh.await_two_copies()?;
     doubt_disk(clients, node, true);
+    if node == SENDER {
+        clients.note(Event::BothCopiesHarmed);
+    }
     mesh.kill(node)?;
     for path in mesh.files(node, "open")? {
         let last = fs::read(&path)?.iter().rposition(|&byte| byte != 0);
