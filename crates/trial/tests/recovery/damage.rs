@@ -75,6 +75,29 @@ fn a_bad_sector_at_the_end_of_the_senders_log_is_reported_at_every_start() -> Ou
     Ok(())
 }
 
+/// The receiver has the first message of the sector, and not the last.
+#[test]
+#[ignore = "fails: the sender carries on as from a backup, and nothing says that accepted messages may be gone"]
+fn a_bad_sector_that_takes_saved_and_unsent_messages_is_reported() -> Outcome {
+    const SAVED: &[u8] = b"saved in time";
+    const LAST_WORDS: &[u8] = b"accepted at the last moment";
+    let world = &mut world()?;
+    assert_eq!(sender(world).handle_submit("early", 1, &[SAVED]), None);
+    let disk = world.sites[0].host.disk.clone();
+    world.followers.clear();
+    world.run_for(A_WHILE)?;
+    accept_unsent(world, LAST_WORDS);
+    let ((name, first), (same_name, last)) = (find_text(&disk, SAVED), find_text(&disk, LAST_WORDS));
+    assert_eq!(name, same_name);
+    (first..last + 64).for_each(|offset| disk.spoil_sector(&name, offset));
+    world.sites[0].host.cut_power(&mut world.dice);
+    world.start_sender(0).unwrap();
+    world.run_for(A_WHILE)?;
+    let report = sender_report(world);
+    assert!(report.stop.is_some() || report.detail.is_some() || report.lost_messages > 0, "{report:?}");
+    Ok(())
+}
+
 #[test]
 fn damage_at_both_ends_is_named_to_readers() -> Outcome {
     let world = &mut world()?;
