@@ -1,6 +1,5 @@
 //! What an endpoint asks of its disk, and what comes back.
 
-use std::collections::BTreeMap;
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -11,7 +10,7 @@ use scree_log::{Record, Span, Spans};
 use crate::Mark;
 use crate::checkpoint::Checkpoint;
 use crate::limits::RETRY_PERIOD;
-use crate::retention::{Floors, Limits, Overreach, Retention};
+use crate::retention::{Floors, Limits, Refusals, Retention};
 use crate::wire::{Ballot, Refill};
 
 /// Who runs a job. The two may run side by side, and should.
@@ -112,7 +111,7 @@ pub struct Inventory {
     pub held: Spans,
     pub bytes: u64,
     pub floors: Floors,
-    pub refusals: BTreeMap<String, Overreach>,
+    pub refusals: Refusals,
     pub checkpoint_position: u64,
     /// The highest position that a reader has failed to find since the last inventory, or 0.
     pub awaited: u64,

@@ -27,7 +27,7 @@ pub struct Report {
     pub confirmed_through: Option<u64>,
     /// How many named readers are refused until an operator resets them.
     pub refused_readers: u32,
-    /// Which, and why. Only the receiver knows.
+    /// Which, and why.
     pub refusals: BTreeMap<String, Overreach>,
     /// Names that are remembered, and those of them that can never be forgotten.
     pub producers: usize,

@@ -14,7 +14,7 @@ use crate::Settings;
 pub struct Retention {
     pub floors: Floors,
     pub confirmations: BTreeMap<String, u64>,
-    pub refusals: BTreeMap<String, Overreach>,
+    pub refusals: Refusals,
     /// Saved positions that this end lacks, and that the far end was found to lack too.
     pub lost: Spans,
 }
@@ -62,6 +62,15 @@ impl Limits {
             || self.keep_seconds.is_some_and(|seconds| oldest.age.as_secs() >= seconds);
         is_expired && (self.drop_unconfirmed || oldest.last <= confirmed)
     }
+}
+
+/// The named readers that are refused. Only the receiver changes them, and both ends keep them, so either disk may be
+/// lost.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Refusals {
+    /// Rises with each change. An end that has a lower one takes the other's.
+    pub version: u32,
+    pub readers: BTreeMap<String, Overreach>,
 }
 
 /// A named reader claimed to have got to `position` while the stream ended at `head`.

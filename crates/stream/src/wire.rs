@@ -93,7 +93,6 @@ pub struct Grant {
     pub agreed: Option<Ballot>,
     /// Every named reader has confirmed this position.
     pub confirmed: u64,
-    pub refused_readers: u32,
     pub limits: Limits,
     pub stop: Option<Stop>,
     pub partial: Option<Partial>,
@@ -118,6 +117,8 @@ pub struct Holdings {
     pub has_holes: bool,
     pub loss: Option<Loss>,
     pub want: Option<Want>,
+    /// Of the refused readers on its disk.
+    pub refusals_version: u32,
 }
 
 /// The first span of the saved positions that both ends lack, and how many there are in all.
@@ -158,6 +159,8 @@ pub enum Kind {
     Refill(Refill),
     /// Has no body. It shows whether the items before it have all arrived.
     Probe,
+    /// The body lists the refused readers, of which the far end has an older version.
+    Refusals,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

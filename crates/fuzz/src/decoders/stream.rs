@@ -42,8 +42,13 @@ pub fn message(input: &[u8]) {
 pub fn message_seeds() -> Vec<Vec<u8>> {
     let (session, ballot) = (Session(1), Ballot { epoch: 2, life: life(3) });
     let (floors, loss) = (Floors { sender: 4, receiver: 3 }, Some(Loss { first: 1, last: 2, messages: 2 }));
-    let holdings =
-        Holdings { floors, has_holes: true, loss, want: Some(Want { id: 5, first: 6, last: 7, credit_bytes: 8 }) };
+    let holdings = Holdings {
+        floors,
+        has_holes: true,
+        loss,
+        want: Some(Want { id: 5, first: 6, last: 7, credit_bytes: 8 }),
+        refusals_version: 1,
+    };
     let standing = Standing { session, verdict: Verdict::Open(Extent { due: 9, head: 10 }), probed: 15, holdings };
     let grant = Grant {
         session,
@@ -54,7 +59,6 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
         is_hiding: false,
         agreed: Some(ballot),
         confirmed: 13,
-        refused_readers: 1,
         limits: Limits::default(),
         stop: Some(Stop::Forked { position: 14 }),
         partial: Some(Partial { digest: Mark::origin(STREAM).digest, bytes: 16 }),

@@ -10,7 +10,7 @@ use scree_base::{Life, NodeId, PublicKeys, SecretKey, encode};
 use crate::wire::PacketId;
 
 /// Its version covers all that the endpoints say to each other, the stream's statuses and items too.
-const KEY_PURPOSE: &str = "scree 3 end-to-end key";
+const KEY_PURPOSE: &str = "scree 4 end-to-end key";
 /// What sealing appends.
 pub const TAG_BYTES: usize = ring::aead::MAX_TAG_LEN;
 
@@ -239,7 +239,7 @@ mod tests {
 
     /// If this has to change, so does the version in [`KEY_PURPOSE`].
     #[test]
-    fn version_3_is_sealed_as_it_always_was() {
+    fn version_4_is_sealed_as_it_always_was() {
         let (ticket, status) = (Ticket(1), Status { version: 2, bytes: "status".into() });
         let ack = Ack { ticket, through: 3, arrivals: Arrivals::default(), status: status.clone() };
         let (life, trail) = (scree_base::decode(&[11; 16]).unwrap(), vec![NodeId::relay(5)]);
@@ -247,7 +247,7 @@ mod tests {
         let exclusion = Some((NodeId::relay(6), 7));
         let envelope = Envelope { ticket: Some(ticket), floor: 8, offset: 9, status, errand, exclusion };
         let sealed = seal(NodeId::SENDER, 1, &[3, 4]).seal(None, &envelope, |plain| plain.push(10));
-        assert_eq!(&blake3::hash(&sealed).to_hex()[..16], "656da444c2769e8c");
+        assert_eq!(&blake3::hash(&sealed).to_hex()[..16], "907676bc2de77d5e");
     }
 
     #[test]

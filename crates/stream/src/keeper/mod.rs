@@ -8,17 +8,17 @@ mod supply;
 use std::io;
 
 use bytes::Bytes;
-use scree_base::{Instant, NodeId};
+use scree_base::{Instant, NodeId, decode, encode};
 use scree_log::{Span, Spans};
 
 use self::pull::Pull;
 use self::schedule::Schedule;
 use self::supply::Supply;
-use crate::checkpoint::Checkpoint;
+use crate::checkpoint::{Broken, Checkpoint};
 use crate::job::{Chore, Inventory, Task, Tend, Yield};
 use crate::outbox::Outbox;
-use crate::retention::{Limits, Overreach, Retention};
-use crate::wire::{Holdings, Loss, Refill, Session};
+use crate::retention::{Limits, Overreach, Refusals, Retention};
+use crate::wire::{Holdings, Kind, Loss, Refill, Session};
 use crate::{Job, Report, Stop};
 
 pub struct Keeper {
@@ -52,6 +52,8 @@ struct Exchange {
     /// Nothing is asked or served until the sender has found that the two logs agree.
     is_open: bool,
     far_has_holes: bool,
+    far_refusals_version: u32,
+    sent_refusals_version: u32,
     /// What the far end has said that it lacks. The next session asks again, since its disk may have been restored.
     absent: Spans,
     pull: Option<Pull>,
@@ -92,6 +94,8 @@ impl Keeper {
             session,
             is_open: false,
             far_has_holes: true,
+            far_refusals_version: 0,
+            sent_refusals_version: 0,
             absent,
             pull: None,
             supply,
@@ -113,14 +117,9 @@ impl Keeper {
         self.find_holes();
     }
 
-    /// Has the retention written as soon as the worker is free.
-    pub fn hurry(&mut self) {
-        self.schedule.hurry();
-    }
-
     pub fn handle_holdings(&mut self, holdings: Holdings) {
         let Some(exchange) = &mut self.exchange else { return };
-        exchange.far_has_holes = holdings.has_holes;
+        (exchange.far_has_holes, exchange.far_refusals_version) = (holdings.has_holes, holdings.refusals_version);
         exchange.supply.handle_want(holdings.want);
         if exchange.is_open {
             self.retention.floors.raise(holdings.floors);
@@ -135,12 +134,40 @@ impl Keeper {
         self.find_holes();
     }
 
+    pub fn handle_refusals(&mut self, body: &Bytes) -> Result<(), Broken> {
+        let refusals: Refusals = decode(body).map_err(|_| Broken)?;
+        if refusals.version > self.retention.refusals.version {
+            self.retention.refusals = refusals;
+            self.schedule.hurry();
+        }
+        Ok(())
+    }
+
+    /// Refuses a reader, or with `None` ends that.
+    pub fn set_refusal(&mut self, reader: &str, refusal: Option<Overreach>) {
+        let Refusals { version, readers } = &mut self.retention.refusals;
+        let before = match refusal {
+            Some(overreach) => readers.insert(reader.to_owned(), overreach),
+            None => readers.remove(reader),
+        };
+        if before != refusal {
+            *version = version.saturating_add(1);
+            self.schedule.hurry();
+        }
+    }
+
+    /// The far end has a later version of them, which is on its way.
+    pub fn awaits_refusals(&self) -> bool {
+        self.exchange.as_ref().is_some_and(|exchange| exchange.far_refusals_version > self.retention.refusals.version)
+    }
+
     pub fn handle_done(&mut self, result: io::Result<Yield>, inventory: Inventory, outbox: &mut Outbox) {
         self.surveyed_through = self.surveyed_through.max(self.job.take().expect("a chore was out"));
         self.retention.floors.raise(inventory.floors);
         self.awaited = if inventory.awaited > 0 { inventory.awaited } else { self.awaited };
         (self.inventory, self.has_looked_for_holes) = (inventory, true);
         self.find_holes();
+        self.share_refusals(outbox);
         match result {
             Ok(outcome) => self.handle_yield(outcome, outbox),
             Err(error) => {
@@ -168,7 +195,8 @@ impl Keeper {
         let lost = &self.retention.lost;
         let loss = lost.iter().next().map(|Span { first, last }| Loss { first, last, messages: lost.positions() });
         let want = self.pull().map(Pull::want);
-        Holdings { floors: self.retention.floors, has_holes: self.may_have_holes(), loss, want }
+        let refusals_version = self.inventory.refusals.version;
+        Holdings { floors: self.retention.floors, has_holes: self.may_have_holes(), loss, want, refusals_version }
     }
 
     pub fn stop(&self) -> Option<Stop> {
@@ -181,7 +209,7 @@ impl Keeper {
     }
 
     pub fn synced_refusal(&self, reader: &str) -> Option<&Overreach> {
-        self.inventory.refusals.get(reader)
+        self.inventory.refusals.readers.get(reader)
     }
 
     pub fn refilled_bytes(&self) -> u64 {
@@ -191,17 +219,30 @@ impl Keeper {
     pub fn report(&self) -> Report {
         let far_lost = self.far_loss.map(|loss| Span::new(loss.first, loss.last));
         let lost: Spans = self.retention.lost.iter().chain(far_lost).collect();
+        let Refusals { version, readers } = self.inventory.refusals.clone();
+        let is_shared = |exchange: &Exchange| !exchange.far_has_holes && exchange.far_refusals_version == version;
         Report {
+            refused_readers: readers.len() as u32,
+            refusals: readers,
             detail: self.failure.clone(),
             log_bytes: self.inventory.bytes,
             pruned_through: self.inventory.floors.of(self.node),
             missing: self.holes.clone(),
             lost_messages: lost.positions().max(self.far_loss.map_or(0, |loss| loss.messages)),
             lost,
-            only_one_copy: self.may_have_holes()
-                || self.exchange.as_ref().is_none_or(|exchange| exchange.far_has_holes),
+            only_one_copy: self.may_have_holes() || !self.exchange.as_ref().is_some_and(is_shared),
             refilled_bytes: self.refilled_bytes,
             ..Report::default()
+        }
+    }
+
+    fn share_refusals(&mut self, outbox: &mut Outbox) {
+        let refusals = &self.inventory.refusals;
+        if let Some(exchange) = self.exchange.as_mut().filter(|exchange| exchange.is_open)
+            && refusals.version > exchange.far_refusals_version.max(exchange.sent_refusals_version)
+        {
+            exchange.sent_refusals_version = refusals.version;
+            outbox.send(exchange.session, Kind::Refusals, encode(refusals).into(), 0);
         }
     }
 

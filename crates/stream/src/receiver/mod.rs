@@ -66,7 +66,6 @@ impl Receiver {
         let mut rng = ChaCha20Rng::from_seed(seed);
         let (store, mut recovered) = Store::open(NodeId::RECEIVER, disk, &settings, rng.random())?;
         let limits = Limits::of(&settings);
-        recovered.retention.refusals.retain(|name, _| settings.readers.contains(name));
         let known = std::mem::take(&mut recovered.retention.confirmations);
         let confirmed = |name: String| (name.clone(), known.get(&name).copied().unwrap_or(0));
         recovered.retention.confirmations = settings.readers.into_iter().map(confirmed).collect();
@@ -96,12 +95,12 @@ impl Receiver {
     pub fn horizon(&self) -> Horizon {
         Horizon {
             through: self.ledger.readable_through(),
-            is_serving: self.target.is_some_and(|target| self.ledger.position() >= target.due),
+            is_serving: self.has_reached(|target| target.due),
             caught_up: self.is_caught_up(),
             stop: self.stop(),
             floor: self.keeper.floor(),
             lost: self.keeper.retention.lost.clone(),
-            refusals: self.keeper.retention.refusals.clone(),
+            refusals: self.keeper.retention.refusals.readers.clone(),
             refilled_bytes: self.keeper.refilled_bytes(),
         }
     }
@@ -136,7 +135,11 @@ impl Receiver {
     }
 
     fn is_caught_up(&self) -> bool {
-        self.target.is_some_and(|target| self.ledger.position() >= target.head)
+        self.has_reached(|target| target.head)
+    }
+
+    fn has_reached(&self, position: fn(Extent) -> u64) -> bool {
+        self.target.is_some_and(|target| self.ledger.position() >= position(target)) && !self.keeper.awaits_refusals()
     }
 
     fn stop(&self) -> Option<Stop> {
@@ -163,13 +166,17 @@ impl Receiver {
                 agree(&mut self.gate, &mut self.ledger);
                 let Extent { due, head } = self.target.unwrap_or(extent);
                 self.target = Some(Extent { due: due.min(extent.head), head: head.min(extent.head) });
-                let bounds = self.bounds();
-                self.readers.judge(&mut self.keeper, bounds);
                 self.keeper.open_exchange();
                 self.keeper.handle_holdings(standing.holdings);
+                self.judge_earlier_claims();
             }
             (Verdict::Stopped(stop), _) => dialogue.far_stop = Some(stop),
         }
+    }
+
+    /// The stream may have grown since they were made.
+    fn judge_earlier_claims(&mut self) {
+        self.readers.judge(&mut self.keeper, self.target.map(|target| target.head));
     }
 
     fn take_item(&mut self, item: Item) -> Result<(), Broken> {
@@ -191,6 +198,10 @@ impl Receiver {
                 }
             }
             Kind::Refill(refill) => self.keeper.handle_refill(refill, item.body),
+            Kind::Refusals => {
+                self.keeper.handle_refusals(&item.body)?;
+                self.judge_earlier_claims();
+            }
             Kind::Probe => {}
         }
         Ok(())
@@ -242,7 +253,6 @@ impl Receiver {
             is_hiding: self.ledger.is_hiding(),
             agreed: self.gate.agreed(),
             confirmed: self.keeper.confirmed,
-            refused_readers: self.keeper.retention.refusals.len() as u32,
             limits: self.keeper.receivers_limits,
             stop: self.keeper.stop(),
             partial: dialogue.partial,
@@ -325,8 +335,6 @@ impl Endpoint for Receiver {
             confirmed_through: Some(self.keeper.confirmed).filter(|&position| position < u64::MAX),
             producers: synced.map_or(0, |synced| synced.counts.producers()),
             permanent_producers: synced.map_or(0, |synced| synced.counts.permanent()),
-            refused_readers: self.keeper.retention.refusals.len() as u32,
-            refusals: self.keeper.retention.refusals.clone(),
             ..self.keeper.report()
         };
         report.only_one_copy |= self.ledger.is_hiding();

@@ -54,9 +54,10 @@ impl Readers {
         if position > bounds.synced {
             let highest = self.unjudged.entry(name.to_owned()).or_default();
             *highest = position.max(*highest);
-            self.judge(keeper, bounds);
+            self.judge(keeper, bounds.end);
         }
-        match keeper.retention.refusals.get(name) {
+        match keeper.retention.refusals.readers.get(name) {
+            _ if keeper.awaits_refusals() => Err(ConfirmError::CatchingUp),
             refusal if refusal != keeper.synced_refusal(name) => Err(ConfirmError::Unsynced),
             Some(&overreach) => Err(ConfirmError::Refused(overreach)),
             None if position > bounds.synced => Err(ConfirmError::CatchingUp),
@@ -64,20 +65,23 @@ impl Readers {
         }
     }
 
-    pub fn judge(&mut self, keeper: &mut Keeper, bounds: Bounds) {
-        let Some(head) = bounds.end else { return };
+    pub fn judge(&mut self, keeper: &mut Keeper, end: Option<u64>) {
+        let Some(head) = end.filter(|_| !keeper.awaits_refusals()) else { return };
+        let is_unnamed = |name: &&String| !keeper.retention.confirmations.contains_key(*name);
+        for name in keeper.retention.refusals.readers.keys().filter(is_unnamed).cloned().collect::<Vec<_>>() {
+            keeper.set_refusal(&name, None);
+        }
         for (name, position) in std::mem::take(&mut self.unjudged) {
-            if position > head && !keeper.retention.refusals.contains_key(&name) {
-                keeper.retention.refusals.insert(name, Overreach { position, head });
-                keeper.hurry();
+            if position > head && !keeper.retention.refusals.readers.contains_key(&name) {
+                keeper.set_refusal(&name, Some(Overreach { position, head }));
             }
         }
     }
 
     pub fn reset(&mut self, keeper: &mut Keeper, name: &str) -> Result<(), ConfirmError> {
-        self.unjudged.remove(name);
-        if keeper.retention.refusals.remove(name).is_some() {
-            keeper.hurry();
+        if !keeper.awaits_refusals() {
+            self.unjudged.remove(name);
+            keeper.set_refusal(name, None);
         }
         self.check(keeper, name, 0, Bounds { synced: 0, end: None })
     }

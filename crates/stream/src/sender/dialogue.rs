@@ -91,7 +91,6 @@ impl Sender {
     pub(super) fn handle_grant(&mut self, grant: Grant) {
         let Some(dialogue) = &mut self.dialogue else { return };
         (self.keeper.confirmed, self.keeper.receivers_limits) = (grant.confirmed, grant.limits);
-        self.refused_readers = grant.refused_readers;
         self.keeper.handle_holdings(grant.holdings);
         self.outbox.handle_probed(grant.probed);
         if let Some(stop) = grant.stop {
@@ -119,6 +118,7 @@ impl Sender {
             _ if !dialogue.inbox.admit(&item)? => {}
             Kind::Piece(piece) => self.take_piece(piece, &item.body)?,
             Kind::Refill(refill) => self.keeper.handle_refill(refill, item.body),
+            Kind::Refusals => self.keeper.handle_refusals(&item.body)?,
             Kind::Batch(_) | Kind::Probe => {}
         }
         Ok(())

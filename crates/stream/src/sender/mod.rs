@@ -46,8 +46,6 @@ pub struct Sender {
     adoption: Option<dialogue::Adoption>,
     commits: Commits,
     keeper: Keeper,
-    /// As the receiver last said.
-    refused_readers: u32,
     outbox: Outbox,
     unix_s: u64,
 }
@@ -87,7 +85,6 @@ impl Sender {
             adoption: None,
             commits: Commits::default(),
             keeper: Keeper::new(NodeId::SENDER, recovered.retention),
-            refused_readers: 0,
             outbox: Outbox::default(),
             unix_s: 0,
         };
@@ -277,7 +274,6 @@ impl Endpoint for Sender {
             confirmed_through: Some(self.keeper.confirmed).filter(|&position| position < u64::MAX),
             producers: saved.map_or(0, |saved| saved.counts.producers()),
             permanent_producers: saved.map_or(0, |saved| saved.counts.permanent()),
-            refused_readers: self.refused_readers,
             ..self.keeper.report()
         };
         report.only_one_copy |= self.dialogue.as_ref().is_none_or(|dialogue| dialogue.is_behind(&self.backlog));

@@ -9,7 +9,7 @@ use scree_base::NodeId;
 use scree_log::{Disk, Span, Spans};
 
 use super::kept::Kept;
-use crate::retention::{Floors, Overreach, Retention};
+use crate::retention::{Floors, Refusals, Retention};
 
 /// What can grow is kept apart from what pruning has to write, so that a full disk can still be pruned.
 pub struct Memory {
@@ -30,7 +30,7 @@ struct Pruning {
 struct Alarms {
     damaged: Vec<(u64, u64)>,
     lost: Vec<(u64, u64)>,
-    refusals: BTreeMap<String, Overreach>,
+    refusals: Refusals,
 }
 
 impl Memory {
@@ -61,7 +61,7 @@ impl Memory {
         self.alarms.get().map(|alarms| spans(&alarms.damaged)).unwrap_or_default()
     }
 
-    pub fn refusals(&self) -> BTreeMap<String, Overreach> {
+    pub fn refusals(&self) -> Refusals {
         self.alarms.get().map(|alarms| alarms.refusals.clone()).unwrap_or_default()
     }
 

@@ -40,6 +40,32 @@ fn a_confirm_beyond_the_end_refuses_only_that_reader_until_it_is_reset() -> Outc
 }
 
 #[test]
+fn a_refusal_and_its_reset_outlast_the_receivers_disk() -> Outcome {
+    let world = &mut world_with(named())?;
+    let (beyond, innocent) = (world.checker.output() + 10, world.receiver.disk.snapshot());
+    let refusal = confirm(world, beyond)?;
+    offer(world, 50)?;
+    drain(world)?;
+    let refusing = world.receiver.disk.snapshot();
+    for disk in [innocent, SimDisk::default()] {
+        restart_sender_on(world, SimDisk::default());
+        drain(world)?;
+        world.start_sender(0).unwrap();
+        restart_receiver_on(world, disk);
+        world.run_until("service", |world| receiver(world).horizon().is_serving)?;
+        assert_eq!(confirm(world, beyond)?, refusal);
+        drain(world)?;
+        assert_eq!(alarms(world), [1, 1]);
+    }
+    world.run_until("the reset", |world| receiver(world).reset_reader("other").is_ok())?;
+    drain(world)?;
+    restart_receiver_on(world, refusing);
+    drain(world)?;
+    assert_eq!((confirm(world, beyond)?, alarms(world)), (Ok(()), vec![0, 0]));
+    Ok(())
+}
+
+#[test]
 fn a_reader_shows_up_a_rollback_of_both_ends() -> Outcome {
     let world = &mut world_with(named())?;
     let backups = [world.sites[0].host.disk.snapshot(), world.receiver.disk.snapshot()];

@@ -164,15 +164,9 @@ impl Facts<'_> {
 
     fn refused_reader(&self) -> Option<Finding> {
         let describe = |(name, Overreach { position, head }): (&String, &Overreach)| {
-            format!("Reader {name:?} claimed position {position} while the stream ended at {head}.")
+            format!("Reader {name:?} claimed position {position}, beyond the end, which was {head}.")
         };
-        let claims = match self.report.refusals.iter().map(describe).join(" ") {
-            _ if self.report.refused_readers == 0 => return None,
-            claims if claims.is_empty() => {
-                "A reader claimed a position beyond the end; the receiver says which.".into()
-            }
-            claims => claims,
-        };
+        let claims = Some(self.report.refusals.iter().map(describe).join(" ")).filter(|claims| !claims.is_empty())?;
         let advice = "Either it has a bug, or both disks were rolled back. It is refused until `scree reset-reader`.";
         Some(warning("reader_refused", format!("{claims} {advice}")))
     }
