@@ -63,6 +63,39 @@ copies of each state file at each end, and demands a recovery, or a refusal that
 | The attacks (36e3fdf) and the lab's ledger (e2a9f9c) | Tidied, with names for their odds and moves | No weaker: every rate, trigger and check was found again |
 | `the_handshake_takes_one_flood_for_each_step` (ca29b5e) | It had passed with its fix switched off, and never failed. It now runs on a chain with one sinkhole, and not among 200 relays | Stricter about the handshake: exactly three floods, where six were allowed for it and the search together. It no longer counts the search's floods, and leaves delivery to the other tests of a lone path |
 
+## Twins, losses and slow transfers
+
+Checked at e1e55b4. Several cases of `trickle.rs` had been eased or dropped, after they failed and before they were first committed. That is
+against the rule, so they are back with their first limits, beside the eased ones. Sizes are in bytes as they were, since a name has grown from 24 to 41.
+
+| case | what had become of it | as first written |
+|---|---|---|
+| A refill of 4 MB at 0.5 Mbit/s in 100 s | Missed by 0.7 s, and replaced by one that is **looser** in time and stricter about repeats | Passes |
+| 2.4 MB to an empty sender at 0.2 Mbit/s in 192 s | **Dropped** | **Fails.** It takes 5,916 s |
+| 2.4 MB at 0.5 Mbit/s in 115 s, while the sender restarts every 20 s | **Eased** to 7.2 MB at 2 Mbit/s | Passes, in 72 s |
+| The same toward the sender, while the receiver restarts | **Eased** likewise | **Fails.** With restarts that go on, it had not arrived after 1,000 s |
+| A batch of 1 MB by floods alone in 600 s | `alibi` for `sinkhole`, which was right: a sinkhole lets no payload through. But also **eased** to 128 KiB | With `alibi` it **fails**, and takes 1,455 s |
+| Floods alone over ten links of 500 ms, in 200 s | **Eased** to 80 links of 50 ms and 400 s | **Fails** |
+| 24 MB to an empty receiver at 2 Mbit/s in 600 s | Measured, and not kept | Passes, by 122 s |
+
+| test | the change | verdict |
+|---|---|---|
+| `a_reader_shows_up_a_rollback_of_both_ends` | It expects a refusal and an alarm at both ends, where it expected a stop | As strict, for a rule that changed on purpose |
+| The trial, for seed 1003212 | A disk with a bad sector in an open file is not whole, and the operator restarts that end | **Kinder,** for the new fault alone. The product does not ask for that restart, and may report two copies meanwhile |
+| The trial's unreadable end of the sender's log | It counts as a replaced disk, 11 times in 20,000 seeds | **Looser,** for the new fault alone: accepted messages may go. A story now shows that they go with no warning, and is marked as failing |
+| The trial's rot | Half of it is now bad sectors | The same checks, with about half as many flipped bits for each seed |
+| The trial's producers | Answers for other names go to the twins, where they were a panic | **A little looser:** an answer for a name that nobody used would pass. Stricter about which refusals are just. The mesh's simulator still rejects a stranger |
+| The checkpoint's three pieces | 15,000 names where it had 25,000 | The same size and pieces. But all counts had become 0, which was looser, so they differ again |
+| Two plain tests of `send` | Their input ends in a newline | As strict. The other case has a test of its own |
+| The plain tests of `--confirm-as` | They use `scree confirm` | Stricter: a read must confirm nothing |
+| The test of patience | Removed with the mechanism | Nothing is left for it to test |
+| The witness's "whole" | It also demands no lost messages | As strict: `only_one_copy` used to cover those |
+| The digests of formats, and the planted bugs | Renewed, with a new version each time; reworded | The same checks and bugs |
+
+Two new drills failed when first run. `namesakes` found a call that ended before its bookmark was verified, and `reader-ahead` [a refusal that went with
+the disk](losses.md#confirming). Both were fixed in the product. `bad-sectors` failed once by its own mistake: it had not told the judge that the only copy of accepted messages
+was harmed, after which the stream may stop.
+
 ## Tests that failed now and then
 
 Each failure was traced to its cause.

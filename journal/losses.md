@@ -55,3 +55,13 @@ hears so only once that is on disk. Two other ways led to the same silent skip a
 
 - A reader that restarts reads before it confirms, and would fail only until the stream had grown past it. So a read can carry the name.
 - A `Confirm` during the catching up was told to try again, by when the stream might have grown. The claim is now kept, and judged as soon as the end is known.
+
+The refusal was at first on the receiver's disk alone. The drill `reader-ahead` put a backup in its place: the alarm ended at both ends, and the reader,
+by now within the stream, read and confirmed as if nothing had happened. So the sender keeps a copy.
+
+| how the copy travels | against it |
+|---|---|
+| the sender remembers only the count | it would take refusing every named reader |
+| the list in each status | a status has 512 bytes, of which about 400 are taken |
+| taken only when the sender finds the receiver's disk old | a crash before the receiver has written it loses it, and not every backup is seen as old |
+| **a version in the status, and the list as an item** | chosen. Each end takes a higher version, so a reset outlasts a backup too |

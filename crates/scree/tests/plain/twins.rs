@@ -50,6 +50,21 @@ async fn of_two_that_race_under_one_name_the_loser_is_told() {
     mesh.await_findings("sender", &["conflict"]);
 }
 
+#[tokio::test]
+#[ignore = "fails: XXH3 ignores the second 8 bytes of a payload that begins with those of its secret"]
+async fn payloads_that_were_made_to_collide_are_told_apart() {
+    let (mesh, mut saved) = (ready_mesh(), 0);
+    for command in [b"open  17", b"close 99"] {
+        let producer = Producer::start(channel(&mesh, "sender").await, "p".into());
+        producer
+            .send([b"\xb8\xfe\x6c\x39\x23\xa4\x4b\xbe", command, &[0; 8], &[0; 8]].map(|part| *part).concat().into())
+            .await
+            .unwrap();
+        saved += u32::from(producer.finish().await.is_ok());
+    }
+    assert_eq!(saved, 1);
+}
+
 /// A call broke after it had sent all and got a bookmark for that. The next has nothing left to send.
 #[tokio::test]
 async fn a_call_that_closes_after_its_bookmark_is_answered_until_that_is_verified() {

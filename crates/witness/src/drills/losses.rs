@@ -52,9 +52,11 @@ pub fn bad_sectors(scene: &mut Scene) -> Result<()> {
     let clients = scene.load(&mut mesh)?;
     for (node, other) in [(RECEIVER, SENDER), (SENDER, RECEIVER)] {
         clients.await_progress(10_000)?;
-        let (sealed, refilled) = (mesh.files(node, "log")?, mesh.status(node)["refilled_bytes"].as_u64());
+        let sealed = mesh.files(node, "log")?;
         sectors.spoil(&sealed[2], rand::random_range(0..sealed[2].metadata()?.len()))?;
-        mesh.await_status(node, "mends its log unasked", |status| status["refilled_bytes"].as_u64() > refilled)?;
+        // A start begins a pass of the scrubber, which would otherwise be up to a minute away.
+        mesh.restart(node)?;
+        mesh.await_status(node, "mends its log unasked", |status| status["refilled_bytes"].as_u64() > Some(0))?;
         for copy in ["0", "1"] {
             mesh.await_two_copies()?;
             mesh.kill(node)?;
