@@ -161,6 +161,8 @@ pub fn forgotten_names(scene: &mut Scene) -> Result<()> {
     back_up_both(&mut mesh)?;
     mesh.await_two_copies()?;
     ensure!(clients.count_forgotten(&sender, (NAMES / 2..NAMES).map(dated))? == 0, "a new name was refused");
+    // The oldest quarter reaches past the last name that was forgotten.
+    ensure!(clients.count_forgotten(&sender, (0..NAMES / 4).map(dated))? < NAMES / 4, "too many were forgotten");
     let resend = || clients.count_forgotten(&sender, (0..NAMES).step_by(20).map(dated));
     let (forgotten, kept) = (resend()?, mesh.status(SENDER)["producers"].as_u64());
     ensure!(forgotten > 0 && kept < Some(NAMES), "{forgotten} were refused, and {kept:?} are kept");
