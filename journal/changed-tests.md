@@ -96,6 +96,12 @@ Two new drills failed when first run. `namesakes` found a call that ended before
 the disk](losses.md#confirming). Both were fixed in the product. `bad-sectors` failed once by its own mistake: it had not told the judge that the only copy of accepted messages
 was harmed, after which the stream may stop.
 
+The old drill `missing-files` once found no sealed file to remove, just after a refill. In 100 refills of a sender that was killed as soon as it reported two copies,
+all bytes were on its disk each time, and 94 times fewer than three files were sealed. So the drill now waits for those. No assertion changed, and **nobody else has checked this change yet.**
+
+One more test is marked as failing, in `twins.rs`: two payloads that begin with the first 8 bytes of XXH3's public secret, and differ in the next 8, are both reported saved under one number.
+Chance will not do that. A cryptographic hash of each payload would end it, at a price in the sender's CPU that was not measured.
+
 ## Tests that failed now and then
 
 Each failure was traced to its cause.

@@ -93,8 +93,14 @@ pub fn missing_files(scene: &mut Scene) -> Result<()> {
     let clients = scene.load(&mut mesh)?;
     clients.await_progress(20_000)?;
     for (harmed, other, restart) in [(RECEIVER, SENDER, false), (SENDER, RECEIVER, true), (RECEIVER, SENDER, true)] {
-        let sized = mesh.files(harmed, "log")?.into_iter().filter_map(|path| Some((path.metadata().ok()?.len(), path)));
-        let full: Vec<_> = sized.filter(|(bytes, _)| *bytes >= SEGMENT_BYTES as u64).collect();
+        let mut full = Vec::new();
+        // What was just refilled is synced, but may not be sealed yet.
+        wait_until("three full files are sealed", || {
+            let sealed = mesh.files(harmed, "log").into_iter().flatten();
+            let sized = sealed.filter_map(|path| Some((path.metadata().ok()?.len(), path)));
+            full = sized.filter(|(bytes, _)| *bytes >= SEGMENT_BYTES as u64).collect();
+            full.len() >= 3
+        })?;
         let ((gone_bytes, gone), (short_bytes, short)) = (&full[1], &full[2]);
         let refilled = if restart { Some(0) } else { mesh.status(harmed)["refilled_bytes"].as_u64() };
         fs::remove_file(gone)?;
