@@ -57,8 +57,8 @@ In the lab, with load averages of 20 to 55, in runs of 15 to 25 s:
 | `corvane` under `groom` | p99 59 / 509 ms (101, 102) |
 | `corvane` under `blackout` | p99 882 ms (101) |
 
-The first of the `sinkhole` runs ended with the outside checker finding 598 nodes dead, after all was saved. The injector had seen none die, so it
-probably looked while the mesh was being stopped. Why `groom` hurts a real `corvane` so much less than a simulated one is not known: the start, below, does not explain it.
+The first of the `sinkhole` runs ended with the outside checker finding 598 nodes dead, after all was saved. That was
+[its own race](#nodes-that-seemed-to-die). Why `groom` hurts a real `corvane` so much less than a simulated one is not known: the start, below, does not explain it.
 
 A squatter poses as one healed relay for a second at a time, over TCP and QUIC in turn. It picks only relays that the sender can reach over honest
 ones, and no two squatters pick the same: 400 of them calling in 200 names would measure the lab's CPU.
@@ -91,3 +91,11 @@ everything, and the cold one found the honest path and filled it.
 
 `scapegoat` passed full floods where no honest path existed, and so let messages through a chain. `sluggard` waited for a ping that a busy link never
 sends. Both are mended. Tests that expected `withhold` and `groom` to stop a chain altogether were wrong, since both pass floods.
+
+## Nodes that seemed to die
+
+Twice on a busy machine the audit reported `node_died` after all was saved, while the injector had seen no node end. The audit samples the processes twice a second.
+At the end it aborts that task without waiting for it, and stops the lab. A sample that is already reading /proc cannot be aborted, and finds the nodes gone.
+
+A copy of the audit that logged the order of the two ran 40 relays on one core. It failed in 6 runs of 128, which were just those in which a sample ended after the stop had begun.
+With pauses put in where a busy machine might make them, it failed in 5 of 5. Once it waited for its tasks before the stop, it failed in none of 128, and in none of 5 with the pauses.
