@@ -8,12 +8,12 @@ use scree_base::Malformed;
 use scree_log::{Record, Span};
 
 use crate::limits::{BATCH_BYTES_MAX, BATCH_BYTES_TARGET, COMMIT_BYTES_MAX};
-use crate::producers::{Count, Lifetime, checksum};
+use crate::producers::{Count, Lifetime, checksum_after};
 use crate::{Digest, Mark, ProducerId};
 
 const MARK_BYTES: usize = 8 + 32;
 /// At most: the name's length, the first seq and the count, and after the messages the checksum and the lifetime.
-const RUN_FRAMING_BYTES: usize = 1 + 8 + 4 + 8 + 5;
+const RUN_FRAMING_BYTES: usize = 1 + 8 + 4 + 16 + 5;
 /// Set in a run's count, unless it is of format 1 and ends with its messages.
 const HAS_CHECKSUM: u32 = 1 << 31;
 const LENGTH_BYTES: usize = 4;
@@ -236,7 +236,7 @@ impl Packer {
             self.buffer.put_slice(payload);
             self.payload_bytes += payload.len() as u32;
             count.seq += 1;
-            count.checksum = count.checksum.wrapping_add(checksum(count.seq, payload));
+            count.checksum = checksum_after(count.checksum, payload);
         }
         (count.checksum, count.lifetime).serialize(&mut (&mut self.buffer).writer()).expect("the buffer grows");
         self.counts.push((run.producer, count));

@@ -122,7 +122,7 @@ mod tests {
 
     fn in_three_pieces() -> (Checkpoint, Vec<(Piece, Bytes)>) {
         let (mut checkpoint, mut outbox) = (Checkpoint::origin(StreamId([2; 16])), Outbox::default());
-        let count = |seq| Count { seq, checksum: !seq, position: 2 * seq, ..Count::default() };
+        let count = |seq| Count { seq, checksum: !u128::from(seq), position: 2 * seq, ..Count::default() };
         (1..15_000).for_each(|n| checkpoint.counts.set(ProducerId::of(&n.to_string()), count(n)));
         checkpoint.send(&key(), Session(0), None, &mut outbox);
         let piece = |call| {

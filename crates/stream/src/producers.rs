@@ -3,8 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use aes::cipher::{BlockDecrypt, BlockEncrypt, KeyInit};
+use aes::{Aes256Dec, Aes256Enc};
 use borsh::{BorshDeserialize, BorshSerialize};
-use twox_hash::XxHash3_64;
+use ring::digest::{SHA256, digest};
 
 /// A name that is dated further ahead of the sender's clock is kept for good. Forgetting it would bar all names until
 /// that date.
@@ -26,9 +28,8 @@ impl ProducerId {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Count {
     pub seq: u64,
-    /// The wrapping sum of each message's [`checksum`]. So it is the same however they were batched, and a message can
-    /// be taken out again.
-    pub checksum: u64,
+    /// Of all its messages, by [`checksum_after`]. So it is the same however they were batched.
+    pub checksum: u128,
     /// Message `seq` is here or before, and the next is after.
     pub position: u64,
     pub lifetime: Lifetime,
@@ -56,10 +57,25 @@ impl Lifetime {
     }
 }
 
-/// Tells a resend from another message. It guards against mistakes: whoever may write under a name needs no collision.
-pub fn checksum(seq: u64, payload: &[u8]) -> u64 {
-    // As a seed, the seq could be cancelled by a difference in a short payload.
-    XxHash3_64::oneshot([seq.to_le_bytes(), XxHash3_64::oneshot(payload).to_le_bytes()].as_flattened())
+/// Tells a resend from another message, even one that was made to pass for it.
+///
+/// This is Rabin's hash (1978): each message is the key that encrypts the checksum so far. Unlike a chain of hashes it
+/// can be undone, and unlike a sum of hashes it cannot be steered by many messages together.
+pub fn checksum_after(before: u128, payload: &[u8]) -> u128 {
+    let mut block = before.to_le_bytes().into();
+    Aes256Enc::new(&key_of(payload).into()).encrypt_block(&mut block);
+    u128::from_le_bytes(block.into())
+}
+
+pub fn checksum_before(after: u128, payload: &[u8]) -> u128 {
+    let mut block = after.to_le_bytes().into();
+    Aes256Dec::new(&key_of(payload).into()).decrypt_block(&mut block);
+    u128::from_le_bytes(block.into())
+}
+
+/// BLAKE3 takes over twice as long for a payload of 1 KB, which is too short for its parallelism.
+fn key_of(payload: &[u8]) -> [u8; 32] {
+    digest(&SHA256, payload).as_ref().try_into().expect("a hash has 32 bytes")
 }
 
 /// A dated name ends in `@` and ten digits.
@@ -85,7 +101,7 @@ pub struct Counts {
 }
 
 impl Counts {
-    pub const ENTRY_BYTES: usize = 16 + 3 * 8 + 5;
+    pub const ENTRY_BYTES: usize = 2 * 16 + 2 * 8 + 5;
 
     pub fn new(dated_max: u32) -> Counts {
         Counts { shards: vec![Arc::default(); 256], producers: 0, dated: 0, dated_max, forgotten_through: None }
@@ -218,10 +234,8 @@ mod tests {
     /// If this has to change, so does the data folder's format.
     #[test]
     fn checksums_tell_order_and_stay_as_they_are() {
-        assert_ne!(
-            checksum(1, b"a").wrapping_add(checksum(2, b"b")),
-            checksum(1, b"b").wrapping_add(checksum(2, b"a"))
-        );
-        assert_eq!(checksum(1, b"open 17"), 3_446_246_209_730_829_148);
+        assert_ne!(checksum_after(checksum_after(0, b"a"), b"b"), checksum_after(checksum_after(0, b"b"), b"a"));
+        assert_eq!(checksum_before(checksum_after(7, b"a"), b"a"), 7);
+        assert_eq!(checksum_after(0, b"open 17"), 136_978_348_707_202_390_793_256_217_754_835_658_508);
     }
 }

@@ -80,7 +80,7 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
 /// Two messages of one producer: in a run of format 1, and in one with a checksum and a date.
 pub fn first_batch() -> Vec<u8> {
     let name = (1u8, b'p');
-    let runs = ((name, 1u64, vec!["open"]), (name, 2u64, 1u32 << 31 | 1, "close", 3u64, (1u8, 4u32)));
+    let runs = ((name, 1u64, vec!["open"]), (name, 2u64, 1u32 << 31 | 1, "close", 3u128, (1u8, 4u32)));
     encode(&(Mark::origin(STREAM), runs))
 }
 

@@ -72,7 +72,9 @@ impl Send {
             let saved = format!("only {saved_through} messages are known to be saved");
             return Err(match error.downcast_ref() {
                 Some(ProducerError::Forgotten(_)) if skipped.is_none() && self.resume.is_none() => Outdated.into(),
-                Some(ProducerError::Forgotten(_) | ProducerError::Conflict(_)) => error.context(saved),
+                Some(ProducerError::Forgotten(_) | ProducerError::Conflict(_) | ProducerError::Unverifiable(_)) => {
+                    error.context(saved)
+                }
                 _ => error.context(format!("{saved}; to go on, repeat with `--resume {name}`")),
             });
         }

@@ -229,12 +229,12 @@ impl Drop for Call {
 }
 
 fn decode_bookmark(v1::Bookmark { seq, checksum }: v1::Bookmark) -> Result<Bookmark, Status> {
-    let checksum = (!checksum.is_empty()).then(|| checksum[..].try_into().map(u64::from_le_bytes)).transpose();
+    let checksum = (!checksum.is_empty()).then(|| checksum[..].try_into().map(u128::from_le_bytes)).transpose();
     Ok(Bookmark { seq, checksum: checksum.map_err(|_| Status::invalid_argument("the bookmark is not the sender's"))? })
 }
 
 fn encode_bookmark(Bookmark { seq, checksum }: Bookmark) -> v1::Bookmark {
-    v1::Bookmark { seq, checksum: checksum.into_iter().flat_map(u64::to_le_bytes).collect() }
+    v1::Bookmark { seq, checksum: checksum.into_iter().flat_map(u128::to_le_bytes).collect() }
 }
 
 fn encode_refusal(Refusal { reason, next_seq, detail }: Refusal) -> Result<v1::Refusal, Status> {

@@ -51,7 +51,6 @@ async fn of_two_that_race_under_one_name_the_loser_is_told() {
 }
 
 #[tokio::test]
-#[ignore = "fails: XXH3 ignores the second 8 bytes of a payload that begins with those of its secret"]
 async fn payloads_that_were_made_to_collide_are_told_apart() {
     let (mesh, mut saved) = (ready_mesh(), 0);
     for command in [b"open  17", b"close 99"] {

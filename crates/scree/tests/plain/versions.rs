@@ -20,13 +20,31 @@ fn mesh_beside_old_files() -> Mesh {
     mesh
 }
 
-#[test]
-fn the_stream_goes_on_from_the_data_folders_of_an_earlier_version() {
-    let mut mesh = mesh_beside_old_files();
+fn mesh_on_old_folders() -> Mesh {
+    let mesh = mesh_beside_old_files();
     for node in ["sender", "receiver"] {
         fs::remove_dir_all(mesh.path(node).join("data")).unwrap();
         fs::rename(mesh.path("old").join(node), mesh.path(node).join("data")).unwrap();
     }
+    mesh
+}
+
+#[test]
+fn the_refusal_to_resume_a_pruned_name_of_an_earlier_version_gives_advice_that_works() {
+    let mut mesh = mesh_on_old_folders();
+    mesh.configure_stream(|stream| (stream.segment_bytes, stream.keep_bytes) = (1 << 14, Some(0)));
+    mesh.start_all();
+    wait_until("it has pruned", || {
+        mesh.succeed("send", &lines(1..=30));
+        mesh.status("sender")["pruned_through"].as_u64() > Some(12)
+    });
+    mesh.fail("send --resume old", &lines(1..=20), "only what follows its 12 messages, under a new name");
+    mesh.succeed("send", &lines(13..=20));
+}
+
+#[test]
+fn the_stream_goes_on_from_the_data_folders_of_an_earlier_version() {
+    let mut mesh = mesh_on_old_folders();
     mesh.start_all();
     mesh.fail("send --resume old", &lines(2..=21), "other messages");
     mesh.succeed("send --resume old", &lines(1..=20));

@@ -9,7 +9,7 @@ use super::intake::{Answer, Objection, Reason};
 use crate::Store;
 use crate::batch::unpack;
 use crate::limits::LOOKUP_BYTES;
-use crate::producers::{Count, Lifetime, checksum};
+use crate::producers::{Count, Lifetime, checksum_after, checksum_before};
 use crate::store::invalid;
 
 /// A producer's own messages up to `seq`, in short.
@@ -17,7 +17,7 @@ use crate::store::invalid;
 pub struct Bookmark {
     pub seq: u64,
     /// Without it, whatever the stream has up to `seq` is taken for the producer's own.
-    pub checksum: Option<u64>,
+    pub checksum: Option<u128>,
 }
 
 /// Belongs to one call, which sends every message after its bookmark in order, also those that the sender has.
@@ -128,7 +128,7 @@ impl Verifier {
                 return Err((Reason::OutOfSequence, format!("this call's next is {}, not {first_seq}", *seq + 1)));
             }
             for (repeat, payload) in (first_seq..=taken.seq).zip(payloads) {
-                (*seq, *sum) = (repeat, sum.wrapping_add(checksum(repeat, payload.as_ref())));
+                (*seq, *sum) = (repeat, checksum_after(*sum, payload.as_ref()));
             }
         }
         self.compare_saved()?;
@@ -136,14 +136,24 @@ impl Verifier {
             self.compare(taken)?;
         }
         if self.has_given_up() {
-            let detail = format!("the log no longer has the messages after {}, to compare those before", self.sent.seq);
-            return Err((Reason::Unverifiable, format!("{detail}; give a bookmark, and send all {}", taken.seq)));
+            return Err((Reason::Unverifiable, self.advice(taken.seq)));
         }
         Ok(())
     }
 
     pub(super) fn note_taken(&mut self, taken: Count) {
         (self.sent, self.matched) = (Bookmark { seq: taken.seq, checksum: Some(taken.checksum) }, taken.seq);
+    }
+
+    fn advice(&self, last: u64) -> String {
+        let remedy = if self.saved.lifetime == Lifetime::Format1 && self.sent.checksum.is_none() {
+            format!(
+                "this name is older than checksums, so send only what follows its {last} messages, under a new name"
+            )
+        } else {
+            format!("send all {last}, from the first or from a bookmark that the sender gave")
+        };
+        format!("the log no longer has the messages after {}, which a comparison needs; {remedy}", self.sent.seq)
     }
 
     fn is_unmatched(&self) -> bool {
@@ -177,19 +187,23 @@ impl Verifier {
             return Ok(from);
         };
         let span = if is_back { Span::new(segment.first, next) } else { Span::new(next, segment.last) };
-        let (mut cursor, mut messages) = (Cursor::new(log, span.first), Vec::new());
+        let (mut cursor, mut records) = (Cursor::new(log, span.first), Vec::new());
         let mut to = Count { position: if is_back { span.first - 1 } else { span.last }, ..from };
         while span.contains(cursor.position()) {
             let first = cursor.position();
             let Some(record) = cursor.read()? else { return Ok(from) };
             *bytes += record.body.len();
-            unpack(&record.body, first, &mut messages).map_err(invalid)?;
-            for message in messages.drain(..).filter(|message| message.producer == *self.producer) {
-                let term = || checksum(message.seq, &message.payload);
+            records.push((first, record.body));
+        }
+        for (first, body) in in_order(records, is_back) {
+            let mut messages = Vec::new();
+            unpack(&body, first, &mut messages).map_err(invalid)?;
+            for message in in_order(messages, is_back).into_iter().filter(|message| message.producer == *self.producer)
+            {
                 if (goal + 1..=from.seq).contains(&message.seq) {
-                    (to.seq, to.checksum) = (to.seq - 1, to.checksum.wrapping_sub(term()));
+                    (to.seq, to.checksum) = (to.seq - 1, checksum_before(to.checksum, &message.payload));
                 } else if (from.seq + 1..=goal).contains(&message.seq) {
-                    (to.seq, to.checksum) = (to.seq + 1, to.checksum.wrapping_add(term()));
+                    (to.seq, to.checksum) = (to.seq + 1, checksum_after(to.checksum, &message.payload));
                 }
                 if message.seq == goal {
                     to.position = message.position;
@@ -198,4 +212,11 @@ impl Verifier {
         }
         Ok(to)
     }
+}
+
+fn in_order<T>(mut items: Vec<T>, is_back: bool) -> Vec<T> {
+    if is_back {
+        items.reverse();
+    }
+    items
 }
