@@ -32,8 +32,8 @@ the code for rot applies. Three things needed more.
 - **Writes.** To change part of a page the kernel reads it first, so a retry in place fails for ever. The log moves to a new segment, and a small file is
   copied and renamed. That happens only once the value is known from the other copy, or a passing fault would zero both.
 - **The end of the sender's log.** A flipped bit leaves the entry that vouches for the last commit. A sector takes both, and
-  the rest looks like a torn tail. Refusing to start would cost a whole refill even when all was saved. So the sender notes that one more position may have been
-  there, and stops if the receiver lacks it. If the receiver has that one but not all, accepted messages are dropped as with an old disk. That is a stated limit.
+  the rest looks like a torn tail. Refusing to start would cost a whole refill even when all was saved. At first the sender noted that one more position may have been
+  there, which [was not enough](#the-end-of-the-senders-log).
 - **The page cache.** The scrubber uses `O_DIRECT`. Dropping the cache first would also take the pages of live readers, so that is only the fallback.
 
 With bad sectors in the simulation, 7 of the first 8,000 seeds failed.
@@ -43,6 +43,20 @@ With bad sectors in the simulation, 7 of the first 8,000 seeds failed.
 | 5 | a value had shrunk, and the two copies differed in the bytes behind it, which no checksum covers | the file is cut to length |
 | 1002707 | a bad sector just past the sender's last entry stopped it, though nothing was there | one readable zero now shows that nothing was written. A sector that starts exactly there still stops it |
 | 1003212 | the sector held only the receiver's two vouching entries, so a start hid that commit until the sender agreed | none: that is safe, and the disk was not current. The simulation had called it whole, and now waits until no open file has a bad sector |
+
+### The end of the sender's log
+
+If the receiver had the first message of the bad sector and not the last, the sender dropped accepted messages in silence. It could not know how far its log had gone.
+
+| option | against it |
+|---|---|
+| always stop | one bad sector would need an operator and a whole refill, even when all was saved |
+| carry on, with an alarm | it could not say whether anything was lost, and producers would hear nothing |
+| keep the last position in a file of its own | a second sync for each commit |
+| **end each write with a trailer in the next sector, and stop if that is unreadable too** | one more page in each of the sender's writes, whose cost was not measured |
+
+With the trailer the start knows the last accepted position, so the old rules apply: it takes from the receiver what that has, and names the rest in a stop.
+The scrubber now also reads the open files to their ends after each pass. It has a bad one sealed, or a bad spare dropped, which only a restart did before.
 
 ## Confirming
 

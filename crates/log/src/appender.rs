@@ -5,7 +5,7 @@ use std::io;
 use crate::record::{self, Record};
 use crate::segment::SegmentId;
 use crate::spare::Blank;
-use crate::{Log, Span, salvage};
+use crate::{BadFile, Log, Span, salvage};
 
 /// Writes runs of records. A log can have several, such as one at its head and one in a hole.
 pub struct Appender {
@@ -26,6 +26,7 @@ struct Tail {
     unvouched_at: Option<u64>,
     /// A write has met a bad sector, and would meet it again.
     is_bad: bool,
+    has_trailer: bool,
 }
 
 impl Appender {
@@ -64,12 +65,23 @@ impl Appender {
         }
     }
 
+    /// Stops writing to the file, if it is this appender's.
+    pub fn leave(&mut self, file: BadFile) -> io::Result<()> {
+        self.tail.iter_mut().for_each(|tail| tail.is_bad |= tail.blank.salt == file.salt);
+        self.seal_if_bad()
+    }
+
     /// A bad file is sealed at once, since only its name can still vouch for its last commit.
-    fn on_good_file(&mut self, write: impl FnOnce(&mut Appender) -> io::Result<()>) -> io::Result<()> {
+    fn seal_if_bad(&mut self) -> io::Result<()> {
         if let Some(tail) = self.tail.as_ref().filter(|tail| tail.is_bad) {
             self.log.seal_now(tail.id())?;
             self.tail = None;
         }
+        Ok(())
+    }
+
+    fn on_good_file(&mut self, write: impl FnOnce(&mut Appender) -> io::Result<()>) -> io::Result<()> {
+        self.seal_if_bad()?;
         write(self).inspect_err(|error| self.tail.iter_mut().for_each(|tail| tail.is_bad = salvage::is_damage(error)))
     }
 
@@ -117,7 +129,8 @@ impl Appender {
         let spares = self.log.spares();
         let blank = wants_spare.then(|| spares.take()).flatten().map_or_else(|| spares.create(), Ok)?;
         self.finish();
-        self.tail = Some(Tail { blank, first, next: first, offset: 0, unvouched_at: None, is_bad: false });
+        let has_trailer = !self.syncs_twice;
+        self.tail = Some(Tail { blank, first, next: first, offset: 0, unvouched_at: None, is_bad: false, has_trailer });
         Ok(())
     }
 }
@@ -132,12 +145,20 @@ impl Tail {
     }
 
     /// Returns the offset of their end.
+    ///
+    /// A trailer repeats `synced_through` in the next sector, so that one bad sector cannot take the last records
+    /// along with all that vouches for them. The next write covers it.
     fn write(&self, buffer: &mut Vec<u8>, offset: u64, records: &[Record], synced_through: u64) -> io::Result<u64> {
         buffer.clear();
         for record in records {
             record::encode(buffer, self.blank.salt, record.span, &record.body, synced_through);
         }
-        self.blank.file.write_at(offset, buffer).map(|()| offset + buffer.len() as u64)
+        let end = offset + buffer.len() as u64;
+        if self.has_trailer {
+            buffer.resize(((end + 1).next_multiple_of(self.blank.file.sector_bytes() as u64) - offset) as usize, 0);
+            record::encode(buffer, self.blank.salt, Span::new(synced_through + 1, synced_through), &[], synced_through);
+        }
+        self.blank.file.write_at(offset, buffer).map(|()| end)
     }
 
     /// Adds an entry which shows that all before it was synced, or damage to the last records would pass for a torn

@@ -1,6 +1,7 @@
 //! What a start makes of the files that were being written when the process ended.
 
 use std::io;
+use std::ops::Range;
 
 use crate::record::Scanner;
 use crate::segment::{Segment, SegmentId, open_name, salt_of_open_name};
@@ -24,23 +25,20 @@ pub fn unvouched(disk: &dyn Disk) -> io::Result<Vec<u64>> {
     Ok(kept.into_iter().filter_map(|span| Some(vouched.gaps_in(span).iter().next()?.first)).collect())
 }
 
-/// For each file that was being written and runs into a bad sector, the first position that it may have held there.
-/// Whatever vouched for that position is gone with it, so the next start takes it for a torn tail. Ask before that.
-pub fn unreadable_ends(disk: &dyn Disk) -> io::Result<Vec<u64>> {
-    let names = disk.list()?;
-    let sealed = names.iter().filter_map(|name| Segment::from_sealed_name(name));
-    let (mut reach, mut ends) = (sealed.map(|segment| segment.last).max().unwrap_or(0), Vec::new());
-    for salt in names.iter().filter_map(|name| salt_of_open_name(name)) {
+/// Whether a file that was being written runs into a bad sector, with no entry beyond to say how far it went. The next
+/// start takes that for a torn tail, so ask before it.
+pub fn has_unreadable_end(disk: &dyn Disk) -> io::Result<bool> {
+    for salt in disk.list()?.iter().filter_map(|name| salt_of_open_name(name)) {
         let Scan { traces, bad_until } = scan(disk.open(&open_name(salt))?, salt)?;
-        let extent = Extent::of(&traces);
-        let (last, end) = (extent.as_ref().map(|extent| extent.span.last), extent.map_or(0, |extent| extent.bytes));
+        let end = traces.last().map_or(0, |trace| trace.end);
         // No entry starts with a zero, so one that can be read shows that nothing more was written.
         let mut next = [0];
         let is_blank = disk.open(&open_name(salt))?.read_at(end, &mut next).is_ok() && next == [0];
-        ends.extend((bad_until > end && !is_blank).then_some(last));
-        reach = reach.max(last.unwrap_or(0));
+        if bad_until > end && !is_blank {
+            return Ok(true);
+        }
     }
-    Ok(ends.into_iter().map(|last| last.unwrap_or(reach) + 1).collect())
+    Ok(false)
 }
 
 /// Seals the file with all that is known to have been synced, and whatever follows that without a gap.
@@ -54,12 +52,14 @@ pub(crate) fn recover(disk: &dyn Disk, salt: u64) -> io::Result<Option<Segment>>
         return Ok(None);
     };
     let file = disk.open(&name)?;
-    write_again(&*file, extent.synced_bytes, extent.bytes)?;
-    file.truncate(extent.bytes)?;
+    write_again(&*file, extent.unsynced.unwrap_or_default())?;
     file.sync()?;
     let id = SegmentId { first: extent.span.first, salt };
     let segment = Segment { sealed: true, ..Segment::new(id, extent.span.last, extent.bytes) };
+    // Renamed first: the truncation may take away the entry that vouches for the last records.
     disk.rename(&name, &segment.sealed_name())?;
+    disk.sync()?;
+    file.truncate(extent.bytes)?;
     Ok(Some(segment))
 }
 
@@ -90,8 +90,8 @@ fn scan(file: Box<dyn File>, salt: u64) -> io::Result<Scan> {
 struct Extent {
     span: Span,
     bytes: u64,
-    /// Up to here the content is known to have been synced.
-    synced_bytes: u64,
+    /// Where the records lie that are not known to have been synced.
+    unsynced: Option<Range<u64>>,
 }
 
 impl Extent {
@@ -103,15 +103,15 @@ impl Extent {
         }
         let first = traces[0].span.first;
         let span = if synced > 0 { Span::new(first.min(synced), synced) } else { Span::new(first, first - 1) };
-        let mut extent = Extent { span, bytes: 0, synced_bytes: 0 };
+        let mut extent = Extent { span, bytes: 0, unsynced: None };
         for trace in traces {
             if trace.span.first > extent.span.last + 1 {
                 break;
             }
             extent.span.last = extent.span.last.max(trace.span.last);
             extent.bytes = trace.end;
-            if trace.span.last <= synced {
-                extent.synced_bytes = trace.end;
+            if trace.span.last > synced {
+                extent.unsynced.get_or_insert(trace.offset..trace.end).end = trace.end;
             }
         }
         (!extent.span.is_empty()).then_some(extent)
@@ -119,7 +119,7 @@ impl Extent {
 }
 
 /// If the last life's final sync failed, its bytes may be in the page cache alone, and marked as clean.
-fn write_again(file: &dyn File, start: u64, end: u64) -> io::Result<()> {
+fn write_again(file: &dyn File, Range { start, end }: Range<u64>) -> io::Result<()> {
     let mut bytes = vec![0; (end - start) as usize];
     salvage::read(file, start, &mut bytes)?;
     file.write_at(start, &bytes)

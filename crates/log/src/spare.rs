@@ -45,6 +45,14 @@ impl Spares {
         lock(&self.ready).take()
     }
 
+    /// Drops the spare, if it is this one.
+    pub fn reject(&self, salt: u64) {
+        if [&self.unfinished, &self.ready].iter().any(|spare| lock(spare).take_if(|blank| blank.salt == salt).is_some())
+        {
+            self.discard(salt);
+        }
+    }
+
     /// A file that grows as it is written.
     pub fn create(&self) -> io::Result<Blank> {
         let salt = lock(&self.salts).random();

@@ -86,8 +86,16 @@ pub enum Stop {
     #[error("the receiver once held up to position {last}, but {first} is damaged there and the sender lacks it")]
     Lost { first: u64, last: u64 },
     #[error(
-        "the sender's log is damaged within positions {first} to {last}, which the receiver lacks; \
-         to give them up, so that producers resend, empty the sender's data folder"
+        "the sender's log is damaged {}, which the receiver lacks; \
+         to give them up, so that producers resend, empty the sender's data folder",
+        extent_of_damage(*first, *last)
     )]
     Damaged { first: u64, last: u64 },
+}
+
+fn extent_of_damage(first: u64, last: u64) -> String {
+    match last {
+        u64::MAX => format!("at its end, and may have held accepted messages from position {first} on"),
+        _ => format!("within positions {first} to {last}"),
+    }
 }

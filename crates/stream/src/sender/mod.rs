@@ -78,7 +78,7 @@ impl Sender {
             backlog: Backlog::new(
                 recovered.checkpoint,
                 recovered.batches,
-                recovered.reach.max(recovered.doubtful_from.unwrap_or(0)),
+                recovered.doubtful_from.map_or(recovered.reach, |_| u64::MAX),
             ),
             intake: None,
             assembly: Assembly::default(),

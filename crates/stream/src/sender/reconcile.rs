@@ -12,7 +12,7 @@ pub struct History<'a> {
     pub saved: Option<Receipt>,
     /// Synced and in order, with gaps where the start found damage.
     pub batches: &'a [Batch],
-    /// The highest position that the start found to have been synced.
+    /// The highest position that the start found to have been synced, or `u64::MAX` if bad sectors hide that.
     pub reach: u64,
 }
 

@@ -8,8 +8,8 @@ use scree_base::NodeId;
 use scree_log::{Appender, Cursor, Log, Span, Spans};
 
 use super::memory::Memory;
-use super::scrubber::Scrubber;
-use super::{Store, invalid};
+use super::scrubber::{Scrubbed, Scrubber};
+use super::{Store, invalid, lock};
 use crate::batch::Batch;
 use crate::job::{Chore, Inventory, Tend, Yield};
 use crate::limits::FETCH_BYTES_MAX;
@@ -91,7 +91,11 @@ impl Chores {
     }
 
     fn scrub(&mut self, store: &Store) -> io::Result<()> {
-        if self.scrubber.scrub()? { self.memory.mend().and(store.mend_registers()) } else { Ok(()) }
+        match self.scrubber.scrub()? {
+            Scrubbed::Slice => Ok(()),
+            Scrubbed::Pass => self.memory.mend().and(store.mend_registers()),
+            Scrubbed::Bad(file) => self.filler.leave(file).and(lock(&store.0.head).leave(file)),
+        }
     }
 
     fn damaged(&self) -> Spans {

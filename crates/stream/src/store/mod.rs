@@ -51,8 +51,8 @@ pub struct Recovered {
     pub batches: Vec<Batch>,
     /// The highest position that was ever synced.
     pub reach: u64,
-    /// From here on the receiver's log may hold a commit that a backup caught before its sync. The sender's may
-    /// have held an accepted message here, on a bad sector.
+    /// From here on the receiver's log may hold a commit that a backup caught before its sync. A sender has a
+    /// doubt if bad sectors hide how far its log went, and nothing ends that.
     pub doubtful_from: Option<u64>,
 }
 
@@ -129,15 +129,16 @@ impl Store {
         let term = Kept::<Term>::open(disk.clone(), "term")?;
         let checkpoint = Kept::<Checkpoint>::open(disk.clone(), "checkpoint")?;
         let mut doubt = Kept::<u64>::open(disk.clone(), "doubt")?;
-        let doubts = if node == NodeId::RECEIVER { scree_log::unvouched } else { scree_log::unreadable_ends };
-        let checkpoint_position = checkpoint.get().map_or(0, |checkpoint| checkpoint.mark.position);
-        // The receiver's doubt lasts until a sender ends it, and the sender's until that position is saved.
-        let known = doubt.get().copied().filter(|&first| node == NodeId::RECEIVER || first > checkpoint_position);
-        // Refills lie below the checkpoint.
-        let found = doubts(&*disk)?.into_iter().filter(|&first| first > checkpoint_position);
+        let found = if node == NodeId::RECEIVER {
+            // Refills lie below the checkpoint.
+            let checkpoint_position = checkpoint.get().map_or(0, |checkpoint| checkpoint.mark.position);
+            scree_log::unvouched(&*disk)?.into_iter().filter(|&first| first > checkpoint_position).min()
+        } else {
+            scree_log::has_unreadable_end(&*disk)?.then_some(0)
+        };
         // Opening the log seals its tail, so this comes first. It is written at the first start in any case, so that a
         // later one needs no room for it on a full disk.
-        doubt.update(found.chain(known).min().unwrap_or(NO_DOUBT))?;
+        doubt.update(found.into_iter().chain(doubt.get().copied()).min().unwrap_or(NO_DOUBT))?;
         let log = Log::open(disk.clone(), settings.segment_bytes, seed)?;
         let head = Appender::urgent(&log);
         let memory = Memory::open(node, disk, &log.held())?;

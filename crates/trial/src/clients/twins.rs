@@ -19,6 +19,8 @@ const START_UNIX_S: u64 = 1_800_000_000;
 pub struct Twins {
     /// The chance, in each step, that a program starts.
     pub load: f64,
+    /// Names under which a story submits by hand. No others may get answers.
+    pub guests: Vec<&'static str>,
     programs: Vec<Program>,
     /// Some program has had other messages under these names than the first.
     contested: Vec<String>,
@@ -54,6 +56,10 @@ pub struct Server<'a> {
 
 impl Twins {
     pub fn step(&mut self, mut server: Server, dice: &mut Dice, tally: &mut Tally) -> Result<(), Violation> {
+        for (producer, answer) in &server.answers {
+            let mut names = self.programs.iter().map(|program| &program.name[..]).chain(self.guests.iter().copied());
+            require!(names.any(|name| ProducerId::of(name) == *producer), "stranger", "nobody asked for {answer:?}");
+        }
         if self.load > 0.0 && dice.random_bool(self.load) && self.running() < RUNNING_MAX {
             server.sender.set_clock(self.clock(dice));
             self.start(dice);

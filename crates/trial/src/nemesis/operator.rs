@@ -30,12 +30,6 @@ impl Nemesis {
         for report in world.reports().into_iter().flatten() {
             require!(report.lost.is_empty() && report.refused_readers == 0, "false alarm", "{report:?}");
         }
-        // Beyond a file's last record only the kernel's log tells of a bad sector, and a restart leaves it behind.
-        if let Some(end) = self.impaired.filter(|&end| !has_sound_open_files(&disk_of(world, end, 0)))
-            && world.dice.random_bool(0.1)
-        {
-            if end == End::Sender { world.sites[0].host.kill() } else { world.receiver.kill() }
-        }
         if self.impaired.is_some() && is_whole(world) {
             self.impaired = None;
             world.tally.note("recoveries completed");
@@ -46,11 +40,6 @@ impl Nemesis {
     /// One start in ten is cut short by another crash.
     fn restart(&mut self, world: &mut World, end: End, site: usize) -> Result<(), Violation> {
         let disk = disk_of(world, end, site);
-        if end == End::Sender && scree_log::unreadable_ends(&disk).is_ok_and(|ends| !ends.is_empty()) {
-            // The stated limit: with the end of its log may go what the sender had only accepted.
-            world.replace_sender_disk(site, disk.clone());
-            world.tally.note("ends of the sender's log unreadable");
-        }
         disk.crash_after(world.dice.random_bool(0.1).then(|| world.dice.random_range(1..20)));
         let started = if end == End::Sender { world.start_sender(site) } else { world.start_receiver() };
         if end == End::Receiver && world.dice.random_bool(0.3) {

@@ -77,7 +77,6 @@ fn a_bad_sector_at_the_end_of_the_senders_log_is_reported_at_every_start() -> Ou
 
 /// The receiver has the first message of the sector, and not the last.
 #[test]
-#[ignore = "fails: the sender carries on as from a backup, and nothing says that accepted messages may be gone"]
 fn a_bad_sector_that_takes_saved_and_unsent_messages_is_reported() -> Outcome {
     const SAVED: &[u8] = b"saved in time";
     const LAST_WORDS: &[u8] = b"accepted at the last moment";
@@ -96,6 +95,40 @@ fn a_bad_sector_that_takes_saved_and_unsent_messages_is_reported() -> Outcome {
     let report = sender_report(world);
     assert!(report.stop.is_some() || report.detail.is_some() || report.lost_messages > 0, "{report:?}");
     Ok(())
+}
+
+/// The trailer lies in the next sector, and tells how far the log went.
+#[test]
+fn one_bad_sector_at_the_end_stops_the_sender_only_if_it_took_what_the_receiver_lacks() -> Outcome {
+    const SAVED: &[u8] = b"saved in time";
+    for is_all_sent in [true, false] {
+        let world = &mut world()?;
+        assert_eq!(sender(world).handle_submit("early", 1, &[SAVED]), None);
+        world.followers.clear();
+        world.run_for(A_WHILE)?;
+        if !is_all_sent {
+            accept_unsent(world, b"accepted at the last moment");
+        }
+        let (disk, head) = (world.sites[0].host.disk.clone(), sender_report(world).synced_through);
+        let (name, first) = find_text(&disk, SAVED);
+        let trailer = disk.open(&name).map(|file| last_entry(&*file)).unwrap();
+        (first..trailer).for_each(|offset| disk.spoil_sector(&name, offset));
+        world.sites[0].host.cut_power(&mut world.dice);
+        world.start_sender(0).unwrap();
+        if is_all_sent {
+            drain(world)?;
+            assert_eq!((sender_report(world).saved_through, sender_report(world).only_one_copy), (head, false));
+        } else {
+            assert_eq!(await_stop(world)?, Stop::Damaged { first: head, last: head });
+        }
+    }
+    Ok(())
+}
+
+fn last_entry(file: &dyn scree_log::File) -> u64 {
+    let mut bytes = vec![0; file.size().unwrap() as usize];
+    file.read_at(0, &mut bytes).unwrap();
+    bytes.windows(4).rposition(|window| window == b"\xa7Scr").unwrap() as u64
 }
 
 #[test]

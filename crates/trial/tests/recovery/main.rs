@@ -32,6 +32,7 @@ fn settings() -> Settings {
 /// A stream with some history, all of it saved and read.
 fn world_with(settings: Settings) -> Result<World, Violation> {
     let mut world = World::new(1, settings, 3);
+    world.twins.guests = vec!["early"];
     offer(&mut world, 200)?;
     drain(&mut world)?;
     Ok(world)
