@@ -97,10 +97,29 @@ the disk](losses.md#confirming). Both were fixed in the product. `bad-sectors` f
 was harmed, after which the stream may stop.
 
 The old drill `missing-files` once found no sealed file to remove, just after a refill. In 100 refills of a sender that was killed as soon as it reported two copies,
-all bytes were on its disk each time, and 94 times fewer than three files were sealed. So the drill now waits for those. No assertion changed, and **nobody else has checked this change yet.**
+all bytes were on its disk each time, and 94 times fewer than three files were sealed. So the drill now waits for those. No assertion changed.
 
-One more test is marked as failing, in `twins.rs`: two payloads that begin with the first 8 bytes of XXH3's public secret, and differ in the next 8, are both reported saved under one number.
-Chance will not do that. A cryptographic hash of each payload would end it, at a price in the sender's CPU that was not measured.
+Two more tests failed, and now pass unchanged: [payloads that were made to collide](twins.md#payloads-that-were-made-to-collide), and
+[a bad sector that took accepted messages](losses.md#the-end-of-the-senders-log).
+
+### The check of that check
+
+What was tightened here has not been checked by a third person.
+
+| test | the change | verdict |
+|---|---|---|
+| `missing-files` | It waits for three sealed files | As strict: the wait comes before the fault, and it fails if they never come |
+| `bad-sectors`, its stop | It told the judge that both copies were harmed | **Looser** than it had to be: that excused every failed read for the rest of the drill. Now only a stop is excused, until the recovery, and accepted messages may go only after one. It still spoils the sender's last records, which are now a sector before the end |
+| `bad-sectors`, its restart | It restarts the node to begin a scrub | The same assertion, but **it does not show** that a running node finds the sector. The trial does |
+| The judge's rivals | Either payload may be output, if both were submitted under one number | As strict. Only the drills on names submit two, the first read settles which, and whoever was told "saved" must match it |
+| The trial's restart for a bad sector in an open file | The operator no longer helps | Strict again, and the scrubber now mends those. Such a disk still counts as not whole, like any with hidden damage, so a run cannot end before it is mended |
+| The trial's unreadable end of the sender's log | No longer counts as a replaced disk | Strict again: accepted messages may go only after a stop |
+| The trial's answers for strangers | A violation again | Strict again. One story's own name is declared |
+| `kinds_that_lose_nothing_make_the_sender_wait` | A draft had `withhold` stop a chain | The draft was wrong: 956 of 1,000 messages a second are saved, since floods pass. But a median over 19 ms was **looser** than the 100 ms asked of a milder attack. It is 105, and must now be over 100 |
+| `the_gang_can_keep_the_sender_from_every_receipt` | It leaves out `withhold` and `groom` | Right: `groom` lets 336 of 1,000 through. The three that are left must save nothing, and `groom` has a test of its own |
+| `the_gang_keeps_receipts_from_the_sender` | It sends 200 more messages, of which one must stay unsaved | **Looser,** and needlessly so for `scapegoat`, which must block a single message again |
+| `a_full_line_does_not_ration_small_writes...` | It leaves out the largest gap | Right, since that is one retransmission, of 261 ms. But **looser:** a stall of any length passed. The gap must now be under 300 ms |
+| The checksum's known value, and the digest of the stream's formats | Renewed for the new checksum. OpenSSL gave the value | The same checks. **The endpoints' version was not raised with it** |
 
 ## Tests that failed now and then
 

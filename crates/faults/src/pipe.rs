@@ -361,7 +361,7 @@ mod tests {
         for way in [Way::Out, Way::In] {
             let [.., small] = through_a_line(way, &writes);
             let one_loss = small.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap();
-            assert!(small[199] - small[0] - one_loss < ms(10), "{small:?}");
+            assert!(one_loss < ms(300) && small[199] - small[0] - one_loss < ms(10), "{small:?}");
         }
     }
 

@@ -162,7 +162,7 @@ fn the_gang_can_keep_the_sender_from_every_receipt() {
 #[test]
 fn kinds_that_lose_nothing_make_the_sender_wait() {
     assert!(under(Attack::Withhold { ms: 100 }).wait_p50_ms > 100.0);
-    assert!(under(Attack::Withhold { ms: 0 }).wait_p50_ms > CALM_WAIT_MS_MAX);
+    assert!(under(Attack::Withhold { ms: 0 }).wait_p50_ms > 100.0);
     assert!(under(Attack::Warp).wait_max_ms > CALM_WAIT_MS_MAX);
     assert!(under(Attack::Choke).wait_p50_ms > 100.0);
     let sluggard = chain([corrupt(NodeId::relay(0), Attack::Sluggard)]);

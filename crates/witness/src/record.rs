@@ -62,6 +62,8 @@ pub enum Event {
     ReceiverAway(bool),
     /// Both copies of some data were destroyed, so an error is now a right answer.
     BothCopiesHarmed,
+    /// While true, the only copy of accepted messages may be unreadable, and the stream may stop.
+    StopAllowed(bool),
     Window {
         messages: u64,
     },

@@ -23,8 +23,10 @@ fn the_gang_keeps_receipts_from_the_sender() {
     let mut rig = long_chain();
     for kind in ["scapegoat", "groom", "blackout", "warp+nursery"] {
         corrupt(&rig, &["r0", "r2"], kind);
-        // More than floods can carry, which some kinds pass.
-        rig.submit(200);
+        if kind != "scapegoat" {
+            // More than floods can carry, which these kinds pass.
+            rig.submit(200);
+        }
         rig.assert_blocked();
         rig.inject(json!({"do": "heal", "relays": ["r0", "r2"]}));
         rig.deliver(1);

@@ -15,6 +15,8 @@ use crate::plain::Mesh;
 use crate::record::Event;
 use crate::system::{ENDPOINTS, RECEIVER, SENDER, is_running, is_stopped, run};
 
+const SECTOR_BYTES: usize = 4096;
+
 /// The receiver keeps everything and the sender little. Rot takes some of the only copy, and a lost disk the rest.
 pub fn loss_below_the_sender(scene: &mut Scene) -> Result<()> {
     let mut mesh = scene.mesh()?;
@@ -71,7 +73,7 @@ pub fn bad_sectors(scene: &mut Scene) -> Result<()> {
     finish(&clients, 1)
 }
 
-/// The sender may lose what it had only accepted, or stop until its folder is emptied. Nothing saved may be lost.
+/// The sender must keep what it had accepted, or stop until its folder is emptied. Nothing saved may be lost.
 fn spoil_end_of_log(
     scene: &mut Scene,
     mesh: &mut Mesh,
@@ -80,14 +82,13 @@ fn spoil_end_of_log(
     node: &str,
 ) -> Result<()> {
     mesh.await_two_copies()?;
-    doubt_disk(clients, node, true);
-    if node == SENDER {
-        clients.note(Event::BothCopiesHarmed);
-    }
+    clients.note(Event::StopAllowed(node == SENDER));
     mesh.kill(node)?;
     for path in mesh.files(node, "open")? {
         let last = fs::read(&path)?.iter().rposition(|&byte| byte != 0);
-        last.into_iter().try_for_each(|last| sectors.spoil(&path, last as u64))?;
+        // The sender's last records lie in the sector before its trailer.
+        let trailer = if node == SENDER { SECTOR_BYTES } else { 0 };
+        last.into_iter().try_for_each(|last| sectors.spoil(&path, last.saturating_sub(trailer) as u64))?;
     }
     mesh.start(node)?;
     mesh.await_status(node, "runs or stops", |status| is_running(status) || is_stopped(status))?;
@@ -95,10 +96,13 @@ fn spoil_end_of_log(
     scene.figures.push(format!("with the end of its log unreadable, the {node} was {}", status["state"]));
     if is_stopped(&status) {
         ensure!(node == SENDER, "the receiver stopped: {}", status["detail"]);
+        doubt_disk(clients, node, true);
         mesh.restart_empty(node)?;
+        mesh.await_two_copies()?;
+        doubt_disk(clients, node, false);
     }
     mesh.await_two_copies()?;
-    doubt_disk(clients, node, false);
+    clients.note(Event::StopAllowed(false));
     Ok(())
 }
 

@@ -47,6 +47,7 @@ struct Known {
     sender_disk_doubted: bool,
     receiver_away: bool,
     both_copies_harmed: bool,
+    stop_allowed: bool,
 }
 
 #[derive(Default)]
@@ -99,6 +100,7 @@ impl<'a> Replay<'a> {
             Event::SenderDiskDoubted(doubted) => self.doubt_sender_disk(*doubted),
             Event::ReceiverAway(away) => self.set_receiver_away(*away),
             Event::BothCopiesHarmed => self.known.both_copies_harmed = true,
+            Event::StopAllowed(allowed) => self.known.stop_allowed = *allowed,
             Event::Window { messages } => self.known.window = Some(*messages),
             Event::Corrupted { .. } | Event::Excluded { .. } => {}
         }
@@ -158,7 +160,9 @@ impl<'a> Replay<'a> {
                 let is_excused = read.next <= known.released_through || known.both_copies_harmed;
                 self.verdict.require(is_excused, Breach::Unreadable, entry);
             }
-            ReadEnd::Fatal(_) => self.verdict.require(known.both_copies_harmed, Breach::Unreadable, entry),
+            ReadEnd::Fatal(_) => {
+                self.verdict.require(known.both_copies_harmed || known.stop_allowed, Breach::Unreadable, entry)
+            }
             ReadEnd::Broken => {}
         }
     }
