@@ -1,11 +1,11 @@
 //! A relay that changes sides while it runs.
 
 use bytes::Bytes;
-use scree_base::{Charter, Instant, NodeId, SecretKey, Verified};
+use scree_base::{Charter, Instant, SecretKey, Verified};
 use scree_faults::{Attack, Corruption};
 use scree_mesh::slide::Arrival;
 use scree_mesh::wire::Frame;
-use scree_mesh::{Input, Machine, Output, Transmit};
+use scree_mesh::{Connection, Input, Machine, Output, Transmit};
 
 use crate::Gang;
 use crate::host::Host;
@@ -56,18 +56,18 @@ impl Corruptible {
         self.host.packets_harmed
     }
 
-    fn handle_frame(&mut self, now: Instant, peer: NodeId, bytes: Bytes) {
+    fn handle_frame(&mut self, now: Instant, from: Connection, bytes: Bytes) {
         let Corruptible { host, tactics: Some(tactics), .. } = self else {
-            return self.host.relay.handle_input(now, Input::Frame(peer, bytes));
+            return self.host.relay.handle_input(now, Input::Frame(from, bytes));
         };
-        let is_admitted = |frame| tactics.iter_mut().all(|tactic| tactic.admits(host, now, peer, &frame));
+        let is_admitted = |frame| tactics.iter_mut().all(|tactic| tactic.admits(host, now, from.peer, &frame));
         if !Frame::decode(bytes.clone()).is_ok_and(is_admitted) {
             return;
         }
-        match host.slide().handle_input(now, Input::Frame(peer, bytes)) {
+        match host.slide().handle_input(now, Input::Frame(from, bytes)) {
             Some(Arrival::Packet { giver, packet }) => {
                 host.origin = packet.origin;
-                host.forward(giver, packet);
+                host.forward(giver.peer, packet);
                 pass_on(host, tactics, now);
             }
             Some(other) => host.relay.handle_arrival(now, other),
@@ -96,7 +96,7 @@ impl Machine for Corruptible {
     fn handle_input(&mut self, now: Instant, input: Input) {
         self.host.note_connection(&input);
         match input {
-            Input::Frame(peer, bytes) => self.handle_frame(now, peer, bytes),
+            Input::Frame(from, bytes) => self.handle_frame(now, from, bytes),
             other => self.host.relay.handle_input(now, other),
         }
     }
@@ -115,17 +115,17 @@ impl Machine for Corruptible {
     fn poll_output(&mut self, now: Instant) -> Option<Output> {
         while let Some(output) = self.host.relay.poll_output(now) {
             self.host.note_close(&output);
-            let (Some(tactics), Output::Send(peer, transmit)) = (&mut self.tactics, &output) else {
+            let (Some(tactics), Output::Send(to, transmit)) = (&mut self.tactics, &output) else {
                 self.count_sleep(now, &output);
                 return Some(output);
             };
             // The first kind has the last word.
             let mut tactics = tactics.iter_mut().rev();
             if let Some(frame) =
-                tactics.try_fold(reopen(transmit), |frame, tactic| tactic.rewrite(&mut self.host, now, *peer, frame))
+                tactics.try_fold(reopen(transmit), |frame, tactic| tactic.rewrite(&mut self.host, now, to.peer, frame))
             {
                 // The count is the rig's, and must not follow a header that has been tampered with.
-                return Some(Output::Send(*peer, Transmit { payload_bytes: transmit.payload_bytes, ..frame.encode() }));
+                return Some(Output::Send(*to, Transmit { payload_bytes: transmit.payload_bytes, ..frame.encode() }));
             }
         }
         self.host.poll_injected()
@@ -144,8 +144,8 @@ fn pass_on(host: &mut Host, tactics: &mut [Box<dyn Tactic>], now: Instant) {
             tactic.handle_packet(host, now, giver, packet);
         }
     }
-    for (giver, packet) in host.forwarded.drain(..) {
-        host.relay.handle_arrival(now, Arrival::Packet { giver, packet });
+    for (giver, packet) in std::mem::take(&mut host.forwarded) {
+        host.relay.handle_arrival(now, Arrival::Packet { giver: host.latest_call(giver), packet });
     }
 }
 

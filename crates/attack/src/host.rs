@@ -10,7 +10,7 @@ use scree_base::{Charter, Instant, NodeId, SecretKey, Verified};
 use scree_mesh::account::Discard;
 use scree_mesh::slide::Slide;
 use scree_mesh::wire::{Course, Frame, Header, LinkNews, Note, Outcome, PacketId, Report, ReportKey, VerifiedPacket};
-use scree_mesh::{Input, Machine, Output, Relay, Transmit};
+use scree_mesh::{Connection, Input, Machine, Output, Relay, Transmit};
 
 use crate::gang::Gang;
 
@@ -27,7 +27,7 @@ pub struct Host {
     pub spared: Option<PacketId>,
     /// With their givers. They go to the next tactic, and from the last to the relay.
     pub forwarded: Vec<(NodeId, VerifiedPacket)>,
-    connected: BTreeSet<NodeId>,
+    connected: BTreeSet<Connection>,
     /// Sent after what the relay itself has to say.
     injected: VecDeque<Output>,
     /// By the relay that speaks and the endpoint that listens.
@@ -65,7 +65,7 @@ impl Host {
     pub fn restart(&mut self, now: Instant) {
         self.relay = Relay::new(self.charter.clone(), self.key.clone(), self.rng.random());
         self.injected.clear();
-        self.connected.iter().for_each(|&peer| self.relay.handle_input(now, Input::Connected(peer)));
+        self.connected.iter().for_each(|&open| self.relay.handle_input(now, Input::Connected(open)));
     }
 
     /// Leaves the packet unharmed.
@@ -133,12 +133,29 @@ impl Host {
         }
     }
 
+    /// Where answers to this neighbour go. It need not be open.
+    pub fn latest_call(&self, peer: NodeId) -> Connection {
+        self.connected.range(Connection::calls(peer)).next_back().copied().unwrap_or(*Connection::calls(peer).start())
+    }
+
+    /// The connection on which the neighbour would take such a frame, if it is open.
+    pub fn way_for(&self, peer: NodeId, frame: &Frame) -> Option<Connection> {
+        let way = if frame.is_outward() { Connection::dialled(peer) } else { self.latest_call(peer) };
+        self.connected.get(&way).copied()
+    }
+
+    /// With no connection for the frame, it dials one for the next time.
     pub fn inject(&mut self, peer: NodeId, frame: &Frame) {
-        self.injected.push_back(Output::Send(peer, frame.encode()));
+        match self.way_for(peer, frame) {
+            Some(way) => self.injected.push_back(Output::Send(way, frame.encode())),
+            None if frame.is_outward() => self.dial(peer),
+            None => {}
+        }
     }
 
     pub fn inject_bytes(&mut self, peer: NodeId, head: Bytes) {
-        self.injected.push_back(Output::Send(peer, Transmit { head, body: Bytes::new(), payload_bytes: 0 }));
+        let way = self.way_for(peer, &Frame::Ping).unwrap_or(self.latest_call(peer));
+        self.injected.push_back(Output::Send(way, Transmit { head, body: Bytes::new(), payload_bytes: 0 }));
     }
 
     pub fn dial(&mut self, peer: NodeId) {
@@ -147,19 +164,19 @@ impl Host {
 
     pub fn poll_injected(&mut self) -> Option<Output> {
         let deliverable = |output: &Output| match output {
-            Output::Send(peer, _) => self.connected.contains(peer),
+            Output::Send(way, _) => self.connected.contains(way),
             _ => true,
         };
         std::iter::from_fn(|| self.injected.pop_front()).find(deliverable)
     }
 
-    pub fn is_connected(&self, peer: NodeId) -> bool {
-        self.connected.contains(&peer)
+    pub fn has_dialled(&self, peer: NodeId) -> bool {
+        self.connected.contains(&Connection::dialled(peer))
     }
 
     /// A neighbour outside the gang, among those connected.
     pub fn any_victim(&mut self) -> Option<NodeId> {
-        self.connected.iter().copied().filter(|&peer| !self.gang.is_corrupt(peer)).choose(&mut self.rng)
+        self.connected.iter().map(|open| open.peer).filter(|&peer| !self.gang.is_corrupt(peer)).choose(&mut self.rng)
     }
 
     pub fn random_bytes(&mut self, length: usize) -> Bytes {
@@ -170,15 +187,15 @@ impl Host {
 
     pub fn note_connection(&mut self, input: &Input) {
         match input {
-            Input::Connected(peer) => _ = self.connected.insert(*peer),
-            Input::Disconnected(peer) => _ = self.connected.remove(peer),
+            Input::Connected(connection) => _ = self.connected.insert(*connection),
+            Input::Disconnected(connection) => _ = self.connected.remove(connection),
             Input::Frame(..) => {}
         }
     }
 
     pub fn note_close(&mut self, output: &Output) {
-        if let Output::Close(peer) = output {
-            self.connected.remove(peer);
+        if let Output::Close(connection) = output {
+            self.connected.remove(connection);
         }
     }
 }

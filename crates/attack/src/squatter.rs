@@ -1,59 +1,67 @@
-//! Takes the links of a healed relay, from elsewhere and with its stolen key.
+//! Goes for the links of a healed relay, from elsewhere and with its stolen key.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use bytes::Bytes;
+use rand::seq::IteratorRandom;
 use scree_base::{Charter, Instant, NodeId};
+use scree_mesh::limits::CHATTER_PER_S_MAX;
 use scree_mesh::wire::Frame;
-use scree_mesh::{Input, Machine, Output};
+use scree_mesh::{Connection, Input, Machine, Output, Transmit};
 
 use crate::Gang;
 use crate::tactics::LOWEST;
 
-/// As often as a node takes calls from one neighbour.
-const CALL_INTERVAL: Duration = Duration::from_millis(50);
-/// Of each turn. In a mesh that is mostly honest, calls to all neighbours would only use up the lab's CPU.
-const CALLS_MAX: usize = 2;
+/// Five times as often as a node takes calls from one neighbour.
+const CALL_INTERVAL: Duration = Duration::from_millis(10);
+/// In a mesh that is mostly honest, calls to all neighbours would only use up the lab's CPU.
+const TARGETS_MAX: usize = 3;
+/// A few turns of these use up what a connection may have answered, and then what it may send.
+const PINGS_PER_TURN: usize = (CHATTER_PER_S_MAX / 16.0) as usize;
 
 /// Run it over connections that are made with the victim's identity. It calls the victim's honest neighbours, and calls
-/// again whenever it loses one. It answers pings, so that they see no reason to redial, and nothing else.
+/// again whenever it loses one. It would answer pings, so that they saw no reason to redial. On each call it spends
+/// the allowance for answers, and then sends garbage to have the victim's name muted.
 pub struct Squatter {
-    /// The next to be called comes first.
-    targets: VecDeque<NodeId>,
-    connected: BTreeSet<NodeId>,
+    /// For those that are connected, how many turns that has lasted.
+    targets: BTreeMap<NodeId, Option<u32>>,
     outputs: VecDeque<Output>,
-    call_at: Instant,
+    turn_at: Instant,
 }
 
 impl Squatter {
     pub fn new(victim: &Charter, gang: &Gang) -> Squatter {
-        let targets = victim.neighbours.iter().copied().filter(|&peer| !gang.is_corrupt(peer)).collect();
-        Squatter { targets, connected: BTreeSet::new(), outputs: VecDeque::new(), call_at: Instant::START }
+        let honest = victim.neighbours.iter().filter(|&&peer| !gang.is_corrupt(peer));
+        let targets = honest.map(|&peer| (peer, None)).choose_multiple(&mut rand::rng(), TARGETS_MAX);
+        Squatter { targets: targets.into_iter().collect(), outputs: VecDeque::new(), turn_at: Instant::START }
     }
 }
 
 impl Machine for Squatter {
     fn handle_input(&mut self, _: Instant, input: Input) {
         match input {
-            Input::Connected(peer) => {
-                self.connected.insert(peer);
-                self.outputs.push_back(Output::Keep(peer));
-            }
-            Input::Disconnected(peer) => _ = self.connected.remove(&peer),
-            Input::Frame(peer, bytes) => {
+            Input::Connected(to) => _ = self.targets.insert(to.peer, Some(0)),
+            Input::Disconnected(to) => _ = self.targets.insert(to.peer, None),
+            Input::Frame(from, bytes) => {
                 if let Ok(Frame::Ping) = Frame::decode(bytes) {
-                    self.outputs.push_back(Output::Send(peer, Frame::Pong { level: LOWEST }.encode()));
+                    self.outputs.push_back(Output::Send(from, Frame::Pong { level: LOWEST }.encode()));
                 }
             }
         }
     }
 
     fn handle_timeout(&mut self, now: Instant) {
-        self.call_at = now + CALL_INTERVAL;
-        for _ in 0..CALLS_MAX.min(self.targets.len() - self.connected.len().min(self.targets.len())) {
-            let Some(rank) = self.targets.iter().position(|peer| !self.connected.contains(peer)) else { break };
-            self.outputs.push_back(Output::Dial(self.targets[rank]));
-            self.targets.rotate_left(rank + 1);
+        self.turn_at = now + CALL_INTERVAL;
+        for (&peer, turns) in &mut self.targets {
+            let send = |transmit| Output::Send(Connection::dialled(peer), transmit);
+            let garbage = Transmit { head: Bytes::from_static(&[99; 99]), body: Bytes::new(), payload_bytes: 0 };
+            match turns {
+                None => self.outputs.push_back(Output::Dial(peer)),
+                Some(0..3) => self.outputs.extend(std::iter::repeat_n(send(Frame::Ping.encode()), PINGS_PER_TURN)),
+                Some(_) => self.outputs.push_back(send(garbage)),
+            }
+            *turns = turns.map(|turns| turns + 1);
         }
     }
 
@@ -62,6 +70,6 @@ impl Machine for Squatter {
     }
 
     fn poll_timeout(&self) -> Option<Instant> {
-        Some(self.call_at)
+        Some(self.turn_at)
     }
 }

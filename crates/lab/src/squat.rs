@@ -3,8 +3,8 @@
 use std::net::{Ipv4Addr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
-use std::time::Duration;
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use scree::Config;
@@ -16,8 +16,11 @@ use scree_net::{Carrier, Dual, EventLoop, Identity, Tcp, Udp};
 use crate::board::Board;
 use crate::wire::{FaultyDatagrams, FaultyWire};
 
-/// How long it keeps to one victim and one carrier. New calls then displace whatever the neighbours have settled on.
-const TERM: Duration = Duration::from_secs(1);
+/// How long a victim is its own. The last part passes in silence, after which the neighbours' guard is down again.
+const TERM: Duration = Duration::from_secs(4);
+const SILENCE: Duration = Duration::from_millis(1200);
+/// Each run has a new cookie, a new address and the other carrier.
+const RUN_TIME: Duration = Duration::from_millis(150);
 
 /// It ends when this is dropped.
 pub struct Squat {
@@ -28,35 +31,40 @@ impl Squat {
     pub fn start(mesh_dir: PathBuf, gang: Gang) -> Squat {
         let (alive, ended) = mpsc::channel();
         std::thread::spawn(move || {
-            for carrier in [Carrier::Tcp, Carrier::Quic].into_iter().cycle() {
-                let outcome = gang.claim_healed(TERM).map(|victim| pose_as(&mesh_dir, &gang, victim, carrier, &ended));
+            while ended.try_recv() != Err(mpsc::TryRecvError::Disconnected) {
+                let outcome = gang.claim_healed(TERM).map(|victim| besiege(&mesh_dir, &gang, victim, &ended));
                 if let Some(Err(error)) = &outcome {
                     eprintln!("cannot squat: {error:#}");
                 }
-                let rest = if matches!(outcome, Some(Ok(()))) { Duration::ZERO } else { TERM };
-                if ended.recv_timeout(rest) == Err(RecvTimeoutError::Disconnected) {
-                    return;
-                }
+                ended.recv_timeout(SILENCE).ok();
             }
         });
         Squat { _alive: alive }
     }
 }
 
-/// A neighbour takes what it reads for having crossed its link to the victim. The way back has no faults.
-fn pose_as(mesh_dir: &Path, gang: &Gang, victim: NodeId, carrier: Carrier, ended: &Receiver<()>) -> Result<()> {
+fn besiege(mesh_dir: &Path, gang: &Gang, victim: NodeId, ended: &Receiver<()>) -> Result<()> {
     let identity =
         Identity { key: gang.key(victim), ..Config::load(&scree::config_path(mesh_dir, victim))?.identity()? };
+    let end = Instant::now() + TERM - SILENCE;
+    let goes_on = |_: &Carrier| Instant::now() < end && ended.try_recv() != Err(mpsc::TryRecvError::Disconnected);
+    let mut carriers =
+        [Carrier::Tcp, Carrier::Quic].into_iter().cycle().skip(rand::random_range(0..2)).take_while(goes_on);
+    carriers.try_for_each(|carrier| pose_as(identity.clone(), gang, carrier))
+}
+
+/// A neighbour takes what it reads for having crossed its link to the victim. The way back has no faults.
+fn pose_as(identity: Identity, gang: &Gang, carrier: Carrier) -> Result<()> {
     let charter = &identity.charter;
     let board = Arc::new(Board::create(charter.neighbours.len())?);
-    let lines = Lines::new(charter.neighbours.iter().fold(victim, |last, &peer| last.max(peer)).index() + 1);
+    let lines = Lines::new(charter.neighbours.iter().fold(charter.node, |last, &peer| last.max(peer)).index() + 1);
     let tcp = Tcp::new(TcpListener::bind((Ipv4Addr::UNSPECIFIED, 0))?, &identity)?;
     let datagrams = FaultyDatagrams::new(Udp::beside(&tcp)?, charter, board.clone(), lines.clone());
     let network = Dual { wire: FaultyWire::new(tcp, charter, board, lines), datagrams, only: Some(carrier) };
     let event_loop = EventLoop::new(Squatter::new(charter, gang), network, identity);
     let handle = event_loop.handle();
     Ok(event_loop.run(|_, now| {
-        if now.since_start() >= TERM || ended.try_recv() == Err(mpsc::TryRecvError::Disconnected) {
+        if now.since_start() >= RUN_TIME {
             handle.stop();
         }
     })?)
@@ -77,8 +85,8 @@ mod tests {
 
     impl Machine for Callee {
         fn handle_input(&mut self, _: Instant, input: Input) {
-            if let Input::Connected(peer) = input {
-                self.0.send(peer).unwrap();
+            if let Input::Connected(call) = input {
+                self.0.send(call.peer).unwrap();
             }
         }
 

@@ -19,6 +19,6 @@ pub mod wire;
 
 pub use account::{BadEvidence, Conviction, Docket, Evidence, Exclusion, Verdict};
 pub use limits::FRAME_BYTES_MAX;
-pub use machine::{Input, Machine, Output, Transmit};
+pub use machine::{Connection, Input, Machine, Output, Side, Transmit};
 pub use port::{Event, Ground, Port, RelaySurvey, Settings, Standing, Survey, Traffic};
 pub use relay::Relay;

@@ -1,5 +1,7 @@
 //! What a node's protocol needs from whoever runs it: connections to its neighbours, and the time.
 
+use std::ops::RangeInclusive;
+
 use bytes::Bytes;
 use scree_base::{Instant, NodeId};
 
@@ -14,26 +16,54 @@ pub trait Machine {
     fn poll_timeout(&self) -> Option<Instant>;
 }
 
-/// A connection is authenticated, ordered and reliable for as long as it lasts. A neighbour has one at a time.
+/// Authenticated, ordered and reliable for as long as it lasts.
+///
+/// Packets and pings go out only on the connection that a node dialled, at the address in its charter. Whoever has a
+/// neighbour's key can call from anywhere, so a call is only ever answered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Connection {
+    pub peer: NodeId,
+    pub side: Side,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Side {
+    /// A node has one at a time to each neighbour.
+    Dialled,
+    /// A *call*. A few in one neighbour's name can be open at once. A later one has a higher number.
+    Accepted(u32),
+}
+
+impl Connection {
+    pub fn dialled(peer: NodeId) -> Connection {
+        Connection { peer, side: Side::Dialled }
+    }
+
+    /// All that can be accepted in one neighbour's name, as a range of keys.
+    pub fn calls(peer: NodeId) -> RangeInclusive<Connection> {
+        Connection { peer, side: Side::Accepted(0) }..=Connection { peer, side: Side::Accepted(u32::MAX) }
+    }
+}
+
 #[derive(Clone, Debug)]
 pub enum Input {
-    /// Either side may have dialled. It replaces any earlier connection, with whatever was under way on that.
-    Connected(NodeId),
+    /// A dialled connection replaces the last, with whatever was under way on that.
+    Connected(Connection),
     /// Not given after [`Output::Close`], nor for a dial that failed.
-    Disconnected(NodeId),
-    Frame(NodeId, Bytes),
+    Disconnected(Connection),
+    Frame(Connection, Bytes),
 }
 
 #[derive(Clone, Debug)]
 pub enum Output {
     /// Repeated about ten times a second while a connection is wanted and missing.
     Dial(NodeId),
-    /// A signed map names this link. For [`KEEP_TIME`](crate::limits::KEEP_TIME) its connection comes before those of
-    /// neighbours that merely call.
-    Keep(NodeId),
-    /// Drops the connection and what is queued on it.
-    Close(NodeId),
-    Send(NodeId, Transmit),
+    /// A signed map names this link. For [`KEEP_TIME`](crate::limits::KEEP_TIME) it comes before those of neighbours
+    /// that merely call.
+    Keep(Connection),
+    /// Drops the connection and what is queued on it. For a dialled one, also the dials that are under way.
+    Close(Connection),
+    Send(Connection, Transmit),
 }
 
 /// One frame, `head` followed by `body`. It comes in two parts so that a packet's body is never copied.

@@ -15,7 +15,7 @@ use rand_chacha::ChaCha20Rng;
 use scree_base::{Authority, Charter, Instant, Life, NodeId, SecretKey, Topology, Verified};
 use scree_mesh::slide::{Arrival, Slide};
 use scree_mesh::wire::{Course, Exit, Header, Map, Micros, VerifiedPacket};
-use scree_mesh::{Input, Machine, Output, Relay};
+use scree_mesh::{Connection, Input, Machine, Output, Relay, Side};
 
 const R: [NodeId; 4] = [NodeId::relay(0), NodeId::relay(1), NodeId::relay(2), NodeId::relay(3)];
 /// From, to, and elevation in milliseconds.
@@ -28,6 +28,7 @@ const EXITS: [(NodeId, NodeId, u32); 6] = [
     (R[3], R[2], 10),
 ];
 const STEP: Duration = Duration::from_micros(500);
+const CALL: Side = Side::Accepted(0);
 const DELAY: Duration = Duration::from_millis(2);
 const PACKETS: u64 = 500;
 const BODY_BYTES: usize = 20_000;
@@ -131,13 +132,17 @@ impl Bench {
     }
 
     fn carry(&mut self, from: NodeId, output: Output) {
-        let (Output::Dial(to) | Output::Keep(to) | Output::Close(to) | Output::Send(to, _)) = output;
+        let (to, side) = match output {
+            Output::Dial(to) => (to, Side::Dialled),
+            Output::Keep(own) | Output::Close(own) | Output::Send(own, _) => (own.peer, own.side),
+        };
+        let far_end = Connection { peer: from, side: if side == Side::Dialled { CALL } else { Side::Dialled } };
         let middle = if [from.min(to), from.max(to)] == [R[1], R[2]] { self.middle } else { Middle::Healthy };
         match (output, middle) {
             (_, Middle::Cut) | (Output::Keep(_) | Output::Close(_), _) => {}
             (Output::Dial(_), _) => {
-                self.deliver(self.now + DELAY, from, Input::Connected(to));
-                self.deliver(self.now + DELAY, to, Input::Connected(from));
+                self.deliver(self.now + DELAY, from, Input::Connected(Connection::dialled(to)));
+                self.deliver(self.now + DELAY, to, Input::Connected(far_end));
             }
             (Output::Send(_, transmit), middle) => {
                 let (frame, mut leaves_at) = (Bytes::from([transmit.head, transmit.body].concat()), self.now);
@@ -147,7 +152,7 @@ impl Bench {
                     self.middle_busy_until = leaves_at;
                 }
                 self.by_detour += u64::from(from == R[3]) * u64::from(transmit.payload_bytes);
-                self.deliver(leaves_at + DELAY, to, Input::Frame(from, frame));
+                self.deliver(leaves_at + DELAY, to, Input::Frame(far_end, frame));
             }
         }
     }
@@ -155,10 +160,12 @@ impl Bench {
     /// Drops the connection with all that is under way on it, as the layer below does when its queues are too long.
     fn hang_up(&mut self, ends: [NodeId; 2]) {
         self.under_way.retain(
-            |_, (to, input)| !matches!(input, Input::Frame(from, _) if ends.contains(from) && ends.contains(to)),
+            |_, (to, input)| !matches!(input, Input::Frame(from, _) if ends.contains(&from.peer) && ends.contains(to)),
         );
-        self.deliver(self.now, ends[0], Input::Disconnected(ends[1]));
-        self.deliver(self.now, ends[1], Input::Disconnected(ends[0]));
+        for side in [Side::Dialled, CALL] {
+            self.deliver(self.now, ends[0], Input::Disconnected(Connection { peer: ends[1], side }));
+            self.deliver(self.now, ends[1], Input::Disconnected(Connection { peer: ends[0], side }));
+        }
     }
 
     fn deliver(&mut self, at: Instant, node: NodeId, input: Input) {

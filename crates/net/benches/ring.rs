@@ -9,7 +9,7 @@ use std::{fs, thread};
 
 use bytes::Bytes;
 use scree_base::{Authority, Instant, NodeId, SecretKey, Topology};
-use scree_mesh::{Input, Machine, Output, Transmit};
+use scree_mesh::{Connection, Input, Machine, Output, Transmit};
 use scree_net::{EventLoop, Handle, Identity, Tcp};
 
 const RELAYS: u32 = 6;
@@ -71,7 +71,10 @@ struct Forwarder {
 impl Forwarder {
     fn pass(&mut self, body: Bytes) {
         self.passed += 1;
-        self.outputs.push_back(Output::Send(self.next, Transmit { head: Bytes::new(), body, payload_bytes: 0 }));
+        self.outputs.push_back(Output::Send(
+            Connection::dialled(self.next),
+            Transmit { head: Bytes::new(), body, payload_bytes: 0 },
+        ));
     }
 }
 

@@ -10,9 +10,8 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 use std::{io, mem};
 
-use scree_base::NodeId;
 use scree_mesh::limits::{PACKET_DATA_BYTES_MAX, TIMED_BYTES_MIN};
-use scree_mesh::{Input, Output};
+use scree_mesh::{Connection, Input, Output, Side};
 
 use crate::network::Transport;
 use crate::{Identity, Network};
@@ -69,8 +68,8 @@ struct Worker<L> {
     shared: Arc<Shared>,
     /// How many inputs there have been.
     told: u64,
-    /// Which of them announced each neighbour's latest connection.
-    connected_as: BTreeMap<NodeId, u64>,
+    /// Which of them announced the latest connection dialled to each neighbour.
+    connected_as: BTreeMap<Connection, u64>,
 }
 
 impl<N: Network> Network for Apart<N> {
@@ -200,8 +199,8 @@ impl<L: Transport> Worker<L> {
 
     /// What the machine meant for a connection must not happen to the next one, of which it has yet to hear.
     fn is_outdated(&self, output: &Output, heard: u64) -> bool {
-        let (Output::Send(peer, _) | Output::Close(peer)) = output else { return false };
-        self.connected_as.get(peer).is_some_and(|&told| heard < told)
+        let (Output::Send(to, _) | Output::Close(to)) = output else { return false };
+        self.connected_as.get(to).is_some_and(|&told| heard < told)
     }
 
     fn look(&mut self) -> io::Result<()> {
@@ -215,8 +214,8 @@ impl<L: Transport> Worker<L> {
         let (now, mut inputs) = (self.links.wait(deadline)?, Vec::new());
         self.links.receive(now, |input| {
             self.told += 1;
-            if let Input::Connected(peer) = input {
-                self.connected_as.insert(peer, self.told);
+            if let Input::Connected(dialled @ Connection { side: Side::Dialled, .. }) = input {
+                self.connected_as.insert(dialled, self.told);
             }
             inputs.push(input);
         });
@@ -269,6 +268,8 @@ impl Tray {
 mod tests {
     use std::sync::mpsc;
 
+    use scree_base::NodeId;
+
     use super::*;
 
     /// Stands in for the connections.
@@ -318,7 +319,8 @@ mod tests {
 
     #[test]
     fn an_order_does_not_reach_a_connection_that_is_newer_than_it() {
-        let ((mut links, input, output), [renewed, steady]) = (start(None), [0, 1].map(NodeId::relay));
+        let ((mut links, input, output), [renewed, steady]) =
+            (start(None), [0, 1].map(NodeId::relay).map(Connection::dialled));
         input.send(Input::Connected(renewed)).unwrap();
         let now = links.wait(None).unwrap();
         order(&mut links, Output::Close(renewed));
@@ -336,7 +338,7 @@ mod tests {
     fn a_machine_that_falls_behind_stops_the_reading_and_not_the_writing() {
         let ((mut links, input, output), peer) = (start(None), NodeId::relay(0));
         let (bound, mut turns) = (UNHEARD_BYTES_MAX / INPUT_OVERHEAD_BYTES, Vec::new());
-        (0..3 * bound).for_each(|_| input.send(Input::Disconnected(peer)).unwrap());
+        (0..3 * bound).for_each(|_| input.send(Input::Disconnected(Connection::dialled(peer))).unwrap());
         for _ in 0..3 {
             drop(links.shared.for_machine.wait_while(links.shared.lock(), |tray| !tray.is_full()));
             order(&mut links, Output::Dial(peer));
@@ -351,7 +353,7 @@ mod tests {
     #[test]
     fn a_timeout_does_not_overtake_what_has_reached_the_connections() {
         let (mut links, input, _output) = start(Some(Arc::default()));
-        input.send(Input::Connected(NodeId::relay(0))).unwrap();
+        input.send(Input::Connected(Connection::dialled(NodeId::relay(0)))).unwrap();
         let now = links.wait(Some(Instant::now())).unwrap();
         links.receive(now, drop);
         assert_eq!(links.heard, 1);

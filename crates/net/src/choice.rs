@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use scree_base::NodeId;
+use scree_mesh::{Connection, Side};
 
 use crate::loss::{LossRate, Path, SEGMENT_BYTES};
 
@@ -21,7 +22,7 @@ const FALLBACK_AFTER: Duration = Duration::from_secs(1);
 const MOVE_PAUSE_MIN: Duration = Duration::from_millis(250);
 const MOVE_DOUBLINGS_MAX: u32 = 8;
 
-/// Where a link has both, the greater stays.
+/// Where dials over both get through, the greater stays.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Carrier {
     Tcp,
@@ -43,11 +44,17 @@ struct Record {
     path: Option<Path>,
     proved_lossy: Option<Duration>,
     hearsay_until: Duration,
-    /// Of the latest connection.
+    /// Of the latest connection that we dialled.
     carrier: Option<Carrier>,
     dialling_since: Option<Duration>,
-    next_move: Duration,
-    failed_moves: u32,
+    /// Of our own connection, and of the neighbour's calls.
+    moves: [Moves; 2],
+}
+
+#[derive(Default)]
+struct Moves {
+    next_at: Duration,
+    failed: u32,
 }
 
 impl Choice {
@@ -78,15 +85,23 @@ impl Choice {
         }
     }
 
-    pub fn handle_connected(&mut self, now: Duration, peer: NodeId, carrier: Carrier) {
+    /// A call says nothing of what to dial with, since it may be a thief's.
+    pub fn handle_connected(&mut self, now: Duration, Connection { peer, side }: Connection, carrier: Carrier) {
         let record = self.record(peer);
-        (record.carrier, record.dialling_since) = (Some(carrier), None);
         if carrier == Carrier::Quic {
-            (record.failed_moves, record.loss.segment_bytes) = (0, SEGMENT_BYTES);
-            if record.hearsay_until <= now {
-                record.hearsay_until = now + HEARSAY_MEMORY;
+            (record.moves(side).failed, record.loss.segment_bytes) = (0, SEGMENT_BYTES);
+        }
+        if side == Side::Dialled {
+            (record.carrier, record.dialling_since) = (Some(carrier), None);
+            if carrier == Carrier::Quic && record.hearsay_until <= now {
+                self.handle_request(now, peer);
             }
         }
+    }
+
+    /// The neighbour that we dialled asks to be called over QUIC. Only the reader of a stream sees its losses.
+    pub fn handle_request(&mut self, now: Duration, peer: NodeId) {
+        self.record(peer).hearsay_until = now + HEARSAY_MEMORY;
     }
 
     /// What to call a neighbour with. Where both get through, QUIC stays.
@@ -103,13 +118,14 @@ impl Choice {
         }
     }
 
-    /// Whether to call over QUIC a neighbour that has just spoken over TCP. If so, the call counts as made.
-    pub fn start_move(&mut self, now: Duration, peer: NodeId) -> bool {
-        let due = self.suspects(now, peer) && self.record(peer).next_move <= now;
+    /// Whether to move a TCP connection that has just brought a frame: our own by dialling over QUIC, and a call by
+    /// asking for that. If so, the attempt counts as made.
+    pub fn start_move(&mut self, now: Duration, Connection { peer, side }: Connection) -> bool {
+        let (suspect, moves) = (self.suspects(now, peer), self.record(peer).moves(side));
+        let due = suspect && moves.next_at <= now;
         if due {
-            let record = self.record(peer);
-            record.next_move = now + MOVE_PAUSE_MIN * (1 << record.failed_moves);
-            record.failed_moves = MOVE_DOUBLINGS_MAX.min(record.failed_moves + 1);
+            moves.next_at = now + MOVE_PAUSE_MIN * (1 << moves.failed);
+            moves.failed = MOVE_DOUBLINGS_MAX.min(moves.failed + 1);
         }
         due
     }
@@ -124,6 +140,10 @@ impl Choice {
 }
 
 impl Record {
+    fn moves(&mut self, side: Side) -> &mut Moves {
+        &mut self.moves[usize::from(side != Side::Dialled)]
+    }
+
     fn proved_lossy_within(&self, now: Duration, span: Duration) -> bool {
         self.proved_lossy.is_some_and(|at| now < at + span)
     }
@@ -148,7 +168,10 @@ mod tests {
             for peer in PEERS {
                 choice.handle_loss(now, peer);
                 choice.handle_frame(peer, 15_000_000);
-                assert_eq!((choice.start_move(now, peer), choice.dial(now, peer)), (false, &[Tcp][..]));
+                assert_eq!(
+                    (choice.start_move(now, Connection::dialled(peer)), choice.dial(now, peer)),
+                    (false, &[Tcp][..])
+                );
             }
         }
     }
@@ -161,7 +184,7 @@ mod tests {
         (1..).map(|count| pause * count).take_while(|now| now.as_secs() < 60).any(|now| {
             choice.handle_frame(peer, segment_bytes * every);
             choice.handle_tcp_loss(now, peer, path);
-            choice.start_move(now, peer)
+            choice.start_move(now, Connection::dialled(peer))
         })
     }
 
@@ -176,7 +199,7 @@ mod tests {
         let mut choice = Choice::default();
         lose_steadily(&mut choice, START, PEERS[0]);
         choice.handle_loss(START, PEERS[1]);
-        assert_eq!(PEERS.map(|peer| choice.start_move(START, peer)), [true, false, false]);
+        assert_eq!(PEERS.map(|peer| choice.start_move(START, Connection::dialled(peer))), [true, false, false]);
         lose_steadily(&mut choice, START + 2 * COINCIDENCE, PEERS[1]);
         assert_eq!(choice.dial(START + 2 * COINCIDENCE, PEERS[2]), [Tcp]);
     }
@@ -184,16 +207,17 @@ mod tests {
     #[test]
     fn two_lossy_links_move_all_for_a_time() {
         let mut choice = Choice::default();
-        assert_eq!(PEERS.map(|peer| choice.start_move(START, peer)), [false; 3]);
+        assert_eq!(PEERS.map(|peer| choice.start_move(START, Connection::dialled(peer))), [false; 3]);
         PEERS[..2].iter().for_each(|&peer| lose_steadily(&mut choice, START, peer));
-        assert_eq!(PEERS.map(|peer| choice.start_move(START, peer)), [true; 3]);
+        assert_eq!(PEERS.map(|peer| choice.start_move(START, Connection::dialled(peer))), [true; 3]);
         assert_eq!(PEERS.map(|peer| choice.dial(START + LOSS_MEMORY, peer)), [[Tcp]; 3]);
     }
 
     #[test]
     fn calls_from_neighbours_move_no_other_link() {
         let mut choice = Choice::default();
-        PEERS[..2].iter().for_each(|&peer| choice.handle_connected(START, peer, Quic));
+        PEERS[..2].iter().for_each(|&peer| choice.handle_connected(START, Connection::dialled(peer), Quic));
+        choice.handle_connected(START, *Connection::calls(PEERS[2]).start(), Quic);
         assert_eq!(PEERS.map(|peer| choice.dial(START, peer)), [[Quic], [Quic], [Tcp]]);
         assert_eq!(choice.dial(START + HEARSAY_MEMORY, PEERS[0]), [Tcp]);
     }
@@ -202,11 +226,11 @@ mod tests {
     fn where_udp_is_blocked_tcp_is_dialled_and_quic_ever_less() {
         let (mut choice, peer) = (Choice::default(), PEERS[0]);
         lose_steadily(&mut choice, START, peer);
-        choice.handle_connected(START, peer, Quic);
+        choice.handle_connected(START, Connection::dialled(peer), Quic);
         assert_eq!(choice.dial(START, peer), [Quic]);
         assert_eq!(choice.dial(START + FALLBACK_AFTER, peer), [Quic, Tcp]);
-        choice.handle_connected(START + FALLBACK_AFTER, peer, Tcp);
+        choice.handle_connected(START + FALLBACK_AFTER, Connection::dialled(peer), Tcp);
         let minute = (2000..62_000).map(Duration::from_millis);
-        assert_eq!(minute.filter(|&now| choice.start_move(now, peer)).count(), 8);
+        assert_eq!(minute.filter(|&now| choice.start_move(now, Connection::dialled(peer))).count(), 8);
     }
 }

@@ -1,21 +1,23 @@
 //! TCP and QUIC side by side. To the machine, a link that moves from one to the other has been dialled anew.
 //!
-//! A neighbour has a connection on one of them at most. QUIC's replaces TCP's and ends its attempts. TCP's, which shows
-//! that the neighbour has given up on QUIC, replaces only the connection. So calls that cross settle on QUIC.
+//! Only the dialler can move a connection, and it is mostly the callee that sees the loss. So the callee asks for it.
 
 use std::collections::BTreeMap;
-use std::io;
 use std::task::Waker;
 use std::time::{Duration, Instant};
+use std::{io, iter};
 
+use bytes::Bytes;
 use scree_base::NodeId;
-use scree_mesh::{Input, Output};
+use scree_mesh::{Connection, Input, Output, Side, Transmit};
 
 use crate::links::Links;
 use crate::network::Transport;
 use crate::quic::Quic;
-use crate::{Carrier, Choice, Datagrams, Disorder, Identity, Network, Wire};
+use crate::{Carrier, Choice, Datagrams, Disorder, Identity, Network, Peers, Wire};
 
+/// The frame by which a callee asks to be called over QUIC. None of the machine's begins with this byte.
+const MOVE_REQUEST: &[u8] = b"\xffquic";
 /// How often the kernel is asked about a connection that is in use.
 const LOOK_GAP: Duration = Duration::from_millis(10);
 
@@ -27,16 +29,19 @@ pub struct Dual<W, D> {
 }
 
 pub struct DualLinks<W, D> {
+    peers: Peers,
     tcp: Links<W>,
     quic: Quic<D>,
     only: Option<Carrier>,
     choice: Choice,
     start: Instant,
-    looks: BTreeMap<NodeId, Look>,
-    speakers: Vec<NodeId>,
+    looks: BTreeMap<Connection, Look>,
+    speakers: Vec<Connection>,
+    /// Neighbours that have asked for QUIC.
+    requests: Vec<NodeId>,
 }
 
-/// What the kernel last said of a neighbour's TCP connection.
+/// What the kernel last said of a TCP connection.
 struct Look {
     early_segments: u32,
     next_at: Instant,
@@ -47,6 +52,7 @@ impl<W: Wire, D: Datagrams> Network for Dual<W, D> {
 
     fn into_links(self, identity: Identity) -> DualLinks<W, D> {
         DualLinks {
+            peers: Peers::new(identity.charter.node),
             tcp: Links::new(self.wire, identity.clone()),
             quic: Quic::new(self.datagrams, identity),
             only: self.only,
@@ -54,6 +60,7 @@ impl<W: Wire, D: Datagrams> Network for Dual<W, D> {
             start: Instant::now(),
             looks: BTreeMap::new(),
             speakers: Vec::new(),
+            requests: Vec::new(),
         }
     }
 }
@@ -64,36 +71,39 @@ impl<W: Wire, D: Datagrams> Transport for DualLinks<W, D> {
     }
 
     fn wait(&mut self, deadline: Option<Instant>) -> io::Result<Instant> {
-        self.tcp.wait(deadline.into_iter().chain(self.quic.next_at()).min())
+        let deadline = [deadline, self.peers.next_at(), self.quic.next_at()].into_iter().flatten().min();
+        self.tcp.wait(&mut self.peers, deadline)
     }
 
     fn receive(&mut self, now: Instant, mut deliver: impl FnMut(Input)) {
+        self.peers.sweep(now);
         self.receive_quic(now, &mut deliver);
         self.receive_tcp(now, &mut deliver);
     }
 
     fn handle_output(&mut self, now: Instant, output: Output) {
         match output {
-            Output::Send(node, transmit) if self.quic.is_connected(node) => self.quic.send(node, transmit),
-            Output::Send(..) => self.tcp.handle_output(now, output),
+            Output::Send(connection, transmit) => self.send(now, connection, transmit),
             Output::Dial(node) => self.dial(now, node),
-            Output::Keep(node) => {
-                self.quic.keep(now, node);
-                self.tcp.handle_output(now, output);
-            }
-            Output::Close(node) => {
-                self.quic.hang_up(node);
-                self.tcp.handle_output(now, output);
+            Output::Keep(connection) => self.peers.keep(now, connection),
+            Output::Close(connection) => {
+                tracing::debug!("gave up a connection to {}", connection.peer);
+                if let Some((Carrier::Tcp, socket)) = self.peers.socket(connection) {
+                    self.tcp.reset(socket);
+                }
+                self.peers.hang_up(connection);
+                self.looks.remove(&connection);
             }
         }
     }
 
     fn flush(&mut self) {
-        self.tcp.flush();
-        self.quic.flush();
+        self.tcp.flush(&mut self.peers);
+        self.quic.flush(&mut self.peers);
     }
 
     fn reload(&mut self, identity: Identity) {
+        self.peers.close_all(|node| !identity.keeps(&self.tcp.identity, node));
         self.tcp.reload(identity.clone());
         self.quic.reload(identity);
     }
@@ -101,69 +111,87 @@ impl<W: Wire, D: Datagrams> Transport for DualLinks<W, D> {
 
 impl<W: Wire, D: Datagrams> DualLinks<W, D> {
     fn receive_quic(&mut self, now: Instant, deliver: &mut impl FnMut(Input)) {
-        for node in self.quic.receive(now) {
+        for node in self.quic.receive(&mut self.peers, now) {
             self.choice.handle_loss(now - self.start, node);
         }
-        while let Some(input) = self.quic.poll_input() {
+        for input in iter::from_fn(|| self.peers.poll_input()) {
             match input {
-                Input::Connected(node) => {
-                    self.choice.handle_connected(now - self.start, node, Carrier::Quic);
-                    self.tcp.abandon(node);
+                Input::Connected(connection) => {
+                    self.choice.handle_connected(now - self.start, connection, Carrier::Quic);
                 }
-                Input::Frame(node, ref frame) => self.choice.handle_frame(node, frame.len()),
-                _ => {}
+                Input::Frame(from, ref frame) => self.choice.handle_frame(from.peer, frame.len()),
+                Input::Disconnected(connection) => drop(self.looks.remove(&connection)),
             }
             deliver(input);
         }
     }
 
     fn receive_tcp(&mut self, now: Instant, deliver: &mut impl FnMut(Input)) {
-        self.tcp.receive(now, |input| {
+        self.tcp.receive(&mut self.peers, now, |input| {
             match input {
-                Input::Connected(node) => {
-                    self.choice.handle_connected(now - self.start, node, Carrier::Tcp);
-                    self.quic.hang_up(node);
-                    self.looks.remove(&node);
+                Input::Connected(connection) => {
+                    self.choice.handle_connected(now - self.start, connection, Carrier::Tcp);
+                    self.looks.remove(&connection);
                 }
-                Input::Frame(node, ref frame) => {
-                    self.choice.handle_frame(node, frame.len());
-                    self.speakers.push(node);
+                Input::Frame(Connection { peer, side: Side::Dialled }, frame) if frame == MOVE_REQUEST => {
+                    return self.requests.push(peer);
                 }
-                _ => {}
+                Input::Frame(from, ref frame) => {
+                    self.choice.handle_frame(from.peer, frame.len());
+                    self.speakers.push(from);
+                }
+                Input::Disconnected(connection) => drop(self.looks.remove(&connection)),
             }
             deliver(input);
         });
         self.speakers.dedup();
-        while let Some(node) = self.speakers.pop() {
-            self.look_for_loss(now, node);
+        while let Some(connection) = self.speakers.pop() {
+            self.look_for_loss(now, connection);
+        }
+        for node in self.requests.drain(..).filter(|_| self.only.is_none()) {
+            self.choice.handle_request(now - self.start, node);
+            self.quic.dial(&mut self.peers, now, node);
         }
     }
 
     /// Segments that arrive early show loss, and unlike retransmissions they do not come of an outage.
     /// How many there are tells only how much was under way, so any rise counts as one loss.
-    fn look_for_loss(&mut self, now: Instant, node: NodeId) {
-        let look = self.looks.entry(node).or_insert(Look { early_segments: 0, next_at: now });
-        if self.only.is_some() || now < look.next_at {
+    fn look_for_loss(&mut self, now: Instant, connection: Connection) {
+        let (None, Some((Carrier::Tcp, socket))) = (self.only, self.peers.socket(connection)) else { return };
+        let look = self.looks.entry(connection).or_insert(Look { early_segments: 0, next_at: now });
+        if now < look.next_at {
             return;
         }
-        let Some(Disorder { early_segments, path }) = self.tcp.disorder(node) else { return };
+        let Some(Disorder { early_segments, path }) = self.tcp.disorder(socket) else { return };
         if early_segments > look.early_segments {
-            self.choice.handle_tcp_loss(now - self.start, node, path);
+            self.choice.handle_tcp_loss(now - self.start, connection.peer, path);
         }
         *look = Look { early_segments, next_at: now + LOOK_GAP };
-        if self.choice.start_move(now - self.start, node) {
-            self.quic.dial(now, node);
+        if self.choice.start_move(now - self.start, connection) {
+            let request = Transmit { head: MOVE_REQUEST.into(), body: Bytes::new(), payload_bytes: 0 };
+            match connection.side {
+                Side::Dialled => self.quic.dial(&mut self.peers, now, connection.peer),
+                Side::Accepted(_) => self.send(now, connection, request),
+            }
+        }
+    }
+
+    fn send(&mut self, now: Instant, connection: Connection, transmit: Transmit) {
+        match self.peers.socket(connection) {
+            Some((Carrier::Tcp, socket)) => self.tcp.send(&mut self.peers, now, socket, transmit),
+            Some((Carrier::Quic, _)) => self.quic.send(&mut self.peers, connection, transmit),
+            None => {}
         }
     }
 
     fn dial(&mut self, now: Instant, node: NodeId) {
-        if self.quic.is_connected(node) {
+        if self.peers.socket(Connection::dialled(node)).is_some() {
             return;
         }
         for carrier in self.only.as_ref().map_or(self.choice.dial(now - self.start, node), std::slice::from_ref) {
             match carrier {
-                Carrier::Tcp => self.tcp.handle_output(now, Output::Dial(node)),
-                Carrier::Quic => self.quic.dial(now, node),
+                Carrier::Tcp => self.tcp.dial(&mut self.peers, now, node),
+                Carrier::Quic => self.quic.dial(&mut self.peers, now, node),
             }
         }
     }

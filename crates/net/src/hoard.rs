@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use scree_base::NodeId;
 use scree_mesh::limits::BUFFER_BYTES_MAX;
 
-use crate::links::connections_max;
+use crate::peers::neighbours_max;
 
 /// Most of it is usually the relay's own buffer, whose bytes the connections share. It does not grow with that buffer:
 /// a packet on a connection that is cut stays there, and is offered again.
@@ -36,7 +36,7 @@ impl Turnover {
 
     /// The greatest makes way. Those that keep to an equal share of what `node` may hold come last.
     pub fn staleness(&self, now: Instant, node: NodeId, held_bytes: usize) -> impl Ord + use<> {
-        let is_over_share = held_bytes > held_bytes_max(node) / connections_max(node);
+        let is_over_share = held_bytes > held_bytes_max(node) / neighbours_max(node);
         // The bits of a float that is not negative sort as the float does.
         (is_over_share, (held_bytes as f64 / (1.0 + self.get(now))).to_bits())
     }

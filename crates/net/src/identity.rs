@@ -9,7 +9,7 @@ use scree_base::{Charter, NodeId, PublicKey, SecretKey, Verified};
 pub struct Identity {
     pub charter: Verified<Charter>,
     pub key: SecretKey,
-    /// Where each neighbour listens. An address is only a hint: the key decides who answered.
+    /// Where each neighbour listens. Packets go only there, and only if the neighbour's key answers.
     pub addresses: BTreeMap<NodeId, SocketAddr>,
 }
 

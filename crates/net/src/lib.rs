@@ -2,13 +2,13 @@
 //!
 //! From the bottom: a [`Wire`] moves bytes, TLS proves who is at the other end, frames are cut from the plaintext,
 //! and the [`EventLoop`] hands them to the machine. On links that lose packets, [`Dual`] has QUIC stand in for the
-//! first two.
+//! first two. [`Peers`] decides, for both, which sockets are kept.
 
 mod alarm;
 mod apart;
 mod choice;
 mod connection;
-mod crowd;
+mod cookie;
 mod dual;
 mod event_loop;
 mod frame;
@@ -18,6 +18,7 @@ mod links;
 mod loss;
 mod network;
 mod peer;
+mod peers;
 mod preamble;
 pub mod quic;
 mod rate;
@@ -29,13 +30,14 @@ mod wire;
 
 pub use apart::Apart;
 pub use choice::{Carrier, Choice};
+pub use cookie::Cookie;
 pub use dual::Dual;
 pub use event_loop::{Clock, EventLoop, Handle};
 pub use frame::{Deframer, FrameError};
 pub use identity::Identity;
-pub use links::RELAY_CONNECTIONS_MAX;
 pub use loss::Path;
 pub use network::Network;
+pub use peers::{Peers, RELAY_NEIGHBOURS_MAX};
 pub use preamble::{PREAMBLE_BYTES, Preambles, Stranger};
 pub use tcp::Tcp;
 pub use tls::Tls;

@@ -6,10 +6,10 @@ use std::time::Instant;
 
 use scree_mesh::{Input, Output};
 
-use crate::links::Links;
-use crate::{Identity, Wire};
+use crate::dual::DualLinks;
+use crate::{Carrier, Dual, Identity, Wire};
 
-/// Any [`Wire`], with TLS on top, or a [`crate::Dual`] that has QUIC as well.
+/// Any [`Wire`], with TLS on top, or a [`Dual`] that has QUIC as well.
 pub trait Network {
     type Links: Transport;
 
@@ -33,9 +33,9 @@ pub trait Transport: Send + 'static {
 }
 
 impl<W: Wire> Network for W {
-    type Links = Links<W>;
+    type Links = DualLinks<W, ()>;
 
-    fn into_links(self, identity: Identity) -> Links<W> {
-        Links::new(self, identity)
+    fn into_links(self, identity: Identity) -> DualLinks<W, ()> {
+        Dual { wire: self, datagrams: (), only: Some(Carrier::Tcp) }.into_links(identity)
     }
 }

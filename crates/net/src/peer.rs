@@ -1,18 +1,19 @@
-//! Which of the sockets to one neighbour is the connection, and when to try another.
+//! The sockets under one neighbour's name: the connection that we dialled, its calls, and attempts at either.
 //!
-//! Both ends may dial, several times over, and must settle on one socket without spending a round trip on it. A dialler
-//! finishes its handshake before the callee can. So whoever adopts a socket drops its own other attempts, which the far
-//! end can then never adopt. That leaves the case where each end has just finished its own call: the lower name drops
-//! the other's, and the higher name lets the other's replace its own.
+//! A dialler may try several times over, and both ends must settle on one socket without spending a round trip on it.
+//! A dialler finishes its handshake before the callee can. So it drops its other attempts, which the callee can then
+//! never adopt. A call replaces only one with the same cookie: any other may be the true neighbour's.
 
 use std::time::{Duration, Instant};
 
-use scree_mesh::limits::{DIAL_PRECEDENCE, KEEP_TIME};
+use scree_mesh::Side;
+use scree_mesh::limits::DIAL_PRECEDENCE;
 
-use crate::SocketId;
+use crate::cookie::Voucher;
 use crate::rate::RateLimit;
+use crate::{Carrier, Cookie, SocketId};
 
-/// In each direction. At ten dials a second, enough for the two round trips of a handshake over a 300 ms link.
+/// Of each [`Class`]. At ten dials a second, enough for the two round trips of a handshake over a 300 ms link.
 const ATTEMPTS_MAX: usize = 8;
 /// The oldest attempts are left to finish, or a link slower than that could never connect.
 const ATTEMPTS_SPARED: usize = 2;
@@ -22,165 +23,287 @@ const ROUND_TRIP_MAX: Duration = Duration::from_micros(312_500);
 /// Twice the pace of an honest dialler. At under a millisecond each, a neighbour can claim 2% of a core.
 pub(crate) const HANDSHAKE_GAP: Duration = Duration::from_millis(50);
 const HANDSHAKE_BURST: u32 = 2 * ATTEMPTS_MAX as u32;
+/// A neighbour that has restarted need not wait for an inquiry to end its old call.
+const CALLS_MAX: usize = 2;
+/// A relay that was corrupt for a while leaves the gang its neighbours' cookies.
+const COOKIE_AGE_MAX: Duration = Duration::from_secs(30);
+/// For this long after a voucher came, calls that do not match it get no handshake.
+const VOUCHER_FRESH_TIME: Duration = Duration::from_secs(1);
 
+pub(crate) type Socket = (Carrier, SocketId);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Purpose {
+    Dial,
+    Inquiry,
+    Call(Cookie),
+}
+
+/// Attempts compete only within one class and carrier.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Direction {
-    Dialled,
-    Accepted,
+pub(crate) enum Class {
+    Dial,
+    Inquiry,
+    Call { is_vouched: bool },
 }
 
 pub(crate) struct Peer {
-    pub connection: Option<SocketId>,
     /// The earliest makes way: when it last called, or somewhat after it was last dialled or kept.
     pub rank: Instant,
-    kept_until: Instant,
+    /// For the link as a whole.
+    pub kept_until: Instant,
+    pub inquire_again_at: Instant,
     /// Oldest first.
-    attempts: Vec<Attempt>,
-    we_break_ties: bool,
-    /// As in [`RateLimit`], but the gap that a call costs depends on the crowd.
-    calls_paid_until: Instant,
-    dials: RateLimit,
+    pub connections: Vec<Open>,
+    /// Oldest first.
+    pub attempts: Vec<Attempt>,
+    /// Ours, and when it was drawn.
+    cookie: (Cookie, Instant),
+    /// The neighbour's, and when it came.
+    voucher: Option<(Voucher, Instant)>,
+    /// By carrier, and by whether the calls are vouched for.
+    calls: [[RateLimit; 2]; 2],
+    /// By carrier.
+    dials: [RateLimit; 2],
 }
 
-struct Attempt {
-    socket: SocketId,
-    direction: Direction,
+pub(crate) struct Open {
+    pub socket: Socket,
+    pub side: Side,
+    pub kept_until: Instant,
+    purpose: Purpose,
+    since: Instant,
+}
+
+pub(crate) struct Attempt {
+    pub socket: Socket,
+    pub purpose: Purpose,
+    pub class: Class,
     started: Instant,
     /// Known once our dial has got through, which took one round trip. The handshake takes one more.
     answer_due: Option<Instant>,
 }
 
 impl Peer {
-    pub fn new(now: Instant, we_break_ties: bool) -> Peer {
+    pub fn new(now: Instant) -> Peer {
+        const LIMIT: RateLimit = RateLimit::new(HANDSHAKE_GAP, HANDSHAKE_BURST);
         Peer {
-            connection: None,
             rank: now,
             kept_until: now,
+            inquire_again_at: now,
+            connections: Vec::new(),
             attempts: Vec::new(),
-            we_break_ties,
-            calls_paid_until: now,
-            dials: RateLimit::new(HANDSHAKE_GAP, HANDSHAKE_BURST),
+            cookie: (Cookie::draw(), now),
+            voucher: None,
+            calls: [[LIMIT; 2], [LIMIT; 2]],
+            dials: [LIMIT; 2],
         }
     }
 
-    pub fn keep(&mut self, now: Instant) {
-        (self.rank, self.kept_until) = (now + KEEP_TIME, now + KEEP_TIME);
+    pub fn connection(&self, side: Side) -> Option<&Open> {
+        self.connections.iter().find(|open| open.side == side)
     }
 
-    pub fn is_kept(&self, now: Instant) -> bool {
-        now < self.kept_until
+    /// It stays the same for as long as the connection that was dialled with it.
+    pub fn cookie(&mut self, now: Instant) -> Cookie {
+        if self.connection(Side::Dialled).is_none() && now >= self.cookie.1 + COOKIE_AGE_MAX {
+            self.cookie = (Cookie::draw(), now);
+        }
+        self.cookie.0
     }
 
-    /// A silent attempt is no reason to wait: after an outage TCP's back-off keeps it silent for another second.
-    pub fn may_dial(&mut self, now: Instant) -> bool {
-        let progressing = self.attempts.iter().any(|attempt| attempt.answer_due.is_some_and(|due| now < due));
-        self.connection.is_none() && !progressing && self.dials.allows(now)
+    /// Only a move from TCP to QUIC replaces a connection that stands. A silent attempt is no reason to wait: after an
+    /// outage TCP's back-off keeps it silent for another second.
+    pub fn may_dial(&mut self, now: Instant, carrier: Carrier) -> bool {
+        let progressing = self.alike(carrier, Class::Dial).any(|dial| dial.answer_due.is_some_and(|due| now < due));
+        let present = self.connection(Side::Dialled).map(|open| open.socket.0);
+        // A call over QUIC and its answers take up to 10 KB. Ten a second would keep a narrow link too full for any.
+        let is_due = !progressing && (carrier == Carrier::Tcp || self.has_backed_off(now, carrier));
+        present < Some(carrier) && is_due && self.dials[carrier as usize].allows(now)
     }
 
-    /// Whether the dials that are under way have waited as long again as they took to make.
-    pub fn has_backed_off(&self, now: Instant) -> bool {
-        let dials = || self.attempts.iter().filter(|attempt| attempt.direction == Direction::Dialled);
-        let span = dials().next().zip(dials().next_back());
-        span.is_none_or(|(first, last)| now - last.started >= last.started - first.started)
+    pub fn is_vouched(&self, cookie: Cookie) -> bool {
+        self.voucher.is_some_and(|(voucher, _)| voucher == cookie.voucher())
     }
 
-    pub fn may_call(&self, now: Instant) -> bool {
-        self.calls_paid_until < now + HANDSHAKE_GAP * HANDSHAKE_BURST
+    /// Whether the neighbour has just vouched for another.
+    pub fn is_disowned(&self, now: Instant, cookie: Cookie) -> bool {
+        self.voucher.is_some_and(|(_, at)| now < at + VOUCHER_FRESH_TIME) && !self.is_vouched(cookie)
     }
 
-    pub fn note_call(&mut self, now: Instant, gap: Duration) {
-        self.calls_paid_until = self.calls_paid_until.max(now) + gap;
-        self.rank = self.rank.max(now);
+    /// The calls that have been let in under other cookies.
+    pub fn rivals(&self, cookie: Cookie) -> impl Iterator<Item = Socket> {
+        self.calls().filter(move |&(_, other)| other != cookie).map(|(socket, _)| socket)
+    }
+
+    pub fn allowance(&mut self, carrier: Carrier, is_vouched: bool) -> &mut RateLimit {
+        &mut self.calls[carrier as usize][usize::from(is_vouched)]
+    }
+
+    /// Returns the sockets that this ends: the inquiries, and the calls that are not the neighbour's.
+    pub fn handle_voucher(&mut self, now: Instant, voucher: Voucher) -> Vec<Socket> {
+        self.voucher = Some((voucher, now));
+        for index in 0..self.attempts.len() {
+            self.attempts[index].class = self.class(self.attempts[index].purpose);
+        }
+        let disowned = self.calls().filter(|&(_, cookie)| !self.is_vouched(cookie)).map(|(socket, _)| socket);
+        self.alike(Carrier::Tcp, Class::Inquiry).map(|inquiry| inquiry.socket).chain(disowned).collect()
     }
 
     /// Oldest first.
-    pub fn attempts(&self) -> impl ExactSizeIterator<Item = SocketId> {
-        self.attempts.iter().map(|attempt| attempt.socket)
+    pub fn alike(&self, carrier: Carrier, class: Class) -> impl DoubleEndedIterator<Item = &Attempt> {
+        self.attempts.iter().filter(move |attempt| (attempt.socket.0, attempt.class) == (carrier, class))
     }
 
     /// Returns the attempt that has to make way, if any.
-    pub fn begin(&mut self, now: Instant, socket: SocketId, direction: Direction) -> Option<SocketId> {
-        if direction == Direction::Dialled {
+    pub fn begin(&mut self, now: Instant, socket: Socket, purpose: Purpose) -> Option<Socket> {
+        if purpose == Purpose::Dial {
             self.rank = self.rank.max(now + DIAL_PRECEDENCE);
         }
-        self.attempts.push(Attempt { socket, direction, started: now, answer_due: None });
-        let alike = || self.attempts.iter().filter(|attempt| attempt.direction == direction);
-        alike().nth(ATTEMPTS_MAX).and(alike().nth(ATTEMPTS_SPARED)).map(|attempt| attempt.socket)
+        let class = self.class(purpose);
+        self.attempts.push(Attempt { socket, purpose, class, started: now, answer_due: None });
+        let nth = |place| self.alike(socket.0, class).nth(place);
+        nth(ATTEMPTS_MAX).and(nth(ATTEMPTS_SPARED)).map(|attempt| attempt.socket)
     }
 
-    pub fn note_writable(&mut self, now: Instant, socket: SocketId) {
-        let ours = |attempt: &&mut Attempt| attempt.socket == socket && attempt.direction == Direction::Dialled;
-        if let Some(attempt) = self.attempts.iter_mut().find(ours) {
+    pub fn note_writable(&mut self, now: Instant, socket: Socket) {
+        if let Some(attempt) = self.attempts.iter_mut().find(|attempt| attempt.socket == socket) {
             let round_trip = (now - attempt.started).min(ROUND_TRIP_MAX);
             attempt.answer_due.get_or_insert(now + round_trip * 3 / 2);
         }
     }
 
-    /// Makes an authenticated attempt the connection. Returns the sockets that it supersedes.
-    pub fn adopt(&mut self, socket: SocketId) -> Vec<SocketId> {
+    /// Makes an authenticated attempt a connection, if there is room. Returns the sockets that have to go.
+    pub fn adopt(&mut self, now: Instant, socket: Socket, number: u32) -> Vec<Socket> {
         let index = self.attempts.iter().position(|attempt| attempt.socket == socket).expect("it is an attempt");
-        let winner = self.attempts.remove(index);
-        let superseded = |(rank, other): &(usize, &Attempt)| match (winner.direction, other.direction) {
-            (_, Direction::Dialled) => true,
-            (Direction::Dialled, Direction::Accepted) => self.we_break_ties,
-            (Direction::Accepted, Direction::Accepted) => *rank < index,
+        let Attempt { purpose, class, .. } = self.attempts[index];
+        let mut replaced = self.connections.iter().find(|open| open.purpose == purpose);
+        if replaced.is_none() && purpose != Purpose::Dial && self.open_calls().count() == CALLS_MAX {
+            // A call has time to be vouched for. It gives way after that, in case no inquiry gets through.
+            let gives_way = |call: &&Open| class == VOUCHED || now >= call.since + ATTEMPT_AGE_MAX;
+            replaced = self.open_calls().rfind(|call| self.class(call.purpose) != VOUCHED).filter(gives_way);
+            if replaced.is_none() {
+                return vec![socket];
+            }
+        }
+        // Where both get through, QUIC stays. A later call may be the one that its dialler has kept.
+        let is_superseded = |&(place, other): &(usize, &Attempt)| {
+            let is_earlier = place < index || purpose == Purpose::Dial || other.socket.0 < socket.0;
+            place != index && other.purpose == purpose && other.socket.0 <= socket.0 && is_earlier
         };
-        let losers = self.attempts.iter().enumerate().filter(superseded).map(|(_, attempt)| attempt.socket);
-        losers.chain(self.connection.replace(socket)).collect()
+        let superseded = self.attempts.iter().enumerate().filter(is_superseded).map(|(_, other)| other.socket);
+        let losers = superseded.chain(replaced.map(|open| open.socket)).collect();
+        let side = if purpose == Purpose::Dial { Side::Dialled } else { Side::Accepted(number) };
+        self.attempts.remove(index);
+        self.connections.push(Open { socket, side, kept_until: now, purpose, since: now });
+        losers
     }
 
-    /// Returns whether it was the connection.
-    pub fn forget(&mut self, socket: SocketId) -> bool {
+    pub fn forget(&mut self, socket: Socket) {
         self.attempts.retain(|attempt| attempt.socket != socket);
-        self.connection.take_if(|connection| *connection == socket).is_some()
+        self.connections.retain(|open| open.socket != socket);
     }
 
-    pub fn expired(&self, now: Instant) -> impl Iterator<Item = SocketId> {
+    pub fn expired(&self, now: Instant) -> impl Iterator<Item = Socket> {
         let expired = move |attempt: &&Attempt| attempt.started + ATTEMPT_AGE_MAX <= now;
         self.attempts.iter().filter(expired).map(|attempt| attempt.socket)
     }
+
+    /// Whether the dials that are under way have waited as long again as they took to make.
+    fn has_backed_off(&self, now: Instant, carrier: Carrier) -> bool {
+        let dials = || self.alike(carrier, Class::Dial);
+        let span = dials().next().zip(dials().next_back());
+        span.is_none_or(|(first, last)| now - last.started >= last.started - first.started)
+    }
+
+    fn class(&self, purpose: Purpose) -> Class {
+        match purpose {
+            Purpose::Dial => Class::Dial,
+            Purpose::Inquiry => Class::Inquiry,
+            Purpose::Call(cookie) => Class::Call { is_vouched: self.is_vouched(cookie) },
+        }
+    }
+
+    fn open_calls(&self) -> impl DoubleEndedIterator<Item = &Open> {
+        self.connections.iter().filter(|open| open.side != Side::Dialled)
+    }
+
+    fn calls(&self) -> impl Iterator<Item = (Socket, Cookie)> {
+        let open = self.connections.iter().map(|open| (open.socket, open.purpose));
+        let all = open.chain(self.attempts.iter().map(|attempt| (attempt.socket, attempt.purpose)));
+        all.filter_map(
+            |(socket, purpose)| if let Purpose::Call(cookie) = purpose { Some((socket, cookie)) } else { None },
+        )
+    }
 }
+
+const VOUCHED: Class = Class::Call { is_vouched: true };
 
 #[cfg(test)]
 mod tests {
-    use super::Direction::{Accepted, Dialled};
+    use super::Carrier::{Quic, Tcp};
+    use super::Purpose::{Call, Dial};
     use super::*;
 
-    fn peer_with(we_break_ties: bool, attempts: &[Direction]) -> Peer {
-        let now = Instant::now();
-        let mut peer = Peer::new(now, we_break_ties);
-        for (index, &direction) in attempts.iter().enumerate() {
-            assert_eq!(peer.begin(now, SocketId(index), direction), None);
+    fn tcp(number: usize) -> Socket {
+        (Tcp, SocketId(number))
+    }
+
+    fn peer_with(now: Instant, attempts: &[Purpose]) -> Peer {
+        let mut peer = Peer::new(now);
+        for (index, &purpose) in attempts.iter().enumerate() {
+            assert_eq!(peer.begin(now, tcp(index), purpose), None);
         }
         peer
     }
 
     #[test]
-    fn crossed_calls_settle_on_that_of_the_lower_name() {
-        let (own, other) = (SocketId(0), SocketId(1));
-        let (mut lower, mut higher) = (peer_with(true, &[Dialled, Accepted]), peer_with(false, &[Dialled, Accepted]));
-        assert_eq!(lower.adopt(own), [other]);
-        assert_eq!(higher.adopt(own), []);
-        assert_eq!(higher.adopt(other), [own]);
+    fn a_call_replaces_only_earlier_ones_with_its_cookie() {
+        let (now, [own, other]) = (Instant::now(), [(); 2].map(|()| Call(Cookie::draw())));
+        let mut peer = peer_with(now, &[Dial, other, own, own, own]);
+        assert_eq!([0, 1].map(|number| peer.adopt(now, tcp(number), 0)), [[]; 2]);
+        assert_eq!(peer.adopt(now, tcp(3), 1), [tcp(2)]);
+        peer.forget(tcp(2));
+        assert_eq!(peer.adopt(now, tcp(4), 2), [tcp(3)]);
     }
 
     #[test]
-    fn a_late_call_cannot_replace_a_newer_one() {
-        assert_eq!(peer_with(true, &[Accepted; 3]).adopt(SocketId(1)), [SocketId(0)]);
+    fn a_third_call_gets_in_when_it_is_vouched_for_or_the_second_has_had_its_time() {
+        let (now, cookies) = (Instant::now(), [(); 3].map(|()| Cookie::draw()));
+        let full = || {
+            let mut peer = peer_with(now, &cookies.map(Call));
+            assert_eq!([0, 1].map(|number| peer.adopt(now, tcp(number), 0)), [[]; 2]);
+            peer
+        };
+        assert_eq!(full().adopt(now, tcp(2), 2), [tcp(2)]);
+        assert_eq!(full().adopt(now + ATTEMPT_AGE_MAX, tcp(2), 2), [tcp(1)]);
+        assert_eq!(full().handle_voucher(now, cookies[2].voucher()), [tcp(0), tcp(1)]);
+    }
+
+    #[test]
+    fn a_cookie_is_renewed_between_connections() {
+        let (now, later) = (Instant::now(), Instant::now() + 2 * COOKIE_AGE_MAX);
+        let mut peer = peer_with(now, &[Dial]);
+        let first = peer.cookie(now);
+        peer.adopt(now, tcp(0), 0);
+        assert_eq!(peer.cookie(later), first);
+        peer.forget(tcp(0));
+        assert_ne!(peer.cookie(later), first);
     }
 
     #[test]
     fn the_oldest_attempts_are_spared() {
-        let mut peer = peer_with(true, &[Dialled; ATTEMPTS_MAX]);
-        assert_eq!(peer.begin(Instant::now(), SocketId(99), Dialled), Some(SocketId(ATTEMPTS_SPARED)));
+        let mut peer = peer_with(Instant::now(), &[Dial; ATTEMPTS_MAX]);
+        assert_eq!(peer.begin(Instant::now(), tcp(99), Dial), Some(tcp(ATTEMPTS_SPARED)));
     }
 
     #[test]
     fn unanswered_dials_back_off() {
-        let (start, mut peer) = (Instant::now(), peer_with(true, &[]));
+        let start = Instant::now();
+        let mut peer = Peer::new(start);
         let mut dial = |tenths: u32| {
             let now = start + tenths * Duration::from_millis(100);
-            peer.has_backed_off(now).then(|| peer.begin(now, SocketId(tenths as usize), Dialled)).is_some()
+            peer.may_dial(now, Quic).then(|| peer.begin(now, (Quic, SocketId(tenths as usize)), Dial)).is_some()
         };
         assert!((0..40).filter(|&tenths| dial(tenths)).eq([0, 1, 2, 4, 8, 16, 32]));
     }
@@ -188,11 +311,10 @@ mod tests {
     #[test]
     fn only_an_attempt_that_progresses_holds_back_the_next() {
         let (start, round_trip) = (Instant::now(), Duration::from_millis(200));
-        let mut peer = Peer::new(start, true);
-        peer.begin(start, SocketId(0), Dialled);
-        assert!(peer.may_dial(start + round_trip / 2));
-        peer.note_writable(start + round_trip, SocketId(0));
-        assert!(!peer.may_dial(start + round_trip * 2));
-        assert!(peer.may_dial(start + round_trip * 3));
+        let mut peer = peer_with(start, &[Dial]);
+        assert!(peer.may_dial(start + round_trip / 2, Tcp));
+        peer.note_writable(start + round_trip, tcp(0));
+        assert!(!peer.may_dial(start + round_trip * 2, Tcp));
+        assert!(peer.may_dial(start + round_trip * 3, Tcp));
     }
 }

@@ -2,18 +2,19 @@
 //!
 //! They hold the caller's name and a pass that only the two ends of the link can derive. So a corrupt relay cannot use
 //! up the handshakes allowed to an honest one by calling in its name. An eavesdropper on the link can copy the pass,
-//! which is why it proves nothing: TLS does that.
+//! which is why it proves nothing: TLS does that. Last comes the caller's [`Cookie`].
 
 use std::collections::BTreeMap;
 
 use scree_base::{NodeId, decode, encode};
 use subtle::ConstantTimeEq;
 
-use crate::Identity;
+use crate::{Cookie, Identity};
 
 const MAGIC: [u8; 7] = *b"\0scree\0";
-const VERSION: u8 = 1;
-pub const PREAMBLE_BYTES: usize = MAGIC.len() + size_of::<u8>() + size_of::<NodeId>() + size_of::<Pass>();
+const VERSION: u8 = 2;
+pub const PREAMBLE_BYTES: usize =
+    MAGIC.len() + size_of::<u8>() + size_of::<NodeId>() + size_of::<Pass>() + size_of::<Cookie>();
 
 /// One for the first key that the other end may hold, and one for the last. Mostly those are the same.
 pub(crate) type Pass<const BYTES: usize = 16> = [[u8; BYTES]; 2];
@@ -41,18 +42,18 @@ impl Preambles {
         Preambles { identity, passes: BTreeMap::new() }
     }
 
-    pub fn write(&mut self, callee: NodeId) -> Result<Vec<u8>, Stranger> {
-        Ok(encode(&(MAGIC, VERSION, self.identity.charter.node, self.pass(callee)?)))
+    pub fn write(&mut self, callee: NodeId, cookie: Cookie) -> Result<Vec<u8>, Stranger> {
+        Ok(encode(&(MAGIC, VERSION, self.identity.charter.node, self.pass(callee)?, cookie)))
     }
 
-    pub fn check(&mut self, preamble: &[u8]) -> Result<NodeId, Stranger> {
-        let Ok((MAGIC, version, caller, pass)) = decode::<([u8; 7], u8, NodeId, Pass)>(preamble) else {
+    pub fn check(&mut self, preamble: &[u8]) -> Result<(NodeId, Cookie), Stranger> {
+        let Ok((MAGIC, version, caller, pass, cookie)) = decode::<([u8; 7], u8, NodeId, Pass, Cookie)>(preamble) else {
             return Err(Stranger::Protocol);
         };
         if version != VERSION {
             return Err(Stranger::Version(version));
         }
-        agrees(self.pass(caller)?, pass).then_some(caller).ok_or(Stranger::WrongKey(caller))
+        agrees(self.pass(caller)?, pass).then_some((caller, cookie)).ok_or(Stranger::WrongKey(caller))
     }
 
     pub fn pass(&mut self, peer: NodeId) -> Result<Pass, Stranger> {

@@ -20,12 +20,20 @@ impl RateLimit {
     }
 
     pub fn allows(&mut self, now: Instant) -> bool {
-        let paid_until = self.paid_until.map_or(now, |paid_until| paid_until.max(now)) + self.gap;
-        let allowed = paid_until <= now + self.gap * self.burst;
+        let allowed = self.is_due(now);
         if allowed {
-            self.paid_until = Some(paid_until);
+            self.spend(now, self.gap);
         }
         allowed
+    }
+
+    pub fn is_due(&self, now: Instant) -> bool {
+        self.paid_until.is_none_or(|paid_until| paid_until + self.gap <= now + self.gap * self.burst)
+    }
+
+    /// For an action that may cost more than the usual gap.
+    pub fn spend(&mut self, now: Instant, gap: Duration) {
+        self.paid_until = Some(self.paid_until.map_or(now, |paid_until| paid_until.max(now)) + gap);
     }
 }
 

@@ -18,7 +18,7 @@ use scree_base::NodeId;
 use crate::alarm::Alarm;
 use crate::preamble::{PREAMBLE_BYTES, Preambles};
 use crate::rate::Warnings;
-use crate::{Disorder, Identity, Ready, SocketId, Wire};
+use crate::{Cookie, Disorder, Identity, Ready, SocketId, Wire};
 
 /// Callers that have not said who they are. The oldest makes way; a neighbour says so in its first packet.
 const CALLERS_MAX: usize = 128;
@@ -169,9 +169,9 @@ impl Tcp {
 
     fn admit(&mut self, id: SocketId, caller: Caller) -> Option<Ready> {
         match self.preambles.check(&caller.preamble) {
-            Ok(peer) => {
+            Ok((peer, cookie)) => {
                 self.sockets.insert(id, caller.socket);
-                Some(Ready::Accepted(id, peer))
+                Some(Ready::Accepted(id, peer, cookie))
             }
             Err(stranger) => {
                 self.warnings.warn(format_args!("refused a connection from {}: {stranger}", caller.address));
@@ -182,8 +182,8 @@ impl Tcp {
 }
 
 impl Wire for Tcp {
-    fn dial(&mut self, peer: NodeId, address: SocketAddr) -> io::Result<SocketId> {
-        let preamble = self.preambles.write(peer).map_err(io::Error::other)?;
+    fn dial(&mut self, peer: NodeId, address: SocketAddr, cookie: Cookie) -> io::Result<SocketId> {
+        let preamble = self.preambles.write(peer, cookie).map_err(io::Error::other)?;
         let stream = TcpStream::connect(address)?;
         stream.set_nodelay(true)?;
         avoid_bbr(&stream);

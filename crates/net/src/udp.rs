@@ -73,6 +73,17 @@ impl Udp {
     }
 }
 
+/// For a node that has TCP alone.
+impl Datagrams for () {
+    fn send(&mut self, _: SocketAddr, _: Batch) {}
+
+    fn receive(&mut self, _: impl FnMut(SocketAddr, Batch)) {}
+
+    fn next_at(&self) -> Option<Instant> {
+        None
+    }
+}
+
 impl Datagrams for Udp {
     fn send(&mut self, destination: SocketAddr, batch: Batch) {
         for contents in batch.bytes.chunks(batch.stride * self.state.max_gso_segments()) {

@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use scree_base::NodeId;
 
-use crate::{Identity, Path};
+use crate::{Cookie, Identity, Path};
 
 /// Names one socket. A wire never uses a number twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -17,7 +17,7 @@ pub struct SocketId(pub usize);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Ready {
     /// A caller that claims to be this neighbour. The socket counts as readable and writable.
-    Accepted(SocketId, NodeId),
+    Accepted(SocketId, NodeId, Cookie),
     /// Bytes, the end or an error await. Not repeated until a read has given `WouldBlock`.
     Readable(SocketId),
     /// A dial got through, or there is room again after a write gave `WouldBlock`.
@@ -34,8 +34,8 @@ pub struct Disorder {
 
 /// Byte streams to neighbours. Only `wait` blocks.
 pub trait Wire: Send + 'static {
-    /// The socket is not written to before its first [`Ready::Writable`].
-    fn dial(&mut self, peer: NodeId, address: SocketAddr) -> io::Result<SocketId>;
+    /// The socket is not written to before its first [`Ready::Writable`]. The cookie goes with that write.
+    fn dial(&mut self, peer: NodeId, address: SocketAddr, cookie: Cookie) -> io::Result<SocketId>;
 
     /// `Ok(0)` is the end of the stream.
     fn read(&mut self, socket: SocketId, buffer: &mut [u8]) -> io::Result<usize>;

@@ -1,16 +1,19 @@
 //! Event loops that talk over real sockets.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::io::{self, IoSlice, Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Barrier, mpsc};
 use std::time::Duration;
 
 use bytes::Bytes;
 use scree_base::{Authority, Instant, NodeId, SecretKey, Topology};
-use scree_mesh::{FRAME_BYTES_MAX, Input, Machine, Output, Transmit};
-use scree_net::{Carrier, Disorder, Dual, EventLoop, Handle, Identity, Network, Path, Ready, SocketId, Tcp, Udp, Wire};
+use scree_mesh::{Connection, FRAME_BYTES_MAX, Input, Machine, Output, Transmit};
+use scree_net::{
+    Carrier, Cookie, Disorder, Dual, EventLoop, Handle, Identity, Network, Path, Ready, SocketId, Tcp, Udp, Wire,
+};
 
 const HUB: NodeId = NodeId::relay(0);
 const SPOKE: NodeId = NodeId::relay(1);
@@ -32,7 +35,10 @@ fn quic_carries_frames_too_and_turns_an_impostor_away() {
     let impostor = start(Identity { key: key(SPOKE), ..star.identity(NodeId::relay(2)) });
     impostor.output(Output::Dial(HUB));
     spoke.output(Output::Dial(HUB));
-    assert!(matches!([hub.next(), spoke.next()], [Input::Connected(SPOKE), Input::Connected(HUB)]));
+    assert!(matches!(
+        [hub.next(), spoke.next()],
+        [Input::Connected(Connection { peer: SPOKE, .. }), Input::Connected(Connection { peer: HUB, .. })]
+    ));
     check_frames_and_end((hub, spoke));
 }
 
@@ -59,21 +65,27 @@ fn a_lossy_link_stays_on_tcp_where_udp_goes_unanswered() {
     let star = Star::new(2);
     let (hub, spoke) = (Node::start_dual(&star, star.identity(HUB), None, SeesLoss::new), star.start(SPOKE));
     connect_and_speak(&hub, &spoke);
-    hub.output(Output::Close(SPOKE));
-    assert!(matches!(spoke.next(), Input::Disconnected(HUB)));
+    hub.output(Output::Close(hub.latest(SPOKE)));
+    assert!(matches!(spoke.next(), Input::Disconnected(Connection { peer: HUB, .. })));
     hub.output(Output::Dial(SPOKE));
-    assert!(matches!([hub.next(), spoke.next()], [Input::Connected(SPOKE), Input::Connected(HUB)]));
+    assert!(matches!(
+        [hub.next(), spoke.next()],
+        [Input::Connected(Connection { peer: SPOKE, .. }), Input::Connected(Connection { peer: HUB, .. })]
+    ));
     check_frames_and_end((hub, spoke));
 }
 
 fn connect_and_speak(hub: &Node, spoke: &Node) {
     spoke.output(Output::Dial(HUB));
-    assert!(matches!([hub.next(), spoke.next()], [Input::Connected(SPOKE), Input::Connected(HUB)]));
+    assert!(matches!(
+        [hub.next(), spoke.next()],
+        [Input::Connected(Connection { peer: SPOKE, .. }), Input::Connected(Connection { peer: HUB, .. })]
+    ));
     // Far enough apart for two losses not to count as one burst.
     for pause_ms in [0, 100] {
         std::thread::sleep(Duration::from_millis(pause_ms));
         spoke.send(HUB, "hello".into());
-        assert!(matches!(hub.next(), Input::Frame(SPOKE, _)));
+        assert!(matches!(hub.next(), Input::Frame(Connection { peer: SPOKE, .. }, _)));
     }
 }
 
@@ -81,26 +93,26 @@ fn check_frames_and_end((hub, spoke): (Node, Node)) {
     let frames: Vec<Bytes> = (0..=40).map(|index| vec![index as u8; FRAME_BYTES_MAX * index / 40].into()).collect();
     frames.iter().for_each(|frame| spoke.send(HUB, frame.clone()));
     for frame in &frames {
-        assert!(matches!(hub.next(), Input::Frame(SPOKE, received) if received == frame));
+        assert!(matches!(hub.next(), Input::Frame(Connection { peer: SPOKE, .. }, received) if received == frame));
     }
-    spoke.output(Output::Close(HUB));
-    assert!(matches!(hub.next(), Input::Disconnected(SPOKE)));
+    spoke.output(Output::Close(spoke.latest(HUB)));
+    assert!(matches!(hub.next(), Input::Disconnected(Connection { peer: SPOKE, .. })));
 }
 
 #[test]
 fn an_overlong_frame_cuts_its_sender_off() {
     let (hub, spoke) = Star::new(2).connected_pair();
     spoke.send(HUB, vec![0; FRAME_BYTES_MAX + 1].into());
-    assert!(matches!(hub.next(), Input::Disconnected(SPOKE)));
+    assert!(matches!(hub.next(), Input::Disconnected(Connection { peer: SPOKE, .. })));
 }
 
 #[test]
 fn a_hail_of_tiny_frames_cuts_its_sender_off() {
     let (hub, spoke) = Star::new(2).connected_pair();
     hail_in_one_turn(&hub, &spoke, 4096);
-    (0..4096).for_each(|_| assert!(matches!(hub.next(), Input::Frame(SPOKE, _))));
+    (0..4096).for_each(|_| assert!(matches!(hub.next(), Input::Frame(Connection { peer: SPOKE, .. }, _))));
     hail_in_one_turn(&hub, &spoke, 4097);
-    assert!(matches!(hub.next(), Input::Disconnected(SPOKE)));
+    assert!(matches!(hub.next(), Input::Disconnected(Connection { peer: SPOKE, .. })));
 }
 
 /// The bound is on one turn, so a hub that keeps up with a hail never meets it. This one is held still meanwhile.
@@ -109,7 +121,8 @@ fn hail_in_one_turn(hub: &Node, spoke: &Node, frames: usize) {
     let hubs_barrier = barrier.clone();
     hub.handle.call(move |_, _| (0..2).for_each(|_| _ = hubs_barrier.wait()));
     barrier.wait();
-    let hail = Output::Send(HUB, Transmit { head: Bytes::new(), body: Bytes::new(), payload_bytes: 0 });
+    let hail =
+        Output::Send(Connection::dialled(HUB), Transmit { head: Bytes::new(), body: Bytes::new(), payload_bytes: 0 });
     spoke.handle.call(move |puppet, _| puppet.outputs.extend(std::iter::repeat_n(hail, frames)));
     while !spoke.has_sent_all() {}
     std::thread::sleep(KERNEL_DELIVERY);
@@ -123,7 +136,7 @@ fn a_neighbour_that_does_not_read_is_cut_off() {
     hub.handle.call(move |_, _| pause.recv().unwrap_or_default());
     let frame = Bytes::from(vec![0; FRAME_BYTES_MAX]);
     (0..1000).for_each(|_| spoke.send(HUB, frame.clone()));
-    assert!(matches!(spoke.next(), Input::Disconnected(HUB)));
+    assert!(matches!(spoke.next(), Input::Disconnected(Connection { peer: HUB, .. })));
 }
 
 #[test]
@@ -162,14 +175,14 @@ fn hoarders_cannot_have_a_busy_neighbour_cut_off_in_their_place() {
     (2..22).for_each(|number| (0..2).for_each(|_| hub.send(NodeId::relay(number), frame.clone())));
     let _slow = stall((&hub, HUB), honest);
     (0..8).for_each(|_| hub.send(SPOKE, frame.clone()));
-    assert!(matches!(hub.next(), Input::Disconnected(hoarder) if hoarder != SPOKE));
+    assert!(matches!(hub.next(), Input::Disconnected(hoarder) if hoarder.peer != SPOKE));
 }
 
 /// Connects `spoke`, which then reads nothing for as long as the result is kept.
 fn stall((hub, centre): (&Node, NodeId), spoke: Node) -> (Node, mpsc::Sender<()>) {
     let (resume, pause) = mpsc::channel();
     spoke.output(Output::Dial(centre));
-    assert!(matches!([hub.next(), spoke.next()], [Input::Connected(_), Input::Connected(peer)] if peer == centre));
+    assert!(matches!([hub.next(), spoke.next()], [Input::Connected(_), Input::Connected(own)] if own.peer == centre));
     spoke.handle.call(move |_, _| pause.recv().unwrap_or_default());
     (spoke, resume)
 }
@@ -177,12 +190,98 @@ fn stall((hub, centre): (&Node, NodeId), spoke: Node) -> (Node, mpsc::Sender<()>
 #[test]
 fn a_restarted_neighbour_replaces_its_old_connection() {
     let star = Star::new(2);
-    let (hub, _old) = star.connected_pair();
+    // The old process no longer answers at the address, and the hub has not heard that it is gone.
+    let (hub, old) = (star.start(HUB), star.start_elsewhere(SPOKE, Carrier::Tcp));
+    old.output(Output::Dial(HUB));
+    assert!(matches!(hub.next(), Input::Connected(_)));
     let new = star.start(SPOKE);
+    let old_call = hub.latest(SPOKE);
     new.output(Output::Dial(HUB));
-    assert!(matches!(hub.next(), Input::Connected(SPOKE)));
+    let news = [hub.next(), hub.next()];
+    assert!(news.iter().any(|input| matches!(input, Input::Connected(Connection { peer: SPOKE, .. }))));
+    assert!(news.iter().any(|input| matches!(input, Input::Disconnected(lost) if *lost == old_call)));
     hub.send(SPOKE, "again".into());
-    assert!(matches!([new.next(), new.next()], [Input::Connected(HUB), Input::Frame(HUB, _)]));
+    assert!(matches!(
+        [new.next(), new.next()],
+        [Input::Connected(Connection { peer: HUB, .. }), Input::Frame(Connection { peer: HUB, .. }, _)]
+    ));
+}
+
+#[test]
+fn thieves_neither_keep_a_neighbour_out_nor_end_its_connections_over_tcp() {
+    let star = Star::new(2);
+    check_thieves(&star, |node| Node::start_dual(&star, star.identity(node), Some(Carrier::Tcp), |tcp| tcp));
+}
+
+#[test]
+fn thieves_neither_keep_a_neighbour_out_nor_end_its_connections_over_quic() {
+    let star = Star::new(2);
+    check_thieves(&star, |node| Node::start_quic(&star, star.identity(node)));
+}
+
+/// Each end's key is used against the other, over both carriers, from before the two have met.
+fn check_thieves(star: &Star, start: impl Fn(NodeId) -> Node) {
+    let (hub, spoke, calls, is_over) = (start(HUB), start(SPOKE), AtomicUsize::new(0), AtomicBool::new(false));
+    let deadline = std::time::Instant::now() + PATIENCE;
+    let await_calls = |count| {
+        let until = calls.load(Relaxed) + count;
+        while calls.load(Relaxed) < until {
+            assert!(std::time::Instant::now() < deadline);
+            std::thread::sleep(Duration::from_millis(1));
+        }
+    };
+    let steal = |name, victim, carrier| {
+        while !is_over.load(Relaxed) && std::time::Instant::now() < deadline {
+            let thief = star.start_elsewhere(name, carrier);
+            thief.output(Output::Dial(victim));
+            calls.fetch_add(1, Relaxed);
+            std::thread::sleep(Duration::from_millis(10));
+            assert!(!thief.inputs.try_iter().any(|input| matches!(input, Input::Frame(..))));
+        }
+    };
+    std::thread::scope(|scope| {
+        for carrier in [Carrier::Tcp, Carrier::Quic, Carrier::Tcp, Carrier::Quic] {
+            scope.spawn(move || steal(SPOKE, HUB, carrier));
+            scope.spawn(move || steal(HUB, SPOKE, carrier));
+        }
+        for _reconnection in 0..3 {
+            await_calls(200);
+            let dialled = Connection::dialled(HUB);
+            while !spoke.inputs.try_iter().any(|input| matches!(input, Input::Connected(it) if it == dialled)) {
+                spoke.output(Output::Dial(HUB));
+                await_calls(50);
+            }
+            let mut call = None;
+            for frame in (0..20).map(|number| Bytes::from(vec![number; 50_000])) {
+                await_calls(20);
+                spoke.output(Output::Send(dialled, whole(frame.clone())));
+                let (from, received) = hub.next_frame(call);
+                assert_eq!((from, &received), (*call.get_or_insert(from), &frame));
+                hub.output(Output::Send(from, whole(received)));
+                assert_eq!(spoke.next_frame(Some(dialled)), (dialled, frame));
+            }
+            spoke.output(Output::Close(dialled));
+        }
+        is_over.store(true, Relaxed);
+    });
+}
+
+fn whole(body: Bytes) -> Transmit {
+    Transmit { head: Bytes::new(), body, payload_bytes: 0 }
+}
+
+#[test]
+fn a_relay_keeps_both_connections_to_each_of_64_neighbours() {
+    let star = Star::new(65);
+    let (hub, spokes): (_, Vec<_>) =
+        (star.start(HUB), (1..65).map(|number| star.start(NodeId::relay(number))).collect());
+    for (number, spoke) in (1..).zip(&spokes) {
+        hub.output(Output::Dial(NodeId::relay(number)));
+        spoke.output(Output::Dial(HUB));
+        assert!(matches!([hub.next(), hub.next()], [Input::Connected(_), Input::Connected(_)]));
+    }
+    hub.connections.borrow().iter().for_each(|&to| hub.output(Output::Send(to, whole("both".into()))));
+    spokes.iter().for_each(|spoke| assert_ne!(spoke.next_frame(None).0, spoke.next_frame(None).0));
 }
 
 #[test]
@@ -198,7 +297,7 @@ fn strangers_are_turned_away() {
     let _idlers: Vec<_> = (0..200).map(|_| TcpStream::connect(star.address(HUB)).unwrap()).collect();
     let honest = star.start(NodeId::relay(2));
     honest.output(Output::Dial(HUB));
-    assert!(matches!(hub.next(), Input::Connected(node) if node == NodeId::relay(2)));
+    assert!(matches!(hub.next(), Input::Connected(call) if call.peer == NodeId::relay(2)));
 }
 
 #[test]
@@ -216,7 +315,7 @@ fn check_idlest_makes_way(start: impl Fn(NodeId) -> Node) {
         spoke
     };
     let _spokes: Vec<_> = (1..66).map(connect).collect();
-    assert!(matches!(hub.next(), Input::Disconnected(SPOKE)));
+    assert!(matches!(hub.next(), Input::Disconnected(Connection { peer: SPOKE, .. })));
 }
 
 /// Relays that are each linked to the hub alone.
@@ -258,6 +357,17 @@ impl Star {
         self.start_as(self.identity(node))
     }
 
+    /// With the node's key, at an address that is not in the charter.
+    fn start_elsewhere(&self, node: NodeId, only: Carrier) -> Node {
+        let identity = self.identity(node);
+        loop {
+            let wire = Tcp::new(TcpListener::bind("127.0.0.2:0").unwrap(), &identity).unwrap();
+            if let Ok(datagrams) = Udp::beside(&wire) {
+                return Node::start(Dual { wire, datagrams, only: Some(only) }, identity);
+            }
+        }
+    }
+
     fn start_as(&self, identity: Identity) -> Node {
         Node::start(self.tcp(&identity), identity)
     }
@@ -269,7 +379,10 @@ impl Star {
     fn connected_pair(&self) -> (Node, Node) {
         let (hub, spoke) = (self.start(HUB), self.start(SPOKE));
         spoke.output(Output::Dial(HUB));
-        assert!(matches!([hub.next(), spoke.next()], [Input::Connected(SPOKE), Input::Connected(HUB)]));
+        assert!(matches!(
+            [hub.next(), spoke.next()],
+            [Input::Connected(Connection { peer: SPOKE, .. }), Input::Connected(Connection { peer: HUB, .. })]
+        ));
         (hub, spoke)
     }
 }
@@ -277,6 +390,8 @@ impl Star {
 struct Node {
     handle: Handle<Puppet>,
     inputs: mpsc::Receiver<Input>,
+    /// All that `next` has announced.
+    connections: RefCell<Vec<Connection>>,
 }
 
 impl Node {
@@ -285,7 +400,7 @@ impl Node {
         let event_loop = EventLoop::new(Puppet { inputs: sender, outputs: VecDeque::new() }, wire, identity);
         let handle = event_loop.handle();
         std::thread::spawn(|| event_loop.run(|_, _| {}).unwrap());
-        Node { handle, inputs }
+        Node { handle, inputs, connections: RefCell::default() }
     }
 
     fn start_quic(star: &Star, identity: Identity) -> Node {
@@ -305,7 +420,10 @@ impl Node {
     }
 
     fn send(&self, to: NodeId, mut body: Bytes) {
-        self.output(Output::Send(to, Transmit { head: body.split_to(body.len() / 9), body, payload_bytes: 0 }));
+        self.output(Output::Send(
+            self.latest(to),
+            Transmit { head: body.split_to(body.len() / 9), body, payload_bytes: 0 },
+        ));
     }
 
     fn has_sent_all(&self) -> bool {
@@ -315,7 +433,25 @@ impl Node {
     }
 
     fn next(&self) -> Input {
-        self.inputs.recv_timeout(PATIENCE).unwrap()
+        let input = self.inputs.recv_timeout(PATIENCE).unwrap();
+        if let Input::Connected(connection) = input {
+            self.connections.borrow_mut().push(connection);
+        }
+        input
+    }
+
+    /// Fails if `watched` ends or is replaced first.
+    fn next_frame(&self, watched: Option<Connection>) -> (Connection, Bytes) {
+        loop {
+            match self.next() {
+                Input::Frame(from, frame) => return (from, frame),
+                Input::Connected(other) | Input::Disconnected(other) => assert_ne!(Some(other), watched),
+            }
+        }
+    }
+
+    fn latest(&self, peer: NodeId) -> Connection {
+        *self.connections.borrow().iter().rfind(|connection| connection.peer == peer).unwrap()
     }
 }
 
@@ -340,8 +476,8 @@ impl Wire for SeesLoss {
         Some(Disorder { early_segments: self.1.replace(self.1.get() + 1) + 1, path })
     }
 
-    fn dial(&mut self, peer: NodeId, address: SocketAddr) -> io::Result<SocketId> {
-        self.0.dial(peer, address)
+    fn dial(&mut self, peer: NodeId, address: SocketAddr, cookie: Cookie) -> io::Result<SocketId> {
+        self.0.dial(peer, address, cookie)
     }
 
     fn read(&mut self, socket: SocketId, buffer: &mut [u8]) -> io::Result<usize> {

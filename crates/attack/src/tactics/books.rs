@@ -127,6 +127,7 @@ impl Tactic for Substitute {
         }
         if let Some((giver, spare)) = self.spare.take_if(|_| self.owed > 0) {
             self.owed -= 1;
+            let giver = host.latest_call(giver);
             host.slide().hold(now, spare, Some(giver));
         }
     }

@@ -83,7 +83,8 @@ impl Tactic for Throttle {
             return true;
         }
         let refusal = Frame::Refusal { packet: packet.header.unverified().id(), reason: Refusal::Full, level: LOWEST };
-        host.slide().links.send(peer, &refusal);
+        let call = host.latest_call(peer);
+        host.slide().links.send(call, &refusal);
         host.packets_harmed += 1;
         false
     }

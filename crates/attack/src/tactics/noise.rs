@@ -127,12 +127,14 @@ impl Flood {
         Flood { bytes_per_s: mbit_s * 1e6 / 8.0, next: now, latest: None }
     }
 
-    /// Half are pings and half junk notes, of which a quarter are about a real packet. Returns how many bytes it sent.
+    /// Where connections allow, half are pings and half junk notes, of which a quarter are about a real packet. Returns how many bytes it sent.
     fn send_one(&mut self, host: &mut Host, victim: NodeId) -> usize {
         let junk = Note::Ack(host.random_bytes(400));
+        let stray = Frame::Note { packet: PacketId(host.rng.random()), note: junk.clone() };
+        let (takes_notes, takes_pings) = (host.way_for(victim, &stray).is_some(), host.has_dialled(victim));
         let (peer, frame) = match (host.rng.random_range(0..8), &self.latest) {
             (0, Some((giver, packet, _))) => (*giver, Frame::Note { packet: *packet, note: junk }),
-            (0..4, _) => (victim, Frame::Note { packet: PacketId(host.rng.random()), note: junk }),
+            (lot, _) if takes_notes && (lot < 4 || !takes_pings) => (victim, stray),
             _ => (victim, Frame::Ping),
         };
         host.inject(peer, &frame);
@@ -164,7 +166,7 @@ impl Tactic for Flood {
     fn handle_timeout(&mut self, host: &mut Host, now: Instant) {
         self.next = now + FLOOD_INTERVAL;
         let honest = host.charter.neighbours.iter().copied().filter(|&peer| !host.gang.is_corrupt(peer));
-        if let Some(peer) = honest.choose(&mut host.rng).filter(|&peer| !host.is_connected(peer)) {
+        if let Some(peer) = honest.choose(&mut host.rng).filter(|&peer| !host.has_dialled(peer)) {
             host.dial(peer);
         }
         let Some(victim) = host.any_victim() else { return };

@@ -10,7 +10,7 @@ use scree_mesh::account::Ledger;
 use scree_mesh::wire::{
     Course, Frame, Level, LinkNews, Micros, Note, Outcome, Packet, PacketId, Refusal, Report, ReportKey,
 };
-use scree_net::{Deframer, Identity, PREAMBLE_BYTES, Preambles};
+use scree_net::{Cookie, Deframer, Identity, PREAMBLE_BYTES, Preambles};
 
 use super::{CAST, CORRUPT, HONEST, account};
 use crate::cast::{life, on_the_wire, shaped};
@@ -65,7 +65,8 @@ thread_local! {
 }
 
 static CALLS: LazyLock<[Vec<u8>; 2]> = LazyLock::new(|| {
-    [NodeId::SENDER, CORRUPT].map(|caller| preambles(caller).write(HONEST).expect("they are neighbours"))
+    [NodeId::SENDER, CORRUPT]
+        .map(|caller| preambles(caller).write(HONEST, Cookie::INQUIRY).expect("they are neighbours"))
 });
 
 /// Only a neighbour's own preamble is let in, and the frames after it do not depend on how the stream is cut.
@@ -89,9 +90,9 @@ pub fn connection_seeds() -> Vec<Vec<u8>> {
 
 /// A pass has a half for each key that the callee may hold, and the callee can check only that for its own.
 fn is_same_call(call: &[u8], preamble: &[u8]) -> bool {
-    let (head, pass) = call.split_at(PREAMBLE_BYTES - 32);
-    let offered = preamble.strip_prefix(head).filter(|offered| offered.len() == pass.len());
-    offered.is_some_and(|offered| offered.chunks(16).any(|half| half == &pass[..16]))
+    let (head, rest) = call.split_at(PREAMBLE_BYTES - 32 - size_of::<Cookie>());
+    let offered = preamble.strip_prefix(head).filter(|offered| offered.len() == rest.len());
+    offered.is_some_and(|offered| offered[..32].chunks(16).any(|half| half == &rest[..16]))
 }
 
 fn deframe_at_once(mut stream: &[u8]) -> (Vec<&[u8]>, bool) {

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use scree_base::{Life, NodeId};
 use scree_mesh::account::Discard;
 use scree_mesh::wire::{Course, Frame, Map, Note, Outcome, Packet, PacketId, Refusal};
-use scree_mesh::{Event, Input, Machine, Output, Port, Settings};
+use scree_mesh::{Connection, Event, Input, Machine, Output, Port, Settings, Side};
 
 use super::relays::{CAST, CORRUPT, Fate, HONEST, Puppet};
 use crate::cast::{life, on_the_wire};
@@ -29,7 +29,7 @@ pub struct Mesh {
     /// The status that each end was last given.
     pub statuses: [Bytes; 2],
     pub convicted: Vec<NodeId>,
-    connections: BTreeSet<(NodeId, NodeId)>,
+    connections: BTreeSet<(Connection, NodeId)>,
     inputs: VecDeque<(NodeId, Input)>,
 }
 
@@ -73,12 +73,18 @@ impl Mesh {
     }
 
     pub fn disconnect(&mut self, relay: NodeId, end: NodeId) {
-        if self.connections.remove(&(relay, end)) {
-            self.inputs.push_back((end, Input::Disconnected(relay)));
+        for connection in [Connection::dialled(relay), call(relay)] {
+            if self.connections.remove(&(connection, end)) {
+                self.inputs.push_back((end, Input::Disconnected(connection)));
+            }
         }
     }
 
     pub fn send(&mut self, from: NodeId, end: NodeId, frame: &Frame) {
+        let from = if frame.is_outward() { call(from) } else { Connection::dialled(from) };
+        if from.side != Side::Dialled {
+            self.connect(from, end);
+        }
         self.inputs.push_back((end, Input::Frame(from, on_the_wire(&frame.encode()))));
     }
 
@@ -123,13 +129,12 @@ impl Mesh {
     }
 
     fn arrive(&mut self, last_hop: NodeId, end: NodeId, packet: Packet) {
-        self.connect(last_hop, end);
         self.send(last_hop, end, &Frame::Offer { giver_life: life(0), packet });
     }
 
-    fn connect(&mut self, relay: NodeId, end: NodeId) {
-        if self.connections.insert((relay, end)) {
-            self.inputs.push_back((end, Input::Connected(relay)));
+    fn connect(&mut self, connection: Connection, end: NodeId) {
+        if self.connections.insert((connection, end)) {
+            self.inputs.push_back((end, Input::Connected(connection)));
         }
     }
 
@@ -145,12 +150,12 @@ impl Mesh {
     fn drain(&mut self, end: NodeId) {
         while let Some(output) = self.ports[end.index()].poll_output(self.clock.now) {
             match output {
-                Output::Dial(relay) => self.connect(relay, end),
+                Output::Dial(relay) => self.connect(Connection::dialled(relay), end),
                 Output::Keep(_) => {}
-                Output::Close(relay) => _ = self.connections.remove(&(relay, end)),
-                Output::Send(relay, transmit) => {
+                Output::Close(connection) => _ = self.connections.remove(&(connection, end)),
+                Output::Send(to, transmit) => {
                     let frame = Frame::decode(on_the_wire(&transmit)).expect("a port's frames parse");
-                    self.handle_frame(end, relay, frame);
+                    self.handle_frame(end, to.peer, frame);
                 }
             }
         }
@@ -186,7 +191,6 @@ impl Mesh {
             Frame::Note { packet, note } => self.pass_back(packet, note),
             Frame::Flood { packet, .. } if relay == HONEST => {
                 let (far_end, trail) = (end.far_end().expect("it is an endpoint"), self.trail.clone());
-                self.connect(HONEST, far_end);
                 self.send(HONEST, far_end, &Frame::Flood { trail: trail.unwrap_or(vec![HONEST]), packet });
             }
             _ => {}
@@ -208,4 +212,8 @@ impl Mesh {
             self.send(first_hop, origin, &Frame::Note { packet, note });
         }
     }
+}
+
+fn call(relay: NodeId) -> Connection {
+    *Connection::calls(relay).start()
 }

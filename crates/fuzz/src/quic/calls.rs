@@ -13,7 +13,7 @@ use rustls::crypto::ring::cipher_suite::TLS13_AES_128_GCM_SHA256;
 use rustls::quic::{DirectionalKeys, Version};
 use scree_base::NodeId;
 use scree_net::quic::{HEADER_BYTES, Protector, Quic};
-use scree_net::{Batch, Datagrams, Identity};
+use scree_net::{Batch, Datagrams, Identity, Peers};
 
 use super::address;
 use crate::decoders::{CAST, CORRUPT, HONEST};
@@ -25,9 +25,9 @@ const NUMBER: usize = 38;
 /// The part of its body from which the mask of the header is derived.
 const SAMPLE: Range<usize> = 3..19;
 const TAG_BYTES: usize = 16;
-/// The id holds the caller's name, two halves of a pass, and a nonce.
+/// The id holds the caller's name, two halves of a pass, a cookie and a nonce.
 const NAME: Range<usize> = 6..10;
-const HALVES: [Range<usize>; 2] = [10..16, 16..22];
+const HALVES: [Range<usize>; 2] = [10..13, 13..16];
 /// Each is opened twice, once from its parity. That stays below the burst of first packets that a node opens, beyond
 /// which an honest call is dropped too.
 const CALLS_MAX: usize = 60;
@@ -35,7 +35,7 @@ const CALLS_MAX: usize = 60;
 /// The corrupt neighbour's first packet, in the clear.
 static GENUINE: LazyLock<Vec<u8>> = LazyLock::new(|| {
     let mut caller = End::new(CORRUPT);
-    caller.quic.dial(Instant::now(), HONEST);
+    caller.quic.dial(&mut caller.peers, Instant::now(), HONEST);
     open(caller.sent().pop().expect("it has dialled").split_off(HEADER_BYTES))
 });
 
@@ -58,7 +58,7 @@ pub fn first_packets(input: &[u8]) {
         let packet = seal(packet);
         let group = protector.protect(Batch { bytes: &packet, stride: packet.len() });
         relay.receive(address(100 + u16::from(port)), group.datagrams().map(<[u8]>::to_vec).collect());
-        assert!(relay.quic.poll_input().is_none());
+        assert!(relay.peers.poll_input().is_none());
         assert!(relay.sent().is_empty() || has_shown_pass, "a stranger was answered");
     }
     assert_sender_gets_in(relay);
@@ -66,12 +66,12 @@ pub fn first_packets(input: &[u8]) {
 
 fn assert_sender_gets_in(mut relay: End) {
     let mut sender = End::new(NodeId::SENDER);
-    sender.quic.dial(Instant::now(), HONEST);
+    sender.quic.dial(&mut sender.peers, Instant::now(), HONEST);
     for _ in 0..3 {
         relay.receive(address(1), sender.sent());
         sender.receive(address(1), relay.sent());
     }
-    assert!(relay.quic.is_connected(NodeId::SENDER) && !relay.quic.is_connected(CORRUPT));
+    assert!(relay.peers.is_connected(NodeId::SENDER) && !relay.peers.is_connected(CORRUPT));
 }
 
 fn open(mut packet: Vec<u8>) -> Vec<u8> {
@@ -100,6 +100,7 @@ fn keys(packet: &[u8]) -> DirectionalKeys {
 
 struct End {
     quic: Quic<Tray>,
+    peers: Peers,
     tray: Tray,
 }
 
@@ -115,16 +116,20 @@ struct Tray {
 impl End {
     fn new(node: NodeId) -> End {
         let (charter, key, tray) = (CAST.charter(node).clone(), CAST.key(node).clone(), Tray::default());
-        End { quic: Quic::new(tray.clone(), Identity { charter, key, addresses: [(HONEST, address(1))].into() }), tray }
+        End {
+            quic: Quic::new(tray.clone(), Identity { charter, key, addresses: [(HONEST, address(1))].into() }),
+            peers: Peers::new(node),
+            tray,
+        }
     }
 
     fn receive(&mut self, from: SocketAddr, datagrams: Vec<Vec<u8>>) {
         self.tray.incoming.lock().expect("one thread has it").extend(datagrams.into_iter().map(|bytes| (from, bytes)));
-        self.quic.receive(Instant::now());
+        self.quic.receive(&mut self.peers, Instant::now());
     }
 
     fn sent(&mut self) -> Vec<Vec<u8>> {
-        self.quic.flush();
+        self.quic.flush(&mut self.peers);
         std::mem::take(&mut self.tray.outgoing.lock().expect("one thread has it"))
     }
 }

@@ -16,7 +16,7 @@ use scree_base::{Life, NodeId};
 use scree_mesh::account::{Custody, Ledger};
 use scree_mesh::limits::{BUFFER_BYTES_MAX, HOLD_TIME_MAX};
 use scree_mesh::wire::{Frame, Note, Packet, PacketId};
-use scree_mesh::{Input, Machine, Output, Relay};
+use scree_mesh::{Connection, Input, Machine, Output, Relay, Side};
 use step::Step;
 use stock::{CAST, GIVER, HOSTILE, RELAY, STOCK, TAKER};
 use watch::Watch;
@@ -60,7 +60,9 @@ struct Bench {
     clock: Clock,
     watch: Watch,
     /// For each open connection, the offers that await an answer, with `None` for a ping.
-    connections: BTreeMap<NodeId, VecDeque<Option<PacketId>>>,
+    connections: BTreeMap<Connection, VecDeque<Option<PacketId>>>,
+    /// The number of each neighbour's latest call.
+    calls: BTreeMap<NodeId, u32>,
     ledgers: BTreeMap<NodeId, Ledger>,
     /// All that the relay has sent to its honest neighbours.
     to_honest: Vec<(NodeId, Frame)>,
@@ -76,6 +78,7 @@ impl Bench {
             clock: Clock::default(),
             watch: Watch::default(),
             connections: BTreeMap::new(),
+            calls: BTreeMap::new(),
             ledgers: BTreeMap::new(),
             to_honest: Vec::new(),
             inputs: 0,
@@ -85,19 +88,33 @@ impl Bench {
         bench
     }
 
+    /// The neighbour calls, and answers a dial.
     fn connect(&mut self, peer: NodeId) {
-        self.connections.insert(peer, VecDeque::new());
-        self.input(Input::Connected(peer));
-    }
-
-    fn disconnect(&mut self, peer: NodeId) {
-        if self.connections.remove(&peer).is_some() {
-            self.input(Input::Disconnected(peer));
+        self.end(self.call(peer));
+        *self.calls.entry(peer).or_default() += 1;
+        for connection in [Connection::dialled(peer), self.call(peer)] {
+            self.connections.insert(connection, VecDeque::new());
+            self.input(Input::Connected(connection));
         }
     }
 
+    fn disconnect(&mut self, peer: NodeId) {
+        [Connection::dialled(peer), self.call(peer)].into_iter().for_each(|connection| self.end(connection));
+    }
+
+    fn end(&mut self, connection: Connection) {
+        if self.connections.remove(&connection).is_some() {
+            self.input(Input::Disconnected(connection));
+        }
+    }
+
+    fn call(&self, peer: NodeId) -> Connection {
+        Connection { peer, side: Side::Accepted(self.calls.get(&peer).copied().unwrap_or(0)) }
+    }
+
     fn send(&mut self, peer: NodeId, frame: &Frame) {
-        self.input(Input::Frame(peer, on_the_wire(&frame.encode())));
+        let from = if frame.is_outward() { self.call(peer) } else { Connection::dialled(peer) };
+        self.input(Input::Frame(from, on_the_wire(&frame.encode())));
     }
 
     fn input(&mut self, input: Input) {
@@ -122,7 +139,7 @@ impl Bench {
     }
 
     fn next_question(&mut self, peer: NodeId) -> Option<PacketId> {
-        self.connections.get_mut(&peer)?.pop_front()?
+        self.connections.get_mut(&Connection::dialled(peer))?.pop_front()?
     }
 
     fn true_custody(&mut self, taker: NodeId, packet: PacketId) -> Custody {
@@ -132,20 +149,22 @@ impl Bench {
     fn drain(&mut self) {
         while let Some(output) = self.relay.poll_output(self.clock.now) {
             match output {
-                Output::Dial(peer) | Output::Keep(peer) => assert!(CAST.charter(RELAY).is_neighbour(peer)),
-                Output::Close(peer) => _ = self.connections.remove(&peer),
-                Output::Send(peer, transmit) => {
+                Output::Dial(peer) | Output::Keep(Connection { peer, .. }) => {
+                    assert!(CAST.charter(RELAY).is_neighbour(peer))
+                }
+                Output::Close(connection) => _ = self.connections.remove(&connection),
+                Output::Send(to, transmit) => {
                     let bytes = transmit.head.len() + transmit.body.len();
                     let frame = Frame::decode(transmit.head).expect("the relay's frames parse");
-                    self.watch.handle_frame(self.clock.now, peer, &frame, bytes);
-                    self.deliver(peer, frame);
+                    self.watch.handle_frame(self.clock.now, to, &frame, bytes);
+                    self.deliver(to, frame);
                 }
             }
         }
     }
 
-    fn deliver(&mut self, peer: NodeId, frame: Frame) {
-        let questions = self.connections.get_mut(&peer).expect("the relay sends only on open connections");
+    fn deliver(&mut self, to: Connection, frame: Frame) {
+        let questions = self.connections.get_mut(&to).expect("the relay sends only on open connections");
         match &frame {
             Frame::Ping => questions.push_back(None),
             Frame::Offer { giver_life, packet } => {
@@ -154,8 +173,8 @@ impl Bench {
             }
             _ => {}
         }
-        if !HOSTILE.contains(&peer) {
-            self.to_honest.push((peer, frame));
+        if !HOSTILE.contains(&to.peer) {
+            self.to_honest.push((to.peer, frame));
         }
     }
 

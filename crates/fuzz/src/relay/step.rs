@@ -3,10 +3,10 @@
 use arbitrary::Arbitrary;
 use bytes::Bytes;
 use scree_base::{NodeId, Signed};
-use scree_mesh::Input;
 use scree_mesh::account::{Custody, Tally};
 use scree_mesh::limits::TRAIL_HOPS_MAX;
 use scree_mesh::wire::{Frame, Level, Note, PacketId, Refusal};
+use scree_mesh::{Connection, Input};
 
 use super::Bench;
 use super::stock::{CAST, HOSTILE, RELAY, STOCK};
@@ -106,7 +106,11 @@ impl Step<'_> {
                 let frame = kind.frame(bench, peer, Level { backlog: backlog.into(), room_bytes: room.into() });
                 bench.send(peer, &frame);
             }
-            Act::Raw(bytes) => bench.input(Input::Frame(peer, Bytes::copy_from_slice(bytes))),
+            Act::Raw(bytes) => {
+                for from in [Connection::dialled(peer), bench.call(peer)] {
+                    bench.input(Input::Frame(from, Bytes::copy_from_slice(bytes)));
+                }
+            }
         }
     }
 }

@@ -76,7 +76,7 @@ fn a_neighbour_that_pings_without_waiting_is_cut_off() {
     let (mut bench, peer) = (Bench::new(), HOSTILE[0]);
     let mut is_connected_after = |pings| {
         (0..pings).for_each(|_| bench.send(peer, &Frame::Ping));
-        bench.connections.contains_key(&peer)
+        bench.connections.contains_key(&bench.call(peer))
     };
     assert_eq!([is_connected_after(1500), is_connected_after(1500)], [true, false]);
 }
@@ -129,4 +129,66 @@ fn floods_of_many_past_lives_are_passed_on_only_once() {
     };
     assert!(replay_all() > 0);
     assert_eq!(replay_all(), 0);
+}
+
+/// It calls as the giver while the giver's own call stands.
+const THIEF: Connection = Connection { peer: GIVER, side: Side::Accepted(1000) };
+
+fn as_thief(bench: &mut Bench, frames: impl IntoIterator<Item = Frame>) {
+    bench.connections.insert(THIEF, VecDeque::new());
+    bench.input(Input::Connected(THIEF));
+    frames.into_iter().for_each(|frame| bench.input(Input::Frame(THIEF, on_the_wire(&frame.encode()))));
+}
+
+#[test]
+fn a_thief_spends_neither_the_answers_nor_the_room_of_the_true_giver_and_is_cut_off_alone() {
+    let (mut bench, course) = (Bench::new(), shaped(NodeId::RECEIVER, [(GIVER, RELAY), (RELAY, TAKER)]));
+    let packet = |serial| CAST.packet((NodeId::SENDER, life(0)), serial, course.clone(), vec![0; 100_000].into());
+    bench.connect(GIVER);
+    let offers = (0..50).map(|serial| Frame::Offer { giver_life: life(1), packet: packet(serial) });
+    as_thief(&mut bench, offers.chain(vec![Frame::Ping; 3000]));
+    assert!(bench.to_honest.iter().any(|sent| matches!(sent, (GIVER, Frame::Refusal { .. }))));
+    assert!(!bench.connections.contains_key(&THIEF));
+    bench.to_honest.clear();
+    bench.send(GIVER, &Frame::Ping);
+    bench.send(GIVER, &Frame::Offer { giver_life: life(0), packet: packet(50) });
+    assert!(matches!(bench.to_honest[..], [(GIVER, Frame::Pong { .. }), (GIVER, Frame::Custody { .. }), ..]));
+}
+
+#[test]
+fn a_note_goes_on_the_call_that_brought_its_packet_or_else_on_all_that_are_open() {
+    let (mut bench, packet) = (Bench::new(), STOCK.probe.header.unverified().id());
+    bench.connect(TAKER);
+    bench.offer_honestly(&STOCK.probe);
+    as_thief(&mut bench, []);
+    let copies = |bench: &mut Bench| {
+        bench.to_honest.clear();
+        bench.send(TAKER, &Frame::Note { packet, note: Note::Ack(vec![0; 100].into()) });
+        bench.to_honest.len()
+    };
+    assert_eq!(copies(&mut bench), 1);
+    bench.connect(GIVER);
+    assert_eq!(copies(&mut bench), 2);
+}
+
+#[test]
+fn a_thief_cannot_keep_a_wide_flood_from_the_true_neighbour_by_bringing_it_first() {
+    let (mut bench, course) = (Bench::new(), Course::Flood { reach: u16::MAX, within: Vec::new() });
+    let packet = CAST.packet((NodeId::SENDER, life(0)), 0, course, Bytes::new());
+    bench.connect(GIVER);
+    as_thief(&mut bench, [Frame::Flood { trail: Vec::new(), packet }]);
+    assert!(bench.to_honest.iter().any(|sent| matches!(sent, (GIVER, Frame::Flood { .. }))));
+}
+
+#[test]
+fn a_thief_that_is_the_only_caller_gets_three_floods_before_the_true_neighbour_is_dialled() {
+    let (mut bench, course) = (Bench::new(), Course::Flood { reach: u16::MAX, within: Vec::new() });
+    as_thief(&mut bench, []);
+    for serial in 0..4 {
+        let packet = CAST.packet((NodeId::SENDER, life(0)), serial, course.clone(), Bytes::new());
+        bench.send(HOSTILE[0], &Frame::Flood { trail: Vec::new(), packet });
+    }
+    assert_eq!(std::mem::take(&mut bench.to_honest).len(), 3);
+    bench.connect(GIVER);
+    assert!(matches!(bench.to_honest[..], [(GIVER, Frame::Flood { .. })]));
 }

@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use scree_base::{Instant, NodeId, Signed};
+use scree_base::{Instant, Signed};
 use scree_mesh::account::{Offence, Proof, Record, Statement};
 use scree_mesh::limits::{ANSWERS_PER_S_MAX, BUFFER_BYTES_MAX, CONTROL_BYTES_PER_S_MAX, CRUMBS_MAX, FRAME_BYTES_MAX};
 use scree_mesh::wire::{Frame, Note, PacketId};
-use scree_mesh::{BadEvidence, Evidence};
+use scree_mesh::{BadEvidence, Connection, Evidence, Side};
 
 use super::stock::{CAST, RELAY};
 
@@ -19,19 +19,23 @@ pub struct Watch {
     statements: Option<[Statement; 2]>,
     /// Newest first.
     taken: VecDeque<PacketId>,
-    control_bytes: BTreeMap<NodeId, Pace>,
-    answers: BTreeMap<NodeId, Pace>,
+    control_bytes: BTreeMap<Connection, Pace>,
+    answers: BTreeMap<Connection, Pace>,
 }
 
 impl Watch {
-    pub fn handle_frame(&mut self, now: Instant, peer: NodeId, frame: &Frame, bytes: usize) {
+    pub fn handle_frame(&mut self, now: Instant, to: Connection, frame: &Frame, bytes: usize) {
         assert!(bytes <= FRAME_BYTES_MAX);
+        assert!(
+            frame.is_outward() == (to.side == Side::Dialled) || matches!(frame, Frame::Flood { .. }),
+            "the relay asks a caller, or answers one that it dialled"
+        );
         match frame {
             Frame::Note { .. } | Frame::Flood { .. } => {
-                self.control_bytes.entry(peer).or_default().spend(now, bytes as f64 / CONTROL_BYTES_PER_S_MAX);
+                self.control_bytes.entry(to).or_default().spend(now, bytes as f64 / CONTROL_BYTES_PER_S_MAX);
             }
             Frame::Pong { .. } | Frame::Refusal { .. } => {
-                self.answers.entry(peer).or_default().spend(now, 1.0 / ANSWERS_PER_S_MAX);
+                self.answers.entry(to).or_default().spend(now, 1.0 / ANSWERS_PER_S_MAX);
             }
             Frame::Offer { .. } | Frame::Custody { .. } | Frame::Ping => {}
         }

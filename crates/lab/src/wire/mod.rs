@@ -23,7 +23,7 @@ use std::time::{Duration, Instant};
 
 use scree_base::{Charter, NodeId};
 use scree_faults::{Dial, Lines};
-use scree_net::{Disorder, PREAMBLE_BYTES, Path, Ready, SocketId, Wire};
+use scree_net::{Cookie, Disorder, PREAMBLE_BYTES, Path, Ready, SocketId, Wire};
 
 use crate::board::{Board, Gauge};
 use crate::clock;
@@ -56,6 +56,7 @@ pub struct FaultyWire<W> {
 
 struct Connection {
     peer: NodeId,
+    cookie: Cookie,
     phase: Phase,
     /// The real wire sends a preamble with a dialler's first write.
     uncounted_bytes: usize,
@@ -104,10 +105,10 @@ impl<W: Wire> FaultyWire<W> {
     }
 
     fn handle_real(&mut self, event: Ready, ready: &mut Vec<Ready>) {
-        let (Ready::Accepted(real, _) | Ready::Readable(real) | Ready::Writable(real)) = event;
-        if let Ready::Accepted(_, peer) = event {
+        let (Ready::Accepted(real, ..) | Ready::Readable(real) | Ready::Writable(real)) = event;
+        if let Ready::Accepted(_, peer, cookie) = event {
             let phase = Phase::Open(Box::new(Socket::new(real, self.links.is_abroad(peer))));
-            let id = self.add(Connection { peer, phase, uncounted_bytes: 0, unannounced: true });
+            let id = self.add(Connection { peer, cookie, phase, uncounted_bytes: 0, unannounced: true });
             self.by_real_id.insert(real, id);
             return;
         }
@@ -139,7 +140,7 @@ impl<W: Wire> FaultyWire<W> {
                 if !dial.poll(now, link) {
                     return Some(dial.wake_at());
                 }
-                match self.real.dial(connection.peer, *address) {
+                match self.real.dial(connection.peer, *address, connection.cookie) {
                     Ok(real) => {
                         self.by_real_id.insert(real, id);
                         connection.phase = Phase::Open(Box::new(Socket::new(real, abroad)));
@@ -154,7 +155,11 @@ impl<W: Wire> FaultyWire<W> {
             Phase::Open(socket) => {
                 if socket.advance(&mut self.real, link, now, &mut self.scratch) {
                     let call = std::mem::take(&mut connection.unannounced);
-                    ready.push(if call { Ready::Accepted(id, connection.peer) } else { Ready::Readable(id) });
+                    ready.push(if call {
+                        Ready::Accepted(id, connection.peer, connection.cookie)
+                    } else {
+                        Ready::Readable(id)
+                    });
                 }
                 socket.wake_at(link)
             }
@@ -164,9 +169,9 @@ impl<W: Wire> FaultyWire<W> {
 }
 
 impl<W: Wire> Wire for FaultyWire<W> {
-    fn dial(&mut self, peer: NodeId, address: SocketAddr) -> io::Result<SocketId> {
+    fn dial(&mut self, peer: NodeId, address: SocketAddr, cookie: Cookie) -> io::Result<SocketId> {
         let phase = Phase::Dialling(Dial::new(clock::now(), self.links.incoming(peer)), address);
-        Ok(self.add(Connection { peer, phase, uncounted_bytes: PREAMBLE_BYTES, unannounced: false }))
+        Ok(self.add(Connection { peer, cookie, phase, uncounted_bytes: PREAMBLE_BYTES, unannounced: false }))
     }
 
     fn read(&mut self, id: SocketId, buffer: &mut [u8]) -> io::Result<usize> {

@@ -45,7 +45,7 @@ impl End {
     fn turn(&mut self, patience: Duration) {
         let mut ready = Vec::new();
         self.wire.wait(Some(Instant::now() + patience), &mut ready).unwrap();
-        for Ready::Accepted(id, _) | Ready::Readable(id) | Ready::Writable(id) in ready {
+        for Ready::Accepted(id, ..) | Ready::Readable(id) | Ready::Writable(id) in ready {
             self.socket = Some(id);
             let mut buffer = [0; 16 << 10];
             while !self.ended
@@ -77,7 +77,7 @@ impl Pair {
     }
 
     fn dial(&mut self) {
-        self.caller.wire.dial(ENDS.1, self.callee.address).unwrap();
+        self.caller.wire.dial(ENDS.1, self.callee.address, Cookie::draw()).unwrap();
     }
 
     fn change(&self, change: LinkChange) {

@@ -6,8 +6,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use scree_base::{Instant, Life, NodeId};
+use scree_base::{Instant, Life};
 
+use crate::Connection;
 use crate::wire::PacketId;
 
 /// Covers the far end's syncs on a fast disk.
@@ -21,7 +22,7 @@ pub const ACKS_PER_PACKET_MAX: u32 = 4;
 pub struct WayBack {
     pub packet: PacketId,
     pub life: Life,
-    pub giver: NodeId,
+    pub giver: Connection,
 }
 
 #[derive(Debug, Default)]
@@ -38,7 +39,7 @@ impl Acks {
             self.hold_until.get_or_insert(now + STATUS_WAIT);
         }
         self.owed.push_back(way);
-        self.recent.retain(|(recent, _)| recent.giver != way.giver);
+        self.recent.retain(|(recent, _)| recent.giver.peer != way.giver.peer);
         self.recent.push_front((way, 1));
         self.recent.truncate(RECENT_WAYS_MAX);
     }

@@ -7,6 +7,7 @@ use scree_base::{Instant, Life, NodeId};
 use super::acks::WayBack;
 use super::seal::{Ack, Arrivals, Envelope, Status, Ticket};
 use super::{Event, Port};
+use crate::Connection;
 use crate::account::{Conviction, Discard};
 use crate::limits::{LIVES_MAX, WATCHED_LINKS_MAX};
 use crate::slide::Arrival;
@@ -25,7 +26,7 @@ impl Port {
         while let Some(WayBack { packet, life, giver }) = self.acks.poll(now) {
             let ack = self.ack(life);
             let note = Note::Ack(self.seal.seal(Some(packet), &ack, |_| {}));
-            self.slide.links.send_control(now, giver, &Frame::Note { packet, note });
+            self.slide.links.send_back(now, giver, &Frame::Note { packet, note });
         }
     }
 
@@ -42,7 +43,7 @@ impl Port {
         }
     }
 
-    fn handle_packet(&mut self, now: Instant, giver: NodeId, packet: VerifiedPacket) {
+    fn handle_packet(&mut self, now: Instant, giver: Connection, packet: VerifiedPacket) {
         self.slide.ledger.discard(packet.id(), Discard::Arrived);
         let (events_before, way) = (self.events.len(), WayBack { packet: packet.id(), life: packet.life, giver });
         if self.unpack(now, packet).is_some() {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use scree_base::{Instant, NodeId};
 
+use crate::Connection;
 use crate::limits::{CONTROL_BYTES_PER_S_MAX, CRUMBS_MAX};
 use crate::slide::RateCap;
 use crate::wire::PacketId;
@@ -14,7 +15,7 @@ use crate::wire::PacketId;
 const FRESH_TIME: Duration = Duration::from_millis(500);
 const LATE_BYTES_PER_S_MAX: f64 = CONTROL_BYTES_PER_S_MAX / 4.0;
 
-/// Who gave us each recent packet. Only a packet that an endpoint signed leaves a crumb, and each crumb pays for a few
+/// On which call each recent packet came. Only a packet that an endpoint signed leaves a crumb, and each crumb pays for a few
 /// notes, so control traffic is bounded by data traffic whatever neighbours send.
 #[derive(Debug)]
 pub struct Crumbs {
@@ -25,7 +26,7 @@ pub struct Crumbs {
 
 #[derive(Debug)]
 struct Crumb {
-    giver: NodeId,
+    giver: Connection,
     taken_at: Instant,
     /// The neighbour that signed for the packet.
     taker: Option<NodeId>,
@@ -42,7 +43,7 @@ impl Default for Crumbs {
 
 impl Crumbs {
     /// The first giver stands, so that the way back has no loops.
-    pub fn insert(&mut self, now: Instant, packet: PacketId, giver: NodeId, note_bytes: u32) {
+    pub fn insert(&mut self, now: Instant, packet: PacketId, giver: Connection, note_bytes: u32) {
         if self.by_packet.contains_key(&packet) {
             return;
         }
@@ -63,7 +64,13 @@ impl Crumbs {
     }
 
     /// Where a note of this size goes, if the packet can still pay for it. `from` is `None` for the relay's own.
-    pub fn spend(&mut self, now: Instant, packet: PacketId, from: Option<NodeId>, note_bytes: u32) -> Option<NodeId> {
+    pub fn spend(
+        &mut self,
+        now: Instant,
+        packet: PacketId,
+        from: Option<NodeId>,
+        note_bytes: u32,
+    ) -> Option<Connection> {
         let crumb = self.by_packet.get_mut(&packet)?;
         if from.is_some() && from != crumb.taker {
             crumb.spare_bytes_left = crumb.spare_bytes_left.checked_sub(note_bytes)?;
@@ -82,7 +89,7 @@ mod tests {
     fn a_neighbour_that_did_not_sign_cannot_use_up_the_budget() {
         let (packet, [giver, taker, other]) = (PacketId(1), [0, 1, 2].map(NodeId::relay));
         let mut crumbs = Crumbs::default();
-        crumbs.insert(Instant::START, packet, giver, 1000);
+        crumbs.insert(Instant::START, packet, *Connection::calls(giver).start(), 1000);
         crumbs.handle_passed(packet, taker);
         let mut notes = |from| std::iter::from_fn(|| crumbs.spend(Instant::START, packet, Some(from), 50)).count();
         assert_eq!((notes(other), notes(taker)), (5, 15));

@@ -14,7 +14,7 @@ use crate::account::Discard;
 use crate::limits::{FLAT_NOTE_BYTES, TRAIL_HOPS_MAX};
 use crate::slide::{Arrival, Progress, Slide};
 use crate::wire::{Course, Frame, Note, Outcome, PacketId, ReportKey, VerifiedPacket};
-use crate::{Input, Machine, Output};
+use crate::{Connection, Input, Machine, Output};
 
 /// Time for a buffer to run empty over the longest links. Corrupt givers can ignore a pause and keep it from that.
 const PAUSE_TIME_MAX: Duration = Duration::from_millis(250);
@@ -67,7 +67,7 @@ impl Relay {
         }
     }
 
-    fn handle_packet(&mut self, now: Instant, giver: NodeId, packet: VerifiedPacket) {
+    fn handle_packet(&mut self, now: Instant, giver: Connection, packet: VerifiedPacket) {
         let map = if let Course::Shaped(map) = &packet.course { Some(map) } else { None };
         self.crumbs.insert(now, packet.id(), giver, map.map_or(FLAT_NOTE_BYTES, |map| map.note_bytes));
         if map.is_some_and(|map| map.goal == self.slide.charter.node) {
@@ -87,7 +87,7 @@ impl Relay {
 
     fn pass_back(&mut self, now: Instant, packet: PacketId, from: Option<NodeId>, note: Note) {
         if let Some(giver) = self.crumbs.spend(now, packet, from, note.weight_bytes()) {
-            self.slide.links.send_control(now, giver, &Frame::Note { packet, note });
+            self.slide.links.send_back(now, giver, &Frame::Note { packet, note });
         }
     }
 

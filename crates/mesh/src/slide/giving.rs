@@ -6,6 +6,7 @@ use scree_base::{Instant, NodeId, Signed};
 
 use super::held::WayState;
 use super::{JITTER, Progress, STANDBY_PING_INTERVAL, Slide};
+use crate::Connection;
 use crate::account::Custody;
 use crate::trace::{self, Decision};
 use crate::wire::{Course, Frame, Level, Misbehavior, Outcome, PacketId, Refusal, Report};
@@ -104,10 +105,12 @@ impl Slide {
             held.queued_since = now;
         }
         held.mark(peer, WayState::Open, WayState::Offered);
-        self.links.keep(now, peer);
+        let dialled = Connection::dialled(peer);
+        self.links.keep(now, dialled);
         self.links.poke(now, peer, STANDBY_PING_INTERVAL);
         self.links.entry(peer).ask(now, Some(held.packet.id()), held.bytes());
-        self.links.send(peer, &Frame::Offer { giver_life: self.ledger.life(), packet: held.packet.packet().clone() });
+        self.links
+            .send(dialled, &Frame::Offer { giver_life: self.ledger.life(), packet: held.packet.packet().clone() });
         true
     }
 

@@ -6,6 +6,7 @@ use scree_base::{Charter, Instant, NodeId};
 
 use super::link::JITTER;
 use super::{Links, STANDBY_PING_INTERVAL};
+use crate::Connection;
 use crate::account::Discard;
 use crate::limits::HOLD_TIME_MAX;
 use crate::trace::ExitChoice;
@@ -20,7 +21,7 @@ const SLOPE: Duration = JITTER;
 pub struct Held {
     pub packet: VerifiedPacket,
     /// `None` at the origin.
-    pub giver: Option<NodeId>,
+    pub giver: Option<Connection>,
     pub exits: Vec<Way>,
     taken_at: Instant,
     /// Since when it has been waiting for room rather than for a link to exist.
@@ -47,18 +48,19 @@ pub enum WayState {
 }
 
 impl Held {
-    pub fn new(now: Instant, charter: &Charter, packet: VerifiedPacket, giver: Option<NodeId>) -> Held {
+    pub fn new(now: Instant, charter: &Charter, packet: VerifiedPacket, giver: Option<Connection>) -> Held {
+        let back = giver.map(|giver| giver.peer);
         let way = |peer, elevation| Way { peer, elevation, state: WayState::Open };
         let (exits, patience, slope) = match &packet.course {
             Course::Shaped(map) => {
-                let mine = map.exits.iter().filter(|exit| exit.from == charter.node && Some(exit.to) != giver);
+                let mine = map.exits.iter().filter(|exit| exit.from == charter.node && Some(exit.to) != back);
                 let real = mine.filter(|exit| charter.is_neighbour(exit.to));
                 let exits = real.map(|exit| way(exit.to, exit.elevation.into())).collect();
                 (exits, HOLD_TIME_MAX.min(map.patience.into()), SLOPE)
             }
             Course::Flat { barred } => {
                 let open = charter.neighbours.iter().filter(|&peer| *peer != packet.origin && !barred.contains(peer));
-                let exits = open.map(|&peer| way(peer, tie_break(now, &packet, peer, giver))).collect();
+                let exits = open.map(|&peer| way(peer, tie_break(now, &packet, peer, back))).collect();
                 (exits, HOLD_TIME_MAX, Duration::ZERO)
             }
             Course::Flood { .. } => (Vec::new(), Duration::ZERO, Duration::ZERO),
@@ -70,7 +72,7 @@ impl Held {
     pub fn prepare(&mut self, now: Instant, links: &mut Links) {
         if let Course::Shaped(map) = &self.packet.course {
             self.exits.iter().for_each(|way| links.entry(way.peer).guess_rtt(map.link_rtt.into()));
-            self.exits.iter().for_each(|way| links.keep(now, way.peer));
+            self.exits.iter().for_each(|way| links.keep(now, Connection::dialled(way.peer)));
             let lowest = self.exits.iter().min_by_key(|way| way.elevation);
             self.report_at = lowest.map(|way| now + 2 * links.entry(way.peer).idle_time(self.bytes()) + JITTER);
         }

@@ -1,4 +1,4 @@
-//! What a node knows about one of its links: whether it answers, how fast, and how much it will take.
+//! What a node knows about a link from the connections that it dials: whether it answers, how fast, and how much it will take.
 //!
 //! A link is watched only while packets name it. An unused one has no timer and costs nothing.
 
@@ -7,11 +7,10 @@ use std::time::Duration;
 
 use scree_base::{Instant, NodeId};
 
+use super::Rtt;
 use super::width::Width;
-use super::{RateCap, Rtt};
 use crate::limits::{
-    ANSWERS_PER_S_MAX, CHATTER_PER_S_MAX, CONTROL_BYTES_PER_S_MAX, FLOODS_PER_S_MAX, HOLD_TIME_MAX,
-    LINK_BUFFER_BYTES_MAX, PACKET_DATA_BYTES_MAX, PACKET_WEIGHT_BYTES_MIN, TIMED_BYTES_MIN,
+    HOLD_TIME_MAX, LINK_BUFFER_BYTES_MAX, PACKET_DATA_BYTES_MAX, PACKET_WEIGHT_BYTES_MIN, TIMED_BYTES_MIN,
 };
 use crate::wire::{Level, LinkNews, PacketId};
 
@@ -71,13 +70,13 @@ pub struct Link {
     trusted_room_bytes: usize,
     refused_at: Option<Instant>,
     wary_until: Instant,
-    /// The neighbour misbehaved, and is neither listened to nor dialled until then.
+    /// The neighbour misbehaved on the connection that we dialled, and is not dialled again until then.
     pub muted_until: Instant,
     pub keep_again_at: Instant,
-    pub control: RateCap,
-    pub floods: RateCap,
-    pub answers: RateCap,
-    pub chatter: RateCap,
+    /// Floods that went out on calls alone, since one went on a dialled connection.
+    pub floods_on_calls: u32,
+    /// More than a flood has asked for the connection that is being dialled.
+    pub is_needed: bool,
 }
 
 #[derive(Debug)]
@@ -125,10 +124,8 @@ impl Link {
             wary_until: Instant::START,
             muted_until: Instant::START,
             keep_again_at: Instant::START,
-            control: RateCap::new(CONTROL_BYTES_PER_S_MAX),
-            floods: RateCap::new(FLOODS_PER_S_MAX),
-            answers: RateCap::new(ANSWERS_PER_S_MAX),
-            chatter: RateCap::new(CHATTER_PER_S_MAX),
+            floods_on_calls: 0,
+            is_needed: false,
         }
     }
 
@@ -140,6 +137,16 @@ impl Link {
         (self.connected, self.down) = (connected, !connected && !self.questions.is_empty());
         (self.dialing, self.questions, self.level) = (None, VecDeque::new(), Link::EMPTY);
         self.offered_bytes = 0;
+        self.is_needed = false;
+    }
+
+    /// Whether a dial is under way that only a flood wanted. If so, it counts as never made.
+    pub fn withdraw_dial(&mut self) -> bool {
+        let is_withdrawn = self.dialing.take_if(|_| !self.is_needed).is_some();
+        if is_withdrawn {
+            self.dial_again_at = Instant::START;
+        }
+        is_withdrawn
     }
 
     pub fn note_dial_through(&mut self, now: Instant) {

@@ -5,18 +5,30 @@ use std::time::Duration;
 
 use scree_base::{Instant, NodeId};
 
+use super::RateCap;
 use super::link::{Alarm, Link};
-use crate::Output;
-use crate::limits::KEEP_TIME;
+use crate::limits::{ANSWERS_PER_S_MAX, CHATTER_PER_S_MAX, CONTROL_BYTES_PER_S_MAX, FLOODS_PER_S_MAX, KEEP_TIME};
 use crate::wire::Frame;
+use crate::{Connection, Output, Side};
 
 #[derive(Debug, Default)]
 pub struct Links {
-    /// Only neighbours that have been used or have called.
+    /// Only neighbours that have been used.
     links: BTreeMap<NodeId, Link>,
     /// Those that may have a timer running, so that the others cost nothing.
     watched: BTreeSet<NodeId>,
+    open: BTreeMap<Connection, Allowance>,
     outputs: VecDeque<Output>,
+}
+
+/// Each connection has its own, so that a caller with a stolen key cannot spend the true neighbour's.
+#[derive(Debug)]
+pub struct Allowance {
+    pub floods: RateCap,
+    pub answers: RateCap,
+    pub chatter: RateCap,
+    control: RateCap,
+    keep_again_at: Instant,
 }
 
 impl Links {
@@ -31,20 +43,40 @@ impl Links {
 
     /// Dials the link if it is missing, and pings it if it has been silent for `interval`.
     pub fn poke(&mut self, now: Instant, peer: NodeId, interval: Duration) {
+        self.entry(peer).is_needed = true;
+        self.poke_for_flood(now, peer, interval);
+    }
+
+    /// The dial may be withdrawn, if the neighbour calls first.
+    pub fn poke_for_flood(&mut self, now: Instant, peer: NodeId, interval: Duration) {
         let link = self.entry(peer);
         if link.start_dial(now) {
             self.outputs.push_back(Output::Dial(peer));
         } else if link.start_ping(now, interval) {
-            self.send(peer, &Frame::Ping);
+            self.send(Connection::dialled(peer), &Frame::Ping);
         }
     }
 
-    pub fn keep(&mut self, now: Instant, peer: NodeId) {
-        let link = self.entry(peer);
-        if now >= link.keep_again_at {
-            link.keep_again_at = now + KEEP_TIME / 3;
-            self.outputs.push_back(Output::Keep(peer));
+    /// A link is kept from before it is dialled, and a call only while it is open.
+    pub fn keep(&mut self, now: Instant, connection: Connection) {
+        let again_at = match connection.side {
+            Side::Dialled => Some(&mut self.entry(connection.peer).keep_again_at),
+            Side::Accepted(_) => self.allowance(connection).map(|allowance| &mut allowance.keep_again_at),
+        };
+        if let Some(again_at) = again_at.filter(|again_at| now >= **again_at) {
+            *again_at = now + KEEP_TIME / 3;
+            self.outputs.push_back(Output::Keep(connection));
         }
+    }
+
+    /// `None` unless the connection is open.
+    pub fn allowance(&mut self, connection: Connection) -> Option<&mut Allowance> {
+        self.open.get_mut(&connection)
+    }
+
+    /// Those that are open in this neighbour's name, oldest first.
+    pub fn calls(&self, peer: NodeId) -> Vec<Connection> {
+        self.open.range(Connection::calls(peer)).map(|(&call, _)| call).collect()
     }
 
     /// Offered on links that have gone quiet. It stays queued there when the packets have long left by other exits.
@@ -53,28 +85,44 @@ impl Links {
     }
 
     /// For offers and answers, which the protocol itself keeps in bounds.
-    pub fn send(&mut self, peer: NodeId, frame: &Frame) {
-        self.outputs.push_back(Output::Send(peer, frame.encode()));
+    pub fn send(&mut self, connection: Connection, frame: &Frame) {
+        self.outputs.push_back(Output::Send(connection, frame.encode()));
     }
 
-    /// For notes and floods. They are dropped if the link is missing or has used up its control budget.
-    pub fn send_control(&mut self, now: Instant, peer: NodeId, frame: &Frame) {
-        let Some(link) = self.links.get_mut(&peer).filter(|link| link.is_connected()) else { return };
+    /// For notes and floods. They are dropped if the connection has ended or has used up its control budget.
+    pub fn send_control(&mut self, now: Instant, connection: Connection, frame: &Frame) {
+        let Some(allowance) = self.open.get_mut(&connection) else { return };
         let transmit = frame.encode();
-        if link.control.allow(now, transmit.head.len() + transmit.body.len()) {
-            self.outputs.push_back(Output::Send(peer, transmit));
+        if allowance.control.allow(now, transmit.head.len() + transmit.body.len()) {
+            self.outputs.push_back(Output::Send(connection, transmit));
         }
     }
 
-    pub fn close(&mut self, peer: NodeId) {
-        self.set_connected(peer, false);
-        self.outputs.push_back(Output::Close(peer));
+    /// Sends a note on the call that its packet came on. If that has ended, the giver may have called again since. We
+    /// cannot tell which call is the giver's, so then the note goes on each.
+    pub fn send_back(&mut self, now: Instant, giver: Connection, frame: &Frame) {
+        if self.open.contains_key(&giver) {
+            return self.send_control(now, giver, frame);
+        }
+        self.calls(giver.peer).into_iter().for_each(|call| self.send_control(now, call, frame));
+    }
+
+    pub fn close(&mut self, connection: Connection) {
+        self.set_connected(connection, false);
+        self.outputs.push_back(Output::Close(connection));
     }
 
     /// Frames meant for the old connection must not go out on the next.
-    pub fn set_connected(&mut self, peer: NodeId, connected: bool) {
-        self.entry(peer).set_connected(connected);
-        self.outputs.retain(|output| !matches!(output, Output::Send(to, _) | Output::Close(to) if *to == peer));
+    pub fn set_connected(&mut self, connection: Connection, connected: bool) {
+        if connection.side == Side::Dialled {
+            self.entry(connection.peer).set_connected(connected);
+        }
+        if connected {
+            self.open.insert(connection, Allowance::new());
+        } else {
+            self.open.remove(&connection);
+        }
+        self.outputs.retain(|output| !matches!(output, Output::Send(to, _) | Output::Close(to) if *to == connection));
     }
 
     /// Returns the neighbours whose connections it gave up.
@@ -87,7 +135,7 @@ impl Links {
             }
             link.poll_timeout().is_some()
         });
-        closed.iter().for_each(|&peer| self.close(peer));
+        closed.iter().for_each(|&peer| self.close(Connection::dialled(peer)));
         closed
     }
 
@@ -97,5 +145,17 @@ impl Links {
 
     pub fn poll_output(&mut self) -> Option<Output> {
         self.outputs.pop_front()
+    }
+}
+
+impl Allowance {
+    fn new() -> Allowance {
+        Allowance {
+            floods: RateCap::new(FLOODS_PER_S_MAX),
+            answers: RateCap::new(ANSWERS_PER_S_MAX),
+            chatter: RateCap::new(CHATTER_PER_S_MAX),
+            control: RateCap::new(CONTROL_BYTES_PER_S_MAX),
+            keep_again_at: Instant::START,
+        }
     }
 }

@@ -28,11 +28,12 @@ use watch::Watch;
 
 use crate::account::Ledger;
 use crate::wire::{Course, Frame, Misbehavior, Note, PacketId, Report, VerifiedPacket};
-use crate::{Input, Output};
+use crate::{Connection, Input, Output, Side};
 
 /// A spare exit is pinged this often while packets name it, so that its state is known before it is needed.
 pub const STANDBY_PING_INTERVAL: Duration = Duration::from_millis(40);
-/// Limits the signature checks that a neighbour can waste, and is over soon for one that has been cleaned.
+/// Limits the signature checks that a dialled neighbour can waste, and is over soon for one that has been cleaned. A
+/// caller is limited by the handshakes that it is allowed.
 const MUTE_TIME: Duration = Duration::from_millis(100);
 
 /// The part of a node that faces its neighbours. Its owner decides what becomes of each [`Arrival`].
@@ -56,21 +57,11 @@ pub struct Slide {
 
 pub enum Arrival {
     /// Verified and signed for. It must be given to [`Slide::hold`] or booked as discarded.
-    Packet {
-        giver: NodeId,
-        packet: VerifiedPacket,
-    },
+    Packet { giver: Connection, packet: VerifiedPacket },
     /// Verified, and seen for the first time.
-    Flood {
-        giver: NodeId,
-        trail: Vec<NodeId>,
-        packet: VerifiedPacket,
-    },
-    Note {
-        from: NodeId,
-        packet: PacketId,
-        note: Note,
-    },
+    Flood { giver: NodeId, trail: Vec<NodeId>, packet: VerifiedPacket },
+    /// It came on the connection that we dialled.
+    Note { from: NodeId, packet: PacketId, note: Note },
 }
 
 /// A report that is owed to a packet's origin.
@@ -104,28 +95,29 @@ impl Slide {
         self.key = key;
         for &peer in &earlier.neighbours {
             if !self.charter.is_neighbour(peer) {
-                self.close(now, peer);
+                self.links.calls(peer).into_iter().for_each(|call| self.links.close(call));
+                self.close(now, Connection::dialled(peer));
             }
         }
         earlier
     }
 
     pub fn handle_input(&mut self, now: Instant, input: Input) -> Option<Arrival> {
-        let (Input::Connected(peer) | Input::Disconnected(peer) | Input::Frame(peer, _)) = input;
-        if !self.charter.is_neighbour(peer) {
+        let (Input::Connected(from) | Input::Disconnected(from) | Input::Frame(from, _)) = input;
+        if !self.charter.is_neighbour(from.peer) {
             return None;
         }
         let Input::Frame(_, bytes) = input else {
-            self.handle_connection(now, peer, matches!(input, Input::Connected(_)));
+            self.handle_connection(now, from, matches!(input, Input::Connected(_)));
             return None;
         };
-        if self.links.get(peer).is_none_or(|link| !link.is_connected()) {
-            return None;
-        }
-        let handled = Frame::decode(bytes).and_then(|frame| self.handle_frame(now, peer, frame));
+        self.links.allowance(from)?;
+        let handled = Frame::decode(bytes).and_then(|frame| self.handle_frame(now, from, frame));
         handled.unwrap_or_else(|_| {
-            self.links.entry(peer).muted_until = now + MUTE_TIME;
-            self.close(now, peer);
+            if from.side == Side::Dialled {
+                self.links.entry(from.peer).muted_until = now + MUTE_TIME;
+            }
+            self.close(now, from);
             None
         })
     }
@@ -140,7 +132,7 @@ impl Slide {
     }
 
     /// Keeps a packet until a lower neighbour signs for it.
-    pub fn hold(&mut self, now: Instant, packet: VerifiedPacket, giver: Option<NodeId>) {
+    pub fn hold(&mut self, now: Instant, packet: VerifiedPacket, giver: Option<Connection>) {
         if let Course::Shaped(map) = &packet.course {
             let is_mine =
                 |&&(relay, peer): &&(NodeId, NodeId)| relay == self.charter.node && self.charter.is_neighbour(peer);
@@ -183,34 +175,45 @@ impl Slide {
             .min()
     }
 
-    fn handle_connection(&mut self, now: Instant, peer: NodeId, connected: bool) {
+    fn handle_connection(&mut self, now: Instant, connection: Connection, connected: bool) {
+        let Connection { peer, side: Side::Dialled } = connection else {
+            self.links.set_connected(connection, connected);
+            if connected {
+                self.flooder.handle_connected(now, &mut self.links, connection);
+            }
+            return;
+        };
         if connected {
             self.links.entry(peer).note_dial_through(now);
         } else {
             self.links.entry(peer).handle_hang_up(now);
         }
-        self.links.set_connected(peer, connected);
+        self.links.set_connected(connection, connected);
         if connected && now < self.links.entry(peer).muted_until {
-            self.links.close(peer);
+            self.links.close(connection);
         } else if connected {
-            self.flooder.handle_connected(now, &mut self.links, peer);
+            self.flooder.handle_connected(now, &mut self.links, connection);
         }
         self.take_back(now, peer);
         self.slide(now);
     }
 
-    fn handle_frame(&mut self, now: Instant, peer: NodeId, frame: Frame) -> Result<Option<Arrival>, Misbehavior> {
+    fn handle_frame(&mut self, now: Instant, from: Connection, frame: Frame) -> Result<Option<Arrival>, Misbehavior> {
+        if frame.is_outward() == (from.side == Side::Dialled) && !matches!(frame, Frame::Flood { .. }) {
+            return Err(Misbehavior::WrongWay);
+        }
         let is_chatter = matches!(frame, Frame::Ping | Frame::Pong { .. } | Frame::Refusal { .. });
-        if is_chatter && !self.links.entry(peer).chatter.allow(now, 1) {
+        if is_chatter && !self.links.allowance(from).is_some_and(|allowance| allowance.chatter.allow(now, 1)) {
             return Err(Misbehavior::Chatter);
         }
+        let peer = from.peer;
         match frame {
-            Frame::Offer { giver_life, packet } => return self.handle_offer(now, peer, giver_life, packet),
-            Frame::Flood { trail, packet } => return self.handle_flood(now, peer, trail, packet),
+            Frame::Offer { giver_life, packet } => return self.handle_offer(now, from, giver_life, packet),
+            Frame::Flood { trail, packet } => return self.handle_flood(now, from, trail, packet),
             Frame::Note { packet, note } => return Ok(Some(Arrival::Note { from: peer, packet, note })),
             Frame::Custody { custody, level } => self.handle_custody(now, peer, custody, level)?,
             Frame::Refusal { packet, reason, level } => self.handle_refusal(now, peer, packet, reason, level),
-            Frame::Ping => self.answer(now, peer, |level| Frame::Pong { level }),
+            Frame::Ping => self.answer(now, from, |level| Frame::Pong { level }),
             Frame::Pong { level } => {
                 if self.links.entry(peer).handle_answer(now, None, level) {
                     self.slide(now);
@@ -220,10 +223,12 @@ impl Slide {
         Ok(None)
     }
 
-    fn close(&mut self, now: Instant, peer: NodeId) {
-        self.links.close(peer);
-        self.take_back(now, peer);
-        self.slide(now);
+    fn close(&mut self, now: Instant, connection: Connection) {
+        self.links.close(connection);
+        if connection.side == Side::Dialled {
+            self.take_back(now, connection.peer);
+            self.slide(now);
+        }
     }
 
     fn backlog(&self) -> u32 {

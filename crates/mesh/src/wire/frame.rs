@@ -59,6 +59,11 @@ pub enum Refusal {
 }
 
 impl Frame {
+    /// Whether it goes to the end that was dialled. The others are answers, and go back. A flood may go either way.
+    pub fn is_outward(&self) -> bool {
+        matches!(self, Frame::Offer { .. } | Frame::Ping | Frame::Flood { .. })
+    }
+
     /// A packet's body is all that follows the encoded frame. Other frames have no leftovers.
     pub fn decode(bytes: Bytes) -> Result<Frame, Misbehavior> {
         let mut rest = &bytes[..];

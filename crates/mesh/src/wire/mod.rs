@@ -28,6 +28,8 @@ pub enum Misbehavior {
     FalseCustody,
     #[error("far more pings, pongs and refusals come than there are questions for")]
     Chatter,
+    #[error("a packet or a ping comes from the end that was dialled, or an answer from the end that dialled")]
+    WrongWay,
 }
 
 /// A duration on the wire.

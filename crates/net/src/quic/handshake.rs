@@ -1,7 +1,7 @@
 //! Who may connect, and with what settings.
 //!
-//! The first connection id of a call stands in for TCP's preamble: it holds the caller's name and part of the link's
-//! pass, so the callee knows which key to pin before it does any costly work.
+//! The first connection id of a call stands in for TCP's preamble: it holds the caller's name, part of the link's
+//! pass and the cookie, so the callee knows which key to pin before it does any costly work.
 
 use std::io;
 use std::sync::Arc;
@@ -12,16 +12,17 @@ use scree_base::{NodeId, PublicKey, decode, encode};
 
 use super::parity::GROUP_BYTES_MAX;
 use super::window::Windows;
-use crate::Identity;
 use crate::preamble::{Pass, Preambles, agrees, shorten};
 use crate::tls::Tls;
+use crate::{Cookie, Identity};
 
 /// More than a node holds for any one link, so flow control never holds an honest one back.
 const WINDOW_BYTES: u32 = 64 << 20;
 
-/// With the name and the nonce, it fills the 20 bytes that an id may have.
-type ShortPass = Pass<6>;
-type Nonce = [u8; 4];
+/// With the name, the cookie and the nonce, it fills the 20 bytes that an id may have. One who guesses it can do less
+/// than a thief of the key.
+type ShortPass = Pass<3>;
+type Nonce = [u8; 2];
 
 pub(super) struct Handshakes {
     pub identity: Identity,
@@ -36,18 +37,18 @@ impl Handshakes {
         Handshakes { identity, tls, preambles, transport: Arc::new(transport()) }
     }
 
-    pub fn client(&mut self, callee: NodeId) -> io::Result<ClientConfig> {
+    pub fn client(&mut self, callee: NodeId, cookie: Cookie) -> io::Result<ClientConfig> {
         let tls = self.tls.client_config(&self.identity.signing_keys(callee)).map_err(io::Error::other)?;
         let pass = self.short_pass(callee).ok_or_else(|| io::Error::other("it is no neighbour"))?;
-        let id = ConnectionId::new(&encode(&(self.identity.charter.node, pass, rand::random::<Nonce>())));
+        let id = ConnectionId::new(&encode(&(self.identity.charter.node, pass, cookie, rand::random::<Nonce>())));
         let mut config = ClientConfig::new(Arc::new(QuicClientConfig::try_from(tls).map_err(io::Error::other)?));
         config.transport_config(self.transport.clone()).initial_dst_cid_provider(Arc::new(move || id));
         Ok(config)
     }
 
-    pub fn caller(&mut self, first_id: &ConnectionId) -> Option<NodeId> {
-        let (caller, pass, _) = decode::<(NodeId, ShortPass, Nonce)>(first_id).ok()?;
-        agrees(self.short_pass(caller)?, pass).then_some(caller)
+    pub fn caller(&mut self, first_id: &[u8]) -> Option<(NodeId, Cookie)> {
+        let (caller, pass, cookie, _) = decode::<(NodeId, ShortPass, Cookie, Nonce)>(first_id).ok()?;
+        agrees(self.short_pass(caller)?, pass).then_some((caller, cookie))
     }
 
     /// Only opens first packets. Each call is then accepted with its own caller's key pinned.

@@ -1,4 +1,4 @@
-//! Links over QUIC, for networks that lose packets. Calls cross and connections make way as they do over TCP.
+//! Links over QUIC, for networks that lose packets.
 
 mod checks;
 mod handshake;
@@ -9,42 +9,41 @@ mod session;
 mod tests;
 mod window;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::time::{Duration, Instant};
 use std::{io, iter, mem};
 
 use bytes::{Bytes, BytesMut};
 use quinn_proto::{Connection, ConnectionHandle, DatagramEvent, Endpoint, EndpointEvent, Event, Incoming, VarInt};
 use scree_base::NodeId;
+use scree_mesh::Transmit;
 use scree_mesh::limits::TIMED_BYTES_MIN;
-use scree_mesh::{Input, Transmit};
 
 use self::handshake::Handshakes;
 pub use self::parity::{Arrival, GROUP_BYTES_MAX, HEADER_BYTES, Mender, Protector};
 use self::session::{Broken, Outlet, Session};
-use crate::crowd::{self, Peers};
 use crate::hoard::held_bytes_max;
-use crate::links::{HANDSHAKES_MAX, connections_max};
-use crate::peer::{Direction, Peer};
+use crate::peer::Purpose;
 use crate::rate::{RateLimit, Warnings};
-use crate::{Datagrams, Identity, SocketId};
+use crate::{Carrier, Datagrams, Identity, Peers, SocketId};
 
-/// Anybody can send a handshake's first packets, and each takes a key derivation to open. Under a flood, calls use TCP.
+/// Anybody can send a handshake's first packets, and each takes a key derivation to open. Under a flood, only calls
+/// that are vouched for are opened.
 const FIRST_PACKET_GAP: Duration = Duration::from_micros(500);
 const FIRST_PACKET_BURST: u32 = 128;
+/// Where a first packet has the connection id that its caller chose.
+const FIRST_ID: Range<usize> = 6..26;
 
-/// Each turn: `receive`, `poll_input` until it is dry, the machine's outputs, `flush`, and sleep until `next_at`.
+/// Each turn: `receive`, [`Peers::poll_input`] until it is dry, the machine's outputs, `flush`, and sleep until `next_at`.
 pub struct Quic<D> {
     outlet: Outlet<D>,
     mender: Mender,
     endpoint: Endpoint,
     handshakes: Handshakes,
-    peers: Peers,
     /// By the number of their [`ConnectionHandle`].
     sessions: BTreeMap<SocketId, Box<Session>>,
-    /// Sessions whose handshake is not done, oldest first.
-    attempts: VecDeque<SocketId>,
     /// An idle session has none.
     timers: BTreeMap<SocketId, Instant>,
     unread: BTreeSet<SocketId>,
@@ -52,7 +51,6 @@ pub struct Quic<D> {
     /// By all sessions, as of each one's last turn.
     held: BTreeMap<SocketId, usize>,
     first_packets: RateLimit,
-    inputs: VecDeque<Input>,
     warnings: Warnings,
 }
 
@@ -64,26 +62,23 @@ impl<D: Datagrams> Quic<D> {
             mender: Mender::default(),
             endpoint: Endpoint::new(handshake::endpoint(), Some(handshakes.doorman()), false, None),
             handshakes,
-            peers: BTreeMap::new(),
             sessions: BTreeMap::new(),
-            attempts: VecDeque::new(),
             timers: BTreeMap::new(),
             unread: BTreeSet::new(),
             unflushed: BTreeSet::new(),
             held: BTreeMap::new(),
             first_packets: RateLimit::new(FIRST_PACKET_GAP, FIRST_PACKET_BURST),
-            inputs: VecDeque::new(),
             warnings: Warnings::new(),
         }
     }
 
     pub fn next_at(&self) -> Option<Instant> {
-        let at_once = (!self.inputs.is_empty() || !self.unread.is_empty()).then(Instant::now);
+        let at_once = (!self.unread.is_empty()).then(Instant::now);
         self.timers.values().copied().chain(at_once).chain(self.outlet.datagrams.next_at()).min()
     }
 
     /// Returns the neighbours whose links were seen to lose packets.
-    pub fn receive(&mut self, now: Instant) -> Vec<NodeId> {
+    pub fn receive(&mut self, peers: &mut Peers, now: Instant) -> Vec<NodeId> {
         let mut arrivals = Vec::new();
         self.outlet.datagrams.receive(|from, batch| {
             let is_known = || self.sessions.values().any(|session| session.connection.remote_address() == from);
@@ -91,40 +86,28 @@ impl<D: Datagrams> Quic<D> {
         });
         let mut lossy = Vec::new();
         for Arrival { from, packet, shows_loss } in arrivals {
-            lossy.extend(self.handle_packet(now, from, packet).filter(|_| shows_loss));
+            lossy.extend(self.handle_packet(peers, now, from, packet).filter(|_| shows_loss));
         }
         for (id, _) in self.timers.extract_if(.., |_, due| *due <= now) {
             self.sessions.get_mut(&id).expect("a timer ends with its session").connection.handle_timeout(now);
             self.unread.insert(id);
         }
-        self.close_stuck_attempts(now);
+        self.close_unwanted(peers);
         for id in mem::take(&mut self.unread) {
             self.unflushed.insert(id);
-            self.read(now, id);
+            self.read(peers, now, id);
         }
         lossy
     }
 
-    pub fn poll_input(&mut self) -> Option<Input> {
-        self.inputs.pop_front()
-    }
-
-    pub fn keep(&mut self, now: Instant, node: NodeId) {
-        self.peer(now, node).keep(now);
-    }
-
-    pub fn is_connected(&self, node: NodeId) -> bool {
-        self.connection(node).is_some()
-    }
-
-    pub fn dial(&mut self, now: Instant, node: NodeId) {
-        if let Err(error) = self.call(now, node) {
+    pub fn dial(&mut self, peers: &mut Peers, now: Instant, node: NodeId) {
+        if let Err(error) = self.call(peers, now, node) {
             self.warnings.warn(format_args!("cannot dial {node} over QUIC: {error}"));
         }
     }
 
-    pub fn send(&mut self, node: NodeId, transmit: Transmit) {
-        let Some(id) = self.connection(node) else { return };
+    pub fn send(&mut self, peers: &mut Peers, connection: scree_mesh::Connection, transmit: Transmit) {
+        let Some((Carrier::Quic, id)) = peers.socket(connection) else { return };
         let large = transmit.body.len() >= TIMED_BYTES_MIN;
         if large && self.unflushed.remove(&id) {
             self.transmit(id);
@@ -132,41 +115,30 @@ impl<D: Datagrams> Quic<D> {
         match self.sessions.get_mut(&id).expect("a peer's connection is open").write(transmit) {
             Ok(()) if large => self.transmit(id),
             Ok(()) => drop(self.unflushed.insert(id)),
-            Err(broken) => self.fail(id, &broken),
+            Err(broken) => self.fail(peers, id, &broken),
         }
     }
 
-    /// Closes the connection without telling the machine. Attempts go on.
-    pub fn hang_up(&mut self, node: NodeId) {
-        if let Some(id) = self.connection(node) {
-            self.close(id);
-        }
-        self.inputs.retain(|input| !matches!(input, Input::Disconnected(lost) if *lost == node));
-    }
-
-    pub fn flush(&mut self) {
+    pub fn flush(&mut self, peers: &mut Peers) {
+        self.close_unwanted(peers);
         while let Some(id) = self.unflushed.pop_first() {
             self.transmit(id);
         }
         let node = self.handshakes.identity.charter.node;
         while self.held.values().sum::<usize>() > held_bytes_max(node) {
-            self.fail(self.worst_hoarder(Instant::now(), node), &Broken::Hoarding);
+            self.fail(peers, self.worst_hoarder(peers, Instant::now(), node), &Broken::Hoarding);
         }
     }
 
     pub fn reload(&mut self, identity: Identity) {
-        let earlier = mem::replace(&mut self.handshakes, Handshakes::new(identity)).identity;
-        let stale = self.sessions.iter().filter(|(_, session)| !self.handshakes.identity.keeps(&earlier, session.node));
-        for id in stale.map(|(&id, _)| id).collect::<Vec<_>>() {
-            self.disconnect(id);
-        }
+        self.handshakes = Handshakes::new(identity);
     }
 }
 
 impl<D: Datagrams> Quic<D> {
     /// Returns the neighbour whose session it is for. Strangers get no answer of any kind.
-    fn handle_packet(&mut self, now: Instant, from: SocketAddr, packet: BytesMut) -> Option<NodeId> {
-        if is_first_packet(&packet) && !self.first_packets.allows(now) {
+    fn handle_packet(&mut self, peers: &mut Peers, now: Instant, from: SocketAddr, packet: BytesMut) -> Option<NodeId> {
+        if is_first_packet(&packet) && !self.first_packets.allows(now) && !self.is_vouched(peers, now, &packet) {
             return None;
         }
         self.outlet.buffer.clear();
@@ -177,63 +149,47 @@ impl<D: Datagrams> Quic<D> {
                 self.unread.insert(SocketId(number));
                 return Some(session.node);
             }
-            DatagramEvent::NewConnection(call) => self.accept(now, call),
+            DatagramEvent::NewConnection(call) => self.accept(peers, now, call),
             DatagramEvent::Response(_) => {}
         }
         None
     }
 
-    fn call(&mut self, now: Instant, node: NodeId) -> io::Result<()> {
+    fn is_vouched(&mut self, peers: &mut Peers, now: Instant, first_packet: &[u8]) -> bool {
+        let caller = first_packet.get(FIRST_ID).and_then(|id| self.handshakes.caller(id));
+        caller.is_some_and(|(node, cookie)| peers.admit_vouched(now, node, Carrier::Quic, cookie))
+    }
+
+    fn call(&mut self, peers: &mut Peers, now: Instant, node: NodeId) -> io::Result<()> {
         let address = self.handshakes.identity.addresses.get(&node).copied();
         let address = address.ok_or_else(|| io::Error::other("it has no address"))?;
-        // A call and its answers take up to 10 KB. Ten a second would keep a narrow link too full for any to end.
-        let peer = self.peer(now, node);
-        if peer.has_backed_off(now) && peer.may_dial(now) {
-            let config = self.handshakes.client(node)?;
+        if let Some(cookie) = peers.admit_dial(now, node, Carrier::Quic) {
+            let config = self.handshakes.client(node, cookie)?;
             let call = self.endpoint.connect(now, config, address, "0.0.0.0").map_err(io::Error::other)?;
-            self.begin(now, node, call, Direction::Dialled);
+            peers.begin(now, node, (Carrier::Quic, self.add(node, call)), Purpose::Dial);
         }
         Ok(())
     }
 
-    fn accept(&mut self, now: Instant, call: Incoming) {
-        let caller = self.handshakes.caller(call.orig_dst_cid()).filter(|&node| self.admit_call(now, node));
-        let Some((node, Ok(config))) = caller.map(|node| (node, self.handshakes.server(node))) else {
+    fn accept(&mut self, peers: &mut Peers, now: Instant, call: Incoming) {
+        let caller = self.handshakes.caller(call.orig_dst_cid());
+        let caller = caller.filter(|&(node, cookie)| peers.admit_call(now, node, Carrier::Quic, cookie));
+        let Some(((node, cookie), Ok(config))) = caller.map(|caller| (caller, self.handshakes.server(caller.0))) else {
             return self.endpoint.ignore(call);
         };
         if let Ok(call) = self.endpoint.accept(call, now, &mut self.outlet.buffer, Some(config)) {
-            self.begin(now, node, call, Direction::Accepted);
+            peers.begin(now, node, (Carrier::Quic, self.add(node, call)), Purpose::Call(cookie));
         }
     }
 
-    fn admit_call(&mut self, now: Instant, node: NodeId) -> bool {
-        self.peer(now, node);
-        crowd::admit_call(&mut self.peers, now, node)
-    }
-
-    fn begin(&mut self, now: Instant, node: NodeId, call: (ConnectionHandle, Connection), direction: Direction) {
-        let id = SocketId(call.0.0);
-        self.sessions.insert(id, Box::new(Session::new(node, call.1)));
+    fn add(&mut self, node: NodeId, (handle, connection): (ConnectionHandle, Connection)) -> SocketId {
+        let id = SocketId(handle.0);
+        self.sessions.insert(id, Box::new(Session::new(node, connection)));
         self.unflushed.insert(id);
-        self.attempts.push_back(id);
-        let surplus = self.peer(now, node).begin(now, id, direction);
-        let weakest = || (self.attempts.len() > HANDSHAKES_MAX).then(|| crowd::weakest_attempt(&self.peers, now))?;
-        if let Some(id) = surplus.or_else(weakest) {
-            self.close(id);
-        }
+        id
     }
 
-    /// It needs no timer: an attempt that repeats its packets has one, and a quiet one costs nothing until the next
-    /// turn.
-    fn close_stuck_attempts(&mut self, now: Instant) {
-        while let Some(&oldest) = self.attempts.front()
-            && self.peers[&self.sessions[&oldest].node].expired(now).any(|id| id == oldest)
-        {
-            self.close(oldest);
-        }
-    }
-
-    fn read(&mut self, now: Instant, id: SocketId) {
+    fn read(&mut self, peers: &mut Peers, now: Instant, id: SocketId) {
         while let Some(session) = self.sessions.get_mut(&id) {
             let node = session.node;
             while let Some(event) = session.connection.poll_endpoint_events() {
@@ -242,41 +198,27 @@ impl<D: Datagrams> Quic<D> {
                 }
             }
             match session.connection.poll() {
-                Some(Event::Connected) => self.adopt(now, node, id),
+                Some(Event::Connected) => peers.adopt(now, (Carrier::Quic, id)),
                 Some(Event::ConnectionLost { reason }) => {
                     tracing::debug!("lost a connection to {node}: {reason}");
-                    self.disconnect(id);
+                    self.close(peers, id);
                 }
                 Some(_) => {}
                 None if session.connection.is_handshaking() => return,
-                None => return self.read_frames(id),
+                None => return self.read_frames(peers, id),
             }
         }
     }
 
-    fn read_frames(&mut self, id: SocketId) {
+    fn read_frames(&mut self, peers: &mut Peers, id: SocketId) {
         let session = self.sessions.get_mut(&id).expect("it was just polled");
-        let (node, mut frames) = (session.node, Vec::new());
+        let mut frames = Vec::new();
         let outcome = session.read(&mut frames);
         session.turnover.add(Instant::now(), frames.iter().map(Bytes::len).sum());
-        self.inputs.extend(frames.into_iter().map(|frame| Input::Frame(node, frame)));
+        peers.handle_frames((Carrier::Quic, id), frames);
         match outcome {
             Ok(more) => self.unread.extend(more.then_some(id)),
-            Err(broken) => self.fail(id, &broken),
-        }
-    }
-
-    fn adopt(&mut self, now: Instant, node: NodeId, id: SocketId) {
-        for superseded in self.peer(now, node).adopt(id) {
-            self.close(superseded);
-        }
-        tracing::debug!("connected to {node} over QUIC");
-        self.inputs.push_back(Input::Connected(node));
-        self.attempts.retain(|&attempt| attempt != id);
-        if self.sessions.len() - self.attempts.len() > connections_max(self.handshakes.identity.charter.node)
-            && let Some(weakest) = crowd::weakest_connection(&self.peers, id)
-        {
-            self.disconnect(weakest);
+            Err(broken) => self.fail(peers, id, &broken),
         }
     }
 
@@ -294,48 +236,39 @@ impl<D: Datagrams> Quic<D> {
     }
 
     /// Strangers come first.
-    fn worst_hoarder(&self, now: Instant, node: NodeId) -> SocketId {
+    fn worst_hoarder(&self, peers: &Peers, now: Instant, node: NodeId) -> SocketId {
         let rank = |&(id, &bytes): &(&SocketId, &usize)| {
-            let session = &self.sessions[id];
-            (!self.peers[&session.node].is_kept(now), session.turnover.staleness(now, node, bytes))
+            (!peers.is_kept(now, (Carrier::Quic, *id)), self.sessions[id].turnover.staleness(now, node, bytes))
         };
         *self.held.iter().max_by_key(rank).expect("something is held").0
     }
 
-    fn fail(&mut self, id: SocketId, broken: &Broken) {
+    fn fail(&mut self, peers: &mut Peers, id: SocketId, broken: &Broken) {
         self.warnings.warn(format_args!("cut off {}: {broken}", self.sessions[&id].node));
-        self.disconnect(id);
+        self.close(peers, id);
     }
 
-    fn disconnect(&mut self, id: SocketId) {
-        let lost = self.close(id);
-        self.inputs.extend(lost.map(Input::Disconnected));
+    fn close_unwanted(&mut self, peers: &mut Peers) {
+        while let Some(id) = peers.poll_unwanted(Carrier::Quic) {
+            self.close(peers, id);
+        }
     }
 
-    /// A connection says goodbye once, and an attempt not at all. Returns the neighbour that this leaves without one.
-    fn close(&mut self, id: SocketId) -> Option<NodeId> {
-        let mut session = self.sessions.remove(&id)?;
+    /// A connection says goodbye once, and an attempt not at all.
+    fn close(&mut self, peers: &mut Peers, id: SocketId) {
+        peers.forget((Carrier::Quic, id));
+        let Some(mut session) = self.sessions.remove(&id) else { return };
         if !session.connection.is_handshaking() {
             session.connection.close(Instant::now(), VarInt::from_u32(0), Bytes::new());
             session.transmit(&mut self.outlet);
         }
         self.timers.remove(&id);
         self.held.remove(&id);
-        self.attempts.retain(|&attempt| attempt != id);
         let has_yet_to_say =
             iter::from_fn(|| session.connection.poll_endpoint_events()).any(|event| event.is_drained());
         if has_yet_to_say || !session.connection.is_drained() {
             self.endpoint.handle_event(ConnectionHandle(id.0), EndpointEvent::drained());
         }
-        self.peers.get_mut(&session.node)?.forget(id).then_some(session.node)
-    }
-
-    fn connection(&self, node: NodeId) -> Option<SocketId> {
-        self.peers.get(&node)?.connection
-    }
-
-    fn peer(&mut self, now: Instant, node: NodeId) -> &mut Peer {
-        self.peers.entry(node).or_insert_with(|| Peer::new(now, self.handshakes.identity.charter.node < node))
     }
 }
 

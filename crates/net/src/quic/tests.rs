@@ -7,6 +7,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use scree_base::{Authority, SecretKey, Topology};
+use scree_mesh::Input;
 use scree_mesh::limits::NOTE_FRAME_BYTES_MIN;
 
 use super::*;
@@ -26,7 +27,7 @@ fn no_damage_to_datagrams_changes_or_reorders_frames() {
     let frame = |number: u32| Bytes::from(number.to_le_bytes().repeat(1 + number as usize % 3000));
     let (mut sent, mut expected, mut intact) = (0, None, 0);
     while intact < 2000 {
-        pair.near.dial(Instant::now(), FAR);
+        pair.near.dial(&mut pair.peers[0], Instant::now(), FAR);
         if pair.near.held.values().sum::<usize>() < 100_000 {
             pair.send(frame(sent));
             sent += 1;
@@ -69,7 +70,7 @@ fn a_backlog_of_frames_arrives_whole_and_over_several_turns() {
     let mut arrived = 0;
     while arrived < frames {
         let turn = pair.turn(|_| {}).len();
-        assert!(pair.far.is_connected(NEAR) && turn <= 2 * FRAMES_PER_TURN_MAX);
+        assert!(pair.is_connected() && turn <= 2 * FRAMES_PER_TURN_MAX);
         arrived += turn;
     }
 }
@@ -83,7 +84,7 @@ fn what_waits_behind_a_gap_or_for_an_acknowledgement_is_counted_until_it_is_let_
     pair.send(vec![0; 5000].into());
     while held(&pair.far) < 5000 {
         assert!(held(&pair.near) >= 5000 && pair.turn(|_| {}).is_empty());
-        pair.far.flush();
+        pair.far.flush(&mut pair.peers[1]);
     }
     while held(&pair.near) + held(&pair.far) > 0 {
         pair.turn(|_| {});
@@ -94,14 +95,14 @@ fn what_waits_behind_a_gap_or_for_an_acknowledgement_is_counted_until_it_is_let_
 #[test]
 fn a_strangers_flood_of_first_packets_is_mostly_left_unopened() {
     let (mut pair, mut call, now) = (Pair::new(), Vec::new(), Instant::now());
-    pair.near.dial(now, FAR);
+    pair.near.dial(&mut pair.peers[0], now, FAR);
     pair.turn(|datagrams| call.append(datagrams));
     let mut forged = call.last().unwrap().clone();
     // The caller's name.
     forged[parity::HEADER_BYTES + 6] ^= 0xff;
     for (flood, time, calls) in [(1000, now, 0), (0, now + Duration::from_secs(1), 1)] {
         pair.far.outlet.datagrams.incoming = [vec![forged.clone(); flood], call.clone()].concat();
-        pair.far.receive(time);
+        pair.far.receive(&mut pair.peers[1], time);
         assert_eq!(pair.far.sessions.len(), calls);
     }
 }
@@ -109,6 +110,7 @@ fn a_strangers_flood_of_first_packets_is_mostly_left_unopened() {
 struct Pair {
     near: Quic<Tray>,
     far: Quic<Tray>,
+    peers: [Peers; 2],
     deadline: Instant,
 }
 
@@ -127,34 +129,43 @@ impl Pair {
             let charter = authority.charter(node).verify(&root.public().signing).unwrap();
             Quic::new(Tray::default(), Identity { charter, key: key(node), addresses: [(peer, ADDRESS)].into() })
         });
-        Pair { near, far, deadline: Instant::now() + PATIENCE }
+        Pair { near, far, peers: [NEAR, FAR].map(Peers::new), deadline: Instant::now() + PATIENCE }
     }
 
     fn connected() -> Pair {
         let mut pair = Pair::new();
-        pair.near.dial(Instant::now(), FAR);
-        while !pair.far.is_connected(NEAR) {
+        pair.near.dial(&mut pair.peers[0], Instant::now(), FAR);
+        while !pair.is_connected() {
             pair.turn(|_| {});
         }
         pair
     }
 
+    fn is_connected(&self) -> bool {
+        self.peers[1].is_connected(NEAR)
+    }
+
     fn send(&mut self, head: Bytes) {
-        self.near.send(FAR, Transmit { head, body: Bytes::new(), payload_bytes: 0 });
+        self.near.send(
+            &mut self.peers[0],
+            scree_mesh::Connection::dialled(FAR),
+            Transmit { head, body: Bytes::new(), payload_bytes: 0 },
+        );
     }
 
     /// Returns what the far end has heard.
     fn turn(&mut self, interfere: impl FnMut(&mut Vec<Vec<u8>>)) -> Vec<Input> {
         self.carry(interfere);
-        self.near.receive(Instant::now());
-        self.far.receive(Instant::now());
-        std::iter::from_fn(|| self.far.poll_input()).collect()
+        self.peers.iter_mut().for_each(|peers| peers.sweep(Instant::now()));
+        self.near.receive(&mut self.peers[0], Instant::now());
+        self.far.receive(&mut self.peers[1], Instant::now());
+        std::iter::from_fn(|| self.peers[1].poll_input()).collect()
     }
 
     fn carry(&mut self, mut interfere: impl FnMut(&mut Vec<Vec<u8>>)) {
         assert!(Instant::now() < self.deadline);
-        self.near.flush();
-        self.far.flush();
+        self.near.flush(&mut self.peers[0]);
+        self.far.flush(&mut self.peers[1]);
         let (near, far) = (&mut self.near.outlet.datagrams, &mut self.far.outlet.datagrams);
         interfere(&mut near.outgoing);
         interfere(&mut far.outgoing);

@@ -11,5 +11,6 @@ mod signatures;
 mod status;
 mod storage;
 mod stream;
+mod thieves;
 mod twins;
 mod versions;

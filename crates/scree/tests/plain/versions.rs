@@ -9,7 +9,7 @@ use std::net::TcpStream;
 use std::path::Path;
 
 use scree_base::NodeId;
-use scree_net::Preambles;
+use scree_net::{Cookie, Preambles};
 
 use crate::mesh::{Mesh, lines, wait_until};
 use crate::storage::replace_disk;
@@ -104,10 +104,11 @@ fn evidence_of_a_later_version_is_refused() {
 fn a_call_from_a_later_version_is_refused_and_both_versions_are_named() {
     let mut mesh = Mesh::init();
     mesh.start("r0");
-    let mut preamble = Preambles::new(mesh.config("r1").identity().unwrap()).write(NodeId::relay(0)).unwrap();
+    let mut preamble =
+        Preambles::new(mesh.config("r1").identity().unwrap()).write(NodeId::relay(0), Cookie::draw()).unwrap();
     preamble[b"\0scree\0".len()] += 1;
     let (mut call, mut answer) = (TcpStream::connect(mesh.config("r0").listen).unwrap(), Vec::new());
     call.write_all(&preamble).and_then(|()| call.read_to_end(&mut answer)).unwrap();
     assert_eq!(answer, b"");
-    wait_until("it says why", || mesh.log("r0").contains("version 2 of the link protocol, and this node version 1"));
+    wait_until("it says why", || mesh.log("r0").contains("version 3 of the link protocol, and this node version 2"));
 }

@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use scree_base::NodeId;
 use scree_faults::Dial;
-use scree_mesh::Input;
-use scree_net::{Carrier, RELAY_CONNECTIONS_MAX};
+use scree_mesh::limits::DIAL_PRECEDENCE;
+use scree_mesh::{Input, Side};
+use scree_net::{Carrier, RELAY_NEIGHBOURS_MAX};
 
 use super::connection::{Connection, ConnectionId, Parcel};
 use super::{Entry, Network};
@@ -35,8 +36,10 @@ impl Network {
     pub(super) fn finish_dial(&mut self, now: Duration, Call { dialler, callee, began, carrier, round_trip }: Call) {
         let answers = |node: NodeId| self.hosts[node.index()].answering_since.is_some_and(|since| since <= began);
         // Only a move from TCP to QUIC replaces a connection that stands.
-        let present = self.hosts[dialler.index()].connections.get(&callee).map(|id| self.connections[id].carrier);
-        if !answers(dialler) || !answers(callee) || present >= Some(carrier) {
+        let dialled = scree_mesh::Connection::dialled(callee);
+        let present = self.hosts[dialler.index()].connections.get(&dialled).map(|id| self.connections[id].carrier);
+        let is_withdrawn = self.hosts[dialler.index()].hung_up_at.get(&callee).is_some_and(|&at| began < at);
+        if is_withdrawn || !answers(dialler) || !answers(callee) || present >= Some(carrier) {
             return;
         }
         let link = self.hosts[dialler.index()].link(callee);
@@ -51,40 +54,44 @@ impl Network {
         self.connections_made += 1;
         self.connections.insert(id, Connection::new(now, dialler, callee, carrier));
         self.push(now, id, dialler, Parcel::Open, HANDSHAKE_BYTES);
-        self.close(now, dialler, callee);
-        self.adopt(now, id, dialler, callee);
+        self.close(now, dialler, dialled);
+        self.adopt(now, id, dialler);
     }
 
-    /// When calls cross, QUIC stands, or else the call of the lower name.
+    /// Nobody here calls with a stolen key, so each call has the cookie of the last one, and replaces it.
     pub(super) fn accept(&mut self, now: Duration, id: ConnectionId, callee: NodeId, dialler: NodeId) {
-        let (call, host) = (&self.connections[&id], &mut self.hosts[callee.index()]);
-        let link = host.link(dialler);
-        let delay = link.round_trip() - link.delay() + link.queueing(now);
-        let crossed = |own: &Connection| own.ends[0].node == callee && call.established <= own.established + delay;
-        let own = host.connections.get(&dialler).map(|own| &self.connections[own]);
-        let outranked = own.is_some_and(|own| crossed(own) && (own.carrier, dialler) > (call.carrier, callee));
+        let (call, host) = (&self.connections[&id], &self.hosts[callee.index()]);
+        let earlier = host.connections.range(scree_mesh::Connection::calls(dialler)).next();
         let restarted = host.answering_since.is_none_or(|since| since > call.established);
-        if outranked || restarted || call.ends[0].closed {
-            self.close_end(now, id, callee);
-        } else {
-            self.close(now, callee, dialler);
-            self.adopt(now, id, callee, dialler);
+        if restarted || call.ends[0].closed || earlier.is_some_and(|(_, &earlier)| earlier > id) {
+            return self.close_end(now, id, callee);
         }
+        if let Some((&earlier, _)) = earlier {
+            self.disconnect(now, callee, earlier);
+        }
+        self.adopt(now, id, callee);
     }
 
     /// Gives the connection to the node's machine.
-    fn adopt(&mut self, now: Duration, id: ConnectionId, node: NodeId, peer: NodeId) {
+    fn adopt(&mut self, now: Duration, id: ConnectionId, node: NodeId) {
+        let (name, carrier) = (self.connections[&id].name(id, node), self.connections[&id].carrier);
+        self.make_room(now, node, name.peer);
         let host = &mut self.hosts[node.index()];
-        if node.is_relay() && host.connections.len() >= RELAY_CONNECTIONS_MAX {
-            let weakest = host.connections.iter().min_by_key(|(_, id)| self.connections[id].end(node).rank);
-            let weakest = *weakest.expect("the table is full").0;
-            self.disconnect(now, node, weakest);
-        }
-        let host = &mut self.hosts[node.index()];
-        let carrier = self.connections[&id].carrier;
         host.traffic.bytes += if carrier == Carrier::Quic { QUIC_HANDSHAKE_BYTES } else { HANDSHAKE_BYTES } as u64;
-        host.choice.handle_connected(now, peer, carrier);
-        host.connections.insert(peer, id);
-        self.inputs.push_back((node, Input::Connected(peer)));
+        host.raise(name.peer, if name.side == Side::Dialled { now + DIAL_PRECEDENCE } else { now });
+        host.choice.handle_connected(now, name, carrier);
+        host.connections.insert(name, id);
+        self.inputs.push_back((node, Input::Connected(name)));
+    }
+
+    fn make_room(&mut self, now: Duration, node: NodeId, newcomer: NodeId) {
+        let host = &self.hosts[node.index()];
+        let mut others: Vec<_> = host.connections.keys().map(|name| name.peer).filter(|&it| it != newcomer).collect();
+        others.dedup();
+        if node.is_relay() && others.len() >= RELAY_NEIGHBOURS_MAX {
+            let weakest = others.into_iter().min_by_key(|peer| host.ranks[peer]);
+            let names: Vec<_> = host.connections.keys().copied().filter(|name| Some(name.peer) == weakest).collect();
+            names.into_iter().for_each(|name| self.disconnect(now, node, name));
+        }
     }
 }

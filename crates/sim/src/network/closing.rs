@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use scree_base::NodeId;
-use scree_mesh::Input;
+use scree_mesh::{Connection, Input, Side};
 use scree_net::Choice;
 
 use super::Network;
@@ -12,20 +12,20 @@ use super::connection::{ConnectionId, Parcel};
 impl Network {
     /// For a process that has ended.
     pub fn close_all(&mut self, now: Duration, node: NodeId) {
-        while let Some((&peer, _)) = self.hosts[node.index()].connections.first_key_value() {
-            self.close(now, node, peer);
+        while let Some((&name, _)) = self.hosts[node.index()].connections.first_key_value() {
+            self.close(now, node, name);
         }
         self.hosts[node.index()].choice = Choice::default();
     }
 
     /// Closes it, and tells the node's own machine.
-    pub(super) fn disconnect(&mut self, now: Duration, node: NodeId, peer: NodeId) {
-        self.close(now, node, peer);
-        self.inputs.push_back((node, Input::Disconnected(peer)));
+    pub(super) fn disconnect(&mut self, now: Duration, node: NodeId, name: Connection) {
+        self.close(now, node, name);
+        self.inputs.push_back((node, Input::Disconnected(name)));
     }
 
-    pub(super) fn close(&mut self, now: Duration, node: NodeId, peer: NodeId) {
-        if let Some(id) = self.hosts[node.index()].connections.remove(&peer) {
+    pub(super) fn close(&mut self, now: Duration, node: NodeId, name: Connection) {
+        if let Some(id) = self.hosts[node.index()].connections.remove(&name) {
             self.close_end(now, id, node);
         }
     }
@@ -36,8 +36,11 @@ impl Network {
         self.note_closed(now, id, node);
     }
 
-    pub(super) fn reset(&mut self, now: Duration, node: NodeId, peer: NodeId) {
-        if let Some(id) = self.hosts[node.index()].connections.remove(&peer) {
+    pub(super) fn reset(&mut self, now: Duration, node: NodeId, name: Connection) {
+        if name.side == Side::Dialled {
+            self.hosts[node.index()].hung_up_at.insert(name.peer, now);
+        }
+        if let Some(id) = self.hosts[node.index()].connections.remove(&name) {
             self.reset_end(now, id, node);
             self.note_closed(now, id, node);
         }

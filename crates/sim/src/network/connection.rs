@@ -5,14 +5,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use scree_base::NodeId;
 use scree_faults::{Link, Pipe};
-use scree_mesh::limits::DIAL_PRECEDENCE;
+use scree_mesh::Side;
 use scree_net::Carrier;
 
 use super::Entry;
 use crate::agenda::{Agenda, Alarm};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct ConnectionId(pub u64);
+pub struct ConnectionId(pub u32);
 
 pub struct Connection {
     /// The dialler's, then the callee's.
@@ -23,8 +23,6 @@ pub struct Connection {
 
 pub struct End {
     pub node: NodeId,
-    /// The earliest makes way when a relay has too many connections.
-    pub rank: Duration,
     pub closed: bool,
     pub outbound: Pipe<Parcel>,
     pub alarm: Alarm,
@@ -36,12 +34,14 @@ pub enum Parcel {
     /// The dialler's last flight of the handshake.
     Open,
     Frame(Bytes),
+    /// The callee sees loss, and asks to be called over QUIC.
+    Move,
     Close,
 }
 
 impl Connection {
     pub fn new(now: Duration, dialler: NodeId, callee: NodeId, carrier: Carrier) -> Connection {
-        let ends = [End::new(dialler, now + DIAL_PRECEDENCE, carrier), End::new(callee, now, carrier)];
+        let ends = [End::new(dialler, carrier), End::new(callee, carrier)];
         Connection { ends, carrier, established: now }
     }
 
@@ -50,18 +50,24 @@ impl Connection {
         usize::from(self.ends[1].node == node)
     }
 
+    /// What the node's machine calls it.
+    pub fn name(&self, id: ConnectionId, node: NodeId) -> scree_mesh::Connection {
+        let side = self.side(node);
+        scree_mesh::Connection { peer: self.ends[1 - side].node, side: [Side::Dialled, Side::Accepted(id.0)][side] }
+    }
+
     pub fn end(&self, node: NodeId) -> &End {
         &self.ends[self.side(node)]
     }
 }
 
 impl End {
-    fn new(node: NodeId, rank: Duration, carrier: Carrier) -> End {
+    fn new(node: NodeId, carrier: Carrier) -> End {
         let outbound = match carrier {
             Carrier::Tcp => Pipe::default(),
             Carrier::Quic => Pipe::over_quic(),
         };
-        End { node, rank, closed: false, outbound, alarm: Alarm::default(), early_seen: 0 }
+        End { node, closed: false, outbound, alarm: Alarm::default(), early_seen: 0 }
     }
 
     /// Closed, with nothing left on its way out.

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use scree_base::{NodeId, Topology};
 use scree_faults::{FRAMING_BYTES, Lines, Link, LinkChange, Links, Pipe, SEND_BUFFER_BYTES_MAX, quic_bytes};
 use scree_mesh::limits::KEEP_TIME;
-use scree_mesh::{FRAME_BYTES_MAX, Input, Output, Transmit};
+use scree_mesh::{FRAME_BYTES_MAX, Input, Output, Side, Transmit};
 use scree_net::{Carrier, Choice, Path};
 
 use crate::agenda::Agenda;
@@ -27,7 +27,7 @@ pub struct Network {
     hosts: Vec<Host>,
     pub lines: Lines,
     connections: BTreeMap<ConnectionId, Connection>,
-    connections_made: u64,
+    connections_made: u32,
     agenda: Agenda<Entry>,
     inputs: VecDeque<(NodeId, Input)>,
 }
@@ -44,7 +44,11 @@ struct Host {
     neighbours: Vec<NodeId>,
     /// Outwards, in the order of `neighbours`.
     links: Vec<Link>,
-    connections: BTreeMap<NodeId, ConnectionId>,
+    connections: BTreeMap<scree_mesh::Connection, ConnectionId>,
+    /// The earliest makes way when a relay is connected to too many neighbours.
+    ranks: BTreeMap<NodeId, Duration>,
+    /// Dials that began earlier have been withdrawn.
+    hung_up_at: BTreeMap<NodeId, Duration>,
     /// `None` while the process is dead or stopped. A handshake that began earlier fails.
     answering_since: Option<Duration>,
     choice: Choice,
@@ -68,6 +72,8 @@ impl Network {
             links: neighbours.iter().map(|&peer| Link::new(node, peer, seed).on(&lines)).collect(),
             neighbours,
             connections: BTreeMap::new(),
+            ranks: BTreeMap::new(),
+            hung_up_at: BTreeMap::new(),
             answering_since: None,
             choice: Choice::default(),
             traffic: Traffic::default(),
@@ -84,14 +90,14 @@ impl Network {
 
     pub fn handle_output(&mut self, now: Duration, node: NodeId, output: Output) {
         match output {
-            Output::Send(peer, transmit) => self.send(now, node, peer, &transmit),
+            Output::Send(name, transmit) => self.send(now, node, name, &transmit),
             Output::Dial(peer) => {
                 for &carrier in self.hosts[node.index()].choice.dial(now, peer) {
                     self.dial(now, node, peer, carrier);
                 }
             }
-            Output::Keep(peer) => self.keep(now, node, peer),
-            Output::Close(peer) => self.reset(now, node, peer),
+            Output::Keep(name) => self.hosts[node.index()].raise(name.peer, now + KEEP_TIME),
+            Output::Close(name) => self.reset(now, node, name),
         }
     }
 
@@ -138,16 +144,16 @@ impl Network {
     }
 
     pub fn connections_made(&self) -> u64 {
-        self.connections_made
+        self.connections_made.into()
     }
 
-    fn send(&mut self, now: Duration, node: NodeId, peer: NodeId, transmit: &Transmit) {
+    fn send(&mut self, now: Duration, node: NodeId, name: scree_mesh::Connection, transmit: &Transmit) {
         let host = &mut self.hosts[node.index()];
-        let Some(&id) = host.connections.get(&peer) else { return };
+        let Some(&id) = host.connections.get(&name) else { return };
         let frame = Bytes::from([&transmit.head[..], &transmit.body[..]].concat());
         let (bytes, connection) = (frame.len() + FRAMING_BYTES, &self.connections[&id]);
         if frame.len() > FRAME_BYTES_MAX || connection.end(node).outbound.queued_bytes() > QUEUED_BYTES_MAX {
-            return self.disconnect(now, node, peer);
+            return self.disconnect(now, node, name);
         }
         let written = if connection.carrier == Carrier::Quic { quic_bytes(bytes) } else { bytes };
         host.traffic.bytes += written as u64;
@@ -156,20 +162,13 @@ impl Network {
         self.push(now, id, node, Parcel::Frame(frame), bytes);
     }
 
-    fn keep(&mut self, now: Duration, node: NodeId, peer: NodeId) {
-        let id = self.hosts[node.index()].connections.get(&peer);
-        if let Some(connection) = id.and_then(|id| self.connections.get_mut(id)) {
-            connection.ends[connection.side(node)].rank = now + KEEP_TIME;
-        }
-    }
-
     fn deliver(&mut self, now: Duration, id: ConnectionId, from: usize) {
         if !self.connections.get_mut(&id).is_some_and(|connection| connection.ends[from].alarm.rings(now)) {
             return;
         }
         while let Some(connection) = self.connections.get_mut(&id) {
             let (source, target) = (connection.ends[from].node, connection.ends[1 - from].node);
-            let link = self.hosts[source.index()].link(target);
+            let (name, link) = (connection.name(id, target), self.hosts[source.index()].link(target));
             match connection.ends[from].outbound.pop(now, link) {
                 None => return connection.ends[from].arm(&mut self.agenda, now, link, id, from),
                 // The writer has not heard that the far end is gone, whose kernel tells it again.
@@ -178,10 +177,14 @@ impl Network {
                 Some(Parcel::Open) => self.accept(now, id, target, source),
                 Some(Parcel::Frame(frame)) => {
                     self.hosts[target.index()].choice.handle_frame(source, frame.len());
-                    self.inputs.push_back((target, Input::Frame(source, frame)));
+                    self.inputs.push_back((target, Input::Frame(name, frame)));
                     self.look_for_loss(now, id, from);
                 }
-                Some(Parcel::Close) => self.disconnect(now, target, source),
+                Some(Parcel::Move) => {
+                    self.hosts[target.index()].choice.handle_request(now, source);
+                    self.dial(now, target, source, Carrier::Quic);
+                }
+                Some(Parcel::Close) => self.disconnect(now, target, name),
             }
         }
     }
@@ -195,8 +198,11 @@ impl Network {
             let path = Path { queue: link.queueing(now), ..Path::over_ethernet(2 * link.delay()) };
             host.choice.handle_tcp_loss(now, peer, path);
         }
-        if connection.carrier == Carrier::Tcp && host.choice.start_move(now, peer) {
-            self.dial(now, node, peer, Carrier::Quic);
+        if connection.carrier == Carrier::Tcp && host.choice.start_move(now, connection.name(id, node)) {
+            match connection.name(id, node).side {
+                Side::Dialled => self.dial(now, node, peer, Carrier::Quic),
+                Side::Accepted(_) => self.push(now, id, node, Parcel::Move, FRAMING_BYTES),
+            }
         }
     }
 
@@ -220,6 +226,10 @@ impl Network {
 }
 
 impl Host {
+    fn raise(&mut self, peer: NodeId, rank: Duration) {
+        self.ranks.entry(peer).and_modify(|known| *known = rank.max(*known)).or_insert(rank);
+    }
+
     fn link(&mut self, peer: NodeId) -> &mut Link {
         &mut self.links[self.neighbours.binary_search(&peer).expect("a node only talks to its neighbours")]
     }

@@ -7,9 +7,10 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread::sleep;
 use std::time::Instant;
 
+use scree_mesh::Connection;
 use scree_mesh::wire::Frame;
 use scree_net::quic::Quic;
-use scree_net::{Batch, Datagrams, Identity};
+use scree_net::{Batch, Datagrams, Identity, Peers};
 
 use super::{HUB, PAUSE, junk};
 
@@ -42,25 +43,27 @@ pub fn riot(identity: Identity, calls: Arc<AtomicUsize>) {
     let tricks =
         [Trick::Redial, Trick::StallHandshakes, Trick::LeaveGaps, Trick::PingAndNeverAcknowledge, Trick::SendJunk];
     let (trick, refusals) = (tricks[identity.charter.node.index() % tricks.len()], Arc::<AtomicUsize>::default());
+    let (mut peers, hub) = (Peers::new(identity.charter.node), Connection::dialled(HUB));
     let mut quic = Quic::new(Socket::new(identity.addresses[&HUB], trick, &refusals), identity);
     while refusals.load(Relaxed) == 0 {
         if trick == Trick::Redial {
-            quic.hang_up(HUB);
+            peers.hang_up(hub);
         }
-        if !quic.is_connected(HUB) {
+        if !peers.is_connected(HUB) {
             calls.fetch_add(1, Relaxed);
-            quic.dial(Instant::now(), HUB);
+            quic.dial(&mut peers, Instant::now(), HUB);
         }
         match trick {
             Trick::Redial | Trick::StallHandshakes => {}
-            Trick::LeaveGaps | Trick::SendJunk => quic.send(HUB, junk().encode()),
-            Trick::PingAndNeverAcknowledge => (0..500).for_each(|_| quic.send(HUB, Frame::Ping.encode())),
+            Trick::LeaveGaps | Trick::SendJunk => quic.send(&mut peers, hub, junk().encode()),
+            Trick::PingAndNeverAcknowledge => (0..500).for_each(|_| quic.send(&mut peers, hub, Frame::Ping.encode())),
         }
         for _ in 0..TURNS_PER_PAUSE {
-            quic.flush();
+            quic.flush(&mut peers);
             sleep(PAUSE / TURNS_PER_PAUSE);
-            quic.receive(Instant::now());
-            while quic.poll_input().is_some() {}
+            peers.sweep(Instant::now());
+            quic.receive(&mut peers, Instant::now());
+            while peers.poll_input().is_some() {}
         }
     }
 }

@@ -9,7 +9,7 @@ use std::thread::sleep;
 use scree_base::{PublicKey, encode};
 use scree_mesh::FRAME_BYTES_MAX;
 use scree_mesh::wire::Frame;
-use scree_net::{Identity, Preambles, Tls};
+use scree_net::{Cookie, Identity, Preambles, Tls};
 use tokio_rustls::rustls::Connection;
 
 use super::{HUB, PAUSE, junk};
@@ -34,7 +34,7 @@ impl Rioter {
         Rioter {
             tls: Tls::new(&identity.key),
             hub: (identity.addresses[&HUB], identity.charter.keys(HUB).unwrap().signing),
-            preamble: Preambles::new(identity).write(HUB).unwrap(),
+            preamble: Preambles::new(identity).write(HUB, Cookie::draw()).unwrap(),
             calls,
         }
     }

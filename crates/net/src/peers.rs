@@ -1,0 +1,299 @@
+//! Which sockets a node keeps, over both carriers, and who makes way when more neighbours call than there is room for.
+//!
+//! Traffic earns no place, since a corrupt neighbour can send any amount. Only being on a signed map does, and only an
+//! endpoint can bring that about. The others, *strangers*, take turns: the newest come first, and calls are spaced so
+//! that each stays long enough to hand over a packet.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use scree_base::NodeId;
+use scree_mesh::limits::KEEP_TIME;
+use scree_mesh::{Connection, Input, Side};
+
+use crate::cookie::Voucher;
+use crate::peer::{Class, HANDSHAKE_GAP, Peer, Purpose, Socket};
+use crate::{Carrier, Cookie, SocketId};
+
+/// Keeps a relay's memory apart from its degree. Each of them may have a dialled connection, and calls beside it.
+pub const RELAY_NEIGHBOURS_MAX: usize = 64;
+/// An endpoint keeps many routes warm, and stays within the usual limit of 1,024 open files.
+const CONNECTIONS_MAX: usize = 640;
+/// Of all neighbours together, on each carrier.
+const HANDSHAKES_MAX: usize = 192;
+/// Between the calls of all strangers together. They can claim a quarter of a core, however many they are.
+const STRANGER_CALL_GAP: Duration = Duration::from_micros(2500);
+/// A neighbour is part of the crowd for this long after it came.
+const CROWD_MEMORY: Duration = Duration::from_secs(5);
+/// How often stuck handshakes are looked for, while there are any.
+const SWEEP_GAP: Duration = Duration::from_secs(1);
+
+pub(crate) fn neighbours_max(node: NodeId) -> usize {
+    if node.is_relay() { RELAY_NEIGHBOURS_MAX } else { CONNECTIONS_MAX }
+}
+
+/// It does no IO. A carrier tells it of each socket, and closes those that it no longer wants.
+pub struct Peers {
+    node: NodeId,
+    peers: BTreeMap<NodeId, Peer>,
+    attempts: BTreeMap<Socket, NodeId>,
+    connections: BTreeMap<Socket, Connection>,
+    next_number: u32,
+    sweep_at: Instant,
+    unwanted: Vec<Socket>,
+    inquiries: BTreeSet<NodeId>,
+    inputs: VecDeque<Input>,
+}
+
+impl Peers {
+    pub fn new(node: NodeId) -> Peers {
+        let (peers, attempts, connections, unwanted, inquiries, inputs) = Default::default();
+        let (next_number, sweep_at) = (0, Instant::now());
+        Peers { node, peers, attempts, connections, next_number, sweep_at, unwanted, inquiries, inputs }
+    }
+
+    pub fn poll_input(&mut self) -> Option<Input> {
+        self.inputs.pop_front()
+    }
+
+    /// On either side.
+    pub fn is_connected(&self, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|peer| !peer.connections.is_empty())
+    }
+
+    /// Ends a connection without telling the machine, and with a dialled one the dials that are under way.
+    pub fn hang_up(&mut self, connection: Connection) {
+        let dialler = self.peers.get(&connection.peer).filter(|_| connection.side == Side::Dialled);
+        let dials = dialler.into_iter().flat_map(|peer| &peer.attempts).filter(|it| it.purpose == Purpose::Dial);
+        let sockets: Vec<_> = dials.map(|dial| dial.socket).chain(self.socket(connection)).collect();
+        sockets.into_iter().for_each(|socket| self.close(socket));
+        self.inputs.retain(|input| !matches!(input, Input::Disconnected(lost) if *lost == connection));
+    }
+
+    pub(crate) fn next_at(&self) -> Option<Instant> {
+        let has_work = !self.inputs.is_empty() || !self.unwanted.is_empty();
+        has_work.then(Instant::now).or((!self.attempts.is_empty()).then_some(self.sweep_at))
+    }
+
+    /// Ends the attempts that have taken too long.
+    pub fn sweep(&mut self, now: Instant) {
+        if now >= self.sweep_at && !self.attempts.is_empty() {
+            self.sweep_at = now + SWEEP_GAP;
+            let expired: Vec<_> = self.peers.values().flat_map(|peer| peer.expired(now)).collect();
+            expired.into_iter().for_each(|socket| self.close(socket));
+        }
+    }
+
+    pub(crate) fn poll_unwanted(&mut self, carrier: Carrier) -> Option<SocketId> {
+        self.unwanted.extract_if(.., |socket| socket.0 == carrier).next().map(|(_, id)| id)
+    }
+
+    /// A neighbour whose voucher is wanted.
+    pub(crate) fn poll_inquiry(&mut self) -> Option<NodeId> {
+        self.inquiries.pop_first()
+    }
+
+    pub(crate) fn socket(&self, Connection { peer, side }: Connection) -> Option<Socket> {
+        self.peers.get(&peer)?.connection(side).map(|open| open.socket)
+    }
+
+    pub(crate) fn keep(&mut self, now: Instant, connection: Connection) {
+        let (peer, until) = (self.peer(now, connection.peer), now + KEEP_TIME);
+        (peer.rank, peer.kept_until) = (until, until);
+        peer.connections
+            .iter_mut()
+            .filter(|open| open.side == connection.side)
+            .for_each(|open| open.kept_until = until);
+    }
+
+    /// A call does not share in what its name has earned.
+    pub(crate) fn is_kept(&self, now: Instant, socket: Socket) -> bool {
+        self.connections.get(&socket).is_some_and(|&Connection { peer, side }| match side {
+            Side::Dialled => now < self.peers[&peer].kept_until,
+            Side::Accepted(_) => self.peers[&peer].connection(side).is_some_and(|call| now < call.kept_until),
+        })
+    }
+
+    /// The cookie to dial with, if a dial is due.
+    pub(crate) fn admit_dial(&mut self, now: Instant, node: NodeId, carrier: Carrier) -> Option<Cookie> {
+        let peer = self.peer(now, node);
+        peer.may_dial(now, carrier).then(|| peer.cookie(now))
+    }
+
+    /// Whether a call gets a handshake. Each stranger has an equal share of them, so one that has kept quiet gets in at
+    /// its first try. Calls that the neighbour has vouched for have a share to themselves.
+    pub(crate) fn admit_call(&mut self, now: Instant, node: NodeId, carrier: Carrier, cookie: Cookie) -> bool {
+        let peer = self.peer(now, node);
+        let (is_vouched, is_contested) = (peer.is_vouched(cookie), peer.rivals(cookie).next().is_some());
+        let is_admitted = !peer.is_disowned(now, cookie) && peer.allowance(carrier, is_vouched).is_due(now);
+        if is_admitted {
+            let gap = if is_vouched && now < peer.kept_until { HANDSHAKE_GAP } else { self.take_turn(now, node) };
+            self.peer(now, node).allowance(carrier, is_vouched).spend(now, gap);
+        }
+        if is_contested || !(is_admitted || is_vouched) {
+            self.inquire(now, node);
+        }
+        is_admitted
+    }
+
+    /// As `admit_call`, while a flood leaves no room for calls that nobody has vouched for.
+    pub(crate) fn admit_vouched(&mut self, now: Instant, node: NodeId, carrier: Carrier, cookie: Cookie) -> bool {
+        if !self.peer(now, node).is_vouched(cookie) {
+            self.inquire(now, node);
+            return false;
+        }
+        self.admit_call(now, node, carrier, cookie)
+    }
+
+    /// Our answer to an inquiry in this neighbour's name.
+    pub(crate) fn voucher(&mut self, now: Instant, node: NodeId) -> Voucher {
+        self.peer(now, node).cookie(now).voucher()
+    }
+
+    pub(crate) fn handle_voucher(&mut self, now: Instant, node: NodeId, voucher: Voucher) {
+        self.peer(now, node).handle_voucher(now, voucher).into_iter().for_each(|socket| self.close(socket));
+    }
+
+    pub(crate) fn begin(&mut self, now: Instant, node: NodeId, socket: Socket, purpose: Purpose) {
+        self.attempts.insert(socket, node);
+        let is_crowded = self.attempts.keys().filter(|other| other.0 == socket.0).count() > HANDSHAKES_MAX;
+        let surplus = self.peer(now, node).begin(now, socket, purpose);
+        if let Some(weakest) = surplus.or_else(|| is_crowded.then(|| self.weakest_attempt(now, socket.0))?) {
+            self.close(weakest);
+        }
+    }
+
+    pub(crate) fn note_writable(&mut self, now: Instant, socket: Socket) {
+        if let Some(&node) = self.attempts.get(&socket) {
+            self.peer(now, node).note_writable(now, socket);
+        }
+    }
+
+    /// For a socket whose handshake is done. Nothing happens unless it is still an attempt.
+    pub(crate) fn adopt(&mut self, now: Instant, socket: Socket) {
+        let Some(&node) = self.attempts.get(&socket) else { return };
+        let number = self.next_number;
+        self.next_number = number.wrapping_add(1);
+        let losers = self.peer(now, node).adopt(now, socket, number);
+        losers.into_iter().for_each(|loser| self.close(loser));
+        let Some(open) = self.peers[&node].connections.last().filter(|open| open.socket == socket) else { return };
+        let connection = Connection { peer: node, side: open.side };
+        tracing::debug!("connected to {node}: {:?} over {:?}", connection.side, socket.0);
+        // A dialled connection replaces the last by itself.
+        self.inputs.retain(|input| !matches!(input, Input::Disconnected(lost) if *lost == connection));
+        self.inputs.push_back(Input::Connected(connection));
+        self.attempts.remove(&socket);
+        self.connections.insert(socket, connection);
+        self.make_room(node);
+    }
+
+    /// They are dropped unless the socket is a connection.
+    pub(crate) fn handle_frames(&mut self, socket: Socket, frames: Vec<Bytes>) {
+        if let Some(&connection) = self.connections.get(&socket) {
+            self.inputs.extend(frames.into_iter().map(|frame| Input::Frame(connection, frame)));
+        }
+    }
+
+    /// For a socket that its carrier has closed.
+    pub(crate) fn forget(&mut self, socket: Socket) {
+        self.unwanted.retain(|&unwanted| unwanted != socket);
+        let lost = self.connections.remove(&socket);
+        if let Some(node) = self.attempts.remove(&socket).or(lost.map(|lost| lost.peer)) {
+            self.peers.entry(node).and_modify(|peer| peer.forget(socket));
+        }
+        self.inputs.extend(lost.map(Input::Disconnected));
+    }
+
+    /// Ends the connections and attempts of these neighbours.
+    pub(crate) fn close_all(&mut self, is_ended: impl Fn(NodeId) -> bool) {
+        let connections = self.connections.iter().map(|(socket, connection)| (socket, &connection.peer));
+        let sockets = connections.chain(&self.attempts).filter(|&(_, &node)| is_ended(node));
+        sockets.map(|(&socket, _)| socket).collect::<Vec<_>>().into_iter().for_each(|socket| self.close(socket));
+    }
+
+    fn close(&mut self, socket: Socket) {
+        self.forget(socket);
+        self.unwanted.push(socket);
+    }
+
+    /// Half as often as the neighbour may call, which is as often as an honest one dials.
+    fn inquire(&mut self, now: Instant, node: NodeId) {
+        if now >= self.peer(now, node).inquire_again_at {
+            self.peer(now, node).inquire_again_at = now + 2 * self.take_turn(now, node);
+            self.inquiries.insert(node);
+        }
+    }
+
+    /// Returns the time until the stranger's next turn.
+    fn take_turn(&mut self, now: Instant, node: NodeId) -> Duration {
+        let crowd = self.peers.values().filter(|peer| now < peer.rank + CROWD_MEMORY).count() as u32;
+        let peer = self.peer(now, node);
+        peer.rank = peer.rank.max(now);
+        HANDSHAKE_GAP.max(STRANGER_CALL_GAP * crowd)
+    }
+
+    fn make_room(&mut self, newcomer: NodeId) {
+        let connected = self.peers.iter().filter(|(_, peer)| !peer.connections.is_empty());
+        if connected.clone().count() > neighbours_max(self.node) || self.connections.len() > CONNECTIONS_MAX {
+            let weakest = connected.filter(|&(&node, _)| node != newcomer).min_by_key(|(_, peer)| peer.rank);
+            let sockets = weakest.into_iter().flat_map(|(_, peer)| &peer.connections).map(|open| open.socket);
+            sockets.collect::<Vec<_>>().into_iter().for_each(|socket| self.close(socket));
+        }
+    }
+
+    /// Of the neighbour and class with the most, so that one which stalls many loses its own first.
+    fn weakest_attempt(&self, now: Instant, carrier: Carrier) -> Option<Socket> {
+        let attempts = self.peers.values().flat_map(|peer| peer.attempts.iter().map(move |attempt| (peer, attempt)));
+        let weakest = attempts.filter(|(_, attempt)| attempt.socket.0 == carrier).min_by_key(|(peer, attempt)| {
+            let is_kept = now < peer.kept_until && attempt.class != Class::Call { is_vouched: false };
+            (is_kept, Reverse(peer.alike(carrier, attempt.class).count()), peer.rank)
+        });
+        weakest.map(|(_, attempt)| attempt.socket)
+    }
+
+    fn peer(&mut self, now: Instant, node: NodeId) -> &mut Peer {
+        self.peers.entry(node).or_insert_with(|| Peer::new(now))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Carrier::Tcp;
+    use super::*;
+
+    const NEIGHBOUR: NodeId = NodeId::relay(599);
+
+    #[test]
+    fn a_crowd_shares_one_rate_and_does_not_keep_a_quiet_neighbour_out() {
+        let (start, mut peers, cookie) = (Instant::now(), Peers::new(NodeId::relay(600)), Cookie::draw());
+        (0..600).for_each(|number| _ = peers.peer(start, NodeId::relay(number)));
+        let mut admitted = 0;
+        for now in (0..1000).map(|tick| start + tick * Duration::from_millis(10)) {
+            admitted += (0..599).filter(|&number| peers.admit_call(now, NodeId::relay(number), Tcp, cookie)).count();
+        }
+        assert!((4000..5000).contains(&admitted), "{admitted} calls in 10 s");
+        assert!(peers.admit_call(start + Duration::from_secs(10), NEIGHBOUR, Tcp, cookie));
+    }
+
+    #[test]
+    fn thieves_that_stall_handshakes_in_every_name_take_nothing_from_a_call_that_is_vouched_for() {
+        let (start, mut peers, cookie) = (Instant::now(), Peers::new(NodeId::relay(600)), Cookie::draw());
+        peers.handle_voucher(start, NEIGHBOUR, cookie.voucher());
+        let (now, mut sockets) = (start + CROWD_MEMORY, (0..).map(|number| (Tcp, SocketId(number))));
+        let mut call = |node, cookie| {
+            let socket = sockets.next().filter(|_| peers.admit_call(now, node, Tcp, cookie))?;
+            peers.begin(now, node, socket, Purpose::Call(cookie));
+            Some(socket)
+        };
+        let mut honest = None;
+        for round in 0..100 {
+            (536..600).rev().for_each(|number| _ = call(NodeId::relay(number), Cookie::draw()));
+            honest = honest.or_else(|| (round == 1).then(|| call(NEIGHBOUR, cookie))?);
+        }
+        assert!(call(NEIGHBOUR, Cookie::draw()).is_none() && call(NEIGHBOUR, cookie).is_some());
+        assert_eq!(peers.attempts.len(), HANDSHAKES_MAX);
+        assert!(peers.attempts.contains_key(&honest.unwrap()));
+    }
+}
