@@ -60,6 +60,7 @@ For the shape of the design, read [two layers](two-layers.md), [flat ground or s
 ## Links
 
 - [Links: one thread, TCP and rustls](links.md). The event loop, handshakes and redials.
+- [A stolen key takes no link](stolen-links.md). Each end dials its own connection, and vouches for it at its address.
 - [TCP or QUIC under packet loss](tcp-or-quic.md). Four contenders under real loss.
 - [Lossy links with no setting](lossy-links.md). A link moves to QUIC with parity by itself.
 - [What a loss weighs](weight-of-a-loss.md). That move fired where TCP was coping.

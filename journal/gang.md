@@ -60,7 +60,7 @@ In the lab, with load averages of 20 to 55, in runs of 15 to 25 s:
 The first of the `sinkhole` runs ended with the outside checker finding 598 nodes dead, after all was saved. That was
 [its own race](#nodes-that-seemed-to-die). Why `groom` hurts a real `corvane` so much less than a simulated one is not known: the start, below, does not explain it.
 
-A squatter poses as one healed relay for a second at a time, over TCP and QUIC in turn. It picks only relays that the sender can reach over honest
+A squatter posed as one healed relay for a second at a time, over TCP and QUIC in turn ([since changed](stolen-links.md)). It picks only relays that the sender can reach over honest
 ones, and no two squatters pick the same: 400 of them calling in 200 names would measure the lab's CPU.
 
 ## `turncoat` never turned on a lone path

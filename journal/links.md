@@ -5,7 +5,7 @@ time and in memory, and a link that was silent has to be back in use at once. A 
 event loop on mio and TLS from rustls. With nothing queued, a hop takes 39 to 76 µs.
 
 **Since then.** Links [ask for CUBIC](many-machines.md#what-the-machines-showed) rather than take the system's default,
-and lossy ones [move to QUIC](lossy-links.md).
+and lossy ones [move to QUIC](lossy-links.md). Calls no longer cross: [each end dials its own connection](stolen-links.md).
 
 ## The loop
 
