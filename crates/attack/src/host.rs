@@ -140,7 +140,7 @@ impl Host {
 
     /// The connection on which the neighbour would take such a frame, if it is open.
     pub fn way_for(&self, peer: NodeId, frame: &Frame) -> Option<Connection> {
-        let way = if frame.is_outward() { Connection::dialled(peer) } else { self.latest_call(peer) };
+        let way = if frame.is_outward() != Some(false) { Connection::dialled(peer) } else { self.latest_call(peer) };
         self.connected.get(&way).copied()
     }
 
@@ -148,7 +148,7 @@ impl Host {
     pub fn inject(&mut self, peer: NodeId, frame: &Frame) {
         match self.way_for(peer, frame) {
             Some(way) => self.injected.push_back(Output::Send(way, frame.encode())),
-            None if frame.is_outward() => self.dial(peer),
+            None if frame.is_outward() == Some(true) => self.dial(peer),
             None => {}
         }
     }

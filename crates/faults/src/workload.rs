@@ -2,6 +2,7 @@
 
 use std::fmt::Display;
 use std::fs;
+use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 
 use scree_base::Topology;
@@ -38,6 +39,12 @@ pub struct BadWorkload {
 }
 
 impl Workload {
+    /// What an operator would state as the narrowest shared line. The protocol learns nothing else from a workload.
+    pub fn line_kbit_s(&self) -> Option<NonZeroU32> {
+        let rate = |timed: &Timed| if let Fault::Line { mbit_s, .. } = timed.fault { mbit_s } else { None };
+        self.faults.iter().filter_map(rate).filter_map(|mbit_s| NonZeroU32::new((mbit_s * 1e3) as u32)).min()
+    }
+
     /// Reads the folder, and checks that its parts fit each other.
     pub fn read(dir: &Path) -> Result<Workload, BadWorkload> {
         let topology = read_topology(&dir.join(TOPOLOGY_FILE))?;

@@ -9,6 +9,7 @@
 #![forbid(unsafe_code)]
 
 pub mod account;
+pub mod guarantee;
 pub mod limits;
 mod machine;
 pub mod port;

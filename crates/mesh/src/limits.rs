@@ -20,6 +20,8 @@ pub const WATCHED_LINKS_MAX: usize = 8;
 /// A flood that has come further travels on, but its trail ends here.
 pub const TRAIL_HOPS_MAX: usize = 200;
 pub const STATUS_BYTES_MAX: usize = 512;
+/// A sealed acknowledgement, with a status in it.
+pub const DELIVERY_BYTES_MAX: usize = STATUS_BYTES_MAX + 128;
 /// No frame is longer. A neighbour that announces a longer one is cut off.
 pub const FRAME_BYTES_MAX: usize = 136 << 10;
 

@@ -122,7 +122,7 @@ impl Bench {
         for end in &mut self.ends {
             end.handle_timeout(now);
             let node = end.charter.node;
-            outputs.extend(std::iter::from_fn(|| Some((node, end.poll_output()?))));
+            outputs.extend(std::iter::from_fn(|| Some((node, end.poll_output(now)?))));
         }
         for (relay, node) in self.relays.iter_mut().zip(R) {
             relay.handle_timeout(now);

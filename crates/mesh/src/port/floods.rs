@@ -43,7 +43,7 @@ impl Port {
         let way_back = match envelope.errand {
             Errand::Answer(answer) => return self.handle_flood_answer(now, packet.life, answer),
             Errand::Insist => packet.course.clone(),
-            Errand::Plain => {
+            Errand::Plain | Errand::Pieces(_) => {
                 let within = trail.iter().copied().chain([self.far_end]).sorted().collect();
                 Course::Flood { reach: u16::MAX, within }
             }
@@ -79,7 +79,7 @@ impl Port {
         }
     }
 
-    fn hint(&mut self, relays: impl Iterator<Item = NodeId>) {
+    pub(super) fn hint(&mut self, relays: impl Iterator<Item = NodeId>) {
         self.scouts.hint([self.slide.charter.node].into_iter().chain(relays).chain([self.far_end]).collect());
     }
 

@@ -7,7 +7,7 @@ use rand::Rng;
 use scree_base::{Life, Rope};
 
 use super::outbox::LENGTH_BYTES;
-use super::seal::{Envelope, Ticket};
+use super::seal::{Envelope, Errand, Ticket};
 
 /// One for the far end, and one for a copy of it that has not been fenced yet.
 const ASSEMBLIES_MAX: usize = 2;
@@ -56,13 +56,17 @@ impl Inbox {
 }
 
 impl Assembly {
-    pub fn insert(&mut self, envelope: &Envelope, data: Bytes) {
+    pub fn insert(&mut self, envelope: &Envelope, mut data: Bytes) {
         if envelope.floor > self.through {
             (self.partial, self.length) = Default::default();
             self.through = envelope.floor;
         }
-        if self.ahead.get(&envelope.offset).map_or(0, Bytes::len) < data.len() {
-            self.ahead.insert(envelope.offset, data);
+        let whole = [(envelope.offset, data.len() as u32)];
+        for &(offset, length) in if let Errand::Pieces(pieces) = &envelope.errand { &pieces[..] } else { &whole } {
+            let piece = data.split_to(data.len().min(length as usize));
+            if self.ahead.get(&offset).map_or(0, Bytes::len) < piece.len() {
+                self.ahead.insert(offset, piece);
+            }
         }
         while let Some(entry) = self.ahead.first_entry().filter(|entry| *entry.key() <= self.through) {
             let (offset, data) = entry.remove_entry();
@@ -88,7 +92,7 @@ mod tests {
 
     use super::*;
     use crate::port::outbox::Outbox;
-    use crate::port::seal::{Errand, Status};
+    use crate::port::seal::Status;
 
     proptest! {
         #[test]

@@ -23,11 +23,18 @@ pub struct Body {
 
 impl Port {
     pub(super) fn seal_body(&mut self, now: Instant, range: Range<u64>, errand: Errand) -> Body {
+        self.seal_pieces(now, &[range], errand)
+    }
+
+    pub(super) fn seal_pieces(&mut self, now: Instant, pieces: &[Range<u64>], errand: Errand) -> Body {
+        let range = pieces.first().cloned().unwrap_or_default();
         let (ticket, floor, status) = (self.ticket, self.outbox.floor(), self.status.clone());
         let envelope =
             Envelope { ticket, floor, offset: range.start, status, errand, exclusion: self.next_exclusion(now) };
         let mut payload_bytes = 0;
-        let bytes = self.seal.seal(None, &envelope, |plain| payload_bytes = self.outbox.read(&range, plain));
+        let bytes = self.seal.seal(None, &envelope, |plain| {
+            payload_bytes = pieces.iter().map(|piece| self.outbox.read(piece, plain)).sum();
+        });
         let cargo = Cargo { first_serial: self.serial + 1, range, ticket };
         Body { cargo, hash: blake3::hash(&bytes).into(), bytes, payload_bytes }
     }
@@ -50,15 +57,19 @@ impl Port {
         course: Course,
         route: Option<Arc<Route>>,
     ) -> VerifiedPacket {
-        self.serial += 1;
-        let (origin, life, serial) = (self.slide.charter.node, self.slide.ledger.life(), self.serial);
-        let header = Header { origin, life, serial, course, body_hash: body.hash, payload_bytes: body.payload_bytes };
-        let packet = VerifiedPacket::sign(&self.slide.key, header, body.bytes.clone());
+        let (packet, serial) = (self.sign_body(body, course), self.serial);
         self.traffic.count(role);
         let flight = Flight::new(now, packet.id(), role, body.cargo.clone(), route);
         trace::note(|| self.explain(now, serial, &flight));
         self.flights.launch(now, &mut self.terrain, serial, flight);
         packet
+    }
+
+    pub(super) fn sign_body(&mut self, body: &Body, course: Course) -> VerifiedPacket {
+        self.serial += 1;
+        let (origin, life, serial) = (self.slide.charter.node, self.slide.ledger.life(), self.serial);
+        let header = Header { origin, life, serial, course, body_hash: body.hash, payload_bytes: body.payload_bytes };
+        VerifiedPacket::sign(&self.slide.key, header, body.bytes.clone())
     }
 
     fn next_exclusion(&mut self, now: Instant) -> Option<(NodeId, u32)> {

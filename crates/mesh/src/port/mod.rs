@@ -9,6 +9,7 @@ mod dispatch;
 mod flight;
 mod flights;
 mod floods;
+mod guarantee;
 mod inbox;
 mod launch;
 mod outbox;
@@ -24,7 +25,7 @@ mod survey;
 mod threat;
 
 use std::collections::{HashMap, VecDeque};
-use std::num::NonZeroU8;
+use std::num::{NonZeroU8, NonZeroU32};
 use std::time::Duration;
 
 use acks::Acks;
@@ -33,6 +34,7 @@ use bytes::Bytes;
 use dispatch::{IDLE_INTERVAL, Rhythm};
 use flights::Flights;
 use floods::Call;
+use guarantee::Guarantee;
 use inbox::Inbox;
 use outbox::Outbox;
 use pace::Pace;
@@ -48,6 +50,7 @@ use serde::{Deserialize, Serialize};
 use strain::Strain;
 pub use survey::{RelaySurvey, Survey, Traffic};
 
+use crate::guarantee::Layer;
 use crate::limits::STATUS_BYTES_MAX;
 use crate::slide::{JITTER, STANDBY_PING_INTERVAL, Slide};
 use crate::wire::ReportKey;
@@ -83,6 +86,9 @@ pub struct Port {
     status: Status,
     ticket: Option<Ticket>,
     serial: u64,
+    /// Acknowledged under either layer.
+    delivered_bytes: u64,
+    guarantee: Guarantee,
     pace: Pace,
     rhythm: Rhythm,
     strain: Strain,
@@ -116,11 +122,22 @@ pub struct Settings {
     pub copies: Option<NonZeroU8>,
     /// The least time between packets that are not full. Shorter cuts the wait and costs more signatures.
     pub packet_interval_us: u32,
+    /// The narrowest line that all links of an endpoint or of a relay share, if that is under 1 Gbit/s. Only the
+    /// guarantee layer reads it, and keeps below it.
+    pub line_kbit_s: Option<NonZeroU32>,
+    /// Without it the guarantee layer carries everything, with longer waits and a fixed load of probes.
+    pub fast_router: bool,
 }
 
 impl Default for Settings {
     fn default() -> Settings {
-        Settings { ground: Ground::Shaped, copies: None, packet_interval_us: 2250 }
+        Settings {
+            ground: Ground::Shaped,
+            copies: None,
+            packet_interval_us: 2250,
+            line_kbit_s: None,
+            fast_router: true,
+        }
     }
 }
 
@@ -167,6 +184,8 @@ impl Port {
             status: Status::default(),
             ticket: None,
             serial: 0,
+            delivered_bytes: 0,
+            guarantee: Guarantee::default(),
             pace: Pace::default(),
             rhythm: Rhythm::default(),
             strain: Strain::default(),
@@ -239,6 +258,10 @@ impl Port {
     }
 
     fn tick(&mut self, now: Instant) {
+        self.take_turns(now);
+        if self.guarantee.layer() == Layer::Guarantee {
+            return self.tick_at = now + IDLE_INTERVAL;
+        }
         self.terrain.norms.forget_stale_rtt(now);
         let mishaps = self.flights.handle_timeout(now, (&mut self.terrain, &mut self.lanes), &self.slide.charter);
         for (cargo, range) in mishaps.resend {
@@ -279,29 +302,35 @@ impl Machine for Port {
             self.handle_arrival(now, arrival);
         }
         self.drain_own_reports(now);
+        self.drain_answers(now);
     }
 
     fn handle_timeout(&mut self, now: Instant) {
         self.slide.handle_timeout(now);
         self.drain_own_reports(now);
+        self.drain_answers(now);
         if now >= self.tick_at {
             self.tick(now);
         }
     }
 
     fn poll_output(&mut self, now: Instant) -> Option<Output> {
-        self.slide.poll_output().or_else(|| {
+        self.slide.poll_output(now).or_else(|| {
+            self.send_beacon(now);
             self.send_acks(now);
             self.answer_again(now);
-            self.dispatch(now);
+            match self.guarantee.layer() {
+                Layer::Fast => self.dispatch(now),
+                Layer::Guarantee => self.send_on_ladder(now),
+            }
             self.drain_own_reports(now);
-            self.slide.poll_output()
+            self.slide.poll_output(now)
         })
     }
 
     fn poll_timeout(&self) -> Option<Instant> {
         let timeouts =
             [Some(self.tick_at), self.rhythm.next_packet_at, self.acks.poll_timeout(), self.slide.poll_timeout()];
-        timeouts.into_iter().flatten().min()
+        timeouts.into_iter().flatten().chain(self.guarantee.poll_timeout()).min()
     }
 }

@@ -92,6 +92,12 @@ impl Outbox {
         self.unacked.first().map_or(self.end..self.end, |range| head(range, bytes_max))
     }
 
+    /// The first that is unacknowledged within `range`.
+    pub fn unacked_within(&self, range: Range<u64>, bytes_max: usize) -> Option<Range<u64>> {
+        let unacked = self.unacked.overlapping(&range).next().filter(|_| !range.is_empty())?;
+        Some(head(&(unacked.start.max(range.start)..unacked.end.min(range.end)), bytes_max))
+    }
+
     pub fn is_resend(&self, range: &Range<u64>) -> bool {
         !range.is_empty() && range.start < self.sent_end
     }

@@ -45,6 +45,9 @@ impl Port {
 
     fn handle_packet(&mut self, now: Instant, giver: Connection, packet: VerifiedPacket) {
         self.slide.ledger.discard(packet.id(), Discard::Arrived);
+        if packet.timetable().is_some() {
+            return self.handle_timed_packet(now, giver, packet);
+        }
         let (events_before, way) = (self.events.len(), WayBack { packet: packet.id(), life: packet.life, giver });
         if self.unpack(now, packet).is_some() {
             let completed_items = self.events.range(events_before..).any(|event| matches!(event, Event::Item(_)));
@@ -114,11 +117,12 @@ impl Port {
     }
 
     fn open_report(&mut self, packet: PacketId, sealed: SealedReport) -> Option<Report> {
-        let keys = self.slide.charter.keys(sealed.relay).filter(|_| sealed.relay.is_relay())?;
-        self.report_keys
-            .entry(sealed.relay)
-            .or_insert_with(|| ReportKey::new(&self.slide.key, keys))
-            .open(packet, sealed)
+        self.report_key(sealed.relay)?.open(packet, sealed)
+    }
+
+    pub(super) fn report_key(&mut self, relay: NodeId) -> Option<&ReportKey> {
+        let keys = self.slide.charter.keys(relay).filter(|_| relay.is_relay())?;
+        Some(self.report_keys.entry(relay).or_insert_with(|| ReportKey::new(&self.slide.key, keys)))
     }
 
     fn handle_report(&mut self, now: Instant, packet: PacketId, reporter: NodeId, report: &Report) {
@@ -150,9 +154,7 @@ impl Port {
         self.heard_at = now;
         // An answer to a packet sent under an older ticket may be older than the present ticket.
         if ticket == self.ticket && self.ticket != Some(ack.ticket) {
-            self.ticket = Some(ack.ticket);
-            self.outbox.rewind();
-            self.rhythm.status_changed = true;
+            self.adopt_ticket(ack.ticket);
         }
         let arrived = self.flights.handle_ack(now, (&mut self.terrain, &mut self.lanes), packet, &ack);
         if self.ticket != Some(ack.ticket) {
@@ -161,6 +163,7 @@ impl Port {
         let through = self.outbox.through();
         let fresh_bytes: u64 =
             arrived.into_iter().chain(Some(0..ack.through)).map(|range| self.outbox.handle_ack(range)).sum();
+        self.delivered_bytes += fresh_bytes;
         self.pace.handle_acked(now, self.rtt_scale(), fresh_bytes);
         if fresh_bytes > 0 {
             self.search.handle_delivery(now);
@@ -171,8 +174,16 @@ impl Port {
         self.handle_status(life, ack.status);
     }
 
+    /// The far end has lost its buffer, or has only now given us one.
+    pub(super) fn adopt_ticket(&mut self, ticket: Ticket) {
+        self.ticket = Some(ticket);
+        self.abandon_ladder_flights();
+        self.outbox.rewind();
+        self.rhythm.status_changed = true;
+    }
+
     /// A status is given again after one of another life. That may be a dead life's, which relays have held back.
-    fn handle_status(&mut self, life: Life, status: Status) {
+    pub(super) fn handle_status(&mut self, life: Life, status: Status) {
         let known = self.far_versions.iter().find(|(known, _)| *known == life).map_or(0, |(_, version)| *version);
         if status.version >= known.max(1) && self.far_versions.front() != Some(&(life, status.version)) {
             self.far_versions.retain(|(known, _)| *known != life);

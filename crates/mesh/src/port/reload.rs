@@ -19,6 +19,7 @@ impl Port {
         let earlier = self.slide.reload(now, charter, key);
         let has_new_links = earlier.topology != self.slide.charter.topology;
         if has_new_key || has_new_links {
+            self.drop_ladder();
             self.abandon_flights();
         }
         if has_new_links {
@@ -32,7 +33,7 @@ impl Port {
     }
 
     /// Their routes number the old links, or their reports come under the old key. Their data goes again.
-    fn abandon_flights(&mut self) {
+    pub(super) fn abandon_flights(&mut self) {
         self.flights.abandon(&mut self.terrain);
         self.outbox.rewind();
         (self.rhythm, self.scouting) = Default::default();
@@ -58,6 +59,7 @@ impl Port {
         if let Some(trust) = self.terrain.relays.get_mut(relay.index()) {
             *trust = Trust::default();
         }
+        self.drop_ladder();
         self.exclusions.retain(|&(excluded, _)| excluded != relay);
         self.lanes.invalidate();
     }

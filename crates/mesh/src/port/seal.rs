@@ -76,6 +76,8 @@ pub enum Errand {
     Answer(FloodAnswer),
     /// The answer is to be flooded as far, so that it needs no particular way back. That costs two frames a link.
     Insist,
+    /// The data is these pieces of the stream, each an offset and a length.
+    Pieces(Vec<(u64, u32)>),
 }
 
 /// The acknowledgement of a flood.

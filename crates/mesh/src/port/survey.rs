@@ -7,11 +7,14 @@ use serde::Serialize;
 use super::flight::{Flight, Role};
 use super::route::{Counts, Standing, Terrain};
 use super::{OWN_LINKS_WATCHED_MAX, Port};
+use crate::guarantee::Layer;
 use crate::trace::Decision;
 use crate::wire::LinkNews;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Survey {
+    /// The one that sends.
+    pub layer: Layer,
     pub rtt_ms: f32,
     /// How many lanes carry each packet.
     pub copies: usize,
@@ -42,11 +45,14 @@ pub struct Traffic {
     pub soundings: u64,
     pub floods: u64,
     pub audits: u64,
+    /// By the guarantee layer. All others are the fast router's.
+    pub guaranteed: u64,
 }
 
 impl Port {
     pub fn survey(&self, now: Instant) -> Survey {
         Survey {
+            layer: self.guarantee.layer(),
             rtt_ms: self.terrain.norms.rtt().smoothed.as_secs_f32() * 1e3,
             copies: self.copies(now),
             starved: self.is_starved(now),

@@ -8,7 +8,7 @@ use std::time::Duration;
 use crumbs::Crumbs;
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
-use scree_base::{Charter, Instant, Life, NodeId, SecretKey, Verified};
+use scree_base::{Charter, Instant, Life, NodeId, PublicKeys, SecretKey, Verified};
 
 use crate::account::Discard;
 use crate::limits::{FLAT_NOTE_BYTES, TRAIL_HOPS_MAX};
@@ -68,6 +68,10 @@ impl Relay {
     }
 
     fn handle_packet(&mut self, now: Instant, giver: Connection, packet: VerifiedPacket) {
+        if packet.timetable().is_some() {
+            let key = self.report_key(packet.signer()).clone();
+            return self.slide.forward(now, &packet, Some(giver), Some(key));
+        }
         let map = if let Course::Shaped(map) = &packet.course { Some(map) } else { None };
         self.crumbs.insert(now, packet.id(), giver, map.map_or(FLAT_NOTE_BYTES, |map| map.note_bytes));
         if map.is_some_and(|map| map.goal == self.slide.charter.node) {
@@ -95,10 +99,13 @@ impl Relay {
         if let Outcome::Passed { custody, .. } = &report.outcome {
             self.crumbs.handle_passed(packet, custody.unverified().taker);
         }
-        let Slide { charter, key, .. } = &self.slide;
-        let report_key = self.report_keys.entry(origin.exchange).or_insert_with(|| ReportKey::new(key, &origin));
-        let sealed = report_key.seal(packet, charter.node, report);
+        let node = self.slide.charter.node;
+        let sealed = self.report_key(origin).seal(packet, node, report);
         self.pass_back(now, packet, None, Note::Report(sealed));
+    }
+
+    fn report_key(&mut self, origin: PublicKeys) -> &ReportKey {
+        self.report_keys.entry(origin.exchange).or_insert_with(|| ReportKey::new(&self.slide.key, &origin))
     }
 
     fn answer_audit(&mut self, now: Instant) {
@@ -130,7 +137,7 @@ impl Machine for Relay {
             self.send_report(now, progress);
         }
         self.answer_audit(now);
-        self.slide.poll_output()
+        self.slide.poll_output(now)
     }
 
     fn poll_timeout(&self) -> Option<Instant> {

@@ -116,7 +116,7 @@ impl Slide {
 
     /// Nobody asks for an endpoint's books, and its connection has shown who spoke. So it leaves the signature
     /// unchecked until that is to be evidence.
-    fn book_passed(&mut self, taker: NodeId, custody: &Signed<Custody>) -> Result<(), Misbehavior> {
+    pub(super) fn book_passed(&mut self, taker: NodeId, custody: &Signed<Custody>) -> Result<(), Misbehavior> {
         if !self.charter.node.is_relay() {
             return self.ledger.check_address(custody.unverified(), taker);
         }

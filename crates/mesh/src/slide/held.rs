@@ -63,7 +63,7 @@ impl Held {
                 let exits = open.map(|&peer| way(peer, tie_break(now, &packet, peer, back))).collect();
                 (exits, HOLD_TIME_MAX, Duration::ZERO)
             }
-            Course::Flood { .. } => (Vec::new(), Duration::ZERO, Duration::ZERO),
+            Course::Flood { .. } | Course::Timed(_) => (Vec::new(), Duration::ZERO, Duration::ZERO),
         };
         Held { packet, giver, exits, taken_at: now, queued_since: now, patience, slope, report_at: None }
     }

@@ -157,6 +157,10 @@ impl Link {
         self.connected
     }
 
+    pub fn is_asking(&self) -> bool {
+        !self.questions.is_empty()
+    }
+
     pub fn is_down(&self) -> bool {
         self.down
     }

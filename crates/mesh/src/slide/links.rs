@@ -84,6 +84,11 @@ impl Links {
         self.watched.iter().map(|peer| &self.links[peer]).filter(|link| link.is_down()).map(Link::offered_bytes).sum()
     }
 
+    /// The neighbours that owe an answer.
+    pub fn asking(&self) -> Vec<NodeId> {
+        self.watched.iter().copied().filter(|peer| self.links[peer].is_asking()).collect()
+    }
+
     /// For offers and answers, which the protocol itself keeps in bounds.
     pub fn send(&mut self, connection: Connection, frame: &Frame) {
         self.outputs.push_back(Output::Send(connection, frame.encode()));

@@ -9,6 +9,7 @@ mod rate;
 mod replay;
 mod rtt;
 mod taking;
+mod timed;
 mod watch;
 mod width;
 
@@ -27,6 +28,7 @@ pub use watch::WATCH_LEASE;
 use watch::Watch;
 
 use crate::account::Ledger;
+use crate::guarantee::{Custodian, Forwarder};
 use crate::wire::{Course, Frame, Misbehavior, Note, PacketId, Report, VerifiedPacket};
 use crate::{Connection, Input, Output, Side};
 
@@ -43,6 +45,7 @@ pub struct Slide {
     pub ledger: Ledger,
     pub links: Links,
     pub seen: Seen,
+    pub forwarder: Forwarder,
     /// Until then neighbours are told that there is no room, so that the buffer runs empty.
     pub paused_until: Instant,
     /// Oldest first.
@@ -79,6 +82,7 @@ impl Slide {
             key,
             links: Links::default(),
             seen: Seen::default(),
+            forwarder: Forwarder::default(),
             paused_until: Instant::START,
             buffer: VecDeque::new(),
             stretch: 1.0,
@@ -129,6 +133,7 @@ impl Slide {
         self.flooder.handle_timeout(now, &mut self.links);
         self.watch.handle_timeout(now, &mut self.links);
         self.slide(now);
+        self.forwarder.handle_timeout(now, &mut Custodian { charter: &self.charter, ledger: &mut self.ledger });
     }
 
     /// Keeps a packet until a lower neighbour signs for it.
@@ -157,25 +162,38 @@ impl Slide {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.buffer.is_empty()
+        self.buffer.is_empty() && self.forwarder.is_booked()
     }
 
     pub fn poll_progress(&mut self) -> Option<Progress> {
         self.reports.pop_front()
     }
 
-    pub fn poll_output(&mut self) -> Option<Output> {
-        self.links.poll_output()
+    /// A connection that either layer closes is gone for both.
+    pub fn poll_output(&mut self, now: Instant) -> Option<Output> {
+        if let Some(output) = self.links.poll_output() {
+            if let Output::Close(connection) = output {
+                self.forwarder.handle_connection(now, connection, false);
+            }
+            return Some(output);
+        }
+        match self.forwarder.poll_output()? {
+            Output::Close(connection) => self.close(now, connection),
+            output => return Some(output),
+        }
+        self.poll_output(now)
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
         [self.slide_at, self.links.poll_timeout(), self.flooder.poll_timeout(), self.watch.poll_timeout()]
             .into_iter()
             .flatten()
+            .chain(self.forwarder.poll_timeout())
             .min()
     }
 
     fn handle_connection(&mut self, now: Instant, connection: Connection, connected: bool) {
+        self.forwarder.handle_connection(now, connection, connected);
         let Connection { peer, side: Side::Dialled } = connection else {
             self.links.set_connected(connection, connected);
             if connected {
@@ -199,7 +217,7 @@ impl Slide {
     }
 
     fn handle_frame(&mut self, now: Instant, from: Connection, frame: Frame) -> Result<Option<Arrival>, Misbehavior> {
-        if frame.is_outward() == (from.side == Side::Dialled) && !matches!(frame, Frame::Flood { .. }) {
+        if frame.is_outward() == Some(from.side == Side::Dialled) {
             return Err(Misbehavior::WrongWay);
         }
         let is_chatter = matches!(frame, Frame::Ping | Frame::Pong { .. } | Frame::Refusal { .. });
@@ -208,6 +226,18 @@ impl Slide {
         }
         let peer = from.peer;
         match frame {
+            Frame::Offer { giver_life, packet } if packet.header.unverified().timetable().is_some() => {
+                return self.handle_timed_offer(now, from, giver_life, packet);
+            }
+            Frame::Custody { custody, .. }
+                if self.forwarder.handle_confirmed(now, from, custody.unverified().packet) =>
+            {
+                self.handle_timed_custody(from, &custody)?;
+            }
+            Frame::Answer { packet, answer } => self.handle_timed_answer(now, from, packet, answer)?,
+            Frame::Received { packet } => _ = self.forwarder.handle_confirmed(now, from, packet),
+            Frame::Beacon(beacon) => self.handle_beacon(now, Some(from), beacon)?,
+            Frame::Flood { .. } | Frame::Note { .. } if self.forwarder.is_exclusive(now) => {}
             Frame::Offer { giver_life, packet } => return self.handle_offer(now, from, giver_life, packet),
             Frame::Flood { trail, packet } => return self.handle_flood(now, from, trail, packet),
             Frame::Note { packet, note } => return Ok(Some(Arrival::Note { from: peer, packet, note })),

@@ -6,7 +6,7 @@ use super::held::Held;
 use super::{Arrival, Slide};
 use crate::Connection;
 use crate::limits::{BUFFER_BYTES_MAX, LINK_BUFFER_BYTES_MAX, buffer_stretch};
-use crate::wire::{Course, Frame, Level, Misbehavior, Packet, Refusal};
+use crate::wire::{Course, Frame, Level, Misbehavior, Packet, Refusal, VerifiedPacket};
 
 /// What quiet links can never take from the room, or neighbours could close a relay to all others by not answering.
 const UNSTRANDED_BYTES_MIN: usize = 512 << 10;
@@ -19,7 +19,7 @@ impl Slide {
         giver_life: Life,
         packet: Packet,
     ) -> Result<Option<Arrival>, Misbehavior> {
-        if let Some(reason) = self.refusal(giver, &packet)? {
+        if let Some(reason) = self.refusal(now, giver, &packet)? {
             self.answer(now, giver, |level| Frame::Refusal { packet: packet.header.unverified().id(), reason, level });
             return Ok(None);
         }
@@ -30,10 +30,20 @@ impl Slide {
             self.stretch = buffer_stretch(map.link_rtt.into());
         }
         self.seen.insert(&packet);
-        self.links.keep(now, giver);
-        let custody = self.key.sign(self.ledger.take(giver.peer, giver_life, packet.id()));
-        self.links.send(giver, &Frame::Custody { custody, level });
+        self.sign_for(now, (giver, giver_life), &packet, level);
         Ok(Some(Arrival::Packet { giver, packet }))
+    }
+
+    pub(super) fn sign_for(
+        &mut self,
+        now: Instant,
+        (giver, life): (Connection, Life),
+        packet: &VerifiedPacket,
+        level: Level,
+    ) {
+        self.links.keep(now, giver);
+        let custody = self.key.sign(self.ledger.take(giver.peer, life, packet.id()));
+        self.links.send(giver, &Frame::Custody { custody, level });
     }
 
     pub(super) fn handle_flood(
@@ -63,7 +73,7 @@ impl Slide {
     }
 
     /// The checks that come before any signature.
-    fn refusal(&self, giver: Connection, packet: &Packet) -> Result<Option<Refusal>, Misbehavior> {
+    fn refusal(&self, now: Instant, giver: Connection, packet: &Packet) -> Result<Option<Refusal>, Misbehavior> {
         let (header, node) = (packet.header.unverified(), self.charter.node);
         let is_new = match &header.course {
             Course::Shaped(map) if map.exits.iter().any(|exit| (exit.from, exit.to) == (giver.peer, node)) => {
@@ -72,13 +82,13 @@ impl Slide {
             Course::Flat { .. } if header.origin != node => self.seen.is_new(header) || self.seen.may_return(header),
             _ => return Err(Misbehavior::OffMap),
         };
-        if !is_new || self.find(header.id()).is_some() {
+        if !is_new || self.find(header.id()).is_some() || self.forwarder.is_exclusive(now) {
             return Ok(Some(Refusal::Duplicate));
         }
         Ok((packet.weight_bytes() > self.room_bytes(giver)).then_some(Refusal::Full))
     }
 
-    fn level(&self, now: Instant, giver: Connection) -> Level {
+    pub(super) fn level(&self, now: Instant, giver: Connection) -> Level {
         let backlog = if self.charter.node.is_relay() { self.backlog() } else { 0 };
         Level { backlog, room_bytes: if now < self.paused_until { 0 } else { self.room_bytes(giver) as u32 } }
     }

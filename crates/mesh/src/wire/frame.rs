@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use scree_base::{Life, NodeId, Signed};
 
-use super::{Misbehavior, Note, Packet, PacketId};
+use super::{Answer, Beacon, Misbehavior, Note, Packet, PacketId};
 use crate::Transmit;
 use crate::account::Custody;
 use crate::limits::{NOTE_FRAME_BYTES_MIN, TRAIL_HOPS_MAX};
@@ -39,6 +39,16 @@ pub enum Frame {
         trail: Vec<NodeId>,
         packet: Packet,
     },
+    /// To a packet with a timetable. It is confirmed with `Received`.
+    Answer {
+        packet: PacketId,
+        answer: Answer,
+    },
+    /// An answer has come, or a packet with a timetable that is too old or was here before.
+    Received {
+        packet: PacketId,
+    },
+    Beacon(Signed<Beacon>),
 }
 
 /// How full a node is, as it tells one neighbour.
@@ -59,9 +69,10 @@ pub enum Refusal {
 }
 
 impl Frame {
-    /// Whether it goes to the end that was dialled. The others are answers, and go back. A flood may go either way.
-    pub fn is_outward(&self) -> bool {
-        matches!(self, Frame::Offer { .. } | Frame::Ping | Frame::Flood { .. })
+    /// Whether it goes to the end that was dialled, or is an answer and goes back. `None` if it can go either way.
+    pub fn is_outward(&self) -> Option<bool> {
+        let is_outward = matches!(self, Frame::Offer { .. } | Frame::Ping);
+        (!matches!(self, Frame::Flood { .. } | Frame::Received { .. } | Frame::Beacon(_))).then_some(is_outward)
     }
 
     /// A packet's body is all that follows the encoded frame. Other frames have no leftovers.

@@ -3,6 +3,7 @@
 mod frame;
 mod note;
 mod packet;
+mod timetable;
 
 use std::time::Duration;
 
@@ -10,6 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub use frame::{Frame, Level, Refusal};
 pub use note::{LinkNews, Note, Outcome, Report, ReportKey, SealedReport};
 pub use packet::{Course, Exit, Header, Map, Packet, PacketId, VerifiedPacket};
+pub use timetable::{Answer, Beacon, Delivery, Mac, Stop, Timetable};
 
 /// What no neighbour that follows the protocol would send.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -22,6 +24,10 @@ pub enum Misbehavior {
     AlteredBody,
     #[error("a packet came over a link that its map does not have")]
     OffMap,
+    #[error("a beacon is not signed by an endpoint")]
+    ForgedBeacon,
+    #[error("a delivery is not signed by the packet's far end")]
+    ForgedDelivery,
     #[error("a custody statement is not signed by the neighbour")]
     ForgedCustody,
     #[error("a custody statement does not cover the packets that it is for")]

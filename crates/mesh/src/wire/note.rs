@@ -78,6 +78,12 @@ pub struct SealedReport {
 #[derive(Clone)]
 pub struct ReportKey([u8; 32]);
 
+impl std::fmt::Debug for ReportKey {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.write_str("ReportKey")
+    }
+}
+
 impl ReportKey {
     pub fn new(own: &SecretKey, other: &PublicKeys) -> ReportKey {
         ReportKey(own.agree(other, "scree 1 report key"))
@@ -89,6 +95,13 @@ impl ReportKey {
 
     pub fn open(&self, packet: PacketId, sealed: SealedReport) -> Option<Report> {
         (self.mac(packet, sealed.relay, &sealed.report) == sealed.mac).then_some(sealed.report)
+    }
+
+    /// A keyed hash for another purpose. What it hashes starts with text, and a report with a packet's id.
+    pub(super) fn derive(&self, purpose: &str) -> blake3::Hasher {
+        let mut hasher = blake3::Hasher::new_keyed(&self.0);
+        hasher.update(purpose.as_bytes());
+        hasher
     }
 
     fn mac(&self, packet: PacketId, relay: NodeId, report: &Report) -> blake3::Hash {

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use scree_base::{Charter, Life, NodeId, PublicKeys, SecretKey, Signable, Signed};
 
-use super::{Micros, Misbehavior};
+use super::{Micros, Misbehavior, Timetable};
 use crate::limits::PACKET_WEIGHT_BYTES_MIN;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -45,6 +45,8 @@ pub enum Course {
         /// In order: the only nodes that it is passed to, or none if it may go anywhere.
         within: Vec<NodeId>,
     },
+    /// The guarantee layer's.
+    Timed(Timetable),
 }
 
 /// The ground that the origin has shaped for one packet. To name a relay here is the signed order to use it.
@@ -76,6 +78,10 @@ pub struct Exit {
 pub struct PacketId(pub u128);
 
 impl Header {
+    pub fn timetable(&self) -> Option<&Timetable> {
+        if let Course::Timed(timetable) = &self.course { Some(timetable) } else { None }
+    }
+
     pub fn id(&self) -> PacketId {
         let hash = blake3::hash(&scree_base::encode(self));
         PacketId(u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes")))

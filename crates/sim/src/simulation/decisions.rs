@@ -23,7 +23,9 @@ impl<E: Ends> Simulation<E> {
             Decision::HandOver { .. } if self.relays.corrupt_since(node).is_some() => return,
             Decision::HandOver { exit } => return self.decisions.count_hand_over(exit),
             _ if node != NodeId::SENDER => return,
-            Decision::Charge { link, age, .. } => Some(self.was_sound(link, self.now.saturating_sub(age))),
+            Decision::Charge { link, age, .. } | Decision::Strike { link, age, .. } => {
+                Some(self.was_sound(link, self.now.saturating_sub(age)))
+            }
             Decision::Send { .. } => None,
         };
         sound.inspect(|&sound| self.decisions.count_charge(sound));

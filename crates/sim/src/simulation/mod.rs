@@ -90,7 +90,8 @@ enum Entry {
 }
 
 impl<E: Ends> Simulation<E> {
-    pub fn new(workload: Workload, options: Options) -> Simulation<E> {
+    pub fn new(workload: Workload, mut options: Options) -> Simulation<E> {
+        options.settings.line_kbit_s = options.settings.line_kbit_s.or(workload.line_kbit_s());
         let Workload { topology, faults, load } = workload;
         let mut rng = ChaCha8Rng::seed_from_u64(options.seed);
         let root = SecretKey::generate(&mut rng);

@@ -107,9 +107,15 @@ impl Families {
     }
 
     fn add_traffic(&mut self, traffic: Traffic) {
-        let Traffic { on_lanes, lost_on_lanes, resends, scouts, soundings, floods, audits } = traffic;
-        let roles =
-            [("lane", on_lanes), ("scout", scouts), ("sounding", soundings), ("flood", floods), ("audit", audits)];
+        let Traffic { on_lanes, lost_on_lanes, resends, scouts, soundings, floods, audits, guaranteed } = traffic;
+        let roles = [
+            ("lane", on_lanes),
+            ("scout", scouts),
+            ("sounding", soundings),
+            ("flood", floods),
+            ("audit", audits),
+            ("guarantee", guaranteed),
+        ];
         self.each("packets_total", "Sent into the mesh.", "role", roles.map(|(role, count)| (role, count as f64)));
         self.one("lost_packets_total", "Sent on a lane and lost. Another copy may have arrived.", lost_on_lanes as f64);
         self.one("resends_total", "Times that data had to be sent again.", resends as f64);

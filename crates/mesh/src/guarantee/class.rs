@@ -1,0 +1,124 @@
+//! One rung of the ladder: a fixed rate, and the flows that fill it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use scree_base::Instant;
+
+use super::calendar::Calendar;
+use super::graph::Hop;
+use super::strikes::Strikes;
+use super::tuning::{
+    DATA_BYTES_FIRST, DATA_BYTES_MAX, DATA_PER_OVERHEAD, EARNING, FILL, FULL_PACKET_TIME, HINT_PACKETS, LINE_SHARE,
+    OVERHEAD_BYTES, RATE_MIN, RATE_RATIO, SEARCH_RATE, SLACK, STOP_BYTES, TIMETABLE_CEILINGS,
+};
+
+pub type Path = Arc<[Hop]>;
+
+#[derive(Debug)]
+pub struct Class {
+    /// Its own, and that of all classes up to this one.
+    pub rate: f64,
+    pub total_rate: f64,
+    /// The sending time that it has earned. `None` if it always sends.
+    credit: Option<Duration>,
+    pub send_at: Instant,
+    pub strikes: Strikes,
+    pub calendar: Calendar,
+    /// Flows whose last packet was delivered, the latest last.
+    pub ready: Vec<Flow>,
+    /// Of the latest packet.
+    pub latest: Option<Path>,
+    /// The path that has last carried a run of full packets.
+    pub hint: Option<Path>,
+}
+
+/// A path that carries one packet at a time, until one fails.
+#[derive(Clone, Debug)]
+pub struct Flow {
+    pub path: Path,
+    /// The room for data in its last packet. `None` until one is delivered.
+    pub proven_bytes: Option<usize>,
+    pub full_packets: u32,
+}
+
+impl Class {
+    /// The last is cut short to fit the line.
+    pub fn all(line_rate: f64, strikes: &Strikes) -> Vec<Class> {
+        let top = (LINE_SHARE * line_rate).max(RATE_MIN);
+        let totals =
+            std::iter::successors(Some(RATE_MIN), |&total| (total < top).then_some(top.min(total * RATE_RATIO)));
+        let mut below = 0.0;
+        let class = |total_rate: f64| Class {
+            rate: total_rate - std::mem::replace(&mut below, total_rate),
+            total_rate,
+            credit: (total_rate > SEARCH_RATE).then_some(Duration::ZERO),
+            send_at: Instant::START,
+            strikes: strikes.clone(),
+            calendar: Calendar::default(),
+            ready: Vec::new(),
+            latest: None,
+            hint: None,
+        };
+        totals.map(class).collect()
+    }
+
+    pub fn is_searching(&self) -> bool {
+        self.credit.is_none()
+    }
+
+    pub fn has_credit(&self) -> bool {
+        self.credit != Some(Duration::ZERO)
+    }
+
+    /// How long this many bytes occupy the class.
+    pub fn time_for(&self, bytes: usize) -> Duration {
+        Duration::from_secs_f64(bytes as f64 / self.rate)
+    }
+
+    /// Returns the sending time that the bytes took.
+    pub fn spend(&mut self, bytes: usize) -> Duration {
+        let time = self.time_for(bytes).div_f64(FILL);
+        self.credit = self.credit.map(|credit| credit.saturating_sub(time));
+        self.send_at += time;
+        time
+    }
+
+    /// It may save up a timetable's worth, to bridge the longest gap between acknowledgements.
+    pub fn earn(&mut self, time: Duration) {
+        self.credit = self.credit.map(|credit| self.timetable_max().min(credit + time.mul_f64(EARNING)));
+    }
+
+    pub fn timetable_max(&self) -> Duration {
+        TIMETABLE_CEILINGS * self.strikes.ceiling() + SLACK
+    }
+
+    pub fn full_bytes(&self, path: &[Hop]) -> usize {
+        let by_rate = (self.rate * FULL_PACKET_TIME.as_secs_f64()) as usize;
+        by_rate.max(DATA_PER_OVERHEAD * overhead_bytes(path)).min(DATA_BYTES_MAX)
+    }
+
+    pub fn handle_delivered(&mut self, mut flow: Flow, room_bytes: usize) {
+        flow.proven_bytes = flow.proven_bytes.max(Some(room_bytes));
+        flow.full_packets = flow.full_packets.saturating_add((room_bytes >= self.full_bytes(&flow.path)).into());
+        if flow.full_packets >= HINT_PACKETS {
+            self.hint = Some(flow.path.clone());
+        }
+        self.ready.push(flow);
+    }
+}
+
+impl Flow {
+    pub fn new(path: Path) -> Flow {
+        Flow { path, proven_bytes: None, full_packets: 0 }
+    }
+
+    /// The data that it has earned for its next packet.
+    pub fn next_bytes(&self) -> usize {
+        self.proven_bytes.map_or(0, |bytes| DATA_BYTES_FIRST.max(2 * bytes))
+    }
+}
+
+pub fn overhead_bytes(path: &[Hop]) -> usize {
+    OVERHEAD_BYTES + STOP_BYTES * path.len()
+}

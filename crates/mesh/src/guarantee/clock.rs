@@ -1,0 +1,91 @@
+//! How relays agree on the time, whatever their own clocks say.
+//!
+//! The origin signs its clock into beacons, and each relay passes the newest on at once. A relay runs its monotonic
+//! clock on from them. A beacon can be held back but not signed ahead, so a relay is never ahead of the origin, and no
+//! further behind than the quickest honest path to it is long.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use scree_base::{Instant, Life, NodeId, Verified};
+
+use super::tuning::{BEACON_INTERVAL, BEACON_LEASE, BEACONS_KEPT};
+use crate::wire::Beacon;
+
+/// One origin's clock, as a node knows it.
+#[derive(Debug)]
+pub struct Clock {
+    newest: Verified<Beacon>,
+    heard_at: Instant,
+    /// By how many microseconds the latest beacons were ahead of the node's own clock.
+    offsets: VecDeque<i128>,
+}
+
+impl Clock {
+    pub fn new(now: Instant, beacon: Verified<Beacon>) -> Clock {
+        Clock { offsets: [offset(now, &beacon)].into(), newest: beacon, heard_at: now }
+    }
+
+    /// `beacon` must be newer than [`Clock::newest`].
+    pub fn advance(&mut self, now: Instant, beacon: Verified<Beacon>) {
+        self.offsets.truncate(if beacon.life == self.newest.life { BEACONS_KEPT - 1 } else { 0 });
+        self.offsets.push_front(offset(now, &beacon));
+        (self.newest, self.heard_at) = (beacon, now);
+    }
+
+    pub fn newest(&self) -> &Verified<Beacon> {
+        &self.newest
+    }
+
+    pub fn is_fresh(&self, now: Instant) -> bool {
+        now < self.heard_at + BEACON_LEASE
+    }
+
+    /// What the node's own clock reads when the origin's reads `time_us`.
+    pub fn local(&self, time_us: u64) -> Instant {
+        let ahead = self.offsets.iter().max().expect("a clock starts with a beacon");
+        Instant::START + Duration::from_micros((i128::from(time_us) - ahead).clamp(0, u64::MAX.into()) as u64)
+    }
+}
+
+/// When an origin sends beacons: while the layer works, when it stops, and to outbid an earlier life.
+#[derive(Debug, Default)]
+pub struct Beacons {
+    latest: Option<(Beacon, Instant)>,
+    was_working: bool,
+}
+
+impl Beacons {
+    /// `known` is the newest beacon in this origin's name that the node has heard of.
+    pub fn poll(
+        &mut self,
+        now: Instant,
+        (origin, life): (NodeId, Life),
+        known: Option<&Beacon>,
+        (is_working, is_exclusive): (bool, bool),
+    ) -> Option<Beacon> {
+        let is_outbid = known.is_some_and(|known| known.life != life);
+        let has_changed = is_working != std::mem::replace(&mut self.was_working, is_working)
+            || self.latest.is_some_and(|(latest, _)| latest.is_exclusive != is_exclusive);
+        if !is_outbid && !has_changed && self.poll_timeout().is_none_or(|due| now < due) {
+            return None;
+        }
+        let epoch = known.map_or(0, |known| known.epoch + u64::from(is_outbid));
+        let time_us = micros(now).max(self.latest.map_or(0, |(latest, _)| latest.time_us + 1));
+        let beacon = Beacon { origin, epoch, life, time_us, is_exclusive };
+        self.latest = Some((beacon, now));
+        Some(beacon)
+    }
+
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        self.latest.filter(|_| self.was_working).map(|(_, sent_at)| sent_at + BEACON_INTERVAL)
+    }
+}
+
+pub fn micros(time: Instant) -> u64 {
+    time.since_start().as_micros() as u64
+}
+
+fn offset(now: Instant, beacon: &Beacon) -> i128 {
+    i128::from(beacon.time_us) - i128::from(micros(now))
+}

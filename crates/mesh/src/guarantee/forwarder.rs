@@ -1,0 +1,329 @@
+//! Keeps to each packet's timetable, and sees to it that its giver gets an answer. Every node has one.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use scree_base::{Charter, Instant, NodeId, Signable, Signed, Verified};
+
+use super::clock::Clock;
+use super::exits::{Exits, Slot};
+use super::tuning::{BEACON_DIALS_MAX, HELD_BYTES_MAX, SLACK, TRANSIT_BYTES};
+use crate::account::{Discard, Ledger};
+use crate::limits::DELIVERY_BYTES_MAX;
+use crate::wire::{
+    Answer, Beacon, Delivery, Frame, Header, Mac, Misbehavior, PacketId, ReportKey, Timetable, VerifiedPacket,
+};
+use crate::{Connection, Output};
+
+#[derive(Debug, Default)]
+pub struct Forwarder {
+    /// By origin.
+    clocks: BTreeMap<NodeId, Clock>,
+    transits: BTreeMap<PacketId, Transit>,
+    /// The last makes way.
+    by_class: BTreeSet<(u8, PacketId)>,
+    /// One for each transit.
+    timers: BTreeSet<(Instant, PacketId)>,
+    /// Packets that this relay has signed for, and not yet booked as passed on or discarded.
+    unbooked: BTreeSet<PacketId>,
+    exits: Exits,
+    /// To this node's own packets.
+    answers: VecDeque<(PacketId, Answer)>,
+}
+
+/// What the forwarder borrows from its node.
+pub struct Custodian<'a> {
+    pub charter: &'a Charter,
+    pub ledger: &'a mut Ledger,
+}
+
+/// One packet's passage through this node. It is kept to the end of the timetable, so that none is taken twice.
+#[derive(Debug)]
+struct Transit {
+    origin: NodeId,
+    class: u8,
+    /// `None` at the origin.
+    giver: Option<Connection>,
+    /// `None` at the far end.
+    taker: Option<NodeId>,
+    /// Only a relay has one.
+    key: Option<ReportKey>,
+    relays_beyond: u16,
+    /// Its lateness may be the cause of a timeout, so this node blames nobody. Its giver then blames the link between.
+    is_late: bool,
+    /// The packet or its answer, which may have left since.
+    queued: Option<(Connection, Slot)>,
+    answered: Answered,
+    timer: Instant,
+    answer_at: Instant,
+    ends_at: Instant,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Answered {
+    No,
+    Timeout,
+    Delivered,
+}
+
+impl Forwarder {
+    /// Whether an origin has lately ordered the mesh to carry nothing but this layer.
+    pub fn is_exclusive(&self, now: Instant) -> bool {
+        self.clocks.keys().any(|&origin| self.is_exclusive_to(now, origin))
+    }
+
+    pub fn is_exclusive_to(&self, now: Instant, origin: NodeId) -> bool {
+        self.clocks.get(&origin).is_some_and(|clock| clock.newest().is_exclusive && clock.is_fresh(now))
+    }
+
+    pub fn newest_beacon(&self, origin: NodeId) -> Option<&Beacon> {
+        self.clocks.get(&origin).map(|clock| &**clock.newest())
+    }
+
+    /// Whether the node's books are in balance as far as this layer goes.
+    pub fn is_booked(&self) -> bool {
+        self.unbooked.is_empty()
+    }
+
+    /// A neighbour gets the beacon ahead of any packet.
+    pub fn handle_connection(&mut self, now: Instant, connection: Connection, is_open: bool) {
+        self.exits.handle_connection(now, connection, is_open);
+        for clock in self.clocks.values().filter(|clock| is_open && clock.is_fresh(now)) {
+            self.exits.send_now(connection, Frame::Beacon(clock.newest().signed().clone()).encode());
+        }
+    }
+
+    /// Passes a newer beacon on to every neighbour, and answers an older one with the newest.
+    pub fn handle_beacon(
+        &mut self,
+        now: Instant,
+        charter: &Charter,
+        from: Option<Connection>,
+        beacon: Signed<Beacon>,
+    ) -> Result<(), Misbehavior> {
+        let origin = beacon.unverified().origin;
+        if let Some(newest) = self.clocks.get(&origin).map(Clock::newest)
+            && **newest >= *beacon.unverified()
+        {
+            if let Some(from) = from.filter(|_| **newest > *beacon.unverified()) {
+                self.exits.send_now(from, Frame::Beacon(newest.signed().clone()).encode());
+            }
+            return Ok(());
+        }
+        let frame = Frame::Beacon(beacon.clone()).encode();
+        let beacon = verify(charter, origin, beacon).ok_or(Misbehavior::ForgedBeacon)?;
+        match self.clocks.get_mut(&origin) {
+            Some(clock) => clock.advance(now, beacon),
+            None => _ = self.clocks.insert(origin, Clock::new(now, beacon)),
+        }
+        for &peer in charter.neighbours.iter().filter(|_| charter.node.is_relay() || from.is_none()) {
+            if self.exits.is_open(Connection::dialled(peer)) {
+                self.exits.send_now(Connection::dialled(peer), frame.clone());
+            } else if charter.neighbours.len() <= BEACON_DIALS_MAX {
+                self.exits.dial(peer);
+            }
+        }
+        Ok(())
+    }
+
+    /// The checks that come before the packet's signature.
+    pub fn wants(&self, now: Instant, (giver, node): (NodeId, NodeId), header: &Header) -> Result<bool, Misbehavior> {
+        let timetable = header.timetable().ok_or(Misbehavior::OffMap)?;
+        let before = timetable.position(node).and_then(|position| timetable.stops.get(position.checked_sub(1)?));
+        if before.is_none_or(|stop| stop.node != giver) {
+            return Err(Misbehavior::OffMap);
+        }
+        let ends_at = self.local(header, timetable, timetable.stops[0].back_ms);
+        Ok(ends_at.is_some_and(|at| now < at) && !self.transits.contains_key(&header.id()))
+    }
+
+    /// Takes charge of a packet with a timetable. A relay has signed for it, and gives the key that it shares with the
+    /// origin.
+    pub fn forward(
+        &mut self,
+        now: Instant,
+        custodian: &mut Custodian,
+        packet: &VerifiedPacket,
+        (giver, key): (Option<Connection>, Option<ReportKey>),
+    ) {
+        let (id, is_relay) = (packet.id(), key.is_some());
+        let planned = self.plan(now, custodian.charter, packet, (giver, key));
+        let Some((mut transit, slot)) = planned.filter(|_| !self.transits.contains_key(&id)) else {
+            return if is_relay {
+                custodian.ledger.discard(id, Discard::Expired)
+            };
+        };
+        if let Some(taker) = transit.taker.filter(|&taker| custodian.charter.is_neighbour(taker)) {
+            let offer = Frame::Offer { giver_life: custodian.ledger.life(), packet: packet.packet().clone() };
+            transit.queued = Some((Connection::dialled(taker), slot));
+            self.exits.push(now, Connection::dialled(taker), slot, offer.encode());
+        }
+        self.unbooked.extend(is_relay.then_some(id));
+        self.by_class.insert((transit.class, id));
+        self.timers.insert((transit.timer, id));
+        self.transits.insert(id, transit);
+        self.keep_within_budget(custodian);
+    }
+
+    /// The neighbour has signed for a packet, or says that it got a frame. Returns false if that is not this layer's.
+    pub fn handle_confirmed(&mut self, now: Instant, from: Connection, packet: PacketId) -> bool {
+        self.exits.handle_confirmed(now, from, packet)
+    }
+
+    pub fn is_unbooked(&self, packet: PacketId) -> bool {
+        self.unbooked.contains(&packet)
+    }
+
+    pub fn handle_booked(&mut self, packet: PacketId) {
+        self.unbooked.remove(&packet);
+    }
+
+    pub fn handle_answer(
+        &mut self,
+        now: Instant,
+        custodian: &mut Custodian,
+        (from, packet): (Connection, PacketId),
+        answer: Answer,
+    ) -> Result<(), Misbehavior> {
+        self.exits.send_now(from, Frame::Received { packet }.encode());
+        let Some(transit) = self.transits.get(&packet).filter(|transit| transit.taker == Some(from.peer)) else {
+            return Ok(());
+        };
+        match answer {
+            Answer::Timeout(chain) if chain.len() > transit.relays_beyond.into() => return Err(Misbehavior::Malformed),
+            Answer::Timeout(chain) => self.time_out(now, packet, chain),
+            Answer::Delivered(_) if transit.answered == Answered::Delivered => {}
+            Answer::Delivered(delivery) => {
+                let claim = delivery.unverified();
+                let is_sound = claim.packet == packet && claim.sealed.len() <= DELIVERY_BYTES_MAX;
+                let far_end = transit.origin.far_end().filter(|_| is_sound);
+                far_end
+                    .and_then(|far_end| verify(custodian.charter, far_end, delivery.clone()))
+                    .ok_or(Misbehavior::ForgedDelivery)?;
+                self.deliver(now, delivery);
+            }
+        }
+        self.keep_within_budget(custodian);
+        Ok(())
+    }
+
+    /// Sends the far end's acknowledgement on its way back.
+    pub fn deliver(&mut self, now: Instant, delivery: Signed<Delivery>) {
+        self.answer(now, delivery.unverified().packet, Answer::Delivered(delivery));
+    }
+
+    pub fn handle_timeout(&mut self, now: Instant, custodian: &mut Custodian) {
+        self.exits.handle_timeout(now);
+        while let Some(&(_, packet)) = self.timers.first().filter(|(at, _)| *at <= now) {
+            self.timers.pop_first();
+            let transit = self.transits.get_mut(&packet).expect("a timer ends with its transit");
+            if now >= transit.ends_at {
+                self.forget(custodian, packet);
+                continue;
+            }
+            let waiting = transit.queued.take_if(|_| transit.answered == Answered::No);
+            let is_hopeless =
+                waiting.is_some_and(|(to, slot)| self.exits.withdraw(to, slot)) || now >= transit.answer_at;
+            transit.timer = if is_hopeless { transit.ends_at } else { transit.answer_at };
+            self.timers.insert((transit.timer, packet));
+            if is_hopeless && !transit.is_late && transit.taker.is_some() {
+                self.time_out(now, packet, Vec::new());
+            }
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        self.timers.first().map(|&(at, _)| at).into_iter().chain(self.exits.poll_timeout()).min()
+    }
+
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.exits.poll_output()
+    }
+
+    /// For the origin. A delivery has been verified, and a timeout has not.
+    pub fn poll_answer(&mut self) -> Option<(PacketId, Answer)> {
+        self.answers.pop_front()
+    }
+
+    /// `None` unless the packet is of the life whose clock this node follows.
+    fn local(&self, header: &Header, timetable: &Timetable, ms: u16) -> Option<Instant> {
+        let clock = self.clocks.get(&header.origin).filter(|clock| clock.newest().life == header.life)?;
+        Some(clock.local(timetable.sent_us.saturating_add(1000 * u64::from(ms))))
+    }
+
+    fn plan(
+        &self,
+        now: Instant,
+        charter: &Charter,
+        packet: &VerifiedPacket,
+        (giver, key): (Option<Connection>, Option<ReportKey>),
+    ) -> Option<(Transit, Slot)> {
+        let timetable = packet.timetable()?;
+        let (position, local) = (timetable.position(charter.node)?, |ms| self.local(packet, timetable, ms));
+        let (here, next) = (timetable.stops[position], timetable.stops.get(position + 1));
+        let (booked_at, answer_at) = (local(here.forward_ms)?, local(here.back_ms)?);
+        let is_late = giver.is_some() && now > booked_at;
+        let leaves_by = local(next.unwrap_or(&here).forward_ms)?.max(now) + SLACK;
+        let transit = Transit {
+            origin: packet.origin,
+            class: timetable.class,
+            giver,
+            taker: next.map(|stop| stop.node),
+            key,
+            relays_beyond: timetable.stops.len().saturating_sub(position + 2) as u16,
+            is_late,
+            queued: None,
+            answered: Answered::No,
+            timer: leaves_by.min(answer_at),
+            answer_at,
+            ends_at: local(timetable.stops[0].back_ms)?,
+        };
+        Some((transit, Slot { class: timetable.class, is_late, booked_at, packet: packet.id() }))
+    }
+
+    fn time_out(&mut self, now: Instant, packet: PacketId, mut chain: Vec<Mac>) {
+        if let Some(key) = &self.transits[&packet].key {
+            key.wrap(packet, &mut chain);
+        }
+        self.answer(now, packet, Answer::Timeout(chain));
+    }
+
+    /// A packet gets one timeout at most, and only its acknowledgement can follow that.
+    fn answer(&mut self, now: Instant, packet: PacketId, answer: Answer) {
+        let kind = if matches!(answer, Answer::Timeout(_)) { Answered::Timeout } else { Answered::Delivered };
+        let Some(transit) = self.transits.get_mut(&packet).filter(|transit| kind > transit.answered) else { return };
+        let is_owed = std::mem::replace(&mut transit.answered, kind) == Answered::No && !transit.is_late;
+        if let Some((to, slot)) = transit.queued.take() {
+            self.exits.withdraw(to, slot);
+        }
+        let Some(giver) = transit.giver else { return self.answers.push_back((packet, answer)) };
+        let is_late = !is_owed && now > transit.answer_at;
+        let slot = Slot { class: transit.class, is_late, booked_at: transit.answer_at, packet };
+        transit.queued = Some((giver, slot));
+        self.exits.push(now, giver, slot, Frame::Answer { packet, answer }.encode());
+    }
+
+    fn keep_within_budget(&mut self, custodian: &mut Custodian) {
+        while self.transits.len() * TRANSIT_BYTES + self.exits.queued_bytes() > HELD_BYTES_MAX
+            && let Some(&(_, packet)) = self.by_class.last()
+        {
+            self.forget(custodian, packet);
+        }
+    }
+
+    fn forget(&mut self, custodian: &mut Custodian, packet: PacketId) {
+        let transit = self.transits.remove(&packet).expect("it is forgotten once");
+        self.by_class.remove(&(transit.class, packet));
+        self.timers.remove(&(transit.timer, packet));
+        if let Some((to, slot)) = transit.queued {
+            self.exits.withdraw(to, slot);
+        }
+        if self.unbooked.remove(&packet) {
+            custodian.ledger.discard(packet, Discard::Expired);
+        }
+    }
+}
+
+fn verify<T: Signable + Clone>(charter: &Charter, endpoint: NodeId, signed: Signed<T>) -> Option<Verified<T>> {
+    let mut accepted = charter.accepted_keys(endpoint).filter(|_| !endpoint.is_relay());
+    accepted.find_map(|keys| signed.clone().verify(&keys.signing).ok())
+}

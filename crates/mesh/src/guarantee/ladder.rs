@@ -1,0 +1,280 @@
+//! The origin's side: classes that each send at a fixed rate, and learn only from their strikes.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::time::Duration;
+
+use rand::Rng;
+use scree_base::{Instant, NodeId, Topology};
+
+use super::claims::{self, Backlog, Claims};
+use super::class::{Class, Flow, Path, overhead_bytes};
+use super::clock::micros;
+use super::graph::{Graph, Hop};
+use super::strikes::{Strikes, allowance};
+use super::tuning::{CATCH_UP, COST_BYTES_MIN, DATA_BYTES_FIRST, MBIT_S, PACKETS_PER_S, STOP_BYTES};
+use crate::trace::{self, Decision};
+use crate::wire::{PacketId, Stop, Timetable};
+
+/// Call [`Ladder::poll_plan`] until it is dry, and [`Ladder::launch`] each plan. Then sleep until
+/// [`Ladder::poll_timeout`] or the next answer.
+#[derive(Debug)]
+pub struct Ladder {
+    graph: Graph,
+    classes: Vec<Class>,
+    claims: Claims,
+    flights: BTreeMap<PacketId, Flight>,
+    deadlines: BTreeSet<(Instant, PacketId)>,
+    packets: u64,
+    /// The fast router's.
+    hint: Option<Path>,
+}
+
+/// The next packet, for the port to seal and sign.
+#[derive(Debug)]
+pub struct Plan {
+    pub timetable: Timetable,
+    flight: Flight,
+}
+
+#[derive(Debug)]
+struct Flight {
+    class: u8,
+    number: u64,
+    flow: Flow,
+    /// The strikes that each hop's allowance was for.
+    strikes: Vec<u8>,
+    pieces: Vec<Range<u64>>,
+    room_bytes: usize,
+    sending_time: Duration,
+    sent_at: Instant,
+    deadline: Instant,
+    has_failed: bool,
+}
+
+impl Plan {
+    pub fn pieces(&self) -> &[Range<u64>] {
+        &self.flight.pieces
+    }
+}
+
+impl Ladder {
+    /// `line_rate` is that of the narrowest shared line, in bytes a second.
+    pub fn new(now: Instant, topology: &Topology, ends: [NodeId; 2], line_rate: f64) -> Ladder {
+        let graph = Graph::new(topology, ends);
+        Ladder {
+            classes: Class::all(line_rate, &Strikes::new(now, &graph)),
+            graph,
+            claims: Claims::default(),
+            flights: BTreeMap::new(),
+            deadlines: BTreeSet::new(),
+            packets: 0,
+            hint: None,
+        }
+    }
+
+    /// Suggests the path by these relays. The proof holds for any hints.
+    pub fn hint(&mut self, relays: &[NodeId]) {
+        self.hint = self.graph.path(relays).map(Path::from);
+    }
+
+    /// The relays of the paths that have worked, the lowest class's first.
+    pub fn hints(&self) -> impl Iterator<Item = Vec<NodeId>> {
+        self.classes.iter().filter_map(|class| Some(relays(class.hint.as_ref()?).collect()))
+    }
+
+    pub fn highest_ceiling(&self) -> Duration {
+        self.classes.iter().map(|class| class.strikes.ceiling()).max().unwrap_or_default()
+    }
+
+    pub fn poll_plan(&mut self, now: Instant, backlog: &mut impl Backlog, rng: &mut impl Rng) -> Option<Plan> {
+        loop {
+            let index = self.classes.iter().position(|class| class.has_credit() && class.send_at <= now)?;
+            let class = &mut self.classes[index];
+            class.send_at += (now - class.send_at).saturating_sub(CATCH_UP);
+            if let Some(plan) = self.plan(now, index, backlog, rng) {
+                return Some(plan);
+            }
+            self.classes[index].send_at = now + CATCH_UP;
+        }
+    }
+
+    pub fn launch(&mut self, packet: PacketId, Plan { flight, .. }: Plan) {
+        self.deadlines.insert((flight.deadline, packet));
+        self.flights.insert(packet, flight);
+    }
+
+    /// In order from the origin. `None` once the packet is forgotten.
+    pub fn relays(&self, packet: PacketId) -> Option<impl Iterator<Item = NodeId> + use<>> {
+        Some(relays(&self.flights.get(&packet)?.flow.path))
+    }
+
+    /// `acknowledge` is given the data that has arrived. A late delivery counts, but cancels no strike.
+    pub fn handle_delivered<B: Backlog>(
+        &mut self,
+        backlog: &mut B,
+        packet: PacketId,
+        acknowledge: impl FnOnce(&mut B, Vec<Range<u64>>),
+    ) {
+        let Some(flight) = self.flights.remove(&packet) else { return };
+        self.deadlines.remove(&(flight.deadline, packet));
+        acknowledge(backlog, flight.pieces);
+        self.claims.release(backlog, (flight.class, flight.number));
+        let classes = &mut self.classes[flight.class.into()..];
+        classes.iter_mut().take(2).for_each(|class| class.earn(flight.sending_time));
+        if !flight.has_failed {
+            classes[0].handle_delivered(flight.flow, flight.room_bytes);
+        }
+    }
+
+    /// The first `witnesses` relays have put their MACs to a timeout, so the link after them is to blame.
+    pub fn handle_failed(&mut self, now: Instant, backlog: &mut impl Backlog, packet: PacketId, witnesses: usize) {
+        let Some(flight) = self.flights.get_mut(&packet).filter(|flight| !flight.has_failed) else { return };
+        flight.has_failed = true;
+        self.claims.release(backlog, (flight.class, flight.number));
+        let (path, count) = (&flight.flow.path, flight.strikes[witnesses]);
+        // What fails one class would fail those above it. It says nothing of those below.
+        let classes = &mut self.classes[flight.class.into()..];
+        classes.iter_mut().for_each(|class| class.strikes.strike(now, path[witnesses].link, count));
+
+        trace::note(|| Decision::Strike {
+            link: [path[..witnesses].last().map_or(self.graph.origin, |hop| hop.to), path[witnesses].to],
+            mbit_s: classes[0].total_rate / MBIT_S,
+            allowed: allowance(count),
+            closes: allowance(count + 1) > classes[0].strikes.ceiling(),
+            age: now - flight.sent_at,
+        });
+    }
+
+    pub fn handle_timeout(&mut self, now: Instant, backlog: &mut impl Backlog) {
+        while let Some(&(_, packet)) = self.deadlines.first().filter(|(at, _)| *at <= now) {
+            self.deadlines.pop_first();
+            self.handle_failed(now, backlog, packet, 0);
+            self.flights.remove(&packet);
+        }
+    }
+
+    /// Forgets what is under way, and blames nobody. Flows that had delivered go on.
+    pub fn abandon(&mut self, backlog: &mut impl Backlog) {
+        self.deadlines.clear();
+        for flight in std::mem::take(&mut self.flights).into_values() {
+            self.claims.release(backlog, (flight.class, flight.number));
+            if !flight.has_failed && flight.flow.proven_bytes.is_some() {
+                self.classes[usize::from(flight.class)].ready.push(flight.flow);
+            }
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        let sends = self.classes.iter().filter(|class| class.has_credit()).map(|class| class.send_at);
+        sends.chain(self.deadlines.first().map(|&(at, _)| at)).min()
+    }
+
+    fn plan(&mut self, now: Instant, index: usize, backlog: &mut impl Backlog, rng: &mut impl Rng) -> Option<Plan> {
+        let mut flow = self.ready_flow(index).or_else(|| self.new_flow(now, index, rng))?;
+        let (class, number) = (index as u8, self.packets);
+        self.packets += 1;
+
+        // Small packets are charged for more, or the highest classes would send a hail of them.
+        let top = self.classes.iter().rfind(|class| class.has_credit()).map_or(0.0, |class| class.total_rate);
+        let (overhead, full_bytes) = (overhead_bytes(&flow.path), self.classes[index].full_bytes(&flow.path));
+        let least_bytes = ((top / PACKETS_PER_S) as usize).saturating_sub(COST_BYTES_MIN).min(full_bytes);
+        let mut room_bytes = flow.next_bytes().clamp(least_bytes, full_bytes);
+        let mut pieces = Vec::new();
+        if flow.proven_bytes.is_some() {
+            pieces = self.claims.claim(backlog, (class, number), room_bytes);
+            room_bytes = if pieces.is_empty() { DATA_BYTES_FIRST } else { room_bytes };
+        }
+        if pieces.is_empty() {
+            pieces = self.claims.copy(backlog, room_bytes);
+        }
+        let answer_bytes = COST_BYTES_MIN.max(2 * STOP_BYTES * flow.path.len() + COST_BYTES_MIN / 2);
+        let cost_bytes = (overhead + claims::size(&pieces).max(least_bytes)).max(answer_bytes);
+
+        let Some((strikes, stops)) = self.book(now, index, &mut flow, cost_bytes) else {
+            self.claims.release(backlog, (class, number));
+            self.classes[index].ready.extend(flow.proven_bytes.is_some().then_some(flow));
+            return None;
+        };
+        let deadline = now + Duration::from_millis(stops[0].back_ms.into());
+        let sending_time = self.classes[index].spend(cost_bytes);
+        trace::note(|| Decision::Send {
+            serial: number,
+            offset: pieces.first().map_or(0, |piece| piece.start),
+            bytes: claims::size(&pieces) as u64,
+            path: stops.iter().map(|stop| stop.node).collect(),
+            reason: format!("class {class}, after {} full packets, due in {} ms", flow.full_packets, stops[0].back_ms),
+        });
+        let flight = Flight {
+            class,
+            number,
+            flow,
+            strikes,
+            pieces,
+            room_bytes,
+            sending_time,
+            sent_at: now,
+            deadline,
+            has_failed: false,
+        };
+        Some(Plan { timetable: Timetable { class, sent_us: micros(now), stops }, flight })
+    }
+
+    fn ready_flow(&mut self, index: usize) -> Option<Flow> {
+        let Class { ready, strikes, .. } = &mut self.classes[index];
+        std::iter::from_fn(|| ready.pop()).find(|flow| strikes.is_open(&flow.path))
+    }
+
+    /// Any open path will do for the proof. The rest is here to find a good one soon.
+    fn new_flow(&mut self, now: Instant, index: usize, rng: &mut impl Rng) -> Option<Flow> {
+        let other = rng.random_range(0..=self.classes.len());
+        let source = [Some(index), Some(index), index.checked_sub(1), Some(other)][rng.random_range(0..4)];
+        let hint = source.and_then(|source| self.classes.get(source).map_or(&self.hint, |class| &class.hint).clone());
+        if let Some(hint) = hint.filter(|_| rng.random_ratio(2, 3)) {
+            self.classes[index].strikes.pardon(now, &hint);
+            if self.classes[index].strikes.is_open(&hint) {
+                return Some(Flow::new(hint));
+            }
+        }
+        let guide = if rng.random_ratio(1, 8) { index } else { self.guide(index) };
+        let path = self.classes[guide].strikes.draw(now, &self.graph, rng);
+        let path = path.filter(|path| self.classes[index].strikes.is_open(path));
+        path.or_else(|| self.classes[index].strikes.draw(now, &self.graph, rng)).map(|path| Flow::new(path.into()))
+    }
+
+    /// The highest class that always sends has the strikes of all below it, and so knows best what is left to try.
+    fn guide(&self, index: usize) -> usize {
+        self.classes.iter().rposition(Class::is_searching).unwrap_or(0).max(index)
+    }
+
+    /// A flow whose timetable would be too long moves to the path of the class's latest packet, which has room.
+    fn book(&mut self, now: Instant, index: usize, flow: &mut Flow, bytes: usize) -> Option<(Vec<u8>, Vec<Stop>)> {
+        let booked = self.book_path(now, index, &flow.path, bytes).or_else(|| {
+            let latest = self.classes[index].latest.clone().filter(|path| self.classes[index].strikes.is_open(path))?;
+            self.book_path(now, index, &latest, bytes).inspect(|_| flow.path = latest)
+        });
+        booked.inspect(|_| self.classes[index].latest = Some(flow.path.clone()))
+    }
+
+    /// If it can, it allows the time that the guide would, so that a failure tells the guide something too.
+    fn book_path(&mut self, now: Instant, index: usize, path: &[Hop], bytes: usize) -> Option<(Vec<u8>, Vec<Stop>)> {
+        [self.guide(index), index].into_iter().find_map(|guide| {
+            let count = |hop: &Hop| {
+                self.classes[index].strikes.count(hop.link).max(self.classes[guide].strikes.count(hop.link))
+            };
+            let strikes: Vec<u8> = path.iter().map(count).collect();
+            let path: Vec<_> = path.iter().zip(&strikes).map(|(&hop, &count)| (hop, allowance(count))).collect();
+            let class = &mut self.classes[index];
+            if path.iter().map(|&(_, allowance)| allowance).sum::<Duration>() > class.strikes.ceiling() {
+                return None;
+            }
+            let (length, span_max) = (class.time_for(bytes), class.timetable_max());
+            Some((strikes, class.calendar.book(now, self.graph.origin, &path, length, span_max)?))
+        })
+    }
+}
+
+fn relays(path: &Path) -> impl Iterator<Item = NodeId> + use<> {
+    let path = path.clone();
+    (0..path.len() - 1).map(move |index| path[index].to)
+}

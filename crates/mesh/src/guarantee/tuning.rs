@@ -1,0 +1,122 @@
+//! The guarantee layer's constants. Rates are in bytes a second.
+
+use std::time::Duration;
+
+const fn ms(ms: u64) -> Duration {
+    Duration::from_millis(ms)
+}
+
+const fn s(s: u64) -> Duration {
+    Duration::from_secs(s)
+}
+
+pub const MBIT_S: f64 = 125e3;
+
+// The ladder.
+
+/// The rate of class 0, and so the narrowest path that the promise covers.
+pub const RATE_MIN: f64 = 0.06 * MBIT_S;
+/// Each class multiplies the rate of all below it by this. Some class then fits any path to within a quarter.
+pub const RATE_RATIO: f64 = 4.0 / 3.0;
+/// The line that is assumed unless the operator states a narrower one.
+pub const LINE_RATE: f64 = 1000.0 * MBIT_S;
+/// The ladder ends at this share of the line, which leaves room for TCP's headers or QUIC's parity.
+pub const LINE_SHARE: f64 = 0.82;
+/// A class sends at this share of the rate that it books, so that its timetables get shorter again.
+pub const FILL: f64 = 0.97;
+/// Of all classes together, until packets are at their largest. It bounds the signatures that the mesh has to check.
+pub const PACKETS_PER_S: f64 = 2000.0;
+/// The classes within this rate always send. It is the speed of a search that has found nothing.
+pub const SEARCH_RATE: f64 = PACKETS_PER_S * COST_BYTES_MIN as f64;
+/// An acknowledged packet earns its class, and the next, this much sending time for each second that it took itself.
+pub const EARNING: f64 = 1.25;
+/// An origin that is woken late makes up for this much.
+pub const CATCH_UP: Duration = ms(10);
+
+// Packets.
+
+/// What a packet is charged beside its data and its stops: the rest of its header, its seal and its frames.
+pub const OVERHEAD_BYTES: usize = 450;
+pub const STOP_BYTES: usize = 8;
+/// What comes back for a packet. None is charged less, so a link that carried the packets can carry their answers.
+pub const COST_BYTES_MIN: usize = 850;
+/// A flow's packets double from this size, so that a wrong path costs little.
+pub const DATA_BYTES_FIRST: usize = 1 << 10;
+/// A full packet has this many times its overhead in data, or this much of its class's time if that is more.
+pub const DATA_PER_OVERHEAD: usize = 8;
+pub const FULL_PACKET_TIME: Duration = ms(16);
+/// A lower class may have to wait for one packet of a higher.
+pub const DATA_BYTES_MAX: usize = 32 << 10;
+/// What each range of the stream in a packet takes for its bounds.
+pub const PIECE_BYTES: usize = 12;
+
+// Strikes and paths.
+
+/// The time allowed for crossing a link without strikes, one way.
+pub const ALLOWANCE_MIN: Duration = ms(20);
+/// Each strike multiplies that, so a path with a strike is as long as one with five more links.
+pub const ALLOWANCE_RATIO: u32 = 6;
+/// Added once to each timetable, for a dial or a stall of TCP anywhere on the way.
+pub const SLACK: Duration = ms(300);
+/// A class uses no path whose allowances add up to more than its *ceiling*. That bounds how long a slow path can hold
+/// the oldest data.
+pub const CEILING_MIN: Duration = ms(1300);
+pub const CEILING_MAX: Duration = ms(20_800);
+/// A class that runs out of paths doubles its ceiling, once it has had it for this many times its length.
+pub const CEILING_LIFE: u32 = 200;
+/// A timetable takes at most this many ceilings: there, back, and one for waiting behind other bookings.
+pub const TIMETABLE_CEILINGS: u32 = 3;
+/// An exit that makes a path this much longer than it need be is drawn e times less often.
+pub const DETOUR_SCALE: Duration = ms(10);
+/// For each link of the mesh, the least time between two searches for shortest paths in one class.
+pub const REFRESH_PER_LINK: Duration = Duration::from_micros(15);
+/// This many strikes pay for taking one back from a path that has worked. More than one, so that strikes run out.
+pub const STRIKES_PER_PARDON: u32 = 4;
+/// A flow that has delivered this many full packets in a row makes its path a hint for other flows.
+pub const HINT_PACKETS: u32 = 3;
+/// All that the ladder has learnt is dropped after this much sending, then twice as much, and so on.
+pub const MEMORY_MIN: Duration = s(3600);
+
+// Beacons.
+
+pub const BEACON_INTERVAL: Duration = s(2);
+/// How long a beacon keeps the fast router off a relay, in case its origin has died.
+pub const BEACON_LEASE: Duration = s(6);
+/// A relay goes by the quickest of so many beacons. That forgets drift, and any jump of its own clock.
+pub const BEACONS_KEPT: usize = 4;
+/// A relay with more links passes beacons only over those that are connected.
+pub const BEACON_DIALS_MAX: usize = 64;
+
+// Relays.
+
+/// All that a node holds for this layer. The highest class makes way.
+pub const HELD_BYTES_MAX: usize = 32 << 20;
+/// What remembering one packet counts as.
+pub const TRANSIT_BYTES: usize = 400;
+/// What a connection may have unanswered at first, and at most.
+pub const WINDOW_BYTES_FIRST: usize = 16 << 10;
+pub const WINDOW_BYTES_MAX: usize = 4 << 20;
+/// The window grows while frames take less than this many idle round trips and this much more. A lost segment of TCP
+/// takes over two.
+pub const WINDOW_ROUND_TRIPS: u32 = 3;
+pub const WINDOW_DELAY: Duration = ms(20);
+/// A connection that has answered nothing for this long, beyond what the narrowest path needs for its oldest frame, is
+/// replaced. TCP's back-off would keep it silent long after an outage.
+pub const SILENCE_MAX: Duration = s(3);
+pub const REDIAL_INTERVAL: Duration = ms(100);
+
+// Turns.
+
+/// The stream is *behind* while data, or news of the far end, is this much overdue.
+pub const BEHIND: Duration = s(2);
+/// The fast router is judged this often while the stream is behind.
+pub const PERIOD: Duration = s(10);
+/// However well it does, the guarantee is owed a turn after this many periods behind.
+pub const PERIODS_BEHIND_MAX: u32 = 4;
+/// After this long without a period behind, those are forgotten.
+pub const RECOVERY: Duration = s(60);
+/// The guarantee's turn, as a multiple of its highest ceiling: two minutes at first.
+pub const TURN_CEILINGS: u32 = 92;
+
+const _: () = assert!((TIMETABLE_CEILINGS as u128 * CEILING_MAX.as_millis() + SLACK.as_millis()) <= u16::MAX as u128);
+const _: () = assert!(STRIKES_PER_PARDON > 1);

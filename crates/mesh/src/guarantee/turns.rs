@@ -1,0 +1,156 @@
+//! Which layer sends. Only one does at a time: on a narrow path, two would each take the other for an attack.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use scree_base::Instant;
+
+use super::tuning::{BEHIND, PERIOD, PERIODS_BEHIND_MAX, RATE_MIN, RECOVERY, TURN_CEILINGS};
+
+/// How finely the age of the oldest data is known.
+const MARK_INTERVAL: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Layer {
+    #[default]
+    Fast,
+    Guarantee,
+}
+
+/// All that the turns go by. Only the far end's acknowledgements move it on.
+#[derive(Clone, Copy, Debug)]
+pub struct Progress {
+    /// The data up to here has been handed to the port.
+    pub end: u64,
+    /// All data up to here has arrived, or was given up.
+    pub through: u64,
+    /// In all, in any order.
+    pub delivered_bytes: u64,
+    /// How long the far end has been expected to speak, and has not.
+    pub silence: Duration,
+}
+
+/// The fast router has the turn while the stream keeps up. While it is behind, the fast router keeps the turn for a few
+/// periods at most, and only while it delivers more than the guarantee last did.
+#[derive(Debug)]
+pub struct Turns {
+    turn: Turn,
+    /// When the data up to each offset had been handed in, oldest first.
+    marks: VecDeque<(Instant, u64)>,
+    observed_at: Instant,
+    /// The guarantee's rate in the second half of its last whole turn.
+    rate_to_beat: f64,
+    /// Whether the guarantee's next turn may end early. At most every second one does.
+    may_yield: bool,
+}
+
+#[derive(Debug)]
+enum Turn {
+    Fast { period: Span, time_behind: Duration, periods_behind: u32, last_period_behind: Instant },
+    Guarantee { began: Instant, second_half: Option<Span>, behind_at: Instant, was_silent: bool },
+}
+
+/// The time and the bytes since some moment.
+#[derive(Clone, Copy, Debug, Default)]
+struct Span {
+    began: Instant,
+    delivered_bytes: u64,
+}
+
+impl Default for Turns {
+    fn default() -> Turns {
+        Turns {
+            turn: Turn::fast(Span::default()),
+            marks: VecDeque::new(),
+            observed_at: Instant::START,
+            rate_to_beat: 0.0,
+            may_yield: true,
+        }
+    }
+}
+
+impl Turns {
+    pub fn layer(&self) -> Layer {
+        match self.turn {
+            Turn::Fast { .. } => Layer::Fast,
+            Turn::Guarantee { .. } => Layer::Guarantee,
+        }
+    }
+
+    /// The fast router has kept up for so long that the guarantee's next turn starts afresh.
+    pub fn has_recovered(&self, now: Instant) -> bool {
+        matches!(self.turn, Turn::Fast { last_period_behind, .. } if now - last_period_behind > RECOVERY)
+    }
+
+    /// Call it many times a second. `ceiling` is the ladder's highest.
+    pub fn observe(&mut self, now: Instant, progress: Progress, ceiling: Duration) {
+        // A pause of this node is nobody's fault.
+        let step = MARK_INTERVAL.min(now - std::mem::replace(&mut self.observed_at, now));
+        let (is_behind, present) = (self.is_behind(now, progress), Span::new(now, progress));
+        match &mut self.turn {
+            Turn::Fast { period, time_behind, periods_behind, last_period_behind } => {
+                *time_behind += if is_behind { step } else { Duration::ZERO };
+                if time_behind.is_zero() {
+                    *period = present;
+                }
+                if now - *last_period_behind > RECOVERY {
+                    (*periods_behind, self.rate_to_beat, self.may_yield) = (0, 0.0, true);
+                }
+                if now - period.began < PERIOD {
+                    return;
+                }
+                let rate = std::mem::replace(period, present).rate(present);
+                if std::mem::take(time_behind) > PERIOD / 2 {
+                    (*periods_behind, *last_period_behind) = (*periods_behind + 1, now);
+                    if rate < self.rate_to_beat.max(RATE_MIN) || *periods_behind >= PERIODS_BEHIND_MAX {
+                        self.turn =
+                            Turn::Guarantee { began: now, second_half: None, behind_at: now, was_silent: false };
+                    }
+                }
+            }
+            Turn::Guarantee { began, second_half, behind_at, was_silent } => {
+                *behind_at = if is_behind { now } else { *behind_at };
+                let is_back = std::mem::replace(was_silent, progress.silence > PERIOD) && !*was_silent;
+                let half = TURN_CEILINGS * ceiling / 2;
+                if now - *began >= half {
+                    second_half.get_or_insert(present);
+                }
+                if let Some(second_half) = second_half.filter(|span| now - span.began >= half) {
+                    (self.rate_to_beat, self.may_yield) = (second_half.rate(present), true);
+                    self.turn = Turn::fast(present);
+                } else if self.may_yield && (is_back || now - *behind_at > BEHIND) {
+                    (self.turn, self.may_yield) = (Turn::fast(present), false);
+                }
+            }
+        }
+    }
+
+    /// It goes by the oldest data, since corrupt relays can serve all the rest.
+    fn is_behind(&mut self, now: Instant, progress: Progress) -> bool {
+        if self.marks.back().is_none_or(|&(at, _)| now - at >= MARK_INTERVAL) {
+            self.marks.push_back((now, progress.end));
+        }
+        while self.marks.get(1).is_some_and(|&(at, _)| now - at >= BEHIND) {
+            self.marks.pop_front();
+        }
+        let (marked_at, end) = self.marks[0];
+        progress.silence > BEHIND || now - marked_at >= BEHIND && progress.through < end
+    }
+}
+
+impl Turn {
+    fn fast(period: Span) -> Turn {
+        Turn::Fast { period, time_behind: Duration::ZERO, periods_behind: 0, last_period_behind: period.began }
+    }
+}
+
+impl Span {
+    fn new(now: Instant, progress: Progress) -> Span {
+        Span { began: now, delivered_bytes: progress.delivered_bytes }
+    }
+
+    fn rate(self, until: Span) -> f64 {
+        (until.delivered_bytes - self.delivered_bytes) as f64 / (until.began - self.began).as_secs_f64()
+    }
+}

@@ -1,0 +1,232 @@
+//! The joint between the two layers. They share the outbox and the acknowledgements, and hand each other paths.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use scree_base::{Instant, NodeId};
+
+use super::Port;
+use super::outbox::{Outbox, length};
+use super::seal::{Errand, Status, Ticket};
+use crate::Connection;
+use crate::guarantee::tuning::{LINE_RATE, MBIT_S, MEMORY_MIN};
+use crate::guarantee::{Backlog, Beacons, Ladder, Layer, Plan, Progress, Turns};
+use crate::limits::REORDER_BYTES_MAX;
+use crate::wire::{Answer, Course, Delivery, Mac, PacketId, VerifiedPacket};
+
+#[derive(Debug, Default)]
+pub struct Guarantee {
+    turns: Turns,
+    beacons: Beacons,
+    /// Only from a first turn until the stream has recovered.
+    ladder: Option<Ladder>,
+    /// Since when the ladder has been sending, if it is.
+    working_since: Option<Instant>,
+    /// Since when the stream has needed a ladder, and when the present one was built.
+    needed_since: Option<Instant>,
+    built_at: Instant,
+    /// Since when the far end has been expected to speak.
+    active_since: Instant,
+}
+
+/// What a [`Delivery`] holds for the origin.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Confirmation {
+    ticket: Ticket,
+    through: u64,
+    status: Status,
+}
+
+/// The outbox, which has nothing to send until the far end has given out a ticket.
+struct Admitted<'a>(&'a mut Outbox, Option<Ticket>);
+
+impl Guarantee {
+    pub fn layer(&self) -> Layer {
+        if self.working_since.is_some() { Layer::Guarantee } else { Layer::Fast }
+    }
+
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        let ladder = self.ladder.as_ref().filter(|_| self.working_since.is_some());
+        ladder.and_then(Ladder::poll_timeout).into_iter().chain(self.beacons.poll_timeout()).min()
+    }
+}
+
+impl Port {
+    /// While the far end's guarantee has its turn, relays carry nothing else, so ours works too if it has data.
+    pub(super) fn take_turns(&mut self, now: Instant) {
+        let is_active = self.is_active();
+        let Guarantee { turns, ladder, active_since, .. } = &mut self.guarantee;
+        *active_since = if is_active { *active_since } else { now };
+        let progress = Progress {
+            end: self.outbox.end(),
+            through: self.outbox.through(),
+            delivered_bytes: self.delivered_bytes,
+            silence: now - self.heard_at.max(*active_since),
+        };
+        turns.observe(now, progress, ladder.as_ref().map_or(Duration::ZERO, Ladder::highest_ceiling));
+        let works = is_active && (self.has_turn() || self.slide.forwarder.is_exclusive_to(now, self.far_end));
+        if !works && self.guarantee.turns.has_recovered(now) {
+            (self.guarantee.ladder, self.guarantee.needed_since) = (None, None);
+        }
+        if works != self.guarantee.working_since.is_some() {
+            self.change_layer(now, works);
+        }
+    }
+
+    pub(super) fn send_beacon(&mut self, now: Instant) {
+        let (origin, works) = (self.slide.charter.node, self.guarantee.working_since.is_some());
+        let is_exclusive = works && self.has_turn();
+        let (known, life) = (self.slide.forwarder.newest_beacon(origin).copied(), self.slide.ledger.life());
+        if let Some(beacon) = self.guarantee.beacons.poll(now, (origin, life), known.as_ref(), (works, is_exclusive)) {
+            // Relays that follow an earlier life's clock have turned our packets away, through no fault of any link.
+            if known.is_some_and(|known| known.life != life) {
+                self.abandon_ladder_flights();
+            }
+            let beacon = self.slide.key.sign(beacon);
+            self.slide.handle_beacon(now, None, beacon).expect("the charter accepts the node's own key");
+        }
+    }
+
+    pub(super) fn send_on_ladder(&mut self, now: Instant) {
+        let is_stale = self
+            .guarantee
+            .needed_since
+            .is_some_and(|since| now - self.guarantee.built_at > MEMORY_MIN.max(self.guarantee.built_at - since));
+        if is_stale || self.guarantee.ladder.is_none() {
+            self.build_ladder(now);
+        }
+        while let Some(plan) = self
+            .with_ladder(|ladder, backlog, rng| {
+                ladder.handle_timeout(now, backlog);
+                ladder.poll_plan(now, backlog, rng)
+            })
+            .flatten()
+        {
+            self.launch_plan(now, plan);
+        }
+    }
+
+    /// At the far end.
+    pub(super) fn handle_timed_packet(&mut self, now: Instant, giver: Connection, packet: VerifiedPacket) {
+        let (id, life) = (packet.id(), packet.life);
+        self.slide.forward(now, &packet, Some(giver), None);
+        if self.unpack(now, packet).is_some() {
+            let (ticket, through) = self.inbox.standing(life);
+            let sealed =
+                self.seal.seal(Some(id), &Confirmation { ticket, through, status: self.status.clone() }, |_| {});
+            self.slide.forwarder.deliver(now, self.slide.key.sign(Delivery { packet: id, sealed }));
+        }
+    }
+
+    pub(super) fn drain_answers(&mut self, now: Instant) {
+        while let Some((packet, answer)) = self.slide.forwarder.poll_answer() {
+            match answer {
+                Answer::Delivered(delivery) => self.handle_delivery(now, delivery.unverified()),
+                Answer::Timeout(chain) => self.handle_timeout_chain(now, packet, chain),
+            }
+        }
+    }
+
+    /// Its links are numbered by a topology that is gone, or its strikes are against a key that is.
+    pub(super) fn drop_ladder(&mut self) {
+        self.abandon_ladder_flights();
+        self.guarantee.ladder = None;
+    }
+
+    pub(super) fn abandon_ladder_flights(&mut self) {
+        self.with_ladder(|ladder, backlog, _| ladder.abandon(backlog));
+    }
+
+    fn has_turn(&self) -> bool {
+        !self.settings.fast_router || self.guarantee.turns.layer() == Layer::Guarantee
+    }
+
+    fn change_layer(&mut self, now: Instant, works: bool) {
+        self.guarantee.working_since = works.then_some(now);
+        self.abandon_ladder_flights();
+        self.abandon_flights();
+        if works && self.guarantee.ladder.is_none() {
+            self.build_ladder(now);
+        }
+        let Some(ladder) = &mut self.guarantee.ladder else { return };
+        if works {
+            self.lanes.routes.iter().take(1).for_each(|route| ladder.hint(route.relays()));
+        } else {
+            ladder.hints().collect::<Vec<_>>().into_iter().for_each(|relays| self.hint(relays.into_iter()));
+        }
+    }
+
+    fn build_ladder(&mut self, now: Instant) {
+        self.abandon_ladder_flights();
+        let topology = self.slide.charter.topology.as_ref().expect("an endpoint's charter has the topology");
+        let line_rate = self.settings.line_kbit_s.map_or(LINE_RATE, |kbit_s| f64::from(kbit_s.get()) / 1e3 * MBIT_S);
+        let mut ladder = Ladder::new(now, topology, self.ends(), line_rate.min(LINE_RATE));
+        if let Some(relays) = self.guarantee.ladder.as_ref().and_then(|earlier| earlier.hints().last()) {
+            ladder.hint(&relays);
+        }
+        (self.guarantee.ladder, self.guarantee.built_at) = (Some(ladder), now);
+        self.guarantee.needed_since.get_or_insert(now);
+    }
+
+    fn launch_plan(&mut self, now: Instant, plan: Plan) {
+        let errand = Errand::Pieces(plan.pieces().iter().map(|piece| (piece.start, length(piece) as u32)).collect());
+        let body = self.seal_pieces(now, plan.pieces(), errand);
+        let packet = self.sign_body(&body, Course::Timed(plan.timetable.clone()));
+        self.traffic.guaranteed += 1;
+        self.with_ladder(|ladder, _, _| ladder.launch(packet.id(), plan));
+        self.slide.forward(now, &packet, None, None);
+    }
+
+    /// Every packet under way was sent under the present ticket, since a new one abandons them.
+    fn handle_delivery(&mut self, now: Instant, Delivery { packet, sealed }: &Delivery) {
+        let is_under_way = self.guarantee.ladder.as_ref().is_some_and(|ladder| ladder.relays(*packet).is_some());
+        let opened = self.seal.open::<Confirmation>(Some(*packet), sealed.clone()).filter(|_| is_under_way);
+        let Some((life, Confirmation { ticket, through, status }, _)) = opened else { return };
+        self.heard_at = now;
+        let is_admitted = self.ticket == Some(ticket);
+        let mut fresh_bytes = 0;
+        self.with_ladder(|ladder, backlog, _| {
+            ladder.handle_delivered(backlog, *packet, |Admitted(outbox, _), pieces| {
+                let arrived = pieces.into_iter().chain(Some(0..through)).filter(|_| is_admitted);
+                fresh_bytes = arrived.map(|range| outbox.handle_ack(range)).sum();
+            });
+        });
+        self.delivered_bytes += fresh_bytes;
+        if !is_admitted {
+            self.adopt_ticket(ticket);
+        }
+        self.handle_status(life, status);
+    }
+
+    /// The chain counts as far as its MACs hold, so a forgery falls on the forger's own link.
+    fn handle_timeout_chain(&mut self, now: Instant, packet: PacketId, mut chain: Vec<Mac>) {
+        let Some(relays) = self.guarantee.ladder.as_ref().and_then(|ladder| ladder.relays(packet)) else { return };
+        let is_witness = |&relay: &NodeId| self.report_key(relay).is_some_and(|key| key.unwrap(packet, &mut chain));
+        let witnesses = relays.take_while(is_witness).count();
+        self.with_ladder(|ladder, backlog, _| ladder.handle_failed(now, backlog, packet, witnesses));
+    }
+
+    fn with_ladder<T>(
+        &mut self,
+        work: impl FnOnce(&mut Ladder, &mut Admitted, &mut rand_chacha::ChaCha20Rng) -> T,
+    ) -> Option<T> {
+        let ladder = self.guarantee.ladder.as_mut()?;
+        Some(work(ladder, &mut Admitted(&mut self.outbox, self.ticket), &mut self.rng))
+    }
+}
+
+impl Backlog for Admitted<'_> {
+    fn take_unsent(&mut self, bytes_max: usize) -> Option<Range<u64>> {
+        self.1.and(self.0.next_unsent(bytes_max)).inspect(|range| self.0.handle_sent(range.clone()))
+    }
+
+    fn put_back(&mut self, range: Range<u64>) {
+        self.0.handle_loss(range);
+    }
+
+    fn missing(&self, range: Range<u64>, bytes_max: usize) -> Option<Range<u64>> {
+        let end = range.end.min(self.0.through() + REORDER_BYTES_MAX);
+        self.1.and(self.0.unacked_within(range.start..end, bytes_max))
+    }
+}

@@ -1,0 +1,89 @@
+//! The guarantee layer's frames. They share the node's connections and its books, and nothing else.
+
+use scree_base::{Instant, Life, Signed};
+
+use super::{Arrival, Slide};
+use crate::Connection;
+use crate::account::{Custody, Discard};
+use crate::guarantee::Custodian;
+use crate::wire::{Answer, Beacon, Frame, Misbehavior, Packet, PacketId, ReportKey, VerifiedPacket};
+
+impl Slide {
+    /// Takes charge of a packet with a timetable. See [`Forwarder::forward`](crate::guarantee::Forwarder::forward).
+    pub fn forward(
+        &mut self,
+        now: Instant,
+        packet: &VerifiedPacket,
+        giver: Option<Connection>,
+        key: Option<ReportKey>,
+    ) {
+        let mut custodian = Custodian { charter: &self.charter, ledger: &mut self.ledger };
+        self.forwarder.forward(now, &mut custodian, packet, (giver, key));
+    }
+
+    /// `from` is `None` for the node's own.
+    pub fn handle_beacon(
+        &mut self,
+        now: Instant,
+        from: Option<Connection>,
+        beacon: Signed<Beacon>,
+    ) -> Result<(), Misbehavior> {
+        let was_exclusive = self.forwarder.is_exclusive(now);
+        self.forwarder.handle_beacon(now, &self.charter, from, beacon)?;
+        if !was_exclusive && self.forwarder.is_exclusive(now) {
+            self.make_way(now);
+        }
+        Ok(())
+    }
+
+    pub(super) fn handle_timed_offer(
+        &mut self,
+        now: Instant,
+        giver: Connection,
+        giver_life: Life,
+        packet: Packet,
+    ) -> Result<Option<Arrival>, Misbehavior> {
+        let header = packet.header.unverified();
+        if !self.forwarder.wants(now, (giver.peer, self.charter.node), header)? {
+            self.links.send(giver, &Frame::Received { packet: header.id() });
+            return Ok(None);
+        }
+        let packet = packet.verify(&self.charter)?;
+        self.sign_for(now, (giver, giver_life), &packet, self.level(now, giver));
+        Ok(Some(Arrival::Packet { giver, packet }))
+    }
+
+    pub(super) fn handle_timed_custody(
+        &mut self,
+        taker: Connection,
+        custody: &Signed<Custody>,
+    ) -> Result<(), Misbehavior> {
+        let packet = custody.unverified().packet;
+        if self.forwarder.is_unbooked(packet) {
+            self.book_passed(taker.peer, custody)?;
+            self.forwarder.handle_booked(packet);
+        }
+        Ok(())
+    }
+
+    pub(super) fn handle_timed_answer(
+        &mut self,
+        now: Instant,
+        from: Connection,
+        packet: PacketId,
+        answer: Answer,
+    ) -> Result<(), Misbehavior> {
+        let mut custodian = Custodian { charter: &self.charter, ledger: &mut self.ledger };
+        self.forwarder.handle_answer(now, &mut custodian, (from, packet), answer)
+    }
+
+    /// Drops the fast router's packets, also from the connections' queues. With no question left open, none of its
+    /// timers can close a connection during the guarantee's turn.
+    fn make_way(&mut self, now: Instant) {
+        for held in std::mem::take(&mut self.buffer) {
+            self.ledger.discard(held.packet.id(), Discard::Expired);
+        }
+        (self.flooder, self.watch) = Default::default();
+        self.links.asking().into_iter().for_each(|peer| self.close(now, Connection::dialled(peer)));
+    }
+}

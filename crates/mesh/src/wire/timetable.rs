@@ -1,0 +1,91 @@
+//! What the guarantee layer puts on a link: a packet's timetable, its answer, and the origin's clock.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use scree_base::{Life, NodeId, Signable, Signed};
+
+use super::{PacketId, ReportKey};
+
+/// One path, with a time for each crossing there and back. To name a relay here is the signed order to use it.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Timetable {
+    /// Lower classes are sent first.
+    pub class: u8,
+    /// By the origin's clock. The stops count from here.
+    pub sent_us: u64,
+    /// From the origin to the far end. No node comes twice.
+    pub stops: Vec<Stop>,
+}
+
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Stop {
+    pub node: NodeId,
+    /// The packet is to be here by then, and from then on it has its class's priority on the next link.
+    pub forward_ms: u16,
+    /// Likewise for the answer. A relay that has none by then gives its own.
+    pub back_ms: u16,
+}
+
+impl Timetable {
+    pub fn position(&self, node: NodeId) -> Option<usize> {
+        self.stops.iter().position(|stop| stop.node == node)
+    }
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Answer {
+    /// Nothing came back. It has a MAC from the relay that waited in vain, and then one from each that passed it on.
+    Timeout(Vec<Mac>),
+    Delivered(Signed<Delivery>),
+}
+
+pub type Mac = [u8; 16];
+
+/// The far end's acknowledgement. Its signature lets each relay check all of it, so that none can pass on the news of
+/// a delivery and spoil the receipt inside.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Delivery {
+    pub packet: PacketId,
+    /// Readable by the origin alone.
+    pub sealed: Bytes,
+}
+
+impl Signable for Delivery {
+    const TAG: &'static str = "scree 1 delivery";
+}
+
+/// An origin's clock, which every relay passes on to all its neighbours. The fields are in order of precedence.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Beacon {
+    pub origin: NodeId,
+    /// An origin that hears a beacon of an earlier life outbids it, so that neither needs a disk.
+    pub epoch: u64,
+    pub life: Life,
+    pub time_us: u64,
+    /// The guarantee layer has its turn, and relays are to carry nothing else.
+    pub is_exclusive: bool,
+}
+
+impl Signable for Beacon {
+    const TAG: &'static str = "scree 1 beacon";
+}
+
+impl ReportKey {
+    /// Adds this relay's MAC to a timeout. It covers all the MACs from further on.
+    pub fn wrap(&self, packet: PacketId, chain: &mut Vec<Mac>) {
+        chain.push(self.chain_mac(packet, chain));
+    }
+
+    /// Takes the outermost MAC off, and returns whether it was this relay's.
+    pub fn unwrap(&self, packet: PacketId, chain: &mut Vec<Mac>) -> bool {
+        // Hashes compare in constant time.
+        let padded = |mac: Mac| blake3::Hash::from_bytes(std::array::from_fn(|index| mac[index % mac.len()]));
+        chain.pop().is_some_and(|mac| padded(mac) == padded(self.chain_mac(packet, chain)))
+    }
+
+    fn chain_mac(&self, packet: PacketId, inner: &[Mac]) -> Mac {
+        let hash =
+            self.derive("scree 1 timeout").update(&packet.0.to_le_bytes()).update(inner.as_flattened()).finalize();
+        *hash.as_bytes().first_chunk().expect("a hash has 32 bytes")
+    }
+}
