@@ -3,25 +3,23 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
+use rangemap::RangeSet;
 use scree_base::{Instant, NodeId};
 
 use super::graph::Hop;
 use super::tuning::SLACK;
 use crate::wire::Stop;
 
-/// Bookings of a link follow each other. So a packet on the same path as the last, and no sooner than the class's
-/// rate allows, never gets a longer timetable.
 #[derive(Debug, Default)]
 pub struct Calendar {
-    /// Each way of a link is booked until then.
-    free_at: HashMap<Hop, Instant>,
-    /// How many were left when the past ones were last removed.
+    booked: HashMap<Hop, RangeSet<Instant>>,
+    /// How many hops were left when those with only past bookings were last removed.
     swept_len: usize,
 }
 
 impl Calendar {
-    /// Books `length` on each hop there and back, and returns the stops. If they would end more than `span_max` from
-    /// now, it books nothing.
+    /// Books the first free `length` on each hop there and back, and returns the stops. If they would end more than
+    /// `span_max` from now, it books nothing.
     pub fn book(
         &mut self,
         now: Instant,
@@ -35,7 +33,7 @@ impl Calendar {
         let (mut at, mut bookings) = (now, Vec::with_capacity(2 * path.len()));
         for (hop, allowance) in path.iter().copied().chain(back.rev()) {
             let turning = if bookings.len() == path.len() { SLACK } else { Duration::ZERO };
-            let start = self.free_at.get(&hop).map_or(at + turning, |&free_at| free_at.max(at + turning));
+            let start = self.first_free(hop, at + turning, length);
             bookings.push((hop, start));
             at = start + allowance;
         }
@@ -43,7 +41,13 @@ impl Calendar {
             return None;
         }
         self.sweep(now);
-        self.free_at.extend(bookings.iter().map(|&(hop, start)| (hop, start + length)));
+        for &(hop, start) in &bookings {
+            let booked = self.booked.entry(hop).or_default();
+            while let Some(past) = booked.first().filter(|first| first.end <= now) {
+                booked.remove(past.clone());
+            }
+            booked.insert(start..start + length);
+        }
 
         let ms = |at: Instant| (at - now).as_millis() as u16;
         let start = |leg: usize| ms(bookings.get(leg).map_or(at, |&(_, start)| start));
@@ -51,10 +55,16 @@ impl Calendar {
         Some(nodes.into_iter().enumerate().map(stop).collect())
     }
 
+    fn first_free(&self, hop: Hop, earliest: Instant, length: Duration) -> Instant {
+        let Some(booked) = self.booked.get(&hop) else { return earliest };
+        let later = earliest..earliest + Duration::MAX;
+        booked.gaps(&later).find(|gap| gap.end - gap.start >= length).map_or(later.end, |gap| gap.start)
+    }
+
     fn sweep(&mut self, now: Instant) {
-        if self.free_at.len() > 2 * self.swept_len {
-            self.free_at.retain(|_, free_at| now < *free_at);
-            self.swept_len = self.free_at.len();
+        if self.booked.len() > 2 * self.swept_len {
+            self.booked.retain(|_, booked| booked.last().is_some_and(|last| now < last.end));
+            self.swept_len = self.booked.len();
         }
     }
 }

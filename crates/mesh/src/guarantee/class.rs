@@ -27,8 +27,9 @@ pub struct Class {
     pub calendar: Calendar,
     /// Flows whose last packet was delivered, the latest last.
     pub ready: Vec<Flow>,
-    /// Of the latest packet.
-    pub latest: Option<Path>,
+    /// Bookings on several paths can push each other ever later, and those on one path cannot. So once a timetable
+    /// would be too long, all flows keep to its path until the class has another failure.
+    pub pinned: Option<Path>,
     /// The path that has last carried a run of full packets.
     pub hint: Option<Path>,
 }
@@ -57,7 +58,7 @@ impl Class {
             strikes: strikes.clone(),
             calendar: Calendar::default(),
             ready: Vec::new(),
-            latest: None,
+            pinned: None,
             hint: None,
         };
         totals.map(class).collect()

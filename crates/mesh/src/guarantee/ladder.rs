@@ -135,6 +135,7 @@ impl Ladder {
         let (path, count) = (&flight.flow.path, flight.strikes[witnesses]);
         // What fails one class would fail those above it. It says nothing of those below.
         let classes = &mut self.classes[flight.class.into()..];
+        classes[0].pinned = None;
         classes.iter_mut().for_each(|class| class.strikes.strike(now, path[witnesses].link, count));
 
         trace::note(|| Decision::Strike {
@@ -172,6 +173,9 @@ impl Ladder {
 
     fn plan(&mut self, now: Instant, index: usize, backlog: &mut impl Backlog, rng: &mut impl Rng) -> Option<Plan> {
         let mut flow = self.ready_flow(index).or_else(|| self.new_flow(now, index, rng))?;
+        let Class { pinned, strikes, .. } = &mut self.classes[index];
+        pinned.take_if(|path| !strikes.is_open(path));
+        flow.path = pinned.clone().unwrap_or(flow.path);
         let (class, number) = (index as u8, self.packets);
         self.packets += 1;
 
@@ -191,8 +195,9 @@ impl Ladder {
         let answer_bytes = COST_BYTES_MIN.max(2 * STOP_BYTES * flow.path.len() + COST_BYTES_MIN / 2);
         let cost_bytes = (overhead + claims::size(&pieces).max(least_bytes)).max(answer_bytes);
 
-        let Some((strikes, stops)) = self.book(now, index, &mut flow, cost_bytes) else {
+        let Some((strikes, stops)) = self.book(now, index, &flow.path, cost_bytes) else {
             self.claims.release(backlog, (class, number));
+            self.classes[index].pinned = Some(flow.path.clone());
             self.classes[index].ready.extend(flow.proven_bytes.is_some().then_some(flow));
             return None;
         };
@@ -247,17 +252,8 @@ impl Ladder {
         self.classes.iter().rposition(Class::is_searching).unwrap_or(0).max(index)
     }
 
-    /// A flow whose timetable would be too long moves to the path of the class's latest packet, which has room.
-    fn book(&mut self, now: Instant, index: usize, flow: &mut Flow, bytes: usize) -> Option<(Vec<u8>, Vec<Stop>)> {
-        let booked = self.book_path(now, index, &flow.path, bytes).or_else(|| {
-            let latest = self.classes[index].latest.clone().filter(|path| self.classes[index].strikes.is_open(path))?;
-            self.book_path(now, index, &latest, bytes).inspect(|_| flow.path = latest)
-        });
-        booked.inspect(|_| self.classes[index].latest = Some(flow.path.clone()))
-    }
-
     /// If it can, it allows the time that the guide would, so that a failure tells the guide something too.
-    fn book_path(&mut self, now: Instant, index: usize, path: &[Hop], bytes: usize) -> Option<(Vec<u8>, Vec<Stop>)> {
+    fn book(&mut self, now: Instant, index: usize, path: &[Hop], bytes: usize) -> Option<(Vec<u8>, Vec<Stop>)> {
         [self.guide(index), index].into_iter().find_map(|guide| {
             let count = |hop: &Hop| {
                 self.classes[index].strikes.count(hop.link).max(self.classes[guide].strikes.count(hop.link))
