@@ -125,7 +125,10 @@ impl Machine for Corruptible {
                 tactics.try_fold(reopen(transmit), |frame, tactic| tactic.rewrite(&mut self.host, now, to.peer, frame))
             {
                 // The count is the rig's, and must not follow a header that has been tampered with.
-                return Some(Output::Send(*to, Transmit { payload_bytes: transmit.payload_bytes, ..frame.encode() }));
+                return Some(Output::Send(
+                    *to,
+                    Transmit { payload_bytes: transmit.payload_bytes, is_bulk: transmit.is_bulk, ..frame.encode() },
+                ));
             }
         }
         self.host.poll_injected()

@@ -155,7 +155,7 @@ impl Host {
 
     pub fn inject_bytes(&mut self, peer: NodeId, head: Bytes) {
         let way = self.way_for(peer, &Frame::Ping).unwrap_or(self.latest_call(peer));
-        self.injected.push_back(Output::Send(way, Transmit { head, body: Bytes::new(), payload_bytes: 0 }));
+        self.injected.push_back(Output::Send(way, Transmit { head, ..Transmit::default() }));
     }
 
     pub fn dial(&mut self, peer: NodeId) {

@@ -55,7 +55,7 @@ impl Machine for Squatter {
         self.turn_at = now + CALL_INTERVAL;
         for (&peer, turns) in &mut self.targets {
             let send = |transmit| Output::Send(Connection::dialled(peer), transmit);
-            let garbage = Transmit { head: Bytes::from_static(&[99; 99]), body: Bytes::new(), payload_bytes: 0 };
+            let garbage = Transmit { head: Bytes::from_static(&[99; 99]), ..Transmit::default() };
             match turns {
                 None => self.outputs.push_back(Output::Dial(peer)),
                 Some(0..3) => self.outputs.extend(std::iter::repeat_n(send(Frame::Ping.encode()), PINGS_PER_TURN)),

@@ -38,7 +38,9 @@ enum Protocol {
         /// Until the first loss, the window grows by what is sent.
         slow_start_bytes: Option<usize>,
     },
-    Quic,
+    Quic {
+        is_bulk: bool,
+    },
 }
 
 #[derive(Debug)]
@@ -75,7 +77,14 @@ impl<T> Default for Pipe<T> {
 
 impl<T> Pipe<T> {
     pub fn over_quic() -> Pipe<T> {
-        Pipe { protocol: Protocol::Quic, ..Pipe::default() }
+        Pipe { protocol: Protocol::Quic { is_bulk: false }, ..Pipe::default() }
+    }
+
+    /// QUIC spares most of the parity for what it sends from now on.
+    pub fn set_bulk(&mut self, bulk: bool) {
+        if let Protocol::Quic { is_bulk } = &mut self.protocol {
+            *is_bulk = bulk;
+        }
     }
 
     /// A writer to a real socket would block while this is false.
@@ -244,14 +253,14 @@ impl Protocol {
     fn passage(&mut self, link: &mut Link, bytes: usize) -> Passage {
         match self {
             Protocol::Tcp { slow_start_bytes } => tcp::passage(link, bytes, slow_start_bytes),
-            Protocol::Quic => quic::passage(link, bytes),
+            Protocol::Quic { is_bulk } => quic::passage(link, bytes, *is_bulk),
         }
     }
 
     fn first_timeout(&self, link: &Link) -> Duration {
         match self {
             Protocol::Tcp { .. } => tcp::first_timeout(link),
-            Protocol::Quic => quic::probe_timeout(link),
+            Protocol::Quic { .. } => quic::probe_timeout(link),
         }
     }
 }

@@ -16,21 +16,23 @@ const PACKET_HEADER_BYTES: usize = 11 + 9 + 16;
 const GROUP_PIECES_MAX: usize = 14;
 /// A group of up to this many pieces gets one check piece, and a larger one two.
 const SMALL_GROUP_PIECES: usize = 3;
+/// A smaller group of bulk gets none.
+const BULK_GROUP_PIECES_MIN: usize = 12;
 /// How long the far end may put off an acknowledgement, which a probe has to allow for.
 const ACK_DELAY: Duration = Duration::from_millis(25);
 
 /// What a write comes to with headers and parity.
-pub fn quic_bytes(bytes: usize) -> usize {
-    groups(bytes).map(|group| group.bytes).sum()
+pub fn quic_bytes(bytes: usize, is_bulk: bool) -> usize {
+    groups(bytes, is_bulk).map(|group| group.bytes).sum()
 }
 
 pub(crate) fn probe_timeout(link: &Link) -> Duration {
     3 * link.round_trip() / 2 + ACK_DELAY
 }
 
-pub(crate) fn passage(link: &mut Link, bytes: usize) -> Passage {
+pub(crate) fn passage(link: &mut Link, bytes: usize, is_bulk: bool) -> Passage {
     let mut passage = Passage::default();
-    for group in groups(bytes) {
+    for group in groups(bytes, is_bulk) {
         let datagrams = group.data + group.checks;
         passage.wire_bytes += group.bytes + datagrams * DATAGRAM_OVERHEAD_BYTES;
         let lost = group.lost(link);
@@ -59,12 +61,13 @@ impl Group {
     }
 }
 
-fn groups(bytes: usize) -> impl Iterator<Item = Group> {
+fn groups(bytes: usize, is_bulk: bool) -> impl Iterator<Item = Group> {
     const ROOM_BYTES: usize = GROUP_PIECES_MAX * PIECE_BYTES - PACKET_HEADER_BYTES;
     (0..bytes.max(1)).step_by(ROOM_BYTES).map(move |start| {
         let packet_bytes = (bytes - start).min(ROOM_BYTES) + PACKET_HEADER_BYTES;
         let data = packet_bytes.div_ceil(PIECE_BYTES);
-        let checks = if data <= SMALL_GROUP_PIECES { 1 } else { 2 };
+        let checks =
+            if is_bulk && data < BULK_GROUP_PIECES_MIN { 0 } else { 1 + usize::from(data > SMALL_GROUP_PIECES) };
         let added_bytes = checks * packet_bytes.min(PIECE_BYTES) + (data + checks) * PIECE_HEADER_BYTES;
         Group { data, checks, bytes: packet_bytes + added_bytes }
     })

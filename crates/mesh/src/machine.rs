@@ -67,10 +67,12 @@ pub enum Output {
 }
 
 /// One frame, `head` followed by `body`. It comes in two parts so that a packet's body is never copied.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Transmit {
     pub head: Bytes,
     pub body: Bytes,
     /// How much of it is client payload.
     pub payload_bytes: u32,
+    /// Bandwidth counts for more than the wait, so a lossy link is not to spend much on parity.
+    pub is_bulk: bool,
 }

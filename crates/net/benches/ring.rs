@@ -73,7 +73,7 @@ impl Forwarder {
         self.passed += 1;
         self.outputs.push_back(Output::Send(
             Connection::dialled(self.next),
-            Transmit { head: Bytes::new(), body, payload_bytes: 0 },
+            Transmit { head: Bytes::new(), body, ..Transmit::default() },
         ));
     }
 }

@@ -7,7 +7,6 @@ use std::task::Waker;
 use std::time::{Duration, Instant};
 use std::{io, iter};
 
-use bytes::Bytes;
 use scree_base::NodeId;
 use scree_mesh::{Connection, Input, Output, Side, Transmit};
 
@@ -168,7 +167,7 @@ impl<W: Wire, D: Datagrams> DualLinks<W, D> {
         }
         *look = Look { early_segments, next_at: now + LOOK_GAP };
         if self.choice.start_move(now - self.start, connection) {
-            let request = Transmit { head: MOVE_REQUEST.into(), body: Bytes::new(), payload_bytes: 0 };
+            let request = Transmit { head: MOVE_REQUEST.into(), ..Transmit::default() };
             match connection.side {
                 Side::Dialled => self.quic.dial(&mut self.peers, now, connection.peer),
                 Side::Accepted(_) => self.send(now, connection, request),

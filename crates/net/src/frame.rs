@@ -130,7 +130,7 @@ mod tests {
 
     fn transmit(length: usize) -> Transmit {
         let frame: Bytes = (0..length).map(|index| index as u8).collect();
-        Transmit { head: frame.slice(..length / 3), body: frame.slice(length / 3..), payload_bytes: 0 }
+        Transmit { head: frame.slice(..length / 3), body: frame.slice(length / 3..), ..Transmit::default() }
     }
 
     #[test]

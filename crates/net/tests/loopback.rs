@@ -121,8 +121,7 @@ fn hail_in_one_turn(hub: &Node, spoke: &Node, frames: usize) {
     let hubs_barrier = barrier.clone();
     hub.handle.call(move |_, _| (0..2).for_each(|_| _ = hubs_barrier.wait()));
     barrier.wait();
-    let hail =
-        Output::Send(Connection::dialled(HUB), Transmit { head: Bytes::new(), body: Bytes::new(), payload_bytes: 0 });
+    let hail = Output::Send(Connection::dialled(HUB), Transmit { head: Bytes::new(), ..Transmit::default() });
     spoke.handle.call(move |puppet, _| puppet.outputs.extend(std::iter::repeat_n(hail, frames)));
     while !spoke.has_sent_all() {}
     std::thread::sleep(KERNEL_DELIVERY);
@@ -267,7 +266,7 @@ fn check_thieves(star: &Star, start: impl Fn(NodeId) -> Node) {
 }
 
 fn whole(body: Bytes) -> Transmit {
-    Transmit { head: Bytes::new(), body, payload_bytes: 0 }
+    Transmit { head: Bytes::new(), body, ..Transmit::default() }
 }
 
 #[test]
@@ -422,7 +421,7 @@ impl Node {
     fn send(&self, to: NodeId, mut body: Bytes) {
         self.output(Output::Send(
             self.latest(to),
-            Transmit { head: body.split_to(body.len() / 9), body, payload_bytes: 0 },
+            Transmit { head: body.split_to(body.len() / 9), body, ..Transmit::default() },
         ));
     }
 

@@ -56,7 +56,7 @@ pub fn first_packets(input: &[u8]) {
         let agrees = |range: Range<usize>| packet[range.clone()] == GENUINE[range];
         has_shown_pass |= agrees(NAME) && HALVES.into_iter().any(agrees);
         let packet = seal(packet);
-        let group = protector.protect(Batch { bytes: &packet, stride: packet.len() });
+        let group = protector.protect(Batch { bytes: &packet, stride: packet.len() }, false);
         relay.receive(address(100 + u16::from(port)), group.datagrams().map(<[u8]>::to_vec).collect());
         assert!(relay.peers.poll_input().is_none());
         assert!(relay.sent().is_empty() || has_shown_pass, "a stranger was answered");

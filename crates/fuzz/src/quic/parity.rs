@@ -42,7 +42,7 @@ pub fn datagrams(input: &[u8]) {
     let (mut protector, mut receiver) = (Protector::default(), Receiver::default());
     for Round { bytes, lost, junk } in steps(input) {
         let packet: Vec<u8> = (0..=usize::from(bytes) % GROUP_BYTES_MAX).map(|at| (at ^ (at / 251)) as u8).collect();
-        let group = protector.protect(Batch { bytes: &packet, stride: packet.len() });
+        let group = protector.protect(Batch { bytes: &packet, stride: packet.len() }, false);
         let checks = group.datagrams().len() - packet.len().div_ceil(group.stride - HEADER_BYTES);
         let mut junk = junk.iter();
         for (place, datagram) in (0..).zip(group.datagrams()) {

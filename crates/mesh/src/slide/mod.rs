@@ -171,17 +171,22 @@ impl Slide {
 
     /// A connection that either layer closes is gone for both.
     pub fn poll_output(&mut self, now: Instant) -> Option<Output> {
-        if let Some(output) = self.links.poll_output() {
-            if let Output::Close(connection) = output {
-                self.forwarder.handle_connection(now, connection, false);
-            }
-            return Some(output);
+        let mut output = match self.links.poll_output() {
+            Some(output) => output,
+            None => match self.forwarder.poll_output()? {
+                Output::Close(connection) => {
+                    self.close(now, connection);
+                    return self.poll_output(now);
+                }
+                output => output,
+            },
+        };
+        match &mut output {
+            Output::Close(connection) => self.forwarder.handle_connection(now, *connection, false),
+            Output::Send(_, transmit) => transmit.is_bulk = self.forwarder.is_exclusive(now),
+            Output::Dial(_) | Output::Keep(_) => {}
         }
-        match self.forwarder.poll_output()? {
-            Output::Close(connection) => self.close(now, connection),
-            output => return Some(output),
-        }
-        self.poll_output(now)
+        Some(output)
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {

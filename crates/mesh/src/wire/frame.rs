@@ -92,10 +92,13 @@ impl Frame {
     pub fn encode(&self) -> Transmit {
         let head = scree_base::encode(self).into();
         match self {
-            Frame::Offer { packet, .. } | Frame::Flood { packet, .. } => {
-                Transmit { head, body: packet.body.clone(), payload_bytes: packet.header.unverified().payload_bytes }
-            }
-            _ => Transmit { head, body: Bytes::new(), payload_bytes: 0 },
+            Frame::Offer { packet, .. } | Frame::Flood { packet, .. } => Transmit {
+                head,
+                body: packet.body.clone(),
+                payload_bytes: packet.header.unverified().payload_bytes,
+                is_bulk: false,
+            },
+            _ => Transmit { head, ..Transmit::default() },
         }
     }
 }

@@ -22,6 +22,10 @@ pub const GROUP_BYTES_MAX: usize = GROUP_PIECES_MAX * PIECE_BYTES;
 pub const BATCH_GROUPS_MAX: usize = 3;
 /// Up to this many pieces do as well with one check.
 const SMALL_GROUP_PIECES: usize = 3;
+/// Bulk goes without checks in groups of fewer pieces, where they would add more than a sixth.
+const BULK_GROUP_PIECES_MIN: usize = 12;
+/// Set in the place of each datagram of such a group.
+const BARE: u8 = 0x80;
 /// The datagrams of a group arrive close together, so few groups are ever open. Whoever has most makes way.
 const OPEN_GROUPS_MAX: usize = 32;
 
@@ -31,6 +35,7 @@ struct Label {
     number: u16,
     bytes: u16,
     packet_bytes: u16,
+    is_bare: bool,
 }
 
 #[derive(Default)]
@@ -71,12 +76,14 @@ struct Member<'a> {
 }
 
 impl Protector {
-    pub fn protect(&mut self, packets: Batch) -> Batch<'_> {
+    pub fn protect(&mut self, packets: Batch, is_bulk: bool) -> Batch<'_> {
         let stride = HEADER_BYTES + PIECE_BYTES.min(packets.bytes.len());
         self.buffer.clear();
         for data in packets.bytes.chunks(GROUP_BYTES_MAX / packets.stride * packets.stride) {
             self.groups = self.groups.wrapping_add(1);
-            let label = Label { number: self.groups, bytes: data.len() as u16, packet_bytes: packets.stride as u16 };
+            let is_bare = is_bulk && data.len().div_ceil(PIECE_BYTES) < BULK_GROUP_PIECES_MIN;
+            let label =
+                Label { number: self.groups, bytes: data.len() as u16, packet_bytes: packets.stride as u16, is_bare };
             let checks = checks(data.chunks(label.width()), label.width());
             let bodies = checks[..label.checks()].iter().map(Vec::as_slice).chain(data.chunks(label.width()));
             for (place, body) in bodies.enumerate() {
@@ -155,7 +162,7 @@ impl Label {
     }
 
     fn checks(self) -> usize {
-        if self.pieces() <= SMALL_GROUP_PIECES { 1 } else { 2 }
+        if self.is_bare { 0 } else { 1 + usize::from(self.pieces() > SMALL_GROUP_PIECES) }
     }
 
     fn places(self) -> usize {
@@ -168,7 +175,7 @@ impl Label {
 
     fn header(self, place: u8) -> [u8; HEADER_BYTES] {
         let [[a, b], [c, d], [e, f]] = [self.number, self.bytes, self.packet_bytes].map(u16::to_le_bytes);
-        [a, b, c, d, e, f, place]
+        [a, b, c, d, e, f, if self.is_bare { place | BARE } else { place }]
     }
 }
 
@@ -176,7 +183,8 @@ impl Member<'_> {
     fn parse(datagram: &[u8]) -> Option<Member<'_>> {
         let (&[a, b, c, d, e, f, place], body) = datagram.split_first_chunk()?;
         let [number, bytes, packet_bytes] = [[a, b], [c, d], [e, f]].map(u16::from_le_bytes);
-        let (label, place) = (Label { number, bytes, packet_bytes }, usize::from(place));
+        let (label, place) =
+            (Label { number, bytes, packet_bytes, is_bare: place & BARE != 0 }, usize::from(place & !BARE));
         let fits = (1..=GROUP_BYTES_MAX).contains(&bytes.into())
             && usize::from(bytes) <= usize::from(packet_bytes) * GROUP_PIECES_MAX * BATCH_GROUPS_MAX;
         // Were a short body filled up, a stranger could have a whole group mended for the price of its headers.
@@ -198,7 +206,7 @@ mod tests {
     /// What QUIC is given if the datagrams numbered in `lost` are, and the rest comes in batches of `together`.
     fn arrivals(sent: Batch, lost: &[usize], together: usize) -> Vec<Arrival> {
         let (mut protector, mut mender, mut arrivals) = (Protector::default(), Mender::default(), Vec::new());
-        let protected = protector.protect(sent);
+        let protected = protector.protect(sent, false);
         let kept = protected.datagrams().enumerate().filter(|(number, _)| !lost.contains(number));
         for part in kept.map(|(_, datagram)| datagram).collect::<Vec<_>>().chunks(together) {
             mender.take(address(1), Batch { bytes: &part.concat(), stride: protected.stride }, || true, &mut arrivals);

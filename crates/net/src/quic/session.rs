@@ -41,6 +41,8 @@ pub(super) struct Session {
     outgoing: Option<StreamId>,
     unacknowledged: Unacknowledged,
     unsent_payload_bytes: usize,
+    /// As its latest frame was.
+    is_bulk: bool,
 }
 
 /// What all sessions send through.
@@ -70,6 +72,7 @@ impl Session {
             outgoing,
             unacknowledged,
             unsent_payload_bytes: 0,
+            is_bulk: false,
         }
     }
 
@@ -104,7 +107,8 @@ impl Session {
     }
 
     /// Bodies are handed over, not copied. An honest neighbour's window is wider than all that we would hold for it.
-    pub fn write(&mut self, Transmit { head, body, payload_bytes }: Transmit) -> Result<(), Broken> {
+    pub fn write(&mut self, Transmit { head, body, payload_bytes, is_bulk }: Transmit) -> Result<(), Broken> {
+        self.is_bulk = is_bulk;
         self.outgoing = self.outgoing.or_else(|| self.connection.streams().open(Dir::Uni));
         let length = (head.len() + body.len()) as u32;
         self.turnover.add(Instant::now(), length as usize);
@@ -121,7 +125,7 @@ impl Session {
         while let Some(transmit) = self.connection.poll_transmit(Instant::now(), packets_max, buffer) {
             let batch =
                 Batch { bytes: &buffer[..transmit.size], stride: transmit.segment_size.unwrap_or(transmit.size) };
-            let group = protector.protect(batch);
+            let group = protector.protect(batch, self.is_bulk);
             datagrams.send(transmit.destination, group);
             datagrams.note_payload(self.take_payload(batch, group) as u64);
             buffer.clear();

@@ -149,7 +149,7 @@ impl Pair {
         self.near.send(
             &mut self.peers[0],
             scree_mesh::Connection::dialled(FAR),
-            Transmit { head, body: Bytes::new(), payload_bytes: 0 },
+            Transmit { head, ..Transmit::default() },
         );
     }
 

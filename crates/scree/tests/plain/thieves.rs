@@ -90,7 +90,7 @@ impl Machine for Thief {
             Input::Connected(to) => {
                 self.loot.calls.fetch_add(1, Relaxed);
                 self.outputs.extend((0..1000).map(|_| Output::Send(to, Frame::Ping.encode())));
-                let garbage = Transmit { head: Bytes::from_static(&[99; 100]), body: Bytes::new(), payload_bytes: 0 };
+                let garbage = Transmit { head: Bytes::from_static(&[99; 100]), ..Transmit::default() };
                 self.outputs.extend(self.is_rude.then_some(Output::Send(to, garbage)));
             }
             Input::Frame(from, bytes) => match Frame::decode(bytes) {

@@ -155,11 +155,14 @@ impl Network {
         if frame.len() > FRAME_BYTES_MAX || connection.end(node).outbound.queued_bytes() > QUEUED_BYTES_MAX {
             return self.disconnect(now, node, name);
         }
-        let written = if connection.carrier == Carrier::Quic { quic_bytes(bytes) } else { bytes };
+        let written = if connection.carrier == Carrier::Quic { quic_bytes(bytes, transmit.is_bulk) } else { bytes };
         host.traffic.bytes += written as u64;
         host.traffic.payload_bytes += u64::from(transmit.payload_bytes) * written as u64 / bytes as u64;
         host.traffic.frames += 1;
-        self.push(now, id, node, Parcel::Frame(frame), bytes);
+        self.change_outbound(now, id, node, |pipe, link| {
+            pipe.set_bulk(transmit.is_bulk);
+            pipe.push(now, link, Parcel::Frame(frame), bytes);
+        });
     }
 
     fn deliver(&mut self, now: Duration, id: ConnectionId, from: usize) {
