@@ -30,13 +30,13 @@ impl Calendar {
     ) -> Option<Vec<Stop>> {
         let nodes: Vec<NodeId> = [origin].into_iter().chain(path.iter().map(|(hop, _)| hop.to)).collect();
         let back = path.iter().zip(&nodes).map(|(&(hop, allowance), &to)| (Hop { to, ..hop }, allowance));
-        let (mut at, mut bookings) = (now, Vec::with_capacity(2 * path.len()));
+        let (mut at, mut bookings) = (now + SLACK, Vec::with_capacity(2 * path.len()));
         for (hop, allowance) in path.iter().copied().chain(back.rev()) {
-            let turning = if bookings.len() == path.len() { SLACK } else { Duration::ZERO };
-            let start = self.first_free(hop, at + turning, length);
+            let start = self.first_free(hop, at, length);
             bookings.push((hop, start));
             at = start + allowance;
         }
+        at += SLACK;
         if at > now + span_max {
             return None;
         }

@@ -1,19 +1,16 @@
 //! One rung of the ladder: a fixed rate, and the flows that fill it.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use scree_base::Instant;
 
 use super::calendar::Calendar;
-use super::graph::Hop;
+use super::graph::{Hop, Path};
 use super::strikes::Strikes;
 use super::tuning::{
     DATA_BYTES_FIRST, DATA_BYTES_MAX, DATA_PER_OVERHEAD, EARNING, FILL, FULL_PACKET_TIME, HINT_PACKETS, LINE_SHARE,
     OVERHEAD_BYTES, RATE_MIN, RATE_RATIO, SEARCH_RATE, SLACK, STOP_BYTES, TIMETABLE_CEILINGS,
 };
-
-pub type Path = Arc<[Hop]>;
 
 #[derive(Debug)]
 pub struct Class {
@@ -64,10 +61,6 @@ impl Class {
         totals.map(class).collect()
     }
 
-    pub fn is_searching(&self) -> bool {
-        self.credit.is_none()
-    }
-
     pub fn has_credit(&self) -> bool {
         self.credit != Some(Duration::ZERO)
     }
@@ -91,7 +84,7 @@ impl Class {
     }
 
     pub fn timetable_max(&self) -> Duration {
-        TIMETABLE_CEILINGS * self.strikes.ceiling() + SLACK
+        TIMETABLE_CEILINGS * self.strikes.ceiling() + 2 * SLACK
     }
 
     pub fn full_bytes(&self, path: &[Hop]) -> usize {
@@ -102,7 +95,7 @@ impl Class {
     pub fn handle_delivered(&mut self, mut flow: Flow, room_bytes: usize) {
         flow.proven_bytes = flow.proven_bytes.max(Some(room_bytes));
         flow.full_packets = flow.full_packets.saturating_add((room_bytes >= self.full_bytes(&flow.path)).into());
-        if flow.full_packets >= HINT_PACKETS {
+        if flow.is_veteran() {
             self.hint = Some(flow.path.clone());
         }
         self.ready.push(flow);
@@ -112,6 +105,10 @@ impl Class {
 impl Flow {
     pub fn new(path: Path) -> Flow {
         Flow { path, proven_bytes: None, full_packets: 0 }
+    }
+
+    pub fn is_veteran(&self) -> bool {
+        self.full_packets >= HINT_PACKETS
     }
 
     /// The data that it has earned for its next packet.

@@ -61,7 +61,8 @@ struct Transit {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Answered {
     No,
-    Timeout,
+    /// With so many MACs from further on.
+    Timeout(usize),
     Delivered,
 }
 
@@ -262,7 +263,7 @@ impl Forwarder {
         let (here, next) = (timetable.stops[position], timetable.stops.get(position + 1));
         let (booked_at, answer_at) = (local(here.forward_ms)?, local(here.back_ms)?);
         let is_late = giver.is_some() && now > booked_at;
-        let leaves_by = local(next.unwrap_or(&here).forward_ms)?.max(now) + SLACK;
+        let leaves_by = local(next.unwrap_or(&here).forward_ms)?.max(now) + SLACK / 4;
         let transit = Transit {
             origin: packet.origin,
             class: timetable.class,
@@ -287,9 +288,9 @@ impl Forwarder {
         self.answer(now, packet, Answer::Timeout(chain));
     }
 
-    /// A packet gets one timeout at most, and only its acknowledgement can follow that.
+    /// What comes late still goes on, if it is from further along the path than what has gone.
     fn answer(&mut self, now: Instant, packet: PacketId, answer: Answer) {
-        let kind = if matches!(answer, Answer::Timeout(_)) { Answered::Timeout } else { Answered::Delivered };
+        let kind = if let Answer::Timeout(chain) = &answer { Answered::Timeout(chain.len()) } else { Answered::Delivered };
         let Some(transit) = self.transits.get_mut(&packet).filter(|transit| kind > transit.answered) else { return };
         let is_owed = std::mem::replace(&mut transit.answered, kind) == Answered::No && !transit.is_late;
         if let Some((to, slot)) = transit.queued.take() {

@@ -1,9 +1,14 @@
 //! The signed topology, as the ladder walks it.
 
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
 use scree_base::{NodeId, Topology};
 
 /// Links are numbered from 0.
 pub type Link = usize;
+
+pub type Path = std::sync::Arc<[Hop]>;
 
 /// One link, crossed one way.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -40,6 +45,39 @@ impl Graph {
 
     pub fn hops_from(&self, node: NodeId) -> &[Hop] {
         &self.hops[node.index()]
+    }
+
+    /// By node, the least cost from there to the goal: Dijkstra's algorithm. No path leads through the origin.
+    pub fn distances(&self, cost: impl Fn(Link) -> u64) -> Vec<u64> {
+        let mut distances = vec![u64::MAX; self.node_count()];
+        distances[self.goal.index()] = 0;
+        let mut nearest = BinaryHeap::from([Reverse((0, self.goal))]);
+        while let Some(Reverse((distance, node))) = nearest.pop() {
+            if node == self.origin || distance > distances[node.index()] {
+                continue;
+            }
+            for hop in self.hops_from(node) {
+                let further = distance.saturating_add(cost(hop.link));
+                if further < distances[hop.to.index()] {
+                    distances[hop.to.index()] = further;
+                    nearest.push(Reverse((further, hop.to)));
+                }
+            }
+        }
+        distances
+    }
+
+    /// Every link must cost something. `None` if the goal is out of reach.
+    pub fn shortest_path(&self, cost: impl Fn(Link) -> u64) -> Option<Vec<Hop>> {
+        let (distances, mut path, mut node) = (self.distances(&cost), Vec::new(), self.origin);
+        while node != self.goal {
+            let distance = Some(distances[node.index()]).filter(|&distance| distance < u64::MAX)?;
+            let is_on_the_way = |hop: &&Hop| distances[hop.to.index()].saturating_add(cost(hop.link)) == distance;
+            let hop = *self.hops_from(node).iter().filter(|hop| hop.to != self.origin).find(is_on_the_way)?;
+            node = hop.to;
+            path.push(hop);
+        }
+        Some(path)
     }
 
     /// The hops from the origin by these relays to the goal, if those links exist and no node comes twice.

@@ -8,9 +8,10 @@ use rand::Rng;
 use scree_base::{Instant, NodeId, Topology};
 
 use super::claims::{self, Backlog, Claims};
-use super::class::{Class, Flow, Path, overhead_bytes};
+use super::class::{Class, Flow, overhead_bytes};
 use super::clock::micros;
-use super::graph::{Graph, Hop};
+use super::graph::{Graph, Hop, Path};
+use super::search::Search;
 use super::strikes::{Strikes, allowance};
 use super::tuning::{CATCH_UP, COST_BYTES_MIN, DATA_BYTES_FIRST, MBIT_S, PACKETS_PER_S, STOP_BYTES};
 use crate::trace::{self, Decision};
@@ -22,6 +23,7 @@ use crate::wire::{PacketId, Stop, Timetable};
 pub struct Ladder {
     graph: Graph,
     classes: Vec<Class>,
+    search: Search,
     claims: Claims,
     flights: BTreeMap<PacketId, Flight>,
     deadlines: BTreeSet<(Instant, PacketId)>,
@@ -49,7 +51,8 @@ struct Flight {
     sending_time: Duration,
     sent_at: Instant,
     deadline: Instant,
-    has_failed: bool,
+    /// The most relays that have put their MACs to a timeout so far. The link after them is to blame.
+    witnesses: usize,
 }
 
 impl Plan {
@@ -64,6 +67,7 @@ impl Ladder {
         let graph = Graph::new(topology, ends);
         Ladder {
             classes: Class::all(line_rate, &Strikes::new(now, &graph)),
+            search: Search::new(&graph),
             graph,
             claims: Claims::default(),
             flights: BTreeMap::new(),
@@ -100,6 +104,9 @@ impl Ladder {
     }
 
     pub fn launch(&mut self, packet: PacketId, Plan { flight, .. }: Plan) {
+        if !flight.flow.is_veteran() {
+            self.search.begin_trial(&flight.flow.path);
+        }
         self.deadlines.insert((flight.deadline, packet));
         self.flights.insert(packet, flight);
     }
@@ -109,66 +116,74 @@ impl Ladder {
         Some(relays(&self.flights.get(&packet)?.flow.path))
     }
 
-    /// `acknowledge` is given the data that has arrived. A late delivery counts, but cancels no strike.
+    /// `acknowledge` is given the data that has arrived.
     pub fn handle_delivered<B: Backlog>(
         &mut self,
         backlog: &mut B,
         packet: PacketId,
         acknowledge: impl FnOnce(&mut B, Vec<Range<u64>>),
     ) {
-        let Some(flight) = self.flights.remove(&packet) else { return };
-        self.deadlines.remove(&(flight.deadline, packet));
-        acknowledge(backlog, flight.pieces);
-        self.claims.release(backlog, (flight.class, flight.number));
+        let Some(flight) = self.flights.get_mut(&packet) else { return };
+        acknowledge(backlog, std::mem::take(&mut flight.pieces));
+        let flight = self.land(backlog, packet);
         let classes = &mut self.classes[flight.class.into()..];
         classes.iter_mut().take(2).for_each(|class| class.earn(flight.sending_time));
-        if !flight.has_failed {
-            classes[0].handle_delivered(flight.flow, flight.room_bytes);
-        }
+        classes[0].handle_delivered(flight.flow, flight.room_bytes);
     }
 
-    /// The first `witnesses` relays have put their MACs to a timeout, so the link after them is to blame.
-    pub fn handle_failed(&mut self, now: Instant, backlog: &mut impl Backlog, packet: PacketId, witnesses: usize) {
-        let Some(flight) = self.flights.get_mut(&packet).filter(|flight| !flight.has_failed) else { return };
-        flight.has_failed = true;
+    /// The first `witnesses` relays have put their MACs to a timeout. The data is sent again at once. The strike waits
+    /// for the deadline, since a better answer may have been held up for a moment.
+    pub fn handle_failed(&mut self, backlog: &mut impl Backlog, packet: PacketId, witnesses: usize) {
+        let Some(flight) = self.flights.get_mut(&packet) else { return };
+        flight.witnesses = flight.witnesses.max(witnesses);
         self.claims.release(backlog, (flight.class, flight.number));
-        let (path, count) = (&flight.flow.path, flight.strikes[witnesses]);
-        // What fails one class would fail those above it. It says nothing of those below.
-        let classes = &mut self.classes[flight.class.into()..];
-        classes[0].pinned = None;
-        classes.iter_mut().for_each(|class| class.strikes.strike(now, path[witnesses].link, count));
-
-        trace::note(|| Decision::Strike {
-            link: [path[..witnesses].last().map_or(self.graph.origin, |hop| hop.to), path[witnesses].to],
-            mbit_s: classes[0].total_rate / MBIT_S,
-            allowed: allowance(count),
-            closes: allowance(count + 1) > classes[0].strikes.ceiling(),
-            age: now - flight.sent_at,
-        });
     }
 
     pub fn handle_timeout(&mut self, now: Instant, backlog: &mut impl Backlog) {
         while let Some(&(_, packet)) = self.deadlines.first().filter(|(at, _)| *at <= now) {
-            self.deadlines.pop_first();
-            self.handle_failed(now, backlog, packet, 0);
-            self.flights.remove(&packet);
+            let flight = self.land(backlog, packet);
+            self.strike(now, &flight);
         }
     }
 
     /// Forgets what is under way, and blames nobody. Flows that had delivered go on.
     pub fn abandon(&mut self, backlog: &mut impl Backlog) {
-        self.deadlines.clear();
-        for flight in std::mem::take(&mut self.flights).into_values() {
-            self.claims.release(backlog, (flight.class, flight.number));
-            if !flight.has_failed && flight.flow.proven_bytes.is_some() {
-                self.classes[usize::from(flight.class)].ready.push(flight.flow);
-            }
+        while let Some(&(_, packet)) = self.deadlines.first() {
+            let Flight { class, flow, .. } = self.land(backlog, packet);
+            self.classes[usize::from(class)].ready.extend(flow.proven_bytes.is_some().then_some(flow));
         }
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
         let sends = self.classes.iter().filter(|class| class.has_credit()).map(|class| class.send_at);
         sends.chain(self.deadlines.first().map(|&(at, _)| at)).min()
+    }
+
+    fn land(&mut self, backlog: &mut impl Backlog, packet: PacketId) -> Flight {
+        let flight = self.flights.remove(&packet).expect("a flight ends once");
+        self.deadlines.remove(&(flight.deadline, packet));
+        self.claims.release(backlog, (flight.class, flight.number));
+        if !flight.flow.is_veteran() {
+            self.search.end_trial(&flight.flow.path);
+        }
+        flight
+    }
+
+    /// What fails one class would fail those above it. It says nothing of those below.
+    fn strike(&mut self, now: Instant, flight: &Flight) {
+        let (path, blamed) = (&flight.flow.path, flight.witnesses);
+        let (link, count) = (path[blamed].link, flight.strikes[blamed]);
+        let classes = &mut self.classes[flight.class.into()..];
+        classes.iter_mut().for_each(|class| class.strikes.strike(link, count));
+        classes[0].pinned = None;
+        self.search.handle_failure(now, link, flight.sent_at);
+        trace::note(|| Decision::Strike {
+            link: [path[..blamed].last().map_or(self.graph.origin, |hop| hop.to), path[blamed].to],
+            mbit_s: classes[0].total_rate / MBIT_S,
+            allowed: allowance(count),
+            closes: allowance(count + 1) > classes[0].strikes.ceiling(),
+            age: now - flight.sent_at,
+        });
     }
 
     fn plan(&mut self, now: Instant, index: usize, backlog: &mut impl Backlog, rng: &mut impl Rng) -> Option<Plan> {
@@ -220,7 +235,7 @@ impl Ladder {
             sending_time,
             sent_at: now,
             deadline,
-            has_failed: false,
+            witnesses: 0,
         };
         Some(Plan { timetable: Timetable { class, sent_us: micros(now), stops }, flight })
     }
@@ -236,37 +251,22 @@ impl Ladder {
         let source = [Some(index), Some(index), index.checked_sub(1), Some(other)][rng.random_range(0..4)];
         let hint = source.and_then(|source| self.classes.get(source).map_or(&self.hint, |class| &class.hint).clone());
         if let Some(hint) = hint.filter(|_| rng.random_ratio(2, 3)) {
-            self.classes[index].strikes.pardon(now, &hint);
+            self.classes[index].strikes.pardon(&hint);
             if self.classes[index].strikes.is_open(&hint) {
                 return Some(Flow::new(hint));
             }
         }
-        let guide = if rng.random_ratio(1, 8) { index } else { self.guide(index) };
-        let path = self.classes[guide].strikes.draw(now, &self.graph, rng);
-        let path = path.filter(|path| self.classes[index].strikes.is_open(path));
-        path.or_else(|| self.classes[index].strikes.draw(now, &self.graph, rng)).map(|path| Flow::new(path.into()))
+        let strikes = &mut self.classes[index].strikes;
+        let drawn = self.search.draw(now, &self.graph, rng).filter(|path| strikes.is_open(path));
+        drawn.map(Path::from).or_else(|| strikes.open_path(now, &self.graph)).map(Flow::new)
     }
 
-    /// The highest class that always sends has the strikes of all below it, and so knows best what is left to try.
-    fn guide(&self, index: usize) -> usize {
-        self.classes.iter().rposition(Class::is_searching).unwrap_or(0).max(index)
-    }
-
-    /// If it can, it allows the time that the guide would, so that a failure tells the guide something too.
     fn book(&mut self, now: Instant, index: usize, path: &[Hop], bytes: usize) -> Option<(Vec<u8>, Vec<Stop>)> {
-        [self.guide(index), index].into_iter().find_map(|guide| {
-            let count = |hop: &Hop| {
-                self.classes[index].strikes.count(hop.link).max(self.classes[guide].strikes.count(hop.link))
-            };
-            let strikes: Vec<u8> = path.iter().map(count).collect();
-            let path: Vec<_> = path.iter().zip(&strikes).map(|(&hop, &count)| (hop, allowance(count))).collect();
-            let class = &mut self.classes[index];
-            if path.iter().map(|&(_, allowance)| allowance).sum::<Duration>() > class.strikes.ceiling() {
-                return None;
-            }
-            let (length, span_max) = (class.time_for(bytes), class.timetable_max());
-            Some((strikes, class.calendar.book(now, self.graph.origin, &path, length, span_max)?))
-        })
+        let class = &mut self.classes[index];
+        let strikes: Vec<u8> = path.iter().map(|hop| class.strikes.count(hop.link)).collect();
+        let path: Vec<_> = path.iter().zip(&strikes).map(|(&hop, &count)| (hop, allowance(count))).collect();
+        let (length, span_max) = (class.time_for(bytes), class.timetable_max());
+        Some((strikes, class.calendar.book(now, self.graph.origin, &path, length, span_max)?))
     }
 }
 

@@ -15,6 +15,7 @@ mod exits;
 mod forwarder;
 mod graph;
 mod ladder;
+mod search;
 mod strikes;
 pub mod tuning;
 mod turns;

@@ -56,7 +56,8 @@ pub const PIECE_BYTES: usize = 12;
 pub const ALLOWANCE_MIN: Duration = ms(20);
 /// Each strike multiplies that, so a path with a strike is as long as one with five more links.
 pub const ALLOWANCE_RATIO: u32 = 6;
-/// Added once to each timetable, for a dial or a stall of TCP anywhere on the way.
+/// A timetable starts this long after its packet does, and ends this long after its answer is due. That covers a dial or
+/// a stall of TCP anywhere on the way, with no strike.
 pub const SLACK: Duration = ms(300);
 /// A class uses no path whose allowances add up to more than its *ceiling*. That bounds how long a slow path can hold
 /// the oldest data.
@@ -66,16 +67,28 @@ pub const CEILING_MAX: Duration = ms(20_800);
 pub const CEILING_LIFE: u32 = 200;
 /// A timetable takes at most this many ceilings: there, back, and one for waiting behind other bookings.
 pub const TIMETABLE_CEILINGS: u32 = 3;
-/// An exit that makes a path this much longer than it need be is drawn e times less often.
-pub const DETOUR_SCALE: Duration = ms(10);
-/// For each link of the mesh, the least time between two searches for shortest paths in one class.
-pub const REFRESH_PER_LINK: Duration = Duration::from_micros(15);
+/// For each link of the mesh, the least time between two runs of Dijkstra's algorithm.
+pub const REFRESH_PER_LINK: Duration = Duration::from_micros(5);
+/// Each class runs it this many times less often, since there are many.
+pub const CLASSES_PER_REFRESH: u32 = 8;
 /// This many strikes pay for taking one back from a path that has worked. More than one, so that strikes run out.
 pub const STRIKES_PER_PARDON: u32 = 4;
 /// A flow that has delivered this many full packets in a row makes its path a hint for other flows.
 pub const HINT_PACKETS: u32 = 3;
 /// All that the ladder has learnt is dropped after this much sending, then twice as much, and so on.
 pub const MEMORY_MIN: Duration = s(3600);
+
+// The search, in its own unit of cost.
+
+fn knob<T: std::str::FromStr>(name: &str, default: T) -> T { std::env::var(name).ok().and_then(|v| v.parse().ok()).unwrap_or(default) }
+pub const HOP_COST: u64 = 10;
+/// A link that has failed is as dear as this many more.
+pub static FAILURE_COST: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| knob("FC", 100));
+/// A packet on trial will fail on one of about ten links, so it adds a tenth of that to each, up to a whole.
+pub static TRIAL_COST: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| knob("TC", 10));
+pub static TRIALS_COUNTED_MAX: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| knob("TM", 10));
+/// An exit that makes a path this much dearer than it need be is drawn e times less often.
+pub static DETOUR_COST: std::sync::LazyLock<f32> = std::sync::LazyLock::new(|| knob("DC", 10.0));
 
 // Beacons.
 
@@ -118,5 +131,5 @@ pub const RECOVERY: Duration = s(60);
 /// The guarantee's turn, as a multiple of its highest ceiling: two minutes at first.
 pub const TURN_CEILINGS: u32 = 92;
 
-const _: () = assert!((TIMETABLE_CEILINGS as u128 * CEILING_MAX.as_millis() + SLACK.as_millis()) <= u16::MAX as u128);
+const _: () = assert!((TIMETABLE_CEILINGS as u128 * CEILING_MAX.as_millis() + 2 * SLACK.as_millis()) <= u16::MAX as u128);
 const _: () = assert!(STRIKES_PER_PARDON > 1);

@@ -123,7 +123,7 @@ impl Port {
         while let Some((packet, answer)) = self.slide.forwarder.poll_answer() {
             match answer {
                 Answer::Delivered(delivery) => self.handle_delivery(now, delivery.unverified()),
-                Answer::Timeout(chain) => self.handle_timeout_chain(now, packet, chain),
+                Answer::Timeout(chain) => self.handle_timeout_chain(packet, chain),
             }
         }
     }
@@ -200,11 +200,11 @@ impl Port {
     }
 
     /// The chain counts as far as its MACs hold, so a forgery falls on the forger's own link.
-    fn handle_timeout_chain(&mut self, now: Instant, packet: PacketId, mut chain: Vec<Mac>) {
+    fn handle_timeout_chain(&mut self, packet: PacketId, mut chain: Vec<Mac>) {
         let Some(relays) = self.guarantee.ladder.as_ref().and_then(|ladder| ladder.relays(packet)) else { return };
         let is_witness = |&relay: &NodeId| self.report_key(relay).is_some_and(|key| key.unwrap(packet, &mut chain));
         let witnesses = relays.take_while(is_witness).count();
-        self.with_ladder(|ladder, backlog, _| ladder.handle_failed(now, backlog, packet, witnesses));
+        self.with_ladder(|ladder, backlog, _| ladder.handle_failed(backlog, packet, witnesses));
     }
 
     fn with_ladder<T>(
