@@ -246,7 +246,7 @@ impl Forwarder {
     }
 
     /// `None` unless the packet is of the life whose clock this node follows.
-    fn local(&self, header: &Header, timetable: &Timetable, ms: u16) -> Option<Instant> {
+    pub fn local(&self, header: &Header, timetable: &Timetable, ms: u16) -> Option<Instant> {
         let clock = self.clocks.get(&header.origin).filter(|clock| clock.newest().life == header.life)?;
         Some(clock.local(timetable.sent_us.saturating_add(1000 * u64::from(ms))))
     }

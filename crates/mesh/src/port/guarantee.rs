@@ -53,6 +53,11 @@ impl Guarantee {
 }
 
 impl Port {
+    /// The one that is sending.
+    pub fn layer(&self) -> Layer {
+        self.guarantee.layer()
+    }
+
     /// While the far end's guarantee has its turn, relays carry nothing else, so ours works too if it has data.
     pub(super) fn take_turns(&mut self, now: Instant) {
         let is_active = self.is_active();
