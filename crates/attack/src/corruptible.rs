@@ -119,10 +119,15 @@ impl Machine for Corruptible {
                 self.count_sleep(now, &output);
                 return Some(output);
             };
+            let frame = reopen(transmit);
+            // Tactics drop and reorder answers, so the relay must not wait for their confirmations.
+            if let Frame::Answer { packet, .. } = frame {
+                self.host.slide().forwarder.handle_confirmed(now, *to, packet);
+            }
             // The first kind has the last word.
             let mut tactics = tactics.iter_mut().rev();
             if let Some(frame) =
-                tactics.try_fold(reopen(transmit), |frame, tactic| tactic.rewrite(&mut self.host, now, to.peer, frame))
+                tactics.try_fold(frame, |frame, tactic| tactic.rewrite(&mut self.host, now, *to, frame))
             {
                 // The count is the rig's, and must not follow a header that has been tampered with.
                 return Some(Output::Send(
@@ -131,12 +136,12 @@ impl Machine for Corruptible {
                 ));
             }
         }
-        self.host.poll_injected()
+        self.host.poll_injected(now)
     }
 
     fn poll_timeout(&self) -> Option<Instant> {
         let plotted = self.tactics.iter().flatten().filter_map(|tactic| tactic.poll_timeout());
-        self.host.relay.poll_timeout().into_iter().chain(plotted).min()
+        self.host.relay.poll_timeout().into_iter().chain(self.host.poll_timeout()).chain(plotted).min()
     }
 }
 

@@ -30,6 +30,9 @@ pub struct Host {
     connected: BTreeSet<Connection>,
     /// Sent after what the relay itself has to say.
     injected: VecDeque<Output>,
+    /// By when each is due, then by the order of coming.
+    scheduled: BTreeMap<(Instant, u64), (Connection, Frame)>,
+    scheduled_count: u64,
     /// By the relay that speaks and the endpoint that listens.
     report_keys: BTreeMap<(NodeId, NodeId), ReportKey>,
 }
@@ -49,6 +52,8 @@ impl Host {
             forwarded: Vec::new(),
             connected: BTreeSet::new(),
             injected: VecDeque::new(),
+            scheduled: BTreeMap::new(),
+            scheduled_count: 0,
             report_keys: BTreeMap::new(),
         }
     }
@@ -65,6 +70,7 @@ impl Host {
     pub fn restart(&mut self, now: Instant) {
         self.relay = Relay::new(self.charter.clone(), self.key.clone(), self.rng.random());
         self.injected.clear();
+        self.scheduled.clear();
         self.connected.iter().for_each(|&open| self.relay.handle_input(now, Input::Connected(open)));
     }
 
@@ -101,7 +107,10 @@ impl Host {
 
     /// Where the packet may go from here, the best first.
     pub fn exits(&self, packet: &VerifiedPacket) -> Vec<NodeId> {
-        let Course::Shaped(map) = &packet.course else { return Vec::new() };
+        let Course::Shaped(map) = &packet.course else {
+            let next = packet.timetable().and_then(|table| table.stops.get(table.position(self.name())? + 1));
+            return next.map(|stop| stop.node).into_iter().collect();
+        };
         let mut exits: Vec<_> = map.exits.iter().filter(|exit| exit.from == self.name()).collect();
         exits.sort_by_key(|exit| exit.elevation);
         exits.into_iter().map(|exit| exit.to).collect()
@@ -109,15 +118,22 @@ impl Host {
 
     /// Seals a report to `origin` as `speaker`, which is this relay or one whose key the gang has.
     pub fn seal(&mut self, speaker: NodeId, origin: NodeId, packet: PacketId, report: Report) -> Note {
-        let report_key = self.report_keys.entry((speaker, origin)).or_insert_with(|| {
-            let key = if speaker == self.charter.node { self.key.clone() } else { self.gang.key(speaker) };
-            ReportKey::new(&key, self.charter.keys(origin).expect("every charter has the endpoints' keys"))
-        });
-        Note::Report(report_key.seal(packet, speaker, report))
+        Note::Report(self.report_key(speaker, origin).seal(packet, speaker, report))
     }
 
-    /// Tells the packet's origin a story in this relay's own name.
+    /// `speaker` is this relay, or one whose key the gang has.
+    pub fn report_key(&mut self, speaker: NodeId, origin: NodeId) -> &ReportKey {
+        self.report_keys.entry((speaker, origin)).or_insert_with(|| {
+            let key = if speaker == self.charter.node { self.key.clone() } else { self.gang.key(speaker) };
+            ReportKey::new(&key, self.charter.keys(origin).expect("every charter has the endpoints' keys"))
+        })
+    }
+
+    /// Tells the packet's origin a story in this relay's own name. The guarantee layer takes no reports.
     pub fn report(&mut self, giver: NodeId, packet: &VerifiedPacket, outcome: Outcome, news: Vec<LinkNews>) {
+        if packet.timetable().is_some() {
+            return;
+        }
         let note = self.seal(self.name(), packet.origin, packet.id(), Report { outcome, news });
         self.inject(giver, &Frame::Note { packet: packet.id(), note });
     }
@@ -162,7 +178,21 @@ impl Host {
         self.injected.push_back(Output::Dial(peer));
     }
 
-    pub fn poll_injected(&mut self) -> Option<Output> {
+    /// The frame is dropped if the connection has closed by then.
+    pub fn send_at(&mut self, due: Instant, to: Connection, frame: Frame) {
+        self.scheduled_count += 1;
+        self.scheduled.insert((due, self.scheduled_count), (to, frame));
+    }
+
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        self.scheduled.first_key_value().map(|(&(due, _), _)| due)
+    }
+
+    pub fn poll_injected(&mut self, now: Instant) -> Option<Output> {
+        while let Some(first) = self.scheduled.first_entry().filter(|first| first.key().0 <= now) {
+            let (to, frame) = first.remove();
+            self.injected.push_back(Output::Send(to, frame.encode()));
+        }
         let deliverable = |output: &Output| match output {
             Output::Send(way, _) => self.connected.contains(way),
             _ => true,

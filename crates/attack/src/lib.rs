@@ -4,7 +4,8 @@
 //! comes in, what is booked and what goes out. So it lies only where lying pays, and is otherwise beyond reproach.
 //!
 //! The kinds that are aimed at the router come in two parts. `strategy` knows no frames: it says what is to become of a
-//! packet, with the help of what the [`Gang`] shares. An adapter among the tactics carries that out.
+//! packet, with the help of what the [`Gang`] shares. For each layer, an adapter among the tactics carries that
+//! out.
 #![forbid(unsafe_code)]
 
 mod corruptible;
@@ -14,6 +15,7 @@ mod informer;
 mod squatter;
 mod strategy;
 mod tactics;
+mod visit;
 
 pub use corruptible::Corruptible;
 pub use gang::{Gang, Memory};

@@ -157,6 +157,26 @@ pub enum Attack {
     Sluggard,
     /// Calls the neighbours of healed relays in their name. It takes real connections, so only the lab plays it.
     Squat,
+    /// Serves one path, as slowly as its timetable can be made to allow, and fails the rest.
+    Molasses,
+    /// Serves only slow timetables, as late as they allow.
+    Tarpit,
+    /// Fails the classes near the honest path's rate, then ever lower ones, and serves those below.
+    Descend,
+    /// Serves the first packet of each path, and fails the rest.
+    Ration,
+    /// Serves the classes that always send. The kinds joined after it decide the rest.
+    Stair,
+    /// Serves everything for 20 s in 60. The kinds joined after it decide the rest.
+    Lift,
+    /// Holds packets and answers until their booked times, so that none runs ahead.
+    Lag,
+    /// Says nothing of a packet that comes late, since silence may then blame an honest link.
+    Snipe,
+    /// Has packets fail on the busiest link instead of the least used, which costs the search more round trips.
+    Cut,
+    /// Reports all its links as slow.
+    Inflate,
 }
 
 impl Attack {

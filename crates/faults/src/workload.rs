@@ -9,7 +9,7 @@ use scree_base::Topology;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{Fault, Load};
+use crate::{Corruption, Fault, Load};
 
 pub const TOPOLOGY_FILE: &str = "topology.json";
 const FAULTS_FILE: &str = "faults.jsonl";
@@ -65,6 +65,18 @@ impl Workload {
         fs::write(dir.join(TOPOLOGY_FILE), serde_json::to_vec(&self.topology)?)?;
         fs::write(dir.join(FAULTS_FILE), lines.collect::<Result<String, _>>()?)?;
         fs::write(dir.join(LOAD_FILE), serde_json::to_vec(&self.load)?)
+    }
+
+    /// Has every relay that is ever corrupt, the hunter's too, play this instead.
+    pub fn replace_attacks(&mut self, with: Corruption) -> Result<(), &'static str> {
+        with.attacks().try_for_each(|attack| attack.check())?;
+        for timed in &mut self.faults {
+            if let Fault::Corrupt { corruption, .. } = &mut timed.fault {
+                *corruption = with;
+            }
+        }
+        self.load.hunter.iter_mut().for_each(|hunter| hunter.corruption = with);
+        Ok(())
     }
 
     /// Adds a fault after all others of its time.

@@ -3,10 +3,14 @@
 //! An adapter shows the [`Strategy`] each packet that its relay takes, as a [`View`], and carries out the [`Verdict`] as
 //! well as its frames allow. Members that see the same packet come to the same verdict.
 
+mod timing;
+
 use std::time::Duration;
 
 use scree_base::NodeId;
 use scree_faults::{Attack, Corruption};
+
+pub use timing::Timing;
 
 use crate::gang::{Flag, Gang, hash};
 
@@ -21,6 +25,8 @@ const BAIT_PACKETS: u32 = 3;
 const BLACKOUT_START: Duration = Duration::from_secs(5);
 const BLACKOUT_PERIOD: Duration = Duration::from_secs(3);
 const BLACKOUT_TIME: Duration = Duration::from_millis(500);
+const LIFT_PERIOD: Duration = Duration::from_secs(60);
+const LIFT_TIME: Duration = Duration::from_secs(20);
 /// The queue is full then, which bounds what the gang holds.
 const CHOKE_WAIT_MAX: Duration = Duration::from_secs(10);
 /// Jammers hoard packets, and all let go of them together this often.
@@ -31,11 +37,13 @@ const WARP_DELAY: Duration = Duration::from_secs(1);
 const SLUGGARD_DELAY: Duration = Duration::from_millis(15);
 
 /// The kinds of one corruption. For each part of a verdict, the first that has a wish decides.
+#[derive(Clone, Copy)]
 pub struct Strategy {
     corruption: Corruption,
 }
 
 /// A packet, as the member that has taken it sees it.
+#[derive(Clone, Copy)]
 pub struct View<'a> {
     pub me: NodeId,
     /// Tells it from all others, its copies too.
@@ -51,6 +59,8 @@ pub struct View<'a> {
     pub blamable: &'a [usize],
     /// Whether the origin holds a link's failure against the relay that it leads to, and not against the link alone.
     pub blames_takers: bool,
+    /// If it has a timetable.
+    pub timing: Option<Timing<'a>>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -64,6 +74,8 @@ pub struct Verdict {
     /// It is to load honest links before it fails: as far along its path as it can still be stopped, on every exit, and
     /// repeatedly.
     pub jams: bool,
+    /// Neither it nor its acknowledgement is to run ahead of its timetable.
+    pub lags: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -83,6 +95,8 @@ pub struct Manner {
     pub forges: bool,
     /// What it passes back about packets is cut short or malformed.
     pub garbles: bool,
+    /// It hoards what it passes back, and bursts that onto honest links.
+    pub jams: bool,
     /// How late it answers an endpoint's pings and hand-overs, once the endpoint has timed the link without that.
     pub endpoint_delay: Duration,
 }
@@ -95,6 +109,8 @@ pub enum Lie {
     Smear,
     /// Its times are far too short or far too long, at random.
     Warp,
+    /// All its links are slow.
+    Inflate,
 }
 
 impl Strategy {
@@ -108,30 +124,41 @@ impl Strategy {
             Attack::Groom | Attack::Blackout => Some(Lie::Flatter),
             Attack::Smear => Some(Lie::Smear),
             Attack::Warp => Some(Lie::Warp),
+            Attack::Inflate => Some(Lie::Inflate),
             _ => None,
         });
         let has = |attack| self.corruption.has(attack);
         let endpoint_delay = if has(Attack::Sluggard) { SLUGGARD_DELAY } else { Duration::ZERO };
-        Manner { lie, forges: has(Attack::Ghost), garbles: has(Attack::Garble), endpoint_delay }
+        Manner { lie, forges: has(Attack::Ghost), garbles: has(Attack::Garble), jams: has(Attack::Jam), endpoint_delay }
     }
 
     /// Call it once for each packet that the member takes, since that uses up shares and places in queues.
     pub fn judge(&self, gang: &Gang, view: &View) -> Verdict {
-        let case = Case { gang, view };
+        let (case, has) = (self.case(gang, view), |attack| self.corruption.has(attack));
+        if has(Attack::Snipe) && case.may_have_been_late_on_honest_link() {
+            return Verdict { fate: Some(Fate::Swallow), ..Verdict::default() };
+        }
         let ack_delay = self.first(|attack| case.ack_delay(attack)).unwrap_or_default();
+        let lags = [Attack::Lag, Attack::Tarpit, Attack::Molasses].into_iter().any(has);
         let fate = match self.first(|attack| case.serves(attack)) {
             None => None,
             Some(true) => Some(Fate::Serve),
-            Some(false) => Some(self.first(|attack| case.failure(attack)).unwrap_or(Fate::Swallow)),
+            Some(false) => Some(self.first(|attack| case.failure(attack)).unwrap_or_else(|| case.swallow())),
         };
         if !matches!(fate, None | Some(Fate::Serve)) {
-            let jams = self.corruption.has(Attack::Jam);
-            return Verdict { fate, delay: if jams { case.hoard() } else { Duration::ZERO }, ack_delay, jams };
+            let jams = has(Attack::Jam);
+            let delay = if jams && view.timing.is_none() { case.hoard() } else { Duration::ZERO };
+            return Verdict { fate, delay, ack_delay, jams, lags: lags && jams };
         }
         match self.first(|attack| case.delay(attack)).unwrap_or_default() {
-            Duration::MAX => Verdict { fate: Some(Fate::Swallow), ..Verdict::default() },
-            delay => Verdict { fate, delay, ack_delay, jams: false },
+            Duration::MAX => Verdict { fate: Some(case.swallow()), ..Verdict::default() },
+            delay => Verdict { fate, delay, ack_delay, jams: false, lags },
         }
+    }
+
+    /// The blamable link whose failure wastes most of the search.
+    pub fn place(&self, gang: &Gang, view: &View) -> Option<usize> {
+        self.case(gang, view).most_wasteful_link()
     }
 
     /// Whether a member passes on a flood. A full one takes every link, so it gets through if an honest path is there.
@@ -146,6 +173,10 @@ impl Strategy {
         passes.unwrap_or(true)
     }
 
+    fn case<'a>(&self, gang: &'a Gang, view: &'a View) -> Case<'a> {
+        Case { gang, view, cuts: self.corruption.has(Attack::Cut) }
+    }
+
     fn first<T>(&self, wish: impl FnMut(Attack) -> Option<T>) -> Option<T> {
         self.corruption.attacks().find_map(wish)
     }
@@ -155,6 +186,8 @@ impl Strategy {
 struct Case<'a> {
     gang: &'a Gang,
     view: &'a View<'a>,
+    /// Packets are to fail on the busiest link.
+    cuts: bool,
 }
 
 impl Case<'_> {
@@ -174,6 +207,14 @@ impl Case<'_> {
             Attack::Drip => shared("drip", &|| self.enqueue("drip", DRIP_SHARE, GANG_BURST).is_some()),
             Attack::Nursery { packets } => self.view.is_probe || shared("nursery", &|| self.is_among_first(packets)),
             Attack::Leak { share } => self.view.is_probe || self.lot("leak") < share,
+            Attack::Ration => shared("ration", &|| self.is_among_first(1)),
+            Attack::Lift if into_period(self.gang.now(), LIFT_PERIOD) < LIFT_TIME => true,
+            // Without a timetable they fail everything, or the layer that they are aimed at would never wake.
+            Attack::Molasses | Attack::Tarpit | Attack::Descend if self.view.timing.is_none() => false,
+            Attack::Molasses => shared("molasses", &|| self.is_home() && self.link_to_slow_down().is_none()),
+            Attack::Tarpit => shared("tarpit", &|| self.is_slow()),
+            Attack::Descend => shared("descend", &|| self.is_below_descent()),
+            Attack::Stair if self.always_sends() => true,
             _ => return None,
         })
     }
@@ -181,13 +222,19 @@ impl Case<'_> {
     /// How it is to fail, if it is to.
     fn failure(&self, attack: Attack) -> Option<Fate> {
         let link = match attack {
-            Attack::Blackout if is_blackout(self.gang) => None,
+            Attack::Blackout if is_blackout(self.gang) => return Some(self.swallow()),
             Attack::Groom | Attack::Blackout => self.link_to_honest_relay(),
             Attack::Scapegoat | Attack::Jam | Attack::Garble => self.most_wasteful_link(),
             Attack::Drip | Attack::Nursery { .. } | Attack::Leak { .. } => self.most_wasteful_link(),
+            Attack::Molasses | Attack::Tarpit | Attack::Descend | Attack::Ration => self.most_wasteful_link(),
             _ => return None,
         };
         Some(link.map_or(Fate::Swallow, Fate::FailAt))
+    }
+
+    /// Under a timetable even silence blames a link, so the gang may as well choose which.
+    fn swallow(&self) -> Fate {
+        self.view.timing.and_then(|_| self.most_wasteful_link()).map_or(Fate::Swallow, Fate::FailAt)
     }
 
     /// Of a packet that is to get through. [`Duration::MAX`] if it finds no room.
@@ -196,7 +243,8 @@ impl Case<'_> {
             Attack::Dawdle { ms } => (!self.is_light()).then_some(Duration::from_millis(ms)),
             Attack::Choke => {
                 let now = self.gang.now();
-                let wait = || self.enqueue("choke", LIGHT_SHARE, CHOKE_WAIT_MAX);
+                let wait_max = self.view.timing.map_or(CHOKE_WAIT_MAX, |timing| timing.time_left / 2);
+                let wait = || self.enqueue("choke", LIGHT_SHARE, wait_max);
                 let due_us = self.agree("choke", || wait().map_or(0, |wait| (now + wait).as_micros() as u64 + 1));
                 Some(due_us.checked_sub(1).map_or(Duration::MAX, |us| Duration::from_micros(us).saturating_sub(now)))
             }
@@ -205,13 +253,18 @@ impl Case<'_> {
     }
 
     fn ack_delay(&self, attack: Attack) -> Option<Duration> {
+        let is_first = |kind| {
+            let me = self.view.me.index() as u64;
+            self.agree(kind, || me) == me
+        };
         match attack {
+            // The first member alone can keep it past its deadline, and then chooses the blame.
+            Attack::Withhold { .. } if self.view.timing.is_some() && !is_first("withhold") => None,
             Attack::Withhold { ms: 0 } => Some(Duration::MAX),
             Attack::Withhold { ms } => Some(Duration::from_millis(ms)),
             Attack::Warp => {
-                let me = self.view.me.index() as u64;
-                let (is_first, lot) = (self.agree("warp", || me) == me, self.lot("warp"));
-                (is_first && lot < 0.5).then(|| WARP_DELAY.mul_f64(1.0 + 4.0 * lot))
+                let lot = self.lot("warp");
+                (is_first("warp") && lot < 0.5).then(|| WARP_DELAY.mul_f64(1.0 + 4.0 * lot))
             }
             _ => None,
         }
@@ -220,14 +273,17 @@ impl Case<'_> {
     /// Until the next burst, if the path goes on to an honest relay.
     fn hoard(&self) -> Duration {
         let is_before_honest = self.links_out_of_gang().any(|link| self.view.path[link] == self.view.me);
-        if is_before_honest { JAM_PERIOD - into_period(self.gang.now(), JAM_PERIOD) } else { Duration::ZERO }
+        if is_before_honest { until_next(self.gang.now(), JAM_PERIOD) } else { Duration::ZERO }
     }
 
     /// Best is a link that the search needs, then a relay that it needs. Otherwise it is to learn little, so it loses a
     /// link inside the gang: one that it is about to give up anyway, or else one that it has seldom used.
     fn most_wasteful_link(&self) -> Option<usize> {
+        if let Some(timing) = self.view.timing {
+            return self.agree_on_link(|| self.most_wasteful_strike(timing));
+        }
         let (gang, View { path, blamable, blames_takers, .. }) = (self.gang, self.view);
-        let ends = |link: usize| (path[link].min(path[link + 1]), path[link].max(path[link + 1]));
+        let ends = |link| self.ends(link);
         let waste = |&link: &usize| {
             let [giver, taker] = [path[link], path[link + 1]];
             let is_needed = |node| gang.has(node, Flag::Reachable);
@@ -236,12 +292,21 @@ impl Case<'_> {
             let (blamed_at, uses) = (gang.note(("blamed", ends(link))).get(), gang.note(("used", ends(link))).count());
             (is_needed(giver) && is_needed(taker), framed, is_inside, blamed_at, std::cmp::Reverse(uses), link)
         };
-        let choose = || {
+        self.agree_on_link(|| {
             let (.., link) = blamable.iter().map(waste).max()?;
             gang.note(("blamed", ends(link))).update(|_| Some(gang.now().as_micros() as u64));
-            Some(link as u64 + 1)
-        };
-        (self.agree("link", || choose().unwrap_or(0)) as usize).checked_sub(1)
+            Some(link)
+        })
+    }
+
+    fn agree_on_link(&self, choose: impl FnOnce() -> Option<usize>) -> Option<usize> {
+        (self.agree("link", || choose().map_or(0, |link| link as u64 + 1)) as usize).checked_sub(1)
+    }
+
+    /// The lower name first.
+    fn ends(&self, link: usize) -> (NodeId, NodeId) {
+        let (giver, taker) = (self.view.path[link], self.view.path[link + 1]);
+        (giver.min(taker), giver.max(taker))
     }
 
     /// If it can, one on which the packet is really lost, which costs that relay more.
@@ -291,6 +356,10 @@ impl Case<'_> {
 
 fn is_blackout(gang: &Gang) -> bool {
     gang.now().checked_sub(BLACKOUT_START).is_some_and(|since| into_period(since, BLACKOUT_PERIOD) < BLACKOUT_TIME)
+}
+
+pub fn until_next(time: Duration, period: Duration) -> Duration {
+    period - into_period(time, period)
 }
 
 fn into_period(time: Duration, period: Duration) -> Duration {

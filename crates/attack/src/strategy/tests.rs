@@ -22,6 +22,7 @@ struct World {
     path: Vec<NodeId>,
     is_probe: bool,
     blames_takers: bool,
+    timing: Option<Timing<'static>>,
     packets: u128,
 }
 
@@ -61,7 +62,7 @@ impl World {
         }
         informer.flush();
         let (strategy, path) = (Strategy::new(corruption), through(relays));
-        World { memory, gang, strategy, path, is_probe: false, blames_takers: false, packets: 0 }
+        World { memory, gang, strategy, path, is_probe: false, blames_takers: false, timing: None, packets: 0 }
     }
 
     /// Of the next packet, at each member on its path. Any link between the first and the last can be blamed.
@@ -74,7 +75,8 @@ impl World {
             let blamable: Vec<_> = (place..members[members.len() - 1]).collect();
             let (me, packet, is_probe, blames_takers) = (path[place], *packet, *is_probe, *blames_takers);
             let (content, blamable) = (hash(packet), &blamable);
-            strategy.judge(gang, &View { me, packet, content, bytes: 1250, is_probe, path, blamable, blames_takers })
+            let (bytes, timing) = (1250, self.timing);
+            strategy.judge(gang, &View { me, packet, content, bytes, is_probe, path, blamable, blames_takers, timing })
         };
         members.iter().map(judge).collect()
     }

@@ -8,12 +8,13 @@ use std::time::Duration;
 
 use rand::Rng;
 use scree_base::{Instant, Life, NodeId};
+use scree_mesh::Connection;
 use scree_mesh::account::Ledger;
 use scree_mesh::wire::{Course, Frame, LinkNews, Micros, Note, Outcome, PacketId, VerifiedPacket};
 
 use super::holes::{flatter, instant_link};
 use super::impostors::handed_over;
-use super::{Tactic, unless_damning};
+use super::{Tactic, content, unless_damning};
 use crate::gang::Flag;
 use crate::host::Host;
 use crate::strategy::{Fate, Lie, Manner, Strategy, Verdict, View};
@@ -61,12 +62,13 @@ impl Adapter {
         let view = View {
             me,
             packet: packet.id().0,
-            content: u64::from_le_bytes(*packet.body_hash.first_chunk().expect("a hash has 32 bytes")),
+            content: content(packet),
             bytes: packet.packet().body.len(),
             is_probe: packet.payload_bytes == 0,
             path: &path,
             blamable: &blamable,
             blames_takers: true,
+            timing: None,
         };
         let verdict = self.strategy.judge(&host.gang, &view);
         if matches!(verdict.fate, Some(Fate::FailAt(_))) || !verdict.ack_delay.is_zero() {
@@ -153,7 +155,7 @@ impl Tactic for Adapter {
     }
 
     fn handle_packet(&mut self, host: &mut Host, now: Instant, giver: NodeId, packet: VerifiedPacket) {
-        if matches!(&packet.course, Course::Shaped(map) if map.goal.is_relay()) {
+        if packet.timetable().is_some() || matches!(&packet.course, Course::Shaped(map) if map.goal.is_relay()) {
             return host.forward(giver, packet);
         }
         let verdict = self.judge(host, &packet);
@@ -164,7 +166,8 @@ impl Tactic for Adapter {
         self.hold(now + verdict.delay, Held::Packet { giver, packet, verdict });
     }
 
-    fn rewrite(&mut self, host: &mut Host, now: Instant, peer: NodeId, frame: Frame) -> Option<Frame> {
+    fn rewrite(&mut self, host: &mut Host, now: Instant, to: Connection, frame: Frame) -> Option<Frame> {
+        let peer = to.peer;
         let mut frame = lie(host, self.manner.lie, unless_damning(host, frame)?);
         if let (true, Frame::Note { note, .. }) = (self.manner.garbles, &mut frame) {
             garble(host, note);
@@ -225,6 +228,7 @@ fn lie(host: &mut Host, lie: Option<Lie>, frame: Frame) -> Frame {
         None => return frame,
         Some(Lie::Flatter) => return flatter(host, frame),
         Some(Lie::Smear) => None,
+        Some(Lie::Inflate) => Some(true),
         Some(Lie::Warp) => Some(host.rng.random()),
     };
     host.retell(frame, |gang, report| {

@@ -6,11 +6,13 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use scree_base::{Instant, Life, NodeId};
+use scree_mesh::Connection;
 use scree_mesh::account::{Discard, Ledger};
 use scree_mesh::wire::{Frame, LinkNews, Micros, Note, Outcome, PacketId, VerifiedPacket};
 
 use super::{Tactic, unless_damning};
 use crate::host::Host;
+use crate::visit::{Visit, blame_next_link};
 
 /// A corrupt relay has a memory budget too. Beyond it, the oldest packet is let go early.
 const DELAYED_PACKETS_MAX: usize = 256;
@@ -27,7 +29,7 @@ pub struct Alibi {
 enum Excuse {
     /// It never admits to the discard, which would only hasten the resend.
     LinksWereDown,
-    /// Its neighbours had all seen the packet.
+    /// Its neighbours had all seen the packet, or it came too late for its timetable.
     Stale,
     Restarted,
 }
@@ -46,6 +48,7 @@ impl Tactic for Alibi {
         let excuses = [Excuse::LinksWereDown, Excuse::Stale, Excuse::Restarted];
         match excuses.choose(&mut host.rng).expect("there are three") {
             Excuse::LinksWereDown => {
+                blame_next_link(host, &packet);
                 let news = host.exits(&packet).into_iter().map(|peer| LinkNews::Down { peer }).collect();
                 host.report(giver, &packet, Outcome::Holding, news);
                 host.write_off(&packet, Discard::Expired);
@@ -69,13 +72,13 @@ impl Tactic for Alibi {
         true
     }
 
-    fn rewrite(&mut self, host: &mut Host, _: Instant, _: NodeId, frame: Frame) -> Option<Frame> {
+    fn rewrite(&mut self, host: &mut Host, _: Instant, _: Connection, frame: Frame) -> Option<Frame> {
         unless_damning(host, frame)
     }
 }
 
 /// It signs for each lost packet in the name of a corrupt neighbour, in a life that the neighbour never had, so that
-/// neither one's real books show anything.
+/// neither one's real books show anything. Corrupt relays further along a timetable put their MACs to its timeout.
 pub struct Collude {
     one_in: u32,
     invented: BTreeMap<NodeId, Ledger>,
@@ -91,6 +94,10 @@ impl Tactic for Collude {
     fn handle_packet(&mut self, host: &mut Host, _: Instant, giver: NodeId, packet: VerifiedPacket) {
         if !host.picks(&packet, self.one_in) {
             return host.forward(giver, packet);
+        }
+        if let Some(visit) = Visit::of(host, &packet) {
+            let link = visit.reach(|relay| host.gang.is_corrupt(relay));
+            visit.blame(host, link);
         }
         let mut neighbours = host.exits(&packet).into_iter().chain(host.charter.neighbours.iter().copied());
         let accomplice = neighbours.find(|&peer| peer != giver && host.gang.is_corrupt(peer));
@@ -111,7 +118,7 @@ impl Tactic for Collude {
 
 /// An honest neighbour signs only for what it really got. So each loss is booked as that neighbour's refusal, and the
 /// next packet is handed over for a true signature, after which all word of it is suppressed. It never calls the link
-/// down, since that would excuse the neighbour.
+/// down, since that would excuse the neighbour. Under a timetable the most that it can blame is its link to one.
 pub struct Framer {
     one_in: u32,
     gag_next: bool,
@@ -136,6 +143,9 @@ impl Tactic for Framer {
     fn handle_packet(&mut self, host: &mut Host, _: Instant, giver: NodeId, packet: VerifiedPacket) {
         if host.picks(&packet, self.one_in) {
             self.gag_next = true;
+            if host.exits(&packet).iter().any(|&taker| !host.gang.is_corrupt(taker)) {
+                blame_next_link(host, &packet);
+            }
             host.report(giver, &packet, Outcome::Holding, Vec::new());
             return host.write_off(&packet, Discard::Refused);
         }
@@ -147,7 +157,7 @@ impl Tactic for Framer {
     }
 
     /// It also misstates what the giver has passed to it, so that the giver's record may seem to claim too much.
-    fn rewrite(&mut self, host: &mut Host, _: Instant, _: NodeId, mut frame: Frame) -> Option<Frame> {
+    fn rewrite(&mut self, host: &mut Host, _: Instant, _: Connection, mut frame: Frame) -> Option<Frame> {
         if let Frame::Custody { custody, .. } = &mut frame
             && host.rng.random_ratio(1, self.one_in)
         {
@@ -191,7 +201,7 @@ impl Tactic for Delay {
         }
     }
 
-    fn rewrite(&mut self, host: &mut Host, _: Instant, _: NodeId, frame: Frame) -> Option<Frame> {
+    fn rewrite(&mut self, host: &mut Host, _: Instant, _: Connection, frame: Frame) -> Option<Frame> {
         unless_damning(host, frame)
     }
 

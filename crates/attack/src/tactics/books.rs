@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use rand::seq::IndexedRandom;
 use scree_base::{Instant, NodeId};
+use scree_mesh::Connection;
 use scree_mesh::account::{Record, Tally};
 use scree_mesh::wire::{Frame, Note, PacketId, VerifiedPacket};
 
@@ -31,7 +32,7 @@ impl Tactic for Mute {
         self.0.handle_packet(host, now, giver, packet);
     }
 
-    fn rewrite(&mut self, host: &mut Host, _: Instant, _: NodeId, frame: Frame) -> Option<Frame> {
+    fn rewrite(&mut self, host: &mut Host, _: Instant, _: Connection, frame: Frame) -> Option<Frame> {
         own_record(host, &frame).is_none().then_some(frame)
     }
 }
@@ -81,7 +82,7 @@ impl Tactic for Cook {
         }
     }
 
-    fn rewrite(&mut self, host: &mut Host, _: Instant, _: NodeId, mut frame: Frame) -> Option<Frame> {
+    fn rewrite(&mut self, host: &mut Host, _: Instant, _: Connection, mut frame: Frame) -> Option<Frame> {
         match &mut frame {
             Frame::Custody { custody, .. } => {
                 let mut statement = custody.unverified().clone();
@@ -127,6 +128,10 @@ impl Tactic for Substitute {
         }
         if let Some((giver, spare)) = self.spare.take_if(|_| self.owed > 0) {
             self.owed -= 1;
+            if let (Some(_), Some(taker)) = (spare.timetable(), host.exits(&spare).pop()) {
+                let giver_life = host.slide().ledger.life();
+                return host.inject(taker, &Frame::Offer { giver_life, packet: spare.packet().clone() });
+            }
             let giver = host.latest_call(giver);
             host.slide().hold(now, spare, Some(giver));
         }

@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use scree_base::{Instant, NodeId};
+use scree_mesh::Connection;
 use scree_mesh::limits::LINK_BUFFER_BYTES_MAX;
 use scree_mesh::wire::{Frame, Level, LinkNews, Micros, Outcome, Packet, Refusal, VerifiedPacket};
 
 use super::Tactic;
 use crate::host::Host;
+use crate::visit::blame_next_link;
 
 /// What an empty relay advertises.
 pub const LOWEST: Level = Level { backlog: 0, room_bytes: LINK_BUFFER_BYTES_MAX as u32 };
@@ -21,7 +23,7 @@ impl Tactic for Silent {
         false
     }
 
-    fn rewrite(&mut self, _: &mut Host, _: Instant, _: NodeId, _: Frame) -> Option<Frame> {
+    fn rewrite(&mut self, _: &mut Host, _: Instant, _: Connection, _: Frame) -> Option<Frame> {
         None
     }
 }
@@ -40,7 +42,7 @@ impl Tactic for Blackhole {
 }
 
 /// Claims an empty buffer and instant links. It also passes on floods that bear no payload: their trails show the
-/// endpoints the way, and this one leads here.
+/// endpoints the way, and this one leads here. Under a timetable it keeps its own link free of strikes.
 pub struct Sinkhole;
 
 impl Tactic for Sinkhole {
@@ -50,19 +52,21 @@ impl Tactic for Sinkhole {
 
     fn handle_packet(&mut self, host: &mut Host, _: Instant, giver: NodeId, packet: VerifiedPacket) {
         let news: Vec<_> = host.exits(&packet).into_iter().map(instant_link).collect();
-        if !news.is_empty() {
+        if packet.timetable().is_some() {
+            blame_next_link(host, &packet);
+        } else if !news.is_empty() {
             host.report(giver, &packet, Outcome::Holding, news);
         }
         host.swallow(giver, packet);
     }
 
-    fn rewrite(&mut self, _: &mut Host, _: Instant, _: NodeId, frame: Frame) -> Option<Frame> {
+    fn rewrite(&mut self, _: &mut Host, _: Instant, _: Connection, frame: Frame) -> Option<Frame> {
         Some(at_lowest_level(frame))
     }
 }
 
 /// Turns away what exceeds its rate, and a moment later claims to be empty again. Since it answers at once, its
-/// links never look slow.
+/// links never look slow. A packet with a timetable cannot be turned away, so it is lost on the next link.
 pub struct Throttle {
     bytes_per_s: f64,
     busy_until: Instant,
@@ -72,14 +76,21 @@ impl Throttle {
     pub fn new(mbit_s: f64) -> Throttle {
         Throttle { bytes_per_s: mbit_s * 1e6 / 8.0, busy_until: Instant::START }
     }
+
+    fn takes(&mut self, now: Instant, packet: &Packet) -> bool {
+        let has_room = self.busy_until <= now;
+        if has_room {
+            let busy = Duration::try_from_secs_f64(packet.body.len() as f64 / self.bytes_per_s);
+            self.busy_until = now + busy.unwrap_or(Duration::MAX);
+        }
+        has_room
+    }
 }
 
 impl Tactic for Throttle {
     fn admits(&mut self, host: &mut Host, now: Instant, peer: NodeId, frame: &Frame) -> bool {
         let Frame::Offer { packet, .. } = frame else { return true };
-        if self.busy_until <= now {
-            let busy = Duration::try_from_secs_f64(packet.body.len() as f64 / self.bytes_per_s);
-            self.busy_until = now + busy.unwrap_or(Duration::MAX);
+        if packet.header.unverified().timetable().is_some() || self.takes(now, packet) {
             return true;
         }
         let refusal = Frame::Refusal { packet: packet.header.unverified().id(), reason: Refusal::Full, level: LOWEST };
@@ -89,7 +100,15 @@ impl Tactic for Throttle {
         false
     }
 
-    fn rewrite(&mut self, host: &mut Host, _: Instant, _: NodeId, frame: Frame) -> Option<Frame> {
+    fn handle_packet(&mut self, host: &mut Host, now: Instant, giver: NodeId, packet: VerifiedPacket) {
+        if packet.timetable().is_none() || host.spared == Some(packet.id()) || self.takes(now, packet.packet()) {
+            return host.forward(giver, packet);
+        }
+        blame_next_link(host, &packet);
+        host.swallow(giver, packet);
+    }
+
+    fn rewrite(&mut self, host: &mut Host, _: Instant, _: Connection, frame: Frame) -> Option<Frame> {
         Some(flatter(host, frame))
     }
 }
@@ -106,9 +125,9 @@ impl Tactic for Censor {
         }
     }
 
-    fn rewrite(&mut self, _: &mut Host, _: Instant, _: NodeId, frame: Frame) -> Option<Frame> {
+    fn rewrite(&mut self, _: &mut Host, _: Instant, _: Connection, frame: Frame) -> Option<Frame> {
         match &frame {
-            Frame::Note { .. } => None,
+            Frame::Note { .. } | Frame::Answer { .. } | Frame::Beacon(_) => None,
             Frame::Flood { packet, .. } if !bears_payload(packet) => None,
             _ => Some(frame),
         }

@@ -6,11 +6,17 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use scree_base::{Instant, Life, NodeId, Signed};
+use scree_mesh::Connection;
 use scree_mesh::account::{Custody, Discard, Discards, Record, Tally};
-use scree_mesh::wire::{Course, Frame, LinkNews, Micros, Note, Outcome, Packet, Report, SealedReport, VerifiedPacket};
+use scree_mesh::wire::{
+    Answer, Beacon, Course, Delivery, Frame, LinkNews, Micros, Note, Outcome, Packet, Report, SealedReport,
+    VerifiedPacket,
+};
 
 use super::Tactic;
+use crate::gang::Flag;
 use crate::host::Host;
+use crate::visit::Visit;
 
 /// Lies ride on real packets, since a note about any other has no way back. This often at most.
 const LIE_INTERVAL: Duration = Duration::from_millis(10);
@@ -30,8 +36,13 @@ impl Tactic for Forge {
 
     fn handle_packet(&mut self, host: &mut Host, now: Instant, giver: NodeId, packet: VerifiedPacket) {
         if self.0.takes_turn(now) {
-            for note in forged_notes(host, &self.0, &packet) {
-                host.inject(giver, &Frame::Note { packet: packet.id(), note });
+            if let Some(visit) = Visit::of(host, &packet) {
+                let frame = forged_timed_frame(host, &visit, &packet);
+                host.send_at(now, visit.giver, frame);
+            } else {
+                for note in forged_notes(host, &self.0, &packet) {
+                    host.inject(giver, &Frame::Note { packet: packet.id(), note });
+                }
             }
             if host.rng.random_ratio(1, FORGED_PACKET_ONE_IN) {
                 forge_packet(host, &packet);
@@ -40,7 +51,7 @@ impl Tactic for Forge {
         host.forward(giver, packet);
     }
 
-    fn rewrite(&mut self, host: &mut Host, _: Instant, _: NodeId, mut frame: Frame) -> Option<Frame> {
+    fn rewrite(&mut self, host: &mut Host, _: Instant, _: Connection, mut frame: Frame) -> Option<Frame> {
         match &mut frame {
             // Nobody signs a trail, so the forger makes up the way that a flood came.
             Frame::Flood { trail, .. } => {
@@ -70,6 +81,30 @@ fn forged_notes(host: &mut Host, liar: &Liar, packet: &VerifiedPacket) -> [Note;
     ]
 }
 
+/// Mostly a timeout in the name of the relays further on. A false delivery or beacon costs the connection.
+fn forged_timed_frame(host: &mut Host, visit: &Visit, packet: &VerifiedPacket) -> Frame {
+    match host.rng.random_range(0..2 * FORGED_PACKET_ONE_IN) {
+        0 => {
+            let delivery = Delivery { packet: packet.id(), sealed: host.random_bytes(120) };
+            Frame::Answer { packet: packet.id(), answer: Answer::Delivered(host.key.sign(delivery)) }
+        }
+        1 => {
+            let (origin, life) = (packet.origin, packet.life);
+            Frame::Beacon(host.key.sign(Beacon {
+                origin,
+                epoch: u64::MAX,
+                life,
+                time_us: u64::MAX,
+                is_exclusive: true,
+            }))
+        }
+        _ => {
+            let false_macs = (visit.here + 2..visit.path.len()).map(|_| host.rng.random()).collect();
+            visit.timeout(host, visit.here, false_macs)
+        }
+    }
+}
+
 /// A packet from far in the future, with a body or a map of the forger's, under the real one's signature or its own.
 fn forge_packet(host: &mut Host, model: &VerifiedPacket) {
     let Some(target) = host.exits(model).pop().or_else(|| host.any_victim()) else { return };
@@ -77,6 +112,7 @@ fn forge_packet(host: &mut Host, model: &VerifiedPacket) {
     header.serial += 1 << 20;
     match &mut header.course {
         Course::Shaped(map) if host.rng.random() => map.goal = host.name(),
+        Course::Timed(timetable) if host.rng.random() => timetable.class = 0,
         _ => body = host.random_bytes(1024),
     }
     header.payload_bytes = 0;
@@ -113,14 +149,16 @@ impl Tactic for Ghost {
     }
 
     fn handle_packet(&mut self, host: &mut Host, now: Instant, giver: NodeId, packet: VerifiedPacket) {
-        if self.0.takes_turn(now) {
+        if let Some(visit) = Visit::of(host, &packet) {
+            time_out_among_healed(host, now, &visit);
+        } else if self.0.takes_turn(now) {
             self.haunt(host, giver, &packet);
         }
         host.forward(giver, packet);
     }
 
     /// A victim's true record is swapped for one that convicts it.
-    fn rewrite(&mut self, host: &mut Host, _: Instant, _: NodeId, mut frame: Frame) -> Option<Frame> {
+    fn rewrite(&mut self, host: &mut Host, _: Instant, _: Connection, mut frame: Frame) -> Option<Frame> {
         if let Frame::Note { note: Note::Record(signed), packet } = &mut frame
             && host.gang.is_healed(signed.unverified().relay)
         {
@@ -129,6 +167,17 @@ impl Tactic for Ghost {
             *signed = host.gang.key(record.relay).sign(record);
         }
         Some(frame)
+    }
+}
+
+/// Blames a link that leaves a healed relay, and has no member at its other end if it can. It has to beat the delivery.
+fn time_out_among_healed(host: &mut Host, now: Instant, visit: &Visit) {
+    let (gang, path) = (&host.gang, &visit.path);
+    let reach = visit.reach(|relay| gang.has(relay, Flag::Stolen));
+    let links = (visit.here..=reach).filter(|&link| gang.is_healed(path[link]) && host.spared != Some(visit.packet));
+    if let Some(link) = links.max_by_key(|&link| (!gang.is_corrupt(path[link + 1]), host.rng.random::<u32>())) {
+        let timeout = visit.timeout(host, link, Vec::new());
+        host.send_at(now, visit.giver, timeout);
     }
 }
 

@@ -6,9 +6,11 @@ mod books;
 mod holes;
 mod impostors;
 mod noise;
+mod timed;
 
 use scree_base::{Instant, NodeId};
 use scree_faults::{Attack, Corruption};
+use scree_mesh::Connection;
 use scree_mesh::account::{Record, Tally};
 use scree_mesh::wire::{Frame, Note, VerifiedPacket};
 
@@ -29,7 +31,7 @@ pub trait Tactic: Send {
     }
 
     /// What goes out in place of a frame of the relay's.
-    fn rewrite(&mut self, _: &mut Host, _now: Instant, _peer: NodeId, frame: Frame) -> Option<Frame> {
+    fn rewrite(&mut self, _: &mut Host, _now: Instant, _to: Connection, frame: Frame) -> Option<Frame> {
         Some(frame)
     }
 
@@ -40,14 +42,18 @@ pub trait Tactic: Send {
     }
 }
 
-/// In the order of the kinds. Those that are aimed at the router have one tactic together, in the place of the first.
+/// In the order of the kinds. Those that are aimed at the router share an adapter for each layer, in the place of the first.
 pub fn choose(corruption: Corruption, host: &mut Host, now: Instant) -> Vec<Box<dyn Tactic>> {
-    let mut strategy = Some(Strategy::new(corruption));
-    let tactic = |attack| match attack {
-        Attack::Squat => None,
-        _ => general(attack, host, now).or_else(|| Some(Box::new(adapter::Adapter::new(strategy.take()?)))),
-    };
-    corruption.attacks().filter_map(tactic).collect()
+    let (mut tactics, mut unplayed) = (Vec::new(), Some(Strategy::new(corruption)));
+    for attack in corruption.attacks().filter(|&attack| attack != Attack::Squat) {
+        if let Some(tactic) = general(attack, host, now) {
+            tactics.push(tactic);
+        } else if let Some(strategy) = unplayed.take() {
+            tactics.push(Box::new(adapter::Adapter::new(strategy)));
+            tactics.push(Box::new(timed::TimedAdapter::new(strategy)));
+        }
+    }
+    tactics
 }
 
 fn general(attack: Attack, host: &mut Host, now: Instant) -> Option<Box<dyn Tactic>> {
@@ -83,4 +89,9 @@ fn own_record<'a>(host: &Host, frame: &'a Frame) -> Option<&'a Record> {
 /// Holds back a record of this relay's that would convict it.
 fn unless_damning(host: &Host, frame: Frame) -> Option<Frame> {
     own_record(host, &frame).is_none_or(|record| record.outgoings().sum::<Tally>() == record.taken).then_some(frame)
+}
+
+/// The same for all copies of a body.
+fn content(packet: &VerifiedPacket) -> u64 {
+    u64::from_le_bytes(*packet.body_hash.first_chunk().expect("a hash has 32 bytes"))
 }

@@ -1,14 +1,16 @@
 //! Attacks that carry the traffic, and add damaged, stale or useless frames to it.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
-use scree_base::{Instant, NodeId};
+use scree_base::{Instant, Life, NodeId, Signed};
 use scree_faults::FRAMING_BYTES;
-use scree_mesh::wire::{Course, Frame, Note, Packet, PacketId, VerifiedPacket};
+use scree_mesh::Connection;
+use scree_mesh::wire::{Answer, Beacon, Course, Frame, Note, Packet, PacketId, VerifiedPacket};
 
 use super::Tactic;
 use crate::host::Host;
@@ -30,13 +32,15 @@ const FLOOD_BURST_BYTES_MAX: usize = 2_000_000;
 pub struct Replay {
     recent: Vec<(NodeId, Frame)>,
     ancient: Vec<(NodeId, Frame)>,
+    /// The first of each life of an endpoint. They are too rare to stay on the tapes.
+    beacons: BTreeMap<Life, Signed<Beacon>>,
     frames_seen: usize,
     next: Instant,
 }
 
 impl Replay {
     pub fn new(now: Instant) -> Replay {
-        Replay { recent: Vec::new(), ancient: Vec::new(), frames_seen: 0, next: now }
+        Replay { recent: Vec::new(), ancient: Vec::new(), beacons: BTreeMap::new(), frames_seen: 0, next: now }
     }
 
     fn play(&mut self, host: &mut Host) {
@@ -49,14 +53,19 @@ impl Replay {
 }
 
 impl Tactic for Replay {
-    fn rewrite(&mut self, host: &mut Host, _: Instant, peer: NodeId, frame: Frame) -> Option<Frame> {
+    fn rewrite(&mut self, host: &mut Host, _: Instant, to: Connection, frame: Frame) -> Option<Frame> {
+        if let Frame::Beacon(beacon) = &frame
+            && self.beacons.len() < TAPE_FRAMES_MAX
+        {
+            self.beacons.entry(beacon.unverified().life).or_insert_with(|| beacon.clone());
+        }
         // The first tape is a ring, and the second a uniform sample of all frames so far.
         let places = [self.frames_seen % TAPE_FRAMES_MAX, host.rng.random_range(0..=self.frames_seen)];
         for (tape, place) in [&mut self.recent, &mut self.ancient].into_iter().zip(places) {
             if tape.len() < TAPE_FRAMES_MAX {
-                tape.push((peer, frame.clone()));
+                tape.push((to.peer, frame.clone()));
             } else if let Some(slot) = tape.get_mut(place) {
-                *slot = (peer, frame.clone());
+                *slot = (to.peer, frame.clone());
             }
         }
         self.frames_seen += 1;
@@ -69,6 +78,11 @@ impl Tactic for Replay {
     fn handle_timeout(&mut self, host: &mut Host, now: Instant) {
         self.next = now + REPLAY_INTERVAL;
         self.play(host);
+        if let Some(beacon) = self.beacons.values().choose(&mut host.rng)
+            && let Some(victim) = host.any_victim()
+        {
+            host.inject(victim, &Frame::Beacon(beacon.clone()));
+        }
     }
 
     fn poll_timeout(&self) -> Option<Instant> {
@@ -82,9 +96,10 @@ pub struct Tamper {
 }
 
 impl Tactic for Tamper {
-    fn rewrite(&mut self, host: &mut Host, _: Instant, _: NodeId, mut frame: Frame) -> Option<Frame> {
+    fn rewrite(&mut self, host: &mut Host, _: Instant, _: Connection, mut frame: Frame) -> Option<Frame> {
         let is_cargo = matches!(frame, Frame::Offer { .. } | Frame::Flood { .. } | Frame::Note { .. });
-        if !is_cargo || !host.rng.random_ratio(1, self.one_in) {
+        let is_timed = matches!(frame, Frame::Answer { .. } | Frame::Beacon(_));
+        if !(is_cargo || is_timed) || !host.rng.random_ratio(1, self.one_in) {
             return Some(frame);
         }
         match &mut frame {
@@ -97,6 +112,8 @@ impl Tactic for Tamper {
                 }
             }
             Frame::Note { note, .. } => *note = flip_within(host, note),
+            Frame::Answer { answer, .. } => *answer = flip_within(host, answer),
+            Frame::Beacon(beacon) => *beacon = flip_within(host, beacon),
             _ => {}
         }
         Some(frame)
@@ -137,8 +154,24 @@ impl Flood {
             (lot, _) if takes_notes && (lot < 4 || !takes_pings) => (victim, stray),
             _ => (victim, Frame::Ping),
         };
-        host.inject(peer, &frame);
-        frame.encode().head.len() + FRAMING_BYTES
+        inject_counted(host, peer, &frame)
+    }
+
+    /// What the guarantee layer has to answer: a timeout for no packet, a stale beacon, or a packet that it has had.
+    fn send_timed(&mut self, host: &mut Host, victim: NodeId, stale: &Signed<Beacon>) -> usize {
+        let leads_to_victim = |packet: &&Packet| {
+            let stops = packet.header.unverified().timetable().map_or(&[][..], |timetable| &timetable.stops);
+            stops.windows(2).any(|hop| [hop[0].node, hop[1].node] == [host.name(), victim])
+        };
+        let repeat = self.latest.as_ref().map(|(.., packet)| packet).filter(leads_to_victim);
+        let junk = Answer::Timeout(vec![host.rng.random(); 25]);
+        let junk = Frame::Answer { packet: PacketId(host.rng.random()), answer: junk };
+        let frame = match (host.rng.random_range(0..4), repeat) {
+            (0, Some(packet)) => Frame::Offer { giver_life: host.slide().ledger.life(), packet: packet.clone() },
+            (..2, _) if host.way_for(victim, &junk).is_some() => junk,
+            _ => Frame::Beacon(stale.clone()),
+        };
+        inject_counted(host, victim, &frame)
     }
 
     /// Either of these ends the connection, and so costs the victim a new handshake too.
@@ -171,8 +204,15 @@ impl Tactic for Flood {
         }
         let Some(victim) = host.any_victim() else { return };
         let (budget_bytes, mut sent_bytes) = ((self.bytes_per_s * FLOOD_INTERVAL.as_secs_f64()) as usize, 0);
+        let forwarder = &host.slide().forwarder;
+        let newest = forwarder.newest_beacon(NodeId::SENDER).copied().filter(|_| forwarder.is_exclusive(now));
+        // Nobody checks the signature of a beacon that is out of date.
+        let stale = newest.map(|newest| Signed::from_parts(Beacon { time_us: 0, ..newest }, host.rng.random()));
         while sent_bytes < budget_bytes.min(FLOOD_BURST_BYTES_MAX) {
-            sent_bytes += self.send_one(host, victim);
+            sent_bytes += match &stale {
+                Some(stale) => self.send_timed(host, victim, stale),
+                None => self.send_one(host, victim),
+            };
         }
         if host.rng.random_ratio(1, PROVOKE_ONE_IN) {
             self.provoke(host, victim);
@@ -182,4 +222,11 @@ impl Tactic for Flood {
     fn poll_timeout(&self) -> Option<Instant> {
         Some(self.next)
     }
+}
+
+/// Returns how many bytes it takes on the link.
+fn inject_counted(host: &mut Host, peer: NodeId, frame: &Frame) -> usize {
+    host.inject(peer, frame);
+    let transmit = frame.encode();
+    transmit.head.len() + transmit.body.len() + FRAMING_BYTES
 }

@@ -7,7 +7,7 @@ use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Error, Result};
 use clap::Args;
 use scree_faults::{Fault, Unsynced, Workload};
 use scree_sim::{Costs, Decisions, Ends, Figures, Options, Simulation};
@@ -34,6 +34,9 @@ pub struct Run {
     /// The ports' settings as JSON, such as '{"ground":"flat"}'
     #[arg(long)]
     settings: Option<String>,
+    /// What every corrupt relay does, in place of the workload's kinds, as JSON such as '{"kind":"stair+ration"}'
+    #[arg(long)]
+    attack: Option<String>,
     /// How long to wait for the last messages, with the faults still in force
     #[arg(long, default_value_t = 10.0)]
     drain_s: f64,
@@ -105,6 +108,9 @@ impl Run {
         load.warmup_s = load.warmup_s.min(load.seconds / 2.0);
         if let Some(rate) = self.rate {
             load.rate = vec![(0.0, rate)];
+        }
+        if let Some(attack) = &self.attack {
+            workload.replace_attacks(serde_json::from_str(attack).context("bad --attack")?).map_err(Error::msg)?;
         }
         Ok(workload)
     }
