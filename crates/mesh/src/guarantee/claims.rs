@@ -8,8 +8,8 @@ use super::tuning::PIECE_BYTES;
 
 /// The data that the far end has room for and has not acknowledged.
 pub trait Backlog {
-    /// The oldest that is not on its way. It is from now on.
-    fn take_unsent(&mut self, bytes_max: usize) -> Option<Range<u64>>;
+    /// The oldest that is not on its way. It is from now on. Without `resends`, only what was never sent.
+    fn take_unsent(&mut self, bytes_max: usize, resends: bool) -> Option<Range<u64>>;
     /// What is unacknowledged of this is no longer on its way.
     fn put_back(&mut self, range: Range<u64>);
     /// The first within `range`, whether on its way or not.
@@ -33,8 +33,12 @@ impl Claims {
         backlog: &mut impl Backlog,
         (class, packet): (u8, u64),
         bytes_max: usize,
+        resends_first: bool,
     ) -> Vec<Range<u64>> {
-        let pieces = fill(bytes_max, |room| backlog.take_unsent(room).or_else(|| self.take_over(backlog, class, room)));
+        let pieces = fill(bytes_max, |room| {
+            let unsent = backlog.take_unsent(room, resends_first).or_else(|| backlog.take_unsent(room, true));
+            unsent.or_else(|| self.take_over(backlog, class, room))
+        });
         self.held.insert((Reverse(class), packet), pieces.iter().cloned().collect());
         pieces
     }

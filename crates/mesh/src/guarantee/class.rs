@@ -1,5 +1,6 @@
 //! One rung of the ladder: a fixed rate, and the flows that fill it.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use scree_base::Instant;
@@ -23,12 +24,22 @@ pub struct Class {
     pub strikes: Strikes,
     pub calendar: Calendar,
     /// Flows whose last packet was delivered, the latest last.
-    pub ready: Vec<Flow>,
-    /// Bookings on several paths can push each other ever later, and those on one path cannot. So once a timetable
-    /// would be too long, all flows keep to its path until the class has another failure.
-    pub pinned: Option<Path>,
+    pub ready: VecDeque<Flow>,
+    /// How long it has waited for room in its calendar since its last failure.
+    blocked: Duration,
+    /// Bookings on several paths can push each other ever later, and those on one path cannot. So a class that has been
+    /// blocked for a whole timetable keeps all its flows to one path, until its next failure.
+    pinned: Option<Path>,
     /// The path that has last carried a run of full packets.
-    pub hint: Option<Path>,
+    pub hint: Option<Hint>,
+}
+
+/// A path that is worth trying again.
+#[derive(Clone, Debug)]
+pub struct Hint {
+    pub path: Path,
+    /// Since it last worked. The more there are, the less often it is tried.
+    pub failures: u32,
 }
 
 /// A path that carries one packet at a time, until one fails.
@@ -43,7 +54,7 @@ pub struct Flow {
 impl Class {
     /// The last is cut short to fit the line.
     pub fn all(line_rate: f64, strikes: &Strikes) -> Vec<Class> {
-        let top = (LINE_SHARE * line_rate).max(RATE_MIN);
+        let top = (LINE_SHARE * line_rate / FILL).max(RATE_MIN);
         let totals =
             std::iter::successors(Some(RATE_MIN), |&total| (total < top).then_some(top.min(total * RATE_RATIO)));
         let mut below = 0.0;
@@ -54,7 +65,8 @@ impl Class {
             send_at: Instant::START,
             strikes: strikes.clone(),
             calendar: Calendar::default(),
-            ready: Vec::new(),
+            ready: VecDeque::new(),
+            blocked: Duration::ZERO,
             pinned: None,
             hint: None,
         };
@@ -92,13 +104,45 @@ impl Class {
         by_rate.max(DATA_PER_OVERHEAD * overhead_bytes(path)).min(DATA_BYTES_MAX)
     }
 
+    /// The latest whose path is still open.
+    pub fn ready_flow(&mut self) -> Option<Flow> {
+        std::iter::from_fn(|| self.ready.pop_back()).find(|flow| self.strikes.is_open(&flow.path))
+    }
+
+    pub fn pinned_path(&mut self) -> Option<Path> {
+        self.pinned.take_if(|path| !self.strikes.is_open(path));
+        self.pinned.clone()
+    }
+
+    /// The flow's timetable would have been too long, and the class now waits for `pause`.
+    pub fn handle_blocked(&mut self, flow: Flow, pause: Duration) {
+        self.blocked += pause;
+        if self.blocked > self.timetable_max() {
+            self.pinned.get_or_insert(flow.path.clone());
+        }
+        if flow.proven_bytes.is_some() {
+            self.ready.push_front(flow);
+        }
+    }
+
+    pub fn handle_failed(&mut self, path: &Path) {
+        self.hint.iter_mut().for_each(|hint| hint.handle_failed(path));
+        (self.blocked, self.pinned) = (Duration::ZERO, None);
+    }
+
     pub fn handle_delivered(&mut self, mut flow: Flow, room_bytes: usize) {
         flow.proven_bytes = flow.proven_bytes.max(Some(room_bytes));
         flow.full_packets = flow.full_packets.saturating_add((room_bytes >= self.full_bytes(&flow.path)).into());
         if flow.is_veteran() {
-            self.hint = Some(flow.path.clone());
+            self.hint = Some(Hint { path: flow.path.clone(), failures: 0 });
         }
-        self.ready.push(flow);
+        self.ready.push_back(flow);
+    }
+}
+
+impl Hint {
+    pub fn handle_failed(&mut self, path: &Path) {
+        self.failures = self.failures.saturating_add((self.path == *path).into());
     }
 }
 

@@ -1,4 +1,4 @@
-//! A priority queue for each of a node's connections.
+//! A priority queue of packets for each neighbour, and one of answers.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -12,14 +12,24 @@ use crate::{Connection, Output, Side, Transmit};
 
 /// Sends the lowest class whose booked time has come. If there is none, it sends what is early or late, so that a
 /// packet which meets no queue runs ahead of its timetable.
+///
+/// A frame is kept until it is confirmed or withdrawn, and goes again if its connection is replaced.
 #[derive(Debug, Default)]
 pub struct Exits {
     open: BTreeSet<Connection>,
-    /// Only those that have been used since they opened, or are being dialled.
-    exits: BTreeMap<Connection, Exit>,
-    queued_bytes: usize,
+    /// Only those that have been used.
+    exits: BTreeMap<Way, Exit>,
+    held_bytes: usize,
     check_at: Option<Instant>,
     outputs: VecDeque<Output>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Way {
+    /// Packets go over the connection that we dialled.
+    On(NodeId),
+    /// Answers go over the call that has last brought a packet, or else the newest.
+    Back(NodeId),
 }
 
 /// A place in a queue. The fields are in order of precedence.
@@ -34,8 +44,10 @@ pub struct Slot {
 
 #[derive(Debug, Default)]
 struct Exit {
-    queue: BTreeMap<Slot, Transmit>,
-    window: Window,
+    connection: Option<Connection>,
+    waiting: BTreeMap<Slot, Transmit>,
+    unconfirmed: BTreeMap<Slot, Transmit>,
+    window: Window<Slot>,
     keep_again_at: Instant,
 }
 
@@ -43,12 +55,19 @@ impl Exits {
     pub fn handle_connection(&mut self, now: Instant, connection: Connection, is_open: bool) {
         self.outputs.retain(|output| !matches!(output, Output::Send(to, _) | Output::Close(to) if *to == connection));
         _ = if is_open { self.open.insert(connection) } else { self.open.remove(&connection) };
-        let Some(exit) = self.exits.remove(&connection) else { return };
-        if connection.side == Side::Dialled && !exit.queue.is_empty() {
-            self.exits.insert(connection, Exit { queue: exit.queue, ..Exit::default() });
+        if let Some(exit) = self.exits.get_mut(&way(connection)) {
+            if exit.connection == Some(connection) {
+                exit.connect(None);
+            }
             self.check_at = Some(now);
-        } else {
-            self.queued_bytes -= exit.queue.values().map(length).sum::<usize>();
+        }
+    }
+
+    /// A packet has come on this call.
+    pub fn answer_on(&mut self, call: Connection) {
+        let exit = self.exits.entry(way(call)).or_default();
+        if exit.connection != Some(call) && self.open.contains(&call) {
+            exit.connect(Some(call));
         }
     }
 
@@ -56,35 +75,39 @@ impl Exits {
         self.open.contains(&connection)
     }
 
-    pub fn queued_bytes(&self) -> usize {
-        self.queued_bytes
+    pub fn held_bytes(&self) -> usize {
+        self.held_bytes
     }
 
-    /// A frame for a call that has ended is dropped.
-    pub fn push(&mut self, now: Instant, to: Connection, slot: Slot, frame: Transmit) {
-        if !self.is_open(to) && to.side != Side::Dialled {
-            return;
+    pub fn push(&mut self, now: Instant, way: Way, slot: Slot, frame: Transmit) {
+        self.held_bytes += length(&frame);
+        let waiting = &mut self.exits.entry(way).or_default().waiting;
+        waiting.insert(slot, frame);
+        if waiting.len() == 1 {
+            self.dial_if_closed(way);
         }
-        if !self.is_open(to) && !self.exits.contains_key(&to) {
-            self.dial(to.peer);
-        }
-        self.queued_bytes += length(&frame);
-        self.exits.entry(to).or_default().queue.insert(slot, frame);
         self.check_at.get_or_insert(now + REDIAL_INTERVAL);
-        self.write(now, to);
+        self.write(now, way);
     }
 
-    /// Returns whether the frame was still waiting.
-    pub fn withdraw(&mut self, to: Connection, slot: Slot) -> bool {
-        let frame = self.exits.get_mut(&to).and_then(|exit| exit.queue.remove(&slot));
-        frame.inspect(|frame| self.queued_bytes -= length(frame)).is_some()
+    pub fn is_waiting(&self, way: Way, slot: Slot) -> bool {
+        self.exits.get(&way).is_some_and(|exit| exit.waiting.contains_key(&slot))
+    }
+
+    pub fn withdraw(&mut self, way: Way, slot: Slot) {
+        let remove = |exit: &mut Exit| exit.waiting.remove(&slot).or_else(|| exit.unconfirmed.remove(&slot));
+        self.held_bytes -= self.exits.get_mut(&way).and_then(remove).as_ref().map_or(0, length);
     }
 
     /// Returns false if no such confirmation was due.
     pub fn handle_confirmed(&mut self, now: Instant, from: Connection, packet: PacketId) -> bool {
-        let was_due = self.exits.get_mut(&from).is_some_and(|exit| exit.window.handle_confirmed(now, packet));
-        self.write(now, from);
-        was_due
+        let Some(exit) = self.exits.get_mut(&way(from)).filter(|exit| exit.connection == Some(from)) else {
+            return false;
+        };
+        let Some(slot) = exit.window.handle_confirmed(now, |slot| slot.packet == packet) else { return false };
+        self.held_bytes -= exit.unconfirmed.remove(&slot).as_ref().map_or(0, length);
+        self.write(now, way(from));
+        true
     }
 
     /// For the few small frames that go ahead of all classes.
@@ -92,25 +115,25 @@ impl Exits {
         self.outputs.push_back(Output::Send(to, frame));
     }
 
-    pub fn dial(&mut self, peer: NodeId) {
-        self.outputs.push_back(Output::Dial(peer));
+    pub fn dial_if_closed(&mut self, way: Way) {
+        if let Way::On(peer) = way
+            && !self.is_open(Connection::dialled(peer))
+        {
+            self.outputs.push_back(Output::Dial(peer));
+        }
     }
 
     pub fn handle_timeout(&mut self, now: Instant) {
         if self.check_at.take_if(|at| *at <= now).is_none() {
             return;
         }
-        self.exits.retain(|connection, exit| self.open.contains(connection) || !exit.queue.is_empty());
-        let busy = self.exits.iter().filter(|(_, exit)| !exit.queue.is_empty() || !exit.window.is_empty());
-        for (connection, is_stuck) in busy.map(|(&to, exit)| (to, exit.window.is_stuck(now))).collect::<Vec<_>>() {
+        let busy = self.exits.iter().filter(|(_, exit)| !exit.waiting.is_empty() || !exit.window.is_empty());
+        let stuck = |(&way, exit): (&Way, &Exit)| (way, exit.connection.filter(|_| exit.window.is_stuck(now)));
+        for (way, stuck) in busy.map(stuck).collect::<Vec<_>>() {
             self.check_at = Some(now + REDIAL_INTERVAL);
-            if !self.is_open(connection) {
-                self.dial(connection.peer);
-            } else if is_stuck {
-                self.outputs.push_back(Output::Close(connection));
-            } else {
-                self.write(now, connection);
-            }
+            self.dial_if_closed(way);
+            self.write(now, way);
+            self.outputs.extend(stuck.map(Output::Close));
         }
     }
 
@@ -122,33 +145,46 @@ impl Exits {
         self.outputs.pop_front()
     }
 
-    fn write(&mut self, now: Instant, to: Connection) {
-        let Some(exit) = self.exits.get_mut(&to).filter(|_| self.open.contains(&to)) else { return };
-        while exit.window.has_room()
-            && let Some((slot, frame)) = exit.next_slot(now).and_then(|slot| exit.queue.remove_entry(&slot))
+    fn write(&mut self, now: Instant, way: Way) {
+        let Some(exit) = self.exits.get_mut(&way) else { return };
+        exit.connection = exit.connection.or_else(|| match way {
+            Way::On(peer) => self.open.get(&Connection::dialled(peer)).copied(),
+            Way::Back(peer) => self.open.range(Connection::calls(peer)).next_back().copied(),
+        });
+        while let Some(to) = exit.connection.filter(|_| exit.window.has_room())
+            && let Some((slot, frame)) = exit.next_slot(now).and_then(|slot| exit.waiting.remove_entry(&slot))
         {
-            if now >= exit.keep_again_at {
+            if now >= exit.keep_again_at && to.side == Side::Dialled {
                 exit.keep_again_at = now + KEEP_TIME / 3;
                 self.outputs.push_back(Output::Keep(to));
             }
-            self.queued_bytes -= length(&frame);
-            exit.window.handle_sent(now, slot.packet, length(&frame));
+            exit.window.handle_sent(now, slot, length(&frame));
+            exit.unconfirmed.insert(slot, frame.clone());
             self.outputs.push_back(Output::Send(to, frame));
         }
     }
 }
 
 impl Exit {
+    fn connect(&mut self, connection: Option<Connection>) {
+        self.waiting.append(&mut self.unconfirmed);
+        (self.connection, self.window, self.keep_again_at) = (connection, Window::default(), Instant::START);
+    }
+
     fn next_slot(&self, now: Instant) -> Option<Slot> {
         let first_of_next_class = |slot: &Slot| {
             let class = slot.class.checked_add(1)?;
             let least = Slot { class, is_late: false, booked_at: Instant::START, packet: PacketId(0) };
-            self.queue.range(least..).next().map(|(&next, _)| next)
+            self.waiting.range(least..).next().map(|(&next, _)| next)
         };
-        let first = *self.queue.first_key_value()?.0;
+        let first = *self.waiting.first_key_value()?.0;
         let mut heads = std::iter::successors(Some(first), first_of_next_class);
         heads.find(|slot| !slot.is_late && slot.booked_at <= now).or(Some(first))
     }
+}
+
+fn way(connection: Connection) -> Way {
+    if connection.side == Side::Dialled { Way::On(connection.peer) } else { Way::Back(connection.peer) }
 }
 
 fn length(frame: &Transmit) -> usize {

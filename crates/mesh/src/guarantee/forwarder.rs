@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use scree_base::{Charter, Instant, NodeId, Signable, Signed, Verified};
 
 use super::clock::Clock;
-use super::exits::{Exits, Slot};
+use super::exits::{Exits, Slot, Way};
 use super::tuning::{BEACON_DIALS_MAX, HELD_BYTES_MAX, SLACK, TRANSIT_BYTES};
 use crate::account::{Discard, Ledger};
 use crate::limits::DELIVERY_BYTES_MAX;
@@ -42,7 +42,7 @@ struct Transit {
     origin: NodeId,
     class: u8,
     /// `None` at the origin.
-    giver: Option<Connection>,
+    giver: Option<NodeId>,
     /// `None` at the far end.
     taker: Option<NodeId>,
     /// Only a relay has one.
@@ -51,7 +51,7 @@ struct Transit {
     /// Its lateness may be the cause of a timeout, so this node blames nobody. Its giver then blames the link between.
     is_late: bool,
     /// The packet or its answer, which may have left since.
-    queued: Option<(Connection, Slot)>,
+    queued: Option<(Way, Slot)>,
     answered: Answered,
     timer: Instant,
     answer_at: Instant,
@@ -120,7 +120,7 @@ impl Forwarder {
             if self.exits.is_open(Connection::dialled(peer)) {
                 self.exits.send_now(Connection::dialled(peer), frame.clone());
             } else if charter.neighbours.len() <= BEACON_DIALS_MAX {
-                self.exits.dial(peer);
+                self.exits.dial_if_closed(Way::On(peer));
             }
         }
         Ok(())
@@ -155,9 +155,10 @@ impl Forwarder {
         };
         if let Some(taker) = transit.taker.filter(|&taker| custodian.charter.is_neighbour(taker)) {
             let offer = Frame::Offer { giver_life: custodian.ledger.life(), packet: packet.packet().clone() };
-            transit.queued = Some((Connection::dialled(taker), slot));
-            self.exits.push(now, Connection::dialled(taker), slot, offer.encode());
+            transit.queued = Some((Way::On(taker), slot));
+            self.exits.push(now, Way::On(taker), slot, offer.encode());
         }
+        giver.into_iter().for_each(|call| self.exits.answer_on(call));
         self.unbooked.extend(is_relay.then_some(id));
         self.by_class.insert((transit.class, id));
         self.timers.insert((transit.timer, id));
@@ -221,9 +222,11 @@ impl Forwarder {
                 self.forget(custodian, packet);
                 continue;
             }
-            let waiting = transit.queued.take_if(|_| transit.answered == Answered::No);
+            let stuck = transit
+                .queued
+                .take_if(|&mut (way, slot)| matches!(way, Way::On(_)) && self.exits.is_waiting(way, slot));
             let is_hopeless =
-                waiting.is_some_and(|(to, slot)| self.exits.withdraw(to, slot)) || now >= transit.answer_at;
+                stuck.inspect(|&(way, slot)| self.exits.withdraw(way, slot)).is_some() || now >= transit.answer_at;
             transit.timer = if is_hopeless { transit.ends_at } else { transit.answer_at };
             self.timers.insert((transit.timer, packet));
             if is_hopeless && !transit.is_late && transit.taker.is_some() {
@@ -267,7 +270,7 @@ impl Forwarder {
         let transit = Transit {
             origin: packet.origin,
             class: timetable.class,
-            giver,
+            giver: giver.map(|call| call.peer),
             taker: next.map(|stop| stop.node),
             key,
             relays_beyond: timetable.stops.len().saturating_sub(position + 2) as u16,
@@ -290,7 +293,8 @@ impl Forwarder {
 
     /// What comes late still goes on, if it is from further along the path than what has gone.
     fn answer(&mut self, now: Instant, packet: PacketId, answer: Answer) {
-        let kind = if let Answer::Timeout(chain) = &answer { Answered::Timeout(chain.len()) } else { Answered::Delivered };
+        let kind =
+            if let Answer::Timeout(chain) = &answer { Answered::Timeout(chain.len()) } else { Answered::Delivered };
         let Some(transit) = self.transits.get_mut(&packet).filter(|transit| kind > transit.answered) else { return };
         let is_owed = std::mem::replace(&mut transit.answered, kind) == Answered::No && !transit.is_late;
         if let Some((to, slot)) = transit.queued.take() {
@@ -299,12 +303,12 @@ impl Forwarder {
         let Some(giver) = transit.giver else { return self.answers.push_back((packet, answer)) };
         let is_late = !is_owed && now > transit.answer_at;
         let slot = Slot { class: transit.class, is_late, booked_at: transit.answer_at, packet };
-        transit.queued = Some((giver, slot));
-        self.exits.push(now, giver, slot, Frame::Answer { packet, answer }.encode());
+        transit.queued = Some((Way::Back(giver), slot));
+        self.exits.push(now, Way::Back(giver), slot, Frame::Answer { packet, answer }.encode());
     }
 
     fn keep_within_budget(&mut self, custodian: &mut Custodian) {
-        while self.transits.len() * TRANSIT_BYTES + self.exits.queued_bytes() > HELD_BYTES_MAX
+        while self.transits.len() * TRANSIT_BYTES + self.exits.held_bytes() > HELD_BYTES_MAX
             && let Some(&(_, packet)) = self.by_class.last()
         {
             self.forget(custodian, packet);

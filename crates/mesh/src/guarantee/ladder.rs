@@ -8,12 +8,14 @@ use rand::Rng;
 use scree_base::{Instant, NodeId, Topology};
 
 use super::claims::{self, Backlog, Claims};
-use super::class::{Class, Flow, overhead_bytes};
+use super::class::{Class, Flow, Hint, overhead_bytes};
 use super::clock::micros;
 use super::graph::{Graph, Hop, Path};
 use super::search::Search;
 use super::strikes::{Strikes, allowance};
-use super::tuning::{CATCH_UP, COST_BYTES_MIN, DATA_BYTES_FIRST, MBIT_S, PACKETS_PER_S, STOP_BYTES};
+use super::tuning::{
+    CATCH_UP, COST_BYTES_MIN, DATA_BYTES_FIRST, HINT_SHARE, MBIT_S, NOVICE_RESEND_SHARE, PACKETS_PER_S, STOP_BYTES,
+};
 use crate::trace::{self, Decision};
 use crate::wire::{PacketId, Stop, Timetable};
 
@@ -29,7 +31,7 @@ pub struct Ladder {
     deadlines: BTreeSet<(Instant, PacketId)>,
     packets: u64,
     /// The fast router's.
-    hint: Option<Path>,
+    hint: Option<Hint>,
 }
 
 /// The next packet, for the port to seal and sign.
@@ -79,12 +81,12 @@ impl Ladder {
 
     /// Suggests the path by these relays. The proof holds for any hints.
     pub fn hint(&mut self, relays: &[NodeId]) {
-        self.hint = self.graph.path(relays).map(Path::from);
+        self.hint = self.graph.path(relays).map(|path| Hint { path: path.into(), failures: 0 });
     }
 
     /// The relays of the paths that have worked, the lowest class's first.
     pub fn hints(&self) -> impl Iterator<Item = Vec<NodeId>> {
-        self.classes.iter().filter_map(|class| Some(relays(class.hint.as_ref()?).collect()))
+        self.classes.iter().filter_map(|class| Some(relays(&class.hint.as_ref()?.path).collect()))
     }
 
     pub fn highest_ceiling(&self) -> Duration {
@@ -175,7 +177,8 @@ impl Ladder {
         let (link, count) = (path[blamed].link, flight.strikes[blamed]);
         let classes = &mut self.classes[flight.class.into()..];
         classes.iter_mut().for_each(|class| class.strikes.strike(link, count));
-        classes[0].pinned = None;
+        classes[0].handle_failed(path);
+        self.hint.iter_mut().for_each(|hint| hint.handle_failed(path));
         self.search.handle_failure(now, link, flight.sent_at);
         trace::note(|| Decision::Strike {
             link: [path[..blamed].last().map_or(self.graph.origin, |hop| hop.to), path[blamed].to],
@@ -187,10 +190,8 @@ impl Ladder {
     }
 
     fn plan(&mut self, now: Instant, index: usize, backlog: &mut impl Backlog, rng: &mut impl Rng) -> Option<Plan> {
-        let mut flow = self.ready_flow(index).or_else(|| self.new_flow(now, index, rng))?;
-        let Class { pinned, strikes, .. } = &mut self.classes[index];
-        pinned.take_if(|path| !strikes.is_open(path));
-        flow.path = pinned.clone().unwrap_or(flow.path);
+        let mut flow = self.classes[index].ready_flow().or_else(|| self.new_flow(now, index, rng))?;
+        flow.path = self.classes[index].pinned_path().unwrap_or(flow.path);
         let (class, number) = (index as u8, self.packets);
         self.packets += 1;
 
@@ -201,7 +202,9 @@ impl Ladder {
         let mut room_bytes = flow.next_bytes().clamp(least_bytes, full_bytes);
         let mut pieces = Vec::new();
         if flow.proven_bytes.is_some() {
-            pieces = self.claims.claim(backlog, (class, number), room_bytes);
+            // What has failed once is holding up the stream, and is mostly left to paths that have proved themselves.
+            let resends = flow.is_veteran() || rng.random_bool(NOVICE_RESEND_SHARE);
+            pieces = self.claims.claim(backlog, (class, number), room_bytes, resends);
             room_bytes = if pieces.is_empty() { DATA_BYTES_FIRST } else { room_bytes };
         }
         if pieces.is_empty() {
@@ -212,8 +215,7 @@ impl Ladder {
 
         let Some((strikes, stops)) = self.book(now, index, &flow.path, cost_bytes) else {
             self.claims.release(backlog, (class, number));
-            self.classes[index].pinned = Some(flow.path.clone());
-            self.classes[index].ready.extend(flow.proven_bytes.is_some().then_some(flow));
+            self.classes[index].handle_blocked(flow, CATCH_UP);
             return None;
         };
         let deadline = now + Duration::from_millis(stops[0].back_ms.into());
@@ -240,17 +242,13 @@ impl Ladder {
         Some(Plan { timetable: Timetable { class, sent_us: micros(now), stops }, flight })
     }
 
-    fn ready_flow(&mut self, index: usize) -> Option<Flow> {
-        let Class { ready, strikes, .. } = &mut self.classes[index];
-        std::iter::from_fn(|| ready.pop()).find(|flow| strikes.is_open(&flow.path))
-    }
-
     /// Any open path will do for the proof. The rest is here to find a good one soon.
     fn new_flow(&mut self, now: Instant, index: usize, rng: &mut impl Rng) -> Option<Flow> {
-        let other = rng.random_range(0..=self.classes.len());
-        let source = [Some(index), Some(index), index.checked_sub(1), Some(other)][rng.random_range(0..4)];
-        let hint = source.and_then(|source| self.classes.get(source).map_or(&self.hint, |class| &class.hint).clone());
-        if let Some(hint) = hint.filter(|_| rng.random_ratio(2, 3)) {
+        // Its own hint or that of the class below, or else that of any class or of the fast router.
+        let source = [index, index.saturating_sub(1), rng.random_range(0..=self.classes.len())][rng.random_range(0..3)];
+        let hint = self.classes.get(source).map_or(&self.hint, |class| &class.hint).as_ref();
+        let hint = hint.filter(|hint| rng.random_bool(HINT_SHARE / (1.0 + f64::from(hint.failures))));
+        if let Some(hint) = hint.map(|hint| hint.path.clone()) {
             self.classes[index].strikes.pardon(&hint);
             if self.classes[index].strikes.is_open(&hint) {
                 return Some(Flow::new(hint));

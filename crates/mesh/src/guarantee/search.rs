@@ -60,7 +60,8 @@ impl Search {
             let onward = graph.hops_from(node).iter().filter(|hop| hop.to != graph.origin && hop.to != behind);
             let costs: Vec<_> = onward.map(|hop| (*hop, cost(hop))).collect();
             let least = costs.iter().map(|&(_, cost)| cost).min()?;
-            let &(hop, _) = costs.choose_weighted(rng, |&(_, cost)| (-((cost - least) as f32) / *DETOUR_COST).exp()).ok()?;
+            let &(hop, _) =
+                costs.choose_weighted(rng, |&(_, cost)| (-((cost - least) as f32) / *DETOUR_COST).exp()).ok()?;
             node = hop.to;
             match path.iter().position(|earlier| earlier.to == node) {
                 Some(first_visit) => path.truncate(first_visit + 1),

@@ -4,11 +4,10 @@ use std::time::Duration;
 
 use scree_base::Instant;
 
-use super::tuning::CLASSES_PER_REFRESH;
 use super::graph::{Graph, Hop, Link, Path};
+use super::tuning::CLASSES_PER_REFRESH;
 use super::tuning::{
-    ALLOWANCE_MIN, ALLOWANCE_RATIO, CEILING_LIFE, CEILING_MAX, CEILING_MIN, REFRESH_PER_LINK,
-    STRIKES_PER_PARDON,
+    ALLOWANCE_MIN, ALLOWANCE_RATIO, CEILING_LIFE, CEILING_MAX, CEILING_MIN, REFRESH_PER_LINK, STRIKES_PER_PARDON,
 };
 
 /// A strike multiplies the time that a link is allowed. A path is *open* while its allowances add up to no more than

@@ -22,12 +22,12 @@ pub const RATE_RATIO: f64 = 4.0 / 3.0;
 pub const LINE_RATE: f64 = 1000.0 * MBIT_S;
 /// The ladder ends at this share of the line, which leaves room for TCP's headers or QUIC's parity.
 pub const LINE_SHARE: f64 = 0.82;
-/// A class sends at this share of the rate that it books, so that its timetables get shorter again.
-pub const FILL: f64 = 0.97;
+/// A class sends at this share of the rate that it books, so that bookings seldom wait long for each other.
+pub const FILL: f64 = 0.85;
 /// Of all classes together, until packets are at their largest. It bounds the signatures that the mesh has to check.
 pub const PACKETS_PER_S: f64 = 2000.0;
 /// The classes within this rate always send. It is the speed of a search that has found nothing.
-pub const SEARCH_RATE: f64 = PACKETS_PER_S * COST_BYTES_MIN as f64;
+pub const SEARCH_RATE: f64 = PACKETS_PER_S * COST_BYTES_MIN as f64 / FILL;
 /// An acknowledged packet earns its class, and the next, this much sending time for each second that it took itself.
 pub const EARNING: f64 = 1.25;
 /// An origin that is woken late makes up for this much.
@@ -54,15 +54,15 @@ pub const PIECE_BYTES: usize = 12;
 
 /// The time allowed for crossing a link without strikes, one way.
 pub const ALLOWANCE_MIN: Duration = ms(20);
-/// Each strike multiplies that, so a path with a strike is as long as one with five more links.
-pub const ALLOWANCE_RATIO: u32 = 6;
+/// Each strike multiplies that.
+pub const ALLOWANCE_RATIO: u32 = 3;
 /// A timetable starts this long after its packet does, and ends this long after its answer is due. That covers a dial or
 /// a stall of TCP anywhere on the way, with no strike.
 pub const SLACK: Duration = ms(300);
 /// A class uses no path whose allowances add up to more than its *ceiling*. That bounds how long a slow path can hold
 /// the oldest data.
-pub const CEILING_MIN: Duration = ms(1300);
-pub const CEILING_MAX: Duration = ms(20_800);
+pub const CEILING_MIN: Duration = ms(1500);
+pub const CEILING_MAX: Duration = ms(21_000);
 /// A class that runs out of paths doubles its ceiling, once it has had it for this many times its length.
 pub const CEILING_LIFE: u32 = 200;
 /// A timetable takes at most this many ceilings: there, back, and one for waiting behind other bookings.
@@ -75,12 +75,18 @@ pub const CLASSES_PER_REFRESH: u32 = 8;
 pub const STRIKES_PER_PARDON: u32 = 4;
 /// A flow that has delivered this many full packets in a row makes its path a hint for other flows.
 pub const HINT_PACKETS: u32 = 3;
+/// At most this share of new flows follow a hint. The others search.
+pub const HINT_SHARE: f64 = 0.75;
+/// A flow that has not made a hint takes data that has failed before only this often, so that some does go again if no flow gets further.
+pub const NOVICE_RESEND_SHARE: f64 = 0.125;
 /// All that the ladder has learnt is dropped after this much sending, then twice as much, and so on.
 pub const MEMORY_MIN: Duration = s(3600);
 
 // The search, in its own unit of cost.
 
-fn knob<T: std::str::FromStr>(name: &str, default: T) -> T { std::env::var(name).ok().and_then(|v| v.parse().ok()).unwrap_or(default) }
+fn knob<T: std::str::FromStr>(name: &str, default: T) -> T {
+    std::env::var(name).ok().and_then(|v| v.parse().ok()).unwrap_or(default)
+}
 pub const HOP_COST: u64 = 10;
 /// A link that has failed is as dear as this many more.
 pub static FAILURE_COST: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| knob("FC", 100));
@@ -129,7 +135,8 @@ pub const PERIODS_BEHIND_MAX: u32 = 4;
 /// After this long without a period behind, those are forgotten.
 pub const RECOVERY: Duration = s(60);
 /// The guarantee's turn, as a multiple of its highest ceiling: two minutes at first.
-pub const TURN_CEILINGS: u32 = 92;
+pub const TURN_CEILINGS: u32 = 80;
 
-const _: () = assert!((TIMETABLE_CEILINGS as u128 * CEILING_MAX.as_millis() + 2 * SLACK.as_millis()) <= u16::MAX as u128);
+const _: () =
+    assert!((TIMETABLE_CEILINGS as u128 * CEILING_MAX.as_millis() + 2 * SLACK.as_millis()) <= u16::MAX as u128);
 const _: () = assert!(STRIKES_PER_PARDON > 1);

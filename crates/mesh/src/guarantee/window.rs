@@ -8,12 +8,11 @@ use std::time::Duration;
 use scree_base::Instant;
 
 use super::tuning::{RATE_MIN, SILENCE_MAX, WINDOW_BYTES_FIRST, WINDOW_BYTES_MAX, WINDOW_DELAY, WINDOW_ROUND_TRIPS};
-use crate::wire::PacketId;
 
 #[derive(Debug)]
-pub struct Window {
+pub struct Window<T> {
     /// Oldest first.
-    unconfirmed: VecDeque<Sent>,
+    unconfirmed: VecDeque<Sent<T>>,
     bytes: usize,
     bytes_max: usize,
     idle_rtt: Duration,
@@ -21,15 +20,15 @@ pub struct Window {
 }
 
 #[derive(Debug)]
-struct Sent {
-    packet: PacketId,
+struct Sent<T> {
+    name: T,
     bytes: usize,
     at: Instant,
     was_alone: bool,
 }
 
-impl Default for Window {
-    fn default() -> Window {
+impl<T> Default for Window<T> {
+    fn default() -> Window<T> {
         Window {
             unconfirmed: VecDeque::new(),
             bytes: 0,
@@ -40,7 +39,7 @@ impl Default for Window {
     }
 }
 
-impl Window {
+impl<T> Window<T> {
     pub fn has_room(&self) -> bool {
         self.bytes <= self.bytes_max
     }
@@ -49,14 +48,14 @@ impl Window {
         self.unconfirmed.is_empty()
     }
 
-    pub fn handle_sent(&mut self, now: Instant, packet: PacketId, bytes: usize) {
-        self.unconfirmed.push_back(Sent { packet, bytes, at: now, was_alone: self.is_empty() });
+    pub fn handle_sent(&mut self, now: Instant, name: T, bytes: usize) {
+        self.unconfirmed.push_back(Sent { name, bytes, at: now, was_alone: self.is_empty() });
         self.bytes += bytes;
     }
 
-    /// Confirmations come in order. Returns false, and changes nothing, if this is not the one that is due.
-    pub fn handle_confirmed(&mut self, now: Instant, packet: PacketId) -> bool {
-        let Some(sent) = self.unconfirmed.pop_front_if(|sent| sent.packet == packet) else { return false };
+    /// Confirmations come in order. Returns the oldest frame's name, unless the confirmation is not for that.
+    pub fn handle_confirmed(&mut self, now: Instant, is_for: impl FnOnce(&T) -> bool) -> Option<T> {
+        let sent = self.unconfirmed.pop_front_if(|sent| is_for(&sent.name))?;
         let rtt = now - sent.at;
         self.idle_rtt = if sent.was_alone { rtt } else { rtt.min(self.idle_rtt) };
         if rtt > WINDOW_ROUND_TRIPS * self.idle_rtt + WINDOW_DELAY {
@@ -65,7 +64,7 @@ impl Window {
             self.bytes_max = (self.bytes_max + sent.bytes).min(WINDOW_BYTES_MAX);
         }
         (self.bytes, self.confirmed_at) = (self.bytes - sent.bytes, now);
-        true
+        Some(sent.name)
     }
 
     pub fn is_stuck(&self, now: Instant) -> bool {

@@ -222,8 +222,9 @@ impl Port {
 }
 
 impl Backlog for Admitted<'_> {
-    fn take_unsent(&mut self, bytes_max: usize) -> Option<Range<u64>> {
-        self.1.and(self.0.next_unsent(bytes_max)).inspect(|range| self.0.handle_sent(range.clone()))
+    fn take_unsent(&mut self, bytes_max: usize, resends: bool) -> Option<Range<u64>> {
+        let unsent = if resends { self.0.next_unsent(bytes_max) } else { self.0.never_sent(bytes_max) };
+        self.1.and(unsent).inspect(|range| self.0.handle_sent(range.clone()))
     }
 
     fn put_back(&mut self, range: Range<u64>) {

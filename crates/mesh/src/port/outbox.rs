@@ -87,6 +87,11 @@ impl Outbox {
         (range.end <= self.through() + REORDER_BYTES_MAX).then_some(range)
     }
 
+    /// The oldest data that has never been sent, if the far end has room for it.
+    pub fn never_sent(&self, bytes_max: usize) -> Option<Range<u64>> {
+        self.unacked_within(self.sent_end..self.through() + REORDER_BYTES_MAX, bytes_max)
+    }
+
     /// Empty if all is acknowledged.
     pub fn oldest_unacked(&self, bytes_max: usize) -> Range<u64> {
         self.unacked.first().map_or(self.end..self.end, |range| head(range, bytes_max))
