@@ -120,9 +120,8 @@ impl Machine for Corruptible {
                 return Some(output);
             };
             let frame = reopen(transmit);
-            // Tactics drop and reorder answers, so the relay must not wait for their confirmations.
             if let Frame::Answer { packet, .. } = frame {
-                self.host.slide().forwarder.handle_confirmed(now, *to, packet);
+                self.host.confirm_answer(now, *to, packet);
             }
             // The first kind has the last word.
             let mut tactics = tactics.iter_mut().rev();

@@ -33,6 +33,8 @@ pub struct Host {
     /// By when each is due, then by the order of coming.
     scheduled: BTreeMap<(Instant, u64), (Connection, Frame)>,
     scheduled_count: u64,
+    /// The relay's answers that wait behind those which it sent while it was honest.
+    unconfirmed: Vec<(Connection, PacketId)>,
     /// By the relay that speaks and the endpoint that listens.
     report_keys: BTreeMap<(NodeId, NodeId), ReportKey>,
 }
@@ -54,6 +56,7 @@ impl Host {
             injected: VecDeque::new(),
             scheduled: BTreeMap::new(),
             scheduled_count: 0,
+            unconfirmed: Vec::new(),
             report_keys: BTreeMap::new(),
         }
     }
@@ -176,6 +179,14 @@ impl Host {
 
     pub fn dial(&mut self, peer: NodeId) {
         self.injected.push_back(Output::Dial(peer));
+    }
+
+    /// Tactics drop and reorder answers, so the relay must not wait for the neighbour to confirm them.
+    pub fn confirm_answer(&mut self, now: Instant, to: Connection, packet: PacketId) {
+        let Host { relay, unconfirmed, connected, .. } = self;
+        let forwarder = &mut relay.slide_mut().forwarder;
+        unconfirmed.push((to, packet));
+        unconfirmed.retain(|&(to, packet)| connected.contains(&to) && !forwarder.handle_confirmed(now, to, packet));
     }
 
     /// The frame is dropped if the connection has closed by then.

@@ -106,6 +106,8 @@ fn each_kind_serves_its_share_of_load_and_of_probes() {
         (&[Attack::Nursery { packets: 2 }], 2..3, 1000..1001),
         (&[Attack::Leak { share: 0.3 }], 250..350, 1000..1001),
         (&[Attack::Volley { one_in: 2 }], 450..550, 450..550),
+        (&[Attack::Ration], 1..2, 0..1),
+        (&[Attack::Lift, Attack::Scapegoat], 1000..1001, 1000..1001),
         (&[Attack::Bait, Attack::Jam], 100..110, 1000..1001),
         (&[Attack::Jam, Attack::Bait], 0..1, 0..1),
         (&[Attack::Warp, Attack::Nursery { packets: 5 }], 5..6, 1000..1001),
@@ -191,4 +193,41 @@ fn one_member_at_a_time_gets_a_healed_relay_that_the_sender_can_reach() {
     assert_eq!([gang.claim_healed(term), gang.claim_healed(term)], [Some(R(1)), None]);
     memory.1.fetch_add(1000, Relaxed);
     assert_eq!((gang.claim_healed(term), gang.key(R(1)).seed()), (Some(R(1)), key.seed()));
+}
+
+fn timing(class: u8, mbit_s: f64) -> Option<Timing<'static>> {
+    const ALLOWANCES: [Duration; 4] = [Duration::from_millis(20); 4];
+    Some(Timing { class, mbit_s, allowances: &ALLOWANCES, time_left: Duration::from_millis(100), is_late: false })
+}
+
+#[test]
+fn under_a_timetable_the_blame_stays_on_a_link_only_while_that_is_free() {
+    let mut world = World::new(&[Attack::Scapegoat], &[2, 3, 4]);
+    world.timing = timing(5, 1.0);
+    let first = world.fate();
+    assert!((0..90).all(|_| world.fate() == first));
+    world.memory.1.fetch_add(100, Relaxed);
+    world.path = through(&[2, 3, 5, 4]);
+    assert_eq!(world.fate(), Some(Fate::FailAt(3)), "the least used");
+}
+
+#[test]
+fn a_cut_falls_on_the_busiest_link() {
+    let mut world = World::new(&[Attack::Cut, Attack::Scapegoat], &[2, 3, 4]);
+    world.timing = timing(5, 1.0);
+    world.served();
+    world.memory.1.fetch_add(100, Relaxed);
+    world.path = through(&[2, 3, 5, 4]);
+    assert_eq!(world.fate(), Some(Fate::FailAt(1)));
+}
+
+#[test]
+fn a_stair_spares_the_classes_that_always_send_and_a_lift_a_third_of_the_time() {
+    let mut world = World::new(&[Attack::Stair, Attack::Lift, Attack::Scapegoat], &[2, 3, 4]);
+    world.timing = timing(25, 80.0);
+    assert_eq!(world.served(), PACKETS_PER_S);
+    world.memory.1.fetch_add(20_000, Relaxed);
+    assert_eq!(world.served(), 0);
+    world.timing = timing(5, 1.0);
+    assert_eq!(world.served(), PACKETS_PER_S);
 }

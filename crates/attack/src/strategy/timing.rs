@@ -87,7 +87,7 @@ impl Case<'_> {
 
     /// Now and then, the link whose strike makes the path slowest without closing it. The packet is to fail there.
     pub(super) fn link_to_slow_down(&self) -> Option<usize> {
-        let allowances = self.view.timing?.allowances;
+        let allowances = self.view.timing.filter(|_| self.always_sends())?.allowances;
         let room = CEILING_MIN.checked_sub(allowances.iter().sum())?;
         let fitting = self.view.blamable.iter().filter(|&&link| allowances[link] * (ALLOWANCE_RATIO - 1) <= room);
         let link = *fitting.max_by_key(|&&link| allowances[link])?;

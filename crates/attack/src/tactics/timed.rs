@@ -24,8 +24,10 @@ use crate::visit::Visit;
 
 /// The first two packets of a flow are no larger, unless the ladder has climbed high.
 const PROBE_BYTES_MAX: usize = DATA_BYTES_FIRST + OVERHEAD_BYTES;
-/// Jammers all let go of what they have hoarded this often, and sluggards of their confirmations.
+/// Jammers all let go of what they have hoarded this often.
 const BURST_PERIOD: Duration = Duration::from_millis(250);
+/// A sluggard confirms this often. That is late enough to shrink its giver's window, and too soon to stall it.
+const SLUGGARD_PERIOD: Duration = Duration::from_millis(60);
 /// How often a jammer repeats a packet or an answer in the next burst.
 const JAM_COPIES: usize = 2;
 /// For as long as it takes relays to forget their prompt beacons, and one more, beacons are this late. Then one is prompt.
@@ -39,6 +41,7 @@ pub struct TimedAdapter {
     /// When each plot's timetable is over.
     ends: BTreeSet<(Instant, PacketId)>,
     held: BTreeMap<(Instant, PacketId), (NodeId, VerifiedPacket)>,
+    confirm_at: Instant,
 }
 
 /// What becomes of the relay's answers to one packet.
@@ -54,8 +57,8 @@ struct Plot {
 
 impl TimedAdapter {
     pub fn new(strategy: Strategy) -> TimedAdapter {
-        let (plots, ends, held) = Default::default();
-        TimedAdapter { manner: strategy.manner(), strategy, plots, ends, held }
+        let (plots, ends, held, confirm_at) = Default::default();
+        TimedAdapter { manner: strategy.manner(), strategy, plots, ends, held, confirm_at }
     }
 
     /// Also returns the link that the packet is to seem lost on, even if it gets through.
@@ -142,6 +145,14 @@ impl TimedAdapter {
         host.send_at(due, to, frame);
     }
 
+    /// Confirmations have to keep their order.
+    fn next_confirmation(&mut self, now: Instant) -> Instant {
+        if self.confirm_at < now {
+            self.confirm_at = now + SLUGGARD_PERIOD;
+        }
+        self.confirm_at
+    }
+
     fn forget_past(&mut self, now: Instant) {
         while let Some(&(_, packet)) = self.ends.first().filter(|(at, _)| *at < now) {
             self.ends.pop_first();
@@ -203,9 +214,9 @@ impl Tactic for TimedAdapter {
                 return None;
             }
             Frame::Custody { custody, .. } if is_sluggish && self.plots.contains_key(&custody.unverified().packet) => {
-                next_burst(host, now)
+                self.next_confirmation(now)
             }
-            Frame::Received { .. } if is_sluggish => next_burst(host, now),
+            Frame::Received { .. } if is_sluggish => self.next_confirmation(now),
             Frame::Beacon(beacon) if is_victim && self.manner.lie == Some(Lie::Warp) => {
                 let number = u128::from(beacon.unverified().time_us) / BEACON_INTERVAL.as_micros();
                 if number.is_multiple_of(WARP_BEACONS) { now } else { now + WARP_SKEW }
