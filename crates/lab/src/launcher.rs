@@ -14,6 +14,7 @@ use rustix::net::{self, AddressFamily, SocketFlags, SocketType};
 use rustix::process::{self, Pid, Signal, WaitOptions};
 use scree_base::Topology;
 use scree_faults::{Load, TOPOLOGY_FILE};
+use scree_mesh::Settings;
 use serde::{Deserialize, Serialize};
 
 use crate::tether::Tether;
@@ -58,13 +59,19 @@ struct Ports(Vec<OwnedFd>);
 
 impl Mesh {
     /// `program` is the `scree-lab` binary. Returns once every node listens.
-    pub fn start(program: &Path, topology: &Topology, dir: &Path, retention: &Retention) -> Result<Mesh> {
+    pub fn start(
+        program: &Path,
+        topology: &Topology,
+        dir: &Path,
+        retention: &Retention,
+        mesh: Settings,
+    ) -> Result<Mesh> {
         // The launcher and the injector hold a few files for each node.
         scree::process::raise_file_limit()?;
         let (dir, mut ports) = (std::path::absolute(dir)?, Ports::default());
         let addresses = topology.nodes().map(|_| ports.reserve()).collect::<Result<_>>()?;
         let (apis, admins) = ([ports.reserve()?, ports.reserve()?], [ports.reserve()?, ports.reserve()?]);
-        let plan = retention.plan(topology, addresses, apis, admins);
+        let plan = scree::Plan { mesh, ..retention.plan(topology, addresses, apis, admins) };
         scree::init(&dir, &plan)?;
         fs::write(dir.join(TOPOLOGY_FILE), serde_json::to_vec(topology)?)?;
 

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use scree_base::PublicKey;
+use scree_mesh::Settings;
 
 use super::{Play, Report};
 use crate::hosts::{Coordinator, HostList, Hosts, Secret};
@@ -29,8 +30,9 @@ impl Play<'_> {
         let dir =
             tempfile::Builder::new().prefix("scree-lab-").tempdir().context("cannot make a folder for the mesh")?;
         let retention = Retention { window: self.workload.load.window(), keep_bytes: self.keep_bytes };
+        let settings = Settings { line_kbit_s: self.workload.line_kbit_s(), ..Settings::default() };
         let began = Instant::now();
-        let mesh = Mesh::start(program, &self.workload.topology, dir.path(), &retention)?;
+        let mesh = Mesh::start(program, &self.workload.topology, dir.path(), &retention, settings)?;
         let addresses = &mesh.addresses;
         eprintln!("Watch it live at {}", addresses.sender_admin);
         self.against(&Target {
@@ -44,6 +46,7 @@ impl Play<'_> {
     }
 
     /// Every host must have been started afresh, on this workload's topology and window and with the same `keep_bytes`.
+    /// A narrow line is stated in their `--settings`.
     pub fn across(&self, hosts: &Hosts) -> Result<Report> {
         scree::process::raise_file_limit()?;
         let (began, topology) = (Instant::now(), &self.workload.topology);

@@ -60,9 +60,14 @@ impl Rig {
 
     pub fn start_on(topology: Value) -> Rig {
         let (dir, topology) = (tempfile::tempdir().unwrap(), serde_json::from_value::<Topology>(topology).unwrap());
-        let mesh =
-            Mesh::start(Path::new(PROGRAM), &topology, dir.path(), &Retention { window: 100_000, keep_bytes: None })
-                .unwrap();
+        let mesh = Mesh::start(
+            Path::new(PROGRAM),
+            &topology,
+            dir.path(),
+            &Retention { window: 100_000, keep_bytes: None },
+            Default::default(),
+        )
+        .unwrap();
         let runtime = runtime::Builder::new_current_thread().enable_all().build().unwrap();
         let mut rig = Rig { injector: Client::new(&mesh.addresses.injector), mesh, runtime, submitted: 0, dir };
         rig.deliver(1);
