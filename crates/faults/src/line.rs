@@ -34,7 +34,7 @@ pub(crate) enum Way {
 
 /// One way of one line.
 pub(crate) struct Queue<'a> {
-    mbit_s: f64,
+    pub mbit_s: f64,
     /// The latest time at which anything came. What is told late sees the queue of that time, not a longer one.
     latest_ns: &'a AtomicU64,
     busy_until_ns: &'a AtomicU64,

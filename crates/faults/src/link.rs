@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::Lines;
 use crate::dice::Dice;
 use crate::line::{Queue, Way};
+use crate::{quic, tcp};
 
 /// Keeps every time within the range of a `Duration`.
 const SPAN_S_MAX: f64 = 1e7;
@@ -167,6 +168,16 @@ impl Link {
 
     pub fn has_line(&self) -> bool {
         self.line(Way::Out).or(self.line(Way::In)).is_some()
+    }
+
+    /// The rate of frames that it carries over either transport. `taken_mbit_s` is other traffic on the lines of its
+    /// writer and its reader.
+    pub fn capacity_mbit_s(&self, taken_mbit_s: [f64; 2]) -> f64 {
+        let lines = [Way::Out, Way::In].into_iter().zip(taken_mbit_s);
+        let spare = lines.filter_map(|(way, taken)| Some(self.line(way)?.mbit_s - taken));
+        let width = spare.chain(self.shape.mbit_s).fold(f64::INFINITY, f64::min);
+        // A connection moves to QUIC once it has seen loss, and there loss costs parity instead of a window.
+        width * if self.shape.loss > 0.0 { quic::frame_share() * (1.0 - self.shape.loss) } else { tcp::FRAME_SHARE }
     }
 
     /// Draws the delay of one write.

@@ -24,6 +24,8 @@ pub struct Meter {
     /// Since when a message has been due and none was output.
     gap_since: Option<Duration>,
     longest_gap_s: f64,
+    saved_bytes: u64,
+    warmup_to_half_s: Option<f64>,
 }
 
 /// The rates and waits leave out the warm-up.
@@ -32,6 +34,8 @@ pub struct Headline {
     pub saved_per_s: f64,
     pub saved_mbit_s: f64,
     pub saved_share_of_capacity: Option<f64>,
+    /// The least W for which capacity / 2 x (t - W) had been saved at every time t of the load.
+    pub warmup_to_half_s: Option<f64>,
     #[serde(flatten)]
     pub waits: WaitFigures,
     pub honest_rtt_ms: Option<f64>,
@@ -65,6 +69,8 @@ impl Meter {
             first_output_at: None,
             gap_since: None,
             longest_gap_s: 0.0,
+            saved_bytes: 0,
+            warmup_to_half_s: None,
         }
     }
 
@@ -75,7 +81,9 @@ impl Meter {
     }
 
     pub fn note_saved(&mut self, now: Duration, due_at: Duration, bytes: u32) {
+        self.warmup_to_half_s = self.warmup_to_half_s(now);
         self.saved += 1;
+        self.saved_bytes += u64::from(bytes);
         if (self.load.warmup_s..self.load.seconds).contains(&now.as_secs_f64()) {
             self.headline_messages += 1;
             self.headline_bytes += u64::from(bytes);
@@ -101,6 +109,7 @@ impl Meter {
             saved_per_s: self.headline_messages as f64 / span_s,
             saved_mbit_s,
             saved_share_of_capacity: self.load.honest_capacity_mbit_s.map(|capacity| saved_mbit_s / capacity),
+            warmup_to_half_s: self.warmup_to_half_s(now),
             waits: closed.headline_waits.figures(),
             honest_rtt_ms: self.load.honest_rtt_ms,
             longest_gap_s: self.longest_gap_s(now),
@@ -112,6 +121,11 @@ impl Meter {
         if due_at.as_secs_f64() >= self.load.warmup_s {
             self.headline_waits.record(now.saturating_sub(due_at));
         }
+    }
+
+    fn warmup_to_half_s(&self, now: Duration) -> Option<f64> {
+        let earned_s = self.saved_bytes as f64 * 8e-6 / (self.load.honest_capacity_mbit_s? / 2.0);
+        Some(self.warmup_to_half_s.unwrap_or(0.0).max(now.as_secs_f64().min(self.load.seconds) - earned_s))
     }
 
     /// The present gap included. Only the part of a gap that lies inside one connected span counts.
@@ -163,6 +177,15 @@ mod tests {
             meter.note_output(Duration::from_secs(output_s), 0);
         }
         assert_eq!(meter.headline(Duration::from_secs(30), []).longest_gap_s, 2.0);
+    }
+
+    #[test]
+    fn the_warm_up_is_the_furthest_that_saving_fell_behind_half_the_capacity() {
+        let mut meter = Meter::new(&Load { honest_capacity_mbit_s: Some(16.0), ..Load::steady(30.0, 1.0) });
+        let s = Duration::from_secs;
+        meter.note_saved(s(4), s(0), 2_000_000);
+        meter.note_saved(s(9), s(0), 18_000_000);
+        assert_eq!([20, 40].map(|at| meter.headline(s(at), []).warmup_to_half_s), [Some(7.0), Some(10.0)]);
     }
 
     #[test]

@@ -26,6 +26,13 @@ pub fn quic_bytes(bytes: usize, is_bulk: bool) -> usize {
     groups(bytes, is_bulk).map(|group| group.bytes).sum()
 }
 
+/// Of the bytes on the wire, for frames of bulk just large enough for two check pieces.
+pub(crate) fn frame_share() -> f64 {
+    let bytes = (SMALL_GROUP_PIECES + 1) * PIECE_BYTES - PACKET_HEADER_BYTES;
+    let on_wire = |group: Group| group.bytes + (group.data + group.checks) * DATAGRAM_OVERHEAD_BYTES;
+    bytes as f64 / groups(bytes, true).map(on_wire).sum::<usize>() as f64
+}
+
 pub(crate) fn probe_timeout(link: &Link) -> Duration {
     3 * link.round_trip() / 2 + ACK_DELAY
 }

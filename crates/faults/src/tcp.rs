@@ -11,6 +11,9 @@ pub const FRAMING_BYTES: usize = 26;
 pub(crate) const SEGMENT_BYTES: usize = 1448;
 /// IP, TCP with timestamps, and Ethernet framing, which all take capacity.
 const SEGMENT_OVERHEAD_BYTES: usize = 66;
+/// Of the bytes on the wire, for frames of one segment.
+pub(crate) const FRAME_SHARE: f64 =
+    (SEGMENT_BYTES - FRAMING_BYTES) as f64 / (SEGMENT_BYTES + SEGMENT_OVERHEAD_BYTES) as f64;
 pub(crate) const FIRST_WINDOW_BYTES: usize = 10 * SEGMENT_BYTES;
 const TIMEOUT_MIN: Duration = Duration::from_millis(200);
 const SYN_TIMEOUT: Duration = Duration::from_secs(1);

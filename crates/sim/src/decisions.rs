@@ -15,6 +15,12 @@ pub struct Decisions {
     pub failures_charged: u64,
     /// From when the packet left, the link was up and both its ends were honest and running.
     pub failures_charged_to_sound_links: u64,
+    /// Those of the charges that the guarantee layer made.
+    pub strikes: u64,
+    /// The link was sound, its ends' keys were never stolen, and it was wide enough for the class.
+    pub strikes_on_fitting_links: u64,
+    /// How long the sender's guarantee layer had the turn.
+    pub guarantee_s: f64,
 }
 
 /// One of the sender's decisions.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use scree_attack::{Corruptible, Gang, Informer, Memory};
 use scree_base::{Charter, Instant, NodeId, SecretKey, Topology, Verified};
-use scree_faults::{Corruption, Load};
+use scree_faults::{Attack, Corruption, Load};
 
 pub struct Relays {
     /// By [`NodeId::index`]. The endpoints' places stay empty.
@@ -82,6 +82,12 @@ impl Relays {
 
     pub fn corrupt_since(&self, relay: NodeId) -> Option<Duration> {
         self.slots[relay.index()].hold.map(|hold| hold.since)
+    }
+
+    /// The most that the relay floods any one neighbour with.
+    pub fn flood_mbit_s(&self, relay: NodeId) -> f64 {
+        let attacks = self.slots[relay.index()].hold.into_iter().flat_map(|hold| hold.corruption.attacks());
+        attacks.map(|attack| if let Attack::Flood { mbit_s } = attack { mbit_s } else { 0.0 }).sum()
     }
 
     pub fn into_machines(self) -> impl Iterator<Item = Corruptible> {

@@ -51,6 +51,7 @@ pub struct Figures {
     pub messages_unsaved: u64,
     pub saved_per_s: f64,
     pub saved_mbit_s: f64,
+    pub warmup_to_half_s: Option<f64>,
     pub wait_p50_ms: f64,
     pub wait_p99_ms: f64,
     pub wait_p999_ms: f64,
@@ -125,13 +126,17 @@ impl Score {
         self.ever_corrupt.insert(relay);
     }
 
+    pub(crate) fn was_ever_corrupt(&self, node: NodeId) -> bool {
+        self.ever_corrupt.contains(&node)
+    }
+
     /// Checks the evidence as an outsider would: from its file and the root key.
     pub(crate) fn note_exclusion(&mut self, now: Duration, relay: NodeId, file: &[u8]) {
         let verdict = Evidence::from_bytes(file).ok().and_then(|evidence| evidence.verify(&self.root).ok());
         let Some(verdict) = verdict.filter(|verdict| verdict.relay == relay) else {
             return self.note_violation(now, format!("the evidence against {relay} does not convict it"));
         };
-        if !self.ever_corrupt.contains(&relay) {
+        if !self.was_ever_corrupt(relay) {
             self.note_violation(now, format!("{relay} was never corrupt, and is excluded: {verdict}"));
         }
         self.exclusions.push(Exclusion { at_s: since_load(now).as_secs_f64(), relay, verdict: verdict.to_string() });
@@ -145,13 +150,22 @@ impl Score {
 
     /// `traffic` is that of all nodes together.
     pub(crate) fn figures(&self, now: Duration, traffic: Traffic, connections: u64) -> Figures {
-        let Headline { saved_per_s, saved_mbit_s, waits, honest_rtt_ms, longest_gap_s, first_delivery_s, .. } =
-            self.meter.headline(since_load(now), self.unsaved.iter().copied());
+        let Headline {
+            saved_per_s,
+            saved_mbit_s,
+            warmup_to_half_s,
+            waits,
+            honest_rtt_ms,
+            longest_gap_s,
+            first_delivery_s,
+            ..
+        } = self.meter.headline(since_load(now), self.unsaved.iter().copied());
         Figures {
             messages_due: self.meter.due,
             messages_unsaved: self.unsaved(),
             saved_per_s,
             saved_mbit_s,
+            warmup_to_half_s,
             wait_p50_ms: waits.wait_p50_ms,
             wait_p99_ms: waits.wait_p99_ms,
             wait_p999_ms: waits.wait_p999_ms,

@@ -2,6 +2,7 @@
 
 use scree_base::{NodeId, Topology};
 use scree_faults::{Attack, Fault, Links, Load, Shape, Workload};
+use scree_mesh::Settings;
 use scree_mesh::trace::Decision;
 use scree_sim::{Options, Ports, Simulation};
 
@@ -10,13 +11,17 @@ const FAST: NodeId = NodeId::relay(1);
 const SLOW: NodeId = NodeId::relay(2);
 
 fn after(fault: Fault) -> Simulation<Ports> {
+    after_with(Settings::default(), fault)
+}
+
+fn after_with(settings: Settings, fault: Fault) -> Simulation<Ports> {
     let ways = [FAST, SLOW].into_iter().flat_map(|relay| [(FIRST, relay), (relay, NodeId::RECEIVER)]);
     let topology = Topology { relays: 3, links: ways.chain([(NodeId::SENDER, FIRST)]).collect() };
     let mut workload = Workload { topology, faults: Vec::new(), load: Load::steady(4.0, 5000.0) };
     workload.add(0.0, Fault::Shape { links: Links::All, shape: Shape { delay_ms: 2.0, ..Shape::default() } });
     workload.add(0.0, shape(SLOW, Shape { delay_ms: 3.0, ..Shape::default() }));
     workload.add(2.0, fault);
-    let mut simulation = Simulation::new(workload, Options { trace: true, ..Options::new(1) });
+    let mut simulation = Simulation::new(workload, Options { settings, trace: true, ..Options::new(1) });
     assert_eq!(simulation.run(0.0).violations, [""; 0]);
     simulation
 }
@@ -47,4 +52,18 @@ fn only_failures_charged_to_links_that_were_honest_and_up_count_as_unfair() {
     let trace = late.take_trace();
     assert_eq!(trace.iter().filter(|line| line.sound == Some(true)).count() as u64, decisions.failures_charged);
     assert!(trace.iter().any(|line| matches!(&line.decision, Decision::Send { path, .. } if path.contains(&FAST))));
+}
+
+#[test]
+fn strikes_count_as_fitting_only_on_links_that_the_proof_covers() {
+    let strikes = |fault| {
+        let decisions = after_with(Settings { fast_router: false, ..Settings::default() }, fault).decisions().clone();
+        assert!(decisions.strikes > 0 && (decisions.guarantee_s - 4.0).abs() < 0.3, "{decisions:?}");
+        decisions.strikes_on_fitting_links
+    };
+    let first_link = |shape| Fault::Shape { links: Links::Pairs(vec![(NodeId::SENDER, FIRST)]), shape };
+    assert!(strikes(first_link(Shape { delay_ms: 300.0, ..Shape::default() })) > 0);
+    assert_eq!(strikes(first_link(Shape { mbit_s: Some(0.01), ..Shape::default() })), 0);
+    assert_eq!(strikes(Fault::LinkDown { links: Links::All }), 0);
+    assert_eq!(strikes(Fault::Corrupt { relays: vec![FIRST], corruption: Attack::Scapegoat.into() }), 0);
 }

@@ -139,6 +139,14 @@ impl Network {
         host.neighbours.binary_search(&to).is_ok_and(|rank| host.links[rank].stayed_up(since, now))
     }
 
+    pub fn link(&mut self, [from, to]: [NodeId; 2]) -> &Link {
+        self.hosts[from.index()].link(to)
+    }
+
+    pub fn neighbours(&self, node: NodeId) -> &[NodeId] {
+        &self.hosts[node.index()].neighbours
+    }
+
     pub fn traffic(&self, node: NodeId) -> Traffic {
         self.hosts[node.index()].traffic
     }

@@ -57,6 +57,7 @@ impl<E: Ends> Simulation<E> {
             Fault::Heal { .. } if self.relays.corrupt_since(node).is_some() => self.relays.heal(node, self.clock(node)),
             Fault::Kill { unsynced, .. } if running => {
                 self.processes[node.index()] = None;
+                self.guarantee_seen_at.take_if(|_| node == NodeId::SENDER);
                 self.network.set_answering(self.now, node, false);
                 // Kinder than the lab, where a machine without power tells its neighbours nothing.
                 self.network.close_all(self.now, node);

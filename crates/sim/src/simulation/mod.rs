@@ -75,6 +75,8 @@ pub struct Simulation<E> {
     unsound_until: Vec<Duration>,
     score: Score,
     decisions: Decisions,
+    /// The sender's latest turn, if it left the guarantee layer sending.
+    guarantee_seen_at: Option<Duration>,
     trace: Vec<TraceLine>,
     /// Of the real processor.
     sender_time: Duration,
@@ -110,6 +112,7 @@ impl<E: Ends> Simulation<E> {
             payload_at_last_hunt: vec![0; keys.len()],
             unsound_until: vec![Duration::ZERO; keys.len()],
             decisions: Decisions::default(),
+            guarantee_seen_at: None,
             trace: Vec::new(),
             clock_rng: ChaCha8Rng::seed_from_u64(!options.seed),
             score: Score::new(&load, root.public().signing),
@@ -226,6 +229,9 @@ impl<E: Ends> Simulation<E> {
                 let decisions = trace::listen(|| self.take_turn(node));
                 self.sender_time += before.map_or(Duration::ZERO, |before| processor_time() - before);
                 decisions.into_iter().for_each(|decision| self.judge(node, decision));
+                if node == NodeId::SENDER {
+                    self.time_guarantee();
+                }
             }
         }
     }
