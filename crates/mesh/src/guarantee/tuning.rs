@@ -109,12 +109,14 @@ pub const BEACON_DIALS_MAX: usize = 64;
 // Relays.
 
 /// All that a node holds for this layer. The highest class makes way.
-pub const HELD_BYTES_MAX: usize = 32 << 20;
+pub const HELD_BYTES_MAX: usize = 48 << 20;
 /// What remembering one packet counts as.
 pub const TRANSIT_BYTES: usize = 400;
 /// What a connection may have unanswered at first, and at most.
 pub const WINDOW_BYTES_FIRST: usize = 16 << 10;
 pub const WINDOW_BYTES_MAX: usize = 4 << 20;
+/// Or a burst of tiny answers could be taken for a flood, and cost an honest link its connection.
+pub const WINDOW_FRAMES_MAX: usize = 1024;
 /// The window grows while frames take less than this many idle round trips and this much more. A lost segment of TCP
 /// takes over two.
 pub const WINDOW_ROUND_TRIPS: u32 = 3;

@@ -78,9 +78,11 @@ impl Turns {
         }
     }
 
-    /// The fast router has kept up for so long that the guarantee's next turn starts afresh.
-    pub fn has_recovered(&self, now: Instant) -> bool {
-        matches!(self.turn, Turn::Fast { last_period_behind, .. } if now - last_period_behind > RECOVERY)
+    /// Whether the fast router has kept up for longer than the stream was in trouble, from `since` on. That pays for a
+    /// new search, however long the last one took.
+    pub fn has_recovered(&self, now: Instant, since: Instant) -> bool {
+        let Turn::Fast { last_period_behind, .. } = self.turn else { return false };
+        now - last_period_behind > RECOVERY.max(last_period_behind - since)
     }
 
     /// Call it many times a second. `ceiling` is the ladder's highest.

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use scree_base::Instant;
 
-use super::tuning::{RATE_MIN, SILENCE_MAX, WINDOW_BYTES_FIRST, WINDOW_BYTES_MAX, WINDOW_DELAY, WINDOW_ROUND_TRIPS};
+use super::tuning::{
+    RATE_MIN, SILENCE_MAX, WINDOW_BYTES_FIRST, WINDOW_BYTES_MAX, WINDOW_DELAY, WINDOW_FRAMES_MAX, WINDOW_ROUND_TRIPS,
+};
 
 #[derive(Debug)]
 pub struct Window<T> {
@@ -41,7 +43,7 @@ impl<T> Default for Window<T> {
 
 impl<T> Window<T> {
     pub fn has_room(&self) -> bool {
-        self.bytes <= self.bytes_max
+        self.bytes <= self.bytes_max && self.unconfirmed.len() < WINDOW_FRAMES_MAX
     }
 
     pub fn is_empty(&self) -> bool {
@@ -60,7 +62,7 @@ impl<T> Window<T> {
         self.idle_rtt = if sent.was_alone { rtt } else { rtt.min(self.idle_rtt) };
         if rtt > WINDOW_ROUND_TRIPS * self.idle_rtt + WINDOW_DELAY {
             self.bytes_max = self.bytes_max.saturating_sub(sent.bytes / 2);
-        } else if !self.has_room() {
+        } else if self.bytes > self.bytes_max {
             self.bytes_max = (self.bytes_max + sent.bytes).min(WINDOW_BYTES_MAX);
         }
         (self.bytes, self.confirmed_at) = (self.bytes - sent.bytes, now);

@@ -71,7 +71,7 @@ impl Port {
         };
         turns.observe(now, progress, ladder.as_ref().map_or(Duration::ZERO, Ladder::highest_ceiling));
         let works = is_active && (self.has_turn() || self.slide.forwarder.is_exclusive_to(now, self.far_end));
-        if !works && self.guarantee.turns.has_recovered(now) {
+        if !works && self.guarantee.needed_since.is_some_and(|since| self.guarantee.turns.has_recovered(now, since)) {
             (self.guarantee.ladder, self.guarantee.needed_since) = (None, None);
         }
         if works != self.guarantee.working_since.is_some() {
