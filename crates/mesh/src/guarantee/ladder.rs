@@ -67,9 +67,10 @@ impl Ladder {
     /// `line_rate` is that of the narrowest shared line, in bytes a second.
     pub fn new(now: Instant, topology: &Topology, ends: [NodeId; 2], line_rate: f64) -> Ladder {
         let graph = Graph::new(topology, ends);
+        let classes = Class::all(line_rate, &Strikes::new(now, &graph));
         Ladder {
-            classes: Class::all(line_rate, &Strikes::new(now, &graph)),
-            search: Search::new(&graph),
+            search: Search::new(&graph, classes.len()),
+            classes,
             graph,
             claims: Claims::default(),
             flights: BTreeMap::new(),
@@ -255,7 +256,7 @@ impl Ladder {
             }
         }
         let strikes = &mut self.classes[index].strikes;
-        let drawn = self.search.draw(now, &self.graph, rng).filter(|path| strikes.is_open(path));
+        let drawn = self.search.draw(now, &self.graph, (index, strikes), rng).filter(|path| strikes.is_open(path));
         drawn.map(Path::from).or_else(|| strikes.open_path(now, &self.graph)).map(Flow::new)
     }
 

@@ -5,15 +5,24 @@
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use scree_base::Instant;
+use scree_base::{Instant, NodeId};
 
 use super::graph::{Graph, Hop, Link};
-use super::tuning::{DETOUR_COST, FAILURE_COST, HOP_COST, REFRESH_PER_LINK, TRIAL_COST, TRIALS_COUNTED_MAX};
+use super::strikes::{Strikes, allowance};
+use super::tuning::{
+    DETOUR_COST, FAILURE_COST, FAILURES_COUNTED_MAX, REFRESH_PER_LINK, TRIAL_COST, TRIALS_COUNTED_MAX,
+};
 
 #[derive(Debug)]
 pub struct Search {
     links: Vec<Record>,
-    /// By node: the least cost from there to the goal, as of the latest refresh.
+    /// By class.
+    fields: Vec<Field>,
+}
+
+/// By node, the least cost from there to the goal.
+#[derive(Clone, Debug, Default)]
+struct Field {
     distances: Vec<u64>,
     refresh_at: Instant,
 }
@@ -28,8 +37,8 @@ struct Record {
 }
 
 impl Search {
-    pub fn new(graph: &Graph) -> Search {
-        Search { links: vec![Record::default(); graph.link_count], distances: Vec::new(), refresh_at: Instant::START }
+    pub fn new(graph: &Graph, classes: usize) -> Search {
+        Search { links: vec![Record::default(); graph.link_count], fields: vec![Field::default(); classes] }
     }
 
     pub fn begin_trial(&mut self, path: &[Hop]) {
@@ -47,35 +56,38 @@ impl Search {
         }
     }
 
-    /// A random walk that is drawn toward the goal, with its loops cut out. `None` if it loses its way.
-    pub fn draw(&mut self, now: Instant, graph: &Graph, rng: &mut impl Rng) -> Option<Vec<Hop>> {
-        if now >= self.refresh_at {
-            self.refresh_at = now + REFRESH_PER_LINK * graph.link_count as u32;
-            self.distances = graph.distances(|link| self.cost(link));
+    /// A random walk, each step of which comes nearer to the goal. `None` if no links lead there.
+    pub fn draw(
+        &mut self,
+        now: Instant,
+        graph: &Graph,
+        (class, strikes): (usize, &Strikes),
+        rng: &mut impl Rng,
+    ) -> Option<Vec<Hop>> {
+        let cost = |link: Link| allowance(strikes.count(link)).as_millis() as u64 + self.links[link].cost();
+        let Field { distances, refresh_at } = &mut self.fields[class];
+        if now >= *refresh_at {
+            (*distances, *refresh_at) = (graph.distances(cost), now + REFRESH_PER_LINK * graph.link_count as u32);
         }
-        let (mut path, mut node) = (Vec::<Hop>::new(), graph.origin);
-        for _ in 0..graph.node_count() {
-            let cost = |hop: &Hop| self.cost(hop.link).saturating_add(self.distances[hop.to.index()]);
-            let behind = path.iter().nth_back(1).map_or(graph.origin, |hop| hop.to);
-            let onward = graph.hops_from(node).iter().filter(|hop| hop.to != graph.origin && hop.to != behind);
-            let costs: Vec<_> = onward.map(|hop| (*hop, cost(hop))).collect();
+        let (mut path, mut node) = (Vec::new(), graph.origin);
+        while node != graph.goal {
+            let distance = |node: NodeId| distances[node.index()];
+            let onward =
+                graph.hops_from(node).iter().filter(|hop| hop.to != graph.origin && distance(hop.to) < distance(node));
+            let costs: Vec<_> = onward.map(|hop| (*hop, cost(hop.link) + distance(hop.to))).collect();
             let least = costs.iter().map(|&(_, cost)| cost).min()?;
-            let &(hop, _) =
-                costs.choose_weighted(rng, |&(_, cost)| (-((cost - least) as f32) / *DETOUR_COST).exp()).ok()?;
+            let weight = |&(_, cost): &(Hop, u64)| (-((cost - least) as f32) / DETOUR_COST).exp();
+            let &(hop, _) = costs.choose_weighted(rng, weight).ok()?;
             node = hop.to;
-            match path.iter().position(|earlier| earlier.to == node) {
-                Some(first_visit) => path.truncate(first_visit + 1),
-                None => path.push(hop),
-            }
-            if node == graph.goal {
-                return Some(path);
-            }
+            path.push(hop);
         }
-        None
+        Some(path)
     }
+}
 
-    fn cost(&self, link: Link) -> u64 {
-        let Record { failures, trials, .. } = self.links[link];
-        HOP_COST + *FAILURE_COST * u64::from(failures) + *TRIAL_COST * u64::from(trials.min(*TRIALS_COUNTED_MAX))
+impl Record {
+    fn cost(self) -> u64 {
+        FAILURE_COST * u64::from(self.failures.min(FAILURES_COUNTED_MAX))
+            + TRIAL_COST * u64::from(self.trials.min(TRIALS_COUNTED_MAX))
     }
 }

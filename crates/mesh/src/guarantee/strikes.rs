@@ -5,7 +5,6 @@ use std::time::Duration;
 use scree_base::Instant;
 
 use super::graph::{Graph, Hop, Link, Path};
-use super::tuning::CLASSES_PER_REFRESH;
 use super::tuning::{
     ALLOWANCE_MIN, ALLOWANCE_RATIO, CEILING_LIFE, CEILING_MAX, CEILING_MIN, REFRESH_PER_LINK, STRIKES_PER_PARDON,
 };
@@ -74,7 +73,7 @@ impl Strikes {
     pub fn open_path(&mut self, now: Instant, graph: &Graph) -> Option<Path> {
         let open = |strikes: &Strikes| strikes.shortest.clone().filter(|path| strikes.is_open(path));
         if open(self).is_none() && now >= self.refresh_at {
-            self.refresh_at = now + CLASSES_PER_REFRESH * REFRESH_PER_LINK * graph.link_count as u32;
+            self.refresh_at = now + REFRESH_PER_LINK * graph.link_count as u32;
             self.shortest = graph.shortest_path(|link| allowance(self.counts[link]).as_millis() as u64).map(Path::from);
             if open(self).is_none() {
                 self.counts.fill(0);

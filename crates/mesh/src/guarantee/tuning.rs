@@ -67,10 +67,8 @@ pub const CEILING_MAX: Duration = ms(21_000);
 pub const CEILING_LIFE: u32 = 200;
 /// A timetable takes at most this many ceilings: there, back, and one for waiting behind other bookings.
 pub const TIMETABLE_CEILINGS: u32 = 3;
-/// For each link of the mesh, the least time between two runs of Dijkstra's algorithm.
-pub const REFRESH_PER_LINK: Duration = Duration::from_micros(5);
-/// Each class runs it this many times less often, since there are many.
-pub const CLASSES_PER_REFRESH: u32 = 8;
+/// For each link of the mesh, the least time between two runs of Dijkstra's algorithm for one class.
+pub const REFRESH_PER_LINK: Duration = Duration::from_micros(15);
 /// This many strikes pay for taking one back from a path that has worked. More than one, so that strikes run out.
 pub const STRIKES_PER_PARDON: u32 = 4;
 /// A flow that has delivered this many full packets in a row makes its path a hint for other flows.
@@ -82,19 +80,18 @@ pub const NOVICE_RESEND_SHARE: f64 = 0.125;
 /// All that the ladder has learnt is dropped after this much sending, then twice as much, and so on.
 pub const MEMORY_MIN: Duration = s(3600);
 
-// The search, in its own unit of cost.
+// The search. Its costs are in milliseconds, and add to a link's allowance in the class.
 
-fn knob<T: std::str::FromStr>(name: &str, default: T) -> T {
-    std::env::var(name).ok().and_then(|v| v.parse().ok()).unwrap_or(default)
-}
-pub const HOP_COST: u64 = 10;
-/// A link that has failed is as dear as this many more.
-pub static FAILURE_COST: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| knob("FC", 100));
-/// A packet on trial will fail on one of about ten links, so it adds a tenth of that to each, up to a whole.
-pub static TRIAL_COST: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| knob("TC", 10));
-pub static TRIALS_COUNTED_MAX: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| knob("TM", 10));
+/// For each time that a link has failed in any class.
+pub const FAILURE_COST: u64 = 400;
+/// Or classes that are too fast for the honest path's narrowest link would hide it from those that fit.
+pub const FAILURES_COUNTED_MAX: u32 = 3;
+/// For each packet on trial, which may be about to fail there.
+pub const TRIAL_COST: u64 = 10;
+/// Together they stay well below one failure, or a long honest path would be dearer than short ones that have failed.
+pub const TRIALS_COUNTED_MAX: u32 = 10;
 /// An exit that makes a path this much dearer than it need be is drawn e times less often.
-pub static DETOUR_COST: std::sync::LazyLock<f32> = std::sync::LazyLock::new(|| knob("DC", 10.0));
+pub const DETOUR_COST: f32 = 60.0;
 
 // Beacons.
 
@@ -121,6 +118,8 @@ pub const WINDOW_FRAMES_MAX: usize = 1024;
 /// takes over two.
 pub const WINDOW_ROUND_TRIPS: u32 = 3;
 pub const WINDOW_DELAY: Duration = ms(20);
+/// Beyond that it may still keep this much waiting. Or the queue of one way would starve the answers on the other.
+pub const WINDOW_QUEUE_BYTES: usize = 8 << 10;
 /// A connection that has answered nothing for this long, beyond what the narrowest path needs for its oldest frame, is
 /// replaced. TCP's back-off would keep it silent long after an outage.
 pub const SILENCE_MAX: Duration = s(3);

@@ -8,7 +8,8 @@ use std::time::Duration;
 use scree_base::Instant;
 
 use super::tuning::{
-    RATE_MIN, SILENCE_MAX, WINDOW_BYTES_FIRST, WINDOW_BYTES_MAX, WINDOW_DELAY, WINDOW_FRAMES_MAX, WINDOW_ROUND_TRIPS,
+    RATE_MIN, SILENCE_MAX, WINDOW_BYTES_FIRST, WINDOW_BYTES_MAX, WINDOW_DELAY, WINDOW_FRAMES_MAX, WINDOW_QUEUE_BYTES,
+    WINDOW_ROUND_TRIPS,
 };
 
 #[derive(Debug)]
@@ -60,10 +61,13 @@ impl<T> Window<T> {
         let sent = self.unconfirmed.pop_front_if(|sent| is_for(&sent.name))?;
         let rtt = now - sent.at;
         self.idle_rtt = if sent.was_alone { rtt } else { rtt.min(self.idle_rtt) };
-        if rtt > WINDOW_ROUND_TRIPS * self.idle_rtt + WINDOW_DELAY {
+        let rtt_max = WINDOW_ROUND_TRIPS * self.idle_rtt + WINDOW_DELAY;
+        let queued_share = (rtt.saturating_sub(rtt_max)).div_duration_f64(rtt.max(rtt_max));
+        if queued_share * self.bytes as f64 > WINDOW_QUEUE_BYTES as f64 {
             self.bytes_max = self.bytes_max.saturating_sub(sent.bytes / 2);
         } else if self.bytes > self.bytes_max {
-            self.bytes_max = (self.bytes_max + sent.bytes).min(WINDOW_BYTES_MAX);
+            let growth = if rtt < rtt_max / 2 { sent.bytes } else { sent.bytes / 4 };
+            self.bytes_max = (self.bytes_max + growth).min(WINDOW_BYTES_MAX);
         }
         (self.bytes, self.confirmed_at) = (self.bytes - sent.bytes, now);
         Some(sent.name)
