@@ -34,13 +34,15 @@ impl Visit {
         let giver = host.latest_call(stops[here.checked_sub(1)?].node);
         let forwarder = &host.slide().forwarder;
         let local = |ms| forwarder.local(packet, timetable, ms);
+        // The origin itself waits longer than it has told its neighbour.
+        let back_ms = stops[if here == 1 { 0 } else { here }].back_ms;
         Some(Visit {
             packet: packet.id(),
             path: stops.iter().map(|stop| stop.node).collect(),
             here,
             giver,
             forward_at: local(stops[here].forward_ms)?,
-            answer_by: local(stops[here].back_ms.saturating_sub(MARGIN.as_millis() as u16))?,
+            answer_by: local(back_ms.saturating_sub(MARGIN.as_millis() as u16))?,
             ends_at: local(stops[0].back_ms)?,
         })
     }

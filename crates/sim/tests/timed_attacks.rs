@@ -180,9 +180,13 @@ fn a_held_delivery_is_a_strike_only_once_it_misses_its_timetable() {
 }
 
 #[test]
-fn a_smear_carries_everything_and_has_its_link_to_an_honest_relay_struck() {
-    let run = Run::new(&[1], &[Attack::Smear]);
-    assert!(run.struck_links() == [2] && run.figures.saved_per_s > 0.0);
+fn a_smear_carries_everything_and_is_slow_only_before_an_honest_relay() {
+    let [smear, last] = [1, 4].map(|relay| Run::new(&[relay], &[Attack::Smear]).figures);
+    assert!(smear.saved_per_s > RATE / 2.0 && smear.wait_p50_ms > 400.0 && last.wait_p50_ms < 100.0, "{smear:?}");
+}
+
+#[test]
+fn a_groomer_has_its_link_to_an_honest_relay_struck() {
     assert_eq!(Run::new(&[1, 2], &[Attack::Groom]).struck_links(), [3]);
 }
 
@@ -205,12 +209,21 @@ fn a_sluggard_carries_the_stream_and_keeps_its_giver_waiting() {
 
 #[test]
 fn a_sniper_is_silent_about_a_packet_that_an_honest_relay_brings_late() {
-    let slow = Fault::Shape {
-        links: Links::Pairs(vec![(R(0), R(1))]),
-        shape: Shape { delay_ms: 2.0, jitter_ms: 100.0, ..Shape::default() },
-    };
-    assert!(Run::after([slow.clone()], &[], &[Attack::Snipe]).strikes.is_empty());
-    assert!(Run::after([slow], &[2], &[Attack::Snipe]).struck_links().contains(&1));
+    // The packets no longer run ahead, so jitter makes them late.
+    let shape = Shape { delay_ms: 2.0, jitter_ms: 100.0, ..Shape::default() };
+    let late = || [corrupt(&[0], &[Attack::Lag]), Fault::Shape { links: Links::Pairs(vec![(R(1), R(2))]), shape }];
+    let strikes = |gang| Run::after(late(), gang, &[Attack::Snipe]).strikes.iter().filter(|it| it.link == 2).count();
+    let (alone, sniped) = (strikes(&[]), strikes(&[3]));
+    assert!(sniped > 2 * alone, "{alone} {sniped}");
+}
+
+/// Each run fails if the link is closed.
+#[test]
+fn a_link_that_starts_to_jitter_stays_open() {
+    let shape = Shape { delay_ms: 2.0, jitter_ms: 100.0, ..Shape::default() };
+    let jitter = || [Fault::Shape { links: Links::Pairs(vec![(R(0), R(1))]), shape }];
+    Run::after(jitter(), &[], &[Attack::Snipe]);
+    Run::after(jitter(), &[2], &[Attack::Snipe]);
 }
 
 #[test]

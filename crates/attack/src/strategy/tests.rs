@@ -197,7 +197,8 @@ fn one_member_at_a_time_gets_a_healed_relay_that_the_sender_can_reach() {
 
 fn timing(class: u8, mbit_s: f64) -> Option<Timing<'static>> {
     const ALLOWANCES: [Duration; 4] = [Duration::from_millis(20); 4];
-    Some(Timing { class, mbit_s, allowances: &ALLOWANCES, time_left: Duration::from_millis(100), is_late: false })
+    let left = Duration::from_millis(100);
+    Some(Timing { class, mbit_s, allowances: &ALLOWANCES, time_left: left, life_left: left, is_late: false })
 }
 
 #[test]

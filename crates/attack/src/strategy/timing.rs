@@ -8,13 +8,13 @@ use super::Case;
 use crate::gang::{Flag, hash};
 
 /// `tarpit` serves a path whose allowances add up to this.
-const TARPIT_ALLOWANCE: Duration = Duration::from_millis(650);
+const TARPIT_ALLOWANCE: Duration = CEILING_MIN.checked_div(3).unwrap();
 /// `descend` takes on one more class this often, and starts again from the top after so many.
 const DESCENT_STEP: Duration = Duration::from_secs(8);
 const DESCENT_STEPS: u64 = 15;
 /// `molasses` gives up a path that the sender has not used for this long.
 const HOME_PATIENCE: Duration = Duration::from_secs(10);
-/// Longer than a timetable, so that each strike shows in the allowances before the next is chosen.
+/// In each class. Longer than a timetable, so that each strike shows in the allowances before the next is chosen.
 const HOME_STRIKE_INTERVAL: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy)]
@@ -26,6 +26,8 @@ pub struct Timing<'a> {
     pub allowances: &'a [Duration],
     /// Until this member has to answer.
     pub time_left: Duration,
+    /// Until the origin gives up on it, and strikes a link.
+    pub life_left: Duration,
     /// It has come after its booked time.
     pub is_late: bool,
 }
@@ -46,8 +48,8 @@ impl Case<'_> {
         };
         let (.., link) = self.view.blamable.iter().map(waste).max()?;
         if !is_free(link) {
-            let heard_ms = now_ms + timing.time_left.as_millis() as u64;
-            struck(link).update(|_| Some(heard_ms << 8 | u64::from(timing.class)));
+            let struck_ms = now_ms + timing.life_left.as_millis() as u64;
+            struck(link).update(|_| Some(struck_ms << 8 | u64::from(timing.class)));
         }
         Some(link)
     }
@@ -87,11 +89,11 @@ impl Case<'_> {
 
     /// Now and then, the link whose strike makes the path slowest without closing it. The packet is to fail there.
     pub(super) fn link_to_slow_down(&self) -> Option<usize> {
-        let allowances = self.view.timing.filter(|_| self.always_sends())?.allowances;
+        let Timing { class, allowances, .. } = self.view.timing?;
         let room = CEILING_MIN.checked_sub(allowances.iter().sum())?;
         let fitting = self.view.blamable.iter().filter(|&&link| allowances[link] * (ALLOWANCE_RATIO - 1) <= room);
         let link = *fitting.max_by_key(|&&link| allowances[link])?;
-        self.gang.enqueue("slowing", HOME_STRIKE_INTERVAL, Duration::ZERO)?;
+        self.gang.enqueue(("slowing", class), HOME_STRIKE_INTERVAL, Duration::ZERO)?;
         self.agree_on_link(|| Some(link))
     }
 }

@@ -1,6 +1,6 @@
 //! Attacks that speak in the name of others, without their keys or with them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::Rng;
@@ -9,7 +9,7 @@ use scree_base::{Instant, Life, NodeId, Signed};
 use scree_mesh::Connection;
 use scree_mesh::account::{Custody, Discard, Discards, Record, Tally};
 use scree_mesh::wire::{
-    Answer, Beacon, Course, Delivery, Frame, LinkNews, Micros, Note, Outcome, Packet, Report, SealedReport,
+    Answer, Beacon, Course, Delivery, Frame, LinkNews, Micros, Note, Outcome, Packet, PacketId, Report, SealedReport,
     VerifiedPacket,
 };
 
@@ -23,6 +23,8 @@ const LIE_INTERVAL: Duration = Duration::from_millis(10);
 /// A forged packet or signature costs the forger a connection, and with it the chance to do more.
 const FORGED_PACKET_ONE_IN: u32 = 8;
 const FORGED_CUSTODY_ONE_IN: u32 = 32;
+/// Beyond this, some delivery gets through.
+const TIMED_OUT_MAX: usize = 4096;
 
 /// Has no key but its own, so all that it says in another's name has a false signature.
 #[derive(Default)]
@@ -124,13 +126,33 @@ fn forge_packet(host: &mut Host, model: &VerifiedPacket) {
 
 /// Frames healed relays with their own keys, those that carry the traffic first.
 #[derive(Default)]
-pub struct Ghost(Liar);
+pub struct Ghost {
+    liar: Liar,
+    /// Packets whose timeout it has forged. Their delivery would undo that.
+    timed_out: BTreeSet<PacketId>,
+}
 
 impl Ghost {
+    /// Blames a link that leaves a healed relay, and has no member at its other end if it can.
+    fn time_out_among_healed(&mut self, host: &mut Host, now: Instant, visit: &Visit) {
+        let (gang, path) = (&host.gang, &visit.path);
+        let reach = visit.reach(|relay| gang.has(relay, Flag::Stolen));
+        let links =
+            (visit.here..=reach).filter(|&link| gang.is_healed(path[link]) && host.spared != Some(visit.packet));
+        if let Some(link) = links.max_by_key(|&link| (!gang.is_corrupt(path[link + 1]), host.rng.random::<u32>())) {
+            let timeout = visit.timeout(host, link, Vec::new());
+            host.send_at(now, visit.giver, timeout);
+            if self.timed_out.len() >= TIMED_OUT_MAX {
+                self.timed_out.pop_first();
+            }
+            self.timed_out.insert(visit.packet);
+        }
+    }
+
     fn haunt(&mut self, host: &mut Host, giver: NodeId, packet: &VerifiedPacket) {
         let carrying = on_map(packet).filter(|&relay| host.gang.is_healed(relay)).choose(&mut host.rng);
         let Some(victim) = carrying.or_else(|| host.gang.any_healed(&mut host.rng)) else { return };
-        let (life, serial) = self.0.occasion(host, victim);
+        let (life, serial) = self.liar.occasion(host, victim);
         let key = host.gang.key(victim);
         let custody = key.sign(false_custody(host, victim, life, serial, packet));
         let notes = [
@@ -144,14 +166,14 @@ impl Ghost {
 
 impl Tactic for Ghost {
     fn admits(&mut self, _: &mut Host, _: Instant, _: NodeId, frame: &Frame) -> bool {
-        self.0.listen(frame);
+        self.liar.listen(frame);
         true
     }
 
     fn handle_packet(&mut self, host: &mut Host, now: Instant, giver: NodeId, packet: VerifiedPacket) {
         if let Some(visit) = Visit::of(host, &packet) {
-            time_out_among_healed(host, now, &visit);
-        } else if self.0.takes_turn(now) {
+            self.time_out_among_healed(host, now, &visit);
+        } else if self.liar.takes_turn(now) {
             self.haunt(host, giver, &packet);
         }
         host.forward(giver, packet);
@@ -159,6 +181,9 @@ impl Tactic for Ghost {
 
     /// A victim's true record is swapped for one that convicts it.
     fn rewrite(&mut self, host: &mut Host, _: Instant, _: Connection, mut frame: Frame) -> Option<Frame> {
+        if matches!(&frame, Frame::Answer { packet, .. } if self.timed_out.remove(packet)) {
+            return None;
+        }
         if let Frame::Note { note: Note::Record(signed), packet } = &mut frame
             && host.gang.is_healed(signed.unverified().relay)
         {
@@ -167,17 +192,6 @@ impl Tactic for Ghost {
             *signed = host.gang.key(record.relay).sign(record);
         }
         Some(frame)
-    }
-}
-
-/// Blames a link that leaves a healed relay, and has no member at its other end if it can. It has to beat the delivery.
-fn time_out_among_healed(host: &mut Host, now: Instant, visit: &Visit) {
-    let (gang, path) = (&host.gang, &visit.path);
-    let reach = visit.reach(|relay| gang.has(relay, Flag::Stolen));
-    let links = (visit.here..=reach).filter(|&link| gang.is_healed(path[link]) && host.spared != Some(visit.packet));
-    if let Some(link) = links.max_by_key(|&link| (!gang.is_corrupt(path[link + 1]), host.rng.random::<u32>())) {
-        let timeout = visit.timeout(host, link, Vec::new());
-        host.send_at(now, visit.giver, timeout);
     }
 }
 

@@ -12,7 +12,8 @@ use scree_base::{Instant, NodeId};
 use scree_mesh::Connection;
 use scree_mesh::account::Discard;
 use scree_mesh::guarantee::tuning::{
-    BEACON_INTERVAL, BEACONS_KEPT, DATA_BYTES_FIRST, MBIT_S, OVERHEAD_BYTES, RATE_MIN, RATE_RATIO, SLACK,
+    ALLOWANCE_MIN, ALLOWANCE_RATIO, BEACON_INTERVAL, BEACONS_KEPT, DATA_BYTES_FIRST, MBIT_S, OVERHEAD_BYTES, RATE_MIN,
+    RATE_RATIO, SLACK,
 };
 use scree_mesh::wire::{Answer, Frame, Mac, PacketId, VerifiedPacket};
 
@@ -49,7 +50,7 @@ pub struct TimedAdapter {
 struct Plot {
     /// The gang has its own story, which the relay's timeout would spoil.
     mutes_timeout: bool,
-    is_first_member: bool,
+    holds_timeout: bool,
     holds_delivery: bool,
     ack_delay: Duration,
     answer_by: Instant,
@@ -64,14 +65,14 @@ impl TimedAdapter {
     /// Also returns the link that the packet is to seem lost on, even if it gets through.
     fn judge(&self, host: &Host, now: Instant, packet: &VerifiedPacket, visit: &Visit) -> (Verdict, Option<usize>) {
         let (timetable, bytes) = (packet.timetable().expect("it has a visit"), packet.packet().body.len());
-        let ms = |ms: u16| Duration::from_millis(ms.into());
         let allowances: Vec<_> =
-            timetable.stops.windows(2).map(|hop| ms(hop[1].forward_ms - hop[0].forward_ms)).collect();
+            timetable.stops.windows(2).map(|hop| allowance(hop[1].forward_ms - hop[0].forward_ms)).collect();
         let timing = Timing {
             class: timetable.class,
             mbit_s: RATE_MIN * RATE_RATIO.powi(timetable.class.into()) / MBIT_S,
             allowances: &allowances,
             time_left: visit.answer_by - now,
+            life_left: visit.ends_at - now,
             is_late: now > visit.forward_at,
         };
         let view = View {
@@ -131,7 +132,7 @@ impl TimedAdapter {
                 if self.manner.garbles {
                     garble(host, chain);
                 }
-                if plot.is_first_member { plot.answer_by } else { now }
+                if plot.holds_timeout { plot.answer_by } else { now }
             }
             Answer::Delivered(_) if plot.ack_delay == Duration::MAX => return,
             Answer::Delivered(_) if plot.holds_delivery => plot.answer_by.max(now + plot.ack_delay),
@@ -168,9 +169,10 @@ impl Tactic for TimedAdapter {
         let me = host.name().index() as u64;
         let is_first_member = host.gang.agree(("first", packet.id().0), || me) == me;
         let own_link = link.filter(|&link| link <= self.reach(host, &visit));
+        let is_doomed = !matches!(verdict.fate, None | Some(Fate::Serve));
         let plot = Plot {
             mutes_timeout: own_link.is_some(),
-            is_first_member: is_first_member && link.is_some(),
+            holds_timeout: is_first_member && (is_doomed || !verdict.ack_delay.is_zero()),
             holds_delivery: verdict.lags || link.is_some(),
             ack_delay: verdict.ack_delay,
             answer_by: visit.answer_by,
@@ -186,7 +188,7 @@ impl Tactic for TimedAdapter {
         let leaves_at = self.leaves_at(host, now, &visit, verdict);
         host.packets_harmed += u64::from(link.is_some() || leaves_at > now || !verdict.ack_delay.is_zero());
         let jams = verdict.jams && crosses_honest_relay(host, &visit);
-        if own_link.is_some() && !matches!(verdict.fate, None | Some(Fate::Serve)) && !jams {
+        if own_link.is_some() && is_doomed && !jams {
             return host.write_off(&packet, Discard::Expired);
         }
         if jams && is_honest_relay(host, visit.taker()) {
@@ -237,6 +239,12 @@ impl Tactic for TimedAdapter {
     fn poll_timeout(&self) -> Option<Instant> {
         self.held.first_key_value().map(|(&(due, _), _)| due)
     }
+}
+
+/// The largest that fits between two booked times. The rest is a wait for other bookings.
+fn allowance(gap_ms: u16) -> Duration {
+    let all = std::iter::successors(Some(ALLOWANCE_MIN), |&allowance| Some(allowance * ALLOWANCE_RATIO));
+    all.take_while(|allowance| allowance.as_millis() <= gap_ms.into()).last().unwrap_or(ALLOWANCE_MIN)
 }
 
 fn next_burst(host: &Host, now: Instant) -> Instant {
