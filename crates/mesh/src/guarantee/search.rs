@@ -10,7 +10,7 @@ use scree_base::{Instant, NodeId};
 use super::graph::{Graph, Hop, Link};
 use super::strikes::{Strikes, allowance};
 use super::tuning::{
-    DETOUR_COST, FAILURE_COST, FAILURES_COUNTED_MAX, REFRESH_PER_LINK, TRIAL_COST, TRIALS_COUNTED_MAX,
+    DETOUR_COST, FAILURE_COST, FAILURES_COUNTED_MAX, REFRESH_PER_LINK, TRIAL_COST, TRIALS_COUNTED_MAX, TRIALS_CROWDED,
 };
 
 #[derive(Debug)]
@@ -51,7 +51,7 @@ impl Search {
 
     pub fn handle_failure(&mut self, now: Instant, link: Link, sent_at: Instant) {
         let record = &mut self.links[link];
-        if sent_at >= record.failed_at {
+        if sent_at >= record.failed_at && record.trials < TRIALS_CROWDED {
             (record.failures, record.failed_at) = (record.failures.saturating_add(1), now);
         }
     }

@@ -90,6 +90,8 @@ pub const FAILURES_COUNTED_MAX: u32 = 3;
 pub const TRIAL_COST: u64 = 10;
 /// Together they stay well below one failure, or a long honest path would be dearer than short ones that have failed.
 pub const TRIALS_COUNTED_MAX: u32 = 10;
+/// So many may be too much for a narrow link. Each class then has to find out for itself whether the link serves it.
+pub const TRIALS_CROWDED: u32 = 200;
 /// An exit that makes a path this much dearer than it need be is drawn e times less often.
 pub const DETOUR_COST: f32 = 60.0;
 

@@ -249,7 +249,7 @@ mod tests {
 
     #[test]
     fn bare_headers_buy_no_mending_and_no_packet() {
-        let label = Label { number: 0, bytes: GROUP_BYTES_MAX as u16, packet_bytes: 400 };
+        let label = Label { number: 0, bytes: GROUP_BYTES_MAX as u16, packet_bytes: 400, is_bare: false };
         let headers: Vec<u8> = (0..GROUP_PIECES_MAX as u8).flat_map(|place| label.header(place)).collect();
         let mut arrivals = Vec::new();
         Mender::default().take(address(1), Batch { bytes: &headers, stride: HEADER_BYTES }, || false, &mut arrivals);
@@ -258,13 +258,14 @@ mod tests {
 
     #[test]
     fn junk_is_harmless_and_crowds_out_nobody_else() {
-        let (mut mender, label) = (Mender::default(), Label { number: 0, bytes: 6000, packet_bytes: 6000 });
+        let (mut mender, label) =
+            (Mender::default(), Label { number: 0, bytes: 6000, packet_bytes: 6000, is_bare: false });
         let first = [&label.header(0)[..], &[1; PIECE_BYTES]].concat();
         mender.take(address(1), Batch { bytes: &first, stride: first.len() }, || true, &mut Vec::new());
         let size = || *[0, 5, 1200, 1201, 6000, u16::MAX].choose(&mut rand::rng()).unwrap();
         let mut most_open = 0;
         for _ in 0..100_000 {
-            let label = Label { number: rand::random_range(0..9), bytes: size(), packet_bytes: size() };
+            let label = Label { number: rand::random_range(0..9), bytes: size(), packet_bytes: size(), is_bare: false };
             let mut bytes = label.header(rand::random_range(0..9)).to_vec();
             bytes.resize(usize::from(size()).min(3000), 1);
             mender.take(address(2), Batch { bytes: &bytes, stride: size().into() }, || true, &mut Vec::new());
