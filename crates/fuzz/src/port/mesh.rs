@@ -81,7 +81,7 @@ impl Mesh {
     }
 
     pub fn send(&mut self, from: NodeId, end: NodeId, frame: &Frame) {
-        let from = if frame.is_outward() { call(from) } else { Connection::dialled(from) };
+        let from = if frame.is_outward() != Some(false) { call(from) } else { Connection::dialled(from) };
         if from.side != Side::Dialled {
             self.connect(from, end);
         }

@@ -113,7 +113,7 @@ impl Bench {
     }
 
     fn send(&mut self, peer: NodeId, frame: &Frame) {
-        let from = if frame.is_outward() { self.call(peer) } else { Connection::dialled(peer) };
+        let from = if frame.is_outward() != Some(false) { self.call(peer) } else { Connection::dialled(peer) };
         self.input(Input::Frame(from, on_the_wire(&frame.encode())));
     }
 

@@ -27,7 +27,7 @@ impl Watch {
     pub fn handle_frame(&mut self, now: Instant, to: Connection, frame: &Frame, bytes: usize) {
         assert!(bytes <= FRAME_BYTES_MAX);
         assert!(
-            frame.is_outward() == (to.side == Side::Dialled) || matches!(frame, Frame::Flood { .. }),
+            frame.is_outward().is_none_or(|is_outward| is_outward == (to.side == Side::Dialled)),
             "the relay asks a caller, or answers one that it dialled"
         );
         match frame {

@@ -4,12 +4,15 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
-use super::tuning::PIECE_BYTES;
+use scree_base::Instant;
+
+use super::tuning::{PIECE_BYTES, RESEND_RESERVE};
 
 /// The data that the far end has room for and has not acknowledged.
 pub trait Backlog {
     /// The oldest that is not on its way. It is from now on. Without `resends`, only what was never sent.
     fn take_unsent(&mut self, bytes_max: usize, resends: bool) -> Option<Range<u64>>;
+    fn has_resends(&self) -> bool;
     /// What is unacknowledged of this is no longer on its way.
     fn put_back(&mut self, range: Range<u64>);
     /// The first within `range`, whether on its way or not.
@@ -23,6 +26,8 @@ pub struct Claims {
     held: BTreeMap<(Reverse<u8>, u64), VecDeque<Range<u64>>>,
     /// Where the next copy starts.
     sweep: u64,
+    /// When no data was last seen waiting to go again.
+    caught_up_at: Instant,
 }
 
 impl Claims {
@@ -30,11 +35,14 @@ impl Claims {
     /// whole window.
     pub fn claim(
         &mut self,
+        now: Instant,
         backlog: &mut impl Backlog,
         (class, packet): (u8, u64),
         bytes_max: usize,
-        resends_first: bool,
+        is_veteran: bool,
     ) -> Vec<Range<u64>> {
+        self.caught_up_at = if backlog.has_resends() { self.caught_up_at } else { now };
+        let resends_first = is_veteran || now - self.caught_up_at > RESEND_RESERVE;
         let pieces = fill(bytes_max, |room| {
             let unsent = backlog.take_unsent(room, resends_first).or_else(|| backlog.take_unsent(room, true));
             unsent.or_else(|| self.take_over(backlog, class, room))

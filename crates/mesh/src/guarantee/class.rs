@@ -18,8 +18,10 @@ pub struct Class {
     /// Its own, and that of all classes up to this one.
     pub rate: f64,
     pub total_rate: f64,
-    /// The sending time that it has earned. `None` if it always sends.
+    /// The sending time that it has earned. Class 0 needs none.
     credit: Option<Duration>,
+    /// From then on it searches without credit. `None` above the rate of the search.
+    pub searches_from: Option<Instant>,
     pub send_at: Instant,
     pub strikes: Strikes,
     pub calendar: Calendar,
@@ -61,7 +63,8 @@ impl Class {
         let class = |total_rate: f64| Class {
             rate: total_rate - std::mem::replace(&mut below, total_rate),
             total_rate,
-            credit: (total_rate > SEARCH_RATE).then_some(Duration::ZERO),
+            credit: (total_rate > RATE_MIN).then_some(Duration::ZERO),
+            searches_from: (total_rate <= SEARCH_RATE).then_some(Instant::START),
             send_at: Instant::START,
             strikes: strikes.clone(),
             calendar: Calendar::default(),
@@ -75,6 +78,11 @@ impl Class {
 
     pub fn has_credit(&self) -> bool {
         self.credit != Some(Duration::ZERO)
+    }
+
+    /// When it may send its next packet.
+    pub fn next_at(&self) -> Option<Instant> {
+        if self.has_credit() { Some(self.send_at) } else { self.searches_from.map(|from| from.max(self.send_at)) }
     }
 
     /// How long this many bytes occupy the class.

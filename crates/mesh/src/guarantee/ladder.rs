@@ -12,9 +12,9 @@ use super::class::{Class, Flow, Hint, overhead_bytes};
 use super::clock::micros;
 use super::graph::{Graph, Hop, Path};
 use super::search::Search;
-use super::strikes::{Strikes, allowance};
+use super::strikes::{NoPath, Strikes, allowance};
 use super::tuning::{
-    CATCH_UP, COST_BYTES_MIN, DATA_BYTES_FIRST, HINT_SHARE, MBIT_S, NOVICE_RESEND_SHARE, PACKETS_PER_S, STOP_BYTES,
+    BEHIND, CATCH_UP, COST_BYTES_MIN, DATA_BYTES_FIRST, HINT_SHARE, MBIT_S, PACKETS_PER_S, SEARCH_REST, STOP_BYTES,
 };
 use crate::trace::{self, Decision};
 use crate::wire::{PacketId, Stop, Timetable};
@@ -30,6 +30,7 @@ pub struct Ladder {
     flights: BTreeMap<PacketId, Flight>,
     deadlines: BTreeSet<(Instant, PacketId)>,
     packets: u64,
+    delivered_at: Option<Instant>,
     /// The fast router's.
     hint: Option<Hint>,
 }
@@ -76,6 +77,7 @@ impl Ladder {
             flights: BTreeMap::new(),
             deadlines: BTreeSet::new(),
             packets: 0,
+            delivered_at: None,
             hint: None,
         }
     }
@@ -96,7 +98,7 @@ impl Ladder {
 
     pub fn poll_plan(&mut self, now: Instant, backlog: &mut impl Backlog, rng: &mut impl Rng) -> Option<Plan> {
         loop {
-            let index = self.classes.iter().position(|class| class.has_credit() && class.send_at <= now)?;
+            let index = self.classes.iter().position(|class| class.next_at().is_some_and(|at| at <= now))?;
             let class = &mut self.classes[index];
             class.send_at += (now - class.send_at).saturating_sub(CATCH_UP);
             if let Some(plan) = self.plan(now, index, backlog, rng) {
@@ -122,6 +124,7 @@ impl Ladder {
     /// `acknowledge` is given the data that has arrived.
     pub fn handle_delivered<B: Backlog>(
         &mut self,
+        now: Instant,
         backlog: &mut B,
         packet: PacketId,
         acknowledge: impl FnOnce(&mut B, Vec<Range<u64>>),
@@ -129,6 +132,7 @@ impl Ladder {
         let Some(flight) = self.flights.get_mut(&packet) else { return };
         acknowledge(backlog, std::mem::take(&mut flight.pieces));
         let flight = self.land(backlog, packet);
+        self.delivered_at = if flight.flow.is_veteran() { Some(now) } else { self.delivered_at };
         let classes = &mut self.classes[flight.class.into()..];
         classes.iter_mut().take(2).for_each(|class| class.earn(flight.sending_time));
         classes[0].handle_delivered(flight.flow, flight.room_bytes);
@@ -158,7 +162,7 @@ impl Ladder {
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
-        let sends = self.classes.iter().filter(|class| class.has_credit()).map(|class| class.send_at);
+        let sends = self.classes.iter().filter_map(Class::next_at);
         sends.chain(self.deadlines.first().map(|&(at, _)| at)).min()
     }
 
@@ -203,9 +207,7 @@ impl Ladder {
         let mut room_bytes = flow.next_bytes().clamp(least_bytes, full_bytes);
         let mut pieces = Vec::new();
         if flow.proven_bytes.is_some() {
-            // What has failed once is holding up the stream, and is mostly left to paths that have proved themselves.
-            let resends = flow.is_veteran() || rng.random_bool(NOVICE_RESEND_SHARE);
-            pieces = self.claims.claim(backlog, (class, number), room_bytes, resends);
+            pieces = self.claims.claim(now, backlog, (class, number), room_bytes, flow.is_veteran());
             room_bytes = if pieces.is_empty() { DATA_BYTES_FIRST } else { room_bytes };
         }
         if pieces.is_empty() {
@@ -248,7 +250,9 @@ impl Ladder {
         // Its own hint or that of the class below, or else that of any class or of the fast router.
         let source = [index, index.saturating_sub(1), rng.random_range(0..=self.classes.len())][rng.random_range(0..3)];
         let hint = self.classes.get(source).map_or(&self.hint, |class| &class.hint).as_ref();
-        let hint = hint.filter(|hint| rng.random_bool(HINT_SHARE / (1.0 + f64::from(hint.failures))));
+        let hint = hint
+            .filter(|_| self.classes[index].has_credit())
+            .filter(|hint| rng.random_bool(HINT_SHARE / (1.0 + f64::from(hint.failures))));
         if let Some(hint) = hint.map(|hint| hint.path.clone()) {
             self.classes[index].strikes.pardon(&hint);
             if self.classes[index].strikes.is_open(&hint) {
@@ -257,7 +261,11 @@ impl Ladder {
         }
         let strikes = &mut self.classes[index].strikes;
         let drawn = self.search.draw(now, &self.graph, (index, strikes), rng).filter(|path| strikes.is_open(path));
-        drawn.map(Path::from).or_else(|| strikes.open_path(now, &self.graph)).map(Flow::new)
+        let path = drawn.map_or_else(|| strikes.open_path(now, &self.graph), |path| Ok(path.into()));
+        if path == Err(NoPath::Exhausted) && self.delivered_at.is_some_and(|at| now - at < BEHIND) {
+            self.classes[index].searches_from.iter_mut().for_each(|from| *from = now + SEARCH_REST);
+        }
+        path.ok().map(Flow::new)
     }
 
     fn book(&mut self, now: Instant, index: usize, path: &[Hop], bytes: usize) -> Option<(Vec<u8>, Vec<Stop>)> {

@@ -24,6 +24,13 @@ pub struct Strikes {
     refresh_at: Instant,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NoPath {
+    /// The last has just closed, and it is too soon to look for another.
+    ForNow,
+    Exhausted,
+}
+
 pub fn allowance(strikes: u8) -> Duration {
     ALLOWANCE_MIN.saturating_mul(ALLOWANCE_RATIO.saturating_pow(strikes.into()))
 }
@@ -66,22 +73,21 @@ impl Strikes {
         }
     }
 
-    /// An open path. `None` for a moment after the last has closed.
-    ///
-    /// If none is open, then some strike is out of date, or every path is too narrow for the class or needs more time.
-    /// So it starts afresh, and now and then with a higher ceiling.
-    pub fn open_path(&mut self, now: Instant, graph: &Graph) -> Option<Path> {
+    /// An open path. If there is none, then some strike is out of date, or every path is too narrow for the class or
+    /// needs more time. So it starts afresh, and now and then with a higher ceiling.
+    pub fn open_path(&mut self, now: Instant, graph: &Graph) -> Result<Path, NoPath> {
         let open = |strikes: &Strikes| strikes.shortest.clone().filter(|path| strikes.is_open(path));
-        if open(self).is_none() && now >= self.refresh_at {
-            self.refresh_at = now + REFRESH_PER_LINK * graph.link_count as u32;
-            self.shortest = graph.shortest_path(|link| allowance(self.counts[link]).as_millis() as u64).map(Path::from);
-            if open(self).is_none() {
-                self.counts.fill(0);
-                if now >= self.ceiling_since + CEILING_LIFE * self.ceiling {
-                    (self.ceiling, self.ceiling_since) = (CEILING_MAX.min(2 * self.ceiling), now);
-                }
-            }
+        if open(self).is_some() || now < self.refresh_at {
+            return open(self).ok_or(NoPath::ForNow);
         }
-        open(self)
+        self.refresh_at = now + REFRESH_PER_LINK * graph.link_count as u32;
+        self.shortest = graph.shortest_path(|link| allowance(self.counts[link]).as_millis() as u64).map(Path::from);
+        open(self).ok_or_else(|| {
+            self.counts.fill(0);
+            if now >= self.ceiling_since + CEILING_LIFE * self.ceiling {
+                (self.ceiling, self.ceiling_since) = (CEILING_MAX.min(2 * self.ceiling), now);
+            }
+            NoPath::Exhausted
+        })
     }
 }

@@ -26,8 +26,10 @@ pub const LINE_SHARE: f64 = 0.82;
 pub const FILL: f64 = 0.85;
 /// Of all classes together, until packets are at their largest. It bounds the signatures that the mesh has to check.
 pub const PACKETS_PER_S: f64 = 2000.0;
-/// The classes within this rate always send. It is the speed of a search that has found nothing.
+/// The classes within this rate search for paths without credit. It is the speed of a search that has found nothing.
 pub const SEARCH_RATE: f64 = PACKETS_PER_S * COST_BYTES_MIN as f64 / FILL;
+/// One that has run out of paths while others deliver is most likely too fast, and stops that for this long.
+pub const SEARCH_REST: Duration = s(60);
 /// An acknowledged packet earns its class, and the next, this much sending time for each second that it took itself.
 pub const EARNING: f64 = 1.25;
 /// An origin that is woken late makes up for this much.
@@ -75,8 +77,8 @@ pub const STRIKES_PER_PARDON: u32 = 4;
 pub const HINT_PACKETS: u32 = 3;
 /// At most this share of new flows follow a hint. The others search.
 pub const HINT_SHARE: f64 = 0.75;
-/// A flow that has not made a hint takes data that has failed before only this often, so that some does go again if no flow gets further.
-pub const NOVICE_RESEND_SHARE: f64 = 0.125;
+/// Data that has failed once is holding up the stream, and is left to such flows for this long.
+pub const RESEND_RESERVE: Duration = ms(300);
 /// All that the ladder has learnt is dropped after this much sending, then twice as much, and so on.
 pub const MEMORY_MIN: Duration = s(3600);
 

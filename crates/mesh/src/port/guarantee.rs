@@ -192,7 +192,7 @@ impl Port {
         let is_admitted = self.ticket == Some(ticket);
         let mut fresh_bytes = 0;
         self.with_ladder(|ladder, backlog, _| {
-            ladder.handle_delivered(backlog, *packet, |Admitted(outbox, _), pieces| {
+            ladder.handle_delivered(now, backlog, *packet, |Admitted(outbox, _), pieces| {
                 let arrived = pieces.into_iter().chain(Some(0..through)).filter(|_| is_admitted);
                 fresh_bytes = arrived.map(|range| outbox.handle_ack(range)).sum();
             });
@@ -225,6 +225,10 @@ impl Backlog for Admitted<'_> {
     fn take_unsent(&mut self, bytes_max: usize, resends: bool) -> Option<Range<u64>> {
         let unsent = if resends { self.0.next_unsent(bytes_max) } else { self.0.never_sent(bytes_max) };
         self.1.and(unsent).inspect(|range| self.0.handle_sent(range.clone()))
+    }
+
+    fn has_resends(&self) -> bool {
+        self.0.next_unsent(1).is_some_and(|range| self.0.is_resend(&range))
     }
 
     fn put_back(&mut self, range: Range<u64>) {
