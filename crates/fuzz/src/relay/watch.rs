@@ -37,7 +37,7 @@ impl Watch {
             Frame::Pong { .. } | Frame::Refusal { .. } => {
                 self.answers.entry(to).or_default().spend(now, 1.0 / ANSWERS_PER_S_MAX);
             }
-            Frame::Offer { .. } | Frame::Custody { .. } | Frame::Ping => {}
+            _ => {}
         }
         match frame {
             Frame::Custody { custody, level } => {

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use rand::Rng;
+use rand::seq::IteratorRandom;
 use scree_base::{Instant, NodeId, Topology};
 
 use super::claims::{self, Backlog, Claims};
@@ -14,7 +15,8 @@ use super::graph::{Graph, Hop, Path};
 use super::search::Search;
 use super::strikes::{NoPath, Strikes, allowance};
 use super::tuning::{
-    BEHIND, CATCH_UP, COST_BYTES_MIN, DATA_BYTES_FIRST, HINT_SHARE, MBIT_S, PACKETS_PER_S, SEARCH_REST, STOP_BYTES,
+    BEHIND, CATCH_UP, COST_BYTES_MIN, DATA_BYTES_FIRST, HINT_SHARE, IDLE_INTERVAL, MBIT_S, PACKETS_PER_S, SEARCH_REST,
+    STOP_BYTES,
 };
 use crate::trace::{self, Decision};
 use crate::wire::{PacketId, Stop, Timetable};
@@ -30,7 +32,11 @@ pub struct Ladder {
     flights: BTreeMap<PacketId, Flight>,
     deadlines: BTreeSet<(Instant, PacketId)>,
     packets: u64,
-    delivered_at: Option<Instant>,
+    /// When any packet was last delivered, and one of a veteran.
+    heard_at: Option<Instant>,
+    carried_at: Option<Instant>,
+    /// Class 0 has run out of paths since the last delivery, so no honest path is there.
+    is_cut_off: bool,
     /// The fast router's.
     hint: Option<Hint>,
 }
@@ -77,7 +83,9 @@ impl Ladder {
             flights: BTreeMap::new(),
             deadlines: BTreeSet::new(),
             packets: 0,
-            delivered_at: None,
+            heard_at: None,
+            carried_at: None,
+            is_cut_off: false,
             hint: None,
         }
     }
@@ -94,6 +102,11 @@ impl Ladder {
 
     pub fn highest_ceiling(&self) -> Duration {
         self.classes.iter().map(|class| class.strikes.ceiling()).max().unwrap_or_default()
+    }
+
+    /// Says so once for each time that class 0 runs out of paths.
+    pub fn poll_cut_off(&mut self) -> bool {
+        std::mem::take(&mut self.is_cut_off)
     }
 
     pub fn poll_plan(&mut self, now: Instant, backlog: &mut impl Backlog, rng: &mut impl Rng) -> Option<Plan> {
@@ -132,7 +145,8 @@ impl Ladder {
         let Some(flight) = self.flights.get_mut(&packet) else { return };
         acknowledge(backlog, std::mem::take(&mut flight.pieces));
         let flight = self.land(backlog, packet);
-        self.delivered_at = if flight.flow.is_veteran() { Some(now) } else { self.delivered_at };
+        (self.heard_at, self.is_cut_off) = (Some(now), false);
+        self.carried_at = if flight.flow.is_veteran() { Some(now) } else { self.carried_at };
         let classes = &mut self.classes[flight.class.into()..];
         classes.iter_mut().take(2).for_each(|class| class.earn(flight.sending_time));
         classes[0].handle_delivered(flight.flow, flight.room_bytes);
@@ -195,6 +209,11 @@ impl Ladder {
     }
 
     fn plan(&mut self, now: Instant, index: usize, backlog: &mut impl Backlog, rng: &mut impl Rng) -> Option<Plan> {
+        // With no data it only keeps in touch, and one class after another joins in if that fails.
+        let is_in_touch = self.heard_at.is_some_and(|at| now - at < IDLE_INTERVAL * (index as u32 + 1));
+        if is_in_touch && backlog.missing(0..u64::MAX, 1).is_none() {
+            return None;
+        }
         let mut flow = self.classes[index].ready_flow().or_else(|| self.new_flow(now, index, rng))?;
         flow.path = self.classes[index].pinned_path().unwrap_or(flow.path);
         let (class, number) = (index as u8, self.packets);
@@ -247,13 +266,7 @@ impl Ladder {
 
     /// Any open path will do for the proof. The rest is here to find a good one soon.
     fn new_flow(&mut self, now: Instant, index: usize, rng: &mut impl Rng) -> Option<Flow> {
-        // Its own hint or that of the class below, or else that of any class or of the fast router.
-        let source = [index, index.saturating_sub(1), rng.random_range(0..=self.classes.len())][rng.random_range(0..3)];
-        let hint = self.classes.get(source).map_or(&self.hint, |class| &class.hint).as_ref();
-        let hint = hint
-            .filter(|_| self.classes[index].has_credit())
-            .filter(|hint| rng.random_bool(HINT_SHARE / (1.0 + f64::from(hint.failures))));
-        if let Some(hint) = hint.map(|hint| hint.path.clone()) {
+        if let Some(hint) = self.draw_hint(index, rng) {
             self.classes[index].strikes.pardon(&hint);
             if self.classes[index].strikes.is_open(&hint) {
                 return Some(Flow::new(hint));
@@ -262,10 +275,27 @@ impl Ladder {
         let strikes = &mut self.classes[index].strikes;
         let drawn = self.search.draw(now, &self.graph, (index, strikes), rng).filter(|path| strikes.is_open(path));
         let path = drawn.map_or_else(|| strikes.open_path(now, &self.graph), |path| Ok(path.into()));
-        if path == Err(NoPath::Exhausted) && self.delivered_at.is_some_and(|at| now - at < BEHIND) {
-            self.classes[index].searches_from.iter_mut().for_each(|from| *from = now + SEARCH_REST);
+        if path == Err(NoPath::Exhausted) {
+            self.is_cut_off |= index == 0;
+            if self.carried_at.is_some_and(|at| now - at < BEHIND) {
+                self.classes[index].searches_from.iter_mut().for_each(|from| *from = now + SEARCH_REST);
+            }
         }
         path.ok().map(Flow::new)
+    }
+
+    /// A path that has worked for lower classes only may be too narrow for this one, and is tried only with credit.
+    fn draw_hint(&self, index: usize, rng: &mut impl Rng) -> Option<Path> {
+        let lowest = if self.classes[index].has_credit() { 0 } else { index };
+        let (below, rest) = self.classes[lowest..].split_at(index - lowest);
+        let sources = [
+            rest.iter().find_map(|class| class.hint.as_ref()),
+            below.iter().rev().find_map(|class| class.hint.as_ref()),
+            self.classes[lowest..].iter().filter_map(|class| class.hint.as_ref()).choose(rng),
+            self.hint.as_ref(),
+        ];
+        let hint = sources.into_iter().flatten().choose(rng)?;
+        rng.random_bool(HINT_SHARE / (1.0 + f64::from(hint.failures))).then(|| hint.path.clone())
     }
 
     fn book(&mut self, now: Instant, index: usize, path: &[Hop], bytes: usize) -> Option<(Vec<u8>, Vec<Stop>)> {

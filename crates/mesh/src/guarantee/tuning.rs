@@ -32,6 +32,8 @@ pub const SEARCH_RATE: f64 = PACKETS_PER_S * COST_BYTES_MIN as f64 / FILL;
 pub const SEARCH_REST: Duration = s(60);
 /// An acknowledged packet earns its class, and the next, this much sending time for each second that it took itself.
 pub const EARNING: f64 = 1.25;
+/// With no data, class 0 sends once the far end has been silent for this long, class 1 after twice as long, and so on.
+pub const IDLE_INTERVAL: Duration = ms(200);
 /// An origin that is woken late makes up for this much.
 pub const CATCH_UP: Duration = ms(10);
 

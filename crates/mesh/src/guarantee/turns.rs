@@ -39,7 +39,7 @@ pub struct Turns {
     /// When the data up to each offset had been handed in, oldest first.
     marks: VecDeque<(Instant, u64)>,
     observed_at: Instant,
-    /// The guarantee's rate in the second half of its last whole turn.
+    /// The guarantee's rate in the second half of its last whole turn, or else the least that it would have.
     rate_to_beat: f64,
     /// Whether the guarantee's next turn may end early. At most every second one does.
     may_yield: bool,
@@ -64,7 +64,7 @@ impl Default for Turns {
             turn: Turn::fast(Span::default()),
             marks: VecDeque::new(),
             observed_at: Instant::START,
-            rate_to_beat: 0.0,
+            rate_to_beat: RATE_MIN,
             may_yield: true,
         }
     }
@@ -97,7 +97,7 @@ impl Turns {
                     *period = present;
                 }
                 if now - *last_period_behind > RECOVERY {
-                    (*periods_behind, self.rate_to_beat, self.may_yield) = (0, 0.0, true);
+                    (*periods_behind, self.rate_to_beat, self.may_yield) = (0, RATE_MIN, true);
                 }
                 if now - period.began < PERIOD {
                     return;
@@ -105,7 +105,7 @@ impl Turns {
                 let rate = std::mem::replace(period, present).rate(present);
                 if std::mem::take(time_behind) > PERIOD / 2 {
                     (*periods_behind, *last_period_behind) = (*periods_behind + 1, now);
-                    if rate < self.rate_to_beat.max(RATE_MIN) || *periods_behind >= PERIODS_BEHIND_MAX {
+                    if rate <= self.rate_to_beat || *periods_behind >= PERIODS_BEHIND_MAX {
                         self.turn =
                             Turn::Guarantee { began: now, second_half: None, behind_at: now, was_silent: false };
                     }
@@ -125,6 +125,13 @@ impl Turns {
                     (self.turn, self.may_yield) = (Turn::fast(present), false);
                 }
             }
+        }
+    }
+
+    /// The guarantee has found that no honest path is there. Whatever the fast router gets through is more.
+    pub fn handle_cut_off(&mut self, now: Instant, progress: Progress) {
+        if self.layer() == Layer::Guarantee {
+            (self.turn, self.rate_to_beat) = (Turn::fast(Span::new(now, progress)), 0.0);
         }
     }
 

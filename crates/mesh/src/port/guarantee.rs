@@ -70,6 +70,9 @@ impl Port {
             silence: now - self.heard_at.max(*active_since),
         };
         turns.observe(now, progress, ladder.as_ref().map_or(Duration::ZERO, Ladder::highest_ceiling));
+        if ladder.as_mut().is_some_and(Ladder::poll_cut_off) {
+            turns.handle_cut_off(now, progress);
+        }
         let works = is_active && (self.has_turn() || self.slide.forwarder.is_exclusive_to(now, self.far_end));
         if !works && self.guarantee.needed_since.is_some_and(|since| self.guarantee.turns.has_recovered(now, since)) {
             (self.guarantee.ladder, self.guarantee.needed_since) = (None, None);

@@ -125,7 +125,7 @@ pub struct Settings {
     /// The narrowest line that all links of an endpoint or of a relay share, if that is under 1 Gbit/s. Only the
     /// guarantee layer reads it, and keeps below it.
     pub line_kbit_s: Option<NonZeroU32>,
-    /// Without it the guarantee layer carries everything, with longer waits and a fixed load of probes.
+    /// Without it the guarantee layer carries everything, with longer waits.
     pub fast_router: bool,
 }
 
