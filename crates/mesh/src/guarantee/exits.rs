@@ -151,7 +151,7 @@ impl Exits {
             Way::On(peer) => self.open.get(&Connection::dialled(peer)).copied(),
             Way::Back(peer) => self.open.range(Connection::calls(peer)).next_back().copied(),
         });
-        while let Some(to) = exit.connection.filter(|_| exit.window.has_room())
+        while let Some(to) = exit.connection.filter(|_| exit.window.has_room(now))
             && let Some((slot, frame)) = exit.next_slot(now).and_then(|slot| exit.waiting.remove_entry(&slot))
         {
             if now >= exit.keep_again_at && to.side == Side::Dialled {

@@ -120,12 +120,13 @@ pub const WINDOW_BYTES_FIRST: usize = 16 << 10;
 pub const WINDOW_BYTES_MAX: usize = 4 << 20;
 /// Or a burst of tiny answers could be taken for a flood, and cost an honest link its connection.
 pub const WINDOW_FRAMES_MAX: usize = 1024;
-/// The window grows while frames take less than this many idle round trips and this much more. A lost segment of TCP
-/// takes over two.
-pub const WINDOW_ROUND_TRIPS: u32 = 3;
+/// The window grows while frames take less than this many idle round trips and this much more.
+pub const WINDOW_ROUND_TRIPS: u32 = 2;
 pub const WINDOW_DELAY: Duration = ms(20);
 /// Beyond that it may still keep this much waiting. Or the queue of one way would starve the answers on the other.
 pub const WINDOW_QUEUE_BYTES: usize = 8 << 10;
+/// TCP's shortest timeout, and a little more.
+pub const STALL_MAX: Duration = ms(250);
 /// A connection that has answered nothing for this long, beyond what the narrowest path needs for its oldest frame, is
 /// replaced. TCP's back-off would keep it silent long after an outage.
 pub const SILENCE_MAX: Duration = s(3);

@@ -8,8 +8,8 @@ use std::time::Duration;
 use scree_base::Instant;
 
 use super::tuning::{
-    RATE_MIN, SILENCE_MAX, WINDOW_BYTES_FIRST, WINDOW_BYTES_MAX, WINDOW_DELAY, WINDOW_FRAMES_MAX, WINDOW_QUEUE_BYTES,
-    WINDOW_ROUND_TRIPS,
+    RATE_MIN, SILENCE_MAX, STALL_MAX, WINDOW_BYTES_FIRST, WINDOW_BYTES_MAX, WINDOW_DELAY, WINDOW_FRAMES_MAX,
+    WINDOW_QUEUE_BYTES, WINDOW_ROUND_TRIPS,
 };
 
 #[derive(Debug)]
@@ -43,8 +43,12 @@ impl<T> Default for Window<T> {
 }
 
 impl<T> Window<T> {
-    pub fn has_room(&self) -> bool {
-        self.bytes <= self.bytes_max && self.unconfirmed.len() < WINDOW_FRAMES_MAX
+    /// While confirmations fail to come, it goes on at the same rate for a moment. One lost segment holds them all up.
+    pub fn has_room(&self, now: Instant) -> bool {
+        let Some(oldest) = self.unconfirmed.front() else { return true };
+        let silence = STALL_MAX.min(now - self.confirmed_at.max(oldest.at + self.idle_rtt));
+        let bytes_max = self.bytes_max as f64 * (1.0 + silence.div_duration_f64(self.rtt_max()));
+        self.bytes <= WINDOW_BYTES_MAX.min(bytes_max as usize) && self.unconfirmed.len() < WINDOW_FRAMES_MAX
     }
 
     pub fn is_empty(&self) -> bool {
@@ -61,7 +65,7 @@ impl<T> Window<T> {
         let sent = self.unconfirmed.pop_front_if(|sent| is_for(&sent.name))?;
         let rtt = now - sent.at;
         self.idle_rtt = if sent.was_alone { rtt } else { rtt.min(self.idle_rtt) };
-        let rtt_max = WINDOW_ROUND_TRIPS * self.idle_rtt + WINDOW_DELAY;
+        let rtt_max = self.rtt_max();
         let queued_share = (rtt.saturating_sub(rtt_max)).div_duration_f64(rtt.max(rtt_max));
         if queued_share * self.bytes as f64 > WINDOW_QUEUE_BYTES as f64 {
             self.bytes_max = self.bytes_max.saturating_sub(sent.bytes / 2);
@@ -78,5 +82,9 @@ impl<T> Window<T> {
             let crossing = Duration::from_secs_f64(oldest.bytes as f64 / RATE_MIN);
             now > oldest.at.max(self.confirmed_at) + SILENCE_MAX + crossing
         })
+    }
+
+    fn rtt_max(&self) -> Duration {
+        self.idle_rtt.saturating_mul(WINDOW_ROUND_TRIPS).saturating_add(WINDOW_DELAY)
     }
 }
