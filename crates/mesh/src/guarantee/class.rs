@@ -48,7 +48,7 @@ pub struct Hint {
 #[derive(Clone, Debug)]
 pub struct Flow {
     pub path: Path,
-    /// The room for data in its last packet. `None` until one is delivered.
+    /// The room for data in its last packet. `None` until one is delivered, unless it follows a hint.
     pub proven_bytes: Option<usize>,
     pub full_packets: u32,
 }

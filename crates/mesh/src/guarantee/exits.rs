@@ -75,6 +75,10 @@ impl Exits {
         self.open.contains(&connection)
     }
 
+    pub fn confirmed_at(&self, peer: NodeId) -> Option<Instant> {
+        self.exits.get(&Way::On(peer))?.window.confirmed_at()
+    }
+
     pub fn held_bytes(&self) -> usize {
         self.held_bytes
     }

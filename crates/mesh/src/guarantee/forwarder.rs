@@ -6,7 +6,7 @@ use scree_base::{Charter, Instant, NodeId, Signable, Signed, Verified};
 
 use super::clock::Clock;
 use super::exits::{Exits, Slot, Way};
-use super::tuning::{BEACON_DIALS_MAX, HELD_BYTES_MAX, SLACK, TRANSIT_BYTES};
+use super::tuning::{BEACON_DIALS_MAX, HELD_BYTES_MAX, SILENCE_MAX, SLACK, TRANSIT_BYTES};
 use crate::account::{Discard, Ledger};
 use crate::limits::DELIVERY_BYTES_MAX;
 use crate::wire::{
@@ -78,6 +78,11 @@ impl Forwarder {
 
     pub fn newest_beacon(&self, origin: NodeId) -> Option<&Beacon> {
         self.clocks.get(&origin).map(|clock| &**clock.newest())
+    }
+
+    /// Whether the neighbour has lately taken a packet.
+    pub fn is_answering(&self, now: Instant, peer: NodeId) -> bool {
+        self.exits.confirmed_at(peer).is_some_and(|at| now - at < SILENCE_MAX)
     }
 
     /// Whether the node's books are in balance as far as this layer goes.

@@ -15,8 +15,8 @@ use super::graph::{Graph, Hop, Path};
 use super::search::Search;
 use super::strikes::{NoPath, Strikes, allowance};
 use super::tuning::{
-    BEHIND, CATCH_UP, COST_BYTES_MIN, DATA_BYTES_FIRST, HINT_SHARE, IDLE_INTERVAL, MBIT_S, PACKETS_PER_S, SEARCH_REST,
-    STOP_BYTES,
+    BEHIND, CATCH_UP, COST_BYTES_MIN, DATA_BYTES_FIRST, DATA_BYTES_MAX, HINT_SHARE, IDLE_INTERVAL, MBIT_S,
+    PACKETS_PER_S, SEARCH_REST, STOP_BYTES,
 };
 use crate::trace::{self, Decision};
 use crate::wire::{PacketId, Stop, Timetable};
@@ -32,8 +32,7 @@ pub struct Ladder {
     flights: BTreeMap<PacketId, Flight>,
     deadlines: BTreeSet<(Instant, PacketId)>,
     packets: u64,
-    /// When any packet was last delivered, and one of a veteran.
-    heard_at: Option<Instant>,
+    /// When a veteran last delivered.
     carried_at: Option<Instant>,
     /// Class 0 has run out of paths since the last delivery, so no honest path is there.
     is_cut_off: bool,
@@ -83,7 +82,6 @@ impl Ladder {
             flights: BTreeMap::new(),
             deadlines: BTreeSet::new(),
             packets: 0,
-            heard_at: None,
             carried_at: None,
             is_cut_off: false,
             hint: None,
@@ -96,7 +94,7 @@ impl Ladder {
     }
 
     /// The relays of the paths that have worked, the lowest class's first.
-    pub fn hints(&self) -> impl Iterator<Item = Vec<NodeId>> {
+    pub fn hints(&self) -> impl DoubleEndedIterator<Item = Vec<NodeId>> {
         self.classes.iter().filter_map(|class| Some(relays(&class.hint.as_ref()?.path).collect()))
     }
 
@@ -109,12 +107,20 @@ impl Ladder {
         std::mem::take(&mut self.is_cut_off)
     }
 
-    pub fn poll_plan(&mut self, now: Instant, backlog: &mut impl Backlog, rng: &mut impl Rng) -> Option<Plan> {
+    /// With no data it only keeps in touch: one class after another joins in as the far end's `silence` grows.
+    pub fn poll_plan(
+        &mut self,
+        now: Instant,
+        silence: Duration,
+        backlog: &mut impl Backlog,
+        rng: &mut impl Rng,
+    ) -> Option<Plan> {
         loop {
             let index = self.classes.iter().position(|class| class.next_at().is_some_and(|at| at <= now))?;
             let class = &mut self.classes[index];
             class.send_at += (now - class.send_at).saturating_sub(CATCH_UP);
-            if let Some(plan) = self.plan(now, index, backlog, rng) {
+            let is_needed = silence > IDLE_INTERVAL * (index as u32 + 1) || backlog.missing(0..u64::MAX, 1).is_some();
+            if is_needed && let Some(plan) = self.plan(now, index, backlog, rng) {
                 return Some(plan);
             }
             self.classes[index].send_at = now + CATCH_UP;
@@ -145,7 +151,7 @@ impl Ladder {
         let Some(flight) = self.flights.get_mut(&packet) else { return };
         acknowledge(backlog, std::mem::take(&mut flight.pieces));
         let flight = self.land(backlog, packet);
-        (self.heard_at, self.is_cut_off) = (Some(now), false);
+        self.is_cut_off = false;
         self.carried_at = if flight.flow.is_veteran() { Some(now) } else { self.carried_at };
         let classes = &mut self.classes[flight.class.into()..];
         classes.iter_mut().take(2).for_each(|class| class.earn(flight.sending_time));
@@ -209,11 +215,6 @@ impl Ladder {
     }
 
     fn plan(&mut self, now: Instant, index: usize, backlog: &mut impl Backlog, rng: &mut impl Rng) -> Option<Plan> {
-        // With no data it only keeps in touch, and one class after another joins in if that fails.
-        let is_in_touch = self.heard_at.is_some_and(|at| now - at < IDLE_INTERVAL * (index as u32 + 1));
-        if is_in_touch && backlog.missing(0..u64::MAX, 1).is_none() {
-            return None;
-        }
         let mut flow = self.classes[index].ready_flow().or_else(|| self.new_flow(now, index, rng))?;
         flow.path = self.classes[index].pinned_path().unwrap_or(flow.path);
         let (class, number) = (index as u8, self.packets);
@@ -269,7 +270,7 @@ impl Ladder {
         if let Some(hint) = self.draw_hint(index, rng) {
             self.classes[index].strikes.pardon(&hint);
             if self.classes[index].strikes.is_open(&hint) {
-                return Some(Flow::new(hint));
+                return Some(Flow { proven_bytes: Some(DATA_BYTES_MAX), ..Flow::new(hint) });
             }
         }
         let strikes = &mut self.classes[index].strikes;

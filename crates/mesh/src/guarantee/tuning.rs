@@ -33,7 +33,7 @@ pub const SEARCH_REST: Duration = s(60);
 /// An acknowledged packet earns its class, and the next, this much sending time for each second that it took itself.
 pub const EARNING: f64 = 1.25;
 /// With no data, class 0 sends once the far end has been silent for this long, class 1 after twice as long, and so on.
-pub const IDLE_INTERVAL: Duration = ms(200);
+pub const IDLE_INTERVAL: Duration = ms(300);
 /// An origin that is woken late makes up for this much.
 pub const CATCH_UP: Duration = ms(10);
 
@@ -47,7 +47,7 @@ pub const COST_BYTES_MIN: usize = 850;
 /// A flow's packets double from this size, so that a wrong path costs little.
 pub const DATA_BYTES_FIRST: usize = 1 << 10;
 /// A full packet has this many times its overhead in data, or this much of its class's time if that is more.
-pub const DATA_PER_OVERHEAD: usize = 8;
+pub const DATA_PER_OVERHEAD: usize = 12;
 pub const FULL_PACKET_TIME: Duration = ms(16);
 /// A lower class may have to wait for one packet of a higher.
 pub const DATA_BYTES_MAX: usize = 32 << 10;
@@ -65,10 +65,10 @@ pub const ALLOWANCE_RATIO: u32 = 3;
 pub const SLACK: Duration = ms(300);
 /// A class uses no path whose allowances add up to more than its *ceiling*. That bounds how long a slow path can hold
 /// the oldest data.
-pub const CEILING_MIN: Duration = ms(1500);
+pub const CEILING_MIN: Duration = ms(2200);
 pub const CEILING_MAX: Duration = ms(21_000);
 /// A class that runs out of paths doubles its ceiling, once it has had it for this many times its length.
-pub const CEILING_LIFE: u32 = 200;
+pub const CEILING_LIFE: u32 = 100;
 /// A timetable takes at most this many ceilings: there, back, and one for waiting behind other bookings.
 pub const TIMETABLE_CEILINGS: u32 = 3;
 /// For each link of the mesh, the least time between two runs of Dijkstra's algorithm for one class.
@@ -116,7 +116,7 @@ pub const HELD_BYTES_MAX: usize = 48 << 20;
 /// What remembering one packet counts as.
 pub const TRANSIT_BYTES: usize = 400;
 /// What a connection may have unanswered at first, and at most.
-pub const WINDOW_BYTES_FIRST: usize = 16 << 10;
+pub const WINDOW_BYTES_FIRST: usize = 8 << 10;
 pub const WINDOW_BYTES_MAX: usize = 4 << 20;
 /// Or a burst of tiny answers could be taken for a flood, and cost an honest link its connection.
 pub const WINDOW_FRAMES_MAX: usize = 1024;
@@ -124,7 +124,7 @@ pub const WINDOW_FRAMES_MAX: usize = 1024;
 pub const WINDOW_ROUND_TRIPS: u32 = 2;
 pub const WINDOW_DELAY: Duration = ms(20);
 /// Beyond that it may still keep this much waiting. Or the queue of one way would starve the answers on the other.
-pub const WINDOW_QUEUE_BYTES: usize = 8 << 10;
+pub const WINDOW_QUEUE_BYTES: usize = 4 << 10;
 /// TCP's shortest timeout, and a little more.
 pub const STALL_MAX: Duration = ms(250);
 /// A connection that has answered nothing for this long, beyond what the narrowest path needs for its oldest frame, is
@@ -143,7 +143,7 @@ pub const PERIODS_BEHIND_MAX: u32 = 4;
 /// After this long without a period behind, those are forgotten.
 pub const RECOVERY: Duration = s(60);
 /// The guarantee's turn, as a multiple of its highest ceiling: two minutes at first.
-pub const TURN_CEILINGS: u32 = 80;
+pub const TURN_CEILINGS: u32 = 55;
 
 const _: () =
     assert!((TIMETABLE_CEILINGS as u128 * CEILING_MAX.as_millis() + 2 * SLACK.as_millis()) <= u16::MAX as u128);

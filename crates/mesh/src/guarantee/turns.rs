@@ -105,7 +105,7 @@ impl Turns {
                 let rate = std::mem::replace(period, present).rate(present);
                 if std::mem::take(time_behind) > PERIOD / 2 {
                     (*periods_behind, *last_period_behind) = (*periods_behind + 1, now);
-                    if rate <= self.rate_to_beat || *periods_behind >= PERIODS_BEHIND_MAX {
+                    if rate < self.rate_to_beat || *periods_behind >= PERIODS_BEHIND_MAX {
                         self.turn =
                             Turn::Guarantee { began: now, second_half: None, behind_at: now, was_silent: false };
                     }

@@ -47,8 +47,9 @@ impl<T> Window<T> {
     pub fn has_room(&self, now: Instant) -> bool {
         let Some(oldest) = self.unconfirmed.front() else { return true };
         let silence = STALL_MAX.min(now - self.confirmed_at.max(oldest.at + self.idle_rtt));
-        let bytes_max = self.bytes_max as f64 * (1.0 + silence.div_duration_f64(self.rtt_max()));
-        self.bytes <= WINDOW_BYTES_MAX.min(bytes_max as usize) && self.unconfirmed.len() < WINDOW_FRAMES_MAX
+        let rate = self.bytes_max.saturating_sub(WINDOW_QUEUE_BYTES) as f64 / self.rtt_max().as_secs_f64();
+        let bytes_max = self.bytes_max + (rate * silence.as_secs_f64()) as usize;
+        self.bytes <= WINDOW_BYTES_MAX.min(bytes_max) && self.unconfirmed.len() < WINDOW_FRAMES_MAX
     }
 
     pub fn is_empty(&self) -> bool {
@@ -75,6 +76,10 @@ impl<T> Window<T> {
         }
         (self.bytes, self.confirmed_at) = (self.bytes - sent.bytes, now);
         Some(sent.name)
+    }
+
+    pub fn confirmed_at(&self) -> Option<Instant> {
+        Some(self.confirmed_at).filter(|_| self.idle_rtt < Duration::MAX)
     }
 
     pub fn is_stuck(&self, now: Instant) -> bool {

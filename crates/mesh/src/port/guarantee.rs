@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use itertools::Itertools;
 use scree_base::{Instant, NodeId};
 
 use super::Port;
@@ -44,6 +45,11 @@ struct Admitted<'a>(&'a mut Outbox, Option<Ticket>);
 impl Guarantee {
     pub fn layer(&self) -> Layer {
         if self.working_since.is_some() { Layer::Guarantee } else { Layer::Fast }
+    }
+
+    /// The relays of the paths that have worked, the highest class's first.
+    pub fn paths(&self) -> Vec<Vec<NodeId>> {
+        self.ladder.iter().flat_map(Ladder::hints).rev().unique().collect()
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
@@ -104,10 +110,11 @@ impl Port {
         if is_stale || self.guarantee.ladder.is_none() {
             self.build_ladder(now);
         }
+        let silence = self.ticket.map_or(Duration::MAX, |_| now - self.heard_at);
         while let Some(plan) = self
             .with_ladder(|ladder, backlog, rng| {
                 ladder.handle_timeout(now, backlog);
-                ladder.poll_plan(now, backlog, rng)
+                ladder.poll_plan(now, silence, backlog, rng)
             })
             .flatten()
         {
@@ -161,7 +168,7 @@ impl Port {
         if works {
             self.lanes.routes.iter().take(1).for_each(|route| ladder.hint(route.relays()));
         } else {
-            ladder.hints().collect::<Vec<_>>().into_iter().for_each(|relays| self.hint(relays.into_iter()));
+            self.guarantee.paths().into_iter().rev().for_each(|relays| self.hint(relays.into_iter()));
         }
     }
 

@@ -60,7 +60,10 @@ impl Port {
             misheard: self.misheard_at > self.heard_at,
             neighbours_up: self.neighbours_up(now),
             undelivered_bytes: self.outbox.unacked_bytes(),
-            lanes: self.lanes.routes.iter().map(|route| route.relays().to_vec()).collect(),
+            lanes: match self.layer() {
+                Layer::Fast => self.lanes.routes.iter().map(|route| route.relays().to_vec()).collect(),
+                Layer::Guarantee => self.guarantee.paths(),
+            },
             traffic: Traffic { lost_on_lanes: self.flights.lost_on_lanes, ..self.traffic },
             relays: RelaySurvey::all(now, &self.terrain),
         }
@@ -86,8 +89,11 @@ impl Port {
 
     fn neighbours_up(&self, now: Instant) -> usize {
         let watched = self.slide.charter.neighbours.iter().take(OWN_LINKS_WATCHED_MAX);
-        let news = watched.filter_map(|&peer| self.slide.links.get(peer)?.news(now, peer));
-        news.filter(|news| matches!(news, LinkNews::Up { .. })).count()
+        let is_up = |&&peer: &&NodeId| {
+            let news = self.slide.links.get(peer).and_then(|link| link.news(now, peer));
+            matches!(news, Some(LinkNews::Up { .. })) || self.slide.forwarder.is_answering(now, peer)
+        };
+        watched.filter(is_up).count()
     }
 }
 

@@ -2,6 +2,7 @@
 
 use itertools::Itertools;
 use scree_mesh::Survey;
+use scree_mesh::guarantee::Layer;
 use scree_stream::{Overreach, PRODUCERS_MAX, Reason, Report, State};
 use serde::{Deserialize, Serialize};
 
@@ -65,6 +66,7 @@ impl Facts<'_> {
             self.loss(),
             self.refused_reader(),
             self.one_copy(),
+            self.fallback(),
             self.expiry(),
             self.names(),
         ];
@@ -169,6 +171,13 @@ impl Facts<'_> {
         let claims = Some(self.report.refusals.iter().map(describe).join(" ")).filter(|claims| !claims.is_empty())?;
         let advice = "Either it has a bug, or both disks were rolled back. It is refused until `scree reset-reader`.";
         Some(warning("reader_refused", format!("{claims} {advice}")))
+    }
+
+    /// A mesh that is cut has its own finding.
+    fn fallback(&self) -> Option<Finding> {
+        let words = "The fast router has not kept up, so the guarantee layer carries the stream. Waits are longer.";
+        let is_carrying = |survey: &Survey| survey.layer == Layer::Guarantee && survey.silence_s <= SILENCE_S;
+        self.survey.is_some_and(is_carrying).then(|| warning("fallback", words.to_owned()))
     }
 
     fn one_copy(&self) -> Option<Finding> {
