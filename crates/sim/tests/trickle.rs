@@ -5,7 +5,7 @@ use scree_faults::{Attack, Disk, Fault, Links, Load, Shape, Unsynced, Workload};
 use scree_sim::{Options, Simulation, Streams};
 
 /// What a checkpoint holds for each producer.
-const COUNT_BYTES: f64 = 41.0;
+const COUNT_BYTES: f64 = 49.0;
 
 #[test]
 fn a_checkpoint_that_takes_minutes_reaches_an_empty_receiver() {

@@ -139,7 +139,7 @@ pub const BEHIND: Duration = s(2);
 /// The fast router is judged this often while the stream is behind.
 pub const PERIOD: Duration = s(10);
 /// However well it does, the guarantee is owed a turn after this many periods behind.
-pub const PERIODS_BEHIND_MAX: u32 = 4;
+pub const PERIODS_BEHIND_MAX: u32 = 10;
 /// After this long without a period behind, those are forgotten.
 pub const RECOVERY: Duration = s(60);
 /// The guarantee's turn, as a multiple of its highest ceiling: two minutes at first.

@@ -10,7 +10,7 @@ use scree_base::{Life, NodeId, PublicKeys, SecretKey, encode};
 use crate::wire::PacketId;
 
 /// Its version covers all that the endpoints say to each other, the stream's statuses and items too.
-const KEY_PURPOSE: &str = "scree 4 end-to-end key";
+const KEY_PURPOSE: &str = "scree 5 end-to-end key";
 /// What sealing appends.
 pub const TAG_BYTES: usize = ring::aead::MAX_TAG_LEN;
 
