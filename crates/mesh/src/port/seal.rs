@@ -241,7 +241,7 @@ mod tests {
 
     /// If this has to change, so does the version in [`KEY_PURPOSE`].
     #[test]
-    fn version_4_is_sealed_as_it_always_was() {
+    fn version_5_is_sealed_as_it_always_was() {
         let (ticket, status) = (Ticket(1), Status { version: 2, bytes: "status".into() });
         let ack = Ack { ticket, through: 3, arrivals: Arrivals::default(), status: status.clone() };
         let (life, trail) = (scree_base::decode(&[11; 16]).unwrap(), vec![NodeId::relay(5)]);
@@ -249,7 +249,7 @@ mod tests {
         let exclusion = Some((NodeId::relay(6), 7));
         let envelope = Envelope { ticket: Some(ticket), floor: 8, offset: 9, status, errand, exclusion };
         let sealed = seal(NodeId::SENDER, 1, &[3, 4]).seal(None, &envelope, |plain| plain.push(10));
-        assert_eq!(&blake3::hash(&sealed).to_hex()[..16], "907676bc2de77d5e");
+        assert_eq!(&blake3::hash(&sealed).to_hex()[..16], "e5fca813933cbe49");
     }
 
     #[test]
