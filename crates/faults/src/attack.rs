@@ -177,6 +177,8 @@ pub enum Attack {
     Cut,
     /// Reports all its links as slow.
     Inflate,
+    /// Says at once that each packet has failed, and then delivers it as late as its timetable allows.
+    FalseAlarm,
 }
 
 impl Attack {

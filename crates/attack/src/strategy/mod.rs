@@ -97,6 +97,8 @@ pub struct Manner {
     pub garbles: bool,
     /// It hoards what it passes back, and bursts that onto honest links.
     pub jams: bool,
+    /// It answers each packet with a timeout at once, whatever then becomes of it.
+    pub alarms: bool,
     /// How late it answers an endpoint's pings and hand-overs, once the endpoint has timed the link without that.
     pub endpoint_delay: Duration,
 }
@@ -129,7 +131,8 @@ impl Strategy {
         });
         let has = |attack| self.corruption.has(attack);
         let endpoint_delay = if has(Attack::Sluggard) { SLUGGARD_DELAY } else { Duration::ZERO };
-        Manner { lie, forges: has(Attack::Ghost), garbles: has(Attack::Garble), jams: has(Attack::Jam), endpoint_delay }
+        let [forges, garbles, jams, alarms] = [Attack::Ghost, Attack::Garble, Attack::Jam, Attack::FalseAlarm].map(has);
+        Manner { lie, forges, garbles, jams, alarms, endpoint_delay }
     }
 
     /// Call it once for each packet that the member takes, since that uses up shares and places in queues.
@@ -139,7 +142,7 @@ impl Strategy {
             return Verdict { fate: Some(Fate::Swallow), ..Verdict::default() };
         }
         let ack_delay = self.first(|attack| case.ack_delay(attack)).unwrap_or_default();
-        let lags = [Attack::Lag, Attack::Tarpit, Attack::Molasses].into_iter().any(has);
+        let lags = [Attack::Lag, Attack::Tarpit, Attack::Molasses, Attack::FalseAlarm].into_iter().any(has);
         let fate = match self.first(|attack| case.serves(attack)) {
             None => None,
             Some(true) => Some(Fate::Serve),
@@ -211,6 +214,7 @@ impl Case<'_> {
             Attack::Lift if into_period(self.gang.now(), LIFT_PERIOD) < LIFT_TIME => true,
             // Without a timetable they fail everything, or the layer that they are aimed at would never wake.
             Attack::Molasses | Attack::Tarpit | Attack::Descend if self.view.timing.is_none() => false,
+            Attack::FalseAlarm => self.view.timing.is_some(),
             Attack::Molasses => shared("molasses", &|| self.is_home() && self.link_to_slow_down().is_none()),
             Attack::Tarpit => shared("tarpit", &|| self.is_slow()),
             Attack::Descend => shared("descend", &|| self.is_below_descent()),

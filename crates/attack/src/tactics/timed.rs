@@ -183,6 +183,9 @@ impl Tactic for TimedAdapter {
         if let Some(link) = own_link.filter(|&link| link >= visit.here) {
             let timeout = visit.timeout(host, link, Vec::new());
             self.send_answer(host, now, plot, visit.giver, timeout);
+        } else if self.manner.alarms && is_first_member {
+            let timeout = visit.timeout(host, visit.here, Vec::new());
+            host.send_at(now, visit.giver, timeout);
         }
 
         let leaves_at = self.leaves_at(host, now, &visit, verdict);
