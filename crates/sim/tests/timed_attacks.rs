@@ -249,3 +249,11 @@ fn slow_kinds_get_their_links_struck_and_then_serve_slowly() {
         assert!(!run.strikes.is_empty() && run.simulation.score().second(11).wait_p50_ms > 1000.0, "{attack:?}");
     }
 }
+
+/// Each timeout frees its packet's data for the next, so every packet would carry the same bytes, and none would fail.
+#[test]
+fn timeouts_of_packets_that_arrive_after_all_do_not_slow_the_stream() {
+    let run = Run::lasting(20.0, [], &[0], &[Attack::FalseAlarm]);
+    let last = run.simulation.score().second(19);
+    assert!(run.strikes.is_empty() && (1.0..1000.0).contains(&last.wait_p50_ms), "{last:?}");
+}

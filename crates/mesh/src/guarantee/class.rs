@@ -27,6 +27,9 @@ pub struct Class {
     pub calendar: Calendar,
     /// Flows whose last packet was delivered, the latest last.
     pub ready: VecDeque<Flow>,
+    /// The sending time of packets that arrived after their data had been freed by a timeout, less that of later
+    /// failures. While there is any, the class believes no timeout before its deadline.
+    pub false_alarms: Duration,
     /// How long it has waited for room in its calendar since its last failure.
     blocked: Duration,
     /// Bookings on several paths can push each other ever later, and those on one path cannot. So a class that has been
@@ -69,6 +72,7 @@ impl Class {
             strikes: strikes.clone(),
             calendar: Calendar::default(),
             ready: VecDeque::new(),
+            false_alarms: Duration::ZERO,
             blocked: Duration::ZERO,
             pinned: None,
             hint: None,

@@ -61,6 +61,8 @@ struct Flight {
     deadline: Instant,
     /// The most relays that have put their MACs to a timeout so far. The link after them is to blame.
     witnesses: usize,
+    /// A timeout has freed its data for other packets.
+    is_given_up: bool,
 }
 
 impl Plan {
@@ -155,15 +157,20 @@ impl Ladder {
         self.carried_at = if flight.flow.is_veteran() { Some(now) } else { self.carried_at };
         let classes = &mut self.classes[flight.class.into()..];
         classes.iter_mut().take(2).for_each(|class| class.earn(flight.sending_time));
+        classes[0].false_alarms += flight.sending_time * flight.is_given_up.into();
         classes[0].handle_delivered(flight.flow, flight.room_bytes);
     }
 
-    /// The first `witnesses` relays have put their MACs to a timeout. The data is sent again at once. The strike waits
-    /// for the deadline, since a better answer may have been held up for a moment.
+    /// The first `witnesses` relays have put their MACs to a timeout. The strike waits for the deadline, since a
+    /// better answer may have been held up for a moment. The data is sent again at once, unless timeouts have lately
+    /// been false: by those, corrupt relays could have every packet carry the same bytes, and earn no strike.
     pub fn handle_failed(&mut self, backlog: &mut impl Backlog, packet: PacketId, witnesses: usize) {
         let Some(flight) = self.flights.get_mut(&packet) else { return };
         flight.witnesses = flight.witnesses.max(witnesses);
-        self.claims.release(backlog, (flight.class, flight.number));
+        if self.classes[usize::from(flight.class)].false_alarms.is_zero() {
+            flight.is_given_up = true;
+            self.claims.release(backlog, (flight.class, flight.number));
+        }
     }
 
     pub fn handle_timeout(&mut self, now: Instant, backlog: &mut impl Backlog) {
@@ -202,6 +209,7 @@ impl Ladder {
         let (link, count) = (path[blamed].link, flight.strikes[blamed]);
         let classes = &mut self.classes[flight.class.into()..];
         classes.iter_mut().for_each(|class| class.strikes.strike(link, count));
+        classes[0].false_alarms = classes[0].false_alarms.saturating_sub(flight.sending_time);
         classes[0].handle_failed(path);
         self.hint.iter_mut().for_each(|hint| hint.handle_failed(path));
         self.search.handle_failure(now, link, flight.sent_at);
@@ -261,6 +269,7 @@ impl Ladder {
             sent_at: now,
             deadline,
             witnesses: 0,
+            is_given_up: false,
         };
         Some(Plan { timetable: Timetable { class, sent_us: micros(now), stops }, flight })
     }
