@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use scree_base::{Life, NodeId};
 use scree_mesh::account::Discard;
-use scree_mesh::wire::{Course, Frame, Map, Note, Outcome, Packet, PacketId, Refusal};
+use scree_mesh::wire::{Answer, Course, Frame, Map, Note, Outcome, Packet, PacketId, Refusal};
 use scree_mesh::{Connection, Event, Input, Machine, Output, Port, Settings, Side};
 
 use super::relays::{CAST, CORRUPT, Fate, HONEST, Puppet};
@@ -23,6 +23,8 @@ pub struct Mesh {
     pub puppets: BTreeMap<NodeId, Puppet>,
     /// Packets that the corrupt relays can tell lies about, newest first.
     pub recent: VecDeque<Passage>,
+    /// The far ends' deliveries, newest first.
+    pub answers: VecDeque<(PacketId, Answer)>,
     /// What the relays claim that floods went through. `None` is the truth.
     pub trail: Option<Vec<NodeId>>,
     pub items_delivered: usize,
@@ -44,14 +46,19 @@ pub struct Passage {
 
 impl Mesh {
     pub fn new() -> Mesh {
+        Mesh::with(&Settings::default())
+    }
+
+    pub fn with(settings: &Settings) -> Mesh {
         let port = |end| {
-            Port::new(CAST.charter(end).clone(), CAST.key(end).clone(), Settings::default(), [end.index() as u8; 32])
+            Port::new(CAST.charter(end).clone(), CAST.key(end).clone(), settings.clone(), [end.index() as u8; 32])
         };
         Mesh {
             clock: Clock::default(),
             ports: [NodeId::SENDER, NodeId::RECEIVER].map(port),
             puppets: CORRUPT.into_iter().chain([HONEST]).map(|relay| (relay, Puppet::new(relay))).collect(),
             recent: VecDeque::new(),
+            answers: VecDeque::new(),
             trail: None,
             items_delivered: 0,
             statuses: Default::default(),
@@ -94,6 +101,9 @@ impl Mesh {
 
     /// Takes the packet along its map for as far as the relays let it go.
     pub fn carry(&mut self, Passage { origin, first_hop, id, packet }: Passage) {
+        if packet.header.unverified().timetable().is_some() {
+            return self.carry_timed(&Passage { origin, first_hop, id, packet });
+        }
         let Course::Shaped(map) = &packet.header.unverified().course else { return };
         let mut holder = first_hop;
         for _ in 0..map.exits.len() {
@@ -128,7 +138,7 @@ impl Mesh {
         (Some(self.puppet(holder).report(about, outcome, next)), next_holder)
     }
 
-    fn arrive(&mut self, last_hop: NodeId, end: NodeId, packet: Packet) {
+    pub fn arrive(&mut self, last_hop: NodeId, end: NodeId, packet: Packet) {
         self.send(last_hop, end, &Frame::Offer { giver_life: life(0), packet });
     }
 
@@ -189,6 +199,13 @@ impl Mesh {
                 self.pass_back(packet, note);
             }
             Frame::Note { packet, note } => self.pass_back(packet, note),
+            Frame::Answer { packet, answer } => {
+                self.send(relay, end, &Frame::Received { packet });
+                self.answers.push_front((packet, answer.clone()));
+                self.answers.truncate(RECENT_MAX);
+                self.pass_answer_back(packet, answer);
+            }
+            Frame::Beacon(_) if relay == HONEST => self.send(HONEST, end.far_end().expect("it is an endpoint"), &frame),
             Frame::Flood { packet, .. } if relay == HONEST => {
                 let (far_end, trail) = (end.far_end().expect("it is an endpoint"), self.trail.clone());
                 self.send(HONEST, far_end, &Frame::Flood { trail: trail.unwrap_or(vec![HONEST]), packet });

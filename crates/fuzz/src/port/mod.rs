@@ -7,15 +7,19 @@ mod mesh;
 mod relays;
 #[cfg(test)]
 mod tests;
+mod timed;
 
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use arbitrary::Arbitrary;
 use mesh::{Mesh, Passage};
 use relays::{CORRUPT, Conduct, HONEST};
 use scree_base::NodeId;
+use scree_mesh::Settings;
 use scree_mesh::account::Discard;
 use scree_mesh::wire::{Frame, Note, Outcome};
+use timed::TimedStep;
 
 use crate::cast::life;
 use crate::clock::Magnitude;
@@ -26,10 +30,11 @@ const WAIT_MAX: Duration = Duration::from_millis(400);
 const ITEM_BYTES_MAX: u32 = 200 << 10;
 /// More than floods alone could carry in the time allowed.
 const LAST_ITEM_BYTES: usize = 100 << 10;
+const LINE_KBIT_S: u32 = 20_000;
 const DELIVERY_TIME_MAX: Duration = Duration::from_secs(10);
 
 #[derive(Debug, Arbitrary)]
-enum Step {
+pub enum Step {
     Wait(Magnitude),
     /// Both processes stand still, and their timers fire late.
     Pause(Magnitude),
@@ -53,7 +58,7 @@ enum Step {
 }
 
 #[derive(Debug, Arbitrary)]
-enum Extra {
+pub enum Extra {
     Replay,
     Record,
     Holding { peer: u8 },
@@ -62,12 +67,25 @@ enum Extra {
 }
 
 #[derive(Clone, Copy, Debug, Arbitrary)]
-struct Liar(u8);
+pub struct Liar(u8);
 
 pub fn run(input: &[u8]) {
     let (mut mesh, mut items_sent) = (Mesh::new(), 0);
     for step in steps::<Step>(input) {
         items_sent += usize::from(matches!(step, Step::Send { .. }));
+        step.take(&mut mesh);
+        mesh.wait(Duration::ZERO);
+    }
+    check_delivery(&mut mesh, items_sent);
+    assert!(!mesh.convicted.contains(&HONEST));
+}
+
+/// The same with the guarantee layer alone, on a short ladder.
+pub fn ladder(input: &[u8]) {
+    let settings = Settings { fast_router: false, line_kbit_s: NonZeroU32::new(LINE_KBIT_S), ..Settings::default() };
+    let (mut mesh, mut items_sent) = (Mesh::with(&settings), 0);
+    for step in steps::<TimedStep>(input) {
+        items_sent += usize::from(matches!(step, TimedStep::Other(Step::Send { .. })));
         step.take(&mut mesh);
         mesh.wait(Duration::ZERO);
     }

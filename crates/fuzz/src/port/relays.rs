@@ -120,6 +120,10 @@ impl Puppet {
         let up = LinkNews::Up { peer, rtt, per_mib: Some(lag), is_full: lag > rtt };
         let news = if self.conduct.says_down { LinkNews::Down { peer } } else { up };
         let report = Report { outcome, news: vec![news] };
-        Note::Report(REPORT_KEYS[self.node.index()][origin.index()].seal(packet, self.node, report))
+        Note::Report(self.key(origin).seal(packet, self.node, report))
+    }
+
+    pub fn key(&self, origin: NodeId) -> &'static ReportKey {
+        &REPORT_KEYS[self.node.index()][origin.index()]
     }
 }

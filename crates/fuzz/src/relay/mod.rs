@@ -7,6 +7,7 @@ mod step;
 mod stock;
 #[cfg(test)]
 mod tests;
+mod timed;
 mod watch;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -19,6 +20,7 @@ use scree_mesh::wire::{Frame, Note, Packet, PacketId};
 use scree_mesh::{Connection, Input, Machine, Output, Relay, Side};
 use step::Step;
 use stock::{CAST, GIVER, HOSTILE, RELAY, STOCK, TAKER};
+use timed::{TimedStep, Trips};
 use watch::Watch;
 
 use crate::cast::{life, on_the_wire};
@@ -52,6 +54,18 @@ pub fn siege(input: &[u8]) {
     bench.finish();
 }
 
+/// A skirmish in which the guarantee layer's frames are played too.
+pub fn timed(input: &[u8]) {
+    let mut bench = Bench::new();
+    [GIVER, TAKER].into_iter().for_each(|peer| bench.connect(peer));
+    for step in steps::<TimedStep>(input) {
+        step.take(&mut bench);
+        bench.confirm_as_honest();
+    }
+    bench.check_timed_trip();
+    bench.finish();
+}
+
 /// The relay under test, and what its neighbours know of it.
 struct Bench {
     relay: Relay,
@@ -66,6 +80,9 @@ struct Bench {
     ledgers: BTreeMap<NodeId, Ledger>,
     /// All that the relay has sent to its honest neighbours.
     to_honest: Vec<(NodeId, Frame)>,
+    trips: Trips,
+    /// The guarantee layer's packets and answers among that, oldest first.
+    unconfirmed: VecDeque<(Connection, PacketId)>,
     inputs: usize,
     timeouts: usize,
 }
@@ -81,6 +98,8 @@ impl Bench {
             calls: BTreeMap::new(),
             ledgers: BTreeMap::new(),
             to_honest: Vec::new(),
+            trips: Trips::default(),
+            unconfirmed: VecDeque::new(),
             inputs: 0,
             timeouts: 0,
         };
@@ -91,6 +110,7 @@ impl Bench {
     /// The neighbour calls, and answers a dial.
     fn connect(&mut self, peer: NodeId) {
         self.end(self.call(peer));
+        self.unconfirmed.retain(|(to, _)| to.peer != peer);
         *self.calls.entry(peer).or_default() += 1;
         for connection in [Connection::dialled(peer), self.call(peer)] {
             self.connections.insert(connection, VecDeque::new());
@@ -114,6 +134,10 @@ impl Bench {
 
     fn send(&mut self, peer: NodeId, frame: &Frame) {
         let from = if frame.is_outward() != Some(false) { self.call(peer) } else { Connection::dialled(peer) };
+        self.send_on(from, frame);
+    }
+
+    fn send_on(&mut self, from: Connection, frame: &Frame) {
         self.input(Input::Frame(from, on_the_wire(&frame.encode())));
     }
 
@@ -174,6 +198,14 @@ impl Bench {
             _ => {}
         }
         if !HOSTILE.contains(&to.peer) {
+            self.trips.check_for_honest(&frame);
+            match &frame {
+                Frame::Answer { packet, .. } => self.unconfirmed.push_back((to, *packet)),
+                Frame::Offer { packet, .. } if packet.header.unverified().timetable().is_some() => {
+                    self.unconfirmed.push_back((to, packet.header.unverified().id()));
+                }
+                _ => {}
+            }
             self.to_honest.push((to.peer, frame));
         }
     }

@@ -1,10 +1,12 @@
 //! Attacks that once got through, and proof that the steps can reach the relay's bounds.
 
 use bytes::Bytes;
+use scree_mesh::guarantee::tuning::HELD_BYTES_MAX;
 use scree_mesh::limits::FLAT_VISITS_MAX;
 use scree_mesh::wire::{Course, Level};
 
 use super::step::{Act, Answer, Lie};
+use super::timed::Trip;
 use super::*;
 use crate::cast::shaped;
 
@@ -191,4 +193,29 @@ fn a_thief_that_is_the_only_caller_gets_three_floods_before_the_true_neighbour_i
     assert_eq!(std::mem::take(&mut bench.to_honest).len(), 3);
     bench.connect(GIVER);
     assert!(matches!(bench.to_honest[..], [(GIVER, Frame::Flood { .. })]));
+}
+
+/// The relay follows the sender's first life.
+fn bench_with_a_clock() -> Bench {
+    let mut bench = Bench::new();
+    [GIVER, TAKER].into_iter().for_each(|peer| bench.connect(peer));
+    let beacon = bench.beacon(false, 0, Magnitude(0));
+    bench.send(GIVER, &Frame::Beacon(CAST.key(beacon.origin).sign(beacon)));
+    bench
+}
+
+#[test]
+fn hoarded_packets_keep_within_the_guarantees_budget_and_the_lowest_class_stays() {
+    let mut bench = bench_with_a_clock();
+    let trip = |class| Trip { class, allowance_ms: 4000, bytes: Magnitude(u8::MAX), ..Trip::default() };
+    let offer = |bench: &mut Bench, class| {
+        bench.offer_timed([HOSTILE[1], HOSTILE[0]], trip(class));
+        // Each differs from the last by its time, and the bench is not to hold them.
+        bench.trips = Trips::default();
+        bench.pause(Duration::from_micros(1));
+    };
+    let heap = allocation_counter::measure(|| (0..3000).for_each(|round| offer(&mut bench, 1 + round as u8 % 32)));
+    assert!((HELD_BYTES_MAX / 8 * 7..HELD_BYTES_MAX / 8 * 9).contains(&(heap.bytes_max as usize)), "{heap:?}");
+    bench.check_timed_trip();
+    bench.finish();
 }
