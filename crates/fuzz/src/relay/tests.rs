@@ -204,6 +204,25 @@ fn bench_with_a_clock() -> Bench {
     bench
 }
 
+/// Or its giver would time out too, and blame a link between two honest relays.
+#[test]
+fn a_late_answer_does_not_cost_the_timeout_that_it_replaces_its_priority() {
+    let (mut bench, taker) = (bench_with_a_clock(), HOSTILE[0]);
+    let trip = |class| Trip { class, allowance_ms: 20, ..Trip::default() };
+    for _ in 0..100 {
+        bench.offer_timed([GIVER, taker], trip(1));
+        TimedStep::Deliver { age: 0, bytes: 600, is_forged: false }.take(&mut bench);
+    }
+    let packet = bench.offer_timed([GIVER, taker], trip(0));
+    bench.wait(Duration::from_millis(10 * 20 + 1));
+    TimedStep::Timeout { age: 0, macs: 1 }.take(&mut bench);
+    bench.to_honest.clear();
+    bench.confirm_as_honest();
+    let place =
+        bench.to_honest.iter().position(|sent| matches!(sent.1, Frame::Answer { packet: of, .. } if of == packet));
+    assert_eq!(place, Some(0));
+}
+
 #[test]
 fn hoarded_packets_keep_within_the_guarantees_budget_and_the_lowest_class_stays() {
     let mut bench = bench_with_a_clock();

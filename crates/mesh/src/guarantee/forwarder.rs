@@ -296,17 +296,22 @@ impl Forwarder {
         self.answer(now, packet, Answer::Timeout(chain));
     }
 
-    /// What comes late still goes on, if it is from further along the path than what has gone.
+    /// What comes late still goes on, if it is from further along the path than what has gone. It takes the place of an
+    /// answer that is still waiting.
     fn answer(&mut self, now: Instant, packet: PacketId, answer: Answer) {
         let kind =
             if let Answer::Timeout(chain) = &answer { Answered::Timeout(chain.len()) } else { Answered::Delivered };
         let Some(transit) = self.transits.get_mut(&packet).filter(|transit| kind > transit.answered) else { return };
         let is_owed = std::mem::replace(&mut transit.answered, kind) == Answered::No && !transit.is_late;
-        if let Some((to, slot)) = transit.queued.take() {
+        let replaced = transit.queued.take();
+        let inherits_priority = replaced.is_some_and(|(way, slot)| {
+            matches!(way, Way::Back(_)) && !slot.is_late && self.exits.is_waiting(way, slot)
+        });
+        if let Some((to, slot)) = replaced {
             self.exits.withdraw(to, slot);
         }
         let Some(giver) = transit.giver else { return self.answers.push_back((packet, answer)) };
-        let is_late = !is_owed && now > transit.answer_at;
+        let is_late = !is_owed && !inherits_priority && now > transit.answer_at;
         let slot = Slot { class: transit.class, is_late, booked_at: transit.answer_at, packet };
         transit.queued = Some((Way::Back(giver), slot));
         self.exits.push(now, Way::Back(giver), slot, Frame::Answer { packet, answer }.encode());
