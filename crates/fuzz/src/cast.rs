@@ -5,6 +5,8 @@ use scree_base::{Authority, Certificate, Charter, Life, NodeId, PublicKey, Secre
 use scree_mesh::Transmit;
 use scree_mesh::wire::{Course, Exit, Header, Map, Micros, Packet, VerifiedPacket};
 
+const ROOT_SEED: [u8; 32] = [255; 32];
+
 /// One mesh, with every key in it.
 pub struct Cast {
     pub root: PublicKey,
@@ -14,7 +16,7 @@ pub struct Cast {
 
 impl Cast {
     pub fn new(relays: u32, links: Vec<(NodeId, NodeId)>) -> Cast {
-        let (topology, root_key) = (Topology { relays, links }, SecretKey::from_seed([255; 32]));
+        let (topology, root_key) = (Topology { relays, links }, SecretKey::from_seed(ROOT_SEED));
         let (root, nodes) = (root_key.public().signing, topology.nodes());
         let keys: Vec<_> = topology.nodes().map(|node| SecretKey::from_seed([node.index() as u8; 32])).collect();
         let authority = Authority::new(root_key, topology, |node| keys[node.index()].public()).expect("it is valid");
@@ -28,6 +30,15 @@ impl Cast {
 
     pub fn charter(&self, node: NodeId) -> &Verified<Charter> {
         &self.charters[node.index()]
+    }
+
+    /// As it is once `rekeyed` has had its key replaced.
+    #[cfg(test)]
+    pub fn charter_with_key(&self, node: NodeId, rekeyed: NodeId, key: &SecretKey) -> Verified<Charter> {
+        let topology = self.charter(NodeId::SENDER).topology.clone().expect("an endpoint's charter has it");
+        let keys = |node| if node == rekeyed { key } else { self.key(node) }.public();
+        let authority = Authority::new(SecretKey::from_seed(ROOT_SEED), topology, keys).expect("it is valid");
+        authority.charter(node).verify(&self.root).expect("it was just signed")
     }
 
     pub fn certificate(&self, node: NodeId) -> &Signed<Certificate> {

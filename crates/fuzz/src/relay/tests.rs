@@ -1,9 +1,12 @@
 //! Attacks that once got through, and proof that the steps can reach the relay's bounds.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
+use scree_base::SecretKey;
 use scree_mesh::guarantee::tuning::HELD_BYTES_MAX;
 use scree_mesh::limits::FLAT_VISITS_MAX;
-use scree_mesh::wire::{Course, Level};
+use scree_mesh::wire::{Beacon, Course, Level};
 
 use super::step::{Act, Answer, Lie};
 use super::timed::Trip;
@@ -221,6 +224,26 @@ fn a_late_answer_does_not_cost_the_timeout_that_it_replaces_its_priority() {
     let place =
         bench.to_honest.iter().position(|sent| matches!(sent.1, Frame::Answer { packet: of, .. } if of == packet));
     assert_eq!(place, Some(0));
+}
+
+/// The origin would cut the relay off for it as for a forgery, and could never outbid it.
+#[test]
+fn a_beacon_under_a_retired_key_is_forgotten() {
+    let mut bench = bench_with_a_clock();
+    let key = SecretKey::from_seed([200; 32]);
+    bench.relay.reload(bench.clock.now, CAST.charter_with_key(RELAY, NodeId::SENDER, &key), CAST.key(RELAY).clone());
+    bench.to_honest.clear();
+    let beacon = Beacon { time_us: 0, ..bench.beacon(false, 0, Magnitude(0)) };
+    bench.relay.handle_input(
+        bench.clock.now,
+        Input::Frame(bench.call(GIVER), on_the_wire(&Frame::Beacon(key.sign(beacon)).encode())),
+    );
+    let sent = std::iter::from_fn(|| bench.relay.poll_output(bench.clock.now)).filter_map(|output| {
+        let Output::Send(_, transmit) = output else { return None };
+        let Ok(Frame::Beacon(sent)) = Frame::decode(transmit.head) else { return None };
+        Some(*sent.unverified())
+    });
+    assert_eq!(sent.collect::<BTreeSet<_>>(), [beacon].into());
 }
 
 #[test]

@@ -90,6 +90,11 @@ impl Forwarder {
         self.unbooked.is_empty()
     }
 
+    /// Neighbours would take a beacon under a retired key for a forgery, and its origin could not outbid it.
+    pub fn reload(&mut self, charter: &Charter) {
+        self.clocks.retain(|&origin, clock| verify(charter, origin, clock.newest().signed().clone()).is_some());
+    }
+
     /// A neighbour gets the beacon ahead of any packet.
     pub fn handle_connection(&mut self, now: Instant, connection: Connection, is_open: bool) {
         self.exits.handle_connection(now, connection, is_open);

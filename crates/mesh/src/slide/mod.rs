@@ -97,6 +97,7 @@ impl Slide {
     pub fn reload(&mut self, now: Instant, charter: Verified<Charter>, key: SecretKey) -> Verified<Charter> {
         let earlier = std::mem::replace(&mut self.charter, charter);
         self.key = key;
+        self.forwarder.reload(&self.charter);
         for &peer in &earlier.neighbours {
             if !self.charter.is_neighbour(peer) {
                 self.links.calls(peer).into_iter().for_each(|call| self.links.close(call));
