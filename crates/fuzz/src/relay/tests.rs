@@ -261,3 +261,13 @@ fn hoarded_packets_keep_within_the_guarantees_budget_and_the_lowest_class_stays(
     bench.check_timed_trip();
     bench.finish();
 }
+
+/// They would fill its budget with low classes, and keep its books open, for as long as its clock had been slow.
+#[test]
+fn a_relay_that_was_fed_an_old_beacon_takes_no_packets_from_its_future() {
+    let mut bench = Bench::new();
+    let stale = bench.beacon(false, 0, Magnitude(u8::MAX));
+    bench.send(HOSTILE[0], &Frame::Beacon(CAST.key(stale.origin).sign(stale)));
+    bench.offer_timed([HOSTILE[0], HOSTILE[1]], Trip { allowance_ms: 20, ..Trip::default() });
+    assert_eq!(bench.watch.taken(0), None);
+}

@@ -6,7 +6,7 @@ use scree_base::{Charter, Instant, NodeId, Signable, Signed, Verified};
 
 use super::clock::Clock;
 use super::exits::{Exits, Slot, Way};
-use super::tuning::{BEACON_DIALS_MAX, HELD_BYTES_MAX, SILENCE_MAX, SLACK, TRANSIT_BYTES};
+use super::tuning::{BEACON_DIALS_MAX, CLOCK_LAG_MAX, HELD_BYTES_MAX, SILENCE_MAX, SLACK, TRANSIT_BYTES};
 use crate::account::{Discard, Ledger};
 use crate::limits::DELIVERY_BYTES_MAX;
 use crate::wire::{
@@ -143,8 +143,9 @@ impl Forwarder {
         if before.is_none_or(|stop| stop.node != giver) {
             return Err(Misbehavior::OffMap);
         }
-        let ends_at = self.local(header, timetable, timetable.stops[0].back_ms);
-        Ok(ends_at.is_some_and(|at| now < at) && !self.transits.contains_key(&header.id()))
+        let [sent_at, ends_at] = [0, timetable.stops[0].back_ms].map(|ms| self.local(header, timetable, ms));
+        let is_current = sent_at.zip(ends_at).is_some_and(|(from, to)| from < now + CLOCK_LAG_MAX && now < to);
+        Ok(is_current && !self.transits.contains_key(&header.id()))
     }
 
     /// Takes charge of a packet with a timetable. A relay has signed for it, and gives the key that it shares with the

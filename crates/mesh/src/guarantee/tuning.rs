@@ -106,6 +106,8 @@ pub const BEACON_INTERVAL: Duration = s(2);
 pub const BEACON_LEASE: Duration = s(6);
 /// A relay goes by the quickest of so many beacons. That forgets drift, and any jump of its own clock.
 pub const BEACONS_KEPT: usize = 4;
+/// A packet from further ahead shows that the relay was fed an old beacon. It would be held for all that time.
+pub const CLOCK_LAG_MAX: Duration = s(5);
 /// A relay with more links passes beacons only over those that are connected.
 pub const BEACON_DIALS_MAX: usize = 64;
 
