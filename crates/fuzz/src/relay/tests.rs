@@ -271,3 +271,17 @@ fn a_relay_that_was_fed_an_old_beacon_takes_no_packets_from_its_future() {
     bench.offer_timed([HOSTILE[0], HOSTILE[1]], Trip { allowance_ms: 20, ..Trip::default() });
     assert_eq!(bench.watch.taken(0), None);
 }
+
+#[test]
+fn a_taker_that_hangs_up_at_once_is_not_dialled_without_pause() {
+    let (mut bench, taker) = (bench_with_a_clock(), Connection::dialled(HOSTILE[0]));
+    bench.offer_timed([GIVER, taker.peer], Trip { allowance_ms: 20, ..Trip::default() });
+    let (relay, now, mut dials) = (&mut bench.relay, bench.clock.now, 0);
+    for _ in 0..10 {
+        relay.handle_input(now, Input::Disconnected(taker));
+        relay.handle_timeout(now);
+        dials += std::iter::from_fn(|| relay.poll_output(now)).filter(|it| matches!(it, Output::Dial(_))).count();
+        relay.handle_input(now, Input::Connected(taker));
+    }
+    assert_eq!(dials, 1);
+}

@@ -49,6 +49,8 @@ struct Exit {
     unconfirmed: BTreeMap<Slot, Transmit>,
     window: Window<Slot>,
     keep_again_at: Instant,
+    /// Or a neighbour that hangs up at once would be called without pause.
+    dial_again_at: Instant,
 }
 
 impl Exits {
@@ -88,7 +90,7 @@ impl Exits {
         let waiting = &mut self.exits.entry(way).or_default().waiting;
         waiting.insert(slot, frame);
         if waiting.len() == 1 {
-            self.dial_if_closed(way);
+            self.dial_if_closed(now, way);
         }
         self.check_at.get_or_insert(now + REDIAL_INTERVAL);
         self.write(now, way);
@@ -119,10 +121,13 @@ impl Exits {
         self.outputs.push_back(Output::Send(to, frame));
     }
 
-    pub fn dial_if_closed(&mut self, way: Way) {
+    pub fn dial_if_closed(&mut self, now: Instant, way: Way) {
         if let Way::On(peer) = way
             && !self.is_open(Connection::dialled(peer))
+            && let exit = self.exits.entry(way).or_default()
+            && now >= exit.dial_again_at
         {
+            exit.dial_again_at = now + REDIAL_INTERVAL;
             self.outputs.push_back(Output::Dial(peer));
         }
     }
@@ -135,7 +140,7 @@ impl Exits {
         let stuck = |(&way, exit): (&Way, &Exit)| (way, exit.connection.filter(|_| exit.window.is_stuck(now)));
         for (way, stuck) in busy.map(stuck).collect::<Vec<_>>() {
             self.check_at = Some(now + REDIAL_INTERVAL);
-            self.dial_if_closed(way);
+            self.dial_if_closed(now, way);
             self.write(now, way);
             self.outputs.extend(stuck.map(Output::Close));
         }

@@ -130,7 +130,7 @@ impl Forwarder {
             if self.exits.is_open(Connection::dialled(peer)) {
                 self.exits.send_now(Connection::dialled(peer), frame.clone());
             } else if charter.neighbours.len() <= BEACON_DIALS_MAX {
-                self.exits.dial_if_closed(Way::On(peer));
+                self.exits.dial_if_closed(now, Way::On(peer));
             }
         }
         Ok(())
