@@ -8,6 +8,8 @@ const BURST_TIME: Duration = Duration::from_millis(20);
 pub(crate) const SEGMENT_BYTES: usize = 1448;
 /// Three quarters of the stream, which is all that busy machines got from QUIC. TCP that carries as much should stay.
 const ENOUGH_BYTES_PER_S: f64 = 30e6;
+/// What promise 4 covers. On a long path even stray loss holds TCP below that.
+const PROMISED_BYTES_PER_S: f64 = 8.5e6;
 /// Above 0.2% even a short path waits often for TCP's timer, which takes 200 ms whatever the round trip.
 const WEIGHT_MIN: f64 = 1.0 / 6.0;
 /// A loss of full weight is made up for by this many segments: 0.03%, between a busy machine's 0.01% and the 0.1% of a
@@ -51,8 +53,11 @@ impl Path {
         if self.queue > self.round_trip {
             return WEIGHT_MIN;
         }
-        let window = ENOUGH_BYTES_PER_S * self.round_trip.as_secs_f64() / self.segment_bytes.max(1) as f64;
-        (window * window / 1.5 / SEGMENTS_PER_LOSS).clamp(WEIGHT_MIN, 1.0)
+        let weight_at = |bytes_per_s: f64| {
+            let window = bytes_per_s * self.round_trip.as_secs_f64() / self.segment_bytes.max(1) as f64;
+            window * window / 1.5 / SEGMENTS_PER_LOSS
+        };
+        weight_at(ENOUGH_BYTES_PER_S).clamp(WEIGHT_MIN, weight_at(PROMISED_BYTES_PER_S).max(1.0))
     }
 }
 
@@ -67,15 +72,15 @@ impl LossRate {
         self.segments_since += bytes.div_ceil(self.segment_bytes.max(1));
     }
 
-    /// Returns whether this loss is one too many.
+    /// Returns whether this loss is one too many. One of more than full weight takes longer to make up for.
     pub fn add_loss(&mut self, now: Duration, weight: f64) -> bool {
         let pause = self.last_loss.map_or(Duration::MAX, |last| now - last);
         if pause < BURST_TIME {
             return false;
         }
         let earned_max = if weight < 1.0 { CREDIT_MAX } else { pause.div_duration_f64(TIME_PER_LOSS) };
-        let earned = (self.segments_since as f64 / SEGMENTS_PER_LOSS).min(earned_max);
-        let credit = (self.credit + earned).min(CREDIT_MAX) - weight;
+        let earned = (self.segments_since as f64 / SEGMENTS_PER_LOSS / weight.max(1.0)).min(earned_max);
+        let credit = (self.credit + earned).min(CREDIT_MAX) - weight.min(1.0);
         *self = LossRate { credit: credit.max(0.0), last_loss: Some(now), segments_since: 0, ..*self };
         credit < 0.0
     }
@@ -121,6 +126,18 @@ mod tests {
             |ms, segment_bytes| Path { segment_bytes, ..Path::over_ethernet(Duration::from_millis(ms)) }.weight();
         assert_eq!([weight(4, 1448), weight(150, 60_000)], [1.0; 2]);
         assert_eq!([weight(0, 1448), weight(2, 9000), weight(20, 60_000)], [WEIGHT_MIN; 3]);
+    }
+
+    #[test]
+    fn stray_loss_is_too_much_only_for_a_long_path() {
+        let is_too_much = |round_trip_ms| {
+            let (mut rate, path) = (LossRate::default(), Path::over_ethernet(Duration::from_millis(round_trip_ms)));
+            (1..10).any(|loss| {
+                rate.add_frame(10_000 * SEGMENT_BYTES);
+                rate.add_loss(Duration::from_secs(20 * loss), path.weight())
+            })
+        };
+        assert_eq!([10, 240].map(is_too_much), [false, true]);
     }
 
     #[test]

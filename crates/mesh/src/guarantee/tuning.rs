@@ -142,6 +142,8 @@ pub const BEHIND: Duration = s(2);
 pub const PERIOD: Duration = s(10);
 /// However well it does, the guarantee is owed a turn after this many periods behind.
 pub const PERIODS_BEHIND_MAX: u32 = 10;
+/// A turn that ended early is still owed, so the fast router then gets only this many.
+pub const PERIODS_AFTER_YIELD: u32 = 1;
 /// After this long without a period behind, those are forgotten.
 pub const RECOVERY: Duration = s(60);
 /// The guarantee's turn, as a multiple of its highest ceiling: two minutes at first.

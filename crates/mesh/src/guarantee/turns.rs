@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use scree_base::Instant;
 
-use super::tuning::{BEHIND, PERIOD, PERIODS_BEHIND_MAX, RATE_MIN, RECOVERY, TURN_CEILINGS};
+use super::tuning::{BEHIND, PERIOD, PERIODS_AFTER_YIELD, PERIODS_BEHIND_MAX, RATE_MIN, RECOVERY, TURN_CEILINGS};
 
 /// How finely the age of the oldest data is known.
 const MARK_INTERVAL: Duration = Duration::from_millis(250);
@@ -47,7 +47,7 @@ pub struct Turns {
 
 #[derive(Debug)]
 enum Turn {
-    Fast { period: Span, time_behind: Duration, periods_behind: u32, last_period_behind: Instant },
+    Fast { period: Span, time_behind: Duration, periods_left: u32, last_period_behind: Instant },
     Guarantee { began: Instant, second_half: Option<Span>, behind_at: Instant, was_silent: bool },
 }
 
@@ -61,7 +61,7 @@ struct Span {
 impl Default for Turns {
     fn default() -> Turns {
         Turns {
-            turn: Turn::fast(Span::default()),
+            turn: Turn::fast(Span::default(), PERIODS_BEHIND_MAX),
             marks: VecDeque::new(),
             observed_at: Instant::START,
             rate_to_beat: RATE_MIN,
@@ -91,21 +91,21 @@ impl Turns {
         let step = MARK_INTERVAL.min(now - std::mem::replace(&mut self.observed_at, now));
         let (is_behind, present) = (self.is_behind(now, progress), Span::new(now, progress));
         match &mut self.turn {
-            Turn::Fast { period, time_behind, periods_behind, last_period_behind } => {
+            Turn::Fast { period, time_behind, periods_left, last_period_behind } => {
                 *time_behind += if is_behind { step } else { Duration::ZERO };
                 if time_behind.is_zero() {
                     *period = present;
                 }
                 if now - *last_period_behind > RECOVERY {
-                    (*periods_behind, self.rate_to_beat, self.may_yield) = (0, RATE_MIN, true);
+                    (*periods_left, self.rate_to_beat, self.may_yield) = (PERIODS_BEHIND_MAX, RATE_MIN, true);
                 }
                 if now - period.began < PERIOD {
                     return;
                 }
                 let rate = std::mem::replace(period, present).rate(present);
                 if std::mem::take(time_behind) > PERIOD / 2 {
-                    (*periods_behind, *last_period_behind) = (*periods_behind + 1, now);
-                    if rate < self.rate_to_beat || *periods_behind >= PERIODS_BEHIND_MAX {
+                    (*periods_left, *last_period_behind) = (*periods_left - 1, now);
+                    if rate < self.rate_to_beat || *periods_left == 0 {
                         self.turn =
                             Turn::Guarantee { began: now, second_half: None, behind_at: now, was_silent: false };
                     }
@@ -120,9 +120,9 @@ impl Turns {
                 }
                 if let Some(second_half) = second_half.filter(|span| now - span.began >= half) {
                     (self.rate_to_beat, self.may_yield) = (second_half.rate(present), true);
-                    self.turn = Turn::fast(present);
+                    self.turn = Turn::fast(present, PERIODS_BEHIND_MAX);
                 } else if self.may_yield && (is_back || now - *behind_at > BEHIND) {
-                    (self.turn, self.may_yield) = (Turn::fast(present), false);
+                    (self.turn, self.may_yield) = (Turn::fast(present, PERIODS_AFTER_YIELD), false);
                 }
             }
         }
@@ -131,7 +131,7 @@ impl Turns {
     /// The guarantee has found that no honest path is there. Whatever the fast router gets through is more.
     pub fn handle_cut_off(&mut self, now: Instant, progress: Progress) {
         if self.layer() == Layer::Guarantee {
-            (self.turn, self.rate_to_beat) = (Turn::fast(Span::new(now, progress)), 0.0);
+            (self.turn, self.rate_to_beat) = (Turn::fast(Span::new(now, progress), PERIODS_BEHIND_MAX), 0.0);
         }
     }
 
@@ -149,8 +149,8 @@ impl Turns {
 }
 
 impl Turn {
-    fn fast(period: Span) -> Turn {
-        Turn::Fast { period, time_behind: Duration::ZERO, periods_behind: 0, last_period_behind: period.began }
+    fn fast(period: Span, periods_left: u32) -> Turn {
+        Turn::Fast { period, time_behind: Duration::ZERO, periods_left, last_period_behind: period.began }
     }
 }
 
