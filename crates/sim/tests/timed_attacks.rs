@@ -164,8 +164,9 @@ fn a_garbled_chain_falls_on_the_garblers_own_links() {
 
 #[test]
 fn jammers_load_the_honest_links_between_them_and_let_nothing_arrive() {
-    let (jam, scapegoat) = (Run::new(&[0, 3], &[Attack::Jam]), Run::new(&[0, 3], &[Attack::Scapegoat]));
-    assert!(jam.sent_bytes(1) > scapegoat.sent_bytes(1) && jam.sent_bytes(0) > jam.sent_bytes(1) * 5 / 4);
+    let jam = Run::new(&[0, 3], &[Attack::Jam]);
+    assert!(jam.sent_bytes(1) > jam.simulation.traffic(NodeId::SENDER).bytes, "all of it crosses, and is answered");
+    assert!(jam.sent_bytes(0) > jam.sent_bytes(1) * 5 / 4);
     assert_eq!(jam.figures.saved_per_s, 0.0);
 }
 
@@ -246,7 +247,10 @@ fn a_descent_spares_the_lowest_classes() {
 fn slow_kinds_get_their_links_struck_and_then_serve_slowly() {
     for attack in [Attack::Molasses, Attack::Tarpit] {
         let run = Run::lasting(12.0, [], &[0, 1, 2], &[attack]);
-        assert!(!run.strikes.is_empty() && run.simulation.score().second(11).wait_p50_ms > 1000.0, "{attack:?}");
+        // Packets are seconds apart, so in some seconds nothing is saved.
+        let waits_ms = (8..12).map(|second| run.simulation.score().second(second).wait_p50_ms);
+        let shortest_ms = waits_ms.filter(|&ms| ms > 0.0).reduce(f64::min);
+        assert!(!run.strikes.is_empty() && shortest_ms > Some(1000.0), "{attack:?}: {shortest_ms:?}");
     }
 }
 

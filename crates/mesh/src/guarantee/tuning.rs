@@ -122,9 +122,10 @@ pub const WINDOW_BYTES_FIRST: usize = 8 << 10;
 pub const WINDOW_BYTES_MAX: usize = 4 << 20;
 /// Or a burst of tiny answers could be taken for a flood, and cost an honest link its connection.
 pub const WINDOW_FRAMES_MAX: usize = 1024;
-/// The window grows while frames take less than this many idle round trips and this much more.
-pub const WINDOW_ROUND_TRIPS: u32 = 2;
+/// The window grows while frames wait for less than this and one idle round trip.
 pub const WINDOW_DELAY: Duration = ms(20);
+/// The most that the round trip adds. On a narrow link it is mostly the frame's own length, and no reason for a queue.
+pub const WINDOW_DELAY_MAX: Duration = ms(100);
 /// Beyond that it may still keep this much waiting. Or the queue of one way would starve the answers on the other.
 pub const WINDOW_QUEUE_BYTES: usize = 4 << 10;
 /// TCP's shortest timeout, and a little more.

@@ -8,8 +8,8 @@ use std::time::Duration;
 use scree_base::Instant;
 
 use super::tuning::{
-    RATE_MIN, SILENCE_MAX, STALL_MAX, WINDOW_BYTES_FIRST, WINDOW_BYTES_MAX, WINDOW_DELAY, WINDOW_FRAMES_MAX,
-    WINDOW_QUEUE_BYTES, WINDOW_ROUND_TRIPS,
+    RATE_MIN, SILENCE_MAX, STALL_MAX, WINDOW_BYTES_FIRST, WINDOW_BYTES_MAX, WINDOW_DELAY, WINDOW_DELAY_MAX,
+    WINDOW_FRAMES_MAX, WINDOW_QUEUE_BYTES,
 };
 
 #[derive(Debug)]
@@ -71,7 +71,7 @@ impl<T> Window<T> {
         if queued_share * self.bytes as f64 > WINDOW_QUEUE_BYTES as f64 {
             self.bytes_max = self.bytes_max.saturating_sub(sent.bytes / 2);
         } else if self.bytes > self.bytes_max {
-            let growth = if rtt < rtt_max / 2 { sent.bytes } else { sent.bytes / 4 };
+            let growth = if rtt < self.idle_rtt + WINDOW_DELAY / 2 { sent.bytes } else { sent.bytes / 4 };
             self.bytes_max = (self.bytes_max + growth).min(WINDOW_BYTES_MAX);
         }
         (self.bytes, self.confirmed_at) = (self.bytes - sent.bytes, now);
@@ -90,6 +90,6 @@ impl<T> Window<T> {
     }
 
     fn rtt_max(&self) -> Duration {
-        self.idle_rtt.saturating_mul(WINDOW_ROUND_TRIPS).saturating_add(WINDOW_DELAY)
+        self.idle_rtt.saturating_add(self.idle_rtt.min(WINDOW_DELAY_MAX) + WINDOW_DELAY)
     }
 }
