@@ -15,7 +15,7 @@ use super::graph::{Graph, Hop, Path};
 use super::search::Search;
 use super::strikes::{NoPath, Strikes, allowance};
 use super::tuning::{
-    BEHIND, CATCH_UP, COST_BYTES_MIN, DATA_BYTES_FIRST, DATA_BYTES_MAX, HINT_SHARE, IDLE_INTERVAL, MBIT_S,
+    BEHIND, CATCH_UP, COST_BYTES_MIN, DATA_BYTES_FIRST, DATA_BYTES_MAX, DRAIN_TIME, HINT_SHARE, IDLE_INTERVAL, MBIT_S,
     PACKETS_PER_S, SEARCH_REST, STOP_BYTES,
 };
 use crate::trace::{self, Decision};
@@ -36,6 +36,8 @@ pub struct Ladder {
     carried_at: Option<Instant>,
     /// Class 0 has run out of paths since the last delivery, so no honest path is there.
     is_cut_off: bool,
+    /// Packets sent before this may have waited behind the fast router's last, and earn no strike.
+    drained_at: Instant,
     /// The fast router's.
     hint: Option<Hint>,
 }
@@ -86,8 +88,14 @@ impl Ladder {
             packets: 0,
             carried_at: None,
             is_cut_off: false,
+            drained_at: now,
             hint: None,
         }
+    }
+
+    /// The fast router has been sending until now.
+    pub fn take_over(&mut self, now: Instant) {
+        self.drained_at = now + DRAIN_TIME;
     }
 
     /// Suggests the path by these relays. The proof holds for any hints.
@@ -176,7 +184,9 @@ impl Ladder {
     pub fn handle_timeout(&mut self, now: Instant, backlog: &mut impl Backlog) {
         while let Some(&(_, packet)) = self.deadlines.first().filter(|(at, _)| *at <= now) {
             let flight = self.land(backlog, packet);
-            self.strike(now, &flight);
+            if flight.sent_at >= self.drained_at {
+                self.strike(now, &flight);
+            }
         }
     }
 

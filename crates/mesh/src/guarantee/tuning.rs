@@ -147,6 +147,8 @@ pub const PERIODS_BEHIND_MAX: u32 = 10;
 pub const PERIODS_AFTER_YIELD: u32 = 1;
 /// After this long without a period behind, those are forgotten.
 pub const RECOVERY: Duration = s(60);
+/// What the fast router has left in the connections' queues is given this long to clear.
+pub const DRAIN_TIME: Duration = s(3);
 /// The guarantee's turn, as a multiple of its highest ceiling: two minutes at first.
 pub const TURN_CEILINGS: u32 = 55;
 

@@ -165,9 +165,10 @@ impl Port {
             self.build_ladder(now);
         }
         let Some(ladder) = &mut self.guarantee.ladder else { return };
-        if works {
+        if works && self.settings.fast_router {
+            ladder.take_over(now);
             self.lanes.routes.iter().take(1).for_each(|route| ladder.hint(route.relays()));
-        } else {
+        } else if !works {
             self.guarantee.paths().into_iter().rev().for_each(|relays| self.hint(relays.into_iter()));
         }
     }
