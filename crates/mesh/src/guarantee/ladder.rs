@@ -108,8 +108,10 @@ impl Ladder {
         self.classes.iter().filter_map(|class| Some(relays(&class.hint.as_ref()?.path).collect()))
     }
 
+    /// Of class 0 and the classes that deliver. Those that are too fast for every path keep doubling theirs.
     pub fn highest_ceiling(&self) -> Duration {
-        self.classes.iter().map(|class| class.strikes.ceiling()).max().unwrap_or_default()
+        let delivering = self.classes.iter().filter(|class| class.hint.as_ref().is_some_and(|hint| hint.failures == 0));
+        delivering.chain(self.classes.first()).map(|class| class.strikes.ceiling()).max().unwrap_or_default()
     }
 
     /// Says so once for each time that class 0 runs out of paths.
@@ -148,6 +150,10 @@ impl Ladder {
     /// In order from the origin. `None` once the packet is forgotten.
     pub fn relays(&self, packet: PacketId) -> Option<impl Iterator<Item = NodeId> + use<>> {
         Some(relays(&self.flights.get(&packet)?.flow.path))
+    }
+
+    pub fn sent_at(&self, packet: PacketId) -> Option<Instant> {
+        Some(self.flights.get(&packet)?.sent_at)
     }
 
     /// `acknowledge` is given the data that has arrived.
@@ -190,11 +196,13 @@ impl Ladder {
         }
     }
 
-    /// Forgets what is under way, and blames nobody. Flows that had delivered go on.
+    /// Forgets what is under way, and blames nobody. Flows that had delivered go on, and get their credit back.
     pub fn abandon(&mut self, backlog: &mut impl Backlog) {
         while let Some(&(_, packet)) = self.deadlines.first() {
-            let Flight { class, flow, .. } = self.land(backlog, packet);
-            self.classes[usize::from(class)].ready.extend(flow.proven_bytes.is_some().then_some(flow));
+            let Flight { class, flow, sending_time, .. } = self.land(backlog, packet);
+            let class = &mut self.classes[usize::from(class)];
+            class.earn(if flow.is_veteran() { sending_time } else { Duration::ZERO });
+            class.ready.extend(flow.proven_bytes.is_some().then_some(flow));
         }
     }
 

@@ -27,7 +27,7 @@ pub struct Progress {
     pub through: u64,
     /// In all, in any order.
     pub delivered_bytes: u64,
-    /// How long the far end has been expected to speak, and has not.
+    /// The age of the latest news of the far end, or the time since any has been expected.
     pub silence: Duration,
 }
 

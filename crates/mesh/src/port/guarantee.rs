@@ -29,6 +29,8 @@ pub struct Guarantee {
     built_at: Instant,
     /// Since when the far end has been expected to speak.
     active_since: Instant,
+    /// When the latest packet that it has answered was sent. Its status is no older, whatever relays have hoarded.
+    informed_as_of: Instant,
 }
 
 /// What a [`Delivery`] holds for the origin.
@@ -45,6 +47,10 @@ struct Admitted<'a>(&'a mut Outbox, Option<Ticket>);
 impl Guarantee {
     pub fn layer(&self) -> Layer {
         if self.working_since.is_some() { Layer::Guarantee } else { Layer::Fast }
+    }
+
+    pub fn handle_answered(&mut self, sent_at: Instant) {
+        self.informed_as_of = self.informed_as_of.max(sent_at);
     }
 
     /// The relays of the paths that have worked, the highest class's first.
@@ -67,13 +73,13 @@ impl Port {
     /// While the far end's guarantee has its turn, relays carry nothing else, so ours works too if it has data.
     pub(super) fn take_turns(&mut self, now: Instant) {
         let is_active = self.is_active();
-        let Guarantee { turns, ladder, active_since, .. } = &mut self.guarantee;
+        let Guarantee { turns, ladder, active_since, informed_as_of, .. } = &mut self.guarantee;
         *active_since = if is_active { *active_since } else { now };
         let progress = Progress {
             end: self.outbox.end(),
             through: self.outbox.through(),
             delivered_bytes: self.delivered_bytes,
-            silence: now - self.heard_at.max(*active_since),
+            silence: now - *informed_as_of.max(active_since),
         };
         turns.observe(now, progress, ladder.as_ref().map_or(Duration::ZERO, Ladder::highest_ceiling));
         if ladder.as_mut().is_some_and(Ladder::poll_cut_off) {
@@ -196,10 +202,11 @@ impl Port {
 
     /// Every packet under way was sent under the present ticket, since a new one abandons them.
     fn handle_delivery(&mut self, now: Instant, Delivery { packet, sealed }: &Delivery) {
-        let is_under_way = self.guarantee.ladder.as_ref().is_some_and(|ladder| ladder.relays(*packet).is_some());
-        let opened = self.seal.open::<Confirmation>(Some(*packet), sealed.clone()).filter(|_| is_under_way);
+        let Some(sent_at) = self.guarantee.ladder.as_ref().and_then(|ladder| ladder.sent_at(*packet)) else { return };
+        let opened = self.seal.open::<Confirmation>(Some(*packet), sealed.clone());
         let Some((life, Confirmation { ticket, through, status }, _)) = opened else { return };
         self.heard_at = now;
+        self.guarantee.handle_answered(sent_at);
         let is_admitted = self.ticket == Some(ticket);
         let mut fresh_bytes = 0;
         self.with_ladder(|ladder, backlog, _| {

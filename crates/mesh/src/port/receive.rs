@@ -152,6 +152,7 @@ impl Port {
         ack: Ack,
     ) {
         self.heard_at = now;
+        self.flights.get(packet).inspect(|flight| self.guarantee.handle_answered(flight.sent_at));
         // An answer to a packet sent under an older ticket may be older than the present ticket.
         if ticket == self.ticket && self.ticket != Some(ack.ticket) {
             self.adopt_ticket(ack.ticket);
