@@ -72,6 +72,8 @@ impl<T> Window<T> {
             self.bytes_max = self.bytes_max.saturating_sub(sent.bytes / 2);
         } else if self.bytes > self.bytes_max {
             let growth = if rtt < self.idle_rtt + WINDOW_DELAY / 2 { sent.bytes } else { sent.bytes / 4 };
+            // So that one round trip's growth adds no more than that delay.
+            let growth = (growth as f64 * WINDOW_DELAY_MAX.div_duration_f64(rtt.max(WINDOW_DELAY_MAX))) as usize;
             self.bytes_max = (self.bytes_max + growth).min(WINDOW_BYTES_MAX);
         }
         (self.bytes, self.confirmed_at) = (self.bytes - sent.bytes, now);
