@@ -33,6 +33,7 @@ For the shape of the design, read [two layers](two-layers.md), [flat ground or s
 
 ## Routing
 
+- [A layer that keeps promise 4](guarantee.md). Fixed rates, signed timetables, and turns with the fast router.
 - [Flat ground or shaped](flat-ground.md). Why packets carry a map, which the published protocol does without.
 - [Excuses are free, so they cannot be trusted](blame.md). Corrupt relays pleaded slow links, and got away with it.
 - [A fixed or an adaptive number of copies](number-of-copies.md). No fixed number is both cheap when calm and fast under attack.

@@ -46,12 +46,9 @@ These were argued, and not played.
 - **Classes order one connection, and a link has two.** Answers from `u` to `v` compete with packets from `u` to `v`
   whatever their classes, and a corrupt taker can have one packet answered once for each relay beyond it. Nor do classes order the links
   of a shared line, onto which the gang can dump its hoard. Assumption 2 now says that `D` includes both.
-- **The turns watch acknowledgements, and the window is freed by receipts.** Step 5 has a window that is not behind move in 2.25 s.
-  With a window of 64 MiB or less the gang can add 2 s of silence to that, or more with stale packets of the far end, which count as news.
-- **Abandoned packets earn nothing.** A gang that holds all deliveries at the end of a turn leaves classes short of credit, and at worst the next
-  turn climbs again, where step 5 allows 2`T`.
 - **The 48 MiB** cover packets on their way out. One that a corrupt taker leaves unconfirmed stays until its answer is due.
-- **The turn's length follows the highest ceiling of any class,** and those that are too fast keep doubling theirs. So after a long attack a
-  whole turn can keep the fast router off a healed mesh for a quarter of an hour.
 - **Over TCP** 1,024 confirmations, 1,024 short answers and a read's worth of notes come to a little more than the 4,096 frames for which a neighbour is cut off.
   `Received`, old beacons and unasked answers count against no cap.
+
+Three more were argued, and mended afterwards by the layer's author. Stale packets of the far end counted as news, though receipts and not acknowledgements free the window: news is now as old as the packet that it answers.
+Packets that were abandoned at the end of a turn earned nothing, and now get their credit back. A turn's length followed the ceilings of classes that fit no path, and now follows those that deliver.

@@ -163,3 +163,48 @@ impl Span {
         (until.delivered_bytes - self.delivered_bytes) as f64 / (until.began - self.began).as_secs_f64()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::guarantee::tuning::CEILING_MIN;
+
+    /// The seconds at which the layer changes. `rate` gives what each delivers, of 1 MB a second that is offered.
+    fn changes(seconds: u64, mut rate: impl FnMut(Layer, u64) -> u64) -> Vec<u64> {
+        let (mut turns, mut through, mut changes) = (Turns::default(), 0, Vec::new());
+        for tenth in 1..10 * seconds {
+            let (layer, end) = (turns.layer(), 100_000 * tenth);
+            through = end.min(through + rate(layer, tenth / 10) / 10);
+            let progress = Progress { end, through, delivered_bytes: through, silence: Duration::ZERO };
+            turns.observe(Instant::START + Duration::from_millis(100 * tenth), progress, CEILING_MIN);
+            changes.extend((turns.layer() != layer).then_some(tenth / 10));
+        }
+        changes
+    }
+
+    fn rates(fast: u64, guarantee: u64) -> impl Fn(Layer, u64) -> u64 {
+        move |layer, _| if layer == Layer::Fast { fast } else { guarantee }
+    }
+
+    #[test]
+    fn a_router_that_keeps_up_keeps_the_turn() {
+        assert_eq!(changes(1000, rates(1_000_000, 0)), [0; 0]);
+    }
+
+    #[test]
+    fn one_that_delivers_nothing_gets_one_period_between_turns() {
+        assert_eq!(changes(150, rates(0, 500_000)), [12, 133, 143]);
+    }
+
+    #[test]
+    fn one_that_is_behind_gets_ten_periods_and_as_many_again_only_if_it_is_the_faster() {
+        assert_eq!(changes(330, rates(100_000, 500_000)), [102, 223, 233]);
+        assert_eq!(changes(330, rates(100_000, 50_000)), [102, 223, 323]);
+    }
+
+    #[test]
+    fn a_turn_that_ends_early_is_still_owed_and_then_whole() {
+        let [first, yields, second, ends] = changes(245, rates(100_000, u64::MAX))[..] else { panic!() };
+        assert!(yields - first < 3 && second - yields < 15 && ends - second > 120);
+    }
+}

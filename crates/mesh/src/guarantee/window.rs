@@ -95,3 +95,40 @@ impl<T> Window<T> {
         self.idle_rtt.saturating_add(self.idle_rtt.min(WINDOW_DELAY_MAX) + WINDOW_DELAY)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FRAME_BYTES: usize = 6000;
+
+    /// Keeps a link's window full for a minute. Returns the share of the link that was used in the second half, and the
+    /// longest wait in its queue then.
+    fn saturate(bytes_per_s: f64, round_trip: Duration) -> (f64, Duration) {
+        let (frame_time, half) = (Duration::from_secs_f64(FRAME_BYTES as f64 / bytes_per_s), Duration::from_secs(30));
+        let (mut window, mut confirmations) = (Window::default(), VecDeque::new());
+        let (mut now, mut free_at, mut busy, mut wait) =
+            (Instant::START, Instant::START, Duration::ZERO, Duration::ZERO);
+        while now.since_start() < 2 * half {
+            while window.has_room(now) {
+                window.handle_sent(now, (), FRAME_BYTES);
+                if now.since_start() > half {
+                    (busy, wait) = (busy + frame_time, wait.max(free_at.max(now) - now));
+                }
+                free_at = free_at.max(now) + frame_time;
+                confirmations.push_back(free_at + round_trip);
+            }
+            now = confirmations.pop_front().unwrap();
+            window.handle_confirmed(now, |()| true).unwrap();
+        }
+        (busy.div_duration_f64(half), wait)
+    }
+
+    #[test]
+    fn it_fills_any_link_and_keeps_its_queue_short() {
+        for (bytes_per_s, round_trip_ms, wait_ms_max) in [(25e3, 20, 750), (2e6, 240, 300), (25e6, 8, 60)] {
+            let (share, wait) = saturate(bytes_per_s, Duration::from_millis(round_trip_ms));
+            assert!(share > 0.9 && wait.as_millis() < wait_ms_max, "{bytes_per_s}: {share}, {wait:?}");
+        }
+    }
+}

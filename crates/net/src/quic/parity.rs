@@ -214,6 +214,17 @@ mod tests {
         arrivals
     }
 
+    #[test]
+    fn a_small_group_of_bulk_goes_without_parity() {
+        let (bytes, mut protector, mut arrivals) = ([7; 2000], Protector::default(), Vec::new());
+        let sent = Batch { bytes: &bytes, stride: 1000 };
+        let protected_bytes = protector.protect(sent, false).bytes.len();
+        let bare = protector.protect(sent, true);
+        assert!(bare.bytes.len() < bytes.len() + 100 && protected_bytes > bytes.len() + 1000);
+        Mender::default().take(address(1), bare, || true, &mut arrivals);
+        assert!(arrivals.iter().map(|arrival| &arrival.packet[..]).eq(sent.datagrams()));
+    }
+
     fn assert_survives(bytes: usize, stride: usize, lost: &[usize]) {
         let bytes: Vec<u8> = (0..bytes).map(|_| rand::random()).collect();
         let sent = Batch { bytes: &bytes, stride };
