@@ -14,7 +14,6 @@ fn a_checkpoint_that_takes_minutes_reaches_an_empty_receiver() {
 }
 
 #[test]
-#[ignore = "fails: it takes 5,900 s, since the way back uses 2% of a narrow path"]
 fn a_checkpoint_that_takes_minutes_reaches_an_empty_sender() {
     let (workload, crossing_s) = lost_disk(NodeId::SENDER, 2.4e6, 0.2);
     assert_saved_by(workload, 2.0 * crossing_s);
