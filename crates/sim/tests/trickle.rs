@@ -40,7 +40,7 @@ fn a_checkpoint_carries_on_over_narrow_links_after_each_restart_of_the_sender() 
 }
 
 #[test]
-#[ignore = "fails: it has not arrived after 1,000 s of such restarts"]
+#[ignore = "fails: it takes 214 s if the restarts go on, since each life begins with 12 s of the fast router"]
 fn a_checkpoint_carries_on_over_narrow_links_after_each_restart_of_the_receiver() {
     assert_carries_on(NodeId::SENDER, NodeId::RECEIVER, 2.4e6, 0.5);
 }
@@ -83,7 +83,7 @@ fn a_full_batch_crosses_in_floods_alone() {
 }
 
 #[test]
-#[ignore = "fails: the messages are not saved in 200 s"]
+#[ignore = "fails: it takes 531 s"]
 fn the_answer_to_a_flood_counts_over_links_of_half_a_second() {
     let mut workload = lone_path(9, Load::steady(2.0, 2.0));
     shape(&mut workload, 0.0, 500.0, None);
