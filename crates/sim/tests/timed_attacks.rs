@@ -165,7 +165,12 @@ fn a_garbled_chain_falls_on_the_garblers_own_links() {
 #[test]
 fn jammers_load_the_honest_links_between_them_and_let_nothing_arrive() {
     let jam = Run::new(&[0, 3], &[Attack::Jam]);
-    assert!(jam.sent_bytes(1) > jam.simulation.traffic(NodeId::SENDER).bytes, "all of it crosses, and is answered");
+    let load = |run: &Run| run.sent_bytes(1) as f64 / run.simulation.traffic(NodeId::SENDER).bytes as f64;
+    let ratio = load(&jam) / load(&Run::new(&[0, 3], &[Attack::Scapegoat]));
+    assert!(
+        (0.95..1.05).contains(&ratio),
+        "every packet crosses, and the first honest relay drops the copies: {ratio}"
+    );
     assert!(jam.sent_bytes(0) > jam.sent_bytes(1) * 5 / 4);
     assert_eq!(jam.figures.saved_per_s, 0.0);
 }
@@ -246,11 +251,12 @@ fn a_descent_spares_the_lowest_classes() {
 #[test]
 fn slow_kinds_get_their_links_struck_and_then_serve_slowly() {
     for attack in [Attack::Molasses, Attack::Tarpit] {
-        let run = Run::lasting(12.0, [], &[0, 1, 2], &[attack]);
+        let run = Run::lasting(16.0, [], &[0, 1, 2], &[attack]);
         // Packets are seconds apart, so in some seconds nothing is saved.
-        let waits_ms = (8..12).map(|second| run.simulation.score().second(second).wait_p50_ms);
+        let waits_ms = (8..16).map(|second| run.simulation.score().second(second).wait_p50_ms);
         let shortest_ms = waits_ms.filter(|&ms| ms > 0.0).reduce(f64::min);
         assert!(!run.strikes.is_empty() && shortest_ms > Some(1000.0), "{attack:?}: {shortest_ms:?}");
+        assert!((11..16).any(|second| run.simulation.score().second(second).saved > 0), "{attack:?}");
     }
 }
 

@@ -8,7 +8,8 @@ use scree_base::{NodeId, encode};
 use scree_mesh::FRAME_BYTES_MAX;
 use scree_mesh::account::Ledger;
 use scree_mesh::wire::{
-    Course, Frame, Level, LinkNews, Micros, Note, Outcome, Packet, PacketId, Refusal, Report, ReportKey,
+    Answer, Beacon, Course, Delivery, Frame, Level, LinkNews, Micros, Note, Outcome, Packet, PacketId, Refusal, Report,
+    ReportKey,
 };
 use scree_net::{Cookie, Deframer, Identity, PREAMBLE_BYTES, Preambles};
 
@@ -48,11 +49,17 @@ pub fn frame_seeds() -> Vec<Vec<u8>> {
         Note::Ack(Bytes::from_static(&[0; 120])),
         Note::Record(CAST.key(HONEST).sign(account::books(HONEST, CORRUPT).1)),
     ];
+    let delivery = Delivery { packet, sealed: Bytes::from_static(&[0; 60]) };
+    let beacon = Beacon { origin: NodeId::SENDER, epoch: 1, life: life(0), time_us: 2, is_exclusive: true };
     let others = [
         Frame::Flood { trail: vec![HONEST], packet: SIGNED_PACKETS[2].clone() },
         Frame::Custody { custody, level },
         Frame::Refusal { packet, reason: Refusal::Full, level },
         Frame::Pong { level },
+        Frame::Answer { packet, answer: Answer::Timeout(vec![[1; 16], [2; 16]]) },
+        Frame::Answer { packet, answer: Answer::Delivered(CAST.key(NodeId::RECEIVER).sign(delivery)) },
+        Frame::Received { packet },
+        Frame::Beacon(CAST.key(NodeId::SENDER).sign(beacon)),
     ];
     let offers = SIGNED_PACKETS.clone().map(|packet| Frame::Offer { giver_life: life(0), packet });
     let frames = offers.into_iter().chain(notes.map(|note| Frame::Note { packet, note })).chain(others);
