@@ -28,6 +28,8 @@ struct Sent<T> {
     bytes: usize,
     at: Instant,
     was_alone: bool,
+    /// The window at that time.
+    bytes_max: usize,
 }
 
 impl<T> Default for Window<T> {
@@ -57,7 +59,13 @@ impl<T> Window<T> {
     }
 
     pub fn handle_sent(&mut self, now: Instant, name: T, bytes: usize) {
-        self.unconfirmed.push_back(Sent { name, bytes, at: now, was_alone: self.is_empty() });
+        self.unconfirmed.push_back(Sent {
+            name,
+            bytes,
+            at: now,
+            was_alone: self.is_empty(),
+            bytes_max: self.bytes_max,
+        });
         self.bytes += bytes;
     }
 
@@ -69,7 +77,9 @@ impl<T> Window<T> {
         let rtt_max = self.rtt_max();
         let queued_share = (rtt.saturating_sub(rtt_max)).div_duration_f64(rtt.max(rtt_max));
         if queued_share * self.bytes as f64 > WINDOW_QUEUE_BYTES as f64 {
-            self.bytes_max = self.bytes_max.saturating_sub(sent.bytes / 2);
+            // A stall makes a whole round trip of frames late, and a long link needs seconds to regain its window.
+            let least = self.bytes_max.min(sent.bytes_max * 2 / 3);
+            self.bytes_max = self.bytes_max.saturating_sub(sent.bytes / 2).max(least);
         } else if self.bytes > self.bytes_max {
             let growth = if rtt < self.idle_rtt + WINDOW_DELAY / 2 { sent.bytes } else { sent.bytes / 4 };
             // So that one round trip's growth adds no more than that delay.
