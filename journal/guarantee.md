@@ -34,7 +34,8 @@ Each row is a run that failed, and the mechanism that was mended. Shares are of 
 | answers are too small to need care | the queue of packets one way shrank the answers' window the other way. `needle`'s link was closed at 142 Mbit/s of 200 | a window may always keep 4 KiB waiting |
 | resends should go to proven flows only | the oldest data starved behind them: 14 to 17% on one draw | any flow takes what has waited 300 ms. That draw gave over 70% |
 | a link's queue may be one idle round trip | at 0.2 Mbit/s the round trip is the frame's own length. The queue grew to 1.4 s and closed an honest link | the queue, and each round trip's growth, is 100 ms at most |
-| a timeout may free its data at once | a relay that timed packets out and then delivered them made all carry the same bytes: 37% and 30% on two draws, and 9% [under a gang](breaking-the-guarantee.md) | a class that has had false alarms waits for its deadlines. The draws gave 78 and 86% |
+| late confirmations mean a queue | one stall on a link of 240 ms cut its window to a fifth, and it took 3 s to grow back. An honest link was closed in three runs of three, which gave 69 to 73% | a window shrinks by a third at most in a round trip. One run of three, and 75 to 81% |
+| a timeout may free its data at once | a relay that timed packets out and then delivered them made all carry the same bytes: 37% and 50% on two draws, and 9% [under a gang](breaking-the-guarantee.md) | a class that has had false alarms waits for its deadlines. The draws gave 78 and 86% |
 | stray loss does TCP no harm | 0.01% on a link of 240 ms held TCP to 6 Mbit/s of 17, and the draw to 28% | a long link moves to QUIC when TCP could not carry what is promised. 77% |
 
 ## Whose turn
@@ -55,4 +56,5 @@ A turn may end early when the stream catches up, or every short outage would cos
 - The proof counts a path's capacity only up to 68 Mbit/s. The gang can hold the oldest byte for two timetables, and the window is 64 MiB.
 - Classes are ordered within one connection. Nothing orders the links of a shared line, so the proof assumes that the line has room for the ladder.
 - With the keys of the path's relays, a gang forges their timeouts and gets the path closed. `scapegoat+ghost` then leaves nothing.
-- An honest link can still be closed for a while where the transport carries less than the link: TCP that has not yet seen enough loss to move, or a long queue that the fast router has left.
+- An honest link can still be closed for a while. On `lone` draw 303 that happens to the highest class that fits, at 14 of 17 Mbit/s, over a lossy link of 240 ms. I did not find why.
+- `sluggard` hurts only if its delay is just over the stall that a window rides out: 330 ms does little, and 400 leaves a fifth of a chain's load.
