@@ -120,6 +120,7 @@ What was tightened here has not been checked by a third person.
 | `the_gang_keeps_receipts_from_the_sender` | It sends 200 more messages, of which one must stay unsaved | **Looser,** and needlessly so for `scapegoat`, which must block a single message again |
 | `a_full_line_does_not_ration_small_writes...` | It leaves out the largest gap | Right, since that is one retransmission, of 261 ms. But **looser:** a stall of any length passed. The gap must now be under 300 ms |
 | The checksum's known value, and the digest of the stream's formats | Renewed for the new checksum. OpenSSL gave the value | The same checks. The endpoints' version went to 5 a few commits later. The data folder stayed at 2, since no release wrote the earlier 2 |
+| `a_smear_carries_everything...` | Unchanged. It failed, and then passed | The product was fixed: without the guard against false alarms it fails again, with the same figures |
 | `COUNT_BYTES` in `trickle.rs` | 49 for 41, as the checksum grew | As strict: the checkpoints' sizes and deadlines are the same |
 | `slow_kinds_get_their_links_struck...` | Packets are now seconds apart, and the one second that it sampled had none | A first replacement was **looser.** Now every second from 8 to 16 that saves anything must be slow, and one from 11 on must save |
 | `jammers_load_the_honest_links...` | It asked that an honest relay send more under `jam` than under `scapegoat`, and had passed by chance | **Not as strict, since that claim is false:** the relay drops the copies. The two loads must now agree within 5%, and the jammer must still send a quarter more. Nobody else has checked this last form |
