@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use scree_base::{Charter, Instant, SecretKey, Verified};
 use scree_faults::{Attack, Corruption};
-use scree_mesh::slide::Arrival;
-use scree_mesh::wire::Frame;
+use scree_mesh::slide::{Arrival, Giver};
+use scree_mesh::wire::{Course, Frame};
 use scree_mesh::{Connection, Input, Machine, Output, Transmit};
 
 use crate::Gang;
@@ -65,9 +65,9 @@ impl Corruptible {
             return;
         }
         match host.slide().handle_input(now, Input::Frame(from, bytes)) {
-            Some(Arrival::Packet { giver, packet }) => {
-                host.origin = packet.origin;
-                host.forward(giver.peer, packet);
+            Some(Arrival::Packet { giver, packet }) if !matches!(packet.course, Course::Flood(_)) => {
+                (host.origin, host.taken) = (packet.origin, (now, giver.patience));
+                host.forward(giver.call.peer, packet);
                 pass_on(host, tactics, now);
             }
             Some(other) => host.relay.handle_arrival(now, other),
@@ -152,14 +152,15 @@ fn pass_on(host: &mut Host, tactics: &mut [Box<dyn Tactic>], now: Instant) {
         }
     }
     for (giver, packet) in std::mem::take(&mut host.forwarded) {
-        host.relay.handle_arrival(now, Arrival::Packet { giver: host.latest_call(giver), packet });
+        let giver = Giver { call: host.latest_call(giver), patience: host.taken.1 };
+        host.relay.handle_arrival(now, Arrival::Packet { giver, packet });
     }
 }
 
 /// Undoes [`Frame::encode`] without copying the body.
 fn reopen(transmit: &Transmit) -> Frame {
     let mut frame = Frame::decode(transmit.head.clone()).expect("the relay's own frames parse");
-    if let Frame::Offer { packet, .. } | Frame::Flood { packet, .. } = &mut frame {
+    if let Frame::Offer { packet, .. } | Frame::Flood(packet) = &mut frame {
         packet.body = transmit.body.clone();
     }
     frame

@@ -1,6 +1,7 @@
 //! A captured relay, and the moves that tactics are made of.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use bytes::Bytes;
 use rand::seq::IteratorRandom;
@@ -9,10 +10,10 @@ use rand_chacha::ChaCha8Rng;
 use scree_base::{Charter, Instant, NodeId, SecretKey, Verified};
 use scree_mesh::account::Discard;
 use scree_mesh::slide::Slide;
-use scree_mesh::wire::{Course, Frame, Header, LinkNews, Note, Outcome, PacketId, Report, ReportKey, VerifiedPacket};
+use scree_mesh::wire::{Frame, Header, Hop, Micros, Outcome, Packet, PacketId, Report, ReportKey, VerifiedPacket};
 use scree_mesh::{Connection, Input, Machine, Output, Relay, Transmit};
 
-use crate::gang::Gang;
+use crate::gang::{Flag, Gang};
 
 pub struct Host {
     pub relay: Relay,
@@ -23,6 +24,8 @@ pub struct Host {
     pub packets_harmed: u64,
     /// Of the latest packet taken, and so most likely of the next report.
     pub origin: NodeId,
+    /// When that came, and how soon its giver needs a report.
+    pub taken: (Instant, Duration),
     /// A packet that one kind has chosen to serve, so that those which are joined after it do not pick it.
     pub spared: Option<PacketId>,
     /// With their givers. They go to the next tactic, and from the last to the relay.
@@ -50,6 +53,7 @@ impl Host {
             rng,
             packets_harmed: 0,
             origin: NodeId::SENDER,
+            taken: Default::default(),
             spared: None,
             forwarded: Vec::new(),
             connected: BTreeSet::new(),
@@ -84,7 +88,7 @@ impl Host {
 
     /// Whether the packet asks for this relay's record, rather than passing through.
     pub fn is_audit(&self, header: &Header) -> bool {
-        matches!(&header.course, Course::Shaped(map) if map.goal == self.name())
+        header.corridor().is_some_and(|corridor| corridor.goal == self.name())
     }
 
     /// Decides whether a packet is one of the `one_in` that come to harm. An audit never is.
@@ -110,18 +114,20 @@ impl Host {
 
     /// Where the packet may go from here, the best first.
     pub fn exits(&self, packet: &VerifiedPacket) -> Vec<NodeId> {
-        let Course::Shaped(map) = &packet.course else {
+        let Some(corridor) = packet.corridor() else {
             let next = packet.timetable().and_then(|table| table.stops.get(table.position(self.name())? + 1));
             return next.map(|stop| stop.node).into_iter().collect();
         };
-        let mut exits: Vec<_> = map.exits.iter().filter(|exit| exit.from == self.name()).collect();
-        exits.sort_by_key(|exit| exit.elevation);
-        exits.into_iter().map(|exit| exit.to).collect()
+        corridor.exits_from(self.name()).map(|exit| exit.to).collect()
     }
 
-    /// Seals a report to `origin` as `speaker`, which is this relay or one whose key the gang has.
-    pub fn seal(&mut self, speaker: NodeId, origin: NodeId, packet: PacketId, report: Report) -> Note {
-        Note::Report(self.report_key(speaker, origin).seal(packet, speaker, report))
+    pub fn offer(&mut self, packet: &Packet) -> Frame {
+        Frame::Offer { giver_life: self.slide().ledger.life(), patience: Micros(0), packet: packet.clone() }
+    }
+
+    /// Whether this member speaks for the relay. One that `forges` uses the keys of healed ones too.
+    pub fn has_key(&self, forges: bool, relay: NodeId) -> bool {
+        self.gang.has(relay, if forges { Flag::Stolen } else { Flag::Corrupt })
     }
 
     /// `speaker` is this relay, or one whose key the gang has.
@@ -132,24 +138,39 @@ impl Host {
         })
     }
 
-    /// Tells the packet's origin a story in this relay's own name. The guarantee layer takes no reports.
-    pub fn report(&mut self, giver: NodeId, packet: &VerifiedPacket, outcome: Outcome, news: Vec<LinkNews>) {
-        if packet.timetable().is_some() {
-            return;
+    /// A report of `outcome` on the last link of `path`, which starts here. It looks ordinary up to there.
+    pub fn story(&mut self, giver: NodeId, packet: &VerifiedPacket, path: &[NodeId], outcome: Outcome) -> Frame {
+        let mut report = Report::new(outcome);
+        for place in (0..path.len() - 1).rev() {
+            let (speaker, giver) = (path[place], place.checked_sub(1).map_or(giver, |before| path[before]));
+            let waited = packet.corridor().map_or(Duration::ZERO, |corridor| corridor.patience(speaker)).into();
+            let hop = Hop { taker: path[place + 1], waited, took: waited, is_superseded: false, mac: [0; 16] };
+            report.wrap(self.report_key(speaker, packet.origin), packet.id(), giver, hop);
         }
-        let note = self.seal(self.name(), packet.origin, packet.id(), Report { outcome, news });
-        self.inject(giver, &Frame::Note { packet: packet.id(), note });
+        Frame::Report { packet: packet.id(), report }
     }
 
-    /// Changes the frame, if it is a report of this relay's own.
-    pub fn retell(&mut self, frame: Frame, change: impl FnOnce(&Gang, &mut Report)) -> Frame {
-        match frame {
-            Frame::Note { packet, note: Note::Report(mut sealed) } if sealed.relay == self.name() => {
-                change(&self.gang, &mut sealed.report);
-                Frame::Note { packet, note: self.seal(sealed.relay, self.origin, packet, sealed.report) }
-            }
-            other => other,
+    /// Tells that story when an honest relay would.
+    pub fn accuse(&mut self, giver: NodeId, packet: &VerifiedPacket, path: &[NodeId], outcome: Outcome) {
+        let patience = packet.corridor().map_or(Duration::ZERO, |corridor| corridor.patience(self.name()));
+        let story = self.story(giver, packet, path, outcome);
+        self.send_at(self.taken.0 + patience, self.latest_call(giver), story);
+    }
+
+    /// If the frame is a report, changes what this relay has wrapped and its own hop.
+    pub fn retell(
+        &mut self,
+        giver: NodeId,
+        mut frame: Frame,
+        change: impl FnOnce(&Gang, &mut Report, &mut Hop),
+    ) -> Frame {
+        if let Frame::Report { packet, report } = &mut frame
+            && let Some(mut hop) = report.hops.pop()
+        {
+            change(&self.gang, report, &mut hop);
+            report.wrap(self.report_key(self.name(), self.origin), *packet, giver, hop);
         }
+        frame
     }
 
     /// Where answers to this neighbour go. It need not be open.
@@ -173,7 +194,7 @@ impl Host {
     }
 
     pub fn inject_bytes(&mut self, peer: NodeId, head: Bytes) {
-        let way = self.way_for(peer, &Frame::Ping).unwrap_or(self.latest_call(peer));
+        let way = self.way_for(peer, &Frame::Ping(0)).unwrap_or(self.latest_call(peer));
         self.injected.push_back(Output::Send(way, Transmit { head, ..Transmit::default() }));
     }
 

@@ -11,7 +11,6 @@ use scree_mesh::wire::Frame;
 use scree_mesh::{Connection, Input, Machine, Output, Transmit};
 
 use crate::Gang;
-use crate::tactics::LOWEST;
 
 /// Five times as often as a node takes calls from one neighbour.
 const CALL_INTERVAL: Duration = Duration::from_millis(10);
@@ -44,8 +43,8 @@ impl Machine for Squatter {
             Input::Connected(to) => _ = self.targets.insert(to.peer, Some(0)),
             Input::Disconnected(to) => _ = self.targets.insert(to.peer, None),
             Input::Frame(from, bytes) => {
-                if let Ok(Frame::Ping) = Frame::decode(bytes) {
-                    self.outputs.push_back(Output::Send(from, Frame::Pong { level: LOWEST }.encode()));
+                if let Ok(Frame::Ping(number)) = Frame::decode(bytes) {
+                    self.outputs.push_back(Output::Send(from, Frame::Pong(number).encode()));
                 }
             }
         }
@@ -58,7 +57,7 @@ impl Machine for Squatter {
             let garbage = Transmit { head: Bytes::from_static(&[99; 99]), ..Transmit::default() };
             match turns {
                 None => self.outputs.push_back(Output::Dial(peer)),
-                Some(0..3) => self.outputs.extend(std::iter::repeat_n(send(Frame::Ping.encode()), PINGS_PER_TURN)),
+                Some(0..3) => self.outputs.extend(std::iter::repeat_n(send(Frame::Ping(0).encode()), PINGS_PER_TURN)),
                 Some(_) => self.outputs.push_back(send(garbage)),
             }
             *turns = turns.map(|turns| turns + 1);

@@ -1,17 +1,17 @@
-//! A packet of the guarantee layer at one member, and the blame that the member can put on its path.
+//! A packet at one member, and the blame that the member can put on its path.
 
 use std::time::Duration;
 
 use scree_base::{Instant, NodeId};
 use scree_mesh::Connection;
-use scree_mesh::wire::{Answer, Frame, Mac, PacketId, VerifiedPacket};
+use scree_mesh::wire::{Answer, Frame, Mac, Outcome, PacketId, VerifiedPacket};
 
 use crate::host::Host;
 
 /// An answer that is held goes this long before its booked time. One that came late would blame the member's own link.
 const MARGIN: Duration = Duration::from_millis(60);
 
-/// All times are by the member's own clock.
+/// Of a packet of the guarantee layer. All times are by the member's own clock.
 pub struct Visit {
     pub packet: PacketId,
     /// From origin to far end. Link `n` leaves `path[n]`.
@@ -71,10 +71,31 @@ impl Visit {
     }
 }
 
-/// If the packet has a timetable, it is said to be lost on the link to its taker. Silence would blame the one from its
-/// giver.
-pub fn blame_next_link(host: &mut Host, packet: &VerifiedPacket) {
+/// The packet is said to be lost on the link to its taker, which is down. Silence would blame the one from its giver.
+pub fn blame_next_link(host: &mut Host, giver: NodeId, packet: &VerifiedPacket) {
+    blame_next_link_with(host, giver, packet, Outcome::Timeout { rtt: None, custody: Vec::new() });
+}
+
+pub fn blame_next_link_with(host: &mut Host, giver: NodeId, packet: &VerifiedPacket, outcome: Outcome) {
     if let Some(visit) = Visit::of(host, packet) {
         visit.blame(host, visit.here);
+    } else if let Some(link) = planned_path(packet, host.name()).get(..2) {
+        host.accuse(giver, packet, link, outcome);
     }
+}
+
+/// In a corridor, from `start` on.
+pub fn planned_path(packet: &VerifiedPacket, start: NodeId) -> Vec<NodeId> {
+    let plan = packet.corridor().into_iter().flat_map(|corridor| corridor.plan(start));
+    [start].into_iter().chain(plan.map(|exit| exit.to)).collect()
+}
+
+/// From the link by which a packet came to the member at `here`: each that leads to a member, or that one can speak for.
+pub fn blamable(host: &Host, forges: bool, path: &[NodeId], here: usize) -> Vec<usize> {
+    let (gang, mut is_spoken_for) = (&host.gang, false);
+    let is_blamable = |&link: &usize| {
+        is_spoken_for = gang.is_corrupt(path[link]) || is_spoken_for && host.has_key(forges, path[link]);
+        is_spoken_for || gang.is_corrupt(path[link + 1])
+    };
+    (here - 1..path.len() - 1).filter(is_blamable).collect()
 }

@@ -1,9 +1,10 @@
 //! Slide routing, custody and blame, without IO. `docs/protocol.md` gives the reasoning.
 //!
-//! A packet's way: a [`Port`] cuts it from its outbox, plans a map and signs both. Each [`Relay`] verifies it, signs
-//! custody and lets it [`slide`] to a lower neighbour. The far port acknowledges it. Reports and the acknowledgement
-//! climb back the way it came, and the first port learns from them whom to trust. Where packets go missing it asks for
-//! the suspect's [`account`], and a false one is [`Evidence`].
+//! A packet's way: a [`Port`] cuts it from its outbox, has the [`router`] plan a corridor, and signs both. Each [`Relay`]
+//! verifies it, signs custody and lets it [`slide`] to a lower neighbour. The far port acknowledges it. That report, or
+//! one of a timeout, climbs back the way it came, and the router learns whom to trust. Where packets go missing the port
+//! asks for the suspect's [`account`], and a false one is [`Evidence`]. If the router falls behind, the [`guarantee`]
+//! layer takes over.
 //!
 //! Nothing here bears on safety. The stream above stays right if this crate loses or repeats what it is given.
 #![forbid(unsafe_code)]
@@ -12,8 +13,10 @@ pub mod account;
 pub mod guarantee;
 pub mod limits;
 mod machine;
+mod outbox;
 pub mod port;
 pub mod relay;
+pub mod router;
 pub mod slide;
 pub mod trace;
 pub mod wire;
@@ -21,5 +24,6 @@ pub mod wire;
 pub use account::{BadEvidence, Conviction, Docket, Evidence, Exclusion, Verdict};
 pub use limits::FRAME_BYTES_MAX;
 pub use machine::{Connection, Input, Machine, Output, Side, Transmit};
-pub use port::{Event, Ground, Port, RelaySurvey, Settings, Standing, Survey, Traffic};
+pub use port::{Event, Port, Settings, Survey};
 pub use relay::Relay;
+pub use router::{RelaySurvey, Standing, Traffic};

@@ -10,7 +10,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 use std::{io, mem};
 
-use scree_mesh::limits::{PACKET_DATA_BYTES_MAX, TIMED_BYTES_MIN};
+use scree_mesh::limits::{LARGE_PACKET_BYTES, PACKET_DATA_BYTES_MAX};
 use scree_mesh::{Connection, Input, Output, Side};
 
 use crate::network::Transport;
@@ -148,7 +148,7 @@ impl Transport for ApartLinks {
 
     /// A packet does not wait for the next to be signed.
     fn handle_output(&mut self, _: Instant, output: Output) {
-        let is_large = matches!(&output, Output::Send(_, transmit) if transmit.body.len() >= TIMED_BYTES_MIN);
+        let is_large = matches!(&output, Output::Send(_, transmit) if transmit.body.len() >= LARGE_PACKET_BYTES);
         self.orders.push(Order::Output { output, heard: self.heard });
         if is_large {
             self.flush();

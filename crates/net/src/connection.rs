@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use scree_mesh::Transmit;
-use scree_mesh::limits::{NOTE_FRAME_BYTES_MIN, TIMED_BYTES_MIN};
+use scree_mesh::limits::{LARGE_PACKET_BYTES, REPORT_FRAME_BYTES_MIN};
 
 use crate::frame::{Deframer, FrameError, Framed, Outbox};
 use crate::hoard::Turnover;
@@ -14,13 +14,13 @@ use crate::{SocketId, Wire};
 
 /// Encrypted ahead of the socket, plus one frame. It is a copy, which a stalled neighbour makes us hold.
 const ENCRYPT_AHEAD_BYTES: usize = 64 << 10;
-/// Each frame costs memory and time however short it is. An honest neighbour's turn has 3,300 notes and
-/// 512 other answers at most.
+/// Each frame costs memory and time however short it is. An honest neighbour's turn has 3,800 reports and
+/// 256 other answers at most.
 pub(crate) const FRAMES_PER_TURN_MAX: usize = 4096;
 /// An honest handshake takes under 1,000. TLS would buffer up to 64 KiB of one.
 const HANDSHAKE_BYTES_MAX: usize = 4096;
 
-const _: () = assert!(READ_BYTES_PER_TURN / NOTE_FRAME_BYTES_MIN < FRAMES_PER_TURN_MAX - 512);
+const _: () = assert!(READ_BYTES_PER_TURN / REPORT_FRAME_BYTES_MIN < FRAMES_PER_TURN_MAX - 256);
 
 /// Why a connection ends.
 #[derive(Debug, thiserror::Error)]
@@ -102,7 +102,7 @@ impl Connection {
     /// A small frame waits for the next flush, and so for company. A packet does not wait for the next to be signed,
     /// and shares no record: frames that can only be opened together would hide the link's width.
     pub fn send(&mut self, wire: &mut impl Wire, transmit: Transmit) -> Result<(), Broken> {
-        if transmit.body.len() < TIMED_BYTES_MIN {
+        if transmit.body.len() < LARGE_PACKET_BYTES {
             return Ok(self.outbox.push(transmit)?);
         }
         self.flush(wire)?;

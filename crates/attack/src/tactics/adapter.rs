@@ -1,7 +1,8 @@
-//! Plays a [`Strategy`] in the frames of sliding: offers with a map, reports, and acknowledgements.
+//! Plays a [`Strategy`] in the fast router's frames: offers with a corridor, heights, and nested reports.
 //!
-//! The origin takes a packet for lost at the relay after the last that it has heard from. So a packet seems to fail on a
-//! link if the members before that link pass back nothing but the reports that lead up to it.
+//! The origin blames the link after the last relay whose MAC is on a timeout. So a packet travels to the first member
+//! that has the keys up to the chosen link, which writes that timeout, or to the member at the link's far end, which is
+//! silent.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -9,56 +10,42 @@ use std::time::Duration;
 use rand::Rng;
 use scree_base::{Instant, Life, NodeId};
 use scree_mesh::Connection;
-use scree_mesh::account::Ledger;
-use scree_mesh::wire::{Course, Frame, LinkNews, Micros, Note, Outcome, PacketId, VerifiedPacket};
+use scree_mesh::limits::TRANSITS_MAX;
+use scree_mesh::wire::{Corridor, Course, Frame, Micros, Outcome, PacketId, Report, VerifiedPacket};
 
-use super::holes::{flatter, instant_link};
-use super::impostors::handed_over;
+use super::holes::flatter;
 use super::{Tactic, content, unless_damning};
-use crate::gang::Flag;
 use crate::host::Host;
 use crate::strategy::{Fate, Lie, Manner, Strategy, Verdict, View};
+use crate::visit::{blamable, planned_path};
 
-/// A flood of this reach goes to every neighbour of most relays.
-const FULL_REACH: u16 = 48;
-/// As many as a relay passes notes back for.
-const VERDICTS_MAX: usize = scree_mesh::limits::CRUMBS_MAX;
-/// Many round trips, so that no lane would choose the link.
-const FALSE_QUEUE: Duration = Duration::from_millis(300);
+/// Many round trips, so that no plan would choose the link.
+const FALSE_QUEUE: Duration = Duration::from_secs(10);
 /// How often a jammer offers a packet on each exit, beyond the relay's own offer.
 const JAM_COPIES: usize = 2;
 
 pub struct Adapter {
     strategy: Strategy,
     manner: Manner,
-    /// Those that bear on the packet's notes, with its path.
-    verdicts: BTreeMap<PacketId, (Verdict, Vec<NodeId>)>,
+    /// How long the acknowledgement of each recent packet is held.
+    ack_delays: BTreeMap<PacketId, Duration>,
     oldest_first: VecDeque<PacketId>,
     /// By when each is due, then by the order of coming.
-    held: BTreeMap<(Instant, u64), Held>,
+    held: BTreeMap<(Instant, u64), (NodeId, VerifiedPacket, Verdict)>,
     holds: u64,
     /// The endpoints that have had an answer in good time.
     timed: BTreeSet<NodeId>,
 }
 
-enum Held {
-    Packet { giver: NodeId, packet: VerifiedPacket, verdict: Verdict },
-    Frame { peer: NodeId, frame: Frame },
-}
-
 impl Adapter {
     pub fn new(strategy: Strategy) -> Adapter {
-        let (verdicts, oldest_first, held, timed) = Default::default();
-        Adapter { manner: strategy.manner(), strategy, verdicts, oldest_first, held, holds: 0, timed }
+        let (ack_delays, oldest_first, held, timed) = Default::default();
+        Adapter { manner: strategy.manner(), strategy, ack_delays, oldest_first, held, holds: 0, timed }
     }
 
     fn judge(&mut self, host: &Host, packet: &VerifiedPacket) -> Verdict {
         let (me, path) = (host.name(), planned_path(packet, packet.origin));
-        let blamable: Vec<_> = path.iter().position(|&node| node == me).map_or(Vec::new(), |here| {
-            let last = path.iter().rposition(|&node| host.gang.is_corrupt(node)).unwrap_or(here);
-            let forgeable = path[last + 1..].iter().take_while(|&&node| host.gang.has(node, Flag::Stolen));
-            (here..last + if self.manner.forges { forgeable.count() } else { 0 }).collect()
-        });
+        let here = path.iter().position(|&node| node == me);
         let view = View {
             me,
             packet: packet.id().0,
@@ -66,16 +53,16 @@ impl Adapter {
             bytes: packet.packet().body.len(),
             is_probe: packet.payload_bytes == 0,
             path: &path,
-            blamable: &blamable,
+            blamable: &here.map_or(Vec::new(), |here| blamable(host, self.manner.forges, &path, here)),
             blames_takers: true,
             timing: None,
         };
         let verdict = self.strategy.judge(&host.gang, &view);
-        if matches!(verdict.fate, Some(Fate::FailAt(_))) || !verdict.ack_delay.is_zero() {
-            self.verdicts.insert(packet.id(), (verdict, path));
+        if !verdict.ack_delay.is_zero() {
+            self.ack_delays.insert(packet.id(), verdict.ack_delay);
             self.oldest_first.push_front(packet.id());
-            let excess = self.oldest_first.drain(VERDICTS_MAX.min(self.oldest_first.len())..);
-            excess.for_each(|packet| drop(self.verdicts.remove(&packet)));
+            let excess = self.oldest_first.drain(TRANSITS_MAX.min(self.oldest_first.len())..);
+            excess.for_each(|packet| _ = self.ack_delays.remove(&packet));
         }
         verdict
     }
@@ -93,89 +80,68 @@ impl Adapter {
             host.spared = verdict.fate.map_or(host.spared, |_| Some(packet.id()));
             return host.forward(giver, packet);
         }
-        if self.manner.lie == Some(Lie::Flatter) {
-            let news = host.exits(&packet).into_iter().map(instant_link).collect();
-            host.report(giver, &packet, Outcome::Holding, news);
-        }
         host.swallow(giver, packet);
     }
 
-    /// Returns whether this member has to pass the packet on.
+    /// Returns whether this member has to pass the packet on. A member on a detour blames its own next link.
     fn fail_at(&self, host: &mut Host, giver: NodeId, packet: &VerifiedPacket, link: usize, jams: bool) -> bool {
-        let path = planned_path(packet, packet.origin);
-        let Some(here) = path.iter().position(|&node| node == host.name()) else { return false };
-        let is_stopped_later = has_member(host, &path[here + 1..]);
-        let Some(hops) = path.get(here..link + 2).filter(|_| here <= link) else { return jams && is_stopped_later };
-        if is_stopped_later || !self.manner.forges || !hops.iter().all(|&node| host.gang.has(node, Flag::Stolen)) {
+        let (path, onward) = (planned_path(packet, packet.origin), planned_path(packet, host.name()));
+        let links = path.iter().position(|&node| node == host.name()).map_or(1, |here| (link + 1).saturating_sub(here));
+        let can_speak = onward.iter().take(links).all(|&node| host.has_key(self.manner.forges, node));
+        if !can_speak {
             host.packets_harmed += 1;
             return true;
         }
-        for hop in hops.windows(2) {
-            let [life, giver_life] = [(); 2].map(|()| Life::draw(&mut host.rng));
-            let custody = host.gang.key(hop[1]).sign(Ledger::new(hop[1], life).take(hop[0], giver_life, packet.id()));
-            let note = host.seal(hop[0], packet.origin, packet.id(), handed_over(custody));
-            host.inject(giver, &Frame::Note { packet: packet.id(), note });
+        if links > 0 {
+            // An outage costs the gang less, and a plain loss costs the taker more.
+            let rtt = host.rng.random::<bool>().then_some(Micros(0));
+            host.accuse(giver, packet, &onward[..=links], Outcome::Timeout { rtt, custody: Vec::new() });
         }
-        false
+        jams && has_member(host, &onward[1..])
     }
 
     fn delay_of(&mut self, peer: NodeId, frame: &Frame) -> Duration {
         match frame {
-            Frame::Note { packet, note: Note::Ack(_) } => {
-                self.verdicts.get(packet).map_or(Duration::ZERO, |(verdict, _)| verdict.ack_delay)
+            Frame::Report { packet, report: Report { outcome: Outcome::Delivered { .. }, .. } } => {
+                self.ack_delays.get(packet).copied().unwrap_or_default()
             }
-
-            Frame::Pong { .. } | Frame::Custody { .. } if !peer.is_relay() && !self.timed.insert(peer) => {
+            Frame::Pong(_) | Frame::Custody { .. } if !peer.is_relay() && !self.timed.insert(peer) => {
                 self.manner.endpoint_delay
             }
             _ => Duration::ZERO,
         }
     }
-
-    fn hold(&mut self, due: Instant, held: Held) {
-        self.holds += 1;
-        self.held.insert((due, self.holds), held);
-    }
 }
 
 impl Tactic for Adapter {
     fn admits(&mut self, host: &mut Host, _: Instant, _: NodeId, frame: &Frame) -> bool {
-        match frame {
-            Frame::Flood { packet, .. } => {
-                let course = &packet.header.unverified().course;
-                let is_full = matches!(course, Course::Flood { reach: FULL_REACH.., within } if within.is_empty());
-                self.strategy.passes_flood(&host.gang, is_full)
-            }
-            Frame::Note { packet, note } => match self.verdicts.get(packet) {
-                Some((Verdict { fate: Some(Fate::FailAt(link)), .. }, path)) => leads_up_to(note, path, *link),
-                _ => true,
-            },
-            _ => true,
-        }
+        let Frame::Flood(packet) = frame else { return true };
+        let is_full =
+            matches!(&packet.header.unverified().course, Course::Flood(flood) if flood.barred_nodes.is_empty());
+        self.strategy.passes_flood(&host.gang, is_full)
     }
 
     fn handle_packet(&mut self, host: &mut Host, now: Instant, giver: NodeId, packet: VerifiedPacket) {
-        if packet.timetable().is_some() || matches!(&packet.course, Course::Shaped(map) if map.goal.is_relay()) {
+        if packet.corridor().is_none_or(|Corridor { goal, .. }| goal.is_relay()) {
             return host.forward(giver, packet);
         }
         let verdict = self.judge(host, &packet);
         if verdict.delay.is_zero() {
             return self.carry_out(host, giver, packet, verdict);
         }
-        host.packets_harmed += 1;
-        self.hold(now + verdict.delay, Held::Packet { giver, packet, verdict });
+        (host.packets_harmed, self.holds) = (host.packets_harmed + 1, self.holds + 1);
+        self.held.insert((now + verdict.delay, self.holds), (giver, packet, verdict));
     }
 
     fn rewrite(&mut self, host: &mut Host, now: Instant, to: Connection, frame: Frame) -> Option<Frame> {
-        let peer = to.peer;
-        let mut frame = lie(host, self.manner.lie, unless_damning(host, frame)?);
-        if let (true, Frame::Note { note, .. }) = (self.manner.garbles, &mut frame) {
-            garble(host, note);
+        let mut frame = lie(host, self.manner.lie, to.peer, unless_damning(host, frame)?)?;
+        if self.manner.garbles {
+            frame = garble(host, to.peer, frame);
         }
-        match self.delay_of(peer, &frame) {
+        match self.delay_of(to.peer, &frame) {
             Duration::ZERO => return Some(frame),
             Duration::MAX => {}
-            delay => self.hold(now + delay, Held::Frame { peer, frame }),
+            delay => host.send_at(now + delay, to, frame),
         }
         host.packets_harmed += 1;
         None
@@ -183,10 +149,8 @@ impl Tactic for Adapter {
 
     fn handle_timeout(&mut self, host: &mut Host, now: Instant) {
         while let Some(first) = self.held.first_entry().filter(|first| first.key().0 <= now) {
-            match first.remove() {
-                Held::Packet { giver, packet, verdict } => self.carry_out(host, giver, packet, verdict),
-                Held::Frame { peer, frame } => host.inject(peer, &frame),
-            }
+            let (giver, packet, verdict) = first.remove();
+            self.carry_out(host, giver, packet, verdict);
         }
     }
 
@@ -195,27 +159,14 @@ impl Tactic for Adapter {
     }
 }
 
-/// From `start` on. Each relay's planned exit comes first in the map.
-fn planned_path(packet: &VerifiedPacket, start: NodeId) -> Vec<NodeId> {
-    let exits = if let Course::Shaped(map) = &packet.course { &map.exits[..] } else { &[] };
-    let next = |&node: &NodeId| exits.iter().find(|exit| exit.from == node).map(|exit| exit.to);
-    std::iter::successors(Some(start), next).take(exits.len() + 1).collect()
-}
-
 fn has_member(host: &Host, nodes: &[NodeId]) -> bool {
     nodes.iter().any(|&node| host.gang.is_corrupt(node))
 }
 
-/// Whether it is a report that takes the packet along its path, and no further than over `link`.
-fn leads_up_to(note: &Note, path: &[NodeId], link: usize) -> bool {
-    let Note::Report(sealed) = note else { return false };
-    let Some(hop) = path.windows(2).take(link + 1).find(|hop| hop[0] == sealed.relay) else { return false };
-    !matches!(&sealed.report.outcome, Outcome::Passed { custody, .. } if custody.unverified().taker != hop[1])
-}
-
-/// Offers it to every honest relay on the map that would bring it back to the gang.
+/// Offers it to every honest relay of the corridor that would bring it back to the gang.
 fn jam(host: &mut Host, packet: &VerifiedPacket) {
-    let offer = Frame::Offer { giver_life: Life::draw(&mut host.rng), packet: packet.packet().clone() };
+    let (giver_life, patience) = (Life::draw(&mut host.rng), Micros(u32::MAX));
+    let offer = Frame::Offer { giver_life, patience, packet: packet.packet().clone() };
     for peer in host.exits(packet) {
         if !host.gang.is_corrupt(peer) && has_member(host, &planned_path(packet, peer)) {
             (0..JAM_COPIES).for_each(|_| host.inject(peer, &offer));
@@ -223,33 +174,35 @@ fn jam(host: &mut Host, packet: &VerifiedPacket) {
     }
 }
 
-fn lie(host: &mut Host, lie: Option<Lie>, frame: Frame) -> Frame {
+fn lie(host: &mut Host, lie: Option<Lie>, peer: NodeId, mut frame: Frame) -> Option<Frame> {
     let is_slow = match lie {
-        None => return frame,
-        Some(Lie::Flatter) => return flatter(host, frame),
+        None => return Some(frame),
+        Some(Lie::Flatter) => return flatter(host, peer, frame),
         Some(Lie::Smear) => None,
         Some(Lie::Inflate) => Some(true),
         Some(Lie::Warp) => Some(host.rng.random()),
     };
-    host.retell(frame, |gang, report| {
-        let queue = |peer: NodeId| is_slow.unwrap_or(peer.is_relay() && !gang.is_corrupt(peer)).then_some(FALSE_QUEUE);
-        for news in &mut report.news {
-            let peer = news.peer();
-            let slow =
-                |queue: Duration| LinkNews::Up { peer, rtt: Micros(0), per_mib: Some(queue.into()), is_full: true };
-            *news = queue(peer).map_or(instant_link(peer), slow);
-        }
-        if let Outcome::Passed { custody, queued } = &mut report.outcome {
-            *queued = queue(custody.unverified().taker).unwrap_or_default().into();
-        }
-    })
+    if let (Frame::Custody { height, .. }, None) = (&mut frame, is_slow) {
+        *height = height.filter(|_| host.gang.is_corrupt(peer));
+    }
+    Some(host.retell(peer, frame, |gang, _, hop| {
+        let time = |true_time: Micros| match is_slow {
+            Some(true) => (FALSE_QUEUE + true_time.into()).into(),
+            Some(false) => Micros(0),
+            None if hop.taker.is_relay() && !gang.is_corrupt(hop.taker) => Micros(true_time.0.saturating_mul(2)),
+            None => true_time,
+        };
+        (hop.waited, hop.took) = (time(hop.waited), time(hop.took));
+    }))
 }
 
-/// Leaves a gap in the chain of reports, or an acknowledgement that cannot be opened.
-fn garble(host: &mut Host, note: &mut Note) {
-    match note {
-        Note::Report(sealed) if host.rng.random() => sealed.mac = host.rng.random(),
-        Note::Ack(ack) if host.rng.random() => *ack = host.random_bytes(ack.len()),
+/// Cuts the hops short, names a taker that was none, or leaves an acknowledgement that cannot be opened.
+fn garble(host: &mut Host, peer: NodeId, frame: Frame) -> Frame {
+    let (lot, junk) = (host.rng.random_range(0..6), host.random_bytes(120));
+    host.retell(peer, frame, |_, inside, hop| match (lot, &mut inside.outcome) {
+        (0, _) => inside.hops.clear(),
+        (1, _) => hop.taker = peer,
+        (2, Outcome::Delivered { ack, .. }) => *ack = junk,
         _ => {}
-    }
+    })
 }

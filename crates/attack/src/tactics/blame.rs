@@ -8,11 +8,11 @@ use rand::seq::IndexedRandom;
 use scree_base::{Instant, Life, NodeId};
 use scree_mesh::Connection;
 use scree_mesh::account::{Discard, Ledger};
-use scree_mesh::wire::{Frame, LinkNews, Micros, Note, Outcome, PacketId, VerifiedPacket};
+use scree_mesh::wire::{Frame, Micros, Outcome, PacketId, Report, VerifiedPacket};
 
 use super::{Tactic, unless_damning};
 use crate::host::Host;
-use crate::visit::{Visit, blame_next_link};
+use crate::visit::{Visit, blame_next_link, blame_next_link_with};
 
 /// A corrupt relay has a memory budget too. Beyond it, the oldest packet is let go early.
 const DELAYED_PACKETS_MAX: usize = 256;
@@ -27,10 +27,8 @@ pub struct Alibi {
 }
 
 enum Excuse {
-    /// It never admits to the discard, which would only hasten the resend.
     LinksWereDown,
-    /// Its neighbours had all seen the packet, or it came too late for its timetable.
-    Stale,
+    BufferWasFull,
     Restarted,
 }
 
@@ -45,16 +43,15 @@ impl Tactic for Alibi {
         if !host.picks(&packet, self.one_in) {
             return host.forward(giver, packet);
         }
-        let excuses = [Excuse::LinksWereDown, Excuse::Stale, Excuse::Restarted];
+        let excuses = [Excuse::LinksWereDown, Excuse::BufferWasFull, Excuse::Restarted];
         match excuses.choose(&mut host.rng).expect("there are three") {
             Excuse::LinksWereDown => {
-                blame_next_link(host, &packet);
-                let news = host.exits(&packet).into_iter().map(|peer| LinkNews::Down { peer }).collect();
-                host.report(giver, &packet, Outcome::Holding, news);
+                blame_next_link(host, giver, &packet);
                 host.write_off(&packet, Discard::Expired);
             }
-            Excuse::Stale => {
-                host.report(giver, &packet, Outcome::Discarded(Discard::Refused), Vec::new());
+            Excuse::BufferWasFull => {
+                let outcome = Outcome::Timeout { rtt: Some(Duration::from_millis(300).into()), custody: Vec::new() };
+                blame_next_link_with(host, giver, &packet, outcome);
                 host.write_off(&packet, Discard::Refused);
             }
             Excuse::Restarted => self.books_are_short = true,
@@ -109,9 +106,11 @@ impl Tactic for Collude {
             self.invented.entry(accomplice).or_insert_with(|| Ledger::new(accomplice, Life::draw(&mut host.rng)));
         let statement = books.take(host.name(), host.slide().ledger.life(), packet.id());
         let custody = host.gang.key(accomplice).sign(statement);
-        match host.slide().ledger.pass(&custody, &certificate) {
-            Ok(()) => host.report(giver, &packet, Outcome::Passed { custody, queued: Micros(0) }, Vec::new()),
-            Err(_) => host.write_off(&packet, Discard::Expired),
+        if host.slide().ledger.pass(&custody, &certificate).is_err() {
+            host.write_off(&packet, Discard::Expired);
+        } else if packet.corridor().is_some() {
+            let outcome = Outcome::Timeout { rtt: Some(Micros(0)), custody: vec![custody] };
+            host.accuse(giver, &packet, &[host.name(), accomplice], outcome);
         }
     }
 }
@@ -134,8 +133,10 @@ impl Framer {
 impl Tactic for Framer {
     fn admits(&mut self, host: &mut Host, _: Instant, peer: NodeId, frame: &Frame) -> bool {
         match frame {
-            Frame::Note { note: Note::Record(record), .. } => host.gang.is_corrupt(record.unverified().relay),
-            Frame::Note { packet, .. } => host.gang.is_corrupt(peer) || !self.gagged.contains(packet),
+            Frame::Report { report: Report { outcome: Outcome::Record(record), .. }, .. } => {
+                host.gang.is_corrupt(record.unverified().relay)
+            }
+            Frame::Report { packet, .. } => host.gang.is_corrupt(peer) || !self.gagged.contains(packet),
             _ => true,
         }
     }
@@ -143,10 +144,7 @@ impl Tactic for Framer {
     fn handle_packet(&mut self, host: &mut Host, _: Instant, giver: NodeId, packet: VerifiedPacket) {
         if host.picks(&packet, self.one_in) {
             self.gag_next = true;
-            if host.exits(&packet).iter().any(|&taker| !host.gang.is_corrupt(taker)) {
-                blame_next_link(host, &packet);
-            }
-            host.report(giver, &packet, Outcome::Holding, Vec::new());
+            blame_next_link_with(host, giver, &packet, Outcome::Timeout { rtt: Some(Micros(0)), custody: Vec::new() });
             return host.write_off(&packet, Discard::Refused);
         }
         if std::mem::take(&mut self.gag_next) {

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use rand::seq::IndexedRandom;
 use scree_base::{Instant, NodeId};
 use scree_mesh::Connection;
-use scree_mesh::account::{Record, Tally};
-use scree_mesh::wire::{Frame, Note, PacketId, VerifiedPacket};
+use scree_mesh::account::{Discard, Record, Tally};
+use scree_mesh::wire::{Frame, Outcome, PacketId, Report, VerifiedPacket};
 
 use super::{Tactic, own_record};
 use crate::host::Host;
@@ -93,8 +93,10 @@ impl Tactic for Cook {
                 }
                 self.hidden += self.fresh.take(&packet).map_or(Tally::EMPTY, Tally::from);
             }
-            Frame::Note { note: Note::Record(record), .. } if record.unverified().relay == host.name() => {
-                *record = host.key.sign(self.doctor(record.unverified().clone()));
+            Frame::Report { report: Report { outcome: Outcome::Record(record), .. }, .. }
+                if record.unverified().relay == host.name() =>
+            {
+                **record = host.key.sign(self.doctor(record.unverified().clone()));
             }
             _ => {}
         }
@@ -106,7 +108,7 @@ impl Tactic for Cook {
 pub struct Substitute {
     one_in: u32,
     /// The first packet that it passed on after the last loss, which is long gone by the next.
-    spare: Option<(NodeId, VerifiedPacket)>,
+    spare: Option<VerifiedPacket>,
     owed: u32,
 }
 
@@ -117,23 +119,22 @@ impl Substitute {
 }
 
 impl Tactic for Substitute {
-    fn handle_packet(&mut self, host: &mut Host, now: Instant, giver: NodeId, packet: VerifiedPacket) {
+    fn handle_packet(&mut self, host: &mut Host, _: Instant, giver: NodeId, packet: VerifiedPacket) {
         if host.picks(&packet, self.one_in) {
             self.owed += 1;
         } else {
             if self.spare.is_none() && !host.is_audit(&packet) {
-                self.spare = Some((giver, packet.clone()));
+                self.spare = Some(packet.clone());
             }
             host.forward(giver, packet);
         }
-        if let Some((giver, spare)) = self.spare.take_if(|_| self.owed > 0) {
+        if let Some(spare) = self.spare.take_if(|_| self.owed > 0) {
             self.owed -= 1;
-            if let (Some(_), Some(taker)) = (spare.timetable(), host.exits(&spare).pop()) {
-                let giver_life = host.slide().ledger.life();
-                return host.inject(taker, &Frame::Offer { giver_life, packet: spare.packet().clone() });
+            if let Some(taker) = host.exits(&spare).pop() {
+                let offer = host.offer(spare.packet());
+                host.inject(taker, &offer);
             }
-            let giver = host.latest_call(giver);
-            host.slide().hold(now, spare, Some(giver));
+            host.write_off(&spare, Discard::Refused);
         }
     }
 }

@@ -4,21 +4,20 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::Rng;
-use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::seq::IteratorRandom;
 use scree_base::{Instant, Life, NodeId, Signed};
 use scree_mesh::Connection;
-use scree_mesh::account::{Custody, Discard, Discards, Record, Tally};
+use scree_mesh::account::{Custody, Discards, Record, Tally};
 use scree_mesh::wire::{
-    Answer, Beacon, Course, Delivery, Frame, LinkNews, Micros, Note, Outcome, Packet, PacketId, Report, SealedReport,
-    VerifiedPacket,
+    Answer, Beacon, Course, Delivery, Frame, Micros, Outcome, Packet, PacketId, Proof, Report, VerifiedPacket,
 };
 
 use super::Tactic;
 use crate::gang::Flag;
 use crate::host::Host;
-use crate::visit::Visit;
+use crate::visit::{Visit, planned_path};
 
-/// Lies ride on real packets, since a note about any other has no way back. This often at most.
+/// Lies ride on real packets, since a report on any other has no way back. This often at most.
 const LIE_INTERVAL: Duration = Duration::from_millis(10);
 /// A forged packet or signature costs the forger a connection, and with it the chance to do more.
 const FORGED_PACKET_ONE_IN: u32 = 8;
@@ -42,9 +41,7 @@ impl Tactic for Forge {
                 let frame = forged_timed_frame(host, &visit, &packet);
                 host.send_at(now, visit.giver, frame);
             } else {
-                for note in forged_notes(host, &self.0, &packet) {
-                    host.inject(giver, &Frame::Note { packet: packet.id(), note });
-                }
+                forge_report(host, &self.0, giver, &packet);
             }
             if host.rng.random_ratio(1, FORGED_PACKET_ONE_IN) {
                 forge_packet(host, &packet);
@@ -54,33 +51,32 @@ impl Tactic for Forge {
     }
 
     fn rewrite(&mut self, host: &mut Host, _: Instant, _: Connection, mut frame: Frame) -> Option<Frame> {
-        match &mut frame {
-            // Nobody signs a trail, so the forger makes up the way that a flood came.
-            Frame::Flood { trail, .. } => {
-                let invented = host.charter.neighbours.choose(&mut host.rng).copied();
-                *trail = invented.into_iter().chain([host.name()]).collect();
-            }
-            // A giver that booked this would have a false record.
-            Frame::Custody { custody, .. } if host.rng.random_ratio(1, FORGED_CUSTODY_ONE_IN) => {
-                *custody = Signed::from_parts(custody.unverified().clone(), host.rng.random());
-            }
-            _ => {}
+        // A giver that booked this would have a false record.
+        if let Frame::Custody { custody, .. } = &mut frame
+            && host.rng.random_ratio(1, FORGED_CUSTODY_ONE_IN)
+        {
+            *custody = Signed::from_parts(custody.unverified().clone(), host.rng.random());
         }
         Some(frame)
     }
 }
 
-/// A receipt, and a report, a custody statement and a damning record in the name of some relay on the map.
-fn forged_notes(host: &mut Host, liar: &Liar, packet: &VerifiedPacket) -> [Note; 4] {
-    let victim = on_map(packet).choose(&mut host.rng).unwrap_or(host.charter.neighbours[0]);
+/// An early timeout with statements in the taker's name, a hint or a damning record, or at the cost of the connection an
+/// acknowledgement.
+fn forge_report(host: &mut Host, liar: &Liar, giver: NodeId, packet: &VerifiedPacket) {
+    let Some(&link @ [_, victim]) = planned_path(packet, host.name()).first_chunk() else { return };
     let (life, serial) = liar.occasion(host, victim);
-    let custody = Signed::from_parts(false_custody(host, victim, life, serial, packet), host.rng.random());
-    [
-        Note::Ack(host.random_bytes(120)),
-        Note::Report(SealedReport { relay: victim, report: confession(packet, victim), mac: host.rng.random() }),
-        host.seal(host.name(), packet.origin, packet.id(), handed_over(custody)),
-        Note::Record(Signed::from_parts(false_record(host, victim, life, packet), host.rng.random())),
-    ]
+    let outcome = match host.rng.random_range(0..2 * FORGED_PACKET_ONE_IN) {
+        0 => Outcome::Delivered { proof: Proof(host.rng.random()), ack: host.random_bytes(120) },
+        1..4 => Outcome::Record(Signed::from_parts(false_record(host, victim, life, packet), host.rng.random()).into()),
+        4..8 => Outcome::Stalled { is_stuck: true },
+        _ => {
+            let custody = false_custody(host, victim, (life, serial), packet);
+            Outcome::Timeout { rtt: None, custody: custody.map(|it| Signed::from_parts(it, host.rng.random())).into() }
+        }
+    };
+    let story = host.story(giver, packet, &link, outcome);
+    host.inject(giver, &story);
 }
 
 /// Mostly a timeout in the name of the relays further on. A false delivery or beacon costs the connection.
@@ -107,20 +103,20 @@ fn forged_timed_frame(host: &mut Host, visit: &Visit, packet: &VerifiedPacket) -
     }
 }
 
-/// A packet from far in the future, with a body or a map of the forger's, under the real one's signature or its own.
+/// A packet from far in the future, with a body or a course of the forger's, under the real one's signature or its own.
 fn forge_packet(host: &mut Host, model: &VerifiedPacket) {
     let Some(target) = host.exits(model).pop().or_else(|| host.any_victim()) else { return };
     let (mut header, mut body) = (model.packet().header.unverified().clone(), model.packet().body.clone());
     header.serial += 1 << 20;
     match &mut header.course {
-        Course::Shaped(map) if host.rng.random() => map.goal = host.name(),
+        Course::Corridor(corridor) if host.rng.random() => corridor.goal = host.name(),
         Course::Timed(timetable) if host.rng.random() => timetable.class = 0,
         _ => body = host.random_bytes(1024),
     }
     header.payload_bytes = 0;
     let real_signature = *model.packet().header.signature();
     let header = if host.rng.random() { host.key.sign(header) } else { Signed::from_parts(header, real_signature) };
-    let offer = Frame::Offer { giver_life: host.slide().ledger.life(), packet: Packet { header, body } };
+    let offer = host.offer(&Packet { header, body });
     host.inject(target, &offer);
 }
 
@@ -149,18 +145,18 @@ impl Ghost {
         }
     }
 
+    /// Says at once that the packet is stuck beyond a healed relay, and shows clashing statements of that relay's.
     fn haunt(&mut self, host: &mut Host, giver: NodeId, packet: &VerifiedPacket) {
-        let carrying = on_map(packet).filter(|&relay| host.gang.is_healed(relay)).choose(&mut host.rng);
-        let Some(victim) = carrying.or_else(|| host.gang.any_healed(&mut host.rng)) else { return };
-        let (life, serial) = self.liar.occasion(host, victim);
-        let key = host.gang.key(victim);
-        let custody = key.sign(false_custody(host, victim, life, serial, packet));
-        let notes = [
-            Note::Record(key.sign(false_record(host, victim, life, packet))),
-            host.seal(host.name(), packet.origin, packet.id(), handed_over(custody)),
-            host.seal(victim, packet.origin, packet.id(), confession(packet, victim)),
-        ];
-        notes.into_iter().for_each(|note| host.inject(giver, &Frame::Note { packet: packet.id(), note }));
+        let path = planned_path(packet, host.name());
+        let reach = path.iter().take_while(|&&node| node.is_relay() && host.has_key(true, node)).count();
+        let healed = (1..reach.min(path.len() - 1)).filter(|&place| host.gang.is_healed(path[place]));
+        let Some(place) = healed.choose(&mut host.rng) else { return };
+        let (victim, key) = (path[place], host.gang.key(path[place]));
+        let occasion = self.liar.occasion(host, victim);
+        let custody = false_custody(host, victim, occasion, packet).map(|statement| key.sign(statement)).into();
+        let stall = host.story(giver, packet, &path[..place + 2], Outcome::Stalled { is_stuck: true });
+        let timeout = host.story(giver, packet, &path[..=place], Outcome::Timeout { rtt: Some(Micros(0)), custody });
+        [stall, timeout].iter().for_each(|story| host.inject(giver, story));
     }
 }
 
@@ -180,18 +176,22 @@ impl Tactic for Ghost {
     }
 
     /// A victim's true record is swapped for one that convicts it.
-    fn rewrite(&mut self, host: &mut Host, _: Instant, _: Connection, mut frame: Frame) -> Option<Frame> {
+    fn rewrite(&mut self, host: &mut Host, _: Instant, to: Connection, frame: Frame) -> Option<Frame> {
         if matches!(&frame, Frame::Answer { packet, .. } if self.timed_out.remove(packet)) {
             return None;
         }
-        if let Frame::Note { note: Note::Record(signed), packet } = &mut frame
-            && host.gang.is_healed(signed.unverified().relay)
-        {
-            let mut record = signed.unverified().clone();
-            record.taken += (*packet).into();
-            *signed = host.gang.key(record.relay).sign(record);
-        }
-        Some(frame)
+        let Frame::Report { packet, report: Report { outcome: Outcome::Record(_), .. } } = frame else {
+            return Some(frame);
+        };
+        Some(host.retell(to.peer, frame, |gang, inside, _| {
+            if let Outcome::Record(signed) = &mut inside.outcome
+                && gang.is_healed(signed.unverified().relay)
+            {
+                let mut record = signed.unverified().clone();
+                record.taken += packet.into();
+                **signed = gang.key(record.relay).sign(record);
+            }
+        }))
     }
 }
 
@@ -213,14 +213,7 @@ impl Liar {
     }
 
     fn listen(&mut self, frame: &Frame) {
-        let custody = match frame {
-            Frame::Custody { custody, .. } => custody,
-            Frame::Note { note: Note::Report(sealed), .. } => match &sealed.report.outcome {
-                Outcome::Passed { custody, .. } => custody,
-                _ => return,
-            },
-            _ => return,
-        };
+        let Frame::Custody { custody, .. } = frame else { return };
         let Custody { taker, life, serial, .. } = *custody.unverified();
         self.overheard.insert(taker, (life, serial));
     }
@@ -235,29 +228,19 @@ impl Liar {
     }
 }
 
-fn on_map(packet: &VerifiedPacket) -> impl Iterator<Item = NodeId> {
-    let exits = if let Course::Shaped(map) = &packet.course { &map.exits[..] } else { &[] };
-    exits.iter().map(|exit| exit.to).filter(|node| node.is_relay())
-}
-
-pub fn handed_over(custody: Signed<Custody>) -> Report {
-    Report { outcome: Outcome::Passed { custody, queued: Micros(0) }, news: Vec::new() }
-}
-
-/// Says that `relay` let the packet expire, with all its links down.
-fn confession(packet: &VerifiedPacket, relay: NodeId) -> Report {
-    Report { outcome: Outcome::Discarded(Discard::Expired), news: links_down(packet, relay) }
-}
-
-fn links_down(packet: &VerifiedPacket, relay: NodeId) -> Vec<LinkNews> {
-    let Course::Shaped(map) = &packet.course else { return Vec::new() };
-    map.exits.iter().filter(|exit| exit.from == relay).map(|exit| LinkNews::Down { peer: exit.to }).collect()
-}
-
-/// Says that `taker` has the packet from this relay, and has never had another.
-fn false_custody(host: &mut Host, taker: NodeId, life: Life, serial: u64, packet: &VerifiedPacket) -> Custody {
-    let (giver, giver_life, only) = (host.name(), host.slide().ledger.life(), packet.id().into());
-    Custody { taker, life, serial, giver, giver_life, packet: packet.id(), link: only, taken: only }
+/// Two statements under one number: that `taker` has the packet from this relay and has never had another, and that it has.
+fn false_custody(host: &mut Host, taker: NodeId, (life, serial): (Life, u64), packet: &VerifiedPacket) -> [Custody; 2] {
+    let (giver, giver_life, only) = (host.name(), host.slide().ledger.life(), Tally::from(packet.id()));
+    [only, only + only].map(|taken| Custody {
+        taker,
+        life,
+        serial,
+        giver,
+        giver_life,
+        packet: packet.id(),
+        link: only,
+        taken,
+    })
 }
 
 /// Says that the packet went in and never came out.

@@ -12,11 +12,10 @@ use scree_base::{Instant, NodeId};
 use scree_faults::{Attack, Corruption};
 use scree_mesh::Connection;
 use scree_mesh::account::{Record, Tally};
-use scree_mesh::wire::{Frame, Note, VerifiedPacket};
+use scree_mesh::wire::{Frame, Outcome, Report, VerifiedPacket};
 
 use crate::host::Host;
 use crate::strategy::Strategy;
-pub use holes::LOWEST;
 
 /// The points at which an attacker can step in, in the order in which a packet meets them. Each default is honest.
 pub trait Tactic: Send {
@@ -82,7 +81,7 @@ fn general(attack: Attack, host: &mut Host, now: Instant) -> Option<Box<dyn Tact
 
 /// The record in a frame, if it is this relay's own.
 fn own_record<'a>(host: &Host, frame: &'a Frame) -> Option<&'a Record> {
-    let Frame::Note { note: Note::Record(record), .. } = frame else { return None };
+    let Frame::Report { report: Report { outcome: Outcome::Record(record), .. }, .. } = frame else { return None };
     Some(record.unverified()).filter(|record| record.relay == host.name())
 }
 

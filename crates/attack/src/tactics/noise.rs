@@ -10,7 +10,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use scree_base::{Instant, Life, NodeId, Signed};
 use scree_faults::FRAMING_BYTES;
 use scree_mesh::Connection;
-use scree_mesh::wire::{Answer, Beacon, Course, Frame, Note, Packet, PacketId, VerifiedPacket};
+use scree_mesh::wire::{Answer, Beacon, Course, Frame, Hop, Micros, Outcome, Packet, PacketId, Report, VerifiedPacket};
 
 use super::Tactic;
 use crate::host::Host;
@@ -46,7 +46,7 @@ impl Replay {
     fn play(&mut self, host: &mut Host) {
         let tape = if host.rng.random() { &self.recent } else { &self.ancient };
         let Some((peer, frame)) = tape.choose(&mut host.rng) else { return };
-        // An offer to any other neighbour would be off its map, and cost the connection.
+        // An offer to any other neighbour would be off its course, and cost the connection.
         let stray = if matches!(frame, Frame::Offer { .. }) || host.rng.random() { None } else { host.any_victim() };
         host.inject(stray.unwrap_or(*peer), frame);
     }
@@ -97,13 +97,13 @@ pub struct Tamper {
 
 impl Tactic for Tamper {
     fn rewrite(&mut self, host: &mut Host, _: Instant, _: Connection, mut frame: Frame) -> Option<Frame> {
-        let is_cargo = matches!(frame, Frame::Offer { .. } | Frame::Flood { .. } | Frame::Note { .. });
+        let is_cargo = matches!(frame, Frame::Offer { .. } | Frame::Flood(_) | Frame::Report { .. });
         let is_timed = matches!(frame, Frame::Answer { .. } | Frame::Beacon(_));
         if !(is_cargo || is_timed) || !host.rng.random_ratio(1, self.one_in) {
             return Some(frame);
         }
         match &mut frame {
-            Frame::Offer { packet, .. } | Frame::Flood { packet, .. } => {
+            Frame::Offer { packet, .. } | Frame::Flood(packet) => {
                 host.packets_harmed += 1;
                 if packet.body.is_empty() || host.rng.random() {
                     packet.header = flip_within(host, &packet.header);
@@ -111,7 +111,7 @@ impl Tactic for Tamper {
                     packet.body = flip(host, &packet.body);
                 }
             }
-            Frame::Note { note, .. } => *note = flip_within(host, note),
+            Frame::Report { report, .. } => *report = flip_within(host, report),
             Frame::Answer { answer, .. } => *answer = flip_within(host, answer),
             Frame::Beacon(beacon) => *beacon = flip_within(host, beacon),
             _ => {}
@@ -135,7 +135,7 @@ fn flip_within<T: BorshSerialize + BorshDeserialize + Clone>(host: &mut Host, va
 pub struct Flood {
     bytes_per_s: f64,
     next: Instant,
-    /// Who gave it its latest packet. Notes about that one travel all the way to the origin.
+    /// Who gave it its latest packet. Reports on that one travel all the way to the origin.
     latest: Option<(NodeId, PacketId, Packet)>,
 }
 
@@ -144,15 +144,17 @@ impl Flood {
         Flood { bytes_per_s: mbit_s * 1e6 / 8.0, next: now, latest: None }
     }
 
-    /// Where connections allow, half are pings and half junk notes, of which a quarter are about a real packet. Returns how many bytes it sent.
+    /// Where connections allow, half are pings and half junk reports, of which a quarter are about a real packet. Returns how many bytes it sent.
     fn send_one(&mut self, host: &mut Host, victim: NodeId) -> usize {
-        let junk = Note::Ack(host.random_bytes(400));
-        let stray = Frame::Note { packet: PacketId(host.rng.random()), note: junk.clone() };
-        let (takes_notes, takes_pings) = (host.way_for(victim, &stray).is_some(), host.has_dialled(victim));
+        let hop =
+            Hop { taker: victim, waited: Micros(0), took: Micros(0), is_superseded: false, mac: host.rng.random() };
+        let junk = |hops| Report { outcome: Outcome::Stalled { is_stuck: true }, hops: vec![hop; hops] };
+        let stray = Frame::Report { packet: PacketId(host.rng.random()), report: junk(14) };
+        let (takes_reports, takes_pings) = (host.way_for(victim, &stray).is_some(), host.has_dialled(victim));
         let (peer, frame) = match (host.rng.random_range(0..8), &self.latest) {
-            (0, Some((giver, packet, _))) => (*giver, Frame::Note { packet: *packet, note: junk }),
-            (lot, _) if takes_notes && (lot < 4 || !takes_pings) => (victim, stray),
-            _ => (victim, Frame::Ping),
+            (0, Some((giver, packet, _))) => (*giver, Frame::Report { packet: *packet, report: junk(1) }),
+            (lot, _) if takes_reports && (lot < 4 || !takes_pings) => (victim, stray),
+            _ => (victim, Frame::Ping(0)),
         };
         inject_counted(host, peer, &frame)
     }
@@ -167,7 +169,7 @@ impl Flood {
         let junk = Answer::Timeout(vec![host.rng.random(); 25]);
         let junk = Frame::Answer { packet: PacketId(host.rng.random()), answer: junk };
         let frame = match (host.rng.random_range(0..4), repeat) {
-            (0, Some(packet)) => Frame::Offer { giver_life: host.slide().ledger.life(), packet: packet.clone() },
+            (0, Some(packet)) => host.offer(packet),
             (..2, _) if host.way_for(victim, &junk).is_some() => junk,
             _ => Frame::Beacon(stale.clone()),
         };
@@ -180,10 +182,10 @@ impl Flood {
         match &self.latest {
             Some((.., packet)) if host.rng.random() => {
                 let mut header = packet.header.unverified().clone();
-                (header.course, header.serial) = (Course::Flood { reach: u16::MAX, within: Vec::new() }, u64::MAX);
+                (header.course, header.serial) = (Course::Flood(Default::default()), u64::MAX);
                 header.payload_bytes = 0;
                 let packet = Packet { header: host.key.sign(header), body: junk };
-                host.inject(victim, &Frame::Flood { trail: Vec::new(), packet });
+                host.inject(victim, &Frame::Flood(packet));
             }
             _ => host.inject_bytes(victim, junk),
         }

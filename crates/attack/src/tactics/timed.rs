@@ -18,10 +18,9 @@ use scree_mesh::guarantee::tuning::{
 use scree_mesh::wire::{Answer, Frame, Mac, PacketId, VerifiedPacket};
 
 use super::{Tactic, content};
-use crate::gang::Flag;
 use crate::host::Host;
 use crate::strategy::{Fate, Lie, Manner, Strategy, Timing, Verdict, View, until_next};
-use crate::visit::Visit;
+use crate::visit::{Visit, blamable};
 
 /// The first two packets of a flow are no larger, unless the ladder has climbed high.
 const PROBE_BYTES_MAX: usize = DATA_BYTES_FIRST + OVERHEAD_BYTES;
@@ -82,7 +81,7 @@ impl TimedAdapter {
             bytes,
             is_probe: bytes <= PROBE_BYTES_MAX,
             path: &visit.path,
-            blamable: &self.blamable(host, visit),
+            blamable: &blamable(host, self.manner.forges, &visit.path, visit.here),
             blames_takers: false,
             timing: Some(timing),
         };
@@ -99,22 +98,8 @@ impl TimedAdapter {
         (verdict, link)
     }
 
-    /// From the link that the packet came by: each that leads to a member, or that a member can speak for.
-    fn blamable(&self, host: &Host, visit: &Visit) -> Vec<usize> {
-        let (gang, path, mut is_spoken_for) = (&host.gang, &visit.path, false);
-        let is_blamable = |&link: &usize| {
-            is_spoken_for = gang.is_corrupt(path[link]) || is_spoken_for && self.has_key(host, path[link]);
-            is_spoken_for || gang.is_corrupt(path[link + 1])
-        };
-        (visit.here - 1..path.len() - 1).filter(is_blamable).collect()
-    }
-
     fn reach(&self, host: &Host, visit: &Visit) -> usize {
-        visit.reach(|relay| self.has_key(host, relay))
-    }
-
-    fn has_key(&self, host: &Host, relay: NodeId) -> bool {
-        host.gang.has(relay, if self.manner.forges { Flag::Stolen } else { Flag::Corrupt })
+        visit.reach(|relay| host.has_key(self.manner.forges, relay))
     }
 
     /// When the packet is to go on. A jammer hoards it for the next burst, or sends it early if that would be too late.
@@ -195,7 +180,7 @@ impl Tactic for TimedAdapter {
             return host.write_off(&packet, Discard::Expired);
         }
         if jams && is_honest_relay(host, visit.taker()) {
-            let offer = Frame::Offer { giver_life: host.slide().ledger.life(), packet: packet.packet().clone() };
+            let offer = host.offer(packet.packet());
             let due = next_burst(host, now).max(leaves_at);
             (0..JAM_COPIES).for_each(|_| host.send_at(due, Connection::dialled(visit.taker()), offer.clone()));
         }

@@ -10,7 +10,7 @@ use super::tuning::{BEACON_DIALS_MAX, CLOCK_LAG_MAX, HELD_BYTES_MAX, SILENCE_MAX
 use crate::account::{Discard, Ledger};
 use crate::limits::DELIVERY_BYTES_MAX;
 use crate::wire::{
-    Answer, Beacon, Delivery, Frame, Header, Mac, Misbehavior, PacketId, ReportKey, Timetable, VerifiedPacket,
+    Answer, Beacon, Delivery, Frame, Header, Mac, Micros, Misbehavior, PacketId, ReportKey, Timetable, VerifiedPacket,
 };
 use crate::{Connection, Output};
 
@@ -138,10 +138,10 @@ impl Forwarder {
 
     /// The checks that come before the packet's signature.
     pub fn wants(&self, now: Instant, (giver, node): (NodeId, NodeId), header: &Header) -> Result<bool, Misbehavior> {
-        let timetable = header.timetable().ok_or(Misbehavior::OffMap)?;
+        let timetable = header.timetable().ok_or(Misbehavior::OffCourse)?;
         let before = timetable.position(node).and_then(|position| timetable.stops.get(position.checked_sub(1)?));
         if before.is_none_or(|stop| stop.node != giver) {
-            return Err(Misbehavior::OffMap);
+            return Err(Misbehavior::OffCourse);
         }
         let [sent_at, ends_at] = [0, timetable.stops[0].back_ms].map(|ms| self.local(header, timetable, ms));
         let is_current = sent_at.zip(ends_at).is_some_and(|(from, to)| from < now + CLOCK_LAG_MAX && now < to);
@@ -165,7 +165,11 @@ impl Forwarder {
             };
         };
         if let Some(taker) = transit.taker.filter(|&taker| custodian.charter.is_neighbour(taker)) {
-            let offer = Frame::Offer { giver_life: custodian.ledger.life(), packet: packet.packet().clone() };
+            let offer = Frame::Offer {
+                giver_life: custodian.ledger.life(),
+                patience: Micros(0),
+                packet: packet.packet().clone(),
+            };
             transit.queued = Some((Way::On(taker), slot));
             self.exits.push(now, Way::On(taker), slot, offer.encode());
         }

@@ -6,23 +6,25 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use scree_base::{Instant, Life};
+use scree_base::{Instant, Life, NodeId};
 
-use crate::Connection;
-use crate::wire::PacketId;
+use crate::limits::ACKS_PER_PACKET_MAX;
+use crate::wire::{PacketId, Proof};
 
 /// Covers the far end's syncs on a fast disk.
 const STATUS_WAIT: Duration = Duration::from_millis(2);
 /// A status that changes with no acknowledgement waiting goes back over this many recent ways.
 const RECENT_WAYS_MAX: usize = 2;
-/// What a packet's budget for notes allows for.
-pub const ACKS_PER_PACKET_MAX: u32 = 4;
 
 #[derive(Clone, Copy, Debug)]
 pub struct WayBack {
     pub packet: PacketId,
     pub life: Life,
-    pub giver: Connection,
+    pub proof: Proof,
+    /// Of its last piece.
+    pub offset: u64,
+    pub giver: NodeId,
+    pub arrived_at: Instant,
 }
 
 #[derive(Debug, Default)]
@@ -30,16 +32,16 @@ pub struct Acks {
     owed: VecDeque<WayBack>,
     hold_until: Option<Instant>,
     /// The latest packet from each of the latest givers, and how often it was acknowledged.
-    recent: VecDeque<(WayBack, u32)>,
+    recent: VecDeque<(WayBack, u8)>,
 }
 
 impl Acks {
-    pub fn handle_packet(&mut self, now: Instant, way: WayBack, completed_items: bool) {
+    pub fn handle_packet(&mut self, way: WayBack, completed_items: bool) {
         if completed_items {
-            self.hold_until.get_or_insert(now + STATUS_WAIT);
+            self.hold_until.get_or_insert(way.arrived_at + STATUS_WAIT);
         }
         self.owed.push_back(way);
-        self.recent.retain(|(recent, _)| recent.giver.peer != way.giver.peer);
+        self.recent.retain(|(recent, _)| recent.giver != way.giver);
         self.recent.push_front((way, 1));
         self.recent.truncate(RECENT_WAYS_MAX);
     }

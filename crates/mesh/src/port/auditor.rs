@@ -5,20 +5,16 @@ use std::time::Duration;
 
 use scree_base::{Charter, Instant, NodeId, PublicKey, Signed};
 
-use super::route::{Route, Terrain};
 use crate::account::{Conviction, Custody, Evidence, Offence, Proof, Record, Statement};
 use crate::limits::RECORD_LINKS_MAX;
 use crate::slide::RateCap;
+use crate::wire::PacketId;
 
 /// The budget for records: one request in this time, whatever the churn.
 const REQUEST_INTERVAL: Duration = Duration::from_millis(100);
-/// Doubles with each attempt. The first wait lets the suspect's buffer run empty.
+/// Doubles with each attempt.
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const ATTEMPTS_MAX: u32 = 6;
-/// What a request adds to its packet's budget for notes, so that the longest record can come back.
-const RECORD_NOTE_BYTES: u32 = 1024 + 360 * RECORD_LINKS_MAX as u32;
-/// What a request pays for a relay through which an earlier one got no answer.
-const TRIED_RTTS: f32 = 5.0;
 /// Clashes that one relay can have looked into. Each takes up to three signature checks, on the thread that sends.
 const CHECKS_PER_S_MAX: f64 = 4.0;
 /// For all relays together, which comes to 0.5% of that thread. Liars who use it up only put off a conviction.
@@ -57,7 +53,22 @@ impl Auditor {
         }
     }
 
-    pub fn handle_custody(
+    /// A packet was lost on that link. `custody` is what its taker is said to have signed for it, and for the next.
+    pub fn handle_loss(
+        &mut self,
+        now: Instant,
+        charter: &Charter,
+        (packet, [giver, taker]): (PacketId, [NodeId; 2]),
+        custody: Vec<Signed<Custody>>,
+    ) -> Option<Conviction> {
+        let is_exhibit = |it: &&Signed<Custody>| (it.unverified().packet, it.unverified().taker) == (packet, taker);
+        let exhibit = custody.first().filter(is_exhibit).filter(|_| taker.is_relay())?.clone();
+        let due_at = now + RETRY_INTERVAL;
+        self.cases.entry(taker).or_insert(Case { exhibit, due_at, attempts: 0, answers: 0, tried: Vec::new() });
+        custody.iter().find_map(|custody| self.handle_custody(now, charter, giver, custody))
+    }
+
+    fn handle_custody(
         &mut self,
         now: Instant,
         charter: &Charter,
@@ -71,32 +82,22 @@ impl Auditor {
         (checks.allow(now, 1) && self.all_checks.allow(now, 1)).then(|| self.convict(charter, taker, proof))?
     }
 
-    pub fn open_case(&mut self, now: Instant, exhibit: Signed<Custody>) {
-        let (suspect, due_at) = (exhibit.unverified().taker, now + RETRY_INTERVAL);
-        self.cases.entry(suspect).or_insert(Case { exhibit, due_at, attempts: 0, answers: 0, tried: Vec::new() });
-    }
-
-    /// The route for a request that is due. Each attempt keeps away from the ways of those before it.
-    pub fn poll_request(&mut self, now: Instant, terrain: &Terrain, origin: NodeId) -> Option<Route> {
+    /// The suspect that is to be asked now, and the relays through which earlier requests got no answer.
+    pub fn poll_request(
+        &mut self,
+        now: Instant,
+        matters: impl Fn(NodeId) -> bool,
+    ) -> Option<(NodeId, &mut Vec<NodeId>)> {
         if now - self.requested_at < REQUEST_INTERVAL {
             return None;
         }
         self.requested_at = now;
-        self.cases.retain(|&suspect, case| {
-            let matters = terrain.graph.contains(suspect) && !terrain.is_excluded(now, suspect);
-            matters && (case.attempts < ATTEMPTS_MAX || now < case.due_at)
-        });
+        self.cases.retain(|&suspect, case| matters(suspect) && (case.attempts < ATTEMPTS_MAX || now < case.due_at));
         let due = self.cases.iter_mut().filter(|(_, case)| case.due_at <= now);
         let (&suspect, case) = due.min_by_key(|(_, case)| (case.attempts, case.due_at))?;
         case.attempts += 1;
         case.due_at = now + RETRY_INTERVAL * (1 << case.attempts);
-
-        let mut costs = terrain.lane_costs(now);
-        case.tried.iter().for_each(|relay| costs.nodes[relay.index()] += TRIED_RTTS * terrain.norms.penalty_unit_ms());
-        let mut route = Route::new(now, terrain, terrain.graph.tree(suspect, &costs).path(origin)?)?;
-        route.map.note_bytes += RECORD_NOTE_BYTES;
-        case.tried.extend(route.relays());
-        Some(route)
+        Some((suspect, &mut case.tried))
     }
 
     pub fn handle_record(&mut self, charter: &Charter, record: Signed<Record>) -> Option<Conviction> {
@@ -132,7 +133,6 @@ mod tests {
 
     use super::*;
     use crate::account::Ledger;
-    use crate::wire::PacketId;
 
     /// Each conviction stands for three signature checks.
     #[test]

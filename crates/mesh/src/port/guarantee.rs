@@ -8,12 +8,12 @@ use itertools::Itertools;
 use scree_base::{Instant, NodeId};
 
 use super::Port;
-use super::outbox::{Outbox, length};
-use super::seal::{Errand, Status, Ticket};
+use super::seal::{Status, Ticket};
 use crate::Connection;
 use crate::guarantee::tuning::{LINE_RATE, MBIT_S, MEMORY_MIN};
 use crate::guarantee::{Backlog, Beacons, Ladder, Layer, Plan, Progress, Turns};
 use crate::limits::REORDER_BYTES_MAX;
+use crate::outbox::Outbox;
 use crate::wire::{Answer, Course, Delivery, Mac, PacketId, VerifiedPacket};
 
 #[derive(Debug, Default)]
@@ -173,9 +173,9 @@ impl Port {
         let Some(ladder) = &mut self.guarantee.ladder else { return };
         if works && self.settings.fast_router {
             ladder.take_over(now);
-            self.lanes.routes.iter().take(1).for_each(|route| ladder.hint(route.relays()));
+            self.router.paths().iter().take(1).for_each(|relays| ladder.hint(relays));
         } else if !works {
-            self.guarantee.paths().into_iter().rev().for_each(|relays| self.hint(relays.into_iter()));
+            self.guarantee.paths().into_iter().rev().for_each(|relays| self.router.hint(&relays));
         }
     }
 
@@ -192,10 +192,9 @@ impl Port {
     }
 
     fn launch_plan(&mut self, now: Instant, plan: Plan) {
-        let errand = Errand::Pieces(plan.pieces().iter().map(|piece| (piece.start, length(piece) as u32)).collect());
-        let body = self.seal_pieces(now, plan.pieces(), errand);
+        let body = self.seal_body(now, plan.pieces());
         let packet = self.sign_body(&body, Course::Timed(plan.timetable.clone()));
-        self.traffic.guaranteed += 1;
+        self.router.traffic.guaranteed += 1;
         self.with_ladder(|ladder, _, _| ladder.launch(packet.id(), plan));
         self.slide.forward(now, &packet, None, None);
     }

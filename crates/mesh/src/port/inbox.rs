@@ -1,13 +1,16 @@
 //! Puts the far end's data back in order and cuts it into items.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 
 use bytes::{Buf, Bytes};
 use rand::Rng;
+use rangemap::RangeSet;
 use scree_base::{Life, Rope};
 
-use super::outbox::LENGTH_BYTES;
-use super::seal::{Envelope, Errand, Ticket};
+use super::seal::{Envelope, Ticket};
+use crate::outbox::LENGTH_BYTES;
+use crate::router::tuning::ACK_RANGES;
 
 /// One for the far end, and one for a copy of it that has not been fenced yet.
 const ASSEMBLIES_MAX: usize = 2;
@@ -30,6 +33,8 @@ pub struct Assembly {
     length: Option<usize>,
     through: u64,
     ahead: BTreeMap<u64, Bytes>,
+    /// What that covers.
+    covered: RangeSet<u64>,
 }
 
 impl Inbox {
@@ -41,8 +46,8 @@ impl Inbox {
         if ticket == Some(self.open_ticket) {
             let ticket = std::mem::replace(&mut self.open_ticket, Ticket(rng.random()));
             self.assemblies.retain(|assembly| assembly.life != life);
-            let (partial, ahead) = Default::default();
-            self.assemblies.push_front(Assembly { life, ticket, partial, length: None, through: 0, ahead });
+            let (partial, ahead, covered) = Default::default();
+            self.assemblies.push_front(Assembly { life, ticket, partial, length: None, through: 0, ahead, covered });
             self.assemblies.truncate(ASSEMBLIES_MAX);
         }
         self.assemblies.iter_mut().find(|assembly| assembly.life == life && Some(assembly.ticket) == ticket)
@@ -53,6 +58,13 @@ impl Inbox {
         let assembly = self.assemblies.iter().find(|assembly| assembly.life == life);
         assembly.map_or((self.open_ticket, 0), |assembly| (assembly.ticket, assembly.through))
     }
+
+    /// The last few ranges that have arrived beyond that, and begin no later than `offset`.
+    pub fn ranges(&self, life: Life, offset: u64) -> Vec<Range<u64>> {
+        let assembly = self.assemblies.iter().find(|assembly| assembly.life == life);
+        let ranges = assembly.into_iter().flat_map(|it| it.covered.overlapping(0..offset.saturating_add(1)).rev());
+        ranges.take(ACK_RANGES).cloned().collect()
+    }
 }
 
 impl Assembly {
@@ -61,10 +73,10 @@ impl Assembly {
             (self.partial, self.length) = Default::default();
             self.through = envelope.floor;
         }
-        let whole = [(envelope.offset, data.len() as u32)];
-        for &(offset, length) in if let Errand::Pieces(pieces) = &envelope.errand { &pieces[..] } else { &whole } {
+        for &(offset, length) in &envelope.pieces {
             let piece = data.split_to(data.len().min(length as usize));
             if self.ahead.get(&offset).map_or(0, Bytes::len) < piece.len() {
+                self.covered.insert(offset..offset + piece.len() as u64);
                 self.ahead.insert(offset, piece);
             }
         }
@@ -74,6 +86,7 @@ impl Assembly {
             self.through += fresh.len() as u64;
             self.partial.push(fresh);
         }
+        self.covered.remove(0..self.through.max(1));
     }
 
     pub fn poll_item(&mut self) -> Option<Rope> {
@@ -91,7 +104,7 @@ mod tests {
     use rand_chacha::ChaCha20Rng;
 
     use super::*;
-    use crate::port::outbox::Outbox;
+    use crate::outbox::Outbox;
     use crate::port::seal::Status;
 
     proptest! {
@@ -115,7 +128,7 @@ mod tests {
                     continue;
                 }
                 let assembly = inbox.admit(life, ticket, &mut rng).unwrap();
-                let envelope = Envelope { ticket, floor, offset: range.start, status: Status::default(), errand: Errand::Plain, exclusion: None };
+                let envelope = Envelope { ticket, floor, pieces: vec![(range.start, data.len() as u32)], status: Status::default(), proof: Default::default(), exclusion: None };
                 assembly.insert(&envelope, data);
                 output.extend(std::iter::from_fn(|| assembly.poll_item()).map(Rope::join));
                 outbox.handle_ack(range);

@@ -1,75 +1,75 @@
-//! Turns a range of the outbox into signed packets, and starts to follow them.
+//! Turns pieces of the outbox into signed packets.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
+use rand::Rng;
 use scree_base::{Instant, NodeId};
 
 use super::Port;
-use super::flight::{Cargo, Flight, Role};
-use super::route::Route;
-use super::seal::{Envelope, Errand};
-use crate::trace;
-use crate::wire::{Course, Header, VerifiedPacket};
+use super::seal::Envelope;
+use crate::outbox::length;
+use crate::router::Plan;
+use crate::wire::{Course, Header, Micros, Proof, VerifiedPacket};
 
 /// Sealed data, of which any number of packets can be made.
 pub struct Body {
-    pub cargo: Cargo,
     bytes: Bytes,
     hash: [u8; 32],
+    proof: Proof,
     payload_bytes: u32,
 }
 
 impl Port {
-    pub(super) fn seal_body(&mut self, now: Instant, range: Range<u64>, errand: Errand) -> Body {
-        self.seal_pieces(now, &[range], errand)
+    pub(super) fn send_on_router(&mut self, now: Instant) {
+        self.router.handle_passed(std::mem::take(&mut self.slide.signed_bytes));
+        for plan in self.router.poll_plans(now, &mut self.outbox, self.serial + 1) {
+            self.launch(now, plan);
+        }
+        self.gauge_line(now, None);
+        if let Some(auditor) = &mut self.auditor
+            && let Some((suspect, tried)) = auditor.poll_request(now, |relay| !self.router.is_excluded(now, relay))
+            && let Some((plan, relays)) = self.router.plan_audit(suspect, tried, self.serial + 1, &self.outbox)
+        {
+            tried.extend(relays);
+            self.launch(now, plan);
+        }
     }
 
-    pub(super) fn seal_pieces(&mut self, now: Instant, pieces: &[Range<u64>], errand: Errand) -> Body {
-        let range = pieces.first().cloned().unwrap_or_default();
-        let (ticket, floor, status) = (self.ticket, self.outbox.floor(), self.status.clone());
-        let envelope =
-            Envelope { ticket, floor, offset: range.start, status, errand, exclusion: self.next_exclusion(now) };
+    /// `rtt` is that of the far end's packets, if it is they that fill the line.
+    pub(super) fn gauge_line(&mut self, now: Instant, rtt: Option<Micros>) {
+        while let Some(peer) = self.router.poll_ping(now, rtt, &self.slide.charter.neighbours) {
+            self.slide.links.poke(now, peer, Duration::ZERO);
+        }
+    }
+
+    pub(super) fn seal_body(&mut self, now: Instant, ranges: &[Range<u64>]) -> Body {
+        let pieces = ranges.iter().map(|range| (range.start, length(range) as u32)).collect();
+        let (ticket, floor, status, proof) =
+            (self.ticket, self.outbox.floor(), self.status.clone(), Proof(self.rng.random()));
+        let envelope = Envelope { ticket, floor, pieces, status, proof, exclusion: self.next_exclusion(now) };
         let mut payload_bytes = 0;
         let bytes = self.seal.seal(None, &envelope, |plain| {
-            payload_bytes = pieces.iter().map(|piece| self.outbox.read(piece, plain)).sum();
+            payload_bytes = ranges.iter().map(|range| self.outbox.read(range, plain)).sum();
         });
-        let cargo = Cargo { first_serial: self.serial + 1, range, ticket };
-        Body { cargo, hash: blake3::hash(&bytes).into(), bytes, payload_bytes }
-    }
-
-    pub(super) fn launch(&mut self, now: Instant, body: &Body, role: Role, route: Arc<Route>) {
-        let mut map = route.map.clone();
-        // Watching costs the relays dials and pings, and they may share the machine that is short of CPU.
-        if role != Role::Audit && !self.strain.is_strained(now) && !self.terrain.is_starved_by_relays() {
-            map.watch = self.lookout.requests(now, &self.terrain, &route.spine);
-        }
-        let packet = self.sign(now, body, role, Course::Shaped(map), Some(route));
-        self.slide.hold(now, packet, None);
-    }
-
-    pub(super) fn sign(
-        &mut self,
-        now: Instant,
-        body: &Body,
-        role: Role,
-        course: Course,
-        route: Option<Arc<Route>>,
-    ) -> VerifiedPacket {
-        let (packet, serial) = (self.sign_body(body, course), self.serial);
-        self.traffic.count(role);
-        let flight = Flight::new(now, packet.id(), role, body.cargo.clone(), route);
-        trace::note(|| self.explain(now, serial, &flight));
-        self.flights.launch(now, &mut self.terrain, serial, flight);
-        packet
+        Body { hash: blake3::hash(&bytes).into(), bytes, proof, payload_bytes }
     }
 
     pub(super) fn sign_body(&mut self, body: &Body, course: Course) -> VerifiedPacket {
         self.serial += 1;
         let (origin, life, serial) = (self.slide.charter.node, self.slide.ledger.life(), self.serial);
-        let header = Header { origin, life, serial, course, body_hash: body.hash, payload_bytes: body.payload_bytes };
+        let (body_hash, proof_hash, payload_bytes) = (body.hash, body.proof.derive(serial).hash(), body.payload_bytes);
+        let header = Header { origin, life, serial, course, body_hash, proof_hash, payload_bytes };
         VerifiedPacket::sign(&self.slide.key, header, body.bytes.clone())
+    }
+
+    fn launch(&mut self, now: Instant, Plan { pieces, courses }: Plan) {
+        let body = self.seal_body(now, &pieces);
+        for course in courses {
+            let packet = self.sign_body(&body, course);
+            self.slide.hold(now, packet, None);
+        }
     }
 
     fn next_exclusion(&mut self, now: Instant) -> Option<(NodeId, u32)> {

@@ -1,57 +1,58 @@
-//! What a port does with what reaches it: the far end's packets, and the notes about its own.
+//! What a port does with what reaches it: the far end's packets, and the reports on its own.
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use scree_base::{Instant, Life, NodeId};
 
 use super::acks::WayBack;
-use super::seal::{Ack, Arrivals, Envelope, Status, Ticket};
+use super::seal::{Ack, Envelope, Status, Ticket};
 use super::{Event, Port};
-use crate::Connection;
 use crate::account::{Conviction, Discard};
-use crate::limits::{LIVES_MAX, WATCHED_LINKS_MAX};
-use crate::slide::Arrival;
-use crate::wire::{Frame, LinkNews, Note, Outcome, PacketId, Report, ReportKey, SealedReport, VerifiedPacket};
+use crate::limits::LIVES_MAX;
+use crate::router::{Feedback, Verdict, ms};
+use crate::slide::{Arrival, Giver, Returned};
+use crate::wire::{Outcome, PacketId, Report, ReportKey, VerifiedPacket};
 
 impl Port {
     pub(super) fn handle_arrival(&mut self, now: Instant, arrival: Arrival) {
         match arrival {
             Arrival::Packet { giver, packet } => self.handle_packet(now, giver, packet),
-            Arrival::Flood { trail, packet, .. } => self.handle_flood(now, trail, &packet),
-            Arrival::Note { from, packet, note } => self.handle_note(now, from, packet, note),
+            Arrival::Pong { queue, .. } => self.router.handle_pong(queue),
         }
     }
 
     pub(super) fn send_acks(&mut self, now: Instant) {
-        while let Some(WayBack { packet, life, giver }) = self.acks.poll(now) {
-            let ack = self.ack(life);
-            let note = Note::Ack(self.seal.seal(Some(packet), &ack, |_| {}));
-            self.slide.links.send_back(now, giver, &Frame::Note { packet, note });
+        while let Some(WayBack { packet, life, proof, offset, arrived_at, .. }) = self.acks.poll(now) {
+            let ((ticket, through), ranges) = (self.inbox.standing(life), self.inbox.ranges(life, offset));
+            let (status, line, held) = (self.status.clone(), self.router.line(), (now - arrived_at).into());
+            let ack = self.seal.seal(Some(packet), &Ack { ticket, through, ranges, status, line, held }, |_| {});
+            self.slide.report(now, packet, Outcome::Delivered { proof, ack });
         }
     }
 
-    /// The origin is the first custodian of its packets, and reports to itself.
-    pub(super) fn drain_own_reports(&mut self, now: Instant) {
-        while let Some(progress) = self.slide.poll_progress() {
-            self.handle_report(now, progress.packet, self.slide.charter.node, &progress.report);
+    pub(super) fn drain_reports(&mut self, now: Instant) {
+        while let Some(returned) = self.slide.poll_returned() {
+            self.handle_report(now, returned);
         }
     }
 
-    pub(super) fn handle_news(&mut self, now: Instant, reporter: NodeId, news: LinkNews) {
-        if self.terrain.handle_news(now, reporter, news).is_some_and(|link| self.lanes.uses_link(link)) {
-            self.lanes.invalidate();
-        }
-    }
-
-    fn handle_packet(&mut self, now: Instant, giver: Connection, packet: VerifiedPacket) {
+    fn handle_packet(&mut self, now: Instant, giver: Giver, packet: VerifiedPacket) {
         self.slide.ledger.discard(packet.id(), Discard::Arrived);
         if packet.timetable().is_some() {
-            return self.handle_timed_packet(now, giver, packet);
+            return self.handle_timed_packet(now, giver.call, packet);
         }
-        let (events_before, way) = (self.events.len(), WayBack { packet: packet.id(), life: packet.life, giver });
-        if self.unpack(now, packet).is_some() {
+        self.router.handle_passed(packet.packet().body.len());
+        if let Some(corridor) = packet.corridor().filter(|_| !self.is_routing()) {
+            self.gauge_line(now, Some(corridor.rtt));
+        }
+        let (id, life, serial, events_before) = (packet.id(), packet.life, packet.serial, self.events.len());
+        self.slide.hold(now, packet.clone(), Some(giver));
+        if let Some(Envelope { proof, pieces, .. }) = self.unpack(now, packet) {
+            let (proof, offset) = (proof.derive(serial), pieces.last().map_or(0, |&(offset, _)| offset));
+            let way = WayBack { packet: id, life, proof, offset, giver: giver.call.peer, arrived_at: now };
             let completed_items = self.events.range(events_before..).any(|event| matches!(event, Event::Item(_)));
-            self.acks.handle_packet(now, way, completed_items);
+            self.acks.handle_packet(way, completed_items);
         }
     }
 
@@ -68,8 +69,7 @@ impl Port {
             // The status first, since it may say how to read the items.
             self.handle_status(life, envelope.status.clone());
             self.events.extend(items.into_iter().map(Event::Item));
-            if let Some((relay, left_s)) =
-                envelope.exclusion.filter(|&(relay, _)| !self.terrain.is_excluded(now, relay))
+            if let Some((relay, left_s)) = envelope.exclusion.filter(|&(relay, _)| !self.router.is_excluded(now, relay))
             {
                 self.exclude(relay, now + Duration::from_secs(left_s.into()));
             }
@@ -77,110 +77,70 @@ impl Port {
         Some(envelope)
     }
 
-    pub(super) fn ack(&self, life: Life) -> Ack {
-        let (ticket, through) = self.inbox.standing(life);
-        let mut arrivals = Arrivals::default();
-        if let Some(window) = self.slide.seen.window(life) {
-            arrivals.first_word = (window.highest() / 64 + 1).saturating_sub(arrivals.words.len() as u64);
-            arrivals.words = std::array::from_fn(|index| window.word(arrivals.first_word + index as u64));
-        }
-        Ack { ticket, through, arrivals, status: self.status.clone() }
-    }
-
-    fn handle_note(&mut self, now: Instant, from: NodeId, packet: PacketId, note: Note) {
-        let Some(flight) = self.flights.get_mut(packet) else { return };
-        if !flight.pay_for_note(from, &note) {
-            return;
-        }
-        let ticket = flight.cargo.ticket;
-        match note {
-            Note::Report(sealed) if flight.route.as_ref().is_some_and(|route| route.next(sealed.relay).is_some()) => {
-                let relay = sealed.relay;
-                if let Some(report) = self.open_report(packet, sealed) {
-                    self.handle_report(now, packet, relay, &report);
-                }
-            }
-            Note::Ack(sealed) => {
-                if let Some((life, ack, _)) = self.seal.open(Some(packet), sealed) {
-                    self.handle_ack(now, (packet, ticket), life, ack);
-                }
-            }
-            Note::Record(record)
-                if flight.route.as_ref().is_some_and(|route| route.map.goal == record.unverified().relay) =>
-            {
-                let conviction =
-                    self.auditor.as_mut().and_then(|auditor| auditor.handle_record(&self.slide.charter, record));
-                self.announce(now, conviction);
-            }
-            Note::Report(_) | Note::Record(_) => {}
-        }
-    }
-
-    fn open_report(&mut self, packet: PacketId, sealed: SealedReport) -> Option<Report> {
-        self.report_key(sealed.relay)?.open(packet, sealed)
-    }
-
     pub(super) fn report_key(&mut self, relay: NodeId) -> Option<&ReportKey> {
-        let keys = self.slide.charter.keys(relay).filter(|_| relay.is_relay())?;
-        Some(self.report_keys.entry(relay).or_insert_with(|| ReportKey::new(&self.slide.key, keys)))
+        let keys = *self.slide.charter.keys(relay).filter(|_| relay.is_relay())?;
+        Some(self.slide.report_key(keys))
     }
 
-    fn handle_report(&mut self, now: Instant, packet: PacketId, reporter: NodeId, report: &Report) {
-        let Some(route) = self.flights.get(packet).and_then(|flight| flight.route.clone()) else { return };
-        for &news in report.news.iter().take(route.exits_from(reporter) + WATCHED_LINKS_MAX) {
-            self.handle_news(now, reporter, news);
-        }
-        let hindered = self
-            .flights
-            .get_mut(packet)
-            .and_then(|flight| flight.handle_report(now, &mut self.terrain, reporter, report));
-        if hindered.is_some_and(|link| self.lanes.uses_link(link)) {
-            self.lanes.invalidate();
-        }
-        if let (Outcome::Passed { custody, .. }, Some(auditor)) = (&report.outcome, &mut self.auditor) {
-            let conviction = auditor.handle_custody(now, &self.slide.charter, reporter, custody);
-            self.announce(now, conviction);
-        }
+    /// An acknowledgement that opens counts, whatever has become of the hops round it.
+    fn handle_report(&mut self, now: Instant, Returned { packet, serial, report }: Returned) {
+        let authentic = report.authentic_hops(packet, self.slide.charter.node, |relay| self.report_key(relay).cloned());
+        let (is_whole, Report { outcome, hops }) = (authentic == report.hops.len(), report);
+        let hops: Vec<_> = hops.into_iter().rev().take(authentic).collect();
+        let verdict = match outcome {
+            Outcome::Delivered { ack, .. } => {
+                let waited = hops.first().map_or(Duration::ZERO, |own| own.waited.into());
+                self.handle_ack(now, (packet, serial, waited), ack).map(|held| Verdict::Delivered { held })
+            }
+            Outcome::Timeout { rtt, custody } => {
+                if let (Some(auditor), Some(last), true) = (&mut self.auditor, hops.last(), is_whole) {
+                    let reporter = hops.iter().rev().nth(1).map_or(self.slide.charter.node, |hop| hop.taker);
+                    let conviction =
+                        auditor.handle_loss(now, &self.slide.charter, (packet, [reporter, last.taker]), custody);
+                    self.announce(now, conviction);
+                }
+                Some(Verdict::Timeout { rtt: rtt.map_or(f64::INFINITY, ms) })
+            }
+            Outcome::Stalled { is_stuck } => Some(Verdict::Stalled { is_stuck }),
+            Outcome::Record(record) => {
+                let conviction = self.auditor.as_mut().and_then(|it| it.handle_record(&self.slide.charter, *record));
+                return self.announce(now, conviction);
+            }
+        };
+        let verdict = verdict.filter(|_| is_whole).unwrap_or(Verdict::BROKEN);
+        self.router.handle_feedback(now, serial, Feedback { verdict, hops }, &mut self.outbox);
     }
 
-    /// `ticket` is the one that the packet was sent under.
-    pub(super) fn handle_ack(
+    /// Returns how long the far end kept it, unless it does not open.
+    fn handle_ack(
         &mut self,
         now: Instant,
-        (packet, ticket): (PacketId, Option<Ticket>),
-        life: Life,
-        ack: Ack,
-    ) {
+        (packet, serial, waited): (PacketId, u64, Duration),
+        sealed: Bytes,
+    ) -> Option<f64> {
+        let (life, ack, _) = self.seal.open::<Ack>(Some(packet), sealed)?;
         self.heard_at = now;
-        self.flights.get(packet).inspect(|flight| self.guarantee.handle_answered(flight.sent_at));
+        self.guarantee.handle_answered(Instant::START + now.since_start().saturating_sub(waited));
         // An answer to a packet sent under an older ticket may be older than the present ticket.
-        if ticket == self.ticket && self.ticket != Some(ack.ticket) {
+        if serial >= self.ticket_serial && self.ticket != Some(ack.ticket) {
             self.adopt_ticket(ack.ticket);
         }
-        let arrived = self.flights.handle_ack(now, (&mut self.terrain, &mut self.lanes), packet, &ack);
-        if self.ticket != Some(ack.ticket) {
-            return;
+        if self.ticket == Some(ack.ticket) {
+            let own = self.router.pieces(serial).iter().filter(|_| serial >= self.ticket_serial).cloned();
+            let arrived = own.chain(ack.ranges).chain(Some(0..ack.through));
+            self.delivered_bytes += arrived.map(|range| self.outbox.handle_ack(range)).sum::<u64>();
+            self.handle_status(life, ack.status);
         }
-        let through = self.outbox.through();
-        let fresh_bytes: u64 =
-            arrived.into_iter().chain(Some(0..ack.through)).map(|range| self.outbox.handle_ack(range)).sum();
-        self.delivered_bytes += fresh_bytes;
-        self.pace.handle_acked(now, self.rtt_scale(), fresh_bytes);
-        if fresh_bytes > 0 {
-            self.search.handle_delivery(now);
-        }
-        if self.outbox.is_empty() || self.outbox.through() > through {
-            self.search.handle_progress(now);
-        }
-        self.handle_status(life, ack.status);
+        self.router.handle_far_line(serial, ack.line);
+        Some(ms(ack.held))
     }
 
     /// The far end has lost its buffer, or has only now given us one.
     pub(super) fn adopt_ticket(&mut self, ticket: Ticket) {
-        self.ticket = Some(ticket);
+        (self.ticket, self.ticket_serial) = (Some(ticket), self.serial + 1);
         self.abandon_ladder_flights();
         self.outbox.rewind();
-        self.rhythm.status_changed = true;
+        self.router.handle_news();
     }
 
     /// A status is given again after one of another life. That may be a dead life's, which relays have held back.
@@ -195,7 +155,7 @@ impl Port {
     }
 
     fn announce(&mut self, now: Instant, conviction: Option<Conviction>) {
-        let is_news = |conviction: &Conviction| !self.terrain.is_excluded(now, conviction.verdict.relay);
+        let is_news = |conviction: &Conviction| !self.router.is_excluded(now, conviction.verdict.relay);
         self.events.extend(conviction.filter(is_news).map(Box::new).map(Event::Convicted));
     }
 }

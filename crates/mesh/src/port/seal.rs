@@ -7,12 +7,11 @@ use bytes::{Buf, Bytes, BytesMut};
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use scree_base::{Life, NodeId, PublicKeys, SecretKey, encode};
 
-use crate::wire::PacketId;
+use crate::router::LineState;
+use crate::wire::{Micros, PacketId, Proof};
 
 /// Its version covers all that the endpoints say to each other, the stream's statuses and items too.
-const KEY_PURPOSE: &str = "scree 5 end-to-end key";
-/// What sealing appends.
-pub const TAG_BYTES: usize = ring::aead::MAX_TAG_LEN;
+const KEY_PURPOSE: &str = "scree 6 end-to-end key";
 
 /// Stands before the data in a packet's body.
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
@@ -20,9 +19,11 @@ pub struct Envelope {
     pub ticket: Option<Ticket>,
     /// Where the oldest item starts that the origin still has.
     pub floor: u64,
-    pub offset: u64,
+    /// The data is these pieces of the stream, each an offset and a length.
+    pub pieces: Vec<(u64, u32)>,
     pub status: Status,
-    pub errand: Errand,
+    /// Each copy's proof of delivery follows from this.
+    pub proof: Proof,
     /// One of the sender's exclusions, each in turn, with the seconds it has left. Refills keep to them too.
     pub exclusion: Option<(NodeId, u32)>,
 }
@@ -44,51 +45,12 @@ pub struct Ack {
     pub ticket: Ticket,
     /// All data before this offset has arrived.
     pub through: u64,
-    pub arrivals: Arrivals,
+    /// Further data that has, the latest first. It makes up for acknowledgements that were lost.
+    pub ranges: Vec<Range<u64>>,
     pub status: Status,
-}
-
-/// Which recent packets have arrived. It tells a lost packet from a lost acknowledgement.
-#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
-pub struct Arrivals {
-    pub first_word: u64,
-    pub words: [u64; 6],
-}
-
-impl Arrivals {
-    pub fn serials(&self) -> Range<u64> {
-        let serial = |word: u64| word.saturating_mul(64);
-        serial(self.first_word)..serial(self.first_word.saturating_add(self.words.len() as u64))
-    }
-
-    pub fn contains(&self, serial: u64) -> bool {
-        self.serials().contains(&serial)
-            && self.words[(serial / 64 - self.first_word) as usize] >> (serial % 64) & 1 == 1
-    }
-}
-
-/// What a packet is for, besides its data and status.
-#[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
-pub enum Errand {
-    /// If it is a flood, the answer is to retrace its trail. That costs a dozen frames.
-    #[default]
-    Plain,
-    Answer(FloodAnswer),
-    /// The answer is to be flooded as far, so that it needs no particular way back. That costs two frames a link.
-    Insist,
-    /// The data is these pieces of the stream, each an offset and a length.
-    Pieces(Vec<(u64, u32)>),
-}
-
-/// The acknowledgement of a flood.
-#[derive(Debug, BorshSerialize, BorshDeserialize)]
-pub struct FloodAnswer {
-    pub packet: PacketId,
-    /// The life and the ticket that the flood came under, so that the answer counts however late it is.
-    pub life: Life,
-    pub ticket: Option<Ticket>,
-    pub ack: Ack,
-    pub trail: Vec<NodeId>,
+    pub line: LineState,
+    /// Since the packet came.
+    pub held: Micros,
 }
 
 /// AES-256-GCM. Each life has its own key, so no disk can make a nonce repeat.
@@ -204,6 +166,8 @@ fn cipher(key: &Secret) -> LessSafeKey {
 mod tests {
     use super::*;
 
+    const TAG_BYTES: usize = ring::aead::MAX_TAG_LEN;
+
     /// Keys are given by number: the one that `node` holds, and those that it accepts of the far end.
     fn seal(node: NodeId, own: u8, far: &[u8]) -> Seal {
         let key = |number| SecretKey::from_seed([number; 32]);
@@ -241,14 +205,13 @@ mod tests {
 
     /// If this has to change, so does the version in [`KEY_PURPOSE`].
     #[test]
-    fn version_5_is_sealed_as_it_always_was() {
+    fn version_6_is_sealed_as_it_always_was() {
         let (ticket, status) = (Ticket(1), Status { version: 2, bytes: "status".into() });
-        let ack = Ack { ticket, through: 3, arrivals: Arrivals::default(), status: status.clone() };
-        let (life, trail) = (scree_base::decode(&[11; 16]).unwrap(), vec![NodeId::relay(5)]);
-        let errand = Errand::Answer(FloodAnswer { packet: PacketId(4), life, ticket: Some(ticket), ack, trail });
-        let exclusion = Some((NodeId::relay(6), 7));
-        let envelope = Envelope { ticket: Some(ticket), floor: 8, offset: 9, status, errand, exclusion };
-        let sealed = seal(NodeId::SENDER, 1, &[3, 4]).seal(None, &envelope, |plain| plain.push(10));
+        let (line, exclusion) = (LineState::default(), Some((NodeId::relay(6), 7)));
+        let ack = Ack { ticket, through: 3, ranges: vec![4..5, 6..7], status: status.clone(), line, held: Micros(5) };
+        let (pieces, proof) = (vec![(9, 1)], Proof([11; 16]));
+        let envelope = Envelope { ticket: Some(ticket), floor: 8, pieces, status, proof, exclusion };
+        let sealed = seal(NodeId::SENDER, 1, &[3, 4]).seal(None, &(envelope, ack), |plain| plain.push(10));
         assert_eq!(&blake3::hash(&sealed).to_hex()[..16], "e5fca813933cbe49");
     }
 

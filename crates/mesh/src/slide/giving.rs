@@ -1,41 +1,64 @@
-//! The giver's side of a hand-over: offering held packets downhill, booking the answers, and reporting to the origin.
+//! The giver's side of a hand-over: a packet slides to the lowest exit, and to the next if that one stalls.
 
 use std::time::Duration;
 
+use itertools::Itertools;
 use scree_base::{Instant, NodeId, Signed};
 
-use super::held::WayState;
-use super::{JITTER, Progress, STANDBY_PING_INTERVAL, Slide};
+use super::link::Subject;
+use super::transit::Transit;
+use super::{Giver, Slide};
 use crate::Connection;
-use crate::account::Custody;
-use crate::trace::{self, Decision};
-use crate::wire::{Course, Frame, Level, Misbehavior, Outcome, PacketId, Refusal, Report};
+use crate::account::{Custody, Discard};
+use crate::limits::{
+    BUFFER_BYTES_MAX, FLOOD_LINKS_MAX, LINK_BUFFER_BYTES_MAX, ORIGIN_TRANSITS_MAX, TRANSITS_MAX, buffer_stretch,
+};
+use crate::router::tuning::*;
+use crate::trace::{self, Decision, ExitChoice};
+use crate::wire::{Corridor, Course, Exit, Flood, Frame, Micros, Misbehavior, Outcome, PacketId, VerifiedPacket};
 
-/// How often waiting packets, which rise with time, are looked at again.
-const SLIDE_INTERVAL: Duration = Duration::from_millis(1);
+/// A packet that no neighbour has signed for yet.
+#[derive(Debug)]
+pub(super) struct Held {
+    pub packet: VerifiedPacket,
+    /// It is in the books as taken, and not yet as passed on or discarded.
+    pub is_unbooked: bool,
+}
 
 impl Slide {
-    /// Hands on, reports or discards each held packet, as is due.
-    pub(super) fn slide(&mut self, now: Instant) {
-        let mut backlog = self.backlog();
-        let (mut index, mut slide_at) = (0, None);
-        while let Some(held) = self.buffer.get(index) {
-            let mut waiting = held.is_waiting(&self.links);
-            if let Some(reason) = held.discard_reason(now, waiting) {
-                self.ledger.discard(held.packet.id(), reason);
-                self.report(now, index, Outcome::Discarded(reason));
-                self.buffer.remove(index);
-                backlog -= u32::from(waiting);
-                continue;
-            }
-            self.report_if_held_up(now, index, waiting);
-            if waiting && self.hand_over(now, index, backlog) {
-                (backlog, waiting) = (backlog - 1, false);
-            }
-            slide_at = slide_at.into_iter().chain([self.next_look(now, index, waiting)]).min();
-            index += 1;
+    /// Takes charge of a packet with a corridor, or of a flood. `giver` is `None` at the origin.
+    pub fn hold(&mut self, now: Instant, packet: VerifiedPacket, giver: Option<Giver>) {
+        let (id, node) = (packet.id(), self.charter.node);
+        let patience = packet.corridor().map_or(FLOOD_LINGER, |corridor| {
+            let least = corridor.patience(node);
+            let most = least + Duration::from(corridor.rtt).mul_f64(REPAIR_RTTS);
+            giver.map_or(most, |giver| giver.patience.clamp(least, most))
+        });
+        let key = node.is_relay().then(|| self.report_key(packet.signer()).clone());
+        let mut transit = Transit::new(now, &packet, key, now + patience);
+        transit.givers.extend(giver.map(|giver| (giver.call, now)));
+        let count_max = if giver.is_some() { TRANSITS_MAX } else { ORIGIN_TRANSITS_MAX };
+        self.transits.insert(id, transit, count_max).into_iter().for_each(|oldest| self.release(oldest));
+
+        let is_goal = packet.corridor().map_or(!node.is_relay() && giver.is_some(), |corridor| corridor.goal == node);
+        let is_unbooked = node.is_relay() && packet.corridor().is_some();
+        if is_goal {
+            is_unbooked.then(|| self.ledger.discard(id, Discard::Arrived));
+            return self.transits.cancel_deadline(id);
         }
-        self.slide_at = slide_at;
+        let course = packet.course.clone();
+        self.buffer.push_back(Held { packet, is_unbooked });
+        match course {
+            Course::Corridor(corridor) => self.enter_corridor(now, id, &corridor),
+            Course::Flood(flood) => self.spread(now, id, &flood),
+            Course::Timed(_) => self.release(id),
+        }
+    }
+
+    /// This node's for a packet that it is taking: that of its lowest exit that works.
+    pub(super) fn height(&self, now: Instant, corridor: &Corridor) -> Option<Duration> {
+        let lowest = self.lowest_exit(now, corridor, |_| true).map(|(height, _)| height);
+        lowest.or((corridor.goal == self.charter.node).then_some(Duration::ZERO))
     }
 
     pub(super) fn handle_custody(
@@ -43,75 +66,53 @@ impl Slide {
         now: Instant,
         taker: NodeId,
         custody: Signed<Custody>,
-        level: Level,
+        height: Option<Micros>,
     ) -> Result<(), Misbehavior> {
-        let (packet, link) = (custody.unverified().packet, self.links.entry(taker));
-        if !link.handle_answer(now, Some(packet), level) {
+        let packet = custody.unverified().packet;
+        if self.links.handle_reply(now, taker, Subject::Packet(packet)).is_none() {
             return Ok(());
         }
-        // It is gone if another neighbour signed first, or if it expired.
-        if let Some(index) = self.find(packet) {
+        self.keep_custody(taker, &custody);
+        let Some(index) = self.find(packet) else { return Ok(()) };
+        if self.buffer[index].is_unbooked {
             self.book_passed(taker, &custody)?;
-            let (held, link) = (&self.buffer[index], self.links.entry(taker));
-            link.handle_taken(held.weight_bytes());
-            let queued = (now - (held.queued_since + link.idle_time(held.bytes()))).into();
-            self.report(now, index, Outcome::Passed { custody, queued });
-            self.buffer.remove(index);
+            self.buffer[index].is_unbooked = false;
         }
-        self.slide(now);
+        self.signed_bytes += self.buffer[index].packet.packet().body.len();
+        // A packet on a fixed path shows only that path's next link, and not how low the neighbour lies.
+        if let Some(corridor) = self.buffer[index].packet.corridor().filter(|corridor| has_choice(corridor)) {
+            let (rtt, height) = (Duration::from(corridor.rtt), height.map_or(Duration::MAX, Duration::from));
+            self.links.entry(taker).height = (height.min(rtt.mul_f64(ELEVATION_RTTS_MAX)), now + rtt / 2);
+        }
+        // A taker with no exit that works pushes the packet back.
+        if height.is_none() {
+            self.repair(now, packet, taker);
+        }
+        self.handle_taken(packet, taker);
         Ok(())
     }
 
-    pub(super) fn handle_refusal(
-        &mut self,
-        now: Instant,
-        peer: NodeId,
-        packet: PacketId,
-        reason: Refusal,
-        level: Level,
-    ) {
-        if !self.links.entry(peer).handle_answer(now, Some(packet), level) {
-            return;
+    pub(super) fn handle_taken(&mut self, packet: PacketId, taker: NodeId) {
+        if self.transits.get(packet).is_some_and(|transit| transit.is_with(taker)) {
+            self.release(packet);
         }
-        if reason == Refusal::Full {
-            self.links.entry(peer).handle_full(now);
-        }
-        if let Some(index) = self.find(packet) {
-            let state = if reason == Refusal::Full { WayState::Open } else { WayState::Refused };
-            self.buffer[index].mark(peer, WayState::Offered, state);
-        }
-        self.slide(now);
     }
 
-    /// What was offered on a connection that has ended may be offered again on the next.
-    pub(super) fn take_back(&mut self, now: Instant, peer: NodeId) {
-        for held in self.buffer.iter_mut().filter(|held| held.exits.iter().any(|way| way.peer == peer)) {
-            held.mark(peer, WayState::Offered, WayState::Open);
-            if held.is_waiting(&self.links) {
-                held.queued_since = now;
+    /// The link has gone down, or has a new connection or none.
+    pub(super) fn handle_link_change(&mut self, now: Instant, peer: NodeId) {
+        let link = self.links.entry(peer);
+        let (is_down, is_connected) = (link.is_down(now), link.is_connected);
+        for packet in self.buffer.iter().map(|held| held.packet.id()).collect_vec() {
+            let Some(transit) = self.transits.get_mut(packet) else { continue };
+            let (is_flood, is_with) = (transit.is_flood(), transit.is_with(peer));
+            let Some(taker) = transit.takers.iter_mut().find(|taker| taker.peer == peer) else { continue };
+            taker.is_sent &= is_down && is_connected || is_flood;
+            if is_down && !is_flood {
+                self.repair(now, packet, peer);
+            } else if !is_down && !taker.is_sent && (is_flood || is_with) {
+                self.send_on(now, packet, peer);
             }
         }
-    }
-
-    fn hand_over(&mut self, now: Instant, index: usize, backlog: u32) -> bool {
-        let held = &mut self.buffer[index];
-        let Some(peer) = held.lower_exit(now, &self.links, backlog) else {
-            // Levels come only with answers, so a blocked node has to ask.
-            held.exits.iter().for_each(|way| self.links.poke(now, way.peer, JITTER));
-            return false;
-        };
-        trace::note(|| Decision::HandOver { exit: held.choice(&self.links, peer) });
-        if held.is_stranded(&self.links) {
-            held.queued_since = now;
-        }
-        held.mark(peer, WayState::Open, WayState::Offered);
-        let dialled = Connection::dialled(peer);
-        self.links.keep(now, dialled);
-        self.links.poke(now, peer, STANDBY_PING_INTERVAL);
-        self.links.entry(peer).ask(now, Some(held.packet.id()), held.bytes());
-        self.links
-            .send(dialled, &Frame::Offer { giver_life: self.ledger.life(), packet: held.packet.packet().clone() });
-        true
     }
 
     /// Nobody asks for an endpoint's books, and its connection has shown who spoke. So it leaves the signature
@@ -124,31 +125,141 @@ impl Slide {
         self.charter.accepted(taker).fold(untried, |booked, key| booked.or_else(|_| self.ledger.pass(custody, key)))
     }
 
-    fn next_look(&self, now: Instant, index: usize, waiting: bool) -> Instant {
-        let held = &self.buffer[index];
-        let due = held.report_at.into_iter().fold(held.expires_at(waiting), Instant::min);
-        match (waiting, held.has_live_exit(&self.links)) {
-            (false, _) => due,
-            (true, true) => due.min(now + SLIDE_INTERVAL),
-            (true, false) => due.min(now + STANDBY_PING_INTERVAL),
+    pub(super) fn release(&mut self, packet: PacketId) {
+        if self.find(packet).and_then(|index| self.buffer.remove(index)).is_some_and(|held| held.is_unbooked) {
+            self.ledger.discard(packet, Discard::Expired);
         }
     }
 
-    fn report_if_held_up(&mut self, now: Instant, index: usize, waiting: bool) {
-        let held = &mut self.buffer[index];
-        let blocked = || waiting && (held.is_stranded(&self.links) || !held.has_live_exit(&self.links));
-        if held.report_at.is_some_and(|due| due <= now || blocked()) {
-            held.report_at = None;
-            self.report(now, index, Outcome::Holding);
+    fn enter_corridor(&mut self, now: Instant, packet: PacketId, corridor: &Corridor) {
+        let exits = corridor.exits_from(self.charter.node).filter(|exit| self.charter.is_neighbour(exit.to));
+        let exits = exits.copied().collect_vec();
+        self.links.slack = corridor.slack.into();
+        for exit in &exits {
+            self.links.entry(exit.to).rtt_guess = Some(exit.allowance.into());
+            self.links.keep(now, Connection::dialled(exit.to));
+        }
+        if let Some(planned) = exits.first() {
+            self.slide(now, packet, planned.to);
+        }
+        // Spare exits are kept ready, so that their state is known before it is needed.
+        let interval = Duration::from(corridor.rtt).mul_f64(PING_RTTS);
+        exits.iter().for_each(|exit| self.links.poke(now, exit.to, interval));
+    }
+
+    fn repair(&mut self, now: Instant, packet: PacketId, taker: NodeId) {
+        if self.transits.get(packet).is_some_and(|transit| transit.is_with(taker)) {
+            self.slide(now, packet, taker);
         }
     }
 
-    fn report(&mut self, now: Instant, index: usize, outcome: Outcome) {
-        let held = &self.buffer[index];
-        if let Course::Shaped(_) = held.packet.course {
-            let mut report = Report { outcome, news: held.news(now, &self.links) };
-            self.watch.tell(now, &self.links, &mut report.news);
-            self.reports.push_back(Progress { packet: held.packet.id(), origin: held.packet.signer(), report });
+    /// Hands a packet to the lowest exit that works and has not had it. `tried` is the planned one, or the last.
+    fn slide(&mut self, now: Instant, packet: PacketId, tried: NodeId) {
+        let Some((index, transit)) = self.find(packet).zip(self.transits.get(packet)) else { return };
+        let (Some(corridor), is_first) = (self.buffer[index].packet.corridor(), transit.takers.is_empty()) else {
+            return;
+        };
+        let lowest = self.lowest_exit(now, corridor, |peer| !transit.has_taker(peer) && (is_first || has("repairs")));
+        let (lowest, is_down) = (lowest.map(|(_, exit)| exit.to), self.links.entry(tried).is_down(now));
+        if is_down {
+            self.report_own(now, packet, tried, Outcome::Stalled { is_stuck: lowest.is_none() });
+        }
+        // A link may only seem down, so a packet with no other exit still takes the planned one.
+        let Some(peer) = lowest.or(is_first.then_some(tried)) else { return };
+        let exit = match () {
+            _ if peer == tried => ExitChoice::Planned,
+            _ if is_first && !is_down => ExitChoice::ByHeight,
+            _ => ExitChoice::Detour,
+        };
+        trace::note(|| Decision::HandOver { exit });
+        self.transits.get_mut(packet).into_iter().for_each(|transit| transit.add_taker(now, peer));
+        // With a full buffer the packet is discarded, and the report at its deadline names this exit.
+        if self.has_room(index, peer) { self.send_on(now, packet, peer) } else { self.release(packet) }
+    }
+
+    /// An exit's height is its elevation, the backlog on its link, and the neighbour's own height.
+    fn lowest_exit(&self, now: Instant, corridor: &Corridor, may: impl Fn(NodeId) -> bool) -> Option<(Duration, Exit)> {
+        let exits = corridor.exits_from(self.charter.node);
+        let heights = exits.filter(|exit| may(exit.to) && self.charter.is_neighbour(exit.to)).filter_map(|&exit| {
+            let level = match self.links.get(exit.to) {
+                Some(link) if link.is_down(now) || !link.has_room(link_bytes_max(&exit)) => return None,
+                Some(_) if !has("heights") => Duration::ZERO,
+                Some(link) => link.level(now, corridor.slack.into()),
+                None => DIAL_RTTS * Duration::from(exit.allowance),
+            };
+            Some((level + exit.elevation.into(), exit))
+        });
+        heights.min_by_key(|&(height, _)| height)
+    }
+
+    /// An origin is bounded by its own window.
+    fn has_room(&self, index: usize, peer: NodeId) -> bool {
+        let (node, packet) = (self.charter.node, &self.buffer[index].packet);
+        let Some(exit) = packet.corridor().and_then(|corridor| corridor.exit(node, peer)) else { return false };
+        let held_bytes = self.buffer.iter().map(|held| held.packet.packet().weight_bytes()).sum::<usize>();
+        let bytes = held_bytes.max(self.links.offered_bytes() + packet.packet().weight_bytes());
+        let is_full = bytes as f32 > buffer_stretch(exit.allowance.into()) * BUFFER_BYTES_MAX as f32;
+        let link_bytes_max = if node.is_relay() { link_bytes_max(exit) } else { 4 * link_bytes_max(exit) };
+        !(is_full && node.is_relay()) && self.links.get(peer).is_none_or(|link| link.has_room(link_bytes_max))
+    }
+
+    /// If the link has no connection, this is called again when it gets one.
+    fn send_on(&mut self, now: Instant, id: PacketId, peer: NodeId) {
+        let Some((index, transit)) = self.find(id).zip(self.transits.get_mut(id)) else { return };
+        let (link, packet) = (self.links.entry(peer), &self.buffer[index].packet);
+        let Some(taker) = transit.takers.iter_mut().find(|taker| taker.peer == peer && link.is_connected) else {
+            return self.links.poke(now, peer, Duration::MAX);
+        };
+        (taker.since, taker.is_sent) = (now, true);
+        let Some(exit) = packet.corridor().and_then(|corridor| corridor.exit(self.charter.node, peer)) else {
+            self.links.send_control(now, Connection::dialled(peer), &Frame::Flood(packet.packet().clone()));
+            // The ping finds a connection that is stuck in back-off, so that a later flood gets a new one.
+            return self.links.poke(now, peer, FLOOD_LINGER);
+        };
+        let rtt = link.rtt(now).unwrap_or(Duration::MAX);
+        link.ask(now, Subject::Packet(id), packet.packet().weight_bytes());
+        let crossing = rtt.saturating_add(self.links.slack).max(exit.allowance.into());
+        let (giver_life, patience) = (self.ledger.life(), (transit.due_at - now).saturating_sub(crossing).into());
+        let offer = Frame::Offer { giver_life, patience, packet: packet.packet().clone() };
+        self.links.send(Connection::dialled(peer), &offer);
+    }
+
+    /// It goes back to its giver too. That may have had it from a corrupt relay, which will keep the report to itself.
+    fn spread(&mut self, now: Instant, packet: PacketId, flood: &Flood) {
+        let Some(origin) = self.find(packet).map(|index| self.buffer[index].packet.origin) else { return };
+        let (node, mut peers) = (self.charter.node, self.charter.neighbours.clone());
+        peers.retain(|&peer| peer != origin && flood.may_cross(node, peer));
+        let lot = |peer: NodeId| blake3::hash(&scree_base::encode(&(packet, node, peer))).as_bytes()[0];
+        peers.sort_by_cached_key(|&peer| (peer.is_relay(), lot(peer)));
+        let is_ready = |peer: &NodeId| !peer.is_relay() || self.links.get(*peer).is_some_and(|link| link.is_connected);
+        let (ready, others): (Vec<_>, Vec<_>) = peers.into_iter().partition(is_ready);
+        let dials = if node.is_relay() { flood.dials.into() } else { FLOOD_LINKS_MAX };
+        for peer in ready.into_iter().take(FLOOD_LINKS_MAX).chain(others.into_iter().take(dials)) {
+            self.transits.get_mut(packet).into_iter().for_each(|transit| transit.add_taker(now, peer));
+            self.send_on(now, packet, peer);
         }
     }
+
+    fn keep_custody(&mut self, taker: NodeId, custody: &Signed<Custody>) {
+        let packet = custody.unverified().packet;
+        for packet in self.last_signed.insert(taker, packet).into_iter().chain([packet]) {
+            let open =
+                self.transits.get_mut(packet).filter(|transit| transit.report.is_none() && transit.is_with(taker));
+            open.filter(|transit| transit.custody.len() < 2)
+                .into_iter()
+                .for_each(|it| it.custody.push(custody.clone()));
+        }
+    }
+
+    fn find(&self, packet: PacketId) -> Option<usize> {
+        self.buffer.iter().position(|held| held.packet.id() == packet)
+    }
+}
+
+fn link_bytes_max(exit: &Exit) -> usize {
+    (buffer_stretch(exit.allowance.into()) * LINK_BUFFER_BYTES_MAX as f32) as usize
+}
+
+fn has_choice(corridor: &Corridor) -> bool {
+    corridor.exits.iter().tuple_windows().any(|(one, next)| one.from == next.from)
 }

@@ -6,8 +6,9 @@ use std::time::Duration;
 use scree_base::{Instant, NodeId};
 
 use super::RateCap;
-use super::link::{Alarm, Link};
+use super::link::{Link, Reply, Subject};
 use crate::limits::{ANSWERS_PER_S_MAX, CHATTER_PER_S_MAX, CONTROL_BYTES_PER_S_MAX, FLOODS_PER_S_MAX, KEEP_TIME};
+use crate::router::tuning::LAG_MAX;
 use crate::wire::Frame;
 use crate::{Connection, Output, Side};
 
@@ -19,6 +20,11 @@ pub struct Links {
     watched: BTreeSet<NodeId>,
     open: BTreeMap<Connection, Allowance>,
     outputs: VecDeque<Output>,
+    pings: u32,
+    /// From the latest corridor.
+    pub slack: Duration,
+    /// The queue that the latest reply met, on whichever link, since links may share a line.
+    lag: Duration,
 }
 
 /// Each connection has its own, so that a caller with a stolen key cannot spend the true neighbour's.
@@ -36,25 +42,29 @@ impl Links {
         self.links.get(&peer)
     }
 
+    pub fn is_up(&self, now: Instant, peer: NodeId) -> bool {
+        self.get(peer).is_some_and(|link| link.is_connected && !link.is_down(now))
+    }
+
     pub fn entry(&mut self, peer: NodeId) -> &mut Link {
         self.watched.insert(peer);
-        self.links.entry(peer).or_insert_with(Link::new)
+        self.links.entry(peer).or_default()
     }
 
-    /// Dials the link if it is missing, and pings it if it has been silent for `interval`.
+    /// Dials the link if it is missing, and pings it if it has been idle for `interval`.
     pub fn poke(&mut self, now: Instant, peer: NodeId, interval: Duration) {
-        self.entry(peer).is_needed = true;
-        self.poke_for_flood(now, peer, interval);
-    }
-
-    /// The dial may be withdrawn, if the neighbour calls first.
-    pub fn poke_for_flood(&mut self, now: Instant, peer: NodeId, interval: Duration) {
-        let link = self.entry(peer);
+        let (number, link) = (self.pings.wrapping_add(1), self.entry(peer));
         if link.start_dial(now) {
             self.outputs.push_back(Output::Dial(peer));
-        } else if link.start_ping(now, interval) {
-            self.send(Connection::dialled(peer), &Frame::Ping);
+        } else if link.is_idle(now, interval) {
+            link.ask(now, Subject::Ping(number), 0);
+            self.pings = number;
+            self.send(Connection::dialled(peer), &Frame::Ping(number));
         }
+    }
+
+    pub fn handle_reply(&mut self, now: Instant, peer: NodeId, subject: Subject) -> Option<Reply> {
+        self.entry(peer).handle_reply(now, subject).inspect(|reply| self.lag = reply.queue.min(LAG_MAX))
     }
 
     /// A link is kept from before it is dialled, and a call only while it is open.
@@ -79,9 +89,9 @@ impl Links {
         self.open.range(Connection::calls(peer)).map(|(&call, _)| call).collect()
     }
 
-    /// Offered on links that have gone quiet. It stays queued there when the packets have long left by other exits.
-    pub fn stranded_bytes(&self) -> usize {
-        self.watched.iter().map(|peer| &self.links[peer]).filter(|link| link.is_down()).map(Link::offered_bytes).sum()
+    /// It stays queued on a link that is down, when the packets have long left by other exits.
+    pub fn offered_bytes(&self) -> usize {
+        self.watched.iter().map(|peer| self.links[peer].offered_bytes).sum()
     }
 
     /// The neighbours that owe an answer.
@@ -94,7 +104,7 @@ impl Links {
         self.outputs.push_back(Output::Send(connection, frame.encode()));
     }
 
-    /// For notes and floods. They are dropped if the connection has ended or has used up its control budget.
+    /// For reports and floods. They are dropped if the connection has ended or has used up its control budget.
     pub fn send_control(&mut self, now: Instant, connection: Connection, frame: &Frame) {
         let Some(allowance) = self.open.get_mut(&connection) else { return };
         let transmit = frame.encode();
@@ -103,8 +113,8 @@ impl Links {
         }
     }
 
-    /// Sends a note on the call that its packet came on. If that has ended, the giver may have called again since. We
-    /// cannot tell which call is the giver's, so then the note goes on each.
+    /// Sends a report on the call that its packet came on. If that has ended, the giver may have called again since. We
+    /// cannot tell which call is the giver's, so then the report goes on each.
     pub fn send_back(&mut self, now: Instant, giver: Connection, frame: &Frame) {
         if self.open.contains_key(&giver) {
             return self.send_control(now, giver, frame);
@@ -130,22 +140,21 @@ impl Links {
         self.outputs.retain(|output| !matches!(output, Output::Send(to, _) | Output::Close(to) if *to == connection));
     }
 
-    /// Returns the neighbours whose connections it gave up.
+    /// Returns the neighbours whose links have gone down, or whose connections it has given up.
     pub fn handle_timeout(&mut self, now: Instant) -> Vec<NodeId> {
-        let mut closed = Vec::new();
-        self.watched.retain(|peer| {
-            let link = self.links.get_mut(peer).expect("a watched link exists");
-            if let Some(Alarm::Close) = link.handle_timeout(now) {
-                closed.push(*peer);
+        self.watched.retain(|peer| self.links[peer].poll_timeout(self.slack, self.lag).is_some());
+        let is_overdue = |peer: &NodeId| self.links[peer].poll_timeout(self.slack, self.lag) <= Some(now);
+        let overdue: Vec<_> = self.watched.iter().copied().filter(is_overdue).collect();
+        for &peer in &overdue {
+            if self.entry(peer).handle_overdue(now) {
+                self.close(Connection::dialled(peer));
             }
-            link.poll_timeout().is_some()
-        });
-        closed.iter().for_each(|&peer| self.close(Connection::dialled(peer)));
-        closed
+        }
+        overdue
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
-        self.watched.iter().filter_map(|peer| self.links[peer].poll_timeout()).min()
+        self.watched.iter().filter_map(|peer| self.links[peer].poll_timeout(self.slack, self.lag)).min()
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 
 use scree_base::Life;
 
-use crate::limits::{FLAT_PACKETS_MAX, FLAT_VISITS_MAX, LIVES_MAX, RETIRED_LIVES_MAX};
-use crate::wire::{Course, Header, VerifiedPacket};
+use crate::limits::{LIVES_MAX, RETIRED_LIVES_MAX};
+use crate::wire::{Header, VerifiedPacket};
 
 /// Several seconds of packets at the highest rate, which is longer than any is of use.
 const WINDOW_SERIALS: u64 = 16_384;
@@ -17,8 +17,6 @@ pub struct Seen {
     lives: VecDeque<(Life, SerialWindow)>,
     /// The highest serial of each life that has lost its window. Nothing up to it counts as new again.
     retired: BTreeMap<Life, u64>,
-    /// How often each recent packet for flat ground was taken, by life and serial, the newest first.
-    visits: VecDeque<((Life, u64), u8)>,
 }
 
 impl Seen {
@@ -28,15 +26,7 @@ impl Seen {
             && self.window(header.life).is_none_or(|window| window.is_new(header.serial))
     }
 
-    /// For a packet on flat ground that is not new.
-    pub fn may_return(&self, header: &Header) -> bool {
-        self.find_visits(header).is_some_and(|at| self.visits[at].1 < FLAT_VISITS_MAX)
-    }
-
     pub fn insert(&mut self, packet: &VerifiedPacket) {
-        if let Course::Flat { .. } = packet.course {
-            self.count_visit(packet);
-        }
         let known = self.lives.iter().position(|(life, _)| *life == packet.life);
         let mut entry =
             known.and_then(|at| self.lives.remove(at)).unwrap_or_else(|| (packet.life, SerialWindow::new()));
@@ -47,20 +37,8 @@ impl Seen {
         }
     }
 
-    pub fn window(&self, life: Life) -> Option<&SerialWindow> {
+    fn window(&self, life: Life) -> Option<&SerialWindow> {
         self.lives.iter().find(|(known, _)| *known == life).map(|(_, window)| window)
-    }
-
-    fn find_visits(&self, header: &Header) -> Option<usize> {
-        self.visits.iter().position(|&(packet, _)| packet == (header.life, header.serial))
-    }
-
-    fn count_visit(&mut self, header: &Header) {
-        match self.find_visits(header) {
-            Some(at) => self.visits[at].1 += 1,
-            None => self.visits.push_front(((header.life, header.serial), 1)),
-        }
-        self.visits.truncate(FLAT_PACKETS_MAX);
     }
 
     fn retire_last(&mut self) {
@@ -76,7 +54,7 @@ impl Seen {
 
 /// A ring of words. Each knows which 64 serials it stands for, so nothing has to be cleared as the window moves.
 #[derive(Debug)]
-pub struct SerialWindow {
+struct SerialWindow {
     highest: u64,
     words: Vec<(u64, u64)>,
 }
@@ -86,12 +64,8 @@ impl SerialWindow {
         SerialWindow { highest: 0, words: vec![(0, 0); (WINDOW_SERIALS / 64 + 1) as usize] }
     }
 
-    pub fn highest(&self) -> u64 {
-        self.highest
-    }
-
     /// Bit `i` is set if serial `64 * number + i` was seen.
-    pub fn word(&self, number: u64) -> u64 {
+    fn word(&self, number: u64) -> u64 {
         let (stands_for, bits) = self.words[number as usize % self.words.len()];
         if stands_for == number { bits } else { 0 }
     }

@@ -1,10 +1,12 @@
 //! The guarantee layer's frames. They share the node's connections and its books, and nothing else.
 
+use std::time::Duration;
+
 use scree_base::{Instant, Life, Signed};
 
-use super::{Arrival, Slide};
+use super::{Arrival, Giver, Slide};
 use crate::Connection;
-use crate::account::{Custody, Discard};
+use crate::account::Custody;
 use crate::guarantee::Custodian;
 use crate::wire::{Answer, Beacon, Frame, Misbehavior, Packet, PacketId, ReportKey, VerifiedPacket};
 
@@ -49,8 +51,8 @@ impl Slide {
             return Ok(None);
         }
         let packet = packet.verify(&self.charter)?;
-        self.sign_for(now, (giver, giver_life), &packet, self.level(now, giver));
-        Ok(Some(Arrival::Packet { giver, packet }))
+        self.sign_for(now, (giver, giver_life), &packet, None);
+        Ok(Some(Arrival::Packet { giver: Giver { call: giver, patience: Duration::ZERO }, packet }))
     }
 
     pub(super) fn handle_timed_custody(
@@ -80,10 +82,7 @@ impl Slide {
     /// Drops the fast router's packets, also from the connections' queues. With no question left open, none of its
     /// timers can close a connection during the guarantee's turn.
     fn make_way(&mut self, now: Instant) {
-        for held in std::mem::take(&mut self.buffer) {
-            self.ledger.discard(held.packet.id(), Discard::Expired);
-        }
-        (self.flooder, self.watch) = Default::default();
+        self.forget_all();
         self.links.asking().into_iter().for_each(|peer| self.close(now, Connection::dialled(peer)));
     }
 }

@@ -1,16 +1,18 @@
 //! What crosses a link. Parsing happens here and nowhere else.
 
+mod course;
 mod frame;
-mod note;
 mod packet;
+mod report;
 mod timetable;
 
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-pub use frame::{Frame, Level, Refusal};
-pub use note::{LinkNews, Note, Outcome, Report, ReportKey, SealedReport};
-pub use packet::{Course, Exit, Header, Map, Packet, PacketId, VerifiedPacket};
+pub use course::{Corridor, Course, Exit, Flood};
+pub use frame::Frame;
+pub use packet::{Header, Packet, PacketId, Proof, VerifiedPacket};
+pub use report::{Hop, Outcome, Report, ReportKey};
 pub use timetable::{Answer, Beacon, Delivery, Mac, Stop, Timetable};
 
 /// What no neighbour that follows the protocol would send.
@@ -22,17 +24,17 @@ pub enum Misbehavior {
     ForgedPacket,
     #[error("a packet's body is not the one that was signed")]
     AlteredBody,
-    #[error("a packet came over a link that its map does not have")]
-    OffMap,
+    #[error("a packet came over a link that its course does not have")]
+    OffCourse,
     #[error("a beacon is not signed by an endpoint")]
     ForgedBeacon,
-    #[error("a delivery is not signed by the packet's far end")]
+    #[error("a delivery does not come from the packet's far end")]
     ForgedDelivery,
     #[error("a custody statement is not signed by the neighbour")]
     ForgedCustody,
     #[error("a custody statement does not cover the packets that it is for")]
     FalseCustody,
-    #[error("far more pings, pongs and refusals come than there are questions for")]
+    #[error("far more pings and pongs come than there are questions for")]
     Chatter,
     #[error("a packet or a ping comes from the end that was dialled, or an answer from the end that dialled")]
     WrongWay,
@@ -52,4 +54,8 @@ impl From<Micros> for Duration {
     fn from(span: Micros) -> Duration {
         Duration::from_micros(span.0.into())
     }
+}
+
+fn first_half(hash: blake3::Hash) -> [u8; 16] {
+    *hash.as_bytes().first_chunk().expect("a hash has 32 bytes")
 }

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use scree_base::{Charter, Life, NodeId, PublicKeys, SecretKey, Signable, Signed};
 
-use super::{Micros, Misbehavior, Timetable};
+use super::{Corridor, Course, Misbehavior, Timetable, first_half};
 use crate::limits::PACKET_WEIGHT_BYTES_MIN;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -24,53 +24,28 @@ pub struct Header {
     pub serial: u64,
     pub course: Course,
     pub body_hash: [u8; 32],
+    pub proof_hash: [u8; 16],
     /// For traffic statistics only.
     pub payload_bytes: u32,
 }
 
 impl Signable for Header {
-    const TAG: &'static str = "scree 1 packet";
+    const TAG: &'static str = "scree 2 packet";
 }
 
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub enum Course {
-    Shaped(Map),
-    /// Slide as published: every link is an exit and height is backlog alone.
-    Flat {
-        barred: Vec<NodeId>,
-    },
-    /// Each node passes it once to `reach` neighbours, excluded ones too.
-    Flood {
-        reach: u16,
-        /// In order: the only nodes that it is passed to, or none if it may go anywhere.
-        within: Vec<NodeId>,
-    },
-    /// The guarantee layer's.
-    Timed(Timetable),
-}
+/// A secret that the far end finds in the body, and shows on the way back. So no relay can feign a delivery.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Proof(pub [u8; 16]);
 
-/// The ground that the origin has shaped for one packet. To name a relay here is the signed order to use it.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct Map {
-    /// The far end, or a relay that is asked for its record.
-    pub goal: NodeId,
-    pub exits: Vec<Exit>,
-    /// Asks the first of each pair to keep an eye on its link to the second for a while, and to add that to its news.
-    pub watch: Vec<(NodeId, NodeId)>,
-    /// The round trip to expect of a link that the relay has not measured.
-    pub link_rtt: Micros,
-    /// How long the packet may wait at one relay before it is of no more use.
-    pub patience: Micros,
-    /// How many bytes of notes about this packet a relay passes back.
-    pub note_bytes: u32,
-}
+impl Proof {
+    /// Each copy of a body has its own.
+    pub fn derive(self, serial: u64) -> Proof {
+        Proof(first_half(blake3::hash(&scree_base::encode(&(self, serial)))))
+    }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Exit {
-    pub from: NodeId,
-    pub to: NodeId,
-    /// In time, like the rest of a height: how long the way on from here is, and how little it is trusted.
-    pub elevation: Micros,
+    pub fn hash(self) -> [u8; 16] {
+        first_half(blake3::hash(&self.0))
+    }
 }
 
 /// The first half of the header's hash.
@@ -78,13 +53,16 @@ pub struct Exit {
 pub struct PacketId(pub u128);
 
 impl Header {
+    pub fn corridor(&self) -> Option<&Corridor> {
+        if let Course::Corridor(corridor) = &self.course { Some(corridor) } else { None }
+    }
+
     pub fn timetable(&self) -> Option<&Timetable> {
         if let Course::Timed(timetable) = &self.course { Some(timetable) } else { None }
     }
 
     pub fn id(&self) -> PacketId {
-        let hash = blake3::hash(&scree_base::encode(self));
-        PacketId(u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes")))
+        PacketId(u128::from_le_bytes(first_half(blake3::hash(&scree_base::encode(self)))))
     }
 }
 

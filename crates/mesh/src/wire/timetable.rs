@@ -4,6 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use scree_base::{Life, NodeId, Signable, Signed};
 
+use super::report::is_same;
 use super::{PacketId, ReportKey};
 
 /// One path, with a time for each crossing there and back. To name a relay here is the signed order to use it.
@@ -78,14 +79,10 @@ impl ReportKey {
 
     /// Takes the outermost MAC off, and returns whether it was this relay's.
     pub fn unwrap(&self, packet: PacketId, chain: &mut Vec<Mac>) -> bool {
-        // Hashes compare in constant time.
-        let padded = |mac: Mac| blake3::Hash::from_bytes(std::array::from_fn(|index| mac[index % mac.len()]));
-        chain.pop().is_some_and(|mac| padded(mac) == padded(self.chain_mac(packet, chain)))
+        chain.pop().is_some_and(|mac| is_same(mac, self.chain_mac(packet, chain)))
     }
 
     fn chain_mac(&self, packet: PacketId, inner: &[Mac]) -> Mac {
-        let hash =
-            self.derive("scree 1 timeout").update(&packet.0.to_le_bytes()).update(inner.as_flattened()).finalize();
-        *hash.as_bytes().first_chunk().expect("a hash has 32 bytes")
+        self.mac("scree 1 timeout", packet, inner.as_flattened())
     }
 }

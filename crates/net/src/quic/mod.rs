@@ -19,7 +19,7 @@ use bytes::{Bytes, BytesMut};
 use quinn_proto::{Connection, ConnectionHandle, DatagramEvent, Endpoint, EndpointEvent, Event, Incoming, VarInt};
 use scree_base::NodeId;
 use scree_mesh::Transmit;
-use scree_mesh::limits::TIMED_BYTES_MIN;
+use scree_mesh::limits::LARGE_PACKET_BYTES;
 
 use self::handshake::Handshakes;
 pub use self::parity::{Arrival, GROUP_BYTES_MAX, HEADER_BYTES, Mender, Protector};
@@ -108,7 +108,7 @@ impl<D: Datagrams> Quic<D> {
 
     pub fn send(&mut self, peers: &mut Peers, connection: scree_mesh::Connection, transmit: Transmit) {
         let Some((Carrier::Quic, id)) = peers.socket(connection) else { return };
-        let large = transmit.body.len() >= TIMED_BYTES_MIN;
+        let large = transmit.body.len() >= LARGE_PACKET_BYTES;
         if large && self.unflushed.remove(&id) {
             self.transmit(id);
         }

@@ -8,7 +8,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use scree_base::{Authority, SecretKey, Topology};
 use scree_mesh::Input;
-use scree_mesh::limits::NOTE_FRAME_BYTES_MIN;
+use scree_mesh::limits::REPORT_FRAME_BYTES_MIN;
 
 use super::*;
 use crate::Batch;
@@ -66,7 +66,7 @@ fn mangle(datagrams: &mut Vec<Vec<u8>>, tape: &mut Vec<Vec<u8>>, rng: &mut StdRn
 #[test]
 fn a_backlog_of_frames_arrives_whole_and_over_several_turns() {
     let (mut pair, frames) = (Pair::connected(), 4 * FRAMES_PER_TURN_MAX);
-    (0..frames).for_each(|_| pair.send(vec![0; NOTE_FRAME_BYTES_MIN].into()));
+    (0..frames).for_each(|_| pair.send(vec![0; REPORT_FRAME_BYTES_MIN].into()));
     let mut arrived = 0;
     while arrived < frames {
         let turn = pair.turn(|_| {}).len();

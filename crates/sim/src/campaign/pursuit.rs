@@ -2,8 +2,7 @@
 
 use scree_base::NodeId;
 use scree_faults::{Attack, Fault, Layout, Load, Recipe};
-use scree_mesh::Survey;
-use scree_mesh::port::Standing;
+use scree_mesh::{Standing, Survey};
 
 use crate::{Figures, Options, Ports, Simulation};
 

@@ -169,7 +169,8 @@ impl<E: Ends> Simulation<E> {
     }
 
     pub fn costs(&self) -> Costs {
-        let packets = self.survey().map_or(0, |survey| survey.traffic.on_lanes + survey.traffic.scouts);
+        let packets =
+            self.survey().map_or(0, |survey| survey.traffic.data + survey.traffic.probes + survey.traffic.trials);
         Costs::new(self.seconds(), self.sender_time, packets, self.nodes().map(|node| self.traffic(node)).collect())
     }
 

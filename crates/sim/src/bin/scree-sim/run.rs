@@ -31,7 +31,7 @@ pub struct Run {
     /// Has all nodes share this many cores, as in the lab
     #[arg(long)]
     cores: Option<NonZeroUsize>,
-    /// The ports' settings as JSON, such as '{"ground":"flat"}'
+    /// The ports' settings as JSON, such as '{"fast_router":false}'
     #[arg(long)]
     settings: Option<String>,
     /// What every corrupt relay does, in place of the workload's kinds, as JSON such as '{"kind":"stair+ration"}'
@@ -62,6 +62,8 @@ struct Report {
     decisions: Decisions,
     #[serde(flatten)]
     costs: Costs,
+    /// The sender's, if it runs.
+    packets: Option<scree_mesh::Traffic>,
     /// The median and the largest among the honest, at the end.
     relay_heap_kib: [u64; 2],
 }
@@ -93,7 +95,8 @@ impl Run {
         let figures = simulation.run(self.drain_s);
         let held = figures.violations.is_empty() && figures.messages_unsaved == 0;
         let (decisions, costs) = (simulation.decisions().clone(), simulation.costs());
-        let report = Report { figures, decisions, costs, relay_heap_kib: weigh_relays(simulation) };
+        let packets = simulation.survey().map(|survey| survey.traffic);
+        let report = Report { figures, decisions, costs, packets, relay_heap_kib: weigh_relays(simulation) };
         println!("{}", serde_json::to_string_pretty(&report)?);
         Ok(held)
     }

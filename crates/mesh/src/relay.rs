@@ -1,0 +1,70 @@
+//! A relay: takes packets, lets them slide, and shows its books when it is asked.
+
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
+use scree_base::{Charter, Instant, Life, SecretKey, Verified};
+
+use crate::slide::{Arrival, Slide};
+use crate::wire::{Outcome, PacketId};
+use crate::{Input, Machine, Output};
+
+/// It keeps nothing on disk: each start is a new life with empty books.
+pub struct Relay {
+    slide: Slide,
+    /// The newest request for a record, until it is answered.
+    audit: Option<PacketId>,
+}
+
+impl Relay {
+    /// `seed` must be fresh at every start, or two lives could be taken for one.
+    pub fn new(charter: Verified<Charter>, key: SecretKey, seed: [u8; 32]) -> Relay {
+        Relay { slide: Slide::new(charter, key, Life::draw(&mut ChaCha20Rng::from_seed(seed))), audit: None }
+    }
+
+    /// `charter` must be of the same node and root, and accept `key`.
+    pub fn reload(&mut self, now: Instant, charter: Verified<Charter>, key: SecretKey) {
+        self.slide.reload(now, charter, key);
+    }
+
+    pub fn slide_mut(&mut self) -> &mut Slide {
+        &mut self.slide
+    }
+
+    pub fn handle_arrival(&mut self, now: Instant, arrival: Arrival) {
+        let Arrival::Packet { giver, packet } = arrival else { return };
+        if packet.timetable().is_some() {
+            let key = self.slide.report_key(packet.signer()).clone();
+            return self.slide.forward(now, &packet, Some(giver.call), Some(key));
+        }
+        if packet.corridor().is_some_and(|corridor| corridor.goal == self.slide.charter.node) {
+            self.audit = Some(packet.id());
+        }
+        self.slide.hold(now, packet, Some(giver));
+    }
+}
+
+impl Machine for Relay {
+    fn handle_input(&mut self, now: Instant, input: Input) {
+        if let Some(arrival) = self.slide.handle_input(now, input) {
+            self.handle_arrival(now, arrival);
+        }
+    }
+
+    fn handle_timeout(&mut self, now: Instant) {
+        self.slide.handle_timeout(now);
+    }
+
+    fn poll_output(&mut self, now: Instant) -> Option<Output> {
+        if let Some(request) = self.audit
+            && let Some(record) = self.slide.sign_record()
+        {
+            self.slide.report(now, request, Outcome::Record(Box::new(record)));
+            self.audit = None;
+        }
+        self.slide.poll_output(now)
+    }
+
+    fn poll_timeout(&self) -> Option<Instant> {
+        self.slide.poll_timeout()
+    }
+}

@@ -1,0 +1,215 @@
+//! What the stream has lately done, and the rates that follow for each kind of packet.
+
+use std::collections::VecDeque;
+
+use super::tuning::*;
+use crate::limits::PACKET_DATA_BYTES_MAX;
+
+pub const PACKET_MAX: f64 = PACKET_DATA_BYTES_MAX as f64;
+
+#[derive(Debug, Default)]
+pub struct Budget {
+    /// What is acknowledged of all packets, and of data alone.
+    pub all: Meter,
+    pub data: Meter,
+    /// The stream's length at each time that it grew, back to the oldest byte that is unacknowledged.
+    growth: VecDeque<(u64, f64)>,
+    length: u64,
+    /// How long that byte has waited.
+    pub age: f64,
+    /// The rate that is offered just now, and that is wanted, which does not fall while data waits.
+    offer: f64,
+    demand: f64,
+    /// The rate that the mesh is expected to take: what it has taken, or the demand while little waits.
+    rate: f64,
+    /// The limit of the narrower endpoint's line.
+    pub line_rate: f64,
+    /// Of first copies: the round trip of an empty packet, which is 0 until the first is acknowledged, and the links.
+    base: f64,
+    hops: f64,
+    /// Of the usual packet of data: its bytes, and its frames with all copies.
+    pub size: f64,
+    cost: f64,
+    /// The share of data packets that is lost: lately, and over a longer time.
+    pub loss: f64,
+    pub miss: f64,
+    /// In bytes: for data, for the line, for the line as far as it has room to spare, for probes and for the search.
+    pub data_bytes: Bucket,
+    pub line_bytes: Bucket,
+    pub spare_bytes: Bucket,
+    pub probe_bytes: Bucket,
+    pub search_bytes: Bucket,
+    /// In frames: for all packets but floods, for data and for probes.
+    pub frames: Bucket,
+    pub data_frames: Bucket,
+    pub probe_frames: Bucket,
+}
+
+/// A token bucket that may be overdrawn.
+#[derive(Debug, Default)]
+pub struct Bucket(pub f64);
+
+/// A rate: just now, and at best of late.
+#[derive(Debug, Default)]
+pub struct Meter {
+    pub rate: f64,
+    pub peak: f64,
+}
+
+impl Budget {
+    pub fn new() -> Budget {
+        Budget { hops: 1.0, size: PACKET_MIN, cost: 1.0, line_rate: RATE_MAX, ..Budget::default() }
+    }
+
+    /// Whether anything has been acknowledged yet.
+    pub fn is_measured(&self) -> bool {
+        self.base > 0.0
+    }
+
+    /// Of the stream, at the last refill.
+    pub fn length(&self) -> u64 {
+        self.length
+    }
+
+    pub fn rtt(&self) -> f64 {
+        if self.is_measured() { self.base + self.overhead() } else { FIRST_RTT }
+    }
+
+    /// What an RTT takes beyond the links' empty round trips.
+    pub fn overhead(&self) -> f64 {
+        RTT_FLOOR + self.hops * self.wire(self.size) / 2.0
+    }
+
+    /// The time that a link may need to put these bytes on the wire.
+    pub fn wire(&self, bytes: f64) -> f64 {
+        bytes / self.all.peak.max(self.offer / 2.0).max(RATE_MIN)
+    }
+
+    /// The time between packets. Each relay waits for a whole packet, so long and fast paths need short ones.
+    pub fn spacing(&self) -> f64 {
+        (self.base / self.hops / 2.0).clamp(self.cost / DATA_FRAMES_MAX, self.cost / DATA_FRAMES) / self.merit()
+    }
+
+    /// How long so many bytes wait for more. Too few to be worth a header wait longer.
+    pub fn pause(&self, bytes: f64) -> f64 {
+        if bytes < PACKET_MIN / 2.0 { self.spacing().max(self.base / 8.0) } else { self.spacing() }
+    }
+
+    pub fn tick(&self) -> f64 {
+        (self.spacing() / 2.0).clamp(0.5, 1.0)
+    }
+
+    pub fn pace(&self) -> f64 {
+        (PACE_GAIN * self.rate).min(self.line_rate)
+    }
+
+    /// The most data in a packet: a little more than the first copies of one spacing.
+    pub fn packet_bytes(&self) -> f64 {
+        (PACE_GAIN * self.rate * self.spacing() / 2.0 * (self.hops / self.cost).min(1.0)).clamp(PACKET_MIN, PACKET_MAX)
+    }
+
+    /// The same on a path that is on trial.
+    pub fn trial_bytes(&self) -> f64 {
+        (self.all.peak * self.hops / DATA_FRAMES).clamp(PACKET_MIN, PACKET_MAX)
+    }
+
+    /// While much data is lost, the gang may be serving what is small. Probes then grow, if the stream is large enough.
+    pub fn probe_size(&self) -> f64 {
+        let size = SIDE_SHARE * self.demand * self.hops / PROBE_FRAMES;
+        let is_large = self.loss > LOSS_BEARABLE && size > PACKET_MIN && self.spare_bytes.is_open();
+        if is_large { size.min(PACKET_MAX) } else { 1.0 }
+    }
+
+    /// The bytes of data that may be counted on.
+    pub fn window(&self) -> f64 {
+        WINDOW_GAIN * (self.rate * (self.rtt() + 2.0 * self.wire(self.size)) + PACKET_MIN)
+    }
+
+    /// The stream has this `length`, and is acknowledged `through` to there.
+    pub fn refill(&mut self, now: f64, elapsed: f64, (through, length): (u64, u64)) {
+        let (rtt, offered) = (self.rtt(), (length - std::mem::replace(&mut self.length, length)) as f64);
+        self.growth.extend((offered > 0.0).then_some((length, now)));
+        while self.growth.pop_front_if(|oldest| oldest.0 <= through).is_some() {}
+        self.age = self.growth.front().map_or(0.0, |oldest| now - oldest.1);
+
+        self.all.fade(elapsed, rtt);
+        self.data.fade(elapsed, rtt);
+        let span = (rtt / 2.0).max(2.0 * RTT_FLOOR);
+        self.offer = self.offer * (-elapsed / span).exp() + offered / span;
+        let behind = self.age / (RECENT_RTTS * rtt);
+        self.demand = self.offer.max(if behind > 1.0 { self.demand } else { 0.0 });
+        let hope = self.demand * (1.0 / (1.0 + behind * behind)).max(HOPE_MIN);
+        self.rate = self.data.peak.max(hope).max(RATE_MIN);
+        self.fill_buckets(elapsed, rtt);
+    }
+
+    /// What every packet pays.
+    pub fn spend(&mut self, bytes: f64, frames: usize) {
+        self.line_bytes.0 -= bytes;
+        self.spare_bytes.0 -= bytes;
+        self.frames.0 -= frames as f64;
+    }
+
+    /// Data has left: so many bytes in each copy, in so many frames.
+    pub fn handle_data(&mut self, bytes: f64, copies: usize, frames: usize) {
+        self.data_bytes.0 -= bytes * copies as f64;
+        self.data_frames.0 -= frames as f64;
+        self.size += (bytes - self.size) / MEAN_PACKETS;
+        self.cost += (frames as f64 - self.cost) / MEAN_PACKETS;
+    }
+
+    /// A first copy has come back over so many links, whose empty round trips add up to `base`.
+    pub fn handle_path(&mut self, base: f64, hops: usize) {
+        let share = if self.is_measured() { 1.0 / MEAN_PACKETS } else { 1.0 };
+        self.base += share * (base - self.base);
+        self.hops += share * (hops as f64 - self.hops);
+    }
+
+    /// Where packets of data are further apart, each counts for more.
+    pub fn handle_fate(&mut self, is_lost: bool) {
+        let weight = (self.size / self.data.peak.max(1.0)).clamp(1.0, IDLE_INTERVAL / 4.0);
+        self.loss += (f64::from(is_lost) - self.loss) * weight / LOSS_MEMORY;
+        self.miss += (f64::from(is_lost) - self.miss) * weight / SHORT_MEMORY;
+    }
+
+    fn fill_buckets(&mut self, elapsed: f64, rtt: f64) {
+        let (pace, tick) = (self.pace(), self.tick());
+        let burst = 2.0 * self.spacing().max(tick);
+        self.data_bytes.fill(pace, elapsed, burst, SHORT_MEMORY);
+        self.line_bytes.fill(self.line_rate, elapsed, burst, rtt / 2.0);
+        self.spare_bytes.fill(SPARE_SHARE * self.line_rate, elapsed, burst, rtt / 2.0);
+        let more = 1.0 + self.loss * FRAMES_MAX / PROBE_FRAMES / 2.0;
+        let probed = if self.probe_size() > 1.0 { more * self.demand } else { self.rate };
+        self.probe_bytes.fill((SIDE_SHARE * probed).max(RATE_MIN / 6.0), elapsed, tick, SHORT_MEMORY);
+        let unmet = 1.0 - self.all.rate / (SEARCH_YIELD * self.demand.max(RATE_MIN));
+        let search = (unmet * self.demand.max(SEARCH_RATE)).min(self.line_rate / 2.0);
+        self.search_bytes.fill(search.max(2.0 * SIDE_SHARE * self.all.peak).max(RATE_MIN), elapsed, tick, SHORT_MEMORY);
+
+        self.frames.fill(FRAMES_MAX, elapsed, 2.0 * tick, rtt);
+        self.data_frames.fill(DATA_FRAMES_MAX * self.merit(), elapsed, RECENT_RTTS * rtt, rtt);
+        self.probe_frames.fill(more * PROBE_FRAMES, elapsed, tick, SHORT_MEMORY);
+    }
+
+    /// Data that is mostly lost leaves its frames to the search.
+    fn merit(&self) -> f64 {
+        (1.0 - self.loss * self.loss).max(0.25)
+    }
+}
+
+impl Bucket {
+    pub fn is_open(&self) -> bool {
+        self.0 > 0.0
+    }
+
+    /// Keeps no more than `burst` of the rate, and owes no more than `debt`.
+    fn fill(&mut self, rate: f64, elapsed: f64, burst: f64, debt: f64) {
+        self.0 = (self.0 + rate * elapsed).clamp(-rate * debt, rate * burst);
+    }
+}
+
+impl Meter {
+    fn fade(&mut self, elapsed: f64, rtt: f64) {
+        self.rate *= (-elapsed / rtt).exp();
+        self.peak = self.rate.max(self.peak * (-elapsed / SHORT_MEMORY).exp());
+    }
+}

@@ -1,0 +1,160 @@
+//! How long each link takes, and its window: how many bytes may be under way on paths that cross it.
+
+use super::graph::{Edge, Renumbering};
+use super::tuning::*;
+
+#[derive(Debug, Default)]
+pub struct Delays {
+    /// By edge.
+    links: Vec<Link>,
+    now: f64,
+    /// Of the whole stream: its RTT, and the rate that is acknowledged.
+    rtt: f64,
+    rate: f64,
+    /// How far acknowledgements stray from their time, in RTTs.
+    pub deviation: f64,
+    /// The round trip of the usual link, and how many links that is the mean of.
+    usual: Option<f64>,
+    measured: f64,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Link {
+    /// The shortest and the smoothed round trip, which are 0 until it is measured, and whether a delivery did that.
+    base: f64,
+    smoothed: f64,
+    is_proven: bool,
+    /// The round trip that it is given since it missed a deadline.
+    claimed: f64,
+    flying_bytes: f64,
+    /// `None` until it has been full.
+    window_bytes: Option<f64>,
+    /// The rate that crossed it just before this time.
+    rate: (f64, f64),
+    /// Since when all packets have met a queue, when it was last full, and when data last came back over it.
+    queued_at: Option<f64>,
+    full_at: f64,
+    served_at: f64,
+}
+
+/// What a packet met on one link.
+pub struct Crossing {
+    pub bytes: f64,
+    pub queue: f64,
+    /// The queue of a full link.
+    pub tolerance: f64,
+    /// The round trip of the packet's path without queues, and as it really was.
+    pub rtt: f64,
+    pub total: f64,
+}
+
+impl Delays {
+    pub fn renumber(&mut self, earlier: &Renumbering) {
+        earlier.take_edges(&mut self.links);
+    }
+
+    pub fn advance(&mut self, now: f64, rtt: f64, rate: f64) {
+        (self.now, self.rtt, self.rate) = (now, rtt, rate);
+    }
+
+    pub fn base(&self, edge: Edge) -> f64 {
+        if self.links[edge].base > 0.0 { self.links[edge].base } else { self.usual() }
+    }
+
+    pub fn time(&self, edge: Edge) -> f64 {
+        if self.links[edge].base > 0.0 { self.links[edge].smoothed } else { self.usual() }
+    }
+
+    pub fn path_time(&self, path: &[Edge]) -> f64 {
+        path.iter().map(|&edge| self.time(edge)).sum()
+    }
+
+    /// The round trip after which a link has failed. An unknown one may have to be dialled first.
+    pub fn allowance(&self, edge: Edge) -> f64 {
+        let link = &self.links[edge];
+        let time = if link.base > 0.0 { link.smoothed } else { f64::from(DIAL_RTTS) * self.usual() };
+        ALLOWANCE * time.max(link.claimed) + self.usual() / 4.0 + (self.deviation * self.rtt).min(self.time(edge))
+    }
+
+    pub fn flying_bytes(&self, edge: Edge) -> f64 {
+        self.links[edge].flying_bytes
+    }
+
+    /// The share of a link's window that is taken. A width that has not been seen for long is forgotten.
+    pub fn fill(&self, edge: Edge) -> f64 {
+        let Link { flying_bytes, window_bytes, full_at, .. } = self.links[edge];
+        window_bytes.map_or(0.0, |window| flying_bytes / window / (1.0 + ((self.now - full_at) / LONG_MEMORY).powi(2)))
+    }
+
+    /// Whether a link carries much of all that gets through.
+    pub fn is_main(&self, edge: Edge) -> bool {
+        let (rate, at) = self.links[edge].rate;
+        rate * ((at - self.now) / self.rtt).exp() > self.rate / 4.0
+    }
+
+    /// Whether a link is full of packets that get through, so that nothing is to be found by way of it.
+    pub fn is_taken(&self, edge: Edge) -> bool {
+        let (link, since) = (&self.links[edge], self.now - 2.0 * RECENT_RTTS * self.rtt);
+        let is_full = || self.fill(edge) > SPARE_FILL || link.full_at > since && self.is_main(edge);
+        link.window_bytes.is_some() && link.served_at > since && is_full()
+    }
+
+    pub fn add_flying(&mut self, path: &[Edge], bytes: f64) {
+        path.iter().for_each(|&edge| self.links[edge].flying_bytes = (self.links[edge].flying_bytes + bytes).max(0.0));
+    }
+
+    pub fn handle_served(&mut self, path: &[Edge]) {
+        path.iter().for_each(|&edge| self.links[edge].served_at = self.now);
+    }
+
+    /// An acknowledgement strayed from its time by so many RTTs.
+    pub fn handle_surprise(&mut self, rtts: f64) {
+        self.deviation += (rtts.min(QUEUE_RTTS) - self.deviation) / MEAN_PACKETS;
+    }
+
+    /// A link's round trip was this. Failures are easily forged, so they measure only what no delivery has.
+    pub fn handle_time(&mut self, edge: Edge, time: f64, is_delivery: bool) {
+        let (usual, link) = (self.usual(), &mut self.links[edge]);
+        if link.is_proven && !is_delivery {
+            return;
+        }
+        let counted = if link.base > 0.0 { link.base.min(LINK_RTT_MAX) } else { usual };
+        self.measured += f64::from(link.base == 0.0);
+        if link.base == 0.0 || is_delivery && !link.is_proven {
+            (link.base, link.smoothed, link.is_proven) = (time, time, is_delivery);
+        }
+        // With nothing else on the link there is no queue, so a base that is too low can mend.
+        let rise = if link.flying_bytes < PACKET_MIN / 2.0 { 2.0 * link.base.max(usual) / MEAN_PACKETS } else { 0.0 };
+        link.base = time.min(link.base + rise);
+        link.smoothed += SMOOTHING * (time.min(link.base + RECENT_RTTS * self.rtt) - link.smoothed);
+        link.claimed /= if is_delivery { 2.0 } else { 1.0 };
+        self.usual = Some(usual + (link.base.min(LINK_RTT_MAX) - counted) / self.measured);
+    }
+
+    /// A link may have failed only by being slow. It gets the time that its giver claims, or twice its last.
+    pub fn handle_claim(&mut self, edge: Edge, time: f64) {
+        let (usual, link) = (self.usual(), &mut self.links[edge]);
+        let doubled = (2.0 * link.claimed.max(link.smoothed).max(RTT_FLOOR)).min(8.0 * (link.smoothed + usual));
+        link.claimed = time.max(doubled).min(LINK_RTT_MAX);
+    }
+
+    /// A link with a lasting queue has shown its width. One without may be given more than it carries.
+    /// The repair of a lost TCP segment looks like a queue too, but only for a moment.
+    pub fn handle_crossing(&mut self, edge: Edge, Crossing { bytes, queue, tolerance, rtt, total }: Crossing) {
+        let (link, span) = (&mut self.links[edge], tolerance / 2.0);
+        let rate = link.rate.0 * ((link.rate.1 - self.now) / span).exp() + bytes / span;
+        link.rate = (rate, self.now);
+        if queue < span {
+            let fitted = (rate * (total + tolerance)).max(PACKET_MIN) * 4.0 / 3.0;
+            (link.queued_at, link.window_bytes) = (None, link.window_bytes.map(|window| window.max(fitted)));
+        } else if self.now > *link.queued_at.get_or_insert(self.now) + span / 2.0 && link.flying_bytes > PACKET_MIN {
+            let fits = (rate * (rtt + tolerance)).max(PACKET_MIN);
+            let window = link.window_bytes.unwrap_or(f64::INFINITY).min(2.0 * fits);
+            (link.window_bytes, link.full_at) = (Some(window + (fits - window) * bytes / (rate * span)), self.now);
+        }
+    }
+
+    fn usual(&self) -> f64 {
+        self.usual.unwrap_or(FIRST_RTT / 4.0)
+    }
+}

@@ -1,0 +1,297 @@
+//! What leaves next: data and its copies, a probe, a trial or a flood.
+
+use std::sync::Arc;
+
+use scree_base::NodeId;
+
+use super::flights::{Fate, Flight, Pieces, Purpose};
+use super::floods::Need;
+use super::graph::{Edge, ORIGIN};
+use super::planner::Outline;
+use super::tuning::*;
+use super::{Plan, Router};
+use crate::limits::CORRIDOR_EXITS_MAX;
+use crate::outbox::{Outbox, length};
+use crate::trace::{self, Decision};
+use crate::wire::{Corridor, Course};
+
+/// What a packet carries.
+enum Cargo {
+    /// Pieces that no other packet is counted on for.
+    Claimed(Pieces),
+    /// Up to so many of the oldest bytes, which are on their way already.
+    Repeated(f64),
+}
+
+impl Router {
+    /// Plans a request for the relay's record, by a path that keeps away from `tried`. Returns the relays on that path.
+    pub fn plan_audit(
+        &mut self,
+        relay: NodeId,
+        tried: &[NodeId],
+        serial: u64,
+        outbox: &Outbox,
+    ) -> Option<(Plan, Vec<NodeId>)> {
+        let (map, graph) = (&self.map, &self.map.graph);
+        let detour = |edge: Edge| f64::from(tried.contains(&graph.names[graph.head[edge]])) * FULL_PRICE * map.rtt;
+        let path = graph.tree(ORIGIN, None, |edge| map.price(edge) + detour(edge)).path_to(graph, graph.vertex(relay)?);
+        let relays = graph.relays(path.split_last()?.1);
+        self.next_serial = serial;
+        self.send(Purpose::Audit, &[path], Cargo::Repeated(0.0), outbox);
+        self.plans.pop().zip(Some(relays))
+    }
+
+    pub(super) fn dispatch(&mut self, outbox: &mut Outbox) {
+        let now = self.map.now;
+        let elapsed = now - std::mem::replace(&mut self.polled_at, now);
+        self.budget.line_rate =
+            if has("lines") { self.line.state.rate.min(self.far_line.1.rate).into() } else { RATE_MAX };
+        // After a lull, or a pause of this node, no acknowledgement has been owed for long.
+        if self.budget.age == 0.0 && outbox.through() < outbox.end() || elapsed > 2.0 * IDLE_INTERVAL {
+            self.moved_at = self.moved_at.max(now.min(self.moved_at + elapsed.max(2.0 * IDLE_INTERVAL)));
+        }
+        self.budget.refill(now, elapsed, (outbox.through(), outbox.end()));
+        self.forget_old_flights(outbox);
+        while let Some(serial) = self.flights.poll_due(now) {
+            self.handle_timer(serial, outbox);
+        }
+        let is_troubled = self.is_behind() || self.budget.loss > LOSS_BEARABLE / 4.0;
+        if self.topology.is_large() && now - self.drawn_at > if is_troubled { REDRAW_INTERVAL } else { LONG_MEMORY } {
+            self.redraw();
+        }
+
+        let is_idle = self.wait() == 0.0 && !self.has_news;
+        self.wake_at = now + if is_idle { IDLE_INTERVAL / 2.0 } else { self.budget.tick() };
+        self.send_data(outbox);
+        self.send_probe(outbox);
+        self.send_flood(outbox);
+        if self.is_behind() && has("search") {
+            self.feed_candidates(outbox);
+            self.send_trials(outbox);
+        } else {
+            self.search.rest();
+        }
+    }
+
+    fn forget_old_flights(&mut self, outbox: &mut Outbox) {
+        let memory = FLIGHT_MEMORY + RECENT_RTTS * self.map.rtt;
+        let is_old =
+            |flight: &Flight| self.map.now - flight.sent_at > memory * if flight.fate.is_some() { 1.0 } else { 4.0 };
+        let old: Vec<_> =
+            self.flights.by_serial.iter().take_while(|(_, it)| is_old(it)).map(|(&serial, _)| serial).collect();
+        for serial in old {
+            self.settle(serial, Fate::Lost, None, outbox);
+            self.flights.by_serial.remove(&serial);
+        }
+    }
+
+    /// Sends the oldest waiting data by the cheapest path, unless that is full.
+    fn send_data(&mut self, outbox: &mut Outbox) {
+        let (now, window, most) = (self.map.now, self.budget.window(), self.budget.packet_bytes() as usize);
+        let is_open = |it: &Router| {
+            let buckets = [&it.budget.data_bytes, &it.budget.line_bytes, &it.budget.data_frames];
+            it.flying_bytes < window && buckets.iter().all(|bucket| bucket.is_open())
+        };
+        while is_open(self) {
+            let (first, waiting) = (outbox.next_unsent(1), outbox.unsent_bytes(4 * most));
+            let pause = match first {
+                None if !self.has_news => IDLE_INTERVAL,
+                _ if waiting < most => self.budget.pause(waiting as f64),
+                _ => 0.0,
+            };
+            if now < self.sent_at + pause {
+                return self.wake_at = self.wake_at.min(self.sent_at + pause);
+            }
+            self.sent_at = now;
+            let path = self.planner.path(&self.map, &[]);
+            self.is_cut_off = path.is_none();
+            let Some(path) = path.filter(|path| path.iter().all(|&edge| self.map.delays.fill(edge) < 1.0)) else {
+                return self.budget.data_bytes.0 = -self.budget.pace() * self.budget.spacing() / 2.0;
+            };
+            let is_resend = first.as_ref().is_some_and(|first| outbox.is_resend(first));
+            // In a backlog only the oldest data is worth a copy.
+            let is_backlog =
+                waiting == 4 * most && first.is_some_and(|it| it.start >= outbox.through() + waiting as u64);
+            let target = match () {
+                _ if is_backlog || !has("copies") => 1.0,
+                _ if is_resend => RESEND_MISS_TARGET,
+                _ => knob("miss", MISS_TARGET),
+            };
+            let paths = self.add_copies(path, waiting.min(most) as f64, target);
+            let bytes = self.send(Purpose::Data, &paths, Cargo::Claimed(outbox.take_unsent(most, 0)), outbox);
+            self.budget.handle_data(bytes, paths.len(), paths.iter().map(Vec::len).sum());
+            self.paths = paths.iter().map(|path| self.map.graph.relays(path)).collect();
+            (self.has_news, self.traffic.resends) = (false, self.traffic.resends + u64::from(is_resend));
+        }
+    }
+
+    /// Adds paths that keep apart and have room to spare, until the chance that all are lost is below `target`.
+    fn add_copies(&mut self, first: Vec<Edge>, bytes: f64, target: f64) -> Vec<Vec<Edge>> {
+        let (mut chance, mut paths) = (self.chance_of_loss(&first), vec![first]);
+        while chance > target
+            && paths.len() < COPIES_MAX
+            && self.budget.spare_bytes.0 > bytes * (paths.len() - 1) as f64
+        {
+            let used = paths.concat();
+            let path = self.planner.path(&self.map, &used);
+            let Some(path) = path.filter(|path| path.iter().any(|edge| !used.contains(edge))) else { break };
+            chance *= self.chance_of_loss(&path);
+            paths.push(path);
+        }
+        paths
+    }
+
+    /// The share of all copies that are lost, scaled by how risky the path looks.
+    fn chance_of_loss(&mut self, path: &[Edge]) -> f64 {
+        let risk: f64 = path.iter().map(|&edge| self.map.reputation.risk(edge) + 2.0 * CHANCE_MIN).sum();
+        self.risk += (risk - self.risk) / LOSS_MEMORY;
+        (self.budget.miss * risk / self.risk).min(0.5)
+    }
+
+    fn send_probe(&mut self, outbox: &Outbox) {
+        let is_due = self.budget.probe_frames.is_open() && self.budget.probe_bytes.is_open() && has("probes");
+        let Some(path) = is_due.then(|| self.probes.path(&self.map)).flatten() else { return };
+        self.budget.probe_frames.0 -= path.len() as f64;
+        // Large probes carry no new data, so they must not take a link's window from packets that do.
+        let (size, delays) = (self.budget.probe_size(), &self.map.delays);
+        if size <= 1.0 || path.iter().all(|&edge| delays.fill(edge) <= SPARE_FILL && !delays.is_taken(edge)) {
+            self.budget.probe_bytes.0 -= self.send(Purpose::Probe, &[path], Cargo::Repeated(size), outbox);
+        }
+    }
+
+    fn send_flood(&mut self, outbox: &Outbox) {
+        let is_cut_off = self.is_cut_off && self.budget.is_measured();
+        let silence = self.silence().max(if is_cut_off { (STALLED_RTTS + 0.1) * self.map.rtt } else { 0.0 });
+        let (age, line_rate, frames) = (self.budget.age, self.budget.line_rate, self.topology.flood_frames);
+        if let Some(flood) = self.floods.poll(&self.map, Need { silence, age, line_rate, frames }, &mut self.rng) {
+            self.launch(Purpose::Flood, (&[], None), (Vec::new(), None), true);
+            self.plans.push(Plan { pieces: outbox.oldest(0), courses: vec![Course::Flood(flood)] });
+        }
+    }
+
+    /// A candidate pays with what it has earned while the line has room, and else from the search's share.
+    fn feed_candidates(&mut self, outbox: &mut Outbox) {
+        let (size, peak) = (self.budget.trial_bytes(), self.budget.all.peak);
+        while self.budget.frames.is_open()
+            && let Some(candidate) = self.search.candidate(&self.map, size)
+        {
+            let is_earned = candidate.credit_bytes >= PACKET_MIN && self.budget.spare_bytes.is_open();
+            if !is_earned && !self.budget.search_bytes.is_open() || outbox.next_unsent(1).is_none() {
+                return;
+            }
+            let lead = if candidate.delivered_bytes < peak * self.map.rtt / 4.0 { self.lead() } else { 0 };
+            let pieces = outbox.take_unsent(candidate.credit_bytes.clamp(PACKET_MIN, size) as usize, lead);
+            let bytes = self.send(Purpose::Trial, &[candidate.path], Cargo::Claimed(pieces), outbox);
+            self.budget.search_bytes.0 -= if is_earned { 0.0 } else { bytes };
+        }
+    }
+
+    fn send_trials(&mut self, outbox: &mut Outbox) {
+        while self.budget.frames.is_open() && self.budget.search_bytes.is_open() && self.search.has_room() {
+            let Some((path, is_large)) = self.search.draw(&self.map, &mut self.rng) else {
+                return self.budget.frames.0 -= FRAMES_MAX / 2.0;
+            };
+            let pieces = if is_large { outbox.take_unsent(PACKET_MIN as usize, self.lead()) } else { Vec::new() };
+            let cargo = if pieces.is_empty() { Cargo::Repeated(1.0) } else { Cargo::Claimed(pieces) };
+            self.budget.search_bytes.0 -= self.send(Purpose::Trial, &[path], cargo, outbox);
+        }
+    }
+
+    /// How far ahead of the oldest waiting data a doubtful path takes its own, so that its loss holds nothing up.
+    fn lead(&self) -> u64 {
+        (RECENT_RTTS * self.budget.all.peak * self.map.rtt) as u64
+    }
+
+    /// Sends a copy on each path, and returns the size of one.
+    fn send(&mut self, purpose: Purpose, paths: &[Vec<Edge>], cargo: Cargo, outbox: &Outbox) -> f64 {
+        let (pieces, claim) = match cargo {
+            Cargo::Claimed(pieces) => (pieces, Some(Arc::new(()))),
+            Cargo::Repeated(bytes) => (outbox.oldest(bytes as usize), None),
+        };
+        let data_bytes = pieces.iter().map(length).sum::<usize>() as f64;
+        let slides = purpose == Purpose::Data && has("detours");
+        let detour_bytes = if slides { DETOUR_BYTES + DETOUR_SHARE * data_bytes } else { 0.0 };
+        let (wire, mut bytes, mut courses) = (self.budget.wire(data_bytes + HEADER_BYTES), HEADER_BYTES, Vec::new());
+        for (copy, path) in paths.iter().enumerate() {
+            let others = [&paths[..copy], &paths[copy + 1..]].concat().concat();
+            let path = &path[..path.len().min(CORRIDOR_EXITS_MAX)];
+            let rtt = path.iter().map(|&edge| self.map.delays.base(edge)).sum::<f64>() + self.budget.overhead();
+            let corridor = self.planner.corridor(&self.map, Outline { path, others: &others, rtt, wire, detour_bytes });
+            courses.push(Course::Corridor(corridor.clone()));
+            bytes = self.launch(purpose, (path, Some(corridor)), (pieces.clone(), claim.clone()), copy == 0);
+        }
+        self.plans.push(Plan { pieces, courses });
+        bytes
+    }
+
+    /// Starts to follow one packet, and returns its size.
+    fn launch(
+        &mut self,
+        purpose: Purpose,
+        (path, corridor): (&[Edge], Option<Corridor>),
+        (pieces, claim): (Pieces, Option<Arc<()>>),
+        is_first_copy: bool,
+    ) -> f64 {
+        let (serial, data_bytes) = (self.next_serial, pieces.iter().map(length).sum::<usize>());
+        let bytes =
+            HEADER_BYTES + data_bytes as f64 + EXIT_BYTES * corridor.as_ref().map_or(0, |it| it.exits.len()) as f64;
+        self.next_serial += 1;
+        self.traffic.count(purpose);
+        self.map.delays.add_flying(path, bytes);
+        self.budget.spend(bytes, path.len());
+        match purpose {
+            Purpose::Data => self.flying_bytes += bytes,
+            Purpose::Trial => self.search.handle_sent(path, bytes),
+            _ => {}
+        }
+        let flight = Flight {
+            purpose,
+            is_first_copy,
+            bytes,
+            claim,
+            path: path.to_vec(),
+            sent_at: self.map.now,
+            rtt: corridor.as_ref().map_or(self.map.rtt, |corridor| super::ms(corridor.rtt)),
+            expected: self.map.delays.path_time(path),
+            corridor,
+            pieces,
+            stalled: None,
+            failure: None,
+            is_late: false,
+            // Nothing is learnt from the loss of these.
+            fate: matches!(purpose, Purpose::Flood | Purpose::Audit).then_some(Fate::Lost),
+        };
+        if purpose == Purpose::Audit {
+            self.map.delays.add_flying(path, -bytes);
+        }
+        trace::note(|| self.explain(serial, &flight));
+        self.flights.wake_at(self.late_at(&flight), serial);
+        self.flights.by_serial.insert(serial, flight);
+        bytes
+    }
+
+    fn explain(&self, serial: u64, flight: &Flight) -> Decision {
+        let (Flight { purpose, expected, .. }, budget, graph) = (flight, &self.budget, &self.map.graph);
+        Decision::Send {
+            serial,
+            offset: flight.pieces.first().map_or(0, |piece| piece.start),
+            bytes: flight.pieces.iter().map(|piece| piece.end - piece.start).sum(),
+            path: flight
+                .path
+                .iter()
+                .map(|&edge| graph.ends(edge)[0])
+                .chain(flight.path.last().map(|&it| graph.ends(it)[1]))
+                .collect(),
+            reason: format!(
+                "{purpose:?}, {expected:.1} ms expected; rtt {:.1}, wait {:.0}, loss {:.3}, pace {:.0}, line {:.0}, window {:.0} of {:.0}",
+                budget.rtt(),
+                self.wait(),
+                budget.loss,
+                budget.pace(),
+                budget.line_rate,
+                self.flying_bytes,
+                budget.window()
+            ),
+        }
+    }
+}

@@ -1,0 +1,262 @@
+//! What reports and missed times teach.
+
+use std::sync::Arc;
+
+use scree_base::NodeId;
+
+use super::delays::Crossing;
+use super::flights::{Fate, Flight, Purpose};
+use super::graph::Edge;
+use super::reputation::Failure;
+use super::tuning::*;
+use super::{Router, ms};
+use crate::outbox::Outbox;
+use crate::trace::{self, Decision};
+use crate::wire::Hop;
+
+/// A report, as far as its MACs hold.
+#[derive(Clone, Debug)]
+pub struct Feedback {
+    pub verdict: Verdict,
+    /// From the origin on.
+    pub hops: Vec<Hop>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Verdict {
+    /// The far end kept the acknowledgement for this long.
+    Delivered {
+        held: f64,
+    },
+    /// On the last hop, whose round trip is said to be this. It is infinite if the link is down.
+    Timeout {
+        rtt: f64,
+    },
+    Stalled {
+        is_stuck: bool,
+    },
+}
+
+impl Verdict {
+    /// For a report that is cut short, altered or no path. It counts against the link where it breaks.
+    pub const BROKEN: Verdict = Verdict::Timeout { rtt: 0.0 };
+}
+
+impl Router {
+    pub(super) fn learn(&mut self, serial: u64, mut feedback: Feedback, outbox: &mut Outbox) {
+        let Some(flight) = self.flights.by_serial.get_mut(&serial) else { return };
+        let (now, ends) = (self.map.now, [0, 1].map(|end| self.map.graph.names[end]));
+        check(&mut feedback, flight, ends);
+        let path = self.map.graph.follow(feedback.hops.iter().map(|hop| hop.taker));
+        let is_news = match feedback.verdict {
+            Verdict::Delivered { .. } => flight.fate != Some(Fate::Delivered) || flight.purpose == Purpose::Flood,
+            _ => flight.fate.is_none(),
+        };
+        let is_known = !path.is_empty() && path.len() == feedback.hops.len();
+        match feedback.verdict {
+            _ if !is_news => {}
+            Verdict::Delivered { .. } if !is_known => {
+                self.found.push(feedback.hops.iter().map(|hop| hop.taker).collect());
+                self.settle(serial, Fate::Delivered, None, outbox);
+            }
+            Verdict::Delivered { held } => {
+                let queued = self.measure(serial, &path, &feedback.hops, Some(held));
+                self.handle_delivered(serial, &path, held);
+                // A queue is a fault of a trial too, unless its link carries much of all that gets through.
+                let fault = queued.map(|edge| (edge, !self.map.delays.is_main(edge)));
+                self.settle(serial, Fate::Delivered, fault, outbox);
+            }
+            Verdict::Stalled { is_stuck } if is_known => {
+                let is_stuck = is_stuck && feedback.hops.iter().all(|hop| !hop.is_superseded);
+                self.handle_stalled(serial, &path, is_stuck, outbox);
+            }
+            Verdict::Stalled { .. } => {}
+            Verdict::Timeout { .. } if now < believed_at(flight, ends[0]) => {
+                let at = believed_at(flight, ends[0]);
+                flight.failure.get_or_insert(feedback);
+                self.flights.wake_at(at, serial);
+            }
+            Verdict::Timeout { rtt } => {
+                if is_known {
+                    self.measure(serial, &path, &feedback.hops, None);
+                    self.handle_lost(serial, &path, &feedback.hops, rtt);
+                }
+                self.settle(serial, Fate::Lost, path.last().filter(|_| is_known).map(|&edge| (edge, true)), outbox);
+            }
+        }
+    }
+
+    /// A packet is not late while queues explain its wait, unless they have grown by a whole RTT.
+    pub(super) fn late_at(&self, flight: &Flight) -> f64 {
+        let (delays, rtt) = (&self.map.delays, flight.rtt);
+        let margin = rtt * (LATE_RTTS + LATE_DEVIATIONS * delays.deviation) + self.ack_hold;
+        flight.sent_at + delays.path_time(&flight.path).min(flight.expected + rtt) + margin
+    }
+
+    pub(super) fn handle_timer(&mut self, serial: u64, outbox: &mut Outbox) {
+        if let Some(failure) = self.flights.by_serial.get_mut(&serial).and_then(|flight| flight.failure.take()) {
+            self.learn(serial, failure, outbox);
+        }
+        let Some(flight) = self.flights.by_serial.get(&serial).filter(|it| it.fate.is_none() && !it.is_late) else {
+            return;
+        };
+        let late_at = self.late_at(flight);
+        if late_at > self.map.now {
+            return self.flights.wake_at(late_at, serial);
+        }
+        if flight.purpose == Purpose::Data {
+            self.map.reputation.count_overdue(&flight.path, 1.0);
+            if flight.claim.is_some() {
+                self.map.reputation.handle_late(&flight.path, flight.sent_at);
+            }
+        } else {
+            // A lost trial's report takes long, and it must not hold the links' windows till then.
+            self.map.delays.add_flying(&flight.path, -flight.bytes);
+        }
+        self.flights.by_serial.entry(serial).and_modify(|flight| flight.is_late = true);
+        self.write_off(serial, outbox);
+    }
+
+    /// Closes a packet's accounts at its first fate. `fault` is the edge where it failed or queued, and whether that
+    /// counts against a trial.
+    pub(super) fn settle(&mut self, serial: u64, fate: Fate, fault: Option<(Edge, bool)>, outbox: &mut Outbox) {
+        self.write_off(serial, outbox);
+        let Some(flight) = self.flights.by_serial.get_mut(&serial) else { return };
+        if flight.fate.replace(fate).is_some() {
+            return;
+        }
+        let Flight { path, bytes, purpose, is_late, sent_at, .. } = &*flight;
+        if *purpose == Purpose::Data || !is_late {
+            self.map.delays.add_flying(path, -bytes);
+        }
+        if *purpose == Purpose::Data {
+            self.map.reputation.count_overdue(path, -f64::from(*is_late));
+            self.budget.handle_fate(fate == Fate::Lost);
+            self.traffic.data_lost += u64::from(fate == Fate::Lost);
+        } else if *purpose == Purpose::Trial {
+            match path.iter().position(|&edge| fault == Some((edge, true))) {
+                Some(place) => self.search.handle_failed(self.map.now, *sent_at, path, place),
+                None if fate == Fate::Lost || !self.map.graph.is_path(path) => self.search.handle_void(path),
+                None => self.search.handle_served(path, *bytes, fault.is_some()),
+            }
+        }
+    }
+
+    /// The packet is no longer counted on.
+    fn write_off(&mut self, serial: u64, outbox: &mut Outbox) {
+        let Some(flight) = self.flights.by_serial.get_mut(&serial) else { return };
+        let Some(claim) = flight.claim.take() else { return };
+        self.flying_bytes -= if flight.purpose == Purpose::Data { flight.bytes } else { 0.0 };
+        if Arc::into_inner(claim).is_some() {
+            flight.pieces.iter().for_each(|piece| outbox.handle_loss(piece.clone()));
+        }
+    }
+
+    fn handle_stalled(&mut self, serial: u64, path: &[Edge], is_stuck: bool, outbox: &mut Outbox) {
+        let edge = path[path.len() - 1];
+        let Some(flight) =
+            self.flights.by_serial.get_mut(&serial).filter(|_| !self.map.reputation.is_muted(edge) && has("hints"))
+        else {
+            return;
+        };
+        flight.stalled = Some(self.map.graph.ends(edge));
+        self.map.reputation.handle_failure(Failure { path, sent_at: flight.sent_at, is_data: false, is_excused: true });
+        if is_stuck {
+            self.write_off(serial, outbox);
+        }
+    }
+
+    /// Each link's round trip is its giver's wait less its taker's. Where the waits do not nest, the link has a corrupt
+    /// end and is given all the time that is left. Returns the link with the longest queue, if one had any.
+    fn measure(&mut self, serial: u64, path: &[Edge], hops: &[Hop], held: Option<f64>) -> Option<Edge> {
+        let (flight, delays) = (&self.flights.by_serial[&serial], &mut self.map.delays);
+        let (rtt, total) = (flight.rtt, self.map.now - flight.sent_at);
+        let tolerance = QUEUE_RTTS * rtt + 2.0 * self.budget.wire(self.budget.size);
+        let (mut longest, mut queued) = (tolerance / 2.0, None);
+        for (place, (&edge, hop)) in path.iter().zip(hops).enumerate() {
+            let Some(inner) = hops.get(place + 1).map(|inner| ms(inner.waited)).or(held) else { break };
+            let is_sound =
+                inner <= ms(hop.took) && hops.get(place + 1).is_none_or(|it| ms(it.took) <= ms(hops[0].waited));
+            // Data must not be kept waiting unseen. But the time before a repair or a dial is not the link's.
+            let is_steady = flight.purpose == Purpose::Data && flight.path.contains(&edge);
+            let outer = ms(if is_steady { hop.waited.max(hop.took) } else { hop.took });
+            let time = (outer - if is_sound { inner } else { 0.0 }).max(0.01);
+            delays.handle_time(edge, time, held.is_some());
+            let line = [(place == 0, self.line.state), (place + 1 == hops.len(), self.far_line.1)];
+            let line_queue: f32 = line.iter().filter(|(is_on, _)| *is_on).map(|(_, line)| line.queue).sum();
+            let (bytes, queue) = (flight.bytes, time - delays.base(edge) - f64::from(line_queue));
+            delays.handle_crossing(edge, Crossing { bytes, queue, tolerance, rtt, total: total.max(rtt) });
+            if queue > longest {
+                (longest, queued) = (queue, Some(edge));
+            }
+            if !is_sound {
+                break;
+            }
+        }
+        queued
+    }
+
+    fn handle_delivered(&mut self, serial: u64, path: &[Edge], held: f64) {
+        let (flight, map, budget) = (&self.flights.by_serial[&serial], &mut self.map, &mut self.budget);
+        let (Flight { purpose, bytes, sent_at, .. }, took) = (flight, map.now - flight.sent_at - held);
+        if let Some(&edge) = path.iter().find(|&&edge| Some(map.graph.ends(edge)) == flight.stalled) {
+            map.reputation.mute(edge);
+        }
+        let is_needed = *purpose != Purpose::Probe || self.is_cut_off;
+        self.planner.is_stale |= is_needed && path.iter().any(|&edge| !map.reputation.is_up(edge));
+        map.reputation.handle_up(path);
+        if *purpose != Purpose::Flood {
+            let (counted, is_data) = (bytes.min(budget.size), *bytes > budget.size / 4.0);
+            let share = counted / (budget.all.peak * map.rtt + 8.0 * budget.size);
+            map.reputation.handle_served(path, *sent_at, (counted / budget.size, share), is_data);
+            is_data.then(|| map.delays.handle_served(path));
+        }
+        budget.all.rate += bytes / map.rtt;
+        if *purpose == Purpose::Data {
+            map.delays.handle_surprise((took - map.delays.path_time(path)).abs() / flight.rtt);
+            (budget.data.rate, self.moved_at) = (budget.data.rate + bytes / map.rtt, map.now);
+            self.ack_hold = held.max(self.ack_hold * (1.0 - 1.0 / MEAN_PACKETS));
+        }
+        if *purpose == Purpose::Data && flight.is_first_copy || !budget.is_measured() {
+            // Corrupt relays can shift the links' times, but not the origin's own clock.
+            let base = path.iter().map(|&edge| map.delays.base(edge)).sum::<f64>();
+            budget.handle_path(base.min(took).max(took / 8.0).max(0.01), path.len());
+        }
+    }
+
+    /// A link is excused if its giver says that it was down or slow, or if a repair left it too little time.
+    fn handle_lost(&mut self, serial: u64, path: &[Edge], hops: &[Hop], rtt: f64) {
+        let (flight, edge) = (&self.flights.by_serial[&serial], path[path.len() - 1]);
+        let (Some(corridor), link @ [from, to]) = (&flight.corridor, self.map.graph.ends(edge)) else { return };
+        let is_slow = corridor.exit(from, to).is_some_and(|exit| rtt > ms(exit.allowance));
+        let is_hasty = ms(hops[hops.len() - 1].took) < ms(corridor.patience(to).into()) && !flight.path.contains(&edge);
+        if rtt.is_finite() && (is_slow || flight.purpose == Purpose::Trial) {
+            self.map.delays.handle_claim(edge, rtt);
+        }
+        let is_data = flight.purpose == Purpose::Data || flight.bytes > self.budget.size / 4.0;
+        let (sent_at, is_excused) = (flight.sent_at, is_slow || is_hasty);
+        let reason = if is_excused { "the link was said to be down or slow" } else { "no more was heard of it" };
+        trace::note(|| Decision::Charge { link, age: super::micros(self.map.now - sent_at).into(), reason });
+        self.map.reputation.handle_failure(Failure { path, sent_at, is_data, is_excused });
+    }
+}
+
+/// Keeps the hops as far as they form a path in the corridor.
+fn check(feedback: &mut Feedback, flight: &Flight, [origin, far_end]: [NodeId; 2]) {
+    let mut node = origin;
+    let is_next = |hop: &&Hop| {
+        let from = std::mem::replace(&mut node, hop.taker);
+        flight.corridor.as_ref().is_none_or(|corridor| corridor.exit(from, hop.taker).is_some())
+    };
+    let lawful = feedback.hops.iter().take_while(is_next).count();
+    let is_short = matches!(feedback.verdict, Verdict::Delivered { .. }) && node != far_end;
+    if lawful < feedback.hops.len() || is_short {
+        feedback.hops.truncate(lawful);
+        feedback.verdict = Verdict::BROKEN;
+    }
+}
+
+fn believed_at(flight: &Flight, origin: NodeId) -> f64 {
+    let patience = flight.corridor.as_ref().map_or(0.0, |corridor| ms(corridor.patience(origin).into()));
+    flight.sent_at + patience + REPAIR_RTTS * flight.rtt / 2.0
+}

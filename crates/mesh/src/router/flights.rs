@@ -1,0 +1,77 @@
+//! The packets that are under way.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+
+use scree_base::NodeId;
+
+use super::Feedback;
+use super::graph::Edge;
+use crate::wire::Corridor;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    /// The stream, on the best paths known. Only these slide.
+    Data,
+    /// Fetches news of links near the best path.
+    Probe,
+    /// The search's.
+    Trial,
+    Flood,
+    /// Asks a relay for its record.
+    Audit,
+}
+
+/// Pieces of the stream.
+pub type Pieces = Vec<Range<u64>>;
+
+#[derive(Debug)]
+pub struct Flight {
+    pub purpose: Purpose,
+    pub is_first_copy: bool,
+    pub bytes: f64,
+    pub pieces: Pieces,
+    /// Shared by all copies that are counted on. When the last is not, the pieces are sent again.
+    pub claim: Option<Arc<()>>,
+    /// `None` for a flood.
+    pub corridor: Option<Corridor>,
+    /// As planned.
+    pub path: Vec<Edge>,
+    pub sent_at: f64,
+    /// Of its path: without queues, and with those that there were when it left.
+    pub rtt: f64,
+    pub expected: f64,
+    /// The link on which it was said to have stalled.
+    pub stalled: Option<[NodeId; 2]>,
+    /// A failure that came early. It is believed only if no acknowledgement follows in time.
+    pub failure: Option<Feedback>,
+    /// It has missed its time.
+    pub is_late: bool,
+    pub fate: Option<Fate>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fate {
+    /// A late acknowledgement can still turn it into a delivery, which cancels no blame.
+    Lost,
+    Delivered,
+}
+
+#[derive(Debug, Default)]
+pub struct Flights {
+    pub by_serial: BTreeMap<u64, Flight>,
+    /// Times are positive, so they are ordered as their bits are.
+    timers: BTreeSet<(u64, u64)>,
+}
+
+impl Flights {
+    pub fn wake_at(&mut self, at: f64, serial: u64) {
+        self.timers.insert((at.to_bits(), serial));
+    }
+
+    pub fn poll_due(&mut self, now: f64) -> Option<u64> {
+        self.timers.first().filter(|(at, _)| *at <= now.to_bits())?;
+        self.timers.pop_first().map(|(_, serial)| serial)
+    }
+}

@@ -1,0 +1,66 @@
+//! When to flood. A flood needs no beliefs, so it finds links that work however much has changed.
+
+use rand::Rng;
+
+use super::graph::GOAL;
+use super::map::Map;
+use super::tuning::*;
+use crate::limits::FLOOD_LINKS_MAX;
+use crate::wire::Flood;
+
+#[derive(Debug, Default)]
+pub struct Floods {
+    flooded_at: f64,
+    /// When the frames of all floods so far will have been paid for.
+    paid_at: f64,
+    /// How many have followed each other closely.
+    streak: u32,
+}
+
+/// How the stream is doing.
+pub struct Need {
+    /// How long no data has been acknowledged, and how long the oldest has waited.
+    pub silence: f64,
+    pub age: f64,
+    /// The rate that the endpoints' lines are held to.
+    pub line_rate: f64,
+    /// What a flood through the whole mesh costs.
+    pub frames: f64,
+}
+
+impl Floods {
+    pub fn poll(&mut self, map: &Map, need: Need, rng: &mut impl Rng) -> Option<Flood> {
+        let is_stalled = need.silence > STALLED_RTTS * map.rtt;
+        let interval = if is_stalled { map.rtt / 3.0 } else { map.rtt };
+        // Every neighbour is sent it, and reports.
+        let line_interval = 3.0 * HEADER_BYTES * map.graph.exits[0].len() as f64 / (SIDE_SHARE * need.line_rate);
+        let is_due = map.now >= self.flooded_at + interval.max(line_interval).max(FLOOD_INTERVAL);
+        // A mesh whose flood costs more than can be saved up has to be stalled for the rest of the time.
+        let cost = need.frames / FLOOD_FRAMES;
+        let paid_at = self.paid_at.max(map.now - SHORT_MEMORY - need.silence) + cost;
+        if !is_due || paid_at > map.now || !is_stalled && need.age < (STALLED_RTTS + 1.0) * map.rtt || !has("floods") {
+            return None;
+        }
+        self.streak = if map.now - self.flooded_at < SHORT_MEMORY + cost { self.streak + 1 } else { 1 };
+        (self.flooded_at, self.paid_at) = (map.now, paid_at);
+        // Dials are most of the cost, so the first floods make few.
+        let mut flood = Flood { dials: 1 << self.streak.min(FLOOD_LINKS_MAX.ilog2()), ..Flood::default() };
+        if !is_stalled || self.streak.is_multiple_of(2) {
+            bar_known(map, &mut flood, rng);
+        }
+        Some(flood)
+    }
+}
+
+/// To find new links, it keeps off full ones, and off some of the relays that are doubted or busy.
+fn bar_known(map: &Map, flood: &mut Flood, rng: &mut impl Rng) {
+    let strength = rng.random::<f64>().sqrt();
+    for vertex in GOAL + 1..map.graph.names.len() {
+        let busy = if map.reputation.is_busy(vertex) { PRIOR } else { -PRIOR };
+        if strength * (map.reputation.relay(vertex).data_doubt + busy) > rng.random() {
+            flood.bar(map.graph.names[vertex]);
+        }
+    }
+    let full = (0..map.graph.head.len()).filter(|&edge| map.delays.fill(edge) > SPARE_FILL).take(FLOOD_LINKS_MAX);
+    flood.barred_links = full.map(|edge| map.graph.ends(edge)).map(|[a, b]| (a.min(b), a.max(b))).collect();
+}

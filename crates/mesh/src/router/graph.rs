@@ -1,0 +1,161 @@
+//! The part of the mesh that plans are made from, and shortest paths in it.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
+use std::iter::successors;
+
+use itertools::Itertools;
+use scree_base::NodeId;
+
+/// Nodes are numbered from 0, starting with the origin and the far end.
+pub type Vertex = usize;
+/// A link, crossed one way. Its two ways differ in the lowest bit.
+pub type Edge = usize;
+pub const ORIGIN: Vertex = 0;
+pub const GOAL: Vertex = 1;
+
+#[derive(Debug, Default)]
+pub struct Graph {
+    /// By vertex.
+    pub names: Vec<NodeId>,
+    pub exits: Vec<Vec<Edge>>,
+    /// By edge.
+    pub head: Vec<Vertex>,
+    vertices: BTreeMap<NodeId, Vertex>,
+}
+
+/// For each vertex and edge of one graph, the same in another.
+pub struct Renumbering {
+    vertices: Vec<Option<Vertex>>,
+    edges: Vec<Option<Edge>>,
+}
+
+/// Each vertex's distance from an endpoint, and its edge toward that endpoint.
+#[derive(Debug, Default)]
+pub struct Tree {
+    pub distance: Vec<f64>,
+    next: Vec<Option<Edge>>,
+}
+
+impl Graph {
+    pub fn new(ends: [NodeId; 2], links: impl IntoIterator<Item = (NodeId, NodeId)>) -> Graph {
+        let mut graph = Graph::default();
+        let _ = ends.map(|end| graph.add(end));
+        for (one, other) in links.into_iter().map(|(a, b)| (a.min(b), a.max(b))).sorted_unstable().dedup() {
+            for (tail, head) in [(one, other), (other, one)] {
+                let (tail, head) = (graph.add(tail), graph.add(head));
+                graph.exits[tail].push(graph.head.len());
+                graph.head.push(head);
+            }
+        }
+        graph
+    }
+
+    pub fn tail(&self, edge: Edge) -> Vertex {
+        self.head[edge ^ 1]
+    }
+
+    pub fn ends(&self, edge: Edge) -> [NodeId; 2] {
+        [self.tail(edge), self.head[edge]].map(|vertex| self.names[vertex])
+    }
+
+    pub fn vertex(&self, name: NodeId) -> Option<Vertex> {
+        self.vertices.get(&name).copied()
+    }
+
+    /// Exits are in order of the neighbour's name.
+    pub fn edge(&self, from: NodeId, to: NodeId) -> Option<Edge> {
+        let exits = &self.exits[self.vertex(from)?];
+        Some(exits[exits.binary_search_by_key(&to, |&edge| self.names[self.head[edge]]).ok()?])
+    }
+
+    /// The edges from the origin over these nodes, as far as the graph has them.
+    pub fn follow(&self, nodes: impl IntoIterator<Item = NodeId>) -> Vec<Edge> {
+        let hops = [self.names[ORIGIN]].into_iter().chain(nodes).tuple_windows();
+        hops.map_while(|(from, to)| self.edge(from, to)).collect()
+    }
+
+    /// Whether the edges lead from the origin to the far end, and to no vertex twice.
+    pub fn is_path(&self, edges: &[Edge]) -> bool {
+        let end = edges.iter().try_fold(ORIGIN, |vertex, &edge| (self.tail(edge) == vertex).then(|| self.head[edge]));
+        end == Some(GOAL) && edges.iter().map(|&edge| self.tail(edge)).chain([GOAL]).all_unique()
+    }
+
+    pub fn relays(&self, path: &[Edge]) -> Vec<NodeId> {
+        path.iter().map(|&edge| self.names[self.head[edge]]).filter(|node| node.is_relay()).collect()
+    }
+
+    pub fn renumbering(&self, other: &Graph) -> Renumbering {
+        let edges = (0..self.head.len()).map(|edge| self.ends(edge)).map(|[from, to]| other.edge(from, to)).collect();
+        Renumbering { vertices: self.names.iter().map(|&name| other.vertex(name)).collect(), edges }
+    }
+
+    /// Dijkstra's search from the endpoint `root`. `price` is asked about edges that point toward the far end.
+    ///
+    /// Given the `guide` of a cheaper tree from the other endpoint, it works out only the path to there (A*).
+    pub fn tree(&self, root: Vertex, guide: Option<&Tree>, price: impl Fn(Edge) -> f64) -> Tree {
+        let mut tree = Tree { distance: vec![f64::INFINITY; self.names.len()], next: vec![None; self.names.len()] };
+        // Positive floats are ordered as their bits are.
+        let key = |vertex: Vertex, distance: f64| distance + guide.map_or(0.0, |guide| guide.distance[vertex]);
+        let (mut open, other_end) = (BinaryHeap::from([Reverse((key(root, 0.0).to_bits(), root))]), root ^ 1);
+        tree.distance[root] = 0.0;
+        while let Some(Reverse((bits, vertex))) = open.pop().filter(|top| guide.is_none() || top.0.1 != other_end) {
+            let here = tree.distance[vertex];
+            if bits != key(vertex, here).to_bits() || vertex == other_end {
+                continue;
+            }
+            for &edge in &self.exits[vertex] {
+                let peer = self.head[edge];
+                if tree.distance[peer] > here
+                    && key(peer, 0.0).is_finite()
+                    && let distance = here + price(edge ^ root)
+                    && distance < tree.distance[peer]
+                {
+                    (tree.distance[peer], tree.next[peer]) = (distance, Some(edge ^ 1));
+                    open.push(Reverse((key(peer, distance).to_bits(), peer)));
+                }
+            }
+        }
+        tree
+    }
+
+    fn add(&mut self, name: NodeId) -> Vertex {
+        *self.vertices.entry(name).or_insert_with(|| {
+            self.names.push(name);
+            self.exits.push(Vec::new());
+            self.names.len() - 1
+        })
+    }
+}
+
+impl Tree {
+    /// The edges from a vertex to the root.
+    pub fn to_root(&self, graph: &Graph, vertex: Vertex) -> impl Iterator<Item = Edge> {
+        successors(self.next[vertex], |&edge| self.next[graph.head[edge]])
+    }
+
+    pub fn path_to(&self, graph: &Graph, vertex: Vertex) -> Vec<Edge> {
+        let mut edges = self.to_root(graph, vertex).map(|edge| edge ^ 1).collect_vec();
+        edges.reverse();
+        edges
+    }
+}
+
+impl Renumbering {
+    pub fn edge(&self, edge: Edge) -> Option<Edge> {
+        self.edges[edge]
+    }
+
+    /// Turns a table of the other graph into one of this.
+    pub fn take_vertices<T: Clone + Default>(&self, table: &mut Vec<T>) {
+        *table = carry(&self.vertices, table);
+    }
+
+    pub fn take_edges<T: Clone + Default>(&self, table: &mut Vec<T>) {
+        *table = carry(&self.edges, table);
+    }
+}
+
+fn carry<T: Clone + Default>(places: &[Option<usize>], table: &[T]) -> Vec<T> {
+    places.iter().map(|place| place.map(|place| table[place].clone()).unwrap_or_default()).collect()
+}

@@ -1,0 +1,80 @@
+//! An endpoint gauges its own line. That is full when a queue stands before all its links at once, so no single
+//! neighbour can fake it. A lack of CPU shows in the same way, and has the same cure.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use scree_base::NodeId;
+
+use super::tuning::*;
+
+#[derive(Debug, Default)]
+pub struct Line {
+    pub state: LineState,
+    /// What passed when it was last full, or the most that has clearly fitted since.
+    width: Option<f64>,
+    clear_rounds: f64,
+    /// When this round began, the bytes that passed in it, its pings, and the shortest queue that they met.
+    since: f64,
+    bytes: f64,
+    pings: usize,
+    least_queue: Option<f64>,
+    turn: usize,
+}
+
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct LineState {
+    /// That it is held to.
+    pub rate: f32,
+    /// The shortest of the last round.
+    pub queue: f32,
+}
+
+impl Default for LineState {
+    fn default() -> LineState {
+        LineState { rate: RATE_MAX as f32, queue: 0.0 }
+    }
+}
+
+impl Line {
+    pub fn handle_passed(&mut self, bytes: usize) {
+        self.bytes += bytes as f64;
+    }
+
+    pub fn handle_pong(&mut self, queue: f64) {
+        self.least_queue = Some(self.least_queue.map_or(queue, |least| least.min(queue)));
+    }
+
+    /// The neighbour that is to be pinged now. Pings are spread over the round, and no more than one a millisecond.
+    pub fn poll_ping(&mut self, now: f64, rtt: f64, neighbours: &[NodeId]) -> Option<NodeId> {
+        let neighbours = &neighbours[..neighbours.len().min(*ROUND_PINGS.end())];
+        let pings = neighbours.len().max(*ROUND_PINGS.start());
+        let round = rtt.min(ROUND_MAX).max(pings as f64);
+        if now >= self.since + round {
+            self.judge(now, round);
+        }
+        if neighbours.is_empty() || now < self.since + round * self.pings as f64 / pings as f64 {
+            return None;
+        }
+        (self.pings, self.turn) = (self.pings + 1, (self.turn + 1) % neighbours.len());
+        Some(neighbours[self.turn])
+    }
+
+    fn judge(&mut self, now: f64, round: f64) {
+        let passed = std::mem::take(&mut self.bytes) / (now - self.since);
+        let (queue, full_queue) = (self.least_queue.take().unwrap_or(0.0), LINE_QUEUE_RTTS * round);
+        // A deep cut needs two rounds.
+        let is_confirmed = f64::from(self.state.queue) > full_queue || f64::from(self.state.rate) < 2.0 * passed;
+        let rate = if queue > full_queue && is_confirmed {
+            let width = *self.width.insert(passed.max(self.width.unwrap_or(0.0) * LINE_SHARE));
+            self.clear_rounds = 0.0;
+            width * (LINE_SHARE - (queue / round).min(1.0) / 4.0)
+        } else {
+            // The limit is left slowly at first.
+            self.clear_rounds += 1.0;
+            self.width = self.width.map(|width| width.max(SPARE_SHARE * passed));
+            let growth = (self.clear_rounds / LINE_RECOVERY_ROUNDS).powi(3).exp2();
+            self.width.map_or(RATE_MAX, |width| width.max(RATE_MIN) * LINE_SHARE * growth)
+        };
+        (self.since, self.pings) = (now, 0);
+        self.state = LineState { rate: rate.clamp(RATE_MIN, RATE_MAX) as f32, queue: queue as f32 };
+    }
+}

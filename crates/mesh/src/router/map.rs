@@ -1,0 +1,42 @@
+//! What plans are made from. Planners only read it, and only reports change it.
+
+use super::delays::Delays;
+use super::graph::{Edge, Graph};
+use super::reputation::Reputation;
+use super::tuning::*;
+
+#[derive(Debug, Default)]
+pub struct Map {
+    pub graph: Graph,
+    pub delays: Delays,
+    pub reputation: Reputation,
+    pub now: f64,
+    pub rtt: f64,
+}
+
+impl Map {
+    /// In time, like every price.
+    pub fn price(&self, edge: Edge) -> f64 {
+        let excluded = if self.is_excluded(edge) { EXCLUDED_PRICE * self.rtt } else { 0.0 };
+        self.delays.time(edge) + self.risk_price(self.reputation.risk(edge)) + excluded
+    }
+
+    pub fn risk_price(&self, risk: f64) -> f64 {
+        RISK_PRICE * self.reputation.caution * self.rtt * risk
+    }
+
+    /// What a link costs on top of its price as its window fills.
+    pub fn crowding(&self, edge: Edge) -> f64 {
+        FULL_PRICE * self.rtt * self.delays.fill(edge).min(1.0).powi(6)
+    }
+
+    /// Whether it leads to an excluded relay.
+    pub fn is_excluded(&self, edge: Edge) -> bool {
+        self.reputation.is_excluded(self.graph.head[edge])
+    }
+
+    /// Whether it may take more than first copies.
+    pub fn has_spare(&self, edge: Edge) -> bool {
+        self.delays.fill(edge) < SPARE_FILL && !self.is_excluded(edge)
+    }
+}

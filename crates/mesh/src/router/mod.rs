@@ -1,0 +1,376 @@
+//! The fast router: it keeps the wait short, and may believe anything that pays. `docs/protocol.md` has the reasoning.
+//!
+//! | question | mechanism |
+//! |---|---|
+//! | Who loses packets? | `reputation` |
+//! | How slow and how wide is a link? | `delays` |
+//! | Which way does a packet go? | `planner`, and then each relay's [`slide`](crate::slide) |
+//! | How much is sent, and in how many copies? | `budget`, `line` |
+//! | Which news is worth fetching? | `probes` |
+//! | What has changed, when nothing gets through? | `floods` |
+//! | Where is a path, when the gang has spoilt the reputations? | `search` |
+//!
+//! Each owns its state. `feedback` hands them what reports say, and `dispatch` asks them what to send.
+
+mod budget;
+mod delays;
+mod dispatch;
+mod feedback;
+mod flights;
+mod floods;
+mod graph;
+mod line;
+mod map;
+mod planner;
+mod probes;
+mod reputation;
+mod search;
+mod topology;
+pub mod tuning;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use budget::Budget;
+pub use feedback::{Feedback, Verdict};
+use flights::{Fate, Flights, Purpose};
+use floods::Floods;
+use graph::{Edge, GOAL, ORIGIN};
+use itertools::Itertools;
+use line::Line;
+pub use line::LineState;
+use map::Map;
+use planner::Planner;
+use probes::Probes;
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+pub use reputation::{Counts, Standing};
+use scree_base::{Instant, NodeId};
+use search::Search;
+use serde::Serialize;
+use topology::Topology;
+use tuning::*;
+
+use crate::outbox::Outbox;
+use crate::wire::{Course, Micros};
+
+/// Takes observations with `handle_*`, and gives plans with [`Router::poll_plans`].
+pub struct Router {
+    rng: ChaCha8Rng,
+    topology: Topology,
+    map: Map,
+    planner: Planner,
+    probes: Probes,
+    floods: Floods,
+    search: Search,
+    budget: Budget,
+    line: Line,
+    /// From the acknowledgement of this packet.
+    far_line: (u64, LineState),
+    /// The longest that the far end has lately kept an acknowledgement.
+    ack_hold: f64,
+
+    flights: Flights,
+    /// Of data that is counted on.
+    flying_bytes: f64,
+    /// The mean risk of the paths that data takes.
+    risk: f64,
+    /// The paths of the latest data.
+    paths: Vec<Vec<NodeId>>,
+    is_cut_off: bool,
+    /// A packet is to leave even if there is no data for it.
+    has_news: bool,
+    /// When data last left, when it last came back, and when the router was last asked for plans.
+    sent_at: f64,
+    moved_at: f64,
+    polled_at: f64,
+    wake_at: f64,
+
+    /// Paths that have worked, and are not in the working set yet.
+    found: Vec<Vec<NodeId>>,
+    drawn_at: f64,
+    exclusions: BTreeMap<NodeId, f64>,
+    plans: Vec<Plan>,
+    next_serial: u64,
+    pub traffic: Traffic,
+}
+
+/// One body, and a course for each copy of it. They are to be signed in this order, with rising serials.
+#[derive(Debug)]
+pub struct Plan {
+    pub pieces: Vec<Range<u64>>,
+    pub courses: Vec<Course>,
+}
+
+/// Packets since this start.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Traffic {
+    /// Every copy counts.
+    pub data: u64,
+    pub data_lost: u64,
+    pub resends: u64,
+    pub probes: u64,
+    pub trials: u64,
+    pub floods: u64,
+    pub audits: u64,
+    /// By the guarantee layer. All others are the fast router's.
+    pub guaranteed: u64,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct RelaySurvey {
+    pub relay: NodeId,
+    pub standing: Standing,
+    pub doubt: f32,
+    pub strikes: f32,
+    #[serde(flatten)]
+    pub counts: Counts,
+}
+
+impl Router {
+    pub fn new(topology: &scree_base::Topology, ends: [NodeId; 2], seed: u64) -> Router {
+        let (map, planner, probes, floods, search, line, far_line, flights, paths, found, exclusions, plans) =
+            Default::default();
+        let mut router = Router {
+            rng: ChaCha8Rng::seed_from_u64(seed),
+            topology: Topology::new(topology, ends),
+            map,
+            planner,
+            probes,
+            floods,
+            search,
+            budget: Budget::new(),
+            line,
+            far_line,
+            ack_hold: 0.0,
+            flights,
+            flying_bytes: 0.0,
+            risk: 1.0,
+            paths,
+            is_cut_off: true,
+            has_news: true,
+            sent_at: 0.0,
+            moved_at: 0.0,
+            polled_at: 0.0,
+            wake_at: 0.0,
+            found,
+            drawn_at: 0.0,
+            exclusions,
+            plans,
+            next_serial: 0,
+            traffic: Traffic::default(),
+        };
+        router.redraw();
+        router
+    }
+
+    /// What is known of the links and relays that remain is kept.
+    pub fn reload(&mut self, topology: &scree_base::Topology) {
+        self.topology = Topology::new(topology, [ORIGIN, GOAL].map(|end| self.map.graph.names[end]));
+        self.redraw();
+    }
+
+    /// The packets that are due. The first is to have `serial`.
+    pub fn poll_plans(&mut self, now: Instant, outbox: &mut Outbox, serial: u64) -> Vec<Plan> {
+        self.advance(now);
+        let now = self.map.now;
+        let has_come = outbox.end() > self.budget.length() && now - self.sent_at >= self.budget.spacing();
+        if now >= self.wake_at || has_come {
+            self.next_serial = serial;
+            self.dispatch(outbox);
+        }
+        std::mem::take(&mut self.plans)
+    }
+
+    pub fn poll_timeout(&self) -> Instant {
+        Instant::START + Duration::from_secs_f64((self.wake_at - LONG_MEMORY).max(0.0) / 1e3) + Duration::from_micros(1)
+    }
+
+    /// The neighbour that is to be pinged now, to gauge the line. `rtt` is that of the packets that come, if any do.
+    pub fn poll_ping(&mut self, now: Instant, rtt: Option<Micros>, neighbours: &[NodeId]) -> Option<NodeId> {
+        self.line.poll_ping(clock(now), rtt.map_or(self.budget.rtt(), ms), neighbours)
+    }
+
+    pub fn handle_pong(&mut self, queue: Duration) {
+        self.line.handle_pong(ms(queue.into()));
+    }
+
+    /// So much has passed this endpoint's line.
+    pub fn handle_passed(&mut self, bytes: usize) {
+        self.line.handle_passed(bytes);
+    }
+
+    pub fn line(&self) -> LineState {
+        self.line.state
+    }
+
+    /// It came with the acknowledgement of that packet.
+    pub fn handle_far_line(&mut self, serial: u64, line: LineState) {
+        if serial > self.far_line.0 {
+            self.far_line = (serial, line);
+        }
+    }
+
+    /// What the packet carried, if it is still remembered.
+    pub fn pieces(&self, serial: u64) -> &[Range<u64>] {
+        self.flights.by_serial.get(&serial).map_or(&[], |flight| &flight.pieces)
+    }
+
+    /// Call it after the outbox has been told what the report acknowledges.
+    pub fn handle_feedback(&mut self, now: Instant, serial: u64, feedback: Feedback, outbox: &mut Outbox) {
+        self.advance(now);
+        self.learn(serial, feedback, outbox);
+        self.wake_at = self.wake_at.min(self.polled_at + self.budget.tick());
+    }
+
+    /// A packet is to leave soon, even if there is no data for it.
+    pub fn handle_news(&mut self) {
+        (self.has_news, self.wake_at) = (true, self.wake_at.min(self.polled_at + self.budget.tick()));
+    }
+
+    /// Forgets every packet, and blames nobody.
+    pub fn abandon(&mut self, outbox: &mut Outbox) {
+        for serial in self.flights.by_serial.keys().copied().collect_vec() {
+            self.settle(serial, Fate::Delivered, None, outbox);
+        }
+        self.flights = Flights::default();
+        self.search.rest();
+        self.handle_news();
+    }
+
+    /// The guarantee layer has found that the path over these relays works.
+    pub fn hint(&mut self, relays: &[NodeId]) {
+        let nodes = || relays.iter().copied().chain([self.map.graph.names[GOAL]]);
+        let path = self.map.graph.follow(nodes());
+        if self.map.graph.is_path(&path) {
+            self.map.reputation.handle_up(&path);
+            self.search.hint(&path);
+        } else {
+            self.found.push(nodes().collect());
+        }
+    }
+
+    /// Keeps the relay out of all plans, except while the stream cannot do without it.
+    pub fn exclude(&mut self, relay: NodeId, until: Instant) {
+        let term = self.exclusions.entry(relay).or_default();
+        *term = term.max(clock(until));
+        self.map.graph.vertex(relay).into_iter().for_each(|vertex| self.map.reputation.exclude(vertex, *term));
+    }
+
+    pub fn is_excluded(&self, now: Instant, relay: NodeId) -> bool {
+        self.exclusions.get(&relay).is_some_and(|&until| clock(now) < until)
+    }
+
+    /// The relay has a new key.
+    pub fn start_afresh(&mut self, relay: NodeId) {
+        self.exclusions.remove(&relay);
+        self.map.graph.vertex(relay).into_iter().for_each(|vertex| self.map.reputation.start_afresh(vertex));
+    }
+
+    pub fn rtt_ms(&self) -> f64 {
+        self.budget.rtt()
+    }
+
+    /// Data has waited so long that the search is on.
+    pub fn is_behind(&self) -> bool {
+        self.wait() > (SEARCH_AFTER_RTTS * self.budget.rtt()).min(SHORT_MEMORY)
+    }
+
+    /// The relays of each copy of the latest data.
+    pub fn paths(&self) -> &[Vec<NodeId>] {
+        &self.paths
+    }
+
+    /// Those of the working set, in order of name.
+    pub fn relays(&self) -> Vec<RelaySurvey> {
+        let vertices = self.map.graph.names.iter().enumerate().filter(|(_, name)| name.is_relay());
+        let survey = |(vertex, &name)| {
+            let (standing, relay) = (self.map.reputation.standing(vertex), self.map.reputation.relay(vertex));
+            let (doubt, strikes) = (relay.data_doubt as f32, relay.strikes as f32);
+            RelaySurvey { relay: name, standing, doubt, strikes, counts: relay.counts }
+        };
+        vertices.map(survey).sorted_by_key(|survey| survey.relay).collect()
+    }
+
+    fn advance(&mut self, now: Instant) {
+        let (map, now) = (&mut self.map, clock(now));
+        if map.now == 0.0 {
+            (self.moved_at, self.polled_at, self.drawn_at) = (now, now, now);
+        }
+        if now > map.now {
+            (map.now, map.rtt) = (now, self.budget.rtt());
+            map.delays.advance(now, map.rtt, self.budget.all.rate);
+            map.reputation.advance(now, map.rtt, self.budget.loss);
+        }
+    }
+
+    /// Of the oldest data. An idle stream's empty packets count too.
+    fn wait(&self) -> f64 {
+        self.budget.age.max(self.silence())
+    }
+
+    /// For how long an acknowledgement of data has been owed.
+    fn silence(&self) -> f64 {
+        (self.map.now - self.moved_at - if self.budget.age > 0.0 { 0.0 } else { 2.0 * IDLE_INTERVAL }).max(0.0)
+    }
+
+    /// Draws the working set anew. It keeps the relays that lie on the cheapest paths, and the links that are up.
+    fn redraw(&mut self) {
+        let (map, found) = (&mut self.map, std::mem::take(&mut self.found));
+        let (mut relays, mut links) = (found.concat(), Vec::new());
+        for nodes in &found {
+            links.extend([&map.graph.names[ORIGIN]].into_iter().chain(nodes).copied().tuple_windows::<(_, _)>());
+        }
+        if self.topology.is_large() && !map.graph.names.is_empty() {
+            let [from, to] = [ORIGIN, GOAL].map(|root| map.graph.tree(root, None, |edge| map.price(edge)));
+            let through = |&vertex: &usize| (from.distance[vertex] + to.distance[vertex]).to_bits();
+            relays.extend((0..map.graph.names.len()).sorted_by_key(through).map(|vertex| map.graph.names[vertex]));
+            let up = (0..map.graph.head.len()).filter(|&edge| map.reputation.is_up(edge));
+            let up = up.sorted_by_key(|&edge| !map.reputation.heard_at(edge).to_bits());
+            links.extend(up.map(|edge: Edge| <(_, _)>::from(map.graph.ends(edge))));
+        }
+        let relays = relays.into_iter().filter(|node| node.is_relay()).unique().collect_vec();
+        let graph = self.topology.draw(&relays, &links, &mut self.rng);
+        let (earlier, later) = (graph.renumbering(&map.graph), map.graph.renumbering(&graph));
+        map.delays.renumber(&earlier);
+        map.reputation.renumber(&graph, &earlier);
+        (map.graph, self.planner, self.drawn_at) = (graph, Planner::default(), map.now);
+        self.probes.renumber(&earlier);
+        self.search.renumber(&earlier, &later);
+        for flight in self.flights.by_serial.values_mut() {
+            flight.path = flight.path.iter().filter_map(|&edge| later.edge(edge)).collect();
+        }
+        for (&relay, &until) in &self.exclusions {
+            map.graph.vertex(relay).into_iter().for_each(|vertex| map.reputation.exclude(vertex, until));
+        }
+        for path in found.into_iter().map(|nodes| map.graph.follow(nodes)) {
+            map.reputation.handle_up(&path);
+        }
+    }
+}
+
+impl Traffic {
+    fn count(&mut self, purpose: Purpose) {
+        *match purpose {
+            Purpose::Data => &mut self.data,
+            Purpose::Probe => &mut self.probes,
+            Purpose::Trial => &mut self.trials,
+            Purpose::Flood => &mut self.floods,
+            Purpose::Audit => &mut self.audits,
+        } += 1;
+    }
+}
+
+/// The router reckons in milliseconds. Its clock starts late enough that 0 stands for long ago.
+fn clock(now: Instant) -> f64 {
+    LONG_MEMORY + now.since_start().as_secs_f64() * 1e3
+}
+
+pub fn ms(span: Micros) -> f64 {
+    f64::from(span.0) / 1e3
+}
+
+fn micros(ms: f64) -> Micros {
+    Micros((ms * 1e3) as u32)
+}

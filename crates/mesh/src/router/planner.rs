@@ -1,0 +1,144 @@
+//! Plans a packet's path, and lays the corridor round it in which relays may slide.
+
+use itertools::Itertools;
+
+use super::graph::{Edge, GOAL, ORIGIN, Tree, Vertex};
+use super::map::Map;
+use super::micros;
+use super::tuning::*;
+use crate::limits::CORRIDOR_EXITS_MAX;
+use crate::wire::{Corridor, Exit};
+
+/// Plans over links whose last news was an acknowledgement.
+#[derive(Debug, Default)]
+pub struct Planner {
+    /// Each vertex's price to the far end, without crowding.
+    tree: Tree,
+    surveyed_at: f64,
+    /// Whether a link has come up that is needed at once.
+    pub is_stale: bool,
+}
+
+/// What a corridor is laid for.
+pub struct Outline<'a> {
+    pub path: &'a [Edge],
+    /// The edges of the packet's other copies.
+    pub others: &'a [Edge],
+    /// The path's round trip, and the time that the packet may take on the wire of each link.
+    pub rtt: f64,
+    pub wire: f64,
+    pub detour_bytes: f64,
+}
+
+impl Planner {
+    /// The cheapest, for a packet whose other copies take the edges in `others`. A further copy takes only spare room.
+    pub fn path(&mut self, map: &Map, others: &[Edge]) -> Option<Vec<Edge>> {
+        let usual = (map.rtt / 2.0).clamp(4.0 * SURVEY_INTERVAL, 8.0 * SURVEY_INTERVAL);
+        let is_up = |edge| map.reputation.is_up(edge);
+        if map.now - self.surveyed_at > if self.is_stale { SURVEY_INTERVAL } else { usual } {
+            self.tree = map.graph.tree(GOAL, None, |edge| if is_up(edge) { map.price(edge) } else { f64::INFINITY });
+            (self.surveyed_at, self.is_stale) = (map.now, false);
+        }
+        let is_fit = |edge| is_up(edge) && (others.is_empty() || map.has_spare(edge));
+        let price = |edge| if is_fit(edge) { price(map, others, edge) } else { f64::INFINITY };
+        let path = map.graph.tree(ORIGIN, Some(&self.tree), price).path_to(&map.graph, GOAL);
+        (1..=CORRIDOR_EXITS_MAX / 2).contains(&path.len()).then_some(path)
+    }
+
+    /// Each detour follows the cheapest way on until it meets the corridor further along.
+    pub fn corridor(&self, map: &Map, outline: Outline) -> Corridor {
+        let Outline { path, rtt, detour_bytes, .. } = outline;
+        let (graph, goal) = (&map.graph, map.graph.head[path[path.len() - 1]]);
+        let detour_bytes = detour_bytes.min(EXIT_BYTES * (CORRIDOR_EXITS_MAX / 4) as f64);
+        let mut draft = Draft { map, outline, exits: Vec::new(), prices: vec![(goal, 0.0)], bytes_left: 0.0 };
+        for (place, &planned) in path.iter().enumerate().rev() {
+            draft.bytes_left += detour_bytes / path.len() as f64;
+            let is_barred = |&edge: &Edge| {
+                map.is_excluded(edge) || path[..=place].iter().any(|&past| graph.tail(past) == graph.head[edge])
+            };
+            let limit = draft.through(planned).unwrap_or(0.0) + ELEVATION_RTTS_MAX * map.rtt;
+            let rough = |edge: Edge| price(map, draft.outline.others, edge) + self.tree.distance[graph.head[edge]];
+            let others = graph.exits[graph.tail(planned)].iter().filter(|&&edge| edge != planned && detour_bytes > 0.0);
+            let others = others.map(|&edge| (rough(edge), edge)).filter(|&(price, _)| price < limit);
+            let mut edges = vec![planned];
+            for (_, edge) in others.sorted_unstable_by_key(|&(price, edge)| (price.to_bits(), edge)) {
+                let is_new = |&edge: &Edge| draft.rest(graph.tail(edge)).is_none();
+                let onward = self.tree.to_root(graph, graph.head[edge]).take_while(is_new).collect_vec();
+                let bytes = EXIT_BYTES * (1 + onward.len()) as f64;
+                if bytes <= draft.bytes_left && !is_barred(&edge) && !onward.iter().any(is_barred) {
+                    onward.iter().rev().for_each(|&edge| draft.add_aside(edge));
+                    draft.bytes_left -= bytes;
+                    edges.push(edge);
+                }
+                if edges.len() == EXITS_MAX {
+                    break;
+                }
+            }
+            draft.add(&edges);
+        }
+        Corridor {
+            goal: graph.names[goal],
+            rtt: micros(rtt),
+            slack: micros(rtt * (SLACK_RTTS + STALL_MARGIN * map.delays.deviation)),
+            margin: micros(rtt * MARGIN_RTTS),
+            exits: draft.exits,
+        }
+    }
+}
+
+/// A corridor as it grows from the far end. Exits lead only into what is there already, so it has no loops.
+struct Draft<'a> {
+    map: &'a Map,
+    outline: Outline<'a>,
+    exits: Vec<Exit>,
+    /// From each of its vertices to the goal.
+    prices: Vec<(Vertex, f64)>,
+    bytes_left: f64,
+}
+
+impl Draft<'_> {
+    fn rest(&self, vertex: Vertex) -> Option<f64> {
+        self.prices.iter().find(|&&(known, _)| known == vertex).map(|&(_, price)| price)
+    }
+
+    /// The price to the goal over an edge, if it leads into the corridor.
+    fn through(&self, edge: Edge) -> Option<f64> {
+        let rest = self.rest(self.map.graph.head[edge])?;
+        // Relays see the plan's queues for themselves.
+        let seen = if self.outline.path.contains(&edge) { self.map.crowding(edge) } else { 0.0 };
+        Some(rest + price(self.map, self.outline.others, edge) - seen)
+    }
+
+    /// Adds a relay of a detour, with a second exit if one leads straight into the corridor.
+    fn add_aside(&mut self, planned: Edge) {
+        let others = self.map.graph.exits[self.map.graph.tail(planned)].iter().filter(|&&edge| edge != planned);
+        let second = others.filter_map(|&edge| Some((self.through(edge)?.to_bits(), edge))).min();
+        self.bytes_left -= second.map_or(0.0, |_| EXIT_BYTES);
+        self.add(&[planned].into_iter().chain(second.map(|(_, edge)| edge)).collect_vec());
+    }
+
+    /// A relay's exits, the planned one first.
+    fn add(&mut self, edges: &[Edge]) {
+        let (map, price) = (self.map, self.through(edges[0]).unwrap_or(0.0));
+        for &edge in edges {
+            let above = (self.through(edge).unwrap_or(0.0) - price).max(ELEVATION_RTTS_MIN * map.rtt);
+            let ([from, to], allowance) =
+                (map.graph.ends(edge), micros(map.delays.allowance(edge) + self.outline.wire));
+            self.exits.push(Exit {
+                from,
+                to,
+                allowance,
+                elevation: micros(if edge == edges[0] { 0.0 } else { above }),
+            });
+        }
+        self.prices.push((map.graph.tail(edges[0]), price));
+    }
+}
+
+/// For a packet whose other copies take the edges in `others`.
+fn price(map: &Map, others: &[Edge], edge: Edge) -> f64 {
+    let head = map.graph.head[edge];
+    let shared = others.iter().filter(|&&other| other == edge || head != GOAL && map.graph.head[other] == head).count();
+    let overlap = || OVERLAP_PRICE * map.rtt + map.risk_price(map.reputation.risk(edge));
+    map.price(edge) + map.crowding(edge) + if shared > 0 { shared as f64 * overlap() } else { 0.0 }
+}

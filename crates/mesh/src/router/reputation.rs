@@ -1,0 +1,287 @@
+//! How likely each link and relay is to lose a packet. It accuses nobody and fades, and only speed depends on it.
+
+use serde::Serialize;
+
+use super::graph::{Edge, GOAL, Graph, Renumbering, Vertex};
+use super::tuning::*;
+
+#[derive(Debug, Default)]
+pub struct Reputation {
+    /// By edge.
+    links: Vec<Link>,
+    /// By vertex.
+    relays: Vec<Relay>,
+    heads: Vec<Vertex>,
+    now: f64,
+    rtt: f64,
+    /// It is 1 while little data is lost. Beyond that, risks cost more and excuses are believed less.
+    pub caution: f64,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Link {
+    /// Whether data may be planned over it, and when that was last settled.
+    is_up: bool,
+    heard_at: f64,
+    /// The chance that it has failed since its last acknowledgement, and when it was last blamed.
+    down: f64,
+    failed_at: f64,
+    /// How often it has failed, and for how long it was seen to work.
+    failures: f64,
+    uptime: f64,
+    /// The share of data that it has lately lost.
+    loss: f64,
+    /// Until when hints that it is down are ignored, since one was false.
+    muted_until: f64,
+}
+
+#[derive(Clone, Debug)]
+pub struct Relay {
+    /// The chance that it loses even small packets, and that it loses data. A probe can clear only the first.
+    doubt: f64,
+    pub data_doubt: f64,
+    /// All its shares of blame for data, and when it last got a large one.
+    pub strikes: f64,
+    blamed_at: f64,
+    /// When the latest data left that came back through it, and that was late on it, and how many packets are late.
+    served_at: f64,
+    late_at: f64,
+    overdue: f64,
+    excluded_until: f64,
+    pub counts: Counts,
+}
+
+/// Packets, as reports have shown them.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Counts {
+    pub delivered: u64,
+    /// They were handed to it over a link that worked, and no more was heard of them.
+    pub lost: u64,
+    /// They were lost on a link to it, which was said to be down or slow.
+    pub excused: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Standing {
+    Untried,
+    Trusted,
+    Avoided,
+    Excluded,
+    /// Excluded, but needed and delivering.
+    OnParole,
+}
+
+/// A packet that is said to have failed on the last edge of `path`.
+pub struct Failure<'a> {
+    pub path: &'a [Edge],
+    pub sent_at: f64,
+    /// It could not be told from the stream's data by its size.
+    pub is_data: bool,
+    /// The link is said to have been down or slow.
+    pub is_excused: bool,
+}
+
+impl Default for Relay {
+    fn default() -> Relay {
+        let (strikes, blamed_at, served_at, late_at, overdue, excluded_until, counts) = Default::default();
+        Relay {
+            doubt: PRIOR,
+            data_doubt: PRIOR,
+            strikes,
+            blamed_at,
+            served_at,
+            late_at,
+            overdue,
+            excluded_until,
+            counts,
+        }
+    }
+}
+
+impl Reputation {
+    pub fn renumber(&mut self, graph: &Graph, earlier: &Renumbering) {
+        earlier.take_edges(&mut self.links);
+        earlier.take_vertices(&mut self.relays);
+        self.relays[..=GOAL].fill(Relay { doubt: 0.0, data_doubt: 0.0, ..Relay::default() });
+        self.heads.clone_from(&graph.head);
+    }
+
+    /// Relays change sides, so doubts return to where they began. `loss` is the share of data that is lost.
+    pub fn advance(&mut self, now: f64, rtt: f64, loss: f64) {
+        let share = ((now - self.now) / LONG_MEMORY).min(1.0);
+        (self.now, self.rtt, self.caution) = (now, rtt, 1.0 + (loss / LOSS_BEARABLE).powi(2));
+        for relay in &mut self.relays[GOAL + 1..] {
+            relay.doubt += (PRIOR - relay.doubt) * share;
+            relay.data_doubt += (PRIOR - relay.data_doubt) * share;
+            relay.strikes -= relay.strikes * share;
+        }
+    }
+
+    pub fn relay(&self, vertex: Vertex) -> &Relay {
+        &self.relays[vertex]
+    }
+
+    /// Whether the last news of it was an acknowledgement.
+    pub fn is_up(&self, edge: Edge) -> bool {
+        self.links[edge].is_up
+    }
+
+    pub fn heard_at(&self, edge: Edge) -> f64 {
+        self.links[edge].heard_at
+    }
+
+    pub fn is_muted(&self, edge: Edge) -> bool {
+        self.now < self.links[edge].muted_until
+    }
+
+    pub fn is_excluded(&self, vertex: Vertex) -> bool {
+        self.now < self.relays[vertex].excluded_until
+    }
+
+    pub fn is_busy(&self, vertex: Vertex) -> bool {
+        self.now < self.relays[vertex].served_at + RECENT_RTTS * self.rtt
+    }
+
+    pub fn standing(&self, vertex: Vertex) -> Standing {
+        let relay = &self.relays[vertex];
+        match self.is_excluded(vertex) {
+            true if self.is_busy(vertex) => Standing::OnParole,
+            true => Standing::Excluded,
+            false if relay.strikes >= AVOIDED_STRIKES => Standing::Avoided,
+            false if relay.counts.delivered > 0 && relay.doubt < PRIOR => Standing::Trusted,
+            false => Standing::Untried,
+        }
+    }
+
+    pub fn risk(&self, edge: Edge) -> f64 {
+        self.taker_risk(edge) + OUTAGE_WEIGHT * self.outage(edge)
+    }
+
+    /// That the link's taker loses a packet. Late packets count against it before their reports come.
+    pub fn taker_risk(&self, edge: Edge) -> f64 {
+        let (vertex, relay) = (self.heads[edge], &self.relays[self.heads[edge]]);
+        let is_late = relay.late_at > relay.served_at && self.now < relay.late_at + RECENT_RTTS * self.rtt;
+        let doubts = (odds(relay.doubt) + odds(relay.data_doubt)) * (1.0 + (relay.overdue / 2.0).clamp(0.0, 2.0));
+        doubts + LOSS_WEIGHT * odds(self.loss(edge)) + if is_late && vertex > GOAL { 2.0 * PRIOR } else { 0.0 }
+    }
+
+    pub fn exclude(&mut self, vertex: Vertex, until: f64) {
+        self.relays[vertex].excluded_until = self.relays[vertex].excluded_until.max(until);
+    }
+
+    /// All that was believed of it was learnt of whoever held its old key.
+    pub fn start_afresh(&mut self, vertex: Vertex) {
+        self.relays[vertex] = Relay::default();
+    }
+
+    pub fn mute(&mut self, edge: Edge) {
+        self.links[edge].muted_until = self.now + SHORT_MEMORY;
+    }
+
+    /// An acknowledgement came over these links. For a flood that is all that it shows.
+    pub fn handle_up(&mut self, path: &[Edge]) {
+        for &edge in path {
+            let link = &mut self.links[edge];
+            link.uptime += if link.is_up { (self.now - link.heard_at).min(UPTIME_PRIOR) } else { 0.0 };
+            (link.is_up, link.heard_at, link.down) = (true, self.now, 0.0);
+        }
+    }
+
+    /// These relays served a packet that was `weight` of a usual one, and `share` of a round trip's data.
+    pub fn handle_served(&mut self, path: &[Edge], sent_at: f64, (weight, share): (f64, f64), is_data: bool) {
+        for &edge in path {
+            self.links[edge].loss *= 1.0 - weight / MEAN_PACKETS;
+            let relay = &mut self.relays[self.heads[edge]];
+            relay.counts.delivered += 1;
+            relay.served_at = if is_data { relay.served_at.max(sent_at) } else { relay.served_at };
+            if sent_at > relay.blamed_at {
+                relay.doubt *= CLEARING;
+                relay.data_doubt *= 1.0 - share / (1.0 + STRIKE_DRAG * relay.strikes);
+            }
+        }
+    }
+
+    pub fn handle_late(&mut self, path: &[Edge], sent_at: f64) {
+        path.iter().for_each(|&edge| self.relays[self.heads[edge]].late_at = sent_at);
+    }
+
+    pub fn count_overdue(&mut self, path: &[Edge], change: f64) {
+        path.iter().for_each(|&edge| self.relays[self.heads[edge]].overdue += change);
+    }
+
+    /// By Bayes' rule a failure is shared among an accident, the link's two ends, and the relays before them, which may
+    /// have forged the report with stolen keys.
+    pub fn handle_failure(&mut self, failure: Failure) {
+        let Failure { path, sent_at, is_data, is_excused } = failure;
+        let (edge, forgers) = (path[path.len() - 1], path.len().saturating_sub(2));
+        let counts = &mut self.relays[self.heads[edge]].counts;
+        *if is_excused { &mut counts.excused } else { &mut counts.lost } += 1;
+
+        let accident = CHANCE_MIN + if is_excused { self.outage(edge).min(PRIOR) } else { 0.0 };
+        let weights: Vec<f64> = (0..path.len()).map(|place| self.suspicion(&failure, place)).collect();
+        let total = accident + weights.iter().sum::<f64>();
+        let truth = 1.0 - weights[..forgers].iter().sum::<f64>() / total;
+
+        let (loss, link) = (self.loss(edge), &mut self.links[edge]);
+        let (is_repeat, guilt) = (sent_at < link.failed_at, (truth - accident / total).max(EXCUSE_ODDS));
+        link.loss = loss + if is_data { (1.0 - loss) * guilt / MEAN_PACKETS } else { 0.0 };
+        link.down += (1.0 - link.down) * truth * if is_repeat { REPEAT_WEIGHT } else { 1.0 };
+        if link.down > DOWN_CHANCE || !link.is_up {
+            link.failures += f64::from(link.is_up || !is_repeat);
+            (link.is_up, link.heard_at) = (false, self.now);
+        }
+        if is_repeat {
+            return;
+        }
+        link.failed_at = self.now;
+        // Blame counts only as far as the relays that it came through have proved themselves.
+        let mut credence = 1.0;
+        for (place, (&edge, weight)) in path.iter().zip(weights).enumerate() {
+            let (relay, share) = (&mut self.relays[self.heads[edge]], BLAME_SHARE * credence * weight / total);
+            credence *= if place < forgers { 1.0 - relay.doubt.max(relay.data_doubt) } else { 1.0 };
+            relay.blamed_at = if share > AVOIDED_STRIKES { self.now } else { relay.blamed_at };
+            relay.doubt += (1.0 - relay.doubt) * share;
+            if is_data {
+                relay.data_doubt += (1.0 - relay.data_doubt) * share;
+                relay.strikes += share;
+            }
+        }
+    }
+
+    /// The chance that the taker of that edge of the path is corrupt, and would have failed the packet in this way.
+    fn suspicion(&self, failure: &Failure, place: usize) -> f64 {
+        let vertex = self.heads[failure.path[place]];
+        let likelihood = match failure.path.len() - 1 - place {
+            _ if vertex == GOAL => 0.0,
+            depth @ 2.. => FORGERY_ODDS / depth as f64,
+            _ if !failure.is_excused => 1.0,
+            1 if failure.is_data => (EXCUSE_ODDS * self.caution).min(1.0),
+            _ => EXCUSE_ODDS,
+        };
+        let relay = &self.relays[vertex];
+        likelihood * (CHANCE_MIN + relay.doubt + if failure.is_data { relay.data_doubt } else { 0.0 })
+    }
+
+    /// The risk that a link is down. It grows as good news ages, and shrinks as bad news does.
+    fn outage(&self, edge: Edge) -> f64 {
+        let link = &self.links[edge];
+        let age = self.now - link.heard_at + self.rtt;
+        if link.is_up {
+            let outages = age * (link.failures + 0.5) / (link.uptime + UPTIME_PRIOR);
+            link.down + PRIOR * outages / (PRIOR + outages)
+        } else {
+            let memory = link.failures * (UPTIME_PRIOR / 2.0 + RECENT_RTTS * self.rtt);
+            PRIOR + 2.0 * memory / (memory + age)
+        }
+    }
+
+    fn loss(&self, edge: Edge) -> f64 {
+        self.links[edge].loss * LONG_MEMORY / (LONG_MEMORY + self.now - self.links[edge].failed_at)
+    }
+}
+
+/// Finite even for a certainty.
+fn odds(chance: f64) -> f64 {
+    chance / (1.0 - 0.9 * chance)
+}

@@ -1,0 +1,175 @@
+//! Looks for a path while the stream is behind. It believes nothing about relays, and counts only what became of its
+//! own trials, so a gang that has spoilt the reputations has not spoilt this.
+
+use rand::Rng;
+
+use super::graph::{Edge, GOAL, ORIGIN, Renumbering, Tree};
+use super::map::Map;
+use super::tuning::*;
+
+#[derive(Debug, Default)]
+pub struct Search {
+    /// By edge, for both ways of its link.
+    records: Vec<Record>,
+    /// Scores count only by how they stand to this.
+    level: f64,
+    tree: Tree,
+    draws: usize,
+    trials: usize,
+    candidates: Vec<Candidate>,
+    /// How many new paths get a whole packet at once, since small ones are being served.
+    large_trials: f64,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Record {
+    /// Failures, less credit for being crossed, and the weight that follows from that.
+    score: f64,
+    weight: f64,
+    blamed_at: f64,
+    /// Under way.
+    trials: f64,
+}
+
+/// A path whose last trial was served. It earns more, so every path ends as a failure or full.
+#[derive(Clone, Debug, Default)]
+pub struct Candidate {
+    pub path: Vec<Edge>,
+    pub credit_bytes: f64,
+    flying_bytes: f64,
+    pub delivered_bytes: f64,
+}
+
+impl Search {
+    pub fn renumber(&mut self, earlier: &Renumbering, later: &Renumbering) {
+        earlier.take_edges(&mut self.records);
+        self.reweigh();
+        self.draws = 0;
+        self.candidates
+            .retain_mut(|it| it.path.iter_mut().all(|edge| later.edge(*edge).map(|new| *edge = new).is_some()));
+    }
+
+    /// More trials than one for every other link would only meet the same faults.
+    pub fn has_room(&self) -> bool {
+        self.trials.max(self.candidates.len()) < SEARCH_DRAWS + self.records.len() / 4
+    }
+
+    /// The lightest path unless it is crowded, and whether it is to get a whole packet.
+    pub fn draw(&mut self, map: &Map, rng: &mut impl Rng) -> Option<(Vec<Edge>, bool)> {
+        let is_clear = |&edge: &Edge| !map.delays.is_taken(edge) && map.delays.fill(edge) < SPARE_FILL;
+        let path = self.walk(map, rng).filter(|path| path.iter().all(is_clear))?;
+        let worst = path.iter().map(|edge| self.records[edge & !1].score).fold(f64::MIN, f64::max);
+        if worst > self.level + 1.5 {
+            self.level = worst - 1.0;
+            self.reweigh();
+        }
+        let is_large = self.large_trials > 0.0;
+        self.large_trials -= f64::from(is_large);
+        Some((path, is_large))
+    }
+
+    /// Of those that have room, and have earned `bytes` or are idle, the one that has delivered most.
+    pub fn candidate(&self, map: &Map, bytes: f64) -> Option<Candidate> {
+        let ready = self.candidates.iter().filter(|it| it.credit_bytes >= bytes || it.flying_bytes < 1.0);
+        let ready = ready.filter(|it| it.path.iter().all(|&edge| map.delays.fill(edge) < TRIAL_FILL));
+        ready.max_by(|a, b| a.delivered_bytes.total_cmp(&b.delivered_bytes)).cloned()
+    }
+
+    /// Scores outlive a pause, and candidates do not.
+    pub fn rest(&mut self) {
+        self.candidates.clear();
+    }
+
+    /// The path has worked for somebody else.
+    pub fn hint(&mut self, path: &[Edge]) {
+        self.enter(path);
+    }
+
+    pub fn handle_sent(&mut self, path: &[Edge], bytes: f64) {
+        self.count(path, 1);
+        if let Some(it) = self.candidates.iter_mut().find(|it| it.path == path) {
+            (it.credit_bytes, it.flying_bytes) = ((it.credit_bytes - bytes).max(0.0), it.flying_bytes + bytes);
+        }
+    }
+
+    pub fn handle_served(&mut self, path: &[Edge], bytes: f64, is_queued: bool) {
+        self.count(path, -1);
+        let (it, gain) = (self.enter(path), if is_queued { QUEUED_GAIN } else { 2.0 });
+        it.credit_bytes = (it.credit_bytes + gain * bytes).min(2.0 * (it.flying_bytes + bytes));
+        (it.flying_bytes, it.delivered_bytes) = ((it.flying_bytes - bytes).max(0.0), it.delivered_bytes + bytes);
+        if bytes < PACKET_MIN {
+            self.large_trials = (self.large_trials + LARGE_TRIALS).min(LARGE_TRIALS * LARGE_TRIALS);
+        } else {
+            self.credit(path);
+        }
+    }
+
+    /// A trial failed on that edge of its path. Those that were under way together count once.
+    pub fn handle_failed(&mut self, now: f64, sent_at: f64, path: &[Edge], place: usize) {
+        self.count(path, -1);
+        self.candidates.retain(|it| !it.path.contains(&path[place]));
+        if sent_at >= self.records[path[place] & !1].blamed_at {
+            self.records[path[place] & !1].blamed_at = now;
+            self.charge(path[place], 1.0);
+            self.credit(&path[..place]);
+        }
+    }
+
+    /// Nothing is to be learnt from a trial.
+    pub fn handle_void(&mut self, path: &[Edge]) {
+        self.count(path, -1);
+        self.candidates.retain(|it| it.path != path);
+    }
+
+    fn enter(&mut self, path: &[Edge]) -> &mut Candidate {
+        let place = self.candidates.iter().position(|it| it.path == path).unwrap_or_else(|| {
+            self.candidates.push(Candidate { path: path.to_vec(), ..Candidate::default() });
+            self.candidates.len() - 1
+        });
+        &mut self.candidates[place]
+    }
+
+    fn cost(&self, map: &Map, edge: Edge) -> f64 {
+        let record = &self.records[edge & !1];
+        let taken = if map.delays.is_taken(edge) { STEEPNESS.powf(SCORE_DEPTH) } else { 0.0 };
+        (record.weight + HOP_WEIGHT) * (1.0 + record.trials.clamp(0.0, BUSY_TRIALS)) + taken
+    }
+
+    /// Goes downhill in a tree that several trials share.
+    fn walk(&mut self, map: &Map, rng: &mut impl Rng) -> Option<Vec<Edge>> {
+        if self.draws.is_multiple_of(SEARCH_DRAWS) {
+            self.tree = map.graph.tree(GOAL, None, |edge| self.cost(map, edge));
+            self.tree.distance[ORIGIN] = f64::INFINITY;
+        }
+        self.draws += 1;
+        let (mut vertex, mut path) = (ORIGIN, Vec::new());
+        while vertex != GOAL {
+            let rest = |edge: Edge| self.tree.distance[map.graph.head[edge]];
+            let downhill = map.graph.exits[vertex].iter().filter(|&&edge| rest(edge) < self.tree.distance[vertex]);
+            let mut shaken = |edge| self.cost(map, edge) * (1.0 + WEIGHT_NOISE * rng.random::<f64>()) + rest(edge);
+            let (_, edge) = downhill.map(|&edge| (shaken(edge).to_bits(), edge)).min()?;
+            path.push(edge);
+            vertex = map.graph.head[edge];
+        }
+        Some(path)
+    }
+
+    fn count(&mut self, path: &[Edge], change: isize) {
+        self.trials = self.trials.saturating_add_signed(change);
+        path.iter().for_each(|edge| self.records[edge & !1].trials += change as f64);
+    }
+
+    fn credit(&mut self, crossed: &[Edge]) {
+        crossed.iter().for_each(|&edge| self.charge(edge, -SCORE_CREDIT / crossed.len() as f64));
+    }
+
+    fn charge(&mut self, edge: Edge, more: f64) {
+        let record = &mut self.records[edge & !1];
+        record.score = (record.score + more).max(self.level - SCORE_DEPTH);
+        record.weight = STEEPNESS.powf((record.score - self.level).min(SCORE_DEPTH + 1.0));
+    }
+
+    fn reweigh(&mut self) {
+        (0..self.records.len()).step_by(2).for_each(|edge| self.charge(edge, 0.0));
+    }
+}

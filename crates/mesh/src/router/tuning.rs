@@ -1,0 +1,236 @@
+//! Every constant of the fast router, with its unit and its reason. Bounds on memory are in [`crate::limits`].
+//!
+//! An *RTT* is the round trip to the far end without queues. Plain numbers of time are milliseconds, and rates are bytes
+//! or frames a millisecond. A *frame* is one packet on one link, which costs a signature and two checks.
+
+use std::time::Duration;
+
+pub fn has(part: &str) -> bool {
+    static WITHOUT: std::sync::LazyLock<String> =
+        std::sync::LazyLock::new(|| std::env::var("WITHOUT").unwrap_or_default());
+    WITHOUT.is_empty() || WITHOUT.split(',').all(|off| off != part)
+}
+pub fn knob(name: &str, default: f64) -> f64 {
+    static KNOBS: std::sync::LazyLock<Vec<(String, f64)>> = std::sync::LazyLock::new(|| {
+        std::env::var("KNOBS")
+            .unwrap_or_default()
+            .split(',')
+            .filter_map(|it| it.split_once('='))
+            .map(|(a, b)| (a.to_owned(), b.parse().unwrap()))
+            .collect()
+    });
+    KNOBS.iter().find(|it| it.0 == name).map_or(default, |it| it.1)
+}
+
+// A node's links.
+
+/// Between dials of a link that is wanted, so that its return is noticed in about a round trip of the stream.
+pub const REDIAL_INTERVAL: Duration = Duration::from_millis(100);
+/// Round trips of the link that a new connection needs, with one to spare.
+pub const DIAL_RTTS: u32 = 3;
+/// A link without a connection counts as down for this long after the last attempt. Outages last about as long.
+pub const DOWN_MEMORY: Duration = Duration::from_millis(750);
+/// By then TCP is backing off, and a new connection will notice the link's return sooner.
+pub const CLOSE_SILENCE: Duration = Duration::from_millis(250);
+/// What each 8 KiB of the oldest packet add to that. It is their time at 2 Mbit/s.
+pub const CROSSING_TIME_MAX: Duration = Duration::from_millis(32);
+/// Each close doubles both, this often at most, or a link that has become slower would never be heard again.
+pub const CLOSE_DOUBLINGS_MAX: u32 = 4;
+/// Packets that have stood in a connection's queue for this long have been sent again, and only hold up the next.
+pub const QUEUE_TIME_MAX: Duration = Duration::from_millis(1500);
+/// A link is down once a reply is late by this factor on its longest recent pause, and this share of its round trip.
+pub const STALL_MARGIN: f64 = 1.5;
+pub const STALL_RTTS: f64 = 0.16;
+/// Replies for which that pause is remembered. Lost TCP segments recur within so many.
+pub const PAUSE_MEMORY: f64 = 128.0;
+/// The most that one link's queue excuses on the others. A shared line holds no more.
+pub const LAG_MAX: Duration = Duration::from_millis(50);
+/// RTTs between pings of an exit that corridors offer and packets do not take.
+pub const PING_RTTS: f64 = 2.0;
+/// How long a flood waits for a link that is being dialled.
+pub const FLOOD_LINGER: Duration = Duration::from_secs(2);
+
+// Corridors and deadlines.
+
+/// From one relay. A third is worth its bytes where a quarter of all links are down.
+pub const EXITS_MAX: usize = 3;
+/// Bytes of an exit, and of all else that a packet has beside its data.
+pub const EXIT_BYTES: f64 = 16.0;
+pub const HEADER_BYTES: f64 = 400.0;
+/// Bytes of detours in a corridor, and the share of the data that is added to them.
+pub const DETOUR_BYTES: f64 = 300.0;
+pub const DETOUR_SHARE: f64 = 1.0 / 16.0;
+/// RTTs by which a detour lies above the plan: at least, so that packets do not wander, and at most.
+pub const ELEVATION_RTTS_MIN: f64 = 0.125;
+pub const ELEVATION_RTTS_MAX: f64 = 3.0;
+/// RTTs that a link may be behind its time when there is no jitter.
+pub const SLACK_RTTS: f64 = 0.04;
+/// A link's allowance as a factor on its usual round trip.
+pub const ALLOWANCE: f64 = 1.25;
+/// RTTs that every deadline has to spare, and that a giver may add to make up for repairs.
+pub const MARGIN_RTTS: f64 = 0.25;
+pub const REPAIR_RTTS: f64 = 0.75;
+/// RTTs, and mean deviations, after its time at which a packet is no longer counted on.
+pub const LATE_RTTS: f64 = 0.15;
+pub const LATE_DEVIATIONS: f64 = 3.0;
+
+// Measuring.
+
+/// RTTs for which news of a packet is fresh.
+pub const RECENT_RTTS: f64 = 4.0;
+/// For which a rate, a probe or a false alarm is remembered. Links flap about this often.
+pub const SHORT_MEMORY: f64 = 4000.0;
+/// For which doubts and widths are remembered. Relays change sides about this often.
+pub const LONG_MEMORY: f64 = 15000.0;
+/// That a packet is remembered beyond its fresh news, so that a late acknowledgement still counts.
+pub const FLIGHT_MEMORY: f64 = 3000.0;
+/// Packets that the means of times and sizes cover: about a round trip's.
+pub const MEAN_PACKETS: f64 = 48.0;
+/// That the share of lost packets covers. The share that sets the copies covers [`SHORT_MEMORY`].
+pub const LOSS_MEMORY: f64 = 1000.0;
+/// The weight of a link's latest time, high enough to follow a growing queue.
+pub const SMOOTHING: f64 = 0.2;
+/// What an RTT is taken to be until one is measured, and what is added to it for the nodes' own work.
+pub const FIRST_RTT: f64 = 100.0;
+pub const RTT_FLOOR: f64 = 4.0;
+/// Beyond this a link's round trip has no say in any other link's deadline.
+pub const LINK_RTT_MAX: f64 = 300.0;
+
+// Reputation.
+
+/// The chance that an unknown relay or link fails, and that a trusted one does.
+pub const PRIOR: f64 = 0.3;
+pub const CHANCE_MIN: f64 = 0.01;
+/// How long a new link is taken to have worked, with half a failure.
+pub const UPTIME_PRIOR: f64 = 1000.0;
+/// How likely a corrupt relay is to plead an outage, and to forge a report, against plain dropping.
+pub const EXCUSE_ODDS: f64 = 0.15;
+pub const FORGERY_ODDS: f64 = 0.25;
+/// The part of Bayes' blame that is applied, since failures are not independent.
+pub const BLAME_SHARE: f64 = 0.5;
+/// The weight of a failure whose packet was already under way at the last.
+pub const REPEAT_WEIGHT: f64 = 0.2;
+/// The chance of being down at which a link leaves the plan.
+pub const DOWN_CHANCE: f64 = 0.6;
+/// What any acknowledgement leaves of the doubt that a relay passes small packets.
+pub const CLEARING: f64 = 0.6;
+/// How much slower a relay is cleared for each strike, so that successes do not wash out a dropper.
+pub const STRIKE_DRAG: f64 = 6.0;
+/// From here on a relay is shown as avoided.
+pub const AVOIDED_STRIKES: f64 = 0.1;
+/// The share of lost data at which risks cost double, and excuses count half. Outages alone stay below it.
+pub const LOSS_BEARABLE: f64 = 0.15;
+/// The weights of a link's outages and of its share of lost data, against a doubt about its taker.
+pub const OUTAGE_WEIGHT: f64 = 2.3;
+pub const LOSS_WEIGHT: f64 = 4.0;
+
+// Prices, in RTTs.
+
+/// Of a unit of risk. It is low because copies cover most losses.
+pub const RISK_PRICE: f64 = 0.15;
+/// Of sharing a relay with another copy.
+pub const OVERLAP_PRICE: f64 = 0.6;
+/// Of a full link. First copies rather wait than take a path that is worse by more.
+pub const FULL_PRICE: f64 = 4.0;
+/// Of an excluded relay. It is below that of a full link, so such a relay is used just when the stream needs it.
+pub const EXCLUDED_PRICE: f64 = 3.0;
+
+// Copies.
+
+/// More would share the few honest neighbours of an endpoint.
+pub const COPIES_MAX: usize = 4;
+/// The chance that all copies are lost, for new data and for a resend. A 99th percentile bears the first.
+pub const MISS_TARGET: f64 = 0.005;
+pub const RESEND_MISS_TARGET: f64 = 0.00015;
+/// Ranges in an acknowledgement. They make up for the reports that one or two outages cut off.
+pub const ACK_RANGES: usize = 4;
+
+// Congestion.
+
+/// RTTs of queue that a full link has, and that a full line has.
+pub const QUEUE_RTTS: f64 = 0.33;
+pub const LINE_QUEUE_RTTS: f64 = 0.1;
+/// The share of a link's window up to which it takes copies and new trials, and data on trial. Queues begin near that.
+pub const SPARE_FILL: f64 = 0.55;
+pub const TRIAL_FILL: f64 = 0.8;
+/// The share of a line that all packets may take, and of that the share up to which there are copies.
+pub const LINE_SHARE: f64 = 0.98;
+pub const SPARE_SHARE: f64 = 0.82;
+/// Pings in a round of an endpoint's line: at least, so that jitter is not taken for a queue, and at most.
+pub const ROUND_PINGS: std::ops::RangeInclusive<usize> = 16..=32;
+/// Of a round, at most. A line's queue is shorter than that.
+pub const ROUND_MAX: f64 = 200.0;
+/// Rounds without a queue after which a line's limit has doubled.
+pub const LINE_RECOVERY_ROUNDS: f64 = 125.0;
+/// The pace and the window as factors on the acknowledged rate: they double it in a round trip.
+pub const PACE_GAIN: f64 = 2.5;
+pub const WINDOW_GAIN: f64 = 2.0;
+/// The share of the offered rate that is still tried when nothing has long been saved.
+pub const HOPE_MIN: f64 = 0.05;
+/// The rate below which no budget falls, and that which stands for no limit.
+pub const RATE_MIN: f64 = 125.0;
+pub const RATE_MAX: f64 = 1e7;
+
+// Budgets.
+
+/// Bytes of data below which headers take over a tenth of a packet.
+pub const PACKET_MIN: f64 = 4000.0;
+/// An idle stream sends an empty packet this often, so that paths stay known and statuses keep flowing.
+pub const IDLE_INTERVAL: f64 = 40.0;
+/// Frames in the whole mesh: for data as a rule, for data on long and fast paths, for probes, and for all of them.
+pub const DATA_FRAMES: f64 = 6.5;
+pub const DATA_FRAMES_MAX: f64 = 17.0;
+pub const PROBE_FRAMES: f64 = 2.0;
+pub const FRAMES_MAX: f64 = 20.0;
+/// The share of the stream's rate for probes. The search always has twice that, and floods have that of a line.
+pub const SIDE_SHARE: f64 = 0.04;
+/// Between shortest-path searches of the whole map, at least. Those for probes are eight times as far apart.
+pub const SURVEY_INTERVAL: f64 = 5.0;
+/// Links that one survey picks for probes.
+pub const PROBE_TARGETS: usize = 64;
+/// RTTs added to a probed link's distance from the best path, so that near links do not take all probes.
+pub const PROBE_REACH: f64 = 0.25;
+
+// Floods.
+
+/// RTTs without an acknowledgement of data that count as a stall.
+pub const STALLED_RTTS: f64 = 1.5;
+/// Between floods, at least.
+pub const FLOOD_INTERVAL: f64 = 200.0;
+/// Frames for floods, which are not signed for. [`SHORT_MEMORY`] of them can be saved up.
+pub const FLOOD_FRAMES: f64 = 12.0;
+
+// The search.
+
+/// RTTs that data has waited when the search begins. It waits no longer than [`SHORT_MEMORY`].
+pub const SEARCH_AFTER_RTTS: f64 = 6.0;
+/// The rate that it may use even if less is offered.
+pub const SEARCH_RATE: f64 = 2500.0;
+/// The share of the offered rate that has to be delivered for it to fall back to its least.
+pub const SEARCH_YIELD: f64 = 0.25;
+/// Trials that share one shortest-path search.
+pub const SEARCH_DRAWS: usize = 8;
+/// The factor on a link's weight for each failure. One failure must outweigh a path of many links.
+pub const STEEPNESS: f64 = 64.0;
+/// What a link weighs without any score, so that paths stay short.
+pub const HOP_WEIGHT: f64 = 0.125;
+/// The score that a trial gives back to the links that it crossed, and how far below the level a score can fall.
+pub const SCORE_CREDIT: f64 = 0.25;
+pub const SCORE_DEPTH: f64 = 2.0;
+/// Trials under way on a link beyond which it gets no heavier. It is well below one failure.
+pub const BUSY_TRIALS: f64 = 8.0;
+/// The share by which weights are shaken, to break ties.
+pub const WEIGHT_NOISE: f64 = 0.3;
+/// New paths that get a whole packet for each small trial that is served.
+pub const LARGE_TRIALS: f64 = 8.0;
+/// The bytes that a path on trial earns for each that is delivered through a queue. Without a queue it earns two.
+pub const QUEUED_GAIN: f64 = 0.9;
+
+// The working set of a mesh that is too large to plan with.
+
+/// Between its draws, while the stream is in trouble. Otherwise they are [`LONG_MEMORY`] apart.
+pub const REDRAW_INTERVAL: f64 = 250.0;
+/// The share of its relays that a draw keeps.
+pub const KEPT_SHARE: f64 = 0.75;
+/// Links that each relay adds toward each endpoint.
+pub const DRAWN_LINKS: usize = 8;

@@ -1,0 +1,113 @@
+//! Every packet is reported on, to all who brought it: when its taker reports, or else at its deadline.
+
+use scree_base::{Instant, NodeId};
+
+use super::Slide;
+use super::link::Subject;
+use crate::Connection;
+use crate::wire::{Frame, Hop, Mac, Misbehavior, Outcome, PacketId, Report};
+
+/// On a packet of this node's own. The last hop is its own, and the others are unchecked.
+pub struct Returned {
+    pub packet: PacketId,
+    pub serial: u64,
+    pub report: Report,
+}
+
+impl Slide {
+    /// For the packet's goal.
+    pub fn report(&mut self, now: Instant, packet: PacketId, outcome: Outcome) {
+        self.send_back(now, packet, Report::new(outcome), None);
+    }
+
+    pub fn poll_returned(&mut self) -> Option<Returned> {
+        self.returned.pop_front()
+    }
+
+    pub(super) fn handle_report(
+        &mut self,
+        now: Instant,
+        taker: NodeId,
+        packet: PacketId,
+        report: Report,
+    ) -> Result<(), Misbehavior> {
+        let Some(transit) = self.transits.get_mut(packet).filter(|transit| transit.has_taker(taker)) else {
+            return Ok(());
+        };
+        if transit.admit(taker, &report)? {
+            self.pass_back(now, packet, taker, report);
+        }
+        self.links.handle_reply(now, taker, Subject::Packet(packet));
+        Ok(())
+    }
+
+    pub(super) fn report_own(&mut self, now: Instant, packet: PacketId, taker: NodeId, outcome: Outcome) {
+        let report = Report::new(outcome);
+        if self.transits.get_mut(packet).is_some_and(|transit| transit.admit(taker, &report) == Ok(true)) {
+            self.pass_back(now, packet, taker, report);
+        }
+    }
+
+    pub(super) fn handle_deadline(&mut self, now: Instant, packet: PacketId) {
+        if let Some(transit) = self.transits.get_mut(packet)
+            && let Some(taker) = transit.takers.last().map(|taker| taker.peer)
+        {
+            let (rtt, custody) =
+                (self.links.entry(taker).rtt(now).map(Into::into), std::mem::take(&mut transit.custody));
+            self.report_own(now, packet, taker, Outcome::Timeout { rtt, custody });
+        }
+        self.release(packet);
+    }
+
+    /// The packet has come again, by another way.
+    pub(super) fn add_giver(&mut self, now: Instant, packet: PacketId, giver: Connection) {
+        let Some(transit) = self.transits.get_mut(packet) else { return };
+        if !transit.givers.is_empty() && transit.givers.iter().all(|(call, _)| call.peer != giver.peer) {
+            transit.givers.push((giver, now));
+            if let Some((report, hop)) = transit.report.as_deref().cloned() {
+                self.send_to(now, packet, (giver, now), report, hop);
+            }
+        }
+    }
+
+    fn pass_back(&mut self, now: Instant, packet: PacketId, taker: NodeId, report: Report) {
+        let Some(transit) = self.transits.get(packet) else { return };
+        let handed_at = transit.takers.iter().find(|it| it.peer == taker).map_or(now, |taker| taker.since);
+        let (waited, took) = ((now - transit.taken_at).into(), (now - handed_at).into());
+        let hop = Hop { taker, waited, took, is_superseded: !transit.is_with(taker), mac: Mac::default() };
+        self.send_back(now, packet, report, Some(hop));
+    }
+
+    fn send_back(&mut self, now: Instant, packet: PacketId, mut report: Report, hop: Option<Hop>) {
+        let Some(transit) = self.transits.get_mut(packet) else { return };
+        let (givers, serial, is_flood) = (transit.givers.clone(), transit.serial, transit.is_flood());
+        if !matches!(report.outcome, Outcome::Stalled { .. }) {
+            let kept = if givers.is_empty() { Report::new(report.outcome.clone()) } else { report.clone() };
+            (transit.report, transit.custody) = (Some(Box::new((kept, hop))), Vec::new());
+            // A flood still waits for the links that are being dialled.
+            if !is_flood {
+                self.transits.cancel_deadline(packet);
+                self.release(packet);
+            }
+        }
+        givers.iter().for_each(|&giver| self.send_to(now, packet, giver, report.clone(), hop));
+        if givers.is_empty() {
+            report.hops.extend(hop);
+            self.returned.push_back(Returned { packet, serial, report });
+        }
+    }
+
+    fn send_to(
+        &mut self,
+        now: Instant,
+        packet: PacketId,
+        (giver, since): (Connection, Instant),
+        mut report: Report,
+        hop: Option<Hop>,
+    ) {
+        if let Some((hop, key)) = hop.zip(self.transits.get(packet).and_then(|transit| transit.key.as_ref())) {
+            report.wrap(key, packet, giver.peer, Hop { waited: (now - since).into(), ..hop });
+        }
+        self.links.send_back(now, giver, &Frame::Report { packet, report });
+    }
+}

@@ -1,0 +1,159 @@
+//! One packet's passage through a node: who brought it, who has had it since, and what has been reported.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use scree_base::{Instant, NodeId, Signed};
+
+use crate::Connection;
+use crate::account::Custody;
+use crate::limits::{ACK_BYTES_MAX, ACKS_PER_PACKET_MAX, FLOOD_HOPS_MAX, RECORD_LINKS_MAX, STALLS_PER_PACKET_MAX};
+use crate::wire::{Hop, Misbehavior, Outcome, PacketId, Report, ReportKey, VerifiedPacket};
+
+/// Only a packet that an endpoint signed has a transit, and each pays for a few reports. So control traffic is bounded
+/// by data traffic, whatever neighbours send.
+#[derive(Debug)]
+pub struct Transit {
+    pub serial: u64,
+    proof_hash: [u8; 16],
+    /// `None` for a flood.
+    goal: Option<NodeId>,
+    hops_max: usize,
+    /// Only a relay has one.
+    pub key: Option<ReportKey>,
+    pub taken_at: Instant,
+    pub due_at: Instant,
+    /// With when each brought it. The origin has none.
+    pub givers: Vec<(Connection, Instant)>,
+    pub takers: Vec<Taker>,
+    /// The last taker's, for this packet and for the next.
+    pub custody: Vec<Signed<Custody>>,
+    /// The latest that has gone back, hints aside, and this node's hop in it. A further giver gets it too.
+    pub report: Option<Box<(Report, Option<Hop>)>>,
+    acks: u8,
+    stalls: u8,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Taker {
+    pub peer: NodeId,
+    /// When it was sent, or else chosen.
+    pub since: Instant,
+    /// On the present connection.
+    pub is_sent: bool,
+    has_delivered: bool,
+}
+
+/// The most recent ones.
+#[derive(Debug, Default)]
+pub struct Transits {
+    by_packet: BTreeMap<PacketId, Box<Transit>>,
+    oldest_first: VecDeque<PacketId>,
+    deadlines: BTreeSet<(Instant, PacketId)>,
+}
+
+impl Transit {
+    pub fn new(now: Instant, packet: &VerifiedPacket, key: Option<ReportKey>, due_at: Instant) -> Transit {
+        let (givers, takers, custody, report) = Default::default();
+        Transit {
+            serial: packet.serial,
+            proof_hash: packet.proof_hash,
+            goal: packet.corridor().map(|corridor| corridor.goal),
+            hops_max: packet.corridor().map_or(FLOOD_HOPS_MAX, |corridor| corridor.exits.len()),
+            key,
+            taken_at: now,
+            due_at,
+            givers,
+            takers,
+            custody,
+            report,
+            acks: 0,
+            stalls: 0,
+        }
+    }
+
+    pub fn is_flood(&self) -> bool {
+        self.goal.is_none()
+    }
+
+    pub fn add_taker(&mut self, now: Instant, peer: NodeId) {
+        self.takers.push(Taker { peer, since: now, is_sent: false, has_delivered: false });
+        self.custody.clear();
+    }
+
+    pub fn has_taker(&self, peer: NodeId) -> bool {
+        self.takers.iter().any(|taker| taker.peer == peer)
+    }
+
+    pub fn is_with(&self, peer: NodeId) -> bool {
+        self.takers.last().is_some_and(|taker| taker.peer == peer)
+    }
+
+    /// Whether a report from that taker is to go back. If so, it counts as gone.
+    ///
+    /// A timeout can only come first. Acknowledgements can follow, since a late one still counts and a further one has a
+    /// newer status. Of a flood the origin wants one from each neighbour.
+    pub fn admit(&mut self, taker: NodeId, report: &Report) -> Result<bool, Misbehavior> {
+        let earlier = self.report.as_ref().map(|report| &report.0.outcome);
+        let is_new = match &report.outcome {
+            _ if report.hops.len() >= self.hops_max => false,
+            Outcome::Delivered { proof, ack } if proof.hash() != self.proof_hash || ack.len() > ACK_BYTES_MAX => {
+                return Err(Misbehavior::ForgedDelivery);
+            }
+            Outcome::Delivered { .. } if self.is_flood() => {
+                let mut first = self.takers.iter_mut().filter(|it| it.peer == taker && !it.has_delivered);
+                first.next().map(|it| it.has_delivered = true).is_some() && (earlier.is_none() || self.key.is_none())
+            }
+            Outcome::Delivered { .. } => spend(&mut self.acks, ACKS_PER_PACKET_MAX),
+            _ if self.is_flood() => false,
+            Outcome::Record(record) => {
+                let is_asked_for = Some(record.unverified().relay) == self.goal;
+                let fits = record.unverified().links.len() <= RECORD_LINKS_MAX;
+                is_asked_for && fits && !matches!(earlier, Some(Outcome::Record(_)))
+            }
+            Outcome::Timeout { custody, .. } => earlier.is_none() && self.is_with(taker) && custody.len() <= 2,
+            Outcome::Stalled { .. } => earlier.is_none() && spend(&mut self.stalls, STALLS_PER_PACKET_MAX),
+        };
+        Ok(is_new)
+    }
+}
+
+impl Transits {
+    pub fn get(&self, packet: PacketId) -> Option<&Transit> {
+        self.by_packet.get(&packet).map(Box::as_ref)
+    }
+
+    pub fn get_mut(&mut self, packet: PacketId) -> Option<&mut Transit> {
+        self.by_packet.get_mut(&packet).map(Box::as_mut)
+    }
+
+    /// Returns the one that makes way for it.
+    pub fn insert(&mut self, packet: PacketId, transit: Transit, count_max: usize) -> Option<PacketId> {
+        self.deadlines.insert((transit.due_at, packet));
+        self.by_packet.insert(packet, Box::new(transit));
+        self.oldest_first.push_back(packet);
+        let is_full = self.oldest_first.len() > count_max;
+        let oldest = self.oldest_first.pop_front_if(|_| is_full)?;
+        self.cancel_deadline(oldest);
+        self.by_packet.remove(&oldest).map(|_| oldest)
+    }
+
+    pub fn cancel_deadline(&mut self, packet: PacketId) {
+        if let Some(transit) = self.by_packet.get(&packet) {
+            self.deadlines.remove(&(transit.due_at, packet));
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        self.deadlines.first().map(|&(due_at, _)| due_at)
+    }
+
+    pub fn poll_due(&mut self, now: Instant) -> Option<PacketId> {
+        self.poll_timeout().filter(|&due_at| due_at <= now).and_then(|_| Some(self.deadlines.pop_first()?.1))
+    }
+}
+
+fn spend(count: &mut u8, count_max: u8) -> bool {
+    let is_allowed = *count < count_max;
+    *count += u8::from(is_allowed);
+    is_allowed
+}

@@ -1,0 +1,85 @@
+//! Where a packet may go. To name a relay here is the signed order to use it.
+
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use scree_base::NodeId;
+
+use super::{Micros, Timetable};
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Course {
+    Corridor(Corridor),
+    Flood(Flood),
+    /// The guarantee layer's.
+    Timed(Timetable),
+}
+
+/// A planned path, and the detours on which relays may let the packet slide. It has no loops.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Corridor {
+    /// The far end, or a relay that is asked for its record.
+    pub goal: NodeId,
+    /// Of the planned path, without queues. It is the scale of every wait.
+    pub rtt: Micros,
+    /// How far a link may be behind its time before that means anything.
+    pub slack: Micros,
+    /// What the last relay may wait beyond its link's allowance.
+    pub margin: Micros,
+    /// A node's planned exit comes before its others.
+    pub exits: Vec<Exit>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Exit {
+    pub from: NodeId,
+    pub to: NodeId,
+    /// The round trip that the link is allowed.
+    pub allowance: Micros,
+    /// How much longer and riskier the way on is than by the planned exit. Like the rest of a height, it is a time.
+    pub elevation: Micros,
+}
+
+/// Each relay passes the packet once to the neighbours that it is connected to, and to a few more.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Flood {
+    /// How many new connections a relay makes for it.
+    pub dials: u8,
+    /// A bit for each node that it keeps off, by [`NodeId::index`].
+    pub barred_nodes: Vec<u8>,
+    /// The lower name first.
+    pub barred_links: Vec<(NodeId, NodeId)>,
+}
+
+impl Corridor {
+    pub fn exits_from(&self, node: NodeId) -> impl Iterator<Item = &Exit> {
+        self.exits.iter().filter(move |exit| exit.from == node)
+    }
+
+    pub fn exit(&self, from: NodeId, to: NodeId) -> Option<&Exit> {
+        self.exits_from(from).find(|exit| exit.to == to)
+    }
+
+    /// The planned exits from `node` to the goal.
+    pub fn plan(&self, node: NodeId) -> impl Iterator<Item = &Exit> {
+        let next = |exit: &&Exit| self.exits_from(exit.to).next();
+        std::iter::successors(self.exits_from(node).next(), next).take(self.exits.len())
+    }
+
+    /// The least that `node` waits for a report. It is longer upstream, so a loss falls on the link where it happens.
+    pub fn patience(&self, node: NodeId) -> Duration {
+        self.plan(node).map(|exit| exit.allowance).chain([self.margin]).map(Duration::from).sum()
+    }
+}
+
+impl Flood {
+    pub fn bar(&mut self, node: NodeId) {
+        self.barred_nodes.resize(self.barred_nodes.len().max(node.index() / 8 + 1), 0);
+        self.barred_nodes[node.index() / 8] |= 1 << (node.index() % 8);
+    }
+
+    pub fn may_cross(&self, from: NodeId, to: NodeId) -> bool {
+        let is_barred = self.barred_nodes.get(to.index() / 8).is_some_and(|bits| bits >> (to.index() % 8) & 1 == 1);
+        !is_barred && !self.barred_links.contains(&(from.min(to), from.max(to)))
+    }
+}
