@@ -3,9 +3,11 @@
 use bytes::Bytes;
 use scree_base::{Authority, Certificate, Charter, Life, NodeId, PublicKey, SecretKey, Signed, Topology, Verified};
 use scree_mesh::Transmit;
-use scree_mesh::wire::{Course, Exit, Header, Map, Micros, Packet, VerifiedPacket};
+use scree_mesh::wire::{Corridor, Course, Exit, Header, Micros, Packet, Proof, VerifiedPacket};
 
 const ROOT_SEED: [u8; 32] = [255; 32];
+/// Of every packet that is made here.
+pub const PROOF: Proof = Proof([1; 16]);
 
 /// One mesh, with every key in it.
 pub struct Cast {
@@ -46,7 +48,8 @@ impl Cast {
     }
 
     pub fn packet(&self, (origin, life): (NodeId, Life), serial: u64, course: Course, body: Bytes) -> Packet {
-        let header = Header { origin, life, serial, course, body_hash: blake3::hash(&body).into(), payload_bytes: 0 };
+        let (body_hash, proof_hash) = (blake3::hash(&body).into(), PROOF.hash());
+        let header = Header { origin, life, serial, course, body_hash, proof_hash, payload_bytes: 0 };
         VerifiedPacket::sign(self.key(origin), header, body).packet().clone()
     }
 }
@@ -56,11 +59,11 @@ pub fn life(number: u8) -> Life {
 }
 
 /// Each exit lies a little higher than the one before it.
-pub fn shaped(goal: NodeId, links: impl IntoIterator<Item = (NodeId, NodeId)>) -> Course {
-    let exits: Vec<_> =
-        (0..).zip(links).map(|(rank, (from, to))| Exit { from, to, elevation: Micros(3000 * rank) }).collect();
-    let watch = exits.iter().map(|exit| (exit.to, exit.from)).collect();
-    Course::Shaped(Map { goal, exits, watch, link_rtt: Micros(4000), patience: Micros(200_000), note_bytes: 16 << 10 })
+pub fn corridor(goal: NodeId, links: impl IntoIterator<Item = (NodeId, NodeId)>) -> Course {
+    let exit =
+        |(rank, (from, to)): (u32, _)| Exit { from, to, allowance: Micros(4000), elevation: Micros(3000 * rank) };
+    let (rtt, slack, margin) = (Micros(20_000), Micros(1000), Micros(200_000));
+    Course::Corridor(Corridor { goal, rtt, slack, margin, exits: (0..).zip(links).map(exit).collect() })
 }
 
 /// In an allocation of its own, as a connection delivers it.

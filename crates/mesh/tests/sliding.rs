@@ -1,4 +1,4 @@
-//! Relays slide by their own decisions. The map is frozen, nothing is resent, and no endpoint reacts to anything.
+//! Relays slide by their own decisions. The corridor is frozen, nothing is resent, and no endpoint reacts to anything.
 //!
 //! ```text
 //! sender - r0 - r1 - r2 - receiver
@@ -14,18 +14,18 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use scree_base::{Authority, Charter, Instant, Life, NodeId, SecretKey, Topology, Verified};
 use scree_mesh::slide::{Arrival, Slide};
-use scree_mesh::wire::{Course, Exit, Header, Map, Micros, VerifiedPacket};
+use scree_mesh::wire::{Corridor, Course, Exit, Header, Micros, VerifiedPacket};
 use scree_mesh::{Connection, Input, Machine, Output, Relay, Side};
 
 const R: [NodeId; 4] = [NodeId::relay(0), NodeId::relay(1), NodeId::relay(2), NodeId::relay(3)];
-/// From, to, and elevation in milliseconds.
+/// From, to, and elevation above the planned exit in milliseconds.
 const EXITS: [(NodeId, NodeId, u32); 6] = [
-    (NodeId::SENDER, R[0], 8),
-    (R[0], R[1], 6),
-    (R[1], R[2], 4),
-    (R[2], NodeId::RECEIVER, 2),
-    (R[1], R[3], 12),
-    (R[3], R[2], 10),
+    (NodeId::SENDER, R[0], 0),
+    (R[0], R[1], 0),
+    (R[1], R[2], 0),
+    (R[1], R[3], 8),
+    (R[3], R[2], 0),
+    (R[2], NodeId::RECEIVER, 0),
 ];
 const STEP: Duration = Duration::from_micros(500);
 const CALL: Side = Side::Accepted(0);
@@ -90,18 +90,14 @@ impl Bench {
     }
 
     fn inject(&mut self, serial: u64) {
-        let exits = EXITS.iter().map(|&(from, to, ms)| Exit { from, to, elevation: Micros(ms * 1000) }).collect();
-        let map = Map {
-            goal: NodeId::RECEIVER,
-            exits,
-            watch: Vec::new(),
-            link_rtt: Micros(4000),
-            patience: Micros(200_000),
-            note_bytes: 0,
-        };
+        let exit =
+            |(from, to, ms): (_, _, u32)| Exit { from, to, allowance: Micros(5000), elevation: Micros(ms * 1000) };
+        let (rtt, slack, margin) = (Micros(16_000), Micros(1000), Micros(200_000));
+        let corridor = Corridor { goal: NodeId::RECEIVER, rtt, slack, margin, exits: EXITS.map(exit).into() };
         let (sender, body) = (&mut self.ends[0], Bytes::from(vec![0; BODY_BYTES]));
-        let (life, course, body_hash) = (sender.ledger.life(), Course::Shaped(map), blake3::hash(&body).into());
-        let header = Header { origin: NodeId::SENDER, life, serial, course, body_hash, payload_bytes: 1 };
+        let (life, course, body_hash) = (sender.ledger.life(), Course::Corridor(corridor), blake3::hash(&body).into());
+        let header =
+            Header { origin: NodeId::SENDER, life, serial, course, body_hash, proof_hash: [0; 16], payload_bytes: 1 };
         let packet = VerifiedPacket::sign(&sender.key, header, body);
         sender.hold(self.now, packet, None);
     }

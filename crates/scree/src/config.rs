@@ -8,7 +8,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use scree_base::NodeId;
 use scree_net::Identity;
-use serde::{Deserialize, Serialize};
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::access::{Policy, TlsConfig};
 use crate::membership::charter_file;
@@ -44,7 +45,7 @@ pub struct EndpointConfig {
     pub tls: Option<TlsConfig>,
     #[serde(default)]
     pub stream: scree_stream::Settings,
-    #[serde(default)]
+    #[serde(default, deserialize_with = "mesh_settings")]
     pub mesh: scree_mesh::Settings,
 }
 
@@ -131,7 +132,40 @@ impl EndpointConfig {
     }
 }
 
+/// Earlier versions had three more settings, and `scree init` wrote the defaults of two into every config.
+fn mesh_settings<'de, D: Deserializer<'de>>(deserializer: D) -> Result<scree_mesh::Settings, D::Error> {
+    let mut table = toml::Table::deserialize(deserializer)?;
+    for (name, default) in
+        [("ground", Some("shaped".into())), ("packet_interval_us", Some(2250.into())), ("copies", None)]
+    {
+        if table.remove(name).is_some_and(|value| Some(value) != default) {
+            return Err(D::Error::custom(format!("`{name}` is no longer a setting: remove it from [endpoint.mesh]")));
+        }
+    }
+    table.try_into().map_err(D::Error::custom)
+}
+
 /// The standard library sets `SO_REUSEADDR`, so a restarted node gets its ports back at once.
 pub(crate) fn bind(address: SocketAddr, callers: &str) -> Result<TcpListener> {
     TcpListener::bind(address).with_context(|| format!("cannot listen for {callers} on {address}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn mesh(settings: &str) -> Result<scree_mesh::Settings> {
+        let node = "node = 'sender'\nlisten = '[::]:1'\nkey = 'k'\ncharter = 'c'\nroot_key = 'r'";
+        let endpoint = "[endpoint]\napi = '[::1]:2'\nadmin = '[::1]:3'\ndata = 'd'";
+        Ok(Config::parse(&format!("{node}\n{endpoint}\n[endpoint.mesh]\n{settings}"))?.endpoint()?.mesh.clone())
+    }
+
+    #[test]
+    fn what_an_earlier_init_wrote_is_still_read_and_a_choice_that_is_gone_is_named() {
+        assert!(!mesh("ground = 'shaped'\npacket_interval_us = 2250\nfast_router = false").unwrap().fast_router);
+        for gone in ["ground = 'flat'", "packet_interval_us = 1000", "copies = 3"] {
+            assert!(mesh(gone).unwrap_err().to_string().contains("is no longer a setting"));
+        }
+        assert!(mesh("fast_ruoter = true").unwrap_err().to_string().contains("unknown field `fast_ruoter`"));
+    }
 }

@@ -3,7 +3,7 @@
 use rayon::prelude::*;
 use scree_base::{NodeId, Topology};
 use scree_faults::{Attack, Disk, Fault, Layout, Links, Load, Recipe, Shape, Unsynced, Workload};
-use scree_mesh::port::{Ground, Standing};
+use scree_mesh::Standing;
 use scree_sim::campaign::{chaos, droppers, pursue};
 use scree_sim::{Options, Ports, Simulation, Streams};
 
@@ -51,11 +51,8 @@ fn a_lone_dropper_is_avoided_before_it_has_lost_twenty_packets() {
 }
 
 #[test]
-fn flat_ground_delivers_though_a_packet_may_visit_a_relay_only_so_often() {
-    let mut options = Options::new(1);
-    options.settings.ground = Ground::Flat;
-    let workload = Recipe::new(1, Layout::Layered, 40, light_load(2.0)).build();
-    let figures = Simulation::<Ports>::new(workload, options).run(5.0);
+fn a_calm_mesh_of_40_delivers_everything() {
+    let figures = simulate(Recipe::new(1, Layout::Layered, 40, light_load(2.0)).build()).run(5.0);
     assert!(figures.violations.is_empty() && figures.messages_unsaved == 0, "{figures:?}");
 }
 

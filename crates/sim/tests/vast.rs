@@ -1,11 +1,8 @@
 //! Meshes with more relays than an endpoint plans with.
 
-use std::num::NonZeroU8;
-
 use scree_base::NodeId;
 use scree_faults::{Attack, Fault, Load, Recipe, Spread, Unsynced};
-use scree_mesh::Settings;
-use scree_mesh::limits::VALLEY_NODES_MAX;
+use scree_mesh::limits::WORKING_NODES_MAX;
 use scree_sim::{Options, Ports, Simulation};
 
 const RELAYS: u32 = 3000;
@@ -25,7 +22,7 @@ fn most_relays_sleep_through_a_start_and_a_stream() {
     assert!(figures.violations.is_empty() && figures.messages_unsaved == 0, "{figures:?}");
     let awake = simulation.nodes().filter(|&node| simulation.traffic(node).bytes > 0).count();
     assert!(awake < RELAYS as usize / 2, "{awake} relays woke");
-    assert!(simulation.survey().unwrap().relays.len() < VALLEY_NODES_MAX * 11 / 10);
+    assert!(simulation.survey().unwrap().relays.len() < WORKING_NODES_MAX * 11 / 10);
 }
 
 #[test]
@@ -47,13 +44,12 @@ fn a_lone_honest_path_is_found_wherever_it_lies() {
 }
 
 #[test]
-fn the_receivers_last_two_neighbours_are_found_and_get_one_lane_each() {
+fn the_receivers_last_two_neighbours_are_found_and_no_two_copies_share_one() {
     let doors = recipe(3.0).topology().neighbours().swap_remove(NodeId::RECEIVER.index());
-    let settings = Settings { copies: NonZeroU8::new(6), ..Settings::default() };
-    let mut simulation = Simulation::<Ports>::new(recipe(3.0).build(), Options { settings, ..Options::new(1) });
+    let mut simulation = simulate(recipe(3.0));
     simulation.apply(&Fault::Kill { nodes: doors[2..].to_vec(), unsynced: Unsynced::Lost });
     let figures = simulation.run(1.0);
     assert!(figures.violations.is_empty() && figures.messages_unsaved == 0, "{figures:?}");
     let lanes = simulation.survey().unwrap().lanes;
-    assert!(lanes.len() == 2 && lanes[0].last() != lanes[1].last(), "{lanes:?}");
+    assert!(lanes.len() == 1 || lanes.len() == 2 && lanes[0].last() != lanes[1].last(), "{lanes:?}");
 }

@@ -8,17 +8,19 @@ use scree_base::{NodeId, encode};
 use scree_mesh::FRAME_BYTES_MAX;
 use scree_mesh::account::Ledger;
 use scree_mesh::wire::{
-    Answer, Beacon, Course, Delivery, Frame, Level, LinkNews, Micros, Note, Outcome, Packet, PacketId, Refusal, Report,
-    ReportKey,
+    Answer, Beacon, Course, Delivery, Flood, Frame, Hop, Micros, Outcome, Packet, PacketId, Report, ReportKey, Stop,
+    Timetable,
 };
 use scree_net::{Cookie, Deframer, Identity, PREAMBLE_BYTES, Preambles};
 
 use super::{CAST, CORRUPT, HONEST, account};
-use crate::cast::{life, on_the_wire, shaped};
+use crate::cast::{PROOF, corridor, life, on_the_wire};
 
 static SIGNED_PACKETS: LazyLock<[Packet; 3]> = LazyLock::new(|| {
-    let map = shaped(NodeId::RECEIVER, [(NodeId::SENDER, HONEST), (HONEST, CORRUPT)]);
-    [map, Course::Flat { barred: vec![CORRUPT] }, Course::Flood { reach: 4, within: vec![CORRUPT] }]
+    let corridor = corridor(NodeId::RECEIVER, [(NodeId::SENDER, HONEST), (HONEST, CORRUPT)]);
+    let timetable = Timetable { class: 1, sent_us: 2, stops: vec![Stop { node: HONEST, forward_ms: 3, back_ms: 4 }] };
+    let flood = Flood { dials: 4, barred_nodes: vec![8], barred_links: vec![(HONEST, CORRUPT)] };
+    [corridor, Course::Timed(timetable), Course::Flood(flood)]
         .map(|course| CAST.packet((NodeId::SENDER, life(0)), 1, course, Bytes::from_static(b"body")))
 });
 
@@ -26,7 +28,7 @@ static SIGNED_PACKETS: LazyLock<[Packet; 3]> = LazyLock::new(|| {
 pub fn frame(input: &[u8]) {
     let Ok(frame) = Frame::decode(Bytes::copy_from_slice(input)) else { return };
     assert_eq!(on_the_wire(&frame.encode()), input);
-    if let Frame::Offer { packet, .. } | Frame::Flood { packet, .. } = frame
+    if let Frame::Offer { packet, .. } | Frame::Flood(packet) = frame
         && packet.clone().verify(CAST.charter(HONEST)).is_ok()
     {
         assert!(SIGNED_PACKETS.iter().any(|signed| encode(signed) == encode(&packet) && signed.body == packet.body));
@@ -34,35 +36,35 @@ pub fn frame(input: &[u8]) {
 }
 
 pub fn frame_seeds() -> Vec<Vec<u8>> {
-    let (packet, level) = (PacketId(7), Level { backlog: 1, room_bytes: 1 << 20 });
+    let packet = PacketId(7);
     let custody = CAST.key(CORRUPT).sign(Ledger::new(CORRUPT, life(1)).take(HONEST, life(0), packet));
-    let report = Report {
-        outcome: Outcome::Passed { custody: custody.clone(), queued: Micros(5) },
-        news: vec![
-            LinkNews::Up { peer: CORRUPT, rtt: Micros(4000), per_mib: None, is_full: false },
-            LinkNews::Down { peer: HONEST },
-        ],
-    };
     let report_key = ReportKey::new(CAST.key(HONEST), &CAST.key(NodeId::SENDER).public());
-    let notes = [
-        Note::Report(report_key.seal(packet, HONEST, report)),
-        Note::Ack(Bytes::from_static(&[0; 120])),
-        Note::Record(CAST.key(HONEST).sign(account::books(HONEST, CORRUPT).1)),
+    let outcomes = [
+        Outcome::Delivered { proof: PROOF, ack: Bytes::from_static(&[0; 120]) },
+        Outcome::Timeout { rtt: Some(Micros(4000)), custody: vec![custody.clone()] },
+        Outcome::Stalled { is_stuck: true },
+        Outcome::Record(CAST.key(HONEST).sign(account::books(HONEST, CORRUPT).1).into()),
     ];
+    let reports = outcomes.map(|outcome| {
+        let hop = Hop { taker: CORRUPT, waited: Micros(6), took: Micros(5), is_superseded: false, mac: [0; 16] };
+        let mut report = Report::new(outcome);
+        report.wrap(&report_key, packet, NodeId::SENDER, hop);
+        Frame::Report { packet, report }
+    });
     let delivery = Delivery { packet, sealed: Bytes::from_static(&[0; 60]) };
     let beacon = Beacon { origin: NodeId::SENDER, epoch: 1, life: life(0), time_us: 2, is_exclusive: true };
     let others = [
-        Frame::Flood { trail: vec![HONEST], packet: SIGNED_PACKETS[2].clone() },
-        Frame::Custody { custody, level },
-        Frame::Refusal { packet, reason: Refusal::Full, level },
-        Frame::Pong { level },
+        Frame::Flood(SIGNED_PACKETS[2].clone()),
+        Frame::Custody { custody, height: Some(Micros(1)) },
+        Frame::Ping(1),
+        Frame::Pong(2),
         Frame::Answer { packet, answer: Answer::Timeout(vec![[1; 16], [2; 16]]) },
         Frame::Answer { packet, answer: Answer::Delivered(CAST.key(NodeId::RECEIVER).sign(delivery)) },
         Frame::Received { packet },
         Frame::Beacon(CAST.key(NodeId::SENDER).sign(beacon)),
     ];
-    let offers = SIGNED_PACKETS.clone().map(|packet| Frame::Offer { giver_life: life(0), packet });
-    let frames = offers.into_iter().chain(notes.map(|note| Frame::Note { packet, note })).chain(others);
+    let offers = SIGNED_PACKETS.clone().map(|packet| Frame::Offer { giver_life: life(0), patience: Micros(3), packet });
+    let frames = offers.into_iter().chain(reports).chain(others);
     frames.map(|frame| on_the_wire(&frame.encode()).into()).collect()
 }
 

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use scree_base::{Life, NodeId};
-use scree_mesh::account::Discard;
-use scree_mesh::wire::{Answer, Course, Frame, Map, Note, Outcome, Packet, PacketId, Refusal};
+use scree_base::{Life, NodeId, Signed};
+use scree_mesh::account::Custody;
+use scree_mesh::wire::{Answer, Frame, Micros, Outcome, Packet, PacketId, Report};
 use scree_mesh::{Connection, Event, Input, Machine, Output, Port, Settings, Side};
 
 use super::relays::{CAST, CORRUPT, Fate, HONEST, Puppet};
@@ -25,8 +25,8 @@ pub struct Mesh {
     pub recent: VecDeque<Passage>,
     /// The far ends' deliveries, newest first.
     pub answers: VecDeque<(PacketId, Answer)>,
-    /// What the relays claim that floods went through. `None` is the truth.
-    pub trail: Option<Vec<NodeId>>,
+    /// The far ends' acknowledgements, newest first.
+    pub acks: VecDeque<(PacketId, Outcome)>,
     pub items_delivered: usize,
     /// The status that each end was last given.
     pub statuses: [Bytes; 2],
@@ -44,6 +44,14 @@ pub struct Passage {
     pub packet: Packet,
 }
 
+impl Passage {
+    /// From the origin on. A flood or a packet with a timetable gets no further than the first hop.
+    pub fn path(&self) -> Vec<NodeId> {
+        let plan = self.packet.header.unverified().corridor().into_iter().flat_map(|it| it.plan(self.first_hop));
+        [self.origin, self.first_hop].into_iter().chain(plan.map(|exit| exit.to)).collect()
+    }
+}
+
 impl Mesh {
     pub fn new() -> Mesh {
         Mesh::with(&Settings::default())
@@ -59,7 +67,7 @@ impl Mesh {
             puppets: CORRUPT.into_iter().chain([HONEST]).map(|relay| (relay, Puppet::new(relay))).collect(),
             recent: VecDeque::new(),
             answers: VecDeque::new(),
-            trail: None,
+            acks: VecDeque::new(),
             items_delivered: 0,
             statuses: Default::default(),
             convicted: Vec::new(),
@@ -99,47 +107,57 @@ impl Mesh {
         self.puppets.get_mut(&relay).expect("it is a relay of the mesh")
     }
 
-    /// Takes the packet along its map for as far as the relays let it go.
-    pub fn carry(&mut self, Passage { origin, first_hop, id, packet }: Passage) {
-        if packet.header.unverified().timetable().is_some() {
-            return self.carry_timed(&Passage { origin, first_hop, id, packet });
+    /// Takes the packet along its planned path for as far as the relays let it go.
+    pub fn carry(&mut self, passage: Passage) {
+        let (header, path) = (passage.packet.header.unverified(), passage.path());
+        if header.timetable().is_some() {
+            return self.carry_timed(&passage);
         }
-        let Course::Shaped(map) = &packet.header.unverified().course else { return };
-        let mut holder = first_hop;
-        for _ in 0..map.exits.len() {
-            let (note, next) = self.hop((origin, id), map, holder);
-            note.into_iter().for_each(|note| self.send(first_hop, origin, &Frame::Note { packet: id, note }));
-            match next {
-                Some(relay) if relay.is_relay() => holder = relay,
-                Some(end) => return self.arrive(holder, end, packet.clone()),
-                None => return,
+        if header.corridor().is_none() {
+            let far_end = passage.origin.far_end().expect("it is an endpoint");
+            return self.send(passage.first_hop, far_end, &Frame::Flood(passage.packet));
+        }
+        for place in 1..path.len() {
+            if !path[place].is_relay() {
+                return self.arrive(path[place - 1], path[place], passage.packet);
             }
+            let (holder, is_goal) = (self.puppet(path[place]), place + 1 == path.len());
+            let (outcome, nodes) = match holder.conduct.fate {
+                _ if is_goal && holder.conduct.withholds_record => return,
+                _ if is_goal => (Outcome::Record(holder.record().into()), place + 1),
+                Fate::Passed | Fate::PassedSilently => continue,
+                Fate::Stalled => (Outcome::Stalled { is_stuck: holder.conduct.says_down }, place + 2),
+                Fate::TimedOut => (holder.timeout(Vec::new()), place + 2),
+                _ if place == 1 => return,
+                _ => {
+                    let custody = self.sign_for_two([path[place - 1], path[place]], passage.id);
+                    (self.puppet(path[place - 1]).timeout(custody), place + 1)
+                }
+            };
+            return self.report(passage.id, &path[..nodes], outcome);
         }
     }
 
-    /// What the holder tells the origin, and who has the packet next.
-    fn hop(&mut self, about: (NodeId, PacketId), map: &Map, holder: NodeId) -> (Option<Note>, Option<NodeId>) {
-        let Some(next) = map.exits.iter().find(|exit| exit.from == holder).map(|exit| exit.to) else {
-            let asked = self.puppet(holder);
-            return ((!asked.conduct.withholds_record).then(|| Note::Record(asked.record())), None);
-        };
-        let outcome = match self.puppet(holder).conduct.fate {
-            Fate::Passed if next.is_relay() => {
-                let custody = self.puppet(next).take(holder, life(0), about.1);
-                self.puppet(holder).passed(custody)
+    /// For a packet and the next.
+    pub fn sign_for_two(&mut self, [giver, taker]: [NodeId; 2], packet: PacketId) -> Vec<Signed<Custody>> {
+        [packet, PacketId(!packet.0)].map(|packet| self.puppet(taker).take(giver, life(0), packet)).into()
+    }
+
+    /// Takes the report back to the origin from the last link of `path`. Nodes that are no relays add no hop.
+    pub fn report(&mut self, packet: PacketId, path: &[NodeId], outcome: Outcome) {
+        let mut report = Report::new(outcome);
+        for nodes in path.windows(3).rev() {
+            let Some(relay) = self.puppets.get(&nodes[1]) else { continue };
+            if relay.conduct.fate == Fate::PassedSilently {
+                return;
             }
-            // The far port's own custody statement is reported when it comes.
-            Fate::Passed | Fate::PassedSilently => return (None, Some(next)),
-            Fate::Held => Outcome::Holding,
-            Fate::Discarded => Outcome::Discarded(Discard::Expired),
-            Fate::Dropped | Fate::Refused | Fate::Ignored => return (None, None),
-        };
-        let next_holder = matches!(outcome, Outcome::Passed { .. }).then_some(next);
-        (Some(self.puppet(holder).report(about, outcome, next)), next_holder)
+            relay.wrap((path[0], packet), [nodes[0], nodes[2]], &mut report);
+        }
+        self.send(path[1], path[0], &Frame::Report { packet, report });
     }
 
     pub fn arrive(&mut self, last_hop: NodeId, end: NodeId, packet: Packet) {
-        self.send(last_hop, end, &Frame::Offer { giver_life: life(0), packet });
+        self.send(last_hop, end, &Frame::Offer { giver_life: life(0), patience: Micros(0), packet });
     }
 
     fn connect(&mut self, connection: Connection, end: NodeId) {
@@ -179,26 +197,18 @@ impl Mesh {
     }
 
     fn handle_frame(&mut self, end: NodeId, relay: NodeId, frame: Frame) {
-        let (fate, level) = (self.puppet(relay).conduct.fate, self.puppet(relay).level());
+        let fate = self.puppet(relay).conduct.fate;
+        let passage =
+            |packet: Packet| Passage { origin: end, first_hop: relay, id: packet.header.unverified().id(), packet };
         match frame {
             _ if fate == Fate::Ignored => {}
-            Frame::Ping => self.send(relay, end, &Frame::Pong { level }),
+            Frame::Ping(number) => self.send(relay, end, &Frame::Pong(number)),
             Frame::Offer { packet, .. } if fate == Fate::Refused => {
-                let packet = packet.header.unverified().id();
-                self.send(relay, end, &Frame::Refusal { packet, reason: Refusal::Full, level });
+                let received = on_the_wire(&Frame::Received { packet: passage(packet).id }.encode());
+                self.inputs.push_back((end, Input::Frame(Connection::dialled(relay), received)));
             }
-            Frame::Offer { giver_life, packet } => {
-                let id = packet.header.unverified().id();
-                self.handle_offer(giver_life, Passage { origin: end, first_hop: relay, id, packet });
-            }
-            Frame::Custody { custody, .. } if fate == Fate::Passed => {
-                let packet = custody.unverified().packet;
-                let outcome = self.puppet(relay).passed(custody);
-                let origin = end.far_end().expect("it is an endpoint");
-                let note = self.puppet(relay).report((origin, packet), outcome, end);
-                self.pass_back(packet, note);
-            }
-            Frame::Note { packet, note } => self.pass_back(packet, note),
+            Frame::Offer { giver_life, packet, .. } => self.handle_offer(giver_life, passage(packet)),
+            Frame::Report { packet, report } => self.pass_back(packet, [relay, end], report.outcome),
             Frame::Answer { packet, answer } => {
                 self.send(relay, end, &Frame::Received { packet });
                 self.answers.push_front((packet, answer.clone()));
@@ -206,9 +216,11 @@ impl Mesh {
                 self.pass_answer_back(packet, answer);
             }
             Frame::Beacon(_) if relay == HONEST => self.send(HONEST, end.far_end().expect("it is an endpoint"), &frame),
-            Frame::Flood { packet, .. } if relay == HONEST => {
-                let (far_end, trail) = (end.far_end().expect("it is an endpoint"), self.trail.clone());
-                self.send(HONEST, far_end, &Frame::Flood { trail: trail.unwrap_or(vec![HONEST]), packet });
+            Frame::Flood(packet) => {
+                self.remember(passage(packet.clone()));
+                if relay == HONEST {
+                    self.carry(passage(packet));
+                }
             }
             _ => {}
         }
@@ -217,16 +229,25 @@ impl Mesh {
     fn handle_offer(&mut self, giver_life: Life, passage: Passage) {
         let Passage { origin, first_hop, .. } = passage;
         let custody = self.puppet(first_hop).take(origin, giver_life, passage.id);
-        let level = self.puppet(first_hop).level();
-        self.send(first_hop, origin, &Frame::Custody { custody, level });
-        self.recent.push_front(passage.clone());
-        self.recent.truncate(RECENT_MAX);
+        let height = self.puppet(first_hop).height();
+        self.send(first_hop, origin, &Frame::Custody { custody, height });
+        self.remember(passage.clone());
         self.carry(passage);
     }
 
-    fn pass_back(&mut self, packet: PacketId, note: Note) {
-        if let Some(&Passage { origin, first_hop, .. }) = self.recent.iter().find(|passage| passage.id == packet) {
-            self.send(first_hop, origin, &Frame::Note { packet, note });
+    fn remember(&mut self, passage: Passage) {
+        self.recent.push_front(passage);
+        self.recent.truncate(RECENT_MAX);
+    }
+
+    fn pass_back(&mut self, packet: PacketId, last_link: [NodeId; 2], ack: Outcome) {
+        self.acks.push_front((packet, ack.clone()));
+        self.acks.truncate(RECENT_MAX);
+        for mut path in self.recent.iter().filter(|it| it.id == packet).map(Passage::path).collect::<Vec<_>>() {
+            path.extend(path.ends_with(&last_link[..1]).then_some(last_link[1]));
+            if path.ends_with(&last_link) {
+                self.report(packet, &path, ack.clone());
+            }
         }
     }
 }

@@ -17,11 +17,9 @@ use mesh::{Mesh, Passage};
 use relays::{CORRUPT, Conduct, HONEST};
 use scree_base::NodeId;
 use scree_mesh::Settings;
-use scree_mesh::account::Discard;
-use scree_mesh::wire::{Frame, Note, Outcome};
+use scree_mesh::wire::Outcome;
 use timed::TimedStep;
 
-use crate::cast::life;
 use crate::clock::Magnitude;
 use crate::script::steps;
 
@@ -43,8 +41,6 @@ pub enum Step {
         bytes: Magnitude,
     },
     Behave(Liar, Conduct),
-    /// The relays that floods claim to have gone through, or `None` for the truth.
-    Trail(Option<Vec<u8>>),
     /// For this long.
     Exclude(Liar, Magnitude),
     /// From the receiver if true, and else from the sender.
@@ -52,18 +48,23 @@ pub enum Step {
     /// Something more about a recent packet.
     Add {
         age: u8,
-        liar: Liar,
         extra: Extra,
+        /// The nodes that it is said to have gone to after its first hop.
+        trail: Vec<u8>,
     },
 }
 
 #[derive(Debug, Arbitrary)]
 pub enum Extra {
     Replay,
-    Record,
-    Holding { peer: u8 },
-    Discarded { peer: u8 },
-    Passed { taker: Liar },
+    Record(Liar),
+    Stalled {
+        is_stuck: bool,
+    },
+    /// With the signatures of the last on the trail, if that is a relay.
+    Timeout,
+    /// The packet's own, or else the latest.
+    Ack,
 }
 
 #[derive(Clone, Copy, Debug, Arbitrary)]
@@ -82,7 +83,7 @@ pub fn run(input: &[u8]) {
 
 /// The same with the guarantee layer alone, on a short ladder.
 pub fn ladder(input: &[u8]) {
-    let settings = Settings { fast_router: false, line_kbit_s: NonZeroU32::new(LINE_KBIT_S), ..Settings::default() };
+    let settings = Settings { fast_router: false, line_kbit_s: NonZeroU32::new(LINE_KBIT_S) };
     let (mut mesh, mut items_sent) = (Mesh::with(&settings), 0);
     for step in steps::<TimedStep>(input) {
         items_sent += usize::from(matches!(step, TimedStep::Other(Step::Send { .. })));
@@ -113,34 +114,38 @@ impl Step {
                 mesh.ports[usize::from(by_receiver)].send(item.into(), 0);
             }
             Step::Behave(liar, conduct) => mesh.puppet(liar.node()).conduct = conduct,
-            Step::Trail(trail) => mesh.trail = trail.map(|trail| trail.into_iter().take(8).map(node).collect()),
             Step::Exclude(liar, term) => mesh.ports[0].exclude(liar.node(), now + term.into()),
             Step::Disconnect(liar, end) => mesh.disconnect(liar.node(), node(end.into())),
-            Step::Add { age, liar, extra } => {
+            Step::Add { age, extra, trail } => {
                 let passage = mesh.recent.get(usize::from(age)).cloned();
-                passage.into_iter().for_each(|passage| extra.add(mesh, liar.node(), passage));
+                let trail: Vec<_> = trail.into_iter().take(8).map(|index| node(index % 8)).collect();
+                passage.into_iter().for_each(|passage| extra.add(mesh, passage, &trail));
             }
         }
     }
 }
 
 impl Extra {
-    fn add(&self, mesh: &mut Mesh, liar: NodeId, passage: Passage) {
-        let about = (passage.origin, passage.id);
-        let note = match *self {
+    fn add(&self, mesh: &mut Mesh, passage: Passage, trail: &[NodeId]) {
+        let path = [&[passage.origin, passage.first_hop], trail].concat();
+        let [giver, taker] = *path.last_chunk().expect("it has a first hop");
+        let outcome = match *self {
             Extra::Replay => return mesh.carry(passage),
-            Extra::Record => Note::Record(mesh.puppet(liar).record()),
-            Extra::Holding { peer } => mesh.puppet(liar).report(about, Outcome::Holding, node(peer)),
-            Extra::Discarded { peer } => {
-                mesh.puppet(liar).report(about, Outcome::Discarded(Discard::Refused), node(peer))
+            // The honest relay vouches only for what it has seen.
+            _ if path[1..path.len().max(3) - 1].contains(&HONEST) => return,
+            Extra::Record(liar) => Outcome::Record(mesh.puppet(liar.node()).record().into()),
+            Extra::Stalled { is_stuck } => Outcome::Stalled { is_stuck },
+            Extra::Timeout => {
+                let custody = mesh.puppets.contains_key(&taker).then(|| mesh.sign_for_two([giver, taker], passage.id));
+                mesh.puppet(passage.first_hop).timeout(custody.unwrap_or_default())
             }
-            Extra::Passed { taker } => {
-                let custody = mesh.puppet(taker.node()).take(liar, life(0), passage.id);
-                let liar = mesh.puppet(liar);
-                liar.report(about, liar.passed(custody), taker.node())
+            Extra::Ack => {
+                let own = mesh.acks.iter().find(|(packet, _)| *packet == passage.id);
+                let Some((_, ack)) = own.or(mesh.acks.front()) else { return };
+                ack.clone()
             }
         };
-        mesh.send(passage.first_hop, passage.origin, &Frame::Note { packet: passage.id, note });
+        mesh.report(passage.id, &path, outcome);
     }
 }
 

@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use arbitrary::Arbitrary;
 use scree_base::{Life, NodeId, Signed};
 use scree_mesh::account::{Custody, Discard, Ledger, Record, Tally};
-use scree_mesh::wire::{Level, LinkNews, Micros, Note, Outcome, PacketId, Report, ReportKey};
+use scree_mesh::wire::{Hop, Micros, Outcome, PacketId, Report, ReportKey};
 
 use crate::cast::{Cast, life};
 use crate::clock::Magnitude;
@@ -32,12 +32,14 @@ static REPORT_KEYS: LazyLock<Vec<[ReportKey; 2]>> = LazyLock::new(|| {
 pub struct Conduct {
     pub fate: Fate,
     pub books: Books,
+    /// What it says of its hops and links.
     pub rtt: Magnitude,
-    pub lag: Magnitude,
-    pub queued: Magnitude,
-    pub backlog: Magnitude,
-    pub room: Option<Magnitude>,
+    pub waited: Magnitude,
+    pub took: Magnitude,
+    pub height: Magnitude,
     pub says_down: bool,
+    pub says_superseded: bool,
+    pub meddling: Meddling,
     /// It does not answer when asked for its record.
     pub withholds_record: bool,
 }
@@ -47,12 +49,27 @@ pub struct Conduct {
 pub enum Fate {
     #[default]
     Passed,
+    /// It keeps the reports.
     PassedSilently,
     Dropped,
-    Held,
-    Discarded,
+    /// It says that its exit is down, and no more.
+    Stalled,
+    /// It blames its exit.
+    TimedOut,
+    /// It says that it has had the packet, and signs nothing.
     Refused,
     Ignored,
+}
+
+/// What it does to the reports that it passes on.
+#[derive(Clone, Copy, Debug, Default, Arbitrary)]
+pub enum Meddling {
+    #[default]
+    None,
+    CutsHops,
+    SpoilsAck,
+    SpoilsMac,
+    NamesTaker(u8),
 }
 
 /// What is wrong with its custody statements and records.
@@ -79,8 +96,8 @@ impl Puppet {
         Puppet { node, ledger: Ledger::new(node, life(0)), conduct: Conduct::default() }
     }
 
-    pub fn level(&self) -> Level {
-        Level { backlog: self.conduct.backlog.into(), room_bytes: self.conduct.room.map_or(u32::MAX, u32::from) }
+    pub fn height(&self) -> Option<Micros> {
+        (!self.conduct.says_down).then(|| self.conduct.height.into())
     }
 
     /// It books each packet out at once, so that true books are always in balance.
@@ -111,16 +128,21 @@ impl Puppet {
         CAST.key(self.node).sign(record)
     }
 
-    pub fn passed(&self, custody: Signed<Custody>) -> Outcome {
-        Outcome::Passed { custody, queued: self.conduct.queued.into() }
+    pub fn timeout(&self, custody: Vec<Signed<Custody>>) -> Outcome {
+        Outcome::Timeout { rtt: (!self.conduct.says_down).then(|| self.conduct.rtt.into()), custody }
     }
 
-    pub fn report(&self, (origin, packet): (NodeId, PacketId), outcome: Outcome, peer: NodeId) -> Note {
-        let (rtt, lag): (Micros, Micros) = (self.conduct.rtt.into(), self.conduct.lag.into());
-        let up = LinkNews::Up { peer, rtt, per_mib: Some(lag), is_full: lag > rtt };
-        let news = if self.conduct.says_down { LinkNews::Down { peer } } else { up };
-        let report = Report { outcome, news: vec![news] };
-        Note::Report(self.key(origin).seal(packet, self.node, report))
+    pub fn wrap(&self, (origin, packet): (NodeId, PacketId), [giver, mut taker]: [NodeId; 2], report: &mut Report) {
+        let Conduct { waited, took, says_superseded: is_superseded, meddling, .. } = self.conduct;
+        match (meddling, &mut report.outcome) {
+            (Meddling::CutsHops, _) => report.hops.clear(),
+            (Meddling::SpoilsAck, Outcome::Delivered { ack, .. }) => ack.truncate(ack.len().saturating_sub(1)),
+            (Meddling::NamesTaker(index), _) => taker = NodeId::from_index(index.into()),
+            _ => {}
+        }
+        let giver = if matches!(meddling, Meddling::SpoilsMac) { self.node } else { giver };
+        let hop = Hop { taker, waited: waited.into(), took: took.into(), is_superseded, mac: [0; 16] };
+        report.wrap(self.key(origin), packet, giver, hop);
     }
 
     pub fn key(&self, origin: NodeId) -> &'static ReportKey {

@@ -1,6 +1,6 @@
 //! Lies that once cost the sender more than they should.
 
-use scree_mesh::wire::{Course, Map};
+use scree_mesh::wire::{Course, Flood, Frame};
 use scree_mesh::{Port, Settings};
 
 use super::relays::{Books, CAST, Fate};
@@ -17,22 +17,19 @@ fn repeating_a_report_does_not_repeat_the_signature_checks() {
     assert_eq!(convicted, [accomplice]);
 }
 
-/// A note that is looked at costs the sender a MAC or a decryption, and a neighbour can send a million a second.
+/// A report that is looked at costs the sender a MAC or a decryption, and a neighbour can send a million a second.
 #[test]
-fn a_packet_pays_for_looking_at_only_so_many_notes() {
+fn a_packet_pays_for_looking_at_only_so_many_reports() {
     assert_eq!(denounce_an_accomplice(1000).0, []);
 }
 
 /// The liar sends some junk about a packet, and then a thousand reports with its accomplice's false books.
-fn denounce_an_accomplice(junk_notes: usize) -> (Vec<NodeId>, NodeId) {
-    let next = |passage: &Passage| passage.map().exits.iter().find(|exit| exit.from == LIAR).map(|exit| exit.to);
-    let (mut mesh, passage) = packet_with_the_liar(|passage| next(passage).is_some_and(|to| CORRUPT.contains(&to)));
-    let junk = Frame::Note { packet: passage.id, note: Note::Ack(vec![0; 100].into()) };
-    (0..junk_notes).for_each(|_| mesh.send(LIAR, NodeId::SENDER, &junk));
-    let accomplice = next(&passage).unwrap();
+fn denounce_an_accomplice(junk_reports: usize) -> (Vec<NodeId>, NodeId) {
+    let (mut mesh, passage) = packet_with_the_liar(|passage| CORRUPT.contains(&passage.path()[2]));
+    let accomplice = passage.path()[2];
+    (0..junk_reports).for_each(|_| Extra::Timeout.add(&mut mesh, passage.clone(), &[]));
     mesh.puppet(accomplice).conduct.books = Books::OneSerial;
-    let taker = Liar(CORRUPT.iter().position(|&relay| relay == accomplice).unwrap() as u8);
-    (0..1000).for_each(|_| Extra::Passed { taker }.add(&mut mesh, LIAR, passage.clone()));
+    (0..1000).for_each(|_| Extra::Timeout.add(&mut mesh, passage.clone(), &[accomplice]));
     mesh.wait(Duration::ZERO);
     (mesh.convicted, accomplice)
 }
@@ -40,7 +37,9 @@ fn denounce_an_accomplice(junk_notes: usize) -> (Vec<NodeId>, NodeId) {
 #[test]
 fn claiming_an_endless_round_trip_does_not_put_off_the_blame() {
     let mut mesh = Mesh::new();
-    CORRUPT.into_iter().for_each(|relay| mesh.puppet(relay).conduct.rtt = Magnitude(u8::MAX));
+    let endless = Magnitude(u8::MAX);
+    let conduct = Conduct { rtt: endless, waited: endless, took: endless, ..Conduct::default() };
+    CORRUPT.into_iter().for_each(|relay| mesh.puppet(relay).conduct = conduct);
     mesh.puppet(HONEST).conduct.fate = Fate::Ignored;
     mesh.wait(5 * SECOND);
     CORRUPT.into_iter().for_each(|relay| mesh.puppet(relay).conduct.fate = Fate::Dropped);
@@ -53,13 +52,26 @@ fn claiming_an_endless_round_trip_does_not_put_off_the_blame() {
 fn a_request_for_a_record_pays_for_checking_one_answer() {
     let (mut mesh, _) = packet_with_the_liar(|_| true);
     mesh.puppet(LIAR).conduct.withholds_record = true;
-    let request = wait_for(&mut mesh, |passage| passage.map().goal == LIAR);
+    let request = wait_for(&mut mesh, |passage| {
+        passage.path() == [NodeId::SENDER, LIAR] && passage.packet.header.unverified().corridor().is_some()
+    });
     for books in [Books::Forged, Books::Huge] {
         mesh.puppet(LIAR).conduct.books = books;
-        Extra::Record.add(&mut mesh, LIAR, request.clone());
+        Extra::Record(Liar(0)).add(&mut mesh, request.clone(), &[]);
     }
     mesh.wait(Duration::ZERO);
     assert_eq!(mesh.convicted, []);
+}
+
+/// Each such relay would be asked six times for its record, ahead of the true suspects.
+#[test]
+fn a_loss_on_a_link_outside_the_corridor_opens_no_case() {
+    let (mut mesh, passage) = packet_with_the_liar(|_| true);
+    mesh.puppet(LIAR).conduct.fate = Fate::Passed;
+    let audits = mesh.ports[0].survey(mesh.clock.now).traffic.audits;
+    Extra::Timeout.add(&mut mesh, passage, &[HONEST]);
+    mesh.wait(SECOND);
+    assert_eq!(mesh.ports[0].survey(mesh.clock.now).traffic.audits, audits);
 }
 
 #[test]
@@ -79,7 +91,7 @@ fn a_status_held_back_from_a_dead_receiver_does_not_have_the_last_word() {
     relays().for_each(|relay| mesh.puppet(relay).conduct.fate = Fate::Dropped);
     mesh.ports[1].set_status("dead".into());
     mesh.ports[1].send(vec![0; 100].into(), 0);
-    let held_back = wait_for(&mut mesh, |passage| passage.origin == NodeId::RECEIVER);
+    let held_back = wait_for(&mut mesh, |passage| passage.origin == NodeId::RECEIVER && passage.path().len() > 2);
 
     restart_receiver(&mut mesh);
     mesh.ports[1].set_status("alive".into());
@@ -98,9 +110,9 @@ fn only_the_far_ends_packets_count_as_misheard() {
         mesh.wait(SECOND);
         CORRUPT.into_iter().chain([HONEST]).for_each(|relay| mesh.puppet(relay).conduct.fate = Fate::Dropped);
         mesh.wait(Duration::from_millis(1));
-        let course = Course::Flood { reach: 0, within: Vec::new() };
+        let course = Course::Flood(Flood::default());
         let packet = CAST.packet((origin, life(0)), 1, course, "sealed by another version".into());
-        mesh.send(LIAR, NodeId::SENDER, &Frame::Flood { trail: Vec::new(), packet });
+        mesh.send(LIAR, NodeId::SENDER, &Frame::Flood(packet));
         mesh.wait(Duration::ZERO);
         assert_eq!(mesh.ports[0].survey(mesh.clock.now).misheard, origin == NodeId::RECEIVER);
     }
@@ -116,7 +128,8 @@ fn packet_with_the_liar(suits: impl Fn(&Passage) -> bool) -> (Mesh, Passage) {
     let mut mesh = Mesh::new();
     mesh.wait(SECOND);
     mesh.puppet(LIAR).conduct.fate = Fate::Dropped;
-    let passage = wait_for(&mut mesh, |passage| passage.first_hop == LIAR && suits(passage));
+    let passage =
+        wait_for(&mut mesh, |passage| passage.first_hop == LIAR && passage.path().len() > 2 && suits(passage));
     (mesh, passage)
 }
 
@@ -129,11 +142,4 @@ fn wait_for(mesh: &mut Mesh, is_wanted: impl Fn(&Passage) -> bool) -> Passage {
         }
     }
     panic!("no such packet is sent");
-}
-
-impl Passage {
-    fn map(&self) -> &Map {
-        let Course::Shaped(map) = &self.packet.header.unverified().course else { unreachable!() };
-        map
-    }
 }

@@ -15,8 +15,8 @@ use std::time::Duration;
 
 use scree_base::{Life, NodeId};
 use scree_mesh::account::{Custody, Ledger};
-use scree_mesh::limits::{BUFFER_BYTES_MAX, HOLD_TIME_MAX};
-use scree_mesh::wire::{Frame, Note, Packet, PacketId};
+use scree_mesh::limits::BUFFER_BYTES_MAX;
+use scree_mesh::wire::{Frame, Hop, Micros, Outcome, Packet, PacketId, ReportKey};
 use scree_mesh::{Connection, Input, Machine, Output, Relay, Side};
 use step::Step;
 use stock::{CAST, GIVER, HOSTILE, RELAY, STOCK, TAKER};
@@ -27,11 +27,14 @@ use crate::cast::{life, on_the_wire};
 use crate::clock::{Clock, Magnitude};
 use crate::script::steps;
 
-/// The buffer, and a quarter as much for headers, crumbs, replay windows and this bench.
+/// The buffer, and a quarter as much for headers, transits, replay windows and this bench.
 pub const HEAP_BYTES_MAX: usize = BUFFER_BYTES_MAX + BUFFER_BYTES_MAX / 4;
 const SIEGE_STEPS_MAX: usize = 6000;
-/// A waiting packet is looked at each millisecond. Beyond that, timers come only from what neighbours did.
-const TIMEOUTS_PER_S_MAX: f64 = 1000.0;
+/// The bench counts toward the heap too.
+const TO_HONEST_MAX: usize = 1023;
+/// Longer than any packet of the stock may wait for its report.
+const DEADLINE_MAX: Duration = Duration::from_millis(300);
+/// Timers come only from what neighbours did.
 const TIMEOUTS_PER_INPUT_MAX: usize = 8;
 
 /// A few steps, so that millions of inputs can be tried.
@@ -73,18 +76,25 @@ struct Bench {
     relay_life: Life,
     clock: Clock,
     watch: Watch,
-    /// For each open connection, the offers that await an answer, with `None` for a ping.
-    connections: BTreeMap<Connection, VecDeque<Option<PacketId>>>,
+    /// For each open connection, what awaits an answer.
+    connections: BTreeMap<Connection, VecDeque<Question>>,
     /// The number of each neighbour's latest call.
     calls: BTreeMap<NodeId, u32>,
     ledgers: BTreeMap<NodeId, Ledger>,
-    /// All that the relay has sent to its honest neighbours.
+    /// The latest that the relay has sent to its honest neighbours.
     to_honest: Vec<(NodeId, Frame)>,
+    latest_flood: PacketId,
     trips: Trips,
     /// The guarantee layer's packets and answers among that, oldest first.
     unconfirmed: VecDeque<(Connection, PacketId)>,
     inputs: usize,
     timeouts: usize,
+}
+
+#[derive(Clone, Copy)]
+enum Question {
+    Offer(PacketId),
+    Ping(u32),
 }
 
 impl Bench {
@@ -98,6 +108,7 @@ impl Bench {
             calls: BTreeMap::new(),
             ledgers: BTreeMap::new(),
             to_honest: Vec::new(),
+            latest_flood: PacketId(0),
             trips: Trips::default(),
             unconfirmed: VecDeque::new(),
             inputs: 0,
@@ -154,16 +165,15 @@ impl Bench {
             self.relay.handle_timeout(self.clock.now);
             self.drain();
         }
-        let timeouts_max = (self.clock.now.since_start().as_secs_f64() * TIMEOUTS_PER_S_MAX) as usize;
-        assert!(self.timeouts <= timeouts_max + self.inputs * TIMEOUTS_PER_INPUT_MAX, "timers fire too often");
+        assert!(self.timeouts <= self.inputs * TIMEOUTS_PER_INPUT_MAX, "timers fire too often");
     }
 
     fn pause(&mut self, span: Duration) {
         self.clock.advance(None, self.clock.now + span);
     }
 
-    fn next_question(&mut self, peer: NodeId) -> Option<PacketId> {
-        self.connections.get_mut(&Connection::dialled(peer))?.pop_front()?
+    fn next_question(&mut self, peer: NodeId) -> Option<Question> {
+        self.connections.get_mut(&Connection::dialled(peer))?.pop_front()
     }
 
     fn true_custody(&mut self, taker: NodeId, packet: PacketId) -> Custody {
@@ -180,7 +190,7 @@ impl Bench {
                 Output::Send(to, transmit) => {
                     let bytes = transmit.head.len() + transmit.body.len();
                     let frame = Frame::decode(transmit.head).expect("the relay's frames parse");
-                    self.watch.handle_frame(self.clock.now, to, &frame, bytes);
+                    self.watch.handle_frame(self.clock.now, to, &frame, bytes, |packet| self.trips.contains(packet));
                     self.deliver(to, frame);
                 }
             }
@@ -190,10 +200,10 @@ impl Bench {
     fn deliver(&mut self, to: Connection, frame: Frame) {
         let questions = self.connections.get_mut(&to).expect("the relay sends only on open connections");
         match &frame {
-            Frame::Ping => questions.push_back(None),
-            Frame::Offer { giver_life, packet } => {
+            Frame::Ping(number) => questions.push_back(Question::Ping(*number)),
+            Frame::Offer { giver_life, packet, .. } => {
                 self.relay_life = *giver_life;
-                questions.push_back(Some(packet.header.unverified().id()));
+                questions.push_back(Question::Offer(packet.header.unverified().id()));
             }
             _ => {}
         }
@@ -207,6 +217,9 @@ impl Bench {
                 _ => {}
             }
             self.to_honest.push((to.peer, frame));
+            if self.to_honest.len() > TO_HONEST_MAX {
+                self.to_honest.drain(..TO_HONEST_MAX / 2);
+            }
         }
     }
 
@@ -214,7 +227,9 @@ impl Bench {
     fn finish(mut self) {
         if self.watch.taken(0).is_some() {
             self.check_honest_links();
-            self.check_record();
+            self.check_record(&STOCK.audits[0]);
+            self.check_timeout();
+            self.check_record(&STOCK.audits[1]);
         }
         // Long enough for a link whose neighbour has stretched its round trip with every answer.
         self.wait(Duration::from_secs(60) + self.clock.now.since_start() * 32);
@@ -223,21 +238,45 @@ impl Bench {
 
     fn check_honest_links(&mut self) {
         self.connect(TAKER);
+        self.to_honest.clear();
         self.offer_honestly(&STOCK.probe);
         let is_passed_on = self.to_honest.iter().any(|sent| matches!(sent, (TAKER, Frame::Offer { .. })));
         assert!(is_passed_on, "hostile neighbours have starved an honest link");
     }
 
-    fn check_record(&mut self) {
-        self.pause(HOLD_TIME_MAX);
-        self.wait(Duration::ZERO);
-        self.offer_honestly(&STOCK.audit);
-        let is_record = |sent: &_| matches!(sent, (GIVER, Frame::Note { note: Note::Record(_), .. }));
-        assert!(self.to_honest.iter().any(is_record), "the relay holds a packet for too long to give its record");
+    /// The honest taker never answers.
+    fn check_timeout(&mut self) {
+        self.wait(DEADLINE_MAX);
+        let probe = STOCK.probe.header.unverified().id();
+        let timeout = self.to_honest.iter().find_map(|sent| match sent {
+            (GIVER, Frame::Report { packet, report }) if matches!(report.outcome, Outcome::Timeout { .. }) => {
+                (*packet == probe).then(|| report.clone())
+            }
+            _ => None,
+        });
+        let mut report = timeout.expect("the relay leaves the blame with its honest giver's link");
+        assert_eq!(report.hops[0].taker, TAKER);
+        report.hops.push(Hop { taker: RELAY, ..report.hops[0] });
+        let key = ReportKey::new(CAST.key(RELAY), &CAST.key(NodeId::SENDER).public());
+        assert_eq!(report.authentic_hops(probe, GIVER, |_| Some(key.clone())), 2);
+    }
+
+    fn check_record(&mut self, audit: &Packet) {
+        self.offer(GIVER, audit.clone());
+        let Some((GIVER, Frame::Report { report, .. })) = self.to_honest.last() else { panic!("the relay is silent") };
+        assert!(matches!(report.outcome, Outcome::Record(_)), "the relay does not give its record");
     }
 
     fn offer_honestly(&mut self, packet: &Packet) {
         self.connect(GIVER);
-        self.send(GIVER, &Frame::Offer { giver_life: life(0), packet: packet.clone() });
+        self.offer(GIVER, packet.clone());
     }
+
+    fn offer(&mut self, giver: NodeId, packet: Packet) {
+        self.send(giver, &offer(packet));
+    }
+}
+
+fn offer(packet: Packet) -> Frame {
+    Frame::Offer { giver_life: life(0), patience: Micros(0), packet }
 }

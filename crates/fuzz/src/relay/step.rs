@@ -3,14 +3,13 @@
 use arbitrary::Arbitrary;
 use bytes::Bytes;
 use scree_base::{NodeId, Signed};
-use scree_mesh::account::{Custody, Tally};
-use scree_mesh::limits::TRAIL_HOPS_MAX;
-use scree_mesh::wire::{Frame, Level, Note, PacketId, Refusal};
+use scree_mesh::account::{Custody, Ledger, LinkAccount, Tally};
+use scree_mesh::wire::{Frame, Hop, Micros, Outcome, PacketId, Proof, Report};
 use scree_mesh::{Connection, Input};
 
-use super::Bench;
-use super::stock::{CAST, HOSTILE, RELAY, STOCK};
-use crate::cast::life;
+use super::stock::{BEYOND, CAST, GIVER, HOSTILE, RELAY, STOCK};
+use super::{Bench, Question};
+use crate::cast::{PROOF, life};
 use crate::clock::Magnitude;
 
 #[derive(Clone, Copy, Debug)]
@@ -30,22 +29,22 @@ pub enum Act<'a> {
     Offer {
         packet: u16,
         giver_life: bool,
+        patience: Magnitude,
         tampered: bool,
     },
-    Flood {
-        flood: u8,
-        trail: u8,
-    },
+    /// The honest giver brings a packet that is to go to hostile takers.
+    Entrust(u8),
+    Flood(u8),
     /// About the latest packet that the relay signed for, or one before it.
-    Note {
+    Report {
         age: u8,
-        bytes: Magnitude,
+        story: Story,
+        hops: u8,
     },
     /// To the relay's oldest open question.
     Answer {
         kind: Answer,
-        backlog: Magnitude,
-        room: Magnitude,
+        height: Option<Magnitude>,
     },
     Raw(&'a [u8]),
 }
@@ -53,9 +52,27 @@ pub enum Act<'a> {
 #[derive(Clone, Copy, Debug, Arbitrary)]
 pub enum Answer {
     Pong,
-    Full,
-    Duplicate,
+    Received,
     Custody(Lie),
+    /// None, so that the next answer comes out of turn.
+    Skipped,
+}
+
+#[derive(Clone, Copy, Debug, Arbitrary)]
+pub enum Story {
+    Delivered {
+        bytes: u16,
+        is_forged: bool,
+    },
+    Timeout {
+        custody: u8,
+    },
+    Stalled,
+    /// Unsigned, in the name of one of the packets' goals.
+    Record {
+        goal: u8,
+        links: u8,
+    },
 }
 
 /// What is false in a custody statement.
@@ -86,25 +103,36 @@ impl Step<'_> {
             Act::Disconnect => bench.disconnect(peer),
             Act::Wait(span) => bench.wait(span.into()),
             Act::Pause(span) => bench.pause(span.into()),
-            Act::Ping => bench.send(peer, &Frame::Ping),
-            Act::Offer { packet, giver_life, tampered } => {
+            Act::Ping => bench.send(peer, &Frame::Ping(round as u32)),
+            Act::Offer { packet, giver_life, patience, tampered } => {
                 let mut packet = STOCK.packets[(usize::from(packet) + round) % STOCK.packets.len()].clone();
                 packet.body.truncate(packet.body.len() - usize::from(tampered));
-                bench.send(peer, &Frame::Offer { giver_life: life(giver_life.into()), packet });
+                bench.send(
+                    peer,
+                    &Frame::Offer { giver_life: life(giver_life.into()), patience: patience.into(), packet },
+                );
             }
-            Act::Flood { flood, trail } => {
+            Act::Entrust(packet) => {
+                if !bench.connections.contains_key(&bench.call(GIVER)) {
+                    bench.connect(GIVER);
+                }
+                bench.offer(GIVER, STOCK.entrusted[(usize::from(packet) + round) % STOCK.entrusted.len()].clone());
+            }
+            Act::Flood(flood) => {
                 let packet = STOCK.floods[(usize::from(flood) + round) % STOCK.floods.len()].clone();
-                let trail = vec![peer; usize::from(trail).min(TRAIL_HOPS_MAX + 1)];
-                bench.send(peer, &Frame::Flood { trail, packet });
+                bench.latest_flood = packet.header.unverified().id();
+                bench.send(peer, &Frame::Flood(packet));
             }
-            Act::Note { age, bytes } => {
-                let packet = bench.watch.taken(usize::from(age) + round).unwrap_or(PacketId(0));
-                let note = Note::Ack(vec![0; u32::from(bytes).min(20 << 10) as usize].into());
-                bench.send(peer, &Frame::Note { packet, note });
+            Act::Report { age, story, hops } => {
+                // A siege takes turns with another step, which may bring a packet each time.
+                let age = if age % 2 == 0 { usize::from(age / 2) } else { usize::from(age / 2) + round };
+                let packet = bench.watch.taken(age).unwrap_or(bench.latest_flood);
+                bench.send(peer, &story.frame(packet, hops));
             }
-            Act::Answer { kind, backlog, room } => {
-                let frame = kind.frame(bench, peer, Level { backlog: backlog.into(), room_bytes: room.into() });
-                bench.send(peer, &frame);
+            Act::Answer { kind, height } => {
+                if let Some(frame) = kind.frame(bench, peer, height.map(Into::into)) {
+                    bench.send(peer, &frame);
+                }
             }
             Act::Raw(bytes) => {
                 for from in [Connection::dialled(peer), bench.call(peer)] {
@@ -116,15 +144,41 @@ impl Step<'_> {
 }
 
 impl Answer {
-    fn frame(self, bench: &mut Bench, peer: NodeId, level: Level) -> Frame {
+    fn frame(self, bench: &mut Bench, peer: NodeId, height: Option<Micros>) -> Option<Frame> {
         match (self, bench.next_question(peer)) {
-            (Answer::Pong, _) | (_, None) => Frame::Pong { level },
-            (Answer::Full, Some(packet)) => Frame::Refusal { packet, reason: Refusal::Full, level },
-            (Answer::Duplicate, Some(packet)) => Frame::Refusal { packet, reason: Refusal::Duplicate, level },
-            (Answer::Custody(lie), Some(packet)) => {
-                Frame::Custody { custody: lie.sign(peer, bench.true_custody(peer, packet)), level }
+            (Answer::Skipped, _) => None,
+            (_, Some(Question::Ping(number))) => Some(Frame::Pong(number)),
+            (Answer::Pong, _) | (_, None) => Some(Frame::Pong(0)),
+            (Answer::Received, Some(Question::Offer(packet))) => Some(Frame::Received { packet }),
+            (Answer::Custody(lie), Some(Question::Offer(packet))) => {
+                Some(Frame::Custody { custody: lie.sign(peer, bench.true_custody(peer, packet)), height })
             }
         }
+    }
+}
+
+impl Story {
+    pub fn frame(self, packet: PacketId, hops: u8) -> Frame {
+        let custody = Signed::from_parts(Ledger::new(RELAY, life(0)).take(RELAY, life(0), packet), [0; 64]);
+        let outcome = match self {
+            Story::Delivered { bytes, is_forged } => {
+                let proof = if is_forged { Proof::default() } else { PROOF };
+                Outcome::Delivered { proof, ack: vec![0; usize::from(bytes % 1024)].into() }
+            }
+            Story::Timeout { custody: count } => {
+                Outcome::Timeout { rtt: None, custody: vec![custody; usize::from(count % 4)] }
+            }
+            Story::Stalled => Outcome::Stalled { is_stuck: true },
+            Story::Record { goal, links } => {
+                let goal = [NodeId::RECEIVER, BEYOND[0], RELAY][usize::from(goal % 3)];
+                let mut record = Ledger::new(goal, life(0)).record(CAST.root);
+                let link = LinkAccount { passed: Tally::EMPTY, custody, certificate: CAST.certificate(RELAY).clone() };
+                record.links = vec![link; usize::from(links % 40)];
+                Outcome::Record(Signed::from_parts(record, [0; 64]).into())
+            }
+        };
+        let hop = Hop { taker: RELAY, waited: Micros(0), took: Micros(0), is_superseded: false, mac: [0; 16] };
+        Frame::Report { packet, report: Report { outcome, hops: vec![hop; hops.into()] } }
     }
 }
 

@@ -4,16 +4,18 @@ use std::sync::LazyLock;
 
 use bytes::Bytes;
 use scree_base::NodeId;
-use scree_mesh::limits::{FLOOD_DATA_BYTES_MAX, LIVES_MAX, PACKET_DATA_BYTES_MAX, PACKET_WEIGHT_BYTES_MIN};
-use scree_mesh::wire::{Course, Packet};
+use scree_mesh::limits::{DELIVERY_BYTES_MAX, LIVES_MAX, PACKET_DATA_BYTES_MAX, PACKET_WEIGHT_BYTES_MIN};
+use scree_mesh::wire::{Course, Flood, Packet};
 
-use crate::cast::{Cast, life, shaped};
+use crate::cast::{Cast, corridor, life};
 
 pub const RELAY: NodeId = NodeId::relay(0);
 pub const HOSTILE: [NodeId; 4] = [NodeId::relay(1), NodeId::relay(2), NodeId::relay(3), NodeId::RECEIVER];
-/// Two honest neighbours, which keep out of it until the end.
+/// Two honest neighbours. The taker keeps out of it until the end.
 pub const GIVER: NodeId = NodeId::relay(4);
 pub const TAKER: NodeId = NodeId::relay(5);
+/// Relays further on, which the bench does not play.
+pub const BEYOND: [NodeId; 2] = [NodeId::relay(97), NodeId::relay(98)];
 
 /// Enough to overfill the buffer several times.
 const PACKETS: u64 = 4096;
@@ -32,7 +34,9 @@ pub struct Stock {
     /// From the honest giver to the honest taker.
     pub probe: Packet,
     /// From the honest giver, for the relay's record.
-    pub audit: Packet,
+    pub audits: [Packet; 2],
+    /// From the honest giver to the receiver, over hostile takers. No path has more than four links from the relay on.
+    pub entrusted: Vec<Packet>,
 }
 
 impl Stock {
@@ -45,15 +49,16 @@ impl Stock {
             CAST.packet(origin(index), serial, course(index), bodies[index as usize / 256 % bodies.len()].clone())
         };
         let flood = |index: u64| {
-            let course = Course::Flood { reach: [0, 2, u16::MAX][index as usize % 3], within: Vec::new() };
-            CAST.packet(origin(index), PACKETS + index, course, vec![0; FLOOD_DATA_BYTES_MAX].into())
+            let course = Course::Flood(Flood { dials: [0, 2, u8::MAX][index as usize % 3], ..Flood::default() });
+            CAST.packet(origin(index), PACKETS + index, course, vec![0; DELIVERY_BYTES_MAX].into())
         };
         let honest = |serial, course| CAST.packet((NodeId::SENDER, life(u8::MAX)), serial, course, bodies[0].clone());
         Stock {
             packets: (0..PACKETS).map(packet).collect(),
-            floods: (0..256).map(flood).collect(),
-            probe: honest(1, shaped(NodeId::RECEIVER, [(RELAY, TAKER), (GIVER, RELAY)])),
-            audit: honest(2, shaped(RELAY, [(GIVER, RELAY)])),
+            floods: (0..1024).map(flood).collect(),
+            probe: honest(1, corridor(NodeId::RECEIVER, [(RELAY, TAKER), (GIVER, RELAY)])),
+            audits: [2, 3].map(|serial| honest(serial, corridor(RELAY, [(GIVER, RELAY)]))),
+            entrusted: (0..256).map(|index| honest(4 + index, entrusted_course(index as usize))).collect(),
         }
     }
 }
@@ -63,11 +68,17 @@ fn course(index: u64) -> Course {
     let ways_in = HOSTILE.map(|peer| (peer, RELAY));
     let ways_out = HOSTILE.into_iter().enumerate().filter(|(bit, _)| index >> bit & 1 == 1).map(|(_, to)| (RELAY, to));
     match index / 16 % 16 {
-        13 => shaped(RELAY, ways_in),
-        14 => Course::Flat { barred: vec![GIVER, TAKER] },
-        15 => shaped(NodeId::RECEIVER, ways_out.chain([ways_in[0], (RELAY, NodeId::relay(99))])),
-        _ => shaped(NodeId::RECEIVER, ways_out.chain(ways_in)),
+        13 => corridor(RELAY, ways_in),
+        14 => corridor(BEYOND[0], ways_out.chain(ways_in)),
+        15 => corridor(NodeId::RECEIVER, ways_out.chain([ways_in[0], (RELAY, NodeId::relay(99))])),
+        _ => corridor(NodeId::RECEIVER, ways_out.chain(ways_in)),
     }
+}
+
+fn entrusted_course(index: usize) -> Course {
+    let takers = [index % 3, (index + 1) % 3].map(|place| HOSTILE[place]);
+    let ways = takers.into_iter().flat_map(|taker| [(RELAY, taker), (taker, BEYOND[0])]);
+    corridor(NodeId::RECEIVER, ways.chain([(GIVER, RELAY), BEYOND.into(), (BEYOND[1], NodeId::RECEIVER)]))
 }
 
 /// The heap is counted by thread, so this keeps the stock off the account of the input that happens to come first.

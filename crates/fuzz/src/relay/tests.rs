@@ -5,18 +5,64 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use scree_base::SecretKey;
 use scree_mesh::guarantee::tuning::HELD_BYTES_MAX;
-use scree_mesh::limits::FLAT_VISITS_MAX;
-use scree_mesh::wire::{Beacon, Course, Level};
+use scree_mesh::limits::{ACK_BYTES_MAX, ACKS_PER_PACKET_MAX, CONTROL_BYTES_PER_S_MAX, TRANSITS_MAX};
+use scree_mesh::wire::{Beacon, Course, Flood};
 
-use super::step::{Act, Answer, Lie};
+use super::step::{Act, Answer, Lie, Story};
+use super::stock::BEYOND;
 use super::timed::Trip;
 use super::*;
-use crate::cast::shaped;
+use crate::cast::corridor;
+
+const ACK: Story = Story::Delivered { bytes: ACK_BYTES_MAX as u16, is_forged: false };
+
+fn stock(packet: u16) -> Act<'static> {
+    Act::Offer { packet, giver_life: false, patience: Magnitude(0), tampered: false }
+}
+
+/// Of the sender's first life.
+fn packet(serial: usize, goal: NodeId, [giver, taker]: [NodeId; 2], bytes: usize) -> Packet {
+    let course = corridor(goal, [(giver, RELAY), (RELAY, taker), (taker, goal)]);
+    CAST.packet((NodeId::SENDER, life(0)), serial as u64, course, vec![0; bytes].into())
+}
+
+fn flood(serial: u64) -> Packet {
+    CAST.packet((NodeId::SENDER, life(0)), serial, Course::Flood(Flood { dials: 8, ..Flood::default() }), Bytes::new())
+}
+
+fn id(packet: &Packet) -> PacketId {
+    packet.header.unverified().id()
+}
+
+impl Bench {
+    /// The honest giver brings a packet, and the taker signs for it.
+    fn pass_to(&mut self, taker: NodeId, serial: usize, goal: NodeId) -> PacketId {
+        let packet = packet(serial, goal, [GIVER, taker], 0);
+        self.offer(GIVER, packet.clone());
+        let act = Act::Answer { kind: Answer::Custody(Lie::None), height: Some(Magnitude(0)) };
+        while !self.connections[&Connection::dialled(taker)].is_empty() {
+            Step { peer: taker, act }.take(self, 0);
+        }
+        id(&packet)
+    }
+
+    /// Those that the honest giver has got since the last call.
+    fn take_reports(&mut self) -> Vec<Outcome> {
+        let outcome = |sent| if let (GIVER, Frame::Report { report, .. }) = sent { Some(report.outcome) } else { None };
+        self.to_honest.drain(..).filter_map(outcome).collect()
+    }
+}
+
+fn bench_with_honest_neighbours() -> Bench {
+    let mut bench = Bench::new();
+    [GIVER, TAKER].into_iter().for_each(|peer| bench.connect(peer));
+    bench
+}
 
 /// Or the bound on memory would go untested.
 #[test]
 fn the_stock_can_all_but_fill_the_buffer() {
-    let (mut bench, offer) = (Bench::new(), Act::Offer { packet: 256, giver_life: false, tampered: false });
+    let (mut bench, offer) = (Bench::new(), stock(256));
     let heap = allocation_counter::measure(|| {
         for peer in HOSTILE {
             bench.connect(peer);
@@ -27,98 +73,131 @@ fn the_stock_can_all_but_fill_the_buffer() {
     bench.finish();
 }
 
-/// Or the cap on control traffic would go untested.
+/// Takers that never sign would have the relay discard the packets for an honest link, and name that link for it.
 #[test]
-fn notes_can_exceed_the_cap_on_control_traffic() {
-    let (mut bench, peer) = (Bench::new(), HOSTILE[0]);
-    for act in
-        [Act::Offer { packet: 0, giver_life: false, tampered: false }, Act::Note { age: 0, bytes: Magnitude(110) }]
-    {
-        (0..256).for_each(|round| Step { peer, act }.take(&mut bench, round));
+fn hostile_takers_cannot_fill_the_buffer_to_the_brim() {
+    let mut bench = Bench::new();
+    for serial in 0..1200 {
+        bench.offer(HOSTILE[0], packet(serial, NodeId::RECEIVER, [HOSTILE[0], HOSTILE[serial / 600 + 1]], 0));
     }
     bench.finish();
 }
 
+#[test]
+fn hoarded_floods_cannot_fill_the_buffer() {
+    let (mut bench, peer) = (Bench::new(), HOSTILE[0]);
+    for round in 0..STOCK.floods.len() {
+        bench.connect(peer);
+        Step { peer, act: Act::Flood(0) }.take(&mut bench, round);
+    }
+    bench.check_honest_links();
+}
+
+/// The relay keeps reports, for a further giver of the same packet.
+#[test]
+fn long_records_cannot_fill_the_memory() {
+    let mut bench = bench_with_honest_neighbours();
+    let heap = allocation_counter::measure(|| {
+        for serial in 0..TRANSITS_MAX {
+            let request = packet(serial, BEYOND[0], [HOSTILE[0], HOSTILE[1]], 0);
+            bench.offer(HOSTILE[0], request.clone());
+            bench.send(HOSTILE[1], &Story::Record { goal: 1, links: 32 }.frame(id(&request), 1));
+        }
+    });
+    assert!((heap.bytes_max as usize) < BUFFER_BYTES_MAX / 3, "{heap:?}");
+}
+
 /// The giver cuts off a neighbour that sends it more than 4,096 frames in 192 KiB.
 #[test]
-fn tiny_notes_cannot_make_the_relay_hail_its_giver() {
-    let (mut bench, peer) = (Bench::new(), HOSTILE[0]);
-    bench.offer_honestly(&STOCK.probe);
-    for bytes in 0..100 {
-        bench.connect(peer);
-        let note = Note::Ack(vec![0; bytes].into());
-        bench.send(peer, &Frame::Note { packet: STOCK.probe.header.unverified().id(), note });
-        bench.pause(Duration::from_secs(1));
-    }
-    let notes = bench.to_honest.iter().filter(|(_, frame)| matches!(frame, Frame::Note { .. }));
-    assert!(notes.map(|(_, frame)| frame.encode().head.len()).min().unwrap() * 4096 > 192 << 10);
+fn tiny_reports_cannot_make_the_relay_hail_its_giver() {
+    let mut bench = bench_with_honest_neighbours();
+    let stories = [Story::Stalled, Story::Timeout { custody: 0 }, Story::Delivered { bytes: 0, is_forged: false }];
+    let packet = bench.pass_to(HOSTILE[0], 0, NodeId::RECEIVER);
+    stories.into_iter().for_each(|story| bench.send(HOSTILE[0], &story.frame(packet, 0)));
+    let reports = bench.to_honest.iter().filter(|(_, frame)| matches!(frame, Frame::Report { .. }));
+    let bytes: Vec<_> = reports.map(|(_, frame)| frame.encode().head.len()).collect();
+    assert!(bytes.len() == 3 && bytes.iter().all(|bytes| bytes * 4096 > 192 << 10), "{bytes:?}");
 }
 
-/// Reports of honest relays would otherwise find the link's cap on control traffic used up.
+/// Reports of honest relays would otherwise find the link's cap on control traffic used up. It also shows that the cap
+/// can be reached.
 #[test]
-fn budgets_that_were_saved_up_cannot_crowd_out_a_fresh_note() {
-    let (mut bench, peer) = (Bench::new(), HOSTILE[0]);
-    let course = |to| shaped(NodeId::RECEIVER, [(GIVER, RELAY), (RELAY, to)]);
-    let packet = |serial, to| CAST.packet((NodeId::SENDER, life(0)), serial, course(to), Bytes::new());
-    let note = |packet| Frame::Note { packet, note: Note::Ack(vec![0; 1000].into()) };
-    for serial in 0..256 {
-        bench.offer_honestly(&packet(serial, peer));
-        let act = Act::Answer { kind: Answer::Custody(Lie::None), backlog: Magnitude(0), room: Magnitude(u8::MAX) };
-        (0..2).for_each(|_| Step { peer, act }.take(&mut bench, 0));
+fn acknowledgements_that_were_saved_up_cannot_crowd_out_a_fresh_report() {
+    let (mut bench, peer) = (bench_with_honest_neighbours(), HOSTILE[0]);
+    let packets: Vec<_> = (0..TRANSITS_MAX - 1).map(|serial| bench.pass_to(peer, serial, NodeId::RECEIVER)).collect();
+    bench.wait(Duration::from_secs(1));
+    let (fresh, mut passed) = (bench.pass_to(TAKER, TRANSITS_MAX, NodeId::RECEIVER), 0);
+    bench.take_reports();
+    for &packet in packets.iter().flat_map(|packet| [packet; ACKS_PER_PACKET_MAX as usize]) {
+        bench.send(peer, &ACK.frame(packet, 0));
+        passed += bench.take_reports().len();
     }
-    bench.pause(Duration::from_secs(1));
-    bench.connect(TAKER);
-    bench.offer_honestly(&packet(256, TAKER));
-    (0..256 * 16).for_each(|turn| bench.send(peer, &note(bench.watch.taken(1 + turn % 256).unwrap())));
-    bench.to_honest.clear();
-    bench.send(TAKER, &note(bench.watch.taken(0).unwrap()));
-    assert!(matches!(bench.to_honest[..], [(GIVER, Frame::Note { .. })]));
+    assert!(passed > 1000 && ((passed * ACK_BYTES_MAX) as f64) < CONTROL_BYTES_PER_S_MAX / 4.0, "{passed}");
+    bench.send(TAKER, &ACK.frame(fresh, 0));
+    assert_eq!(bench.take_reports().len(), 1);
 }
 
-/// A ping is nine bytes, so a thin line would bring enough of them to keep a node busy.
+/// If the relay passed on a report that is too long for its giver, the giver would time out and blame the relay.
+#[test]
+fn a_padded_report_stops_at_the_first_honest_relay() {
+    let mut bench = bench_with_honest_neighbours();
+    for hops in 0..8 {
+        let packet = bench.pass_to(HOSTILE[0], hops.into(), NodeId::RECEIVER);
+        bench.send(HOSTILE[0], &Story::Timeout { custody: 0 }.frame(packet, hops));
+        assert_eq!(bench.take_reports().len(), usize::from(hops < 2), "{hops}");
+    }
+}
+
+/// It would end every relay's wait, and the origin would never hear where the packet was lost.
+#[test]
+fn a_record_in_the_far_ends_name_is_no_report_on_data() {
+    let mut bench = bench_with_honest_neighbours();
+    let packet = bench.pass_to(HOSTILE[0], 0, NodeId::RECEIVER);
+    bench.send(HOSTILE[0], &Story::Record { goal: 0, links: 0 }.frame(packet, 0));
+    bench.wait(DEADLINE_MAX);
+    assert!(matches!(bench.take_reports()[..], [Outcome::Timeout { .. }]));
+}
+
+/// A ping is a few bytes, so a thin line would bring enough of them to keep a node busy.
 #[test]
 fn a_neighbour_that_pings_without_waiting_is_cut_off() {
     let (mut bench, peer) = (Bench::new(), HOSTILE[0]);
     let mut is_connected_after = |pings| {
-        (0..pings).for_each(|_| bench.send(peer, &Frame::Ping));
+        (0..pings).for_each(|_| bench.send(peer, &Frame::Ping(0)));
         bench.connections.contains_key(&bench.call(peer))
     };
     assert_eq!([is_connected_after(1500), is_connected_after(1500)], [true, false]);
 }
 
-/// Hostile givers ignore a pause, so with packets and requests that they have held back the buffer is never empty.
 #[test]
-fn requests_for_a_record_cannot_keep_the_relay_shut() {
-    let (mut bench, [giver, taker, ..]) = (Bench::new(), HOSTILE);
-    let mut serials = 0..;
-    let mut offer = |bench: &mut Bench, course| {
-        let packet = CAST.packet((NodeId::SENDER, life(0)), serials.next().unwrap(), course, Bytes::new());
-        bench.connect(giver);
-        bench.send(giver, &Frame::Offer { giver_life: life(0), packet });
-    };
-    bench.connect(GIVER);
-    for _ in 0..200 {
-        offer(&mut bench, shaped(NodeId::RECEIVER, [(giver, RELAY), (RELAY, taker)]));
-        offer(&mut bench, shaped(RELAY, [(giver, RELAY)]));
-        bench.send(GIVER, &Frame::Ping);
+fn requests_for_a_record_hold_up_no_packet_and_leave_the_books_true() {
+    let (mut bench, [giver, taker, ..]) = (bench_with_honest_neighbours(), HOSTILE);
+    for serial in (0..600).step_by(3) {
+        bench.offer(giver, packet(serial, NodeId::RECEIVER, [giver, taker], 0));
+        let request =
+            CAST.packet((NodeId::SENDER, life(0)), serial as u64 + 1, corridor(RELAY, [(giver, RELAY)]), Bytes::new());
+        bench.offer(giver, request);
+        let packet = bench.pass_to(TAKER, serial + 2, NodeId::RECEIVER);
+        assert!(
+            bench
+                .to_honest
+                .drain(..)
+                .any(|sent| matches!(sent, (TAKER, Frame::Offer { packet: it, .. }) if id(&it) == packet))
+        );
         bench.wait(Duration::from_millis(50));
     }
-    let is_shut = |sent: &&_| matches!(sent, (GIVER, Frame::Pong { level: Level { room_bytes: 0, .. } }));
-    let shut = bench.to_honest.iter().filter(is_shut).count();
-    assert!((1..=20).contains(&shut), "it had no room for an honest giver {shut} times in 200");
+    bench.finish();
 }
 
 #[test]
-fn a_packet_for_flat_ground_cannot_be_replayed_for_ever() {
+fn a_packet_that_is_replayed_is_taken_once() {
     let (mut bench, peer) = (Bench::new(), HOSTILE[0]);
-    let flat =
-        |serial| CAST.packet((NodeId::SENDER, life(0)), serial, Course::Flat { barred: Vec::new() }, Bytes::new());
-    for packet in [flat(0), flat(1)].into_iter().cycle().take(100) {
+    for serial in [0, 1].into_iter().cycle().take(100) {
         bench.connect(peer);
-        bench.send(peer, &Frame::Offer { giver_life: life(0), packet });
-        bench.wait(HOLD_TIME_MAX);
+        bench.offer(peer, packet(serial, NodeId::RECEIVER, [peer, HOSTILE[1]], 0));
+        bench.wait(DEADLINE_MAX);
     }
-    assert_eq!((0..).map_while(|age| bench.watch.taken(age)).count(), 2 * usize::from(FLAT_VISITS_MAX));
+    assert_eq!((0..).map_while(|age| bench.watch.taken(age)).count(), 2);
 }
 
 #[test]
@@ -128,9 +207,9 @@ fn floods_of_many_past_lives_are_passed_on_only_once() {
     let mut replay_all = || {
         for round in 0..STOCK.floods.len() {
             bench.pause(Duration::from_millis(50));
-            Step { peer, act: Act::Flood { flood: 0, trail: 0 } }.take(&mut bench, round);
+            Step { peer, act: Act::Flood(0) }.take(&mut bench, round);
         }
-        bench.to_honest.drain(..).filter(|(_, frame)| matches!(frame, Frame::Flood { .. })).count()
+        bench.to_honest.drain(..).filter(|(_, frame)| matches!(frame, Frame::Flood(_))).count()
     };
     assert!(replay_all() > 0);
     assert_eq!(replay_all(), 0);
@@ -146,30 +225,25 @@ fn as_thief(bench: &mut Bench, frames: impl IntoIterator<Item = Frame>) {
 }
 
 #[test]
-fn a_thief_spends_neither_the_answers_nor_the_room_of_the_true_giver_and_is_cut_off_alone() {
-    let (mut bench, course) = (Bench::new(), shaped(NodeId::RECEIVER, [(GIVER, RELAY), (RELAY, TAKER)]));
-    let packet = |serial| CAST.packet((NodeId::SENDER, life(0)), serial, course.clone(), vec![0; 100_000].into());
-    bench.connect(GIVER);
-    let offers = (0..50).map(|serial| Frame::Offer { giver_life: life(1), packet: packet(serial) });
-    as_thief(&mut bench, offers.chain(vec![Frame::Ping; 3000]));
-    assert!(bench.to_honest.iter().any(|sent| matches!(sent, (GIVER, Frame::Refusal { .. }))));
+fn a_thief_spends_none_of_the_true_givers_answers_and_is_cut_off_alone() {
+    let mut bench = bench_with_honest_neighbours();
+    let packet = |serial| packet(serial, NodeId::RECEIVER, [GIVER, TAKER], 100_000);
+    as_thief(&mut bench, (0..50).map(|serial| offer(packet(serial))).chain(vec![Frame::Ping(0); 3000]));
     assert!(!bench.connections.contains_key(&THIEF));
     bench.to_honest.clear();
-    bench.send(GIVER, &Frame::Ping);
-    bench.send(GIVER, &Frame::Offer { giver_life: life(0), packet: packet(50) });
-    assert!(matches!(bench.to_honest[..], [(GIVER, Frame::Pong { .. }), (GIVER, Frame::Custody { .. }), ..]));
+    bench.send(GIVER, &Frame::Ping(0));
+    bench.offer(GIVER, packet(50));
+    assert!(matches!(bench.to_honest[..], [(GIVER, Frame::Pong(_)), (GIVER, Frame::Custody { .. }), ..]));
 }
 
 #[test]
-fn a_note_goes_on_the_call_that_brought_its_packet_or_else_on_all_that_are_open() {
-    let (mut bench, packet) = (Bench::new(), STOCK.probe.header.unverified().id());
-    bench.connect(TAKER);
-    bench.offer_honestly(&STOCK.probe);
+fn a_report_goes_on_the_call_that_brought_its_packet_or_else_on_all_that_are_open() {
+    let mut bench = bench_with_honest_neighbours();
+    let packet = bench.pass_to(TAKER, 0, NodeId::RECEIVER);
     as_thief(&mut bench, []);
     let copies = |bench: &mut Bench| {
-        bench.to_honest.clear();
-        bench.send(TAKER, &Frame::Note { packet, note: Note::Ack(vec![0; 100].into()) });
-        bench.to_honest.len()
+        bench.send(TAKER, &ACK.frame(packet, 0));
+        bench.take_reports().len()
     };
     assert_eq!(copies(&mut bench), 1);
     bench.connect(GIVER);
@@ -177,31 +251,28 @@ fn a_note_goes_on_the_call_that_brought_its_packet_or_else_on_all_that_are_open(
 }
 
 #[test]
-fn a_thief_cannot_keep_a_wide_flood_from_the_true_neighbour_by_bringing_it_first() {
-    let (mut bench, course) = (Bench::new(), Course::Flood { reach: u16::MAX, within: Vec::new() });
-    let packet = CAST.packet((NodeId::SENDER, life(0)), 0, course, Bytes::new());
-    bench.connect(GIVER);
-    as_thief(&mut bench, [Frame::Flood { trail: Vec::new(), packet }]);
-    assert!(bench.to_honest.iter().any(|sent| matches!(sent, (GIVER, Frame::Flood { .. }))));
+fn a_thief_that_brings_a_flood_first_keeps_neither_it_nor_its_report_from_the_true_neighbour() {
+    let mut bench = bench_with_honest_neighbours();
+    as_thief(&mut bench, [Frame::Flood(flood(0))]);
+    assert!(bench.to_honest.iter().any(|sent| matches!(sent, (GIVER, Frame::Flood(_)))));
+    bench.send(GIVER, &Frame::Flood(flood(0)));
+    bench.send(TAKER, &ACK.frame(id(&flood(0)), 0));
+    assert_eq!(bench.take_reports().len(), 2);
 }
 
 #[test]
-fn a_thief_that_is_the_only_caller_gets_three_floods_before_the_true_neighbour_is_dialled() {
-    let (mut bench, course) = (Bench::new(), Course::Flood { reach: u16::MAX, within: Vec::new() });
+fn a_thief_that_is_the_only_caller_gets_no_flood_and_the_true_neighbour_is_dialled() {
+    let mut bench = Bench::new();
     as_thief(&mut bench, []);
-    for serial in 0..4 {
-        let packet = CAST.packet((NodeId::SENDER, life(0)), serial, course.clone(), Bytes::new());
-        bench.send(HOSTILE[0], &Frame::Flood { trail: Vec::new(), packet });
-    }
-    assert_eq!(std::mem::take(&mut bench.to_honest).len(), 3);
+    bench.send(HOSTILE[0], &Frame::Flood(flood(0)));
+    assert!(bench.to_honest.is_empty());
     bench.connect(GIVER);
-    assert!(matches!(bench.to_honest[..], [(GIVER, Frame::Flood { .. })]));
+    assert!(matches!(bench.to_honest[..], [(GIVER, Frame::Flood(_)), ..]));
 }
 
 /// The relay follows the sender's first life.
 fn bench_with_a_clock() -> Bench {
-    let mut bench = Bench::new();
-    [GIVER, TAKER].into_iter().for_each(|peer| bench.connect(peer));
+    let mut bench = bench_with_honest_neighbours();
     let beacon = bench.beacon(false, 0, Magnitude(0));
     bench.send(GIVER, &Frame::Beacon(CAST.key(beacon.origin).sign(beacon)));
     bench

@@ -12,7 +12,7 @@ use scree_mesh::wire::{Answer, Beacon, Course, Delivery, Frame, Packet, PacketId
 
 use super::Bench;
 use super::step::Step;
-use super::stock::{CAST, GIVER, HOSTILE, RELAY, TAKER};
+use super::stock::{BEYOND, CAST, GIVER, HOSTILE, RELAY, TAKER};
 use crate::cast::life;
 use crate::clock::Magnitude;
 
@@ -98,7 +98,7 @@ impl TimedStep<'_> {
             }
             TimedStep::Replay { age } => {
                 let Some((id, [giver, _])) = bench.trips.recent(age) else { return };
-                bench.send(giver, &Frame::Offer { giver_life: life(0), packet: bench.trips.packets[&id].clone() });
+                bench.offer(giver, bench.trips.packets[&id].clone());
             }
             TimedStep::Timeout { age, macs } => {
                 bench.answer_as_hostile(age, |_, _| Answer::Timeout(vec![[0; 16]; usize::from(macs % 6)]));
@@ -118,6 +118,10 @@ impl TimedStep<'_> {
 }
 
 impl Trips {
+    pub fn contains(&self, packet: &PacketId) -> bool {
+        self.packets.contains_key(packet)
+    }
+
     /// With its giver and its taker.
     fn recent(&self, age: u8) -> Option<(PacketId, [NodeId; 2])> {
         let id = *self.ids.iter().nth_back(usize::from(age) % self.ids.len().max(1))?;
@@ -153,7 +157,7 @@ impl Bench {
     pub fn offer_timed(&mut self, [giver, taker]: [NodeId; 2], trip: Trip) -> PacketId {
         let Beacon { origin, life: origin_life, time_us, .. } = self.beacon(trip.of_receiver, trip.epoch, trip.age);
         let far_end = origin.far_end().expect("it is an endpoint");
-        let nodes = [origin, giver, RELAY, taker, NodeId::relay(97), NodeId::relay(98), far_end];
+        let nodes = [origin, giver, RELAY, taker, BEYOND[0], BEYOND[1], far_end];
         let allowance_ms = trip.allowance_ms % 5000;
         let stop = |(leg, node)| Stop { node, forward_ms: leg * allowance_ms, back_ms: (12 - leg) * allowance_ms };
         let timetable = Timetable { class: trip.class, sent_us: time_us, stops: (0..).zip(nodes).map(stop).collect() };
@@ -162,7 +166,7 @@ impl Bench {
         let id = packet.header.unverified().id();
         self.trips.ids.push(id);
         self.trips.packets.insert(id, packet.clone());
-        self.send(giver, &Frame::Offer { giver_life: life(0), packet });
+        self.offer(giver, packet);
         id
     }
 

@@ -2,16 +2,22 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use scree_base::{Instant, Signed};
+use scree_base::{Instant, NodeId, Signed};
 use scree_mesh::account::{Offence, Proof, Record, Statement};
-use scree_mesh::limits::{ANSWERS_PER_S_MAX, BUFFER_BYTES_MAX, CONTROL_BYTES_PER_S_MAX, CRUMBS_MAX, FRAME_BYTES_MAX};
-use scree_mesh::wire::{Frame, Note, PacketId};
+use scree_mesh::limits::{
+    ACK_BYTES_MAX, ACKS_PER_PACKET_MAX, ANSWERS_PER_S_MAX, CONTROL_BYTES_PER_S_MAX, FRAME_BYTES_MAX,
+    REPORT_FRAME_BYTES_MIN, STALLS_PER_PACKET_MAX, TRANSITS_MAX,
+};
+use scree_mesh::wire::{Frame, Outcome, PacketId, Report};
 use scree_mesh::{BadEvidence, Connection, Evidence, Side};
 
-use super::stock::{CAST, RELAY};
+use super::stock::{CAST, GIVER, RELAY};
+use crate::cast::PROOF;
 
 /// A cap may be spent this far ahead.
 const BURST_S: f64 = 0.25;
+/// With one timeout, and one that is given again to a giver that has called anew.
+const REPORTS_PER_PACKET_MAX: u8 = ACKS_PER_PACKET_MAX + STALLS_PER_PACKET_MAX + 2;
 
 #[derive(Default)]
 pub struct Watch {
@@ -21,32 +27,44 @@ pub struct Watch {
     taken: VecDeque<PacketId>,
     control_bytes: BTreeMap<Connection, Pace>,
     answers: BTreeMap<Connection, Pace>,
+    /// On each neighbour's latest call, by the low half of the packet's id.
+    reports: BTreeMap<NodeId, (Side, BTreeMap<u64, u8>)>,
 }
 
 impl Watch {
-    pub fn handle_frame(&mut self, now: Instant, to: Connection, frame: &Frame, bytes: usize) {
+    pub fn handle_frame(
+        &mut self,
+        now: Instant,
+        to: Connection,
+        frame: &Frame,
+        bytes: usize,
+        is_timed: impl Fn(&PacketId) -> bool,
+    ) {
         assert!(bytes <= FRAME_BYTES_MAX);
         assert!(
             frame.is_outward().is_none_or(|is_outward| is_outward == (to.side == Side::Dialled)),
             "the relay asks a caller, or answers one that it dialled"
         );
         match frame {
-            Frame::Note { .. } | Frame::Flood { .. } => {
+            Frame::Report { .. } | Frame::Flood(_) => {
                 self.control_bytes.entry(to).or_default().spend(now, bytes as f64 / CONTROL_BYTES_PER_S_MAX);
             }
-            Frame::Pong { .. } | Frame::Refusal { .. } => {
+            Frame::Received { packet } if is_timed(packet) => {}
+            Frame::Pong(_) | Frame::Received { .. } => {
                 self.answers.entry(to).or_default().spend(now, 1.0 / ANSWERS_PER_S_MAX);
             }
             _ => {}
         }
         match frame {
-            Frame::Custody { custody, level } => {
-                assert!(level.room_bytes as usize <= BUFFER_BYTES_MAX);
+            Frame::Custody { custody, .. } => {
                 self.taken.push_front(custody.unverified().packet);
-                self.taken.truncate(CRUMBS_MAX + 1);
+                self.taken.truncate(TRANSITS_MAX + 1);
                 self.compare(Statement::Custody(custody.clone()));
             }
-            Frame::Note { note: Note::Record(record), .. } if record.unverified().relay == RELAY => self.judge(record),
+            Frame::Report { packet, report } => {
+                assert!(bytes >= REPORT_FRAME_BYTES_MIN);
+                self.handle_report(to, *packet, report);
+            }
             _ => {}
         }
     }
@@ -54,6 +72,24 @@ impl Watch {
     /// The latest packet that the relay signed for, or the one `age` before it.
     pub fn taken(&self, age: usize) -> Option<PacketId> {
         self.taken.get(age).copied()
+    }
+
+    fn handle_report(&mut self, to: Connection, packet: PacketId, report: &Report) {
+        let (call, counts) = self.reports.entry(to.peer).or_insert((to.side, BTreeMap::new()));
+        if std::mem::replace(call, to.side) != to.side {
+            counts.clear();
+        }
+        let count = counts.entry(packet.0 as u64).and_modify(|count| *count += 1).or_insert(1);
+        assert!(*count <= REPORTS_PER_PACKET_MAX, "one packet pays for any number of reports");
+        match &report.outcome {
+            // The giver would cut the relay off for anything else.
+            Outcome::Delivered { proof, ack } => assert!(proof.0 == PROOF.0 && ack.len() <= ACK_BYTES_MAX),
+            Outcome::Timeout { custody, .. } => assert!(custody.len() <= 2),
+            Outcome::Stalled { .. } => {}
+            Outcome::Record(record) if record.unverified().relay == RELAY => self.judge(record),
+            Outcome::Record(_) => assert_ne!(to.peer, GIVER, "a record stands in for the report on a packet of data"),
+        }
+        assert!(to.peer != GIVER || report.hops.len() <= 4, "a report has more hops than any path has links");
     }
 
     fn judge(&mut self, record: &Signed<Record>) {

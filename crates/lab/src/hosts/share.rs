@@ -36,7 +36,7 @@ pub struct Args {
     dir: PathBuf,
     #[command(flatten)]
     retention: Retention,
-    /// The endpoints' mesh settings, such as '{"copies":2}'.
+    /// The endpoints' mesh settings, such as '{"fast_router":false}'.
     #[arg(long, value_name = "JSON", default_value = "{}")]
     #[arg(value_parser = |text: &str| serde_json::from_str::<Settings>(text))]
     settings: Settings,

@@ -1,7 +1,7 @@
 //! Congestion control for links that lose packets without being full.
 //!
 //! A loss counts only if a queue stands with it, as in TCP Veno, or if it is heavy. The window is kept well ahead of
-//! what is in use, since a link goes from scouts to the whole stream at once (`journal/lossy-links.md`).
+//! what is in use, since a link goes from probes to the whole stream at once (`journal/lossy-links.md`).
 
 use std::any::Any;
 use std::sync::Arc;

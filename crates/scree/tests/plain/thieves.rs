@@ -89,12 +89,12 @@ impl Machine for Thief {
         match input {
             Input::Connected(to) => {
                 self.loot.calls.fetch_add(1, Relaxed);
-                self.outputs.extend((0..1000).map(|_| Output::Send(to, Frame::Ping.encode())));
+                self.outputs.extend((0..1000).map(|_| Output::Send(to, Frame::Ping(0).encode())));
                 let garbage = Transmit { head: Bytes::from_static(&[99; 100]), ..Transmit::default() };
                 self.outputs.extend(self.is_rude.then_some(Output::Send(to, garbage)));
             }
             Input::Frame(from, bytes) => match Frame::decode(bytes) {
-                Ok(Frame::Offer { .. } | Frame::Ping) => drop(self.loot.packets.fetch_add(1, Relaxed)),
+                Ok(Frame::Offer { .. } | Frame::Ping(_)) => drop(self.loot.packets.fetch_add(1, Relaxed)),
                 Ok(flood @ Frame::Flood { .. }) => self.outputs.push_back(Output::Send(from, flood.encode())),
                 _ => {}
             },

@@ -112,13 +112,13 @@ fn hops_from(end: NodeId, neighbours: &[Vec<NodeId>]) -> Vec<Option<i32>> {
 fn reason(survey: &RelaySurvey) -> &'static str {
     match survey.standing {
         Standing::Trusted => "It delivered what it was last given, and no recent loss points to it.",
-        Standing::Untried if survey.counts.taken == 0 => "It has not carried a packet since the sender started.",
-        Standing::Untried => "It has to deliver a scout's packet before it is given the stream.",
+        Standing::Untried if survey.counts.delivered == 0 => "It has not delivered a packet since the sender started.",
+        Standing::Untried => "It has delivered packets, but too long ago or too few to be trusted.",
         Standing::Avoided if survey.counts.lost > 0 => {
-            "It was the last to sign for packets that never arrived. That proves nothing, and fades by itself."
+            "It was handed packets of which no more was heard. That proves nothing, and fades by itself."
         }
         Standing::Avoided => "Packets were lost or held up next to it. That proves nothing, and fades by itself.",
         Standing::Excluded => "Its key signed what no honest relay would. It is tried only if the stream needs it.",
-        Standing::OnParole => "It is excluded, but the stream needed it and it delivered. One loss ends its parole.",
+        Standing::OnParole => "It is excluded, but the stream needs it and it delivers.",
     }
 }

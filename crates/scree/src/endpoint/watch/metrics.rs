@@ -94,7 +94,7 @@ impl Families {
     fn add_routing(&mut self, survey: &Survey, routing: &Routing) {
         self.one("far_end_silence_seconds", "Since the other endpoint was last heard.", survey.silence_s.into());
         self.one("round_trip_seconds", "Across the mesh, smoothed.", f64::from(routing.rtt_ms) / 1e3);
-        self.one("lanes", "Routes that are ready to carry the stream.", routing.lanes.len() as f64);
+        self.one("lanes", "Paths that the latest data took.", routing.lanes.len() as f64);
         self.one("copies", "Lanes that each packet is sent on. It rises under attack.", routing.copies as f64);
         let Routing { trusted, avoided, excluded, on_parole, .. } = *routing;
         let relays = [("trusted", trusted), ("avoided", avoided), ("excluded", excluded), ("on_parole", on_parole)];
@@ -107,17 +107,21 @@ impl Families {
     }
 
     fn add_traffic(&mut self, traffic: Traffic) {
-        let Traffic { on_lanes, lost_on_lanes, resends, scouts, soundings, floods, audits, guaranteed } = traffic;
+        let Traffic { data, data_lost, resends, probes, trials, floods, audits, guaranteed } = traffic;
         let roles = [
-            ("lane", on_lanes),
-            ("scout", scouts),
-            ("sounding", soundings),
+            ("data", data),
+            ("probe", probes),
+            ("trial", trials),
             ("flood", floods),
             ("audit", audits),
             ("guarantee", guaranteed),
         ];
         self.each("packets_total", "Sent into the mesh.", "role", roles.map(|(role, count)| (role, count as f64)));
-        self.one("lost_packets_total", "Sent on a lane and lost. Another copy may have arrived.", lost_on_lanes as f64);
+        self.one(
+            "lost_packets_total",
+            "Packets of data that were lost. Another copy may have arrived.",
+            data_lost as f64,
+        );
         self.one("resends_total", "Times that data had to be sent again.", resends as f64);
     }
 

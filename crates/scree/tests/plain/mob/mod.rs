@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use scree_base::NodeId;
-use scree_mesh::wire::{Frame, Note, PacketId};
+use scree_mesh::wire::{Frame, Outcome, PacketId, Proof, Report};
 use scree_net::Identity;
 use serde_json::json;
 
@@ -70,5 +70,6 @@ fn star(rioters: u32, links: &'static str) -> Mesh {
 
 /// Well formed, and of no use.
 fn junk() -> Frame {
-    Frame::Note { packet: PacketId(1), note: Note::Ack(vec![0; 100_000].into()) }
+    let outcome = Outcome::Delivered { proof: Proof::default(), ack: vec![0; 100_000].into() };
+    Frame::Report { packet: PacketId(1), report: Report::new(outcome) }
 }

@@ -56,7 +56,9 @@ pub fn riot(identity: Identity, calls: Arc<AtomicUsize>) {
         match trick {
             Trick::Redial | Trick::StallHandshakes => {}
             Trick::LeaveGaps | Trick::SendJunk => quic.send(&mut peers, hub, junk().encode()),
-            Trick::PingAndNeverAcknowledge => (0..500).for_each(|_| quic.send(&mut peers, hub, Frame::Ping.encode())),
+            Trick::PingAndNeverAcknowledge => {
+                (0..500).for_each(|_| quic.send(&mut peers, hub, Frame::Ping(0).encode()))
+            }
         }
         for _ in 0..TURNS_PER_PAUSE {
             quic.flush(&mut peers);

@@ -47,7 +47,7 @@ impl Rioter {
     }
 
     fn redial(&self) -> io::Result<()> {
-        self.connect()?.send(&framed(&Frame::Ping))
+        self.connect()?.send(&framed(&Frame::Ping(0)))
     }
 
     /// Each is most of a greeting of 60 KB, in TLS records of 16 KiB.
@@ -67,7 +67,7 @@ impl Rioter {
     }
 
     fn ping_and_never_read(&self) -> io::Result<()> {
-        self.connect()?.repeat(&framed(&Frame::Ping).repeat(1000))
+        self.connect()?.repeat(&framed(&Frame::Ping(0)).repeat(1000))
     }
 
     fn send_junk(&self) -> io::Result<()> {

@@ -4,12 +4,9 @@ import { STANDINGS, count, date, html, plural, span, symbol, update } from "./sh
 
 const SUSPECTS_MAX = 12;
 const COUNTS = {
-  taken: "Packets signed for",
-  passed: "Passed on",
-  delivered: "Reached the receiver",
-  late: "Late",
+  delivered: "Packets delivered",
   lost: "Lost with no reason given",
-  excused: "Lost at one of its links",
+  excused: "Lost on a link to it",
 };
 
 const panel = document.querySelector("#relay");
