@@ -17,6 +17,8 @@ pub const WORKING_NODES_MAX: usize = 1024;
 pub const WORKING_LINKS_MAX: usize = 16_384;
 /// A node passes a flood to so many of the neighbours that it is connected to.
 pub const FLOOD_LINKS_MAX: usize = 48;
+/// Floods that wait for links to be dialled. Two endpoints make fewer in that time, so older ones are replays.
+pub const FLOODS_HELD_MAX: usize = 32;
 /// A report on a flood that has come further goes no further.
 pub const FLOOD_HOPS_MAX: usize = 64;
 pub const STATUS_BYTES_MAX: usize = 512;
@@ -30,6 +32,7 @@ pub const FRAME_BYTES_MAX: usize = 136 << 10;
 /// All that a relay holds for others. Beyond it packets are discarded, and that is booked.
 pub const BUFFER_BYTES_MAX: usize = 6 << 20;
 /// The most that one link can fill: 100 ms of the stream, enough for full rate over links with a round trip of 50 ms.
+/// No link gets more than twice what is free, so those that do not drain leave room for the others.
 pub const LINK_BUFFER_BYTES_MAX: usize = 4 << 20;
 /// Both bounds grow in step with links that are allowed more than this, since a packet is held for a round trip.
 pub const BUFFER_ALLOWANCE: Duration = Duration::from_millis(40);
@@ -40,6 +43,8 @@ pub const PACKET_WEIGHT_BYTES_MIN: usize = 8 << 10;
 /// Packets whose way back a relay remembers, and whose fate an origin waits for. Reports on older ones are dropped.
 pub const TRANSITS_MAX: usize = 2048;
 pub const ORIGIN_TRANSITS_MAX: usize = 8 * TRANSITS_MAX;
+/// The latest reports, for a further giver of the same packet. It holds a few hundred milliseconds' at the highest rate.
+pub const KEPT_REPORT_BYTES_MAX: usize = 512 << 10;
 /// What a relay passes back for one packet, besides one timeout.
 pub const ACKS_PER_PACKET_MAX: u8 = 4;
 pub const STALLS_PER_PACKET_MAX: u8 = 3;

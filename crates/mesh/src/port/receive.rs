@@ -93,10 +93,11 @@ impl Port {
                 self.handle_ack(now, (packet, serial, waited), ack).map(|held| Verdict::Delivered { held })
             }
             Outcome::Timeout { rtt, custody } => {
-                if let (Some(auditor), Some(last), true) = (&mut self.auditor, hops.last(), is_whole) {
-                    let reporter = hops.iter().rev().nth(1).map_or(self.slide.charter.node, |hop| hop.taker);
+                let reporter = hops.iter().rev().nth(1).map_or(self.slide.charter.node, |hop| hop.taker);
+                let link = hops.last().and_then(|last| self.router.corridor(serial)?.exit(reporter, last.taker));
+                if let (Some(auditor), Some(link), true) = (&mut self.auditor, link, is_whole) {
                     let conviction =
-                        auditor.handle_loss(now, &self.slide.charter, (packet, [reporter, last.taker]), custody);
+                        auditor.handle_loss(now, &self.slide.charter, (packet, [link.from, link.to]), custody);
                     self.announce(now, conviction);
                 }
                 Some(Verdict::Timeout { rtt: rtt.map_or(f64::INFINITY, ms) })

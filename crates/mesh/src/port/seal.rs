@@ -212,7 +212,7 @@ mod tests {
         let (pieces, proof) = (vec![(9, 1)], Proof([11; 16]));
         let envelope = Envelope { ticket: Some(ticket), floor: 8, pieces, status, proof, exclusion };
         let sealed = seal(NodeId::SENDER, 1, &[3, 4]).seal(None, &(envelope, ack), |plain| plain.push(10));
-        assert_eq!(&blake3::hash(&sealed).to_hex()[..16], "e5fca813933cbe49");
+        assert_eq!(&blake3::hash(&sealed).to_hex()[..16], "fcb620b9bf30df89");
     }
 
     #[test]

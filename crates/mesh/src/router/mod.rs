@@ -217,6 +217,10 @@ impl Router {
         self.flights.by_serial.get(&serial).map_or(&[], |flight| &flight.pieces)
     }
 
+    pub fn corridor(&self, serial: u64) -> Option<&crate::wire::Corridor> {
+        self.flights.by_serial.get(&serial)?.corridor.as_ref()
+    }
+
     /// Call it after the outbox has been told what the report acknowledges.
     pub fn handle_feedback(&mut self, now: Instant, serial: u64, feedback: Feedback, outbox: &mut Outbox) {
         self.advance(now);

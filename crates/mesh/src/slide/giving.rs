@@ -7,11 +7,12 @@ use scree_base::{Instant, NodeId, Signed};
 
 use super::link::Subject;
 use super::transit::Transit;
-use super::{Giver, Slide};
+use super::{Giver, Rank, Slide};
 use crate::Connection;
 use crate::account::{Custody, Discard};
 use crate::limits::{
-    BUFFER_BYTES_MAX, FLOOD_LINKS_MAX, LINK_BUFFER_BYTES_MAX, ORIGIN_TRANSITS_MAX, TRANSITS_MAX, buffer_stretch,
+    BUFFER_BYTES_MAX, FLOOD_LINKS_MAX, FLOODS_HELD_MAX, LINK_BUFFER_BYTES_MAX, ORIGIN_TRANSITS_MAX, TRANSITS_MAX,
+    buffer_stretch,
 };
 use crate::router::tuning::*;
 use crate::trace::{self, Decision, ExitChoice};
@@ -23,6 +24,8 @@ pub(super) struct Held {
     pub packet: VerifiedPacket,
     /// It is in the books as taken, and not yet as passed on or discarded.
     pub is_unbooked: bool,
+    /// The exit that it has been given. A flood has none.
+    exit: Option<NodeId>,
 }
 
 impl Slide {
@@ -35,7 +38,7 @@ impl Slide {
             giver.map_or(most, |giver| giver.patience.clamp(least, most))
         });
         let key = node.is_relay().then(|| self.report_key(packet.signer()).clone());
-        let mut transit = Transit::new(now, &packet, key, now + patience);
+        let mut transit = Transit::new(now, node, &packet, key, now + patience);
         transit.givers.extend(giver.map(|giver| (giver.call, now)));
         let count_max = if giver.is_some() { TRANSITS_MAX } else { ORIGIN_TRANSITS_MAX };
         self.transits.insert(id, transit, count_max).into_iter().for_each(|oldest| self.release(oldest));
@@ -47,7 +50,7 @@ impl Slide {
             return self.transits.cancel_deadline(id);
         }
         let course = packet.course.clone();
-        self.buffer.push_back(Held { packet, is_unbooked });
+        self.buffer.push_back(Held { packet, is_unbooked, exit: None });
         match course {
             Course::Corridor(corridor) => self.enter_corridor(now, id, &corridor),
             Course::Flood(flood) => self.spread(now, id, &flood),
@@ -139,9 +142,8 @@ impl Slide {
             self.links.entry(exit.to).rtt_guess = Some(exit.allowance.into());
             self.links.keep(now, Connection::dialled(exit.to));
         }
-        if let Some(planned) = exits.first() {
-            self.slide(now, packet, planned.to);
-        }
+        let Some(planned) = exits.first() else { return self.release(packet) };
+        self.slide(now, packet, planned.to);
         // Spare exits are kept ready, so that their state is known before it is needed.
         let interval = Duration::from(corridor.rtt).mul_f64(PING_RTTS);
         exits.iter().for_each(|exit| self.links.poke(now, exit.to, interval));
@@ -174,6 +176,7 @@ impl Slide {
         trace::note(|| Decision::HandOver { exit });
         self.transits.get_mut(packet).into_iter().for_each(|transit| transit.add_taker(now, peer));
         // With a full buffer the packet is discarded, and the report at its deadline names this exit.
+        self.buffer[index].exit = Some(peer);
         if self.has_room(index, peer) { self.send_on(now, packet, peer) } else { self.release(packet) }
     }
 
@@ -192,15 +195,23 @@ impl Slide {
         heights.min_by_key(|&(height, _)| height)
     }
 
-    /// An origin is bounded by its own window.
+    /// An origin is bounded by its own window. A link is charged for what is held for it, or else queued on it.
     fn has_room(&self, index: usize, peer: NodeId) -> bool {
         let (node, packet) = (self.charter.node, &self.buffer[index].packet);
         let Some(exit) = packet.corridor().and_then(|corridor| corridor.exit(node, peer)) else { return false };
-        let held_bytes = self.buffer.iter().map(|held| held.packet.packet().weight_bytes()).sum::<usize>();
-        let bytes = held_bytes.max(self.links.offered_bytes() + packet.packet().weight_bytes());
-        let is_full = bytes as f32 > buffer_stretch(exit.allowance.into()) * BUFFER_BYTES_MAX as f32;
-        let link_bytes_max = if node.is_relay() { link_bytes_max(exit) } else { 4 * link_bytes_max(exit) };
-        !(is_full && node.is_relay()) && self.links.get(peer).is_none_or(|link| link.has_room(link_bytes_max))
+        let has_room = |bytes_max| self.links.get(peer).is_none_or(|link| link.has_room(bytes_max));
+        if !node.is_relay() {
+            return has_room(4 * link_bytes_max(exit));
+        }
+        let weight = |held: &Held| held.exit.map_or(0, |_| held.packet.packet().weight_bytes());
+        let held_for = |peer| self.buffer.iter().filter(|held| held.exit == Some(peer)).map(weight).sum::<usize>();
+        let (mut all, mut own) = (self.buffer.iter().map(weight).sum::<usize>(), held_for(peer));
+        for (link, offered) in self.links.offered_bytes() {
+            let stranded = offered.saturating_sub(held_for(link));
+            (all, own) = (all + stranded, own + if link == peer { stranded } else { 0 });
+        }
+        let bytes_max = (buffer_stretch(exit.allowance.into()) * BUFFER_BYTES_MAX as f32) as usize;
+        has_room(link_bytes_max(exit)) && all + own / 2 <= bytes_max
     }
 
     /// If the link has no connection, this is called again when it gets one.
@@ -212,7 +223,12 @@ impl Slide {
         };
         (taker.since, taker.is_sent) = (now, true);
         let Some(exit) = packet.corridor().and_then(|corridor| corridor.exit(self.charter.node, peer)) else {
-            self.links.send_control(now, Connection::dialled(peer), &Frame::Flood(packet.packet().clone()));
+            self.links.send_control(
+                now,
+                Connection::dialled(peer),
+                &Frame::Flood(packet.packet().clone()),
+                Rank::First,
+            );
             // The ping finds a connection that is stuck in back-off, so that a later flood gets a new one.
             return self.links.poke(now, peer, FLOOD_LINGER);
         };
@@ -227,6 +243,8 @@ impl Slide {
     /// It goes back to its giver too. That may have had it from a corrupt relay, which will keep the report to itself.
     fn spread(&mut self, now: Instant, packet: PacketId, flood: &Flood) {
         let Some(origin) = self.find(packet).map(|index| self.buffer[index].packet.origin) else { return };
+        let stale = self.buffer.iter().rev().filter(|held| held.packet.corridor().is_none()).nth(FLOODS_HELD_MAX);
+        stale.map(|held| held.packet.id()).into_iter().for_each(|stale| self.release(stale));
         let (node, mut peers) = (self.charter.node, self.charter.neighbours.clone());
         peers.retain(|&peer| peer != origin && flood.may_cross(node, peer));
         let lot = |peer: NodeId| blake3::hash(&scree_base::encode(&(packet, node, peer))).as_bytes()[0];
@@ -243,8 +261,7 @@ impl Slide {
     fn keep_custody(&mut self, taker: NodeId, custody: &Signed<Custody>) {
         let packet = custody.unverified().packet;
         for packet in self.last_signed.insert(taker, packet).into_iter().chain([packet]) {
-            let open =
-                self.transits.get_mut(packet).filter(|transit| transit.report.is_none() && transit.is_with(taker));
+            let open = self.transits.get_mut(packet).filter(|transit| !transit.is_reported && transit.is_with(taker));
             open.filter(|transit| transit.custody.len() < 2)
                 .into_iter()
                 .for_each(|it| it.custody.push(custody.clone()));

@@ -37,6 +37,14 @@ pub struct Allowance {
     keep_again_at: Instant,
 }
 
+/// Hostile takers can save up a packet's later reports, but not its first.
+#[derive(Clone, Copy, Debug)]
+pub enum Rank {
+    First,
+    /// It leaves half of the control budget to the others.
+    Spare,
+}
+
 impl Links {
     pub fn get(&self, peer: NodeId) -> Option<&Link> {
         self.links.get(&peer)
@@ -90,8 +98,8 @@ impl Links {
     }
 
     /// It stays queued on a link that is down, when the packets have long left by other exits.
-    pub fn offered_bytes(&self) -> usize {
-        self.watched.iter().map(|peer| self.links[peer].offered_bytes).sum()
+    pub fn offered_bytes(&self) -> impl Iterator<Item = (NodeId, usize)> {
+        self.watched.iter().map(|&peer| (peer, self.links[&peer].offered_bytes)).filter(|&(_, bytes)| bytes > 0)
     }
 
     /// The neighbours that owe an answer.
@@ -105,21 +113,22 @@ impl Links {
     }
 
     /// For reports and floods. They are dropped if the connection has ended or has used up its control budget.
-    pub fn send_control(&mut self, now: Instant, connection: Connection, frame: &Frame) {
+    pub fn send_control(&mut self, now: Instant, connection: Connection, frame: &Frame, rank: Rank) {
         let Some(allowance) = self.open.get_mut(&connection) else { return };
         let transmit = frame.encode();
-        if allowance.control.allow(now, transmit.head.len() + transmit.body.len()) {
+        let share = if matches!(rank, Rank::First) { 1.0 } else { 0.5 };
+        if allowance.control.allow_within(now, transmit.head.len() + transmit.body.len(), share) {
             self.outputs.push_back(Output::Send(connection, transmit));
         }
     }
 
     /// Sends a report on the call that its packet came on. If that has ended, the giver may have called again since. We
     /// cannot tell which call is the giver's, so then the report goes on each.
-    pub fn send_back(&mut self, now: Instant, giver: Connection, frame: &Frame) {
+    pub fn send_back(&mut self, now: Instant, giver: Connection, frame: &Frame, rank: Rank) {
         if self.open.contains_key(&giver) {
-            return self.send_control(now, giver, frame);
+            return self.send_control(now, giver, frame, rank);
         }
-        self.calls(giver.peer).into_iter().for_each(|call| self.send_control(now, call, frame));
+        self.calls(giver.peer).into_iter().for_each(|call| self.send_control(now, call, frame, rank));
     }
 
     pub fn close(&mut self, connection: Connection) {

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use giving::Held;
 use link::Subject;
-pub use links::Links;
+pub use links::{Links, Rank};
 pub use rate::RateCap;
 pub use replay::Seen;
 pub use reporting::Returned;

@@ -18,9 +18,14 @@ impl RateCap {
     }
 
     pub fn allow(&mut self, now: Instant, cost: usize) -> bool {
+        self.allow_within(now, cost, 1.0)
+    }
+
+    /// Uses no more than that share of the burst.
+    pub fn allow_within(&mut self, now: Instant, cost: usize, share: f64) -> bool {
         self.spent = (self.spent - (now - self.at).as_secs_f64() * self.per_s).max(0.0);
         self.at = now;
-        let allowed = self.spent + cost as f64 <= self.per_s * BURST_S;
+        let allowed = self.spent + cost as f64 <= self.per_s * BURST_S * share;
         if allowed {
             self.spent += cost as f64;
         }

@@ -4,6 +4,7 @@ use scree_base::{Instant, NodeId};
 
 use super::Slide;
 use super::link::Subject;
+use super::links::Rank;
 use crate::Connection;
 use crate::wire::{Frame, Hop, Mac, Misbehavior, Outcome, PacketId, Report};
 
@@ -59,14 +60,16 @@ impl Slide {
         self.release(packet);
     }
 
-    /// The packet has come again, by another way.
+    /// The packet has come again, on another call. An earlier one in the same name may be a thief's, or may have ended.
     pub(super) fn add_giver(&mut self, now: Instant, packet: PacketId, giver: Connection) {
         let Some(transit) = self.transits.get_mut(packet) else { return };
-        if !transit.givers.is_empty() && transit.givers.iter().all(|(call, _)| call.peer != giver.peer) {
-            transit.givers.push((giver, now));
-            if let Some((report, hop)) = transit.report.as_deref().cloned() {
-                self.send_to(now, packet, (giver, now), report, hop);
-            }
+        if transit.givers.is_empty() || transit.givers.iter().any(|&(call, _)| call == giver) {
+            return;
+        }
+        transit.givers.retain(|&(call, _)| call.peer != giver.peer || self.links.allowance(call).is_some());
+        transit.givers.push((giver, now));
+        if let Some((report, hop)) = transit.is_reported.then(|| self.transits.latest_report(packet)).flatten() {
+            self.send_to(now, packet, (giver, now), (report, hop), Rank::Spare);
         }
     }
 
@@ -81,16 +84,20 @@ impl Slide {
     fn send_back(&mut self, now: Instant, packet: PacketId, mut report: Report, hop: Option<Hop>) {
         let Some(transit) = self.transits.get_mut(packet) else { return };
         let (givers, serial, is_flood) = (transit.givers.clone(), transit.serial, transit.is_flood());
-        if !matches!(report.outcome, Outcome::Stalled { .. }) {
-            let kept = if givers.is_empty() { Report::new(report.outcome.clone()) } else { report.clone() };
-            (transit.report, transit.custody) = (Some(Box::new((kept, hop))), Vec::new());
+        let is_hint = matches!(report.outcome, Outcome::Stalled { .. });
+        let rank = if is_hint || transit.is_reported { Rank::Spare } else { Rank::First };
+        if !is_hint {
+            (transit.is_reported, transit.custody) = (true, Vec::new());
+            if !givers.is_empty() {
+                self.transits.keep_report(packet, report.clone(), hop);
+            }
             // A flood still waits for the links that are being dialled.
             if !is_flood {
                 self.transits.cancel_deadline(packet);
                 self.release(packet);
             }
         }
-        givers.iter().for_each(|&giver| self.send_to(now, packet, giver, report.clone(), hop));
+        givers.iter().for_each(|&giver| self.send_to(now, packet, giver, (report.clone(), hop), rank));
         if givers.is_empty() {
             report.hops.extend(hop);
             self.returned.push_back(Returned { packet, serial, report });
@@ -102,12 +109,12 @@ impl Slide {
         now: Instant,
         packet: PacketId,
         (giver, since): (Connection, Instant),
-        mut report: Report,
-        hop: Option<Hop>,
+        (mut report, hop): (Report, Option<Hop>),
+        rank: Rank,
     ) {
         if let Some((hop, key)) = hop.zip(self.transits.get(packet).and_then(|transit| transit.key.as_ref())) {
             report.wrap(key, packet, giver.peer, Hop { waited: (now - since).into(), ..hop });
         }
-        self.links.send_back(now, giver, &Frame::Report { packet, report });
+        self.links.send_back(now, giver, &Frame::Report { packet, report }, rank);
     }
 }

@@ -6,7 +6,9 @@ use scree_base::{Instant, NodeId, Signed};
 
 use crate::Connection;
 use crate::account::Custody;
-use crate::limits::{ACK_BYTES_MAX, ACKS_PER_PACKET_MAX, FLOOD_HOPS_MAX, RECORD_LINKS_MAX, STALLS_PER_PACKET_MAX};
+use crate::limits::{
+    ACK_BYTES_MAX, ACKS_PER_PACKET_MAX, FLOOD_HOPS_MAX, KEPT_REPORT_BYTES_MAX, RECORD_LINKS_MAX, STALLS_PER_PACKET_MAX,
+};
 use crate::wire::{Hop, Misbehavior, Outcome, PacketId, Report, ReportKey, VerifiedPacket};
 
 /// Only a packet that an endpoint signed has a transit, and each pays for a few reports. So control traffic is bounded
@@ -17,6 +19,7 @@ pub struct Transit {
     proof_hash: [u8; 16],
     /// `None` for a flood.
     goal: Option<NodeId>,
+    /// Each relay allows one more than the next, so what one honest relay passes on, its giver does too.
     hops_max: usize,
     /// Only a relay has one.
     pub key: Option<ReportKey>,
@@ -27,8 +30,8 @@ pub struct Transit {
     pub takers: Vec<Taker>,
     /// The last taker's, for this packet and for the next.
     pub custody: Vec<Signed<Custody>>,
-    /// The latest that has gone back, hints aside, and this node's hop in it. A further giver gets it too.
-    pub report: Option<Box<(Report, Option<Hop>)>>,
+    /// Hints aside.
+    pub is_reported: bool,
     acks: u8,
     stalls: u8,
 }
@@ -49,23 +52,41 @@ pub struct Transits {
     by_packet: BTreeMap<PacketId, Box<Transit>>,
     oldest_first: VecDeque<PacketId>,
     deadlines: BTreeSet<(Instant, PacketId)>,
+    /// Oldest first.
+    reports: VecDeque<Kept>,
+    report_bytes: usize,
+}
+
+/// A report that has gone back, and this node's hop in it.
+#[derive(Debug)]
+struct Kept {
+    packet: PacketId,
+    report: Report,
+    hop: Option<Hop>,
+    bytes: usize,
 }
 
 impl Transit {
-    pub fn new(now: Instant, packet: &VerifiedPacket, key: Option<ReportKey>, due_at: Instant) -> Transit {
-        let (givers, takers, custody, report) = Default::default();
+    pub fn new(
+        now: Instant,
+        node: NodeId,
+        packet: &VerifiedPacket,
+        key: Option<ReportKey>,
+        due_at: Instant,
+    ) -> Transit {
+        let (givers, takers, custody) = Default::default();
         Transit {
             serial: packet.serial,
             proof_hash: packet.proof_hash,
             goal: packet.corridor().map(|corridor| corridor.goal),
-            hops_max: packet.corridor().map_or(FLOOD_HOPS_MAX, |corridor| corridor.exits.len()),
+            hops_max: packet.corridor().map_or(FLOOD_HOPS_MAX, |corridor| corridor.links_max(node)),
             key,
             taken_at: now,
             due_at,
             givers,
             takers,
             custody,
-            report,
+            is_reported: false,
             acks: 0,
             stalls: 0,
         }
@@ -93,7 +114,6 @@ impl Transit {
     /// A timeout can only come first. Acknowledgements can follow, since a late one still counts and a further one has a
     /// newer status. Of a flood the origin wants one from each neighbour.
     pub fn admit(&mut self, taker: NodeId, report: &Report) -> Result<bool, Misbehavior> {
-        let earlier = self.report.as_ref().map(|report| &report.0.outcome);
         let is_new = match &report.outcome {
             _ if report.hops.len() >= self.hops_max => false,
             Outcome::Delivered { proof, ack } if proof.hash() != self.proof_hash || ack.len() > ACK_BYTES_MAX => {
@@ -101,17 +121,17 @@ impl Transit {
             }
             Outcome::Delivered { .. } if self.is_flood() => {
                 let mut first = self.takers.iter_mut().filter(|it| it.peer == taker && !it.has_delivered);
-                first.next().map(|it| it.has_delivered = true).is_some() && (earlier.is_none() || self.key.is_none())
+                first.next().map(|it| it.has_delivered = true).is_some() && (!self.is_reported || self.key.is_none())
             }
             Outcome::Delivered { .. } => spend(&mut self.acks, ACKS_PER_PACKET_MAX),
             _ if self.is_flood() => false,
             Outcome::Record(record) => {
-                let is_asked_for = Some(record.unverified().relay) == self.goal;
+                let is_asked_for = self.goal.is_some_and(|goal| goal.is_relay() && goal == record.unverified().relay);
                 let fits = record.unverified().links.len() <= RECORD_LINKS_MAX;
-                is_asked_for && fits && !matches!(earlier, Some(Outcome::Record(_)))
+                is_asked_for && fits && spend(&mut self.acks, 1)
             }
-            Outcome::Timeout { custody, .. } => earlier.is_none() && self.is_with(taker) && custody.len() <= 2,
-            Outcome::Stalled { .. } => earlier.is_none() && spend(&mut self.stalls, STALLS_PER_PACKET_MAX),
+            Outcome::Timeout { custody, .. } => !self.is_reported && self.is_with(taker) && custody.len() <= 2,
+            Outcome::Stalled { .. } => !self.is_reported && spend(&mut self.stalls, STALLS_PER_PACKET_MAX),
         };
         Ok(is_new)
     }
@@ -135,6 +155,19 @@ impl Transits {
         let oldest = self.oldest_first.pop_front_if(|_| is_full)?;
         self.cancel_deadline(oldest);
         self.by_packet.remove(&oldest).map(|_| oldest)
+    }
+
+    pub fn keep_report(&mut self, packet: PacketId, report: Report, hop: Option<Hop>) {
+        let bytes = size_of::<Kept>() + borsh::object_length(&report).expect("nothing is written");
+        self.reports.push_back(Kept { packet, report, hop, bytes });
+        self.report_bytes += bytes;
+        while let Some(oldest) = self.reports.pop_front_if(|_| self.report_bytes > KEPT_REPORT_BYTES_MAX) {
+            self.report_bytes -= oldest.bytes;
+        }
+    }
+
+    pub fn latest_report(&self, packet: PacketId) -> Option<(Report, Option<Hop>)> {
+        self.reports.iter().rfind(|kept| kept.packet == packet).map(|kept| (kept.report.clone(), kept.hop))
     }
 
     pub fn cancel_deadline(&mut self, packet: PacketId) {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use itertools::Itertools;
 use scree_base::NodeId;
 
 use super::{Micros, Timetable};
@@ -64,6 +65,15 @@ impl Corridor {
     pub fn plan(&self, node: NodeId) -> impl Iterator<Item = &Exit> {
         let next = |exit: &&Exit| self.exits_from(exit.to).next();
         std::iter::successors(self.exits_from(node).next(), next).take(self.exits.len())
+    }
+
+    /// Of the longest way on from `node`. It is more at every node upstream.
+    pub fn links_max(&self, node: NodeId) -> usize {
+        let next = |nodes: &Vec<NodeId>| {
+            let heads = self.exits.iter().filter(|exit| nodes.contains(&exit.from)).map(|exit| exit.to);
+            Some(heads.sorted_unstable().dedup().collect_vec()).filter(|heads| !heads.is_empty())
+        };
+        std::iter::successors(next(&vec![node]), next).take(self.exits.len()).count()
     }
 
     /// The least that `node` waits for a report. It is longer upstream, so a loss falls on the link where it happens.
