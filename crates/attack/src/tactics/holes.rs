@@ -37,10 +37,14 @@ impl Tactic for Blackhole {
     }
 }
 
-/// Claims the lowest height, passes on floods so that they lead here, and blames each loss on its next link.
+/// A blackhole that claims the lowest height, and blames each loss on its next link.
 pub struct Sinkhole;
 
 impl Tactic for Sinkhole {
+    fn admits(&mut self, _: &mut Host, _: Instant, _: NodeId, frame: &Frame) -> bool {
+        !scree_mesh::router::tuning::has("sinkdrops") || !matches!(frame, Frame::Flood(_))
+    }
+
     fn handle_packet(&mut self, host: &mut Host, _: Instant, giver: NodeId, packet: VerifiedPacket) {
         blame_next_link(host, giver, &packet);
         host.swallow(giver, packet);

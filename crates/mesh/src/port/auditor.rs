@@ -86,9 +86,10 @@ impl Auditor {
     pub fn poll_request(
         &mut self,
         now: Instant,
+        interval: Duration,
         matters: impl Fn(NodeId) -> bool,
     ) -> Option<(NodeId, &mut Vec<NodeId>)> {
-        if now - self.requested_at < REQUEST_INTERVAL {
+        if now - self.requested_at < interval.max(REQUEST_INTERVAL) {
             return None;
         }
         self.requested_at = now;

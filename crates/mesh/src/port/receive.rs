@@ -42,7 +42,7 @@ impl Port {
         if packet.timetable().is_some() {
             return self.handle_timed_packet(now, giver.call, packet);
         }
-        self.router.handle_passed(packet.packet().body.len());
+        self.router.handle_passed(packet.packet().wire_bytes());
         if let Some(corridor) = packet.corridor().filter(|_| !self.is_routing()) {
             self.gauge_line(now, Some(corridor.rtt));
         }

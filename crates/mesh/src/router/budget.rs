@@ -92,7 +92,13 @@ impl Budget {
 
     /// How long so many bytes wait for more. Too few to be worth a header wait longer.
     pub fn pause(&self, bytes: f64) -> f64 {
-        if bytes < PACKET_MIN / 2.0 { self.spacing().max(self.base / 8.0) } else { self.spacing() }
+        let headers = self.cost / self.hops * (HEADER_BYTES + DETOUR_BYTES) / (knob("hs", 3.0) * SIDE_SHARE * self.line_rate);
+        self.spacing().max(if bytes < PACKET_MIN / 2.0 { headers.max(self.base / 8.0) } else { 0.0 })
+    }
+
+    /// Whether bandwidth counts for more than the wait.
+    pub fn is_short(&self) -> bool {
+        self.size < knob("bulk", 4.0) * PACKET_MIN && (self.line_rate < 4.0 * self.demand || self.age > RECENT_RTTS * self.rtt())
     }
 
     pub fn tick(&self) -> f64 {
@@ -167,7 +173,7 @@ impl Budget {
 
     /// Where packets of data are further apart, each counts for more.
     pub fn handle_fate(&mut self, is_lost: bool) {
-        let weight = (self.size / self.data.peak.max(1.0)).clamp(1.0, IDLE_INTERVAL / 4.0);
+        let weight = (self.size / self.data.peak.max(1.0)).clamp(1.0, knob("lw", 1.0) * IDLE_INTERVAL);
         self.loss += (f64::from(is_lost) - self.loss) * weight / LOSS_MEMORY;
         self.miss += (f64::from(is_lost) - self.miss) * weight / SHORT_MEMORY;
     }

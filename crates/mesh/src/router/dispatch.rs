@@ -1,6 +1,7 @@
 //! What leaves next: data and its copies, a probe, a trial or a flood.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use scree_base::NodeId;
 
@@ -24,6 +25,11 @@ enum Cargo {
 }
 
 impl Router {
+    /// The least time between requests for records, so that those take a small share of the way back.
+    pub fn audit_interval(&self) -> Duration {
+        super::micros(RECORD_BYTES / (SIDE_SHARE / 2.0 * self.budget.all.peak.max(RATE_MIN))).into()
+    }
+
     /// Plans a request for the relay's record, by a path that keeps away from `tried`. Returns the relays on that path.
     pub fn plan_audit(
         &mut self,
@@ -65,11 +71,13 @@ impl Router {
         self.send_data(outbox);
         self.send_probe(outbox);
         self.send_flood(outbox);
-        if self.is_behind() && has("search") {
+        if self.is_behind() || self.silence() > STALLED_RTTS * self.map.rtt {
             self.feed_candidates(outbox);
-            self.send_trials(outbox);
         } else {
             self.search.rest();
+        }
+        if self.is_behind() && has("search") {
+            self.send_trials(outbox);
         }
     }
 
@@ -216,7 +224,8 @@ impl Router {
             let others = [&paths[..copy], &paths[copy + 1..]].concat().concat();
             let path = &path[..path.len().min(CORRIDOR_EXITS_MAX)];
             let rtt = path.iter().map(|&edge| self.map.delays.base(edge)).sum::<f64>() + self.budget.overhead();
-            let corridor = self.planner.corridor(&self.map, Outline { path, others: &others, rtt, wire, detour_bytes });
+            let is_bulk = self.budget.is_short();
+            let corridor = self.planner.corridor(&self.map, Outline { path, others: &others, rtt, wire, detour_bytes, is_bulk });
             courses.push(Course::Corridor(corridor.clone()));
             bytes = self.launch(purpose, (path, Some(corridor)), (pieces.clone(), claim.clone()), copy == 0);
         }

@@ -53,6 +53,7 @@ impl Router {
             _ => flight.fate.is_none(),
         };
         let is_known = !path.is_empty() && path.len() == feedback.hops.len();
+        if knob("debug", 0.0) > 0.0 && is_news && ends[0] == NodeId::SENDER { eprintln!("DBG {:.1} #{serial} {:?} {:.0}B age {:.1} exp {:.1} {:?} {:?} {}", now % 1e6, flight.purpose, flight.bytes, now - flight.sent_at, flight.expected, flight.fate, feedback.verdict, feedback.hops.iter().enumerate().map(|(i, h)| format!("{}{}:{:.1}", h.taker, if path.get(i).is_some_and(|e| flight.path.contains(e)) { "" } else { "*" }, ms(h.waited) - feedback.hops.get(i + 1).map_or(0.0, |n| ms(n.waited)))).collect::<Vec<_>>().join(" ")); } // DEBUG
         match feedback.verdict {
             _ if !is_news => {}
             Verdict::Delivered { .. } if !is_known => {
@@ -205,7 +206,9 @@ impl Router {
         let is_needed = *purpose != Purpose::Probe || self.is_cut_off;
         self.planner.is_stale |= is_needed && path.iter().any(|&edge| !map.reputation.is_up(edge));
         map.reputation.handle_up(path);
-        if *purpose != Purpose::Flood {
+        if *purpose == Purpose::Flood && has("floodhint") {
+            self.search.hint(path);
+        } else if *purpose != Purpose::Flood {
             let (counted, is_data) = (bytes.min(budget.size), *bytes > budget.size / 4.0);
             let share = counted / (budget.all.peak * map.rtt + 8.0 * budget.size);
             map.reputation.handle_served(path, *sent_at, (counted / budget.size, share), is_data);

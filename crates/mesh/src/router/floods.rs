@@ -41,10 +41,10 @@ impl Floods {
         if !is_due || paid_at > map.now || !is_stalled && need.age < (STALLED_RTTS + 1.0) * map.rtt || !has("floods") {
             return None;
         }
-        self.streak = if map.now - self.flooded_at < SHORT_MEMORY + cost { self.streak + 1 } else { 1 };
+        self.streak = if map.now - self.flooded_at < LONG_MEMORY + cost { self.streak + 1 } else { 1 };
         (self.flooded_at, self.paid_at) = (map.now, paid_at);
         // Dials are most of the cost, so the first floods make few.
-        let mut flood = Flood { dials: 1 << self.streak.min(FLOOD_LINKS_MAX.ilog2()), ..Flood::default() };
+        let mut flood = Flood { dials: 1 << (2 * self.streak - 1).min(FLOOD_LINKS_MAX.ilog2()), ..Flood::default() };
         if !is_stalled || self.streak.is_multiple_of(2) {
             bar_known(map, &mut flood, rng);
         }

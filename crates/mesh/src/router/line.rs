@@ -18,6 +18,8 @@ pub struct Line {
     pings: usize,
     least_queue: Option<f64>,
     turn: usize,
+    /// What passed in the last round.
+    passed: f64,
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -43,13 +45,14 @@ impl Line {
         self.least_queue = Some(self.least_queue.map_or(queue, |least| least.min(queue)));
     }
 
-    /// The neighbour that is to be pinged now. Pings are spread over the round, and no more than one a millisecond.
+    /// The neighbour that is to be pinged now. Pings are spread over the round, and take a small share of what passes.
     pub fn poll_ping(&mut self, now: f64, rtt: f64, neighbours: &[NodeId]) -> Option<NodeId> {
         let neighbours = &neighbours[..neighbours.len().min(*ROUND_PINGS.end())];
         let pings = neighbours.len().max(*ROUND_PINGS.start());
-        let round = rtt.min(ROUND_MAX).max(pings as f64);
+        let scale = rtt.min(ROUND_MAX).max(pings as f64);
+        let round = scale.max(pings as f64 * PING_BYTES / (SIDE_SHARE * self.passed.max(RATE_MIN)));
         if now >= self.since + round {
-            self.judge(now, round);
+            self.judge(now, scale);
         }
         if neighbours.is_empty() || now < self.since + round * self.pings as f64 / pings as f64 {
             return None;
@@ -58,15 +61,15 @@ impl Line {
         Some(neighbours[self.turn])
     }
 
-    fn judge(&mut self, now: f64, round: f64) {
+    fn judge(&mut self, now: f64, rtt: f64) {
         let passed = std::mem::take(&mut self.bytes) / (now - self.since);
-        let (queue, full_queue) = (self.least_queue.take().unwrap_or(0.0), LINE_QUEUE_RTTS * round);
+        let (queue, full_queue) = (self.least_queue.take().unwrap_or(0.0), LINE_QUEUE_RTTS * rtt);
         // A deep cut needs two rounds.
         let is_confirmed = f64::from(self.state.queue) > full_queue || f64::from(self.state.rate) < 2.0 * passed;
         let rate = if queue > full_queue && is_confirmed {
             let width = *self.width.insert(passed.max(self.width.unwrap_or(0.0) * LINE_SHARE));
             self.clear_rounds = 0.0;
-            width * (LINE_SHARE - (queue / round).min(1.0) / 4.0)
+            width * (LINE_SHARE - (queue / rtt).min(1.0) / 4.0)
         } else {
             // The limit is left slowly at first.
             self.clear_rounds += 1.0;
@@ -74,7 +77,7 @@ impl Line {
             let growth = (self.clear_rounds / LINE_RECOVERY_ROUNDS).powi(3).exp2();
             self.width.map_or(RATE_MAX, |width| width.max(RATE_MIN) * LINE_SHARE * growth)
         };
-        (self.since, self.pings) = (now, 0);
+        (self.since, self.pings, self.passed) = (now, 0, passed);
         self.state = LineState { rate: rate.clamp(RATE_MIN, RATE_MAX) as f32, queue: queue as f32 };
     }
 }

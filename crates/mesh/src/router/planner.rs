@@ -28,6 +28,7 @@ pub struct Outline<'a> {
     pub rtt: f64,
     pub wire: f64,
     pub detour_bytes: f64,
+    pub is_bulk: bool,
 }
 
 impl Planner {
@@ -47,7 +48,7 @@ impl Planner {
 
     /// Each detour follows the cheapest way on until it meets the corridor further along.
     pub fn corridor(&self, map: &Map, outline: Outline) -> Corridor {
-        let Outline { path, rtt, detour_bytes, .. } = outline;
+        let Outline { path, rtt, detour_bytes, is_bulk, .. } = outline;
         let (graph, goal) = (&map.graph, map.graph.head[path[path.len() - 1]]);
         let detour_bytes = detour_bytes.min(EXIT_BYTES * (CORRIDOR_EXITS_MAX / 4) as f64);
         let mut draft = Draft { map, outline, exits: Vec::new(), prices: vec![(goal, 0.0)], bytes_left: 0.0 };
@@ -81,6 +82,7 @@ impl Planner {
             rtt: micros(rtt),
             slack: micros(rtt * (SLACK_RTTS + STALL_MARGIN * map.delays.deviation)),
             margin: micros(rtt * MARGIN_RTTS),
+            is_bulk,
             exits: draft.exits,
         }
     }

@@ -56,7 +56,9 @@ pub const FLOOD_LINGER: Duration = Duration::from_secs(2);
 pub const EXITS_MAX: usize = 3;
 /// Bytes of an exit, and of all else that a packet has beside its data.
 pub const EXIT_BYTES: f64 = 16.0;
-pub const HEADER_BYTES: f64 = 400.0;
+pub const HEADER_BYTES: f64 = 350.0;
+/// Bytes of a usual record.
+pub const RECORD_BYTES: f64 = 4000.0;
 /// Bytes of detours in a corridor, and the share of the data that is added to them.
 pub const DETOUR_BYTES: f64 = 300.0;
 pub const DETOUR_SHARE: f64 = 1.0 / 16.0;
@@ -158,6 +160,8 @@ pub const LINE_SHARE: f64 = 0.98;
 pub const SPARE_SHARE: f64 = 0.82;
 /// Pings in a round of an endpoint's line: at least, so that jitter is not taken for a queue, and at most.
 pub const ROUND_PINGS: std::ops::RangeInclusive<usize> = 16..=32;
+/// With the headers of the layers below.
+pub const PING_BYTES: f64 = 100.0;
 /// Of a round, at most. A line's queue is shorter than that.
 pub const ROUND_MAX: f64 = 200.0;
 /// Rounds without a queue after which a line's limit has doubled.

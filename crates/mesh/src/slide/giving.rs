@@ -34,6 +34,7 @@ impl Slide {
             let most = least + Duration::from(corridor.rtt).mul_f64(REPAIR_RTTS);
             giver.map_or(most, |giver| giver.patience.clamp(least, most))
         });
+        self.is_bulk = packet.corridor().map_or(self.is_bulk, |corridor| corridor.is_bulk);
         let key = node.is_relay().then(|| self.report_key(packet.signer()).clone());
         let mut transit = Transit::new(now, &packet, key, now + patience);
         transit.givers.extend(giver.map(|giver| (giver.call, now)));
@@ -78,7 +79,7 @@ impl Slide {
             self.book_passed(taker, &custody)?;
             self.buffer[index].is_unbooked = false;
         }
-        self.signed_bytes += self.buffer[index].packet.packet().body.len();
+        self.signed_bytes += self.buffer[index].packet.packet().wire_bytes();
         // A packet on a fixed path shows only that path's next link, and not how low the neighbour lies.
         if let Some(corridor) = self.buffer[index].packet.corridor().filter(|corridor| has_choice(corridor)) {
             let (rtt, height) = (Duration::from(corridor.rtt), height.map_or(Duration::MAX, Duration::from));
@@ -231,7 +232,7 @@ impl Slide {
         peers.retain(|&peer| peer != origin && flood.may_cross(node, peer));
         let lot = |peer: NodeId| blake3::hash(&scree_base::encode(&(packet, node, peer))).as_bytes()[0];
         peers.sort_by_cached_key(|&peer| (peer.is_relay(), lot(peer)));
-        let is_ready = |peer: &NodeId| !peer.is_relay() || self.links.get(*peer).is_some_and(|link| link.is_connected);
+        let is_ready = |peer: &NodeId| !peer.is_relay() || self.links.get(*peer).is_some_and(|link| link.is_known());
         let (ready, others): (Vec<_>, Vec<_>) = peers.into_iter().partition(is_ready);
         let dials = if node.is_relay() { flood.dials.into() } else { FLOOD_LINKS_MAX };
         for peer in ready.into_iter().take(FLOOD_LINKS_MAX).chain(others.into_iter().take(dials)) {

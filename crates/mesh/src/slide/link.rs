@@ -85,6 +85,11 @@ impl Link {
         self.is_connected && !self.is_overdue && self.asked_at.is_none_or(|at| now - at >= interval)
     }
 
+    /// Whether it has ever had a connection.
+    pub fn is_known(&self) -> bool {
+        self.is_connected || self.asked_at.is_some()
+    }
+
     pub fn is_asking(&self) -> bool {
         !self.questions.is_empty()
     }

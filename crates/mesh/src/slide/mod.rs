@@ -38,6 +38,8 @@ pub struct Slide {
     pub forwarder: Forwarder,
     /// What neighbours have signed for, until the owner resets it.
     pub signed_bytes: usize,
+    /// From the latest corridor.
+    is_bulk: bool,
     /// Oldest first.
     buffer: VecDeque<Held>,
     transits: Transits,
@@ -78,6 +80,7 @@ impl Slide {
             seen: Seen::default(),
             forwarder: Forwarder::default(),
             signed_bytes: 0,
+            is_bulk: false,
             buffer: VecDeque::new(),
             transits: Transits::default(),
             last_signed: BTreeMap::new(),
@@ -162,7 +165,7 @@ impl Slide {
         };
         match &mut output {
             Output::Close(connection) => self.forwarder.handle_connection(now, *connection, false),
-            Output::Send(_, transmit) => transmit.is_bulk = self.forwarder.is_exclusive(now),
+            Output::Send(to, transmit) => transmit.is_bulk = self.is_bulk && to.side == Side::Dialled || self.forwarder.is_exclusive(now),
             Output::Dial(_) | Output::Keep(_) => {}
         }
         Some(output)

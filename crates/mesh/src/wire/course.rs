@@ -26,6 +26,8 @@ pub struct Corridor {
     pub slack: Micros,
     /// What the last relay may wait beyond its link's allowance.
     pub margin: Micros,
+    /// Bandwidth is short, so lossy links are not to spend much on parity.
+    pub is_bulk: bool,
     /// A node's planned exit comes before its others.
     pub exits: Vec<Exit>,
 }
@@ -40,7 +42,7 @@ pub struct Exit {
     pub elevation: Micros,
 }
 
-/// Each relay passes the packet once to the neighbours that it is connected to, and to a few more.
+/// Each relay passes the packet once to the neighbours that it has been connected to, and to a few more.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Flood {
     /// How many new connections a relay makes for it.

@@ -78,6 +78,10 @@ impl Packet {
         Ok(VerifiedPacket { id: header.id(), signer, packet: self })
     }
 
+    pub fn wire_bytes(&self) -> usize {
+        borsh::object_length(&self.header).unwrap_or(0) + self.body.len()
+    }
+
     /// What it counts as against a buffer.
     pub fn weight_bytes(&self) -> usize {
         self.body.len().max(PACKET_WEIGHT_BYTES_MIN)
