@@ -63,7 +63,7 @@ pub fn corridor(goal: NodeId, links: impl IntoIterator<Item = (NodeId, NodeId)>)
     let exit =
         |(rank, (from, to)): (u32, _)| Exit { from, to, allowance: Micros(4000), elevation: Micros(3000 * rank) };
     let (rtt, slack, margin) = (Micros(20_000), Micros(1000), Micros(200_000));
-    Course::Corridor(Corridor { goal, rtt, slack, margin, exits: (0..).zip(links).map(exit).collect() })
+    Course::Corridor(Corridor { goal, rtt, slack, margin, is_bulk: false, exits: (0..).zip(links).map(exit).collect() })
 }
 
 /// In an allocation of its own, as a connection delivers it.

@@ -93,7 +93,8 @@ impl Bench {
         let exit =
             |(from, to, ms): (_, _, u32)| Exit { from, to, allowance: Micros(5000), elevation: Micros(ms * 1000) };
         let (rtt, slack, margin) = (Micros(16_000), Micros(1000), Micros(200_000));
-        let corridor = Corridor { goal: NodeId::RECEIVER, rtt, slack, margin, exits: EXITS.map(exit).into() };
+        let corridor =
+            Corridor { goal: NodeId::RECEIVER, rtt, slack, margin, is_bulk: false, exits: EXITS.map(exit).into() };
         let (sender, body) = (&mut self.ends[0], Bytes::from(vec![0; BODY_BYTES]));
         let (life, course, body_hash) = (sender.ledger.life(), Course::Corridor(corridor), blake3::hash(&body).into());
         let header =

@@ -92,13 +92,15 @@ impl Budget {
 
     /// How long so many bytes wait for more. Too few to be worth a header wait longer.
     pub fn pause(&self, bytes: f64) -> f64 {
-        let headers = self.cost / self.hops * (HEADER_BYTES + DETOUR_BYTES) / (knob("hs", 3.0) * SIDE_SHARE * self.line_rate);
+        let headers =
+            self.cost / self.hops * (HEADER_BYTES + DETOUR_BYTES) / (knob("hs", 3.0) * SIDE_SHARE * self.line_rate);
         self.spacing().max(if bytes < PACKET_MIN / 2.0 { headers.max(self.base / 8.0) } else { 0.0 })
     }
 
     /// Whether bandwidth counts for more than the wait.
     pub fn is_short(&self) -> bool {
-        self.size < knob("bulk", 4.0) * PACKET_MIN && (self.line_rate < 4.0 * self.demand || self.age > RECENT_RTTS * self.rtt())
+        self.size < knob("bulk", 4.0) * PACKET_MIN
+            && (self.line_rate < 4.0 * self.demand || self.age > RECENT_RTTS * self.rtt())
     }
 
     pub fn tick(&self) -> f64 {

@@ -225,7 +225,8 @@ impl Router {
             let path = &path[..path.len().min(CORRIDOR_EXITS_MAX)];
             let rtt = path.iter().map(|&edge| self.map.delays.base(edge)).sum::<f64>() + self.budget.overhead();
             let is_bulk = self.budget.is_short();
-            let corridor = self.planner.corridor(&self.map, Outline { path, others: &others, rtt, wire, detour_bytes, is_bulk });
+            let corridor =
+                self.planner.corridor(&self.map, Outline { path, others: &others, rtt, wire, detour_bytes, is_bulk });
             courses.push(Course::Corridor(corridor.clone()));
             bytes = self.launch(purpose, (path, Some(corridor)), (pieces.clone(), claim.clone()), copy == 0);
         }

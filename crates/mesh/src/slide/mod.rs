@@ -166,7 +166,9 @@ impl Slide {
         };
         match &mut output {
             Output::Close(connection) => self.forwarder.handle_connection(now, *connection, false),
-            Output::Send(to, transmit) => transmit.is_bulk = self.is_bulk && to.side == Side::Dialled || self.forwarder.is_exclusive(now),
+            Output::Send(to, transmit) => {
+                transmit.is_bulk = self.is_bulk && to.side == Side::Dialled || self.forwarder.is_exclusive(now)
+            }
             Output::Dial(_) | Output::Keep(_) => {}
         }
         Some(output)
