@@ -56,9 +56,9 @@ impl Stock {
         Stock {
             packets: (0..PACKETS).map(packet).collect(),
             floods: (0..1024).map(flood).collect(),
-            probe: honest(1, corridor(NodeId::RECEIVER, [(RELAY, TAKER), (GIVER, RELAY)])),
-            audits: [2, 3].map(|serial| honest(serial, corridor(RELAY, [(GIVER, RELAY)]))),
-            entrusted: (0..256).map(|index| honest(4 + index, entrusted_course(index as usize))).collect(),
+            probe: honest(256, corridor(NodeId::RECEIVER, [(RELAY, TAKER), (GIVER, RELAY)])),
+            audits: [257, 258].map(|serial| honest(serial, corridor(RELAY, [(GIVER, RELAY)]))),
+            entrusted: (0..256).map(|index| honest(index, entrusted_course(index as usize))).collect(),
         }
     }
 }
