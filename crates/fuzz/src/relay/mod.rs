@@ -34,7 +34,8 @@ const SIEGE_STEPS_MAX: usize = 6000;
 const TO_HONEST_MAX: usize = 1023;
 /// Longer than any packet of the stock may wait for its report.
 const DEADLINE_MAX: Duration = Duration::from_millis(300);
-/// Timers come only from what neighbours did.
+/// The guarantee layer dials each taker ten times a second. Beyond that, timers come only from what neighbours did.
+const TIMEOUTS_PER_S_MAX: f64 = 100.0;
 const TIMEOUTS_PER_INPUT_MAX: usize = 8;
 
 /// A few steps, so that millions of inputs can be tried.
@@ -165,7 +166,8 @@ impl Bench {
             self.relay.handle_timeout(self.clock.now);
             self.drain();
         }
-        assert!(self.timeouts <= self.inputs * TIMEOUTS_PER_INPUT_MAX, "timers fire too often");
+        let timeouts_max = (self.clock.now.since_start().as_secs_f64() * TIMEOUTS_PER_S_MAX) as usize;
+        assert!(self.timeouts <= timeouts_max + self.inputs * TIMEOUTS_PER_INPUT_MAX, "timers fire too often");
     }
 
     fn pause(&mut self, span: Duration) {
