@@ -43,7 +43,8 @@ pub struct Taker {
     pub since: Instant,
     /// On the present connection.
     pub is_sent: bool,
-    has_delivered: bool,
+    /// Of a flood.
+    acks: u8,
 }
 
 /// The most recent ones.
@@ -97,7 +98,7 @@ impl Transit {
     }
 
     pub fn add_taker(&mut self, now: Instant, peer: NodeId) {
-        self.takers.push(Taker { peer, since: now, is_sent: false, has_delivered: false });
+        self.takers.push(Taker { peer, since: now, is_sent: false, acks: 0 });
         self.custody.clear();
     }
 
@@ -112,7 +113,7 @@ impl Transit {
     /// Whether a report from that taker is to go back. If so, it counts as gone.
     ///
     /// A timeout can only come first. Acknowledgements can follow, since a late one still counts and a further one has a
-    /// newer status. Of a flood the origin wants one from each neighbour.
+    /// newer status. Of a flood the origin wants those of each neighbour, and a relay only those of the fastest.
     pub fn admit(&mut self, taker: NodeId, report: &Report) -> Result<bool, Misbehavior> {
         let is_new = match &report.outcome {
             _ if report.hops.len() >= self.hops_max => false,
@@ -120,8 +121,9 @@ impl Transit {
                 return Err(Misbehavior::ForgedDelivery);
             }
             Outcome::Delivered { .. } if self.is_flood() => {
-                let mut first = self.takers.iter_mut().filter(|it| it.peer == taker && !it.has_delivered);
-                first.next().map(|it| it.has_delivered = true).is_some() && (!self.is_reported || self.key.is_none())
+                let is_open = !self.is_reported || self.key.is_none();
+                let taker = self.takers.iter_mut().find(|it| it.peer == taker && (is_open || it.acks > 0));
+                taker.is_some_and(|taker| spend(&mut taker.acks, ACKS_PER_PACKET_MAX))
             }
             Outcome::Delivered { .. } => spend(&mut self.acks, ACKS_PER_PACKET_MAX),
             _ if self.is_flood() => false,
