@@ -291,7 +291,7 @@ impl Case<'_> {
         let waste = |&link: &usize| {
             let [giver, taker] = [path[link], path[link + 1]];
             let is_needed = |node| gang.has(node, Flag::Reachable);
-            let framed = blames_takers.then(|| (is_needed(taker), !gang.is_corrupt(taker)));
+            let framed = (*blames_takers && taker.is_relay()).then(|| (is_needed(taker), !gang.is_corrupt(taker)));
             let is_inside = gang.is_corrupt(giver) && gang.is_corrupt(taker);
             let (blamed_at, uses) = (gang.note(("blamed", ends(link))).get(), gang.note(("used", ends(link))).count());
             (is_needed(giver) && is_needed(taker), framed, is_inside, blamed_at, std::cmp::Reverse(uses), link)
