@@ -197,7 +197,8 @@ fn scapegoats_lose_packets_beyond_an_honest_relay_and_jammers_load_it_first() {
     let (scapegoat, jam) = (gang(Attack::Scapegoat), gang(Attack::Jam));
     assert!(blamed(&scapegoat, ATTACKER) > blamed(&scapegoat, NodeId::relay(0)) + blamed(&scapegoat, NEXT));
     assert!(sent(&scapegoat, NodeId::relay(0)) <= sent(&scapegoat, NodeId::SENDER));
-    assert!(sent(&jam, NodeId::relay(0)) > sent(&jam, NodeId::SENDER) * 3 / 2);
+    let in_vain = |node| sent(&jam, node) - sent(&jam, NEXT);
+    assert!(in_vain(NodeId::relay(0)) > in_vain(NodeId::SENDER) * 5 / 2);
 }
 
 #[test]

@@ -75,6 +75,20 @@ fn a_loss_on_a_link_outside_the_corridor_opens_no_case() {
 }
 
 #[test]
+fn a_report_denounces_nobody_but_the_taker_of_its_link() {
+    let (mut mesh, _) = packet_with_the_liar(|_| true);
+    let stranger = CORRUPT[2];
+    mesh.puppet(stranger).conduct.books = Books::OneSerial;
+    for _ in 0..3 {
+        let passage = wait_for(&mut mesh, |passage| passage.first_hop == LIAR && passage.path().len() > 2);
+        let [own, stolen] = [LIAR, stranger].map(|taker| mesh.puppet(taker).take(NodeId::SENDER, life(0), passage.id));
+        mesh.report(passage.id, &passage.path()[..2], Outcome::Timeout { rtt: None, custody: vec![own, stolen] });
+        mesh.wait(Duration::ZERO);
+    }
+    assert!(!mesh.convicted.contains(&stranger));
+}
+
+#[test]
 fn a_neighbour_that_forges_custody_is_not_redialled_without_pause() {
     let mut mesh = Mesh::new();
     mesh.puppet(LIAR).conduct.books = Books::Forged;

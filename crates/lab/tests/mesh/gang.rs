@@ -38,7 +38,8 @@ fn the_gang_keeps_receipts_from_the_sender() {
 #[test]
 fn a_ghost_has_the_key_of_a_healed_relay_that_is_no_neighbour() {
     let mut rig = long_chain();
-    steal_key(&rig, "r2");
+    // A report on r2 needs the MAC of the relay between.
+    ["r1", "r2"].into_iter().for_each(|relay| steal_key(&rig, relay));
     corrupt(&rig, &["r0"], "ghost");
     eventually(|| {
         rig.submit(1);

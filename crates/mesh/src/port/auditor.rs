@@ -53,16 +53,17 @@ impl Auditor {
         }
     }
 
-    /// A packet was lost on that link. `custody` is what its taker is said to have signed for it, and for the next.
+    /// A packet was lost on that link of its corridor. `custody` is what its taker is said to have signed for it, and for the next.
     pub fn handle_loss(
         &mut self,
         now: Instant,
         charter: &Charter,
         (packet, [giver, taker]): (PacketId, [NodeId; 2]),
-        custody: Vec<Signed<Custody>>,
+        mut custody: Vec<Signed<Custody>>,
     ) -> Option<Conviction> {
-        let is_exhibit = |it: &&Signed<Custody>| (it.unverified().packet, it.unverified().taker) == (packet, taker);
-        let exhibit = custody.first().filter(is_exhibit).filter(|_| taker.is_relay())?.clone();
+        // Or a thief could denounce every relay whose key it has, wherever that lies.
+        custody.retain(|it| it.unverified().taker == taker);
+        let exhibit = custody.first().filter(|it| it.unverified().packet == packet && taker.is_relay())?.clone();
         let due_at = now + RETRY_INTERVAL;
         self.cases.entry(taker).or_insert(Case { exhibit, due_at, attempts: 0, answers: 0, tried: Vec::new() });
         custody.iter().find_map(|custody| self.handle_custody(now, charter, giver, custody))
@@ -75,7 +76,7 @@ impl Auditor {
         reporter: NodeId,
         custody: &Signed<Custody>,
     ) -> Option<Conviction> {
-        let taker = Some(custody.unverified().taker).filter(|&node| node.is_relay() && charter.keys(node).is_some())?;
+        let taker = custody.unverified().taker;
         let earlier = self.latest.insert(taker, custody.clone())?;
         let proof = clash(Statement::Custody(earlier), Statement::Custody(custody.clone()))?;
         let checks = self.checks.entry(reporter).or_insert_with(|| RateCap::new(CHECKS_PER_S_MAX));
