@@ -20,7 +20,7 @@ pub struct Budget {
     /// The rate that is offered just now, and that is wanted, which does not fall while data waits.
     offer: f64,
     demand: f64,
-    /// The rate that the mesh is expected to take: what it has taken, or the demand while little waits.
+    /// The rate that the mesh is expected to take: what it has taken with what it lost, or the demand while little waits.
     rate: f64,
     /// The limit of the narrower endpoint's line.
     pub line_rate: f64,
@@ -145,7 +145,7 @@ impl Budget {
         let behind = self.age / (RECENT_RTTS * rtt);
         self.demand = self.offer.max(if behind > 1.0 { self.demand } else { 0.0 });
         let hope = self.demand * (1.0 / (1.0 + behind * behind)).max(HOPE_MIN);
-        self.rate = self.data.peak.max(hope).max(RATE_MIN);
+        self.rate = (self.data.peak / (1.0 - self.loss).max(SUCCESS_MIN)).max(hope).max(RATE_MIN);
         self.fill_buckets(elapsed, rtt);
     }
 
@@ -173,7 +173,7 @@ impl Budget {
 
     /// Where packets of data are further apart, each counts for more.
     pub fn handle_fate(&mut self, is_lost: bool) {
-        let weight = (self.size / self.data.peak.max(1.0)).clamp(1.0, knob("lw", 1.0) * IDLE_INTERVAL);
+        let weight = (self.size / self.data.peak.max(1.0)).clamp(1.0, IDLE_INTERVAL);
         self.loss += (f64::from(is_lost) - self.loss) * weight / LOSS_MEMORY;
         self.miss += (f64::from(is_lost) - self.miss) * weight / SHORT_MEMORY;
     }
@@ -192,13 +192,13 @@ impl Budget {
         self.search_bytes.fill(search.max(2.0 * SIDE_SHARE * self.all.peak).max(RATE_MIN), elapsed, tick, SHORT_MEMORY);
 
         self.frames.fill(FRAMES_MAX, elapsed, 2.0 * tick, rtt);
-        self.data_frames.fill(DATA_FRAMES_MAX * self.merit(), elapsed, RECENT_RTTS * rtt, rtt);
+        self.data_frames.fill(DATA_FRAMES_MAX, elapsed, RECENT_RTTS * rtt, rtt);
         self.probe_frames.fill(more * PROBE_FRAMES, elapsed, tick, SHORT_MEMORY);
     }
 
     /// Data that is mostly lost leaves its frames to the search.
     fn merit(&self) -> f64 {
-        (1.0 - self.loss * self.loss).max(0.25)
+        (1.0 - self.loss * self.loss).max(SUCCESS_MIN)
     }
 }
 

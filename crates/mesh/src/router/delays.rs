@@ -112,23 +112,31 @@ impl Delays {
         self.deviation += (rtts.min(QUEUE_RTTS) - self.deviation) / MEAN_PACKETS;
     }
 
-    /// A link's round trip was this. Failures are easily forged, so they measure only what no delivery has.
-    pub fn handle_time(&mut self, edge: Edge, time: f64, is_delivery: bool) {
+    /// A link's round trip was this. The first time may include a handshake.
+    pub fn handle_time(&mut self, edge: Edge, time: f64) {
         let (usual, link) = (self.usual(), &mut self.links[edge]);
-        if link.is_proven && !is_delivery {
-            return;
+        let counted = if link.is_proven { link.base.min(LINK_RTT_MAX) } else { usual };
+        if !std::mem::replace(&mut link.is_proven, true) {
+            let time = time.min(usual.max(time / f64::from(DIAL_RTTS)));
+            (link.base, link.smoothed, self.measured) = (time, time, self.measured + 1.0);
+        } else {
+            // With nothing else on the link there is no queue, so a base that is too low can mend.
+            let rise = if link.flying_bytes < PACKET_MIN / 2.0 { 2.0 * link.base.max(usual) / MEAN_PACKETS } else { 0.0 };
+            link.smoothed -= (link.base - time).max(0.0);
+            link.base = time.min(link.base + rise);
+            link.smoothed += SMOOTHING * (time.min(link.base + RECENT_RTTS * self.rtt) - link.smoothed);
         }
-        let counted = if link.base > 0.0 { link.base.min(LINK_RTT_MAX) } else { usual };
-        self.measured += f64::from(link.base == 0.0);
-        if link.base == 0.0 || is_delivery && !link.is_proven {
-            (link.base, link.smoothed, link.is_proven) = (time, time, is_delivery);
-        }
-        // With nothing else on the link there is no queue, so a base that is too low can mend.
-        let rise = if link.flying_bytes < PACKET_MIN / 2.0 { 2.0 * link.base.max(usual) / MEAN_PACKETS } else { 0.0 };
-        link.base = time.min(link.base + rise);
-        link.smoothed += SMOOTHING * (time.min(link.base + RECENT_RTTS * self.rtt) - link.smoothed);
-        link.claimed /= if is_delivery { 2.0 } else { 1.0 };
+        link.claimed /= 2.0;
         self.usual = Some(usual + (link.base.min(LINK_RTT_MAX) - counted) / self.measured);
+    }
+
+    /// The same by a report that is easily forged or held back. It measures only what no delivery has, and within bounds.
+    pub fn handle_hearsay(&mut self, edge: Edge, time: f64) {
+        let (usual, link) = (self.usual(), &mut self.links[edge]);
+        if !link.is_proven {
+            link.base = time.clamp(usual / 2.0, 2.0 * usual);
+            link.smoothed = link.base;
+        }
     }
 
     /// A link may have failed only by being slow. It gets the time that its giver claims, or twice its last.

@@ -66,18 +66,17 @@ impl Router {
             self.redraw();
         }
 
+        if knob("debug", 0.0) == 2.0 && (now / 500.0).floor() != ((now - elapsed) / 500.0).floor() { eprintln!("DBG loss {:.2} {}", self.budget.loss, self.paths.iter().take(2).map(|p| p.iter().map(|&n| { let r = self.map.reputation.relay(self.map.graph.vertex(n).unwrap()); format!("{n}:{:.2}/{:.1}", r.data_doubt, r.strikes) }).collect::<Vec<_>>().join(" ")).collect::<Vec<_>>().join(" | ")); } // DEBUG
         let is_idle = self.wait() == 0.0 && !self.has_news;
         self.wake_at = now + if is_idle { IDLE_INTERVAL / 2.0 } else { self.budget.tick() };
         self.send_data(outbox);
         self.send_probe(outbox);
         self.send_flood(outbox);
-        if self.is_behind() || self.silence() > STALLED_RTTS * self.map.rtt {
+        if self.is_behind() && has("search") {
             self.feed_candidates(outbox);
+            self.send_trials(outbox);
         } else {
             self.search.rest();
-        }
-        if self.is_behind() && has("search") {
-            self.send_trials(outbox);
         }
     }
 

@@ -53,7 +53,7 @@ impl Router {
             _ => flight.fate.is_none(),
         };
         let is_known = !path.is_empty() && path.len() == feedback.hops.len();
-        if knob("debug", 0.0) > 0.0 && is_news && ends[0] == NodeId::SENDER { eprintln!("DBG {:.1} #{serial} {:?} {:.0}B age {:.1} exp {:.1} {:?} {:?} {}", now % 1e6, flight.purpose, flight.bytes, now - flight.sent_at, flight.expected, flight.fate, feedback.verdict, feedback.hops.iter().enumerate().map(|(i, h)| format!("{}{}:{:.1}", h.taker, if path.get(i).is_some_and(|e| flight.path.contains(e)) { "" } else { "*" }, ms(h.waited) - feedback.hops.get(i + 1).map_or(0.0, |n| ms(n.waited)))).collect::<Vec<_>>().join(" ")); } // DEBUG
+        if knob("debug", 0.0) == 1.0 && is_news && ends[0] == NodeId::SENDER { eprintln!("DBG {:.1} #{serial} {:?} {:.0}B age {:.1} exp {:.1} {:?} {:?} {}", now % 1e6, flight.purpose, flight.bytes, now - flight.sent_at, flight.expected, flight.fate, feedback.verdict, feedback.hops.iter().enumerate().map(|(i, h)| format!("{}{}:{:.1}", h.taker, if path.get(i).is_some_and(|e| flight.path.contains(e)) { "" } else { "*" }, ms(h.waited) - feedback.hops.get(i + 1).map_or(0.0, |n| ms(n.waited)))).collect::<Vec<_>>().join(" ")); } // DEBUG
         match feedback.verdict {
             _ if !is_news => {}
             Verdict::Delivered { .. } if !is_known => {
@@ -182,7 +182,8 @@ impl Router {
             let is_steady = flight.purpose == Purpose::Data && flight.path.contains(&edge);
             let outer = ms(if is_steady { hop.waited.max(hop.took) } else { hop.took });
             let time = (outer - if is_sound { inner } else { 0.0 }).max(0.01);
-            delays.handle_time(edge, time, held.is_some());
+            let is_timely = held.is_some() && (flight.fate.is_none() || flight.purpose == Purpose::Flood);
+            if is_timely { delays.handle_time(edge, time) } else { delays.handle_hearsay(edge, time) }
             let line = [(place == 0, self.line.state), (place + 1 == hops.len(), self.far_line.1)];
             let line_queue: f32 = line.iter().filter(|(is_on, _)| *is_on).map(|(_, line)| line.queue).sum();
             let (bytes, queue) = (flight.bytes, time - delays.base(edge) - f64::from(line_queue));
@@ -206,21 +207,21 @@ impl Router {
         let is_needed = *purpose != Purpose::Probe || self.is_cut_off;
         self.planner.is_stale |= is_needed && path.iter().any(|&edge| !map.reputation.is_up(edge));
         map.reputation.handle_up(path);
-        if *purpose == Purpose::Flood && has("floodhint") {
-            self.search.hint(path);
-        } else if *purpose != Purpose::Flood {
+        if *purpose != Purpose::Flood && flight.fate.is_none() {
             let (counted, is_data) = (bytes.min(budget.size), *bytes > budget.size / 4.0);
             let share = counted / (budget.all.peak * map.rtt + 8.0 * budget.size);
             map.reputation.handle_served(path, *sent_at, (counted / budget.size, share), is_data);
             is_data.then(|| map.delays.handle_served(path));
         }
         budget.all.rate += bytes / map.rtt;
+        // What comes after its deadline measures nothing but its own links.
+        let is_timely = flight.fate.is_none();
         if *purpose == Purpose::Data {
-            map.delays.handle_surprise((took - map.delays.path_time(path)).abs() / flight.rtt);
+            is_timely.then(|| map.delays.handle_surprise((took - map.delays.path_time(path)).abs() / flight.rtt));
             (budget.data.rate, self.moved_at) = (budget.data.rate + bytes / map.rtt, map.now);
             self.ack_hold = held.max(self.ack_hold * (1.0 - 1.0 / MEAN_PACKETS));
         }
-        if *purpose == Purpose::Data && flight.is_first_copy || !budget.is_measured() {
+        if *purpose == Purpose::Data && flight.is_first_copy && is_timely || !budget.is_measured() {
             // Corrupt relays can shift the links' times, but not the origin's own clock.
             let base = path.iter().map(|&edge| map.delays.base(edge)).sum::<f64>();
             budget.handle_path(base.min(took).max(took / 8.0).max(0.01), path.len());

@@ -13,7 +13,7 @@ pub struct Floods {
     flooded_at: f64,
     /// When the frames of all floods so far will have been paid for.
     paid_at: f64,
-    /// How many have followed each other closely.
+    /// How many there have been in this stall.
     streak: u32,
 }
 
@@ -38,10 +38,10 @@ impl Floods {
         // A mesh whose flood costs more than can be saved up has to be stalled for the rest of the time.
         let cost = need.frames / FLOOD_FRAMES;
         let paid_at = self.paid_at.max(map.now - SHORT_MEMORY - need.silence) + cost;
-        if !is_due || paid_at > map.now || !is_stalled && need.age < (STALLED_RTTS + 1.0) * map.rtt || !has("floods") {
+        if !is_due || paid_at > map.now || !is_stalled && need.age < knob("bf", 2.5) * map.rtt || !has("floods") {
             return None;
         }
-        self.streak = if map.now - self.flooded_at < LONG_MEMORY + cost { self.streak + 1 } else { 1 };
+        self.streak = if map.now - self.flooded_at < need.silence.max(knob("fa", 0.0) * need.age) { self.streak + 1 } else { 1 };
         (self.flooded_at, self.paid_at) = (map.now, paid_at);
         // Dials are most of the cost, so the first floods make few.
         let mut flood = Flood { dials: 1 << (2 * self.streak - 1).min(FLOOD_LINKS_MAX.ilog2()), ..Flood::default() };

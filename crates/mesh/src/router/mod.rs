@@ -192,7 +192,11 @@ impl Router {
         self.line.poll_ping(clock(now), rtt.map_or(self.budget.rtt(), ms), neighbours)
     }
 
-    pub fn handle_pong(&mut self, queue: Duration) {
+    pub fn handle_pong(&mut self, neighbour: NodeId, rtt: Duration, queue: Duration) {
+        // At the start nothing else tells how long a link may be.
+        if let (false, &[edge]) = (self.budget.is_measured(), &self.map.graph.follow([neighbour])[..]) {
+            self.map.delays.handle_time(edge, ms(rtt.into()).max(0.01));
+        }
         self.line.handle_pong(ms(queue.into()));
     }
 
@@ -296,7 +300,7 @@ impl Router {
     fn advance(&mut self, now: Instant) {
         let (map, now) = (&mut self.map, clock(now));
         if map.now == 0.0 {
-            (self.moved_at, self.polled_at, self.drawn_at) = (now, now, now);
+            (self.moved_at, self.polled_at, self.drawn_at) = (now - 3.0 * FIRST_RTT, now, now);
         }
         if now > map.now {
             (map.now, map.rtt) = (now, self.budget.rtt());

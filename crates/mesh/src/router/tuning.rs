@@ -171,6 +171,8 @@ pub const PACE_GAIN: f64 = 2.5;
 pub const WINDOW_GAIN: f64 = 2.0;
 /// The share of the offered rate that is still tried when nothing has long been saved.
 pub const HOPE_MIN: f64 = 0.05;
+/// Down to this share of packets getting through, more are sent to make up for the rest.
+pub const SUCCESS_MIN: f64 = 0.25;
 /// The rate below which no budget falls, and that which stands for no limit.
 pub const RATE_MIN: f64 = 125.0;
 pub const RATE_MAX: f64 = 1e7;

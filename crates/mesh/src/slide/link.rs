@@ -80,9 +80,10 @@ impl Link {
         is_due
     }
 
-    /// Whether it works, and has been asked nothing for `interval`.
+    /// Whether nothing has been asked for `interval`. A link that is down is asked as often as it would be dialled.
     pub fn is_idle(&self, now: Instant, interval: Duration) -> bool {
-        self.is_connected && !self.is_overdue && self.asked_at.is_none_or(|at| now - at >= interval)
+        let interval = if self.is_overdue { REDIAL_INTERVAL } else { interval };
+        self.is_connected && self.asked_at.is_none_or(|at| now - at >= interval)
     }
 
     /// Whether it has ever had a connection.

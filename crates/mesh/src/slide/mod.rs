@@ -58,6 +58,7 @@ pub enum Arrival {
     },
     Pong {
         peer: NodeId,
+        rtt: Duration,
         queue: Duration,
     },
 }
@@ -223,7 +224,7 @@ impl Slide {
             Frame::Ping(number) => _ = self.reply(now, from, &Frame::Pong(number)),
             Frame::Pong(number) => {
                 let reply = self.links.handle_reply(now, peer, Subject::Ping(number));
-                return Ok(reply.map(|reply| Arrival::Pong { peer, queue: reply.queue }));
+                return Ok(reply.map(|reply| Arrival::Pong { peer, rtt: reply.rtt, queue: reply.queue }));
             }
         }
         Ok(None)
