@@ -54,7 +54,7 @@ def test_a_convicted_relay_shows_its_counts_its_offence_and_evidence_that_verifi
     expect(page.locator("#relay tr", has_text=relay)).to_contain_text(re.compile("excluded|on parole"))
     page.locator(f'#map a[href="#{relay}"]').click()
     expect(page.locator("#relay .offence").first).to_contain_text("Its key signed")
-    expect(page.locator("#relay tr", has_text="Packets signed for")).to_contain_text(re.compile("[1-9]"))
+    expect(page.locator("#relay tr", has_text="Packets delivered")).to_contain_text(re.compile("[1-9]"))
     with page.expect_download() as download:
         page.get_by_text("Download the evidence").first.click()
     download.value.save_as(folder / "evidence")
