@@ -33,6 +33,8 @@ pub struct Budget {
     /// The share of data packets that is lost: lately, and over a longer time.
     pub loss: f64,
     pub miss: f64,
+    /// The share of those delivered that met a queue. Then losses may be of our own making.
+    queued: f64,
     /// In bytes: for data, for the line, for the line as far as it has room to spare, for probes and for the search.
     pub data_bytes: Bucket,
     pub line_bytes: Bucket,
@@ -145,7 +147,8 @@ impl Budget {
         let behind = self.age / (RECENT_RTTS * rtt);
         self.demand = self.offer.max(if behind > 1.0 { self.demand } else { 0.0 });
         let hope = self.demand * (1.0 / (1.0 + behind * behind)).max(HOPE_MIN);
-        self.rate = (self.data.peak / (1.0 - self.loss).max(SUCCESS_MIN)).max(hope).max(RATE_MIN);
+        let stolen = self.loss * (1.0 - knob("qs", 8.0) * self.queued).max(0.0);
+        self.rate = (self.data.peak / (1.0 - stolen).max(SUCCESS_MIN)).max(hope).max(RATE_MIN);
         self.fill_buckets(elapsed, rtt);
     }
 
@@ -169,6 +172,10 @@ impl Budget {
         let share = if self.is_measured() { 1.0 / MEAN_PACKETS } else { 1.0 };
         self.base += share * (base - self.base);
         self.hops += share * (hops as f64 - self.hops);
+    }
+
+    pub fn handle_queue(&mut self, is_queued: bool) {
+        self.queued += (f64::from(is_queued) - self.queued) / MEAN_PACKETS;
     }
 
     /// Where packets of data are further apart, each counts for more.

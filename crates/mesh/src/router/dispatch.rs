@@ -169,8 +169,8 @@ impl Router {
     fn send_flood(&mut self, outbox: &Outbox) {
         let is_cut_off = self.is_cut_off && self.budget.is_measured();
         let silence = self.silence().max(if is_cut_off { (STALLED_RTTS + 0.1) * self.map.rtt } else { 0.0 });
-        let (age, line_rate, frames) = (self.budget.age, self.budget.line_rate, self.topology.flood_frames);
-        if let Some(flood) = self.floods.poll(&self.map, Need { silence, age, line_rate, frames }, &mut self.rng) {
+        let (line_rate, frames) = (self.budget.line_rate, self.topology.flood_frames);
+        if let Some(flood) = self.floods.poll(&self.map, Need { silence, line_rate, frames }, &mut self.rng) {
             self.launch(Purpose::Flood, (&[], None), (Vec::new(), None), true);
             self.plans.push(Plan { pieces: outbox.oldest(0), courses: vec![Course::Flood(flood)] });
         }

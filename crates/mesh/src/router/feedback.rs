@@ -62,6 +62,7 @@ impl Router {
             }
             Verdict::Delivered { held } => {
                 let queued = self.measure(serial, &path, &feedback.hops, Some(held));
+                self.budget.handle_queue(queued.is_some());
                 self.handle_delivered(serial, &path, held);
                 // A queue is a fault of a trial too, unless its link carries much of all that gets through.
                 let fault = queued.map(|edge| (edge, !self.map.delays.is_main(edge)));

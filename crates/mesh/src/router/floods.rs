@@ -19,9 +19,8 @@ pub struct Floods {
 
 /// How the stream is doing.
 pub struct Need {
-    /// How long no data has been acknowledged, and how long the oldest has waited.
+    /// How long no data has been acknowledged.
     pub silence: f64,
-    pub age: f64,
     /// The rate that the endpoints' lines are held to.
     pub line_rate: f64,
     /// What a flood through the whole mesh costs.
@@ -30,22 +29,20 @@ pub struct Need {
 
 impl Floods {
     pub fn poll(&mut self, map: &Map, need: Need, rng: &mut impl Rng) -> Option<Flood> {
-        let is_stalled = need.silence > STALLED_RTTS * map.rtt;
-        let interval = if is_stalled { map.rtt / 3.0 } else { map.rtt };
         // Every neighbour is sent it, and reports.
         let line_interval = 3.0 * HEADER_BYTES * map.graph.exits[0].len() as f64 / (SIDE_SHARE * need.line_rate);
-        let is_due = map.now >= self.flooded_at + interval.max(line_interval).max(FLOOD_INTERVAL);
+        let is_due = map.now >= self.flooded_at + line_interval.max(map.rtt / 3.0).max(FLOOD_INTERVAL);
         // A mesh whose flood costs more than can be saved up has to be stalled for the rest of the time.
         let cost = need.frames / FLOOD_FRAMES;
         let paid_at = self.paid_at.max(map.now - SHORT_MEMORY - need.silence) + cost;
-        if !is_due || paid_at > map.now || !is_stalled && need.age < knob("bf", 2.5) * map.rtt || !has("floods") {
+        if !is_due || paid_at > map.now || need.silence <= STALLED_RTTS * map.rtt || !has("floods") {
             return None;
         }
-        self.streak = if map.now - self.flooded_at < need.silence.max(knob("fa", 0.0) * need.age) { self.streak + 1 } else { 1 };
+        self.streak = if map.now - self.flooded_at < need.silence { self.streak + 1 } else { 1 };
         (self.flooded_at, self.paid_at) = (map.now, paid_at);
         // Dials are most of the cost, so the first floods make few.
         let mut flood = Flood { dials: 1 << (2 * self.streak - 1).min(FLOOD_LINKS_MAX.ilog2()), ..Flood::default() };
-        if !is_stalled || self.streak.is_multiple_of(2) {
+        if self.streak.is_multiple_of(2) {
             bar_known(map, &mut flood, rng);
         }
         Some(flood)
