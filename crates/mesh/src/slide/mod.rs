@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use giving::Held;
 use link::Subject;
-pub use links::Links;
+pub use links::{Links, Rank};
 pub use rate::RateCap;
 pub use replay::Seen;
 pub use reporting::Returned;
@@ -50,6 +50,7 @@ pub struct Slide {
     returned: VecDeque<Returned>,
 }
 
+#[expect(clippy::large_enum_variant, reason = "it is only ever returned, and nearly always a packet")]
 pub enum Arrival {
     /// Verified, and new here. Unless it is a flood it is signed for, and must be held or booked as discarded.
     Packet {
@@ -166,7 +167,9 @@ impl Slide {
         };
         match &mut output {
             Output::Close(connection) => self.forwarder.handle_connection(now, *connection, false),
-            Output::Send(to, transmit) => transmit.is_bulk = self.is_bulk && to.side == Side::Dialled || self.forwarder.is_exclusive(now),
+            Output::Send(to, transmit) => {
+                transmit.is_bulk = self.is_bulk && to.side == Side::Dialled || self.forwarder.is_exclusive(now)
+            }
             Output::Dial(_) | Output::Keep(_) => {}
         }
         Some(output)
