@@ -16,7 +16,7 @@ use scree_net::{Carrier, Dual, EventLoop, Identity, Tcp, Udp};
 use crate::board::Board;
 use crate::wire::{FaultyDatagrams, FaultyWire};
 
-/// How long a victim is its own. The last part passes in silence, after which the neighbours' guard is down again.
+/// How long a victim is its own. The last part passes in silence, so that the calls come in bursts.
 const TERM: Duration = Duration::from_secs(4);
 const SILENCE: Duration = Duration::from_millis(1200);
 /// Each run has a new cookie, a new address and the other carrier.

@@ -27,8 +27,11 @@ const HANDSHAKE_BURST: u32 = 2 * ATTEMPTS_MAX as u32;
 const CALLS_MAX: usize = 2;
 /// A relay that was corrupt for a while leaves the gang its neighbours' cookies.
 const COOKIE_AGE_MAX: Duration = Duration::from_secs(30);
-/// For this long after a voucher came, calls that do not match it get no handshake.
-const VOUCHER_FRESH_TIME: Duration = Duration::from_secs(1);
+/// For this long after a thief was last found out, calls in that name get no handshake unless they are vouched for.
+/// A thief that keeps quiet until then gains one.
+const GUARD_TIME: Duration = Duration::from_secs(60);
+/// A call that follows the last sooner than this is inquired about, so a thief cannot call often and stay unknown.
+const CALL_GAP_MIN: Duration = Duration::from_secs(1);
 
 pub(crate) type Socket = (Carrier, SocketId);
 
@@ -53,14 +56,17 @@ pub(crate) struct Peer {
     /// For the link as a whole.
     pub kept_until: Instant,
     pub inquire_again_at: Instant,
+    pub guarded_until: Option<Instant>,
     /// Oldest first.
     pub connections: Vec<Open>,
     /// Oldest first.
     pub attempts: Vec<Attempt>,
     /// Ours, and when it was drawn.
     cookie: (Cookie, Instant),
-    /// The neighbour's, and when it came.
-    voucher: Option<(Voucher, Instant)>,
+    /// The neighbour's.
+    voucher: Option<Voucher>,
+    /// Whether or not it was let in.
+    last_call: Option<(Cookie, Instant)>,
     /// By carrier, and by whether the calls are vouched for.
     calls: [[RateLimit; 2]; 2],
     /// By carrier.
@@ -91,10 +97,12 @@ impl Peer {
             rank: now,
             kept_until: now,
             inquire_again_at: now,
+            guarded_until: None,
             connections: Vec::new(),
             attempts: Vec::new(),
             cookie: (Cookie::draw(), now),
             voucher: None,
+            last_call: None,
             calls: [[LIMIT; 2], [LIMIT; 2]],
             dials: [LIMIT; 2],
         }
@@ -123,12 +131,12 @@ impl Peer {
     }
 
     pub fn is_vouched(&self, cookie: Cookie) -> bool {
-        self.voucher.is_some_and(|(voucher, _)| voucher == cookie.voucher())
+        self.voucher.is_some_and(|voucher| voucher == cookie.voucher())
     }
 
-    /// Whether the neighbour has just vouched for another.
-    pub fn is_disowned(&self, now: Instant, cookie: Cookie) -> bool {
-        self.voucher.is_some_and(|(_, at)| now < at + VOUCHER_FRESH_TIME) && !self.is_vouched(cookie)
+    /// Returns whether it came close behind the last.
+    pub fn note_call(&mut self, now: Instant, cookie: Cookie) -> bool {
+        self.last_call.replace((cookie, now)).is_some_and(|(_, at)| now < at + CALL_GAP_MIN)
     }
 
     /// The calls that have been let in under other cookies.
@@ -142,7 +150,11 @@ impl Peer {
 
     /// Returns the sockets that this ends: the inquiries, and the calls that are not the neighbour's.
     pub fn handle_voucher(&mut self, now: Instant, voucher: Voucher) -> Vec<Socket> {
-        self.voucher = Some((voucher, now));
+        self.voucher = Some(voucher);
+        // An earlier call may only have been left behind by an outage or a restart.
+        if self.last_call.is_some_and(|(cookie, _)| !self.is_vouched(cookie)) {
+            self.guarded_until = Some(now + GUARD_TIME);
+        }
         for index in 0..self.attempts.len() {
             self.attempts[index].class = self.class(self.attempts[index].purpose);
         }

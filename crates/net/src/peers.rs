@@ -42,6 +42,8 @@ pub struct Peers {
     connections: BTreeMap<Socket, Connection>,
     next_number: u32,
     sweep_at: Instant,
+    /// While any name is guarded, every call that is not vouched for is inquired about. It is heard meanwhile.
+    wary_until: Option<Instant>,
     unwanted: Vec<Socket>,
     inquiries: BTreeSet<NodeId>,
     inputs: VecDeque<Input>,
@@ -50,8 +52,8 @@ pub struct Peers {
 impl Peers {
     pub fn new(node: NodeId) -> Peers {
         let (peers, attempts, connections, unwanted, inquiries, inputs) = Default::default();
-        let (next_number, sweep_at) = (0, Instant::now());
-        Peers { node, peers, attempts, connections, next_number, sweep_at, unwanted, inquiries, inputs }
+        let (next_number, sweep_at, wary_until) = (0, Instant::now(), None);
+        Peers { node, peers, attempts, connections, next_number, sweep_at, wary_until, unwanted, inquiries, inputs }
     }
 
     pub fn poll_input(&mut self) -> Option<Input> {
@@ -127,12 +129,13 @@ impl Peers {
     pub(crate) fn admit_call(&mut self, now: Instant, node: NodeId, carrier: Carrier, cookie: Cookie) -> bool {
         let peer = self.peer(now, node);
         let (is_vouched, is_contested) = (peer.is_vouched(cookie), peer.rivals(cookie).next().is_some());
-        let is_admitted = !peer.is_disowned(now, cookie) && peer.allowance(carrier, is_vouched).is_due(now);
+        let (is_hasty, is_guarded) = (peer.note_call(now, cookie), Some(now) < peer.guarded_until);
+        let is_admitted = (is_vouched || !is_guarded) && peer.allowance(carrier, is_vouched).is_due(now);
         if is_admitted {
             let gap = if is_vouched && now < peer.kept_until { HANDSHAKE_GAP } else { self.take_turn(now, node) };
             self.peer(now, node).allowance(carrier, is_vouched).spend(now, gap);
         }
-        if is_contested || !(is_admitted || is_vouched) {
+        if is_contested || !is_vouched && (!is_admitted || is_hasty || Some(now) < self.wary_until) {
             self.inquire(now, node);
         }
         is_admitted
@@ -154,6 +157,7 @@ impl Peers {
 
     pub(crate) fn handle_voucher(&mut self, now: Instant, node: NodeId, voucher: Voucher) {
         self.peer(now, node).handle_voucher(now, voucher).into_iter().for_each(|socket| self.close(socket));
+        self.wary_until = self.wary_until.max(self.peers[&node].guarded_until);
     }
 
     pub(crate) fn begin(&mut self, now: Instant, node: NodeId, socket: Socket, purpose: Purpose) {
@@ -295,5 +299,46 @@ mod tests {
         assert!(call(NEIGHBOUR, Cookie::draw()).is_none() && call(NEIGHBOUR, cookie).is_some());
         assert_eq!(peers.attempts.len(), HANDSHAKES_MAX);
         assert!(peers.attempts.contains_key(&honest.unwrap()));
+    }
+
+    /// Calls once, and answers the inquiry with the voucher of the `own` cookie.
+    fn call(peers: &mut Peers, now: Instant, node: NodeId, cookie: Cookie, own: Cookie) -> bool {
+        let is_admitted = peers.admit_call(now, node, Tcp, cookie);
+        if let Some(node) = peers.poll_inquiry() {
+            peers.handle_voucher(now, node, own.voucher());
+        }
+        is_admitted
+    }
+
+    #[test]
+    fn a_thief_that_pauses_between_bursts_gets_no_more_handshakes() {
+        let (start, mut peers, own) = (Instant::now(), Peers::new(NodeId::relay(600)), Cookie::draw());
+        let mut admitted = 0;
+        for tenths in (0..3000).filter(|tenths| tenths % 100 < 20) {
+            let now = start + tenths * Duration::from_millis(100);
+            admitted += (0..10).filter(|&name| call(&mut peers, now, NodeId::relay(name), Cookie::draw(), own)).count();
+        }
+        assert_eq!(admitted, 20);
+        let (now, new_name) = (start + Duration::from_secs(300), NodeId::relay(10));
+        let tries = [0, 2].map(|s| call(&mut peers, now + Duration::from_secs(s), new_name, Cookie::draw(), own));
+        assert_eq!(tries, [true, false]);
+    }
+
+    #[test]
+    fn in_a_guarded_name_a_new_cookie_waits_for_one_inquiry() {
+        let (start, mut peers) = (Instant::now(), Peers::new(NodeId::relay(600)));
+        let (at, [old, new, thief]) = (|ms| start + Duration::from_millis(ms), [(); 3].map(|()| Cookie::draw()));
+        assert_eq!([0, 100, 200].map(|ms| call(&mut peers, at(ms), NEIGHBOUR, thief, old)), [true, true, false]);
+        assert!(call(&mut peers, at(200), NEIGHBOUR, old, old));
+        assert_eq!([9000, 9100].map(|ms| call(&mut peers, at(ms), NEIGHBOUR, new, new)), [false, true]);
+    }
+
+    #[test]
+    fn a_call_that_a_restart_left_behind_raises_no_guard() {
+        let (now, mut peers) = (Instant::now(), Peers::new(NodeId::relay(600)));
+        for (number, cookie) in (0..3).map(|number| (number, Cookie::draw())) {
+            assert!(call(&mut peers, now + number as u32 * Duration::from_millis(500), NEIGHBOUR, cookie, cookie));
+            peers.begin(now, NEIGHBOUR, (Tcp, SocketId(number)), Purpose::Call(cookie));
+        }
     }
 }
