@@ -88,3 +88,46 @@ Real `corvane` under the audit, 25 s, seed 7301, built without link-time optimis
 | now | 250 / 135 / 49 / 839 / 707 / 1,303 | **16.0** / 14.5 / 14.9 / 15.7 / **16.5** / **17.4** | 11.5 to 11.7 |
 
 So three starved runs passed the bound of 16 MiB, which none did before. The last of them ran beside the whole test suite. It has not been measured on a quiet machine.
+
+## Squatters and the CPU
+
+`corvane --stolen --attack squat` then had a p99 of 1,425 ms, where it had had 152. The links and the squatter had both changed. **Most of it is the one host running short of cores, and a part was a fault here.**
+I read each thread's time on a core and in the run queue from `schedstat`, over 6 s of a 20 or 25 s run. Seed 22102, without link-time optimisation, on 32 cores that other work used a few of:
+
+| | squatters' cores | relays' cores | relay threads waiting for a core | TCP calls and inquiries a second | p99, ms |
+|---|---|---|---|---|---|
+| old links, old squatter | 2.6 | 12.6 | 10 | | 125 |
+| new links, squatters switched off | 0 | 7.0 | 0.1 | 350 | 46 |
+| new links, new squatter | 9.7 | 14.9 | 69 | 22,500 | 1,303 |
+| the same, squatters at `nice` 19 | 7.1 | 14.8 | 20 | 15,300 | 133 |
+| only the guard longer, 30 s for 1 s | 7.4 | 12.1 | 52 | 26,000 | 1,121 |
+| **now** | 7.4 | 12.5 | 47 | 27,900 | 891 |
+| now, squatters at `nice` 19 | 5.5 | 12.1 | 15 | 22,900 | 88 |
+| now, squatters on 10 cores and all else on 22 | 6.5 | 13.6 | 21 | 30,000 | 297 |
+
+The 200 honest relays paid about 4% of a core each, and none used more than 12% in all. The sender's loop ran 23% of the time and waited for a core 50%, where it needs 48% when left alone.
+The squatters start together and are silent for 30% of the time, so their peaks are higher than these means. Four to seven cores were idle on average even so, which I cannot fully explain.
+
+**The fault.** A voucher shut other cookies out for one second, and a thief that conflicted with nobody was never asked about. Each handshake that it got bought a new allowance of 2,000 pings.
+Now a name stays guarded until a minute after a thief last called, and the guard rises only when the *newest* call is disowned, so that a restart does not raise it. A second call within a second is inquired about,
+and so is every unknown cookie while any name is guarded. So, while the true neighbour answers inquiries, a thief gets handshakes for the time of one inquiry and then none, or one a second if it is never noticed.
+The longer guard alone saved as much CPU against this squatter, but left 20 handshakes a second to a thief that keeps one cookie and one call. I had expected either to bring the p99 back, and neither did.
+
+What is left is 2 to 3% of a core for each honest relay, spent on turning away calls over both carriers and on inquiries: some 140 TCP connections a second. The profile is flat: wake-ups, sockets and cold caches.
+Turning a TCP call away has no limit but 16 in each turn of the loop, as for any stranger. I did not refuse unknown cookies in all names, or inquire less often: either lets a thief put off honest calls for longer.
+
+**A fair rig** gives the attacker cores of its own, as separate machines would. With link-time optimisation, seeds 23301 / 23302:
+
+| squatters run | TCP calls and inquiries a second, thousands | p99, ms |
+|---|---|---|
+| like any thread, as the lab has it | 29 / 49 | 715 / 937 |
+| at `nice` 19 | 27 / 31 | 55 / 94 |
+| under `SCHED_IDLE` | 20 / 25 | 46 / 48 |
+| not at all | 0.4 | 95, on the first seed |
+
+A lower priority also slows the attack, so this is no proof. The other check was `corvane --still` cut down to 30 relays, 15 of them squatting, where nobody waits for a core and each honest relay gets as many calls.
+Its p99 was 47 ms without squatters. With them it was 52 and 76 before the change, and 103, 54 and 47 after it. In the runs with 76 and 103 other work was on the host, and the hypervisor withheld 4 to 5 cores.
+The full mesh has not been measured with its squatters on other hosts.
+
+On plain `corvane` the added inquiries open up to 10% more TCP connections, and mostly under 5%. Six pairs of runs on a busy host had a p99 of 46 to 70 ms before and 49 to 687 after.
+Three were above 77: in two no core was idle, and in the third seven were. It has not been repeated on a quiet one. `needle --stolen` under `sinkhole+squat` got 86% (120 s, seed 23310).
