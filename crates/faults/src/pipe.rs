@@ -1,10 +1,11 @@
 //! A reliable connection over a bad link: what it holds, and when each write arrives.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use crate::line::{Admission, LINE_QUEUE_MAX, Way};
-use crate::passage::{Backoff, Passage};
+use crate::passage::{Backoff, Loss, Passage, REORDERING_MAX};
 use crate::{Link, quic, tcp};
 
 /// The most that the kernel lets a send buffer grow to by default.
@@ -53,6 +54,7 @@ struct Write<T> {
     /// When its last byte comes to the reader's line, if none is lost.
     reaches: Duration,
     arrives: Duration,
+    loss: Option<Loss>,
     /// A segment of it reaches the far end ahead of a lost one.
     early: bool,
 }
@@ -114,6 +116,7 @@ impl<T> Pipe<T> {
             wire_bytes: 0,
             reaches: now,
             arrives: Duration::MAX,
+            loss: None,
             early: false,
         });
         self.transmit(now, link);
@@ -160,16 +163,22 @@ impl<T> Pipe<T> {
         }
     }
 
-    /// When `pop` next has something to do. A change of the link never brings that forward.
+    /// When `pop` next has something to do. A `push` can bring that forward, and a change of the link never does.
     pub fn wake_at(&self, link: &Link) -> Option<Duration> {
         let first = self.writes.front()?;
         if let Some(backoff) = self.backoff {
             return Some(backoff.retry_at);
         }
-        // Others share a line, so a write has to take its place there on time.
-        let must_set_out = self.flying == 0 || self.flying < self.writes.len() && link.has_line();
+        // Others share a line, so a write has to take its place there on time. So it has if it may reveal a loss.
+        let reveals = || self.writes.range(self.latest_flying()).any(|write| write.loss.is_some());
+        let must_set_out = self.flying == 0 || self.flying < self.writes.len() && (link.has_line() || reveals());
         let departure = must_set_out.then(|| self.paced_until.max(link.busy_until));
         [(self.landed > 0).then_some(first.arrives), self.next_landing(), departure].into_iter().flatten().min()
+    }
+
+    /// The writes whose losses the next one can reveal. With more lost in a row, the first waits for its timeout.
+    fn latest_flying(&self) -> Range<usize> {
+        self.flying.saturating_sub(REORDERING_MAX)..self.flying
     }
 
     fn keep_first(&mut self, count: usize) {
@@ -203,12 +212,17 @@ impl<T> Pipe<T> {
             link.busy_until = sent + link.wire_time(passage.wire_bytes);
             let line = link.line(Way::Out).map(|line| line.admit_write(sent, passage.wire_bytes)).unwrap_or_default();
             self.paced_until = (sent + passage.pause).max(line.hold_until);
-            (write.sent, write.wire_bytes) = (sent, passage.wire_bytes);
+            (write.sent, write.wire_bytes, write.loss) = (sent, passage.wire_bytes, passage.loss);
             write.reaches = ahead_reaches.max(sent + line.wait + link.spread(write.wire_bytes) + link.draw_delay());
             write.arrives = write.reaches + passage.stall;
             write.early = passage.overtaken || ahead_arrives > write.arrives && link.shape().loss > 0.0;
             write.risk_overflow(link, &self.protocol, &line);
             (ahead_reaches, ahead_arrives) = (write.reaches, write.arrives);
+            for earlier in self.writes.range_mut(self.latest_flying()) {
+                if let Some(loss) = &mut earlier.loss {
+                    earlier.arrives -= loss.pass(ahead_reaches - earlier.reaches, passage.delivered);
+                }
+            }
             self.flying += 1;
         }
         self.land(now, link);
@@ -403,6 +417,74 @@ mod tests {
         pipe.reset(ms(2), &mut link, 0);
         link.apply(ms(3), LinkChange::Up);
         assert_eq!(arrivals(&mut pipe, &mut link, Duration::MAX), []);
+    }
+
+    /// Each write is a time, a size and whether its last packet is lost. Gives the first one's stall, and the early segments.
+    fn stall(mut pipe: Pipe<u32>, writes: &[(u64, usize, bool)]) -> (Duration, u32) {
+        let (mut link, mut arrived) = (link(Shape::default()), Vec::new());
+        for &(at, bytes, is_lost) in writes {
+            arrived.extend(arrivals(&mut pipe, &mut link, ms(at)));
+            link = (0..).map(lossy_link).find(|link| loses_only_the_tail(link, &pipe, bytes, is_lost)).unwrap();
+            pipe.push(ms(at), &mut link, 0, bytes);
+        }
+        arrived.extend(arrivals(&mut pipe, &mut link, Duration::MAX));
+        assert_eq!(arrived.len(), writes.len());
+        (arrived[0].1 - ms(4), pipe.early_segments())
+    }
+
+    /// Its round trip takes 8 ms.
+    fn lossy_link(seed: u64) -> Link {
+        let mut link = Link::new(NodeId::SENDER, NodeId::RECEIVER, seed);
+        link.reshape(ms(0), Shape { delay_ms: 4.0, loss: 0.01, ..Shape::default() });
+        link
+    }
+
+    /// Whether the next draws lose a write's last packet once, or nothing of it.
+    fn loses_only_the_tail(link: &Link, pipe: &Pipe<u32>, bytes: usize, is_lost: bool) -> bool {
+        let segments = bytes.div_ceil(SEGMENT_BYTES);
+        // QUIC's parity mends one piece.
+        let tail = if let Protocol::Tcp { .. } = pipe.protocol { segments - 1..segments } else { 0..2 };
+        let mut link = link.clone();
+        (0..segments + 8).all(|draw| link.loses() == (is_lost && tail.contains(&draw)))
+    }
+
+    #[test]
+    fn later_writes_reveal_a_lost_small_write_and_arrive_early() {
+        let after = |times: &[u64]| {
+            let later = times.iter().map(|&at| (at, 300, false));
+            stall(Pipe::default(), &[(0, 300, true)].into_iter().chain(later).collect::<Vec<_>>())
+        };
+        assert_eq!(after(&[1, 2, 3, 4]), (ms(3 + 10), 1));
+        assert_eq!(after(&[1]), (ms(6 + 10), 1), "one may only have been reordered");
+        assert_eq!(after(&[40, 80]), (ms(40 + 10), 1));
+        assert_eq!(after(&[500]), (ms(206 + 10), 0));
+    }
+
+    #[test]
+    fn a_lost_write_reveals_nothing() {
+        let writes = [(0, 300, true), (20, 300, true), (40, 300, false)];
+        assert_eq!(stall(Pipe::default(), &writes), (ms(40 + 10), 1));
+        assert_eq!(stall(Pipe::default(), &writes[..2]), (ms(206 + 10), 0));
+    }
+
+    #[test]
+    fn a_lost_tail_waits_for_the_next_write_or_a_timeout() {
+        assert_eq!(stall(Pipe::default(), &[(0, 4000, true), (40, 4000, false)]), (ms(40 + 10), 1));
+        assert_eq!(stall(Pipe::default(), &[(0, 4000, true), (500, 4000, false)]), (ms(214 + 10), 0));
+    }
+
+    #[test]
+    fn a_write_that_was_held_back_reveals_a_loss_when_it_sets_out() {
+        let (stall, _) = stall(Pipe::default(), &[(0, 60_000, true), (0, 4000, false)]);
+        assert_eq!(stall.as_millis(), 27 + 10);
+    }
+
+    #[test]
+    fn over_quic_a_loss_waits_for_the_next_write_or_a_probe() {
+        for bytes in [300, 2000] {
+            assert_eq!(stall(Pipe::over_quic(), &[(0, bytes, true), (5, 300, false)]).0, ms(5 + 9));
+            assert_eq!(stall(Pipe::over_quic(), &[(0, bytes, true), (500, 300, false)]).0, ms(37 + 9));
+        }
     }
 
     #[test]

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use crate::Link;
 use crate::link::DATAGRAM_OVERHEAD_BYTES;
-use crate::passage::{Passage, RETRIES_MAX};
+use crate::passage::{Loss, Passage, RETRIES_MAX};
 
 /// The sizes are those of `scree-net`'s parity.
 const PIECE_BYTES: usize = 1200;
@@ -20,6 +20,7 @@ const SMALL_GROUP_PIECES: usize = 3;
 const BULK_GROUP_PIECES_MIN: usize = 12;
 /// How long the far end may put off an acknowledgement, which a probe has to allow for.
 const ACK_DELAY: Duration = Duration::from_millis(25);
+const TIMER_GRANULARITY: Duration = Duration::from_millis(1);
 
 /// What a write comes to with headers and parity.
 pub fn quic_bytes(bytes: usize, is_bulk: bool) -> usize {
@@ -45,13 +46,19 @@ pub(crate) fn passage(link: &mut Link, bytes: usize, is_bulk: bool) -> Passage {
         let lost = group.lost(link);
         passage.overtaken |= 0 < lost && lost < datagrams - 1;
         if lost > group.checks {
-            // Later packets reveal a loss within a round trip. A short one is often the last, and takes a probe.
-            let noticed = if group.data == 1 { probe_timeout(link) } else { 9 * link.round_trip() / 8 };
-            let tries = 1 + (0..RETRIES_MAX).take_while(|_| group.lost(link) > group.checks).count();
-            passage.stall = passage.stall.max(noticed * tries as u32);
+            let tries = 1 + (0..RETRIES_MAX).take_while(|_| group.lost(link) > group.checks).count() as u32;
+            let tries = tries.max(passage.loss.map_or(0, |loss| loss.tries));
+            // quinn's probe carries none of the lost data, and reveals the loss as any later packet does.
+            passage.loss = Some(Loss { wait: probe_timeout(link), reorder_wait: TIMER_GRANULARITY, passed: 0, tries });
+        } else {
+            passage.delivered += 1;
+            if let Some(loss) = &mut passage.loss {
+                loss.pass(Duration::ZERO, 1);
+            }
         }
     }
-    passage
+    let stall = passage.loss.map(|loss| (loss.wait + 9 * link.round_trip() / 8) * loss.tries);
+    Passage { stall: stall.unwrap_or_default(), ..passage }
 }
 
 /// One QUIC packet, cut into pieces of data and followed by pieces of parity. It survives as many losses as it has checks.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::Link;
-use crate::passage::{Backoff, Passage, RETRIES_MAX};
+use crate::passage::{Backoff, Loss, Passage, RETRIES_MAX};
 
 /// A frame's length, and the header and tag of its TLS record.
 pub const FRAMING_BYTES: usize = 26;
@@ -16,6 +16,8 @@ pub(crate) const FRAME_SHARE: f64 =
     (SEGMENT_BYTES - FRAMING_BYTES) as f64 / (SEGMENT_BYTES + SEGMENT_OVERHEAD_BYTES) as f64;
 pub(crate) const FIRST_WINDOW_BYTES: usize = 10 * SEGMENT_BYTES;
 const TIMEOUT_MIN: Duration = Duration::from_millis(200);
+/// About how late the kernel's timers were measured to fire, at 250 ticks a second.
+const TIMER_SLACK: Duration = Duration::from_millis(6);
 const SYN_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// TCP's handshake: one round trip, if the link lets it. The dialler decides when to give up.
@@ -60,13 +62,12 @@ pub(crate) fn first_timeout(link: &Link) -> Duration {
 
 pub(crate) fn passage(link: &mut Link, bytes: usize, slow_start_bytes: &mut Option<usize>) -> Passage {
     let segments = bytes.div_ceil(SEGMENT_BYTES).max(1);
-    let (stall, overtaken) = loss_stall(link, segments);
-    *slow_start_bytes = slow_start_bytes.filter(|_| stall.is_zero()).map(|window| window.saturating_add(bytes));
+    let passage = draw_losses(link, segments);
+    *slow_start_bytes = slow_start_bytes.filter(|_| passage.loss.is_none()).map(|window| window.saturating_add(bytes));
     Passage {
         wire_bytes: bytes + segments * SEGMENT_OVERHEAD_BYTES,
         pause: congestion_time(link, bytes, *slow_start_bytes),
-        stall,
-        overtaken,
+        ..passage
     }
 }
 
@@ -81,31 +82,33 @@ fn congestion_time(link: &Link, bytes: usize, slow_start_bytes: Option<usize>) -
     link.round_trip().mul_f64(round_trips)
 }
 
-/// Draws which segments are lost. Gives the longest wait for one of them, and whether any was overtaken.
-fn loss_stall(link: &mut Link, segments: usize) -> (Duration, bool) {
+/// Draws which segments are lost. The last of them is the last to be noticed.
+fn draw_losses(link: &mut Link, segments: usize) -> Passage {
+    let mut passage = Passage { delivered: segments, ..Passage::default() };
     if link.shape().loss == 0.0 {
-        return (Duration::ZERO, false);
+        return passage;
     }
-    let round_trip = link.round_trip();
-    let (mut longest, mut overtaken) = (Duration::ZERO, false);
+    let (mut last_lost, mut repeats) = (None, Duration::ZERO);
     for segment in 1..=segments {
         if !link.loses() {
             continue;
         }
-        // Later segments reveal a loss within a round trip. A lost tail takes a probe, and a lone segment a timeout.
-        let noticed = match segments {
-            1 => first_timeout(link),
-            _ if segment == segments => 2 * round_trip + Duration::from_millis(2),
-            _ => round_trip + round_trip / 4,
-        };
-        let mut backoff = Backoff { retry_at: noticed, timeout: noticed.max(first_timeout(link) / 2) };
+        // A retransmission that is lost too takes a timeout.
+        let mut backoff = Backoff { retry_at: Duration::ZERO, timeout: first_timeout(link) / 2 };
         for _ in (0..RETRIES_MAX).take_while(|_| link.loses()) {
             backoff = backoff.doubled();
         }
-        longest = longest.max(backoff.retry_at);
-        overtaken |= segment < segments;
+        (last_lost, repeats) = (Some(segment), repeats.max(backoff.retry_at));
+        passage.delivered -= 1;
+        passage.overtaken |= segment < segments;
     }
-    (longest, overtaken)
+    let Some(last_lost) = last_lost else { return passage };
+    // The answer to the rest of a write starts the timer anew. With one segment left out, the probe is no quicker.
+    let round_trip = link.round_trip();
+    let timeout = TIMER_SLACK + if segments == 1 { TIMEOUT_MIN } else { TIMEOUT_MIN + round_trip };
+    let mut loss = Loss { wait: timeout, reorder_wait: TIMER_SLACK, passed: 0, tries: 1 };
+    loss.pass(Duration::ZERO, segments - last_lost);
+    Passage { stall: loss.wait + 5 * round_trip / 4 + repeats, loss: Some(loss), ..passage }
 }
 
 #[cfg(test)]
