@@ -89,6 +89,7 @@ For the shape of the design, read [two layers](two-layers.md), [flat ground or s
 
 - [A simulator that runs the real code](simulator.md). The product's code on a virtual clock.
 - [Jitter and shared lines](shared-lines.md). One model for the lab and the simulator, set against real machines.
+- [What a lost packet costs in the model](tcp-loss-model.md). Set against a kernel, it was too harsh when busy and too kind when idle.
 - [Cheap signatures that cannot reach the product](cheap-signatures.md). Why the switch is a function that the linker drops, and not a cargo feature.
 - [Making the attacks hurt](attacks.md). Attackers that turned out feeble, and new ones aimed at our design.
 - [Corrupt relays that act as a gang](gang.md). Attacks that outlive the frames, and what they do to the first router.

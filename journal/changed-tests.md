@@ -125,6 +125,12 @@ What was tightened here has not been checked by a third person.
 | `slow_kinds_get_their_links_struck...` | Packets are now seconds apart, and the one second that it sampled had none | A first replacement was **looser.** Now every second from 8 to 16 that saves anything must be slow, and one from 11 on must save |
 | `jammers_load_the_honest_links...` | It asked that an honest relay send more under `jam` than under `scapegoat`, and had passed by chance | **Not as strict, since that claim is false:** the relay drops the copies. The two loads must now agree within 5%, and the jammer must still send a quarter more. Nobody else has checked this last form |
 
+## The models of loss
+
+| test | the change | verdict |
+|---|---|---|
+| The models of TCP and QUIC | Later writes reveal a loss. A lost tail with nothing behind it takes a timeout | Truer, by [a kernel's behaviour](tcp-loss-model.md) and by quinn's source. **Kinder** to small writes on busy connections, and harsher to the tails of large ones. Kinder than the kernel where small writes nearly fill the window. Figures on lossy links before and after do not compare. Not yet checked by anybody else |
+
 ## Tests that failed now and then
 
 Each failure was traced to its cause.
