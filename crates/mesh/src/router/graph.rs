@@ -108,7 +108,7 @@ impl Graph {
                 let peer = self.head[edge];
                 if tree.distance[peer] > here
                     && key(peer, 0.0).is_finite()
-                    && let distance = here + price(edge ^ root)
+                    && let distance = here + price(edge ^ root).max(0.0)
                     && distance < tree.distance[peer]
                 {
                     (tree.distance[peer], tree.next[peer]) = (distance, Some(edge ^ 1));
