@@ -95,6 +95,7 @@ For the shape of the design, read [two layers](two-layers.md), [flat ground or s
 - [Corrupt relays that act as a gang](gang.md). Attacks that outlive the frames, and what they do to the first router.
 - [Attacking the guarantee layer](attacking-the-guarantee.md). Every kind in its frames, and a check that it closes no link that fits.
 - [Trying to break the guarantee](breaking-the-guarantee.md). False timeouts, four smaller defects, and what the proof still assumes.
+- [Reviewing the corridors](reviewing-corridors.md). Ten defects in the hand-over and its reports, and what is left.
 - [Faulty links for 600 real processes](lab-links.md). Stamp at the writer, hold at the reader.
 - [Making SIGKILL a power cut](lab-power-cuts.md). Undoing what was not synced.
 - [Checking from outside](witness.md). Clients that record, and a judge that shares no code with the product.

@@ -131,6 +131,30 @@ What was tightened here has not been checked by a third person.
 |---|---|---|
 | The models of TCP and QUIC | Later writes reveal a loss. A lost tail with nothing behind it takes a timeout | Truer, by [a kernel's behaviour](tcp-loss-model.md) and by quinn's source. **Kinder** to small writes on busy connections, and harsher to the tails of large ones. Kinder than the kernel where small writes nearly fill the window. Figures on lossy links before and after do not compare. A second reader checked the model against those measurements |
 
+## Corridors and nested reports
+
+These went with the old router's frames. Nobody but their porter has checked them yet.
+
+| test | the change | verdict |
+|---|---|---|
+| The fuzz targets `relay`, `siege` and `timed` | Reports for notes, and an honest giver that brings packets for hostile takers | Stricter: reports are counted for each packet and must be ones that the giver would take, a timeout and a record must come, and timers get 100 a second for 1,000. No height is checked against the buffer, since heights are now times |
+| The fuzz targets `port` and `ladder` | Liars spoil hops and acknowledgements, and make up trails, where they sent false news | The same assertions and limits |
+| `notes_can_exceed_the_cap...`, `budgets_that_were_saved_up...` | One test, `acknowledgements_that_were_saved_up...` | As strict, and it now asserts that the cap is reached |
+| `tiny_notes...`, `a_note_goes_on_the_call...`, `...only_so_many_notes`, `repeating_a_report...`, `claiming_an_endless_round_trip...` | Reports for notes | The same assertions |
+| `requests_for_a_record_cannot_keep_the_relay_shut` | There is no pause, so `...hold_up_no_packet...` | Stricter: none of 200 honest packets may wait, where 20 could |
+| `a_packet_for_flat_ground_cannot_be_replayed_for_ever` | `a_packet_that_is_replayed_is_taken_once` | Stricter: once for 16 times |
+| `a_thief_spends_neither_the_answers_nor_the_room...` | No refusal is expected, since callers have no room of their own | The other assertions are the same. Room has `hostile_takers_cannot_fill...` |
+| `a_thief_cannot_keep_a_wide_flood...`, `a_thief_that_is_the_only_caller...` | The report must reach the true neighbour too, and a caller gets no flood, for three | Stricter |
+| `sliding.rs` | A corridor for the map, whose detour lies 8 ms above the plan as before | The same assertions |
+| `flat_ground_delivers...` | The same mesh and load, with corridors | The same assertion |
+| `the_receivers_last_two_neighbours...` | Copies can no longer be fixed at six, so one path passes too, but both neighbours must have delivered | As strict about finding them. **Looser** in that data need not take both |
+| `the_handshake_takes_one_flood_for_each_step` | The relay is a tarpit, since a sinkhole now swallows floods | The same assertion. It failed with five floods, and [the product was fixed](reviewing-corridors.md) |
+| `scapegoats_lose_packets...`, the blame | Unchanged. It failed, since the scapegoat blamed its own link to the receiver | The attack was fixed, and frames a relay again |
+| `scapegoats_lose_packets...`, the jammer | The sender now backs off, so the half second before the attack made up most of both totals | Only the attack's bytes count, and the jammer must send 2.5 times the sender's, for 1.5. That is the same claim, but not implied by the old one |
+| `a_ghost_has_the_key_of_a_healed_relay_that_is_no_neighbour` | The gang also has the key of the relay between | The same assertion. Without that key the framing no longer works, which `a_report_denounces_nobody...` now demands |
+| The page's test of a convicted relay | It reads the packets delivered, since those signed for are no longer counted | As strict |
+| The digests of frames, calls and the seal; the two versions in a refusal | Renewed for links of version 3 and endpoints of version 6 | The same checks |
+
 ## Tests that failed now and then
 
 Each failure was traced to its cause.

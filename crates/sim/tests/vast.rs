@@ -2,6 +2,7 @@
 
 use scree_base::NodeId;
 use scree_faults::{Attack, Fault, Load, Recipe, Spread, Unsynced};
+use scree_mesh::Survey;
 use scree_mesh::limits::WORKING_NODES_MAX;
 use scree_sim::{Options, Ports, Simulation};
 
@@ -50,6 +51,8 @@ fn the_receivers_last_two_neighbours_are_found_and_no_two_copies_share_one() {
     simulation.apply(&Fault::Kill { nodes: doors[2..].to_vec(), unsynced: Unsynced::Lost });
     let figures = simulation.run(1.0);
     assert!(figures.violations.is_empty() && figures.messages_unsaved == 0, "{figures:?}");
-    let lanes = simulation.survey().unwrap().lanes;
+    let Survey { lanes, relays, .. } = simulation.survey().unwrap();
+    let has_delivered = |door: &NodeId| relays.iter().any(|it| it.relay == *door && it.counts.delivered > 0);
+    assert!(doors[..2].iter().all(has_delivered));
     assert!(lanes.len() == 1 || lanes.len() == 2 && lanes[0].last() != lanes[1].last(), "{lanes:?}");
 }
