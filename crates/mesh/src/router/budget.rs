@@ -89,7 +89,7 @@ impl Budget {
 
     /// The time between packets. Each relay waits for a whole packet, so long and fast paths need short ones.
     pub fn spacing(&self) -> f64 {
-        (self.base / self.hops / 2.0).clamp(self.cost / DATA_FRAMES_MAX, self.cost / DATA_FRAMES) / self.merit()
+        (self.base / self.hops / 2.0).clamp(self.cost / DATA_FRAMES_MAX, self.cost.max(knob("cm", 1.5) * self.hops) / knob("df", DATA_FRAMES)) / self.merit()
     }
 
     /// How long so many bytes wait for more. Too few to be worth a header wait longer.
@@ -109,6 +109,11 @@ impl Budget {
 
     pub fn pace(&self) -> f64 {
         (PACE_GAIN * self.rate).min(self.line_rate)
+    }
+
+    /// From 1 down to nearly 0, where nothing is lost.
+    pub fn unrest(&self) -> f64 {
+        (self.loss.max(self.miss) / LOSS_CALM).clamp(UNREST_MIN, 1.0)
     }
 
     /// The most data in a packet: a little more than the first copies of one spacing.
@@ -194,13 +199,14 @@ impl Budget {
         let more = 1.0 + self.loss * FRAMES_MAX / PROBE_FRAMES / 2.0;
         let probed = if self.probe_size() > 1.0 { more * self.demand } else { self.rate };
         self.probe_bytes.fill((SIDE_SHARE * probed).max(RATE_MIN / 6.0), elapsed, tick, SHORT_MEMORY);
-        let unmet = 1.0 - self.all.rate / (SEARCH_YIELD * self.demand.max(RATE_MIN));
+        // The longer it has found nothing better, the less it takes from what there is.
+        let unmet = 1.0 - self.all.rate * (1.0 + self.age / knob("sy", SHORT_MEMORY)) / (SEARCH_YIELD * self.demand.max(RATE_MIN));
         let search = (unmet * self.demand.max(SEARCH_RATE)).min(self.line_rate / 2.0);
-        self.search_bytes.fill(search.max(2.0 * SIDE_SHARE * self.all.peak).max(RATE_MIN), elapsed, tick, SHORT_MEMORY);
+        self.search_bytes.fill(search.max(2.0 * SIDE_SHARE * self.all.peak).max(RATE_MIN / knob("sf", 6.0)), elapsed, tick, SHORT_MEMORY);
 
         self.frames.fill(FRAMES_MAX, elapsed, 2.0 * tick, rtt);
         self.data_frames.fill(DATA_FRAMES_MAX, elapsed, RECENT_RTTS * rtt, rtt);
-        self.probe_frames.fill(more * PROBE_FRAMES, elapsed, tick, SHORT_MEMORY);
+        self.probe_frames.fill(more * knob("pf", PROBE_FRAMES) * self.unrest().max(knob("pu", 0.3)), elapsed, tick, SHORT_MEMORY);
     }
 
     /// Data that is mostly lost leaves its frames to the search.

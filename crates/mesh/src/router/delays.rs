@@ -20,10 +20,10 @@ pub struct Delays {
 
 #[derive(Clone, Debug, Default)]
 struct Link {
-    /// The shortest and the smoothed round trip, which are 0 until it is measured, and whether a delivery did that.
+    /// The shortest and the smoothed round trip, which are 0 until it is measured, and the deliveries that did that.
     base: f64,
     smoothed: f64,
-    is_proven: bool,
+    samples: u8,
     /// The round trip that it is given since it missed a deadline.
     claimed: f64,
     flying_bytes: f64,
@@ -63,6 +63,12 @@ impl Delays {
 
     pub fn time(&self, edge: Edge) -> f64 {
         if self.links[edge].base > 0.0 { self.links[edge].smoothed } else { self.usual() }
+    }
+
+    /// The part of a link's round trip that is spent in a queue, as far as can be told.
+    pub fn queue(&self, edge: Edge, time: f64) -> f64 {
+        let link = &self.links[edge];
+        time - if link.samples > 1 { link.base } else { f64::from(DIAL_RTTS) * self.base(edge) }
     }
 
     pub fn path_time(&self, path: &[Edge]) -> f64 {
@@ -112,13 +118,14 @@ impl Delays {
         self.deviation += (rtts.min(QUEUE_RTTS) - self.deviation) / MEAN_PACKETS;
     }
 
-    /// A link's round trip was this. The first time may include a handshake.
+    /// A link's round trip was this. The first time may include a handshake, so the second replaces it.
     pub fn handle_time(&mut self, edge: Edge, time: f64) {
         let (usual, link) = (self.usual(), &mut self.links[edge]);
-        let counted = if link.is_proven { link.base.min(LINK_RTT_MAX) } else { usual };
-        if !std::mem::replace(&mut link.is_proven, true) {
-            let time = time.min(usual.max(time / f64::from(DIAL_RTTS)));
-            (link.base, link.smoothed, self.measured) = (time, time, self.measured + 1.0);
+        let counted = if link.samples > 0 { link.base.min(LINK_RTT_MAX) } else { usual };
+        link.samples = link.samples.saturating_add(1);
+        if link.samples <= 2 {
+            let time = if link.samples == 1 { time.min(usual.max(time / f64::from(DIAL_RTTS))) } else { time };
+            (link.base, link.smoothed, self.measured) = (time, time, self.measured + f64::from(link.samples == 1));
         } else {
             // With nothing else on the link there is no queue, so a base that is too low can mend.
             let rise = if link.flying_bytes < PACKET_MIN / 2.0 { 2.0 * link.base.max(usual) / MEAN_PACKETS } else { 0.0 };
@@ -133,7 +140,7 @@ impl Delays {
     /// The same by a report that is easily forged or held back. It measures only what no delivery has, and within bounds.
     pub fn handle_hearsay(&mut self, edge: Edge, time: f64) {
         let (usual, link) = (self.usual(), &mut self.links[edge]);
-        if !link.is_proven {
+        if link.samples == 0 {
             link.base = time.clamp(usual / 2.0, 2.0 * usual);
             link.smoothed = link.base;
         }

@@ -187,7 +187,7 @@ impl Router {
             if is_timely { delays.handle_time(edge, time) } else { delays.handle_hearsay(edge, time) }
             let line = [(place == 0, self.line.state), (place + 1 == hops.len(), self.far_line.1)];
             let line_queue: f32 = line.iter().filter(|(is_on, _)| *is_on).map(|(_, line)| line.queue).sum();
-            let (bytes, queue) = (flight.bytes, time - delays.base(edge) - f64::from(line_queue));
+            let (bytes, queue) = (flight.bytes, delays.queue(edge, time) - f64::from(line_queue));
             delays.handle_crossing(edge, Crossing { bytes, queue, tolerance, rtt, total: total.max(rtt) });
             if queue > longest {
                 (longest, queued) = (queue, Some(edge));

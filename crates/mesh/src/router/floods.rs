@@ -30,7 +30,7 @@ pub struct Need {
 impl Floods {
     pub fn poll(&mut self, map: &Map, need: Need, rng: &mut impl Rng) -> Option<Flood> {
         // Every neighbour is sent it, and reports.
-        let line_interval = 3.0 * HEADER_BYTES * map.graph.exits[0].len() as f64 / (SIDE_SHARE * need.line_rate);
+        let line_interval = 3.0 * HEADER_BYTES * map.graph.exits[0].len() as f64 / (FLOOD_SHARE * need.line_rate);
         let is_due = map.now >= self.flooded_at + line_interval.max(map.rtt / 3.0).max(FLOOD_INTERVAL);
         // A mesh whose flood costs more than can be saved up has to be stalled for the rest of the time.
         let cost = need.frames / FLOOD_FRAMES;

@@ -11,12 +11,14 @@ pub struct Line {
     pub state: LineState,
     /// What passed when it was last full, or the most that has clearly fitted since.
     width: Option<f64>,
-    clear_rounds: f64,
+    full_at: f64,
     /// When this round began, the bytes that passed in it, its pings, and the shortest queue that they met.
     since: f64,
     bytes: f64,
     pings: usize,
     least_queue: Option<f64>,
+    /// The first neighbour that answered in it, and whether another has. One link alone says nothing of the line.
+    witnesses: (Option<NodeId>, bool),
     turn: usize,
     /// What passed in the last round.
     passed: f64,
@@ -41,7 +43,8 @@ impl Line {
         self.bytes += bytes as f64;
     }
 
-    pub fn handle_pong(&mut self, queue: f64) {
+    pub fn handle_pong(&mut self, neighbour: NodeId, queue: f64) {
+        self.witnesses.1 |= *self.witnesses.0.get_or_insert(neighbour) != neighbour;
         self.least_queue = Some(self.least_queue.map_or(queue, |least| least.min(queue)));
     }
 
@@ -63,18 +66,18 @@ impl Line {
 
     fn judge(&mut self, now: f64, rtt: f64) {
         let passed = std::mem::take(&mut self.bytes) / (now - self.since);
-        let (queue, full_queue) = (self.least_queue.take().unwrap_or(0.0), LINE_QUEUE_RTTS * rtt);
+        let (queue, full_queue) = (self.least_queue.take().filter(|_| std::mem::take(&mut self.witnesses).1).unwrap_or(0.0), LINE_QUEUE_RTTS * rtt);
         // A deep cut needs two rounds.
         let is_confirmed = f64::from(self.state.queue) > full_queue || f64::from(self.state.rate) < 2.0 * passed;
         let rate = if queue > full_queue && is_confirmed {
             let width = *self.width.insert(passed.max(self.width.unwrap_or(0.0) * LINE_SHARE));
-            self.clear_rounds = 0.0;
+            self.full_at = now;
             width * (LINE_SHARE - (queue / rtt).min(1.0) / 4.0)
         } else {
-            // The limit is left slowly at first.
-            self.clear_rounds += 1.0;
+            // The limit is left slowly at first, and has doubled by the time that the line may have changed.
+            
             self.width = self.width.map(|width| width.max(SPARE_SHARE * passed));
-            let growth = (self.clear_rounds / LINE_RECOVERY_ROUNDS).powi(3).exp2();
+            let growth = ((now - self.full_at) / knob("lr", SHORT_MEMORY)).powi(3).exp2();
             self.width.map_or(RATE_MAX, |width| width.max(RATE_MIN) * LINE_SHARE * growth)
         };
         (self.since, self.pings, self.passed) = (now, 0, passed);

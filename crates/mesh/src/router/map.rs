@@ -12,17 +12,20 @@ pub struct Map {
     pub reputation: Reputation,
     pub now: f64,
     pub rtt: f64,
+    /// RTTs that a unit of risk costs.
+    pub risk_scale: f64,
 }
 
 impl Map {
     /// In time, like every price.
     pub fn price(&self, edge: Edge) -> f64 {
         let excluded = if self.is_excluded(edge) { EXCLUDED_PRICE * self.rtt } else { 0.0 };
-        self.delays.time(edge) + self.risk_price(self.reputation.risk(edge)) + excluded
+        let strikes = knob("sp", STRIKE_PRICE) * self.rtt * self.reputation.relay(self.graph.head[edge]).strikes.min(1.0);
+        self.delays.time(edge) + self.risk_price(self.reputation.risk(edge)) + excluded + strikes
     }
 
     pub fn risk_price(&self, risk: f64) -> f64 {
-        RISK_PRICE * self.reputation.caution * self.rtt * risk
+        self.risk_scale * self.rtt * risk
     }
 
     /// What a link costs on top of its price as its window fills.

@@ -197,7 +197,7 @@ impl Router {
         if let (false, &[edge]) = (self.budget.is_measured(), &self.map.graph.follow([neighbour])[..]) {
             self.map.delays.handle_time(edge, ms(rtt.into()).max(0.01));
         }
-        self.line.handle_pong(ms(queue.into()));
+        self.line.handle_pong(neighbour, ms(queue.into()));
     }
 
     /// So much has passed this endpoint's line.
@@ -310,6 +310,7 @@ impl Router {
             (map.now, map.rtt) = (now, self.budget.rtt());
             map.delays.advance(now, map.rtt, self.budget.all.rate);
             map.reputation.advance(now, map.rtt, self.budget.loss);
+            map.risk_scale = knob("rp", RISK_PRICE) * map.reputation.caution * self.budget.unrest();
         }
     }
 

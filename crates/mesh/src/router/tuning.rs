@@ -122,6 +122,9 @@ pub const STRIKE_DRAG: f64 = 6.0;
 pub const AVOIDED_STRIKES: f64 = 0.1;
 /// The share of lost data at which risks cost double, and excuses count half. Outages alone stay below it.
 pub const LOSS_BEARABLE: f64 = 0.15;
+/// The share of lost data below which risks cost less and probes are fewer, and the least that is left of both.
+pub const LOSS_CALM: f64 = 0.02;
+pub const UNREST_MIN: f64 = 0.1;
 /// The weights of a link's outages and of its share of lost data, against a doubt about its taker.
 pub const OUTAGE_WEIGHT: f64 = 2.3;
 pub const LOSS_WEIGHT: f64 = 4.0;
@@ -129,7 +132,9 @@ pub const LOSS_WEIGHT: f64 = 4.0;
 // Prices, in RTTs.
 
 /// Of a unit of risk. It is low because copies cover most losses.
-pub const RISK_PRICE: f64 = 0.15;
+pub const RISK_PRICE: f64 = 0.08;
+/// Of a strike. It moves the stream off a relay that loses too little to show in the risk.
+pub const STRIKE_PRICE: f64 = 0.15;
 /// Of sharing a relay with another copy.
 pub const OVERLAP_PRICE: f64 = 0.6;
 /// Of a full link. First copies rather wait than take a path that is worse by more.
@@ -142,7 +147,7 @@ pub const EXCLUDED_PRICE: f64 = 3.0;
 /// More would share the few honest neighbours of an endpoint.
 pub const COPIES_MAX: usize = 4;
 /// The chance that all copies are lost, for new data and for a resend. A 99th percentile bears the first.
-pub const MISS_TARGET: f64 = 0.005;
+pub const MISS_TARGET: f64 = 0.0025;
 pub const RESEND_MISS_TARGET: f64 = 0.00015;
 /// Ranges in an acknowledgement. They make up for the reports that one or two outages cut off.
 pub const ACK_RANGES: usize = 4;
@@ -164,8 +169,6 @@ pub const ROUND_PINGS: std::ops::RangeInclusive<usize> = 16..=32;
 pub const PING_BYTES: f64 = 100.0;
 /// Of a round, at most. A line's queue is shorter than that.
 pub const ROUND_MAX: f64 = 200.0;
-/// Rounds without a queue after which a line's limit has doubled.
-pub const LINE_RECOVERY_ROUNDS: f64 = 125.0;
 /// The pace and the window as factors on the acknowledged rate: they double it in a round trip.
 pub const PACE_GAIN: f64 = 2.5;
 pub const WINDOW_GAIN: f64 = 2.0;
@@ -188,7 +191,7 @@ pub const DATA_FRAMES: f64 = 6.5;
 pub const DATA_FRAMES_MAX: f64 = 17.0;
 pub const PROBE_FRAMES: f64 = 2.0;
 pub const FRAMES_MAX: f64 = 20.0;
-/// The share of the stream's rate for probes. The search always has twice that, and floods have that of a line.
+/// The share of the stream's rate for probes. The search always has twice that.
 pub const SIDE_SHARE: f64 = 0.04;
 /// Between shortest-path searches of the whole map, at least. Those for probes are eight times as far apart.
 pub const SURVEY_INTERVAL: f64 = 5.0;
@@ -201,6 +204,8 @@ pub const PROBE_REACH: f64 = 0.25;
 
 /// RTTs without an acknowledgement of data that count as a stall.
 pub const STALLED_RTTS: f64 = 1.5;
+/// The share of a line that floods may take in a stall.
+pub const FLOOD_SHARE: f64 = 0.25;
 /// Between floods, at least.
 pub const FLOOD_INTERVAL: f64 = 200.0;
 /// Frames for floods, which are not signed for. [`SHORT_MEMORY`] of them can be saved up.
