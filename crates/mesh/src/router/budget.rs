@@ -89,18 +89,22 @@ impl Budget {
 
     /// The time between packets. Each relay waits for a whole packet, so long and fast paths need short ones.
     pub fn spacing(&self) -> f64 {
-        (self.base / self.hops / 2.0).clamp(self.cost / DATA_FRAMES_MAX, self.cost.max(knob("cm", 1.5) * self.hops) / knob("df", DATA_FRAMES)) / self.merit()
+        (self.base / self.hops / 2.0)
+            .clamp(self.cost / DATA_FRAMES_MAX, self.cost.max(knob("cm", 1.5) * self.hops) / knob("df", DATA_FRAMES))
+            / self.merit()
     }
 
     /// How long so many bytes wait for more. Too few to be worth a header wait longer.
     pub fn pause(&self, bytes: f64) -> f64 {
-        let headers = self.cost / self.hops * (HEADER_BYTES + DETOUR_BYTES) / (knob("hs", 3.0) * SIDE_SHARE * self.line_rate);
+        let headers =
+            self.cost / self.hops * (HEADER_BYTES + DETOUR_BYTES) / (knob("hs", 3.0) * SIDE_SHARE * self.line_rate);
         self.spacing().max(if bytes < PACKET_MIN / 2.0 { headers.max(self.base / 8.0) } else { 0.0 })
     }
 
     /// Whether bandwidth counts for more than the wait.
     pub fn is_short(&self) -> bool {
-        self.size < knob("bulk", 4.0) * PACKET_MIN && (self.line_rate < 4.0 * self.demand || self.age > RECENT_RTTS * self.rtt())
+        self.size < knob("bulk", 4.0) * PACKET_MIN
+            && (self.line_rate < 4.0 * self.demand || self.age > RECENT_RTTS * self.rtt())
     }
 
     pub fn tick(&self) -> f64 {
@@ -200,13 +204,24 @@ impl Budget {
         let probed = if self.probe_size() > 1.0 { more * self.demand } else { self.rate };
         self.probe_bytes.fill((SIDE_SHARE * probed).max(RATE_MIN / 6.0), elapsed, tick, SHORT_MEMORY);
         // The longer it has found nothing better, the less it takes from what there is.
-        let unmet = 1.0 - self.all.rate * (1.0 + self.age / knob("sy", SHORT_MEMORY)) / (SEARCH_YIELD * self.demand.max(RATE_MIN));
+        let unmet = 1.0
+            - self.all.rate * (1.0 + self.age / knob("sy", SHORT_MEMORY)) / (SEARCH_YIELD * self.demand.max(RATE_MIN));
         let search = (unmet * self.demand.max(SEARCH_RATE)).min(self.line_rate / 2.0);
-        self.search_bytes.fill(search.max(2.0 * SIDE_SHARE * self.all.peak).max(RATE_MIN / knob("sf", 6.0)), elapsed, tick, SHORT_MEMORY);
+        self.search_bytes.fill(
+            search.max(2.0 * SIDE_SHARE * self.all.peak).max(RATE_MIN / knob("sf", 6.0)),
+            elapsed,
+            tick,
+            SHORT_MEMORY,
+        );
 
         self.frames.fill(FRAMES_MAX, elapsed, 2.0 * tick, rtt);
         self.data_frames.fill(DATA_FRAMES_MAX, elapsed, RECENT_RTTS * rtt, rtt);
-        self.probe_frames.fill(more * knob("pf", PROBE_FRAMES) * self.unrest().max(knob("pu", 0.3)), elapsed, tick, SHORT_MEMORY);
+        self.probe_frames.fill(
+            more * knob("pf", PROBE_FRAMES) * self.unrest().max(knob("pu", 0.3)),
+            elapsed,
+            tick,
+            SHORT_MEMORY,
+        );
     }
 
     /// Data that is mostly lost leaves its frames to the search.

@@ -128,7 +128,8 @@ impl Delays {
             (link.base, link.smoothed, self.measured) = (time, time, self.measured + f64::from(link.samples == 1));
         } else {
             // With nothing else on the link there is no queue, so a base that is too low can mend.
-            let rise = if link.flying_bytes < PACKET_MIN / 2.0 { 2.0 * link.base.max(usual) / MEAN_PACKETS } else { 0.0 };
+            let rise =
+                if link.flying_bytes < PACKET_MIN / 2.0 { 2.0 * link.base.max(usual) / MEAN_PACKETS } else { 0.0 };
             link.smoothed = (link.smoothed - (link.base - time).max(0.0)).max(0.0);
             link.base = time.min(link.base + rise);
             link.smoothed += SMOOTHING * (time.min(link.base + RECENT_RTTS * self.rtt) - link.smoothed);

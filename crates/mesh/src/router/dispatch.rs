@@ -66,7 +66,25 @@ impl Router {
             self.redraw();
         }
 
-        if knob("debug", 0.0) == 2.0 && (now / 500.0).floor() != ((now - elapsed) / 500.0).floor() { eprintln!("DBG loss {:.2} {}", self.budget.loss, self.paths.iter().take(2).map(|p| p.iter().map(|&n| { let r = self.map.reputation.relay(self.map.graph.vertex(n).unwrap()); format!("{n}:{:.2}/{:.1}", r.data_doubt, r.strikes) }).collect::<Vec<_>>().join(" ")).collect::<Vec<_>>().join(" | ")); } // DEBUG
+        if knob("debug", 0.0) == 2.0 && (now / 500.0).floor() != ((now - elapsed) / 500.0).floor() {
+            eprintln!(
+                "DBG loss {:.2} {}",
+                self.budget.loss,
+                self.paths
+                    .iter()
+                    .take(2)
+                    .map(|p| p
+                        .iter()
+                        .map(|&n| {
+                            let r = self.map.reputation.relay(self.map.graph.vertex(n).unwrap());
+                            format!("{n}:{:.2}/{:.1}", r.data_doubt, r.strikes)
+                        })
+                        .collect::<Vec<_>>()
+                        .join(" "))
+                    .collect::<Vec<_>>()
+                    .join(" | ")
+            );
+        } // DEBUG
         let is_idle = self.wait() == 0.0 && !self.has_news;
         self.wake_at = now + if is_idle { IDLE_INTERVAL / 2.0 } else { self.budget.tick() };
         self.send_data(outbox);
@@ -224,7 +242,8 @@ impl Router {
             let path = &path[..path.len().min(CORRIDOR_EXITS_MAX)];
             let rtt = path.iter().map(|&edge| self.map.delays.base(edge)).sum::<f64>() + self.budget.overhead();
             let is_bulk = self.budget.is_short();
-            let corridor = self.planner.corridor(&self.map, Outline { path, others: &others, rtt, wire, detour_bytes, is_bulk });
+            let corridor =
+                self.planner.corridor(&self.map, Outline { path, others: &others, rtt, wire, detour_bytes, is_bulk });
             courses.push(Course::Corridor(corridor.clone()));
             bytes = self.launch(purpose, (path, Some(corridor)), (pieces.clone(), claim.clone()), copy == 0);
         }

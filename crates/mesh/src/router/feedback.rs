@@ -53,7 +53,30 @@ impl Router {
             _ => flight.fate.is_none(),
         };
         let is_known = !path.is_empty() && path.len() == feedback.hops.len();
-        if knob("debug", 0.0) == 1.0 && is_news && ends[0] == NodeId::SENDER { eprintln!("DBG {:.1} #{serial} {:?} {:.0}B age {:.1} exp {:.1} {:?} {:?} {}", now % 1e6, flight.purpose, flight.bytes, now - flight.sent_at, flight.expected, flight.fate, feedback.verdict, feedback.hops.iter().enumerate().map(|(i, h)| format!("{}{}:{:.1}", h.taker, if path.get(i).is_some_and(|e| flight.path.contains(e)) { "" } else { "*" }, ms(h.waited) - feedback.hops.get(i + 1).map_or(0.0, |n| ms(n.waited)))).collect::<Vec<_>>().join(" ")); } // DEBUG
+        if knob("debug", 0.0) == 1.0 && is_news && ends[0] == NodeId::SENDER {
+            eprintln!(
+                "DBG {:.1} #{serial} {:?} {:.0}B age {:.1} exp {:.1} {:?} {:?} {}",
+                now % 1e6,
+                flight.purpose,
+                flight.bytes,
+                now - flight.sent_at,
+                flight.expected,
+                flight.fate,
+                feedback.verdict,
+                feedback
+                    .hops
+                    .iter()
+                    .enumerate()
+                    .map(|(i, h)| format!(
+                        "{}{}:{:.1}",
+                        h.taker,
+                        if path.get(i).is_some_and(|e| flight.path.contains(e)) { "" } else { "*" },
+                        ms(h.waited) - feedback.hops.get(i + 1).map_or(0.0, |n| ms(n.waited))
+                    ))
+                    .collect::<Vec<_>>()
+                    .join(" ")
+            );
+        } // DEBUG
         match feedback.verdict {
             _ if !is_news => {}
             Verdict::Delivered { .. } if !is_known => {
@@ -184,7 +207,11 @@ impl Router {
             let outer = ms(if is_steady { hop.waited.max(hop.took) } else { hop.took });
             let time = (outer - if is_sound { inner } else { 0.0 }).max(0.01);
             let is_timely = held.is_some() && (flight.fate.is_none() || flight.purpose == Purpose::Flood);
-            if is_timely { delays.handle_time(edge, time) } else { delays.handle_hearsay(edge, time) }
+            if is_timely {
+                delays.handle_time(edge, time)
+            } else {
+                delays.handle_hearsay(edge, time)
+            }
             let line = [(place == 0, self.line.state), (place + 1 == hops.len(), self.far_line.1)];
             let line_queue: f32 = line.iter().filter(|(is_on, _)| *is_on).map(|(_, line)| line.queue).sum();
             let (bytes, queue) = (flight.bytes, delays.queue(edge, time) - f64::from(line_queue));

@@ -66,7 +66,10 @@ impl Line {
 
     fn judge(&mut self, now: f64, rtt: f64) {
         let passed = std::mem::take(&mut self.bytes) / (now - self.since);
-        let (queue, full_queue) = (self.least_queue.take().filter(|_| std::mem::take(&mut self.witnesses).1).unwrap_or(0.0), LINE_QUEUE_RTTS * rtt);
+        let (queue, full_queue) = (
+            self.least_queue.take().filter(|_| std::mem::take(&mut self.witnesses).1).unwrap_or(0.0),
+            LINE_QUEUE_RTTS * rtt,
+        );
         // A deep cut needs two rounds.
         let is_confirmed = f64::from(self.state.queue) > full_queue || f64::from(self.state.rate) < 2.0 * passed;
         let rate = if queue > full_queue && is_confirmed {
@@ -75,7 +78,7 @@ impl Line {
             width * (LINE_SHARE - (queue / rtt).min(1.0) / 4.0)
         } else {
             // The limit is left slowly at first, and has doubled by the time that the line may have changed.
-            
+
             self.width = self.width.map(|width| width.max(SPARE_SHARE * passed));
             let growth = ((now - self.full_at) / knob("lr", SHORT_MEMORY)).powi(3).exp2();
             self.width.map_or(RATE_MAX, |width| width.max(RATE_MIN) * LINE_SHARE * growth)
