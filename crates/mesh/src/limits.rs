@@ -20,7 +20,9 @@ pub const FLOOD_LINKS_MAX: usize = 48;
 /// Floods that wait for links to be dialled. Two endpoints make fewer in that time, so older ones are replays.
 pub const FLOODS_HELD_MAX: usize = 32;
 /// A report on a flood that has come further goes no further.
-pub const FLOOD_HOPS_MAX: usize = 64;
+pub const FLOOD_HOPS_MAX: usize = 128;
+/// The most data in a flood. Every link of the mesh may see it.
+pub const FLOOD_DATA_BYTES_MAX: usize = 1200;
 pub const STATUS_BYTES_MAX: usize = 512;
 /// A sealed acknowledgement, with a status in it.
 pub const DELIVERY_BYTES_MAX: usize = STATUS_BYTES_MAX + 128;

@@ -19,7 +19,7 @@ pub struct Budget {
     pub age: f64,
     /// The rate that is offered just now, and that is wanted, which does not fall while data waits.
     offer: f64,
-    demand: f64,
+    pub demand: f64,
     /// The rate that the mesh is expected to take: what it has taken with what it lost, or the demand while little waits.
     rate: f64,
     /// The limit of the narrower endpoint's line.
@@ -84,7 +84,7 @@ impl Budget {
 
     /// The time that a link may need to put these bytes on the wire.
     pub fn wire(&self, bytes: f64) -> f64 {
-        bytes / self.all.peak.max(self.offer / 2.0).max(RATE_MIN)
+        bytes / self.all.peak.max((self.offer / 2.0).max(RATE_MIN) * (1.0 - knob("wq", 2.0) * self.queued).max(HOPE_MIN))
     }
 
     /// The time between packets. Each relay waits for a whole packet, so long and fast paths need short ones.
@@ -149,11 +149,12 @@ impl Budget {
         while self.growth.pop_front_if(|oldest| oldest.0 <= through).is_some() {}
         self.age = self.growth.front().map_or(0.0, |oldest| now - oldest.1);
 
-        self.all.fade(elapsed, rtt);
-        self.data.fade(elapsed, rtt);
+        // What the mesh took before counts for less, the longer it has failed to since.
+        let behind = self.age / (RECENT_RTTS * rtt);
+        let memory = (SHORT_MEMORY / (1.0 + knob("pd", 1.0) * behind)).max(2.0 * RECENT_RTTS * rtt).min(SHORT_MEMORY);
+        [&mut self.all, &mut self.data].into_iter().for_each(|meter| meter.fade(elapsed, rtt, memory));
         let span = (rtt / 2.0).max(2.0 * RTT_FLOOR);
         self.offer = self.offer * (-elapsed / span).exp() + offered / span;
-        let behind = self.age / (RECENT_RTTS * rtt);
         self.demand = self.offer.max(if behind > 1.0 { self.demand } else { 0.0 });
         let hope = self.demand * (1.0 / (1.0 + behind * behind)).max(HOPE_MIN);
         let stolen = self.loss * (1.0 - knob("qs", 8.0) * self.queued).max(0.0);
@@ -184,14 +185,19 @@ impl Budget {
     }
 
     pub fn handle_queue(&mut self, is_queued: bool) {
-        self.queued += (f64::from(is_queued) - self.queued) / MEAN_PACKETS;
+        self.queued += (f64::from(is_queued) - self.queued) * (self.gap() / LOSS_MEMORY).max(1.0 / MEAN_PACKETS);
     }
 
     /// Where packets of data are further apart, each counts for more.
     pub fn handle_fate(&mut self, is_lost: bool) {
-        let weight = (self.size / self.data.peak.max(1.0)).clamp(1.0, IDLE_INTERVAL);
+        let weight = self.gap();
         self.loss += (f64::from(is_lost) - self.loss) * weight / LOSS_MEMORY;
         self.miss += (f64::from(is_lost) - self.miss) * weight / SHORT_MEMORY;
+    }
+
+    /// Between packets of data that come back.
+    fn gap(&self) -> f64 {
+        (self.size / self.data.peak.max(1.0)).clamp(1.0, IDLE_INTERVAL)
     }
 
     fn fill_buckets(&mut self, elapsed: f64, rtt: f64) {
@@ -242,8 +248,8 @@ impl Bucket {
 }
 
 impl Meter {
-    fn fade(&mut self, elapsed: f64, rtt: f64) {
+    fn fade(&mut self, elapsed: f64, rtt: f64, memory: f64) {
         self.rate *= (-elapsed / rtt).exp();
-        self.peak = self.rate.max(self.peak * (-elapsed / SHORT_MEMORY).exp());
+        self.peak = self.rate.max(self.peak * (-elapsed / memory).exp());
     }
 }

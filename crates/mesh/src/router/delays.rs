@@ -139,11 +139,14 @@ impl Delays {
     }
 
     /// The same by a report that is easily forged or held back. It measures only what no delivery has, and within bounds.
-    pub fn handle_hearsay(&mut self, edge: Edge, time: f64) {
+    pub fn handle_hearsay(&mut self, edge: Edge, time: f64, is_delivery: bool) {
         let (usual, link) = (self.usual(), &mut self.links[edge]);
         if link.samples == 0 {
             link.base = time.clamp(usual / 2.0, 2.0 * usual);
             link.smoothed = link.base;
+        }
+        if is_delivery && has("latetime") {
+            link.smoothed += SMOOTHING * (time.clamp(link.base, link.base + RECENT_RTTS * self.rtt) - link.smoothed);
         }
     }
 

@@ -10,8 +10,8 @@ use super::floods::Need;
 use super::graph::{Edge, ORIGIN};
 use super::planner::Outline;
 use super::tuning::*;
-use super::{Plan, Router};
-use crate::limits::CORRIDOR_EXITS_MAX;
+use super::{LineState, Plan, Router};
+use crate::limits::{CORRIDOR_EXITS_MAX, FLOOD_DATA_BYTES_MAX};
 use crate::outbox::{Outbox, length};
 use crate::trace::{self, Decision};
 use crate::wire::{Corridor, Course};
@@ -51,7 +51,7 @@ impl Router {
         let now = self.map.now;
         let elapsed = now - std::mem::replace(&mut self.polled_at, now);
         self.budget.line_rate =
-            if has("lines") { self.line.state.rate.min(self.far_line.1.rate).into() } else { RATE_MAX };
+            if has("lines") { self.narrower_line().rate.into() } else { RATE_MAX };
         // After a lull, or a pause of this node, no acknowledgement has been owed for long.
         if self.budget.age == 0.0 && outbox.through() < outbox.end() || elapsed > 2.0 * IDLE_INTERVAL {
             self.moved_at = self.moved_at.max(now.min(self.moved_at + elapsed.max(2.0 * IDLE_INTERVAL)));
@@ -96,6 +96,12 @@ impl Router {
         } else {
             self.search.rest();
         }
+    }
+
+    /// What the far end has said of its own fades, since only new packets would bring a newer word.
+    fn narrower_line(&self) -> LineState {
+        let is_fresh = self.flights.by_serial.get(&self.far_line.0).is_some_and(|it| self.map.now - it.sent_at < RECENT_RTTS * self.map.rtt);
+        if is_fresh && self.far_line.1.rate < self.line.state.rate { self.far_line.1 } else { self.line.state }
     }
 
     fn forget_old_flights(&mut self, outbox: &mut Outbox) {
@@ -187,10 +193,11 @@ impl Router {
     fn send_flood(&mut self, outbox: &Outbox) {
         let is_cut_off = self.is_cut_off && self.budget.is_measured();
         let silence = self.silence().max(if is_cut_off { (STALLED_RTTS + 0.1) * self.map.rtt } else { 0.0 });
-        let (line_rate, frames) = (self.budget.line_rate, self.topology.flood_frames);
-        if let Some(flood) = self.floods.poll(&self.map, Need { silence, line_rate, frames }, &mut self.rng) {
-            self.launch(Purpose::Flood, (&[], None), (Vec::new(), None), true);
-            self.plans.push(Plan { pieces: outbox.oldest(0), courses: vec![Course::Flood(flood)] });
+        let (line, frames) = (self.narrower_line(), self.topology.flood_frames);
+        if let Some(flood) = self.floods.poll(&self.map, Need { silence, line, frames }, &mut self.rng) {
+            let pieces = outbox.oldest(if self.floods.are_alone(self.map.now, silence) { FLOOD_DATA_BYTES_MAX } else { 0 });
+            self.launch(Purpose::Flood, (&[], None), (pieces.clone(), None), true);
+            self.plans.push(Plan { pieces, courses: vec![Course::Flood(flood)] });
         }
     }
 

@@ -210,7 +210,7 @@ impl Router {
             if is_timely {
                 delays.handle_time(edge, time)
             } else {
-                delays.handle_hearsay(edge, time)
+                delays.handle_hearsay(edge, time, held.is_some())
             }
             let line = [(place == 0, self.line.state), (place + 1 == hops.len(), self.far_line.1)];
             let line_queue: f32 = line.iter().filter(|(is_on, _)| *is_on).map(|(_, line)| line.queue).sum();
@@ -235,6 +235,7 @@ impl Router {
         let is_needed = *purpose != Purpose::Probe || self.is_cut_off;
         self.planner.is_stale |= is_needed && path.iter().any(|&edge| !map.reputation.is_up(edge));
         map.reputation.handle_up(path);
+        self.floods.answered_at = if *purpose == Purpose::Flood { map.now } else { self.floods.answered_at };
         if *purpose != Purpose::Flood && flight.fate.is_none() {
             let (counted, is_data) = (bytes.min(budget.size), *bytes > budget.size / 4.0);
             let share = counted / (budget.all.peak * map.rtt + 8.0 * budget.size);

@@ -3,6 +3,7 @@
 use rand::Rng;
 
 use super::graph::GOAL;
+use super::line::LineState;
 use super::map::Map;
 use super::tuning::*;
 use crate::limits::FLOOD_LINKS_MAX;
@@ -15,33 +16,40 @@ pub struct Floods {
     paid_at: f64,
     /// How many there have been in this stall.
     streak: u32,
+    /// When one was last acknowledged.
+    pub answered_at: f64,
 }
 
 /// How the stream is doing.
 pub struct Need {
     /// How long no data has been acknowledged.
     pub silence: f64,
-    /// The rate that the endpoints' lines are held to.
-    pub line_rate: f64,
+    /// Of the narrower endpoint.
+    pub line: LineState,
     /// What a flood through the whole mesh costs.
     pub frames: f64,
 }
 
 impl Floods {
+    /// Whether floods have long been all that gets through. Then they carry the oldest data.
+    pub fn are_alone(&self, now: f64, silence: f64) -> bool {
+        silence > SHORT_MEMORY && now - self.answered_at < silence - SHORT_MEMORY
+    }
+
     pub fn poll(&mut self, map: &Map, need: Need, rng: &mut impl Rng) -> Option<Flood> {
         // Every neighbour is sent it, and reports.
-        let line_interval = 3.0 * HEADER_BYTES * map.graph.exits[0].len() as f64 / (FLOOD_SHARE * need.line_rate);
+        let line_interval = 3.0 * HEADER_BYTES * map.graph.exits[0].len() as f64 / (FLOOD_SHARE * f64::from(need.line.rate));
         let is_due = map.now >= self.flooded_at + line_interval.max(map.rtt / 3.0).max(FLOOD_INTERVAL);
         // A mesh whose flood costs more than can be saved up has to be stalled for the rest of the time.
         let cost = need.frames / FLOOD_FRAMES;
         let paid_at = self.paid_at.max(map.now - SHORT_MEMORY - need.silence) + cost;
-        if !is_due || paid_at > map.now || need.silence <= STALLED_RTTS * map.rtt || !has("floods") {
+        if !is_due || need.line.is_full || paid_at > map.now || need.silence <= STALLED_RTTS * map.rtt || !has("floods") {
             return None;
         }
         self.streak = if map.now - self.flooded_at < need.silence { self.streak + 1 } else { 1 };
         (self.flooded_at, self.paid_at) = (map.now, paid_at);
         // Dials are most of the cost, so the first floods make few.
-        let mut flood = Flood { dials: 1 << (2 * self.streak - 1).min(FLOOD_LINKS_MAX.ilog2()), ..Flood::default() };
+        let mut flood = Flood { dials: 1 << ((knob("fd", 2.0) as u32) * (self.streak - 1) + 1).min(FLOOD_LINKS_MAX.ilog2()), ..Flood::default() };
         if self.streak.is_multiple_of(2) {
             bar_known(map, &mut flood, rng);
         }

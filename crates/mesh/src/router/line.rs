@@ -9,81 +9,98 @@ use super::tuning::*;
 #[derive(Debug, Default)]
 pub struct Line {
     pub state: LineState,
-    /// What passed when it was last full, or the most that has clearly fitted since.
-    width: Option<f64>,
-    full_at: f64,
-    /// When this round began, the bytes that passed in it, its pings, and the shortest queue that they met.
-    since: f64,
-    bytes: f64,
-    pings: usize,
-    least_queue: Option<f64>,
-    /// The first neighbour that answered in it, and whether another has. One link alone says nothing of the line.
-    witnesses: (Option<NodeId>, bool),
+    width: Option<Width>,
+    round: Round,
     turn: usize,
-    /// What passed in the last round.
-    passed: f64,
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct LineState {
     /// That it is held to.
     pub rate: f32,
-    /// The shortest of the last round.
+    /// The shortest of the last round, and whether that is a full line's.
     pub queue: f32,
+    pub is_full: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Width {
+    /// What passed when the line was last full, or the most that has clearly fitted since.
+    rate: f64,
+    full_at: f64,
+    /// It was full at about the same rate the time before. Otherwise it may only have been held up for a moment.
+    is_confirmed: bool,
+}
+
+/// Each neighbour is pinged at least once in it.
+#[derive(Debug, Default)]
+struct Round {
+    since: f64,
+    bytes: f64,
+    pings: usize,
+    least_queue: Option<f64>,
+    /// The first neighbour that answered, and whether another has. One link alone says nothing of the line.
+    first: Option<NodeId>,
+    has_second: bool,
 }
 
 impl Default for LineState {
     fn default() -> LineState {
-        LineState { rate: RATE_MAX as f32, queue: 0.0 }
+        LineState { rate: RATE_MAX as f32, queue: 0.0, is_full: false }
     }
 }
 
 impl Line {
     pub fn handle_passed(&mut self, bytes: usize) {
-        self.bytes += bytes as f64;
+        self.round.bytes += bytes as f64;
     }
 
     pub fn handle_pong(&mut self, neighbour: NodeId, queue: f64) {
-        self.witnesses.1 |= *self.witnesses.0.get_or_insert(neighbour) != neighbour;
-        self.least_queue = Some(self.least_queue.map_or(queue, |least| least.min(queue)));
+        let round = &mut self.round;
+        round.has_second |= *round.first.get_or_insert(neighbour) != neighbour;
+        round.least_queue = Some(round.least_queue.map_or(queue, |least| least.min(queue)));
     }
 
-    /// The neighbour that is to be pinged now. Pings are spread over the round, and take a small share of what passes.
-    pub fn poll_ping(&mut self, now: f64, rtt: f64, neighbours: &[NodeId]) -> Option<NodeId> {
+    /// The neighbour that is to be pinged now. Pings take a small share of what passes or is in `demand`.
+    pub fn poll_ping(&mut self, now: f64, (rtt, demand): (f64, f64), neighbours: &[NodeId]) -> Option<NodeId> {
         let neighbours = &neighbours[..neighbours.len().min(*ROUND_PINGS.end())];
         let pings = neighbours.len().max(*ROUND_PINGS.start());
         let scale = rtt.min(ROUND_MAX).max(pings as f64);
-        let round = scale.max(pings as f64 * PING_BYTES / (SIDE_SHARE * self.passed.max(RATE_MIN)));
-        if now >= self.since + round {
-            self.judge(now, scale);
+        let passed = self.round.bytes / scale.max(now - self.round.since);
+        let rate = demand.min(self.state.rate.into()).max(passed).max(RATE_MIN);
+        let length = scale.max(pings as f64 * PING_BYTES / (SIDE_SHARE * rate));
+        if now >= self.round.since + length {
+            self.judge(now, scale, passed);
         }
-        if neighbours.is_empty() || now < self.since + round * self.pings as f64 / pings as f64 {
+        if neighbours.is_empty() || now < self.round.since + length * self.round.pings as f64 / pings as f64 {
             return None;
         }
-        (self.pings, self.turn) = (self.pings + 1, (self.turn + 1) % neighbours.len());
+        (self.round.pings, self.turn) = (self.round.pings + 1, (self.turn + 1) % neighbours.len());
         Some(neighbours[self.turn])
     }
 
-    fn judge(&mut self, now: f64, rtt: f64) {
-        let passed = std::mem::take(&mut self.bytes) / (now - self.since);
-        let (queue, full_queue) = (
-            self.least_queue.take().filter(|_| std::mem::take(&mut self.witnesses).1).unwrap_or(0.0),
-            LINE_QUEUE_RTTS * rtt,
-        );
-        // A deep cut needs two rounds.
-        let is_confirmed = f64::from(self.state.queue) > full_queue || f64::from(self.state.rate) < 2.0 * passed;
-        let rate = if queue > full_queue && is_confirmed {
-            let width = *self.width.insert(passed.max(self.width.unwrap_or(0.0) * LINE_SHARE));
-            self.full_at = now;
-            width * (LINE_SHARE - (queue / rtt).min(1.0) / 4.0)
-        } else {
+    fn judge(&mut self, now: f64, rtt: f64, passed: f64) {
+        let round = std::mem::replace(&mut self.round, Round { since: now, ..Round::default() });
+        let queue = round.least_queue.filter(|_| round.has_second).unwrap_or(0.0);
+        let (is_full, limit) = (queue > LINE_QUEUE_RTTS * rtt, f64::from(self.state.rate));
+        let rate = match &mut self.width {
+            // A deep cut needs two rounds.
+            earlier if is_full && (self.state.is_full || limit < 2.0 * passed) => {
+                let rate = passed.max(earlier.map_or(0.0, |it| it.rate * LINE_SHARE)).max(RATE_MIN);
+                let is_again = |it: Width| it.is_confirmed || now - it.full_at > RECENT_RTTS * rtt;
+                let is_confirmed = earlier.is_some_and(|it| is_again(it) && passed > it.rate / 2.0);
+                *earlier = Some(Width { rate, full_at: now, is_confirmed });
+                rate * (LINE_SHARE - (queue / rtt).min(1.0) / 4.0)
+            }
             // The limit is left slowly at first, and has doubled by the time that the line may have changed.
-
-            self.width = self.width.map(|width| width.max(SPARE_SHARE * passed));
-            let growth = ((now - self.full_at) / knob("lr", SHORT_MEMORY)).powi(3).exp2();
-            self.width.map_or(RATE_MAX, |width| width.max(RATE_MIN) * LINE_SHARE * growth)
+            Some(width) => {
+                width.rate = width.rate.max(SPARE_SHARE * passed);
+                let time_to_double = if width.is_confirmed { SHORT_MEMORY } else { 2.0 * RECENT_RTTS * rtt };
+                width.rate * LINE_SHARE * ((now - width.full_at) / time_to_double).powi(3).exp2()
+            }
+            None => RATE_MAX,
         };
-        (self.since, self.pings, self.passed) = (now, 0, passed);
-        self.state = LineState { rate: rate.clamp(RATE_MIN, RATE_MAX) as f32, queue: queue as f32 };
+        self.width = self.width.filter(|_| rate < RATE_MAX);
+        self.state = LineState { rate: rate.clamp(RATE_MIN, RATE_MAX) as f32, queue: queue as f32, is_full };
     }
 }

@@ -175,8 +175,10 @@ impl Router {
     pub fn poll_plans(&mut self, now: Instant, outbox: &mut Outbox, serial: u64) -> Vec<Plan> {
         self.advance(now);
         let now = self.map.now;
-        let has_come = outbox.end() > self.budget.length() && now - self.sent_at >= self.budget.spacing();
-        if now >= self.wake_at || has_come {
+        if outbox.end() > self.budget.length() {
+            self.wake_at = self.wake_at.min(self.sent_at + self.budget.spacing());
+        }
+        if now >= self.wake_at {
             self.next_serial = serial;
             self.dispatch(outbox);
         }
@@ -189,7 +191,7 @@ impl Router {
 
     /// The neighbour that is to be pinged now, to gauge the line. `rtt` is that of the packets that come, if any do.
     pub fn poll_ping(&mut self, now: Instant, rtt: Option<Micros>, neighbours: &[NodeId]) -> Option<NodeId> {
-        self.line.poll_ping(clock(now), rtt.map_or(self.budget.rtt(), ms), neighbours)
+        self.line.poll_ping(clock(now), (rtt.map_or(self.budget.rtt(), ms), self.budget.demand), neighbours)
     }
 
     pub fn handle_pong(&mut self, neighbour: NodeId, rtt: Duration, queue: Duration) {
