@@ -8,8 +8,8 @@ const BURST_TIME: Duration = Duration::from_millis(20);
 pub(crate) const SEGMENT_BYTES: usize = 1448;
 /// Three quarters of the stream, which is all that busy machines got from QUIC. TCP that carries as much should stay.
 const ENOUGH_BYTES_PER_S: f64 = 30e6;
-/// What promise 4 covers. On a long path even stray loss holds TCP below that.
-const PROMISED_BYTES_PER_S: f64 = 8.5e6;
+/// What a lone path should still carry. On a long one even stray loss holds TCP below that.
+const LONE_PATH_BYTES_PER_S: f64 = 8.5e6;
 /// Above 0.2% even a short path waits often for TCP's timer, which takes 200 ms whatever the round trip.
 const WEIGHT_MIN: f64 = 1.0 / 6.0;
 /// A loss of full weight is made up for by this many segments: 0.03%, between a busy machine's 0.01% and the 0.1% of a
@@ -19,6 +19,8 @@ const SEGMENTS_PER_LOSS: f64 = 3000.0;
 const TIME_PER_LOSS: Duration = Duration::from_secs(1);
 /// One loss gives no rate. A second is not excused, since commands wait for as long as a new link is in doubt.
 const FIRST_CREDIT: f64 = 1.0;
+/// On a path of some 35 ms or more even the first is not: TCP would need many seconds to regain its window.
+const FIRST_WEIGHT_MAX: f64 = 10.0;
 /// A clean past excuses a bad moment, but must not hide for long that the link has changed.
 const CREDIT_MAX: f64 = 5.0;
 
@@ -57,7 +59,7 @@ impl Path {
             let window = bytes_per_s * self.round_trip.as_secs_f64() / self.segment_bytes.max(1) as f64;
             window * window / 1.5 / SEGMENTS_PER_LOSS
         };
-        weight_at(ENOUGH_BYTES_PER_S).clamp(WEIGHT_MIN, weight_at(PROMISED_BYTES_PER_S).max(1.0))
+        weight_at(ENOUGH_BYTES_PER_S).clamp(WEIGHT_MIN, weight_at(LONE_PATH_BYTES_PER_S).max(1.0))
     }
 }
 
@@ -77,6 +79,9 @@ impl LossRate {
         let pause = self.last_loss.map_or(Duration::MAX, |last| now - last);
         if pause < BURST_TIME {
             return false;
+        }
+        if self.last_loss.is_none() && weight > FIRST_WEIGHT_MAX {
+            self.credit = 0.0;
         }
         let earned_max = if weight < 1.0 { CREDIT_MAX } else { pause.div_duration_f64(TIME_PER_LOSS) };
         let earned = (self.segments_since as f64 / SEGMENTS_PER_LOSS / weight.max(1.0)).min(earned_max);
@@ -138,6 +143,12 @@ mod tests {
             })
         };
         assert_eq!([10, 240].map(is_too_much), [false, true]);
+    }
+
+    #[test]
+    fn a_long_path_is_not_excused_its_first_loss() {
+        let weight = |round_trip_ms| Path::over_ethernet(Duration::from_millis(round_trip_ms)).weight();
+        assert_eq!([20, 240].map(|ms| LossRate::default().add_loss(Duration::ZERO, weight(ms))), [false, true]);
     }
 
     #[test]

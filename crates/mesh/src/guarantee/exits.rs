@@ -59,17 +59,17 @@ impl Exits {
         _ = if is_open { self.open.insert(connection) } else { self.open.remove(&connection) };
         if let Some(exit) = self.exits.get_mut(&way(connection)) {
             if exit.connection == Some(connection) {
-                exit.connect(None);
+                exit.connect(now, None);
             }
             self.check_at = Some(now);
         }
     }
 
     /// A packet has come on this call.
-    pub fn answer_on(&mut self, call: Connection) {
+    pub fn answer_on(&mut self, now: Instant, call: Connection) {
         let exit = self.exits.entry(way(call)).or_default();
         if exit.connection != Some(call) && self.open.contains(&call) {
-            exit.connect(Some(call));
+            exit.connect(now, Some(call));
         }
     }
 
@@ -175,9 +175,10 @@ impl Exits {
 }
 
 impl Exit {
-    fn connect(&mut self, connection: Option<Connection>) {
+    fn connect(&mut self, now: Instant, connection: Option<Connection>) {
         self.waiting.append(&mut self.unconfirmed);
-        (self.connection, self.window, self.keep_again_at) = (connection, Window::default(), Instant::START);
+        self.window.handle_reconnect(now);
+        (self.connection, self.keep_again_at) = (connection, Instant::START);
     }
 
     fn next_slot(&self, now: Instant) -> Option<Slot> {

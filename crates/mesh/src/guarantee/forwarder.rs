@@ -169,7 +169,7 @@ impl Forwarder {
             transit.queued = Some((Way::On(taker), slot));
             self.exits.push(now, Way::On(taker), slot, offer.encode());
         }
-        giver.into_iter().for_each(|call| self.exits.answer_on(call));
+        giver.into_iter().for_each(|call| self.exits.answer_on(now, call));
         self.unbooked.extend(is_relay.then_some(id));
         self.by_class.insert((transit.class, id));
         self.timers.insert((transit.timer, id));

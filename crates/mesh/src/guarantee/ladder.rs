@@ -226,16 +226,19 @@ impl Ladder {
         let (path, blamed) = (&flight.flow.path, flight.witnesses);
         let (link, count) = (path[blamed].link, flight.strikes[blamed]);
         let classes = &mut self.classes[flight.class.into()..];
-        classes.iter_mut().for_each(|class| class.strikes.strike(link, count));
         classes[0].false_alarms = classes[0].false_alarms.saturating_sub(flight.sending_time);
         classes[0].handle_failed(path);
         self.hint.iter_mut().for_each(|hint| hint.handle_failed(path));
         self.search.handle_failure(now, link, flight.sent_at);
+        if classes[0].strikes.is_settling(link, count, flight.sent_at) {
+            return;
+        }
+        classes.iter_mut().for_each(|class| class.strikes.strike(now, link, count));
         trace::note(|| Decision::Strike {
             link: [path[..blamed].last().map_or(self.graph.origin, |hop| hop.to), path[blamed].to],
             mbit_s: classes[0].total_rate / MBIT_S,
             allowed: allowance(count),
-            closes: allowance(count + 1) > classes[0].strikes.ceiling(),
+            closes: classes[0].strikes.closes(count),
             age: now - flight.sent_at,
         });
     }

@@ -1,12 +1,14 @@
 //! One class's strikes against links, and the paths that they leave open.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use scree_base::Instant;
 
 use super::graph::{Graph, Hop, Link, Path};
 use super::tuning::{
-    ALLOWANCE_MIN, ALLOWANCE_RATIO, CEILING_LIFE, CEILING_MAX, CEILING_MIN, REFRESH_PER_LINK, STRIKES_PER_PARDON,
+    ALLOWANCE_MIN, ALLOWANCE_RATIO, CEILING_LIFE, CEILING_MAX, CEILING_MIN, REFRESH_PER_LINK, SETTLING_TIME,
+    STRIKES_PER_PARDON,
 };
 
 /// A strike multiplies the time that a link is allowed. A path is *open* while its allowances add up to no more than
@@ -15,6 +17,8 @@ use super::tuning::{
 pub struct Strikes {
     /// By link.
     counts: Vec<u8>,
+    /// When each link got a strike after which one more would close it.
+    warned_at: BTreeMap<Link, Instant>,
     ceiling: Duration,
     ceiling_since: Instant,
     /// Strikes that have not paid for a pardon yet.
@@ -38,7 +42,15 @@ pub fn allowance(strikes: u8) -> Duration {
 impl Strikes {
     pub fn new(now: Instant, graph: &Graph) -> Strikes {
         let (counts, ceiling) = (vec![0; graph.link_count], CEILING_MIN);
-        Strikes { counts, ceiling, ceiling_since: now, unspent: 0, shortest: None, refresh_at: now }
+        Strikes {
+            counts,
+            warned_at: BTreeMap::new(),
+            ceiling,
+            ceiling_since: now,
+            unspent: 0,
+            shortest: None,
+            refresh_at: now,
+        }
     }
 
     pub fn count(&self, link: Link) -> u8 {
@@ -53,9 +65,22 @@ impl Strikes {
         path.iter().map(|hop| allowance(self.counts[hop.link])).sum::<Duration>() <= self.ceiling
     }
 
+    /// Whether a strike would close a link that has `count`.
+    pub fn closes(&self, count: u8) -> bool {
+        allowance(count + 1) > self.ceiling
+    }
+
+    /// A link that has just come into use collects its strikes faster than its connection can get up to speed.
+    pub fn is_settling(&self, link: Link, count: u8, sent_at: Instant) -> bool {
+        self.closes(count) && self.warned_at.get(&link).is_some_and(|&at| sent_at < at + SETTLING_TIME)
+    }
+
     /// A packet failed here that was allowed the time for `count` strikes. Others sent with it add nothing.
-    pub fn strike(&mut self, link: Link, count: u8) {
+    pub fn strike(&mut self, now: Instant, link: Link, count: u8) {
         if self.counts[link] <= count {
+            if self.closes(count + 1) && !self.closes(count) {
+                self.warned_at.insert(link, now);
+            }
             self.unspent = self.unspent.saturating_add(1);
             self.counts[link] = count + 1;
         }
@@ -84,6 +109,7 @@ impl Strikes {
         self.shortest = graph.shortest_path(|link| allowance(self.counts[link]).as_millis() as u64).map(Path::from);
         open(self).ok_or_else(|| {
             self.counts.fill(0);
+            self.warned_at.clear();
             if now >= self.ceiling_since + CEILING_LIFE * self.ceiling {
                 (self.ceiling, self.ceiling_since) = (CEILING_MAX.min(2 * self.ceiling), now);
             }

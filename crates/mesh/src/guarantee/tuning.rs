@@ -60,6 +60,9 @@ pub const PIECE_BYTES: usize = 12;
 pub const ALLOWANCE_MIN: Duration = ms(20);
 /// Each strike multiplies that.
 pub const ALLOWANCE_RATIO: u32 = 3;
+/// The strike that closes a link waits for this long after the one before. On a long, lossy link a new connection needs
+/// that to open its window.
+pub const SETTLING_TIME: Duration = s(12);
 /// A timetable starts this long after its packet does, and ends this long after its answer is due. That covers a dial or
 /// a stall of TCP anywhere on the way, with no strike.
 pub const SLACK: Duration = ms(300);
@@ -122,14 +125,22 @@ pub const WINDOW_BYTES_FIRST: usize = 8 << 10;
 pub const WINDOW_BYTES_MAX: usize = 4 << 20;
 /// Or a burst of tiny answers could be taken for a flood, and cost an honest link its connection.
 pub const WINDOW_FRAMES_MAX: usize = 1024;
-/// The window grows while frames wait for less than this and one idle round trip.
+/// The window's target lets frames wait for this and one idle round trip.
 pub const WINDOW_DELAY: Duration = ms(20);
 /// The most that the round trip adds. On a narrow link it is mostly the frame's own length, and no reason for a queue.
 pub const WINDOW_DELAY_MAX: Duration = ms(100);
 /// Beyond that it may still keep this much waiting. Or the queue of one way would starve the answers on the other.
 pub const WINDOW_QUEUE_BYTES: usize = 4 << 10;
-/// TCP's shortest timeout, and a little more.
+/// In one round trip a window shrinks by this times the square of the share of its delay that is over the target. What
+/// it takes back, the highest class that fits has to wait for four times over, so a small excess drains slowly.
+pub const WINDOW_SHRINK: f64 = 0.4;
+/// TCP's shortest timeout, and a little more. A stall can last for this and a round trip.
 pub const STALL_MAX: Duration = ms(250);
+pub const STALL_MEMORY: Duration = s(4);
+/// What unbroken stalls add to the target: a frame is sent again, and then its confirmation, and now and then one twice.
+pub const STALL_ROUND_TRIPS: f64 = 3.0;
+/// They add no more than this many times their own length, since a busy neighbour also confirms in small bunches.
+pub const STALL_LENGTHS: u32 = 10;
 /// A connection that has answered nothing for this long, beyond what the narrowest path needs for its oldest frame, is
 /// replaced. TCP's back-off would keep it silent long after an outage.
 pub const SILENCE_MAX: Duration = s(3);

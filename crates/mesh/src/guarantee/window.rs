@@ -1,6 +1,8 @@
 //! Keeps a connection's own queue short, so that what waits can still be reordered by class.
 //!
-//! It goes by the neighbour's confirmations alone, so a corrupt neighbour can spoil only its own link.
+//! It goes by the neighbour's confirmations alone, so a corrupt neighbour can spoil only its own link. As in FAST TCP,
+//! the window steers the round trip toward a target. A lost segment makes confirmations late too, but those come in
+//! bunches after a *stall*, and those of a queue come evenly. So stalls raise the target.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -8,8 +10,8 @@ use std::time::Duration;
 use scree_base::Instant;
 
 use super::tuning::{
-    RATE_MIN, SILENCE_MAX, STALL_MAX, WINDOW_BYTES_FIRST, WINDOW_BYTES_MAX, WINDOW_DELAY, WINDOW_DELAY_MAX,
-    WINDOW_FRAMES_MAX, WINDOW_QUEUE_BYTES,
+    RATE_MIN, SILENCE_MAX, STALL_LENGTHS, STALL_MAX, STALL_MEMORY, STALL_ROUND_TRIPS, WINDOW_BYTES_FIRST,
+    WINDOW_BYTES_MAX, WINDOW_DELAY, WINDOW_DELAY_MAX, WINDOW_FRAMES_MAX, WINDOW_QUEUE_BYTES, WINDOW_SHRINK,
 };
 
 #[derive(Debug)]
@@ -18,8 +20,11 @@ pub struct Window<T> {
     unconfirmed: VecDeque<Sent<T>>,
     bytes: usize,
     bytes_max: usize,
-    idle_rtt: Duration,
+    idle_rtt: Option<Duration>,
     confirmed_at: Instant,
+    /// Moving averages over time: how much of it was spent in stalls, and how long the stall was at each moment.
+    stalled_share: f64,
+    mean_stall: Duration,
 }
 
 #[derive(Debug)]
@@ -28,8 +33,6 @@ struct Sent<T> {
     bytes: usize,
     at: Instant,
     was_alone: bool,
-    /// The window at that time.
-    bytes_max: usize,
 }
 
 impl<T> Default for Window<T> {
@@ -38,8 +41,10 @@ impl<T> Default for Window<T> {
             unconfirmed: VecDeque::new(),
             bytes: 0,
             bytes_max: WINDOW_BYTES_FIRST,
-            idle_rtt: Duration::MAX,
+            idle_rtt: None,
             confirmed_at: Instant::START,
+            stalled_share: 0.0,
+            mean_stall: Duration::ZERO,
         }
     }
 }
@@ -48,10 +53,10 @@ impl<T> Window<T> {
     /// While confirmations fail to come, it goes on at the same rate for a moment. One lost segment holds them all up.
     pub fn has_room(&self, now: Instant) -> bool {
         let Some(oldest) = self.unconfirmed.front() else { return true };
-        let silence = STALL_MAX.min(now - self.confirmed_at.max(oldest.at + self.idle_rtt));
-        let rate = self.bytes_max.saturating_sub(WINDOW_QUEUE_BYTES) as f64 / self.rtt_max().as_secs_f64();
-        let bytes_max = self.bytes_max + (rate * silence.as_secs_f64()) as usize;
-        self.bytes <= WINDOW_BYTES_MAX.min(bytes_max) && self.unconfirmed.len() < WINDOW_FRAMES_MAX
+        let round_trips =
+            self.idle_rtt.map_or(0.0, |idle| self.silence(now, oldest.at, idle).div_duration_f64(self.target(idle)));
+        let extra_bytes = (self.bytes_max.saturating_sub(WINDOW_QUEUE_BYTES) as f64 * round_trips) as usize;
+        self.bytes <= WINDOW_BYTES_MAX.min(self.bytes_max + extra_bytes) && self.unconfirmed.len() < WINDOW_FRAMES_MAX
     }
 
     pub fn is_empty(&self) -> bool {
@@ -59,39 +64,40 @@ impl<T> Window<T> {
     }
 
     pub fn handle_sent(&mut self, now: Instant, name: T, bytes: usize) {
-        self.unconfirmed.push_back(Sent {
-            name,
-            bytes,
-            at: now,
-            was_alone: self.is_empty(),
-            bytes_max: self.bytes_max,
-        });
+        self.unconfirmed.push_back(Sent { name, bytes, at: now, was_alone: self.is_empty() });
         self.bytes += bytes;
     }
 
     /// Confirmations come in order. Returns the oldest frame's name, unless the confirmation is not for that.
     pub fn handle_confirmed(&mut self, now: Instant, is_for: impl FnOnce(&T) -> bool) -> Option<T> {
         let sent = self.unconfirmed.pop_front_if(|sent| is_for(&sent.name))?;
-        let rtt = now - sent.at;
-        self.idle_rtt = if sent.was_alone { rtt } else { rtt.min(self.idle_rtt) };
-        let rtt_max = self.rtt_max();
-        let queued_share = (rtt.saturating_sub(rtt_max)).div_duration_f64(rtt.max(rtt_max));
-        if queued_share * self.bytes as f64 > WINDOW_QUEUE_BYTES as f64 {
-            // A stall makes a whole round trip of frames late, and a long link needs seconds to regain its window.
-            let least = self.bytes_max.min(sent.bytes_max * 2 / 3);
-            self.bytes_max = self.bytes_max.saturating_sub(sent.bytes / 2).max(least);
+        let rtt = (now - sent.at).max(Duration::from_micros(1));
+        // A frame that met no queue may show that the link has become longer, or may only have stalled.
+        let idle = self.idle_rtt.map_or(rtt, |idle| rtt.min(if sent.was_alone { idle * 5 / 4 } else { idle }));
+        self.note_stall(now, &sent, idle);
+
+        let headroom = self.target(idle).div_duration_f64(rtt) - 1.0;
+        if -headroom * self.bytes as f64 > WINDOW_QUEUE_BYTES as f64 {
+            let shrinkage = WINDOW_SHRINK * headroom.powi(2) * sent.bytes as f64;
+            self.bytes_max = self.bytes_max.saturating_sub(shrinkage as usize);
         } else if self.bytes > self.bytes_max {
-            let growth = if rtt < self.idle_rtt + WINDOW_DELAY / 2 { sent.bytes } else { sent.bytes / 4 };
-            // So that one round trip's growth adds no more than that delay.
-            let growth = (growth as f64 * WINDOW_DELAY_MAX.div_duration_f64(rtt.max(WINDOW_DELAY_MAX))) as usize;
-            self.bytes_max = (self.bytes_max + growth).min(WINDOW_BYTES_MAX);
+            let growth = if rtt < idle * 9 / 8 { 1.0 } else { headroom.clamp(0.0, 1.0) } * sent.bytes as f64;
+            self.bytes_max = (self.bytes_max + growth as usize).min(WINDOW_BYTES_MAX);
         }
-        (self.bytes, self.confirmed_at) = (self.bytes - sent.bytes, now);
+        (self.bytes, self.idle_rtt, self.confirmed_at) = (self.bytes - sent.bytes, Some(idle), now);
         Some(sent.name)
     }
 
+    /// The next connection crosses the same link, so it keeps the window of one that was working.
+    pub fn handle_reconnect(&mut self, now: Instant) {
+        if self.is_stuck(now) {
+            *self = Window::default();
+        }
+        (self.unconfirmed, self.bytes) = (VecDeque::new(), 0);
+    }
+
     pub fn confirmed_at(&self) -> Option<Instant> {
-        Some(self.confirmed_at).filter(|_| self.idle_rtt < Duration::MAX)
+        self.idle_rtt.and(Some(self.confirmed_at))
     }
 
     pub fn is_stuck(&self, now: Instant) -> bool {
@@ -101,8 +107,23 @@ impl<T> Window<T> {
         })
     }
 
-    fn rtt_max(&self) -> Duration {
-        self.idle_rtt.saturating_add(self.idle_rtt.min(WINDOW_DELAY_MAX) + WINDOW_DELAY)
+    fn note_stall(&mut self, now: Instant, sent: &Sent<T>, idle: Duration) {
+        let frame_time = (now - sent.at).mul_f64(sent.bytes as f64 / self.bytes as f64);
+        let stall = self.silence(now, sent.at, idle).saturating_sub(2 * frame_time);
+        let gap = (now - self.confirmed_at.max(sent.at)).max(Duration::from_micros(1));
+        let weight = gap.div_duration_f64(STALL_MEMORY).min(1.0);
+        self.stalled_share += weight * (stall.div_duration_f64(gap) - self.stalled_share);
+        self.mean_stall = self.mean_stall.mul_f64(1.0 - weight) + stall.mul_f64(weight);
+    }
+
+    /// For how long the confirmation of a frame has been the next, and overdue. Beyond a stall it is an outage.
+    fn silence(&self, now: Instant, sent_at: Instant, idle: Duration) -> Duration {
+        (now - self.confirmed_at.max(sent_at + idle)).min(STALL_MAX + idle)
+    }
+
+    fn target(&self, idle: Duration) -> Duration {
+        let stalls = (STALL_LENGTHS * self.mean_stall).min(idle.mul_f64(STALL_ROUND_TRIPS * self.stalled_share));
+        idle + idle.min(WINDOW_DELAY_MAX) + WINDOW_DELAY + stalls
     }
 }
 
