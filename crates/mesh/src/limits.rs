@@ -72,9 +72,6 @@ pub const ANSWERS_PER_S_MAX: f64 = 2000.0;
 /// Pings, pongs and refusals from one neighbour, beyond which it is cut off. An honest one sends under half as many.
 pub const CHATTER_PER_S_MAX: f64 = 4.0 * ANSWERS_PER_S_MAX;
 
-/// How far an endpoint sends past what is acknowledged, and so the most that the other keeps for reordering.
-pub const REORDER_BYTES_MAX: u64 = 64 << 20;
-
 /// By what the buffers grow in a mesh whose slower links have this round trip.
 pub fn buffer_stretch(link_rtt: Duration) -> f32 {
     link_rtt.div_duration_f32(BUFFER_LINK_RTT).clamp(1.0, BUFFER_STRETCH_MAX)

@@ -27,6 +27,8 @@ pub struct Config {
     pub key: PathBuf,
     pub charter: PathBuf,
     pub root_key: PathBuf,
+    /// What a relay may hold for the guarantee layer, in place of 48 MiB.
+    pub guarantee_bytes: Option<usize>,
     /// Present for the sender and the receiver.
     pub endpoint: Option<EndpointConfig>,
     /// Addresses to use instead of the charter's, as behind address translation.
@@ -52,7 +54,17 @@ impl Config {
     /// For a folder that has the usual files.
     pub fn new(node: NodeId, listen: SocketAddr, endpoint: Option<EndpointConfig>) -> Config {
         let [key, charter, root_key] = [layout::KEY, layout::CHARTER, layout::ROOT_PUBLIC].map(PathBuf::from);
-        Config { path: PathBuf::new(), node, listen, key, charter, root_key, endpoint, neighbours: BTreeMap::new() }
+        Config {
+            path: PathBuf::new(),
+            node,
+            listen,
+            key,
+            charter,
+            root_key,
+            guarantee_bytes: None,
+            endpoint,
+            neighbours: BTreeMap::new(),
+        }
     }
 
     pub fn load(path: &Path) -> Result<Config> {
@@ -90,7 +102,10 @@ impl Config {
 
     /// The settings that differ from those of `running` and that a reload leaves as they were.
     pub fn changes_needing_restart(&self, running: &Config) -> Vec<&'static str> {
-        let mut changes = vec![("listen", self.listen != running.listen)];
+        let mut changes = vec![
+            ("listen", self.listen != running.listen),
+            ("guarantee_bytes", self.guarantee_bytes != running.guarantee_bytes),
+        ];
         if let Some((new, old)) = self.endpoint.as_ref().zip(running.endpoint.as_ref()) {
             changes.extend([
                 ("api", new.api != old.api),

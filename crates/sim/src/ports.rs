@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use scree_base::{Instant, NodeId, decode, encode};
 use scree_faults::{Disk, Due, Unsynced};
 use scree_mesh::{Event, Machine, Port};
-use scree_stream::IN_FLIGHT_BYTES_MAX;
+use scree_stream::Settings;
 
 use crate::ends::exclude;
 use crate::{Boot, Ends, Score};
@@ -111,7 +111,7 @@ impl Ports {
         let (mut item, mut payload_bytes) = (Vec::new(), 0);
         while item.len() < ITEM_BYTES_MAX
             && self.sent - self.saved < self.window
-            && self.under_way_bytes < IN_FLIGHT_BYTES_MAX as u64
+            && self.under_way_bytes < Settings::default().window_bytes
             && let Some(due) = self.unsaved.get((self.sent - self.saved) as usize)
         {
             item.extend(encode(&(self.sent, due.bytes)));

@@ -63,11 +63,11 @@ fn it_starts_again_after_a_power_cut_at_either_end() {
     });
 }
 
-/// A chain of two relays, with this link between them. Half as much again is offered as it can carry.
-fn chain(seconds: f64, shape: Shape) -> Workload {
+/// A chain of two relays, with this link between them.
+fn chain(seconds: f64, rate: f64, shape: Shape) -> Workload {
     let nodes = [NodeId::SENDER, NodeId::relay(0), NodeId::relay(1), NodeId::RECEIVER];
     let topology = Topology { relays: 2, links: nodes.windows(2).map(|hop| (hop[0], hop[1])).collect() };
-    let load = Load { warmup_s: seconds / 2.0, ..Load::steady(seconds, 180.0 * shape.mbit_s.unwrap()) };
+    let load = Load { warmup_s: seconds / 2.0, ..Load::steady(seconds, rate) };
     let mut workload = Workload { topology, faults: Vec::new(), load };
     workload.add(0.0, Fault::Shape { links: Links::Pairs(vec![(nodes[1], nodes[2])]), shape });
     workload
@@ -78,7 +78,7 @@ fn chain(seconds: f64, shape: Shape) -> Workload {
 fn a_long_lossy_link_is_filled_and_stays_open() {
     CHEAP_SIGNATURES.call_once(scree_sim::use_cheap_signatures);
     [(0.0, 60.0), (0.0001, 0.0), (0.001, 60.0), (0.005, 0.0)].into_par_iter().for_each(|(loss, jitter_ms)| {
-        let workload = chain(60.0, Shape { delay_ms: 120.0, jitter_ms, loss, mbit_s: Some(17.0) });
+        let workload = chain(60.0, 3000.0, Shape { delay_ms: 120.0, jitter_ms, loss, mbit_s: Some(17.0) });
         let figures = Simulation::<Ports>::new(workload, Options { settings: alone(), ..Options::new(1) }).run(0.0);
         assert_eq!(figures.violations, [""; 0], "{loss}");
         assert!(figures.saved_mbit_s > 0.6 * 17.0, "{loss}: {}", figures.saved_mbit_s);

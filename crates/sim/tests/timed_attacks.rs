@@ -166,7 +166,7 @@ fn a_garbled_chain_falls_on_the_garblers_own_links() {
 fn jammers_load_the_honest_links_between_them_and_let_nothing_arrive() {
     let jam = Run::new(&[0, 3], &[Attack::Jam]);
     let load = |run: &Run| run.sent_bytes(1) as f64 / run.simulation.traffic(NodeId::SENDER).bytes as f64;
-    let ratio = load(&jam) / load(&Run::new(&[0, 3], &[Attack::Scapegoat]));
+    let ratio = load(&jam) / load(&Run::new(&[3], &[Attack::Scapegoat]));
     assert!(
         (0.95..1.05).contains(&ratio),
         "every packet crosses, and the first honest relay drops the copies: {ratio}"

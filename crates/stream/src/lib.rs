@@ -29,7 +29,7 @@ pub mod wire;
 pub use batch::{Batch, Message};
 pub use endpoint::{Endpoint, PortCall};
 pub use job::{Done, Job, Worker};
-pub use limits::{DATED_PRODUCERS_MAX, IN_FLIGHT_BYTES_MAX, PAYLOAD_BYTES_MAX, PRODUCER_NAME_BYTES_MAX, PRODUCERS_MAX};
+pub use limits::{DATED_PRODUCERS_MAX, PAYLOAD_BYTES_MAX, PRODUCER_NAME_BYTES_MAX, PRODUCERS_MAX};
 pub use mark::{Digest, Mark, StreamId};
 pub use producers::{Count, ProducerId};
 pub use reader::{Horizon, ReadError, Reader};

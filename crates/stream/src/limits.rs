@@ -25,8 +25,6 @@ pub const PIECE_BYTES: usize = 256 << 10;
 /// Keeps one commit to a few milliseconds when there is a backlog. The rest waits for the next.
 pub const COMMIT_BYTES_MAX: usize = 4 << 20;
 
-/// Sent and not yet saved: 400 MB/s over a round trip of 160 ms. The rest waits at the sender.
-pub const IN_FLIGHT_BYTES_MAX: usize = 64 << 20;
 /// Refill under way, which live traffic may have to queue behind: 100 MB/s over a round trip of 80 ms.
 pub const REFILL_BYTES_MAX: u64 = 8 << 20;
 /// What one background job reads for the far end, so that the other chores get their turn.

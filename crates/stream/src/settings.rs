@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 pub struct Settings {
     /// How many messages may be accepted and not yet saved.
     pub window_messages: u64,
-    /// The same in bytes. The sender keeps its window in memory as well as on disk.
+    /// The same in bytes. The sender keeps its window in memory as well as on disk, and the receiver may have to keep
+    /// as much to put it in order.
     pub window_bytes: u64,
     /// The size of a log file, which is the unit of pruning.
     pub segment_bytes: u64,

@@ -28,7 +28,7 @@ const PROBE_BYTES_MAX: usize = DATA_BYTES_FIRST + OVERHEAD_BYTES;
 /// Jammers all let go of what they have hoarded this often.
 const BURST_PERIOD: Duration = Duration::from_millis(250);
 /// A sluggard confirms this often. That is a little longer than the stall which its giver's window rides out.
-const SLUGGARD_PERIOD: Duration = Duration::from_millis(360);
+const SLUGGARD_PERIOD: Duration = Duration::from_millis(600);
 /// How often a jammer repeats a packet or an answer in the next burst.
 const JAM_COPIES: usize = 2;
 /// For as long as it takes relays to forget their prompt beacons, and one more, beacons are this late. Then one is prompt.

@@ -18,15 +18,15 @@ pub struct Calendar {
 }
 
 impl Calendar {
-    /// Books the first free `length` on each hop there and back, and returns the stops. If they would end more than
-    /// `span_max` from now, it books nothing.
+    /// Books the first free `length` on each hop there and back, and returns the stops. If either way would take more than
+    /// `way_max`, it books nothing.
     pub fn book(
         &mut self,
         now: Instant,
         origin: NodeId,
         path: &[(Hop, Duration)],
         length: Duration,
-        span_max: Duration,
+        way_max: Duration,
     ) -> Option<Vec<Stop>> {
         let nodes: Vec<NodeId> = [origin].into_iter().chain(path.iter().map(|(hop, _)| hop.to)).collect();
         let back = path.iter().zip(&nodes).map(|(&(hop, allowance), &to)| (Hop { to, ..hop }, allowance));
@@ -36,10 +36,11 @@ impl Calendar {
             bookings.push((hop, start));
             at = start + allowance;
         }
-        at += SLACK;
-        if at > now + span_max {
+        let turns_at = bookings[path.len()].1;
+        if turns_at - (now + SLACK) > way_max || at - turns_at > way_max {
             return None;
         }
+        at += SLACK;
         self.sweep(now);
         for &(hop, start) in &bookings {
             let booked = self.booked.entry(hop).or_default();

@@ -8,7 +8,7 @@ use scree_base::Instant;
 
 use super::tuning::{PIECE_BYTES, RESEND_RESERVE};
 
-/// The data that the far end has room for and has not acknowledged.
+/// The data that the far end has not acknowledged.
 pub trait Backlog {
     /// The oldest that is not on its way. It is from now on. Without `resends`, only what was never sent.
     fn take_unsent(&mut self, bytes_max: usize, resends: bool) -> Option<Range<u64>>;

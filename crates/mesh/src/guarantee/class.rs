@@ -10,7 +10,7 @@ use super::graph::{Hop, Path};
 use super::strikes::Strikes;
 use super::tuning::{
     DATA_BYTES_FIRST, DATA_BYTES_MAX, DATA_PER_OVERHEAD, EARNING, FILL, FULL_PACKET_TIME, HINT_PACKETS, LINE_SHARE,
-    OVERHEAD_BYTES, RATE_MIN, RATE_RATIO, SEARCH_RATE, SLACK, STOP_BYTES, TIMETABLE_CEILINGS,
+    OVERHEAD_BYTES, RATE_MIN, RATE_RATIO, SEARCH_RATE, SLACK, STOP_BYTES, TIMETABLE_CEILINGS, WAIT_PACKETS,
 };
 
 #[derive(Debug)]
@@ -111,6 +111,12 @@ impl Class {
         TIMETABLE_CEILINGS * self.strikes.ceiling() + 2 * SLACK
     }
 
+    /// The longest that a timetable may take there, or back.
+    pub fn way_max(&self, path: &[Hop]) -> Duration {
+        let ceiling = self.strikes.ceiling();
+        (ceiling + self.time_for(WAIT_PACKETS * self.full_bytes(path))).min(TIMETABLE_CEILINGS * ceiling / 2)
+    }
+
     pub fn full_bytes(&self, path: &[Hop]) -> usize {
         let by_rate = (self.rate * FULL_PACKET_TIME.as_secs_f64()) as usize;
         by_rate.max(DATA_PER_OVERHEAD * overhead_bytes(path)).min(DATA_BYTES_MAX)
@@ -175,4 +181,40 @@ impl Flow {
 
 pub fn overhead_bytes(path: &[Hop]) -> usize {
     OVERHEAD_BYTES + STOP_BYTES * path.len()
+}
+
+#[cfg(test)]
+mod tests {
+    use scree_base::{NodeId, Topology};
+
+    use super::super::graph::Graph;
+    use super::super::tuning::{
+        CEILING_MIN, COST_BYTES_MIN, HELD_BYTES_MAX, LINE_RATE, MBIT_S, PACKETS_PER_S, TRANSIT_BYTES,
+    };
+    use super::*;
+
+    /// The sums of steps 2 and 5 of the proof in `docs/protocol.md`, for the longest path that the first ceiling admits.
+    #[test]
+    fn a_relay_has_room_for_classes_that_carry_over_a_third_of_the_full_stream() {
+        let ends = [NodeId::SENDER, NodeId::RECEIVER];
+        let graph = Graph::new(&Topology { relays: 0, links: vec![ends.into()] }, ends);
+        let mut classes = Class::all(LINE_RATE, &Strikes::new(Instant::START, &graph));
+        classes.retain(|class| class.total_rate < 152.0 * MBIT_S);
+        let path = [graph.hops_from(NodeId::SENDER)[0]; 100];
+        let clock_lag = CEILING_MIN / 24;
+
+        let (mut held_bytes, mut data_rate) = (0.0, 0.0);
+        for class in &classes {
+            let (rate, way) = (FILL * class.rate, class.way_max(&path));
+            let packet_bytes = (classes[classes.len() - 1].total_rate / PACKETS_PER_S) as usize - COST_BYTES_MIN;
+            let packet_bytes = overhead_bytes(&path[..2]) + packet_bytes.min(class.full_bytes(&path[..2]));
+            let (out, back) = ((SLACK + way + SLACK / 4 + clock_lag).as_secs_f64(), (way + SLACK).as_secs_f64());
+            let per_packet = TRANSIT_BYTES as f64 * (out + back) + COST_BYTES_MIN as f64 * back;
+            held_bytes += rate * out + rate / packet_bytes as f64 * per_packet;
+            let full_bytes = class.full_bytes(&path) as f64;
+            data_rate += rate * full_bytes / (full_bytes + overhead_bytes(&path) as f64);
+        }
+        assert!(held_bytes < HELD_BYTES_MAX as f64, "{held_bytes}");
+        assert!(data_rate > 121.0 * MBIT_S, "{}", data_rate / MBIT_S);
+    }
 }

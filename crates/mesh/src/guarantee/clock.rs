@@ -28,7 +28,9 @@ impl Clock {
 
     /// `beacon` must be newer than [`Clock::newest`].
     pub fn advance(&mut self, now: Instant, beacon: Verified<Beacon>) {
-        self.offsets.truncate(if beacon.life == self.newest.life { BEACONS_KEPT - 1 } else { 0 });
+        // The offsets of an earlier turn have drifted, and could put the clock ahead.
+        let is_same_run = beacon.life == self.newest.life && self.is_fresh(now);
+        self.offsets.truncate(if is_same_run { BEACONS_KEPT - 1 } else { 0 });
         self.offsets.push_front(offset(now, &beacon));
         (self.newest, self.heard_at) = (beacon, now);
     }

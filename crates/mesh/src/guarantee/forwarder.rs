@@ -16,11 +16,13 @@ use crate::{Connection, Output};
 
 #[derive(Debug, Default)]
 pub struct Forwarder {
+    /// In place of [`HELD_BYTES_MAX`].
+    pub held_bytes_max: Option<usize>,
     /// By origin.
     clocks: BTreeMap<NodeId, Clock>,
     transits: BTreeMap<PacketId, Transit>,
     /// The last makes way.
-    by_class: BTreeSet<(u8, PacketId)>,
+    by_rank: BTreeSet<(u8, PacketId)>,
     /// One for each transit.
     timers: BTreeSet<(Instant, PacketId)>,
     /// Packets that this relay has signed for, and not yet booked as passed on or discarded.
@@ -41,6 +43,8 @@ pub struct Custodian<'a> {
 struct Transit {
     origin: NodeId,
     class: u8,
+    /// Its class, unless it came when it should have been at the next stop. The budget has no room set aside for that.
+    rank: u8,
     /// `None` at the origin.
     giver: Option<NodeId>,
     /// `None` at the far end.
@@ -171,7 +175,7 @@ impl Forwarder {
         }
         giver.into_iter().for_each(|call| self.exits.answer_on(now, call));
         self.unbooked.extend(is_relay.then_some(id));
-        self.by_class.insert((transit.class, id));
+        self.by_rank.insert((transit.rank, id));
         self.timers.insert((transit.timer, id));
         self.transits.insert(id, transit);
         self.keep_within_budget(custodian);
@@ -233,11 +237,12 @@ impl Forwarder {
                 self.forget(custodian, packet);
                 continue;
             }
-            let stuck = transit
-                .queued
-                .take_if(|&mut (way, slot)| matches!(way, Way::On(_)) && self.exits.is_waiting(way, slot));
-            let is_hopeless =
-                stuck.inspect(|&(way, slot)| self.exits.withdraw(way, slot)).is_some() || now >= transit.answer_at;
+            let mut is_hopeless = now >= transit.answer_at;
+            // A packet that has left is dropped as well, or its taker could have it kept by confirming nothing.
+            if let Some((way, slot)) = transit.queued.take_if(|(way, _)| matches!(way, Way::On(_))) {
+                is_hopeless |= self.exits.is_waiting(way, slot);
+                self.exits.withdraw(way, slot);
+            }
             transit.timer = if is_hopeless { transit.ends_at } else { transit.answer_at };
             self.timers.insert((transit.timer, packet));
             if is_hopeless && !transit.is_late && transit.taker.is_some() {
@@ -277,10 +282,11 @@ impl Forwarder {
         let (here, next) = (timetable.stops[position], timetable.stops.get(position + 1));
         let (booked_at, answer_at) = (local(here.forward_ms)?, local(here.back_ms)?);
         let is_late = giver.is_some() && now > booked_at;
-        let leaves_by = local(next.unwrap_or(&here).forward_ms)?.max(now) + SLACK / 4;
+        let next_at = local(next.unwrap_or(&here).forward_ms)?;
         let transit = Transit {
             origin: packet.origin,
             class: timetable.class,
+            rank: if now > next_at { u8::MAX } else { timetable.class },
             giver: giver.map(|call| call.peer),
             taker: next.map(|stop| stop.node),
             key,
@@ -288,7 +294,7 @@ impl Forwarder {
             is_late,
             queued: None,
             answered: Answered::No,
-            timer: leaves_by.min(answer_at),
+            timer: (next_at.max(now) + SLACK / 4).min(answer_at),
             answer_at,
             ends_at: local(timetable.stops[0].back_ms)?,
         };
@@ -323,9 +329,12 @@ impl Forwarder {
         self.exits.push(now, Way::Back(giver), slot, Frame::Answer { packet, answer }.encode());
     }
 
+    /// An endpoint holds only its own window, and transits that the far end has paced.
     fn keep_within_budget(&mut self, custodian: &mut Custodian) {
-        while self.transits.len() * TRANSIT_BYTES + self.exits.held_bytes() > HELD_BYTES_MAX
-            && let Some(&(_, packet)) = self.by_class.last()
+        let bytes_max = self.held_bytes_max.unwrap_or(HELD_BYTES_MAX);
+        while custodian.charter.node.is_relay()
+            && self.transits.len() * TRANSIT_BYTES + self.exits.held_bytes() > bytes_max
+            && let Some(&(_, packet)) = self.by_rank.last()
         {
             self.forget(custodian, packet);
         }
@@ -333,7 +342,7 @@ impl Forwarder {
 
     fn forget(&mut self, custodian: &mut Custodian, packet: PacketId) {
         let transit = self.transits.remove(&packet).expect("it is forgotten once");
-        self.by_class.remove(&(transit.class, packet));
+        self.by_rank.remove(&(transit.rank, packet));
         self.timers.remove(&(transit.timer, packet));
         if let Some((to, slot)) = transit.queued {
             self.exits.withdraw(to, slot);

@@ -331,10 +331,10 @@ impl Ladder {
 
     fn book(&mut self, now: Instant, index: usize, path: &[Hop], bytes: usize) -> Option<(Vec<u8>, Vec<Stop>)> {
         let class = &mut self.classes[index];
+        let (length, way_max) = (class.time_for(bytes), class.way_max(path));
         let strikes: Vec<u8> = path.iter().map(|hop| class.strikes.count(hop.link)).collect();
         let path: Vec<_> = path.iter().zip(&strikes).map(|(&hop, &count)| (hop, allowance(count))).collect();
-        let (length, span_max) = (class.time_for(bytes), class.timetable_max());
-        Some((strikes, class.calendar.book(now, self.graph.origin, &path, length, span_max)?))
+        Some((strikes, class.calendar.book(now, self.graph.origin, &path, length, way_max)?))
     }
 }
 

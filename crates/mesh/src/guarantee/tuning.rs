@@ -15,7 +15,7 @@ pub const MBIT_S: f64 = 125e3;
 // The ladder.
 
 /// The rate of class 0, and so the narrowest path that the promise covers.
-pub const RATE_MIN: f64 = 0.06 * MBIT_S;
+pub const RATE_MIN: f64 = 0.048 * MBIT_S;
 /// Each class multiplies the rate of all below it by this. Some class then fits any path to within a quarter.
 pub const RATE_RATIO: f64 = 4.0 / 3.0;
 /// The line that is assumed unless the operator states a narrower one.
@@ -68,11 +68,14 @@ pub const SETTLING_TIME: Duration = s(12);
 pub const SLACK: Duration = ms(300);
 /// A class uses no path whose allowances add up to more than its *ceiling*. That bounds how long a slow path can hold
 /// the oldest data.
-pub const CEILING_MIN: Duration = ms(2200);
+pub const CEILING_MIN: Duration = ms(2000);
 pub const CEILING_MAX: Duration = ms(21_000);
 /// A class that runs out of paths doubles its ceiling, once it has had it for this many times its length.
 pub const CEILING_LIFE: u32 = 100;
-/// A timetable takes at most this many ceilings: there, back, and one for waiting behind other bookings.
+/// Each way of a timetable takes a ceiling at most, and this many of the class's packets for waiting behind other
+/// bookings. That bounds what a relay can be made to hold.
+pub const WAIT_PACKETS: usize = 4;
+/// Low classes take long for a packet. Their waits are cut short, to keep a timetable within this many ceilings.
 pub const TIMETABLE_CEILINGS: u32 = 3;
 /// For each link of the mesh, the least time between two runs of Dijkstra's algorithm for one class.
 pub const REFRESH_PER_LINK: Duration = Duration::from_micros(15);
@@ -116,7 +119,7 @@ pub const BEACON_DIALS_MAX: usize = 64;
 
 // Relays.
 
-/// All that a node holds for this layer. The highest class makes way.
+/// All that a relay holds for this layer, unless its operator gives it more. The highest class makes way.
 pub const HELD_BYTES_MAX: usize = 48 << 20;
 /// What remembering one packet counts as.
 pub const TRANSIT_BYTES: usize = 400;
@@ -161,7 +164,9 @@ pub const RECOVERY: Duration = s(60);
 /// What the fast router has left in the connections' queues is given this long to clear.
 pub const DRAIN_TIME: Duration = s(3);
 /// The guarantee's turn, as a multiple of its highest ceiling: two minutes at first.
-pub const TURN_CEILINGS: u32 = 55;
+pub const TURN_CEILINGS: u32 = 60;
+/// While the stream stays behind, both layers' turns double up to this many times their first length.
+pub const STRETCH_MAX: u32 = 16;
 
 const _: () =
     assert!((TIMETABLE_CEILINGS as u128 * CEILING_MAX.as_millis() + 2 * SLACK.as_millis()) <= u16::MAX as u128);

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use scree_base::Instant;
 
-use super::tuning::{BEHIND, PERIOD, PERIODS_AFTER_YIELD, PERIODS_BEHIND_MAX, RATE_MIN, RECOVERY, TURN_CEILINGS};
+use super::tuning::{
+    BEHIND, PERIOD, PERIODS_AFTER_YIELD, PERIODS_BEHIND_MAX, RATE_MIN, RECOVERY, STRETCH_MAX, TURN_CEILINGS,
+};
 
 /// How finely the age of the oldest data is known.
 const MARK_INTERVAL: Duration = Duration::from_millis(250);
@@ -43,6 +45,8 @@ pub struct Turns {
     rate_to_beat: f64,
     /// Whether the guarantee's next turn may end early. At most every second one does.
     may_yield: bool,
+    /// Each whole turn doubles the next, so that changes of turn cost ever less of a long attack.
+    stretch: u32,
 }
 
 #[derive(Debug)]
@@ -66,6 +70,7 @@ impl Default for Turns {
             observed_at: Instant::START,
             rate_to_beat: RATE_MIN,
             may_yield: true,
+            stretch: 1,
         }
     }
 }
@@ -99,6 +104,9 @@ impl Turns {
                 if now - *last_period_behind > RECOVERY {
                     (*periods_left, self.rate_to_beat, self.may_yield) = (PERIODS_BEHIND_MAX, RATE_MIN, true);
                 }
+                if now - *last_period_behind > RECOVERY * self.stretch {
+                    self.stretch = 1;
+                }
                 if now - period.began < PERIOD {
                     return;
                 }
@@ -114,14 +122,16 @@ impl Turns {
             Turn::Guarantee { began, second_half, behind_at, was_silent } => {
                 *behind_at = if is_behind { now } else { *behind_at };
                 let is_back = std::mem::replace(was_silent, progress.silence > PERIOD) && !*was_silent;
-                let half = TURN_CEILINGS * ceiling / 2;
+                let (length, half) = (TURN_CEILINGS * ceiling, self.stretch * TURN_CEILINGS * ceiling / 2);
+                let caught_up_for = now - *behind_at;
                 if now - *began >= half {
                     second_half.get_or_insert(present);
                 }
                 if let Some(second_half) = second_half.filter(|span| now - span.began >= half) {
                     (self.rate_to_beat, self.may_yield) = (second_half.rate(present), true);
-                    self.turn = Turn::fast(present, PERIODS_BEHIND_MAX);
-                } else if self.may_yield && (is_back || now - *behind_at > BEHIND) {
+                    self.turn = Turn::fast(present, self.stretch * PERIODS_BEHIND_MAX);
+                    self.stretch = STRETCH_MAX.min(2 * self.stretch);
+                } else if self.may_yield && (is_back || caught_up_for > BEHIND) || caught_up_for > length {
                     (self.turn, self.may_yield) = (Turn::fast(present, PERIODS_AFTER_YIELD), false);
                 }
             }
@@ -193,18 +203,32 @@ mod tests {
 
     #[test]
     fn one_that_delivers_nothing_gets_one_period_between_turns() {
-        assert_eq!(changes(150, rates(0, 500_000)), [12, 133, 143]);
+        assert_eq!(changes(150, rates(0, 500_000)), [12, 132, 142]);
     }
 
     #[test]
     fn one_that_is_behind_gets_ten_periods_and_as_many_again_only_if_it_is_the_faster() {
-        assert_eq!(changes(330, rates(100_000, 500_000)), [102, 223, 233]);
-        assert_eq!(changes(330, rates(100_000, 50_000)), [102, 223, 323]);
+        assert_eq!(changes(330, rates(100_000, 500_000)), [102, 222, 232]);
+        assert_eq!(changes(330, rates(100_000, 50_000)), [102, 222, 322]);
+    }
+
+    #[test]
+    fn turns_double_while_the_stream_stays_behind() {
+        let lengths = |rates| changes(7000, rates).windows(2).map(|pair| pair[1] - pair[0]).collect::<Vec<_>>();
+        assert_eq!(lengths(rates(0, 500_000)), [120, 10, 240, 10, 480, 10, 960, 10, 1920, 10, 1920, 10]);
+        assert_eq!(lengths(rates(100_000, 50_000))[..6], [120, 100, 240, 200, 480, 400]);
+    }
+
+    #[test]
+    fn a_turn_is_stretched_only_while_the_stream_is_behind() {
+        let rate = |layer, second| rates(0, if second < 1000 { 500_000 } else { u64::MAX })(layer, second);
+        let [.., yields, owed, ends] = changes(1140, rate)[..] else { panic!() };
+        assert_eq!((yields, ends - owed), (1002, 120));
     }
 
     #[test]
     fn a_turn_that_ends_early_is_still_owed_and_then_whole() {
         let [first, yields, second, ends] = changes(245, rates(100_000, u64::MAX))[..] else { panic!() };
-        assert!(yields - first < 3 && second - yields < 15 && ends - second > 120);
+        assert!(yields - first < 3 && second - yields < 15 && ends - second == 120);
     }
 }

@@ -33,6 +33,8 @@ struct Sent<T> {
     bytes: usize,
     at: Instant,
     was_alone: bool,
+    /// The window at that time.
+    bytes_max: usize,
 }
 
 impl<T> Default for Window<T> {
@@ -64,7 +66,13 @@ impl<T> Window<T> {
     }
 
     pub fn handle_sent(&mut self, now: Instant, name: T, bytes: usize) {
-        self.unconfirmed.push_back(Sent { name, bytes, at: now, was_alone: self.is_empty() });
+        self.unconfirmed.push_back(Sent {
+            name,
+            bytes,
+            at: now,
+            was_alone: self.is_empty(),
+            bytes_max: self.bytes_max,
+        });
         self.bytes += bytes;
     }
 
@@ -72,14 +80,15 @@ impl<T> Window<T> {
     pub fn handle_confirmed(&mut self, now: Instant, is_for: impl FnOnce(&T) -> bool) -> Option<T> {
         let sent = self.unconfirmed.pop_front_if(|sent| is_for(&sent.name))?;
         let rtt = (now - sent.at).max(Duration::from_micros(1));
-        // A frame that met no queue may show that the link has become longer, or may only have stalled.
-        let idle = self.idle_rtt.map_or(rtt, |idle| rtt.min(if sent.was_alone { idle * 5 / 4 } else { idle }));
+        let idle = self.idle_rtt.filter(|_| !sent.was_alone).map_or(rtt, |idle| idle.min(rtt));
         self.note_stall(now, &sent, idle);
 
         let headroom = self.target(idle).div_duration_f64(rtt) - 1.0;
         if -headroom * self.bytes as f64 > WINDOW_QUEUE_BYTES as f64 {
             let shrinkage = WINDOW_SHRINK * headroom.powi(2) * sent.bytes as f64;
-            self.bytes_max = self.bytes_max.saturating_sub(shrinkage as usize);
+            // On a short link, one stall makes many windows of frames late.
+            let least = self.bytes_max.min(sent.bytes_max * 2 / 3);
+            self.bytes_max = self.bytes_max.saturating_sub(shrinkage as usize).max(least);
         } else if self.bytes > self.bytes_max {
             let growth = if rtt < idle * 9 / 8 { 1.0 } else { headroom.clamp(0.0, 1.0) } * sent.bytes as f64;
             self.bytes_max = (self.bytes_max + growth as usize).min(WINDOW_BYTES_MAX);

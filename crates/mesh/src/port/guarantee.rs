@@ -13,7 +13,6 @@ use super::seal::{Errand, Status, Ticket};
 use crate::Connection;
 use crate::guarantee::tuning::{LINE_RATE, MBIT_S, MEMORY_MIN};
 use crate::guarantee::{Backlog, Beacons, Ladder, Layer, Plan, Progress, Turns};
-use crate::limits::REORDER_BYTES_MAX;
 use crate::wire::{Answer, Course, Delivery, Mac, PacketId, VerifiedPacket};
 
 #[derive(Debug, Default)]
@@ -116,7 +115,7 @@ impl Port {
         if is_stale || self.guarantee.ladder.is_none() {
             self.build_ladder(now);
         }
-        let silence = self.ticket.map_or(Duration::MAX, |_| now - self.heard_at);
+        let silence = self.ticket.map_or(Duration::MAX, |_| now - self.guarantee.informed_as_of);
         while let Some(plan) = self
             .with_ladder(|ladder, backlog, rng| {
                 ladder.handle_timeout(now, backlog);
@@ -254,7 +253,6 @@ impl Backlog for Admitted<'_> {
     }
 
     fn missing(&self, range: Range<u64>, bytes_max: usize) -> Option<Range<u64>> {
-        let end = range.end.min(self.0.through() + REORDER_BYTES_MAX);
-        self.1.and(self.0.unacked_within(range.start..end, bytes_max))
+        self.1.and(self.0.unacked_within(range, bytes_max))
     }
 }

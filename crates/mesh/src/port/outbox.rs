@@ -7,7 +7,6 @@ use rangemap::RangeSet;
 use scree_base::Rope;
 
 use super::seal::TAG_BYTES;
-use crate::limits::REORDER_BYTES_MAX;
 
 /// Each item is preceded by its length.
 pub const LENGTH_BYTES: usize = size_of::<u32>();
@@ -81,15 +80,14 @@ impl Outbox {
         size(&self.unacked) - size(&self.unsent)
     }
 
-    /// The oldest data that is not on its way, if the far end has room for it.
+    /// The oldest data that is not on its way.
     pub fn next_unsent(&self, bytes_max: usize) -> Option<Range<u64>> {
-        let range = head(self.unsent.first()?, bytes_max);
-        (range.end <= self.through() + REORDER_BYTES_MAX).then_some(range)
+        Some(head(self.unsent.first()?, bytes_max))
     }
 
-    /// The oldest data that has never been sent, if the far end has room for it.
+    /// The oldest data that has never been sent.
     pub fn never_sent(&self, bytes_max: usize) -> Option<Range<u64>> {
-        self.unacked_within(self.sent_end..self.through() + REORDER_BYTES_MAX, bytes_max)
+        self.unacked_within(self.sent_end..self.end, bytes_max)
     }
 
     /// Empty if all is acknowledged.

@@ -69,7 +69,8 @@ impl Node {
 fn serve_relay(config: &Config, network: impl Network, identity: Identity) -> Result<()> {
     let serial = identity.charter.edition.serial;
     tracing::info!(node = %config.node, serial, listen = %config.listen, "relaying");
-    let relay = Relay::new(identity.charter.clone(), identity.key.clone(), rand::random());
+    let mut relay = Relay::new(identity.charter.clone(), identity.key.clone(), rand::random());
+    relay.slide_mut().forwarder.held_bytes_max = config.guarantee_bytes;
     let (charter, mesh) = (identity.charter.clone(), EventLoop::new(relay, network, identity));
     let handle = mesh.handle();
     scree::reload::on_hangup(config, charter, move |_, identity| {

@@ -9,7 +9,6 @@ use super::reconcile::History;
 use crate::Receipt;
 use crate::batch::{Batch, chain, commit_group};
 use crate::checkpoint::Checkpoint;
-use crate::limits::IN_FLIGHT_BYTES_MAX;
 use crate::producers::Counts;
 
 /// Each batch is synced, then sent, then saved. The window bounds how many there are.
@@ -20,14 +19,13 @@ pub struct Backlog {
     /// How many of `batches` are synced, and how many of those were sent in this session.
     synced: usize,
     sent: usize,
-    sent_bytes: usize,
     reach: u64,
 }
 
 impl Backlog {
     pub fn new(saved: Option<Checkpoint>, batches: Vec<Batch>, reach: u64) -> Backlog {
         let (bytes, synced) = (batches.iter().map(|batch| batch.bytes.len()).sum(), batches.len());
-        Backlog { saved, batches: batches.into(), bytes, synced, sent: 0, sent_bytes: 0, reach }
+        Backlog { saved, batches: batches.into(), bytes, synced, sent: 0, reach }
     }
 
     pub fn push(&mut self, batch: Batch) {
@@ -46,15 +44,13 @@ impl Backlog {
     }
 
     pub fn next_to_send(&mut self) -> Option<&Batch> {
-        let batch =
-            self.batches.range(self.sent..self.synced).next().filter(|_| self.sent_bytes < IN_FLIGHT_BYTES_MAX)?;
+        let batch = self.batches.range(self.sent..self.synced).next()?;
         self.sent += 1;
-        self.sent_bytes += batch.bytes.len();
         Some(batch)
     }
 
     pub fn rewind(&mut self) {
-        (self.sent, self.sent_bytes) = (0, 0);
+        self.sent = 0;
     }
 
     /// Gives the batches that the receipt newly covers, or `None` if it is not for this history.
@@ -69,7 +65,7 @@ impl Backlog {
         batches.iter().for_each(|batch| saved.advance(batch));
         let bytes: usize = batches.iter().map(|batch| batch.bytes.len()).sum();
         (self.bytes, self.synced) = (self.bytes - bytes, self.synced - count);
-        (self.sent, self.sent_bytes) = (self.sent.saturating_sub(count), self.sent_bytes.saturating_sub(bytes));
+        self.sent = self.sent.saturating_sub(count);
         Some(batches)
     }
 
