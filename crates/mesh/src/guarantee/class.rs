@@ -119,7 +119,7 @@ impl Class {
 
     pub fn full_bytes(&self, path: &[Hop]) -> usize {
         let by_rate = (self.rate * FULL_PACKET_TIME.as_secs_f64()) as usize;
-        by_rate.max(DATA_PER_OVERHEAD * overhead_bytes(path)).min(DATA_BYTES_MAX)
+        by_rate.min(DATA_BYTES_MAX).max(DATA_PER_OVERHEAD * overhead_bytes(path))
     }
 
     /// The latest whose path is still open.
@@ -193,7 +193,7 @@ mod tests {
     };
     use super::*;
 
-    /// The sums of steps 2 and 5 of the proof in `docs/protocol.md`, for the longest path that the first ceiling admits.
+    /// The sums of step 1 of the proof in `docs/protocol.md`, for the longest path that the first ceiling admits.
     #[test]
     fn a_relay_has_room_for_classes_that_carry_over_a_third_of_the_full_stream() {
         let ends = [NodeId::SENDER, NodeId::RECEIVER];
@@ -215,6 +215,6 @@ mod tests {
             data_rate += rate * full_bytes / (full_bytes + overhead_bytes(&path) as f64);
         }
         assert!(held_bytes < HELD_BYTES_MAX as f64, "{held_bytes}");
-        assert!(data_rate > 121.0 * MBIT_S, "{}", data_rate / MBIT_S);
+        assert!(data_rate > 122.0 * MBIT_S, "{}", data_rate / MBIT_S);
     }
 }

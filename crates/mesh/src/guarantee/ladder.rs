@@ -16,7 +16,7 @@ use super::search::Search;
 use super::strikes::{NoPath, Strikes, allowance};
 use super::tuning::{
     BEHIND, CATCH_UP, COST_BYTES_MIN, DATA_BYTES_FIRST, DATA_BYTES_MAX, DRAIN_TIME, HINT_SHARE, IDLE_INTERVAL, MBIT_S,
-    PACKETS_PER_S, SEARCH_REST, STOP_BYTES,
+    PACKETS_PER_S, POLL_INTERVAL, SEARCH_REST, STOP_BYTES,
 };
 use crate::trace::{self, Decision};
 use crate::wire::{PacketId, Stop, Timetable};
@@ -32,6 +32,8 @@ pub struct Ladder {
     flights: BTreeMap<PacketId, Flight>,
     deadlines: BTreeSet<(Instant, PacketId)>,
     packets: u64,
+    /// When class 0 last sent.
+    polled_at: Instant,
     /// When a veteran last delivered.
     carried_at: Option<Instant>,
     /// Class 0 has run out of paths since the last delivery, so no honest path is there.
@@ -86,6 +88,7 @@ impl Ladder {
             flights: BTreeMap::new(),
             deadlines: BTreeSet::new(),
             packets: 0,
+            polled_at: now,
             carried_at: None,
             is_cut_off: false,
             drained_at: now,
@@ -131,8 +134,11 @@ impl Ladder {
             let index = self.classes.iter().position(|class| class.next_at().is_some_and(|at| at <= now))?;
             let class = &mut self.classes[index];
             class.send_at += (now - class.send_at).saturating_sub(CATCH_UP);
-            let is_needed = silence > IDLE_INTERVAL * (index as u32 + 1) || backlog.missing(0..u64::MAX, 1).is_some();
+            let is_needed = silence > IDLE_INTERVAL * (index as u32 + 1)
+                || index == 0 && now - self.polled_at >= POLL_INTERVAL
+                || backlog.missing(0..u64::MAX, 1).is_some();
             if is_needed && let Some(plan) = self.plan(now, index, backlog, rng) {
+                self.polled_at = if index == 0 { now } else { self.polled_at };
                 return Some(plan);
             }
             self.classes[index].send_at = now + CATCH_UP;

@@ -34,6 +34,8 @@ pub const SEARCH_REST: Duration = s(60);
 pub const EARNING: f64 = 1.25;
 /// With no data, class 0 sends once the far end has been silent for this long, class 1 after twice as long, and so on.
 pub const IDLE_INTERVAL: Duration = ms(300);
+/// It also sends this often whatever it hears, since relays can keep up a trickle of old answers without the receipt.
+pub const POLL_INTERVAL: Duration = s(1);
 /// An origin that is woken late makes up for this much.
 pub const CATCH_UP: Duration = ms(10);
 

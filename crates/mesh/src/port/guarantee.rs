@@ -115,7 +115,7 @@ impl Port {
         if is_stale || self.guarantee.ladder.is_none() {
             self.build_ladder(now);
         }
-        let silence = self.ticket.map_or(Duration::MAX, |_| now - self.guarantee.informed_as_of);
+        let silence = self.ticket.map_or(Duration::MAX, |_| now - self.heard_at);
         while let Some(plan) = self
             .with_ladder(|ladder, backlog, rng| {
                 ladder.handle_timeout(now, backlog);
