@@ -93,6 +93,7 @@ For the shape of the design, read [two layers](two-layers.md), [flat ground or s
 - [Making the attacks hurt](attacks.md). Attackers that turned out feeble, and new ones aimed at our design.
 - [Corrupt relays that act as a gang](gang.md). Attacks that outlive the frames, and what they do to the first router.
 - [Attacking the guarantee layer](attacking-the-guarantee.md). Every kind in its frames, and a check that it closes no link that fits.
+- [Three limits of the guarantee](guarantee-limits.md). Stalls that looked like a queue, a proof for any capacity, and shared lines.
 - [Trying to break the guarantee](breaking-the-guarantee.md). False timeouts, four smaller defects, and what the proof still assumes.
 - [Faulty links for 600 real processes](lab-links.md). Stamp at the writer, hold at the reader.
 - [Making SIGKILL a power cut](lab-power-cuts.md). Undoing what was not synced.

@@ -46,7 +46,7 @@ These were argued, and not played.
 - **Classes order one connection, and a link has two.** Answers from `u` to `v` compete with packets from `u` to `v`
   whatever their classes, and a corrupt taker can have one packet answered once for each relay beyond it. Nor do classes order the links
   of a shared line, onto which the gang can dump its hoard. Assumption 2 now says that `D` includes both.
-- **The 48 MiB** cover packets on their way out. One that a corrupt taker leaves unconfirmed stays until its answer is due.
+- **The 48 MiB** cover packets on their way out. One that a corrupt taker leaves unconfirmed stayed until its answer was due, which is [now mended](guarantee-limits.md#the-68-mbits).
 - **Over TCP** 1,024 confirmations, 1,024 short answers and a read's worth of notes come to a little more than the 4,096 frames for which a neighbour is cut off.
   `Received`, old beacons and unasked answers count against no cap.
 

@@ -124,6 +124,9 @@ What was tightened here has not been checked by a third person.
 | `COUNT_BYTES` in `trickle.rs` | 49 for 41, as the checksum grew | As strict: the checkpoints' sizes and deadlines are the same |
 | `slow_kinds_get_their_links_struck...` | Packets are now seconds apart, and the one second that it sampled had none | A first replacement was **looser.** Now every second from 8 to 16 that saves anything must be slow, and one from 11 on must save |
 | `jammers_load_the_honest_links...` | It asked that an honest relay send more under `jam` than under `scapegoat`, and had passed by chance | **Not as strict, since that claim is false:** the relay drops the copies. The two loads must now agree within 5%, and the jammer must still send a quarter more. Nobody else has checked this last form |
+| the same, after the ladder was shifted | Its yardstick, two scapegoats, happened to pick their first link, so no packet crossed. It is now the second of them alone | The same bounds. Not checked by anybody else |
+| `a_sluggard_carries_the_stream...` | Unchanged, but the attack waits 600 ms for 360, which the window now rides out | A harsher attack under the same bounds. Not checked by anybody else |
+| three tests in `turns.rs` | A turn is 120 s for 121 | As strict |
 
 ## Tests that failed now and then
 

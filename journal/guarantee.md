@@ -53,8 +53,7 @@ A turn may end early when the stream catches up, or every short outage would cos
 ## What is left
 
 - The proved warm-up is years, and the measured one seconds. The gap is the proof's, which charges every strike a whole timetable.
-- The proof counts a path's capacity only up to 68 Mbit/s. The gang can hold the oldest byte for two timetables, and the window is 64 MiB.
-- Classes are ordered within one connection. Nothing orders the links of a shared line, so the proof assumes that the line has room for the ladder.
+- The gang can hold the oldest byte for two timetables, so the proof needs [a large window](guarantee-limits.md#the-68-mbits) for a wide path.
+- Classes are ordered within one connection. Nothing orders the links of a shared line, so [its rate has to be stated](guarantee-limits.md#shared-lines).
 - With the keys of the path's relays, a gang forges their timeouts and gets the path closed. `scapegoat+ghost` then leaves nothing.
-- An honest link can still be closed for a while. On `lone` draw 303 that happens to the highest class that fits, at 14 of 17 Mbit/s, over a lossy link of 240 ms. I did not find why.
-- `sluggard` hurts only if its delay is just over the stall that a window rides out: 330 ms does little, and 400 leaves a fifth of a chain's load.
+- An honest link can still be closed for a while, [at the extremes](guarantee-limits.md#long-lossy-links).

@@ -85,6 +85,17 @@ fn a_long_lossy_link_is_filled_and_stays_open() {
     });
 }
 
+/// The gang carries everything as slowly as it may, so the stream needs its whole window.
+#[test]
+fn a_slow_path_leaves_half_of_the_full_stream() {
+    CHEAP_SIGNATURES.call_once(scree_sim::use_cheap_signatures);
+    let mut workload = chain(50.0, 40_000.0, Shape::default());
+    let relays = vec![NodeId::relay(0), NodeId::relay(1)];
+    workload.add(0.0, Fault::Corrupt { relays, corruption: Attack::Molasses.into() });
+    let figures = Simulation::<Ports>::new(workload, Options { settings: alone(), ..Options::new(1) }).run(0.0);
+    assert!(figures.saved_per_s > 20_000.0, "{figures:?}");
+}
+
 #[test]
 fn it_sleeps_while_the_fast_router_keeps_up() {
     let recipe = Recipe::new(1, Layout::Layered, 40, Load::steady(30.0, 200.0));
