@@ -74,9 +74,6 @@ pub const ANSWERS_PER_S_MAX: f64 = 2000.0;
 /// Pings and pongs from one neighbour, beyond which it is cut off. An honest one sends under half as many.
 pub const CHATTER_PER_S_MAX: f64 = 4.0 * ANSWERS_PER_S_MAX;
 
-/// How far an endpoint sends past what is acknowledged, and so the most that the other keeps for reordering.
-pub const REORDER_BYTES_MAX: u64 = 64 << 20;
-
 /// By what the buffers grow for a link that is allowed this round trip.
 pub fn buffer_stretch(allowance: Duration) -> f32 {
     allowance.div_duration_f32(BUFFER_ALLOWANCE).clamp(1.0, BUFFER_STRETCH_MAX)

@@ -15,7 +15,7 @@ pub const MBIT_S: f64 = 125e3;
 // The ladder.
 
 /// The rate of class 0, and so the narrowest path that the promise covers.
-pub const RATE_MIN: f64 = 0.06 * MBIT_S;
+pub const RATE_MIN: f64 = 0.048 * MBIT_S;
 /// Each class multiplies the rate of all below it by this. Some class then fits any path to within a quarter.
 pub const RATE_RATIO: f64 = 4.0 / 3.0;
 /// The line that is assumed unless the operator states a narrower one.
@@ -34,6 +34,8 @@ pub const SEARCH_REST: Duration = s(60);
 pub const EARNING: f64 = 1.25;
 /// With no data, class 0 sends once the far end has been silent for this long, class 1 after twice as long, and so on.
 pub const IDLE_INTERVAL: Duration = ms(300);
+/// It also sends this often whatever it hears, since relays can keep up a trickle of old answers without the receipt.
+pub const POLL_INTERVAL: Duration = s(1);
 /// An origin that is woken late makes up for this much.
 pub const CATCH_UP: Duration = ms(10);
 
@@ -60,16 +62,22 @@ pub const PIECE_BYTES: usize = 12;
 pub const ALLOWANCE_MIN: Duration = ms(20);
 /// Each strike multiplies that.
 pub const ALLOWANCE_RATIO: u32 = 3;
+/// The strike that closes a link waits for this long after the one before. On a long, lossy link a new connection needs
+/// that to open its window.
+pub const SETTLING_TIME: Duration = s(12);
 /// A timetable starts this long after its packet does, and ends this long after its answer is due. That covers a dial or
 /// a stall of TCP anywhere on the way, with no strike.
 pub const SLACK: Duration = ms(300);
 /// A class uses no path whose allowances add up to more than its *ceiling*. That bounds how long a slow path can hold
 /// the oldest data.
-pub const CEILING_MIN: Duration = ms(2200);
+pub const CEILING_MIN: Duration = ms(2000);
 pub const CEILING_MAX: Duration = ms(21_000);
 /// A class that runs out of paths doubles its ceiling, once it has had it for this many times its length.
 pub const CEILING_LIFE: u32 = 100;
-/// A timetable takes at most this many ceilings: there, back, and one for waiting behind other bookings.
+/// Each way of a timetable takes a ceiling at most, and this many of the class's packets for waiting behind other
+/// bookings. That bounds what a relay can be made to hold.
+pub const WAIT_PACKETS: usize = 4;
+/// Low classes take long for a packet. Their waits are cut short, to keep a timetable within this many ceilings.
 pub const TIMETABLE_CEILINGS: u32 = 3;
 /// For each link of the mesh, the least time between two runs of Dijkstra's algorithm for one class.
 pub const REFRESH_PER_LINK: Duration = Duration::from_micros(15);
@@ -113,7 +121,7 @@ pub const BEACON_DIALS_MAX: usize = 64;
 
 // Relays.
 
-/// All that a node holds for this layer. The highest class makes way.
+/// All that a relay holds for this layer, unless its operator gives it more. The highest class makes way.
 pub const HELD_BYTES_MAX: usize = 48 << 20;
 /// What remembering one packet counts as.
 pub const TRANSIT_BYTES: usize = 400;
@@ -122,14 +130,22 @@ pub const WINDOW_BYTES_FIRST: usize = 8 << 10;
 pub const WINDOW_BYTES_MAX: usize = 4 << 20;
 /// Or a burst of tiny answers could be taken for a flood, and cost an honest link its connection.
 pub const WINDOW_FRAMES_MAX: usize = 1024;
-/// The window grows while frames wait for less than this and one idle round trip.
+/// The window's target lets frames wait for this and one idle round trip.
 pub const WINDOW_DELAY: Duration = ms(20);
 /// The most that the round trip adds. On a narrow link it is mostly the frame's own length, and no reason for a queue.
 pub const WINDOW_DELAY_MAX: Duration = ms(100);
 /// Beyond that it may still keep this much waiting. Or the queue of one way would starve the answers on the other.
 pub const WINDOW_QUEUE_BYTES: usize = 4 << 10;
-/// TCP's shortest timeout, and a little more.
+/// In one round trip a window shrinks by this times the square of the share of its delay that is over the target. What
+/// it takes back, the highest class that fits has to wait for four times over, so a small excess drains slowly.
+pub const WINDOW_SHRINK: f64 = 0.4;
+/// TCP's shortest timeout, and a little more. A stall can last for this and a round trip.
 pub const STALL_MAX: Duration = ms(250);
+pub const STALL_MEMORY: Duration = s(4);
+/// What unbroken stalls add to the target: a frame is sent again, and then its confirmation, and now and then one twice.
+pub const STALL_ROUND_TRIPS: f64 = 3.0;
+/// They add no more than this many times their own length, since a busy neighbour also confirms in small bunches.
+pub const STALL_LENGTHS: u32 = 10;
 /// A connection that has answered nothing for this long, beyond what the narrowest path needs for its oldest frame, is
 /// replaced. TCP's back-off would keep it silent long after an outage.
 pub const SILENCE_MAX: Duration = s(3);
@@ -150,7 +166,9 @@ pub const RECOVERY: Duration = s(60);
 /// What the fast router has left in the connections' queues is given this long to clear.
 pub const DRAIN_TIME: Duration = s(3);
 /// The guarantee's turn, as a multiple of its highest ceiling: two minutes at first.
-pub const TURN_CEILINGS: u32 = 55;
+pub const TURN_CEILINGS: u32 = 60;
+/// While the stream stays behind, both layers' turns double up to this many times their first length.
+pub const STRETCH_MAX: u32 = 16;
 
 const _: () =
     assert!((TIMETABLE_CEILINGS as u128 * CEILING_MAX.as_millis() + 2 * SLACK.as_millis()) <= u16::MAX as u128);

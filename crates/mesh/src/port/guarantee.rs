@@ -12,7 +12,6 @@ use super::seal::{Status, Ticket};
 use crate::Connection;
 use crate::guarantee::tuning::{LINE_RATE, MBIT_S, MEMORY_MIN};
 use crate::guarantee::{Backlog, Beacons, Ladder, Layer, Plan, Progress, Turns};
-use crate::limits::REORDER_BYTES_MAX;
 use crate::outbox::Outbox;
 use crate::wire::{Answer, Course, Delivery, Mac, PacketId, VerifiedPacket};
 
@@ -253,7 +252,6 @@ impl Backlog for Admitted<'_> {
     }
 
     fn missing(&self, range: Range<u64>, bytes_max: usize) -> Option<Range<u64>> {
-        let end = range.end.min(self.0.through() + REORDER_BYTES_MAX);
-        self.1.and(self.0.unacked_within(range.start..end, bytes_max))
+        self.1.and(self.0.unacked_within(range, bytes_max))
     }
 }
