@@ -18,7 +18,7 @@ impl Port {
     pub(super) fn handle_arrival(&mut self, now: Instant, arrival: Arrival) {
         match arrival {
             Arrival::Packet { giver, packet } => self.handle_packet(now, giver, packet),
-            Arrival::Pong { peer, rtt, queue } => self.router.handle_pong(peer, rtt, queue),
+            Arrival::Pong { peer, rtt, queue } => self.router.handle_pong(now, peer, rtt, queue),
         }
     }
 

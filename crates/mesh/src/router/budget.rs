@@ -27,6 +27,8 @@ pub struct Budget {
     /// Of first copies: the round trip of an empty packet, which is 0 until the first is acknowledged, and the links.
     base: f64,
     hops: f64,
+    /// How many packets those are the mean of.
+    pub samples: f64,
     /// Of the usual packet of data: its bytes, and its frames with all copies.
     pub size: f64,
     cost: f64,
@@ -45,6 +47,10 @@ pub struct Budget {
     pub frames: Bucket,
     pub data_frames: Bucket,
     pub probe_frames: Bucket,
+    /// In new paths for the search, and the share of the full rate that the relays seem to bear. Each makes them dial.
+    pub draws: Bucket,
+    pub effort: f64,
+    pub is_line_full: bool,
 }
 
 /// A token bucket that may be overdrawn.
@@ -60,7 +66,7 @@ pub struct Meter {
 
 impl Budget {
     pub fn new() -> Budget {
-        Budget { hops: 1.0, size: PACKET_MIN, cost: 1.0, line_rate: RATE_MAX, ..Budget::default() }
+        Budget { hops: 1.0, size: PACKET_MIN, cost: 1.0, effort: knob("e0", 1.0), line_rate: RATE_MAX, ..Budget::default() }
     }
 
     /// Whether anything has been acknowledged yet.
@@ -156,9 +162,9 @@ impl Budget {
         let span = (rtt / 2.0).max(2.0 * RTT_FLOOR);
         self.offer = self.offer * (-elapsed / span).exp() + offered / span;
         self.demand = self.offer.max(if behind > 1.0 { self.demand } else { 0.0 });
-        let hope = self.demand * (1.0 / (1.0 + behind * behind)).max(HOPE_MIN);
+        let hope = self.demand * (1.0 / (1.0 + behind * behind)).max(HOPE_MIN) * (1.0 - knob("hq", 2.0) * self.queued * behind.min(1.0));
         let stolen = self.loss * (1.0 - knob("qs", 8.0) * self.queued).max(0.0);
-        self.rate = (self.data.peak / (1.0 - stolen).max(SUCCESS_MIN)).max(hope).max(RATE_MIN);
+        self.rate = (self.data.peak / (1.0 - stolen).max(SUCCESS_MIN)).max(hope).max(RATE_MIN.min(PACKET_MIN / rtt));
         self.fill_buckets(elapsed, rtt);
     }
 
@@ -179,7 +185,8 @@ impl Budget {
 
     /// A first copy has come back over so many links, whose empty round trips add up to `base`.
     pub fn handle_path(&mut self, base: f64, hops: usize) {
-        let share = if self.is_measured() { 1.0 / MEAN_PACKETS } else { 1.0 };
+        self.samples = (self.samples + 1.0).min(MEAN_PACKETS);
+        let share = 1.0 / self.samples;
         self.base += share * (base - self.base);
         self.hops += share * (hops as f64 - self.hops);
     }
@@ -211,7 +218,7 @@ impl Budget {
         self.probe_bytes.fill((SIDE_SHARE * probed).max(RATE_MIN / 6.0), elapsed, tick, SHORT_MEMORY);
         // The longer it has found nothing better, the less it takes from what there is.
         let unmet = 1.0
-            - self.all.rate * (1.0 + self.age / knob("sy", SHORT_MEMORY)) / (SEARCH_YIELD * self.demand.max(RATE_MIN));
+            - self.all.rate * (1.0 - knob("sl", 1.0) * self.loss) * (1.0 + self.age / knob("sy", SHORT_MEMORY)) / (SEARCH_YIELD * self.demand.max(RATE_MIN));
         let search = (unmet * self.demand.max(SEARCH_RATE)).min(self.line_rate / 2.0);
         self.search_bytes.fill(
             search.max(2.0 * SIDE_SHARE * self.all.peak).max(RATE_MIN / knob("sf", 6.0)),
@@ -221,6 +228,9 @@ impl Budget {
         );
 
         self.frames.fill(FRAMES_MAX, elapsed, 2.0 * tick, rtt);
+        let doublings = elapsed / if self.is_line_full { -ROUND_MAX / 2.0 } else { knob("et", SHORT_MEMORY) };
+        self.effort = (self.effort * doublings.exp2()).clamp(knob("el", 0.05), 1.0);
+        self.draws.fill(self.effort * knob("dr", 3.0), elapsed, 2.0 * tick, rtt);
         self.data_frames.fill(DATA_FRAMES_MAX, elapsed, RECENT_RTTS * rtt, rtt);
         self.probe_frames.fill(
             more * knob("pf", PROBE_FRAMES) * self.unrest().max(knob("pu", 0.3)),

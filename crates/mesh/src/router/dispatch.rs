@@ -52,6 +52,7 @@ impl Router {
         let elapsed = now - std::mem::replace(&mut self.polled_at, now);
         self.budget.line_rate =
             if has("lines") { self.narrower_line().rate.into() } else { RATE_MAX };
+        self.budget.is_line_full = self.line.state.is_full;
         // After a lull, or a pause of this node, no acknowledgement has been owed for long.
         if self.budget.age == 0.0 && outbox.through() < outbox.end() || elapsed > 2.0 * IDLE_INTERVAL {
             self.moved_at = self.moved_at.max(now.min(self.moved_at + elapsed.max(2.0 * IDLE_INTERVAL)));
@@ -194,7 +195,7 @@ impl Router {
         let is_cut_off = self.is_cut_off && self.budget.is_measured();
         let silence = self.silence().max(if is_cut_off { (STALLED_RTTS + 0.1) * self.map.rtt } else { 0.0 });
         let (line, frames) = (self.narrower_line(), self.topology.flood_frames);
-        if let Some(flood) = self.floods.poll(&self.map, Need { silence, line, frames }, &mut self.rng) {
+        if let Some(flood) = self.floods.poll(&self.map, Need { silence, line, clear_at: self.line.clear_at, effort: self.budget.effort, frames }, &mut self.rng) {
             let pieces = outbox.oldest(if self.floods.are_alone(self.map.now, silence) { FLOOD_DATA_BYTES_MAX } else { 0 });
             self.launch(Purpose::Flood, (&[], None), (pieces.clone(), None), true);
             self.plans.push(Plan { pieces, courses: vec![Course::Flood(flood)] });
@@ -219,7 +220,8 @@ impl Router {
     }
 
     fn send_trials(&mut self, outbox: &mut Outbox) {
-        while self.budget.frames.is_open() && self.budget.search_bytes.is_open() && self.search.has_room() {
+        while self.budget.frames.is_open() && self.budget.search_bytes.is_open() && self.search.has_room() && self.budget.draws.is_open() {
+            self.budget.draws.0 -= 1.0;
             let Some((path, is_large)) = self.search.draw(&self.map, &mut self.rng) else {
                 return self.budget.frames.0 -= FRAMES_MAX / 2.0;
             };

@@ -250,7 +250,7 @@ impl Router {
             (budget.data.rate, self.moved_at) = (budget.data.rate + bytes / map.rtt, map.now);
             self.ack_hold = held.max(self.ack_hold * (1.0 - 1.0 / MEAN_PACKETS));
         }
-        if *purpose == Purpose::Data && flight.is_first_copy && is_timely || !budget.is_measured() {
+        if *purpose == Purpose::Data && flight.is_first_copy && is_timely || budget.samples < if is_timely { MEAN_PACKETS / 4.0 } else { 1.0 } {
             // Corrupt relays can shift the links' times, but not the origin's own clock.
             let base = path.iter().map(|&edge| map.delays.base(edge)).sum::<f64>();
             budget.handle_path(base.min(took).max(took / 8.0).max(0.01), path.len());

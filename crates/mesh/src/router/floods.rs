@@ -26,6 +26,10 @@ pub struct Need {
     pub silence: f64,
     /// Of the narrower endpoint.
     pub line: LineState,
+    /// When this endpoint last saw its line without a queue.
+    pub clear_at: f64,
+    /// The share of their usual dials that the relays seem to bear.
+    pub effort: f64,
     /// What a flood through the whole mesh costs.
     pub frames: f64,
 }
@@ -40,16 +44,19 @@ impl Floods {
         // Every neighbour is sent it, and reports.
         let line_interval = 3.0 * HEADER_BYTES * map.graph.exits[0].len() as f64 / (FLOOD_SHARE * f64::from(need.line.rate));
         let is_due = map.now >= self.flooded_at + line_interval.max(map.rtt / 3.0).max(FLOOD_INTERVAL);
+        // Relays that share a host may still be busy with the dials of the last.
+        let is_digesting = need.clear_at < self.flooded_at + FLOOD_INTERVAL * 0.75 && map.now < self.flooded_at + SHORT_MEMORY;
         // A mesh whose flood costs more than can be saved up has to be stalled for the rest of the time.
         let cost = need.frames / FLOOD_FRAMES;
         let paid_at = self.paid_at.max(map.now - SHORT_MEMORY - need.silence) + cost;
-        if !is_due || need.line.is_full || paid_at > map.now || need.silence <= STALLED_RTTS * map.rtt || !has("floods") {
+        if !is_due || need.line.is_full || is_digesting || paid_at > map.now || need.silence <= STALLED_RTTS * map.rtt || !has("floods") {
             return None;
         }
         self.streak = if map.now - self.flooded_at < need.silence { self.streak + 1 } else { 1 };
         (self.flooded_at, self.paid_at) = (map.now, paid_at);
         // Dials are most of the cost, so the first floods make few.
-        let mut flood = Flood { dials: 1 << ((knob("fd", 2.0) as u32) * (self.streak - 1) + 1).min(FLOOD_LINKS_MAX.ilog2()), ..Flood::default() };
+        let dials = (2.0 * 4f64.powi(self.streak as i32 - 1)).min(FLOOD_LINKS_MAX as f64) * need.effort;
+        let mut flood = Flood { dials: dials.ceil() as _, ..Flood::default() };
         if self.streak.is_multiple_of(2) {
             bar_known(map, &mut flood, rng);
         }

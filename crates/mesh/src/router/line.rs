@@ -9,6 +9,8 @@ use super::tuning::*;
 #[derive(Debug, Default)]
 pub struct Line {
     pub state: LineState,
+    /// When a ping last met no queue.
+    pub clear_at: f64,
     width: Option<Width>,
     round: Round,
     turn: usize,
@@ -55,7 +57,8 @@ impl Line {
         self.round.bytes += bytes as f64;
     }
 
-    pub fn handle_pong(&mut self, neighbour: NodeId, queue: f64) {
+    pub fn handle_pong(&mut self, now: f64, neighbour: NodeId, queue: f64) {
+        self.clear_at = if queue < LINE_QUEUE_RTTS * FIRST_RTT { now } else { self.clear_at };
         let round = &mut self.round;
         round.has_second |= *round.first.get_or_insert(neighbour) != neighbour;
         round.least_queue = Some(round.least_queue.map_or(queue, |least| least.min(queue)));
@@ -83,19 +86,20 @@ impl Line {
         let round = std::mem::replace(&mut self.round, Round { since: now, ..Round::default() });
         let queue = round.least_queue.filter(|_| round.has_second).unwrap_or(0.0);
         let (is_full, limit) = (queue > LINE_QUEUE_RTTS * rtt, f64::from(self.state.rate));
+        let brief = (2.0 * RECENT_RTTS * rtt).min(2.0 * ROUND_MAX);
         let rate = match &mut self.width {
             // A deep cut needs two rounds.
             earlier if is_full && (self.state.is_full || limit < 2.0 * passed) => {
                 let rate = passed.max(earlier.map_or(0.0, |it| it.rate * LINE_SHARE)).max(RATE_MIN);
-                let is_again = |it: Width| it.is_confirmed || now - it.full_at > RECENT_RTTS * rtt;
-                let is_confirmed = earlier.is_some_and(|it| is_again(it) && passed > it.rate / 2.0);
+                let is_again = |it: Width| it.is_confirmed || now - it.full_at > brief / 2.0;
+                let is_confirmed = earlier.is_some_and(|it| is_again(it) && passed > RATE_MIN.max(it.rate / 2.0));
                 *earlier = Some(Width { rate, full_at: now, is_confirmed });
                 rate * (LINE_SHARE - (queue / rtt).min(1.0) / 4.0)
             }
             // The limit is left slowly at first, and has doubled by the time that the line may have changed.
             Some(width) => {
                 width.rate = width.rate.max(SPARE_SHARE * passed);
-                let time_to_double = if width.is_confirmed { SHORT_MEMORY } else { 2.0 * RECENT_RTTS * rtt };
+                let time_to_double = if width.is_confirmed { SHORT_MEMORY } else { brief };
                 width.rate * LINE_SHARE * ((now - width.full_at) / time_to_double).powi(3).exp2()
             }
             None => RATE_MAX,

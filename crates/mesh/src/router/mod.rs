@@ -194,12 +194,12 @@ impl Router {
         self.line.poll_ping(clock(now), (rtt.map_or(self.budget.rtt(), ms), self.budget.demand), neighbours)
     }
 
-    pub fn handle_pong(&mut self, neighbour: NodeId, rtt: Duration, queue: Duration) {
+    pub fn handle_pong(&mut self, now: Instant, neighbour: NodeId, rtt: Duration, queue: Option<Duration>) {
         // At the start nothing else tells how long a link may be.
         if let (false, &[edge]) = (self.budget.is_measured(), &self.map.graph.follow([neighbour])[..]) {
             self.map.delays.handle_time(edge, ms(rtt.into()).max(0.01));
         }
-        self.line.handle_pong(neighbour, ms(queue.into()));
+        queue.into_iter().for_each(|queue| self.line.handle_pong(clock(now), neighbour, ms(queue.into())));
     }
 
     /// So much has passed this endpoint's line.

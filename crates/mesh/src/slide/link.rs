@@ -54,8 +54,8 @@ struct Question {
 /// What a reply has shown.
 pub struct Reply {
     pub rtt: Duration,
-    /// The part of it that an idle link would not have taken.
-    pub queue: Duration,
+    /// The part of it that an idle link would not have taken. The first reply cannot tell.
+    pub queue: Option<Duration>,
 }
 
 impl Link {
@@ -111,12 +111,13 @@ impl Link {
         let Question { asked_at, weight_bytes, .. } =
             self.questions.drain(..=place).inspect(|question| self.offered_bytes -= question.weight_bytes).last()?;
         let rtt = now - asked_at;
+        let queue = self.rtt_min.map(|least| rtt.saturating_sub(least));
         let rtt_min = *self.rtt_min.insert(self.rtt_min.map_or(rtt, |least| least.min(rtt)));
         let pause = now - self.replied_at.max(asked_at + rtt_min);
         self.pause = pause.max(self.pause.mul_f64(1.0 - 1.0 / PAUSE_MEMORY));
         self.closes = [0, if weight_bytes == 0 { self.closes[1] } else { self.closes[1].saturating_sub(1) }];
         (self.replied_at, self.is_overdue) = (now, false);
-        Some(Reply { rtt, queue: rtt - rtt_min })
+        Some(Reply { rtt, queue })
     }
 
     /// As far as it has shown by now. `None` while the link is down.

@@ -60,7 +60,7 @@ pub enum Arrival {
     Pong {
         peer: NodeId,
         rtt: Duration,
-        queue: Duration,
+        queue: Option<Duration>,
     },
 }
 
