@@ -98,6 +98,7 @@ impl Budget {
         (self.base / self.hops / 2.0)
             .clamp(self.cost / DATA_FRAMES_MAX, self.cost.max(knob("cm", 1.5) * self.hops) / knob("df", DATA_FRAMES))
             / self.merit()
+            / self.effort.powf(knob("se", 0.3))
     }
 
     /// How long so many bytes wait for more. Too few to be worth a header wait longer.
@@ -233,7 +234,7 @@ impl Budget {
         self.draws.fill(self.effort * knob("dr", 3.0), elapsed, 2.0 * tick, rtt);
         self.data_frames.fill(DATA_FRAMES_MAX, elapsed, RECENT_RTTS * rtt, rtt);
         self.probe_frames.fill(
-            more * knob("pf", PROBE_FRAMES) * self.unrest().max(knob("pu", 0.3)),
+            more * self.effort.powf(knob("pe", 0.5)) * knob("pf", PROBE_FRAMES) * self.unrest().max(knob("pu", 0.3)),
             elapsed,
             tick,
             SHORT_MEMORY,

@@ -266,8 +266,9 @@ impl Router {
         if rtt.is_finite() && (is_slow || flight.purpose == Purpose::Trial) {
             self.map.delays.handle_claim(edge, rtt);
         }
+        let is_belied = self.map.reputation.has_served_since(edge, flight.sent_at) && has("belied");
         let is_data = flight.purpose == Purpose::Data || flight.bytes > self.budget.size / 4.0;
-        let (sent_at, is_excused) = (flight.sent_at, is_slow || is_hasty);
+        let (sent_at, is_excused) = (flight.sent_at, is_slow && !is_belied || is_hasty);
         let reason = if is_excused { "the link was said to be down or slow" } else { "no more was heard of it" };
         trace::note(|| Decision::Charge { link, age: super::micros(self.map.now - sent_at).into(), reason });
         self.map.reputation.handle_failure(Failure { path, sent_at, is_data, is_excused });

@@ -16,6 +16,8 @@ pub struct Floods {
     paid_at: f64,
     /// How many there have been in this stall.
     streak: u32,
+    /// The new links that each relay was to dial for the last.
+    dials: usize,
     /// When one was last acknowledged.
     pub answered_at: f64,
 }
@@ -52,11 +54,15 @@ impl Floods {
         if !is_due || need.line.is_full || is_digesting || paid_at > map.now || need.silence <= STALLED_RTTS * map.rtt || !has("floods") {
             return None;
         }
-        self.streak = if map.now - self.flooded_at < need.silence { self.streak + 1 } else { 1 };
+        let is_same_stall = map.now - self.flooded_at < need.silence;
+        self.streak = if is_same_stall { self.streak + 1 } else { 1 };
+        // Dials are most of the cost, so there are more only while no flood is answered.
+        self.dials = match is_same_stall && self.answered_at < self.flooded_at {
+            true => (FLOOD_WIDENING * self.dials).clamp(FLOOD_WIDENING * FLOOD_DIALS_MIN, FLOOD_LINKS_MAX),
+            false => (FLOOD_DIALS_MIN as f64 * need.effort).round() as usize,
+        };
         (self.flooded_at, self.paid_at) = (map.now, paid_at);
-        // Dials are most of the cost, so the first floods make few.
-        let dials = (2.0 * 4f64.powi(self.streak as i32 - 1)).min(FLOOD_LINKS_MAX as f64) * need.effort;
-        let mut flood = Flood { dials: dials.ceil() as _, ..Flood::default() };
+        let mut flood = Flood { dials: self.dials as _, ..Flood::default() };
         if self.streak.is_multiple_of(2) {
             bar_known(map, &mut flood, rng);
         }

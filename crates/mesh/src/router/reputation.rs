@@ -31,6 +31,8 @@ struct Link {
     uptime: f64,
     /// The share of data that it has lately lost.
     loss: f64,
+    /// When the latest packet left that it has carried in time.
+    served_at: f64,
     /// Until when hints that it is down are ignored, since one was false.
     muted_until: f64,
 }
@@ -131,6 +133,11 @@ impl Reputation {
         self.links[edge].heard_at
     }
 
+    /// Whether it has carried a packet that left after this time.
+    pub fn has_served_since(&self, edge: Edge, sent_at: f64) -> bool {
+        self.links[edge].served_at > sent_at
+    }
+
     pub fn is_muted(&self, edge: Edge) -> bool {
         self.now < self.links[edge].muted_until
     }
@@ -191,6 +198,7 @@ impl Reputation {
     /// These relays served a packet that was `weight` of a usual one, and `share` of a round trip's data.
     pub fn handle_served(&mut self, path: &[Edge], sent_at: f64, (weight, share): (f64, f64), is_data: bool) {
         for &edge in path {
+            self.links[edge].served_at = self.links[edge].served_at.max(sent_at);
             self.links[edge].loss *= 1.0 - weight / MEAN_PACKETS;
             let relay = &mut self.relays[self.heads[edge]];
             relay.counts.delivered += 1;

@@ -208,6 +208,9 @@ pub const STALLED_RTTS: f64 = 1.5;
 pub const FLOOD_SHARE: f64 = 0.25;
 /// Between floods, at least.
 pub const FLOOD_INTERVAL: f64 = 200.0;
+/// New links that each relay dials for a flood, and the factor on that for each one that goes unanswered.
+pub const FLOOD_DIALS_MIN: usize = 2;
+pub const FLOOD_WIDENING: usize = 4;
 /// Frames for floods, which are not signed for. [`SHORT_MEMORY`] of them can be saved up.
 pub const FLOOD_FRAMES: f64 = 12.0;
 
