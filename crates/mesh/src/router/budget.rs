@@ -21,7 +21,7 @@ pub struct Budget {
     offer: f64,
     pub demand: f64,
     /// The rate that the mesh is expected to take: what it has taken with what it lost, or the demand while little waits.
-    rate: f64,
+    pub rate: f64,
     /// The limit of the narrower endpoint's line.
     pub line_rate: f64,
     /// Of first copies: the round trip of an empty packet, which is 0 until the first is acknowledged, and the links.
@@ -211,7 +211,7 @@ impl Budget {
     fn fill_buckets(&mut self, elapsed: f64, rtt: f64) {
         let (pace, tick) = (self.pace(), self.tick());
         let burst = 2.0 * self.spacing().max(tick);
-        self.data_bytes.fill(pace, elapsed, burst, SHORT_MEMORY);
+        self.data_bytes.fill(pace, elapsed, burst.max(FIRST_BURST / pace), SHORT_MEMORY);
         self.line_bytes.fill(self.line_rate, elapsed, burst, rtt / 2.0);
         self.spare_bytes.fill(SPARE_SHARE * self.line_rate, elapsed, burst, rtt / 2.0);
         let more = 1.0 + self.loss * FRAMES_MAX / PROBE_FRAMES / 2.0;

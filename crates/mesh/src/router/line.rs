@@ -64,13 +64,13 @@ impl Line {
         round.least_queue = Some(round.least_queue.map_or(queue, |least| least.min(queue)));
     }
 
-    /// The neighbour that is to be pinged now. Pings take a small share of what passes or is in `demand`.
-    pub fn poll_ping(&mut self, now: f64, (rtt, demand): (f64, f64), neighbours: &[NodeId]) -> Option<NodeId> {
+    /// The neighbour that is to be pinged now. Pings take a small share of what passes or is `expected` to.
+    pub fn poll_ping(&mut self, now: f64, (rtt, expected): (f64, f64), neighbours: &[NodeId]) -> Option<NodeId> {
         let neighbours = &neighbours[..neighbours.len().min(*ROUND_PINGS.end())];
         let pings = neighbours.len().max(*ROUND_PINGS.start());
         let scale = rtt.min(ROUND_MAX).max(pings as f64);
         let passed = self.round.bytes / scale.max(now - self.round.since);
-        let rate = demand.min(self.state.rate.into()).max(passed).max(RATE_MIN);
+        let rate = expected.min(self.state.rate.into()).max(passed).max(RATE_MIN * neighbours.len().max(1) as f64 / pings as f64);
         let length = scale.max(pings as f64 * PING_BYTES / (SIDE_SHARE * rate));
         if now >= self.round.since + length {
             self.judge(now, scale, passed);

@@ -191,7 +191,7 @@ impl Router {
 
     /// The neighbour that is to be pinged now, to gauge the line. `rtt` is that of the packets that come, if any do.
     pub fn poll_ping(&mut self, now: Instant, rtt: Option<Micros>, neighbours: &[NodeId]) -> Option<NodeId> {
-        self.line.poll_ping(clock(now), (rtt.map_or(self.budget.rtt(), ms), self.budget.demand), neighbours)
+        self.line.poll_ping(clock(now), (rtt.map_or(self.budget.rtt(), ms), self.budget.rate), neighbours)
     }
 
     pub fn handle_pong(&mut self, now: Instant, neighbour: NodeId, rtt: Duration, queue: Option<Duration>) {

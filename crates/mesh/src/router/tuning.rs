@@ -184,6 +184,8 @@ pub const RATE_MAX: f64 = 1e7;
 
 /// Bytes of data below which headers take over a tenth of a packet.
 pub const PACKET_MIN: f64 = 4000.0;
+/// Bytes that may leave at once after a lull, before the pace has caught up. It is about TCP's first window.
+pub const FIRST_BURST: f64 = 16000.0;
 /// An idle stream sends an empty packet this often, so that paths stay known and statuses keep flowing.
 pub const IDLE_INTERVAL: f64 = 40.0;
 /// Frames in the whole mesh: for data as a rule, for data on long and fast paths, for probes, and for all of them.
