@@ -66,7 +66,14 @@ pub struct Meter {
 
 impl Budget {
     pub fn new() -> Budget {
-        Budget { hops: 1.0, size: PACKET_MIN, cost: 1.0, effort: knob("e0", 1.0), line_rate: RATE_MAX, ..Budget::default() }
+        Budget {
+            hops: 1.0,
+            size: PACKET_MIN,
+            cost: 1.0,
+            effort: knob("e0", 1.0),
+            line_rate: RATE_MAX,
+            ..Budget::default()
+        }
     }
 
     /// Whether anything has been acknowledged yet.
@@ -90,7 +97,8 @@ impl Budget {
 
     /// The time that a link may need to put these bytes on the wire.
     pub fn wire(&self, bytes: f64) -> f64 {
-        bytes / self.all.peak.max((self.offer / 2.0).max(RATE_MIN) * (1.0 - knob("wq", 2.0) * self.queued).max(HOPE_MIN))
+        bytes
+            / self.all.peak.max((self.offer / 2.0).max(RATE_MIN) * (1.0 - knob("wq", 2.0) * self.queued).max(HOPE_MIN))
     }
 
     /// The time between packets. Each relay waits for a whole packet, so long and fast paths need short ones.
@@ -163,7 +171,9 @@ impl Budget {
         let span = (rtt / 2.0).max(2.0 * RTT_FLOOR);
         self.offer = self.offer * (-elapsed / span).exp() + offered / span;
         self.demand = self.offer.max(if behind > 1.0 { self.demand } else { 0.0 });
-        let hope = self.demand * (1.0 / (1.0 + behind * behind)).max(HOPE_MIN) * (1.0 - knob("hq", 2.0) * self.queued * behind.min(1.0));
+        let hope = self.demand
+            * (1.0 / (1.0 + behind * behind)).max(HOPE_MIN)
+            * (1.0 - knob("hq", 2.0) * self.queued * behind.min(1.0));
         let stolen = self.loss * (1.0 - knob("qs", 8.0) * self.queued).max(0.0);
         self.rate = (self.data.peak / (1.0 - stolen).max(SUCCESS_MIN)).max(hope).max(RATE_MIN.min(PACKET_MIN / rtt));
         self.fill_buckets(elapsed, rtt);
@@ -219,7 +229,7 @@ impl Budget {
         self.probe_bytes.fill((SIDE_SHARE * probed).max(RATE_MIN / 6.0), elapsed, tick, SHORT_MEMORY);
         // The longer it has found nothing better, the less it takes from what there is.
         let unmet = 1.0
-            - self.all.rate * (1.0 - knob("sl", 1.0) * self.loss) * (1.0 + self.age / knob("sy", SHORT_MEMORY)) / (SEARCH_YIELD * self.demand.max(RATE_MIN));
+            - self.all.rate * (1.0 + self.age / knob("sy", SHORT_MEMORY)) / (SEARCH_YIELD * self.demand.max(RATE_MIN));
         let search = (unmet * self.demand.max(SEARCH_RATE)).min(self.line_rate / 2.0);
         self.search_bytes.fill(
             search.max(2.0 * SIDE_SHARE * self.all.peak).max(RATE_MIN / knob("sf", 6.0)),

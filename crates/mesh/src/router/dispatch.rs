@@ -50,8 +50,7 @@ impl Router {
     pub(super) fn dispatch(&mut self, outbox: &mut Outbox) {
         let now = self.map.now;
         let elapsed = now - std::mem::replace(&mut self.polled_at, now);
-        self.budget.line_rate =
-            if has("lines") { self.narrower_line().rate.into() } else { RATE_MAX };
+        self.budget.line_rate = if has("lines") { self.narrower_line().rate.into() } else { RATE_MAX };
         self.budget.is_line_full = self.line.state.is_full;
         // After a lull, or a pause of this node, no acknowledgement has been owed for long.
         if self.budget.age == 0.0 && outbox.through() < outbox.end() || elapsed > 2.0 * IDLE_INTERVAL {
@@ -101,7 +100,11 @@ impl Router {
 
     /// What the far end has said of its own fades, since only new packets would bring a newer word.
     fn narrower_line(&self) -> LineState {
-        let is_fresh = self.flights.by_serial.get(&self.far_line.0).is_some_and(|it| self.map.now - it.sent_at < RECENT_RTTS * self.map.rtt);
+        let is_fresh = self
+            .flights
+            .by_serial
+            .get(&self.far_line.0)
+            .is_some_and(|it| self.map.now - it.sent_at < RECENT_RTTS * self.map.rtt);
         if is_fresh && self.far_line.1.rate < self.line.state.rate { self.far_line.1 } else { self.line.state }
     }
 
@@ -195,8 +198,13 @@ impl Router {
         let is_cut_off = self.is_cut_off && self.budget.is_measured();
         let silence = self.silence().max(if is_cut_off { (STALLED_RTTS + 0.1) * self.map.rtt } else { 0.0 });
         let (line, frames) = (self.narrower_line(), self.topology.flood_frames);
-        if let Some(flood) = self.floods.poll(&self.map, Need { silence, line, clear_at: self.line.clear_at, effort: self.budget.effort, frames }, &mut self.rng) {
-            let pieces = outbox.oldest(if self.floods.are_alone(self.map.now, silence) { FLOOD_DATA_BYTES_MAX } else { 0 });
+        if let Some(flood) = self.floods.poll(
+            &self.map,
+            Need { silence, line, clear_at: self.line.clear_at, effort: self.budget.effort, frames },
+            &mut self.rng,
+        ) {
+            let pieces =
+                outbox.oldest(if self.floods.are_alone(self.map.now, silence) { FLOOD_DATA_BYTES_MAX } else { 0 });
             self.launch(Purpose::Flood, (&[], None), (pieces.clone(), None), true);
             self.plans.push(Plan { pieces, courses: vec![Course::Flood(flood)] });
         }
@@ -220,7 +228,11 @@ impl Router {
     }
 
     fn send_trials(&mut self, outbox: &mut Outbox) {
-        while self.budget.frames.is_open() && self.budget.search_bytes.is_open() && self.search.has_room() && self.budget.draws.is_open() {
+        while self.budget.frames.is_open()
+            && self.budget.search_bytes.is_open()
+            && self.search.has_room()
+            && self.budget.draws.is_open()
+        {
             self.budget.draws.0 -= 1.0;
             let Some((path, is_large)) = self.search.draw(&self.map, &mut self.rng) else {
                 return self.budget.frames.0 -= FRAMES_MAX / 2.0;

@@ -250,7 +250,9 @@ impl Router {
             (budget.data.rate, self.moved_at) = (budget.data.rate + bytes / map.rtt, map.now);
             self.ack_hold = held.max(self.ack_hold * (1.0 - 1.0 / MEAN_PACKETS));
         }
-        if *purpose == Purpose::Data && flight.is_first_copy && is_timely || budget.samples < if is_timely { MEAN_PACKETS / 4.0 } else { 1.0 } {
+        if *purpose == Purpose::Data && flight.is_first_copy && is_timely
+            || budget.samples < if is_timely { MEAN_PACKETS / 4.0 } else { 1.0 }
+        {
             // Corrupt relays can shift the links' times, but not the origin's own clock.
             let base = path.iter().map(|&edge| map.delays.base(edge)).sum::<f64>();
             budget.handle_path(base.min(took).max(took / 8.0).max(0.01), path.len());
@@ -266,7 +268,8 @@ impl Router {
         if rtt.is_finite() && (is_slow || flight.purpose == Purpose::Trial) {
             self.map.delays.handle_claim(edge, rtt);
         }
-        let is_belied = self.map.reputation.has_served_since(edge, flight.sent_at) && has("belied");
+        // Where losses are rare, an outage that spares the next packet is more likely a lie.
+        let is_belied = self.map.reputation.has_served_since(edge, flight.sent_at) && self.budget.unrest() < 1.0;
         let is_data = flight.purpose == Purpose::Data || flight.bytes > self.budget.size / 4.0;
         let (sent_at, is_excused) = (flight.sent_at, is_slow && !is_belied || is_hasty);
         let reason = if is_excused { "the link was said to be down or slow" } else { "no more was heard of it" };

@@ -44,14 +44,22 @@ impl Floods {
 
     pub fn poll(&mut self, map: &Map, need: Need, rng: &mut impl Rng) -> Option<Flood> {
         // Every neighbour is sent it, and reports.
-        let line_interval = 3.0 * HEADER_BYTES * map.graph.exits[0].len() as f64 / (FLOOD_SHARE * f64::from(need.line.rate));
+        let line_interval =
+            3.0 * HEADER_BYTES * map.graph.exits[0].len() as f64 / (FLOOD_SHARE * f64::from(need.line.rate));
         let is_due = map.now >= self.flooded_at + line_interval.max(map.rtt / 3.0).max(FLOOD_INTERVAL);
         // Relays that share a host may still be busy with the dials of the last.
-        let is_digesting = need.clear_at < self.flooded_at + FLOOD_INTERVAL * 0.75 && map.now < self.flooded_at + SHORT_MEMORY;
+        let is_digesting =
+            need.clear_at < self.flooded_at + FLOOD_INTERVAL * 0.75 && map.now < self.flooded_at + SHORT_MEMORY;
         // A mesh whose flood costs more than can be saved up has to be stalled for the rest of the time.
         let cost = need.frames / FLOOD_FRAMES;
         let paid_at = self.paid_at.max(map.now - SHORT_MEMORY - need.silence) + cost;
-        if !is_due || need.line.is_full || is_digesting || paid_at > map.now || need.silence <= STALLED_RTTS * map.rtt || !has("floods") {
+        if !is_due
+            || need.line.is_full
+            || is_digesting
+            || paid_at > map.now
+            || need.silence <= STALLED_RTTS * map.rtt
+            || !has("floods")
+        {
             return None;
         }
         let is_same_stall = map.now - self.flooded_at < need.silence;

@@ -70,7 +70,10 @@ impl Line {
         let pings = neighbours.len().max(*ROUND_PINGS.start());
         let scale = rtt.min(ROUND_MAX).max(pings as f64);
         let passed = self.round.bytes / scale.max(now - self.round.since);
-        let rate = expected.min(self.state.rate.into()).max(passed).max(RATE_MIN * neighbours.len().max(1) as f64 / pings as f64);
+        let rate = expected
+            .min(self.state.rate.into())
+            .max(passed)
+            .max(RATE_MIN * neighbours.len().max(1) as f64 / pings as f64);
         let length = scale.max(pings as f64 * PING_BYTES / (SIDE_SHARE * rate));
         if now >= self.round.since + length {
             self.judge(now, scale, passed);

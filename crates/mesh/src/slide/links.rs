@@ -72,7 +72,9 @@ impl Links {
     }
 
     pub fn handle_reply(&mut self, now: Instant, peer: NodeId, subject: Subject) -> Option<Reply> {
-        self.entry(peer).handle_reply(now, subject).inspect(|reply| self.lag = reply.queue.unwrap_or_default().min(LAG_MAX))
+        self.entry(peer)
+            .handle_reply(now, subject)
+            .inspect(|reply| self.lag = reply.queue.unwrap_or_default().min(LAG_MAX))
     }
 
     /// A link is kept from before it is dialled, and a call only while it is open.
