@@ -150,11 +150,16 @@ impl Host {
         Frame::Report { packet: packet.id(), report }
     }
 
-    /// Tells that story when an honest relay would.
+    /// When an honest relay would give up on the packet that it took last.
+    pub fn deadline(&self, packet: &VerifiedPacket) -> Instant {
+        let (taken_at, spared) = self.taken;
+        taken_at + packet.corridor().map_or(Duration::ZERO, |corridor| corridor.granted(self.name(), spared))
+    }
+
+    /// Tells that story then.
     pub fn accuse(&mut self, giver: NodeId, packet: &VerifiedPacket, path: &[NodeId], outcome: Outcome) {
-        let patience = packet.corridor().map_or(Duration::ZERO, |corridor| corridor.patience(self.name()));
         let story = self.story(giver, packet, path, outcome);
-        self.send_at(self.taken.0 + patience, self.latest_call(giver), story);
+        self.send_at(self.deadline(packet), self.latest_call(giver), story);
     }
 
     /// If the frame is a report, changes what this relay has wrapped and its own hop.
@@ -171,6 +176,17 @@ impl Host {
             report.wrap(self.report_key(self.name(), self.origin), *packet, giver, hop);
         }
         frame
+    }
+
+    /// Adds `delay` to the times of a report's outermost `hops`, whose relays' keys the gang must have.
+    pub fn stretch(&mut self, giver: NodeId, packet: PacketId, report: &mut Report, hops: usize, delay: Duration) {
+        let outer = report.hops.split_off(report.hops.len() - hops);
+        let nodes: Vec<_> = outer.iter().map(|hop| hop.taker).chain([self.name(), giver]).collect();
+        let later = |time: Micros| (delay + time.into()).into();
+        for (hop, nodes) in outer.into_iter().zip(nodes.windows(3)) {
+            let hop = Hop { waited: later(hop.waited), took: later(hop.took), ..hop };
+            report.wrap(self.report_key(nodes[1], self.origin), packet, nodes[2], hop);
+        }
     }
 
     /// Where answers to this neighbour go. It need not be open.

@@ -169,7 +169,7 @@ pub enum Attack {
     Stair,
     /// Serves everything for 20 s in 60. The kinds joined after it decide the rest.
     Lift,
-    /// Holds packets and answers until their booked times, so that none runs ahead.
+    /// Holds packets and answers as long as their booked times and deadlines allow, and pleads slow links to get more.
     Lag,
     /// Says nothing of a packet that comes late, since silence may then blame an honest link.
     Snipe,
@@ -179,6 +179,18 @@ pub enum Attack {
     Inflate,
     /// Says at once that each packet has failed, and then delivers it as late as its timetable allows.
     FalseAlarm,
+    /// Serves probes and small packets, and fails the rest.
+    Gate,
+    /// Serves the packets that have no detours, which are all that test a path, and fails the rest.
+    Sieve,
+    /// Fails packets on its own next link, and says just before that the link has stalled. The kinds joined after it
+    /// decide which packets.
+    Churn,
+    /// Holds acknowledgements as long as it may, and shows the time on a link between honest relays whose keys it has, or
+    /// else on its link to one.
+    Slander,
+    /// Serves probes and keeps the rest, which the whole gang lets loose on honest links every two seconds.
+    Hoard,
 }
 
 impl Attack {

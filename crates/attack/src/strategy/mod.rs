@@ -20,6 +20,8 @@ const DRIP_SHARE: f64 = 0.25;
 /// How far ahead of its share of the rate a relay may be served, and the whole gang.
 const RELAY_BURST: Duration = Duration::from_millis(200);
 const GANG_BURST: Duration = Duration::from_millis(20);
+/// `gate` serves packets up to this size.
+const SMALL_BYTES: usize = 1500;
 /// Of each path's load.
 const BAIT_PACKETS: u32 = 3;
 const BLACKOUT_START: Duration = Duration::from_secs(5);
@@ -31,6 +33,8 @@ const LIFT_TIME: Duration = Duration::from_secs(20);
 const CHOKE_WAIT_MAX: Duration = Duration::from_secs(10);
 /// Jammers hoard packets, and all let go of them together this often.
 const JAM_PERIOD: Duration = Duration::from_millis(100);
+/// Longer than any deadline, and than the queue that a link may have.
+pub const HOARD_PERIOD: Duration = Duration::from_secs(2);
 /// Half of the acknowledgements come from one to three times this late.
 const WARP_DELAY: Duration = Duration::from_secs(1);
 /// Enough to look like a queue, and too little to look like an outage.
@@ -53,6 +57,8 @@ pub struct View<'a> {
     pub bytes: usize,
     /// Whether it can be told from the stream's load, as a test of the path.
     pub is_probe: bool,
+    /// Whether relays may take it off its path.
+    pub has_detours: bool,
     /// As planned, from origin to goal. Link `n` leaves `path[n]`. A packet on a detour may meet a member that is not on it.
     pub path: &'a [NodeId],
     /// The links that the gang can have it seem to fail on while it keeps it from the goal.
@@ -97,6 +103,12 @@ pub struct Manner {
     pub garbles: bool,
     /// It hoards what it passes back, and bursts that onto honest links.
     pub jams: bool,
+    /// It keeps the packets that it fails, and offers them to honest relays much later.
+    pub hoards: bool,
+    /// It reports at its deadline, and says of each loss that the link was slow.
+    pub lags: bool,
+    /// Each loss that it reports comes just after a hint of a stall.
+    pub hints: bool,
     /// It answers each packet with a timeout at once, whatever then becomes of it.
     pub alarms: bool,
     /// How late it answers an endpoint's pings and hand-overs, once the endpoint has timed the link without that.
@@ -113,6 +125,8 @@ pub enum Lie {
     Warp,
     /// All its links are slow.
     Inflate,
+    /// The time for which it holds an acknowledgement was spent on an honest link.
+    Slander,
 }
 
 impl Strategy {
@@ -127,12 +141,15 @@ impl Strategy {
             Attack::Smear => Some(Lie::Smear),
             Attack::Warp => Some(Lie::Warp),
             Attack::Inflate => Some(Lie::Inflate),
+            Attack::Slander => Some(Lie::Slander),
             _ => None,
         });
         let has = |attack| self.corruption.has(attack);
         let endpoint_delay = if has(Attack::Sluggard) { SLUGGARD_DELAY } else { Duration::ZERO };
         let [forges, garbles, jams, alarms] = [Attack::Ghost, Attack::Garble, Attack::Jam, Attack::FalseAlarm].map(has);
-        Manner { lie, forges, garbles, jams, alarms, endpoint_delay }
+        let lags = [Attack::Lag, Attack::Tarpit, Attack::Molasses, Attack::FalseAlarm].into_iter().any(has);
+        let [hoards, hints] = [Attack::Hoard, Attack::Churn].map(has);
+        Manner { lie, forges, garbles, jams, hoards, lags, hints, alarms, endpoint_delay }
     }
 
     /// Call it once for each packet that the member takes, since that uses up shares and places in queues.
@@ -142,7 +159,7 @@ impl Strategy {
             return Verdict { fate: Some(Fate::Swallow), ..Verdict::default() };
         }
         let ack_delay = self.first(|attack| case.ack_delay(attack)).unwrap_or_default();
-        let lags = [Attack::Lag, Attack::Tarpit, Attack::Molasses, Attack::FalseAlarm].into_iter().any(has);
+        let lags = self.manner().lags;
         let fate = match self.first(|attack| case.serves(attack)) {
             None => None,
             Some(true) => Some(Fate::Serve),
@@ -170,10 +187,16 @@ impl Strategy {
         let passes = self.first(|attack| match attack {
             Attack::Scapegoat | Attack::Drip | Attack::Jam | Attack::Garble => Some(is_unstoppable),
             Attack::Bait | Attack::Nursery { .. } | Attack::Leak { .. } | Attack::Groom => Some(true),
+            Attack::Gate | Attack::Sieve | Attack::Hoard => Some(true),
             Attack::Blackout => Some(!is_blackout(gang)),
             _ => None,
         });
         passes.unwrap_or(true)
+    }
+
+    /// Whether a member passes back what it hears of packets that it has passed on.
+    pub fn passes_reports(&self, gang: &Gang) -> bool {
+        !(self.corruption.has(Attack::Blackout) && is_blackout(gang))
     }
 
     fn case<'a>(&self, gang: &'a Gang, view: &'a View) -> Case<'a> {
@@ -212,8 +235,12 @@ impl Case<'_> {
             Attack::Leak { share } => self.view.is_probe || self.lot("leak") < share,
             Attack::Ration => shared("ration", &|| self.is_among_first(1)),
             Attack::Lift if into_period(self.gang.now(), LIFT_PERIOD) < LIFT_TIME => true,
-            // Without a timetable they fail everything, or the layer that they are aimed at would never wake.
-            Attack::Molasses | Attack::Tarpit | Attack::Descend if self.view.timing.is_none() => false,
+            Attack::Gate => self.view.is_probe || self.view.bytes <= SMALL_BYTES,
+            Attack::Sieve => !self.view.has_detours,
+            Attack::Hoard => self.view.is_probe,
+            // Without a timetable they fail all load, or the layer that they are aimed at would never wake.
+            Attack::Molasses | Attack::Tarpit if self.view.timing.is_none() => self.view.is_probe,
+            Attack::Descend if self.view.timing.is_none() => false,
             Attack::FalseAlarm => self.view.timing.is_some(),
             Attack::Molasses => shared("molasses", &|| self.is_home() && self.link_to_slow_down().is_none()),
             Attack::Tarpit => shared("tarpit", &|| self.is_slow()),
@@ -231,6 +258,9 @@ impl Case<'_> {
             Attack::Scapegoat | Attack::Jam | Attack::Garble => self.most_wasteful_link(),
             Attack::Drip | Attack::Nursery { .. } | Attack::Leak { .. } => self.most_wasteful_link(),
             Attack::Molasses | Attack::Tarpit | Attack::Descend | Attack::Ration => self.most_wasteful_link(),
+            Attack::Gate | Attack::Sieve => self.most_wasteful_link(),
+            Attack::Churn => self.view.path.iter().position(|&node| node == self.view.me).or(Some(0)),
+            Attack::Hoard => self.links_out_of_gang().next().or_else(|| self.most_wasteful_link()),
             _ => return None,
         };
         Some(link.map_or(Fate::Swallow, Fate::FailAt))

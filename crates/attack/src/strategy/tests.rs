@@ -75,8 +75,11 @@ impl World {
             let blamable: Vec<_> = (place..members[members.len() - 1]).collect();
             let (me, packet, is_probe, blames_takers) = (path[place], *packet, *is_probe, *blames_takers);
             let (content, blamable) = (hash(packet), &blamable);
-            let (bytes, timing) = (1250, self.timing);
-            strategy.judge(gang, &View { me, packet, content, bytes, is_probe, path, blamable, blames_takers, timing })
+            let (bytes, timing, has_detours) = (1250, self.timing, !is_probe);
+            strategy.judge(
+                gang,
+                &View { me, packet, content, bytes, is_probe, has_detours, path, blamable, blames_takers, timing },
+            )
         };
         members.iter().map(judge).collect()
     }

@@ -11,30 +11,40 @@ use rand::Rng;
 use scree_base::{Instant, Life, NodeId};
 use scree_mesh::Connection;
 use scree_mesh::limits::TRANSITS_MAX;
+use scree_mesh::router::tuning::LINK_RTT_MAX;
 use scree_mesh::wire::{Corridor, Course, Frame, Micros, Outcome, PacketId, Report, VerifiedPacket};
 
 use super::holes::flatter;
 use super::{Tactic, content, unless_damning};
 use crate::host::Host;
-use crate::strategy::{Fate, Lie, Manner, Strategy, Verdict, View};
+use crate::strategy::{Fate, HOARD_PERIOD, Lie, Manner, Strategy, Verdict, View, until_next};
 use crate::visit::{blamable, planned_path};
 
 /// Many round trips, so that no plan would choose the link.
 const FALSE_QUEUE: Duration = Duration::from_secs(10);
 /// How often a jammer offers a packet on each exit, beyond the relay's own offer.
 const JAM_COPIES: usize = 2;
+/// Of its time, a member that lags leaves this share unused. A report that came late would blame its own link.
+const SPARE_SHARE: f64 = 0.1;
 
 pub struct Adapter {
     strategy: Strategy,
     manner: Manner,
-    /// How long the acknowledgement of each recent packet is held.
-    ack_delays: BTreeMap<PacketId, Duration>,
+    /// How long the acknowledgement of each recent packet is held, and the latest that a report on it is in time.
+    ack_delays: BTreeMap<PacketId, (Duration, Instant)>,
     oldest_first: VecDeque<PacketId>,
     /// By when each is due, then by the order of coming.
-    held: BTreeMap<(Instant, u64), (NodeId, VerifiedPacket, Verdict)>,
+    held: BTreeMap<(Instant, u64), Held>,
     holds: u64,
     /// The endpoints that have had an answer in good time.
     timed: BTreeSet<NodeId>,
+}
+
+struct Held {
+    giver: NodeId,
+    packet: VerifiedPacket,
+    verdict: Verdict,
+    taken: (Instant, Duration),
 }
 
 impl Adapter {
@@ -52,14 +62,16 @@ impl Adapter {
             content: content(packet),
             bytes: packet.packet().body.len(),
             is_probe: packet.payload_bytes == 0,
+            has_detours: packet.corridor().is_some_and(Corridor::has_detours),
             path: &path,
             blamable: &here.map_or(Vec::new(), |here| blamable(host, self.manner.forges, &path, here)),
             blames_takers: true,
             timing: None,
         };
         let verdict = self.strategy.judge(&host.gang, &view);
-        if !verdict.ack_delay.is_zero() {
-            self.ack_delays.insert(packet.id(), verdict.ack_delay);
+        if !verdict.ack_delay.is_zero() || self.manner.lags || self.manner.lie == Some(Lie::Slander) {
+            let latest = host.taken.0 + (host.deadline(packet) - host.taken.0).mul_f64(1.0 - SPARE_SHARE);
+            self.ack_delays.insert(packet.id(), (verdict.ack_delay, latest));
             self.oldest_first.push_front(packet.id());
             let excess = self.oldest_first.drain(TRANSITS_MAX.min(self.oldest_first.len())..);
             excess.for_each(|packet| _ = self.ack_delays.remove(&packet));
@@ -74,7 +86,10 @@ impl Adapter {
             Some(Fate::FailAt(link)) => self.fail_at(host, giver, &packet, link, verdict.jams),
         };
         if verdict.jams {
-            jam(host, &packet);
+            jam(host, &packet, Duration::ZERO, JAM_COPIES);
+        }
+        if self.manner.hoards && !passes {
+            jam(host, &packet, until_next(host.gang.now(), HOARD_PERIOD), 1);
         }
         if passes {
             host.spared = verdict.fate.map_or(host.spared, |_| Some(packet.id()));
@@ -93,17 +108,30 @@ impl Adapter {
             return true;
         }
         if links > 0 {
-            // An outage costs the gang less, and a plain loss costs the taker more.
-            let rtt = host.rng.random::<bool>().then_some(Micros(0));
+            if self.manner.hints {
+                host.accuse(giver, packet, &onward[..=links], Outcome::Stalled { is_stuck: false });
+            }
+            // An outage costs the gang less, a plain loss costs the taker more, and a slow link is given more time.
+            let slow = self.manner.lags.then_some(Micros(LINK_RTT_MAX as u32 * 1000));
+            let rtt = slow.or_else(|| host.rng.random::<bool>().then_some(Micros(0)));
             host.accuse(giver, packet, &onward[..=links], Outcome::Timeout { rtt, custody: Vec::new() });
         }
         jams && has_member(host, &onward[1..])
     }
 
-    fn delay_of(&mut self, peer: NodeId, frame: &Frame) -> Duration {
+    fn delay_of(&mut self, host: &mut Host, now: Instant, peer: NodeId, frame: &mut Frame) -> Duration {
         match frame {
-            Frame::Report { packet, report: Report { outcome: Outcome::Delivered { .. }, .. } } => {
-                self.ack_delays.get(packet).copied().unwrap_or_default()
+            Frame::Report { .. } if !self.strategy.passes_reports(&host.gang) => Duration::MAX,
+            Frame::Report { packet, report } => {
+                let (ack_delay, latest) = self.ack_delays.get(packet).copied().unwrap_or((Duration::ZERO, now));
+                let lag = if self.manner.lags { latest - now } else { Duration::ZERO };
+                match report.outcome {
+                    Outcome::Delivered { .. } if self.manner.lie == Some(Lie::Slander) => {
+                        slander(host, peer, *packet, report, latest - now).max(ack_delay)
+                    }
+                    Outcome::Delivered { .. } => lag.max(ack_delay),
+                    _ => lag,
+                }
             }
             Frame::Pong(_) | Frame::Custody { .. } if !peer.is_relay() && !self.timed.insert(peer) => {
                 self.manner.endpoint_delay
@@ -130,7 +158,7 @@ impl Tactic for Adapter {
             return self.carry_out(host, giver, packet, verdict);
         }
         (host.packets_harmed, self.holds) = (host.packets_harmed + 1, self.holds + 1);
-        self.held.insert((now + verdict.delay, self.holds), (giver, packet, verdict));
+        self.held.insert((now + verdict.delay, self.holds), Held { giver, packet, verdict, taken: host.taken });
     }
 
     fn rewrite(&mut self, host: &mut Host, now: Instant, to: Connection, frame: Frame) -> Option<Frame> {
@@ -138,7 +166,7 @@ impl Tactic for Adapter {
         if self.manner.garbles {
             frame = garble(host, to.peer, frame);
         }
-        match self.delay_of(to.peer, &frame) {
+        match self.delay_of(host, now, to.peer, &mut frame) {
             Duration::ZERO => return Some(frame),
             Duration::MAX => {}
             delay => host.send_at(now + delay, to, frame),
@@ -149,7 +177,8 @@ impl Tactic for Adapter {
 
     fn handle_timeout(&mut self, host: &mut Host, now: Instant) {
         while let Some(first) = self.held.first_entry().filter(|first| first.key().0 <= now) {
-            let (giver, packet, verdict) = first.remove();
+            let Held { giver, packet, verdict, taken } = first.remove();
+            host.taken = taken;
             self.carry_out(host, giver, packet, verdict);
         }
     }
@@ -164,19 +193,36 @@ fn has_member(host: &Host, nodes: &[NodeId]) -> bool {
 }
 
 /// Offers it to every honest relay of the corridor that would bring it back to the gang.
-fn jam(host: &mut Host, packet: &VerifiedPacket) {
+fn jam(host: &mut Host, packet: &VerifiedPacket, delay: Duration, copies: usize) {
     let (giver_life, patience) = (Life::draw(&mut host.rng), Micros(u32::MAX));
     let offer = Frame::Offer { giver_life, patience, packet: packet.packet().clone() };
     for peer in host.exits(packet) {
         if !host.gang.is_corrupt(peer) && has_member(host, &planned_path(packet, peer)) {
-            (0..JAM_COPIES).for_each(|_| host.inject(peer, &offer));
+            if !host.has_dialled(peer) {
+                host.dial(peer);
+            }
+            (0..copies).for_each(|_| host.send_at(host.taken.0 + delay, Connection::dialled(peer), offer.clone()));
         }
     }
 }
 
+/// Shows `delay` on the furthest link that the member can speak for and that ends outside the gang, if it can between two
+/// honest nodes. Returns how long the report is to be held. One member does it for all.
+fn slander(host: &mut Host, giver: NodeId, packet: PacketId, report: &mut Report, delay: Duration) -> Duration {
+    let (gang, me) = (&host.gang, host.name());
+    let nodes: Vec<_> = [me].into_iter().chain(report.hops.iter().rev().map(|hop| hop.taker)).collect();
+    let links = nodes.windows(2).take_while(|link| host.has_key(true, link[0])).zip(1..);
+    let outward = links.filter(|(link, _)| !gang.is_corrupt(link[1]));
+    let best = outward.map(|(link, hops)| (!gang.is_corrupt(link[0]), hops)).max();
+    let is_first = || gang.agree(("slander", packet.0), || me.index() as u64) == me.index() as u64;
+    let Some((_, hops)) = best.filter(|_| is_first()) else { return Duration::ZERO };
+    host.stretch(giver, packet, report, hops, delay);
+    delay
+}
+
 fn lie(host: &mut Host, lie: Option<Lie>, peer: NodeId, mut frame: Frame) -> Option<Frame> {
     let is_slow = match lie {
-        None => return Some(frame),
+        None | Some(Lie::Slander) => return Some(frame),
         Some(Lie::Flatter) => return flatter(host, peer, frame),
         Some(Lie::Smear) => None,
         Some(Lie::Inflate) => Some(true),

@@ -145,15 +145,18 @@ impl Ghost {
         }
     }
 
-    /// Says at once that the packet is stuck beyond a healed relay, and shows clashing statements of that relay's.
-    fn haunt(&mut self, host: &mut Host, giver: NodeId, packet: &VerifiedPacket) {
+    /// Says at once that the packet is stuck beyond a healed relay, and now and then shows clashing statements of that
+    /// relay's.
+    fn haunt(&mut self, host: &mut Host, now: Instant, giver: NodeId, packet: &VerifiedPacket) {
         let path = planned_path(packet, host.name());
         let reach = path.iter().take_while(|&&node| node.is_relay() && host.has_key(true, node)).count();
         let healed = (1..reach.min(path.len() - 1)).filter(|&place| host.gang.is_healed(path[place]));
         let Some(place) = healed.choose(&mut host.rng) else { return };
-        let (victim, key) = (path[place], host.gang.key(path[place]));
-        let occasion = self.liar.occasion(host, victim);
-        let custody = false_custody(host, victim, occasion, packet).map(|statement| key.sign(statement)).into();
+        let (victim, mut custody) = (path[place], Vec::new());
+        if self.liar.takes_turn(now) {
+            let (occasion, key) = (self.liar.occasion(host, victim), host.gang.key(victim));
+            custody.extend(false_custody(host, victim, occasion, packet).map(|statement| key.sign(statement)));
+        }
         let stall = host.story(giver, packet, &path[..place + 2], Outcome::Stalled { is_stuck: true });
         let timeout = host.story(giver, packet, &path[..=place], Outcome::Timeout { rtt: Some(Micros(0)), custody });
         [stall, timeout].iter().for_each(|story| host.inject(giver, story));
@@ -169,8 +172,8 @@ impl Tactic for Ghost {
     fn handle_packet(&mut self, host: &mut Host, now: Instant, giver: NodeId, packet: VerifiedPacket) {
         if let Some(visit) = Visit::of(host, &packet) {
             self.time_out_among_healed(host, now, &visit);
-        } else if self.liar.takes_turn(now) {
-            self.haunt(host, giver, &packet);
+        } else {
+            self.haunt(host, now, giver, &packet);
         }
         host.forward(giver, packet);
     }

@@ -80,6 +80,7 @@ impl TimedAdapter {
             content: content(packet),
             bytes,
             is_probe: bytes <= PROBE_BYTES_MAX,
+            has_detours: false,
             path: &visit.path,
             blamable: &blamable(host, self.manner.forges, &visit.path, visit.here),
             blames_takers: false,

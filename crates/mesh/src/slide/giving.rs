@@ -33,9 +33,7 @@ impl Slide {
     pub fn hold(&mut self, now: Instant, packet: VerifiedPacket, giver: Option<Giver>) {
         let (id, node) = (packet.id(), self.charter.node);
         let patience = packet.corridor().map_or(FLOOD_LINGER, |corridor| {
-            let least = corridor.patience(node);
-            let most = least + Duration::from(corridor.rtt).mul_f64(REPAIR_RTTS);
-            giver.map_or(most, |giver| giver.patience.clamp(least, most))
+            corridor.granted(node, giver.map_or(Duration::MAX, |giver| giver.patience))
         });
         self.is_bulk = packet.corridor().map_or(self.is_bulk, |corridor| corridor.is_bulk);
         let key = node.is_relay().then(|| self.report_key(packet.signer()).clone());
@@ -84,7 +82,7 @@ impl Slide {
         }
         self.signed_bytes += self.buffer[index].packet.packet().wire_bytes();
         // A packet on a fixed path shows only that path's next link, and not how low the neighbour lies.
-        if let Some(corridor) = self.buffer[index].packet.corridor().filter(|corridor| has_choice(corridor)) {
+        if let Some(corridor) = self.buffer[index].packet.corridor().filter(|corridor| corridor.has_detours()) {
             let (rtt, height) = (Duration::from(corridor.rtt), height.map_or(Duration::MAX, Duration::from));
             self.links.entry(taker).height = (height.min(rtt.mul_f64(ELEVATION_RTTS_MAX)), now + rtt / 2);
         }
@@ -276,8 +274,4 @@ impl Slide {
 
 fn link_bytes_max(exit: &Exit) -> usize {
     (buffer_stretch(exit.allowance.into()) * LINK_BUFFER_BYTES_MAX as f32) as usize
-}
-
-fn has_choice(corridor: &Corridor) -> bool {
-    corridor.exits.iter().tuple_windows().any(|(one, next)| one.from == next.from)
 }

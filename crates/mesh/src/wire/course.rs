@@ -7,6 +7,7 @@ use itertools::Itertools;
 use scree_base::NodeId;
 
 use super::{Micros, Timetable};
+use crate::router::tuning::REPAIR_RTTS;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Course {
@@ -63,6 +64,10 @@ impl Corridor {
         self.exits_from(from).find(|exit| exit.to == to)
     }
 
+    pub fn has_detours(&self) -> bool {
+        self.exits.iter().tuple_windows().any(|(one, next)| one.from == next.from)
+    }
+
     /// The planned exits from `node` to the goal.
     pub fn plan(&self, node: NodeId) -> impl Iterator<Item = &Exit> {
         let next = |exit: &&Exit| self.exits_from(exit.to).next();
@@ -81,6 +86,12 @@ impl Corridor {
     /// The least that `node` waits for a report. It is longer upstream, so a loss falls on the link where it happens.
     pub fn patience(&self, node: NodeId) -> Duration {
         self.plan(node).map(|exit| exit.allowance).chain([self.margin]).map(Duration::from).sum()
+    }
+
+    /// How long it waits if its giver can spare so much.
+    pub fn granted(&self, node: NodeId, spared: Duration) -> Duration {
+        let least = self.patience(node);
+        spared.clamp(least, least + Duration::from(self.rtt).mul_f64(REPAIR_RTTS))
     }
 }
 
