@@ -191,6 +191,8 @@ pub enum Attack {
     Slander,
     /// Serves probes and keeps the rest, which the whole gang lets loose on honest links every two seconds.
     Hoard,
+    /// Saves up the further acknowledgements that honest relays pass back for a packet, and sends them in bursts.
+    Echo,
 }
 
 impl Attack {

@@ -105,6 +105,8 @@ pub struct Manner {
     pub jams: bool,
     /// It keeps the packets that it fails, and offers them to honest relays much later.
     pub hoards: bool,
+    /// It repeats each acknowledgement much later, as large and as often as honest relays allow.
+    pub echoes: bool,
     /// It reports at its deadline, and says of each loss that the link was slow.
     pub lags: bool,
     /// Each loss that it reports comes just after a hint of a stall.
@@ -148,8 +150,8 @@ impl Strategy {
         let endpoint_delay = if has(Attack::Sluggard) { SLUGGARD_DELAY } else { Duration::ZERO };
         let [forges, garbles, jams, alarms] = [Attack::Ghost, Attack::Garble, Attack::Jam, Attack::FalseAlarm].map(has);
         let lags = [Attack::Lag, Attack::Tarpit, Attack::Molasses, Attack::FalseAlarm].into_iter().any(has);
-        let [hoards, hints] = [Attack::Hoard, Attack::Churn].map(has);
-        Manner { lie, forges, garbles, jams, hoards, lags, hints, alarms, endpoint_delay }
+        let [hoards, echoes, hints] = [Attack::Hoard, Attack::Echo, Attack::Churn].map(has);
+        Manner { lie, forges, garbles, jams, hoards, echoes, lags, hints, alarms, endpoint_delay }
     }
 
     /// Call it once for each packet that the member takes, since that uses up shares and places in queues.

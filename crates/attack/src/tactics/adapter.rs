@@ -10,7 +10,7 @@ use std::time::Duration;
 use rand::Rng;
 use scree_base::{Instant, Life, NodeId};
 use scree_mesh::Connection;
-use scree_mesh::limits::TRANSITS_MAX;
+use scree_mesh::limits::{ACK_BYTES_MAX, ACKS_PER_PACKET_MAX, TRANSITS_MAX};
 use scree_mesh::router::tuning::LINK_RTT_MAX;
 use scree_mesh::wire::{Corridor, Course, Frame, Micros, Outcome, PacketId, Report, VerifiedPacket};
 
@@ -166,6 +166,9 @@ impl Tactic for Adapter {
         if self.manner.garbles {
             frame = garble(host, to.peer, frame);
         }
+        if self.manner.echoes && !host.gang.is_corrupt(to.peer) {
+            echo(host, now, to, frame.clone());
+        }
         match self.delay_of(host, now, to.peer, &mut frame) {
             Duration::ZERO => return Some(frame),
             Duration::MAX => {}
@@ -203,6 +206,15 @@ fn jam(host: &mut Host, packet: &VerifiedPacket, delay: Duration, copies: usize)
             }
             (0..copies).for_each(|_| host.send_at(host.taken.0 + delay, Connection::dialled(peer), offer.clone()));
         }
+    }
+}
+
+/// No relay can tell an acknowledgement from junk, if the proof is right.
+fn echo(host: &mut Host, now: Instant, to: Connection, mut frame: Frame) {
+    if let Frame::Report { report: Report { outcome: Outcome::Delivered { ack, .. }, .. }, .. } = &mut frame {
+        *ack = vec![0; ACK_BYTES_MAX].into();
+        let due = now + until_next(host.gang.now(), HOARD_PERIOD);
+        (1..ACKS_PER_PACKET_MAX).for_each(|_| host.send_at(due, to, frame.clone()));
     }
 }
 
