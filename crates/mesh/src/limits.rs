@@ -20,7 +20,9 @@ pub const FLOOD_LINKS_MAX: usize = 48;
 /// Floods that wait for links to be dialled. Two endpoints make fewer in that time, so older ones are replays.
 pub const FLOODS_HELD_MAX: usize = 32;
 /// A report on a flood that has come further goes no further.
-pub const FLOOD_HOPS_MAX: usize = 64;
+pub const FLOOD_HOPS_MAX: usize = 128;
+/// The most data in a flood. Every link of the mesh may see it.
+pub const FLOOD_DATA_BYTES_MAX: usize = 1200;
 pub const STATUS_BYTES_MAX: usize = 512;
 /// A sealed acknowledgement, with a status in it.
 pub const DELIVERY_BYTES_MAX: usize = STATUS_BYTES_MAX + 128;
@@ -71,9 +73,6 @@ pub const FLOODS_PER_S_MAX: f64 = 20.0;
 pub const ANSWERS_PER_S_MAX: f64 = 2000.0;
 /// Pings and pongs from one neighbour, beyond which it is cut off. An honest one sends under half as many.
 pub const CHATTER_PER_S_MAX: f64 = 4.0 * ANSWERS_PER_S_MAX;
-
-/// How far an endpoint sends past what is acknowledged, and so the most that the other keeps for reordering.
-pub const REORDER_BYTES_MAX: u64 = 64 << 20;
 
 /// By what the buffers grow for a link that is allowed this round trip.
 pub fn buffer_stretch(allowance: Duration) -> f32 {

@@ -6,7 +6,7 @@ use std::ops::Range;
 use rangemap::RangeSet;
 use scree_base::Rope;
 
-use crate::limits::{PIECES_MAX, REORDER_BYTES_MAX};
+use crate::limits::PIECES_MAX;
 
 /// Each item is preceded by its length.
 pub const LENGTH_BYTES: usize = size_of::<u32>();
@@ -80,12 +80,11 @@ impl Outbox {
 
     /// The oldest data that is not on its way, after skipping about `lead` if there is that much more. It is from now on.
     pub fn take_unsent(&mut self, mut bytes_max: usize, lead: u64) -> Vec<Range<u64>> {
-        let (first, end) =
-            (self.unsent.first().map_or(0, |it| it.start), self.end.min(self.through() + REORDER_BYTES_MAX));
+        let (first, end) = (self.unsent.first().map_or(0, |it| it.start), self.end);
         let within = first.max((first + lead).min(end.saturating_sub(bytes_max as u64)))..end;
         let mut pieces = Vec::new();
         for unsent in self.unsent.overlapping(&within).filter(|_| !within.is_empty()).take(PIECES_MAX) {
-            let piece = head(&(unsent.start.max(within.start)..unsent.end.min(end)), bytes_max);
+            let piece = head(&(unsent.start.max(within.start)..unsent.end), bytes_max);
             bytes_max -= length(&piece);
             pieces.extend(Some(piece).filter(|piece| !piece.is_empty()));
         }
@@ -96,15 +95,14 @@ impl Outbox {
         pieces
     }
 
-    /// The oldest data that is not on its way, if the far end has room for it.
+    /// The oldest data that is not on its way.
     pub fn next_unsent(&self, bytes_max: usize) -> Option<Range<u64>> {
-        let range = head(self.unsent.first()?, bytes_max);
-        (range.end <= self.through() + REORDER_BYTES_MAX).then_some(range)
+        Some(head(self.unsent.first()?, bytes_max))
     }
 
-    /// The oldest data that has never been sent, if the far end has room for it.
+    /// The oldest data that has never been sent.
     pub fn never_sent(&self, bytes_max: usize) -> Option<Range<u64>> {
-        self.unacked_within(self.sent_end..self.through() + REORDER_BYTES_MAX, bytes_max)
+        self.unacked_within(self.sent_end..self.end, bytes_max)
     }
 
     /// The first that is unacknowledged, if any is.

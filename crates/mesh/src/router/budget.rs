@@ -19,7 +19,7 @@ pub struct Budget {
     pub age: f64,
     /// The rate that is offered just now, and that is wanted, which does not fall while data waits.
     offer: f64,
-    demand: f64,
+    pub demand: f64,
     /// The rate that the mesh is expected to take: what it has taken with what it lost, or the demand while little waits.
     rate: f64,
     /// The limit of the narrower endpoint's line.
@@ -84,23 +84,27 @@ impl Budget {
 
     /// The time that a link may need to put these bytes on the wire.
     pub fn wire(&self, bytes: f64) -> f64 {
-        bytes / self.all.peak.max(self.offer / 2.0).max(RATE_MIN)
+        bytes / self.all.peak.max((self.offer / 2.0).max(RATE_MIN) * (1.0 - knob("wq", 2.0) * self.queued).max(HOPE_MIN))
     }
 
     /// The time between packets. Each relay waits for a whole packet, so long and fast paths need short ones.
     pub fn spacing(&self) -> f64 {
-        (self.base / self.hops / 2.0).clamp(self.cost / DATA_FRAMES_MAX, self.cost.max(knob("cm", 1.5) * self.hops) / knob("df", DATA_FRAMES)) / self.merit()
+        (self.base / self.hops / 2.0)
+            .clamp(self.cost / DATA_FRAMES_MAX, self.cost.max(knob("cm", 1.5) * self.hops) / knob("df", DATA_FRAMES))
+            / self.merit()
     }
 
     /// How long so many bytes wait for more. Too few to be worth a header wait longer.
     pub fn pause(&self, bytes: f64) -> f64 {
-        let headers = self.cost / self.hops * (HEADER_BYTES + DETOUR_BYTES) / (knob("hs", 3.0) * SIDE_SHARE * self.line_rate);
+        let headers =
+            self.cost / self.hops * (HEADER_BYTES + DETOUR_BYTES) / (knob("hs", 3.0) * SIDE_SHARE * self.line_rate);
         self.spacing().max(if bytes < PACKET_MIN / 2.0 { headers.max(self.base / 8.0) } else { 0.0 })
     }
 
     /// Whether bandwidth counts for more than the wait.
     pub fn is_short(&self) -> bool {
-        self.size < knob("bulk", 4.0) * PACKET_MIN && (self.line_rate < 4.0 * self.demand || self.age > RECENT_RTTS * self.rtt())
+        self.size < knob("bulk", 4.0) * PACKET_MIN
+            && (self.line_rate < 4.0 * self.demand || self.age > RECENT_RTTS * self.rtt())
     }
 
     pub fn tick(&self) -> f64 {
@@ -145,11 +149,12 @@ impl Budget {
         while self.growth.pop_front_if(|oldest| oldest.0 <= through).is_some() {}
         self.age = self.growth.front().map_or(0.0, |oldest| now - oldest.1);
 
-        self.all.fade(elapsed, rtt);
-        self.data.fade(elapsed, rtt);
+        // What the mesh took before counts for less, the longer it has failed to since.
+        let behind = self.age / (RECENT_RTTS * rtt);
+        let memory = (SHORT_MEMORY / (1.0 + knob("pd", 1.0) * behind)).max(2.0 * RECENT_RTTS * rtt).min(SHORT_MEMORY);
+        [&mut self.all, &mut self.data].into_iter().for_each(|meter| meter.fade(elapsed, rtt, memory));
         let span = (rtt / 2.0).max(2.0 * RTT_FLOOR);
         self.offer = self.offer * (-elapsed / span).exp() + offered / span;
-        let behind = self.age / (RECENT_RTTS * rtt);
         self.demand = self.offer.max(if behind > 1.0 { self.demand } else { 0.0 });
         let hope = self.demand * (1.0 / (1.0 + behind * behind)).max(HOPE_MIN);
         let stolen = self.loss * (1.0 - knob("qs", 8.0) * self.queued).max(0.0);
@@ -180,14 +185,19 @@ impl Budget {
     }
 
     pub fn handle_queue(&mut self, is_queued: bool) {
-        self.queued += (f64::from(is_queued) - self.queued) / MEAN_PACKETS;
+        self.queued += (f64::from(is_queued) - self.queued) * (self.gap() / LOSS_MEMORY).max(1.0 / MEAN_PACKETS);
     }
 
     /// Where packets of data are further apart, each counts for more.
     pub fn handle_fate(&mut self, is_lost: bool) {
-        let weight = (self.size / self.data.peak.max(1.0)).clamp(1.0, IDLE_INTERVAL);
+        let weight = self.gap();
         self.loss += (f64::from(is_lost) - self.loss) * weight / LOSS_MEMORY;
         self.miss += (f64::from(is_lost) - self.miss) * weight / SHORT_MEMORY;
+    }
+
+    /// Between packets of data that come back.
+    fn gap(&self) -> f64 {
+        (self.size / self.data.peak.max(1.0)).clamp(1.0, IDLE_INTERVAL)
     }
 
     fn fill_buckets(&mut self, elapsed: f64, rtt: f64) {
@@ -200,13 +210,24 @@ impl Budget {
         let probed = if self.probe_size() > 1.0 { more * self.demand } else { self.rate };
         self.probe_bytes.fill((SIDE_SHARE * probed).max(RATE_MIN / 6.0), elapsed, tick, SHORT_MEMORY);
         // The longer it has found nothing better, the less it takes from what there is.
-        let unmet = 1.0 - self.all.rate * (1.0 + self.age / knob("sy", SHORT_MEMORY)) / (SEARCH_YIELD * self.demand.max(RATE_MIN));
+        let unmet = 1.0
+            - self.all.rate * (1.0 + self.age / knob("sy", SHORT_MEMORY)) / (SEARCH_YIELD * self.demand.max(RATE_MIN));
         let search = (unmet * self.demand.max(SEARCH_RATE)).min(self.line_rate / 2.0);
-        self.search_bytes.fill(search.max(2.0 * SIDE_SHARE * self.all.peak).max(RATE_MIN / knob("sf", 6.0)), elapsed, tick, SHORT_MEMORY);
+        self.search_bytes.fill(
+            search.max(2.0 * SIDE_SHARE * self.all.peak).max(RATE_MIN / knob("sf", 6.0)),
+            elapsed,
+            tick,
+            SHORT_MEMORY,
+        );
 
         self.frames.fill(FRAMES_MAX, elapsed, 2.0 * tick, rtt);
         self.data_frames.fill(DATA_FRAMES_MAX, elapsed, RECENT_RTTS * rtt, rtt);
-        self.probe_frames.fill(more * knob("pf", PROBE_FRAMES) * self.unrest().max(knob("pu", 0.3)), elapsed, tick, SHORT_MEMORY);
+        self.probe_frames.fill(
+            more * knob("pf", PROBE_FRAMES) * self.unrest().max(knob("pu", 0.3)),
+            elapsed,
+            tick,
+            SHORT_MEMORY,
+        );
     }
 
     /// Data that is mostly lost leaves its frames to the search.
@@ -227,8 +248,8 @@ impl Bucket {
 }
 
 impl Meter {
-    fn fade(&mut self, elapsed: f64, rtt: f64) {
+    fn fade(&mut self, elapsed: f64, rtt: f64, memory: f64) {
         self.rate *= (-elapsed / rtt).exp();
-        self.peak = self.rate.max(self.peak * (-elapsed / SHORT_MEMORY).exp());
+        self.peak = self.rate.max(self.peak * (-elapsed / memory).exp());
     }
 }

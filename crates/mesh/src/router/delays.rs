@@ -128,8 +128,9 @@ impl Delays {
             (link.base, link.smoothed, self.measured) = (time, time, self.measured + f64::from(link.samples == 1));
         } else {
             // With nothing else on the link there is no queue, so a base that is too low can mend.
-            let rise = if link.flying_bytes < PACKET_MIN / 2.0 { 2.0 * link.base.max(usual) / MEAN_PACKETS } else { 0.0 };
-            link.smoothed -= (link.base - time).max(0.0);
+            let rise =
+                if link.flying_bytes < PACKET_MIN / 2.0 { 2.0 * link.base.max(usual) / MEAN_PACKETS } else { 0.0 };
+            link.smoothed = (link.smoothed - (link.base - time).max(0.0)).max(0.0);
             link.base = time.min(link.base + rise);
             link.smoothed += SMOOTHING * (time.min(link.base + RECENT_RTTS * self.rtt) - link.smoothed);
         }
@@ -138,11 +139,14 @@ impl Delays {
     }
 
     /// The same by a report that is easily forged or held back. It measures only what no delivery has, and within bounds.
-    pub fn handle_hearsay(&mut self, edge: Edge, time: f64) {
+    pub fn handle_hearsay(&mut self, edge: Edge, time: f64, is_delivery: bool) {
         let (usual, link) = (self.usual(), &mut self.links[edge]);
         if link.samples == 0 {
             link.base = time.clamp(usual / 2.0, 2.0 * usual);
             link.smoothed = link.base;
+        }
+        if is_delivery && has("latetime") {
+            link.smoothed += SMOOTHING * (time.clamp(link.base, link.base + RECENT_RTTS * self.rtt) - link.smoothed);
         }
     }
 

@@ -10,8 +10,8 @@ use super::floods::Need;
 use super::graph::{Edge, ORIGIN};
 use super::planner::Outline;
 use super::tuning::*;
-use super::{Plan, Router};
-use crate::limits::CORRIDOR_EXITS_MAX;
+use super::{LineState, Plan, Router};
+use crate::limits::{CORRIDOR_EXITS_MAX, FLOOD_DATA_BYTES_MAX};
 use crate::outbox::{Outbox, length};
 use crate::trace::{self, Decision};
 use crate::wire::{Corridor, Course};
@@ -51,7 +51,7 @@ impl Router {
         let now = self.map.now;
         let elapsed = now - std::mem::replace(&mut self.polled_at, now);
         self.budget.line_rate =
-            if has("lines") { self.line.state.rate.min(self.far_line.1.rate).into() } else { RATE_MAX };
+            if has("lines") { self.narrower_line().rate.into() } else { RATE_MAX };
         // After a lull, or a pause of this node, no acknowledgement has been owed for long.
         if self.budget.age == 0.0 && outbox.through() < outbox.end() || elapsed > 2.0 * IDLE_INTERVAL {
             self.moved_at = self.moved_at.max(now.min(self.moved_at + elapsed.max(2.0 * IDLE_INTERVAL)));
@@ -66,7 +66,25 @@ impl Router {
             self.redraw();
         }
 
-        if knob("debug", 0.0) == 2.0 && (now / 500.0).floor() != ((now - elapsed) / 500.0).floor() { eprintln!("DBG loss {:.2} {}", self.budget.loss, self.paths.iter().take(2).map(|p| p.iter().map(|&n| { let r = self.map.reputation.relay(self.map.graph.vertex(n).unwrap()); format!("{n}:{:.2}/{:.1}", r.data_doubt, r.strikes) }).collect::<Vec<_>>().join(" ")).collect::<Vec<_>>().join(" | ")); } // DEBUG
+        if knob("debug", 0.0) == 2.0 && (now / 500.0).floor() != ((now - elapsed) / 500.0).floor() {
+            eprintln!(
+                "DBG loss {:.2} {}",
+                self.budget.loss,
+                self.paths
+                    .iter()
+                    .take(2)
+                    .map(|p| p
+                        .iter()
+                        .map(|&n| {
+                            let r = self.map.reputation.relay(self.map.graph.vertex(n).unwrap());
+                            format!("{n}:{:.2}/{:.1}", r.data_doubt, r.strikes)
+                        })
+                        .collect::<Vec<_>>()
+                        .join(" "))
+                    .collect::<Vec<_>>()
+                    .join(" | ")
+            );
+        } // DEBUG
         let is_idle = self.wait() == 0.0 && !self.has_news;
         self.wake_at = now + if is_idle { IDLE_INTERVAL / 2.0 } else { self.budget.tick() };
         self.send_data(outbox);
@@ -78,6 +96,12 @@ impl Router {
         } else {
             self.search.rest();
         }
+    }
+
+    /// What the far end has said of its own fades, since only new packets would bring a newer word.
+    fn narrower_line(&self) -> LineState {
+        let is_fresh = self.flights.by_serial.get(&self.far_line.0).is_some_and(|it| self.map.now - it.sent_at < RECENT_RTTS * self.map.rtt);
+        if is_fresh && self.far_line.1.rate < self.line.state.rate { self.far_line.1 } else { self.line.state }
     }
 
     fn forget_old_flights(&mut self, outbox: &mut Outbox) {
@@ -169,10 +193,11 @@ impl Router {
     fn send_flood(&mut self, outbox: &Outbox) {
         let is_cut_off = self.is_cut_off && self.budget.is_measured();
         let silence = self.silence().max(if is_cut_off { (STALLED_RTTS + 0.1) * self.map.rtt } else { 0.0 });
-        let (line_rate, frames) = (self.budget.line_rate, self.topology.flood_frames);
-        if let Some(flood) = self.floods.poll(&self.map, Need { silence, line_rate, frames }, &mut self.rng) {
-            self.launch(Purpose::Flood, (&[], None), (Vec::new(), None), true);
-            self.plans.push(Plan { pieces: outbox.oldest(0), courses: vec![Course::Flood(flood)] });
+        let (line, frames) = (self.narrower_line(), self.topology.flood_frames);
+        if let Some(flood) = self.floods.poll(&self.map, Need { silence, line, frames }, &mut self.rng) {
+            let pieces = outbox.oldest(if self.floods.are_alone(self.map.now, silence) { FLOOD_DATA_BYTES_MAX } else { 0 });
+            self.launch(Purpose::Flood, (&[], None), (pieces.clone(), None), true);
+            self.plans.push(Plan { pieces, courses: vec![Course::Flood(flood)] });
         }
     }
 
@@ -224,7 +249,8 @@ impl Router {
             let path = &path[..path.len().min(CORRIDOR_EXITS_MAX)];
             let rtt = path.iter().map(|&edge| self.map.delays.base(edge)).sum::<f64>() + self.budget.overhead();
             let is_bulk = self.budget.is_short();
-            let corridor = self.planner.corridor(&self.map, Outline { path, others: &others, rtt, wire, detour_bytes, is_bulk });
+            let corridor =
+                self.planner.corridor(&self.map, Outline { path, others: &others, rtt, wire, detour_bytes, is_bulk });
             courses.push(Course::Corridor(corridor.clone()));
             bytes = self.launch(purpose, (path, Some(corridor)), (pieces.clone(), claim.clone()), copy == 0);
         }
