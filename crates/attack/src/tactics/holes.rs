@@ -37,11 +37,15 @@ impl Tactic for Blackhole {
     }
 }
 
-/// A blackhole that claims the lowest height, and blames each loss on its next link. It passes floods on, which bear no
-/// data: a height draws no packet to a link that no report has crossed.
+/// A blackhole that claims the lowest height, and blames each loss on its next link. It passes on floods that bear no
+/// payload: a height draws no packet to a link that no report has crossed.
 pub struct Sinkhole;
 
 impl Tactic for Sinkhole {
+    fn admits(&mut self, _: &mut Host, _: Instant, _: NodeId, frame: &Frame) -> bool {
+        !matches!(frame, Frame::Flood(packet) if bears_payload(packet))
+    }
+
     fn handle_packet(&mut self, host: &mut Host, _: Instant, giver: NodeId, packet: VerifiedPacket) {
         blame_next_link(host, giver, &packet);
         host.swallow(giver, packet);
