@@ -211,6 +211,61 @@ fn with_stolen_keys_a_scapegoat_blames_a_relay_that_never_saw_the_packet() {
 }
 
 #[test]
+fn a_gate_serves_small_packets_only() {
+    let saved = |bytes| {
+        let load = Load { sizes: vec![(bytes, 1.0)], ..Load::steady(SECONDS, 20.0) };
+        chain_under(load, [corrupt(ATTACKER, Attack::Gate)]).score().second(2).saved
+    };
+    assert!(saved(100) >= 19 && saved(10_000) == 0);
+}
+
+#[test]
+fn a_laggard_gets_ever_more_time_and_is_never_blamed() {
+    let simulation = chain([corrupt(ATTACKER, Attack::Lag)]);
+    assert!(simulation.figures().wait_p50_ms > 2.0 * CALM_WAIT_MS_MAX, "{:?}", simulation.figures());
+    assert_eq!(blamed(&simulation, ATTACKER), 0);
+}
+
+#[test]
+fn a_slanderer_keeps_the_sender_waiting_and_is_never_blamed() {
+    let stolen = [corrupt(NEXT, Attack::Silent), Fault::Heal { relays: vec![NEXT] }];
+    let simulation = chain(stolen.into_iter().chain([corrupt(ATTACKER, Attack::Slander)]));
+    assert!(simulation.figures().wait_p50_ms > 2.0 * CALM_WAIT_MS_MAX, "{:?}", simulation.figures());
+    assert_eq!(blamed(&simulation, ATTACKER), 0);
+}
+
+#[test]
+fn a_hint_before_each_loss_keeps_a_dropper_free_of_strikes() {
+    let strikes = |attacks: &[Attack]| {
+        let simulation = chain([corrupt(ATTACKER, Corruption::joined(attacks))]);
+        assert!(simulation.figures().wait_max_ms > CALM_WAIT_MS_MAX);
+        simulation.survey().unwrap().relays.iter().find(|it| it.relay == ATTACKER).unwrap().strikes
+    };
+    let volley = Attack::Volley { one_in: ONE_IN };
+    let (plain, churned) = (strikes(&[volley]), strikes(&[Attack::Churn, volley]));
+    assert!(churned < plain / 10.0, "{churned} {plain}");
+}
+
+#[test]
+fn hoarded_packets_cross_honest_links_long_after_they_were_given_up() {
+    let simulation = chain([NodeId::relay(0), NEXT].map(|relay| corrupt(relay, Attack::Hoard)));
+    assert_eq!(simulation.score().second(2).saved, 0);
+    assert!(simulation.traffic(ATTACKER).payload_bytes > simulation.traffic(NEXT).payload_bytes + 1_000_000);
+}
+
+#[test]
+fn an_honest_relay_passes_back_few_of_the_acknowledgements_that_were_saved_up() {
+    let control = |simulation: &Simulation<Ports>, relay| {
+        let traffic = simulation.traffic(relay);
+        traffic.bytes - traffic.payload_bytes
+    };
+    let (calm, echo) = (chain([]), chain([corrupt(NEXT, Attack::Echo)]));
+    let added = |relay| control(&echo, relay).saturating_sub(control(&calm, relay));
+    assert!(added(NEXT) > control(&calm, NEXT) / 2, "{}", added(NEXT));
+    assert!(added(ATTACKER) < added(NEXT) / 10, "{} {}", added(ATTACKER), added(NEXT));
+}
+
+#[test]
 fn of_joined_kinds_the_first_decides() {
     let saved = |attacks| chain([corrupt(NEXT, Corruption::joined(attacks))]).figures().saved_per_s;
     assert!(saved(&[Attack::Groom, Attack::Blackhole]) > 0.99 * RATE);
