@@ -6,6 +6,7 @@ use super::Slide;
 use super::link::Subject;
 use super::links::Rank;
 use crate::Connection;
+use crate::limits::FLOOD_LINKS_MAX;
 use crate::wire::{Frame, Hop, Mac, Misbehavior, Outcome, PacketId, Report};
 
 /// On a packet of this node's own. The last hop is its own, and the others are unchecked.
@@ -35,7 +36,7 @@ impl Slide {
         let Some(transit) = self.transits.get_mut(packet).filter(|transit| transit.has_taker(taker)) else {
             return Ok(());
         };
-        if transit.admit(taker, &report)? {
+        if transit.admit(now, taker, &report)? {
             self.pass_back(now, packet, taker, report);
         }
         self.links.handle_reply(now, taker, Subject::Packet(packet));
@@ -44,7 +45,7 @@ impl Slide {
 
     pub(super) fn report_own(&mut self, now: Instant, packet: PacketId, taker: NodeId, outcome: Outcome) {
         let report = Report::new(outcome);
-        if self.transits.get_mut(packet).is_some_and(|transit| transit.admit(taker, &report) == Ok(true)) {
+        if self.transits.get_mut(packet).is_some_and(|transit| transit.admit(now, taker, &report) == Ok(true)) {
             self.pass_back(now, packet, taker, report);
         }
     }
@@ -66,7 +67,9 @@ impl Slide {
         if transit.givers.is_empty() || transit.givers.iter().any(|&(call, _)| call == giver) {
             return;
         }
-        transit.givers.retain(|&(call, _)| call.peer != giver.peer || self.links.allowance(call).is_some());
+        // Any neighbour can bring a flood again, however much later.
+        let has_room = transit.givers.len() < FLOOD_LINKS_MAX;
+        transit.givers.retain(|&(call, _)| has_room && call.peer != giver.peer || self.links.allowance(call).is_some());
         transit.givers.push((giver, now));
         if let Some((report, hop)) = transit.is_reported.then(|| self.transits.latest_report(packet)).flatten() {
             self.send_to(now, packet, (giver, now), (report, hop), Rank::Spare);

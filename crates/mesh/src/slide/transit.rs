@@ -113,8 +113,9 @@ impl Transit {
     /// Whether a report from that taker is to go back. If so, it counts as gone.
     ///
     /// A timeout can only come first. Acknowledgements can follow, since a late one still counts and a further one has a
-    /// newer status. Of a flood the origin wants those of each neighbour, and a relay only those of the fastest.
-    pub fn admit(&mut self, taker: NodeId, report: &Report) -> Result<bool, Misbehavior> {
+    /// newer status. Further ones must meet the deadline, or a taker could save them up and clog the way back. Of a flood
+    /// the origin wants one from each neighbour, and a relay only the first.
+    pub fn admit(&mut self, now: Instant, taker: NodeId, report: &Report) -> Result<bool, Misbehavior> {
         let is_new = match &report.outcome {
             _ if report.hops.len() >= self.hops_max => false,
             Outcome::Delivered { proof, ack } if proof.hash() != self.proof_hash || ack.len() > ACK_BYTES_MAX => {
@@ -122,9 +123,10 @@ impl Transit {
             }
             Outcome::Delivered { .. } if self.is_flood() => {
                 let is_open = !self.is_reported || self.key.is_none();
-                let taker = self.takers.iter_mut().find(|it| it.peer == taker && (is_open || it.acks > 0));
-                taker.is_some_and(|taker| spend(&mut taker.acks, ACKS_PER_PACKET_MAX))
+                let taker = self.takers.iter_mut().find(|it| it.peer == taker && is_open);
+                taker.is_some_and(|taker| spend(&mut taker.acks, 1))
             }
+            Outcome::Delivered { .. } if now > self.due_at => spend(&mut self.acks, 1),
             Outcome::Delivered { .. } => spend(&mut self.acks, ACKS_PER_PACKET_MAX),
             _ if self.is_flood() => false,
             Outcome::Record(record) => {
