@@ -191,15 +191,15 @@ impl Router {
 
     /// The neighbour that is to be pinged now, to gauge the line. `rtt` is that of the packets that come, if any do.
     pub fn poll_ping(&mut self, now: Instant, rtt: Option<Micros>, neighbours: &[NodeId]) -> Option<NodeId> {
-        self.line.poll_ping(clock(now), (rtt.map_or(self.budget.rtt(), ms), self.budget.demand), neighbours)
+        self.line.poll_ping(clock(now), (rtt.map_or(self.budget.rtt(), ms), self.budget.rate), neighbours)
     }
 
-    pub fn handle_pong(&mut self, neighbour: NodeId, rtt: Duration, queue: Duration) {
+    pub fn handle_pong(&mut self, now: Instant, neighbour: NodeId, rtt: Duration, queue: Option<Duration>) {
         // At the start nothing else tells how long a link may be.
         if let (false, &[edge]) = (self.budget.is_measured(), &self.map.graph.follow([neighbour])[..]) {
             self.map.delays.handle_time(edge, ms(rtt.into()).max(0.01));
         }
-        self.line.handle_pong(neighbour, ms(queue.into()));
+        queue.into_iter().for_each(|queue| self.line.handle_pong(clock(now), neighbour, ms(queue.into())));
     }
 
     /// So much has passed this endpoint's line.

@@ -184,6 +184,8 @@ pub const RATE_MAX: f64 = 1e7;
 
 /// Bytes of data below which headers take over a tenth of a packet.
 pub const PACKET_MIN: f64 = 4000.0;
+/// Bytes that may leave at once after a lull, before the pace has caught up. It is about TCP's first window.
+pub const FIRST_BURST: f64 = 16000.0;
 /// An idle stream sends an empty packet this often, so that paths stay known and statuses keep flowing.
 pub const IDLE_INTERVAL: f64 = 40.0;
 /// Frames in the whole mesh: for data as a rule, for data on long and fast paths, for probes, and for all of them.
@@ -208,6 +210,9 @@ pub const STALLED_RTTS: f64 = 1.5;
 pub const FLOOD_SHARE: f64 = 0.25;
 /// Between floods, at least.
 pub const FLOOD_INTERVAL: f64 = 200.0;
+/// New links that each relay dials for a flood, and the factor on that for each one that goes unanswered.
+pub const FLOOD_DIALS_MIN: usize = 2;
+pub const FLOOD_WIDENING: usize = 4;
 /// Frames for floods, which are not signed for. [`SHORT_MEMORY`] of them can be saved up.
 pub const FLOOD_FRAMES: f64 = 12.0;
 
