@@ -37,12 +37,13 @@ impl Tactic for Blackhole {
     }
 }
 
-/// A blackhole that claims the lowest height, and blames each loss on its next link.
+/// A blackhole that claims the lowest height, and blames each loss on its next link. It passes on floods that bear no
+/// payload: a height draws no packet to a link that no report has crossed.
 pub struct Sinkhole;
 
 impl Tactic for Sinkhole {
     fn admits(&mut self, _: &mut Host, _: Instant, _: NodeId, frame: &Frame) -> bool {
-        !scree_mesh::router::tuning::has("sinkdrops") || !matches!(frame, Frame::Flood(_))
+        !matches!(frame, Frame::Flood(packet) if bears_payload(packet))
     }
 
     fn handle_packet(&mut self, host: &mut Host, _: Instant, giver: NodeId, packet: VerifiedPacket) {
