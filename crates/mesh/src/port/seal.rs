@@ -207,12 +207,12 @@ mod tests {
     #[test]
     fn version_6_is_sealed_as_it_always_was() {
         let (ticket, status) = (Ticket(1), Status { version: 2, bytes: "status".into() });
-        let (line, exclusion) = (LineState::default(), Some((NodeId::relay(6), 7)));
+        let (line, exclusion) = (LineState { rate: 12.0, queue: 13.0, is_full: true }, Some((NodeId::relay(6), 7)));
         let ack = Ack { ticket, through: 3, ranges: vec![4..5, 6..7], status: status.clone(), line, held: Micros(5) };
         let (pieces, proof) = (vec![(9, 1)], Proof([11; 16]));
         let envelope = Envelope { ticket: Some(ticket), floor: 8, pieces, status, proof, exclusion };
         let sealed = seal(NodeId::SENDER, 1, &[3, 4]).seal(None, &(envelope, ack), |plain| plain.push(10));
-        assert_eq!(&blake3::hash(&sealed).to_hex()[..16], "fcb620b9bf30df89");
+        assert_eq!(&blake3::hash(&sealed).to_hex()[..16], "0821b56ce430c3f4");
     }
 
     #[test]

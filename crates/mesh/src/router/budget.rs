@@ -66,14 +66,7 @@ pub struct Meter {
 
 impl Budget {
     pub fn new() -> Budget {
-        Budget {
-            hops: 1.0,
-            size: PACKET_MIN,
-            cost: 1.0,
-            effort: knob("e0", 1.0),
-            line_rate: RATE_MAX,
-            ..Budget::default()
-        }
+        Budget { hops: 1.0, size: PACKET_MIN, cost: 1.0, effort: 1.0, line_rate: RATE_MAX, ..Budget::default() }
     }
 
     /// Whether anything has been acknowledged yet.
@@ -97,29 +90,25 @@ impl Budget {
 
     /// The time that a link may need to put these bytes on the wire.
     pub fn wire(&self, bytes: f64) -> f64 {
-        bytes
-            / self.all.peak.max((self.offer / 2.0).max(RATE_MIN) * (1.0 - knob("wq", 2.0) * self.queued).max(HOPE_MIN))
+        bytes / self.all.peak.max((self.offer / 2.0).max(RATE_MIN) * (1.0 - self.queued / QUEUED_FULL).max(HOPE_MIN))
     }
 
     /// The time between packets. Each relay waits for a whole packet, so long and fast paths need short ones.
     pub fn spacing(&self) -> f64 {
-        (self.base / self.hops / 2.0)
-            .clamp(self.cost / DATA_FRAMES_MAX, self.cost.max(knob("cm", 1.5) * self.hops) / knob("df", DATA_FRAMES))
+        (self.base / self.hops / 2.0).clamp(self.cost / DATA_FRAMES_MAX, self.cost.max(1.5 * self.hops) / DATA_FRAMES)
             / self.merit()
-            / self.effort.powf(knob("se", 0.3))
+            / self.effort.cbrt()
     }
 
     /// How long so many bytes wait for more. Too few to be worth a header wait longer.
     pub fn pause(&self, bytes: f64) -> f64 {
-        let headers =
-            self.cost / self.hops * (HEADER_BYTES + DETOUR_BYTES) / (knob("hs", 3.0) * SIDE_SHARE * self.line_rate);
+        let headers = self.cost / self.hops * (HEADER_BYTES + DETOUR_BYTES) / (3.0 * SIDE_SHARE * self.line_rate);
         self.spacing().max(if bytes < PACKET_MIN / 2.0 { headers.max(self.base / 8.0) } else { 0.0 })
     }
 
     /// Whether bandwidth counts for more than the wait.
     pub fn is_short(&self) -> bool {
-        self.size < knob("bulk", 4.0) * PACKET_MIN
-            && (self.line_rate < 4.0 * self.demand || self.age > RECENT_RTTS * self.rtt())
+        self.size < 4.0 * PACKET_MIN && (self.line_rate < 4.0 * self.demand || self.age > RECENT_RTTS * self.rtt())
     }
 
     pub fn tick(&self) -> f64 {
@@ -166,15 +155,15 @@ impl Budget {
 
         // What the mesh took before counts for less, the longer it has failed to since.
         let behind = self.age / (RECENT_RTTS * rtt);
-        let memory = (SHORT_MEMORY / (1.0 + knob("pd", 1.0) * behind)).max(2.0 * RECENT_RTTS * rtt).min(SHORT_MEMORY);
+        let memory = (SHORT_MEMORY / (1.0 + behind)).max(2.0 * RECENT_RTTS * rtt).min(SHORT_MEMORY);
         [&mut self.all, &mut self.data].into_iter().for_each(|meter| meter.fade(elapsed, rtt, memory));
         let span = (rtt / 2.0).max(2.0 * RTT_FLOOR);
         self.offer = self.offer * (-elapsed / span).exp() + offered / span;
         self.demand = self.offer.max(if behind > 1.0 { self.demand } else { 0.0 });
         let hope = self.demand
             * (1.0 / (1.0 + behind * behind)).max(HOPE_MIN)
-            * (1.0 - knob("hq", 2.0) * self.queued * behind.min(1.0));
-        let stolen = self.loss * (1.0 - knob("qs", 8.0) * self.queued).max(0.0);
+            * (1.0 - self.queued / QUEUED_FULL * behind.min(1.0));
+        let stolen = self.loss * (1.0 - self.queued / QUEUED_LOSSY).max(0.0);
         self.rate = (self.data.peak / (1.0 - stolen).max(SUCCESS_MIN)).max(hope).max(RATE_MIN.min(PACKET_MIN / rtt));
         self.fill_buckets(elapsed, rtt);
     }
@@ -226,25 +215,24 @@ impl Budget {
         self.spare_bytes.fill(SPARE_SHARE * self.line_rate, elapsed, burst, rtt / 2.0);
         let more = 1.0 + self.loss * FRAMES_MAX / PROBE_FRAMES / 2.0;
         let probed = if self.probe_size() > 1.0 { more * self.demand } else { self.rate };
-        self.probe_bytes.fill((SIDE_SHARE * probed).max(RATE_MIN / 6.0), elapsed, tick, SHORT_MEMORY);
+        self.probe_bytes.fill((SIDE_SHARE * probed).max(SIDE_RATE_MIN), elapsed, tick, SHORT_MEMORY);
         // The longer it has found nothing better, the less it takes from what there is.
-        let unmet = 1.0
-            - self.all.rate * (1.0 + self.age / knob("sy", SHORT_MEMORY)) / (SEARCH_YIELD * self.demand.max(RATE_MIN));
+        let unmet = 1.0 - self.all.rate * (1.0 + self.age / SHORT_MEMORY) / (SEARCH_YIELD * self.demand.max(RATE_MIN));
         let search = (unmet * self.demand.max(SEARCH_RATE)).min(self.line_rate / 2.0);
         self.search_bytes.fill(
-            search.max(2.0 * SIDE_SHARE * self.all.peak).max(RATE_MIN / knob("sf", 6.0)),
+            search.max(2.0 * SIDE_SHARE * self.all.peak).max(SIDE_RATE_MIN),
             elapsed,
             tick,
             SHORT_MEMORY,
         );
 
         self.frames.fill(FRAMES_MAX, elapsed, 2.0 * tick, rtt);
-        let doublings = elapsed / if self.is_line_full { -ROUND_MAX / 2.0 } else { knob("et", SHORT_MEMORY) };
-        self.effort = (self.effort * doublings.exp2()).clamp(knob("el", 0.05), 1.0);
-        self.draws.fill(self.effort * knob("dr", 3.0), elapsed, 2.0 * tick, rtt);
+        let doublings = elapsed / if self.is_line_full { -ROUND_MAX / 2.0 } else { SHORT_MEMORY };
+        self.effort = (self.effort * doublings.exp2()).clamp(EFFORT_MIN, 1.0);
+        self.draws.fill(self.effort * DRAW_RATE, elapsed, 2.0 * tick, rtt);
         self.data_frames.fill(DATA_FRAMES_MAX, elapsed, RECENT_RTTS * rtt, rtt);
         self.probe_frames.fill(
-            more * self.effort.powf(knob("pe", 0.5)) * knob("pf", PROBE_FRAMES) * self.unrest().max(knob("pu", 0.3)),
+            more * self.effort.sqrt() * PROBE_FRAMES * self.unrest().max(PROBE_SHARE_MIN),
             elapsed,
             tick,
             SHORT_MEMORY,

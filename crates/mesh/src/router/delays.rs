@@ -145,7 +145,7 @@ impl Delays {
             link.base = time.clamp(usual / 2.0, 2.0 * usual);
             link.smoothed = link.base;
         }
-        if is_delivery && has("latetime") {
+        if is_delivery {
             link.smoothed += SMOOTHING * (time.clamp(link.base, link.base + RECENT_RTTS * self.rtt) - link.smoothed);
         }
     }

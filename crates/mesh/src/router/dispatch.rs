@@ -50,7 +50,7 @@ impl Router {
     pub(super) fn dispatch(&mut self, outbox: &mut Outbox) {
         let now = self.map.now;
         let elapsed = now - std::mem::replace(&mut self.polled_at, now);
-        self.budget.line_rate = if has("lines") { self.narrower_line().rate.into() } else { RATE_MAX };
+        self.budget.line_rate = self.narrower_line().rate.into();
         self.budget.is_line_full = self.line.state.is_full;
         // After a lull, or a pause of this node, no acknowledgement has been owed for long.
         if self.budget.age == 0.0 && outbox.through() < outbox.end() || elapsed > 2.0 * IDLE_INTERVAL {
@@ -66,31 +66,12 @@ impl Router {
             self.redraw();
         }
 
-        if knob("debug", 0.0) == 2.0 && (now / 500.0).floor() != ((now - elapsed) / 500.0).floor() {
-            eprintln!(
-                "DBG loss {:.2} {}",
-                self.budget.loss,
-                self.paths
-                    .iter()
-                    .take(2)
-                    .map(|p| p
-                        .iter()
-                        .map(|&n| {
-                            let r = self.map.reputation.relay(self.map.graph.vertex(n).unwrap());
-                            format!("{n}:{:.2}/{:.1}", r.data_doubt, r.strikes)
-                        })
-                        .collect::<Vec<_>>()
-                        .join(" "))
-                    .collect::<Vec<_>>()
-                    .join(" | ")
-            );
-        } // DEBUG
         let is_idle = self.wait() == 0.0 && !self.has_news;
         self.wake_at = now + if is_idle { IDLE_INTERVAL / 2.0 } else { self.budget.tick() };
         self.send_data(outbox);
         self.send_probe(outbox);
         self.send_flood(outbox);
-        if self.is_behind() && has("search") {
+        if self.is_behind() {
             self.feed_candidates(outbox);
             self.send_trials(outbox);
         } else {
@@ -148,9 +129,9 @@ impl Router {
             let is_backlog =
                 waiting == 4 * most && first.is_some_and(|it| it.start >= outbox.through() + waiting as u64);
             let target = match () {
-                _ if is_backlog || !has("copies") => 1.0,
+                _ if is_backlog => 1.0,
                 _ if is_resend => RESEND_MISS_TARGET,
-                _ => knob("miss", MISS_TARGET),
+                _ => MISS_TARGET,
             };
             let paths = self.add_copies(path, waiting.min(most) as f64, target);
             let bytes = self.send(Purpose::Data, &paths, Cargo::Claimed(outbox.take_unsent(most, 0)), outbox);
@@ -184,7 +165,7 @@ impl Router {
     }
 
     fn send_probe(&mut self, outbox: &Outbox) {
-        let is_due = self.budget.probe_frames.is_open() && self.budget.probe_bytes.is_open() && has("probes");
+        let is_due = self.budget.probe_frames.is_open() && self.budget.probe_bytes.is_open();
         let Some(path) = is_due.then(|| self.probes.path(&self.map)).flatten() else { return };
         self.budget.probe_frames.0 -= path.len() as f64;
         // Large probes carry no new data, so they must not take a link's window from packets that do.
@@ -255,7 +236,7 @@ impl Router {
             Cargo::Repeated(bytes) => (outbox.oldest(bytes as usize), None),
         };
         let data_bytes = pieces.iter().map(length).sum::<usize>() as f64;
-        let slides = purpose == Purpose::Data && has("detours");
+        let slides = purpose == Purpose::Data;
         let detour_bytes = if slides { DETOUR_BYTES + DETOUR_SHARE * data_bytes } else { 0.0 };
         let (wire, mut bytes, mut courses) = (self.budget.wire(data_bytes + HEADER_BYTES), HEADER_BYTES, Vec::new());
         for (copy, path) in paths.iter().enumerate() {

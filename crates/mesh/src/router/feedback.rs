@@ -53,30 +53,6 @@ impl Router {
             _ => flight.fate.is_none(),
         };
         let is_known = !path.is_empty() && path.len() == feedback.hops.len();
-        if knob("debug", 0.0) == 1.0 && is_news && ends[0] == NodeId::SENDER {
-            eprintln!(
-                "DBG {:.1} #{serial} {:?} {:.0}B age {:.1} exp {:.1} {:?} {:?} {}",
-                now % 1e6,
-                flight.purpose,
-                flight.bytes,
-                now - flight.sent_at,
-                flight.expected,
-                flight.fate,
-                feedback.verdict,
-                feedback
-                    .hops
-                    .iter()
-                    .enumerate()
-                    .map(|(i, h)| format!(
-                        "{}{}:{:.1}",
-                        h.taker,
-                        if path.get(i).is_some_and(|e| flight.path.contains(e)) { "" } else { "*" },
-                        ms(h.waited) - feedback.hops.get(i + 1).map_or(0.0, |n| ms(n.waited))
-                    ))
-                    .collect::<Vec<_>>()
-                    .join(" ")
-            );
-        } // DEBUG
         match feedback.verdict {
             _ if !is_news => {}
             Verdict::Delivered { .. } if !is_known => {
@@ -179,8 +155,7 @@ impl Router {
 
     fn handle_stalled(&mut self, serial: u64, path: &[Edge], is_stuck: bool, outbox: &mut Outbox) {
         let edge = path[path.len() - 1];
-        let Some(flight) =
-            self.flights.by_serial.get_mut(&serial).filter(|_| !self.map.reputation.is_muted(edge) && has("hints"))
+        let Some(flight) = self.flights.by_serial.get_mut(&serial).filter(|_| !self.map.reputation.is_muted(edge))
         else {
             return;
         };

@@ -53,13 +53,7 @@ impl Floods {
         // A mesh whose flood costs more than can be saved up has to be stalled for the rest of the time.
         let cost = need.frames / FLOOD_FRAMES;
         let paid_at = self.paid_at.max(map.now - SHORT_MEMORY - need.silence) + cost;
-        if !is_due
-            || need.line.is_full
-            || is_digesting
-            || paid_at > map.now
-            || need.silence <= STALLED_RTTS * map.rtt
-            || !has("floods")
-        {
+        if !is_due || need.line.is_full || is_digesting || paid_at > map.now || need.silence <= STALLED_RTTS * map.rtt {
             return None;
         }
         let is_same_stall = map.now - self.flooded_at < need.silence;

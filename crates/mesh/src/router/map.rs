@@ -20,8 +20,7 @@ impl Map {
     /// In time, like every price.
     pub fn price(&self, edge: Edge) -> f64 {
         let excluded = if self.is_excluded(edge) { EXCLUDED_PRICE * self.rtt } else { 0.0 };
-        let strikes =
-            knob("sp", STRIKE_PRICE) * self.rtt * self.reputation.relay(self.graph.head[edge]).strikes.min(1.0);
+        let strikes = STRIKE_PRICE * self.rtt * self.reputation.relay(self.graph.head[edge]).strikes.min(1.0);
         self.delays.time(edge) + self.risk_price(self.reputation.risk(edge)) + excluded + strikes
     }
 

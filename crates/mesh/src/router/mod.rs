@@ -312,7 +312,7 @@ impl Router {
             (map.now, map.rtt) = (now, self.budget.rtt());
             map.delays.advance(now, map.rtt, self.budget.all.rate);
             map.reputation.advance(now, map.rtt, self.budget.loss);
-            map.risk_scale = knob("rp", RISK_PRICE) * map.reputation.caution * self.budget.unrest();
+            map.risk_scale = RISK_PRICE * map.reputation.caution * self.budget.unrest();
         }
     }
 

@@ -123,7 +123,7 @@ impl Draft<'_> {
     fn add(&mut self, edges: &[Edge]) {
         let (map, price) = (self.map, self.through(edges[0]).unwrap_or(0.0));
         for &edge in edges {
-            let above = (self.through(edge).unwrap_or(0.0) - price).max(knob("em", ELEVATION_RTTS_MIN) * map.rtt);
+            let above = (self.through(edge).unwrap_or(0.0) - price).max(ELEVATION_RTTS_MIN * map.rtt);
             let ([from, to], allowance) =
                 (map.graph.ends(edge), micros(map.delays.allowance(edge) + self.outline.wire));
             self.exits.push(Exit {
@@ -141,6 +141,6 @@ impl Draft<'_> {
 fn price(map: &Map, others: &[Edge], edge: Edge) -> f64 {
     let head = map.graph.head[edge];
     let shared = others.iter().filter(|&&other| other == edge || head != GOAL && map.graph.head[other] == head).count();
-    let overlap = || knob("ov", OVERLAP_PRICE) * map.rtt + map.risk_price(map.reputation.risk(edge));
+    let overlap = || OVERLAP_PRICE * map.rtt + map.risk_price(map.reputation.risk(edge));
     map.price(edge) + map.crowding(edge) + if shared > 0 { shared as f64 * overlap() } else { 0.0 }
 }

@@ -54,7 +54,7 @@ impl Probes {
             let excluded = if map.is_excluded(edge) { EXCLUDED_PRICE * map.rtt } else { 0.0 };
             let own = map.delays.time(edge) + map.risk_price(map.reputation.taker_risk(edge)) + excluded;
             let through = from.distance[graph.tail(edge)] + own + to.distance[graph.head[edge]];
-            let distance = (through - to.distance[ORIGIN]).max(0.0) / map.rtt + knob("pr", PROBE_REACH);
+            let distance = (through - to.distance[ORIGIN]).max(0.0) / map.rtt + PROBE_REACH;
             let age = map.now - self.tried_at[edge].max(map.reputation.heard_at(edge)) - map.rtt;
             age.clamp(0.0, SHORT_MEMORY) / distance.powi(3) / (1.0 + map.delays.flying_bytes(edge))
         };

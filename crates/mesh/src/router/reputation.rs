@@ -247,7 +247,7 @@ impl Reputation {
         let mut credence = 1.0;
         for (place, (&edge, weight)) in path.iter().zip(weights).enumerate() {
             let (relay, share) = (&mut self.relays[self.heads[edge]], BLAME_SHARE * credence * weight / total);
-            credence *= if place < forgers && has("credence") { 1.0 - relay.doubt.max(relay.data_doubt) } else { 1.0 };
+            credence *= if place < forgers { 1.0 - relay.doubt.max(relay.data_doubt) } else { 1.0 };
             relay.blamed_at = if share > AVOIDED_STRIKES { self.now } else { relay.blamed_at };
             relay.doubt += (1.0 - relay.doubt) * share;
             if is_data {

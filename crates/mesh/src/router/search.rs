@@ -57,10 +57,12 @@ impl Search {
     /// The lightest path unless it is crowded, and whether it is to get a whole packet.
     pub fn draw(&mut self, map: &Map, rng: &mut impl Rng) -> Option<(Vec<Edge>, bool)> {
         let is_clear = |&edge: &Edge| !map.delays.is_taken(edge) && map.delays.fill(edge) < SPARE_FILL;
-        let path = self.walk(map, rng);
+        let path = self.walk(map, rng)?;
         // A second trial of the same links would show nothing more, and may swamp them.
         let is_untried = |edge: &Edge| self.records[edge & !1].trials < 1.0;
-        let path = path.filter(|path| path.iter().all(is_clear) && path.iter().any(is_untried))?;
+        if !path.iter().all(is_clear) || !path.iter().any(is_untried) {
+            return None;
+        }
         let worst = path.iter().map(|edge| self.records[edge & !1].score).fold(f64::MIN, f64::max);
         if worst > self.level + 1.5 {
             self.level = worst - 1.0;

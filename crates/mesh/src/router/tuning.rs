@@ -5,23 +5,6 @@
 
 use std::time::Duration;
 
-pub fn has(part: &str) -> bool {
-    static WITHOUT: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("WITHOUT").unwrap_or_default());
-    WITHOUT.is_empty() || WITHOUT.split(',').all(|off| off != part)
-}
-pub fn knob(name: &str, default: f64) -> f64 {
-    static KNOBS: std::sync::LazyLock<Vec<(String, f64)>> = std::sync::LazyLock::new(|| {
-        std::env::var("KNOBS")
-            .unwrap_or_default()
-            .split(',')
-            .filter_map(|it| it.split_once('='))
-            .map(|(a, b)| (a.to_owned(), b.parse().unwrap()))
-            .collect()
-    });
-    KNOBS.iter().find(|it| it.0 == name).map_or(default, |it| it.1)
-}
-
 // A node's links.
 
 /// Between dials of a link that is wanted, so that its return is noticed in about a round trip of the stream.
@@ -174,6 +157,9 @@ pub const PACE_GAIN: f64 = 2.5;
 pub const WINDOW_GAIN: f64 = 2.0;
 /// The share of the offered rate that is still tried when nothing has long been saved.
 pub const HOPE_MIN: f64 = 0.05;
+/// The share of packets that meet a queue at which no more is hoped for than is carried, and at which losses count as our own.
+pub const QUEUED_FULL: f64 = 0.5;
+pub const QUEUED_LOSSY: f64 = 0.125;
 /// Down to this share of packets getting through, more are sent to make up for the rest.
 pub const SUCCESS_MIN: f64 = 0.25;
 /// The rate below which no budget falls, and that which stands for no limit.
@@ -184,6 +170,8 @@ pub const RATE_MAX: f64 = 1e7;
 
 /// Bytes of data below which headers take over a tenth of a packet.
 pub const PACKET_MIN: f64 = 4000.0;
+/// The rate that probes and the search each have at least.
+pub const SIDE_RATE_MIN: f64 = RATE_MIN / 6.0;
 /// Bytes that may leave at once after a lull, before the pace has caught up. It is about TCP's first window.
 pub const FIRST_BURST: f64 = 16000.0;
 /// An idle stream sends an empty packet this often, so that paths stay known and statuses keep flowing.
@@ -193,6 +181,10 @@ pub const DATA_FRAMES: f64 = 6.5;
 pub const DATA_FRAMES_MAX: f64 = 17.0;
 pub const PROBE_FRAMES: f64 = 2.0;
 pub const FRAMES_MAX: f64 = 20.0;
+/// The share of probes that is kept up while nothing is lost.
+pub const PROBE_SHARE_MIN: f64 = 0.3;
+/// The least share of the usual work that relays are given when they are short of CPU.
+pub const EFFORT_MIN: f64 = 0.05;
 /// The share of the stream's rate for probes. The search always has twice that.
 pub const SIDE_SHARE: f64 = 0.04;
 /// Between shortest-path searches of the whole map, at least. Those for probes are eight times as far apart.
@@ -222,6 +214,8 @@ pub const FLOOD_FRAMES: f64 = 12.0;
 pub const SEARCH_AFTER_RTTS: f64 = 6.0;
 /// The rate that it may use even if less is offered.
 pub const SEARCH_RATE: f64 = 2500.0;
+/// New paths a millisecond, at most.
+pub const DRAW_RATE: f64 = 3.0;
 /// The share of the offered rate that has to be delivered for it to fall back to its least.
 pub const SEARCH_YIELD: f64 = 0.25;
 /// Trials that share one shortest-path search.

@@ -160,7 +160,7 @@ impl Slide {
         let (Some(corridor), is_first) = (self.buffer[index].packet.corridor(), transit.takers.is_empty()) else {
             return;
         };
-        let lowest = self.lowest_exit(now, corridor, |peer| !transit.has_taker(peer) && (is_first || has("repairs")));
+        let lowest = self.lowest_exit(now, corridor, |peer| !transit.has_taker(peer));
         let (lowest, is_down) = (lowest.map(|(_, exit)| exit.to), self.links.entry(tried).is_down(now));
         if is_down {
             self.report_own(now, packet, tried, Outcome::Stalled { is_stuck: lowest.is_none() });
@@ -185,7 +185,6 @@ impl Slide {
         let heights = exits.filter(|exit| may(exit.to) && self.charter.is_neighbour(exit.to)).filter_map(|&exit| {
             let level = match self.links.get(exit.to) {
                 Some(link) if link.is_down(now) || !link.has_room(link_bytes_max(&exit)) => return None,
-                Some(_) if !has("heights") => Duration::ZERO,
                 Some(link) => link.level(now, corridor.slack.into()),
                 None => DIAL_RTTS * Duration::from(exit.allowance),
             };
