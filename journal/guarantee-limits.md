@@ -33,7 +33,8 @@ Draw 303 then closed no link in six runs, where it had in three of five. What st
 
 - **0.2 Mbit/s,** in 5 runs of 16, where it was 7 of 16. A packet takes 260 ms there, and one of each class is most of a ceiling.
 - **240 ms with 0.5% loss and 60 ms of jitter,** now and then. The shares stay at 80% or more.
-- **60 Mbit/s at 240 ms, from 0.1% loss on.** Stalls make the round trip 0.7 to 1 s, and a connection has 4 MiB under way at most. That is 34 to 48 Mbit/s, and the runs gave 47 to 80% of the link.
+- **Links that hold more than a relay's transport may,** which is 6 MiB. `lone` 715 has one of 177 Mbit/s and 330 ms with jitter, where the class at 151 needs 5.3 MB under way before any stall. The draw gave 10% before, and 38% with
+  the window's old bound of 4 MiB. With 5.5 it gives 49 to 52%, and closed that class in one run of three. With 8 or 12 MiB the transport cuts the connection, and it gave 33 and 24%. Stalls do the same to 69 Mbit/s at 240 ms and 0.5% loss.
 - **Data both ways on a narrow link,** as before. Each origin is promised half, and the simulator's check gives each the whole. But at 0.2 Mbit/s it also happened within that half.
 
 ## The 68 Mbit/s

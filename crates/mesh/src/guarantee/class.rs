@@ -215,6 +215,6 @@ mod tests {
             data_rate += rate * full_bytes / (full_bytes + overhead_bytes(&path) as f64);
         }
         assert!(held_bytes < HELD_BYTES_MAX as f64, "{held_bytes}");
-        assert!(data_rate > 122.0 * MBIT_S, "{}", data_rate / MBIT_S);
+        assert!(data_rate > 122.5 * MBIT_S, "{}", data_rate / MBIT_S);
     }
 }

@@ -125,9 +125,10 @@ pub const BEACON_DIALS_MAX: usize = 64;
 pub const HELD_BYTES_MAX: usize = 48 << 20;
 /// What remembering one packet counts as.
 pub const TRANSIT_BYTES: usize = 400;
-/// What a connection may have unanswered at first, and at most.
+/// What a connection may have unanswered at first.
 pub const WINDOW_BYTES_FIRST: usize = 8 << 10;
-pub const WINDOW_BYTES_MAX: usize = 4 << 20;
+/// A relay's transport cuts a connection off once all of them together hold 6 MiB.
+pub const WINDOW_BYTES_MAX: usize = 11 << 19;
 /// Or a burst of tiny answers could be taken for a flood, and cost an honest link its connection.
 pub const WINDOW_FRAMES_MAX: usize = 1024;
 /// The window's target lets frames wait for this and one idle round trip.
