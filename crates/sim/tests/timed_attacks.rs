@@ -45,6 +45,16 @@ impl Run {
     }
 
     fn lasting(seconds: f64, faults: impl IntoIterator<Item = Fault>, gang: &[u32], attacks: &[Attack]) -> Run {
+        Run::seeded(1, seconds, faults, gang, attacks)
+    }
+
+    fn seeded(
+        seed: u64,
+        seconds: f64,
+        faults: impl IntoIterator<Item = Fault>,
+        gang: &[u32],
+        attacks: &[Attack],
+    ) -> Run {
         CHEAP_SIGNATURES.call_once(scree_sim::use_cheap_signatures);
         let nodes: Vec<_> = [NodeId::SENDER].into_iter().chain((0..RELAYS).map(R)).chain([NodeId::RECEIVER]).collect();
         let topology = Topology { relays: RELAYS, links: nodes.windows(2).map(|hop| (hop[0], hop[1])).collect() };
@@ -53,7 +63,7 @@ impl Run {
         workload.add(0.0, Fault::Shape { links: Links::All, shape: Shape { delay_ms: 2.0, ..Shape::default() } });
         faults.into_iter().chain([corrupt(gang, attacks)]).for_each(|fault| workload.add(1.0, fault));
         let settings = Settings { fast_router: false, line_kbit_s: NonZeroU32::new(LINE_KBIT_S) };
-        let mut simulation = Simulation::new(workload, Options { settings, trace: true, ..Options::new(1) });
+        let mut simulation = Simulation::new(workload, Options { settings, trace: true, ..Options::new(seed) });
         let figures = simulation.run(0.0);
         assert_eq!(figures.violations, [""; 0], "{attacks:?}");
         let strike = |decision| {
@@ -217,7 +227,9 @@ fn a_sniper_is_silent_about_a_packet_that_an_honest_relay_brings_late() {
     // The packets no longer run ahead, so jitter makes them late.
     let shape = Shape { delay_ms: 2.0, jitter_ms: 100.0, ..Shape::default() };
     let late = || [corrupt(&[0], &[Attack::Lag]), Fault::Shape { links: Links::Pairs(vec![(R(1), R(2))]), shape }];
-    let strikes = |gang| Run::after(late(), gang, &[Attack::Snipe]).strikes.iter().filter(|it| it.link == 2).count();
+    // Jitter alone brings from none to 200 strikes, so one seed says little.
+    let run = |seed, gang| Run::seeded(seed, 4.0, late(), gang, &[Attack::Snipe]);
+    let strikes = |gang| (1..=10).flat_map(|seed| run(seed, gang).strikes).filter(|it| it.link == 2).count();
     let (alone, sniped) = (strikes(&[]), strikes(&[3]));
     assert!(sniped > 2 * alone, "{alone} {sniped}");
 }
