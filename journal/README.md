@@ -1,11 +1,11 @@
 # The journal
 
 One file for each key decision: the problem and how it showed, the options with their numbers, the choice, and the wrong
-guesses. Each begins with a summary, and says so if a later entry has overtaken it. "I" is whoever did that piece of
+guesses. Each begins with a summary. It says so if a later entry has overtaken it, or this list does. "I" is whoever did that piece of
 work.
 
-For the shape of the design, read [two layers](two-layers.md), [flat ground or shaped](flat-ground.md),
-[the number of copies](number-of-copies.md), [records](evidence.md) and [recovery](stream-recovery.md), in that order.
+For the shape of the design, read [two layers](two-layers.md), [corridors](corridors.md),
+[the guarantee](guarantee.md), [records](evidence.md) and [recovery](stream-recovery.md), in that order.
 [The glossary](../docs/glossary.md) explains the terms, the workloads and the attacks.
 
 ## How to read the figures
@@ -34,6 +34,13 @@ For the shape of the design, read [two layers](two-layers.md), [flat ground or s
 ## Routing
 
 - [A layer that keeps promise 4](guarantee.md). Fixed rates, signed timetables, and turns with the fast router.
+- [Corridors](corridors.md). The fast router that replaced the first, and what sliding is worth.
+
+### The earlier router
+
+All of these are overtaken by [corridors](corridors.md), and their mechanisms are gone from the code. In them a *lane* is a route that the stream depends on,
+a *scout* a spare copy that tries another, a *map* what is now a corridor, and the *valley* the working set.
+
 - [Flat ground or shaped](flat-ground.md). Why packets carry a map, which the published protocol does without.
 - [Excuses are free, so they cannot be trusted](blame.md). Corrupt relays pleaded slow links, and got away with it.
 - [A fixed or an adaptive number of copies](number-of-copies.md). No fixed number is both cheap when calm and fast under attack.
@@ -50,10 +57,13 @@ For the shape of the design, read [two layers](two-layers.md), [flat ground or s
 - [Finding the only path when everybody lies](elimination.md). A search under three theories of who is guilty.
 - [A search that got in its own way](busy-search.md). Its floods made honest relays late, and the sender believed the lateness.
 - [When a new lane starts slowly](slow-start.md). As slowly as traps are common.
+- [An endpoint that is short of CPU](overload.md). The sender took its own slowness for an attack.
+- [Planning in a mesh of 200,000 relays](valley.md). An endpoint plans with 1,024 nodes at a time.
+- [A long hunt in a vast mesh](long-hunts.md). The honest paths were there, and the search had settled on one way in.
 
 ## Evidence and keys
 
-- [Records with no allowance](evidence.md). A relay signs its books only while it holds nothing.
+- [Records with no allowance](evidence.md). Held packets would be a place to hide losses. Its pause for a record is overtaken by [corridors](corridors.md).
 - [Where evidence is kept](exclusion-archive.md). Three designs for a list that the adversary makes grow.
 - [Changing keys and members under a running stream](changing-keys.md). Both keys count for a while, and no date stops a node.
 - [A second review, as the holder of 400 keys](security-review.md). What three readers found, and what held.
@@ -70,11 +80,8 @@ For the shape of the design, read [two layers](two-layers.md), [flat ground or s
 
 - [The threads of an endpoint](endpoint-threads.md). The state machine has no thread of its own.
 - [Where the wait goes, beyond the links](fixed-costs.md). Mostly disks and threads, and hardly signatures.
-- [An endpoint that is short of CPU](overload.md). The sender took its own slowness for an attack.
 - [Halving the mesh thread, and 400,000 a second](mesh-thread.md). The connections cost more than planning did.
 - [The wait by stages, and what bounds the top rate](stages.md). The tail is routes, and half of the disk's work was zeros.
-- [Planning in a mesh of 200,000 relays](valley.md). An endpoint plans with 1,024 nodes at a time.
-- [A long hunt in a vast mesh](long-hunts.md). The honest paths were there, and the search had settled on one way in.
 - [A relay's memory, and a crowd at its door](relay-memory.md). Half of it was the program's code.
 - [One lab across many machines](many-machines.md). What real machines showed that one had hidden.
 

@@ -34,7 +34,7 @@ over two to five seeds from 41 on. Single seeds differ by a third.
 So more copies beat any rule of blame that I had found, unless they take bandwidth that is not there. Each costs 6 or 7
 crossings.
 
-**The choice.** Up to six, in [`threat.rs`](../crates/mesh/src/port/threat.rs), by two measures.
+**The choice.** Up to six, in `threat.rs`, by two measures.
 
 - *Chance:* enough copies that all of them fail less than once in 1,000, going by the share of copies that never arrive.
   On `corvane` that stays three.

@@ -96,7 +96,7 @@ Mostly six new seeds, with 0.4 ms of waiting for a core at each of a node's turn
 
 With soundings under way, some route usually gets through even when a whole region has fallen. Yet the next plan would lead to the
 next dead relay, since nearly all beliefs were out of date. I had [twice failed](more-copies.md) to fix that by pricing relays. Now a
-route that has just worked from end to end simply becomes a lane during the *alarm* that follows a resend ([`survivors.rs`](../crates/mesh/src/port/route/survivors.rs)).
+route that has just worked from end to end simply becomes a lane during the *alarm* that follows a resend (`survivors.rs`).
 
 | longest wait, on sets of 12 or 16 seeds | without | up to two such routes | up to four, as kept | a burst of soundings instead |
 |---|---|---|---|---|

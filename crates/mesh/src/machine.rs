@@ -58,7 +58,7 @@ pub enum Input {
 pub enum Output {
     /// Repeated about ten times a second while a connection is wanted and missing.
     Dial(NodeId),
-    /// A signed map names this link. For [`KEEP_TIME`](crate::limits::KEEP_TIME) it comes before those of neighbours
+    /// A signed packet names this link. For [`KEEP_TIME`](crate::limits::KEEP_TIME) it comes before those of neighbours
     /// that merely call.
     Keep(Connection),
     /// Drops the connection and what is queued on it. For a dialled one, also the dials that are under way.

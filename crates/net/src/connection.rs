@@ -100,7 +100,7 @@ impl Connection {
     }
 
     /// A small frame waits for the next flush, and so for company. A packet does not wait for the next to be signed,
-    /// and shares no record: frames that can only be opened together would hide the link's width.
+    /// and shares no record: frames that can only be opened together would all wait for the last.
     pub fn send(&mut self, wire: &mut impl Wire, transmit: Transmit) -> Result<(), Broken> {
         if transmit.body.len() < LARGE_PACKET_BYTES {
             return Ok(self.outbox.push(transmit)?);

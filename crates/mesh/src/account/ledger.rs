@@ -81,7 +81,7 @@ impl Ledger {
         self.discards.book(packet, reason);
     }
 
-    /// The statement to sign for the sender. It is true only while no packet is held.
+    /// The statement to sign for the sender. It is true only while every packet is booked as passed or discarded.
     pub fn record(&mut self, root: PublicKey) -> Record {
         let mut links: Vec<_> = self.passed_to.values().cloned().collect();
         links.sort_by_key(|link| Reverse(link.passed.count));

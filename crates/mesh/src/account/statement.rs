@@ -25,7 +25,7 @@ impl Signable for Custody {
     const TAG: &'static str = "scree 1 custody";
 }
 
-/// "This is where every packet went that I ever took." Signed only with empty buffers, so there is no allowance.
+/// "This is where every packet went that I ever took." There is no allowance for packets that are held.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Record {
     /// The root that certified the neighbours in `links`. Under any other, an honest record would look unvouched.
@@ -58,7 +58,7 @@ pub struct LinkAccount {
 pub enum Discard {
     /// No exit took it in time.
     Expired,
-    /// Every exit refused it, or it had none.
+    /// Every exit refused it. Only earlier versions book this.
     Refused,
     /// It was meant for this node.
     Arrived,

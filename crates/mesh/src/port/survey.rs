@@ -12,9 +12,9 @@ pub struct Survey {
     /// The one that sends.
     pub layer: Layer,
     pub rtt_ms: f32,
-    /// How many lanes carry each packet.
+    /// Of the latest data.
     pub copies: usize,
-    /// Less is being delivered than is offered.
+    /// The search is on, or the guarantee layer sends.
     pub starved: bool,
     /// Since the far end was last heard, or else since the start. An idle sender still speaks many times a second.
     pub silence_s: f32,
@@ -23,7 +23,7 @@ pub struct Survey {
     pub neighbours_up: usize,
     /// Handed to the port, and not yet acknowledged by the far end's.
     pub undelivered_bytes: usize,
-    /// The relays of each lane, best lane first.
+    /// The relays on the planned path of each copy, the best first.
     pub lanes: Vec<Vec<NodeId>>,
     pub traffic: Traffic,
     /// Those of the working set in order of name, which are all of them unless the mesh is very large.

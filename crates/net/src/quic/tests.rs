@@ -62,7 +62,7 @@ fn mangle(datagrams: &mut Vec<Vec<u8>>, tape: &mut Vec<Vec<u8>>, rng: &mut StdRn
     }
 }
 
-/// A corrupt relay further on can make an honest one pass back this many notes at once.
+/// A corrupt relay further on can make an honest one pass back this many reports at once.
 #[test]
 fn a_backlog_of_frames_arrives_whole_and_over_several_turns() {
     let (mut pair, frames) = (Pair::connected(), 4 * FRAMES_PER_TURN_MAX);
