@@ -99,7 +99,7 @@ was harmed, after which the stream may stop.
 The old drill `missing-files` once found no sealed file to remove, just after a refill. In 100 refills of a sender that was killed as soon as it reported two copies,
 all bytes were on its disk each time, and 94 times fewer than three files were sealed. So the drill now waits for those. No assertion changed.
 
-Two more tests failed, and now pass unchanged: [payloads that were made to collide](twins.md#payloads-that-were-made-to-collide), and
+Two more tests failed, and now pass unchanged: [payloads that were made to collide](twins.md#payloads-that-are-made-to-collide), and
 [a bad sector that took accepted messages](losses.md#the-end-of-the-senders-log).
 
 ### The check of that check

@@ -1,6 +1,6 @@
 //! Which sockets a node keeps, over both carriers, and who makes way when more neighbours call than there is room for.
 //!
-//! Traffic earns no place, since a corrupt neighbour can send any amount. Only being named in a packet does, and only an
+//! Traffic earns no place, since a corrupt neighbour can send any amount. Only a place in a packet does, and only an
 //! endpoint can bring that about. The others, *strangers*, take turns: the newest come first, and calls are spaced so
 //! that each stays long enough to hand over a packet.
 
