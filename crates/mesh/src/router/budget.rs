@@ -143,7 +143,7 @@ impl Budget {
 
     /// The bytes of data that may be counted on.
     pub fn window(&self) -> f64 {
-        WINDOW_GAIN * (self.rate * (self.rtt() + 2.0 * self.wire(self.size)) + PACKET_MIN)
+        knob("wg", WINDOW_GAIN) * (self.rate * (self.rtt() + 2.0 * self.wire(self.size)) + PACKET_MIN)
     }
 
     /// The stream has this `length`, and is acknowledged `through` to there.
@@ -160,9 +160,8 @@ impl Budget {
         let span = (rtt / 2.0).max(2.0 * RTT_FLOOR);
         self.offer = self.offer * (-elapsed / span).exp() + offered / span;
         self.demand = self.offer.max(if behind > 1.0 { self.demand } else { 0.0 });
-        let hope = self.demand
-            * (1.0 / (1.0 + behind * behind)).max(HOPE_MIN)
-            * (1.0 - self.queued / QUEUED_FULL * behind.min(1.0));
+        let hope = (self.demand * (1.0 / (1.0 + behind * behind)).max(HOPE_MIN)).max(RATE_MIN * knob("hf", 1.0));
+        let hope = hope * (1.0 - self.queued / QUEUED_FULL * behind.min(1.0));
         let stolen = self.loss * (1.0 - self.queued / QUEUED_LOSSY).max(0.0);
         self.rate = (self.data.peak / (1.0 - stolen).max(SUCCESS_MIN)).max(hope).max(RATE_MIN.min(PACKET_MIN / rtt));
         self.fill_buckets(elapsed, rtt);
@@ -187,7 +186,7 @@ impl Budget {
     pub fn handle_path(&mut self, base: f64, hops: usize) {
         self.samples = (self.samples + 1.0).min(MEAN_PACKETS);
         let share = 1.0 / self.samples;
-        self.base += share * (base - self.base);
+        self.base += share * (if self.is_measured() { base.min(RECENT_RTTS * self.rtt()) } else { base } - self.base);
         self.hops += share * (hops as f64 - self.hops);
     }
 

@@ -287,9 +287,9 @@ impl Router {
         self.wait() > (SEARCH_AFTER_RTTS * self.budget.rtt()).min(SHORT_MEMORY)
     }
 
-    /// The relays of each copy of the latest data.
+    /// The relays of each copy of the latest data, or none while nothing comes back.
     pub fn paths(&self) -> &[Vec<NodeId>] {
-        &self.paths
+        if self.silence() > RECENT_RTTS * self.budget.rtt() { &[] } else { &self.paths }
     }
 
     /// Those of the working set, in order of name.

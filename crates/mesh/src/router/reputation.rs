@@ -156,7 +156,7 @@ impl Reputation {
             true if self.is_busy(vertex) => Standing::OnParole,
             true => Standing::Excluded,
             false if relay.strikes >= AVOIDED_STRIKES => Standing::Avoided,
-            false if relay.counts.delivered > 0 && relay.doubt < PRIOR => Standing::Trusted,
+            false if relay.doubt < PRIOR * (1.0 + CLEARING) / 2.0 => Standing::Trusted,
             false => Standing::Untried,
         }
     }

@@ -51,24 +51,19 @@ impl Search {
 
     /// More trials than one for every other link would only meet the same faults.
     pub fn has_room(&self) -> bool {
-        self.trials.max(self.candidates.len()) < SEARCH_DRAWS + self.records.len() / 4
+        self.trials.max(self.candidates.len()) < SEARCH_DRAWS + self.records.len() / knob("room", 4.0) as usize
     }
 
     /// The lightest path unless it is crowded, and whether it is to get a whole packet.
     pub fn draw(&mut self, map: &Map, rng: &mut impl Rng) -> Option<(Vec<Edge>, bool)> {
-        let is_clear = |&edge: &Edge| !map.delays.is_taken(edge) && map.delays.fill(edge) < SPARE_FILL;
-        let path = self.walk(map, rng)?;
-        // A second trial of the same links would show nothing more, and may swamp them.
-        let is_untried = |edge: &Edge| self.records[edge & !1].trials < 1.0;
-        if !path.iter().all(is_clear) || !path.iter().any(is_untried) {
-            return None;
-        }
+        let path = self.walk(map, rng).filter(|path| path.iter().all(|&edge| is_clear(map, edge)))?;
         let worst = path.iter().map(|edge| self.records[edge & !1].score).fold(f64::MIN, f64::max);
         if worst > self.level + 1.5 {
             self.level = worst - 1.0;
             self.reweigh();
         }
-        let is_large = self.large_trials > 0.0;
+        // A second whole packet on the same links would show nothing more, and may swamp them.
+        let is_large = self.large_trials > 0.0 && path.iter().any(|edge| self.records[edge & !1].trials < 1.0);
         self.large_trials -= f64::from(is_large);
         Some((path, is_large))
     }
@@ -136,7 +131,7 @@ impl Search {
 
     fn cost(&self, map: &Map, edge: Edge) -> f64 {
         let record = &self.records[edge & !1];
-        let taken = if map.delays.is_taken(edge) { STEEPNESS.powf(SCORE_DEPTH) } else { 0.0 };
+        let taken = if is_clear(map, edge) { 0.0 } else { STEEPNESS.powf(SCORE_DEPTH) };
         (record.weight + HOP_WEIGHT) * (1.0 + record.trials.clamp(0.0, BUSY_TRIALS)) + taken
     }
 
@@ -177,4 +172,8 @@ impl Search {
     fn reweigh(&mut self) {
         (0..self.records.len()).step_by(2).for_each(|edge| self.charge(edge, 0.0));
     }
+}
+
+fn is_clear(map: &Map, edge: Edge) -> bool {
+    !map.delays.is_taken(edge) && map.delays.fill(edge) < SPARE_FILL
 }
