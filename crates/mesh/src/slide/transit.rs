@@ -9,6 +9,8 @@ use crate::account::Custody;
 use crate::limits::{
     ACK_BYTES_MAX, ACKS_PER_PACKET_MAX, FLOOD_HOPS_MAX, KEPT_REPORT_BYTES_MAX, RECORD_LINKS_MAX, STALLS_PER_PACKET_MAX,
 };
+use crate::router::ms;
+use crate::router::tuning::FLOOD_INTERVAL;
 use crate::wire::{Hop, Misbehavior, Outcome, PacketId, Report, ReportKey, VerifiedPacket};
 
 /// Only a packet that an endpoint signed has a transit, and each pays for a few reports. So control traffic is bounded
@@ -33,6 +35,8 @@ pub struct Transit {
     /// Hints aside.
     pub is_reported: bool,
     acks: u8,
+    /// Of a flood, first.
+    acked_at: Option<Instant>,
     stalls: u8,
 }
 
@@ -89,6 +93,7 @@ impl Transit {
             custody,
             is_reported: false,
             acks: 0,
+            acked_at: None,
             stalls: 0,
         }
     }
@@ -113,8 +118,8 @@ impl Transit {
     /// Whether a report from that taker is to go back. If so, it counts as gone.
     ///
     /// A timeout can only come first. Acknowledgements can follow, since a late one still counts and a further one has a
-    /// newer status. Further ones must meet the deadline, or a taker could save them up and clog the way back. Of a flood
-    /// the origin wants one from each neighbour, and a relay only the first.
+    /// newer status. Further ones must come in time, or a taker could save them up and clog the way back. Of a flood
+    /// the origin wants those of each neighbour, and a relay only those of the fastest.
     pub fn admit(&mut self, now: Instant, taker: NodeId, report: &Report) -> Result<bool, Misbehavior> {
         let is_new = match &report.outcome {
             _ if report.hops.len() >= self.hops_max => false,
@@ -123,8 +128,10 @@ impl Transit {
             }
             Outcome::Delivered { .. } if self.is_flood() => {
                 let is_open = !self.is_reported || self.key.is_none();
-                let taker = self.takers.iter_mut().find(|it| it.peer == taker && is_open);
-                taker.is_some_and(|taker| spend(&mut taker.acks, 1))
+                let taker = self.takers.iter_mut().find(|it| it.peer == taker && (is_open || it.acks > 0));
+                // After that the next flood would fetch a newer status.
+                let is_fresh = ms((now - *self.acked_at.get_or_insert(now)).into()) <= FLOOD_INTERVAL;
+                taker.is_some_and(|taker| spend(&mut taker.acks, if is_fresh { ACKS_PER_PACKET_MAX } else { 1 }))
             }
             Outcome::Delivered { .. } if now > self.due_at => spend(&mut self.acks, 1),
             Outcome::Delivered { .. } => spend(&mut self.acks, ACKS_PER_PACKET_MAX),
