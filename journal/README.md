@@ -97,6 +97,7 @@ For the shape of the design, read [two layers](two-layers.md), [flat ground or s
 - [Three limits of the guarantee](guarantee-limits.md). Stalls that looked like a queue, a proof for any capacity, and shared lines.
 - [Trying to break the guarantee](breaking-the-guarantee.md). False timeouts, four smaller defects, and what the proof still assumes.
 - [Reviewing the corridors](reviewing-corridors.md). Ten defects in the hand-over and its reports, and what is left.
+- [Attacking the fast router](attacking-the-router.md). Kinds that had lost their teeth, five new ones, and what still bites.
 - [Faulty links for 600 real processes](lab-links.md). Stamp at the writer, hold at the reader.
 - [Making SIGKILL a power cut](lab-power-cuts.md). Undoing what was not synced.
 - [Checking from outside](witness.md). Clients that record, and a judge that shares no code with the product.

@@ -151,7 +151,7 @@ These went with the old router's frames. Nobody but their porter has checked the
 | `sliding.rs` | A corridor for the map, whose detour lies 8 ms above the plan as before | The same assertions |
 | `flat_ground_delivers...` | The same mesh and load, with corridors | The same assertion |
 | `the_receivers_last_two_neighbours...` | Copies can no longer be fixed at six, so one path passes too, but both neighbours must have delivered | As strict about finding them. **Looser** in that data need not take both |
-| `the_handshake_takes_one_flood_for_each_step` | The relay is a tarpit, since a sinkhole now swallows floods | The same assertion. It failed with five floods, and [the product was fixed](reviewing-corridors.md) |
+| `the_handshake_takes_one_flood_for_each_step` | For a while the relay was a tarpit. It is [a sinkhole again](attacking-the-router.md) | The same assertion. It failed with five floods, and [the product was fixed](reviewing-corridors.md) |
 | `scapegoats_lose_packets...`, the blame | Unchanged. It failed, since the scapegoat blamed its own link to the receiver | The attack was fixed, and frames a relay again |
 | `scapegoats_lose_packets...`, the jammer | The sender now backs off, so the half second before the attack made up most of both totals | Only the attack's bytes count, and the jammer must send 2.5 times the sender's, for 1.5. That is the same claim, but not implied by the old one |
 | `a_ghost_has_the_key_of_a_healed_relay_that_is_no_neighbour` | The gang also has the key of the relay between | The same assertion. Without that key the framing no longer works, which `a_report_denounces_nobody...` now demands |
