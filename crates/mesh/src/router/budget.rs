@@ -90,7 +90,8 @@ impl Budget {
 
     /// The time that a link may need to put these bytes on the wire.
     pub fn wire(&self, bytes: f64) -> f64 {
-        bytes / self.all.peak.max((self.offer / 2.0).max(RATE_MIN) * (1.0 - self.queued / QUEUED_FULL).max(HOPE_MIN))
+        bytes
+            / self.all.peak.max((self.demand / 2.0).max(RATE_MIN) * (1.0 - self.queued / QUEUED_FULL).max(SUCCESS_MIN))
     }
 
     /// The time between packets. Each relay waits for a whole packet, so long and fast paths need short ones.
@@ -143,7 +144,7 @@ impl Budget {
 
     /// The bytes of data that may be counted on.
     pub fn window(&self) -> f64 {
-        knob("wg", WINDOW_GAIN) * (self.rate * (self.rtt() + 2.0 * self.wire(self.size)) + PACKET_MIN)
+        WINDOW_GAIN * (self.rate * (self.rtt() + 2.0 * self.wire(self.size)) + PACKET_MIN)
     }
 
     /// The stream has this `length`, and is acknowledged `through` to there.
@@ -160,7 +161,7 @@ impl Budget {
         let span = (rtt / 2.0).max(2.0 * RTT_FLOOR);
         self.offer = self.offer * (-elapsed / span).exp() + offered / span;
         self.demand = self.offer.max(if behind > 1.0 { self.demand } else { 0.0 });
-        let hope = (self.demand * (1.0 / (1.0 + behind * behind)).max(HOPE_MIN)).max(RATE_MIN * knob("hf", 1.0));
+        let hope = (self.demand * (1.0 / (1.0 + behind * behind)).max(HOPE_MIN)).max(RATE_MIN);
         let hope = hope * (1.0 - self.queued / QUEUED_FULL * behind.min(1.0));
         let stolen = self.loss * (1.0 - self.queued / QUEUED_LOSSY).max(0.0);
         self.rate = (self.data.peak / (1.0 - stolen).max(SUCCESS_MIN)).max(hope).max(RATE_MIN.min(PACKET_MIN / rtt));

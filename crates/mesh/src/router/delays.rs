@@ -76,9 +76,14 @@ impl Delays {
     }
 
     /// The round trip after which a link has failed. An unknown one may have to be dialled first.
+    /// A queue counts only so far, or a relay that used up each allowance would earn a longer one without end.
     pub fn allowance(&self, edge: Edge) -> f64 {
         let link = &self.links[edge];
-        let time = if link.base > 0.0 { link.smoothed } else { f64::from(DIAL_RTTS) * self.usual() };
+        let time = if link.base > 0.0 {
+            link.smoothed.min(link.base + self.rtt / 2.0)
+        } else {
+            f64::from(DIAL_RTTS) * self.usual()
+        };
         ALLOWANCE * time.max(link.claimed) + self.usual() / 4.0 + (self.deviation * self.rtt).min(self.time(edge))
     }
 

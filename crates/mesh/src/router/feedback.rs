@@ -62,7 +62,7 @@ impl Router {
             Verdict::Delivered { held } => {
                 let queued = self.measure(serial, &path, &feedback.hops, Some(held));
                 self.budget.handle_queue(queued.is_some());
-                self.handle_delivered(serial, &path, held);
+                self.handle_delivered(serial, &path, held, queued.is_some());
                 // A queue is a fault of a trial too, unless its link carries much of all that gets through.
                 let fault = queued.map(|edge| (edge, !self.map.delays.is_main(edge)));
                 self.settle(serial, Fate::Delivered, fault, outbox);
@@ -182,7 +182,7 @@ impl Router {
             let outer = ms(if is_steady { hop.waited.max(hop.took) } else { hop.took });
             let time = (outer - if is_sound { inner } else { 0.0 }).max(0.01);
             let is_timely = held.is_some() && (flight.fate.is_none() || flight.purpose == Purpose::Flood);
-            if is_timely {
+            if is_timely && is_sound {
                 delays.handle_time(edge, time)
             } else {
                 delays.handle_hearsay(edge, time, held.is_some())
@@ -201,7 +201,7 @@ impl Router {
         queued
     }
 
-    fn handle_delivered(&mut self, serial: u64, path: &[Edge], held: f64) {
+    fn handle_delivered(&mut self, serial: u64, path: &[Edge], held: f64, is_queued: bool) {
         let (flight, map, budget) = (&self.flights.by_serial[&serial], &mut self.map, &mut self.budget);
         let (Flight { purpose, bytes, sent_at, .. }, took) = (flight, map.now - flight.sent_at - held);
         if let Some(&edge) = path.iter().find(|&&edge| Some(map.graph.ends(edge)) == flight.stalled) {
@@ -214,7 +214,13 @@ impl Router {
         if *purpose != Purpose::Flood && flight.fate.is_none() {
             let (counted, is_data) = (bytes.min(budget.size), *bytes > budget.size / 4.0);
             let share = counted / (budget.all.peak * map.rtt + 8.0 * budget.size);
-            map.reputation.handle_served(path, *sent_at, (counted / budget.size, share), is_data);
+            // Whoever holds a packet up can show the time on an honest link, so a slow one clears nobody.
+            map.reputation.handle_served(
+                path,
+                if is_queued { 0.0 } else { *sent_at },
+                (counted / budget.size, share),
+                is_data,
+            );
             is_data.then(|| map.delays.handle_served(path));
         }
         budget.all.rate += bytes / map.rtt;
