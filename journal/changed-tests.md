@@ -171,3 +171,12 @@ Each failure was traced to its cause.
 | `a_new_root_key_takes_over_the_stream_and_the_old_one_is_shut_out` | In 5 runs of 400 the old mesh's relay called the old sender first, which then had no need to dial | That relay is stopped first; 400 of 400 pass | As strict: the new relay must still turn the sender away |
 | `capacity_and_loss_slow_a_transfer` (fc1280a) | In 1 run of 200, chance spared the first write from loss, and it kept its slow start | 4 MB must take 800 ms, where 1 MB had to take 200 | The test was wrong. As strict about the rate, and looser about how much may pass before the first loss |
 | `test_a_narrow_mesh_is_behind_and_a_choked_one_a_trickle` (6b45a7b) | It found [two real faults](narrowing.md): choked links, and then a finding that flickered | The product was fixed both times | The test is unchanged. Its first half still shows that a mesh which is merely slow is not called critical |
+
+## The guarantee's tests, checked by a second reader
+
+| test | the change | verdict |
+|---|---|---|
+| `a_sniper_is_silent...` (5e4af4f) | With the new model of loss, seed 1 gave 56 strikes alone and 111 sniped, one short of double. It now sums seeds 1 to 10 | The test was wrong: 4 seeds of 30 miss the factor of 2, since jitter alone brings up to 199 strikes. Ten seeds give 2.9, and the next two tens 3.3 and 4.6. But a sum was **looser,** as it let a sniper do nothing on some seeds. Now each seed must also have more strikes with the sniper, as all 30 do. No single seed has to double. The check that no honest link is closed sees 20 runs for 2 |
+| `jammers_load_the_honest_links...` (4891f60) | The yardstick is one scapegoat, behind the honest relays, for two | As strict. The old yardstick's load is now 0.41, as the first scapegoat stops packets; the new one's is 1.243, and the jam's 1.244. With a relay changed to pass copies on, the ratio is 2.14 and the test fails |
+| `a_sluggard_carries_the_stream...` (4891f60) | The attack confirms every 600 ms, for 360 | As strict about the product, which must carry as much under longer stalls. The bound on p99 only shows that the attack bites, and is easier to meet: 235 ms against 114. At 360 ms both bounds still hold, that one by a microsecond |
+| three tests in `turns.rs` (4891f60) | A turn is 60 ceilings of 2 s, for 55 of 2.2 | As strict: two compare exact seconds as before, and the third has `== 120` for `> 120` |

@@ -229,9 +229,10 @@ fn a_sniper_is_silent_about_a_packet_that_an_honest_relay_brings_late() {
     let late = || [corrupt(&[0], &[Attack::Lag]), Fault::Shape { links: Links::Pairs(vec![(R(1), R(2))]), shape }];
     // Jitter alone brings from none to 200 strikes, so one seed says little.
     let run = |seed, gang| Run::seeded(seed, 4.0, late(), gang, &[Attack::Snipe]);
-    let strikes = |gang| (1..=10).flat_map(|seed| run(seed, gang).strikes).filter(|it| it.link == 2).count();
-    let (alone, sniped) = (strikes(&[]), strikes(&[3]));
-    assert!(sniped > 2 * alone, "{alone} {sniped}");
+    let strikes = |seed, gang| run(seed, gang).strikes.iter().filter(|it| it.link == 2).count();
+    let (alone, sniped): (Vec<_>, Vec<_>) = (1..=10).map(|seed| (strikes(seed, &[]), strikes(seed, &[3]))).unzip();
+    assert!(sniped.iter().zip(&alone).all(|(sniped, alone)| sniped > alone), "{alone:?} {sniped:?}");
+    assert!(sniped.iter().sum::<usize>() > 2 * alone.iter().sum::<usize>(), "{alone:?} {sniped:?}");
 }
 
 /// Each run fails if the link is closed.
