@@ -74,3 +74,31 @@ On a chain whose relays play `molasses`, 40,000 messages a second were offered. 
 
 With the rate stated, every run filled the whole ladder and closed nothing. I did not build priorities across a line. A relay would have to be told its rate, and could order only what goes out, while [every burst comes in first](../docs/protocol.md#shared-lines).
 So the proof would keep its assumption. The price is that the narrowest stated line caps the ladder, even on paths that do not cross it.
+
+## A second reading
+
+Somebody who had written none of this checked each step against the constants. The sums of steps 2, 4 and 5 and of both rows of the table hold. Step 3's factor of 15 was read and not derived again. The fault lay in what the assumptions hid.
+
+**The promise fails on wide, long links.** The README said that it holds at any rate for which the buffers are sized, but no setting raises a connection's 5.5 MiB. A chain of two honest relays, a link of 330 Mbit/s between them,
+40,000 messages a second offered, simulated, seed 1, in the second half of 200 s:
+
+| round trip | 5.5 MiB allows | saved | share | first class closed |
+|---|---|---|---|---|
+| 330 ms | 140 Mbit/s | 137 | 42% | 269 Mbit/s |
+| 500 ms | 92 | 89 | **27%** | 151 |
+| 600 ms | 77 | 73 | **22%** | 113 |
+| 600 ms, with the fast router on, for 300 s | 77 | 70 | **21%** | 113 |
+
+So a third of the full stream is lost from about 420 ms on. The theorem was true only because assumption 2 cannot hold for such a `C`. It now says so, which mends nothing. The cure is to let the window and the transport's bounds grow together with `guarantee_bytes`, and is not built.
+
+**On paper, the gang can cut such a link.** The transport's 6 MiB are for all of a relay's connections, so a full window leaves half a MiB. Corrupt neighbours that hold more than that, and turn it over faster than the honest link's round trip, have the honest connection cut off as the stalest.
+The simulator bounds each connection alone, so the runs that chose 5.5 MiB could not show it.
+
+**The first ceiling is rarer than it looked.** `A` is at least 12 x (links + 1) x the path's delay one way. The 110 Mbit/s of the default window, really 109, are for that ceiling alone. `docs/protocol.md` now has the others.
+
+Smaller errors, mended in the text:
+
+- Step 4 had class 0 send once a second, but a full packet takes it 1.2 to 3.2 s under the first ceiling. The pause is the same, since data arrives in half a timetable.
+- Step 4 gave the disk a second, where step 5 has room for 0.75 s, and no assumption named it.
+- The table's memory is for one origin.
+- The theorem put the warm-up first. The gang can spend it at any time.
