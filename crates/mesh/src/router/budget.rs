@@ -178,7 +178,8 @@ impl Budget {
     /// Data has left: so many bytes in each copy, in so many frames.
     pub fn handle_data(&mut self, bytes: f64, copies: usize, frames: usize) {
         self.data_bytes.0 -= bytes * copies as f64;
-        self.data_frames.0 -= frames as f64;
+        // The budget makes packets larger, which the largest cannot become.
+        self.data_frames.0 -= frames as f64 * (1.0 - bytes / PACKET_MAX).max(0.0);
         self.size += (bytes - self.size) / MEAN_PACKETS;
         self.cost += (frames as f64 - self.cost) / MEAN_PACKETS;
     }

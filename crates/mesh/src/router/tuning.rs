@@ -244,14 +244,3 @@ pub const REDRAW_INTERVAL: f64 = 250.0;
 pub const KEPT_SHARE: f64 = 0.75;
 /// Links that each relay adds toward each endpoint.
 pub const DRAWN_LINKS: usize = 8;
-pub fn knob(name: &str, default: f64) -> f64 {
-    static KNOBS: std::sync::LazyLock<Vec<(String, f64)>> = std::sync::LazyLock::new(|| {
-        std::env::var("KNOBS")
-            .unwrap_or_default()
-            .split(',')
-            .filter_map(|it| it.split_once('='))
-            .map(|(a, b)| (a.to_owned(), b.parse().unwrap()))
-            .collect()
-    });
-    KNOBS.iter().find(|it| it.0 == name).map_or(default, |it| it.1)
-}
