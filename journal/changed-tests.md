@@ -136,7 +136,7 @@ What was tightened here has not been checked by a third person.
 
 ## Corridors and nested reports
 
-These went with the old router's frames. Nobody but their porter has checked them yet.
+These went with the old router's frames. The verdicts are their porter's, and [the check of them](#the-check-of-the-corridors-tests) follows.
 
 | test | the change | verdict |
 |---|---|---|
@@ -157,6 +157,23 @@ These went with the old router's frames. Nobody but their porter has checked the
 | `a_ghost_has_the_key_of_a_healed_relay_that_is_no_neighbour` | The gang also has the key of the relay between | The same assertion. Without that key the framing no longer works, which `a_report_denounces_nobody...` now demands |
 | The page's test of a convicted relay | It reads the packets delivered, since those signed for are no longer counted | As strict |
 | The digests of frames, calls and the seal; the two versions in a refusal | Renewed for links of version 3 and endpoints of version 6 | The same checks |
+
+### The check of the corridors' tests
+
+By somebody who wrote neither the router nor those changes. Verdicts above that are not named here stand. The lab's ghost and the page's test were read, and not run.
+
+| test | finding | now |
+|---|---|---|
+| `the_handshake_takes_one_flood_for_each_step` | **It no longer tested floods.** A tarpit had come to serve empty packets, so the handshake went by corridor. With the sinkhole back it took six floods and 0.8 s: the defence against `echo` had undone the review's fix | As it was, and the product is mended: three floods and 0.2 s. A flood's later acknowledgements go back until its deadline, and only to its first giver, or each would cross the whole mesh |
+| `the_receivers_last_two_neighbours...` | **Looser**, since one path passed | Both neighbours lose packets, so that copies are due, and the first two must take one each |
+| `a_thief_spends_neither_the_answers_nor_the_room...` | **Looser.** A signature used to mean that the packet was kept, and a relay now signs for what it discards | The true giver's packet must be passed on once the taker has signed for the thief's. **Until then it is lost**, since room is shared by taker and no longer by call. Whoever has hoarded 4 MB that name a link can fill it for that long |
+| `scapegoats_lose_packets...`, the jammer | The old ratio fails, at 1.28, since 85% of the sender's bytes now leave before the attack | As strict: in the attack it sends 2.9 times the sender's bytes, of a possible 3 |
+| The sinkhole | It passes floods without payload again, and its timeouts come at their deadline | As harsh as before |
+| `smear` | It doubles the times of honest links, where it claimed a queue of 300 ms | **Milder** on paper. The large lie is still played, by `inflate` on all links and by `slander` |
+| The other attacks, `sliding.rs`, the fuzz targets, the lab's ghost, the digests | No bound or assertion was lost but with its feature. The digests changed with their versions | As strict |
+| The old router's unit tests | Most went without a successor | These have one again: the pace of floods, a link's width, a stranger's reports, and in `corridors.rs` those on copies, exclusion, a link's return and a stale round trip. The shortest report is fuzzed, and `busy.rs` has the trickle and the strain. The rest tested stripes, lifelines and tables |
+| `trickle.rs` | Two of the three that failed now pass as first written: 1 MB by floods in 384 s of 600, and the restarts of the receiver in 113 s of 115 | The links of 500 ms still **fail**, with 227 s for 200 |
+| `full_rate.rs` | Its bounds were the old router's | Tighter, but for the wait of a siege on a real network. On eight seeds that is from 190 to 1,346 ms. With every key stolen, one seed of eight waits 2.5 s, and three more stall for 1.8 s |
 
 ## Tests that failed now and then
 

@@ -1,12 +1,15 @@
 //! 600 relays at 40,000 messages a second, with bounds on virtual time. To add a case, add a row.
 //!
-//! The bounds guard what the router does today, and are not its targets. They leave room above the worst of six other seeds.
+//! The bounds guard what the router does today, and are not its targets. They leave room above the worst of six other seeds,
+//! but for the last row's wait, which one of those exceeds.
 
 use rayon::prelude::*;
-use scree_faults::{Attack, Layout, Load, Recipe};
+use scree_base::NodeId;
+use scree_faults::{Attack, Corruption, Fault, Layout, Load, Recipe, Workload};
 use scree_sim::{Options, Ports, Simulation};
 
 const SEEDS: [u64; 2] = [1, 2];
+const RELAYS: u32 = 600;
 const RATE: f64 = 40_000.0;
 const SECONDS: f64 = 10.0;
 const WARMUP_S: f64 = 4.0;
@@ -32,25 +35,46 @@ macro_rules! cases {
 
 // Each row is a mesh, and then its `Bounds`.
 cases! {
-    calm: |mesh| mesh => 6.0, 0.1, 8.0;
-    besieged: siege => 25.0, 0.5, 21.0;
-    calm_on_a_real_network: real_network => 500.0, 0.8, 25.0;
-    besieged_on_a_real_network: |mesh| real_network(siege(mesh)) => 1300.0, 1.0, 25.0;
+    calm: Recipe::build => 3.0, 0.05, 6.5;
+    besieged: |mesh| siege(mesh).build() => 23.0, 0.25, 16.0;
+    hunted: |mesh| siege(mesh).hunter(2, 400).build() => 55.0, 0.25, 19.0;
+    among_scapegoats: |mesh| scapegoats(mesh).build() => 40.0, 0.4, 26.0;
+    among_scapegoats_with_every_key: |mesh| steal_keys(scapegoats(mesh).build()) => 3000.0, 3.5, 26.0;
+    calm_on_a_real_network: |mesh| real_network(mesh).build() => 120.0, 0.2, 16.0;
+    besieged_on_a_real_network: |mesh| real_network(siege(mesh)).build() => 1300.0, 0.5, 18.0;
 }
 
 fn siege(mesh: Recipe) -> Recipe {
     mesh.flap().open_siege(400, 10.0, &Attack::main_job())
 }
 
+fn scapegoats(mesh: Recipe) -> Recipe {
+    mesh.flap().open_siege(400, 10.0, &[Attack::Scapegoat])
+}
+
+/// The gang has had every relay before the start, and forges with their keys.
+fn steal_keys(mut workload: Workload) -> Workload {
+    let (siege, relays) = (std::mem::take(&mut workload.faults), (0..RELAYS).map(NodeId::relay).collect::<Vec<_>>());
+    workload.add(0.0, Fault::Corrupt { relays: relays.clone(), corruption: Attack::Ghost.into() });
+    workload.add(0.0, Fault::Heal { relays });
+    for mut timed in siege {
+        if let Fault::Corrupt { corruption, .. } = &mut timed.fault {
+            *corruption = Corruption::joined(&corruption.attacks().chain([Attack::Ghost]).collect::<Vec<_>>());
+        }
+        workload.faults.push(timed);
+    }
+    workload
+}
+
 fn real_network(mesh: Recipe) -> Recipe {
     mesh.rough_links(1.0, 0.001).lines(1000.0)
 }
 
-fn check(mesh: fn(Recipe) -> Recipe, bounds: Bounds) {
+fn check(mesh: fn(Recipe) -> Workload, bounds: Bounds) {
     scree_sim::use_cheap_signatures();
     SEEDS.into_par_iter().for_each(|seed| {
         let load = Load { warmup_s: WARMUP_S, ..Load::steady(SECONDS, RATE) };
-        let workload = mesh(Recipe::new(seed, Layout::Layered, 600, load)).build();
+        let workload = mesh(Recipe::new(seed, Layout::Layered, RELAYS, load));
         let figures = Simulation::<Ports>::new(workload, Options::new(seed)).run(DRAIN_S_MAX);
         let holds = figures.violations.is_empty()
             && figures.messages_unsaved == 0

@@ -55,6 +55,21 @@ fn it_takes_over_from_a_fast_router_that_is_stopped_or_left_a_trickle() {
     });
 }
 
+/// The second half of ten seconds counts.
+#[test]
+fn the_fast_router_finds_the_path_among_100_relays_before_the_layer_wakes() {
+    CHEAP_SIGNATURES.call_once(scree_sim::use_cheap_signatures);
+    let gangs = [Attack::Sinkhole, Attack::Scapegoat, Attack::Withhold { ms: 0 }, Attack::Gate, Attack::Hoard];
+    gangs.into_par_iter().for_each(|gang| {
+        let load = Load { warmup_s: 5.0, ..Load::steady(10.0, 2000.0) };
+        let workload = Recipe::new(1, Layout::Layered, 100, load).lone_path(2.0 * MBIT_S, &[gang]).build();
+        let mut simulation = Simulation::<Ports>::new(workload, Options::new(1));
+        let figures = simulation.run(0.0);
+        assert!(figures.violations.is_empty() && figures.saved_mbit_s > MBIT_S, "{gang:?}: {figures:?}");
+        assert_eq!(simulation.decisions().guarantee_s, 0.0, "{gang:?}");
+    });
+}
+
 #[test]
 fn it_starts_again_after_a_power_cut_at_either_end() {
     [NodeId::SENDER, NodeId::RECEIVER].into_par_iter().for_each(|node| {

@@ -122,14 +122,14 @@ fn one_crash_does_not_leave_a_relay_shunned_for_long() {
     assert!(survey.relays.iter().any(|it| it.relay == relay && it.standing == Standing::Trusted), "{survey:?}");
 }
 
-/// Only floods pass the relay, until the guarantee layer wakes. One fetches the challenge, one the grant and one the agreement.
+/// Only floods pass the sinkhole. One fetches the challenge, one the grant and one the agreement.
 #[test]
 fn the_handshake_takes_one_flood_for_each_step() {
-    let relay = NodeId::relay(0);
-    let topology = Topology { relays: 1, links: vec![(NodeId::SENDER, relay), (relay, NodeId::RECEIVER)] };
+    let sinkhole = NodeId::relay(0);
+    let topology = Topology { relays: 1, links: vec![(NodeId::SENDER, sinkhole), (sinkhole, NodeId::RECEIVER)] };
     let mut workload = Workload { topology, faults: Vec::new(), load: light_load(3.0) };
     workload.add(0.0, Fault::Shape { links: Links::All, shape: Shape { delay_ms: 2.0, ..Shape::default() } });
-    workload.add(0.0, Fault::Corrupt { relays: vec![relay], corruption: Attack::Tarpit.into() });
+    workload.add(0.0, Fault::Corrupt { relays: vec![sinkhole], corruption: Attack::Sinkhole.into() });
     let mut simulation = Simulation::<Streams>::new(workload, Options::new(1));
     let has_data = (1..300).any(|step| {
         simulation.run_until(f64::from(step) / 100.0);

@@ -40,12 +40,11 @@ fn a_checkpoint_carries_on_over_narrow_links_after_each_restart_of_the_sender() 
 }
 
 #[test]
-#[ignore = "fails: it takes 214 s if the restarts go on, since each life begins with 12 s of the fast router"]
 fn a_checkpoint_carries_on_over_narrow_links_after_each_restart_of_the_receiver() {
     assert_carries_on(NodeId::SENDER, NodeId::RECEIVER, 2.4e6, 0.5);
 }
 
-/// Floods carry some 700 bytes a second, so the batch needs over three minutes.
+/// Floods carry some 2,500 bytes a second, so the batch needs about a minute.
 #[test]
 fn a_batch_crosses_in_floods_alone() {
     let mut workload = lone_path(1, one_batch(2));
@@ -75,7 +74,6 @@ fn the_answer_to_a_flood_counts_after_eight_seconds() {
 }
 
 #[test]
-#[ignore = "fails: it takes 1,455 s, since floods carry some 700 bytes a second"]
 fn a_full_batch_crosses_in_floods_alone() {
     let mut workload = lone_path(1, one_batch(15));
     pass_floods_alone(&mut workload);
@@ -83,7 +81,7 @@ fn a_full_batch_crosses_in_floods_alone() {
 }
 
 #[test]
-#[ignore = "fails: it takes 531 s"]
+#[ignore = "fails: it takes 227 s"]
 fn the_answer_to_a_flood_counts_over_links_of_half_a_second() {
     let mut workload = lone_path(9, Load::steady(2.0, 2.0));
     shape(&mut workload, 0.0, 500.0, None);

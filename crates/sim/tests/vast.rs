@@ -2,7 +2,6 @@
 
 use scree_base::NodeId;
 use scree_faults::{Attack, Fault, Load, Recipe, Spread, Unsynced};
-use scree_mesh::Survey;
 use scree_mesh::limits::WORKING_NODES_MAX;
 use scree_sim::{Options, Ports, Simulation};
 
@@ -44,15 +43,15 @@ fn a_lone_honest_path_is_found_wherever_it_lies() {
     assert!(figures.violations.is_empty() && figures.messages_unsaved == 0, "{figures:?}");
 }
 
+/// Both lose packets, so that each needs a copy.
 #[test]
-fn the_receivers_last_two_neighbours_are_found_and_no_two_copies_share_one() {
+fn the_receivers_last_two_neighbours_are_found_and_get_one_copy_each() {
     let doors = recipe(3.0).topology().neighbours().swap_remove(NodeId::RECEIVER.index());
     let mut simulation = simulate(recipe(3.0));
     simulation.apply(&Fault::Kill { nodes: doors[2..].to_vec(), unsynced: Unsynced::Lost });
+    simulation.apply(&Fault::Corrupt { relays: doors[..2].to_vec(), corruption: Attack::Alibi { one_in: 20 }.into() });
     let figures = simulation.run(1.0);
     assert!(figures.violations.is_empty() && figures.messages_unsaved == 0, "{figures:?}");
-    let Survey { lanes, relays, .. } = simulation.survey().unwrap();
-    let has_delivered = |door: &NodeId| relays.iter().any(|it| it.relay == *door && it.counts.delivered > 0);
-    assert!(doors[..2].iter().all(has_delivered));
-    assert!(lanes.len() == 1 || lanes.len() == 2 && lanes[0].last() != lanes[1].last(), "{lanes:?}");
+    let lanes = simulation.survey().unwrap().lanes;
+    assert!(lanes.len() >= 2 && lanes[0].last() != lanes[1].last(), "{lanes:?}");
 }

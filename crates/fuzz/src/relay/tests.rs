@@ -39,11 +39,15 @@ impl Bench {
     fn pass_to(&mut self, taker: NodeId, serial: usize, goal: NodeId) -> PacketId {
         let packet = packet(serial, goal, [GIVER, taker], 0);
         self.offer(GIVER, packet.clone());
+        self.sign_for_all(taker);
+        id(&packet)
+    }
+
+    fn sign_for_all(&mut self, taker: NodeId) {
         let act = Act::Answer { kind: Answer::Custody(Lie::None), height: Some(Magnitude(0)) };
         while !self.connections[&Connection::dialled(taker)].is_empty() {
             Step { peer: taker, act }.take(self, 0);
         }
-        id(&packet)
     }
 
     /// Those that the honest giver has got since the last call.
@@ -137,6 +141,19 @@ fn acknowledgements_that_were_saved_up_cannot_crowd_out_a_fresh_report() {
     assert_eq!(bench.take_reports().len(), 1);
 }
 
+#[test]
+fn a_neighbour_that_was_not_given_a_packet_cannot_use_up_its_reports() {
+    let mut bench = bench_with_honest_neighbours();
+    let packet = bench.pass_to(TAKER, 0, NodeId::RECEIVER);
+    let passed = [HOSTILE[0], TAKER].map(|peer| {
+        for story in [Story::Timeout { custody: 0 }].into_iter().chain([ACK; 20]) {
+            bench.send(peer, &story.frame(packet, 0));
+        }
+        bench.take_reports().len()
+    });
+    assert_eq!(passed, [0, 1 + usize::from(ACKS_PER_PACKET_MAX)]);
+}
+
 /// If the relay passed on a report that is too long for its giver, the giver would time out and blame the relay.
 #[test]
 fn a_padded_report_stops_at_the_first_honest_relay() {
@@ -228,12 +245,19 @@ fn as_thief(bench: &mut Bench, frames: impl IntoIterator<Item = Frame>) {
 fn a_thief_spends_none_of_the_true_givers_answers_and_is_cut_off_alone() {
     let mut bench = bench_with_honest_neighbours();
     let packet = |serial| packet(serial, NodeId::RECEIVER, [GIVER, TAKER], 100_000);
-    as_thief(&mut bench, (0..50).map(|serial| offer(packet(serial))).chain(vec![Frame::Ping(0); 3000]));
+    let offers =
+        (0..50).map(|serial| Frame::Offer { giver_life: life(1), patience: Micros(0), packet: packet(serial) });
+    as_thief(&mut bench, offers.chain(vec![Frame::Ping(0); 3000]));
     assert!(!bench.connections.contains_key(&THIEF));
+    bench.sign_for_all(TAKER);
     bench.to_honest.clear();
     bench.send(GIVER, &Frame::Ping(0));
     bench.offer(GIVER, packet(50));
-    assert!(matches!(bench.to_honest[..], [(GIVER, Frame::Pong(_)), (GIVER, Frame::Custody { .. }), ..]));
+    let sent = &bench.to_honest[..];
+    assert!(matches!(
+        sent,
+        [(GIVER, Frame::Pong(_)), (GIVER, Frame::Custody { .. }), (TAKER, Frame::Offer { .. }), ..]
+    ));
 }
 
 #[test]

@@ -177,3 +177,26 @@ impl Delays {
         self.usual.unwrap_or(FIRST_RTT / 4.0)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How full a link with 1 MB under way looks, after packets have met a queue for so many milliseconds.
+    fn fill(queued_ms: u32) -> f64 {
+        let mut delays = Delays { links: vec![Link::default()], ..Delays::default() };
+        delays.add_flying(&[0], 1e6);
+        for ms in 0..100 + queued_ms {
+            delays.advance(LONG_MEMORY + f64::from(ms), 30.0, 4000.0);
+            let queue = if ms < 100 { 0.0 } else { 200.0 };
+            delays
+                .handle_crossing(0, Crossing { bytes: 4000.0, queue, tolerance: 10.0, rtt: 30.0, total: 30.0 + queue });
+        }
+        delays.fill(0)
+    }
+
+    #[test]
+    fn a_lasting_queue_shows_a_narrow_link_and_one_stall_does_not() {
+        assert!(fill(1) == 0.0 && fill(10) > 1.0);
+    }
+}

@@ -84,3 +84,42 @@ fn bar_known(map: &Map, flood: &mut Flood, rng: &mut impl Rng) {
     let full = (0..map.graph.head.len()).filter(|&edge| map.delays.fill(edge) > SPARE_FILL).take(FLOOD_LINKS_MAX);
     flood.barred_links = full.map(|edge| map.graph.ends(edge)).map(|[a, b]| (a.min(b), a.max(b))).collect();
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use rand_chacha::ChaCha8Rng;
+    use scree_base::NodeId;
+
+    use super::super::Router;
+    use super::*;
+
+    /// The milliseconds into a stall of 100 s at which floods leave, and their dials.
+    fn floods(frames: f64, is_line_clear: bool) -> Vec<(u32, u8)> {
+        let ends = [NodeId::SENDER, NodeId::RECEIVER];
+        let topology = scree_base::Topology { relays: 1, links: ends.map(|end| (end, NodeId::relay(0))).into() };
+        let router = Router::new(&topology, ends, 0);
+        let (line, mut map) = (router.line(), Map { rtt: 30.0, ..router.map });
+        let (mut floods, mut rng) = (Floods::default(), ChaCha8Rng::seed_from_u64(0));
+        let poll = |ms: u32| {
+            map.now = LONG_MEMORY + f64::from(ms);
+            let clear_at = if is_line_clear { map.now } else { 0.0 };
+            let need = Need { silence: ms.into(), line, clear_at, effort: 1.0, frames };
+            Some((ms, floods.poll(&map, need, &mut rng)?.dials))
+        };
+        (0..100_000).step_by(10).filter_map(poll).collect()
+    }
+
+    #[test]
+    fn floods_widen_slowly_while_the_last_may_still_be_queued() {
+        assert_eq!(floods(100.0, true)[..3], [(50, 2), (250, 8), (450, 32)]);
+        assert_eq!(floods(100.0, false)[..2], [(50, 2), (4050, 8)]);
+    }
+
+    /// Of 600 relays and of 10,000, with 32 links each.
+    #[test]
+    fn a_long_stall_wakes_a_vast_mesh_only_now_and_then() {
+        let [small, vast] = [600.0, 10_000.0].map(|relays| floods(32.0 * relays, true).len());
+        assert!(small > 40 && (1..=4).contains(&vast), "{small} {vast}");
+    }
+}

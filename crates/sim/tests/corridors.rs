@@ -1,0 +1,118 @@
+//! What the fast router does on two paths, of which one is 4 ms the faster.
+//!
+//! ```text
+//! sender - FIRST - FAST - receiver
+//!               \ SLOW /
+//! ```
+
+use scree_base::{NodeId, Topology};
+use scree_faults::{Attack, Fault, Links, Load, Shape, Workload};
+use scree_sim::{Options, Ports, Simulation};
+
+const FIRST: NodeId = NodeId::relay(0);
+const FAST: NodeId = NodeId::relay(1);
+const SLOW: NodeId = NodeId::relay(2);
+const RATE: f64 = 5000.0;
+
+fn two_paths(seconds: f64, faults: impl IntoIterator<Item = (f64, Fault)>) -> Simulation<Ports> {
+    scree_sim::use_cheap_signatures();
+    let ways = [FAST, SLOW].into_iter().flat_map(|relay| [(FIRST, relay), (relay, NodeId::RECEIVER)]);
+    let topology = Topology { relays: 3, links: ways.chain([(NodeId::SENDER, FIRST)]).collect() };
+    let mut workload = Workload { topology, faults: Vec::new(), load: Load::steady(seconds, RATE) };
+    workload.add(0.0, delay(Links::All, 2.0));
+    workload.add(0.0, delay(link_to(SLOW), 4.0));
+    faults.into_iter().for_each(|(at, fault)| workload.add(at, fault));
+    Simulation::new(workload, Options::new(1))
+}
+
+fn link_to(relay: NodeId) -> Links {
+    Links::Pairs(vec![(FIRST, relay)])
+}
+
+fn delay(links: Links, delay_ms: f64) -> Fault {
+    Fault::Shape { links, shape: Shape { delay_ms, ..Shape::default() } }
+}
+
+fn corrupt(relays: &[NodeId], attack: Attack) -> Fault {
+    Fault::Corrupt { relays: relays.into(), corruption: attack.into() }
+}
+
+/// What the fast relay and the slow one pass on in that second, as shares of the stream.
+fn shares(simulation: &mut Simulation<Ports>, second: f64) -> [f64; 2] {
+    let mut passed_by = |seconds| {
+        simulation.run_until(seconds);
+        [FAST, SLOW].map(|relay| simulation.traffic(relay).payload_bytes as f64)
+    };
+    let (before, after) = (passed_by(second), passed_by(second + 1.0));
+    assert_eq!((simulation.figures().violations.len(), simulation.decisions().guarantee_s), (0, 0.0));
+    [0, 1].map(|relay| (after[relay] - before[relay]) / (RATE * 1000.0))
+}
+
+/// Each share is within a tenth of the stream.
+#[track_caller]
+fn assert_shares(simulation: &mut Simulation<Ports>, second: f64, expected: [f64; 2]) {
+    let shares = shares(simulation, second);
+    assert!(shares.iter().zip(expected).all(|(share, expected)| (share - expected).abs() < 0.1), "{shares:?}");
+}
+
+#[test]
+fn a_cut_link_costs_about_a_round_trip_and_is_taken_again_once_it_is_back() {
+    let outage = [(2.0, Fault::LinkDown { links: link_to(FAST) }), (3.0, Fault::LinkUp { links: link_to(FAST) })];
+    let mut simulation = two_paths(5.0, outage);
+    assert_shares(&mut simulation, 2.0, [0.0, 1.0]);
+    assert_shares(&mut simulation, 3.5, [1.0, 0.0]);
+    assert!(simulation.figures().wait_max_ms < 32.0, "{:?}", simulation.figures());
+}
+
+#[test]
+fn copies_come_with_losses_and_go_after_them() {
+    let (relays, loss) = ([FAST, SLOW], Attack::Alibi { one_in: 20 });
+    let mut simulation = two_paths(15.0, [(2.0, corrupt(&relays, loss)), (4.0, Fault::Heal { relays: relays.into() })]);
+    assert_shares(&mut simulation, 1.0, [1.0, 0.0]);
+    assert_shares(&mut simulation, 3.0, [1.0, 1.0]);
+    assert_shares(&mut simulation, 14.0, [1.0, 0.0]);
+}
+
+#[test]
+fn an_excluded_relay_is_used_only_while_the_stream_needs_it() {
+    let faults = [
+        (1.0, corrupt(&[FAST], Attack::Drop { one_in: 5 })),
+        (2.0, Fault::Heal { relays: vec![FAST] }),
+        (4.0, Fault::LinkDown { links: link_to(SLOW) }),
+        (5.0, Fault::LinkUp { links: link_to(SLOW) }),
+    ];
+    let mut simulation = two_paths(8.0, faults);
+    assert_eq!(shares(&mut simulation, 3.0)[0], 0.0);
+    assert_eq!(simulation.score().exclusions()[0].relay, FAST);
+    assert_shares(&mut simulation, 4.0, [1.0, 0.0]);
+    assert_shares(&mut simulation, 7.0, [0.0, 1.0]);
+}
+
+/// The stream needs 41 Mbit/s.
+#[test]
+fn two_narrow_links_share_a_stream_that_neither_can_carry() {
+    let narrow = |(relay, delay_ms)| {
+        let shape = Shape { delay_ms, mbit_s: Some(26.0), ..Shape::default() };
+        (2.0, Fault::Shape { links: link_to(relay), shape })
+    };
+    let mut simulation = two_paths(5.0, [(FAST, 2.0), (SLOW, 4.0)].map(narrow));
+    assert_shares(&mut simulation, 4.0, [0.5, 0.5]);
+    assert!(simulation.figures().wait_max_ms < 60.0, "{:?}", simulation.figures());
+}
+
+#[test]
+fn a_round_trip_from_a_busy_moment_does_not_outlast_a_stall() {
+    let faults = [
+        (0.0, delay(Links::All, 130.0)),
+        (4.0, Fault::LinkDown { links: Links::All }),
+        (4.0, delay(Links::All, 2.0)),
+        (6.0, Fault::LinkUp { links: Links::All }),
+    ];
+    let mut simulation = two_paths(8.0, faults);
+    let rtts_ms = [4.0, 8.0].map(|seconds| {
+        simulation.run_until(seconds);
+        simulation.survey().unwrap().rtt_ms
+    });
+    assert!(rtts_ms[0] > 700.0 && rtts_ms[1] < 20.0, "{rtts_ms:?}");
+    assert!(simulation.score().second(7).wait_max_ms < 20.0, "{:?}", simulation.score().second(7));
+}
