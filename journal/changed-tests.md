@@ -151,7 +151,7 @@ These went with the old router's frames. The verdicts are their porter's, and [t
 | `sliding.rs` | A corridor for the map, whose detour lies 8 ms above the plan as before | The same assertions |
 | `flat_ground_delivers...` | The same mesh and load, with corridors | The same assertion |
 | `the_receivers_last_two_neighbours...` | Copies can no longer be fixed at six, so one path passes too, but both neighbours must have delivered | As strict about finding them. **Looser** in that data need not take both |
-| `the_handshake_takes_one_flood_for_each_step` | The relay is a tarpit, since a sinkhole now swallows floods | The same assertion. It failed with five floods, and [the product was fixed](reviewing-corridors.md) |
+| `the_handshake_takes_one_flood_for_each_step` | For a while the relay was a tarpit. It is [a sinkhole again](attacking-the-router.md) | The same assertion. It failed with five floods, and [the product was fixed](reviewing-corridors.md) |
 | `scapegoats_lose_packets...`, the blame | Unchanged. It failed, since the scapegoat blamed its own link to the receiver | The attack was fixed, and frames a relay again |
 | `scapegoats_lose_packets...`, the jammer | The sender now backs off, so the half second before the attack made up most of both totals | Only the attack's bytes count, and the jammer must send 2.5 times the sender's, for 1.5. That is the same claim, but not implied by the old one |
 | `a_ghost_has_the_key_of_a_healed_relay_that_is_no_neighbour` | The gang also has the key of the relay between | The same assertion. Without that key the framing no longer works, which `a_report_denounces_nobody...` now demands |
@@ -164,7 +164,7 @@ By somebody who wrote neither the router nor those changes. Verdicts above that 
 
 | test | finding | now |
 |---|---|---|
-| `the_handshake_takes_one_flood_for_each_step` | **It no longer tested floods.** A tarpit had come to serve empty packets, so the handshake went by corridor. With the sinkhole back it took six floods and 0.8 s: the defence against `echo` had undone the review's fix | As it was, and the product is mended: three floods and 0.2 s. A flood's later acknowledgements go back until its deadline, and only to its first giver, or each would cross the whole mesh |
+| `the_handshake_takes_one_flood_for_each_step` | **It no longer tested floods.** A tarpit had come to serve empty packets, so the handshake went by corridor. With the sinkhole back it took six floods and 0.8 s: the defence against `echo` had undone the review's fix | As it was. The product was [mended meanwhile](attacking-the-router.md), and takes three |
 | `the_receivers_last_two_neighbours...` | **Looser**, since one path passed | Both neighbours lose packets, so that copies are due, and the first two must take one each |
 | `a_thief_spends_neither_the_answers_nor_the_room...` | **Looser.** A signature used to mean that the packet was kept, and a relay now signs for what it discards | The true giver's packet must be passed on once the taker has signed for the thief's. **Until then it is lost**, since room is shared by taker and no longer by call. Whoever has hoarded 4 MB that name a link can fill it for that long |
 | `scapegoats_lose_packets...`, the jammer | The old ratio fails, at 1.28, since 85% of the sender's bytes now leave before the attack | As strict: in the attack it sends 2.9 times the sender's bytes, of a possible 3 |
