@@ -37,9 +37,10 @@ pub struct Need {
 }
 
 impl Floods {
-    /// Whether floods have long been all that gets through. Then they carry the oldest data.
+    /// Whether one has got through in this stall, and data still does not. Then they carry the oldest data, which
+    /// is harder for a relay to pass that only lures.
     pub fn are_alone(&self, now: f64, silence: f64) -> bool {
-        silence > SHORT_MEMORY && now - self.answered_at < silence - SHORT_MEMORY
+        now - self.answered_at < silence
     }
 
     pub fn poll(&mut self, map: &Map, need: Need, rng: &mut impl Rng) -> Option<Flood> {
