@@ -172,8 +172,8 @@ By somebody who wrote neither the router nor those changes. Verdicts above that 
 | `smear` | It doubles the times of honest links, where it claimed a queue of 300 ms | **Milder** on paper. The large lie is still played, by `inflate` on all links and by `slander` |
 | The other attacks, `sliding.rs`, the fuzz targets, the lab's ghost, the digests | No bound or assertion was lost but with its feature. The digests changed with their versions | As strict |
 | The old router's unit tests | Most went without a successor | These have one again: the pace of floods, a link's width, a stranger's reports, and in `corridors.rs` those on copies, exclusion, a link's return and a stale round trip. The shortest report is fuzzed, and `busy.rs` has the trickle and the strain. The rest tested stripes, lifelines and tables |
-| `trickle.rs` | Two of the three that failed now pass as first written: 1 MB by floods in 384 s of 600, and the restarts of the receiver in 113 s of 115 | The links of 500 ms still **fail**, with 227 s for 200 |
-| `full_rate.rs` | Its bounds were the old router's | Tighter, but for the wait of a siege on a real network. On eight seeds that is from 190 to 1,346 ms. With every key stolen, one seed of eight waits 2.5 s, and three more stall for 1.8 s |
+| `trickle.rs` | Two of the three that failed now pass as first written: 1 MB by floods in 384 s of 600, and the restarts of the receiver in 113 s of 115 | The links of 500 ms still **fail**, with 227 s for 200. The margins are thin: with a queue's part in an allowance capped (b1fd052), the restarts and `a_slow_refill_ends` miss their times |
+| `full_rate.rs` | Its bounds were the old router's | Tighter, but for the wait of a siege on a real network. On eight seeds that is from 190 to 1,346 ms. With every key stolen, one seed of eight waits 2.5 s, and three more stall for 1.8 s. That case failed between 7f6b036 and b1fd052, with a first delivery after 4.9 s |
 
 ## Tests that failed now and then
 
