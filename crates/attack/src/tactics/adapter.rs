@@ -146,7 +146,8 @@ impl Tactic for Adapter {
         let Frame::Flood(packet) = frame else { return true };
         let is_full =
             matches!(&packet.header.unverified().course, Course::Flood(flood) if flood.barred_nodes.is_empty());
-        self.strategy.passes_flood(&host.gang, is_full)
+        let is_load = self.manner.hoards && packet.header.unverified().payload_bytes > 0;
+        !is_load && self.strategy.passes_flood(&host.gang, is_full)
     }
 
     fn handle_packet(&mut self, host: &mut Host, now: Instant, giver: NodeId, packet: VerifiedPacket) {

@@ -90,8 +90,10 @@ impl Budget {
 
     /// The time that a link may need to put these bytes on the wire.
     pub fn wire(&self, bytes: f64) -> f64 {
-        bytes
-            / self.all.peak.max((self.demand / 2.0).max(RATE_MIN) * (1.0 - self.queued / QUEUED_FULL).max(SUCCESS_MIN))
+        // Nothing is offered while the stream is stalled, and what was is no guide once there are queues.
+        let offer = if self.queued < QUEUED_LOSSY { self.demand } else { self.offer };
+        let hope = (offer / 2.0).max(RATE_MIN) * (1.0 - self.queued / QUEUED_FULL);
+        bytes / self.all.peak.max(hope).max(SIDE_RATE_MIN)
     }
 
     /// The time between packets. Each relay waits for a whole packet, so long and fast paths need short ones.

@@ -11,6 +11,8 @@ pub struct Delays {
     /// Of the whole stream: its RTT, and the rate that is acknowledged.
     rtt: f64,
     rate: f64,
+    /// The time that its usual packet may need on a link's wire.
+    wire: f64,
     /// How far acknowledgements stray from their time, in RTTs.
     pub deviation: f64,
     /// The round trip of the usual link, and how many links that is the mean of.
@@ -53,8 +55,8 @@ impl Delays {
         earlier.take_edges(&mut self.links);
     }
 
-    pub fn advance(&mut self, now: f64, rtt: f64, rate: f64) {
-        (self.now, self.rtt, self.rate) = (now, rtt, rate);
+    pub fn advance(&mut self, now: f64, rtt: f64, rate: f64, wire: f64) {
+        (self.now, self.rtt, self.rate, self.wire) = (now, rtt, rate, wire);
     }
 
     pub fn base(&self, edge: Edge) -> f64 {
@@ -80,7 +82,7 @@ impl Delays {
     pub fn allowance(&self, edge: Edge) -> f64 {
         let link = &self.links[edge];
         let time = if link.base > 0.0 {
-            link.smoothed.min(link.base + self.rtt / 2.0)
+            link.smoothed.min(link.base + self.rtt / 2.0 + QUEUE_PACKETS * self.wire)
         } else {
             f64::from(DIAL_RTTS) * self.usual()
         };
@@ -159,7 +161,7 @@ impl Delays {
     pub fn handle_claim(&mut self, edge: Edge, time: f64) {
         let (usual, link) = (self.usual(), &mut self.links[edge]);
         let doubled = (2.0 * link.claimed.max(link.smoothed).max(RTT_FLOOR)).min(8.0 * (link.smoothed + usual));
-        link.claimed = time.max(doubled).min(LINK_RTT_MAX);
+        link.claimed = time.max(doubled).min(LINK_RTT_MAX.max(link.smoothed));
     }
 
     /// A link with a lasting queue has shown its width. One without may be given more than it carries.

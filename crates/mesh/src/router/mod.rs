@@ -310,7 +310,7 @@ impl Router {
         }
         if now > map.now {
             (map.now, map.rtt) = (now, self.budget.rtt());
-            map.delays.advance(now, map.rtt, self.budget.all.rate);
+            map.delays.advance(now, map.rtt, self.budget.all.rate, self.budget.wire(self.budget.size));
             map.reputation.advance(now, map.rtt, self.budget.loss);
             map.risk_scale = RISK_PRICE * map.reputation.caution * self.budget.unrest();
         }

@@ -52,6 +52,8 @@ pub const ELEVATION_RTTS_MAX: f64 = 3.0;
 pub const SLACK_RTTS: f64 = 0.04;
 /// A link's allowance as a factor on its usual round trip.
 pub const ALLOWANCE: f64 = 1.25;
+/// Packets of queue that a link is allowed beside half an RTT. On a narrow link they are most of its time.
+pub const QUEUE_PACKETS: f64 = 8.0;
 /// RTTs that every deadline has to spare, and that a giver may add to make up for repairs.
 pub const MARGIN_RTTS: f64 = 0.25;
 pub const REPAIR_RTTS: f64 = 0.75;
