@@ -109,6 +109,11 @@ impl Budget {
         self.spacing().max(if bytes < PACKET_MIN / 2.0 { headers.max(self.base / 8.0) } else { 0.0 })
     }
 
+    /// Between an idle stream's empty packets. Behind a queue they only lengthen it.
+    pub fn idle_pause(&self) -> f64 {
+        (RECENT_RTTS * self.rtt() * self.queued).max(IDLE_INTERVAL)
+    }
+
     /// Whether bandwidth counts for more than the wait.
     pub fn is_short(&self) -> bool {
         self.size < 4.0 * PACKET_MIN && (self.line_rate < 4.0 * self.demand || self.age > RECENT_RTTS * self.rtt())
@@ -192,6 +197,11 @@ impl Budget {
         let share = 1.0 / self.samples;
         self.base += share * (if self.is_measured() { base.min(RECENT_RTTS * self.rtt()) } else { base } - self.base);
         self.hops += share * (hops as f64 - self.hops);
+    }
+
+    /// Nothing is hoped for until packets have come back without a queue.
+    pub fn start_slowly(&mut self) {
+        self.queued = QUEUED_FULL;
     }
 
     pub fn handle_queue(&mut self, is_queued: bool) {

@@ -161,7 +161,7 @@ impl Delays {
     pub fn handle_claim(&mut self, edge: Edge, time: f64) {
         let (usual, link) = (self.usual(), &mut self.links[edge]);
         let doubled = (2.0 * link.claimed.max(link.smoothed).max(RTT_FLOOR)).min(8.0 * (link.smoothed + usual));
-        link.claimed = time.max(doubled).min(LINK_RTT_MAX.max(link.smoothed));
+        link.claimed = time.max(doubled).min(LINK_RTT_MAX.max(2.0 * link.smoothed));
     }
 
     /// A link with a lasting queue has shown its width. One without may be given more than it carries.

@@ -56,6 +56,10 @@ impl Router {
         if self.budget.age == 0.0 && outbox.through() < outbox.end() || elapsed > 2.0 * IDLE_INTERVAL {
             self.moved_at = self.moved_at.max(now.min(self.moved_at + elapsed.max(2.0 * IDLE_INTERVAL)));
         }
+        // The mesh may have changed since the last turn.
+        if elapsed > SHORT_MEMORY {
+            self.budget.start_slowly();
+        }
         self.budget.refill(now, elapsed, (outbox.through(), outbox.end()));
         self.forget_old_flights(outbox);
         while let Some(serial) = self.flights.poll_due(now) {
@@ -111,7 +115,7 @@ impl Router {
         while is_open(self) {
             let (first, waiting) = (outbox.next_unsent(1), outbox.unsent_bytes(4 * most));
             let pause = match first {
-                None if !self.has_news => IDLE_INTERVAL,
+                None if !self.has_news => self.budget.idle_pause(),
                 _ if waiting < most => self.budget.pause(waiting as f64),
                 _ => 0.0,
             };

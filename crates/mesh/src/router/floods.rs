@@ -47,7 +47,10 @@ impl Floods {
         // Every neighbour is sent it, and reports.
         let line_interval =
             3.0 * HEADER_BYTES * map.graph.exits[0].len() as f64 / (FLOOD_SHARE * f64::from(need.line.rate));
-        let is_due = map.now >= self.flooded_at + line_interval.max(map.rtt / 3.0).max(FLOOD_INTERVAL);
+        // Where even the widest go unanswered, a narrow link may be full of them.
+        let is_vain = self.dials == FLOOD_LINKS_MAX && self.answered_at < self.flooded_at;
+        let backoff = FLOOD_INTERVAL * if is_vain { FLOOD_WIDENING as f64 } else { 1.0 };
+        let is_due = map.now >= self.flooded_at + line_interval.max(map.rtt / 3.0).max(backoff);
         // Relays that share a host may still be busy with the dials of the last.
         let is_digesting =
             need.clear_at < self.flooded_at + FLOOD_INTERVAL * 0.75 && map.now < self.flooded_at + SHORT_MEMORY;

@@ -323,7 +323,8 @@ impl Router {
 
     /// For how long an acknowledgement of data has been owed.
     fn silence(&self) -> f64 {
-        (self.map.now - self.moved_at - if self.budget.age > 0.0 { 0.0 } else { 2.0 * IDLE_INTERVAL }).max(0.0)
+        (self.map.now - self.moved_at - if self.budget.age > 0.0 { 0.0 } else { 2.0 * self.budget.idle_pause() })
+            .max(0.0)
     }
 
     /// Draws the working set anew. It keeps the relays that lie on the cheapest paths, and the links that are up.

@@ -51,7 +51,7 @@ impl Search {
 
     /// More trials than one for every other link would only meet the same faults.
     pub fn has_room(&self) -> bool {
-        self.trials.max(self.candidates.len()) < SEARCH_DRAWS + self.records.len() / 4
+        self.trials.max(self.candidates.len()) <= self.records.len() / 4
     }
 
     /// The lightest path unless it is crowded, and whether it is to get a whole packet.

@@ -74,7 +74,9 @@ impl Link {
     pub fn start_dial(&mut self, now: Instant) -> bool {
         let is_due = !self.is_connected && now >= self.dial_again_at;
         if is_due {
-            (self.is_overdue, self.dial_again_at) = (self.is_down(now), now + REDIAL_INTERVAL);
+            // On a link with a long queue, handshakes that overlap would only lengthen it.
+            (self.is_overdue, self.dial_again_at) =
+                (self.is_down(now), now + self.pause.clamp(REDIAL_INTERVAL, DOWN_MEMORY));
             self.dialling = Some((self.dialling_since(now).unwrap_or(now), now));
         }
         is_due
@@ -150,7 +152,8 @@ impl Link {
                 .min();
         }
         let crossing = CROSSING_TIME_MAX * (oldest.weight_bytes / PACKET_WEIGHT_BYTES_MIN) as u32;
-        let silence = (CLOSE_SILENCE * (1 << self.closes[0])).max(4 * self.base()) + crossing * (1 << self.closes[1]);
+        let silence = (CLOSE_SILENCE * (1 << self.closes[0])).max(4 * self.base().max(self.pause))
+            + crossing * (1 << self.closes[1]);
         Some(expected_at + silence)
     }
 
