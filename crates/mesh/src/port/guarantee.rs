@@ -52,6 +52,11 @@ impl Guarantee {
         self.informed_as_of = self.informed_as_of.max(sent_at);
     }
 
+    /// While the far end's data is coming, its own turns see to the news. On a narrow path ours wait behind that data.
+    pub fn handle_new_data(&mut self, now: Instant) {
+        self.active_since = now;
+    }
+
     /// The relays of the paths that have worked, the highest class's first.
     pub fn paths(&self) -> Vec<Vec<NodeId>> {
         self.ladder.iter().flat_map(Ladder::hints).rev().unique().collect()

@@ -68,7 +68,9 @@ impl Inbox {
 }
 
 impl Assembly {
-    pub fn insert(&mut self, envelope: &Envelope, mut data: Bytes) {
+    /// Returns whether more of the stream is now there in order.
+    pub fn insert(&mut self, envelope: &Envelope, mut data: Bytes) -> bool {
+        let before = self.through;
         if envelope.floor > self.through {
             (self.partial, self.length) = Default::default();
             self.through = envelope.floor;
@@ -87,6 +89,7 @@ impl Assembly {
             self.partial.push(fresh);
         }
         self.covered.remove(0..self.through.max(1));
+        self.through > before
     }
 
     pub fn poll_item(&mut self) -> Option<Rope> {

@@ -64,7 +64,9 @@ impl Port {
         };
         self.heard_at = now;
         if let Some(assembly) = self.inbox.admit(life, envelope.ticket, &mut self.rng) {
-            assembly.insert(&envelope, data);
+            if assembly.insert(&envelope, data) {
+                self.guarantee.handle_new_data(now);
+            }
             let items: Vec<_> = std::iter::from_fn(|| assembly.poll_item()).collect();
             // The status first, since it may say how to read the items.
             self.handle_status(life, envelope.status.clone());

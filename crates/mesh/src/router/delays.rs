@@ -194,7 +194,7 @@ mod tests {
         let mut delays = Delays { links: vec![Link::default()], ..Delays::default() };
         delays.add_flying(&[0], 1e6);
         for ms in 0..100 + queued_ms {
-            delays.advance(LONG_MEMORY + f64::from(ms), 30.0, 4000.0);
+            delays.advance(LONG_MEMORY + f64::from(ms), 30.0, 4000.0, 1.0);
             let queue = if ms < 100 { 0.0 } else { 200.0 };
             delays
                 .handle_crossing(0, Crossing { bytes: 4000.0, queue, tolerance: 10.0, rtt: 30.0, total: 30.0 + queue });
