@@ -171,7 +171,7 @@ impl Router {
     fn measure(&mut self, serial: u64, path: &[Edge], hops: &[Hop], held: Option<f64>) -> Option<Edge> {
         let (flight, delays) = (&self.flights.by_serial[&serial], &mut self.map.delays);
         let (rtt, total) = (flight.rtt, self.map.now - flight.sent_at);
-        let tolerance = QUEUE_RTTS * rtt + 2.0 * self.budget.wire(self.budget.size);
+        let tolerance = QUEUE_RTTS * rtt + self.budget.wire(self.budget.size);
         let (mut longest, mut queued) = (tolerance / 2.0, None);
         for (place, (&edge, hop)) in path.iter().zip(hops).enumerate() {
             let Some(inner) = hops.get(place + 1).map(|inner| ms(inner.waited)).or(held) else { break };
