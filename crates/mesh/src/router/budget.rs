@@ -100,7 +100,7 @@ impl Budget {
     pub fn spacing(&self) -> f64 {
         (self.base / self.hops / 2.0).clamp(self.cost / DATA_FRAMES_MAX, self.cost.max(1.5 * self.hops) / DATA_FRAMES)
             / self.merit()
-            / self.effort.cbrt()
+            / self.effort.sqrt()
     }
 
     /// How long so many bytes wait for more. Too few to be worth a header wait longer.

@@ -249,8 +249,8 @@ impl Router {
         if rtt.is_finite() && (is_slow || flight.purpose == Purpose::Trial) {
             self.map.delays.handle_claim(edge, rtt);
         }
-        // Where losses are rare, an outage that spares the next packet is more likely a lie.
-        let is_belied = self.map.reputation.has_served_since(edge, flight.sent_at) && self.budget.unrest() < 1.0;
+        // An outage that spares a later packet is more likely a lie.
+        let is_belied = self.map.reputation.has_served_since(edge, flight.sent_at);
         let is_data = flight.purpose == Purpose::Data || flight.bytes > self.budget.size / 4.0;
         let (sent_at, is_excused) = (flight.sent_at, is_slow && !is_belied || is_hasty);
         let reason = if is_excused { "the link was said to be down or slow" } else { "no more was heard of it" };
