@@ -197,3 +197,7 @@ Each failure was traced to its cause.
 | `jammers_load_the_honest_links...` (4891f60) | The yardstick is one scapegoat, behind the honest relays, for two | As strict. The old yardstick's load is now 0.41, as the first scapegoat stops packets; the new one's is 1.243, and the jam's 1.244. With a relay changed to pass copies on, the ratio is 2.14 and the test fails |
 | `a_sluggard_carries_the_stream...` (4891f60) | The attack confirms every 600 ms, for 360 | As strict about the product, which must carry as much under longer stalls. The bound on p99 only shows that the attack bites, and is easier to meet: 235 ms against 114. At 360 ms both bounds still hold, that one by a microsecond |
 | three tests in `turns.rs` (4891f60) | A turn is 60 ceilings of 2 s, for 55 of 2.2 | As strict: two compare exact seconds as before, and the third has `== 120` for `> 120` |
+
+## With floods that carry data
+
+`hoarded_packets_cross_honest_links…` failed when floods began to carry data sooner, since four messages got through in them. The test is as it was. The `hoard` attack now drops such floods, as a sinkhole does.

@@ -2,7 +2,7 @@
 
 **In short.** The first router had some 40 mechanisms round two shared structs, and off the mesh that it was tuned on its waits ran to seconds.
 It was replaced by a port of the model `copies`: the sender plans a path with detours, relays slide by height and repair, and one report comes back
-for each packet. On the main attack the wait is about the same, for a fifth less bandwidth and an eighth less CPU. On drawn meshes it meets about twice as many
+for each packet. With real processes, the main attack's p99 is **1 to 8 ms worse,** for a sixth less bandwidth and a tenth less CPU, and the top rate is a quarter lower. On lossy links the wait is a third of what it was. On drawn meshes it meets about twice as many
 targets, which is **still short of the goal and of the model.** Sliding saves bandwidth, and the backlog in the heights is worth almost nothing.
 
 The old router's last commit is **ed053ef**. Commit **49a6f85** has the switches that the comparisons below used, as the variables `WITHOUT` and `KNOBS`.
@@ -54,12 +54,19 @@ that made them dial also made them late, which looked like a stall, which brough
 | floods widen while unanswered, and otherwise dial two | collapses | 1.4 to 2.9 s |
 | both, and probes and packets are fewer too: **kept** | the full rate on four seeds | 1.3 to 2.5 s on eight |
 
+When sinkholes passed empty floods again, every flood was answered and none widened. So once one has been answered in a stall, the next carry data. The gauge also cut a line that had passed next to nothing, and without that cut the gap among sinkholes is under 3 s on 30 seeds of 30, for 24. Among throttles, 4 seeds of 30 still have a second below 80% near the end of the run.
+
 **Links of 0.2 Mbit/s.** The sender hoped for a twentieth of the offered rate whatever happened, which was a hundred times the link. Hope now ends where most packets meet a queue.
 My first mend also lowered the floor of the rate, and starved slow streams that had no queue at all. Trials in bursts closed the second path's links for good. Allowing one trial for each
 untried link cured that, and cut the search on `needle` to a third. Now only whole packets are held to it.
 
-**The largest packets.** The budget of frames is there to make packets larger. It also held the largest to 2,830 a second, so `ceiling` saved 271,000 to 294,000 messages a second where the
-first router saved 400,000. The simulator had shown exactly 400,000, which was the offered rate and just below the cap. I blamed the line's gauge, and was wrong.
+**Both ways on such a link** is not mended. A checkpoint's first burst fills the link, connections are given up, and handshakes, floods and the other end's empty packets keep it full. Redials, floods and empty packets now
+slow down behind a queue, a turn begins slowly, an end that is receiving data expects no other news, and the standing queue is shorter. With these the fast router keeps its turn on 10 seeds of 12, where it had on 2 of 8.
+But the guarantee [closes links of 0.2 Mbit/s](guarantee-limits.md#long-lossy-links) on 5 of those 12 seeds, as it did before. `a_checkpoint_that_takes_minutes_reaches_an_empty_sender` went from red to green and back several times on the way, and
+**its passing shows little.**
+
+**The top rate** is not mended either. The budget of frames is there to make packets larger, and it also held the largest to 2,830 a second. Without that cap a busy machine saved 385,000 to 425,000 messages a second, for 363,000.
+I took that for the cause, but the quiet machine saved 290,000 both before and after. The line's gauge also reads a busy endpoint as a full line, and cuts the rate for seconds. That is the next suspect, and then the links' windows.
 
 ## What the gang taught
 
@@ -69,11 +76,11 @@ The search believes no reputation, but it used the links' times and windows, and
 |---|---|
 | Under `warp`, late acknowledgements set the links' times: p99 765 ms | Only one that is on time measures a link |
 | Forged times in failures made the sender's own links look full. More than half of the search's draws were thrown away | The search goes round a full link. `scapegoat` on `needle` went from none in 10 s to 93% from 9 s on |
-| Times that do not nest gave one link a whole path's time, and with it the usual link | They set no base. `inflate+gate+scapegoat` on `needle` went from 26 to 86% |
+| Times that do not nest gave one link a whole path's time, and with it the usual link | They set no base. `inflate+gate+scapegoat` on `needle` went from a median of 26 to 75% or more, on four seeds |
 | While nothing was saved, nothing was offered, so a packet's time on the wire and the RTT grew to seconds | That time is reckoned from the demand |
 | `slander` used up each allowance and so earned a longer one: 3 to 13 s with stolen keys | A queue adds half an RTT at most, and a slow delivery clears nobody: 0.3 to 0.4 s, now and then 2 |
 | `leak+ghost` with stolen keys served a share of everything, and the sender slowed down to it: 13 s | Losses without queues raise the rate: 0.8 s. Vouching for relays, clearing them packet by packet and higher odds of forgery all failed |
-| `alibi` pleaded an outage for one packet in 400, and was never named | Where losses are rare, an outage that spares a later packet is not believed |
+| `alibi` pleaded an outage for one packet in 400, and was never named | An outage that spares a later packet is not believed |
 
 ## Changes that did nothing
 
@@ -83,6 +90,8 @@ About 25 of the draws fail under all of them, so tuning will not mend those.
 
 ## What is left
 
+- **The wait on `corvane`, `hunter` and `dense`** with real processes, which the simulator does not show. On `dense` the router sends single copies, and that is the first thing to look at.
+- **A thief with 4 MB of hoarded packets** fills a relay's room for a link, so the true giver's packet is discarded. The first router kept them apart.
 - **Long paths at low rates.** With 15 to 20 links, round trips of 300 ms and links of a few Mbit/s, headers, detours and copies are most of what is sent. The window also counts a round trip without queues, and the stream stays just short of its rate.
 - **Moving paths.** A gang that passes floods answers them first, so they find nothing new. After 10 s the guarantee takes over, and it does not follow a path that moves.
 - **`molasses`** keeps the fast router off `needle`'s path until the guarantee takes over.

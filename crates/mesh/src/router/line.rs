@@ -91,8 +91,8 @@ impl Line {
         let (is_full, limit) = (queue > LINE_QUEUE_RTTS * rtt, f64::from(self.state.rate));
         let brief = (2.0 * RECENT_RTTS * rtt).min(2.0 * ROUND_MAX);
         let rate = match &mut self.width {
-            // A deep cut needs two rounds.
-            earlier if is_full && (self.state.is_full || limit < 2.0 * passed) => {
+            // A deep cut needs two rounds. A queue while next to nothing passes is not made of bytes.
+            earlier if is_full && passed > RATE_MIN / 2.0 && (self.state.is_full || limit < 2.0 * passed) => {
                 let rate = passed.max(earlier.map_or(0.0, |it| it.rate * LINE_SHARE)).max(RATE_MIN);
                 let is_again = |it: Width| it.is_confirmed || now - it.full_at > brief / 2.0;
                 let is_confirmed = earlier.is_some_and(|it| is_again(it) && passed > RATE_MIN.max(it.rate / 2.0));
