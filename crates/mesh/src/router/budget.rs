@@ -17,7 +17,7 @@ pub struct Budget {
     length: u64,
     /// How long that byte has waited.
     pub age: f64,
-    /// The rate that is offered just now, and that is wanted, which does not fall while data waits.
+    /// The rate that is offered just now, and that is wanted, which falls only slowly while data waits.
     offer: f64,
     pub demand: f64,
     /// The rate that the mesh is expected to take: what it has taken with what it lost, or the demand while little waits.
@@ -167,7 +167,9 @@ impl Budget {
         [&mut self.all, &mut self.data].into_iter().for_each(|meter| meter.fade(elapsed, rtt, memory));
         let span = (rtt / 2.0).max(2.0 * RTT_FLOOR);
         self.offer = self.offer * (-elapsed / span).exp() + offered / span;
-        self.demand = self.offer.max(if behind > 1.0 { self.demand } else { 0.0 });
+        // One large batch is no lasting rate.
+        let lasting = self.demand.min(RECENT_RTTS * (length - through) as f64 / self.age);
+        self.demand = self.offer.max(if behind > 1.0 { lasting } else { 0.0 });
         let hope = (self.demand * (1.0 / (1.0 + behind * behind)).max(HOPE_MIN)).max(RATE_MIN);
         let hope = hope * (1.0 - self.queued / QUEUED_FULL * behind.min(1.0));
         let stolen = self.loss * (1.0 - self.queued / QUEUED_LOSSY).max(0.0);
