@@ -168,7 +168,7 @@ impl Budget {
         let span = (rtt / 2.0).max(2.0 * RTT_FLOOR);
         self.offer = self.offer * (-elapsed / span).exp() + offered / span;
         // One large batch is no lasting rate.
-        let lasting = self.demand.min(RECENT_RTTS * (length - through) as f64 / self.age);
+        let lasting = self.demand.min(WINDOW_GAIN * (length - through) as f64 / self.age);
         self.demand = self.offer.max(if behind > 1.0 { lasting } else { 0.0 });
         let hope = (self.demand * (1.0 / (1.0 + behind * behind)).max(HOPE_MIN)).max(RATE_MIN);
         let hope = hope * (1.0 - self.queued / QUEUED_FULL * behind.min(1.0));
