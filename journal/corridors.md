@@ -61,7 +61,8 @@ My first mend also lowered the floor of the rate, and starved slow streams that 
 untried link cured that, and cut the search on `needle` to a third. Now only whole packets are held to it.
 
 **Both ways on such a link** is not mended. A checkpoint's first burst fills the link, connections are given up, and handshakes, floods and the other end's empty packets keep it full. Redials, floods and empty packets now
-slow down behind a queue, a turn begins slowly, an end that is receiving data expects no other news, and the standing queue is shorter. With these the fast router keeps its turn on 10 seeds of 12, where it had on 2 of 8.
+slow down behind a queue, a turn begins slowly, an end that is receiving data expects no other news, and the standing queue is shorter. With all but the last, the fast router kept its turn on 2 seeds of 8, and with the shorter queue on 10 of 12. **So only that one has shown its worth,** and the others should each be switched off and measured.
+The one about news also lets corrupt relays put off an end's turn, by doling out the far end's data, which step 5 of the proof does not allow for.
 But the guarantee [closes links of 0.2 Mbit/s](guarantee-limits.md#long-lossy-links) on 5 of those 12 seeds, as it did before. `a_checkpoint_that_takes_minutes_reaches_an_empty_sender` went from red to green and back several times on the way, and
 **its passing shows little.**
 
