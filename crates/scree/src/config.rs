@@ -43,6 +43,8 @@ pub struct EndpointConfig {
     pub api: SocketAddr,
     pub admin: SocketAddr,
     pub data: PathBuf,
+    /// A folder on another disk than `data`, in place of one beside the config.
+    pub anchor: Option<PathBuf>,
     /// For both addresses.
     pub tls: Option<TlsConfig>,
     #[serde(default)]
@@ -112,6 +114,7 @@ impl Config {
                 ("api", new.api != old.api),
                 ("admin", new.admin != old.admin),
                 ("data", new.data != old.data),
+                ("anchor", new.anchor != old.anchor),
                 ("[endpoint.stream]", new.stream != old.stream),
                 ("[endpoint.mesh]", new.mesh != old.mesh),
             ]);
@@ -143,7 +146,7 @@ impl EndpointConfig {
 
     fn paths(&mut self) -> impl Iterator<Item = &mut PathBuf> {
         let tls = self.tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key, &mut tls.client_ca]);
-        tls.chain([&mut self.data])
+        tls.chain([&mut self.data]).chain(&mut self.anchor)
     }
 }
 

@@ -103,6 +103,7 @@ impl Founding<'_> {
             api: plan.apis[node.index()],
             admin: plan.admins[node.index()],
             data: DATA.into(),
+            anchor: None,
             tls: None,
             stream: plan.stream.clone(),
             mesh: plan.mesh.clone(),

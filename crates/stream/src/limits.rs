@@ -47,6 +47,14 @@ pub const CHECKPOINT_STEP_BYTES: usize = 4 << 20;
 pub const RETRY_PERIOD: Duration = Duration::from_millis(250);
 /// The last item is followed by a probe this often, until the far end has answered one.
 pub const PROBE_PERIOD: Duration = Duration::from_secs(1);
+/// How long a sender or a receiver that has taken over may stay silent while the one before it is waiting.
+pub const TAKEOVER_PATIENCE: Duration = Duration::from_secs(5);
+
+/// An end believes in this many epochs for each serial of its charter. So the charter that retires a stolen key
+/// leaves room above whatever the thief has bid.
+pub const EPOCHS_PER_SERIAL: u64 = 1 << 40;
+/// It also believes in this many above its own, since a new root key begins the serials anew.
+pub const EPOCH_LEAP_MAX: u64 = 1 << 8;
 
 const _: () = assert!(PAYLOAD_BYTES_MAX + PRODUCER_NAME_BYTES_MAX + 128 <= BATCH_BYTES_TARGET);
 const _: () = assert!(BATCH_BYTES_TARGET <= BATCH_BYTES_MAX && PIECE_BYTES <= BATCH_BYTES_MAX);

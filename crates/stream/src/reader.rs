@@ -17,14 +17,36 @@ pub struct Horizon {
     pub through: u64,
     /// The receiver has heard afresh from the sender, and has all that was ever saved. Readers are held until then.
     pub is_serving: bool,
-    /// It also has all that any reader can have seen before. Only then does it say where the stream ends.
+    /// It also has all that any reader can have seen before. Only then, and [`Horizon::since`] a question, does
+    /// it say where the stream ends.
     pub caught_up: bool,
     /// The named readers that are refused.
     pub refusals: BTreeMap<String, Overreach>,
+    /// The last [`Question`] that the sender has answered, and how far the stream had got before the receiver caught up.
+    pub(crate) answered: u64,
+    pub(crate) target: u64,
     pub(crate) stop: Option<Stop>,
     pub(crate) floor: u64,
     pub(crate) lost: Spans,
     pub(crate) refilled_bytes: u64,
+}
+
+/// Asks the sender whether this is still its receiver. One that has been displaced cannot tell by itself.
+#[derive(Clone, Copy, Debug)]
+pub struct Question {
+    pub(crate) number: u64,
+    /// The last position that was synced when it was asked.
+    pub(crate) through: u64,
+}
+
+impl Horizon {
+    /// For a reader that came with `question`, to begin at `position`. It is told of no end before the answer has come,
+    /// and if it was beyond the end then, the stream's growth does not make up for that.
+    pub fn since(self, question: Question, position: u64) -> Horizon {
+        let end = question.through.max(self.target);
+        let through = if position.saturating_sub(1) > end { self.through.min(end) } else { self.through };
+        Horizon { through, caught_up: self.caught_up && self.answered >= question.number, ..self }
+    }
 }
 
 #[derive(Debug, thiserror::Error)]

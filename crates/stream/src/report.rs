@@ -91,6 +91,23 @@ pub enum Stop {
         extent_of_damage(*first, *last)
     )]
     Damaged { first: u64, last: u64 },
+    #[error(
+        "another receiver has taken over this stream; to make this one take it back, stop it and run `scree reinstate`"
+    )]
+    Displaced,
+    #[error(
+        "both data folders have missed a part of the stream, so saved positions could go to other messages; start \
+         the endpoint that has the newest folder, or to give up what only that one holds, stop either end and run \
+         `scree reinstate --overrule`"
+    )]
+    Outdated,
+}
+
+impl Stop {
+    /// Another machine now runs this endpoint.
+    pub fn is_fence(self) -> bool {
+        matches!(self, Stop::Fenced | Stop::Displaced)
+    }
 }
 
 fn extent_of_damage(first: u64, last: u64) -> String {

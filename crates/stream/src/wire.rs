@@ -5,8 +5,9 @@ use bytes::Bytes;
 use scree_base::{Life, Malformed, Rope, Signed};
 
 use crate::checkpoint::Seal;
+pub use crate::lineage::{Generation, Lineage};
 pub use crate::retention::{Floors, Limits};
-use crate::{Digest, Receipt, Stop};
+use crate::{Digest, Receipt, Stop, StreamId};
 
 /// A sender's bid for the stream. The receiver serves only the highest that it has seen.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -23,6 +24,8 @@ pub struct Session(pub u128);
 pub struct SenderStatus {
     pub claim: Option<Claim>,
     pub standing: Option<Standing>,
+    /// Fences the receiver whose challenge this is.
+    pub displaced: Option<Session>,
 }
 
 /// Asks for a new session.
@@ -31,7 +34,13 @@ pub struct Claim {
     pub ballot: Ballot,
     pub challenge: Session,
     /// How many sessions this life has had. With the ballot's life it is the sender's nonce.
-    pub turn: u64,
+    pub turn: u32,
+}
+
+impl Claim {
+    pub fn generation(&self) -> Generation {
+        Generation { epoch: self.ballot.epoch, turn: self.turn }
+    }
 }
 
 /// The sender's side of a session.
@@ -39,9 +48,19 @@ pub struct Claim {
 pub struct Standing {
     pub session: Session,
     pub verdict: Verdict,
+    /// The sender's folder and its anchor have this session's generation. No batch is sent before that.
+    pub is_anchored: bool,
+    pub echo: Echo,
     /// How many of the receiver's items had arrived by its last probe.
     pub probed: u64,
     pub holdings: Holdings,
+}
+
+/// An end that hears its own count come back knows that the far end was in this session after it had asked.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Echo {
+    pub senders: u32,
+    pub receivers: u64,
 }
 
 /// What the sender made of the receiver's log beside its own.
@@ -63,23 +82,36 @@ pub struct Extent {
     pub due: u64,
     /// No reader has seen more.
     pub head: u64,
+    /// The receiver's folder is seen to be old. It joins this generation only once it has all up to `head`.
+    pub is_far_old: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ReceiverStatus {
+    /// Its data folder's, or else its anchor's.
+    pub stream: Option<StreamId>,
     pub promised: Option<Ballot>,
-    /// Of a promise that this start has withdrawn, or 0. No sender serves at or below it.
+    /// The last ballot under which it has agreed with a sender. Only this fences another.
+    pub agreed: Option<Ballot>,
+    /// Of the highest promise that it has withdrawn, or 0. No sender serves at or below it.
     pub withdrawn_epoch: u64,
     pub challenge: Session,
+    /// The last session of this life.
+    pub granted: Option<Generation>,
     /// To the holder of `promised`.
     pub grant: Option<Grant>,
+}
+
+impl ReceiverStatus {
+    pub fn highest_epoch(&self) -> u64 {
+        self.promised.max(self.agreed).map_or(0, |ballot| ballot.epoch).max(self.withdrawn_epoch)
+    }
 }
 
 /// The receiver's side of a session.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Grant {
     pub session: Session,
-    pub turn: u64,
     /// `None` on an empty disk.
     pub receipt: Option<Signed<Receipt>>,
     /// The highest position that the receiver found at its start. It is past the receipt if damage lies between.
@@ -89,8 +121,13 @@ pub struct Grant {
     pub has_doubtful_tail: bool,
     /// A start would hide part of what the receipt covers from readers, so it does not count as saved yet.
     pub is_hiding: bool,
-    /// The last sender that it is known to have agreed with.
+    /// The last sender that its data folder is known to have agreed with.
     pub agreed: Option<Ballot>,
+    /// As its disks have it.
+    pub lineage: Lineage,
+    /// It has heard that this session is open, and has synced that.
+    pub is_open: bool,
+    pub echo: Echo,
     /// Every named reader has confirmed this position.
     pub confirmed: u64,
     pub limits: Limits,

@@ -48,10 +48,12 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     }
     let ([sender_disk, receiver_disk], start) = (disks, Instant::now());
     let (charter, key) = keys.of(NodeId::SENDER);
-    let (sender, sender_store) = Sender::open(sender_disk, charter, key, Settings::default(), rand::random())?;
+    let (sender, sender_store) =
+        Sender::open(sender_disk, lock("sender.anchor")?, charter, key, Settings::default(), rand::random())?;
     let (charter, key) = keys.of(NodeId::RECEIVER);
     let settings = Settings { keep_bytes: args.receiver_keep_bytes, ..Settings::default() };
-    let (receiver, receiver_store) = Receiver::open(receiver_disk, charter, key, settings, rand::random())?;
+    let (receiver, receiver_store) =
+        Receiver::open(receiver_disk, lock("receiver.anchor")?, charter, key, settings, rand::random())?;
 
     let (to_sender, to_receiver) = (mpsc::channel(), mpsc::channel());
     let far_of_receiver = to_sender.0.clone();

@@ -17,25 +17,27 @@ const STATUS_PERIOD: Duration = Duration::from_millis(100);
 const STATUS_BYTES_MAX: usize = 512;
 
 pub trait Role: Endpoint + Sized {
-    fn start(disk: &SimDisk, keys: &Keys, settings: Settings, seed: [u8; 32]) -> Result<(Self, Store), OpenError>;
+    fn start(host: &Host<Self>, keys: &Keys, settings: Settings, seed: [u8; 32]) -> Result<(Self, Store), OpenError>;
 }
 
 impl Role for Sender {
-    fn start(disk: &SimDisk, keys: &Keys, settings: Settings, seed: [u8; 32]) -> Result<(Self, Store), OpenError> {
+    fn start(host: &Host<Self>, keys: &Keys, settings: Settings, seed: [u8; 32]) -> Result<(Self, Store), OpenError> {
         let (charter, key) = keys.of(NodeId::SENDER);
-        Sender::open(Arc::new(disk.clone()), charter, key, settings, seed)
+        Sender::open(Arc::new(host.disk.clone()), Arc::new(host.anchor.clone()), charter, key, settings, seed)
     }
 }
 
 impl Role for Receiver {
-    fn start(disk: &SimDisk, keys: &Keys, settings: Settings, seed: [u8; 32]) -> Result<(Self, Store), OpenError> {
+    fn start(host: &Host<Self>, keys: &Keys, settings: Settings, seed: [u8; 32]) -> Result<(Self, Store), OpenError> {
         let (charter, key) = keys.of(NodeId::RECEIVER);
-        Receiver::open(Arc::new(disk.clone()), charter, key, settings, seed)
+        Receiver::open(Arc::new(host.disk.clone()), Arc::new(host.anchor.clone()), charter, key, settings, seed)
     }
 }
 
 pub struct Host<E> {
     pub disk: SimDisk,
+    /// The machine's other disk, which outlasts the first.
+    pub anchor: SimDisk,
     pub process: Option<Process<E>>,
     pub paused_until: Instant,
     /// The chance, in each step, that a job moves on.
@@ -65,11 +67,17 @@ enum Stage {
 
 impl<E: Role> Host<E> {
     pub fn new(disk: SimDisk) -> Host<E> {
-        Host { disk, process: None, paused_until: Instant::START, disk_speed: 0.8 }
+        Host { disk, anchor: SimDisk::default(), process: None, paused_until: Instant::START, disk_speed: 0.8 }
+    }
+
+    /// Ends the process, and keeps the anchor.
+    pub fn replace_disk(&mut self, disk: SimDisk) {
+        self.kill();
+        *self = Host { anchor: self.anchor.clone(), ..Host::new(disk) };
     }
 
     pub fn start(&mut self, keys: &Keys, settings: &Settings, dice: &mut Dice) -> Result<(), OpenError> {
-        let (endpoint, store) = E::start(&self.disk, keys, settings.clone(), dice.random())?;
+        let (endpoint, store) = E::start(self, keys, settings.clone(), dice.random())?;
         let workers = [(Worker::Commit, Stage::Idle), (Worker::Background, Stage::Idle)];
         let (inbox, repeat_at) = (Vec::new(), Instant::START);
         self.process = Some(Process { endpoint, store, inbox, status: None, repeat_at, heard: None, workers });
@@ -80,11 +88,13 @@ impl<E: Role> Host<E> {
     pub fn kill(&mut self) {
         self.process = None;
         self.disk.crash_after(None);
+        self.anchor.crash_after(None);
     }
 
     pub fn cut_power(&mut self, dice: &mut Dice) {
         self.kill();
         self.disk.cut_power(dice);
+        self.anchor.cut_power(dice);
     }
 
     pub fn report(&self) -> Option<Report> {
@@ -106,7 +116,7 @@ impl<E: Role> Host<E> {
         let Some(process) = self.running(now) else { return };
         process.take_inputs(now);
         process.work_disk(now, disk_speed, dice);
-        if self.disk.has_crashed() {
+        if self.disk.has_crashed() || self.anchor.has_crashed() {
             return if dice.random() { self.kill() } else { self.cut_power(dice) };
         }
         self.process.iter_mut().for_each(|process| process.call_port(now, out, dice));

@@ -8,7 +8,7 @@ use scree_stream::Settings;
 
 use crate::clients::{Follower, Violation, require};
 use crate::nemesis::Nemesis;
-use crate::{Dice, Host, Tally, World};
+use crate::{Dice, Tally, World};
 
 const STORM: Duration = Duration::from_secs(20);
 const CALM_MAX: Duration = Duration::from_secs(600);
@@ -83,7 +83,7 @@ fn read_again(world: &mut World) -> Result<(), Violation> {
 
 /// An empty receiver can get the stream only from the sender's log.
 fn read_the_senders_copy(world: &mut World) -> Result<(), Violation> {
-    world.receiver = Host::new(SimDisk::default());
+    world.receiver.replace_disk(SimDisk::default());
     world.start_receiver().expect("an empty disk has no faults");
     read_again(world)
 }

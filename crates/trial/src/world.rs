@@ -114,13 +114,15 @@ impl World {
     }
 
     pub fn replace_sender_disk(&mut self, site: usize, disk: SimDisk) {
+        self.sites[site].host.kill();
         self.add_site(disk);
-        self.sites.swap_remove(site);
+        self.sites[site].host.anchor = self.sites.swap_remove(site).host.anchor;
     }
 
     /// The receiver is not started. `synced` is how far it had synced when the backup was taken.
     pub fn restore_receiver(&mut self, disk: SimDisk, synced: u64) {
-        (self.receiver, self.receiver_synced) = (Host::new(disk), synced);
+        self.receiver.replace_disk(disk);
+        self.receiver_synced = synced;
     }
 
     pub fn start_sender(&mut self, site: usize) -> Result<(), OpenError> {

@@ -67,9 +67,15 @@ pub fn folder(input: &[u8]) {
     }
     let (disk, settings) = (Arc::new(disk), Settings { segment_bytes: SEGMENT_BYTES, ..Settings::default() });
     let (charter, key) = (|end| CAST.charter(end), |end| CAST.key(end).clone());
+    let anchor = Arc::new(SimDisk::default());
     match opener % 4 {
-        0 => _ = Sender::open(disk, charter(NodeId::SENDER), key(NodeId::SENDER), settings, [0; 32]).map(report),
-        1 => _ = Receiver::open(disk, charter(NodeId::RECEIVER), key(NodeId::RECEIVER), settings, [0; 32]).map(report),
+        0 => {
+            _ = Sender::open(disk, anchor, charter(NodeId::SENDER), key(NodeId::SENDER), settings, [0; 32]).map(report)
+        }
+        1 => {
+            _ = Receiver::open(disk, anchor, charter(NodeId::RECEIVER), key(NodeId::RECEIVER), settings, [0; 32])
+                .map(report)
+        }
         _ => _ = Log::open(disk, SEGMENT_BYTES, [0; 32]).map(|log| read_all(&log)),
     }
 }

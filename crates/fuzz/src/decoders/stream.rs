@@ -5,8 +5,8 @@ use std::sync::LazyLock;
 use bytes::Bytes;
 use scree_base::{NodeId, encode};
 use scree_stream::wire::{
-    Ballot, Claim, Extent, Floors, Grant, Holdings, Item, Kind, Limits, Loss, Partial, ReceiverStatus, Refill,
-    SenderStatus, Session, Standing, Verdict, Want,
+    Ballot, Claim, Echo, Extent, Floors, Generation, Grant, Holdings, Item, Kind, Limits, Loss, Partial,
+    ReceiverStatus, Refill, SenderStatus, Session, Standing, Verdict, Want,
 };
 use scree_stream::{Batch, Mark, Receipt, Stop, StreamId, verify_receipt};
 
@@ -49,15 +49,19 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
         want: Some(Want { id: 5, first: 6, last: 7, credit_bytes: 8 }),
         refusals_version: 1,
     };
-    let standing = Standing { session, verdict: Verdict::Open(Extent { due: 9, head: 10 }), probed: 15, holdings };
+    let (verdict, echo) = (Verdict::Open(Extent { due: 9, head: 10, is_far_old: true }), Echo::default());
+    let standing = Some(Standing { session, verdict, is_anchored: true, echo, probed: 15, holdings });
+    let generation = Generation { epoch: 2, turn: 11 };
     let grant = Grant {
         session,
-        turn: 11,
         receipt: Some(CAST.key(NodeId::RECEIVER).sign(Receipt { stream: STREAM, mark: Mark::origin(STREAM) })),
         reach: 12,
         has_doubtful_tail: true,
         is_hiding: false,
         agreed: Some(ballot),
+        lineage: generation.lineage(),
+        is_open: true,
+        echo,
         confirmed: 13,
         limits: Limits::default(),
         stop: Some(Stop::Forked { position: 14 }),
@@ -65,14 +69,21 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
         probed: 17,
         holdings,
     };
+    let (stream, promised, granted) = (Some(STREAM), Some(ballot), Some(generation));
+    let idle =
+        ReceiverStatus { stream, promised, agreed: None, withdrawn_epoch: 1, challenge: session, granted, grant: None };
     let refill = Kind::Refill(Refill { want: 5, first: 1, last: 2, floors });
     let item = |kind| Item { session, number: 18, kind, body: first_batch().into() }.encode().join().into();
     vec![
-        encode(&SenderStatus { claim: Some(Claim { ballot, challenge: session, turn: 11 }), standing: Some(standing) }),
-        encode(&ReceiverStatus { promised: Some(ballot), withdrawn_epoch: 1, challenge: session, grant: Some(grant) }),
+        encode(&SenderStatus {
+            claim: Some(Claim { ballot, challenge: session, turn: 11 }),
+            standing,
+            displaced: Some(session),
+        }),
+        encode(&ReceiverStatus { agreed: promised, grant: Some(grant), ..idle }),
         item(refill),
         encode(&SenderStatus::default()),
-        encode(&ReceiverStatus { promised: None, withdrawn_epoch: 0, challenge: session, grant: None }),
+        encode(&idle),
         item(Kind::Batch(Mark::origin(STREAM).digest)),
     ]
 }

@@ -44,7 +44,7 @@ pub enum Command {
     Receiver(node::Node),
     /// Run a relay
     Relay(node::Node),
-    /// Let a fenced sender take the stream back at its next start, keeping its log
+    /// Let a fenced endpoint take the stream back at its next start, keeping its log
     Reinstate(reinstate::Reinstate),
     /// Submit messages from standard input, and wait until all are saved
     Send(send::Send),

@@ -2,12 +2,15 @@
 //!
 //! Each fact is the name of an empty file, which can neither rot nor be torn.
 
+use std::io::ErrorKind;
 use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use scree_base::{Charter, Verified};
 use scree_log::{Disk, Folder};
+
+use crate::Config;
 
 const FORMAT_PREFIX: &str = "format-";
 /// Without it, the files of a later version would be taken for damage, and be replaced.
@@ -18,6 +21,22 @@ const EARLIER_FORMAT: &str = "format-1";
 /// Opens a data folder for this process alone.
 pub fn lock_data(path: &Path) -> Result<Arc<dyn Disk>> {
     Ok(Arc::new(Folder::lock(path).context("cannot use the data folder")?))
+}
+
+/// Opens the endpoint's anchor. A config from before there were anchors may lie where nothing can be written. That
+/// endpoint still runs, with its anchor in `data`, where it is lost with the rest.
+pub fn lock_anchor(config: &Config, data: &Arc<dyn Disk>) -> Result<Arc<dyn Disk>> {
+    let chosen = config.endpoint()?.anchor.as_ref();
+    match Folder::lock(chosen.unwrap_or(&config.path.with_extension("anchor"))) {
+        Err(error)
+            if chosen.is_none()
+                && matches!(error.kind(), ErrorKind::ReadOnlyFilesystem | ErrorKind::PermissionDenied) =>
+        {
+            tracing::warn!(%error, "the anchor will not outlast the data folder; set `anchor` in [endpoint]");
+            Ok(data.clone())
+        }
+        locked => Ok(Arc::new(locked.context("cannot use the anchor's folder")?)),
+    }
 }
 
 /// Whether an endpoint would start on a data folder, which may be in use or may not exist yet.

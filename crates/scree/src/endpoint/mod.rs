@@ -27,7 +27,7 @@ use scree_stream::{Receiver, Sender, Stop};
 use tonic::service::Routes;
 
 use self::admin::Admin;
-pub use self::data::{check_data, lock_data};
+pub use self::data::{check_data, lock_anchor, lock_data};
 use self::driver::{Driver, Role};
 use self::exclusions::Exclusions;
 use self::papers::Papers;
@@ -36,7 +36,7 @@ pub use self::watch::{Finding, Health, Summary};
 use crate::access::for_admins;
 use crate::{Config, reload};
 
-/// How long a fenced sender may go on troubling its successor in the mesh.
+/// How long a fenced endpoint may go on troubling its successor in the mesh.
 const STATE_CHECK_GAP: Duration = Duration::from_millis(500);
 
 /// Runs the endpoint that `config` describes, with its mesh loop on the calling thread. `on_ready` is called once it
@@ -53,15 +53,16 @@ pub fn run_endpoint(
     let port = Port::new(charter.clone(), key.clone(), endpoint.mesh.clone(), rand::random());
     let mesh = EventLoop::new(port, Apart(network), identity);
     let exclusions = Exclusions::start(disk.clone(), mesh.handle())?;
+    let anchor = lock_anchor(config, &disk)?;
     let unreadable = || format!("cannot open the log in {}", endpoint.data.display());
     let (node, settings, seed) = (charter.node, endpoint.stream.clone(), rand::random());
     if node == NodeId::SENDER {
-        let (sender, store) = Sender::open(disk, &charter, key, settings, seed).with_context(unreadable)?;
+        let (sender, store) = Sender::open(disk, anchor, &charter, key, settings, seed).with_context(unreadable)?;
         let driver =
             Driver::start(submit::Sending::new(sender, &endpoint.stream), &store, mesh.handle(), mesh.clock())?;
         serve(config, papers, submit::service(driver.clone(), store), driver, exclusions, mesh, on_ready)
     } else {
-        let (receiver, store) = Receiver::open(disk, &charter, key, settings, seed).with_context(unreadable)?;
+        let (receiver, store) = Receiver::open(disk, anchor, &charter, key, settings, seed).with_context(unreadable)?;
         let driver = Driver::start(read::Receiving::new(receiver), &store, mesh.handle(), mesh.clock())?;
         serve(config, papers, read::service(driver.clone(), store), driver, exclusions, mesh, on_ready)
     }
@@ -94,7 +95,7 @@ fn serve<R: Role>(
     tracing::info!(api = %config.api, admin = %format_args!("{scheme}://{}", config.admin), "serving");
     on_ready();
     run_mesh(mesh, &driver, &exclusions)?;
-    // Only a fenced sender gets here. It stays to tell its clients and its operator why.
+    // Only a fenced endpoint gets here. It stays to tell its clients and its operator why.
     loop {
         std::thread::park();
     }
@@ -117,9 +118,9 @@ fn run_mesh(mesh: EventLoop<Port, impl Network>, driver: &Driver<impl Role>, exc
     .context("the mesh loop failed")
 }
 
-/// Relays cannot tell a fenced sender from its successor, whose links and packets it would otherwise go on taking.
+/// Relays cannot tell a fenced endpoint from its successor, whose links and packets it would otherwise go on taking.
 async fn leave_mesh_once_fenced<R: Role>(driver: Arc<Driver<R>>, mesh: Handle<Port>) {
-    while driver.report().stop != Some(Stop::Fenced) {
+    while !driver.report().stop.is_some_and(Stop::is_fence) {
         tokio::time::sleep(STATE_CHECK_GAP).await;
     }
     mesh.stop();

@@ -8,7 +8,7 @@ use scree_api::v1::{
     self, ConfirmRequest, ConfirmResponse, ReadRequest, ReadResponse, ResetReaderRequest, ResetReaderResponse,
 };
 use scree_base::Instant;
-use scree_stream::{ConfirmError, Endpoint, Horizon, Message, ReadError, Reader, Receiver, Store};
+use scree_stream::{ConfirmError, Endpoint, Horizon, Message, Question, ReadError, Reader, Receiver, Store};
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::service::Routes;
@@ -99,12 +99,14 @@ impl receiver_server::Receiver for Service {
         let seat = self.seats.clone().try_acquire_owned();
         let seat = seat.map_err(|_| Status::unavailable(format!("{CALLS_MAX} calls are already open")))?;
         let reader = self.store.reader(request.from_position, request.allow_behind);
-        let horizon = self.driver.drive(|receiving, _| receiving.horizon.subscribe());
+        let (horizon, question) = self.driver.drive(|receiving, _| {
+            (receiving.horizon.subscribe(), (!request.allow_behind).then(|| receiving.receiver.ask()))
+        });
         let (responses, stream) = mpsc::channel(1);
         tokio::spawn(async move {
             tokio::select! {
                 () = responses.closed() => {}
-                outcome = follow(request, rights, reader, horizon, &responses) => {
+                outcome = follow(request, rights, reader, horizon, question, &responses) => {
                     if let Err(status) = outcome {
                         responses.send(Err(status)).await.ok();
                     }
@@ -140,12 +142,14 @@ async fn follow(
     rights: Rights,
     mut reader: Reader,
     mut horizons: watch::Receiver<Horizon>,
+    question: Option<Question>,
     responses: &mpsc::Sender<Outcome>,
 ) -> Result<(), Status> {
     let (mut end, gone) = (None, || Status::cancelled("the reader is gone"));
     loop {
         responses.reserve().await.map(drop).map_err(|_| gone())?;
-        let horizon = horizons.borrow_and_update().clone();
+        let latest = horizons.borrow_and_update().clone();
+        let horizon = question.into_iter().fold(latest, |horizon, asked| horizon.since(asked, request.from_position));
         // A call that gives no name is known by its certificate.
         let is_caller = |name: &str| match request.reader.as_str() {
             "" => rights.spells_out(Right::Confirm(name)),

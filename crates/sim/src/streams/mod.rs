@@ -28,6 +28,8 @@ pub struct Streams {
     rng: ChaCha8Rng,
     sender: Site<Sender>,
     receiver: Site<Receiver>,
+    /// The sender's and the receiver's, which outlast their data.
+    anchors: [SimDisk; 2],
     producers: Producers,
     readers: Readers,
 }
@@ -42,6 +44,7 @@ impl Ends for Streams {
             rng,
             sender: Site::new(sender),
             receiver: Site::new(receiver),
+            anchors: Default::default(),
             producers: Producers::new(window),
             readers: Readers::default(),
         }
@@ -49,11 +52,14 @@ impl Ends for Streams {
 
     fn start(&mut self, boot: Boot, disk: Disk) {
         let (settings, seed) = (self.settings.clone(), self.rng.random());
+        let anchor = Arc::new(self.anchors[usize::from(boot.charter.node == NodeId::RECEIVER)].clone());
         if boot.charter.node == NodeId::SENDER {
-            self.sender.start(boot, disk, |disk, charter, key| Sender::open(disk, charter, key, settings, seed));
+            self.sender
+                .start(boot, disk, |disk, charter, key| Sender::open(disk, anchor, charter, key, settings, seed));
             self.producers.reconnect();
         } else {
-            self.receiver.start(boot, disk, |disk, charter, key| Receiver::open(disk, charter, key, settings, seed));
+            self.receiver
+                .start(boot, disk, |disk, charter, key| Receiver::open(disk, anchor, charter, key, settings, seed));
             self.readers.reconnect(&self.receiver.running.as_ref().expect("it has just started").store);
         }
     }

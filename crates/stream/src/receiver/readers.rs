@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use crate::Question;
 use crate::keeper::Keeper;
 use crate::retention::Overreach;
 
@@ -13,7 +14,7 @@ pub enum ConfirmError {
     #[error("the receiver has yet to catch up with that position")]
     CatchingUp,
     /// Ask again in a moment.
-    #[error("the receiver has yet to write this reader's standing to its disk")]
+    #[error("the receiver has yet to settle this reader's standing with the sender, and to write it to its disk")]
     Unsynced,
     #[error(
         "this reader claimed position {} while the stream ended at {}, so it has a bug or both disks were rolled \
@@ -26,9 +27,12 @@ pub enum ConfirmError {
 /// to other messages, and it would skip those.
 #[derive(Default)]
 pub struct Readers {
-    /// The highest of each reader from before the stream's end was known. The stream may grow past one before the
-    /// reader asks again.
-    unjudged: BTreeMap<String, u64>,
+    /// The highest of each reader, until the sender has answered. The stream may grow past one before the reader asks
+    /// again.
+    unjudged: BTreeMap<String, (u64, Question)>,
+    /// How many questions there have been, and the last that the sender has answered.
+    pub asked: u64,
+    pub answered: u64,
 }
 
 /// How far the stream goes.
@@ -40,6 +44,11 @@ pub struct Bounds {
 }
 
 impl Readers {
+    pub fn ask(&mut self, through: u64) -> Question {
+        self.asked += 1;
+        Question { number: self.asked, through }
+    }
+
     /// The reader says that it has had all up to `position`.
     pub fn check(
         &mut self,
@@ -51,15 +60,17 @@ impl Readers {
         if !keeper.retention.confirmations.contains_key(name) {
             return Err(ConfirmError::UnknownReader(name.to_owned()));
         }
-        if position > bounds.synced {
-            let highest = self.unjudged.entry(name.to_owned()).or_default();
-            *highest = position.max(*highest);
-            self.judge(keeper, bounds.end);
+        let is_highest = self.unjudged.get(name).is_none_or(|&(highest, _)| position > highest);
+        let is_beyond = position > bounds.end.unwrap_or(bounds.synced);
+        if is_beyond && is_highest && !keeper.retention.refusals.readers.contains_key(name) {
+            let question = self.ask(bounds.synced);
+            self.unjudged.insert(name.to_owned(), (position, question));
         }
         match keeper.retention.refusals.readers.get(name) {
             _ if keeper.awaits_refusals() => Err(ConfirmError::CatchingUp),
             refusal if refusal != keeper.synced_refusal(name) => Err(ConfirmError::Unsynced),
             Some(&overreach) => Err(ConfirmError::Refused(overreach)),
+            None if bounds.end.is_some() && self.unjudged.contains_key(name) => Err(ConfirmError::Unsynced),
             None if position > bounds.synced => Err(ConfirmError::CatchingUp),
             None => Ok(()),
         }
@@ -71,8 +82,11 @@ impl Readers {
         for name in keeper.retention.refusals.readers.keys().filter(is_unnamed).cloned().collect::<Vec<_>>() {
             keeper.set_refusal(&name, None);
         }
-        for (name, position) in std::mem::take(&mut self.unjudged) {
-            if position > head && !keeper.retention.refusals.readers.contains_key(&name) {
+        for (name, (position, question)) in std::mem::take(&mut self.unjudged) {
+            let head = head.max(question.through);
+            if position > head && question.number > self.answered {
+                self.unjudged.insert(name, (position, question));
+            } else if position > head && !keeper.retention.refusals.readers.contains_key(&name) {
                 keeper.set_refusal(&name, Some(Overreach { position, head }));
             }
         }

@@ -3,7 +3,7 @@
 use scree_base::Life;
 
 use crate::job::Term;
-use crate::wire::{Ballot, Claim, Grant, ReceiverStatus, Session};
+use crate::wire::{Ballot, Claim, Generation, Grant, ReceiverStatus, Session};
 
 /// A newcomer leaves one epoch free below its bid. A sender that is serving may move up to that one, and so gets past
 /// a withdrawn promise without ever overtaking a successor.
@@ -15,7 +15,7 @@ pub struct Candidacy {
     /// A bid is on disk before it is made, so that ballots rise as long as either end's disk is current.
     synced: Term,
     /// The sessions granted to this life.
-    turn: u64,
+    turn: u32,
     /// The receiver's, as last heard. It may be a replay, in which case claiming it does nothing.
     challenge: Option<Session>,
     /// The last status heard was not of the current session.
@@ -36,43 +36,49 @@ impl Candidacy {
         Candidacy { life, term, synced: term, turn: 0, challenge: None, is_out_of_step: true, is_broken: false }
     }
 
-    pub fn hear(&mut self, status: ReceiverStatus, session: Option<Session>) -> Heard {
+    /// The ballots of another stream's receiver say nothing of this stream. They are outbid, so that both ends hear why.
+    pub fn hear(&mut self, status: ReceiverStatus, session: Option<Session>, is_other_stream: bool) -> Heard {
         if self.term.fenced {
             return Heard::Nothing;
         }
         (self.challenge, self.is_out_of_step) = (Some(status.challenge), true);
-        let ballot = self.own_ballot();
-        let is_too_low = !self.has_served() && self.epoch() < status.withdrawn_epoch.saturating_add(NEWCOMER_STEP);
-        if ballot.is_none() || status.promised > ballot || is_too_low {
-            return self.handle_outbid(&status);
+        let (ballot, is_incumbent) = (self.own_ballot(), self.has_served() && !is_other_stream);
+        if is_incumbent && self.is_succeeded(&status) {
+            self.term.fenced = true;
+            return Heard::Fenced;
+        }
+        if !is_incumbent && self.is_outbid(&status) {
+            return self.outbid(&status);
         }
         match status.grant.filter(|_| status.promised == ballot) {
             Some(grant) if Some(grant.session) == session => {
                 self.is_out_of_step = false;
                 Heard::SameSession(grant)
             }
-            Some(grant) if grant.turn != self.turn => Heard::Nothing,
+            Some(_) if status.granted != Some(self.generation()) => Heard::Nothing,
             Some(_) if self.epoch() <= status.withdrawn_epoch => self.rise_above(status.withdrawn_epoch),
             Some(grant) => Heard::NewSession(grant),
             None => Heard::Nothing,
         }
     }
 
-    pub fn note_won(&mut self) {
+    /// Gives the new session's generation.
+    pub fn note_won(&mut self) -> Generation {
+        let generation = self.generation();
         self.turn += 1;
         (self.is_out_of_step, self.is_broken) = (false, false);
+        generation
     }
 
     pub fn agreed(&self) -> Option<Ballot> {
         self.term.agreed
     }
 
-    /// Says whether the receiver has agreed with this life. That goes to disk ahead of the first new batch.
-    pub fn note_agreed(&mut self, far_agreed: Option<Ballot>) -> bool {
+    /// That goes to disk ahead of the first new batch.
+    pub fn note_agreed(&mut self, far_agreed: Option<Ballot>) {
         if far_agreed == self.own_ballot() {
             self.term.agreed = far_agreed;
         }
-        self.has_served()
     }
 
     /// Asks for a new session. The sender stays in the old one until it has that.
@@ -103,7 +109,12 @@ impl Candidacy {
     }
 
     pub fn turn(&self) -> u64 {
-        self.turn
+        self.turn.into()
+    }
+
+    /// Of the next session.
+    fn generation(&self) -> Generation {
+        Generation { epoch: self.epoch(), turn: self.turn }
     }
 
     fn own_ballot(&self) -> Option<Ballot> {
@@ -115,12 +126,20 @@ impl Candidacy {
         self.term.agreed.is_some_and(|ballot| ballot.life == self.life)
     }
 
-    fn handle_outbid(&mut self, status: &ReceiverStatus) -> Heard {
-        if self.has_served() {
-            self.term.fenced = true;
-            return Heard::Fenced;
-        }
-        let highest = status.promised.map_or(0, |ballot| ballot.epoch).max(status.withdrawn_epoch).max(self.epoch());
+    /// A mere promise is not enough, since its holder may be dead. The sender goes on claiming until it is withdrawn.
+    fn is_succeeded(&self, status: &ReceiverStatus) -> bool {
+        status.agreed.filter(|ballot| ballot.life != self.life) > self.term.agreed
+    }
+
+    fn is_outbid(&self, status: &ReceiverStatus) -> bool {
+        let is_rival = |promised: Ballot| promised.life != self.life && promised.epoch >= self.epoch();
+        self.own_ballot().is_none()
+            || status.promised.is_some_and(is_rival)
+            || self.epoch() < status.withdrawn_epoch.saturating_add(NEWCOMER_STEP)
+    }
+
+    fn outbid(&mut self, status: &ReceiverStatus) -> Heard {
+        let highest = status.highest_epoch().max(self.epoch());
         self.term.ballot = Some(Ballot { epoch: highest.saturating_add(NEWCOMER_STEP), life: self.life });
         Heard::Nothing
     }

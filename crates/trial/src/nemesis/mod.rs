@@ -9,7 +9,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use scree_log::{Disk, SimDisk};
 
-use crate::{Host, Weather, World};
+use crate::{Weather, World};
 use mischief::{browse, change_weather, forge_receipt, upset};
 
 /// The name under which the tally counts a fault.
@@ -145,7 +145,7 @@ fn disk_of(world: &World, end: End, site: usize) -> SimDisk {
 fn empty_disk(world: &mut World, end: End, site: usize) {
     match end {
         End::Sender => world.replace_sender_disk(site, SimDisk::default()),
-        End::Receiver => world.receiver = Host::new(SimDisk::default()),
+        End::Receiver => world.receiver.replace_disk(SimDisk::default()),
     }
 }
 

@@ -82,7 +82,7 @@ fn restart_sender_on(world: &mut World, disk: SimDisk) {
 }
 
 fn restart_receiver_on(world: &mut World, disk: SimDisk) {
-    world.receiver = Host::new(disk);
+    world.receiver.replace_disk(disk);
     world.start_receiver().unwrap();
 }
 

@@ -40,7 +40,9 @@ fn start() -> (Arc<Driver<Probe>>, mpsc::Receiver<Fed>) {
     let key = key(NodeId::SENDER);
 
     let disk = Arc::new(SimDisk::default());
-    let (_, store) = Sender::open(disk, &charter, key.clone(), Default::default(), [0; 32]).unwrap();
+    let (_, store) =
+        Sender::open(disk, Arc::new(scree_log::SimDisk::default()), &charter, key.clone(), Default::default(), [0; 32])
+            .unwrap();
     let port = Port::new(charter.clone(), key.clone(), Default::default(), [0; 32]);
     let identity = Identity { charter, key, addresses: Default::default() };
     let tcp = Tcp::new(TcpListener::bind("127.0.0.1:0").unwrap(), &identity).unwrap();

@@ -1,0 +1,70 @@
+//! How an end knows that a data folder, its own or the far end's, has missed part of the stream.
+//!
+//! Each session is a [`Generation`]. A data folder notes one once it has all that came before. Each end's *anchor*,
+//! which lies outside that folder, notes it before anything is saved in it, and only after some folder has. So one of
+//! the two folders is always as new as the anchors, unless it was lost or belongs to a machine that was displaced.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// A session's place among all of the stream's. No two lives of a sender get a session in one epoch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Generation {
+    pub epoch: u64,
+    pub turn: u32,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Lineage {
+    /// The data folder has all that was saved before this generation.
+    pub folder: Generation,
+    /// Messages may have been saved in this one.
+    pub anchor: Generation,
+    /// An operator has said to go on with whatever the folders have. That holds until the next generation.
+    pub is_overruled: bool,
+}
+
+impl Lineage {
+    /// Whether this end's folder has missed a generation that either end remembers.
+    pub fn is_old(self, far: Lineage) -> bool {
+        self.folder < self.anchor.max(far.anchor)
+    }
+
+    /// Whether going on could give saved positions to other messages, while a third machine still has those.
+    ///
+    /// A matching pair of backups, on the machines that ran the stream last, is a rollback that somebody has chosen.
+    pub fn is_outdated(self, far: Lineage) -> bool {
+        let is_chosen = self == far || self.is_overruled || far.is_overruled;
+        self.is_old(far) && far.is_old(self) && !is_chosen
+    }
+}
+
+/// One end's lineage, on its way to the disks.
+pub struct Descent {
+    pub wanted: Lineage,
+    pub synced: Lineage,
+}
+
+impl Descent {
+    pub fn new(found: Lineage) -> Descent {
+        Descent { wanted: found, synced: found }
+    }
+
+    pub fn note_whole(&mut self, generation: Generation) {
+        self.wanted.folder = generation;
+    }
+
+    pub fn anchor(&mut self, generation: Generation) {
+        (self.wanted.anchor, self.wanted.is_overruled) = (generation, false);
+    }
+
+    pub fn unsynced(&self) -> Option<Lineage> {
+        (self.wanted != self.synced).then_some(self.wanted)
+    }
+}
+
+impl Generation {
+    /// Of an end that has all before this generation, and will remember that it came.
+    pub fn lineage(self) -> Lineage {
+        Lineage { folder: self, anchor: self, is_overruled: false }
+    }
+}

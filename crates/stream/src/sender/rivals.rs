@@ -1,0 +1,72 @@
+//! A receiver that still runs after a standby has displaced it.
+//!
+//! The sender stays with the standby for as long as that answers, and then tells the other that it is fenced. If the
+//! standby is silent, the other is tried like any receiver on an old disk.
+
+use scree_base::Instant;
+
+use crate::limits::TAKEOVER_PATIENCE;
+use crate::wire::{ReceiverStatus, Session};
+
+#[derive(Default)]
+pub struct Rivals {
+    /// How often the session's receiver has been asked for a sign of life.
+    pub asked: u32,
+    /// The challenge of the receiver that is to be fenced. It is void once that receiver has had another session.
+    pub displaced: Option<Session>,
+    watch: Watch,
+    /// The last status heard, if it is being held back. The port would not give it again.
+    held: Option<ReceiverStatus>,
+}
+
+#[derive(Default)]
+enum Watch {
+    #[default]
+    Calm,
+    Asking {
+        rival: Session,
+        until: Instant,
+    },
+    Unanswered,
+}
+
+impl Rivals {
+    /// Gives the status back unless it is to be held. `is_rival` is also true of a replay from an earlier session.
+    pub fn screen(&mut self, now: Instant, status: ReceiverStatus, is_rival: bool) -> Option<ReceiverStatus> {
+        self.held = None;
+        match &mut self.watch {
+            _ if !is_rival => return Some(status),
+            Watch::Unanswered => return Some(status),
+            Watch::Asking { rival, .. } => *rival = status.challenge,
+            Watch::Calm => {
+                self.asked = self.asked.wrapping_add(1);
+                self.watch = Watch::Asking { rival: status.challenge, until: now + TAKEOVER_PATIENCE };
+            }
+        }
+        self.held = Some(status);
+        None
+    }
+
+    /// Only a receiver that has caught up displaces another for good.
+    pub fn handle_answer(&mut self, answered: u32, has_caught_up: bool) {
+        match self.watch {
+            Watch::Asking { rival, .. } if answered == self.asked => {
+                self.displaced = if has_caught_up { Some(rival) } else { self.displaced };
+                self.watch = Watch::Calm;
+            }
+            Watch::Unanswered if answered == self.asked => self.watch = Watch::Calm,
+            _ => {}
+        }
+    }
+
+    /// The status that was held, once the session's receiver has been silent for too long.
+    pub fn handle_timeout(&mut self, now: Instant) -> Option<ReceiverStatus> {
+        self.poll_timeout().filter(|&until| until <= now)?;
+        (self.watch, self.displaced) = (Watch::Unanswered, None);
+        self.held.take()
+    }
+
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        if let Watch::Asking { until, .. } = self.watch { Some(until) } else { None }
+    }
+}

@@ -1,0 +1,93 @@
+//! What an endpoint keeps outside its data folder, so that it outlasts that disk.
+
+use std::io;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use scree_log::Disk;
+
+use super::OpenError;
+use super::kept::Kept;
+use crate::StreamId;
+use crate::job::Term;
+use crate::lineage::{Generation, Lineage};
+use crate::wire::Ballot;
+
+pub struct Anchor {
+    kept: Kept<Record>,
+    /// What is kept, unless that is of another stream than the data folder.
+    record: Record,
+    /// The folder may be the wrong one, so the other stream's record stays until the two ends have agreed on this one.
+    is_foreign: bool,
+    /// The data folder's generation, in that folder.
+    folder: Kept<Generation>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+struct Record {
+    stream: Option<StreamId>,
+    ballot: Option<Ballot>,
+    agreed: Option<Ballot>,
+    generation: Generation,
+    is_overruled: bool,
+}
+
+impl Anchor {
+    /// `stream` is the data folder's.
+    pub fn open(data: Arc<dyn Disk>, anchor: Arc<dyn Disk>, stream: Option<StreamId>) -> Result<Anchor, OpenError> {
+        let kept = Kept::<Record>::open(anchor, "anchor").map_err(|error| match error.kind() {
+            io::ErrorKind::InvalidData => OpenError::DamagedAnchor(error),
+            _ => OpenError::Disk(of_anchor(error)),
+        })?;
+        let found = kept.get().copied().unwrap_or_default();
+        let is_foreign = found.stream.zip(stream).is_some_and(|(anchored, own)| anchored != own);
+        let record = if is_foreign { Record::default() } else { found };
+        Ok(Anchor { kept, record, is_foreign, folder: Kept::open(data, "generation")? })
+    }
+
+    pub fn stream(&self) -> Option<StreamId> {
+        self.record.stream
+    }
+
+    /// The data folder's term, with any higher bid or promise that the folder has lost.
+    pub fn restore(&self, term: Term) -> Term {
+        Term { ballot: term.ballot.max(self.record.ballot), ..term }
+    }
+
+    pub fn agreed(&self) -> Option<Ballot> {
+        self.record.agreed
+    }
+
+    pub fn lineage(&self) -> Lineage {
+        let Record { generation: anchor, is_overruled, .. } = self.record;
+        Lineage { folder: self.folder.get().copied().unwrap_or_default(), anchor, is_overruled }
+    }
+
+    pub fn keep_term(&mut self, term: Term) -> io::Result<()> {
+        let (ballot, agreed) = (term.ballot.max(self.record.ballot), term.agreed.max(self.record.agreed));
+        self.record = Record { ballot, agreed, ..self.record };
+        self.keep()
+    }
+
+    /// The folder goes first, or a crash could make a current one look old.
+    pub fn keep_lineage(&mut self, lineage: Lineage, stream: Option<StreamId>) -> io::Result<()> {
+        self.folder.update(lineage.folder)?;
+        let Lineage { anchor: generation, is_overruled, .. } = lineage;
+        self.is_foreign &= generation == self.record.generation && !is_overruled;
+        self.record = Record { stream: stream.or(self.record.stream), generation, is_overruled, ..self.record };
+        self.keep()
+    }
+
+    pub fn mend(&mut self) -> io::Result<()> {
+        self.folder.mend()?;
+        self.kept.mend().map_err(of_anchor)
+    }
+
+    fn keep(&mut self) -> io::Result<()> {
+        if self.is_foreign { Ok(()) } else { self.kept.update(self.record).map_err(of_anchor) }
+    }
+}
+
+fn of_anchor(error: io::Error) -> io::Error {
+    io::Error::new(error.kind(), format!("the anchor: {error}"))
+}
