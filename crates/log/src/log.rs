@@ -3,7 +3,6 @@
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
 
 use crate::recovery::recover;
 use crate::segment::{Index, Segment, SegmentId, open_name, salt_of_open_name};
@@ -20,14 +19,6 @@ struct Shared {
     spares: Spares,
     /// Segments that their appenders have left, waiting to be sealed.
     finished: Mutex<VecDeque<SegmentId>>,
-}
-
-/// The segment that [`Log::drop_oldest`] would remove.
-#[derive(Clone, Copy, Debug)]
-pub struct Oldest {
-    pub last: u64,
-    pub bytes: u64,
-    pub age: Duration,
 }
 
 impl Log {
@@ -98,11 +89,24 @@ impl Log {
         self.0.disk.sync()
     }
 
-    /// `None` while the oldest segment is still being written.
-    pub fn oldest(&self) -> io::Result<Option<Oldest>> {
-        let Some(segment) = self.oldest_sealed() else { return Ok(None) };
-        let age = or_if_gone(self.0.disk.age(&segment.sealed_name()), Duration::MAX)?;
-        Ok(Some(Oldest { last: segment.last, bytes: segment.bytes, age }))
+    /// The last position of the segment that [`Log::drop_oldest`] would remove. `None` while that is being written.
+    pub fn oldest(&self) -> Option<u64> {
+        self.oldest_sealed().map(|segment| segment.last)
+    }
+
+    /// The highest position that is followed by `bytes` of whole segments which end by `through`, or 0. Of segments
+    /// that overlap, only one counts.
+    pub fn followed_by(&self, bytes: u64, through: u64) -> u64 {
+        let (mut position, mut counted) = (through, 0u64);
+        for segment in self.index().iter().rev() {
+            if counted >= bytes {
+                break;
+            }
+            if segment.last <= position {
+                (position, counted) = (segment.id.first - 1, counted.saturating_add(segment.bytes));
+            }
+        }
+        if counted >= bytes { position } else { 0 }
     }
 
     pub fn drop_oldest(&self) -> io::Result<()> {
@@ -194,6 +198,6 @@ fn two_versions(one: &Segment, other: &Segment) -> io::Error {
 }
 
 /// An operator may have deleted a file to make room.
-fn or_if_gone<T>(result: io::Result<T>, value: T) -> io::Result<T> {
+pub(crate) fn or_if_gone<T>(result: io::Result<T>, value: T) -> io::Result<T> {
     result.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(value) } else { Err(error) })
 }

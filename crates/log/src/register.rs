@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::{Buf, BufMut};
 
+use crate::log::or_if_gone;
 use crate::{Disk, File, salvage};
 
 /// A length goes before a value, and a checksum behind it.
@@ -44,6 +45,11 @@ impl Register {
             register.store(value)?;
         }
         Ok((register, value))
+    }
+
+    /// For a value that can be done without, once both copies are damaged.
+    pub fn discard(disk: &dyn Disk, name: &str) -> io::Result<()> {
+        ["1", "0"].iter().try_for_each(|copy| or_if_gone(disk.remove(&format!("{name}.{copy}")), ()))
     }
 
     /// After an error, the next start finds either value.

@@ -155,7 +155,7 @@ fn a_cut_and_a_prune_last() {
     let disk = SimDisk::default();
     write(&open(&disk, 0), 8);
     let log = open(&disk, 1);
-    let first = log.oldest().unwrap().unwrap().last + 1;
+    let first = log.oldest().unwrap() + 1;
     log.drop_oldest().unwrap();
     log.cut_after(28).unwrap();
     disk.cut_power(&mut ChaCha8Rng::seed_from_u64(0));

@@ -43,6 +43,14 @@ pub const REPLAY_BYTES: u64 = 32 << 20;
 /// Each further this much in a checkpoint puts off the next by one more period, or one more `REPLAY_BYTES`.
 pub const CHECKPOINT_STEP_BYTES: usize = 4 << 20;
 
+/// How many (position, time) pairs tell the log's age. They fit one page, and keep a message up to a tenth too long.
+pub const AGE_STAMPS: usize = 250;
+/// The most that the log ages from one tending to the next, in case even the monotonic clock leaps.
+pub const AGE_STEP_MAX: Duration = Duration::from_secs(10);
+/// A crash forgets at most one part in this many of the life's running time, and at most `AGES_PERIOD_MAX`.
+pub const AGES_UNSYNCED_SHARE: u64 = 8;
+pub const AGES_PERIOD_MAX: Duration = Duration::from_secs(60);
+
 /// How soon a failed commit is tried again.
 pub const RETRY_PERIOD: Duration = Duration::from_millis(250);
 /// The last item is followed by a probe this often, until the far end has answered one.

@@ -87,10 +87,17 @@ pub enum Stop {
     Lost { first: u64, last: u64 },
     #[error(
         "the sender's log is damaged {}, which the receiver lacks; \
-         to give them up, so that producers resend, empty the sender's data folder",
+         to give them up, so that producers resend, see that the receiver misses nothing older, \
+         and then empty the sender's data folder",
         extent_of_damage(*first, *last)
     )]
     Damaged { first: u64, last: u64 },
+    #[error(
+        "the sender's log is damaged {}, and the receiver's disk is old or empty; keep the sender's data folder, \
+         which may be the only copy of saved messages, and restore a later folder of either end",
+        extent_of_damage(*first, *last)
+    )]
+    OnlyCopyDamaged { first: u64, last: u64 },
 }
 
 fn extent_of_damage(first: u64, last: u64) -> String {

@@ -1,10 +1,11 @@
 //! How much of the stream is kept, and so what is missing by design and what is lost.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use scree_base::NodeId;
-use scree_log::{Oldest, Spans};
+use scree_log::Spans;
 use serde::Serialize;
 
 use crate::Settings;
@@ -57,11 +58,29 @@ impl Limits {
         Limits { keep_bytes, keep_seconds, drop_unconfirmed }
     }
 
-    pub fn let_go(self, oldest: &Oldest, log_bytes: u64, confirmed: u64) -> bool {
-        let is_expired = self.keep_bytes.is_some_and(|bytes| log_bytes - oldest.bytes >= bytes)
-            || self.keep_seconds.is_some_and(|seconds| oldest.age.as_secs() >= seconds);
-        is_expired && (self.drop_unconfirmed || oldest.last <= confirmed)
+    pub fn keep_bytes(self) -> Option<u64> {
+        self.keep_bytes
     }
+
+    pub fn keep_age(self) -> Option<Duration> {
+        self.keep_seconds.map(Duration::from_secs)
+    }
+
+    /// How far named readers let this end prune.
+    pub fn released(self, confirmed: u64) -> u64 {
+        if self.drop_unconfirmed { u64::MAX } else { confirmed }
+    }
+}
+
+/// Leave to prune. There is none until this life has found that the two logs agree: until then this folder
+/// may be the only copy, and the far end's positions may be another stream's.
+#[derive(Clone, Copy, Debug)]
+pub struct Consent {
+    /// Every named reader has confirmed this position.
+    pub confirmed: u64,
+    pub receivers_limits: Limits,
+    /// The receiver has yet to get saved messages from this end, which therefore keeps all that the receiver would.
+    pub is_receiver_short: bool,
 }
 
 /// The named readers that are refused. Only the receiver changes them, and both ends keep them, so either disk may be

@@ -12,9 +12,9 @@ pub struct Settings {
     pub window_bytes: u64,
     /// The size of a log file, which is the unit of pruning.
     pub segment_bytes: u64,
-    /// Prunes the oldest of the log beyond this size. With neither limit, all is kept.
+    /// Prunes the oldest of the log beyond this much of saved messages. With neither limit, all is kept.
     pub keep_bytes: Option<u64>,
-    /// Prunes what has been on this disk for longer.
+    /// Prunes what was saved longer ago, by the time that this end has run.
     pub keep_seconds: Option<u64>,
     /// At the receiver: the readers whose confirmation both ends wait for before they prune.
     /// They are named here and not in the data folder, so that the loss of a disk cannot release what they need.

@@ -84,8 +84,8 @@ pub struct Grant {
     pub receipt: Option<Signed<Receipt>>,
     /// The highest position that the receiver found at its start. It is past the receipt if damage lies between.
     pub reach: u64,
-    /// Its log goes past its checkpoint, and no sender has agreed with that tail since the start. A backup can hold
-    /// a write that the original lost in a power cut, and that the stream then went on without.
+    /// Its log ends in a write that nothing vouches for, and no sender has agreed with that since the start. A backup
+    /// can hold a write that the original lost in a power cut, and that the stream then went on without.
     pub has_doubtful_tail: bool,
     /// A start would hide part of what the receipt covers from readers, so it does not count as saved yet.
     pub is_hiding: bool,

@@ -6,7 +6,7 @@ use rand::{Rng, SeedableRng};
 use scree_log::SimDisk;
 use scree_stream::Settings;
 
-use crate::clients::{Follower, Violation, require};
+use crate::clients::{Expiry, Follower, Violation, require};
 use crate::nemesis::Nemesis;
 use crate::{Dice, Host, Tally, World};
 
@@ -49,6 +49,7 @@ fn draw_settings(dice: &mut Dice) -> Settings {
 
 /// `violence` is the chance of a fault in each step.
 fn storm(world: &mut World, nemesis: &mut Nemesis, violence: f64) -> Result<(), Violation> {
+    let mut expiry = Expiry::default();
     while world.now.since_start() < STORM {
         if world.dice.random_bool(violence) {
             nemesis.strike(world);
@@ -57,6 +58,7 @@ fn storm(world: &mut World, nemesis: &mut Nemesis, violence: f64) -> Result<(), 
             nemesis.attend(world)?;
         }
         world.step()?;
+        expiry.check(world)?;
     }
     Ok(())
 }

@@ -64,14 +64,20 @@ struct Service {
 }
 
 impl Service {
-    async fn once_synced(&self, ask: impl Fn(&mut Receiver) -> Result<(), ConfirmError>) -> Result<(), ConfirmError> {
+    /// Asks again for a while if the answer is one of `passing`.
+    async fn once_past(
+        &self,
+        passing: &[ConfirmError],
+        question: impl Fn(&mut Receiver) -> Result<(), ConfirmError>,
+    ) -> Result<(), ConfirmError> {
+        let ask = || self.driver.drive(|receiving, _| question(&mut receiving.receiver));
         for _ in 0..SYNC_CHECKS_MAX {
-            match self.driver.drive(|receiving, _| ask(&mut receiving.receiver)) {
-                Err(ConfirmError::Unsynced) => tokio::time::sleep(SYNC_CHECK_GAP).await,
+            match ask() {
+                Err(error) if passing.contains(&error) => tokio::time::sleep(SYNC_CHECK_GAP).await,
                 answer => return answer,
             }
         }
-        Err(ConfirmError::Unsynced)
+        ask()
     }
 }
 
@@ -90,7 +96,8 @@ impl receiver_server::Receiver for Service {
         }
         if !request.reader.is_empty() {
             rights.require(Right::Confirm(&request.reader))?;
-            match self.once_synced(|receiver| receiver.check_reader(&request.reader, request.from_position - 1)).await {
+            let check = |receiver: &mut Receiver| receiver.check_reader(&request.reader, request.from_position - 1);
+            match self.once_past(&[ConfirmError::Unsynced], check).await {
                 // The read waits for that, and ends if the reader turns out to be ahead.
                 Err(ConfirmError::CatchingUp) => {}
                 checked => checked.map_err(encode_refusal)?,
@@ -118,7 +125,8 @@ impl receiver_server::Receiver for Service {
     async fn confirm(&self, request: Request<ConfirmRequest>) -> Result<Response<ConfirmResponse>, Status> {
         Rights::of(&request).require(Right::Confirm(&request.get_ref().reader))?;
         let ConfirmRequest { reader, position } = request.into_inner();
-        self.once_synced(|receiver| receiver.handle_confirm(&reader, position)).await.map_err(encode_refusal)?;
+        let confirm = |receiver: &mut Receiver| receiver.handle_confirm(&reader, position);
+        self.once_past(&[ConfirmError::Unsynced], confirm).await.map_err(encode_refusal)?;
         Ok(Response::new(ConfirmResponse {}))
     }
 
@@ -128,7 +136,8 @@ impl receiver_server::Receiver for Service {
     ) -> Result<Response<ResetReaderResponse>, Status> {
         Rights::of(&request).require(Right::Admin)?;
         let reader = request.into_inner().reader;
-        self.once_synced(|receiver| receiver.reset_reader(&reader)).await.map_err(encode_refusal)?;
+        let passing = [ConfirmError::Unsynced, ConfirmError::CatchingUp];
+        self.once_past(&passing, |receiver| receiver.reset_reader(&reader)).await.map_err(encode_refusal)?;
         tracing::info!(reader, "an operator has reset a reader");
         Ok(Response::new(ResetReaderResponse {}))
     }
@@ -152,7 +161,12 @@ async fn follow(
             given => given == name,
         };
         if let Some((_, &overreach)) = horizon.refusals.iter().find(|(name, _)| is_caller(name)) {
-            return Err(encode_refusal(ConfirmError::Refused(overreach)));
+            // An old disk may list a refusal that has been ended since. Other reads are held until that is known.
+            if horizon.is_serving || request.allow_behind {
+                let error =
+                    if horizon.is_serving { ConfirmError::Refused(overreach) } else { ConfirmError::CatchingUp };
+                return Err(encode_refusal(error));
+            }
         }
         if request.stop_at_end && (horizon.caught_up || request.allow_behind) {
             end.get_or_insert(horizon.through);

@@ -25,13 +25,13 @@ fn plain_status(mesh: &Mesh) -> String {
 }
 
 /// It follows the file's length field and the stream's id.
-fn checkpoint_position(mesh: &Mesh, node: &str) -> Option<u64> {
+pub fn checkpoint_position(mesh: &Mesh, node: &str) -> Option<u64> {
     let bytes = fs::read(mesh.path(node).join("data/checkpoint.1")).ok()?;
     Some(u64::from_le_bytes(*bytes.get(8 + 16..)?.first_chunk()?))
 }
 
 /// The files of the log, oldest first.
-fn segments(mesh: &Mesh, node: &str) -> Vec<std::path::PathBuf> {
+pub fn segments(mesh: &Mesh, node: &str) -> Vec<std::path::PathBuf> {
     let files = fs::read_dir(mesh.path(node).join("data")).unwrap().map(|entry| entry.unwrap().path());
     let mut segments: Vec<_> = files.filter(|path| path.extension().is_some_and(|it| it == "log")).collect();
     segments.sort();

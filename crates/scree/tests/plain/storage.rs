@@ -2,12 +2,14 @@
 
 use std::fs;
 use std::net::TcpStream;
-use std::process::Command;
+use std::process::{Command, Stdio};
+use std::time::SystemTime;
 
 use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, prlimit};
 use scree::Config;
 
 use crate::mesh::{Mesh, lines, wait_until};
+use crate::status::{checkpoint_position, segments};
 
 pub fn replace_disk(mesh: &mut Mesh, node: &'static str) {
     mesh.kill(node);
@@ -74,6 +76,55 @@ fn only_what_a_named_reader_has_confirmed_is_pruned() {
     wait_until("the start is pruned", || !mesh.run("read", "").status.success());
     mesh.fail("read", "", "position 1 is no longer kept");
     assert_eq!(mesh.succeed("read --from 20000", ""), lines(20_000..=20_000));
+}
+
+/// So it looks to an end whose clock is ahead, or was behind when it wrote them.
+#[test]
+fn files_that_are_dated_long_ago_are_not_pruned() {
+    let mut mesh = Mesh::init();
+    mesh.configure_stream(|stream| (stream.segment_bytes, stream.keep_seconds) = (1 << 14, Some(86_400)));
+    mesh.start_all();
+    mesh.succeed("send", &lines(1..=1000));
+    for node in ["sender", "receiver"] {
+        mesh.kill(node);
+        mesh.start(node);
+        wait_until("a sealed segment", || !segments(&mesh, node).is_empty());
+        let backdate = |path| fs::File::open(path)?.set_modified(SystemTime::UNIX_EPOCH);
+        segments(&mesh, node).into_iter().try_for_each(backdate).unwrap();
+    }
+    // The tending that takes a checkpoint prunes too, and is over before the next.
+    for last in [1001, 1002] {
+        mesh.succeed("send", &lines(last..=last));
+        let is_tended = |node: &&str| checkpoint_position(&mesh, node) == Some(last.into());
+        wait_until("both have a checkpoint", || ["sender", "receiver"].iter().all(is_tended));
+    }
+    assert!(mesh.succeed("read", "") == lines(1..=1002));
+    assert_eq!(mesh.status("sender")["pruned_through"], 0);
+}
+
+#[test]
+fn a_reader_whose_refusal_was_ended_is_not_refused_by_an_old_disk() {
+    let mut mesh = Mesh::init();
+    mesh.configure_stream(|stream| stream.readers = vec!["scada".into()]);
+    mesh.start_all();
+    mesh.succeed("send", "first\n");
+    wait_until("the refusal", || {
+        mesh.run("confirm --as scada 99", "");
+        mesh.status("sender")["refused_readers"] == 1
+    });
+    mesh.kill("receiver");
+    let [data, backup] = ["receiver/data", "receiver/backup"].map(|name| mesh.path(name));
+    mesh.copy_folder(&data, &backup);
+    mesh.start("receiver");
+    wait_until("the reset", || mesh.run("reset-reader scada", "").status.success());
+    wait_until("the sender knows", || mesh.status("sender")["refused_readers"] == 0);
+    ["sender", "receiver"].into_iter().for_each(|node| mesh.kill(node));
+    fs::remove_dir_all(&data).and_then(|()| fs::rename(&backup, &data)).unwrap();
+    mesh.start("receiver");
+    mesh.fail("reset-reader scada", "", "has yet to catch up");
+    let read = mesh.command("read --as scada").stdout(Stdio::piped()).spawn().unwrap();
+    mesh.start("sender");
+    assert_eq!(read.wait_with_output().unwrap().stdout, b"first\n");
 }
 
 #[test]

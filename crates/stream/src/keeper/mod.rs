@@ -17,7 +17,7 @@ use self::supply::Supply;
 use crate::checkpoint::{Broken, Checkpoint};
 use crate::job::{Chore, Inventory, Task, Tend, Yield};
 use crate::outbox::Outbox;
-use crate::retention::{Limits, Overreach, Refusals, Retention};
+use crate::retention::{Consent, Limits, Overreach, Refusals, Retention};
 use crate::wire::{Holdings, Kind, Loss, Refill, Session};
 use crate::{Job, Report, Stop};
 
@@ -27,12 +27,18 @@ pub struct Keeper {
     /// Every named reader has confirmed this position.
     pub confirmed: u64,
     pub receivers_limits: Limits,
+    /// At the sender: the receiver's last status showed it without some saved message.
+    pub is_receiver_short: bool,
+    /// The logs were found to agree. That outlasts the session, since a full disk keeps the next from beginning.
+    may_prune: bool,
     inventory: Inventory,
     /// How far the inventory is to be searched for holes. It knows nothing of what was saved after its job began.
     surveyed_through: u64,
     holes: Spans,
     has_looked_for_holes: bool,
     far_loss: Option<Loss>,
+    /// What the far end had in the last session that was open. It outlasts that session, which the list may not.
+    due_refusals_version: Option<u32>,
     /// The saved position when the job that is out began.
     job: Option<u64>,
     schedule: Schedule,
@@ -72,10 +78,13 @@ impl Keeper {
             retention,
             confirmed: 0,
             receivers_limits: Limits::default(),
+            is_receiver_short: false,
+            may_prune: false,
             surveyed_through: 0,
             holes: Spans::default(),
             has_looked_for_holes: false,
             far_loss: None,
+            due_refusals_version: None,
             job: None,
             schedule: Schedule::default(),
             spare_is_unfinished: false,
@@ -103,7 +112,14 @@ impl Keeper {
     }
 
     pub fn open_exchange(&mut self) {
-        self.exchange.iter_mut().for_each(|exchange| exchange.is_open = true);
+        if let Some(exchange) = &mut self.exchange {
+            (exchange.is_open, self.may_prune) = (true, true);
+        }
+    }
+
+    /// Ends the session, and all pruning until the logs are found to agree again.
+    pub fn end_agreement(&mut self) {
+        (self.exchange, self.may_prune) = (None, false);
     }
 
     pub fn note_appended(&mut self, bytes: usize) {
@@ -124,6 +140,7 @@ impl Keeper {
         if exchange.is_open {
             self.retention.floors.raise(holdings.floors);
             self.far_loss = holdings.loss;
+            self.due_refusals_version = Some(holdings.refusals_version);
         }
     }
 
@@ -156,9 +173,9 @@ impl Keeper {
         }
     }
 
-    /// The far end has a later version of them, which is on its way.
+    /// The far end has a later version of them, or has yet to say that it has none.
     pub fn awaits_refusals(&self) -> bool {
-        self.exchange.as_ref().is_some_and(|exchange| exchange.far_refusals_version > self.retention.refusals.version)
+        self.due_refusals_version.is_none_or(|due| due > self.retention.refusals.version)
     }
 
     pub fn handle_done(&mut self, result: io::Result<Yield>, inventory: Inventory, outbox: &mut Outbox) {
@@ -277,7 +294,10 @@ impl Keeper {
                 self.exchange.iter_mut().flat_map(|exchange| &mut exchange.pull).for_each(Pull::note_written);
             }
             Yield::Malformed => self.exchange.iter_mut().for_each(|exchange| exchange.pull = None),
-            Yield::Forked { position } => (self.fork, self.exchange) = (Some(position), None),
+            Yield::Forked { position } => {
+                self.fork = Some(position);
+                self.end_agreement();
+            }
         }
     }
 
@@ -307,8 +327,13 @@ impl Keeper {
         let moved = saved.filter(|saved| saved.mark.position > self.inventory.checkpoint_position);
         let checkpoint = moved.filter(|saved| self.schedule.take_checkpoint(now, saved.counts.producers())).cloned();
         let (retention, is_filling) = (self.retention.clone(), self.pull().is_some());
-        let Keeper { confirmed, receivers_limits, .. } = *self;
-        Some(Chore::Tend(Tend { checkpoint, retention, confirmed, receivers_limits, is_filling }))
+        let (saved_position, consent) = (saved.map_or(0, |saved| saved.mark.position), self.consent());
+        Some(Chore::Tend(Tend { checkpoint, retention, now, saved_position, consent, is_filling }))
+    }
+
+    fn consent(&self) -> Option<Consent> {
+        let Keeper { confirmed, receivers_limits, is_receiver_short, .. } = *self;
+        self.may_prune.then_some(Consent { confirmed, receivers_limits, is_receiver_short })
     }
 
     fn refill(&mut self, saved: &Checkpoint) -> Option<Chore> {

@@ -10,7 +10,7 @@ pub enum ConfirmError {
     /// The name is cut short, since gRPC carries errors in headers of a few KiB.
     #[error("the receiver's settings name no reader \"{0:.255}\"")]
     UnknownReader(String),
-    #[error("the receiver has yet to catch up with that position")]
+    #[error("the receiver has yet to catch up with the sender")]
     CatchingUp,
     /// Ask again in a moment.
     #[error("the receiver has yet to write this reader's standing to its disk")]

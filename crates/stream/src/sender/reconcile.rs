@@ -45,17 +45,31 @@ pub fn reconcile(own: History, far: Far) -> Result<Plan, Stop> {
         (None, Some(receipt)) => (receipt.mark, Plan::Adopt { cut_after: None }),
         (Some(saved), None) => (saved.mark, Plan::Offer),
         (Some(saved), Some(receipt)) if saved.stream != receipt.stream => return Err(Stop::OtherStream),
-        _ if far.has_doubtful_tail && far.has_gone_back => return Ok(Plan::Rewind),
+        _ if far.has_doubtful_tail && far.has_gone_back && !own.covers(far) => return Ok(Plan::Rewind),
         (Some(saved), Some(receipt)) if receipt.mark.position < saved.mark.position => (saved.mark, Plan::Offer),
         (Some(saved), Some(receipt)) => (receipt.mark, own.plan_to_reach(saved.mark, receipt.mark)?),
     };
-    own.check_whole(start, far.reach)?;
-    Ok(plan)
+    match own.check_whole(start, far.reach) {
+        Err(Stop::Damaged { first, last }) if plan == Plan::Offer || far.has_gone_back => {
+            Err(Stop::OnlyCopyDamaged { first, last })
+        }
+        checked => checked.map(|()| plan),
+    }
 }
 
 impl History<'_> {
+    /// All that the receiver holds is known to be of this history.
+    fn covers(&self, far: Far) -> bool {
+        let (Some(saved), Some(Receipt { mark, .. })) = (self.saved, far.receipt) else { return false };
+        far.reach <= mark.position && self.leads_to(saved.mark, mark)
+    }
+
+    fn leads_to(&self, saved: Mark, far: Mark) -> bool {
+        far == saved || self.chain(saved).any(|mark| mark == far)
+    }
+
     fn plan_to_reach(&self, saved: Mark, far: Mark) -> Result<Plan, Stop> {
-        if far == saved || self.chain(saved).any(|mark| mark == far) {
+        if self.leads_to(saved, far) {
             return Ok(Plan::Resume);
         }
         if far.position == saved.position {

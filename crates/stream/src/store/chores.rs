@@ -7,6 +7,7 @@ use bytes::Bytes;
 use scree_base::NodeId;
 use scree_log::{Appender, Cursor, Log, Span, Spans};
 
+use super::ages::Ages;
 use super::memory::Memory;
 use super::scrubber::{Scrubbed, Scrubber};
 use super::{Store, invalid, lock};
@@ -22,6 +23,7 @@ pub struct Chores {
     log: Log,
     limits: Limits,
     memory: Memory,
+    ages: Ages,
     filler: Appender,
     /// Spares reading back the batch that was last filled in.
     filled: Option<Mark>,
@@ -30,10 +32,11 @@ pub struct Chores {
 }
 
 impl Chores {
-    pub fn new(node: NodeId, log: &Log, settings: &Settings, memory: Memory) -> Chores {
+    pub fn new(node: NodeId, log: &Log, settings: &Settings, memory: Memory, ages: Ages) -> Chores {
         let (filler, fetcher) = (Appender::background(log), Cursor::new(log, 1));
         let scrubber = Scrubber::new(log, memory.damaged());
-        Chores { node, log: log.clone(), limits: Limits::of(settings), memory, filler, filled: None, fetcher, scrubber }
+        let (log, limits) = (log.clone(), Limits::of(settings));
+        Chores { node, log, limits, memory, ages, filler, filled: None, fetcher, scrubber }
     }
 
     pub fn run(&mut self, store: &Store, chore: Chore) -> io::Result<Yield> {
@@ -64,10 +67,12 @@ impl Chores {
         let checkpointed = tend.checkpoint.as_ref().map_or(Ok(()), |checkpoint| store.keep_checkpoint(checkpoint));
         // The next start needs all that follows the checkpoint.
         let needless = store.checkpoint_position();
+        self.ages.advance(tend.now, needless, self.limits.keep_age().unwrap_or_default());
         let outcomes = [
             checkpointed,
             self.memory.keep_pruning(tend.retention.floors.at_most(needless), tend.retention.confirmations.clone()),
             self.prune(&tend, needless),
+            self.ages.keep(),
             self.scrub(store),
             self.memory.keep_alarms(&self.damaged(), &tend.retention),
         ];
@@ -76,24 +81,30 @@ impl Chores {
     }
 
     fn prune(&mut self, tend: &Tend, needless: u64) -> io::Result<()> {
-        while let Some(oldest) = self.log.oldest()?.filter(|oldest| oldest.last <= needless) {
-            let is_let_go = |limits: Limits| limits.let_go(&oldest, self.log.bytes(), tend.confirmed);
-            if !is_let_go(self.limits) {
-                break;
-            }
+        let Some(consent) = tend.consent else { return Ok(()) };
+        let let_go = |limits: Limits| self.expired(limits, tend.saved_position).min(limits.released(consent.confirmed));
+        let (own, receivers) = (let_go(self.limits), let_go(consent.receivers_limits));
+        let unwanted = if consent.is_receiver_short { receivers.max(self.memory.floors().receiver) } else { u64::MAX };
+        while let Some(last) = self.log.oldest().filter(|&last| last <= own.min(unwanted).min(needless)) {
             // The sender prunes for the receiver too, where that would do the same.
-            let receiver = if is_let_go(tend.receivers_limits) { oldest.last } else { 0 };
+            let receiver = if last <= receivers { last } else { 0 };
             // The floors go first, or a crash would make this look like a hole.
-            self.memory.keep_pruning(Floors { sender: oldest.last, receiver }, self.memory.confirmations())?;
+            self.memory.keep_pruning(Floors { sender: last, receiver }, self.memory.confirmations())?;
             self.log.drop_oldest()?;
         }
         Ok(())
     }
 
+    /// How far the log is beyond either limit. A backlog counts for neither, since the receiver does not have it.
+    fn expired(&self, limits: Limits, saved_position: u64) -> u64 {
+        let by_size = limits.keep_bytes().map(|bytes| self.log.followed_by(bytes, saved_position));
+        by_size.max(limits.keep_age().map(|age| self.ages.older_than(age))).unwrap_or(0)
+    }
+
     fn scrub(&mut self, store: &Store) -> io::Result<()> {
         match self.scrubber.scrub()? {
             Scrubbed::Slice => Ok(()),
-            Scrubbed::Pass => self.memory.mend().and(store.mend_registers()),
+            Scrubbed::Pass => self.memory.mend().and(self.ages.mend()).and(store.mend_registers()),
             Scrubbed::Bad(file) => self.filler.leave(file).and(lock(&store.0.head).leave(file)),
         }
     }

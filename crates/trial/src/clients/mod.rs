@@ -1,12 +1,14 @@
 //! Producers and readers that drive the real endpoints, and a checker of all that they are told.
 
 mod checker;
+mod expiry;
 mod follower;
 mod producers;
 mod twins;
 
 pub(crate) use checker::require;
 pub use checker::{Checker, Violation};
+pub use expiry::Expiry;
 pub use follower::Follower;
 pub use producers::Producers;
 pub use twins::{Server, Twins};

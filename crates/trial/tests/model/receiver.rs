@@ -11,7 +11,7 @@ pub struct Receiver {
     withdrawn_epoch: u8,
     pub challenge: u8,
     pub session: Option<u8>,
-    /// The model takes no checkpoints, so after a start the whole log is in doubt.
+    /// The start found a write that nothing vouches for.
     has_doubtful_tail: bool,
     /// It has all that was saved, and so serves readers before it has caught up.
     pub is_serving: bool,
@@ -39,7 +39,7 @@ impl State {
         }
         let promised = if self.flaw == Some(Flaw::NoWithdrawal) { disk.ballot } else { disk.agreed };
         let withdrawn_epoch = if promised == disk.ballot { 0 } else { disk.ballot.0 };
-        let has_doubtful_tail = disk.log().len() > 0;
+        let has_doubtful_tail = disk.shown != disk.log();
         self.receiver = Receiver { disk, promised, withdrawn_epoch, has_doubtful_tail, ..Receiver::default() };
         self.renew_challenge();
     }
@@ -53,7 +53,7 @@ impl State {
                 receiver.work = Some(Work::Promise(claim));
             }
             Message::Rewind { session } if receiver.session == Some(session) => {
-                (receiver.disk.log, receiver.disk.shown) = (Some(Log::default()), Log::default());
+                receiver.disk.log = Some(receiver.disk.shown);
                 (receiver.session, receiver.has_doubtful_tail) = (None, false);
             }
             Message::Open { session, saved } if receiver.session == Some(session) && !receiver.is_caught_up => {

@@ -98,3 +98,42 @@ fn a_claim_during_the_catching_up_is_judged_by_where_the_stream_ended_then() -> 
     }
     Ok(())
 }
+
+/// What the receiver says of a reader, and to its reset, before it has heard the sender.
+#[test]
+fn a_restored_receiver_answers_for_no_reader_until_it_has_the_senders_refusals() -> Outcome {
+    for is_empty in [false, true] {
+        let world = &mut world_with(named())?;
+        let backup = if is_empty { SimDisk::default() } else { world.receiver.disk.snapshot() };
+        let refusal = confirm(world, world.checker.output() + 10)?;
+        drain(world)?;
+        world.forward.weather.is_blocked = true;
+        restart_receiver_on(world, backup);
+        world.run_for(A_WHILE)?;
+        assert_eq!(receiver(world).handle_confirm("other", 100), Err(ConfirmError::CatchingUp));
+        assert_eq!(receiver(world).reset_reader("other"), Err(ConfirmError::CatchingUp));
+        world.forward.weather.is_blocked = false;
+        drain(world)?;
+        assert_eq!((confirm(world, 100)?, receiver(world).report().confirmed_through), (refusal, Some(0)));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_session_that_ends_before_the_refusals_have_arrived_leaves_them_awaited() -> Outcome {
+    let world = &mut world_with(named())?;
+    let backup = world.receiver.disk.snapshot();
+    assert!(confirm(world, world.checker.output() + 10)?.is_err());
+    drain(world)?;
+    restart_receiver_on(world, backup);
+    // The sender's status gets through, and the chore that sends the list is never done.
+    world.sites[0].host.disk_speed = 0.0;
+    world.run_for(A_WHILE)?;
+    world.sites[0].host.disk_speed = 1.0;
+    world.start_sender(0).unwrap();
+    world.run_until("an answer", |world| {
+        let answer = receiver(world).handle_confirm("other", 100);
+        assert!(answer.is_err() && (answer != Err(ConfirmError::CatchingUp) || !receiver(world).horizon().is_serving));
+        matches!(answer, Err(ConfirmError::Refused(_)))
+    })
+}

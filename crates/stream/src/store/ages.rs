@@ -1,0 +1,133 @@
+//! How long ago each position was saved, by the time that this end has run.
+//!
+//! Neither the wall clock nor a file's date counts, since one wrong reading would delete for good. Every error here
+//! makes a message seem younger than it is: time spent down, a stamp that was merged, an old or a lost register.
+
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use scree_base::Instant;
+use scree_log::{Disk, Register};
+
+use super::kept::Kept;
+use crate::limits::{AGE_STAMPS, AGE_STEP_MAX, AGES_PERIOD_MAX, AGES_UNSYNCED_SHARE};
+
+const NAME: &str = "ages";
+
+pub struct Ages {
+    kept: Kept<Timeline>,
+    timeline: Timeline,
+    /// The running time at this start.
+    start_ms: u64,
+    counted_until: Option<Instant>,
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+struct Timeline {
+    /// Over all starts.
+    running_ms: u64,
+    /// Oldest first. Their number is fixed, so that the register needs no more room on a full disk.
+    stamps: [Stamp; AGE_STAMPS],
+}
+
+/// All up to `position` was saved by that running time.
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+struct Stamp {
+    position: u64,
+    running_ms: u64,
+}
+
+impl Ages {
+    /// Stamps past `saved` are left from a folder that was overwritten, and those positions may be used again.
+    pub fn open(disk: Arc<dyn Disk>, saved: u64) -> io::Result<Ages> {
+        let kept = match Kept::open(disk.clone(), NAME) {
+            Err(error) if error.kind() == ErrorKind::InvalidData => {
+                Register::discard(&*disk, NAME).and_then(|()| Kept::open(disk, NAME))?
+            }
+            opened => opened?,
+        };
+        let mut timeline: Timeline = kept.get().cloned().unwrap_or_default();
+        timeline.stamps.iter_mut().for_each(|stamp| stamp.position = stamp.position.min(saved));
+        Ok(Ages { kept, start_ms: timeline.running_ms, timeline, counted_until: None })
+    }
+
+    /// `keep` is the age that is to be told most finely.
+    pub fn advance(&mut self, now: Instant, saved: u64, keep: Duration) {
+        let since = self.counted_until.replace(now).unwrap_or(now);
+        let step = millis(now.since_start()).saturating_sub(millis(since.since_start())).min(millis(AGE_STEP_MAX));
+        self.timeline.running_ms = self.timeline.running_ms.saturating_add(step);
+        self.timeline.stamp(saved, millis(keep));
+    }
+
+    /// All up to this position was saved at least `age` ago.
+    pub fn older_than(&self, age: Duration) -> u64 {
+        self.timeline.older_than(millis(age))
+    }
+
+    /// Writes often after a start and seldom later, so that even a short life adds most of its time.
+    pub fn keep(&mut self) -> io::Result<()> {
+        let running_ms = self.timeline.running_ms;
+        let period_ms = ((running_ms - self.start_ms) / AGES_UNSYNCED_SHARE).min(millis(AGES_PERIOD_MAX));
+        let is_due = self.kept.get().is_none_or(|kept| running_ms - kept.running_ms >= period_ms);
+        if is_due { self.kept.set(self.timeline.clone()) } else { Ok(()) }
+    }
+
+    pub fn mend(&mut self) -> io::Result<()> {
+        self.kept.mend()
+    }
+}
+
+impl Timeline {
+    /// Makes room by dropping the stamp whose positions lose the least share of their age by that.
+    fn stamp(&mut self, position: u64, keep_ms: u64) {
+        let Timeline { running_ms, stamps } = self;
+        if position <= stamps[AGE_STAMPS - 1].position {
+            return;
+        }
+        let loss = |index: &usize| {
+            let (before, after) = (stamps[index - 1].running_ms, stamps[index + 1].running_ms);
+            let age_ms = running_ms.saturating_sub(after).max(keep_ms).max(1);
+            after.saturating_sub(before) as f64 / age_ms as f64
+        };
+        let dropped = (1..AGE_STAMPS - 1).min_by(|a, b| loss(a).total_cmp(&loss(b))).expect("there are many");
+        stamps.copy_within(dropped + 1.., dropped);
+        stamps[AGE_STAMPS - 1] = Stamp { position, running_ms: *running_ms };
+    }
+
+    fn older_than(&self, age_ms: u64) -> u64 {
+        let is_old = |stamp: &&Stamp| self.running_ms.saturating_sub(stamp.running_ms) >= age_ms;
+        self.stamps.iter().rfind(is_old).map_or(0, |stamp| stamp.position)
+    }
+}
+
+impl Default for Timeline {
+    fn default() -> Timeline {
+        Timeline { running_ms: 0, stamps: [Stamp::default(); AGE_STAMPS] }
+    }
+}
+
+fn millis(span: Duration) -> u64 {
+    span.as_millis().try_into().unwrap_or(u64::MAX)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// One position is saved each second, for three days.
+    #[test]
+    fn an_age_is_never_overstated_and_understated_by_little() {
+        const DAY_S: u64 = 86_400;
+        for (keep_s, asked_s, error_max) in [(DAY_S, DAY_S, 0.02), (0, DAY_S, 0.1), (0, 600, 0.1)] {
+            let mut timeline = Timeline::default();
+            for second in 1..=3 * DAY_S {
+                timeline.running_ms = second * 1000;
+                timeline.stamp(second, keep_s * 1000);
+            }
+            let kept_s = 3 * DAY_S - timeline.older_than(asked_s * 1000);
+            assert!(kept_s >= asked_s && kept_s as f64 <= asked_s as f64 * (1.0 + error_max), "{kept_s} for {asked_s}");
+        }
+    }
+}

@@ -1,0 +1,27 @@
+//! Checks that `keep_seconds` lets nothing go early.
+
+use std::time::Duration;
+
+use scree_base::Instant;
+
+use super::{Violation, require};
+use crate::World;
+
+#[derive(Default)]
+pub struct Expiry {
+    /// When the receiver first had each position.
+    arrivals: Vec<Instant>,
+}
+
+impl Expiry {
+    /// To be called after each step.
+    pub fn check(&mut self, world: &World) -> Result<(), Violation> {
+        let (None, Some(seconds)) = (world.settings.keep_bytes, world.settings.keep_seconds) else { return Ok(()) };
+        self.arrivals.resize(self.arrivals.len().max(world.receiver_synced as usize), world.now);
+        let floor = world.reports().into_iter().flatten().map(|report| report.pruned_through).max().unwrap_or(0);
+        let Some(index) = floor.checked_sub(1) else { return Ok(()) };
+        let age = self.arrivals.get(index as usize).map(|&arrival| world.now - arrival);
+        require!(age >= Some(Duration::from_secs(seconds)), "pruned early", "{floor} after {age:?} of {seconds} s");
+        Ok(())
+    }
+}

@@ -1,0 +1,207 @@
+//! What may not be enough to delete a saved message.
+
+use super::damage::damaged_copy;
+use super::*;
+
+const KEEP: Duration = Duration::from_secs(20);
+
+fn by_age() -> Settings {
+    Settings { keep_seconds: Some(KEEP.as_secs()), ..settings() }
+}
+
+/// The sender's and the receiver's.
+fn floors(world: &World) -> Vec<u64> {
+    world.reports().into_iter().flatten().map(|report| report.pruned_through).collect()
+}
+
+fn segments(disk: &SimDisk) -> Vec<String> {
+    disk.list().unwrap().into_iter().filter(|name| name.ends_with(".log")).collect()
+}
+
+/// The sender alone gets a limit.
+fn restart_sender_keeping_nothing(world: &mut World) {
+    world.settings.keep_bytes = Some(0);
+    world.start_sender(0).unwrap();
+    world.settings.keep_bytes = None;
+}
+
+#[test]
+fn a_leap_of_the_clocks_prunes_nothing_and_the_time_that_then_passes_does() -> Outcome {
+    let world = &mut world_with(by_age())?;
+    world.now += Duration::from_secs(2 * 86_400);
+    world.run_for(A_WHILE)?;
+    assert_eq!(floors(world), [0, 0]);
+    world.run_for(KEEP)?;
+    assert!(floors(world).iter().all(|&floor| floor > 100));
+    Ok(())
+}
+
+#[test]
+fn ends_that_restart_twice_a_second_still_prune_by_age() -> Outcome {
+    let world = &mut world_with(by_age())?;
+    for life in 0..70 {
+        world.start_sender(0).and(world.start_receiver()).unwrap();
+        world.run_for(Duration::from_millis(500))?;
+        assert!(life > 25 || floors(world) == [0, 0]);
+    }
+    assert!(floors(world).iter().all(|&floor| floor > 100));
+    Ok(())
+}
+
+#[test]
+fn damaged_ages_only_make_the_log_younger() -> Outcome {
+    let world = &mut world_with(by_age())?;
+    world.receiver.kill();
+    ["ages.0", "ages.1"].into_iter().for_each(|name| world.receiver.disk.flip_bit(name, 100));
+    world.start_receiver().unwrap();
+    let before = segments(&world.receiver.disk);
+    world.run_for(KEEP - Duration::from_secs(1))?;
+    assert_eq!(segments(&world.receiver.disk), before);
+    world.run_for(A_WHILE)?;
+    assert_ne!(segments(&world.receiver.disk), before);
+    Ok(())
+}
+
+#[test]
+fn a_missing_file_is_refilled_and_not_taken_for_expired() -> Outcome {
+    for end in 0..2 {
+        let world = &mut world_with(by_age())?;
+        let disk = [&world.sites[0].host.disk, &world.receiver.disk][end];
+        disk.remove(&segments(disk)[0]).unwrap();
+        world.run_for(A_WHILE)?;
+        assert_eq!(floors(world), [0, 0]);
+        read_again(world, false)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_backlog_ages_from_when_it_is_saved() -> Outcome {
+    let world = &mut World::new(1, by_age(), 3);
+    world.run_until("service", |world| world.is_healthy())?;
+    world.forward.weather.is_blocked = true;
+    offer(world, 300)?;
+    world.run_for(KEEP + A_WHILE)?;
+    world.forward.weather.is_blocked = false;
+    drain(world)?;
+    assert_eq!(floors(world), [0, 0]);
+    restart_receiver_on(world, SimDisk::default());
+    read_again(world, false)
+}
+
+#[test]
+fn a_backlog_does_not_count_towards_the_size_limit() -> Outcome {
+    let world = &mut world_with(Settings { keep_bytes: Some(200_000), window_messages: 5000, ..settings() })?;
+    world.forward.weather.is_blocked = true;
+    offer(world, 4000)?;
+    world.run_for(A_WHILE)?;
+    assert!(sender_report(world).log_bytes > 250_000);
+    assert_eq!(floors(world), [0, 0]);
+    Ok(())
+}
+
+#[test]
+fn a_folder_of_another_stream_has_nothing_pruned() -> Outcome {
+    let settings = Settings { readers: vec!["reader".into()], keep_bytes: Some(0), ..settings() };
+    let other = &mut World::new(2, settings.clone(), 3);
+    offer(other, 600)?;
+    other.run_for(A_WHILE)?;
+    let world = &mut World::new(1, settings, 3);
+    world.followers.clear();
+    offer(world, 300)?;
+    world.run_for(A_WHILE)?;
+
+    restart_receiver_on(world, other.receiver.disk.snapshot());
+    world.start_sender(0).unwrap();
+    assert_eq!(await_stop(world)?, Stop::OtherStream);
+    restart_receiver_on(world, SimDisk::default());
+    world.start_sender(0).unwrap();
+    world.run_until("the refill", |world| world.is_healthy())?;
+    assert!(read(world, 1, false).is_ok_and(|count| count > 0));
+    Ok(())
+}
+
+#[test]
+fn an_end_prunes_nothing_until_the_far_end_has_agreed_with_its_log() -> Outcome {
+    let world = &mut world()?;
+    (world.forward.weather.is_blocked, world.back.weather.is_blocked) = (true, true);
+    (world.settings.keep_bytes, world.settings.drop_unconfirmed) = (Some(0), true);
+    world.start_sender(0).and(world.start_receiver()).unwrap();
+    world.run_for(A_WHILE)?;
+    assert_eq!(floors(world), [0, 0]);
+    (world.forward.weather.is_blocked, world.back.weather.is_blocked) = (false, false);
+    world.run_until("pruning", |world| floors(world).iter().all(|&floor| floor > 100))
+}
+
+#[test]
+fn the_sender_keeps_what_an_emptied_receiver_has_yet_to_get() -> Outcome {
+    let world = &mut world()?;
+    restart_receiver_on(world, SimDisk::default());
+    world.receiver.disk_speed = 0.02;
+    restart_sender_keeping_nothing(world);
+    world.run_until("pruning", |world| sender_report(world).pruned_through > 100)?;
+    read_again(world, false)
+}
+
+/// The backup lacks the checkpoints of its last second, as any does.
+#[test]
+fn a_restored_receiver_keeps_a_saved_tail_that_the_sender_has_pruned() -> Outcome {
+    for is_senders_mark in [true, false] {
+        let world = &mut world()?;
+        let checkpoints = world.receiver.disk.snapshot();
+        offer(world, 100)?;
+        drain(world)?;
+        let backup = world.receiver.disk.snapshot();
+        for name in ["checkpoint.0", "checkpoint.1"] {
+            let mut bytes = vec![0; checkpoints.open(name).unwrap().size().unwrap() as usize];
+            checkpoints.open(name).unwrap().read_at(0, &mut bytes).unwrap();
+            backup.remove(name).and_then(|()| backup.create(name)?.write_at(0, &bytes)).unwrap();
+        }
+        let end = world.checker.output();
+        restart_sender_keeping_nothing(world);
+        world.run_until("pruning", |world| sender_report(world).pruned_through == end && world.is_healthy())?;
+        if !is_senders_mark {
+            offer(world, 1)?;
+            drain(world)?;
+        }
+        restart_receiver_on(world, backup);
+        world.run_for(A_WHILE)?;
+        assert!(read(world, end, false).is_ok_and(|count| count > 0), "{:?}", world.reports());
+    }
+    Ok(())
+}
+
+#[test]
+fn a_damaged_sender_does_not_ask_to_be_emptied_while_it_has_the_only_copy() -> Outcome {
+    for is_empty in [true, false] {
+        let world = &mut world()?;
+        let receivers_disk = if is_empty { SimDisk::default() } else { world.receiver.disk.snapshot() };
+        offer(world, 50)?;
+        drain(world)?;
+        world.receiver.kill();
+        offer(world, 150)?;
+        let (disk, head) = (world.sites[0].host.disk.clone(), sender_report(world).synced_through);
+        let damaged = damaged_copy(world, &disk, head);
+        restart_sender_on(world, damaged);
+        restart_receiver_on(world, receivers_disk);
+        let advice = await_stop(world)?.to_string();
+        assert!(advice.contains("keep the sender's data folder") && !advice.contains("empty the"), "{advice}");
+    }
+    Ok(())
+}
+
+/// The next session waits for the write that failed, so pruning must not wait for that session.
+#[test]
+fn a_full_receiver_is_cured_by_pruning_although_its_session_has_ended() -> Outcome {
+    let world = &mut World::new(1, Settings { readers: vec!["reader".into()], keep_bytes: Some(0), ..settings() }, 3);
+    world.followers.clear();
+    offer(world, 300)?;
+    world.run_for(A_WHILE)?;
+    world.receiver.disk.set_capacity(Some(world.receiver.disk.used_bytes()));
+    offer(world, 100)?;
+    world.run_until("a full disk", |world| receiver(world).report().state == State::StorageFailed)?;
+    world.start_sender(0).unwrap();
+    world.run_for(A_WHILE)?;
+    receiver(world).handle_confirm("reader", 300).unwrap();
+    world.run_until("room", |world| world.is_healthy())
+}

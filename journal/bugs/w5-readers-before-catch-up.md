@@ -1,0 +1,26 @@
+# W5: a restored receiver answered for named readers
+
+## How it showed
+
+On an old or empty disk, and before it had heard from the sender, the receiver took a refused reader's confirmation, and both ends pruned on it. A reset ended another
+reader's refusal, or reported success and was undone. A reader in good standing got a refusal that had been ended.
+
+## Cause
+
+The receiver waited for the sender's list of refused readers only while a session said that there was a later one. With no session it did not wait.
+
+## Fix
+
+It waits until an open session has named the sender's version and it has that version, also if the session ends meanwhile. Until then `Confirm` and `ResetReader` give `UNAVAILABLE`,
+the second after 5 s. A read by a reader that the disk lists as refused is held, or with `allow_behind` gets `UNAVAILABLE`.
+
+It does not wait for the backlog as well, since a confirmation is what cures a full disk.
+
+## Test
+
+In `recovery/readers.rs`: `a_restored_receiver_answers_for_no_reader...` and `a_session_that_ends_before_the_refusals...`. With real processes,
+`a_reader_whose_refusal_was_ended...`. Each failed without the fix.
+
+## Cost
+
+After any start of the receiver, nobody can confirm or reset until the sender has been heard. The clients retry a confirmation by themselves.
