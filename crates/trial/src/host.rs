@@ -9,6 +9,7 @@ use scree_base::{Instant, NodeId};
 use scree_log::SimDisk;
 use scree_stream::{Done, Endpoint, Job, OpenError, PortCall, Receiver, Report, Sender, Settings, Store, Worker};
 
+use crate::clients::Asker;
 use crate::{Channel, Dice, Keys, Parcel};
 
 /// A port repeats its status for ever.
@@ -50,6 +51,8 @@ pub struct Process<E> {
     pub inbox: Vec<Parcel>,
     /// As last given to the port.
     pub status: Option<Bytes>,
+    /// A receiver's.
+    pub(crate) asker: Asker,
     repeat_at: Instant,
     /// The far end's last status. A port passes on only changes.
     heard: Option<Bytes>,
@@ -77,11 +80,18 @@ impl<E: Role> Host<E> {
     }
 
     pub fn start(&mut self, keys: &Keys, settings: &Settings, dice: &mut Dice) -> Result<(), OpenError> {
+        self.anchor.crash_after(None);
         let (endpoint, store) = E::start(self, keys, settings.clone(), dice.random())?;
         let workers = [(Worker::Commit, Stage::Idle), (Worker::Background, Stage::Idle)];
-        let (inbox, repeat_at) = (Vec::new(), Instant::START);
-        self.process = Some(Process { endpoint, store, inbox, status: None, repeat_at, heard: None, workers });
+        let (inbox, asker, repeat_at) = (Vec::new(), Asker::default(), Instant::START);
+        self.process = Some(Process { endpoint, store, inbox, status: None, asker, repeat_at, heard: None, workers });
         Ok(())
+    }
+
+    /// A machine to take this one's place, with or without a copy of each disk.
+    pub fn standby(&self, dice: &mut Dice) -> Host<E> {
+        let mut copy = |disk: &SimDisk| if dice.random() { disk.snapshot() } else { SimDisk::default() };
+        Host { anchor: copy(&self.anchor), ..Host::new(copy(&self.disk)) }
     }
 
     /// Like SIGKILL: the page cache survives.

@@ -47,11 +47,11 @@ impl Rivals {
         None
     }
 
-    /// Only a receiver that has caught up displaces another for good.
-    pub fn handle_answer(&mut self, answered: u32, has_caught_up: bool) {
+    /// The rival is fenced only once the stream has two copies without it.
+    pub fn handle_answer(&mut self, answered: u32, is_whole: bool) {
         match self.watch {
             Watch::Asking { rival, .. } if answered == self.asked => {
-                self.displaced = if has_caught_up { Some(rival) } else { self.displaced };
+                self.displaced = if is_whole { Some(rival) } else { self.displaced };
                 self.watch = Watch::Calm;
             }
             Watch::Unanswered if answered == self.asked => self.watch = Watch::Calm,

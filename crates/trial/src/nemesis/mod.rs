@@ -4,6 +4,7 @@
 
 mod mischief;
 mod operator;
+mod takeovers;
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -11,6 +12,7 @@ use scree_log::{Disk, SimDisk};
 
 use crate::{Weather, World};
 use mischief::{browse, change_weather, forge_receipt, upset};
+use takeovers::Absence;
 
 /// The name under which the tally counts a fault.
 type Event = &'static str;
@@ -27,6 +29,9 @@ pub struct Nemesis {
     impaired: Option<End>,
     /// Whether a disk has ever rotted or lost a file. Without that, no report of damage is true.
     has_damaged: bool,
+    absence: Option<Absence>,
+    /// The current machine is back, and the far end may not have heard it yet.
+    is_leaving_ambush: bool,
     sender_backups: Vec<Backup>,
     receiver_backups: Vec<Backup>,
 }
@@ -42,16 +47,21 @@ impl Nemesis {
     pub fn strike(&mut self, world: &mut World) {
         let end = if world.dice.random() { End::Sender } else { End::Receiver };
         let site = world.dice.random_range(0..world.sites.len());
-        let event = match (world.dice.random_range(0..20), end) {
+        let event = match (world.dice.random_range(0..23), end) {
             (0..7, End::Sender) => Some(upset(&mut world.sites[site].host, world.now, &mut world.dice)),
             (0..7, End::Receiver) => Some(upset(&mut world.receiver, world.now, &mut world.dice)),
             (7..10, _) => Some(change_weather(world, end)),
             (10, _) => forge_receipt(world),
-            (11, _) => Some(browse(world)),
+            (11, _) if !world.followers.is_empty() => Some(browse(world)),
+            (11, _) => None,
+            _ if self.is_in_ambush() => None,
             (12..14, _) => self.back_up(world, end),
             (14..17, _) => self.replace_disk(world, end, site),
             (17..19, _) => self.rot(world, end, site),
-            _ => self.clone_sender(world),
+            (19, End::Sender) => self.clone_sender(world),
+            (19, End::Receiver) => self.clone_receiver(world),
+            (20, _) => world.standby.as_mut().map(|standby| upset(standby, world.now, &mut world.dice)),
+            _ => self.displace(world, end).or_else(|| self.ambush(world)),
         };
         event.into_iter().for_each(|event| world.tally.note(event));
     }
@@ -60,7 +70,9 @@ impl Nemesis {
     pub fn relent(&mut self, world: &mut World) {
         let fair = Weather { replay: 0.02, ..Weather::default() };
         (world.forward.weather, world.back.weather) = (fair, fair);
-        for disk in world.sites.iter().map(|site| &site.host.disk).chain([&world.receiver.disk]) {
+        let senders = world.sites.iter().flat_map(|site| [&site.host.disk, &site.host.anchor]);
+        let receivers = world.standby.iter().chain([&world.receiver]).flat_map(|host| [&host.disk, &host.anchor]);
+        for disk in senders.chain(receivers) {
             disk.crash_after(None);
             disk.fail_syncs(0);
             disk.set_capacity(None);

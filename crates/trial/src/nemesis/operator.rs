@@ -12,11 +12,13 @@ use crate::World;
 use crate::clients::{Violation, require};
 
 /// The small files that an endpoint keeps twice.
-const REGISTERS: [&str; 6] = ["term", "checkpoint", "retention", "doubt", "floor", "alarms"];
+const REGISTERS: [&str; 7] = ["term", "checkpoint", "retention", "doubt", "floor", "alarms", "ages"];
 
 impl Nemesis {
     /// Looks in on both ends, and objects to any stop or refusal to start that has no cause.
     pub fn attend(&mut self, world: &mut World) -> Result<(), Violation> {
+        self.attend_ambush(world);
+        self.attend_standby(world)?;
         let site = world.dice.random_range(0..world.sites.len());
         match world.sites[site].host.report() {
             None => self.restart(world, End::Sender, site)?,
@@ -25,13 +27,15 @@ impl Nemesis {
         match world.receiver.report().map(|report| report.stop) {
             None => self.restart(world, End::Receiver, 0)?,
             Some(None) => {}
+            // It hears that from a sender in an ambush, until the next session.
+            Some(Some(Stop::Outdated)) if self.is_leaving_ambush || self.is_in_ambush() => {}
             Some(Some(stop)) => require!(matches!(stop, Stop::Damaged { .. }), "stopped", "the receiver: {stop}"),
         }
         for report in world.reports().into_iter().flatten() {
             require!(report.lost.is_empty() && report.refused_readers == 0, "false alarm", "{report:?}");
         }
         if self.impaired.is_some() && is_whole(world) {
-            self.impaired = None;
+            (self.impaired, self.is_leaving_ambush) = (None, false);
             world.tally.note("recoveries completed");
         }
         Ok(())
@@ -46,7 +50,9 @@ impl Nemesis {
             replay_handshake(world);
         }
         match started {
-            Ok(()) if end == End::Receiver && self.impaired != Some(End::Receiver) => check_nothing_forgotten(world)?,
+            Ok(()) if end == End::Receiver && self.impaired != Some(End::Receiver) && !self.is_in_ambush() => {
+                check_nothing_forgotten(world)?
+            }
             Ok(()) => {}
             Err(OpenError::Disk(_)) => {
                 world.tally.note("starts cut short");
@@ -68,6 +74,7 @@ impl Nemesis {
                 world.tally.note("clones fenced");
                 world.sites.remove(site);
             }
+            Some(Stop::Outdated) if self.is_leaving_ambush => {}
             Some(Stop::Damaged { .. }) if self.has_damaged && self.impaired == Some(End::Sender) => {
                 world.tally.note("damage to unsaved data reported");
                 world.replace_sender_disk(site, SimDisk::default());
@@ -96,7 +103,7 @@ fn is_whole(world: &World) -> bool {
             && has_intact_registers(disk)
             && has_sound_open_files(disk)
     };
-    world.sites.len() == 1 && world.is_healthy() && ends.into_iter().all(is_intact)
+    world.sites.len() == 1 && world.standby.is_none() && world.is_healthy() && ends.into_iter().all(is_intact)
 }
 
 /// The log can reach past `synced`, since a commit is on disk before its process hears so.

@@ -5,8 +5,10 @@ mod clones;
 mod damage;
 mod inputs;
 mod losses;
+mod pruning;
 mod readers;
 mod refills;
+mod standbys;
 mod waits;
 
 use std::sync::Arc;
@@ -16,7 +18,7 @@ use scree_base::encode;
 use scree_log::{Disk, SimDisk, Span};
 use scree_stream::{
     Answer, ConfirmError, Endpoint, PAYLOAD_BYTES_MAX, ReadError, Reason, Receiver, Report, Sender, Settings, State,
-    Stop, reinstate,
+    Stop, overrule, reinstate,
 };
 use scree_trial::clients::{Follower, Violation};
 use scree_trial::{Host, Parcel, World};
