@@ -57,6 +57,8 @@ pub struct Site {
     is_holder: bool,
     /// The receiver's log has grown under another sender, so this disk's unsaved messages may have lost their places.
     is_overtaken: bool,
+    /// It was cut off while another served. The twins stay away, since it cannot know how far they have got.
+    pub(crate) is_displaced: bool,
 }
 
 impl Site {
@@ -113,6 +115,7 @@ impl World {
             start: 0,
             is_holder: false,
             is_overtaken: false,
+            is_displaced: false,
         });
     }
 
@@ -239,13 +242,15 @@ impl World {
     }
 
     fn produce(&mut self, site: usize) -> Result<(), Violation> {
-        let Site { host, producers: Some(producers), start, .. } = &mut self.sites[site] else { return Ok(()) };
+        let Site { host, producers: Some(producers), start, is_displaced, .. } = &mut self.sites[site] else { return Ok(()) };
         let Some(process) = host.running(self.now) else { return Ok(()) };
         let answers = producers.collect(&mut process.endpoint, &mut self.checker)?;
         let may_prune = self.settings.keep_bytes.or(self.settings.keep_seconds).is_some();
         let server =
             Server { process: *start, sender: &mut process.endpoint, store: &process.store, answers, may_prune };
-        self.twins.step(server, &mut self.dice, &mut self.tally)?;
+        if !*is_displaced {
+            self.twins.step(server, &mut self.dice, &mut self.tally)?;
+        }
         let fresh = if self.dice.random_bool(self.load) { self.dice.random_range(1..5) } else { 0 };
         if self.checker.producers() > 0 && (fresh > 0 || self.dice.random_bool(0.1)) {
             producers.submit(&mut process.endpoint, &mut self.checker, fresh, &mut self.dice)?;

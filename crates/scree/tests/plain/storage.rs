@@ -147,7 +147,7 @@ fn a_sender_is_fenced_once_a_copy_of_its_disk_has_taken_over() {
     kill_process(Pid::from_child(mesh.process("sender")), Signal::CONT).unwrap();
     mesh.fail("send", "forked\n", "another sender has taken over");
     assert_eq!(mesh.status("sender")["state"], "stopped");
-    assert_eq!(mesh.succeed("read", ""), "first\nsecond\n");
+    assert_eq!(mesh.succeed("read --allow-behind", ""), "first\nsecond\n");
     let link_address = mesh.config("sender").listen;
     wait_until("the fenced sender has left the mesh", || TcpStream::connect(link_address).is_err());
     assert_eq!(mesh.status("sender")["state"], "stopped");

@@ -63,6 +63,7 @@ impl Producers {
         let (call, reason) = (&mut self.calls[id], answer.refusal.as_ref().map(|refusal| refusal.reason));
         self.refusals.extend(reason);
         if matches!(reason, Some(Reason::CatchingUp | Reason::Stopped)) {
+            call.next_seq = None;
             return Ok(());
         }
         let is_just = matches!(reason, None | Some(Reason::WindowFull | Reason::StorageFailed));

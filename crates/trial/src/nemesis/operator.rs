@@ -12,7 +12,7 @@ use crate::World;
 use crate::clients::{Violation, require};
 
 /// The small files that an endpoint keeps twice.
-const REGISTERS: [&str; 7] = ["term", "checkpoint", "retention", "doubt", "floor", "alarms", "ages"];
+const REGISTERS: [&str; 8] = ["term", "generation", "checkpoint", "retention", "doubt", "floor", "alarms", "ages"];
 
 impl Nemesis {
     /// Looks in on both ends, and objects to any stop or refusal to start that has no cause.

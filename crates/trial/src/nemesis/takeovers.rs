@@ -34,7 +34,7 @@ impl Nemesis {
             End::Sender => {
                 let host = world.sites[0].host.standby(&mut world.dice);
                 world.add_site(host.disk.clone());
-                world.sites[1].host = host;
+                (world.sites[0].is_displaced, world.sites[1].host) = (true, host);
                 Machine::Sender(world.sites.pop()?)
             }
             End::Receiver => Machine::Receiver(world.receiver.standby(&mut world.dice)),
