@@ -7,13 +7,13 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// A session's place among all of the stream's. No two lives of a sender get a session in one epoch.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Generation {
     pub epoch: u64,
     pub turn: u32,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Lineage {
     /// The data folder has all that was saved before this generation.
     pub folder: Generation,
@@ -33,7 +33,8 @@ impl Lineage {
     ///
     /// A matching pair of backups, on the machines that ran the stream last, is a rollback that somebody has chosen.
     pub fn is_outdated(self, far: Lineage) -> bool {
-        let is_chosen = self == far || self.is_overruled || far.is_overruled;
+        let is_pair = self == far && self.folder != Generation::default();
+        let is_chosen = is_pair || self.is_overruled || far.is_overruled;
         self.is_old(far) && far.is_old(self) && !is_chosen
     }
 }

@@ -26,11 +26,11 @@ pub fn run_trial(seed: u64) -> Result<Tally, Violation> {
     (world.load, world.twins.load) = (0.0, 0.0);
     calm(&mut world, &mut nemesis)?;
     read_again(&mut world)?;
+    world.tally.add("runs that pruned", world.receiver.report().is_some_and(|report| report.pruned_through > 0).into());
     read_the_senders_copy(&mut world)?;
     world.checker.check_stream(world.sites[0].disk_id)?;
     world.twins.check(&world.checker.twin_output)?;
     world.tally.add("messages", world.checker.output());
-    world.tally.add("runs that pruned", world.receiver.report().is_some_and(|report| report.pruned_through > 0).into());
     Ok(world.tally)
 }
 

@@ -242,7 +242,9 @@ impl World {
     }
 
     fn produce(&mut self, site: usize) -> Result<(), Violation> {
-        let Site { host, producers: Some(producers), start, is_displaced, .. } = &mut self.sites[site] else { return Ok(()) };
+        let Site { host, producers: Some(producers), start, is_displaced, .. } = &mut self.sites[site] else {
+            return Ok(());
+        };
         let Some(process) = host.running(self.now) else { return Ok(()) };
         let answers = producers.collect(&mut process.endpoint, &mut self.checker)?;
         let may_prune = self.settings.keep_bytes.or(self.settings.keep_seconds).is_some();

@@ -189,7 +189,7 @@ impl Mesh {
         run(Command::new("cp").arg("-aT").arg(aside).arg(data))
     }
 
-    fn config(&self, node: &str) -> Result<toml::Table> {
+    pub fn config(&self, node: &str) -> Result<toml::Table> {
         Ok(fs::read_to_string(self.path(node, "config.toml"))?.parse()?)
     }
 

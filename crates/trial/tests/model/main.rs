@@ -3,11 +3,14 @@
 //! It is a model, not the product's code. A log is a short list that crosses in one message, so checkpoints and
 //! refill are one step. The network keeps every message for ever, and delivers any of them at any time.
 
+mod anchors;
 mod parts;
 mod protocol;
 mod receiver;
 mod sender;
 
+use std::fmt::Debug;
+use std::hash::Hash;
 use std::thread;
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
@@ -70,6 +73,8 @@ enum Action {
     ToSender(usize, Message),
     ToReceiver(Message),
     Sync,
+    /// The receiver's patience ends, which it may at any time.
+    Withdraw,
     BackUp(End),
     Strike(Fault),
 }
@@ -91,6 +96,7 @@ impl Model for Handshake {
             |message: &&Message| state.sessions < self.bounds.sessions || !matches!(message, Message::Claim(_));
         actions.extend(state.network.iter().filter(is_allowed).map(|&message| Action::ToReceiver(message)));
         actions.push(Action::Sync);
+        actions.extend(self.faults.contains(&Fault::Clone).then_some(Action::Withdraw));
         let faults = &self.faults[state.faults.into()..];
         actions.extend(faults.first().copied().map(Action::Strike));
         let restored = |fault: &Fault| if let Fault::Restore(end) = *fault { Some(end) } else { None };
@@ -104,6 +110,7 @@ impl Model for Handshake {
             Action::ToSender(sender, message) => next.handle_at_sender(sender, message)?,
             Action::ToReceiver(message) => next.handle_at_receiver(message)?,
             Action::Sync => next.sync()?,
+            Action::Withdraw => next.withdraw()?,
             Action::BackUp(end) => back_up(&mut next, end)?,
             Action::Strike(fault) => strike(&mut next, fault)?,
         }
@@ -135,7 +142,7 @@ impl Model for Handshake {
             }),
             Property::always("nothing stops within the stated limits", |model: &Handshake, state: &State| {
                 let has_lost_clone = model.faults[..state.faults.into()].contains(&Fault::LoseClone);
-                let was_displaced = has_lost_clone && state.impaired == Some(End::Sender);
+                let was_displaced = has_lost_clone && state.senders[0].is_succeeded(state.anchor.agreed);
                 !state.has_stopped && (state.holder().is_some() || was_displaced)
             }),
             Property::sometimes("all is saved after the last fault", |model: &Handshake, state: &State| {
@@ -172,11 +179,9 @@ fn strike(state: &mut State, fault: Fault) -> Option<()> {
     Some(())
 }
 
-/// A claim that outlived the clone would be a takeover like any other, so it is lost too.
+/// Its claim outlives it.
 fn lose_clone(state: &mut State) -> Option<()> {
-    let clone = state.senders.pop().filter(|clone| !clone.has_served() && state.impaired == Some(End::Sender))?;
-    state.network.retain(|message| !matches!(message, Message::Claim(claim) if claim.ballot.1 == clone.life));
-    Some(())
+    state.senders.pop().filter(|clone| !clone.has_served() && state.impaired == Some(End::Sender)).map(drop)
 }
 
 fn replace(state: &mut State, end: End, disk: Disk) -> Option<()> {
@@ -195,7 +200,7 @@ fn impair(state: &mut State, end: End) -> Option<()> {
     (*state.impaired.get_or_insert(end) == end).then_some(())
 }
 
-fn check(model: Handshake) -> impl Checker<Handshake> {
+fn check<M: Model<State: Hash + Send + Sync + 'static> + Send + Sync + 'static>(model: M) -> impl Checker<M> {
     let threads = thread::available_parallelism().map_or(1, usize::from).min(8);
     model.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join()
 }
@@ -209,7 +214,10 @@ fn assert_holds(faults: &[Fault], bounds: Bounds) -> usize {
 }
 
 fn assert_fails(flaw: Flaw, faults: &[Fault], bounds: Bounds) {
-    let checker = check(Handshake { flaw: Some(flaw), faults: faults.to_vec(), bounds });
+    assert_noticed(flaw, check(Handshake { flaw: Some(flaw), faults: faults.to_vec(), bounds }));
+}
+
+fn assert_noticed<M: Model>(flaw: impl Debug, checker: impl Checker<M>) {
     let is_failure = |name: &&str| checker.discovery_classification(name).to_string() == "counterexample";
     let broken =
         checker.discoveries().into_keys().find(is_failure).unwrap_or_else(|| panic!("{flaw:?} went unnoticed"));
@@ -241,8 +249,8 @@ fn each_rule_is_needed() {
     assert_fails(Flaw::ReadyAtOnce, &[Fault::Restore(End::Sender)], USUAL);
     assert_fails(Flaw::ServesAtOnce, &[Fault::Empty(End::Receiver)], USUAL);
     assert_fails(Flaw::SavedWhileHidden, &[Fault::Crash(End::Receiver)], USUAL);
-    assert_fails(Flaw::NoWithdrawal, &DEAD_BRANCH, Bounds { sessions: 1, messages: 0 });
-    assert_fails(Flaw::NoRise, &DEAD_CLONE[..3], Bounds { sessions: 3, messages: 0 });
+    assert_fails(Flaw::PromiseFences, &[Fault::Clone, Fault::LoseClone], Bounds { sessions: 2, messages: 0 });
+    assert_fails(Flaw::NoRise, &DEAD_CLONE, Bounds { sessions: 3, messages: 0 });
     assert_fails(Flaw::NoRewind, &DEAD_BRANCH, USUAL);
 }
 
@@ -251,5 +259,4 @@ fn each_rule_is_needed() {
 fn so_is_each_rule_that_only_a_long_story_breaks() {
     assert_fails(Flaw::OneSync, &DEAD_BRANCH, USUAL);
     assert_fails(Flaw::CutUnvouched, &DEAD_BRANCH, USUAL);
-    assert_fails(Flaw::NoFreeEpoch, &RACE, Bounds { sessions: 5, messages: 1 });
 }

@@ -12,6 +12,10 @@ impl Log {
         self.0.iter().take_while(|&&message| message > 0).count()
     }
 
+    pub fn get(self, index: usize) -> Option<u8> {
+        self.0.get(index).copied().filter(|&message| message > 0)
+    }
+
     pub fn push(&mut self, message: u8) {
         self.0[self.len()] = message;
     }
@@ -48,7 +52,7 @@ impl Disk {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Message {
-    Status { promised: Ballot, withdrawn_epoch: u8, challenge: u8 },
+    Status { promised: Ballot, agreed: Ballot, withdrawn_epoch: u8, challenge: u8 },
     Claim(Claim),
     Grant(Grant),
     Rewind { session: u8 },

@@ -25,12 +25,10 @@ pub enum Flaw {
     CutUnvouched,
     /// A grant's receipt saves what the receiver still hides.
     SavedWhileHidden,
-    /// A promise outlasts a restart even if it led to no agreement.
-    NoWithdrawal,
+    /// A promise fences a sender even if it led to no agreement.
+    PromiseFences,
     /// A serving sender stays below a withdrawn promise.
     NoRise,
-    /// A newcomer bids the very next epoch.
-    NoFreeEpoch,
     /// A restarted receiver serves readers as soon as a sender has agreed.
     ServesAtOnce,
 }
@@ -42,6 +40,8 @@ pub struct State {
     lives_rise: bool,
     pub senders: Vec<Sender>,
     pub receiver: Receiver,
+    /// The receiver's ballots, which outlast its disk. `anchors` has the generations.
+    pub anchor: Disk,
     pub network: BTreeSet<Message>,
     pub backup: Option<(End, Disk)>,
     /// The end whose disk is not current.
@@ -54,6 +54,7 @@ pub struct State {
     pub messages: u8,
     pub faults: u8,
     pub sessions: u8,
+    pub withdrawals: u8,
 }
 
 impl State {
@@ -105,6 +106,7 @@ impl State {
         let (receiver, senders) = (&self.receiver, &self.senders);
         if let [sender] = &senders.iter().filter(|sender| !sender.disk.is_fenced).collect::<Vec<_>>()[..]
             && (sender.is_ready && receiver.is_caught_up && sender.session == receiver.session)
+            && sender.disk.agreed == receiver.disk.agreed
         {
             self.impaired = None;
         }
@@ -114,7 +116,7 @@ impl State {
     fn forget_dead_messages(&mut self) {
         let (receiver, senders) = (&self.receiver, &self.senders);
         self.network.retain(|message| match *message {
-            Message::Status { promised, withdrawn_epoch, challenge } => {
+            Message::Status { promised, withdrawn_epoch, challenge, .. } => {
                 challenge == receiver.challenge || promised > Ballot::default() || withdrawn_epoch > 0
             }
             Message::Claim(claim) => claim.challenge == receiver.challenge || self.flaw == Some(Flaw::NoChallenge),

@@ -37,7 +37,8 @@ impl State {
         if self.flaw == Some(Flaw::CutUnvouched) {
             disk.log = disk.log.and(Some(disk.shown));
         }
-        let promised = if self.flaw == Some(Flaw::NoWithdrawal) { disk.ballot } else { disk.agreed };
+        disk.ballot = disk.ballot.max(self.anchor.ballot);
+        let promised = disk.agreed.max(self.anchor.agreed);
         let withdrawn_epoch = if promised == disk.ballot { 0 } else { disk.ballot.0 };
         let has_doubtful_tail = disk.shown != disk.log();
         self.receiver = Receiver { disk, promised, withdrawn_epoch, has_doubtful_tail, ..Receiver::default() };
@@ -77,9 +78,26 @@ impl State {
         Some(())
     }
 
+    /// Once is enough to show what follows from it.
+    pub fn withdraw(&mut self) -> Option<()> {
+        let (receiver, agreed) = (&mut self.receiver, self.anchor.agreed);
+        (receiver.work.is_none() && receiver.promised > agreed.max(receiver.disk.agreed) && self.withdrawals == 0)
+            .then_some(())?;
+        receiver.promised = agreed.max(receiver.disk.agreed);
+        (receiver.withdrawn_epoch, receiver.session, self.withdrawals) = (receiver.disk.ballot.0, None, 1);
+        self.renew_challenge();
+        Some(())
+    }
+
     pub fn sync(&mut self) -> Option<()> {
         self.receiver.work?;
+        let Disk { ballot, agreed, .. } = self.cached_disk();
+        let is_news = agreed > self.anchor.agreed;
         self.receiver.disk = self.cached_disk();
+        (self.anchor.ballot, self.anchor.agreed) = (ballot, agreed.max(self.anchor.agreed));
+        if is_news {
+            self.publish();
+        }
         self.answer_if_synced();
         Some(())
     }
@@ -126,8 +144,13 @@ impl State {
     }
 
     fn renew_challenge(&mut self) {
-        self.receiver.challenge = 1 + self.faults + self.sessions;
-        let Receiver { promised, withdrawn_epoch, challenge, .. } = self.receiver;
-        self.network.insert(Message::Status { promised, withdrawn_epoch, challenge });
+        self.receiver.challenge = 1 + self.faults + self.sessions + self.withdrawals;
+        self.publish();
+    }
+
+    fn publish(&mut self) {
+        let Receiver { promised, withdrawn_epoch, challenge, disk, .. } = self.receiver;
+        let agreed = disk.agreed.max(self.anchor.agreed);
+        self.network.insert(Message::Status { promised, agreed, withdrawn_epoch, challenge });
     }
 }

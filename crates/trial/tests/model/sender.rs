@@ -1,7 +1,9 @@
 //! The sender's steps. Its writes take no time, since nothing leaves it before they are synced.
 
-use crate::parts::{Claim, Disk, Grant, Log, Message};
+use crate::parts::{Ballot, Claim, Disk, Grant, Log, Message};
 use crate::protocol::{Flaw, State};
+
+const NEWCOMER_STEP: u8 = 2;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Sender {
@@ -19,6 +21,10 @@ impl Sender {
     pub fn has_served(&self) -> bool {
         self.disk.agreed.1 == self.life
     }
+
+    pub fn is_succeeded(&self, agreed: Ballot) -> bool {
+        self.has_served() && agreed.1 != self.life && agreed > self.disk.agreed
+    }
 }
 
 impl State {
@@ -35,15 +41,19 @@ impl State {
     }
 
     pub fn handle_at_sender(&mut self, index: usize, message: Message) -> Option<()> {
-        let step = if self.flaw == Some(Flaw::NoFreeEpoch) { 1 } else { 2 };
+        let promise_fences = self.flaw == Some(Flaw::PromiseFences);
         let sender = Some(&mut self.senders[index]).filter(|sender| !sender.disk.is_fenced)?;
         let own = (sender.disk.ballot.0, sender.life);
         match message {
-            Message::Status { promised, .. } if sender.has_served() && promised > own => sender.disk.is_fenced = true,
-            Message::Status { promised, withdrawn_epoch, challenge } => {
-                let is_too_low = !sender.has_served() && own.0 < withdrawn_epoch + step;
-                if sender.disk.ballot != own || promised > own || is_too_low {
-                    let epoch = own.0.max(promised.0).max(withdrawn_epoch) + step;
+            Message::Status { promised, agreed, .. }
+                if sender.is_succeeded(if promise_fences { promised } else { agreed }) =>
+            {
+                sender.disk.is_fenced = true
+            }
+            Message::Status { promised, withdrawn_epoch, challenge, .. } => {
+                let is_outbid = promised.1 != own.1 && promised.0 >= own.0 || own.0 < withdrawn_epoch + NEWCOMER_STEP;
+                if !sender.has_served() && (sender.disk.ballot != own || is_outbid) {
+                    let epoch = own.0.max(promised.0).max(withdrawn_epoch) + NEWCOMER_STEP;
                     (sender.disk.ballot, sender.session) = ((epoch, sender.life), None);
                 }
                 self.network.insert(Message::Claim(Claim { ballot: sender.disk.ballot, challenge, turn: sender.turn }));

@@ -1,9 +1,11 @@
 //! Keys and members that change in mid-stream.
 
-use anyhow::{Result, ensure};
+use std::fs;
+
+use anyhow::{Context, Result, ensure};
 use rand::seq::IndexedRandom;
 
-use super::{Scene, finish, replace_disk};
+use super::{Scene, backup_of, doubt_disk, finish, replace_disk};
 use crate::clients::Clients;
 use crate::office::Office;
 use crate::plain::{Mesh, RELAYS};
@@ -12,6 +14,8 @@ use crate::system::{ENDPOINTS, RECEIVER, SENDER, sleep_s};
 
 /// Many round trips and retries, in which a shut path would have carried something.
 const SHUT_OUT_S: f64 = 3.0;
+/// The folder of the machine that an endpoint has moved away from.
+const LEFT: &str = "left";
 
 /// Every key changes twice, while nodes crash at any step. The stream must move after each single reload.
 pub fn rotation(scene: &mut Scene) -> Result<()> {
@@ -73,6 +77,52 @@ pub fn stolen_keys(scene: &mut Scene) -> Result<()> {
         clients.await_progress(5000)?;
     }
     finish(&clients, 1)
+}
+
+/// "A site lost": each end moves to a standby and back, while the machine that it has left comes and goes.
+pub fn site_lost(scene: &mut Scene) -> Result<()> {
+    let mut mesh = scene.mesh()?;
+    let clients = scene.load(&mut mesh)?;
+    let (office, [away, api, admin, _]) = (open_office(scene)?, mesh.spare_addresses());
+    for end in ENDPOINTS {
+        let home = mesh.config(end)?["listen"].as_str().context("it has no address")?.to_owned();
+        for (address, goes_back) in [(&away, false), (&home, true)] {
+            mesh.await_two_copies()?;
+            doubt_disk(&clients, end, true);
+            mesh.kill(end)?;
+            mesh.copy(end, LEFT)?;
+            mesh.configure(LEFT, "endpoint.api", &*api)?;
+            mesh.configure(LEFT, "endpoint.admin", &*admin)?;
+            if goes_back {
+                mesh.copy(&backup_of(end), end)?;
+            } else {
+                mesh.copy(end, &backup_of(end))?;
+                mesh.wipe(end)?;
+                fs::remove_dir_all(mesh.path(end, "config.anchor"))?;
+            }
+            take_over(&mut mesh, &office, end, address)?;
+            mesh.start(LEFT)?;
+            for relay in RELAYS {
+                mesh.restart(relay)?;
+                clients.await_progress(2000)?;
+            }
+            mesh.kill(LEFT)?;
+            mesh.await_two_copies()?;
+            doubt_disk(&clients, end, false);
+        }
+    }
+    finish(&clients, 1)
+}
+
+fn take_over(mesh: &mut Mesh, office: &Office, end: &str, address: &str) -> Result<()> {
+    office.rekey(end)?;
+    let mut named = office.member(&["retire", end])?;
+    office.member(&["move", end, address])?;
+    office.install_key(end)?;
+    named.retain(|node| node != end);
+    office.distribute(named, &mut |node| mesh.reload(node))?;
+    mesh.configure(end, "listen", address)?;
+    mesh.start(end)
 }
 
 fn open_office(scene: &Scene) -> Result<Office> {

@@ -33,7 +33,7 @@ pub use refill::refill;
 type Drill = fn(&mut Scene) -> Result<()>;
 
 /// The longest come first, so that the others run beside them.
-const DRILLS: [(&str, Drill); 35] = [
+const DRILLS: [(&str, Drill); 36] = [
     ("shown-not-saved", unsaved::shown_not_saved),
     ("million-names", burdens::million_names),
     ("forgotten-names", names::forgotten_names),
@@ -54,6 +54,7 @@ const DRILLS: [(&str, Drill); 35] = [
     ("twins-on-shared-links", twins::on_shared_links),
     ("twins-reinstated", twins::reinstated),
     ("stolen-keys", members::stolen_keys),
+    ("site-lost", members::site_lost),
     ("removal", members::removal),
     ("stalled-clients", burdens::stalled_clients),
     ("full-disks", damage::full_disks),
