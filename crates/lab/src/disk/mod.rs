@@ -199,21 +199,23 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 mod tests {
     use std::collections::BTreeSet;
 
+    use rand::SeedableRng;
+    use rand::rngs::StdRng;
     use scree_log::Folder;
 
     use super::*;
 
-    const CUTS: usize = 200;
+    const CUTS: u64 = 200;
 
     /// The distinct states in which power cuts leave the files `a` and `b` after `work`.
     fn outcomes(work: impl Fn(&dyn Disk) -> io::Result<()>) -> BTreeSet<[Option<Vec<u8>>; 2]> {
-        let outcome = |_| {
+        let outcome = |seed| {
             let dir = tempfile::tempdir().unwrap();
             let undo = Undo::beside(&dir.path().join("data"));
             fs::create_dir(&undo.data).unwrap();
             fs::write(undo.data.join("a"), [1; 1024]).unwrap();
             work(&VolatileDisk::new(Folder::lock(&undo.data).unwrap(), undo.clone()).unwrap()).unwrap();
-            undo.cut_power(&mut rand::rng()).unwrap();
+            undo.cut_power(&mut StdRng::seed_from_u64(seed)).unwrap();
             ["a", "b"].map(|name| fs::read(undo.data.join(name)).ok())
         };
         (0..CUTS).map(outcome).collect()

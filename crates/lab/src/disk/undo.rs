@@ -1,7 +1,7 @@
 //! What the notes say, where they are kept, and the power cut that acts on them.
 
 use std::fs::{self, File};
-use std::hash::{BuildHasher, RandomState};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io;
 use std::os::unix::fs::{DirEntryExt, FileExt};
 use std::path::{Path, PathBuf};
@@ -93,9 +93,10 @@ impl Undo {
             let writes: Vec<Before> = Journal::open(&self.writes_path(entry.ino()))?.notes()?;
             if !writes.is_empty() {
                 // A hash gives each sector one draw, however often it was written.
-                let (dice, choices) = (RandomState::new(), if loses_all { 1 } else { writes.len() + 1 });
+                let (salt, choices) = (rng.random::<u64>(), if loses_all { 1 } else { writes.len() + 1 });
+                let dice = BuildHasherDefault::<DefaultHasher>::default();
                 let file = File::options().read(true).write(true).open(entry.path())?;
-                tear(&file, &writes, |sector| dice.hash_one(sector) as usize % choices)?;
+                tear(&file, &writes, |sector| dice.hash_one((salt, sector)) as usize % choices)?;
             }
         }
         self.forget()
