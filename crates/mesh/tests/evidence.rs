@@ -151,6 +151,15 @@ fn one_offence_gives_one_term_and_terms_grow_to_a_cap() {
     assert_eq!((&terms_s[..3], &terms_s[13..]), (&[30, 60, 120][..], &[86_400; 2][..]));
 }
 
+#[test]
+fn a_term_that_began_while_the_clock_was_years_ahead_ends() {
+    let convict = |number| judge(&of_record(books(life(number), &[1, 3]).0.record(root().public().signing))).unwrap();
+    let (mut docket, now_s, wrong_s) = (Docket::default(), 1000, 300_000_000);
+    let exclusion = docket.sentence(&convict(0), wrong_s).unwrap();
+    assert_eq!([wrong_s + 10, wrong_s - 10, now_s].map(|clock_s| exclusion.remaining_s(clock_s)), [20, 30, 0]);
+    assert!(docket.sentence(&convict(1), now_s).is_some());
+}
+
 proptest! {
     /// The neighbours sign whatever tallies they like, under whatever lives.
     #[test]

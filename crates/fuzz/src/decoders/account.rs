@@ -47,7 +47,8 @@ pub fn docket(input: &[u8]) {
     let Some((now_unix_s, found)) = decode_exactly::<(u32, Vec<Exclusion>)>(input) else { return };
     let added = Docket::from_iter(found.clone()).sentence(&VERDICT, now_unix_s.into());
     for exclusion in found.iter().chain(&added) {
-        assert!(exclusion.remaining_s(now_unix_s.into()) <= exclusion.remaining_s(0));
+        let term_s = exclusion.until_unix_s.saturating_sub(exclusion.since_unix_s);
+        assert!(exclusion.remaining_s(now_unix_s.into()) <= term_s);
         assert_eq!(decode::<Exclusion>(&encode(exclusion)).expect("it was just encoded").id(), exclusion.id());
     }
 }

@@ -59,8 +59,10 @@ impl Exclusion {
         self.remaining_s(now_unix_s) > 0
     }
 
-    /// Never more than the whole term, even if the clock has been set back.
+    /// Never more than the whole term. If the clock has been set back by more than that, the term is over: it began
+    /// under a clock that was wrong, and would otherwise last until that date.
     pub fn remaining_s(&self, now_unix_s: u64) -> u64 {
-        self.until_unix_s.saturating_sub(now_unix_s.max(self.since_unix_s))
+        let left_s = self.until_unix_s.saturating_sub(now_unix_s.max(self.since_unix_s));
+        if self.since_unix_s.saturating_sub(now_unix_s) > left_s { 0 } else { left_s }
     }
 }
