@@ -8,6 +8,7 @@ use itertools::Itertools;
 use scree_base::{Instant, NodeId};
 
 use super::Port;
+use super::presence::Stamp;
 use super::seal::{Status, Ticket};
 use crate::Connection;
 use crate::guarantee::tuning::{LINE_RATE, MBIT_S, MEMORY_MIN};
@@ -38,6 +39,7 @@ struct Confirmation {
     ticket: Ticket,
     through: u64,
     status: Status,
+    stamp: Stamp,
 }
 
 /// The outbox, which has nothing to send until the far end has given out a ticket.
@@ -138,8 +140,8 @@ impl Port {
         self.slide.forward(now, &packet, Some(giver), None);
         if self.unpack(now, packet).is_some() {
             let (ticket, through) = self.inbox.standing(life);
-            let sealed =
-                self.seal.seal(Some(id), &Confirmation { ticket, through, status: self.status.clone() }, |_| {});
+            let (status, stamp) = (self.status.clone(), self.presence.stamp(now));
+            let sealed = self.seal.seal(Some(id), &Confirmation { ticket, through, status, stamp }, |_| {});
             self.slide.forwarder.deliver(now, self.slide.key.sign(Delivery { packet: id, sealed }));
         }
     }
@@ -207,8 +209,9 @@ impl Port {
     fn handle_delivery(&mut self, now: Instant, Delivery { packet, sealed }: &Delivery) {
         let Some(sent_at) = self.guarantee.ladder.as_ref().and_then(|ladder| ladder.sent_at(*packet)) else { return };
         let opened = self.seal.open::<Confirmation>(Some(*packet), sealed.clone());
-        let Some((life, Confirmation { ticket, through, status }, _)) = opened else { return };
+        let Some((life, Confirmation { ticket, through, status, stamp }, _)) = opened else { return };
         self.heard_at = now;
+        self.presence.handle_answer(now, sent_at, stamp);
         self.guarantee.handle_answered(sent_at);
         let is_admitted = self.ticket == Some(ticket);
         let mut fresh_bytes = 0;

@@ -39,6 +39,11 @@ impl Topology {
         self.neighbours.len() > WORKING_NODES_MAX || self.link_count > WORKING_LINKS_MAX
     }
 
+    /// Whether these nodes follow each other from the origin on.
+    pub fn has_path(&self, nodes: &[NodeId]) -> bool {
+        self.ends[..1].iter().chain(nodes).tuple_windows().all(|(&from, &to)| self.are_linked(from, to))
+    }
+
     /// `relays` and `links` are those that are worth keeping, the best first.
     pub fn draw(&self, relays: &[NodeId], links: &[(NodeId, NodeId)], rng: &mut impl Rng) -> Graph {
         if !self.is_large() {

@@ -1,0 +1,5 @@
+//! Corrupt relays that are scripted frame by frame.
+
+mod growth;
+mod mesh;
+mod survey;

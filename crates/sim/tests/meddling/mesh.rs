@@ -1,0 +1,156 @@
+//! Real ports and relays on a virtual clock. What a corrupt relay wants to send is first shown to the test.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use scree_base::{Authority, Charter, Instant, NodeId, SecretKey, Topology, Verified};
+use scree_mesh::wire::Frame;
+use scree_mesh::{Connection, Event, Input, Machine, Output, Port, Relay, Settings, Side, Transmit};
+
+const DELAY: Duration = Duration::from_millis(1);
+const STEP: Duration = Duration::from_micros(500);
+
+pub struct Mesh {
+    pub now: Instant,
+    pub ports: Vec<Port>,
+    pub corrupt: Vec<NodeId>,
+    pub delivered_bytes: usize,
+    relays: Vec<Relay>,
+    /// What has yet to reach a node, and over which connection.
+    agenda: BTreeMap<(Instant, u64), (NodeId, u64, Input)>,
+    /// Each open end: the connection's number, and the other end.
+    open: BTreeMap<(NodeId, Connection), (u64, Connection)>,
+    count: u64,
+}
+
+pub fn key(node: NodeId) -> SecretKey {
+    SecretKey::from_seed([node.index() as u8; 32])
+}
+
+/// Each relay links the two ends.
+pub fn side_by_side(relays: u32) -> Topology {
+    let links = (0..relays).map(NodeId::relay).flat_map(|it| [(NodeId::SENDER, it), (it, NodeId::RECEIVER)]);
+    Topology { relays, links: links.collect() }
+}
+
+fn charter(topology: &Topology, node: NodeId, keys: impl Fn(NodeId) -> SecretKey) -> Verified<Charter> {
+    let root = SecretKey::from_seed([255; 32]);
+    let authority = Authority::new(root.clone(), topology.clone(), |node| keys(node).public()).unwrap();
+    authority.charter(node).verify(&root.public().signing).unwrap()
+}
+
+impl Mesh {
+    pub fn new(topology: Topology, corrupt: Vec<NodeId>) -> Mesh {
+        scree_sim::use_cheap_signatures();
+        let seed = |node: NodeId| [node.index() as u8; 32];
+        let port = |node| Port::new(charter(&topology, node, key), key(node), Settings::default(), seed(node));
+        let relay = |node| Relay::new(charter(&topology, node, key), key(node), seed(node));
+        let (ports, relays) = (topology.nodes().take(2).map(port), topology.nodes().skip(2).map(relay));
+        let (ports, relays, (agenda, open)) = (ports.collect(), relays.collect(), Default::default());
+        Mesh { now: Instant::START, ports, corrupt, delivered_bytes: 0, relays, agenda, open, count: 0 }
+    }
+
+    pub fn reload(&mut self, topology: &Topology, node: NodeId, keys: impl Fn(NodeId) -> SecretKey) {
+        let charter = charter(topology, node, &keys);
+        match node.is_relay() {
+            true => self.relays[node.index() - 2].reload(self.now, charter, keys(node)),
+            false => self.ports[node.index()].reload(self.now, charter, keys(node)),
+        }
+    }
+
+    /// Ends the run, and returns what is freed with that endpoint.
+    pub fn heap_bytes(mut self, end: NodeId) -> i64 {
+        let port = self.ports.remove(end.index());
+        -allocation_counter::measure(|| drop(port)).bytes_current
+    }
+
+    pub fn is_open(&self, node: NodeId, connection: Connection) -> bool {
+        self.open.contains_key(&(node, connection))
+    }
+
+    /// Meanwhile corrupt relays send nothing.
+    pub fn wait(&mut self, span: Duration) {
+        self.run(span, |_, _, _, _| {});
+    }
+
+    /// `meddle` is given each frame of a corrupt relay, and sends what it likes in its place.
+    pub fn run(&mut self, span: Duration, mut meddle: impl FnMut(&mut Mesh, NodeId, Connection, Frame)) {
+        let end = self.now + span;
+        while self.now < end {
+            self.now += STEP;
+            self.deliver();
+            for node in (0..2 + self.relays.len()).map(NodeId::from_index) {
+                self.take_turn(node, &mut meddle);
+            }
+            for event in self.ports.iter_mut().flat_map(|port| std::iter::from_fn(|| port.poll_event())) {
+                self.delivered_bytes += if let Event::Item(item) = event { item.len() } else { 0 };
+            }
+        }
+    }
+
+    pub fn send(&mut self, from: NodeId, to: Connection, frame: &Frame) {
+        let Transmit { head, body, .. } = frame.encode();
+        if let Some(&(number, other)) = self.open.get(&(from, to)) {
+            self.post(to.peer, number, Input::Frame(other, [head, body].concat().into()));
+        }
+    }
+
+    pub fn dial(&mut self, node: NodeId, peer: NodeId) {
+        let (own, number) = (Connection::dialled(peer), self.count);
+        let other = Connection { peer: node, side: Side::Accepted(number as u32) };
+        if !self.is_open(node, own) {
+            self.open.extend([((node, own), (number, other)), ((peer, other), (number, own))]);
+            self.post(node, number, Input::Connected(own));
+            self.post(peer, number, Input::Connected(other));
+        }
+    }
+
+    fn deliver(&mut self) {
+        let now = self.now;
+        while let Some(due) = self.agenda.first_entry().filter(|due| due.key().0 <= now) {
+            let (node, number, input) = due.remove();
+            let (Input::Connected(on) | Input::Disconnected(on) | Input::Frame(on, _)) = input;
+            if self.open.get(&(node, on)).is_some_and(|&(open, _)| open == number) {
+                matches!(input, Input::Disconnected(_)).then(|| self.open.remove(&(node, on)));
+                self.machine(node).handle_input(now, input);
+            }
+        }
+    }
+
+    fn take_turn(&mut self, node: NodeId, meddle: &mut impl FnMut(&mut Mesh, NodeId, Connection, Frame)) {
+        let now = self.now;
+        if self.machine(node).poll_timeout().is_some_and(|due| due <= now) {
+            self.machine(node).handle_timeout(now);
+        }
+        while let Some(output) = self.machine(node).poll_output(now) {
+            match output {
+                Output::Dial(peer) => self.dial(node, peer),
+                Output::Keep(_) => {}
+                Output::Close(own) => self.close(node, own),
+                Output::Send(to, transmit) => {
+                    let frame = Frame::decode([transmit.head, transmit.body].concat().into()).unwrap();
+                    if self.corrupt.contains(&node) {
+                        meddle(self, node, to, frame)
+                    } else {
+                        self.send(node, to, &frame)
+                    }
+                }
+            }
+        }
+    }
+
+    fn machine(&mut self, node: NodeId) -> &mut dyn Machine {
+        if node.is_relay() { &mut self.relays[node.index() - 2] } else { &mut self.ports[node.index()] }
+    }
+
+    fn close(&mut self, node: NodeId, own: Connection) {
+        if let Some((number, other)) = self.open.remove(&(node, own)) {
+            self.post(own.peer, number, Input::Disconnected(other));
+        }
+    }
+
+    fn post(&mut self, node: NodeId, number: u64, input: Input) {
+        self.count += 1;
+        self.agenda.insert((self.now + DELAY, self.count), (node, number, input));
+    }
+}

@@ -1,0 +1,11 @@
+# C3: resends made the receiver hold many times the window
+
+**How it showed.** Relays withheld one early packet and most acknowledgements. In the simulator the receiver then held 221 MB for 4 MB of data.
+
+**Cause.** It kept each resend that began at a new offset. And a piece that it kept held its whole packet in memory, repeats included.
+
+**Fix.** Only bytes that have not come before are kept. They are copied out unless the whole packet is new.
+
+**Test.** `resends_that_are_cut_at_other_offsets_are_kept_once` and `a_new_piece_does_not_keep_the_repeats_beside_it`, in `crates/mesh/src/port/inbox.rs`. Both weigh the heap.
+
+**Cost.** One copy of the new part of a packet that is partly a repeat.
