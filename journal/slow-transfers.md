@@ -69,5 +69,5 @@ Four tests in `trickle.rs` fail and are marked so: [the cases as they were first
   It adds up, but slowly. The idle sender sends some 30 scouts and empty packets a second, whose answers share the way. Holding its scouts back
   gave 3 KB a second, so they are not the only cause, and I did not keep that.
 - Links with a round trip of 4 s carried no handshake in 600 s. Nor did floods alone cross ten links of 1 s each in 200 s.
-- Live messages can queue behind 8 MiB of refill, which is 11 minutes at 0.1 Mbit/s.
+- Live messages could queue behind 8 MiB of refill, which is 11 minutes at 0.1 Mbit/s. That was [mended later](bugs/s2-refill-holds-up-stream.md).
 - A restart loses the item that was crossing, at most 1 MiB. If it is the taker of a checkpoint that restarts, the checkpoint begins again.

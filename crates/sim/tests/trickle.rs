@@ -98,20 +98,24 @@ fn a_slow_refill_ends() {
     assert_eq!(simulation.figures().violations, [""; 0]);
 }
 
-/// The history is within one credit, so the port gets all of it at once. It must get nothing more, and carry that at
-/// half of the links' rate or better.
+/// The port must get the history once more and nothing else, and carry it at half of the links' rate or better. A
+/// refill's envelope is 8 bytes longer than a batch's.
 #[test]
 fn a_slow_refill_is_sent_once() {
     let mut simulation = slow_refill();
-    let undelivered_bytes = |simulation: &Simulation<Streams>| simulation.survey().unwrap().undelivered_bytes as f64;
+    let sent_bytes = |simulation: &Simulation<Streams>| simulation.ends().sent_bytes() as f64;
+    simulation.run_until(3.0);
+    let history_bytes = sent_bytes(&simulation);
     simulation.run_until(15.0);
-    let mut left_bytes = undelivered_bytes(&simulation);
+    let left_bytes =
+        2.0 * history_bytes - sent_bytes(&simulation) + simulation.survey().unwrap().undelivered_bytes as f64;
     let deadline_s = 15.0 + 2.0 * left_bytes * 8e-6 / 0.5;
     assert!((4e6..5e6).contains(&left_bytes), "{left_bytes}");
     while !simulation.drain(1.0) {
-        let before_bytes = std::mem::replace(&mut left_bytes, undelivered_bytes(&simulation));
-        assert!(left_bytes <= before_bytes && simulation.seconds() < deadline_s, "{} s", simulation.seconds());
+        assert!(simulation.seconds() < deadline_s, "{} s", simulation.seconds());
     }
+    let copies = sent_bytes(&simulation) / history_bytes;
+    assert!((2.0..2.01).contains(&copies), "{copies}");
     assert_eq!(simulation.figures().violations, [""; 0]);
 }
 

@@ -25,7 +25,10 @@ pub const PIECE_BYTES: usize = 256 << 10;
 /// Keeps one commit to a few milliseconds when there is a backlog. The rest waits for the next.
 pub const COMMIT_BYTES_MAX: usize = 4 << 20;
 
-/// Refill under way, which live traffic may have to queue behind: 100 MB/s over a round trip of 80 ms.
+/// How long live traffic is to queue behind a refill.
+pub const REFILL_DELAY: Duration = Duration::from_secs(1);
+/// Refill under way, at first and at most: 0.1 Mbit/s for about that delay, and 100 MB/s over a round trip of 80 ms.
+pub const REFILL_BYTES_MIN: u64 = 16 << 10;
 pub const REFILL_BYTES_MAX: u64 = 8 << 20;
 /// What one background job reads for the far end, so that the other chores get their turn.
 pub const FETCH_BYTES_MAX: usize = 1 << 20;

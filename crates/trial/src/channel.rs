@@ -44,6 +44,9 @@ pub enum Parcel {
 #[derive(Default)]
 pub struct Channel {
     pub weather: Weather,
+    /// Items queue for a line of this rate. Statuses pass them, as in a port.
+    pub bytes_per_s: Option<u64>,
+    busy_until: Instant,
     /// In order of arrival.
     under_way: VecDeque<(Instant, Parcel)>,
     history: Vec<Parcel>,
@@ -59,9 +62,10 @@ impl Channel {
     pub fn carry(&mut self, now: Instant, parcel: Parcel, dice: &mut Dice) {
         let Weather { loss, repeat, hold, hold_max, .. } = self.weather;
         let copies = usize::from(!dice.random_bool(loss)) + usize::from(dice.random_bool(repeat));
+        let sent = self.queue(now, &parcel);
         for _ in 0..copies {
             let held = if dice.random_bool(hold) { hold_max.mul_f64(dice.random()) } else { Duration::ZERO };
-            let due = now + DELAY + held;
+            let due = sent + DELAY + held;
             self.under_way.insert(self.under_way.partition_point(|&(at, _)| at <= due), (due, parcel.clone()));
         }
     }
@@ -76,6 +80,13 @@ impl Channel {
             arrivals.extend(self.recall(dice));
         }
         arrivals
+    }
+
+    /// When the parcel has crossed the line.
+    fn queue(&mut self, now: Instant, parcel: &Parcel) -> Instant {
+        let (Some(rate), Parcel::Item(item)) = (self.bytes_per_s, parcel) else { return now };
+        self.busy_until = self.busy_until.max(now) + Duration::from_secs_f64(item.len() as f64 / rate as f64);
+        self.busy_until
     }
 
     /// Something that was sent. The recent past is the likelier to do harm, so it gets half of the draws.

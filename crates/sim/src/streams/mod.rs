@@ -32,6 +32,13 @@ pub struct Streams {
     readers: Readers,
 }
 
+impl Streams {
+    /// What the sender has given its port in this life.
+    pub fn sent_bytes(&self) -> usize {
+        self.sender.running.as_ref().map_or(0, |sender| sender.item_bytes)
+    }
+}
+
 impl Ends for Streams {
     fn new(window: u64, seed: u64) -> Streams {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);

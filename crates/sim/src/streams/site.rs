@@ -31,6 +31,8 @@ pub struct Running<E> {
     pub endpoint: E,
     pub store: Store,
     pub wake_at: Option<Duration>,
+    /// Of the items that the endpoint has given its port, probes aside.
+    pub item_bytes: usize,
     /// For each worker, the job under way and when it ends.
     jobs: [Option<(Duration, Job)>; 2],
 }
@@ -54,7 +56,7 @@ impl<E: Endpoint> Site<E> {
         let opened = open(Arc::new(self.disk.clone()), &boot.charter, boot.key.clone());
         let (endpoint, store) = opened.expect("no crash leaves a disk that cannot be opened");
         let port = Port::new(boot.charter, boot.key, boot.settings, boot.seed);
-        self.running = Some(Running { port, endpoint, store, wake_at: None, jobs: [None, None] });
+        self.running = Some(Running { port, endpoint, store, wake_at: None, item_bytes: 0, jobs: [None, None] });
     }
 
     /// The jobs under way stop at some step of their work.
@@ -99,7 +101,10 @@ impl<E: Endpoint> Running<E> {
         }
         while let Some(call) = self.endpoint.poll_port() {
             match call {
-                PortCall::Send { item, payload_bytes } => self.port.send(item, payload_bytes),
+                PortCall::Send { item, payload_bytes } => {
+                    self.item_bytes += item.len();
+                    self.port.send(item, payload_bytes);
+                }
                 PortCall::SendIfIdle(item) => self.port.send_if_idle(item),
                 PortCall::Clear => self.port.clear(),
                 PortCall::SetStatus(status) => self.port.set_status(status),

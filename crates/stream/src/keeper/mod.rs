@@ -1,6 +1,7 @@
 //! Looks after the saved part of a log, in the same way at both ends: it schedules the background worker, refills
 //! this end's holes from the far end, and serves the far end's.
 
+mod pace;
 mod pull;
 mod schedule;
 mod supply;
@@ -11,6 +12,7 @@ use bytes::Bytes;
 use scree_base::{Instant, NodeId, decode, encode};
 use scree_log::{Span, Spans};
 
+use self::pace::Pace;
 use self::pull::Pull;
 use self::schedule::Schedule;
 use self::supply::Supply;
@@ -63,6 +65,7 @@ struct Exchange {
     /// What the far end has said that it lacks. The next session asks again, since its disk may have been restored.
     absent: Spans,
     pull: Option<Pull>,
+    pace: Pace,
     supply: Supply,
 }
 
@@ -107,6 +110,7 @@ impl Keeper {
             sent_refusals_version: 0,
             absent,
             pull: None,
+            pace: Pace::default(),
             supply,
         });
     }
@@ -124,6 +128,9 @@ impl Keeper {
 
     pub fn note_appended(&mut self, bytes: usize) {
         self.schedule.note_appended(bytes as u64);
+        if let Some(exchange) = self.exchange.as_mut().filter(|_| self.node == NodeId::RECEIVER) {
+            exchange.pace.note_live(bytes as u64);
+        }
     }
 
     /// The saved position has jumped, and left a hole behind.
@@ -178,15 +185,16 @@ impl Keeper {
         self.due_refusals_version.is_none_or(|due| due > self.retention.refusals.version)
     }
 
-    pub fn handle_done(&mut self, result: io::Result<Yield>, inventory: Inventory, outbox: &mut Outbox) {
+    pub fn handle_done(&mut self, now: Instant, result: io::Result<Yield>, inventory: Inventory, outbox: &mut Outbox) {
         self.surveyed_through = self.surveyed_through.max(self.job.take().expect("a chore was out"));
+        self.schedule.note_done(now);
         self.retention.floors.raise(inventory.floors);
         self.awaited = if inventory.awaited > 0 { inventory.awaited } else { self.awaited };
         (self.inventory, self.has_looked_for_holes) = (inventory, true);
         self.find_holes();
         self.share_refusals(outbox);
         match result {
-            Ok(outcome) => self.handle_yield(outcome, outbox),
+            Ok(outcome) => self.handle_yield(now, outcome, outbox),
             Err(error) => {
                 self.failure = Some(format!("background work failed: {error}"));
                 self.spare_is_unfinished = false;
@@ -198,8 +206,10 @@ impl Keeper {
         if self.job.is_some() {
             return None;
         }
-        self.choose_pull();
-        let chore = self.tend(now, saved).or_else(|| self.refill(saved?)).or_else(|| self.prepare())?;
+        self.choose_pull(now);
+        let owed = saved.filter(|_| self.schedule.is_refills_turn(now)).and_then(|saved| self.refill(saved));
+        let chore =
+            owed.or_else(|| self.tend(now, saved)).or_else(|| self.refill(saved?)).or_else(|| self.prepare())?;
         self.job = Some(saved.map_or(0, |saved| saved.mark.position));
         Some(Job(Task::Chore(chore)))
     }
@@ -280,7 +290,7 @@ impl Keeper {
         self.retention.lost.remove(Span::new(0, self.floor()));
     }
 
-    fn handle_yield(&mut self, outcome: Yield, outbox: &mut Outbox) {
+    fn handle_yield(&mut self, now: Instant, outcome: Yield, outbox: &mut Outbox) {
         match outcome {
             Yield::Tended { spare_is_unfinished } => {
                 (self.spare_is_unfinished, self.failure) = (spare_is_unfinished, None);
@@ -291,7 +301,11 @@ impl Keeper {
             }
             Yield::Filled { bytes } => {
                 self.refilled_bytes += bytes;
-                self.exchange.iter_mut().flat_map(|exchange| &mut exchange.pull).for_each(Pull::note_written);
+                let Some(Exchange { pull: Some(pull), pace, .. }) = &mut self.exchange else { return };
+                pace.note_written(now, bytes);
+                if pull.note_written(pace.window_bytes()) {
+                    pace.note_granted(now);
+                }
             }
             Yield::Malformed => self.exchange.iter_mut().for_each(|exchange| exchange.pull = None),
             Yield::Forked { position } => {
@@ -302,7 +316,7 @@ impl Keeper {
     }
 
     /// Refills the oldest hole first, unless a reader is waiting further on.
-    fn choose_pull(&mut self) {
+    fn choose_pull(&mut self, now: Instant) {
         let floor = self.floor();
         let Some(exchange) = self.exchange.as_mut().filter(|exchange| exchange.is_open) else { return };
         let mut holes = self.holes.without(&exchange.absent);
@@ -314,7 +328,8 @@ impl Keeper {
         }
         if let (None, Some(span)) = (&exchange.pull, urgent.or(holes.iter().next())) {
             self.wants += 1;
-            exchange.pull = Some(Pull::new(self.wants, span));
+            exchange.pull = Some(Pull::new(self.wants, span, exchange.pace.window_bytes()));
+            exchange.pace.note_want(now);
         }
     }
 

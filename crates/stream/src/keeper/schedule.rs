@@ -11,6 +11,9 @@ pub struct Schedule {
     tending: Due,
     checkpoint: Due,
     is_torrent: bool,
+    /// When the tending that is out began.
+    tending_since: Option<Instant>,
+    refills_turn_until: Instant,
 }
 
 /// At a time or at a count of bytes appended, whichever comes first.
@@ -38,7 +41,20 @@ impl Schedule {
         let is_due_by_bytes = self.appended_bytes >= self.tending.bytes.max(TEND_BYTES);
         let is_due = self.tending.take(now, self.appended_bytes, next);
         self.is_torrent = if is_due { is_due_by_bytes } else { self.is_torrent };
+        self.tending_since = is_due.then_some(now);
         is_due
+    }
+
+    /// A chore has ended. After a tending, the refill goes first for as long as that took.
+    /// On a slow disk the next tending is due already, and the two then share the time.
+    pub fn note_done(&mut self, now: Instant) {
+        if let Some(since) = self.tending_since.take() {
+            self.refills_turn_until = now + (now - since);
+        }
+    }
+
+    pub fn is_refills_turn(&self, now: Instant) -> bool {
+        now < self.refills_turn_until
     }
 
     /// The log grows so fast that it is tended for its bytes and not for the time.

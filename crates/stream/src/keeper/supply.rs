@@ -5,6 +5,7 @@ use scree_log::Span;
 
 use crate::batch;
 use crate::job::Chore;
+use crate::limits::FETCH_BYTES_MAX;
 use crate::outbox::Outbox;
 use crate::wire::{Kind, Refill, Session, Want};
 
@@ -33,7 +34,8 @@ impl Supply {
     pub fn poll_fetch(&mut self) -> Option<Chore> {
         let want = self.want.filter(|want| want.first <= want.last && self.sent_bytes < want.credit_bytes)?;
         let was_fetching = std::mem::replace(&mut self.is_fetching, true);
-        (!was_fetching).then_some(Chore::Fetch { want: want.id, span: Span::new(want.first, want.last) })
+        let bytes = (want.credit_bytes - self.sent_bytes).min(FETCH_BYTES_MAX as u64) as usize;
+        (!was_fetching).then_some(Chore::Fetch { want: want.id, span: Span::new(want.first, want.last), bytes })
     }
 
     pub fn handle_fetched(&mut self, found: Vec<(Refill, Bytes)>, session: Session, outbox: &mut Outbox) {

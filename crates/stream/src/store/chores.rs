@@ -13,7 +13,6 @@ use super::scrubber::{Scrubbed, Scrubber};
 use super::{Store, invalid, lock};
 use crate::batch::Batch;
 use crate::job::{Chore, Inventory, Tend, Yield};
-use crate::limits::FETCH_BYTES_MAX;
 use crate::retention::{Floors, Limits};
 use crate::wire::Refill;
 use crate::{Mark, Settings};
@@ -43,7 +42,7 @@ impl Chores {
         match chore {
             Chore::Tend(tend) => self.tend(store, tend),
             Chore::Prepare => Ok(Yield::Tended { spare_is_unfinished: self.log.tend()? }),
-            Chore::Fetch { want, span } => self.fetch(want, span).map(Yield::Fetched),
+            Chore::Fetch { want, span, bytes } => self.fetch(want, span, bytes).map(Yield::Fetched),
             Chore::Fill { batches, saved } => self.fill(batches, saved).inspect_err(|_| self.filler.finish()),
         }
     }
@@ -115,10 +114,10 @@ impl Chores {
         damaged
     }
 
-    fn fetch(&mut self, want: u64, span: Span) -> io::Result<Vec<(Refill, Bytes)>> {
+    fn fetch(&mut self, want: u64, span: Span, bytes_wanted: usize) -> io::Result<Vec<(Refill, Bytes)>> {
         let (mut found, mut bytes, floors) = (Vec::new(), 0, self.memory.floors());
         self.fetcher.seek(span.first);
-        while bytes < FETCH_BYTES_MAX && span.contains(self.fetcher.position()) {
+        while bytes < bytes_wanted && span.contains(self.fetcher.position()) {
             let first = self.fetcher.position();
             let Some(record) = self.fetcher.read()? else {
                 let last = self.log.held().at_or_after(first).map_or(span.last, |held| span.last.min(held.first - 1));

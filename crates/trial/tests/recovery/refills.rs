@@ -74,3 +74,43 @@ fn a_pruned_hole_counts_until_the_floor_is_synced() -> Outcome {
     assert_eq!(receiver(world).report().pruned_through, sender_report(world).pruned_through);
     Ok(())
 }
+
+/// The end that is to take the refill, and then the one that is to give it, does one step of each chore in 55 ms.
+#[test]
+fn a_refill_advances_although_each_chore_outlasts_the_tending_period() -> Outcome {
+    for is_giver_slow in [false, true] {
+        let world = &mut world()?;
+        world.followers.clear();
+        let restart = if is_giver_slow { restart_sender_on } else { restart_receiver_on };
+        restart(world, SimDisk::default());
+        // The host's dice would now and then let a job through faster.
+        world.receiver.disk_speed = 1.0;
+        for _ in 0..200 {
+            world.step()?;
+            world.receiver.paused_until = world.now + Duration::from_millis(55);
+            world.run_for(Duration::from_millis(50))?;
+        }
+        assert!(world.is_healthy(), "{:?}", world.reports());
+    }
+    Ok(())
+}
+
+#[test]
+fn live_messages_do_not_wait_long_behind_a_refill_on_a_narrow_path() -> Outcome {
+    const BYTES_PER_S: u64 = 125_000;
+    let world = &mut world()?;
+    offer(world, 30_000)?;
+    drain(world)?;
+    let refill_s = sender_report(world).log_bytes / BYTES_PER_S;
+    assert!(refill_s > 30);
+    restart_receiver_on(world, SimDisk::default());
+    (world.forward.bytes_per_s, world.load) = (Some(BYTES_PER_S), 0.05);
+    let began = world.now;
+    while world.now < began + A_WHILE || !world.is_healthy() {
+        let (goal, since) = (sender_report(world).synced_through + 1, world.now);
+        world.run_until("a live message", |world| sender_report(world).saved_through >= goal)?;
+        assert!(world.now - since < Duration::from_secs(5), "{:?} at {:?}", world.now - since, since - began);
+    }
+    assert!((world.now - began).as_secs() < refill_s * 5 / 4, "the path was not kept full");
+    Ok(())
+}

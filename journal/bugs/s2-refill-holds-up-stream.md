@@ -1,0 +1,26 @@
+# S2: a refill held up the live stream
+
+## How it showed
+
+A receiver came back empty behind a link of 1 Mbit/s, of which the live stream needed a sixth. Live delivery stood still for 40 to 78 s.
+
+## Cause
+
+The taker kept 8 MiB of refill under way on any path, and live batches wait in the same ordered queue.
+
+## Fix
+
+The taker sizes that window by delay (`keeper/pace.rs`). It starts at 16 KiB, and times each window from its grant to the disk. It doubles while that takes little longer
+than the shortest time seen, and is otherwise set so as to queue for a second. Behind a live backlog it is at least a second's worth of the live rate. The giver reads no
+more than its credit, rounded up to a batch. The same case now stands still for 1.0 s.
+
+A path that narrows suddenly must still carry the window that is already under way, once. Only a second queue in the port would mend that.
+
+## Test
+
+`live_messages_do_not_wait_long_behind_a_refill_on_a_narrow_path` in `recovery/refills.rs`, which failed without the fix, and the test in `pace.rs`.
+`a_slow_refill_is_sent_once` demanded that the port get all 4 MB at once, which was the bug. It now counts the bytes that the port gets, with the same deadline.
+
+## Cost
+
+Each session's refill takes nine round trips or more to reach its full window. Its top speed on a fast path was not measured again. No format changes.
