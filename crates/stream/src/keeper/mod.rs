@@ -343,7 +343,7 @@ impl Keeper {
         let checkpoint = moved.filter(|saved| self.schedule.take_checkpoint(now, saved.counts.producers())).cloned();
         let (retention, is_filling) = (self.retention.clone(), self.pull().is_some());
         let (saved_position, consent) = (saved.map_or(0, |saved| saved.mark.position), self.consent());
-        Some(Chore::Tend(Tend { checkpoint, retention, now, saved_position, consent, is_filling }))
+        Some(Chore::Tend(Box::new(Tend { checkpoint, retention, now, saved_position, consent, is_filling })))
     }
 
     fn consent(&self) -> Option<Consent> {

@@ -40,7 +40,7 @@ impl Chores {
 
     pub fn run(&mut self, store: &Store, chore: Chore) -> io::Result<Yield> {
         match chore {
-            Chore::Tend(tend) => self.tend(store, tend),
+            Chore::Tend(tend) => self.tend(store, *tend),
             Chore::Prepare => Ok(Yield::Tended { spare_is_unfinished: self.log.tend()? }),
             Chore::Fetch { want, span, bytes } => self.fetch(want, span, bytes).map(Yield::Fetched),
             Chore::Fill { batches, saved } => self.fill(batches, saved).inspect_err(|_| self.filler.finish()),
