@@ -5,22 +5,21 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use scree_mesh::Transmit;
-use scree_mesh::limits::{LARGE_PACKET_BYTES, REPORT_FRAME_BYTES_MIN};
+use scree_mesh::limits::LARGE_PACKET_BYTES;
 
 use crate::frame::{Deframer, FrameError, Framed, Outbox};
 use crate::hoard::Turnover;
-use crate::links::READ_BYTES_PER_TURN;
+use crate::records::Records;
 use crate::{SocketId, Wire};
 
 /// Encrypted ahead of the socket, plus one frame. It is a copy, which a stalled neighbour makes us hold.
 const ENCRYPT_AHEAD_BYTES: usize = 64 << 10;
-/// Each frame costs memory and time however short it is. An honest neighbour's turn has 3,800 reports and
-/// 256 other answers at most.
-pub(crate) const FRAMES_PER_TURN_MAX: usize = 4096;
+/// Each frame costs memory and time however short it is. The read that brings this many is the last of its turn.
+const FRAMES_PER_TURN: usize = 1024;
+/// A read goes this far beyond the frame that has begun, which bounds how many it can bring.
+const READ_AHEAD_BYTES: usize = 16 << 10;
 /// An honest handshake takes under 1,000. TLS would buffer up to 64 KiB of one.
-const HANDSHAKE_BYTES_MAX: usize = 4096;
-
-const _: () = assert!(READ_BYTES_PER_TURN / REPORT_FRAME_BYTES_MIN < FRAMES_PER_TURN_MAX - 256);
+pub(crate) const HANDSHAKE_BYTES_MAX: usize = 4096;
 
 /// Why a connection ends.
 #[derive(Debug, thiserror::Error)]
@@ -36,6 +35,7 @@ pub(crate) enum Broken {
 pub(crate) struct Connection {
     socket: SocketId,
     tls: rustls::Connection,
+    records: Records,
     deframer: Deframer,
     outbox: Outbox,
     handshake_bytes: usize,
@@ -50,10 +50,11 @@ pub(crate) struct Connection {
 impl Connection {
     pub fn new(socket: SocketId, mut tls: rustls::Connection, writable: bool) -> Connection {
         tls.set_buffer_limit(None);
-        let (deframer, outbox) = Default::default();
+        let (records, deframer, outbox) = Default::default();
         Connection {
             socket,
             tls,
+            records,
             deframer,
             outbox,
             handshake_bytes: 0,
@@ -78,11 +79,13 @@ impl Connection {
         self.deframer.held_bytes() + self.outbox.bytes() + unwritten
     }
 
-    /// Reads until the socket is dry or `scratch` has been filled once. Returns whether more may be waiting.
+    /// Reads until the socket is dry, or has given many frames or as much as `scratch` holds. Returns whether more may be
+    /// waiting.
     pub fn read(&mut self, wire: &mut impl Wire, scratch: &mut [u8], frames: &mut Vec<Bytes>) -> Result<bool, Broken> {
         let mut allowance = scratch.len();
-        while allowance > 0 {
-            let count = match wire.read(self.socket, &mut scratch[..allowance]) {
+        while allowance > 0 && frames.len() < FRAMES_PER_TURN {
+            let wanted = allowance.min(self.deframer.missing_bytes() + READ_AHEAD_BYTES);
+            let count = match wire.read(self.socket, &mut scratch[..wanted]) {
                 Ok(0) => return Err(Broken::Wire(ErrorKind::UnexpectedEof.into())),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
                 result => result?,
@@ -127,24 +130,33 @@ impl Connection {
 
     fn decrypt(&mut self, mut ciphertext: &[u8], frames: &mut Vec<Bytes>) -> Result<(), Broken> {
         while !ciphertext.is_empty() {
-            if self.tls.read_tls(&mut ciphertext)? == 0 {
+            let (piece, ends_record) = self.records.cut(&mut ciphertext);
+            let plaintext_bytes = self.decrypt_piece(piece, frames)?;
+            if ends_record && self.is_authenticated() {
+                self.records.count(plaintext_bytes)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns how much plaintext it has brought.
+    fn decrypt_piece(&mut self, mut piece: &[u8], frames: &mut Vec<Bytes>) -> Result<usize, Broken> {
+        let mut plaintext_bytes = 0;
+        while !piece.is_empty() {
+            if self.tls.read_tls(&mut piece)? == 0 {
                 return Err(Broken::Wire(ErrorKind::UnexpectedEof.into()));
             }
-            let mut unread = self.tls.process_new_packets()?.plaintext_bytes_to_read();
-            while unread > 0 {
+            let end = plaintext_bytes + self.tls.process_new_packets()?.plaintext_bytes_to_read();
+            while plaintext_bytes < end {
                 let mut reader = self.tls.reader();
                 let plaintext = reader.fill_buf()?;
                 let count = plaintext.len();
                 self.deframer.feed(plaintext, &mut |frame| frames.push(frame))?;
-                if frames.len() > FRAMES_PER_TURN_MAX {
-                    frames.clear();
-                    return Err(FrameError::TooMany.into());
-                }
                 reader.consume(count);
-                unread -= count;
+                plaintext_bytes += count;
             }
         }
-        Ok(())
+        Ok(plaintext_bytes)
     }
 
     /// Several frames share a record and a system call. Returns the client payload among them.

@@ -18,8 +18,8 @@ const PREFIX_BYTES: usize = size_of::<u32>();
 pub enum FrameError {
     #[error("it announced a frame of {0} bytes, and the limit is {FRAME_BYTES_MAX}")]
     TooLong(usize),
-    #[error("it sends far more tiny frames than the protocol has a use for")]
-    TooMany,
+    #[error("it sends TLS records that bring nothing")]
+    EmptyRecords,
     #[error("it does not read what is sent to it")]
     OutboxFull,
     #[error("it ties up memory without carrying the stream")]
@@ -51,6 +51,11 @@ impl Deframer {
             self.prefix.clear();
             deliver(std::mem::take(&mut self.frame).into());
         }
+    }
+
+    /// Of the frame that has begun.
+    pub(crate) fn missing_bytes(&self) -> usize {
+        self.frame.capacity() - self.frame.len()
     }
 
     pub(crate) fn held_bytes(&self) -> usize {

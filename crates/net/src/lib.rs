@@ -22,9 +22,11 @@ mod peers;
 mod preamble;
 pub mod quic;
 mod rate;
+mod records;
 mod tcp;
 mod tcp_info;
 mod tls;
+mod turns;
 mod udp;
 mod wire;
 

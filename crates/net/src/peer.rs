@@ -24,7 +24,7 @@ const ROUND_TRIP_MAX: Duration = Duration::from_micros(312_500);
 pub(crate) const HANDSHAKE_GAP: Duration = Duration::from_millis(50);
 const HANDSHAKE_BURST: u32 = 2 * ATTEMPTS_MAX as u32;
 /// A neighbour that has restarted need not wait for an inquiry to end its old call.
-const CALLS_MAX: usize = 2;
+pub(crate) const CALLS_MAX: usize = 2;
 /// A relay that was corrupt for a while leaves the gang its neighbours' cookies.
 const COOKIE_AGE_MAX: Duration = Duration::from_secs(30);
 /// For this long after a thief was last found out, calls in that name get no handshake unless they are vouched for.

@@ -14,13 +14,14 @@ use scree_mesh::limits::KEEP_TIME;
 use scree_mesh::{Connection, Input, Side};
 
 use crate::cookie::Voucher;
-use crate::peer::{Class, HANDSHAKE_GAP, Peer, Purpose, Socket};
+use crate::peer::{CALLS_MAX, Class, HANDSHAKE_GAP, Peer, Purpose, Socket};
 use crate::{Carrier, Cookie, SocketId};
 
 /// Keeps a relay's memory apart from its degree. Each of them may have a dialled connection, and calls beside it.
 pub const RELAY_NEIGHBOURS_MAX: usize = 64;
+pub(crate) const RELAY_CONNECTIONS_MAX: usize = RELAY_NEIGHBOURS_MAX * (1 + CALLS_MAX);
 /// An endpoint keeps many routes warm, and stays within the usual limit of 1,024 open files.
-const CONNECTIONS_MAX: usize = 640;
+pub(crate) const CONNECTIONS_MAX: usize = 640;
 /// Of all neighbours together, on each carrier.
 const HANDSHAKES_MAX: usize = 192;
 /// Between the calls of all strangers together. They can claim a quarter of a core, however many they are.
@@ -30,7 +31,7 @@ const CROWD_MEMORY: Duration = Duration::from_secs(5);
 /// How often stuck handshakes are looked for, while there are any.
 const SWEEP_GAP: Duration = Duration::from_secs(1);
 
-pub(crate) fn neighbours_max(node: NodeId) -> usize {
+fn neighbours_max(node: NodeId) -> usize {
     if node.is_relay() { RELAY_NEIGHBOURS_MAX } else { CONNECTIONS_MAX }
 }
 
@@ -247,13 +248,15 @@ impl Peers {
         }
     }
 
-    /// Of the neighbour and class with the most, so that one which stalls many loses its own first.
+    /// Of the neighbour and class with the most, so that one which stalls many loses its own first. It is the newest
+    /// of them, since the oldest may be the one that its dialler has just kept.
     fn weakest_attempt(&self, now: Instant, carrier: Carrier) -> Option<Socket> {
         let attempts = self.peers.values().flat_map(|peer| peer.attempts.iter().map(move |attempt| (peer, attempt)));
-        let weakest = attempts.filter(|(_, attempt)| attempt.socket.0 == carrier).min_by_key(|(peer, attempt)| {
-            let is_kept = now < peer.kept_until && attempt.class != Class::Call { is_vouched: false };
-            (is_kept, Reverse(peer.alike(carrier, attempt.class).count()), peer.rank)
-        });
+        let weakest =
+            attempts.rev().filter(|(_, attempt)| attempt.socket.0 == carrier).min_by_key(|(peer, attempt)| {
+                let is_kept = now < peer.kept_until && attempt.class != Class::Call { is_vouched: false };
+                (is_kept, Reverse(peer.alike(carrier, attempt.class).count()), peer.rank)
+            });
         weakest.map(|(_, attempt)| attempt.socket)
     }
 
@@ -299,6 +302,18 @@ mod tests {
         assert!(call(NEIGHBOUR, Cookie::draw()).is_none() && call(NEIGHBOUR, cookie).is_some());
         assert_eq!(peers.attempts.len(), HANDSHAKES_MAX);
         assert!(peers.attempts.contains_key(&honest.unwrap()));
+    }
+
+    /// Its dialler tries again before the first answer is back, so it has more calls of one class than any staller.
+    #[test]
+    fn stalled_handshakes_do_not_end_the_call_that_a_long_link_is_about_to_keep() {
+        let (now, mut peers, cookie) = (Instant::now(), Peers::new(NodeId::relay(600)), Cookie::draw());
+        for number in 1..HANDSHAKES_MAX {
+            peers.begin(now, NodeId::relay(number as u32), (Tcp, SocketId(number)), Purpose::Call(Cookie::draw()));
+        }
+        let calls = [1000, 1001].map(|number| (Tcp, SocketId(number)));
+        calls.into_iter().for_each(|socket| peers.begin(now, NEIGHBOUR, socket, Purpose::Call(cookie)));
+        assert_eq!(calls.map(|socket| peers.attempts.contains_key(&socket)), [true, false]);
     }
 
     /// Calls once, and answers the inquiry with the voucher of the `own` cookie.

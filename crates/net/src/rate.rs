@@ -37,6 +37,23 @@ impl RateLimit {
     }
 }
 
+/// A sum in which the past counts for ever less. It is never negative.
+#[derive(Default)]
+pub(crate) struct Fading<const HALF_LIFE_MS: u64> {
+    sum: f64,
+    at: Option<Instant>,
+}
+
+impl<const HALF_LIFE_MS: u64> Fading<HALF_LIFE_MS> {
+    pub fn add(&mut self, now: Instant, amount: f64) {
+        *self = Fading { sum: (self.get(now) + amount).max(0.0), at: Some(now) };
+    }
+
+    pub fn get(&self, now: Instant) -> f64 {
+        self.at.map_or(0.0, |at| self.sum * (-(now - at).div_duration_f64(Duration::from_millis(HALF_LIFE_MS))).exp2())
+    }
+}
+
 /// Warnings that others can provoke, and so must not be able to fill the disk with.
 pub(crate) struct Warnings {
     limit: RateLimit,

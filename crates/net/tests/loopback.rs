@@ -12,7 +12,8 @@ use bytes::Bytes;
 use scree_base::{Authority, Instant, NodeId, SecretKey, Topology};
 use scree_mesh::{Connection, FRAME_BYTES_MAX, Input, Machine, Output, Transmit};
 use scree_net::{
-    Carrier, Cookie, Disorder, Dual, EventLoop, Handle, Identity, Network, Path, Ready, SocketId, Tcp, Udp, Wire,
+    Carrier, Cookie, Disorder, Dual, EventLoop, Handle, Identity, Network, Path, Preambles, Ready, SocketId, Tcp, Tls,
+    Udp, Wire,
 };
 
 const HUB: NodeId = NodeId::relay(0);
@@ -106,13 +107,33 @@ fn an_overlong_frame_cuts_its_sender_off() {
     assert!(matches!(hub.next(), Input::Disconnected(Connection { peer: SPOKE, .. })));
 }
 
+/// An honest neighbour's small frames pile up like this while a node is paused.
 #[test]
-fn a_hail_of_tiny_frames_cuts_its_sender_off() {
+fn a_hail_of_tiny_frames_arrives_whole_and_over_several_turns() {
+    const FRAMES: usize = 20_000;
     let (hub, spoke) = Star::new(2).connected_pair();
-    hail_in_one_turn(&hub, &spoke, 4096);
-    (0..4096).for_each(|_| assert!(matches!(hub.next(), Input::Frame(Connection { peer: SPOKE, .. }, _))));
-    hail_in_one_turn(&hub, &spoke, 4097);
-    assert!(matches!(hub.next(), Input::Disconnected(Connection { peer: SPOKE, .. })));
+    hail_in_one_turn(&hub, &spoke, FRAMES);
+    (0..FRAMES).for_each(|_| assert!(matches!(hub.next(), Input::Frame(Connection { peer: SPOKE, .. }, _))));
+    let (answer, answers) = mpsc::channel();
+    hub.handle.call(move |puppet, _| answer.send(puppet.most_inputs_in_a_turn).unwrap());
+    assert!(answers.recv_timeout(PATIENCE).unwrap() <= FRAMES / 2);
+}
+
+/// TLS allows 32 in a row, and any byte of a frame starts its count again.
+#[test]
+fn a_neighbour_that_keeps_changing_its_key_is_cut_off() {
+    let star = Star::new(2);
+    let (hub, mut socket) = (star.start(HUB), TcpStream::connect(star.address(HUB)).unwrap());
+    socket.write_all(&Preambles::new(star.identity(SPOKE)).write(HUB, Cookie::draw()).unwrap()).unwrap();
+    let mut tls = Tls::new(&key(SPOKE)).client(&[key(HUB).public().signing]).unwrap();
+    tls.complete_io(&mut socket).unwrap();
+    assert!(matches!(hub.next(), Input::Connected(_)));
+    for (changes, is_heard) in [(1, true), (30, false)] {
+        (0..changes).for_each(|_| tls.refresh_traffic_keys().unwrap());
+        tls.writer().write_all(&[0; 4]).unwrap();
+        tls.write_tls(&mut socket).unwrap();
+        assert_eq!(matches!(hub.next(), Input::Frame(..)), is_heard);
+    }
 }
 
 /// The bound is on one turn, so a hub that keeps up with a hail never meets it. This one is held still meanwhile.
@@ -122,8 +143,10 @@ fn hail_in_one_turn(hub: &Node, spoke: &Node, frames: usize) {
     hub.handle.call(move |_, _| (0..2).for_each(|_| _ = hubs_barrier.wait()));
     barrier.wait();
     let hail = Output::Send(Connection::dialled(HUB), Transmit { head: Bytes::new(), ..Transmit::default() });
-    spoke.handle.call(move |puppet, _| puppet.outputs.extend(std::iter::repeat_n(hail, frames)));
-    while !spoke.has_sent_all() {}
+    for hail in std::iter::repeat_n(hail, frames / 1000) {
+        spoke.handle.call(move |puppet, _| puppet.outputs.extend(std::iter::repeat_n(hail, 1000)));
+        while !spoke.has_sent_all() {}
+    }
     std::thread::sleep(KERNEL_DELIVERY);
     barrier.wait();
 }
@@ -396,9 +419,10 @@ struct Node {
 impl Node {
     fn start(wire: impl Network + 'static, identity: Identity) -> Node {
         let (sender, inputs) = mpsc::channel();
-        let event_loop = EventLoop::new(Puppet { inputs: sender, outputs: VecDeque::new() }, wire, identity);
+        let puppet = Puppet { inputs: sender, outputs: VecDeque::new(), inputs_in_turn: 0, most_inputs_in_a_turn: 0 };
+        let event_loop = EventLoop::new(puppet, wire, identity);
         let handle = event_loop.handle();
-        std::thread::spawn(|| event_loop.run(|_, _| {}).unwrap());
+        std::thread::spawn(|| event_loop.run(|puppet, _| puppet.inputs_in_turn = 0).unwrap());
         Node { handle, inputs, connections: RefCell::default() }
     }
 
@@ -512,10 +536,14 @@ impl Wire for SeesLoss {
 struct Puppet {
     inputs: mpsc::Sender<Input>,
     outputs: VecDeque<Output>,
+    inputs_in_turn: usize,
+    most_inputs_in_a_turn: usize,
 }
 
 impl Machine for Puppet {
     fn handle_input(&mut self, _: Instant, input: Input) {
+        self.inputs_in_turn += 1;
+        self.most_inputs_in_a_turn = self.most_inputs_in_a_turn.max(self.inputs_in_turn);
         self.inputs.send(input).ok();
     }
 

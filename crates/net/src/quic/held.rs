@@ -64,6 +64,10 @@ impl Unacknowledged {
     pub fn bytes(&self) -> usize {
         self.0.load(Relaxed)
     }
+
+    pub fn pieces(&self) -> usize {
+        Arc::strong_count(&self.0) - 1
+    }
 }
 
 impl AsRef<[u8]> for Loan {

@@ -145,10 +145,12 @@ impl Group {
         let whole = self.data.take_if(|data| mend(data, self.label.width(), &self.missing, &self.checks));
         let Some(mut data) = whole else { return };
         data.truncate(self.label.bytes.into());
-        while !data.is_empty() {
-            let packet = data.split_to(data.len().min(self.label.packet_bytes.into()));
-            arrivals.push(Arrival { from: self.from, packet, shows_loss: self.has_gap });
+        let arrival = |packet| Arrival { from: self.from, packet, shows_loss: self.has_gap };
+        if self.label.bytes <= self.label.packet_bytes {
+            return arrivals.push(arrival(data));
         }
+        // They are copied, so that one which has to wait does not keep the others.
+        arrivals.extend(data.chunks(self.label.packet_bytes.into()).map(|packet| arrival(packet.into())));
     }
 }
 

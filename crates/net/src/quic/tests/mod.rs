@@ -1,8 +1,13 @@
 //! Two ends over a network in memory, which an adversary controls.
 
+mod hostile;
+mod packets;
+
+use std::mem;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use ::rustls;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -10,9 +15,9 @@ use scree_base::{Authority, SecretKey, Topology};
 use scree_mesh::Input;
 use scree_mesh::limits::REPORT_FRAME_BYTES_MIN;
 
+use super::session::FRAMES_PER_TURN_MAX;
 use super::*;
-use crate::Batch;
-use crate::connection::FRAMES_PER_TURN_MAX;
+use crate::{Batch, Cookie, Preambles};
 
 /// Endpoints, since a relay also limits what strangers can make it hold.
 const NEAR: NodeId = NodeId::SENDER;
@@ -107,6 +112,39 @@ fn a_strangers_flood_of_first_packets_is_mostly_left_unopened() {
     }
 }
 
+#[test]
+fn a_strangers_flood_of_first_packets_does_not_drop_the_answer_to_a_dial() {
+    let (mut pair, mut call) = (Pair::new(), Vec::new());
+    pair.near.dial(&mut pair.peers[0], Instant::now(), FAR);
+    pair.turn(|datagrams| call.extend(datagrams.last().cloned()));
+    call[0][parity::HEADER_BYTES + FIRST_ID.start] ^= 0xff;
+    pair.near.outlet.datagrams.incoming = vec![call.remove(0); 1000];
+    pair.turn(|_| {});
+    assert!(pair.peers[0].is_connected(FAR));
+}
+
+/// As when a key is worn out, which takes eight million packets. The number of a session that stayed would be dealt out
+/// again.
+#[test]
+fn a_session_that_quic_closes_without_a_word_is_ended() {
+    let mut pair = Pair::connected();
+    let session = pair.near.sessions.values_mut().next().unwrap();
+    session.connection.close(Instant::now(), VarInt::from_u32(0), Bytes::new());
+    pair.near.unflushed.extend(pair.near.sessions.keys());
+    pair.turn(Vec::clear);
+    assert!(pair.near.sessions.is_empty() && !pair.peers[0].is_connected(FAR));
+}
+
+#[test]
+fn an_end_that_only_listens_has_its_acknowledgements_acknowledged() {
+    let mut pair = Pair::connected();
+    for _ in 0..2000 {
+        pair.send(vec![0; 100].into());
+        pair.turn(|_| {});
+        assert!(pair.far.held.is_empty());
+    }
+}
+
 struct Pair {
     near: Quic<Tray>,
     far: Quic<Tray>,
@@ -176,6 +214,7 @@ impl Pair {
 
 impl Datagrams for Tray {
     fn send(&mut self, _: SocketAddr, batch: Batch) {
+        assert!(self.outgoing.len() < 100_000, "it sends without end");
         self.outgoing.extend(batch.datagrams().map(<[u8]>::to_vec));
     }
 
