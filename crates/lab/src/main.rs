@@ -70,7 +70,7 @@ fn main() -> ExitCode {
         Ok(true) => ExitCode::SUCCESS,
         Ok(false) => ExitCode::from(1),
         Err(error) => {
-            eprintln!("scree-lab: {error:#}");
+            scree::process::last_words(&format!("scree-lab: {error:#}"));
             ExitCode::from(2)
         }
     }

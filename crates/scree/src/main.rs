@@ -11,7 +11,7 @@ fn main() -> ExitCode {
     match cli::Command::parse().run() {
         Ok(code) => code,
         Err(error) => {
-            eprintln!("scree: {error:#}");
+            scree::process::last_words(&format!("scree: {error:#}"));
             ExitCode::FAILURE
         }
     }

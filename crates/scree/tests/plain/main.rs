@@ -4,6 +4,7 @@ mod access;
 mod bad_input;
 mod clients;
 mod load;
+mod logs;
 mod membership;
 mod mesh;
 mod mob;

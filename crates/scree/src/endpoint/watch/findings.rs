@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::gauge::Window;
 use crate::expiry::Expiry;
+use crate::process::printable;
 
 /// Longer than the mesh takes to find its way round a failure.
 const SILENCE_S: f32 = 1.5;
@@ -208,8 +209,9 @@ impl Facts<'_> {
     }
 }
 
+/// The words may quote a client, and end up on a terminal.
 fn warning(reason: &str, words: String) -> Finding {
-    Finding { reason: reason.to_owned(), health: Health::Warning, words }
+    Finding { reason: reason.to_owned(), health: Health::Warning, words: printable(&words) }
 }
 
 fn critical(reason: &str, words: String) -> Finding {

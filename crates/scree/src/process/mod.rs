@@ -1,5 +1,7 @@
 //! What every node does to its own process before it starts.
 
+mod log;
+
 use std::io::Read;
 use std::os::unix::net::UnixStream;
 use std::sync::atomic::AtomicBool;
@@ -9,7 +11,8 @@ use std::time::Duration;
 use anyhow::Result;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGXFSZ};
-use tracing::Level;
+
+pub use self::log::{last_words, log_to_stderr, printable};
 
 /// Gets a byte for each SIGHUP from the very start, so that none is lost while a node is still reading its files.
 static HANGUPS: OnceLock<UnixStream> = OnceLock::new();
@@ -19,6 +22,7 @@ static HANGUPS: OnceLock<UnixStream> = OnceLock::new();
 /// SIGTERM and SIGINT end the process at once with status 0. There is nothing to flush: a node promises only what it
 /// has already synced, and one way of stopping means one way of recovering.
 pub fn prepare() -> Result<()> {
+    log::write_in_background()?;
     log_to_stderr();
     raise_file_limit()?;
     for signal in [SIGTERM, SIGINT] {
@@ -42,17 +46,4 @@ pub fn raise_file_limit() -> Result<()> {
 pub(crate) fn wait_for_hangup(patience: Duration) -> bool {
     let mut hangups = HANGUPS.get().expect("a node prepares its process first");
     hangups.set_read_timeout(Some(patience)).and_then(|()| hangups.read(&mut [0; 64])).is_ok()
-}
-
-/// At the level in `SCREE_LOG`, or else `info`; as one JSON object a line if `SCREE_LOG_FORMAT` is `json`. Does nothing
-/// if the process already has a logger.
-pub fn log_to_stderr() {
-    let level = std::env::var("SCREE_LOG").ok().and_then(|level| level.parse().ok()).unwrap_or(Level::INFO);
-    let logger = tracing_subscriber::fmt().with_max_level(level).with_target(false).with_writer(std::io::stderr);
-    // Reporting a failed write would panic on the same full disk, and any stranger can provoke a warning.
-    let logger = logger.log_internal_errors(false);
-    match std::env::var("SCREE_LOG_FORMAT").as_deref() {
-        Ok("json") => logger.json().flatten_event(true).try_init().ok(),
-        _ => logger.try_init().ok(),
-    };
 }
