@@ -1,9 +1,12 @@
 """Metrics, alert rules, and those reasons of `scree status` that need a narrow link or a hung disk."""
 
+import json
 import re
 import subprocess
 from contextlib import closing
+from pathlib import Path
 
+import pytest
 import scree
 from conftest import ROOT, eventually, fetch, start
 
@@ -12,6 +15,10 @@ RULES = ROOT / "deploy/prometheus/alerts.yml"
 
 def promtool(*arguments, text=""):
     subprocess.run(["promtool", *arguments], input=text, text=True, check=True)
+
+
+def reasons(admin):
+    return [finding["reason"] for finding in json.loads(fetch(f"{admin}/status"))["findings"]]
 
 
 def send(mesh, name, count):
@@ -76,3 +83,32 @@ def test_a_sync_that_does_not_return_is_put_down_to_the_disk(mesh, stack):
         assert code == 2 and "the sender's disk" in words
         strace.terminate()
     mesh.await_findings()
+
+
+def test_the_receiver_names_its_own_disk_when_that_hangs(mesh, stack):
+    command = ["strace", "-f", "-p", str(mesh.pid("receiver")), "-o", "/dev/null", "-e", "trace=fdatasync"]
+    strace = start(stack, [*command, "-e", "inject=fdatasync:delay_enter=100s"], stderr=subprocess.PIPE)
+    assert b"attached" in strace.stderr.readline()
+    with scree.Producer(mesh.sender_api, "plant") as producer:
+        producer.send(b"open 17")
+        try:
+            eventually(lambda: reasons(mesh.receiver_admin)[:1] == ["disk_hangs"])
+        finally:
+            strace.terminate()
+    eventually(lambda: reasons(mesh.receiver_admin) == [])
+
+
+@pytest.mark.parametrize(("thread", "role"), [(None, "mesh"), ("news", "stream"), ("clients", "clients")])
+def test_an_idle_endpoint_is_not_healthy_while_one_of_its_threads_hangs(mesh, stack, thread, role):
+    pid = mesh.pid("receiver")
+    tasks = Path(f"/proc/{pid}/task").iterdir()
+    ids = [task.name for task in tasks if (task / "comm").read_text().strip() == thread] if thread else [str(pid)]
+    command = ["strace", "-p", ",".join(ids), "-o", "/dev/null", "-e", "inject=all:delay_enter=100s"]
+    strace = start(stack, command, stderr=subprocess.PIPE)
+    assert b"attached" in strace.stderr.readline()
+    try:
+        eventually(lambda: f"thread for the {role} has not answered" in fetch(f"{mesh.receiver_admin}/status"))
+        assert "stuck" in reasons(mesh.receiver_admin)
+    finally:
+        strace.terminate()
+    eventually(lambda: reasons(mesh.receiver_admin) == [])

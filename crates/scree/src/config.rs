@@ -83,6 +83,9 @@ impl Config {
         match (config.node.is_relay(), &config.endpoint) {
             (true, Some(_)) => bail!("{} is a relay, and takes no [endpoint] section", config.node),
             (false, None) => bail!("the {} needs an [endpoint] section", config.node),
+            (_, Some(EndpointConfig { stream, .. })) if stream.window_messages.min(stream.window_bytes) == 0 => {
+                bail!("a window of 0 takes no message: raise window_messages and window_bytes")
+            }
             _ => Ok(config),
         }
     }

@@ -81,14 +81,14 @@ fn serve<R: Role>(
         reloaded.reload(config.endpoint()?, identity, &stream, &port)
     })?;
     let (config, access) = (config.endpoint()?, papers.access.clone());
-    let watch = Watch::new(papers.clone(), driver.clone(), exclusions.clone(), &config.data);
+    let watch = Watch::new(papers.clone(), driver.clone(), exclusions.clone(), config);
     let api = watch.add_grpc_services(api)?;
     let admin = Admin::new(watch.clone(), exclusions.clone(), papers);
-    let _clients =
+    let clients =
         service::start(config.api, ("clients", R::CLIENT_THREADS), access.clone(), |door| service::grpc(door, api))?;
     let operators =
         service::start(config.admin, ("operators", 1), access.clone(), |door| for_admins(door, admin.routes()))?;
-    operators.spawn(watch.run(mesh.handle()));
+    operators.spawn(watch.run(mesh.handle(), clients.handle().clone()));
     operators.spawn(leave_mesh_once_fenced(driver.clone(), mesh.handle()));
     let scheme = if access.is_some() { "https" } else { "http" };
     tracing::info!(api = %config.api, admin = %format_args!("{scheme}://{}", config.admin), "serving");

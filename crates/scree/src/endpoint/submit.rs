@@ -90,6 +90,7 @@ impl sender_server::Sender for Service {
             producer: None,
             verifier: None,
             lookup_gap: None,
+            is_behind_refusal: false,
             taken_through: 0,
             saved_through: 0,
         }))
@@ -109,6 +110,8 @@ struct Call {
     producer: Option<String>,
     verifier: Option<Verifier>,
     lookup_gap: Option<Pin<Box<Sleep>>>,
+    /// Requests that were under way behind a refused one skip numbers through no mistake of the producer's.
+    is_behind_refusal: bool,
     /// A client that closes its side is still answered until its bookmark and all that was taken from it are saved.
     taken_through: u64,
     saved_through: u64,
@@ -162,6 +165,7 @@ impl Call {
         if self.submit(first_seq, &payloads)
             && let Some(last_seq) = last_seq
         {
+            self.is_behind_refusal = false;
             self.taken_through = self.taken_through.max(last_seq);
             self.lookup_gap = None;
         }
@@ -188,7 +192,7 @@ impl Call {
                 None => sending.sender.handle_submit(producer, first_seq, payloads),
             };
             let refusal = answer.as_ref().and_then(|answer| answer.refusal.as_ref());
-            let refused = refusal.inspect(|refusal| sending.gauge.handle_refusal(now, refusal)).is_some();
+            let refused = refusal.inspect(|it| sending.gauge.handle_refusal(now, it, self.is_behind_refusal)).is_some();
             answer.into_iter().for_each(|answer| self.mailbox.put(answer));
             !refused
         })
@@ -206,6 +210,7 @@ impl Call {
     }
 
     fn respond(&mut self, mut answer: Answer) -> Result<SubmitResponse, Status> {
+        self.is_behind_refusal |= answer.refusal.as_ref().is_some_and(|it| it.reason != Reason::OutOfSequence);
         let verification = self.verifier.as_mut().map(|verifier| verifier.judge(&mut answer));
         let verified_through = verification.map(|verification| verification.verified_through);
         self.saved_through = verified_through.unwrap_or(answer.saved.seq);

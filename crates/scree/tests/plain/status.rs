@@ -179,3 +179,43 @@ fn a_log_that_cannot_be_written_does_not_end_a_node() {
     expect(&mesh, "sender", &[], 0, "");
     mesh.succeed("send", "first\n");
 }
+
+#[test]
+fn a_window_that_takes_nothing_is_refused() {
+    for (window_messages, window_bytes) in [(0, 1 << 20), (1000, 0)] {
+        let mesh = Mesh::init();
+        mesh.configure_stream(|stream| (stream.window_messages, stream.window_bytes) = (window_messages, window_bytes));
+        mesh.fail("check --config sender/config.toml", "", "a window of 0");
+    }
+}
+
+#[test]
+fn a_guarantee_layer_that_was_chosen_is_no_fallback() {
+    let mut mesh = Mesh::init();
+    for node in ["sender", "receiver"] {
+        mesh.configure(node, |config| config.endpoint.as_mut().unwrap().mesh.fast_router = false);
+    }
+    mesh.start_all();
+    mesh.succeed("send", "first\n");
+    expect(&mesh, "sender", &[], 0, "");
+}
+
+#[tokio::test]
+async fn a_producer_is_not_blamed_for_the_requests_behind_a_refused_one() {
+    let mut mesh = Mesh::init();
+    mesh.configure_stream(|stream| stream.window_messages = 10);
+    mesh.start_all();
+    mesh.succeed("send", "first\n");
+    mesh.kill("receiver");
+    let requests = vec![request("p", 1, 8, 1), request("p", 9, 8, 1), request("p", 17, 1, 1)];
+    let mut client = scree_api::v1::sender_client::SenderClient::new(crate::clients::channel(&mesh, "sender").await);
+    let mut answers = client.submit(tokio_stream::iter(requests)).await.unwrap().into_inner();
+    let skipped = Some(scree_api::v1::refusal::Reason::OutOfSequence);
+    while answers.message().await.unwrap().unwrap().refusal.map(|refusal| refusal.reason()) != skipped {}
+    mesh.start("receiver");
+    wait_until("all is well again", || {
+        let findings = mesh.status("sender")["findings"].to_string();
+        assert!(!findings.contains("out_of_sequence"), "{findings}");
+        findings == "[]"
+    });
+}

@@ -101,7 +101,7 @@ impl<R: Role> Admin<R> {
     }
 
     async fn live(State(admin): State<Arc<Self>>) -> Response {
-        verdict(admin.watch.is_live(), || "The mesh loop does not answer.\n".to_owned())
+        verdict(admin.watch.is_live(), || "One of its threads does not answer.\n".to_owned())
     }
 
     async fn ready(State(admin): State<Arc<Self>>) -> Response {

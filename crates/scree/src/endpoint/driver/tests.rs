@@ -32,13 +32,22 @@ fn another_thread_can_bring_the_timer_forward() {
     }
 }
 
-fn start() -> (Arc<Driver<Probe>>, mpsc::Receiver<Fed>) {
+/// Of a sender that has only just started.
+pub fn fresh_survey() -> scree_mesh::Survey {
+    let (charter, key) = sender();
+    Port::new(charter, key, Default::default(), [0; 32]).survey(Instant::START)
+}
+
+fn sender() -> (Verified<Charter>, SecretKey) {
     let (root, key) = (SecretKey::from_seed([9; 32]), |node: NodeId| SecretKey::from_seed([node.index() as u8; 32]));
     let topology = Topology { relays: 0, links: vec![(NodeId::SENDER, NodeId::RECEIVER)] };
     let authority = Authority::new(root.clone(), topology, |node| key(node).public()).unwrap();
     let charter = authority.charter(NodeId::SENDER).verify(&root.public().signing).unwrap();
-    let key = key(NodeId::SENDER);
+    (charter, key(NodeId::SENDER))
+}
 
+fn start() -> (Arc<Driver<Probe>>, mpsc::Receiver<Fed>) {
+    let (charter, key) = sender();
     let disk = Arc::new(SimDisk::default());
     let (_, store) = Sender::open(disk, &charter, key.clone(), Default::default(), [0; 32]).unwrap();
     let port = Port::new(charter.clone(), key.clone(), Default::default(), [0; 32]);

@@ -14,6 +14,8 @@ use crate::process::printable;
 const SILENCE_S: f32 = 1.5;
 /// Exceeds the silence by more than a survey's age, so that a stall is never put down to slowness for want of news.
 const STALL_S: f64 = 3.0;
+/// Work in the background yields to the stream, so on a slow disk it takes far longer than a commit.
+const CHORE_S_MAX: f64 = 30.0;
 /// A mesh that will take longer over what it has been handed is choked, however evenly it delivers.
 const DELIVERY_S_MAX: f64 = 60.0;
 /// Of the spans that were lost. The rest are in the report.
@@ -47,6 +49,26 @@ pub struct Facts<'a> {
     pub window: Option<&'a Window>,
     /// Absent while the mesh loop does not run.
     pub survey: Option<&'a Survey>,
+    pub ages: Ages,
+    /// The thread that the next sample waits for.
+    pub awaited: &'a str,
+    /// Without it the guarantee layer is no fallback.
+    pub has_fast_router: bool,
+}
+
+/// Each grows by the clock alone, so a thread that hangs cannot leave good news standing.
+#[derive(Clone, Copy, Default)]
+pub struct Ages {
+    pub sample_s: f64,
+    /// Of the write that is under way, if any.
+    pub commit_s: f64,
+    pub chore_s: f64,
+    /// How long [`is_all_delivered`] has held.
+    pub delivered_s: f64,
+}
+
+pub fn is_all_delivered(survey: &Survey) -> bool {
+    survey.undelivered_bytes == 0 && survey.silence_s <= SILENCE_S
 }
 
 impl Facts<'_> {
@@ -59,9 +81,10 @@ impl Facts<'_> {
                 .flatten()
                 .collect();
         }
-        let hold_up = self.silence().or_else(|| self.catching_up()).or_else(|| self.stall());
+        let hold_up = self.stuck().or_else(|| self.silence()).or_else(|| self.catching_up()).or_else(|| self.stall());
         let all = [
             self.storage(),
+            self.hung_disk(),
             hold_up,
             self.refusal(),
             self.loss(),
@@ -82,6 +105,24 @@ impl Facts<'_> {
         } else {
             warning("upkeep_failed", format!("The stream goes on, but the log's {detail}."))
         })
+    }
+
+    fn hung_disk(&self) -> Option<Finding> {
+        let Ages { commit_s, chore_s, .. } = self.ages;
+        let end = if self.is_sender() { "sender" } else { "receiver" };
+        if commit_s > STALL_S {
+            let cause = format!("the {end}'s disk has yet to finish a write");
+            return Some(critical("disk_hangs", format!("Nothing new can be saved: after {commit_s:.0} s, {cause}.")));
+        }
+        let words = format!("One step of the log's upkeep has taken {chore_s:.0} s. Check the {end}'s disk.");
+        (chore_s > CHORE_S_MAX).then(|| warning("upkeep_hangs", words))
+    }
+
+    /// The survey is then too old to go by.
+    fn stuck(&self) -> Option<Finding> {
+        let sample_s = Some(self.ages.sample_s).filter(|&sample_s| sample_s > STALL_S)?;
+        let silence = format!("This endpoint's thread for the {} has not answered for {sample_s:.0} s", self.awaited);
+        Some(critical("stuck", format!("{silence}. Check the machine's load, and restart the endpoint if this lasts.")))
     }
 
     fn silence(&self) -> Option<Finding> {
@@ -114,7 +155,8 @@ impl Facts<'_> {
 
     /// Goes by how far the oldest message has got: to this disk, across the mesh, to the far disk.
     fn stall(&self) -> Option<Finding> {
-        let window = self.window.filter(|window| window.oldest_s > STALL_S && self.report.state == State::Running)?;
+        let is_working = self.report.state == State::Running && self.ages.commit_s <= STALL_S;
+        let window = self.window.filter(|window| window.oldest_s > STALL_S && is_working)?;
         let stall = format!("Nothing has been saved for {:.0} s", window.stalled_s);
         let trickle = "the receiver answers, but hardly any data gets through the mesh";
         Some(if window.stalled_s <= STALL_S {
@@ -127,11 +169,13 @@ impl Facts<'_> {
             }
         } else if self.report.synced_through == self.report.saved_through {
             critical("disk_hangs", format!("{stall}: the sender's disk has yet to finish a write."))
-        } else if self.survey?.undelivered_bytes == 0 {
+        } else if self.survey?.undelivered_bytes > 0 {
+            critical("trickle", format!("{stall}: {trickle}."))
+        } else if self.ages.delivered_s >= STALL_S {
             let cause = "the receiver has the messages, but signs no receipt. Its disk may be full; see its status";
             critical("receiver_not_saving", format!("{stall}: {cause}."))
         } else {
-            critical("trickle", format!("{stall}: {trickle}."))
+            critical("awaiting_receipt", format!("{stall}, and the messages have only just reached the receiver."))
         })
     }
 
@@ -178,7 +222,7 @@ impl Facts<'_> {
     fn fallback(&self) -> Option<Finding> {
         let words = "The fast router has not kept up, so the guarantee layer carries the stream. Waits are longer.";
         let is_carrying = |survey: &Survey| survey.layer == Layer::Guarantee && survey.silence_s <= SILENCE_S;
-        self.survey.is_some_and(is_carrying).then(|| warning("fallback", words.to_owned()))
+        (self.has_fast_router && self.survey.is_some_and(is_carrying)).then(|| warning("fallback", words.to_owned()))
     }
 
     fn one_copy(&self) -> Option<Finding> {
@@ -222,14 +266,36 @@ fn critical(reason: &str, words: String) -> Finding {
 mod tests {
     use super::*;
 
+    fn reasons(report: Report, window: Option<&Window>, survey: Option<&Survey>, ages: Ages) -> String {
+        let (report, first_expiry) =
+            (&Report { state: State::Running, ..report }, &Expiry { unix_s: u32::MAX.into(), what: String::new() });
+        let facts = Facts { report, first_expiry, window, survey, ages, awaited: "mesh", has_fast_router: true };
+        facts.findings().into_iter().map(|finding| finding.reason).join(" ")
+    }
+
     #[test]
     fn names_that_are_kept_for_good_raise_a_warning_weeks_before_the_limit() {
         let reasons = |permanent_producers| {
-            let report = Report { state: State::Running, permanent_producers, ..Report::default() };
-            let first_expiry = Expiry { unix_s: u32::MAX.into(), what: String::new() };
-            let facts = Facts { report: &report, first_expiry: &first_expiry, window: None, survey: None };
-            facts.findings().into_iter().map(|finding| finding.reason).join(" ")
+            reasons(Report { permanent_producers, ..Report::default() }, None, None, Ages::default())
         };
         assert_eq!([reasons(1_000_000), reasons(PRODUCERS_MAX - 35 * 24 * 3600)], ["", "many_names"]);
+    }
+
+    #[test]
+    fn upkeep_that_does_not_end_is_a_warning() {
+        let reasons = |chore_s| reasons(Report::default(), None, None, Ages { chore_s, ..Ages::default() });
+        assert_eq!([reasons(5.0), reasons(60.0)], ["", "upkeep_hangs"]);
+    }
+
+    #[test]
+    fn the_receivers_disk_is_not_blamed_while_a_receipt_may_be_under_way() {
+        let mut window = Window::default();
+        (window.oldest_s, window.stalled_s, window.messages_max, window.bytes_max) = (20.0, 20.0, 10, 10);
+        let survey = crate::endpoint::driver::tests::fresh_survey();
+        let reasons = |delivered_s| {
+            let report = Report { synced_through: 1, ..Report::default() };
+            reasons(report, Some(&window), Some(&survey), Ages { delivered_s, ..Ages::default() })
+        };
+        assert_eq!([reasons(1.0), reasons(4.0)], ["awaiting_receipt", "receiver_not_saving"]);
     }
 }

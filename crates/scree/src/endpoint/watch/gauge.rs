@@ -112,10 +112,14 @@ impl Gauge {
         }
     }
 
-    pub fn handle_refusal(&mut self, now: Instant, refusal: &Refusal) {
+    /// A number that is skipped for the sake of an earlier refusal is counted, and not shown.
+    pub fn handle_refusal(&mut self, now: Instant, refusal: &Refusal, is_behind_refusal: bool) {
         let mut kinds = REFUSAL_NAMES.iter().zip(&mut self.refusals);
         if let Some((_, refusals)) = kinds.find(|((reason, _), _)| *reason == refusal.reason) {
-            *refusals = Refusals { count: refusals.count + 1, last: Some((now, refusal.detail.clone())) };
+            refusals.count += 1;
+            if !(is_behind_refusal && refusal.reason == Reason::OutOfSequence) {
+                refusals.last = Some((now, refusal.detail.clone()));
+            }
         }
     }
 

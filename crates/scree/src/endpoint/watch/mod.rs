@@ -9,7 +9,8 @@ mod metrics;
 mod summary;
 
 use std::collections::VecDeque;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
+use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
@@ -20,15 +21,15 @@ use scree_mesh::{Port, Survey};
 use scree_net::Handle;
 use scree_stream::{Endpoint, Report, State};
 use serde::Serialize;
-use tokio::runtime::Builder;
+use tokio::runtime::{self, Builder};
 use tokio::sync::oneshot;
-use tokio::time::MissedTickBehavior;
+use tokio::time::{MissedTickBehavior, timeout};
 use tonic::service::Routes;
 use tonic_health::ServingStatus;
 use tonic_health::pb::health_server::HealthServer;
 use tonic_health::server::{HealthReporter, HealthService};
 
-use self::findings::Facts;
+use self::findings::{Ages, Facts};
 pub use self::findings::{Finding, Health};
 pub use self::gauge::Gauge;
 use self::gauge::{Waits, Window};
@@ -37,13 +38,14 @@ pub use self::summary::{Second, Summary};
 use super::driver::{Driver, Role};
 use super::exclusions::Exclusions;
 use super::papers::Papers;
+use crate::EndpointConfig;
 use crate::expiry::unix_s;
 
 /// One point of the history.
 const SAMPLE_GAP: Duration = Duration::from_secs(1);
 /// Five minutes. The longer past is for Prometheus to keep.
 const HISTORY_SECONDS_MAX: usize = 300;
-/// A sample needs an answer from the mesh loop, so without one for this long the process is stuck.
+/// A sample needs an answer from each thread that moves messages, so without one for this long the process is stuck.
 const SAMPLE_AGE_MAX: Duration = Duration::from_secs(10);
 
 pub struct Watch<R> {
@@ -52,12 +54,17 @@ pub struct Watch<R> {
     driver: Arc<Driver<R>>,
     exclusions: Exclusions,
     data: PathBuf,
+    has_fast_router: bool,
     grpc_health: HealthReporter,
     samples: Mutex<Samples>,
 }
 
 struct Samples {
     taken_at: Instant,
+    /// The thread that was last asked for a sign of life.
+    awaited: &'static str,
+    /// Since when every survey has found the far end in touch, and in possession of all that was sent.
+    delivered_since: Option<Instant>,
     report: Report,
     survey: Option<Arc<Survey>>,
     routing: Option<Routing>,
@@ -76,9 +83,16 @@ pub struct Status {
 }
 
 impl<R: Role> Watch<R> {
-    pub fn new(papers: Papers, driver: Arc<Driver<R>>, exclusions: Exclusions, data: &Path) -> Arc<Watch<R>> {
+    pub fn new(
+        papers: Papers,
+        driver: Arc<Driver<R>>,
+        exclusions: Exclusions,
+        config: &EndpointConfig,
+    ) -> Arc<Watch<R>> {
         let samples = Mutex::new(Samples {
             taken_at: Instant::now(),
+            awaited: "watch",
+            delivered_since: None,
             report: Report::default(),
             survey: None,
             routing: None,
@@ -91,7 +105,8 @@ impl<R: Role> Watch<R> {
             papers,
             driver,
             exclusions,
-            data: data.into(),
+            data: config.data.clone(),
+            has_fast_router: config.mesh.fast_router,
             grpc_health: HealthReporter::new(),
             samples,
         })
@@ -112,33 +127,42 @@ impl<R: Role> Watch<R> {
         Ok(api.add_service(health).add_service(reflection().build_v1()?).add_service(reflection().build_v1alpha()?))
     }
 
-    pub async fn run(self: Arc<Self>, port: Handle<Port>) {
+    pub async fn run(self: Arc<Self>, port: Handle<Port>, clients: runtime::Handle) {
         let mut ticks = tokio::time::interval(SAMPLE_GAP);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (mut findings, mut was_ready) = (Vec::new(), false);
-        loop {
-            ticks.tick().await;
+        let mut announce = async || {
             let is_ready = self.is_ready();
             if std::mem::replace(&mut was_ready, is_ready) != is_ready {
                 self.set_grpc_health(is_ready).await;
             }
-            let (reply, survey) = oneshot::channel();
-            port.call(|port, now| drop(reply.send(port.survey(now))));
-            self.sample(survey.await.ok());
             let before = std::mem::replace(&mut findings, self.status().summary.findings);
             log_changes(&before, &findings);
+        };
+        loop {
+            ticks.tick().await;
+            let mut round = pin!(self.go_round(&port, &clients));
+            while timeout(SAMPLE_GAP, &mut round).await.is_err() {
+                announce().await;
+            }
+            announce().await;
         }
     }
 
     /// The stream's part is read afresh, which takes its lock for about as long as one submission does.
     pub fn status(&self) -> Status {
         let (report, window) = self.read_stream();
+        let [commit_s, chore_s] = self.driver.job_ages().map(|age| age.as_secs_f64());
         let (first_expiry, samples) = (self.papers.first_expiry(), self.samples());
+        let delivered_s = samples.delivered_since.map_or(0.0, |since| (samples.taken_at - since).as_secs_f64());
         let findings = Facts {
             report: &report,
             first_expiry: &first_expiry,
             window: window.as_ref(),
             survey: samples.survey.as_deref(),
+            ages: Ages { sample_s: samples.taken_at.elapsed().as_secs_f64(), commit_s, chore_s, delivered_s },
+            awaited: samples.awaited,
+            has_fast_router: self.has_fast_router,
         }
         .findings();
         let summary = Summary {
@@ -176,7 +200,19 @@ impl<R: Role> Watch<R> {
 
     /// It serves clients. A sender does so during a stall too, until its window is full.
     pub fn is_ready(&self) -> bool {
-        self.driver.report().state == State::Running
+        self.driver.report().state == State::Running && self.is_live()
+    }
+
+    /// Takes a sample once each thread has answered, so that the sample's age tells of any that hangs.
+    async fn go_round(&self, port: &Handle<Port>, clients: &runtime::Handle) {
+        self.samples().awaited = "stream";
+        self.driver.echo().await;
+        self.samples().awaited = "clients";
+        clients.spawn(async {}).await.ok();
+        self.samples().awaited = "mesh";
+        let (reply, survey) = oneshot::channel();
+        port.call(|port, now| drop(reply.send(port.survey(now))));
+        self.sample(survey.await.ok());
     }
 
     fn sample(&self, survey: Option<Survey>) {
@@ -185,6 +221,8 @@ impl<R: Role> Watch<R> {
         let (report, window) = self.read_stream();
         let disk = rustix::fs::statvfs(&self.data).ok();
         let mut samples = self.samples();
+        let is_delivered = survey.as_ref().is_some_and(findings::is_all_delivered);
+        samples.delivered_since = is_delivered.then(|| samples.delivered_since.unwrap_or_else(Instant::now));
         samples.routing = survey.as_ref().map(Routing::from);
         samples.survey = survey.map(Arc::new);
         samples.disk_free_bytes = disk.map(|disk| disk.f_bavail * disk.f_frsize);
