@@ -43,7 +43,7 @@ pub struct EndpointConfig {
     pub api: SocketAddr,
     pub admin: SocketAddr,
     pub data: PathBuf,
-    /// A folder on another disk than `data`, in place of one beside the config.
+    /// A folder on another disk than `data`, in place of the usual one.
     pub anchor: Option<PathBuf>,
     /// For both addresses.
     pub tls: Option<TlsConfig>,

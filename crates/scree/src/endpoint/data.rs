@@ -23,11 +23,14 @@ pub fn lock_data(path: &Path) -> Result<Arc<dyn Disk>> {
     Ok(Arc::new(Folder::lock(path).context("cannot use the data folder")?))
 }
 
-/// Opens the endpoint's anchor. A config from before there were anchors may lie where nothing can be written. That
-/// endpoint still runs, with its anchor in `data`, where it is lost with the rest.
+/// Opens the endpoint's anchor: where the config says, where the unit has made a folder, or else beside the config.
+/// An earlier unit lets nothing be written there. That endpoint still runs, with its anchor in `data`.
 pub fn lock_anchor(config: &Config, data: &Arc<dyn Disk>) -> Result<Arc<dyn Disk>> {
-    let chosen = config.endpoint()?.anchor.as_ref();
-    match Folder::lock(chosen.unwrap_or(&config.path.with_extension("anchor"))) {
+    let endpoint = config.endpoint()?;
+    let beside_data =
+        Some(endpoint.data.with_extension("anchor")).filter(|path| path.is_dir() && *path != endpoint.data);
+    let chosen = endpoint.anchor.clone().or(beside_data);
+    match Folder::lock(chosen.as_ref().unwrap_or(&config.path.with_extension("anchor"))) {
         Err(error)
             if chosen.is_none()
                 && matches!(error.kind(), ErrorKind::ReadOnlyFilesystem | ErrorKind::PermissionDenied) =>

@@ -134,6 +134,25 @@ fn both_endpoints_change_keys_within_one_session_and_old_receipts_hold() {
 }
 
 #[test]
+fn a_quiet_stream_gives_receipts_under_the_receivers_new_key() {
+    let mesh = enrolled_mesh("tcp");
+    let send = "send --resume plant --receipt receipt";
+    mesh.succeed(send, "first\n");
+    keygen(&mesh, "receiver");
+    for (change, key) in [("rekey receiver --key receiver.pub", ""), ("retire receiver", "--key receiver.key")] {
+        member(&mesh, change);
+        for node in NODES {
+            mesh.succeed(&format!("{} {}", install(node), if node == "receiver" { key } else { "" }), "");
+            mesh.hang_up(node, "reloaded serial");
+        }
+    }
+    crate::mesh::wait_until("the receipt holds under the new charter", || {
+        mesh.succeed(send, "first\n");
+        mesh.run("receipt verify --root-key office/root.pub --charter sender/charter receipt", "").status.success()
+    });
+}
+
+#[test]
 fn a_change_of_keys_survives_crashes_and_a_lost_disk() {
     let mut mesh = enrolled_mesh("tcp");
     let load = Load::start(&mesh, "");

@@ -162,3 +162,25 @@ fn a_sender_is_fenced_once_a_copy_of_its_disk_has_taken_over() {
     mesh.succeed("send", "third\n");
     assert_eq!(mesh.succeed("read", ""), "first\nsecond\nthird\n");
 }
+
+#[test]
+fn an_empty_receiver_is_refilled_from_an_outdated_sender_only_on_purpose() {
+    let mut mesh = Mesh::running();
+    mesh.succeed("send", "first\n");
+    mesh.kill("sender");
+    mesh.copy_folder(&mesh.path("sender"), &mesh.path("displaced"));
+    mesh.start("sender");
+    mesh.succeed("send", "open 18\n");
+    ["sender", "receiver"].into_iter().for_each(|node| mesh.kill(node));
+    ["sender", "receiver/data"].into_iter().for_each(|folder| fs::remove_dir_all(mesh.path(folder)).unwrap());
+    fs::rename(mesh.path("displaced"), mesh.path("sender")).unwrap();
+    ["sender", "receiver"].into_iter().for_each(|node| mesh.start(node));
+    mesh.fail("send", "close 4\n", "scree reinstate --overrule");
+    mesh.fail("read", "", "both data folders have missed a part of the stream");
+
+    mesh.kill("sender");
+    mesh.succeed("reinstate --overrule --config sender/config.toml", "");
+    mesh.start("sender");
+    mesh.succeed("send", "close 4\n");
+    assert_eq!(mesh.succeed("read", ""), "first\nclose 4\n");
+}

@@ -200,7 +200,10 @@ fn impair(state: &mut State, end: End) -> Option<()> {
     (*state.impaired.get_or_insert(end) == end).then_some(())
 }
 
-fn check<M: Model<State: Hash + Send + Sync + 'static> + Send + Sync + 'static>(model: M) -> impl Checker<M> {
+fn check<M>(model: M) -> impl Checker<M>
+where
+    M: Model<State: Clone + PartialEq + Hash + Send + Sync, Action: Clone + PartialEq> + Send + Sync + 'static,
+{
     let threads = thread::available_parallelism().map_or(1, usize::from).min(8);
     model.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join()
 }
@@ -217,7 +220,10 @@ fn assert_fails(flaw: Flaw, faults: &[Fault], bounds: Bounds) {
     assert_noticed(flaw, check(Handshake { flaw: Some(flaw), faults: faults.to_vec(), bounds }));
 }
 
-fn assert_noticed<M: Model>(flaw: impl Debug, checker: impl Checker<M>) {
+fn assert_noticed<M: Model<State: Clone + PartialEq, Action: Clone + PartialEq>>(
+    flaw: impl Debug,
+    checker: impl Checker<M>,
+) {
     let is_failure = |name: &&str| checker.discovery_classification(name).to_string() == "counterexample";
     let broken =
         checker.discoveries().into_keys().find(is_failure).unwrap_or_else(|| panic!("{flaw:?} went unnoticed"));

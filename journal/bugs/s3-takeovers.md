@@ -1,0 +1,26 @@
+# S3: a takeover left the stream with no sender
+
+## How it showed
+
+- A claim that relays had held back, from a clone that was long dead, fenced the only sender.
+- After a takeover by `member move`, the first machine came back and fenced the standby. No packet could reach it, so neither saved anything.
+- The documented way back left the stream down, and a twin at another address never got in.
+- A sender that met another stream's receiver with a higher epoch was fenced on disk, and did not say that the streams differ.
+
+## Cause
+
+A mere promise fenced, whatever stream it was of. The guide let a standby at another address share the first machine's key, and did not take the `move` back.
+
+## Fix
+
+Only an agreement of the sender's own stream fences it. A sender that sees a higher promise goes on claiming, and the receiver withdraws the promise after 5 s, or twice as long as the last time if its holder bids again.
+A holder that has stopped gets no further promise. In the guide a standby at another address has a key of its own, and going back is the same takeover in reverse.
+
+## Test
+
+`the_claim_of_a_dead_clone_fences_nobody` and `the_receiver_of_another_stream_fences_nobody` in `crates/trial/tests/recovery/standbys.rs`. In the model a dead clone's claim now outlives it.
+The drill `site-lost` follows the guide at both ends, and the three `twins` drills run again.
+
+## Cost
+
+A dead clone's claim holds the stream up for 5 s. A takeover at another address needs the office. The receiver's status names its stream and its last agreement.
