@@ -1,11 +1,26 @@
-/* Gathers the code that no relay runs. Linux maps a program in pieces of up to 2 MiB, so code that lies between what a
-   relay does run counts toward its memory. */
+/* Gathers the code and data that no relay uses. Linux maps a program in pieces of up to 2 MiB, so what lies between the
+   parts that a relay does use counts toward its memory. Names find it where the whole program is optimised as one. In
+   other builds the libraries' files also have it, with the generic code that they have instantiated. */
 SECTIONS {
   .text.services : {
     *(.text.*tokio* .text.*tonic* .text.*hyper* .text.*axum* .text.*tower* .text.*2h2* .text.*h2..* .text.*http*)
     *(.text.*prost* .text.*prometheus* .text.*hdrhistogram* .text.*matchit* .text.*ureq* .text.*serde_json*)
-    *(.text.*rcgen* .text.*x509* .text.*asn1* .text.*clap_complete*)
+    *(.text.*rcgen* .text.*x509* .text.*asn1* .text.*yasna* .text.*der_parser* .text.*data_encoding*)
+    *(.text.*clap_complete* .text.*gimli* .text.*addr2line* .text.*miniz* .text.*rustc_demangle* .text.*backtrace*)
     *(.text.*scree_api* .text.*scree_stream* .text.*scree_log* .text.*scree*endpoint* .text.*scree_mesh*4port*)
+    *(.text.*scree_mesh*6router* .text.*scree_mesh*6ladder* .text.*petgraph* .text.*future*)
+    *(.text.*5scree*6access* .text.*5scree*10membership* .text.*toml..ser* .text.*toml3ser*)
     *(.text.*scree_lab*3run* .text.*scree_lab*injector* .text.*scree_lab*hosts*)
+    *libtokio*(.text.*) *libtonic*(.text.*) *libhyper*(.text.*) *libaxum*(.text.*) *libh2-*(.text.*) *libhttp*(.text.*)
+    *libureq*(.text.*) *librcgen*(.text.*) *libx509*(.text.*) *libclap_complete*(.text.*)
+    *libscree_api*(.text.*) *libscree_stream*(.text.*) *libscree_log*(.text.*)
   }
 } INSERT AFTER .text;
+
+SECTIONS {
+  .rodata.services : {
+    *libtokio*(.rodata.*) *libtonic*(.rodata.*) *libhyper*(.rodata.*) *libaxum*(.rodata.*) *libh2-*(.rodata.*)
+    *libhttp*(.rodata.*) *libureq*(.rodata.*) *librcgen*(.rodata.*) *libx509*(.rodata.*) *libclap_complete*(.rodata.*)
+    *libscree_api*(.rodata.*) *libscree_stream*(.rodata.*) *libscree_log*(.rodata.*)
+  }
+} INSERT AFTER .eh_frame;
