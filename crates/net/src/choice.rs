@@ -44,6 +44,8 @@ struct Record {
     path: Option<Path>,
     proved_lossy: Option<Duration>,
     hearsay_until: Duration,
+    /// QUIC has served it badly, so until then only its own losses over TCP count against TCP.
+    on_trial_until: Duration,
     /// Of the latest connection that we dialled.
     carrier: Option<Carrier>,
     dialling_since: Option<Duration>,
@@ -67,14 +69,26 @@ impl Choice {
         self.latest_path = Some(path);
         let record = self.record(peer);
         (record.path, record.loss.segment_bytes) = (Some(path), path.segment_bytes);
-        self.handle_loss(now, peer);
+        self.count_loss(now, peer);
+    }
+
+    /// A datagram of this neighbour's was missing.
+    pub fn handle_loss(&mut self, now: Duration, peer: NodeId) {
+        if self.record(peer).on_trial_until <= now {
+            self.count_loss(now, peer);
+        }
+    }
+
+    /// Either end has given up QUIC on this link. All that spoke against TCP has to be seen anew.
+    pub fn handle_retreat(&mut self, now: Duration, peer: NodeId) {
+        *self.record(peer) = Record { on_trial_until: now + LOSS_MEMORY, ..Record::default() };
     }
 
     /// Counts a loss, over either protocol, for what it would cost TCP.
     ///
     /// Two lossy links make all of the node's suspect, or each would have to hold up commands before it moved. One does
     /// not, as the neighbour can fake it.
-    pub fn handle_loss(&mut self, now: Duration, peer: NodeId) {
+    fn count_loss(&mut self, now: Duration, peer: NodeId) {
         let weight = self.record(peer).path.or(self.latest_path).map_or(1.0, Path::weight);
         let record = self.record(peer);
         if record.loss.add_loss(now, weight) {
@@ -131,7 +145,9 @@ impl Choice {
     }
 
     fn suspects(&mut self, now: Duration, peer: NodeId) -> bool {
-        now < self.all_lossy_until || self.record(peer).proved_lossy_within(now, LOSS_MEMORY)
+        let are_all_lossy = now < self.all_lossy_until;
+        let record = self.record(peer);
+        are_all_lossy && record.on_trial_until <= now || record.proved_lossy_within(now, LOSS_MEMORY)
     }
 
     fn record(&mut self, peer: NodeId) -> &mut Record {
@@ -211,6 +227,22 @@ mod tests {
         PEERS[..2].iter().for_each(|&peer| lose_steadily(&mut choice, START, peer));
         assert_eq!(PEERS.map(|peer| choice.start_move(START, Connection::dialled(peer))), [true; 3]);
         assert_eq!(PEERS.map(|peer| choice.dial(START + LOSS_MEMORY, peer)), [[Tcp]; 3]);
+    }
+
+    #[test]
+    fn after_a_retreat_only_a_links_own_loss_over_tcp_moves_it() {
+        let (mut choice, peer, later) = (Choice::default(), PEERS[0], 2 * START);
+        PEERS.iter().for_each(|&peer| lose_steadily(&mut choice, START, peer));
+        choice.handle_connected(START, Connection::dialled(peer), Quic);
+        choice.handle_retreat(START, peer);
+        lose_steadily(&mut choice, later, peer);
+        assert_eq!(
+            (choice.dial(later, peer), choice.start_move(later, Connection::dialled(peer))),
+            (&[Tcp][..], false)
+        );
+        let path = Path::over_ethernet(Duration::from_millis(5));
+        [later, later + START / 10].into_iter().for_each(|now| choice.handle_tcp_loss(now, peer, path));
+        assert!(choice.start_move(later + START, Connection::dialled(peer)));
     }
 
     #[test]

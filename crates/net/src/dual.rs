@@ -2,10 +2,10 @@
 //!
 //! Only the dialler can move a connection, and it is mostly the callee that sees the loss. So the callee asks for it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::task::Waker;
 use std::time::{Duration, Instant};
-use std::{io, iter};
+use std::{io, mem};
 
 use scree_base::NodeId;
 use scree_mesh::{Connection, Input, Output, Side, Transmit};
@@ -13,17 +13,20 @@ use scree_mesh::{Connection, Input, Output, Side, Transmit};
 use crate::links::Links;
 use crate::network::Transport;
 use crate::quic::Quic;
-use crate::{Carrier, Choice, Datagrams, Disorder, Identity, Network, Peers, Wire};
+use crate::retreat::Retreat;
+use crate::{Carrier, Choice, Datagrams, Disorder, Identity, Network, Peers, SocketId, Wire};
 
 /// The frame by which a callee asks to be called over QUIC. None of the machine's begins with this byte.
 const MOVE_REQUEST: &[u8] = b"\xffquic";
+/// The frame by which a dialler says that it has given up QUIC, so that it is not asked to move for old losses.
+const RETREAT_NOTICE: &[u8] = b"\xfftcp";
 /// How often the kernel is asked about a connection that is in use.
 const LOOK_GAP: Duration = Duration::from_millis(10);
 
 pub struct Dual<W, D> {
     pub wire: W,
     pub datagrams: D,
-    /// Call neighbours over this alone, whatever the links lose. Calls are answered over both.
+    /// Call neighbours over this alone, whatever the links lose. Calls are answered over both, if there are datagrams.
     pub only: Option<Carrier>,
 }
 
@@ -37,7 +40,8 @@ pub struct DualLinks<W, D> {
     looks: BTreeMap<Connection, Look>,
     speakers: Vec<Connection>,
     /// Neighbours that have asked for QUIC.
-    requests: Vec<NodeId>,
+    requests: BTreeSet<NodeId>,
+    retreats: BTreeMap<NodeId, Retreat>,
 }
 
 /// What the kernel last said of a TCP connection.
@@ -59,7 +63,8 @@ impl<W: Wire, D: Datagrams> Network for Dual<W, D> {
             start: Instant::now(),
             looks: BTreeMap::new(),
             speakers: Vec::new(),
-            requests: Vec::new(),
+            requests: BTreeSet::new(),
+            retreats: BTreeMap::new(),
         }
     }
 }
@@ -91,7 +96,7 @@ impl<W: Wire, D: Datagrams> Transport for DualLinks<W, D> {
                     self.tcp.reset(socket);
                 }
                 self.peers.hang_up(connection);
-                self.looks.remove(&connection);
+                self.handle_end(now, connection);
             }
         }
     }
@@ -113,27 +118,35 @@ impl<W: Wire, D: Datagrams> DualLinks<W, D> {
         for node in self.quic.receive(&mut self.peers, now) {
             self.choice.handle_loss(now - self.start, node);
         }
-        for input in iter::from_fn(|| self.peers.poll_input()) {
+        while let Some(input) = self.peers.poll_input() {
             match input {
                 Input::Connected(connection) => {
                     self.choice.handle_connected(now - self.start, connection, Carrier::Quic);
+                    if connection.side == Side::Dialled && self.only.is_none() {
+                        self.retreats.entry(connection.peer).or_default().handle_connected(now);
+                    }
                 }
                 Input::Frame(from, ref frame) => self.choice.handle_frame(from.peer, frame.len()),
-                Input::Disconnected(connection) => drop(self.looks.remove(&connection)),
+                Input::Disconnected(connection) => self.handle_end(now, connection),
             }
             deliver(input);
         }
     }
 
     fn receive_tcp(&mut self, now: Instant, deliver: &mut impl FnMut(Input)) {
+        let mut dialled = Vec::new();
         self.tcp.receive(&mut self.peers, now, |input| {
             match input {
                 Input::Connected(connection) => {
                     self.choice.handle_connected(now - self.start, connection, Carrier::Tcp);
                     self.looks.remove(&connection);
+                    dialled.extend((connection.side == Side::Dialled).then_some(connection));
+                }
+                Input::Frame(Connection { peer, side: Side::Accepted(_) }, frame) if frame == RETREAT_NOTICE => {
+                    return self.choice.handle_retreat(now - self.start, peer);
                 }
                 Input::Frame(Connection { peer, side: Side::Dialled }, frame) if frame == MOVE_REQUEST => {
-                    return self.requests.push(peer);
+                    return self.requests.extend([peer]);
                 }
                 Input::Frame(from, ref frame) => {
                     self.choice.handle_frame(from.peer, frame.len());
@@ -143,11 +156,12 @@ impl<W: Wire, D: Datagrams> DualLinks<W, D> {
             }
             deliver(input);
         });
+        dialled.into_iter().for_each(|connection| self.tell_of_retreat(now, connection));
         self.speakers.dedup();
         while let Some(connection) = self.speakers.pop() {
             self.look_for_loss(now, connection);
         }
-        for node in self.requests.drain(..).filter(|_| self.only.is_none()) {
+        for node in mem::take(&mut self.requests).into_iter().filter(|_| self.only.is_none()) {
             self.choice.handle_request(now - self.start, node);
             self.quic.dial(&mut self.peers, now, node);
         }
@@ -175,10 +189,42 @@ impl<W: Wire, D: Datagrams> DualLinks<W, D> {
         }
     }
 
+    /// The machine hears that the connection has ended, and dials again.
+    fn look_for_retreat(&mut self, now: Instant, connection: Connection, socket: SocketId) {
+        if self.retreats.get_mut(&connection.peer).is_some_and(|it| it.look(now, || self.quic.tally(socket))) {
+            self.retreat(now, connection.peer);
+            self.peers.close((Carrier::Quic, socket));
+        }
+    }
+
+    fn handle_end(&mut self, now: Instant, connection @ Connection { peer, side }: Connection) {
+        self.looks.remove(&connection);
+        if side == Side::Dialled && self.retreats.get_mut(&peer).is_some_and(|retreat| retreat.handle_end(now)) {
+            self.retreat(now, peer);
+        }
+    }
+
+    fn retreat(&mut self, now: Instant, peer: NodeId) {
+        tracing::debug!("QUIC carries little to {peer}, so TCP is tried again");
+        self.choice.handle_retreat(now - self.start, peer);
+    }
+
+    /// Ahead of all other frames, since the first of those could bring a request.
+    fn tell_of_retreat(&mut self, now: Instant, connection: Connection) {
+        if self.retreats.get_mut(&connection.peer).is_some_and(|retreat| mem::take(&mut retreat.is_untold)) {
+            self.send(now, connection, Transmit { head: RETREAT_NOTICE.into(), ..Transmit::default() });
+        }
+    }
+
     fn send(&mut self, now: Instant, connection: Connection, transmit: Transmit) {
         match self.peers.socket(connection) {
             Some((Carrier::Tcp, socket)) => self.tcp.send(&mut self.peers, now, socket, transmit),
-            Some((Carrier::Quic, _)) => self.quic.send(&mut self.peers, connection, transmit),
+            Some((Carrier::Quic, socket)) => {
+                if connection.side == Side::Dialled {
+                    self.look_for_retreat(now, connection, socket);
+                }
+                self.quic.send(&mut self.peers, connection, transmit);
+            }
             None => {}
         }
     }

@@ -23,6 +23,7 @@ mod preamble;
 pub mod quic;
 mod rate;
 mod records;
+mod retreat;
 mod tcp;
 mod tcp_info;
 mod tls;

@@ -218,7 +218,7 @@ impl Peers {
         sockets.map(|(&socket, _)| socket).collect::<Vec<_>>().into_iter().for_each(|socket| self.close(socket));
     }
 
-    fn close(&mut self, socket: Socket) {
+    pub(crate) fn close(&mut self, socket: Socket) {
         self.forget(socket);
         self.unwanted.push(socket);
     }

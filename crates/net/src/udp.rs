@@ -84,6 +84,21 @@ impl Datagrams for () {
     }
 }
 
+/// For a node whose settings decide.
+impl Datagrams for Option<Udp> {
+    fn send(&mut self, to: SocketAddr, batch: Batch) {
+        self.iter_mut().for_each(|datagrams| datagrams.send(to, batch));
+    }
+
+    fn receive(&mut self, mut deliver: impl FnMut(SocketAddr, Batch)) {
+        self.iter_mut().for_each(|datagrams| datagrams.receive(&mut deliver));
+    }
+
+    fn next_at(&self) -> Option<Instant> {
+        self.as_ref()?.next_at()
+    }
+}
+
 impl Datagrams for Udp {
     fn send(&mut self, destination: SocketAddr, batch: Batch) {
         for contents in batch.bytes.chunks(batch.stride * self.state.max_gso_segments()) {

@@ -12,8 +12,8 @@ use bytes::Bytes;
 use scree_base::{Authority, Instant, NodeId, SecretKey, Topology};
 use scree_mesh::{Connection, FRAME_BYTES_MAX, Input, Machine, Output, Transmit};
 use scree_net::{
-    Carrier, Cookie, Disorder, Dual, EventLoop, Handle, Identity, Network, Path, Preambles, Ready, SocketId, Tcp, Tls,
-    Udp, Wire,
+    Batch, Carrier, Cookie, Datagrams, Disorder, Dual, EventLoop, Handle, Identity, Network, Path, Preambles, Ready,
+    SocketId, Tcp, Tls, Udp, Wire,
 };
 
 const HUB: NodeId = NodeId::relay(0);
@@ -74,6 +74,47 @@ fn a_lossy_link_stays_on_tcp_where_udp_goes_unanswered() {
         [Input::Connected(Connection { peer: SPOKE, .. }), Input::Connected(Connection { peer: HUB, .. })]
     ));
     check_frames_and_end((hub, spoke));
+}
+
+/// TCP loses two segments and then none. A firewall lets QUIC's handshakes through, and little else.
+#[test]
+fn a_link_goes_back_to_tcp_where_udp_is_held_to_a_trickle() {
+    let (star, frame) = (Star::new(2), Bytes::from(vec![0; 20_000]));
+    let hub = Node::start_dual(&star, star.identity(HUB), None, |tcp| SeesLoss(tcp, Cell::new(0), 2));
+    let wire = star.tcp(&star.identity(SPOKE));
+    let datagrams = Policed(Udp::beside(&wire).unwrap(), std::time::Instant::now());
+    let spoke = Node::start(Dual { wire, datagrams, only: None }, star.identity(SPOKE));
+    connect_and_speak(&hub, &spoke);
+    assert!(matches!(spoke.next(), Input::Connected(_)), "it moves");
+    let (deadline, mut arrived) = (std::time::Instant::now() + 2 * PATIENCE, 0);
+    while arrived < 500 {
+        assert!(std::time::Instant::now() < deadline, "only {arrived} frames have arrived");
+        spoke.output(Output::Dial(HUB));
+        spoke.send(HUB, frame.clone());
+        std::thread::sleep(Duration::from_millis(2));
+        arrived += hub.inputs.try_iter().filter(|input| matches!(input, Input::Frame(..))).count();
+    }
+}
+
+/// Sends 100 KB a second, and has paid for what it has sent until then.
+struct Policed(Udp, std::time::Instant);
+
+impl Datagrams for Policed {
+    fn send(&mut self, to: SocketAddr, batch: Batch) {
+        let now = std::time::Instant::now();
+        if self.1 < now + Duration::from_millis(200) {
+            self.1 = self.1.max(now) + Duration::from_micros(10 * batch.bytes.len() as u64);
+            self.0.send(to, batch);
+        }
+    }
+
+    fn receive(&mut self, deliver: impl FnMut(SocketAddr, Batch)) {
+        self.0.receive(deliver);
+    }
+
+    fn next_at(&self) -> Option<std::time::Instant> {
+        self.0.next_at()
+    }
 }
 
 fn connect_and_speak(hub: &Node, spoke: &Node) {
@@ -484,19 +525,20 @@ impl Drop for Node {
     }
 }
 
-/// Loopback loses nothing, so this one pretends.
-struct SeesLoss(Tcp, Cell<u32>);
+/// Loopback loses nothing, so this one pretends, so many times.
+struct SeesLoss(Tcp, Cell<u32>, u32);
 
 impl SeesLoss {
     fn new(tcp: Tcp) -> SeesLoss {
-        SeesLoss(tcp, Cell::new(0))
+        SeesLoss(tcp, Cell::new(0), u32::MAX)
     }
 }
 
 impl Wire for SeesLoss {
     fn disorder(&self, _: SocketId) -> Option<Disorder> {
         let path = Path::over_ethernet(Duration::from_millis(5));
-        Some(Disorder { early_segments: self.1.replace(self.1.get() + 1) + 1, path })
+        let looks = self.1.replace(self.1.get() + 1) + 1;
+        Some(Disorder { early_segments: if looks <= self.2 { looks } else { 0 }, path })
     }
 
     fn dial(&mut self, peer: NodeId, address: SocketAddr, cookie: Cookie) -> io::Result<SocketId> {

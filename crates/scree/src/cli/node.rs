@@ -22,6 +22,7 @@ pub struct Node {
 enum Links {
     /// TCP, and QUIC on links that are seen to lose packets
     Auto,
+    /// TCP alone. Calls over QUIC are not answered
     Tcp,
     Quic,
 }
@@ -44,7 +45,8 @@ impl Node {
 
     fn network(&self, config: &Config, identity: &Identity) -> Result<impl Network + use<>> {
         let wire = Tcp::new(config.listen()?, identity)?;
-        let datagrams = Udp::beside(&wire).with_context(|| format!("cannot listen for UDP on {}", config.listen))?;
+        let datagrams = (self.links != Links::Tcp).then(|| Udp::beside(&wire)).transpose();
+        let datagrams = datagrams.with_context(|| format!("cannot listen for UDP on {}", config.listen))?;
         let only = match self.links {
             Links::Auto => None,
             Links::Tcp => Some(Carrier::Tcp),

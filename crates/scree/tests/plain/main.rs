@@ -3,6 +3,7 @@
 mod access;
 mod bad_input;
 mod clients;
+mod links;
 mod load;
 mod membership;
 mod mesh;

@@ -1,0 +1,114 @@
+//! When a link gives up QUIC, whose handshake gets through a firewall or a flood that the stream does not.
+//!
+//! Only a try shows whether TCP does better. If it does not, its losses soon move the link again, so each try waits
+//! twice as long as the last.
+
+use std::time::{Duration, Instant};
+
+const LOOK_GAP: Duration = Duration::from_secs(1);
+/// Of the bytes sent, after parity has mended what it can. At random it takes the loss of 5% of all datagrams.
+const HEAVY_LOSS_ONE_IN: u64 = 20;
+/// A look that finds heavy loss is one strike, and one that finds the link well takes one back.
+const STRIKES_MIN: u32 = 4;
+const STRIKES_PER_END: u32 = 2;
+const DOUBLINGS_MAX: u32 = 5;
+/// A try that is this long ago no longer puts off the next.
+const MEMORY: Duration = Duration::from_secs(600);
+
+/// Of one connection over QUIC, since it began.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Tally {
+    pub sent_bytes: u64,
+    pub lost_bytes: u64,
+    pub highest_acknowledged: u64,
+}
+
+/// For the connections that we dial to one neighbour. What returns true asks for a retreat.
+#[derive(Default)]
+pub(crate) struct Retreat {
+    /// None while there is no connection over QUIC.
+    last_look: Option<(Instant, Tally)>,
+    strikes: u32,
+    doublings: u32,
+    last_retreat: Option<Instant>,
+    /// The neighbour has yet to be told, and would ask for QUIC again.
+    pub is_untold: bool,
+}
+
+impl Retreat {
+    pub fn handle_connected(&mut self, now: Instant) {
+        self.is_untold = false;
+        self.last_look = Some((now, Tally::default()));
+    }
+
+    /// A silent spell counts for nothing: it is an outage, or the connection is soon given up.
+    pub fn look(&mut self, now: Instant, tally: impl FnOnce() -> Tally) -> bool {
+        let Some((_, before)) = self.last_look.filter(|&(at, _)| now >= at + LOOK_GAP) else { return false };
+        let (_, after) = *self.last_look.insert((now, tally()));
+        let lost_bytes = after.lost_bytes.saturating_sub(before.lost_bytes);
+        if lost_bytes * HEAVY_LOSS_ONE_IN > after.sent_bytes.saturating_sub(before.sent_bytes) {
+            return self.strike(now, 1);
+        }
+        self.strikes = self.strikes.saturating_sub((after.highest_acknowledged > before.highest_acknowledged).into());
+        false
+    }
+
+    /// Whichever end has given it up.
+    pub fn handle_end(&mut self, now: Instant) -> bool {
+        self.last_look.take().is_some() && self.strike(now, STRIKES_PER_END)
+    }
+
+    fn strike(&mut self, now: Instant, strikes: u32) -> bool {
+        self.strikes += strikes;
+        let doublings = if self.last_retreat.is_some_and(|at| now < at + MEMORY) { self.doublings } else { 0 };
+        let is_due = self.strikes >= STRIKES_MIN << doublings;
+        if is_due {
+            let doublings = DOUBLINGS_MAX.min(doublings + 1);
+            *self = Retreat { last_look: None, strikes: 0, doublings, last_retreat: Some(now), is_untold: true };
+        }
+        is_due
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The seconds of five minutes in which it retreats, if the link comes back to QUIC at once.
+    fn retreats(lost_percent: impl Fn(u32) -> u64) -> Vec<u32> {
+        let (start, mut retreat, mut tally) = (Instant::now(), Retreat::default(), Tally::default());
+        retreat.handle_connected(start);
+        let is_retreat = |&second: &u32| {
+            let Tally { sent_bytes, lost_bytes, highest_acknowledged } = &mut tally;
+            (*sent_bytes, *highest_acknowledged) = (*sent_bytes + 100, second.into());
+            *lost_bytes += lost_percent(second);
+            let is_retreat = retreat.look(start + second * LOOK_GAP, || tally);
+            if is_retreat {
+                retreat.handle_connected(start + second * LOOK_GAP);
+                tally = Tally::default();
+            }
+            is_retreat
+        };
+        (1..300).filter(is_retreat).collect()
+    }
+
+    #[test]
+    fn lasting_heavy_loss_brings_ever_rarer_tries() {
+        assert_eq!(retreats(|_| 30), [4, 12, 28, 60, 124, 252]);
+    }
+
+    #[test]
+    fn light_loss_and_bad_moments_bring_none() {
+        assert_eq!([retreats(|_| 4), retreats(|second| if second % 10 < 3 { 90 } else { 0 })], [[]; 2]);
+    }
+
+    #[test]
+    fn the_second_connection_in_a_row_that_carries_nothing_brings_one() {
+        let (now, mut retreat) = (Instant::now(), Retreat::default());
+        let ends = [(); 2].map(|()| {
+            retreat.handle_connected(now);
+            retreat.look(now + LOOK_GAP, || Tally { sent_bytes: 1000, ..Tally::default() }) || retreat.handle_end(now)
+        });
+        assert_eq!(ends, [false, true]);
+    }
+}
