@@ -56,4 +56,16 @@ mod tests {
         stream.add(now, stream_bytes);
         assert!(Turnover::default().staleness(now, relay, hoard_bytes) > stream.staleness(now, relay, stream_bytes));
     }
+
+    /// Over QUIC what a neighbour sends counts as turnover, and the transport cannot tell junk from the stream.
+    #[test]
+    #[should_panic(expected = "the honest link makes way")]
+    fn junk_that_turns_over_faster_than_a_long_link_does_not_have_it_cut_off() {
+        let (now, relay, [mut stream, mut junk]) = (Instant::now(), NodeId::relay(0), <[Turnover; 2]>::default());
+        let (stream_bytes, junk_bytes) = (5 << 20, 2 << 20);
+        stream.add(now, stream_bytes);
+        junk.add(now, 2 * junk_bytes);
+        let is_spared = stream.staleness(now, relay, stream_bytes) < junk.staleness(now, relay, junk_bytes);
+        assert!(is_spared, "the honest link makes way");
+    }
 }

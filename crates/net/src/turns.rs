@@ -1,9 +1,9 @@
 //! Shares the thread among the connections of one carrier.
 //!
 //! A bound on bytes is no bound on time, since a peer chooses what its bytes cost. So each connection is charged the
-//! time that it takes, and a kept one pays that off with the frames that it brings. Those that owe least go first, and a
-//! turn ends once all together have run up a millisecond. The rest wait for the next, which follows at once: nobody is
-//! cut off for time, and nobody is slowed down while the thread has any to spare.
+//! time that it takes, and pays that off with the frames that it brings. Those that owe least go first, and a turn ends
+//! once unpaid time and strangers have taken a millisecond of it. The rest wait for the next, which follows at once:
+//! nobody is cut off for time, and nobody is slowed down while the thread has any to spare.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -23,6 +23,8 @@ const TIME_PER_BYTE: Duration = Duration::from_nanos(8);
 /// For what follows outside the turn, or on another thread: the machine's look at a frame, and the writing of answers.
 const TIME_PER_FRAME: Duration = Duration::from_micros(1);
 const TIME_PER_VISIT: Duration = Duration::from_micros(10);
+/// A stranger owes this part of its time whatever it brings, so that strangers take turns.
+const STRANGER_OWES_ONE_IN: u32 = 64;
 /// Or a debt could be shed by calling anew.
 const FIRST_DEBT: Duration = Duration::from_millis(5);
 /// About as long as it takes to hear all of an endpoint's connections at their dearest.
@@ -91,17 +93,21 @@ impl Turns {
     /// For the time since `poll` or the last charge, which has brought these frames.
     pub fn charge(&mut self, socket: SocketId, frames: &[Bytes], is_kept: bool) {
         let before = std::mem::replace(&mut self.thread_time, thread_time());
-        let paid_bytes = if is_kept { frames.iter().map(Bytes::len).sum() } else { 0 };
-        self.book(socket, self.thread_time - before + TIME_PER_FRAME * frames.len() as u32, paid_bytes);
+        let bytes = frames.iter().map(Bytes::len).sum();
+        self.book(socket, self.thread_time - before + TIME_PER_FRAME * frames.len() as u32, bytes, is_kept);
     }
 
     pub fn is_over(&self) -> bool {
         self.unpaid_time_left.is_zero()
     }
 
-    fn book(&mut self, socket: SocketId, time: Duration, paid_bytes: usize) {
-        let paid = TIME_PER_BYTE * paid_bytes as u32;
-        self.unpaid_time_left = self.unpaid_time_left.saturating_sub(time.saturating_sub(paid));
+    fn book(&mut self, socket: SocketId, time: Duration, bytes: usize, is_kept: bool) {
+        let worth = TIME_PER_BYTE * bytes as u32;
+        let (paid, of_turn) = match is_kept {
+            true => (worth, time.saturating_sub(worth)),
+            false => (worth.min(time - time / STRANGER_OWES_ONE_IN), time),
+        };
+        self.unpaid_time_left = self.unpaid_time_left.saturating_sub(of_turn);
         if let Some(debt) = self.debts.get_mut(&socket) {
             debt.add(self.began, time.as_secs_f64() - paid.as_secs_f64());
         }
@@ -121,7 +127,7 @@ mod tests {
     const REPORTS: SocketId = SocketId(1001);
 
     /// All of them always have something to say. Returns how often each of the two was heard in 10 s.
-    fn heard_beside(wasters: usize, calls_anew: bool) -> [usize; 2] {
+    fn heard_beside(wasters: usize, calls_anew: bool, is_kept: bool) -> [usize; 2] {
         let (mut turns, mut heard) = (Turns::new(), [0; 2]);
         let (start, sockets) = (turns.began, || (0..wasters).map(SocketId).chain([STREAM, REPORTS]));
         sockets().for_each(|socket| turns.add(start, socket));
@@ -130,12 +136,12 @@ mod tests {
             sockets().for_each(|socket| turns.wake(socket));
             turns.begin(now);
             while let Some(socket) = turns.poll() {
-                let (micros, paid_bytes) = match socket {
+                let (micros, bytes) = match socket {
                     STREAM => (300, 192 << 10),
                     REPORTS => (20, 500),
                     _ => (2000, 1000),
                 };
-                turns.book(socket, Duration::from_micros(micros), paid_bytes);
+                turns.book(socket, Duration::from_micros(micros), bytes, is_kept || socket != STREAM);
                 now += Duration::from_micros(micros);
                 match socket.0.checked_sub(STREAM.0) {
                     Some(honest) => heard[honest] += 1,
@@ -153,8 +159,9 @@ mod tests {
     /// The stream keeps its full rate, and reports get half of what an equal share among 600 would be.
     #[test]
     fn wasters_leave_honest_links_their_share_however_many_they_are() {
-        for (wasters, calls_anew) in [(1, false), (190, false), (190, true), (600, false)] {
-            let [stream, reports] = heard_beside(wasters, calls_anew);
+        let cases = [(1, false, true), (190, false, false), (190, true, true), (600, false, true)];
+        for (wasters, calls_anew, is_kept) in cases {
+            let [stream, reports] = heard_beside(wasters, calls_anew, is_kept);
             assert!(
                 stream * (192 << 10) > 10 * 41_000_000 && reports * 20 > 10_000_000 / 600 / 2,
                 "{wasters}: {stream} and {reports}"
