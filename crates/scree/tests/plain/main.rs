@@ -5,6 +5,7 @@ mod bad_input;
 mod clients;
 mod links;
 mod load;
+mod logs;
 mod membership;
 mod mesh;
 mod mob;
