@@ -60,6 +60,11 @@ class Mesh:
         self._stack = stack
         self.await_findings()
 
+    def send(self, *payloads):
+        with scree.Producer(self.sender_api, scree.dated_name("plant")) as producer:
+            for payload in payloads:
+                producer.send(payload)
+
     def keep_sending(self):
         """Offers up to 8 Mbit/s, until the test ends or closes the producer."""
         producer = self._stack.enter_context(closing(scree.Producer(self.sender_api, "steady")))

@@ -126,6 +126,24 @@ def test_a_reader_is_told_what_it_cannot_have_and_can_be_closed_while_it_waits(m
     assert waiting.result() == []
 
 
+def test_a_reader_does_not_go_on_in_a_history_that_was_rolled_back(mesh):
+    endpoints = ["sender", "receiver"]
+    mesh.send(b"first")
+    mesh.inject("snapshot", nodes=endpoints)
+    mesh.send(b"old 2")
+    with scree.Reader(mesh.receiver_api) as reader:
+        kept, gone = [reader.mark for _ in itertools.islice(reader, 2)]
+        mesh.inject("kill", nodes=endpoints)
+        mesh.inject("start", nodes=endpoints, disk="snapshot")
+        mesh.send(b"new 2", b"new 3")
+        with pytest.raises(scree.Refused, match="position 2 that the stream does not have"):
+            next(reader)
+    with scree.Reader(mesh.receiver_api, after=gone) as reader, pytest.raises(scree.Refused, match="position 2"):
+        next(reader)
+    with scree.Reader(mesh.receiver_api, after=kept) as reader:
+        assert next(reader).payload == b"new 2"
+
+
 def test_grpc_health_follows_the_endpoint(mesh):
     with grpc.insecure_channel(mesh.sender_api) as channel:
 

@@ -3,12 +3,13 @@
 from ._channel import Error, Refused, Tls, Unreachable
 from ._producer import PAYLOAD_BYTES_MAX, Producer, dated_name
 from ._reader import Reader
-from .scree_pb2 import Bookmark, Message
+from .scree_pb2 import Bookmark, Mark, Message
 
 __all__ = [
     "PAYLOAD_BYTES_MAX",
     "Bookmark",
     "Error",
+    "Mark",
     "Message",
     "Producer",
     "Reader",

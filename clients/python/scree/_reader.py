@@ -8,7 +8,7 @@ from typing import Self
 import grpc
 
 from ._channel import RETRY_GAP_S, Error, Tls, connect, raise_unless_transient
-from .scree_pb2 import ConfirmRequest, Message, ReadRequest, ReadResponse
+from .scree_pb2 import ConfirmRequest, Mark, Message, ReadRequest, ReadResponse
 
 _log = logging.getLogger("scree")
 
@@ -20,20 +20,27 @@ class Reader:
     `allow_behind` it reads what a restarted receiver has, without waiting until that has heard from the sender.
     A reader that confirms should give its `name`, so that it gets nothing while the receiver refuses that name.
     Reading confirms nothing.
+
+    A program that restarts gives an earlier run's `mark` as `after`, and goes on from there. `Refused` is raised if the
+    stream lacks the last message that was read: it is another stream, or both of its disks were rolled back.
     """
 
     def __init__(
         self,
         address: str,
-        from_position: int = 1,
+        from_position: int | None = None,
         *,
+        after: Mark | None = None,
         stop_at_end: bool = False,
         allow_behind: bool = False,
         name: str = "",
         tls: Tls | None = None,
     ):
+        if from_position is None:
+            from_position = 1 if after is None else after.position + 1
         #: Of the next message.
         self.position = from_position
+        self._after, self._last = after, None
         self._options = {"stop_at_end": stop_at_end, "allow_behind": allow_behind, "reader": name}
         self._closed = threading.Event()
         self._channel = connect(address, tls)
@@ -51,11 +58,17 @@ class Reader:
             raise StopIteration
         return next(self._messages)
 
+    @property
+    def mark(self) -> Mark | None:
+        """Of the last message yielded, to be kept with its effect."""
+        last = self._last
+        return Mark(position=last.position, digest=last.digest) if last and last.digest else self._after
+
     def confirm(self, name: str, position: int) -> None:
         """Lets both endpoints prune through `position`, as far as the reader of this name is concerned."""
         while not self._closed.is_set():
             try:
-                self._confirm(ConfirmRequest(reader=name, position=position))
+                self._confirm(ConfirmRequest(reader=name, position=position, after=self.mark))
                 return
             except grpc.RpcError as error:
                 raise_unless_transient(error)
@@ -92,7 +105,7 @@ class Reader:
             self._closed.wait(RETRY_GAP_S)
 
     def _call(self) -> Iterator[Message]:
-        for response in self._read(ReadRequest(from_position=self.position, **self._options)):
+        for response in self._read(ReadRequest(from_position=self.position, after=self.mark, **self._options)):
             for message in response.messages:
-                self.position = message.position + 1
+                self.position, self._last = message.position + 1, message
                 yield message

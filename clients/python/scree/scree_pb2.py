@@ -24,7 +24,7 @@ _sym_db = _symbol_database.Default()
 
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x11scree/scree.proto\x12\x08scree.v1\"i\n\rSubmitRequest\x12\x10\n\x08producer\x18\x01 \x01(\t\x12\x11\n\tfirst_seq\x18\x02 \x01(\x04\x12\x10\n\x08payloads\x18\x03 \x03(\x0c\x12!\n\x05\x61\x66ter\x18\x04 \x01(\x0b\x32\x12.scree.v1.Bookmark\")\n\x08\x42ookmark\x12\x0b\n\x03seq\x18\x01 \x01(\x04\x12\x10\n\x08\x63hecksum\x18\x02 \x01(\x0c\"\xd0\x01\n\x0eSubmitResponse\x12\x18\n\x10\x61\x63\x63\x65pted_through\x18\x01 \x01(\x04\x12\x15\n\rsaved_through\x18\x02 \x01(\x04\x12\"\n\x07refusal\x18\x03 \x01(\x0b\x32\x11.scree.v1.Refusal\x12\x0f\n\x07receipt\x18\x04 \x01(\x0c\x12\x1d\n\x10verified_through\x18\x05 \x01(\x04H\x00\x88\x01\x01\x12$\n\x08\x62ookmark\x18\x06 \x01(\x0b\x32\x12.scree.v1.BookmarkB\x13\n\x11_verified_through\"\xe4\x01\n\x07Refusal\x12(\n\x06reason\x18\x01 \x01(\x0e\x32\x18.scree.v1.Refusal.Reason\x12\x10\n\x08next_seq\x18\x02 \x01(\x04\x12\x0e\n\x06\x64\x65tail\x18\x03 \x01(\t\"\x8c\x01\n\x06Reason\x12\x16\n\x12REASON_UNSPECIFIED\x10\x00\x12\x0f\n\x0bWINDOW_FULL\x10\x01\x12\x13\n\x0fOUT_OF_SEQUENCE\x10\x02\x12\r\n\tTOO_LARGE\x10\x03\x12\x0f\n\x0b\x43\x41TCHING_UP\x10\x04\x12\x12\n\x0eSTORAGE_FAILED\x10\x05\x12\x10\n\x0cUNVERIFIABLE\x10\x06\"_\n\x0bReadRequest\x12\x15\n\rfrom_position\x18\x01 \x01(\x04\x12\x14\n\x0c\x61llow_behind\x18\x02 \x01(\x08\x12\x13\n\x0bstop_at_end\x18\x03 \x01(\x08\x12\x0e\n\x06reader\x18\x04 \x01(\t\"3\n\x0cReadResponse\x12#\n\x08messages\x18\x01 \x03(\x0b\x32\x11.scree.v1.Message\"K\n\x07Message\x12\x10\n\x08position\x18\x01 \x01(\x04\x12\x10\n\x08producer\x18\x02 \x01(\t\x12\x0b\n\x03seq\x18\x03 \x01(\x04\x12\x0f\n\x07payload\x18\x04 \x01(\x0c\"2\n\x0e\x43onfirmRequest\x12\x0e\n\x06reader\x18\x01 \x01(\t\x12\x10\n\x08position\x18\x02 \x01(\x04\"\x11\n\x0f\x43onfirmResponse\"$\n\x12ResetReaderRequest\x12\x0e\n\x06reader\x18\x01 \x01(\t\"\x15\n\x13ResetReaderResponse2I\n\x06Sender\x12?\n\x06Submit\x12\x17.scree.v1.SubmitRequest\x1a\x18.scree.v1.SubmitResponse(\x01\x30\x01\x32\xcf\x01\n\x08Receiver\x12\x37\n\x04Read\x12\x15.scree.v1.ReadRequest\x1a\x16.scree.v1.ReadResponse0\x01\x12>\n\x07\x43onfirm\x12\x18.scree.v1.ConfirmRequest\x1a\x19.scree.v1.ConfirmResponse\x12J\n\x0bResetReader\x12\x1c.scree.v1.ResetReaderRequest\x1a\x1d.scree.v1.ResetReaderResponseb\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x11scree/scree.proto\x12\x08scree.v1\"i\n\rSubmitRequest\x12\x10\n\x08producer\x18\x01 \x01(\t\x12\x11\n\tfirst_seq\x18\x02 \x01(\x04\x12\x10\n\x08payloads\x18\x03 \x03(\x0c\x12!\n\x05\x61\x66ter\x18\x04 \x01(\x0b\x32\x12.scree.v1.Bookmark\")\n\x08\x42ookmark\x12\x0b\n\x03seq\x18\x01 \x01(\x04\x12\x10\n\x08\x63hecksum\x18\x02 \x01(\x0c\"\xd0\x01\n\x0eSubmitResponse\x12\x18\n\x10\x61\x63\x63\x65pted_through\x18\x01 \x01(\x04\x12\x15\n\rsaved_through\x18\x02 \x01(\x04\x12\"\n\x07refusal\x18\x03 \x01(\x0b\x32\x11.scree.v1.Refusal\x12\x0f\n\x07receipt\x18\x04 \x01(\x0c\x12\x1d\n\x10verified_through\x18\x05 \x01(\x04H\x00\x88\x01\x01\x12$\n\x08\x62ookmark\x18\x06 \x01(\x0b\x32\x12.scree.v1.BookmarkB\x13\n\x11_verified_through\"\xe4\x01\n\x07Refusal\x12(\n\x06reason\x18\x01 \x01(\x0e\x32\x18.scree.v1.Refusal.Reason\x12\x10\n\x08next_seq\x18\x02 \x01(\x04\x12\x0e\n\x06\x64\x65tail\x18\x03 \x01(\t\"\x8c\x01\n\x06Reason\x12\x16\n\x12REASON_UNSPECIFIED\x10\x00\x12\x0f\n\x0bWINDOW_FULL\x10\x01\x12\x13\n\x0fOUT_OF_SEQUENCE\x10\x02\x12\r\n\tTOO_LARGE\x10\x03\x12\x0f\n\x0b\x43\x41TCHING_UP\x10\x04\x12\x12\n\x0eSTORAGE_FAILED\x10\x05\x12\x10\n\x0cUNVERIFIABLE\x10\x06\"~\n\x0bReadRequest\x12\x15\n\rfrom_position\x18\x01 \x01(\x04\x12\x14\n\x0c\x61llow_behind\x18\x02 \x01(\x08\x12\x13\n\x0bstop_at_end\x18\x03 \x01(\x08\x12\x0e\n\x06reader\x18\x04 \x01(\t\x12\x1d\n\x05\x61\x66ter\x18\x05 \x01(\x0b\x32\x0e.scree.v1.Mark\"(\n\x04Mark\x12\x10\n\x08position\x18\x01 \x01(\x04\x12\x0e\n\x06\x64igest\x18\x02 \x01(\x0c\"3\n\x0cReadResponse\x12#\n\x08messages\x18\x01 \x03(\x0b\x32\x11.scree.v1.Message\"[\n\x07Message\x12\x10\n\x08position\x18\x01 \x01(\x04\x12\x10\n\x08producer\x18\x02 \x01(\t\x12\x0b\n\x03seq\x18\x03 \x01(\x04\x12\x0f\n\x07payload\x18\x04 \x01(\x0c\x12\x0e\n\x06\x64igest\x18\x05 \x01(\x0c\"Q\n\x0e\x43onfirmRequest\x12\x0e\n\x06reader\x18\x01 \x01(\t\x12\x10\n\x08position\x18\x02 \x01(\x04\x12\x1d\n\x05\x61\x66ter\x18\x03 \x01(\x0b\x32\x0e.scree.v1.Mark\"\x11\n\x0f\x43onfirmResponse\"$\n\x12ResetReaderRequest\x12\x0e\n\x06reader\x18\x01 \x01(\t\"\x15\n\x13ResetReaderResponse2I\n\x06Sender\x12?\n\x06Submit\x12\x17.scree.v1.SubmitRequest\x1a\x18.scree.v1.SubmitResponse(\x01\x30\x01\x32\xcf\x01\n\x08Receiver\x12\x37\n\x04Read\x12\x15.scree.v1.ReadRequest\x1a\x16.scree.v1.ReadResponse0\x01\x12>\n\x07\x43onfirm\x12\x18.scree.v1.ConfirmRequest\x1a\x19.scree.v1.ConfirmResponse\x12J\n\x0bResetReader\x12\x1c.scree.v1.ResetReaderRequest\x1a\x1d.scree.v1.ResetReaderResponseb\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -42,21 +42,23 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_REFUSAL_REASON']._serialized_start=481
   _globals['_REFUSAL_REASON']._serialized_end=621
   _globals['_READREQUEST']._serialized_start=623
-  _globals['_READREQUEST']._serialized_end=718
-  _globals['_READRESPONSE']._serialized_start=720
-  _globals['_READRESPONSE']._serialized_end=771
-  _globals['_MESSAGE']._serialized_start=773
-  _globals['_MESSAGE']._serialized_end=848
-  _globals['_CONFIRMREQUEST']._serialized_start=850
-  _globals['_CONFIRMREQUEST']._serialized_end=900
-  _globals['_CONFIRMRESPONSE']._serialized_start=902
-  _globals['_CONFIRMRESPONSE']._serialized_end=919
-  _globals['_RESETREADERREQUEST']._serialized_start=921
-  _globals['_RESETREADERREQUEST']._serialized_end=957
-  _globals['_RESETREADERRESPONSE']._serialized_start=959
-  _globals['_RESETREADERRESPONSE']._serialized_end=980
-  _globals['_SENDER']._serialized_start=982
-  _globals['_SENDER']._serialized_end=1055
-  _globals['_RECEIVER']._serialized_start=1058
-  _globals['_RECEIVER']._serialized_end=1265
+  _globals['_READREQUEST']._serialized_end=749
+  _globals['_MARK']._serialized_start=751
+  _globals['_MARK']._serialized_end=791
+  _globals['_READRESPONSE']._serialized_start=793
+  _globals['_READRESPONSE']._serialized_end=844
+  _globals['_MESSAGE']._serialized_start=846
+  _globals['_MESSAGE']._serialized_end=937
+  _globals['_CONFIRMREQUEST']._serialized_start=939
+  _globals['_CONFIRMREQUEST']._serialized_end=1020
+  _globals['_CONFIRMRESPONSE']._serialized_start=1022
+  _globals['_CONFIRMRESPONSE']._serialized_end=1039
+  _globals['_RESETREADERREQUEST']._serialized_start=1041
+  _globals['_RESETREADERREQUEST']._serialized_end=1077
+  _globals['_RESETREADERRESPONSE']._serialized_start=1079
+  _globals['_RESETREADERRESPONSE']._serialized_end=1100
+  _globals['_SENDER']._serialized_start=1102
+  _globals['_SENDER']._serialized_end=1175
+  _globals['_RECEIVER']._serialized_start=1178
+  _globals['_RECEIVER']._serialized_end=1385
 # @@protoc_insertion_point(module_scope)

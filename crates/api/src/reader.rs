@@ -5,11 +5,12 @@ use tonic::{Status, Streaming};
 
 use crate::channel::{RETRY_GAP, is_transient};
 use crate::v1::receiver_client::ReceiverClient;
-use crate::v1::{ConfirmRequest, Message, ReadRequest, ReadResponse};
+use crate::v1::{ConfirmRequest, Mark, Message, ReadRequest, ReadResponse};
 
+/// It fails rather than read on in a stream that lacks what it has had: see [`ReadRequest::after`].
 pub struct Reader {
     client: ReceiverClient<Channel>,
-    /// Its position moves on with each batch.
+    /// Its position and its mark move on with each batch.
     request: ReadRequest,
     call: Option<Streaming<ReadResponse>>,
 }
@@ -40,7 +41,8 @@ impl Reader {
     /// once those messages have had their effect. Waits out any outage.
     pub async fn confirm(&mut self, name: &str, position: u64) -> Result<(), Status> {
         loop {
-            match self.client.confirm(ConfirmRequest { reader: name.to_owned(), position }).await {
+            let request = ConfirmRequest { reader: name.to_owned(), position, after: self.request.after.clone() };
+            match self.client.confirm(request).await {
                 Err(status) if is_transient(&status) => tokio::time::sleep(RETRY_GAP).await,
                 result => return result.map(drop),
             }
@@ -55,10 +57,21 @@ impl Reader {
         match call.message().await? {
             Some(response) => {
                 self.request.from_position += response.messages.len() as u64;
+                if let Some(last) = response.messages.last() {
+                    self.request.after = last.mark();
+                }
                 Ok(Some(response.messages))
             }
             None if self.request.stop_at_end => Ok(None),
             None => Err(Status::unavailable("it ended the call")),
         }
+    }
+}
+
+impl Message {
+    /// To be kept with the message's effect, for a later reader's [`ReadRequest::after`]. Old receivers give none.
+    pub fn mark(&self) -> Option<Mark> {
+        // A copy, or the mark would hold on to the whole response.
+        (!self.digest.is_empty()).then(|| Mark { position: self.position, digest: self.digest.to_vec().into() })
     }
 }

@@ -9,7 +9,7 @@ use scree_log::{Record, Span};
 
 use crate::limits::{BATCH_BYTES_MAX, BATCH_BYTES_TARGET, COMMIT_BYTES_MAX};
 use crate::producers::{Count, Lifetime, checksum_after};
-use crate::{Digest, Mark, ProducerId};
+use crate::{Digest, Mark, ProducerId, ShortDigest};
 
 const MARK_BYTES: usize = 8 + 32;
 /// At most: the name's length, the first seq and the count, and after the messages the checksum and the lifetime.
@@ -39,6 +39,7 @@ pub struct Message {
     pub producer: Bytes,
     pub seq: u64,
     pub payload: Bytes,
+    pub digest: ShortDigest,
 }
 
 impl Batch {
@@ -80,10 +81,11 @@ pub fn commit_group<'a>(batches: impl Iterator<Item = &'a Batch>) -> Vec<Record>
 
 /// Adds a batch's messages from position `first` on to `out`.
 pub fn unpack(bytes: &Bytes, first: u64, out: &mut Vec<Message>) -> Result<(), Malformed> {
+    let digest = Digest::of(bytes).short();
     let keep = |Seen { position, producer, seq, payload, .. }: Seen| {
         if position >= first {
             let (producer, payload) = (bytes.slice_ref(producer.as_bytes()), bytes.slice_ref(payload));
-            out.push(Message { position, producer, seq, payload });
+            out.push(Message { position, producer, seq, payload, digest });
         }
     };
     walk(bytes, keep).map(drop)

@@ -25,7 +25,15 @@ impl Mark {
     }
 }
 
+/// The front of a batch's digest, which readers get with each of its messages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ShortDigest(pub [u8; 16]);
+
 impl Digest {
+    pub fn short(self) -> ShortDigest {
+        ShortDigest(*self.0.first_chunk().expect("a digest is longer"))
+    }
+
     pub fn of(bytes: &[u8]) -> Digest {
         Digest(blake3::hash(bytes).into())
     }

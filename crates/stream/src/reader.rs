@@ -5,9 +5,9 @@ use std::io;
 
 use scree_log::{Cursor, Span, Spans};
 
-use crate::batch::unpack;
+use crate::batch::{Batch, unpack};
 use crate::store::invalid;
-use crate::{Message, Overreach, Stop, Store};
+use crate::{Mark, Message, Overreach, ShortDigest, Stop, Store};
 
 /// How far readers may go. It comes from [`Receiver::horizon`](crate::Receiver::horizon), and changes whenever a
 /// reader that found nothing should try again.
@@ -21,6 +21,8 @@ pub struct Horizon {
     pub caught_up: bool,
     /// The named readers that are refused.
     pub refusals: BTreeMap<String, Overreach>,
+    /// The end of the log, which is known even if the batch before it is not held.
+    pub(crate) head: Option<Mark>,
     pub(crate) stop: Option<Stop>,
     pub(crate) floor: u64,
     pub(crate) lost: Spans,
@@ -35,6 +37,11 @@ pub enum ReadError {
         "position {position} was asked for, but the stream ends at {head}; if a reader saw more, both ends lost it"
     )]
     Ahead { position: u64, head: u64 },
+    #[error(
+        "this reader has had a message at position {position} that the stream does not have: it has read another \
+         stream, or both disks were rolled back"
+    )]
+    OtherHistory { position: u64 },
     #[error("positions {span} were saved, and are lost: neither end has them intact any more")]
     Lost { span: Span },
     #[error("the stream has stopped: {0}")]
@@ -43,15 +50,30 @@ pub enum ReadError {
     Disk(#[from] io::Error),
 }
 
+/// The last message that a reader has had, from whichever receiver.
+#[derive(Clone, Copy, Debug)]
+pub struct Seen {
+    pub position: u64,
+    pub digest: ShortDigest,
+}
+
 pub struct Reader {
     store: Store,
     cursor: Cursor,
     allow_behind: bool,
+    unchecked: Option<Seen>,
+    /// The positions whose digest [`Reader::check`] found last, since a log is slow to go back in.
+    checked: Option<(Span, ShortDigest)>,
 }
 
 impl Reader {
     pub(crate) fn new(store: Store, position: u64, allow_behind: bool) -> Reader {
-        Reader { cursor: Cursor::new(store.log(), position), store, allow_behind }
+        Reader { cursor: Cursor::new(store.log(), position), store, allow_behind, unchecked: None, checked: None }
+    }
+
+    /// It then gives nothing until the stream is known to have that message.
+    pub fn after(self, seen: Option<Seen>) -> Reader {
+        Reader { unchecked: seen, ..self }
     }
 
     /// The next position to be read.
@@ -59,21 +81,66 @@ impl Reader {
         self.cursor.position()
     }
 
+    /// Whether it has given all up to `end`, and checked what it can by then.
+    pub fn has_passed(&self, end: u64) -> bool {
+        self.position() > end && self.unchecked.is_none_or(|seen| seen.position > end)
+    }
+
     /// Reads whole batches until it has `bytes_max` or more. If it gives nothing, wait for the horizon to change.
     pub fn read(&mut self, horizon: &Horizon, bytes_max: usize) -> Result<Vec<Message>, ReadError> {
-        if !self.may_read(horizon)? {
+        let start = self.position();
+        if !self.may_read(horizon, start)? {
             return Ok(Vec::new());
         }
-        let start = self.position();
+        if let Some(seen) = self.unchecked {
+            let checked = self.check(horizon, seen);
+            self.cursor.seek(start);
+            if !checked? {
+                return Ok(Vec::new());
+            }
+            self.unchecked = None;
+        }
         let messages = self.read_through(horizon.through, bytes_max).inspect_err(|_| self.cursor.seek(start))?;
         if messages.is_empty() && start <= horizon.through {
-            self.await_refill(horizon)?;
+            self.await_refill(horizon, start)?;
         }
         Ok(messages)
     }
 
-    fn may_read(&self, horizon: &Horizon) -> Result<bool, ReadError> {
-        let (position, head) = (self.position(), horizon.through);
+    /// Fails unless the stream has that message. `false` if that cannot be told before the horizon has changed.
+    /// It moves the reader.
+    pub fn check(&mut self, horizon: &Horizon, Seen { position, digest }: Seen) -> Result<bool, ReadError> {
+        let next = position.saturating_add(1);
+        if !self.may_read(horizon, next)? || position > horizon.through {
+            return Ok(false);
+        }
+        match self.digest_at(horizon, position)? {
+            Some(own) if own == digest => Ok(true),
+            Some(_) => Err(ReadError::OtherHistory { position }),
+            None => self.await_refill(horizon, next.min(horizon.through)).map(|()| false),
+        }
+    }
+
+    /// The next batch tells it as well, so whatever can be read on from can also be checked.
+    fn digest_at(&mut self, horizon: &Horizon, position: u64) -> io::Result<Option<ShortDigest>> {
+        let head = horizon.head.map(|head| (Span::new(head.position, head.position), head.digest.short()));
+        if let Some((_, digest)) = head.into_iter().chain(self.checked).find(|(span, _)| span.contains(position)) {
+            return Ok(Some(digest));
+        }
+        for place in position..=horizon.through.min(position + 1) {
+            self.cursor.seek(place);
+            if let Some(record) = self.cursor.read()? {
+                let batch = Batch::parse(record.body).map_err(invalid)?;
+                self.checked = Some((batch.span(), batch.end.digest.short()));
+                let mark = if batch.before.position == position { batch.before } else { batch.end };
+                return Ok(Some(mark.digest.short()));
+            }
+        }
+        Ok(None)
+    }
+
+    fn may_read(&self, horizon: &Horizon, position: u64) -> Result<bool, ReadError> {
+        let head = horizon.through;
         match horizon.stop {
             Some(stop) if !self.allow_behind || position > head => Err(ReadError::Stopped(stop)),
             _ if horizon.caught_up && position - 1 > head => Err(ReadError::Ahead { position, head }),
@@ -93,8 +160,7 @@ impl Reader {
     }
 
     /// Fails if no refill will come.
-    fn await_refill(&self, horizon: &Horizon) -> Result<(), ReadError> {
-        let position = self.position();
+    fn await_refill(&self, horizon: &Horizon, position: u64) -> Result<(), ReadError> {
         if position <= horizon.floor {
             let next_held = self.store.log().held().at_or_after(position).map_or(u64::MAX, |held| held.first);
             return Err(ReadError::Pruned { position, first_kept: next_held.min(horizon.floor + 1) });

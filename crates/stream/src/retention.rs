@@ -1,6 +1,7 @@
 //! How much of the stream is kept, and so what is missing by design and what is lost.
 
 use std::collections::BTreeMap;
+use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use scree_base::NodeId;
@@ -73,9 +74,20 @@ pub struct Refusals {
     pub readers: BTreeMap<String, Overreach>,
 }
 
-/// A named reader claimed to have got to `position` while the stream ended at `head`.
+/// A named reader claimed to have got to `position` while the stream ended at `head`. If that is not beyond the end,
+/// the reader had another message there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
 pub struct Overreach {
     pub position: u64,
     pub head: u64,
+}
+
+impl fmt::Display for Overreach {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let Overreach { position, head } = self;
+        match position > head {
+            true => write!(f, "claimed position {position}, beyond the end, which was {head}"),
+            false => write!(f, "has had a message at position {position} that the stream does not have"),
+        }
+    }
 }

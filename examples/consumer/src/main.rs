@@ -2,20 +2,22 @@
 //!
 //! A command is `FEEDER CHANGE`, such as `north -5`, and moves that feeder's setpoint. Applying one twice, or not at
 //! all, leaves the setpoint wrong for good. So the position is committed in the same transaction as the effect, and
-//! each start reads on from the position that the database holds.
+//! each start reads on from the position that the database holds. The message's digest is kept with it, so that a
+//! stream which has other messages at those positions refuses this consumer, and does not let it skip them.
 
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use clap::Parser;
-use rusqlite::{Connection, Transaction, TransactionBehavior};
+use rusqlite::{Connection, OptionalExtension, Transaction, TransactionBehavior};
 use scree_api::Reader;
-use scree_api::v1::{Message, ReadRequest};
+use scree_api::v1::{Mark, Message, ReadRequest};
 
 const SCHEMA: &str = "
     PRAGMA journal_mode = WAL;
     PRAGMA synchronous = FULL;
     CREATE TABLE IF NOT EXISTS applied (only INTEGER PRIMARY KEY, position INTEGER NOT NULL);
+    CREATE TABLE IF NOT EXISTS mark (only INTEGER PRIMARY KEY, position INTEGER NOT NULL, digest BLOB NOT NULL);
     CREATE TABLE IF NOT EXISTS setpoints (feeder TEXT PRIMARY KEY, value INTEGER NOT NULL);
     CREATE TABLE IF NOT EXISTS rejected (position INTEGER PRIMARY KEY, payload BLOB NOT NULL);
     INSERT OR IGNORE INTO applied VALUES (0, 0);";
@@ -38,9 +40,9 @@ async fn main() -> Result<()> {
     let arguments = Arguments::parse();
     let mut database = Connection::open(&arguments.database)?;
     database.execute_batch(SCHEMA)?;
-    // With the name, a receiver that has been rolled back refuses this consumer instead of letting it skip messages.
-    let (from_position, name) = (applied(&database)? + 1, arguments.name.clone().unwrap_or_default());
-    let request = ReadRequest { from_position, reader: name, ..ReadRequest::default() };
+    let (position, name) = (applied(&database)?, arguments.name.clone().unwrap_or_default());
+    let after = mark_at(&database, position)?;
+    let request = ReadRequest { from_position: position + 1, after, reader: name, ..ReadRequest::default() };
     let mut reader = Reader::new(scree_api::connect(&arguments.at).await?, request);
     while let Some(messages) = reader.next_batch().await? {
         let position = apply_batch(&mut database, &messages)?;
@@ -57,6 +59,12 @@ fn applied(database: &Connection) -> Result<u64> {
     Ok(database.query_row("SELECT position FROM applied", (), |row| row.get(0))?)
 }
 
+/// There is none before the first message, or after an operator has moved the position.
+fn mark_at(database: &Connection, position: u64) -> Result<Option<Mark>> {
+    let digest = database.query_row("SELECT digest FROM mark WHERE position = ?", [position], |row| row.get(0));
+    Ok(digest.optional()?.map(|digest: Vec<u8>| Mark { position, digest: digest.into() }))
+}
+
 fn apply_batch(database: &mut Connection, messages: &[Message]) -> Result<u64> {
     let transaction = database.transaction_with_behavior(TransactionBehavior::Immediate)?;
     let mut position = applied(&transaction)?;
@@ -66,6 +74,9 @@ fn apply_batch(database: &mut Connection, messages: &[Message]) -> Result<u64> {
         apply(&transaction, message)?;
     }
     transaction.execute("UPDATE applied SET position = ?", [position])?;
+    if let Some(mark) = messages.last().and_then(Message::mark) {
+        transaction.execute("REPLACE INTO mark VALUES (0, ?, ?)", (mark.position, &mark.digest[..]))?;
+    }
     transaction.commit()?;
     Ok(position)
 }

@@ -3,7 +3,7 @@
 use std::io::{BufRead, BufReader};
 use std::net::{SocketAddr, TcpListener};
 use std::path::Path;
-use std::process::{Command, Stdio};
+use std::process::{Child, Command, Stdio};
 use std::sync::mpsc;
 use std::time::Duration;
 
@@ -41,11 +41,34 @@ async fn each_command_takes_effect_once() {
     assert_eq!(ask("SELECT count(*) FROM rejected"), ROUNDS);
 }
 
+#[tokio::test]
+async fn a_database_is_not_carried_on_from_another_stream() {
+    let dirs = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let (path, mut receivers) = (dirs[0].path().join("grid.db"), Vec::new());
+    for (dir, commands) in dirs.iter().zip([1, 2]) {
+        let [sender, receiver] = start_endpoints(dir.path());
+        let producer = Producer::start(scree_api::connect(&sender.to_string()).await.unwrap(), "plant".into());
+        for _ in 0..commands {
+            producer.send("north 1".into()).await.unwrap();
+        }
+        producer.finish().await.unwrap();
+        receivers.push(receiver);
+    }
+    consume(receivers[0], &path, 1, Duration::ZERO);
+    let mut consumer = spawn_consumer(receivers[1], &path);
+    let report = BufReader::new(consumer.stdout.take().unwrap()).lines().next();
+    consumer.kill().and_then(|()| consumer.wait()).unwrap();
+    assert!(report.is_none(), "{report:?}");
+}
+
+fn spawn_consumer(receiver: SocketAddr, database: &Path) -> Child {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_scree-consumer"));
+    command.arg(format!("--at={receiver}")).arg("--database").arg(database).stdout(Stdio::piped()).spawn().unwrap()
+}
+
 /// Kills the consumer `delay` after it has reported `position` or a later one.
 fn consume(receiver: SocketAddr, database: &Path, position: u64, delay: Duration) {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_scree-consumer"));
-    command.arg(format!("--at={receiver}")).arg("--database").arg(database).stdout(Stdio::piped());
-    let mut consumer = command.spawn().unwrap();
+    let mut consumer = spawn_consumer(receiver, database);
     let mut reports = BufReader::new(consumer.stdout.take().unwrap()).lines().map(Result::unwrap);
     assert!(reports.any(|report| report.rsplit(' ').next().unwrap().parse::<u64>().unwrap() >= position));
     std::thread::sleep(delay);

@@ -5,6 +5,7 @@ mod access;
 mod init;
 mod member;
 mod node;
+mod place;
 mod read;
 mod readers;
 mod reinstate;

@@ -8,6 +8,7 @@ use scree_api::Reader;
 use scree_api::v1::{Message, ReadRequest};
 use tonic::Status;
 
+use super::place::Place;
 use super::tls::TlsOptions;
 
 /// A silence this long, before the end, is worth an explanation.
@@ -23,6 +24,9 @@ pub struct Read {
     /// The first position to print
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
     from: u64,
+    /// Go on after this position. Given as `--marks` prints it, the read is refused unless the stream has that message
+    #[arg(long, value_name = "MARK", conflicts_with = "from")]
+    after: Option<Place>,
     /// Wait for new messages instead of stopping at the end
     #[arg(long, short)]
     follow: bool,
@@ -32,6 +36,9 @@ pub struct Read {
     /// Print position, producer, seq and the escaped payload, separated by tabs
     #[arg(long, short)]
     long: bool,
+    /// Like `--long`, with each position as POSITION:DIGEST, for `--after` and `scree confirm`
+    #[arg(long)]
+    marks: bool,
     /// Read as this named reader, and so not while it is refused. Only `scree confirm` confirms
     #[arg(long = "as", value_name = "READER")]
     reader: Option<String>,
@@ -51,7 +58,8 @@ impl Read {
             );
         }
         let request = ReadRequest {
-            from_position: self.from,
+            from_position: self.after.as_ref().map_or(self.from, |after| after.position.saturating_add(1)),
+            after: self.after.clone().and_then(|after| after.mark),
             allow_behind: self.allow_behind,
             stop_at_end: !self.follow,
             reader: self.reader.clone().unwrap_or_default(),
@@ -79,9 +87,10 @@ impl Read {
 
     fn print(&self, messages: &[Message]) -> io::Result<()> {
         let mut output = BufWriter::with_capacity(OUTPUT_BUFFER_BYTES, io::stdout().lock());
-        for Message { position, producer, seq, payload } in messages {
-            if self.long {
-                write!(output, "{position}\t{}\t{seq}\t{}", producer.escape_debug(), payload.escape_ascii())?;
+        for message @ Message { position, producer, seq, payload, .. } in messages {
+            if self.long || self.marks {
+                let place = Place { position: *position, mark: self.marks.then(|| message.mark()).flatten() };
+                write!(output, "{place}\t{}\t{seq}\t{}", producer.escape_debug(), payload.escape_ascii())?;
             } else {
                 output.write_all(payload)?;
             }

@@ -1,10 +1,11 @@
 //! `scree confirm` and `scree reset-reader`
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use scree_api::Reader;
 use scree_api::v1::receiver_client::ReceiverClient;
 use scree_api::v1::{ReadRequest, ResetReaderRequest};
 
+use super::place::Place;
 use super::read::refused;
 use super::tls::TlsOptions;
 
@@ -16,8 +17,9 @@ pub struct Confirm {
     /// One of the receiver's `readers`
     #[arg(long = "as", value_name = "READER")]
     reader: String,
-    /// All up to here has been processed. Without it, each line of standard input is such a position
-    position: Option<u64>,
+    /// All up to here has been processed, best given as `scree read --marks` prints it. Without it, each line of
+    /// standard input is such a position
+    position: Option<Place>,
     #[command(flatten)]
     tls: TlsOptions,
 }
@@ -25,14 +27,16 @@ pub struct Confirm {
 impl Confirm {
     /// Nothing else runs meanwhile on this thread, so it may block on standard input.
     pub async fn run(self) -> Result<()> {
-        let mut client = Reader::new(self.tls.connect(&self.at).await?, ReadRequest::default());
-        if let Some(position) = self.position {
-            return client.confirm(&self.reader, position).await.map_err(refused);
+        let channel = self.tls.connect(&self.at).await?;
+        let confirm = async |Place { position, mark }| {
+            let mut client = Reader::new(channel.clone(), ReadRequest { after: mark, ..ReadRequest::default() });
+            client.confirm(&self.reader, position).await.map_err(refused)
+        };
+        if let Some(place) = self.position.clone() {
+            return confirm(place).await;
         }
         for line in std::io::stdin().lines() {
-            let line = line?;
-            let position = line.trim().parse().with_context(|| format!("{line:?} is not a position"))?;
-            client.confirm(&self.reader, position).await.map_err(refused)?;
+            confirm(line?.parse()?).await?;
         }
         Ok(())
     }

@@ -8,6 +8,7 @@ mod casebook;
 mod data;
 mod driver;
 mod exclusions;
+mod history;
 mod papers;
 mod read;
 mod service;

@@ -8,13 +8,14 @@ use scree_api::v1::{
     self, ConfirmRequest, ConfirmResponse, ReadRequest, ReadResponse, ResetReaderRequest, ResetReaderResponse,
 };
 use scree_base::Instant;
-use scree_stream::{ConfirmError, Endpoint, Horizon, Message, ReadError, Reader, Receiver, Store};
+use scree_stream::{ConfirmError, Endpoint, Horizon, Message, ReadError, Reader, Receiver, Seen, Store};
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::service::Routes;
 use tonic::{Request, Response, Status};
 
 use super::driver::{Driver, Role};
+use super::history::{History, decode_mark};
 use crate::access::{Right, Rights};
 
 /// Further calls are turned away until one ends. A stalled one holds about three responses.
@@ -22,7 +23,7 @@ const CALLS_MAX: usize = 256;
 /// A response ends with the message that fills this, so it is well within the 4 MiB that gRPC clients take by default.
 const RESPONSE_BYTES_MAX: usize = 256 << 10;
 /// The most that protobuf adds to a message's name and payload.
-const FRAMING_BYTES_MAX: usize = 40;
+const FRAMING_BYTES_MAX: usize = 58;
 /// A change of a reader's standing is answered once it is on disk. That is looked for this often, for 5 s.
 const SYNC_CHECK_GAP: Duration = Duration::from_millis(10);
 const SYNC_CHECKS_MAX: usize = 500;
@@ -54,12 +55,15 @@ impl Role for Receiving {
 }
 
 pub fn service(driver: Arc<Driver<Receiving>>, store: Store) -> Routes {
-    Routes::new(ReceiverServer::new(Service { driver, store, seats: Arc::new(Semaphore::new(CALLS_MAX)) }))
+    let history = Arc::new(History::new(store.clone()));
+    Routes::new(ReceiverServer::new(Service { driver, store, history, seats: Arc::new(Semaphore::new(CALLS_MAX)) }))
 }
 
+#[derive(Clone)]
 struct Service {
     driver: Arc<Driver<Receiving>>,
     store: Store,
+    history: Arc<History>,
     seats: Arc<Semaphore>,
 }
 
@@ -72,6 +76,31 @@ impl Service {
             }
         }
         Err(ConfirmError::Unsynced)
+    }
+
+    async fn check_confirm(&self, name: &str, position: u64, seen: Seen) -> Result<(), Status> {
+        let claimed = position.max(seen.position);
+        self.once_synced(|receiver| receiver.check_reader(name, claimed)).await.map_err(encode_refusal)?;
+        let horizon = self.driver.drive(|receiving, _| receiving.receiver.horizon());
+        let (history, own_name) = (self.history.clone(), name.to_owned());
+        match off_thread(move || history.check(&own_name, seen, &horizon)).await? {
+            Ok(true) => Ok(()),
+            // There is nothing left to compare with, and nothing left to prune.
+            Err(ReadError::Pruned { position: pruned, .. }) if position <= pruned => Ok(()),
+            Ok(false) => Err(encode_refusal(ConfirmError::CatchingUp)),
+            Err(error) => Err(self.turn_away(name, error).await),
+        }
+    }
+
+    /// A named reader from another history stays refused, whatever it says next.
+    async fn turn_away(&self, name: &str, error: ReadError) -> Status {
+        if let ReadError::OtherHistory { position } = error
+            && let Err(refusal @ ConfirmError::Refused(_)) =
+                self.once_synced(|receiver| receiver.refuse_reader(name, position)).await
+        {
+            return encode_refusal(refusal);
+        }
+        encode_error(error)
     }
 }
 
@@ -88,9 +117,11 @@ impl receiver_server::Receiver for Service {
         if request.from_position == 0 {
             return Err(Status::invalid_argument("positions start at 1"));
         }
+        let seen = request.after.clone().map(decode_mark).transpose()?;
         if !request.reader.is_empty() {
             rights.require(Right::Confirm(&request.reader))?;
-            match self.once_synced(|receiver| receiver.check_reader(&request.reader, request.from_position - 1)).await {
+            let claimed = (request.from_position - 1).max(seen.map_or(0, |seen| seen.position));
+            match self.once_synced(|receiver| receiver.check_reader(&request.reader, claimed)).await {
                 // The read waits for that, and ends if the reader turns out to be ahead.
                 Err(ConfirmError::CatchingUp) => {}
                 checked => checked.map_err(encode_refusal)?,
@@ -98,13 +129,13 @@ impl receiver_server::Receiver for Service {
         }
         let seat = self.seats.clone().try_acquire_owned();
         let seat = seat.map_err(|_| Status::unavailable(format!("{CALLS_MAX} calls are already open")))?;
-        let reader = self.store.reader(request.from_position, request.allow_behind);
+        let reader = self.store.reader(request.from_position, request.allow_behind).after(seen);
         let horizon = self.driver.drive(|receiving, _| receiving.horizon.subscribe());
-        let (responses, stream) = mpsc::channel(1);
+        let ((responses, stream), service) = (mpsc::channel(1), self.clone());
         tokio::spawn(async move {
             tokio::select! {
                 () = responses.closed() => {}
-                outcome = follow(request, rights, reader, horizon, &responses) => {
+                outcome = follow(&service, request, rights, reader, horizon, &responses) => {
                     if let Err(status) = outcome {
                         responses.send(Err(status)).await.ok();
                     }
@@ -117,7 +148,10 @@ impl receiver_server::Receiver for Service {
 
     async fn confirm(&self, request: Request<ConfirmRequest>) -> Result<Response<ConfirmResponse>, Status> {
         Rights::of(&request).require(Right::Confirm(&request.get_ref().reader))?;
-        let ConfirmRequest { reader, position } = request.into_inner();
+        let ConfirmRequest { reader, position, after } = request.into_inner();
+        if let Some(after) = after {
+            self.check_confirm(&reader, position, decode_mark(after)?).await?;
+        }
         self.once_synced(|receiver| receiver.handle_confirm(&reader, position)).await.map_err(encode_refusal)?;
         Ok(Response::new(ConfirmResponse {}))
     }
@@ -136,6 +170,7 @@ impl receiver_server::Receiver for Service {
 
 /// Every reader is served from the log at its own pace, so the receiver buffers nothing for a slow one.
 async fn follow(
+    service: &Service,
     request: ReadRequest,
     rights: Rights,
     mut reader: Reader,
@@ -158,13 +193,17 @@ async fn follow(
             end.get_or_insert(horizon.through);
         }
         let through = horizon.through;
-        let messages;
-        (reader, messages) = read_batch(reader, horizon).await?;
+        let outcome;
+        (outcome, reader) = off_thread(move || (reader.read(&horizon, RESPONSE_BYTES_MAX), reader)).await?;
+        let messages = match outcome {
+            Ok(messages) => messages,
+            Err(error) => return Err(service.turn_away(&request.reader, error).await),
+        };
         let dry = messages.is_empty() || reader.position() > through;
         for response in split(messages) {
             responses.send(Ok(response)).await.map_err(|_| gone())?;
         }
-        if end.is_some_and(|end| reader.position() > end) {
+        if end.is_some_and(|end| reader.has_passed(end)) {
             return Ok(());
         }
         if dry {
@@ -173,12 +212,8 @@ async fn follow(
     }
 }
 
-async fn read_batch(mut reader: Reader, horizon: Horizon) -> Result<(Reader, Vec<Message>), Status> {
-    let read = move || {
-        let messages = reader.read(&horizon, RESPONSE_BYTES_MAX).map_err(encode_error)?;
-        Ok((reader, messages))
-    };
-    tokio::task::spawn_blocking(read).await.map_err(|error| Status::internal(error.to_string()))?
+async fn off_thread<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> Result<T, Status> {
+    tokio::task::spawn_blocking(work).await.map_err(|error| Status::internal(error.to_string()))
 }
 
 /// A batch names its producer once and a response does so for each message, so one batch can fill many responses.
@@ -196,8 +231,9 @@ fn split(messages: Vec<Message>) -> impl Iterator<Item = ReadResponse> {
     })
 }
 
-fn encode_message(Message { position, producer, seq, payload }: Message) -> v1::Message {
-    v1::Message { position, producer: String::from_utf8_lossy(&producer).into_owned(), seq, payload }
+fn encode_message(Message { position, producer, seq, payload, digest }: Message) -> v1::Message {
+    let (producer, digest) = (String::from_utf8_lossy(&producer).into_owned(), digest.0.to_vec().into());
+    v1::Message { position, producer, seq, payload, digest }
 }
 
 fn encode_error(error: ReadError) -> Status {
@@ -205,7 +241,7 @@ fn encode_error(error: ReadError) -> Status {
     match error {
         ReadError::Pruned { .. } | ReadError::Ahead { .. } => Status::out_of_range(message),
         ReadError::Lost { .. } => Status::data_loss(message),
-        ReadError::Stopped(..) => Status::failed_precondition(message),
+        ReadError::Stopped(..) | ReadError::OtherHistory { .. } => Status::failed_precondition(message),
         ReadError::Disk(..) => Status::unavailable(message),
     }
 }

@@ -104,7 +104,7 @@ async fn long_names_on_short_messages_do_not_overfill_a_response() {
 #[tokio::test]
 async fn an_error_about_an_endless_name_still_reaches_the_client() {
     let mesh = ready_mesh();
-    let confirm = scree_api::v1::ConfirmRequest { reader: "é".repeat(100_000), position: 1 };
+    let confirm = scree_api::v1::ConfirmRequest { reader: "é".repeat(100_000), position: 1, after: None };
     let refused = ReceiverClient::new(channel(&mesh, "receiver").await).confirm(confirm).await;
     assert_eq!(refused.unwrap_err().code(), Code::NotFound);
 }

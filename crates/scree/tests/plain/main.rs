@@ -7,6 +7,7 @@ mod load;
 mod membership;
 mod mesh;
 mod mob;
+mod reading;
 mod signatures;
 mod status;
 mod storage;

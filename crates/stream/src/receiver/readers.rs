@@ -16,8 +16,8 @@ pub enum ConfirmError {
     #[error("the receiver has yet to write this reader's standing to its disk")]
     Unsynced,
     #[error(
-        "this reader claimed position {} while the stream ended at {}, so it has a bug or both disks were rolled \
-         back; it is refused until an operator runs `scree reset-reader`", .0.position, .0.head
+        "this reader {0}, so it has a bug or both disks were rolled back; it is refused until an operator runs \
+         `scree reset-reader`"
     )]
     Refused(Overreach),
 }

@@ -5,6 +5,7 @@ mod clones;
 mod damage;
 mod inputs;
 mod losses;
+mod marks;
 mod readers;
 mod refills;
 mod waits;

@@ -48,7 +48,7 @@ pub async fn stall(shared: Arc<Shared>) -> Result<()> {
 }
 
 pub async fn confirm(shared: &Shared, reader: &str, position: u64) -> Result<()> {
-    let request = ConfirmRequest { reader: reader.to_owned(), position };
+    let request = ConfirmRequest { reader: reader.to_owned(), position, after: None };
     ReceiverClient::new(shared.connect(&shared.receiver).await?).confirm(request).await?;
     Ok(())
 }

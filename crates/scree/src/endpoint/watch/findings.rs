@@ -165,9 +165,7 @@ impl Facts<'_> {
     }
 
     fn refused_reader(&self) -> Option<Finding> {
-        let describe = |(name, Overreach { position, head }): (&String, &Overreach)| {
-            format!("Reader {name:?} claimed position {position}, beyond the end, which was {head}.")
-        };
+        let describe = |(name, overreach): (&String, &Overreach)| format!("Reader {name:?} {overreach}.");
         let claims = Some(self.report.refusals.iter().map(describe).join(" ")).filter(|claims| !claims.is_empty())?;
         let advice = "Either it has a bug, or both disks were rolled back. It is refused until `scree reset-reader`.";
         Some(warning("reader_refused", format!("{claims} {advice}")))

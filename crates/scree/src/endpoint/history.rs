@@ -1,0 +1,38 @@
+//! Whether what a reader has had is part of this stream's history.
+
+use std::collections::HashMap;
+use std::sync::{Mutex, MutexGuard};
+
+use scree_api::v1;
+use scree_stream::{Horizon, ReadError, Reader, Seen, ShortDigest, Store};
+use tonic::Status;
+
+pub fn decode_mark(v1::Mark { position, digest }: v1::Mark) -> Result<Seen, Status> {
+    let digest = digest[..].try_into().ok().filter(|_| position > 0).map(ShortDigest);
+    Ok(Seen { position, digest: digest.ok_or_else(|| Status::invalid_argument("the mark is not a message's"))? })
+}
+
+/// Checks the marks that come with confirmations.
+pub struct History {
+    store: Store,
+    /// One for each of the config's named readers. Its marks move forwards, so none takes a search of a segment.
+    places: Mutex<HashMap<String, Reader>>,
+}
+
+impl History {
+    pub fn new(store: Store) -> History {
+        History { store, places: Mutex::default() }
+    }
+
+    /// Blocks on the disk. `false` if the answer has to wait for a refill.
+    pub fn check(&self, name: &str, seen: Seen, horizon: &Horizon) -> Result<bool, ReadError> {
+        let mut place = self.places().remove(name).unwrap_or_else(|| self.store.reader(seen.position, false));
+        let outcome = place.check(horizon, seen);
+        self.places().insert(name.to_owned(), place);
+        outcome
+    }
+
+    fn places(&self) -> MutexGuard<'_, HashMap<String, Reader>> {
+        self.places.lock().expect("nothing panics under this lock")
+    }
+}

@@ -1,0 +1,73 @@
+//! Readers that come back with the mark of what they last read.
+
+use scree_stream::{Seen, ShortDigest};
+
+use super::*;
+
+/// One for each message that the receiver has.
+fn marks(world: &World) -> Vec<Seen> {
+    let process = world.receiver.process.as_ref().unwrap();
+    let messages = process.store.reader(1, false).read(&process.endpoint.horizon(), usize::MAX).unwrap();
+    messages.iter().map(|message| Seen { position: message.position, digest: message.digest }).collect()
+}
+
+/// The first position that it gives, and whether it has got to the end.
+fn read_after(world: &World, seen: Seen) -> Result<(Option<u64>, bool), ReadError> {
+    let process = world.receiver.process.as_ref().unwrap();
+    let (mut reader, horizon) =
+        (process.store.reader(seen.position + 1, false).after(Some(seen)), process.endpoint.horizon());
+    let first = reader.read(&horizon, usize::MAX)?.first().map(|message| message.position);
+    Ok((first, reader.has_passed(horizon.through)))
+}
+
+fn is_refused(world: &World, seen: Seen) -> bool {
+    matches!(read_after(world, seen), Err(ReadError::OtherHistory { position }) if position == seen.position)
+}
+
+fn foreign(seen: Seen) -> Seen {
+    Seen { digest: ShortDigest([0; 16]), ..seen }
+}
+
+#[test]
+fn every_position_is_told_from_the_same_of_another_history() -> Outcome {
+    let world = &mut world()?;
+    let marks = marks(world);
+    assert!(marks.windows(3).any(|three| three[0].digest == three[2].digest), "no batch has a middle");
+    for &seen in &marks {
+        let next = Some(seen.position + 1).filter(|&next| next <= marks.len() as u64);
+        assert_eq!(read_after(world, seen).unwrap(), (next, true));
+        assert!(is_refused(world, foreign(seen)));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_mark_in_a_hole_is_checked_before_anything_is_read() -> Outcome {
+    let world = &mut world()?;
+    let marks = marks(world);
+    let (early, last) = (marks[10], marks[marks.len() - 1]);
+    world.followers.clear();
+    restart_receiver_on(world, SimDisk::default());
+    world.run_until("service", |world| receiver(world).horizon().caught_up)?;
+    assert_eq!(read_after(world, foreign(early)).unwrap(), (None, false));
+    assert_eq!(read_after(world, last).unwrap(), (None, true));
+    assert!(is_refused(world, foreign(last)));
+    world.run_until("the refill", |world| is_refused(world, foreign(early)))
+}
+
+#[test]
+fn the_last_mark_that_was_pruned_is_still_checked() -> Outcome {
+    let world = &mut world_with(Settings { keep_bytes: Some(0), readers: vec!["other".into()], ..settings() })?;
+    let marks = marks(world);
+    world.run_until("pruning", |world| {
+        receiver(world).handle_confirm("other", 100).ok();
+        receiver(world).report().pruned_through > 1
+    })?;
+    world.run_for(A_WHILE)?;
+    let floor = receiver(world).report().pruned_through;
+    let (gone, last) = (marks[floor as usize - 2], marks[floor as usize - 1]);
+    assert_eq!(read_after(world, last).unwrap().0, Some(floor + 1));
+    assert!(is_refused(world, foreign(last)));
+    assert!(matches!(read_after(world, gone), Err(ReadError::Pruned { .. })));
+    Ok(())
+}
