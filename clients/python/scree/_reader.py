@@ -42,7 +42,7 @@ class Reader:
         self.position = from_position
         self._after, self._last = after, None
         self._options = {"stop_at_end": stop_at_end, "allow_behind": allow_behind, "reader": name}
-        self._closed = threading.Event()
+        self._closed, self._turn = threading.Event(), threading.Lock()
         self._channel = connect(address, tls)
         self._read = self._channel.unary_stream(
             "/scree.v1.Receiver/Read", ReadRequest.SerializeToString, ReadResponse.FromString
@@ -56,7 +56,16 @@ class Reader:
     def __next__(self) -> Message:
         if self._closed.is_set():
             raise StopIteration
-        return next(self._messages)
+        with self._turn:
+            place = self.position, self._last
+            try:
+                return next(self._messages)
+            except StopIteration:
+                raise
+            except BaseException:
+                # The generator is finished, which would pass for the end. A signal can come after it has moved on.
+                (self.position, self._last), self._messages = place, self._follow()
+                raise
 
     @property
     def mark(self) -> Mark | None:
@@ -105,7 +114,11 @@ class Reader:
             self._closed.wait(RETRY_GAP_S)
 
     def _call(self) -> Iterator[Message]:
-        for response in self._read(ReadRequest(from_position=self.position, after=self.mark, **self._options)):
-            for message in response.messages:
-                self.position, self._last = message.position + 1, message
-                yield message
+        responses = self._read(ReadRequest(from_position=self.position, after=self.mark, **self._options))
+        try:
+            for response in responses:
+                for message in response.messages:
+                    self.position, self._last = message.position + 1, message
+                    yield message
+        finally:
+            responses.cancel()

@@ -24,12 +24,12 @@ impl Reader {
     pub async fn next_batch(&mut self) -> Result<Option<Vec<Message>>, Status> {
         let mut warned = false;
         loop {
-            match self.receive().await {
+            // A call that has failed would pass for one that has ended.
+            match self.receive().await.inspect_err(|_| self.call = None) {
                 Err(status) if is_transient(&status) => {
                     if !std::mem::replace(&mut warned, true) {
                         tracing::warn!("waiting for the receiver: {}", status.message());
                     }
-                    self.call = None;
                     tokio::time::sleep(RETRY_GAP).await;
                 }
                 result => return result,

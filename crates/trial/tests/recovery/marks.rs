@@ -57,7 +57,11 @@ fn a_mark_in_a_hole_is_checked_before_anything_is_read() -> Outcome {
 
 #[test]
 fn the_last_mark_that_was_pruned_is_still_checked() -> Outcome {
-    let world = &mut world_with(Settings { keep_bytes: Some(0), readers: vec!["other".into()], ..settings() })?;
+    let world = &mut world_with(Settings {
+        keep_bytes: Some(0),
+        readers: vec!["reader".into(), "other".into()],
+        ..settings()
+    })?;
     let marks = marks(world);
     world.run_until("pruning", |world| {
         receiver(world).handle_confirm("other", 100).ok();
