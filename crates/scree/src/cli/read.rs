@@ -16,6 +16,9 @@ const HINT_AFTER: Duration = Duration::from_secs(3);
 /// What a pipe takes in one write.
 const OUTPUT_BUFFER_BYTES: usize = 64 << 10;
 
+/// All that the usual ways of splitting text into lines take for the end of one.
+const LINE_BREAKS: [char; 10] = ['\n', '\r', '\x0b', '\x0c', '\x1c', '\x1d', '\x1e', '\u{85}', '\u{2028}', '\u{2029}'];
+
 #[derive(clap::Args)]
 pub struct Read {
     /// The receiver's API
@@ -91,6 +94,10 @@ impl Read {
             if self.long || self.marks {
                 let place = Place { position: *position, mark: self.marks.then(|| message.mark()).flatten() };
                 write!(output, "{place}\t{}\t{seq}\t{}", producer.escape_debug(), payload.escape_ascii())?;
+            } else if has_line_break(payload) {
+                output.flush()?;
+                let words = "has a line break, and would pass for two messages; `--long` prints it escaped";
+                return Err(io::Error::other(format!("the message at position {position} {words}")));
             } else {
                 output.write_all(payload)?;
             }
@@ -98,6 +105,12 @@ impl Read {
         }
         output.flush()
     }
+}
+
+/// A last carriage return makes one break with the newline that follows it.
+fn has_line_break(payload: &[u8]) -> bool {
+    let line = payload.strip_suffix(b"\r").unwrap_or(payload);
+    line.utf8_chunks().any(|chunk| chunk.valid().contains(LINE_BREAKS))
 }
 
 pub fn refused(status: Status) -> anyhow::Error {
