@@ -86,7 +86,7 @@ class Producer:
         """Waits until message `seq` is saved, or else all that were sent. After a `TimeoutError` they still may be."""
         with self._changed:
             goal = self._backlog.last_seq if seq is None else seq
-            self._wait(lambda: self.saved_through >= goal or self._is_stuck(), timeout)
+            self._wait(lambda: self._has_proof_of(goal) or self._is_stuck(), timeout)
             if self.saved_through < goal:
                 raise Refused("UNVERIFIABLE", self._unverifiable.detail)
 
@@ -110,6 +110,10 @@ class Producer:
         self._changed.wait_for(lambda: is_done() or self._failure, timeout)
         if not is_done():
             raise self._failure or TimeoutError(self.obstacle or "no receipt has come back")
+
+    def _has_proof_of(self, seq: int) -> bool:
+        """A producer that has resumed counts messages as saved before it has a receipt for them."""
+        return self.saved_through >= seq and (seq == 0 or bool(self.receipt))
 
     def _is_stuck(self) -> bool:
         """The sender cannot verify what it has been sent, unless more follows."""
@@ -184,6 +188,8 @@ class Producer:
             self._backlog.release_through(self._start.seq)
         if answer.verified_through > self.saved_through:
             self.saved_through, self.receipt, self.obstacle = answer.verified_through, answer.receipt, None
+        elif not self.receipt and answer.saved_through >= self.saved_through:
+            self.receipt = answer.receipt
         if self._start.seq <= self.saved_through:
             self.bookmark = self._start
 

@@ -191,9 +191,14 @@ impl Submitter {
         Ok(())
     }
 
+    fn is_all_saved(&self) -> bool {
+        let progress = self.report.borrow();
+        self.input.is_none() && progress.saved_through >= self.backlog.last_seq() && !progress.receipt.is_empty()
+    }
+
     fn is_finished(&self, call: &Call) -> Result<bool, Interruption> {
         let (last_seq, is_all_given) = (self.backlog.last_seq(), self.input.is_none());
-        let is_finished = is_all_given && self.report.borrow().saved_through >= last_seq;
+        let is_finished = self.is_all_saved();
         let is_stuck = |refusal: &&Refusal| match self.bookmark.checksum.is_empty() {
             true => last_seq > self.bookmark.seq,
             false => is_all_given && !is_finished && refusal.next_seq > last_seq,
@@ -261,6 +266,8 @@ impl Submitter {
             progress.skipped.get_or_insert(accepted);
             if verified > progress.saved_through {
                 (progress.saved_through, progress.receipt, progress.obstacle) = (verified, answer.receipt, None);
+            } else if progress.receipt.is_empty() && answer.saved_through >= progress.saved_through {
+                progress.receipt = answer.receipt;
             }
             if self.bookmark.seq <= progress.saved_through {
                 progress.bookmark = self.bookmark.clone();

@@ -61,7 +61,7 @@ impl Verifier {
         if saved.seq > self.saved.seq {
             self.saved = *saved;
         }
-        if let Some(refusal) = refusal {
+        if let Some(refusal) = refusal.as_mut().filter(|refusal| refusal.reason != Reason::CatchingUp) {
             refusal.next_seq = refusal.next_seq.min(self.sent.seq.saturating_add(1));
         }
         let bookmark = if saved.seq >= self.sent.seq {
