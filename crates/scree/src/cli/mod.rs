@@ -105,6 +105,11 @@ fn print_completions(shell: clap_complete::Shell) -> Result<()> {
     Ok(std::io::stdout().write_all(&script)?)
 }
 
+/// A client goes on with its work if standard error cannot be written.
+fn say(words: &str) {
+    std::io::stderr().write_all(format!("{words}\n").as_bytes()).ok();
+}
+
 fn run_client(client: impl Future<Output = Result<()>>) -> Result<()> {
     scree::process::log_to_stderr();
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;

@@ -9,6 +9,7 @@ use scree_api::v1::{Message, ReadRequest};
 use tonic::Status;
 
 use super::place::Place;
+use super::say;
 use super::tls::TlsOptions;
 
 /// A silence this long, before the end, is worth an explanation.
@@ -82,7 +83,7 @@ impl Read {
         if !self.follow && !self.allow_behind {
             match tokio::time::timeout(HINT_AFTER, reader.next_batch()).await {
                 Ok(batch) => return batch,
-                Err(_) => eprintln!("waiting until the receiver has caught up with the sender; see --allow-behind"),
+                Err(_) => say("waiting until the receiver has caught up with the sender; see --allow-behind"),
             }
         }
         reader.next_batch().await
@@ -114,5 +115,5 @@ fn has_line_break(payload: &[u8]) -> bool {
 }
 
 pub fn refused(status: Status) -> anyhow::Error {
-    anyhow!("the receiver refused: {}", status.message())
+    anyhow!("the receiver refused: {}", scree_api::reason(&status))
 }

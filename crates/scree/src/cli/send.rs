@@ -8,9 +8,11 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use scree_api::{PAYLOAD_BYTES_MAX, Producer, ProducerError, Progress, dated_name};
 use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncReadExt, BufReader};
+use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
+use super::say;
 use super::tls::TlsOptions;
 
 /// Each read of standard input crosses to another thread, so one should be able to fill a request.
@@ -52,7 +54,7 @@ impl Send {
         let name = self.resume.clone().unwrap_or_else(|| dated_name(&self.label));
         match self.run_as(&name).await {
             Err(error) if error.is::<Outdated>() => {
-                eprintln!("{Outdated}, so this run takes a name that is kept for good");
+                say(&format!("{Outdated}, so this run takes a name that is kept for good"));
                 self.run_as(&name.replace('@', "-")).await
             }
             outcome => outcome,
@@ -61,11 +63,12 @@ impl Send {
 
     async fn run_as(&self, name: &str) -> Result<()> {
         let producer = Producer::start(self.tls.connect(&self.to).await?, name.to_owned());
-        let progress = producer.progress();
+        let (progress, mut terminations) = (producer.progress(), signal(SignalKind::terminate())?);
         let outcome = tokio::select! {
-            outcome = self.submit(producer) => outcome,
+            outcome = self.submit(producer, name) => outcome,
             stall = stall(progress.clone(), Duration::from_secs(self.patience.into())) => Err(stall),
             _ = tokio::signal::ctrl_c() => Err(anyhow!("interrupted")),
+            _ = terminations.recv() => Err(anyhow!("terminated")),
         };
         let Progress { given, skipped, saved_through, receipt, .. } = progress.borrow().clone();
         if let Err(error) = outcome {
@@ -80,8 +83,8 @@ impl Send {
         }
         let saved = format!("saved {given} message{} as {name}", if given == 1 { "" } else { "s" });
         match skipped.unwrap_or(0).min(given) {
-            0 => eprintln!("{saved}"),
-            skipped => eprintln!("{saved}; skipped the first {skipped}, which the sender had"),
+            0 => say(&saved),
+            skipped => say(&format!("{saved}; skipped the first {skipped}, which the sender had")),
         }
         match &self.receipt {
             Some(path) => std::fs::write(path, receipt).with_context(|| format!("cannot write {}", path.display())),
@@ -90,9 +93,13 @@ impl Send {
     }
 
     /// What precedes a bad line is still saved, so that the count in the error is exact.
-    async fn submit(&self, producer: Producer) -> Result<()> {
+    async fn submit(&self, producer: Producer, name: &str) -> Result<()> {
         // No input is read for a name that the sender refuses.
         let is_answered = producer.progress().wait_for(|progress| progress.skipped.is_some()).await.is_ok();
+        if is_answered && self.resume.is_none() {
+            // Before anything is sent, since not every end of a process leaves it time for last words.
+            say(&format!("sending; if this run is cut short, repeat it with `--resume {name}`"));
+        }
         let fed = if is_answered { self.feed(&producer).await } else { Ok(()) };
         producer.finish().await?;
         fed
