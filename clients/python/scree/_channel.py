@@ -6,6 +6,8 @@ from pathlib import Path
 import grpc
 
 RETRY_GAP_S = 0.05
+# In many versions of grpcio a new connection gets nowhere unless a call is waiting for it.
+CALL_OPTIONS = {"wait_for_ready": True}
 _ANSWER_WAIT_MAX_S = 5
 _OPTIONS = {
     # An endpoint that has lost power closes nothing, so an unanswered ping has to end the connection.
@@ -13,6 +15,9 @@ _OPTIONS = {
     "grpc.keepalive_timeout_ms": 1000 * _ANSWER_WAIT_MAX_S,
     "grpc.http2.ping_timeout_ms": 1000 * _ANSWER_WAIT_MAX_S,
     "grpc.http2.max_pings_without_data": 0,
+    # The pings that would size the window wait behind the data, and time out on a narrow line.
+    "grpc.http2.bdp_probe": 0,
+    "grpc.http2.lookahead_bytes": 2 << 20,
     # By default the pause between attempts grows to two minutes.
     "grpc.initial_reconnect_backoff_ms": 100,
     "grpc.max_reconnect_backoff_ms": 500,

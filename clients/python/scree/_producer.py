@@ -9,13 +9,15 @@ from typing import Self
 
 import grpc
 
-from ._channel import RETRY_GAP_S, Error, Refused, Tls, connect, raise_unless_transient
+from ._channel import CALL_OPTIONS, RETRY_GAP_S, Error, Refused, Tls, connect, raise_unless_transient
 from .scree_pb2 import Bookmark, Refusal, SubmitRequest, SubmitResponse
 
 PAYLOAD_BYTES_MAX = 64 << 10
-_REQUEST_BYTES_MAX = 1 << 20
-# Keeps a request of empty messages, which is all framing, within gRPC's 4 MiB.
-_REQUEST_MESSAGES_MAX = 64 << 10
+# Unless one message is longer. A ping waits behind all that is under way, which on a narrow line takes longer than it
+# may. None is sent while answers keep coming, and each request has one.
+_REQUEST_BYTES_MAX = 16 << 10
+# What protobuf adds to a short payload.
+_FRAMING_BYTES = 2
 
 
 def dated_name(label: str) -> str:
@@ -62,7 +64,7 @@ class Producer:
         self._start = self.bookmark
         self._unverifiable: Refusal | None = None
         self._backlog = _Backlog(self.saved_through, unsaved_max, unsaved_bytes_max)
-        self._batch_max = _REQUEST_MESSAGES_MAX
+        self._batch_max = _REQUEST_BYTES_MAX // _FRAMING_BYTES
         self._failure: Exception | None = None
         self._changed = threading.Condition()
         self._channel = connect(address, tls)
@@ -139,7 +141,7 @@ class Producer:
     def _call(self) -> str:
         """Returns why it ended."""
         call = _Call()
-        answers = self._submit(self._requests(call))
+        answers = self._submit(self._requests(call), **CALL_OPTIONS)
         try:
             for answer in answers:
                 with self._changed:
@@ -250,11 +252,11 @@ class _Backlog:
             self._bytes -= len(self._payloads.pop(saved))
 
     def batch(self, first_seq: int, messages_max: int) -> list[bytes]:
-        """As many as fit one request."""
+        """As many as fit one request, and at least one."""
         payloads, size = [], 0
         for seq in range(first_seq, min(first_seq + messages_max, self.last_seq + 1)):
-            size += len(self._payloads[seq])
-            if size > _REQUEST_BYTES_MAX:
+            size += _FRAMING_BYTES + len(self._payloads[seq])
+            if payloads and size > _REQUEST_BYTES_MAX:
                 break
             payloads.append(self._payloads[seq])
         return payloads

@@ -7,7 +7,7 @@ from typing import Self
 
 import grpc
 
-from ._channel import RETRY_GAP_S, Error, Tls, connect, raise_unless_transient
+from ._channel import CALL_OPTIONS, RETRY_GAP_S, Error, Tls, connect, raise_unless_transient
 from .scree_pb2 import ConfirmRequest, Mark, Message, ReadRequest, ReadResponse
 
 _log = logging.getLogger("scree")
@@ -77,7 +77,7 @@ class Reader:
         """Lets both endpoints prune through `position`, as far as the reader of this name is concerned."""
         while not self._closed.is_set():
             try:
-                self._confirm(ConfirmRequest(reader=name, position=position, after=self.mark))
+                self._confirm(ConfirmRequest(reader=name, position=position, after=self.mark), **CALL_OPTIONS)
                 return
             except grpc.RpcError as error:
                 raise_unless_transient(error)
@@ -114,7 +114,9 @@ class Reader:
             self._closed.wait(RETRY_GAP_S)
 
     def _call(self) -> Iterator[Message]:
-        responses = self._read(ReadRequest(from_position=self.position, after=self.mark, **self._options))
+        responses = self._read(
+            ReadRequest(from_position=self.position, after=self.mark, **self._options), **CALL_OPTIONS
+        )
         try:
             for response in responses:
                 for message in response.messages:

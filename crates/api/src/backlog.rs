@@ -4,11 +4,13 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 
-use crate::REQUEST_BYTES_MAX;
+use crate::channel::PIECE_BYTES;
 
 /// Enough for 40,000 messages of 1 KB a second over a round trip of a second. A full backlog pushes back.
 const BYTES_MAX: usize = 64 << 20;
 const MESSAGES_MAX: usize = 64 << 10;
+/// What protobuf adds to a short payload.
+const FRAMING_BYTES: usize = 2;
 
 /// Kept until saved, not just accepted: a sender that loses its disk forgets what it had only accepted.
 #[derive(Default)]
@@ -42,12 +44,13 @@ impl Backlog {
         self.saved_through += count;
     }
 
-    /// As many as fit one request. `first_seq` must be in the backlog.
+    /// As many as fit a small request, and at least one. `first_seq` must be in the backlog.
     pub fn batch(&self, first_seq: u64, messages_max: usize) -> Vec<Bytes> {
         let mut bytes = 0;
         let fits = |payload: &&Bytes| {
-            bytes += payload.len();
-            bytes <= REQUEST_BYTES_MAX
+            let is_first = bytes == 0;
+            bytes += FRAMING_BYTES + payload.len();
+            is_first || bytes <= PIECE_BYTES
         };
         let skipped = (first_seq - self.saved_through - 1) as usize;
         self.payloads.range(skipped..).take(messages_max).take_while(fits).cloned().collect()
@@ -62,11 +65,13 @@ mod tests {
     #[test]
     fn a_batch_starts_at_its_seq_and_fits_a_request() {
         let mut backlog = Backlog::default();
-        (1..=40).for_each(|seq| backlog.push(vec![seq; PAYLOAD_BYTES_MAX].into()));
+        (1..=39).for_each(|seq| backlog.push(vec![seq; 1000].into()));
+        backlog.push(vec![40; PAYLOAD_BYTES_MAX].into());
         backlog.release_through(3);
         let firsts = |batch: Vec<Bytes>| batch.iter().map(|payload| payload[0]).collect::<Vec<_>>();
         assert_eq!(firsts(backlog.batch(5, 2)), [5, 6]);
         assert_eq!(firsts(backlog.batch(4, 99)), Vec::from_iter(4..20));
+        assert_eq!([39, 40].map(|seq| firsts(backlog.batch(seq, 99))), [[39], [40]]);
         backlog.release_through(99);
         assert_eq!((backlog.saved_through, backlog.bytes), (40, 0));
     }

@@ -18,6 +18,9 @@ pub const FRAME_BYTES: u32 = 256 << 10;
 /// An endpoint that has lost power closes nothing, so an unanswered ping has to end the connection.
 const PING_GAP: Duration = Duration::from_secs(2);
 const ANSWER_WAIT_MAX: Duration = Duration::from_secs(5);
+/// Of a frame that a client takes, and of a request unless one message is longer. A ping waits behind all that is under
+/// way, which on a narrow line takes longer than it may. None is sent while such pieces, or their answers, keep coming.
+pub(crate) const PIECE_BYTES: usize = 16 << 10;
 /// About a round trip across the mesh, which is the soonest that a full window can have room again.
 pub(crate) const RETRY_GAP: Duration = Duration::from_millis(50);
 
@@ -48,7 +51,7 @@ pub async fn connect_with(address: &str, tls: Option<&Tls>) -> Result<Channel, U
         endpoint(address.trim_start_matches("http://").trim_start_matches("https://"), tls)?
             .initial_stream_window_size(STREAM_WINDOW_BYTES)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
-            .max_frame_size(FRAME_BYTES)
+            .max_frame_size(PIECE_BYTES as u32)
             .connect_timeout(ANSWER_WAIT_MAX)
             .http2_keep_alive_interval(PING_GAP)
             .keep_alive_timeout(ANSWER_WAIT_MAX)
@@ -83,7 +86,7 @@ pub fn reason(status: &Status) -> &str {
 
 fn endpoint(address: &str, tls: Option<&Tls>) -> Result<Endpoint, tonic::transport::Error> {
     let Some(Tls { ca, certificate, key }) = tls else { return Endpoint::from_shared(format!("http://{address}")) };
-    let config = ClientTlsConfig::new().ca_certificate(Certificate::from_pem(ca));
+    let config = ClientTlsConfig::new().timeout(ANSWER_WAIT_MAX).ca_certificate(Certificate::from_pem(ca));
     Endpoint::from_shared(format!("https://{address}"))?
         .tls_config(config.identity(Identity::from_pem(certificate, key)))
 }

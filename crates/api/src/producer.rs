@@ -1,5 +1,6 @@
 //! Submits messages and sends them again, across refusals and restarts, until they are saved.
 
+use std::pin::pin;
 use std::time::SystemTime;
 
 use bytes::Bytes;
@@ -171,9 +172,14 @@ impl Submitter {
         let (requests, outgoing) = mpsc::channel(1);
         let first = SubmitRequest { after: Some(self.bookmark.clone()), ..self.request(1, Vec::new()) };
         requests.try_send(first).expect("a new channel has room");
-        let mut answers = self.client.submit(ReceiverStream::new(outgoing)).await?.into_inner();
+        let mut client = self.client.clone();
+        let opening = async {
+            let mut answers = client.submit(ReceiverStream::new(outgoing)).await?.into_inner();
+            Ok::<_, Status>((answers.message().await?, answers))
+        };
+        let Some((first, mut answers)) = self.take_input_during(opening).await.transpose()? else { return Ok(()) };
         let mut call = Call { sent_through: self.bookmark.seq, ..Call::default() };
-        self.handle_answer(answers.message().await?, &mut call).await?;
+        self.handle_answer(first, &mut call).await?;
         while !self.is_finished(&call)? {
             tokio::select! {
                 biased;
@@ -185,10 +191,27 @@ impl Submitter {
                     call.sent_through += count as u64;
                     call.batch_largest = call.batch_largest.max(count);
                 }
-                () = self.take_input(), if self.input.is_some() && self.backlog.has_room() => {}
+                () = self.take_input(), if self.wants_input() => {}
             }
         }
         Ok(())
+    }
+
+    /// `None` if the input ends with all saved, for which no sender is needed.
+    async fn take_input_during<T>(&mut self, wait: impl Future<Output = T>) -> Option<T> {
+        let mut wait = pin!(wait);
+        while !self.is_all_saved() {
+            tokio::select! {
+                biased;
+                () = self.take_input(), if self.wants_input() => {}
+                outcome = &mut wait => return Some(outcome),
+            }
+        }
+        None
+    }
+
+    fn wants_input(&self) -> bool {
+        self.input.is_some() && self.backlog.has_room()
     }
 
     fn is_all_saved(&self) -> bool {

@@ -100,7 +100,12 @@ impl Send {
             // Before anything is sent, since not every end of a process leaves it time for last words.
             say(&format!("sending; if this run is cut short, repeat it with `--resume {name}`"));
         }
-        let fed = if is_answered { self.feed(&producer).await } else { Ok(()) };
+        let mut progress = producer.progress();
+        let fed = tokio::select! {
+            fed = self.feed(&producer), if is_answered => fed,
+            // The producer has failed, however quiet the input is.
+            _ = progress.wait_for(|_| false) => Ok(()),
+        };
         producer.finish().await?;
         fed
     }

@@ -1,0 +1,32 @@
+# S5: clients hung
+
+## How it showed
+
+1. With grpcio 1.66 to 1.76, a Python program with TLS did not come back after a restart of its endpoints.
+2. The Rust client waited for ever in a TLS handshake with an endpoint that froze and was then reset.
+3. `send` ignored `--patience` if the sender died while all was saved, and stayed silent if it was refused while its input was quiet.
+4. On a line of 256 or 512 kbit/s neither client got anywhere.
+
+## Cause
+
+1. Calls failed at once while the channel was down, and those versions do not seem to drive a new connection for which no call waits.
+2. The time limit covered TCP alone.
+3. The producer took input only inside a live call, and `send` did not watch for the producer's end.
+4. A ping is sent after 2 s with no frame, and must be answered in 5 s. One request or frame took longer, and the ping waited behind it.
+
+## Fix
+
+1. All calls wait until the channel is ready. `tests/run` plays the tests of connections with the oldest grpcio as well.
+2. The handshake has 5 s.
+3. The producer takes input, and can finish, while it opens a call. `send` ends when the producer does.
+4. Requests, and the frames that the Rust client takes, have 16 KiB, so something arrives often enough and no ping is sent. Python no longer sends pings to size its window.
+   A line must still carry one piece, or one message if that is longer, in 7 s: 19 kbit/s, or 75 for the longest messages. Those two figures are reckoned, not tried.
+
+## Test
+
+`tests/test_connections.py`, `plain/lines.rs`, and in `plain/sending.rs` `a_producer_takes_messages_and_finishes_while_the_sender_is_away` and
+`a_run_ends_when_it_is_refused_though_its_input_is_quiet`.
+
+## Cost
+
+More requests and frames for the same data.
