@@ -1,5 +1,6 @@
 """Submits messages and sends them again, across refusals and restarts, until they are saved."""
 
+import sys
 import threading
 import time
 import uuid
@@ -169,7 +170,7 @@ class Producer:
                 if call.is_over:
                     return
                 first_seq = call.sent_through + 1
-                payloads = self._backlog.batch(first_seq, self._batch_max)
+                payloads = self._backlog.batch(first_seq, min(self._batch_max, call.room()))
                 call.sent_through += len(payloads)
                 call.batch_largest = max(call.batch_largest, len(payloads))
             yield SubmitRequest(producer=self.name, first_seq=first_seq, payloads=payloads)
@@ -183,6 +184,7 @@ class Producer:
         if accepted < saved:
             raise Error(f"{saved} messages should be saved, but the sender knows of only {accepted}")
         self._must_be_new = False
+        call.note_accepted(accepted)
         if call.sent_through is None:
             call.sent_through = self._start.seq
         if answer.HasField("bookmark") and answer.bookmark.seq >= self._start.seq:
@@ -201,6 +203,7 @@ class Producer:
         why = f"{reason}: {refusal.detail}"
         match refusal.reason:
             case Refusal.WINDOW_FULL:  # A new call would have to send the whole window again.
+                call.allowance = max(1, (call.sent_through - refusal.next_seq + 1) // 2)
                 self.obstacle, call.sent_through = why, None
                 self._changed.notify_all()
                 self._pause()
@@ -223,11 +226,23 @@ class Producer:
 class _Call:
     #: `None` until the sender has answered, and during a pause.
     sent_through: int | None = None
+    accepted_through: int = 0
+    #: How many may be sent beyond that. It halves with each WINDOW_FULL and grows with each message accepted, so that
+    #: other producers cannot keep a request from ever fitting.
+    allowance: int = sys.maxsize
     batch_largest: int = 0
     is_over: bool = False
 
     def is_short_of(self, seq: int) -> bool:
-        return self.sent_through is not None and self.sent_through < seq
+        return self.sent_through is not None and self.sent_through < seq and self.room() > 0
+
+    def room(self) -> int:
+        return self.accepted_through + self.allowance - self.sent_through
+
+    def note_accepted(self, seq: int) -> None:
+        count = max(0, seq - self.accepted_through)
+        self.accepted_through += count
+        self.allowance += count
 
 
 class _Backlog:

@@ -42,6 +42,8 @@ pub struct Progress {
     pub skipped: Option<u64>,
     /// This producer's own messages up to here are in the stream.
     pub saved_through: u64,
+    /// The sender has needed no more of those up to here. It is ahead of `saved_through` while repeats are compared.
+    pub passed_through: u64,
     /// For [`Producer::resume`]. It is at `saved_through` or before.
     pub bookmark: Bookmark,
     /// The receipt behind `saved_through`.
@@ -147,9 +149,32 @@ impl From<Status> for Interruption {
 #[derive(Default)]
 struct Call {
     sent_through: u64,
+    accepted_through: u64,
+    /// How many may be sent beyond `accepted_through`, once the window has been full. It halves with each such refusal
+    /// and grows with each message accepted, so that other producers cannot keep a request from ever fitting.
+    allowance: Option<u64>,
     batch_largest: usize,
     /// The sender cannot verify the messages before `next_seq`, unless more follow.
     unverifiable: Option<Refusal>,
+}
+
+impl Call {
+    /// How many more may be sent.
+    fn room(&self) -> usize {
+        let room = |allowance: u64| (self.accepted_through + allowance).saturating_sub(self.sent_through) as usize;
+        self.allowance.map_or(usize::MAX, room)
+    }
+
+    fn note_accepted(&mut self, seq: u64) {
+        let count = seq.saturating_sub(self.accepted_through);
+        self.accepted_through += count;
+        self.allowance = self.allowance.map(|allowance| allowance + count);
+    }
+
+    fn note_window_full(&mut self, next_seq: u64) {
+        let refused = self.sent_through.saturating_sub(next_seq - 1);
+        (self.sent_through, self.allowance) = (next_seq - 1, Some((refused / 2).max(1)));
+    }
 }
 
 impl Submitter {
@@ -184,8 +209,8 @@ impl Submitter {
             tokio::select! {
                 biased;
                 answer = answers.message() => self.handle_answer(answer?, &mut call).await?,
-                Ok(slot) = requests.reserve(), if call.sent_through < self.backlog.last_seq() => {
-                    let payloads = self.backlog.batch(call.sent_through + 1, self.batch_max);
+                Ok(slot) = requests.reserve(), if call.sent_through < self.backlog.last_seq() && call.room() > 0 => {
+                    let payloads = self.backlog.batch(call.sent_through + 1, self.batch_max.min(call.room()));
                     let count = payloads.len();
                     slot.send(self.request(call.sent_through + 1, payloads));
                     call.sent_through += count as u64;
@@ -245,6 +270,7 @@ impl Submitter {
 
     async fn handle_answer(&mut self, answer: Option<SubmitResponse>, call: &mut Call) -> Result<(), Interruption> {
         let mut answer = answer.ok_or_else(|| Status::unavailable("it ended the call"))?;
+        call.note_accepted(answer.accepted_through);
         let Some(refusal) = answer.refusal.take() else { return self.handle_counts(answer) };
         let why = format!("{}: {}", refusal.reason().as_str_name(), refusal.detail);
         if refusal.reason() != Reason::CatchingUp {
@@ -253,7 +279,7 @@ impl Submitter {
         match refusal.reason() {
             // A new call would have to send the whole window again.
             Reason::WindowFull => {
-                call.sent_through = refusal.next_seq - 1;
+                call.note_window_full(refusal.next_seq);
                 self.pause(why).await;
             }
             // That is how the requests behind a refused one fare.
@@ -287,6 +313,7 @@ impl Submitter {
         }
         self.report.send_modify(|progress| {
             progress.skipped.get_or_insert(accepted);
+            progress.passed_through = self.bookmark.seq;
             if verified > progress.saved_through {
                 (progress.saved_through, progress.receipt, progress.obstacle) = (verified, answer.receipt, None);
             } else if progress.receipt.is_empty() && answer.saved_through >= progress.saved_through {

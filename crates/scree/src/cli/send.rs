@@ -145,11 +145,12 @@ async fn read_file(path: &Path) -> Result<Vec<u8>> {
     Ok(bytes)
 }
 
-/// Resolves once the producer has been waiting for the sender for `patience`, with nothing saved.
+/// Resolves once the producer has been waiting for the sender for `patience`, with nothing saved or compared.
 async fn stall(mut progress: watch::Receiver<Progress>, patience: Duration) -> anyhow::Error {
     let waiting = |progress: &Progress| progress.given > progress.saved_through || progress.skipped.is_none();
-    while let Ok(saved) = progress.wait_for(waiting).await.map(|progress| progress.saved_through) {
-        let moved = progress.wait_for(|progress| progress.saved_through > saved || !waiting(progress));
+    let counts = |progress: &Progress| (progress.saved_through, progress.passed_through);
+    while let Ok(before) = progress.wait_for(waiting).await.map(|progress| counts(&progress)) {
+        let moved = progress.wait_for(|progress| counts(progress) != before || !waiting(progress));
         match timeout(patience, moved).await.map(|moved| moved.is_ok()) {
             Ok(true) => {}
             Ok(false) => break,
