@@ -26,7 +26,7 @@ pub struct Horizon {
     pub(crate) stop: Option<Stop>,
     pub(crate) floor: u64,
     pub(crate) lost: Spans,
-    pub(crate) refilled_bytes: u64,
+    pub refilled_bytes: u64,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -79,6 +79,14 @@ impl Reader {
     /// The next position to be read.
     pub fn position(&self) -> u64 {
         self.cursor.position()
+    }
+
+    /// The run of positions that are not held, from the next one on and no further than `through`.
+    pub fn hole(&self, through: u64) -> Option<Span> {
+        let first = self.position();
+        let next_held = self.store.log().held().at_or_after(first).map_or(u64::MAX, |held| held.first);
+        let last = through.min(next_held - 1);
+        (first <= last).then(|| Span::new(first, last))
     }
 
     /// Whether it has given all up to `end`, and checked what it can by then.

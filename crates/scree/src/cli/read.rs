@@ -111,7 +111,9 @@ impl Read {
 /// A last carriage return makes one break with the newline that follows it.
 fn has_line_break(payload: &[u8]) -> bool {
     let line = payload.strip_suffix(b"\r").unwrap_or(payload);
-    line.utf8_chunks().any(|chunk| chunk.valid().contains(LINE_BREAKS))
+    // Without a branch for each byte, since nearly all payloads are plain.
+    let is_plain = line.iter().fold(true, |is_plain, byte| is_plain & (b' '..=b'~').contains(byte));
+    !is_plain && line.utf8_chunks().any(|chunk| chunk.valid().contains(LINE_BREAKS))
 }
 
 pub fn refused(status: Status) -> anyhow::Error {

@@ -8,6 +8,7 @@ use scree_api::v1::{
     self, ConfirmRequest, ConfirmResponse, ReadRequest, ReadResponse, ResetReaderRequest, ResetReaderResponse,
 };
 use scree_base::Instant;
+use scree_log::Span;
 use scree_stream::{ConfirmError, Endpoint, Horizon, Message, ReadError, Reader, Receiver, Seen, Store};
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio_stream::wrappers::ReceiverStream;
@@ -27,6 +28,8 @@ const FRAMING_BYTES_MAX: usize = 58;
 /// A change of a reader's standing is answered once it is on disk. That is looked for this often, for 5 s.
 const SYNC_CHECK_GAP: Duration = Duration::from_millis(10);
 const SYNC_CHECKS_MAX: usize = 500;
+/// A reader that may be behind does not count on a sender. It waits at a hole only while refills come this often.
+const REFILL_WAIT_MAX: Duration = Duration::from_secs(10);
 
 pub struct Receiving {
     receiver: Receiver,
@@ -178,6 +181,7 @@ async fn follow(
     responses: &mpsc::Sender<Outcome>,
 ) -> Result<(), Status> {
     let (mut end, gone) = (None, || Status::cancelled("the reader is gone"));
+    let mut stuck = None;
     loop {
         responses.reserve().await.map(drop).map_err(|_| gone())?;
         let horizon = horizons.borrow_and_update().clone();
@@ -192,7 +196,7 @@ async fn follow(
         if request.stop_at_end && (horizon.caught_up || request.allow_behind) {
             end.get_or_insert(horizon.through);
         }
-        let through = horizon.through;
+        let (through, refilled_bytes) = (horizon.through, horizon.refilled_bytes);
         let outcome;
         (outcome, reader) = off_thread(move || (reader.read(&horizon, RESPONSE_BYTES_MAX), reader)).await?;
         let messages = match outcome {
@@ -207,9 +211,39 @@ async fn follow(
             return Ok(());
         }
         if dry {
-            horizons.changed().await.map_err(|_| Status::unavailable("the receiver is stopping"))?;
+            let hole = request.allow_behind.then(|| reader.hole(through)).flatten();
+            stuck = hole.map(|hole| Stuck::at(hole, refilled_bytes, stuck));
+            await_change(&mut horizons, stuck).await?;
         }
     }
+}
+
+/// A reader's wait at a hole.
+#[derive(Clone, Copy)]
+struct Stuck {
+    hole: Span,
+    refilled_bytes: u64,
+    until: tokio::time::Instant,
+}
+
+impl Stuck {
+    fn at(hole: Span, refilled_bytes: u64, before: Option<Stuck>) -> Stuck {
+        let same = before.filter(|before| (before.hole.first, before.refilled_bytes) == (hole.first, refilled_bytes));
+        let until = same.map_or(tokio::time::Instant::now() + REFILL_WAIT_MAX, |same| same.until);
+        Stuck { hole, refilled_bytes, until }
+    }
+}
+
+async fn await_change(horizons: &mut watch::Receiver<Horizon>, stuck: Option<Stuck>) -> Result<(), Status> {
+    let change = async { horizons.changed().await.map_err(|_| Status::unavailable("the receiver is stopping")) };
+    let Some(Stuck { hole, until, .. }) = stuck else { return change.await };
+    tokio::time::timeout_at(until, change).await.map_err(|_| {
+        Status::failed_precondition(format!(
+            "positions {hole} are missing or damaged here, and no sender has refilled them for {REFILL_WAIT_MAX:?}; \
+             the stream can be read on from {}",
+            hole.last + 1
+        ))
+    })?
 }
 
 async fn off_thread<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> Result<T, Status> {

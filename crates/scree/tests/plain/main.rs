@@ -3,11 +3,13 @@
 mod access;
 mod bad_input;
 mod clients;
+mod lines;
 mod load;
 mod membership;
 mod mesh;
 mod mob;
 mod reading;
+mod sending;
 mod signatures;
 mod status;
 mod storage;

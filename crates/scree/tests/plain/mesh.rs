@@ -21,7 +21,7 @@ pub const NODES: [&str; 6] = ["r0", "r1", "r2", "r3", "receiver", "sender"];
 /// With one for a relay that joins.
 const PORTS: u16 = 11;
 /// Only a failing test waits this long.
-const PATIENCE: Duration = Duration::from_secs(60);
+pub const PATIENCE: Duration = Duration::from_secs(60);
 
 pub struct Mesh {
     pub first_port: u16,
@@ -146,11 +146,12 @@ impl Mesh {
         verdict
     }
 
-    /// Runs in the mesh's folder. Clients are pointed at the mesh.
+    /// Runs in the mesh's folder. Clients are pointed at the mesh, unless they are given an address.
     pub fn command(&self, arguments: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_scree"));
         command.current_dir(self.dir.path()).args(arguments.split_whitespace()).stdin(Stdio::null());
         match arguments.split(' ').next() {
+            _ if arguments.contains("--to ") || arguments.contains("--at ") => &mut command,
             Some("send") => command.arg(format!("--to={}", self.api("sender"))),
             Some("read" | "confirm" | "reset-reader") => command.arg(format!("--at={}", self.api("receiver"))),
             _ => &mut command,
@@ -192,6 +193,39 @@ impl Drop for Mesh {
 
 /// Killed when dropped.
 pub struct Process(pub Child);
+
+impl Process {
+    /// A command whose input stays open.
+    pub fn start(mesh: &Mesh, arguments: &str) -> Process {
+        Process(mesh.command(arguments).stdin(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap())
+    }
+
+    pub fn feed(&mut self, input: &str) {
+        self.0.stdin.as_mut().unwrap().write_all(input.as_bytes()).unwrap();
+    }
+
+    /// Waits for it to end by itself, and returns its exit code and its standard error.
+    #[track_caller]
+    pub fn end(&mut self) -> (Option<i32>, String) {
+        wait_until("the command ends", || self.0.try_wait().unwrap().is_some());
+        let stderr = self.0.stderr.take().map(std::io::read_to_string);
+        (self.0.wait().unwrap().code(), stderr.transpose().unwrap().unwrap_or_default())
+    }
+
+    #[track_caller]
+    pub fn succeed(&mut self) {
+        self.0.stdin.take();
+        let (code, stderr) = self.end();
+        assert_eq!(code, Some(0), "{stderr}");
+    }
+
+    #[track_caller]
+    pub fn fail(&mut self, complaint: &str) -> String {
+        let (code, stderr) = self.end();
+        assert!(code == Some(1) && stderr.contains(complaint), "{stderr}");
+        stderr
+    }
+}
 
 impl Drop for Process {
     fn drop(&mut self) {

@@ -1,13 +1,14 @@
 //! What readers are told, through the client and the commands.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 
 use scree_api::Reader;
 use scree_api::v1::ReadRequest;
 use tonic::Code;
 
-use crate::clients::channel;
-use crate::mesh::Mesh;
+use crate::clients::{channel, ready_mesh};
+use crate::mesh::{Mesh, Process, lines, wait_until};
 
 const ENDPOINTS: [&str; 2] = ["sender", "receiver"];
 
@@ -46,4 +47,59 @@ async fn a_reader_does_not_go_on_in_a_history_that_was_rolled_back() {
     assert_eq!(mesh.status("receiver")["refused_readers"], 2);
     mesh.succeed("reset-reader scada", "");
     mesh.fail(&format!("confirm --as scada {}", marks[2]), "", "at position 3 that the stream does not have");
+}
+
+#[tokio::test]
+async fn a_reader_that_is_asked_again_after_an_error_does_not_claim_the_end() {
+    let mesh = ready_mesh();
+    let request = ReadRequest { from_position: 99, stop_at_end: true, ..ReadRequest::default() };
+    let mut reader = Reader::new(channel(&mesh, "receiver").await, request);
+    for _ in 0..2 {
+        assert_eq!(reader.next_batch().await.unwrap_err().code(), Code::OutOfRange);
+    }
+}
+
+#[test]
+fn one_message_is_never_printed_as_two_lines() {
+    let mesh = Mesh::running();
+    let breaks = ["\n", "\r", "\r\n", "\x0b", "\x0c", "\x1c", "\x1d", "\x1e", "\u{85}", "\u{2028}", "\u{2029}"];
+    for (index, line_break) in breaks.iter().enumerate() {
+        fs::write(mesh.path("note"), format!("do not{line_break}open 17")).unwrap();
+        let harmless = "\u{2026}\u{145}\t\r\n";
+        mesh.succeed("send", harmless);
+        mesh.succeed("send --files", "note\n");
+        let read = format!("read --from {}", 2 * index + 1);
+        mesh.fail(&read, "", &format!("position {} has a line break", 2 * index + 2));
+        assert_eq!(mesh.run(&read, "").stdout, harmless.as_bytes());
+    }
+    let mut send = mesh.command("send --unterminated");
+    send.arg(format!("--label={}", breaks.concat())).stdin(fs::File::open(mesh.path("note")).unwrap());
+    assert!(send.status().unwrap().success());
+    let long = mesh.succeed("read --long", "").replace('\t', " ");
+    assert_eq!(long.lines().count(), 2 * breaks.len() + 1);
+    assert!(long.bytes().all(|byte| byte == b'\n' || (b' '..=b'~').contains(&byte)));
+}
+
+#[test]
+fn a_read_that_may_be_behind_does_not_wait_for_ever_at_damage() {
+    let mut mesh = Mesh::init();
+    mesh.configure_stream(|stream| stream.segment_bytes = 1 << 14);
+    mesh.start_all();
+    let (first, mut sent) = (mesh.path("receiver/data/00000000000000000001"), 0);
+    let files = || fs::read_dir(first.parent().unwrap()).unwrap().map(|file| file.unwrap().path());
+    let segment = || files().find(|path| path.to_str().unwrap().starts_with(first.to_str().unwrap()));
+    // The damage is to lie before the checkpoint, where a start does not look. The first is of the empty stream.
+    let checkpoint = || fs::read(mesh.path("receiver/data/checkpoint.1")).unwrap();
+    let mut before = None;
+    wait_until("a checkpoint follows a sealed segment", || {
+        mesh.succeed("send", &lines(sent + 1..=sent + 10));
+        sent += 10;
+        segment().is_some() && *before.get_or_insert_with(checkpoint) != checkpoint()
+    });
+    ENDPOINTS.iter().for_each(|node| mesh.kill(node));
+    fs::File::options().write(true).open(segment().unwrap()).unwrap().write_all_at(b"?", 500).unwrap();
+    mesh.start("receiver");
+    let complaint = Process::start(&mesh, "read --allow-behind").fail("are missing");
+    let next: u32 = complaint.trim().rsplit(' ').next().unwrap().parse().unwrap();
+    assert!(mesh.succeed(&format!("read --allow-behind --from {next}"), "") == lines(next..=sent));
 }

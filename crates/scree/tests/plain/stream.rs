@@ -43,9 +43,10 @@ fn a_second_send_is_never_taken_for_a_repeat_of_the_first() {
     assert_eq!(mesh.succeed("read", ""), "");
     mesh.succeed("send --label ops", "open\n\nclose\n");
     mesh.succeed("send --label ops", "trip\n");
+    assert_eq!(mesh.succeed("read", ""), "open\n\nclose\ntrip\n");
     fs::write(mesh.path("file"), "two\nlines").unwrap();
     mesh.succeed("send --files", "file\n");
-    assert_eq!(mesh.succeed("read", ""), "open\n\nclose\ntrip\ntwo\nlines\n");
+    assert_eq!(mesh.succeed("read --long", "").lines().count(), 5);
     assert!(mesh.succeed("read --from 5 --long", "").ends_with("\t1\ttwo\\nlines\n"));
 }
 

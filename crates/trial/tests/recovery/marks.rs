@@ -65,10 +65,11 @@ fn the_last_mark_that_was_pruned_is_still_checked() -> Outcome {
     let marks = marks(world);
     world.run_until("pruning", |world| {
         receiver(world).handle_confirm("other", 100).ok();
-        receiver(world).report().pruned_through > 1
+        read(world, 2, false).is_err()
     })?;
     world.run_for(A_WHILE)?;
-    let floor = receiver(world).report().pruned_through;
+    let Err(ReadError::Pruned { first_kept, .. }) = read(world, 1, false) else { panic!("nothing is pruned") };
+    let floor = first_kept - 1;
     let (gone, last) = (marks[floor as usize - 2], marks[floor as usize - 1]);
     assert_eq!(read_after(world, last).unwrap().0, Some(floor + 1));
     assert!(is_refused(world, foreign(last)));

@@ -1,0 +1,65 @@
+//! Bad lines between a client and its endpoint.
+
+use std::fs::File;
+use std::io::{self, Read, Write};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::time::Duration;
+
+use crate::mesh::{Mesh, PATIENCE, Process, lines, wait_until};
+
+/// An address that leads to `far` at 256 kbit/s each way.
+fn narrow_line(far: SocketAddr) -> SocketAddr {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    std::thread::spawn(move || {
+        for near in listener.incoming() {
+            let (near, far) = (near?, TcpStream::connect(far)?);
+            for (from, to) in [(near.try_clone()?, far.try_clone()?), (far, near)] {
+                std::thread::spawn(move || {
+                    trickle(&from, &to).ok();
+                    to.shutdown(Shutdown::Both)
+                });
+            }
+        }
+        io::Result::Ok(())
+    });
+    address
+}
+
+fn trickle(mut from: &TcpStream, mut to: &TcpStream) -> io::Result<()> {
+    let mut buffer = [0; 3200];
+    while let bytes @ 1.. = from.read(&mut buffer)? {
+        std::thread::sleep(Duration::from_secs_f64(bytes as f64 / 32_000.0));
+        to.write_all(&buffer[..bytes])?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_producer_gets_through_a_narrow_line() {
+    let mesh = Mesh::running();
+    let channel = scree_api::connect(&narrow_line(mesh.api("sender")).to_string()).await.unwrap();
+    let producer = scree_api::Producer::start(channel, "plant".into());
+    for _ in 0..400 {
+        producer.send(vec![b'x'; 1000].into()).await.unwrap();
+    }
+    tokio::time::timeout(PATIENCE, producer.finish()).await.unwrap().unwrap();
+}
+
+#[test]
+fn a_reader_gets_through_a_narrow_line() {
+    let mesh = Mesh::running();
+    mesh.succeed("send", &lines(1..=300));
+    let mut read = mesh.command(&format!("read --at {}", narrow_line(mesh.api("receiver"))));
+    let _read = Process(read.stdout(File::create(mesh.path("output")).unwrap()).spawn().unwrap());
+    wait_until("all is read", || std::fs::read(mesh.path("output")).unwrap() == lines(1..=300).as_bytes());
+}
+
+#[test]
+fn a_tls_handshake_that_is_never_answered_is_given_up() {
+    let (mesh, frozen) = (Mesh::init(), TcpListener::bind("127.0.0.1:0").unwrap());
+    mesh.succeed("access init --dir pki", "");
+    mesh.succeed("access issue client --dir pki --read", "");
+    let tls = "--ca pki/ca.crt --cert pki/client.crt --key pki/client.key";
+    Process::start(&mesh, &format!("read --at {} {tls}", frozen.local_addr().unwrap())).fail("cannot reach");
+}

@@ -1,0 +1,150 @@
+//! What producers are told, and when, through the client and `scree send`.
+
+use std::fs;
+use std::time::Duration;
+
+use rustix::process::{Pid, Signal, kill_process};
+use scree_api::Producer;
+use scree_api::v1::refusal::Reason;
+use scree_api::v1::{Bookmark, SubmitRequest};
+
+use crate::clients::{channel, ready_mesh, request, submit};
+use crate::mesh::{Mesh, Process, wait_until};
+
+#[track_caller]
+fn await_count(mesh: &Mesh, count: &str, position: u64) {
+    wait_until(&format!("{count} is {position}"), || mesh.status("sender")[count] == position);
+}
+
+#[tokio::test]
+async fn a_sender_that_is_catching_up_offers_no_number_that_is_taken() {
+    let mut mesh = Mesh::running();
+    mesh.succeed("send --resume p", "a\nb\nc\n");
+    ["sender", "receiver"].iter().for_each(|node| mesh.kill(node));
+    mesh.start("sender");
+    let mut next_seq = 0;
+    for after in [None, Some(Bookmark::default())] {
+        let answers = submit(&mesh, vec![SubmitRequest { after, ..request("p", 1, 0, 0) }]).await.unwrap();
+        let refusal = answers[0].refusal.clone().unwrap();
+        assert!(refusal.reason() == Reason::CatchingUp && refusal.next_seq > 3, "{refusal:?}");
+        next_seq = refusal.next_seq;
+    }
+    mesh.start("receiver");
+    mesh.succeed("send", "ready\n");
+    let refusal = submit(&mesh, vec![request("p", next_seq, 1, 1)]).await.unwrap()[0].refusal.clone().unwrap();
+    assert_eq!((refusal.reason(), refusal.next_seq), (Reason::OutOfSequence, 4));
+}
+
+#[tokio::test]
+async fn a_run_with_nothing_to_send_has_a_receipt_too() {
+    let mesh = Mesh::running();
+    for input in ["open 17\n", ""] {
+        mesh.succeed(&format!("send --receipt receipt --resume p{}", input.len()), input);
+        assert_eq!(mesh.succeed("receipt verify --root-key root.pub receipt", ""), "position 1\n");
+    }
+    let resumed = Producer::start_after(channel(&mesh, "sender").await, "p8".into(), 1);
+    assert_eq!(resumed.finish().await.unwrap().receipt, fs::read(mesh.path("receipt")).unwrap());
+}
+
+#[test]
+fn a_run_that_is_ended_by_a_signal_can_be_resumed() {
+    let mesh = Mesh::running();
+    for (position, signal) in (1..).zip([Signal::TERM, Signal::KILL]) {
+        let mut send = Process::start(&mesh, "send");
+        send.feed("open 17\n");
+        await_count(&mesh, "saved_through", position);
+        kill_process(Pid::from_child(&send.0), signal).unwrap();
+        let (code, words) = send.end();
+        assert_eq!(code, (signal == Signal::TERM).then_some(1));
+        mesh.succeed(&format!("send {}", words.split('`').nth(1).unwrap()), "open 17\n");
+    }
+    assert_eq!(mesh.succeed("read", ""), "open 17\nopen 17\n");
+}
+
+#[test]
+fn a_run_that_cannot_print_still_writes_its_receipt() {
+    let mesh = ready_mesh();
+    let full = || fs::File::create("/dev/full").unwrap();
+    assert!(mesh.command("send --receipt receipt").stderr(full()).status().unwrap().success());
+    mesh.succeed("receipt verify --root-key root.pub receipt", "");
+}
+
+#[test]
+fn the_other_endpoints_port_is_called_that() {
+    let mesh = Mesh::running();
+    let [sender, receiver] = ["sender", "receiver"].map(|node| mesh.api(node));
+    mesh.fail(&format!("send --to {receiver}"), "line\n", "the other endpoint");
+    mesh.fail(&format!("read --at {sender}"), "", "the other endpoint");
+}
+
+#[test]
+fn a_run_ends_when_it_is_refused_though_its_input_is_quiet() {
+    let mesh = Mesh::running();
+    mesh.succeed("send --resume p", "open 17\n");
+    let mut send = Process::start(&mesh, "send --resume p");
+    send.feed("open 18\n");
+    send.fail("other messages");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_producer_takes_messages_and_finishes_while_the_sender_is_away() {
+    let mut mesh = ready_mesh();
+    let channel = channel(&mesh, "sender").await;
+    let [more, done] = ["more", "done"].map(|name| Producer::start(channel.clone(), name.into()));
+    for producer in [&more, &done] {
+        producer.send("first".into()).await.unwrap();
+        producer.progress().wait_for(|progress| progress.saved_through == 1).await.unwrap();
+    }
+    mesh.kill("sender");
+    for producer in [&more, &done] {
+        producer.progress().wait_for(|progress| progress.obstacle.is_some()).await.unwrap();
+    }
+    // That is what `scree send` measures its patience by.
+    more.send("second".into()).await.unwrap();
+    wait_until("the message counts as waiting", || more.progress().borrow().given == 2);
+    let finished = tokio::spawn(done.finish());
+    wait_until("the producer has finished", || finished.is_finished());
+    assert_eq!(finished.await.unwrap().unwrap().saved_through, 1);
+}
+
+#[tokio::test]
+async fn a_request_that_needs_the_whole_window_is_sent_in_parts() {
+    let mut mesh = Mesh::init();
+    mesh.configure_stream(|stream| stream.window_messages = 100);
+    mesh.start_all();
+    mesh.succeed("send", "ready\n");
+    mesh.kill("receiver");
+    let mut steady = Process::start(&mesh, "send");
+    steady.feed("tick\n");
+    await_count(&mesh, "synced_through", 2);
+    let bulk = Producer::start(channel(&mesh, "sender").await, "bulk".into());
+    for _ in 0..100 {
+        bulk.send("x".into()).await.unwrap();
+    }
+    tokio::task::spawn_blocking(move || await_count(&mesh, "synced_through", 101)).await.unwrap();
+}
+
+#[test]
+fn repeats_that_take_longer_than_the_patience_are_no_stall() {
+    let mesh = Mesh::running();
+    mesh.succeed("send --resume p", &"again\n".repeat(1400));
+    let mut send = Process::start(&mesh, "send --resume p --patience 5");
+    for _ in 0..1400 {
+        send.feed("again\n");
+        std::thread::sleep(Duration::from_millis(5));
+    }
+    send.succeed();
+}
+
+#[test]
+fn a_waiting_producer_is_told_that_the_stream_has_stopped() {
+    let (mut mesh, other) = (ready_mesh(), Mesh::init());
+    mesh.kill("receiver");
+    let mut send = Process::start(&mesh, "send --patience 600");
+    send.feed("open 17\n");
+    await_count(&mesh, "synced_through", 2);
+    fs::remove_dir_all(mesh.path("receiver/data")).unwrap();
+    mesh.copy_folder(&other.path("receiver/data"), &mesh.path("receiver/data"));
+    mesh.start("receiver");
+    send.fail("the sender refused");
+}
