@@ -1,6 +1,7 @@
 """Meshes of real processes, most of them under the lab's fault injector."""
 
 import json
+import os
 import random
 import socket
 import subprocess
@@ -107,6 +108,7 @@ class PlainMesh:
 
     def __init__(self, folder):
         folder.mkdir(exist_ok=True)
+        self.processes = {}
         self._folder, port = folder, free_ports(self.PORTS)
         topology = write_topology(folder / "topology.json", [["sender", "r0", "receiver"]])
         run_scree("init", "--topology", topology, "--dir", folder, "--first-port", str(port))
@@ -117,6 +119,11 @@ class PlainMesh:
 
     def command(self, node):
         return [PROGRAMS / "scree", "relay" if node == "r0" else node, "--config", self.path(node, "config.toml")]
+
+    def start(self, stack, node):
+        with self.path(node, "log").open("w") as log:
+            environment = os.environ | {"SCREE_LOG_FORMAT": "json"}
+            self.processes[node] = start(stack, self.command(node), stderr=log, env=environment)
 
 
 def free_ports(count):
@@ -158,3 +165,23 @@ def make_mesh(stack, folder):
 @pytest.fixture
 def mesh(make_mesh):
     return make_mesh()
+
+
+def issue(folder, name, *rights):
+    assert run_scree("access", "issue", name, "--dir", folder, *rights).returncode == 0
+    return scree.Tls(folder / "ca.crt", folder / f"{name}.crt", folder / f"{name}.key")
+
+
+@pytest.fixture
+def guarded(stack, folder):
+    """A mesh whose endpoints ask for certificates, and log as JSON."""
+    mesh = PlainMesh(folder / "mesh")
+    run_scree("access", "init", "--dir", folder)
+    tls = issue(folder, "endpoint", "--host", "127.0.0.1")
+    for node in ["sender", "receiver"]:
+        with mesh.path(node, "config.toml").open("a") as config:
+            config.write(f'[endpoint.tls]\ncertificate = "{tls.certificate}"\n')
+            config.write(f'key = "{tls.key}"\nclient_ca = "{tls.ca}"\n')
+    for node in ["r0", "receiver", "sender"]:
+        mesh.start(stack, node)
+    return mesh

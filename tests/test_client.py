@@ -2,14 +2,15 @@
 
 import itertools
 import json
-import os
+import signal
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
 import grpc
 import pytest
 import scree
-from conftest import PATIENCE_S, PlainMesh, eventually, run_scree, start
+from conftest import PATIENCE_S, eventually, issue, run_scree
 from google.protobuf.descriptor_pb2 import FileDescriptorProto
 from grpc_health.v1.health_pb2 import HealthCheckRequest, HealthCheckResponse
 from grpc_health.v1.health_pb2_grpc import HealthStub
@@ -144,6 +145,45 @@ def test_a_reader_does_not_go_on_in_a_history_that_was_rolled_back(mesh):
         assert next(reader).payload == b"new 2"
 
 
+def test_a_reader_goes_on_after_an_exception_and_does_not_claim_the_end(mesh, stack):
+    def interrupt(*_):
+        raise KeyboardInterrupt
+
+    stack.callback(signal.signal, signal.SIGUSR1, signal.signal(signal.SIGUSR1, interrupt))
+    with scree.Reader(mesh.receiver_api) as reader:
+        with pytest.raises(KeyboardInterrupt):
+            threading.Timer(0.5, signal.pthread_kill, [threading.get_ident(), signal.SIGUSR1]).start()
+            next(reader)
+        mesh.send(b"open 17")
+        assert next(reader).payload == b"open 17"
+    with scree.Reader(mesh.receiver_api, 99, stop_at_end=True) as reader:
+        for _ in range(2):
+            with pytest.raises(scree.Refused, match="OUT_OF_RANGE"):
+                list(reader)
+
+
+def test_a_resumed_producer_with_nothing_to_send_has_a_receipt(mesh):
+    with scree.Producer(mesh.sender_api, "plant") as first:
+        first.send(b"open 17")
+    with scree.Producer(mesh.sender_api, "plant", after=first.bookmark) as second:
+        pass
+    assert second.receipt == first.receipt
+
+
+def test_a_request_that_needs_the_whole_window_is_sent_in_parts(make_mesh):
+    mesh = make_mesh(window=100)
+    mesh.inject("link_down", links="all")
+    with closing(scree.Producer(mesh.sender_api, "steady")) as steady:
+        steady.send(b"tick")
+        eventually(lambda: mesh.get("/status")["synced_through"] == 1)
+    with closing(scree.Producer(mesh.sender_api, "bulk")) as bulk:
+        # So that all are there before the first is sent.
+        with bulk._changed:
+            for _ in range(100):
+                bulk.send(b"x")
+        eventually(lambda: mesh.get("/status")["synced_through"] == 100)
+
+
 def test_grpc_health_follows_the_endpoint(mesh):
     with grpc.insecure_channel(mesh.sender_api) as channel:
 
@@ -169,27 +209,6 @@ def test_reflection_serves_the_api_that_the_package_was_generated_from(mesh):
             reflection = ProtoReflectionDescriptorDatabase(channel)
             assert set(reflection.get_services()) == {service, "grpc.health.v1.Health"}
             assert fields(reflection.FindFileContainingSymbol(service)) == fields(generated)
-
-
-def issue(folder, name, *rights):
-    assert run_scree("access", "issue", name, "--dir", folder, *rights).returncode == 0
-    return scree.Tls(folder / "ca.crt", folder / f"{name}.crt", folder / f"{name}.key")
-
-
-@pytest.fixture
-def guarded(stack, folder):
-    """A mesh whose endpoints ask for certificates, and log as JSON."""
-    mesh = PlainMesh(folder / "mesh")
-    run_scree("access", "init", "--dir", folder)
-    tls = issue(folder, "endpoint", "--host", "127.0.0.1")
-    for node in ["sender", "receiver"]:
-        with mesh.path(node, "config.toml").open("a") as config:
-            config.write(f'[endpoint.tls]\ncertificate = "{tls.certificate}"\n')
-            config.write(f'key = "{tls.key}"\nclient_ca = "{tls.ca}"\n')
-    for node in ["r0", "receiver", "sender"]:
-        with mesh.path(node, "log").open("w") as log:
-            start(stack, mesh.command(node), stderr=log, env=os.environ | {"SCREE_LOG_FORMAT": "json"})
-    return mesh
 
 
 def test_the_package_and_scree_status_get_in_with_the_right_certificates(guarded, folder):

@@ -1,0 +1,69 @@
+"""The Python package on connections that break or crawl. `run` plays these with the oldest grpcio too."""
+
+import socket
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, suppress
+
+import scree
+from conftest import PATIENCE_S, eventually, issue
+
+ENDPOINTS = ["sender", "receiver"]
+
+
+def test_both_clients_come_back_after_a_restart_of_endpoints_that_have_tls(guarded, stack, folder):
+    tls = issue(folder, "plant", "--submit", "plant", "--read")
+    eventually(lambda: all("serving" in guarded.path(node, "log").read_text() for node in ENDPOINTS))
+    with (
+        ThreadPoolExecutor() as pool,
+        closing(scree.Producer(guarded.sender_api, "plant", tls=tls)) as producer,
+        scree.Reader(guarded.receiver_api, tls=tls) as reader,
+    ):
+        producer.send(b"before")
+        assert next(reader).payload == b"before"
+        for node in ENDPOINTS:
+            guarded.processes[node].kill()
+        output = pool.submit(next, reader)
+        producer.send(b"during")
+        time.sleep(1)
+        for node in ENDPOINTS:
+            guarded.start(stack, node)
+        producer.flush(timeout=PATIENCE_S)
+        assert output.result(timeout=PATIENCE_S).payload == b"during"
+
+
+def narrow_line(stack, address):
+    """An address that leads to the given one at 256 kbit/s each way."""
+    listener = stack.enter_context(socket.create_server(("127.0.0.1", 0)))
+
+    def trickle(source, sink):
+        with suppress(OSError), source, sink:
+            while chunk := source.recv(3200):
+                time.sleep(len(chunk) / 32_000)
+                sink.sendall(chunk)
+
+    def serve():
+        with suppress(OSError):
+            while True:
+                ends = listener.accept()[0], socket.create_connection(address.split(":"))
+                for pair in (ends, ends[::-1]):
+                    threading.Thread(target=trickle, args=pair, daemon=True).start()
+
+    threading.Thread(target=serve, daemon=True).start()
+    return f"127.0.0.1:{listener.getsockname()[1]}"
+
+
+def test_both_clients_get_through_a_narrow_line(mesh, stack):
+    payloads = [bytes(1000)] * 400
+    mesh.send(*payloads)
+    with (
+        ThreadPoolExecutor() as pool,
+        closing(scree.Producer(narrow_line(stack, mesh.sender_api), "plant")) as producer,
+        scree.Reader(narrow_line(stack, mesh.receiver_api)) as reader,
+    ):
+        output = pool.submit(lambda: [next(reader).payload for _ in payloads])
+        for payload in payloads:
+            producer.send(payload)
+        producer.flush(timeout=PATIENCE_S)
+        assert output.result(timeout=PATIENCE_S) == payloads
