@@ -81,9 +81,9 @@ impl Reader {
         self.cursor.position()
     }
 
-    /// The run of positions that are not held, from the next one on and no further than `through`.
+    /// The run of positions that are not held, from the next one that it needs and no further than `through`.
     pub fn hole(&self, through: u64) -> Option<Span> {
-        let first = self.position();
+        let first = self.unchecked.map_or(self.position(), |seen| seen.position);
         let next_held = self.store.log().held().at_or_after(first).map_or(u64::MAX, |held| held.first);
         let last = through.min(next_held - 1);
         (first <= last).then(|| Span::new(first, last))

@@ -71,19 +71,27 @@ struct Service {
 }
 
 impl Service {
-    async fn once_synced(&self, ask: impl Fn(&mut Receiver) -> Result<(), ConfirmError>) -> Result<(), ConfirmError> {
+    /// Asks again for a while if the answer is one of `passing`.
+    async fn once_past(
+        &self,
+        passing: &[ConfirmError],
+        question: impl Fn(&mut Receiver) -> Result<(), ConfirmError>,
+    ) -> Result<(), ConfirmError> {
+        let ask = || self.driver.drive(|receiving, _| question(&mut receiving.receiver));
         for _ in 0..SYNC_CHECKS_MAX {
-            match self.driver.drive(|receiving, _| ask(&mut receiving.receiver)) {
-                Err(ConfirmError::Unsynced) => tokio::time::sleep(SYNC_CHECK_GAP).await,
+            match ask() {
+                Err(error) if passing.contains(&error) => tokio::time::sleep(SYNC_CHECK_GAP).await,
                 answer => return answer,
             }
         }
-        Err(ConfirmError::Unsynced)
+        ask()
     }
 
     async fn check_confirm(&self, name: &str, position: u64, seen: Seen) -> Result<(), Status> {
         let claimed = position.max(seen.position);
-        self.once_synced(|receiver| receiver.check_reader(name, claimed)).await.map_err(encode_refusal)?;
+        self.once_past(&[ConfirmError::Unsynced], |receiver| receiver.check_reader(name, claimed))
+            .await
+            .map_err(encode_refusal)?;
         let horizon = self.driver.drive(|receiving, _| receiving.receiver.horizon());
         let (history, own_name) = (self.history.clone(), name.to_owned());
         match off_thread(move || history.check(&own_name, seen, &horizon)).await? {
@@ -99,7 +107,7 @@ impl Service {
     async fn turn_away(&self, name: &str, error: ReadError) -> Status {
         if let ReadError::OtherHistory { position } = error
             && let Err(refusal @ ConfirmError::Refused(_)) =
-                self.once_synced(|receiver| receiver.refuse_reader(name, position)).await
+                self.once_past(&[ConfirmError::Unsynced], |receiver| receiver.refuse_reader(name, position)).await
         {
             return encode_refusal(refusal);
         }
@@ -124,7 +132,8 @@ impl receiver_server::Receiver for Service {
         if !request.reader.is_empty() {
             rights.require(Right::Confirm(&request.reader))?;
             let claimed = (request.from_position - 1).max(seen.map_or(0, |seen| seen.position));
-            match self.once_synced(|receiver| receiver.check_reader(&request.reader, claimed)).await {
+            let check = |receiver: &mut Receiver| receiver.check_reader(&request.reader, claimed);
+            match self.once_past(&[ConfirmError::Unsynced], check).await {
                 // The read waits for that, and ends if the reader turns out to be ahead.
                 Err(ConfirmError::CatchingUp) => {}
                 checked => checked.map_err(encode_refusal)?,
@@ -155,7 +164,8 @@ impl receiver_server::Receiver for Service {
         if let Some(after) = after {
             self.check_confirm(&reader, position, decode_mark(after)?).await?;
         }
-        self.once_synced(|receiver| receiver.handle_confirm(&reader, position)).await.map_err(encode_refusal)?;
+        let confirm = |receiver: &mut Receiver| receiver.handle_confirm(&reader, position);
+        self.once_past(&[ConfirmError::Unsynced], confirm).await.map_err(encode_refusal)?;
         Ok(Response::new(ConfirmResponse {}))
     }
 
@@ -165,7 +175,8 @@ impl receiver_server::Receiver for Service {
     ) -> Result<Response<ResetReaderResponse>, Status> {
         Rights::of(&request).require(Right::Admin)?;
         let reader = request.into_inner().reader;
-        self.once_synced(|receiver| receiver.reset_reader(&reader)).await.map_err(encode_refusal)?;
+        let passing = [ConfirmError::Unsynced, ConfirmError::CatchingUp];
+        self.once_past(&passing, |receiver| receiver.reset_reader(&reader)).await.map_err(encode_refusal)?;
         tracing::info!(reader, "an operator has reset a reader");
         Ok(Response::new(ResetReaderResponse {}))
     }
@@ -191,7 +202,12 @@ async fn follow(
             given => given == name,
         };
         if let Some((_, &overreach)) = horizon.refusals.iter().find(|(name, _)| is_caller(name)) {
-            return Err(encode_refusal(ConfirmError::Refused(overreach)));
+            // An old disk may list a refusal that has been ended since. Other reads are held until that is known.
+            if horizon.is_serving || request.allow_behind {
+                let error =
+                    if horizon.is_serving { ConfirmError::Refused(overreach) } else { ConfirmError::CatchingUp };
+                return Err(encode_refusal(error));
+            }
         }
         if request.stop_at_end && (horizon.caught_up || request.allow_behind) {
             end.get_or_insert(horizon.through);

@@ -6,6 +6,7 @@ mod damage;
 mod inputs;
 mod losses;
 mod marks;
+mod pruning;
 mod readers;
 mod refills;
 mod waits;
