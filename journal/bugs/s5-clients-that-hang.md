@@ -20,6 +20,7 @@
 2. The handshake has 5 s.
 3. The producer takes input, and can finish, while it opens a call. `send` ends when the producer does.
 4. Requests, and the frames that the Rust client takes, have 16 KiB, so something arrives often enough and no ping is sent. Python no longer sends pings to size its window.
+   Below 66 kbit/s a ping is sent all the same, and the connection breaks every 7 s. A call's first responses are small, so each makes headway: that was tried at 40 kbit/s.
    A line must still carry one piece, or one message if that is longer, in 7 s: 19 kbit/s, or 75 for the longest messages. Those two figures are reckoned, not tried.
 
 ## Test

@@ -23,6 +23,8 @@ use crate::access::{Right, Rights};
 const CALLS_MAX: usize = 256;
 /// A response ends with the message that fills this, so it is well within the 4 MiB that gRPC clients take by default.
 const RESPONSE_BYTES_MAX: usize = 256 << 10;
+/// A call's responses double from this, so that a line too narrow for a client's pings carries some before it is cut.
+const FIRST_RESPONSE_BYTES_MAX: usize = 4 << 10;
 /// The most that protobuf adds to a message's name and payload.
 const FRAMING_BYTES_MAX: usize = 58;
 /// A change of a reader's standing is answered once it is on disk. That is looked for this often, for 5 s.
@@ -192,7 +194,7 @@ async fn follow(
     responses: &mpsc::Sender<Outcome>,
 ) -> Result<(), Status> {
     let (mut end, gone) = (None, || Status::cancelled("the reader is gone"));
-    let mut stuck = None;
+    let (mut stuck, mut response_bytes_max) = (None, FIRST_RESPONSE_BYTES_MAX);
     loop {
         responses.reserve().await.map(drop).map_err(|_| gone())?;
         let horizon = horizons.borrow_and_update().clone();
@@ -220,7 +222,7 @@ async fn follow(
             Err(error) => return Err(service.turn_away(&request.reader, error).await),
         };
         let dry = messages.is_empty() || reader.position() > through;
-        for response in split(messages) {
+        for response in split(messages, &mut response_bytes_max) {
             responses.send(Ok(response)).await.map_err(|_| gone())?;
         }
         if end.is_some_and(|end| reader.has_passed(end)) {
@@ -267,16 +269,19 @@ async fn off_thread<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static
 }
 
 /// A batch names its producer once and a response does so for each message, so one batch can fill many responses.
-fn split(messages: Vec<Message>) -> impl Iterator<Item = ReadResponse> {
+fn split(messages: Vec<Message>, bytes_max: &mut usize) -> impl Iterator<Item = ReadResponse> {
     let mut rest = messages.into_iter();
     std::iter::from_fn(move || {
         let mut bytes = 0;
         let has_room = |message: &&Message| {
             let before = bytes;
             bytes += FRAMING_BYTES_MAX + message.producer.len() + message.payload.len();
-            before < RESPONSE_BYTES_MAX
+            before < *bytes_max
         };
         let count = rest.as_slice().iter().take_while(has_room).count();
+        if bytes >= *bytes_max {
+            *bytes_max = RESPONSE_BYTES_MAX.min(2 * *bytes_max);
+        }
         (count > 0).then(|| ReadResponse { messages: rest.by_ref().take(count).map(encode_message).collect() })
     })
 }
