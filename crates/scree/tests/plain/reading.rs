@@ -103,3 +103,25 @@ fn a_read_that_may_be_behind_does_not_wait_for_ever_at_damage() {
     let next: u32 = complaint.trim().rsplit(' ').next().unwrap().parse().unwrap();
     assert!(mesh.succeed(&format!("read --allow-behind --from {next}"), "") == lines(next..=sent));
 }
+
+#[test]
+fn a_read_that_may_be_behind_does_not_take_recent_damage_for_the_end() {
+    let mut mesh = Mesh::init();
+    let checkpoints = ["0", "1"].map(|copy| mesh.path(&format!("receiver/data/checkpoint.{copy}")));
+    let first_checkpoint = fs::read(&checkpoints[0]).unwrap();
+    mesh.start_all();
+    ["open 17\n", "close 4\n", "trip\n"].iter().for_each(|line| drop(mesh.succeed("send", line)));
+    ENDPOINTS.iter().for_each(|node| mesh.kill(node));
+    // As if it had ended before its next checkpoint.
+    checkpoints.iter().for_each(|path| fs::write(path, &first_checkpoint).unwrap());
+    for path in fs::read_dir(mesh.path("receiver/data")).unwrap().map(|file| file.unwrap().path()) {
+        if let Some(offset) = fs::read(&path).unwrap().windows(7).position(|bytes| bytes == b"close 4") {
+            fs::File::options().write(true).open(path).unwrap().write_all_at(b"?", offset as u64).unwrap();
+        }
+    }
+    mesh.start("receiver");
+    mesh.fail("read --allow-behind", "", "positions 2 to 3");
+    assert_eq!(mesh.run("read --allow-behind", "").stdout, b"open 17\n");
+    mesh.start("sender");
+    assert_eq!(mesh.succeed("read", ""), mesh.succeed("read --allow-behind", ""));
+}
