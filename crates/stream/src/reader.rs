@@ -19,6 +19,8 @@ pub struct Horizon {
     pub is_serving: bool,
     /// It also has all that any reader can have seen before. Only then does it say where the stream ends.
     pub caught_up: bool,
+    /// Positions that were synced, and that damage among them has cut off from the log's end.
+    pub cut_off: Option<Span>,
     /// The named readers that are refused.
     pub refusals: BTreeMap<String, Overreach>,
     /// The end of the log, which is known even if the batch before it is not held.

@@ -214,7 +214,7 @@ async fn follow(
         if request.stop_at_end && (horizon.caught_up || request.allow_behind) {
             end.get_or_insert(horizon.through);
         }
-        let (through, refilled_bytes) = (horizon.through, horizon.refilled_bytes);
+        let Horizon { through, cut_off, refilled_bytes, .. } = horizon;
         let outcome;
         (outcome, reader) = off_thread(move || (reader.read(&horizon, RESPONSE_BYTES_MAX), reader)).await?;
         let messages = match outcome {
@@ -226,7 +226,8 @@ async fn follow(
             responses.send(Ok(response)).await.map_err(|_| gone())?;
         }
         if end.is_some_and(|end| reader.has_passed(end)) {
-            return Ok(());
+            let damage = |span| format!("this is not the end: damage keeps positions {span} from being read here");
+            return cut_off.map(damage).map(Status::failed_precondition).map_or(Ok(()), Err);
         }
         if dry {
             let hole = request.allow_behind.then(|| reader.hole(through)).flatten();
