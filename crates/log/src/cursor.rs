@@ -4,7 +4,7 @@ use std::io::{self, ErrorKind};
 
 use crate::record::{Record, Scanner};
 use crate::segment::{Segment, SegmentId, open_name};
-use crate::{File, Log, Span, salvage};
+use crate::{File, Log, Span, Writer, salvage};
 
 /// Yields synced records in order. It has one file open and one buffer, however far behind it is.
 ///
@@ -14,16 +14,22 @@ pub struct Cursor {
     position: u64,
     place: Option<(SegmentId, Scanner)>,
     uses_cache: bool,
+    writer: Option<Writer>,
 }
 
 impl Cursor {
     pub fn new(log: &Log, position: u64) -> Cursor {
-        Cursor { log: log.clone(), position, place: None, uses_cache: true }
+        Cursor { log: log.clone(), position, place: None, uses_cache: true, writer: None }
     }
 
     /// Reads what the device holds, and so finds the damage beneath cached pages.
     pub fn uncached(log: &Log, position: u64) -> Cursor {
         Cursor { uses_cache: false, ..Cursor::new(log, position) }
+    }
+
+    /// Reads only the files of one writer.
+    pub fn of_writer(log: &Log, writer: Writer) -> Cursor {
+        Cursor { writer: Some(writer), ..Cursor::new(log, 1) }
     }
 
     pub fn position(&self) -> u64 {
@@ -59,7 +65,9 @@ impl Cursor {
     fn holder(&self) -> Option<Segment> {
         let index = self.log.index();
         let current = self.place.as_ref().and_then(|(id, _)| index.get(*id));
-        current.filter(|segment| segment.holds(self.position)).or_else(|| index.holder_of(self.position)).cloned()
+        let is_wanted = |segment: &&Segment| self.writer.is_none_or(|writer| segment.id.writer() == writer);
+        let other = || index.holders_of(self.position).find(is_wanted);
+        current.filter(|segment| segment.holds(self.position)).or_else(other).cloned()
     }
 
     /// The first intact record that is not wholly before the position.

@@ -21,6 +21,7 @@ mod segment;
 mod sim;
 mod spans;
 mod spare;
+mod versions;
 
 pub use appender::Appender;
 pub use archive::{Archive, Archived};
@@ -32,5 +33,7 @@ pub use open_files::{BadFile, OpenFiles};
 pub use record::{RECORD_BYTES_MAX, Record};
 pub use recovery::{has_unreadable_end, unvouched};
 pub use register::Register;
+pub use segment::Writer;
 pub use sim::SimDisk;
 pub use spans::{Span, Spans};
+pub use versions::drop_earlier_versions;

@@ -1,6 +1,6 @@
 //! The set of segments, and the slow work of keeping it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, ErrorKind};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -8,7 +8,7 @@ use std::time::Duration;
 use crate::recovery::recover;
 use crate::segment::{Index, Segment, SegmentId, open_name, salt_of_open_name};
 use crate::spare::Spares;
-use crate::{Disk, Span, Spans};
+use crate::{Disk, Span, Spans, Writer};
 
 /// A handle to one log, to be cloned freely. No lock that an [`Appender`](crate::Appender) needs is held during IO.
 #[derive(Clone)]
@@ -66,13 +66,42 @@ impl Log {
     /// The positions around this one that one segment holds, which a cursor can read without a search.
     pub fn segment_around(&self, position: u64) -> Option<Span> {
         let index = self.index();
-        let (segment, held) = (index.holder_of(position)?.span(), index.held().around(position)?);
+        let (segment, held) = (index.holders_of(position).next()?.shown(), index.held().around(position)?);
         Some(Span::new(segment.first.max(held.first), segment.last.min(held.last)))
     }
 
-    /// The highest position that was ever synced, even if it has been damaged since.
+    /// The highest position that was ever synced, even if it has been damaged since. What is hidden does not count.
     pub fn reach(&self) -> u64 {
-        self.index().iter().map(|segment| segment.last).max().unwrap_or(0)
+        self.index().iter().map(Segment::shown).filter(|span| !span.is_empty()).map(|span| span.last).max().unwrap_or(0)
+    }
+
+    /// Of the files that this start makes.
+    pub fn writer(&self) -> Writer {
+        self.0.spares.writer
+    }
+
+    /// The positions in each writer's files, also where they are damaged or hidden.
+    pub fn written(&self) -> BTreeMap<Writer, Spans> {
+        let mut written = BTreeMap::<Writer, Spans>::new();
+        self.index().iter().for_each(|segment| written.entry(segment.id.writer()).or_default().insert(segment.span()));
+        written
+    }
+
+    /// The first position from this one on that the writer's files hold.
+    pub fn next_of_writer(&self, writer: Writer, position: u64) -> Option<u64> {
+        let next_in = |segment: &Segment| segment.damaged.gaps_in(segment.shown()).at_or_after(position);
+        let index = self.index();
+        index
+            .iter()
+            .filter(|segment| segment.id.writer() == writer)
+            .filter_map(next_in)
+            .map(|span| span.first.max(position))
+            .min()
+    }
+
+    /// Hides what an earlier writer has written after `position`, until the next call or start. No file changes.
+    pub fn show_only(&self, writer: Writer, position: u64) {
+        self.index().show_only(writer, position);
     }
 
     pub fn bytes(&self) -> u64 {

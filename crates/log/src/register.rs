@@ -41,7 +41,11 @@ impl Register {
         if let Some(value) = &value {
             // What was read may be unsynced, and the other copy may be damaged or old.
             register.renew_bad_copies()?;
-            register.store(value)?;
+            match register.store(value) {
+                // The copy that was read is synced, and the next store begins with the other.
+                Err(error) if error.kind() == ErrorKind::StorageFull && register.first != first => {}
+                stored => stored?,
+            }
         }
         Ok((register, value))
     }

@@ -13,6 +13,15 @@ pub(crate) struct SegmentId {
     pub salt: u64,
 }
 
+/// One start of a process. It is the upper half of the salt of each file that it makes.
+pub type Writer = u32;
+
+impl SegmentId {
+    pub fn writer(self) -> Writer {
+        (self.salt >> Writer::BITS) as Writer
+    }
+}
+
 /// The synced part of one file: records without a gap from `id.first` to `last`, in its first `bytes`.
 #[derive(Clone, Debug)]
 pub(crate) struct Segment {
@@ -22,19 +31,25 @@ pub(crate) struct Segment {
     pub sealed: bool,
     /// Found by readers in this life of the process.
     pub damaged: Spans,
+    /// What follows is not held, and yet no damage.
+    pub shown_through: u64,
 }
 
 impl Segment {
     pub fn new(id: SegmentId, last: u64, bytes: u64) -> Segment {
-        Segment { id, last, bytes, sealed: false, damaged: Spans::default() }
+        Segment { id, last, bytes, sealed: false, damaged: Spans::default(), shown_through: u64::MAX }
     }
 
     pub fn span(&self) -> Span {
         Span::new(self.id.first, self.last)
     }
 
+    pub fn shown(&self) -> Span {
+        Span::new(self.id.first, self.last.min(self.shown_through))
+    }
+
     pub fn holds(&self, position: u64) -> bool {
-        self.span().contains(position) && self.damaged.around(position).is_none()
+        self.shown().contains(position) && self.damaged.around(position).is_none()
     }
 
     pub fn sealed_name(&self) -> String {
@@ -90,14 +105,19 @@ impl Index {
         self.segments.values()
     }
 
-    pub fn holder_of(&self, position: u64) -> Option<&Segment> {
-        self.held.around(position)?;
-        let candidates = self.segments.range(..=SegmentId { first: position, salt: u64::MAX });
-        candidates.rev().map(|(_, segment)| segment).find(|segment| segment.holds(position))
+    pub fn holders_of(&self, position: u64) -> impl Iterator<Item = &Segment> {
+        let candidates =
+            self.held.around(position).map(|_| self.segments.range(..=SegmentId { first: position, salt: u64::MAX }));
+        candidates
+            .into_iter()
+            .flatten()
+            .rev()
+            .map(|(_, segment)| segment)
+            .filter(move |segment| segment.holds(position))
     }
 
     pub fn insert(&mut self, segment: Segment) {
-        self.held.insert(segment.span());
+        self.held.insert(segment.shown());
         self.bytes = self.bytes.saturating_add(segment.bytes);
         self.segments.insert(segment.id, segment);
     }
@@ -120,6 +140,18 @@ impl Index {
         self.recount(span);
     }
 
+    pub fn show_only(&mut self, writer: Writer, through: u64) {
+        let mut changed = Spans::default();
+        for segment in self.segments.values_mut().filter(|segment| segment.id.writer() == writer) {
+            let before = segment.shown();
+            segment.shown_through = through;
+            if segment.shown() != before {
+                changed.insert(segment.span());
+            }
+        }
+        changed.iter().for_each(|span| self.recount(span));
+    }
+
     pub fn remove(&mut self, id: SegmentId) {
         if let Some(segment) = self.segments.remove(&id) {
             self.bytes = self.bytes.saturating_sub(segment.bytes);
@@ -131,7 +163,7 @@ impl Index {
         self.held.remove(span);
         let candidates = self.segments.values().take_while(|segment| segment.id.first <= span.last);
         for segment in candidates.filter(|segment| segment.last >= span.first) {
-            segment.damaged.gaps_in(segment.span()).iter().for_each(|intact| self.held.insert(intact));
+            segment.damaged.gaps_in(segment.shown()).iter().for_each(|intact| self.held.insert(intact));
         }
     }
 }

@@ -3,6 +3,7 @@
 //! A sync of blocks that were written before touches no metadata, so it never waits for the file system's journal.
 
 use std::io;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Mutex};
 
 use rand::{Rng, SeedableRng};
@@ -10,7 +11,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::log::lock;
 use crate::segment::open_name;
-use crate::{Disk, File};
+use crate::{Disk, File, Writer};
 
 /// Zeros go out in slices, so that a commit never queues behind more than this.
 const SLICE_BYTES: usize = 256 << 10;
@@ -26,15 +27,24 @@ pub(crate) struct Blank {
 pub(crate) struct Spares {
     disk: Arc<dyn Disk>,
     pub segment_bytes: u64,
-    salts: Mutex<ChaCha8Rng>,
+    pub writer: Writer,
+    /// The lower half of the next salt.
+    serial: AtomicU32,
     unfinished: Mutex<Option<Blank>>,
     ready: Mutex<Option<Blank>>,
 }
 
 impl Spares {
     pub fn new(disk: Arc<dyn Disk>, segment_bytes: u64, seed: [u8; 32]) -> Spares {
-        let salts = Mutex::new(ChaCha8Rng::from_seed(seed));
-        Spares { disk, segment_bytes, salts, unfinished: Mutex::default(), ready: Mutex::default() }
+        let (writer, serial) = ChaCha8Rng::from_seed(seed).random();
+        Spares {
+            disk,
+            segment_bytes,
+            writer,
+            serial: AtomicU32::new(serial),
+            unfinished: Mutex::default(),
+            ready: Mutex::default(),
+        }
     }
 
     pub fn is_ready(&self) -> bool {
@@ -55,7 +65,7 @@ impl Spares {
 
     /// A file that grows as it is written.
     pub fn create(&self) -> io::Result<Blank> {
-        let salt = lock(&self.salts).random();
+        let salt = u64::from(self.writer) << Writer::BITS | u64::from(self.serial.fetch_add(1, Ordering::Relaxed));
         let file = self.disk.create(&open_name(salt))?;
         self.disk.sync().inspect_err(|_| self.discard(salt))?;
         Ok(Blank { file, salt, zeroed_bytes: 0 })

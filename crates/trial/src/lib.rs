@@ -17,6 +17,7 @@ mod world;
 pub use channel::{Channel, Parcel, Weather};
 pub use host::{Host, Process, Role};
 pub use keys::Keys;
+pub use nemesis::copy_file;
 pub use tally::Tally;
 pub use trial::run_trial;
 pub use world::{Site, World};

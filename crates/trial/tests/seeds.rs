@@ -18,6 +18,7 @@ fn a_fixed_set_passes_and_reaches_the_rare_branches() {
     let mut total = Tally::default();
     (0..200).for_each(|seed| total.merge(&run(seed)));
     for event in [
+        "backups restored over a folder",
         "bits flipped",
         "clones fenced",
         "disks emptied",
@@ -30,6 +31,7 @@ fn a_fixed_set_passes_and_reaches_the_rare_branches() {
         "refused: window full",
         "runs that pruned",
         "sectors made unreadable",
+        "slow backups",
         "starts cut short",
         "twins: conflicts",
         "twins: forgotten names refused",

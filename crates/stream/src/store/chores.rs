@@ -41,7 +41,7 @@ impl Chores {
             Chore::Tend(tend) => self.tend(store, tend),
             Chore::Prepare => Ok(Yield::Tended { spare_is_unfinished: self.log.tend()? }),
             Chore::Fetch { want, span } => self.fetch(want, span).map(Yield::Fetched),
-            Chore::Fill { batches, saved } => self.fill(batches, saved).inspect_err(|_| self.filler.finish()),
+            Chore::Fill { batches, saved } => self.fill(store, batches, saved).inspect_err(|_| self.filler.finish()),
         }
     }
 
@@ -120,14 +120,16 @@ impl Chores {
         Ok(found)
     }
 
-    fn fill(&mut self, bodies: Vec<Bytes>, saved: Mark) -> io::Result<Yield> {
+    fn fill(&mut self, store: &Store, bodies: Vec<Bytes>, saved: Mark) -> io::Result<Yield> {
         let Ok(batches) = bodies.into_iter().map(Batch::parse).collect::<Result<Vec<_>, _>>() else {
             return Ok(Yield::Malformed);
         };
         if let Some(position) = self.find_fork(&batches, saved)? {
             return Ok(Yield::Forked { position });
         }
+        lock(&store.0.ties).cover(batches.last().map_or(0, |batch| batch.end.position), saved)?;
         self.filler.append(&batches.iter().map(Batch::record).collect::<Vec<_>>())?;
+        lock(&store.0.ties).note_true(batches.iter().flat_map(|batch| [batch.before, batch.end]).collect());
         self.filled = batches.last().map(|batch| batch.end);
         Ok(Yield::Filled { bytes: batches.iter().map(|batch| batch.bytes.len() as u64).sum() })
     }

@@ -2,6 +2,7 @@
 //!
 //! The one rule it keeps is the stated limit: it does lasting harm to one end's disk only while the other's is current.
 
+mod backup;
 mod mischief;
 mod operator;
 
@@ -10,6 +11,8 @@ use rand::seq::IndexedRandom;
 use scree_log::{Disk, SimDisk};
 
 use crate::{Host, Weather, World};
+use backup::SlowBackup;
+pub use backup::copy_file;
 use mischief::{browse, change_weather, forge_receipt, upset};
 
 /// The name under which the tally counts a fault.
@@ -29,6 +32,7 @@ pub struct Nemesis {
     has_damaged: bool,
     sender_backups: Vec<Backup>,
     receiver_backups: Vec<Backup>,
+    slow_backups: Vec<(End, SlowBackup)>,
 }
 
 struct Backup {
@@ -82,7 +86,14 @@ impl Nemesis {
 
     /// A copy of a running folder can miss a file that was being renamed.
     fn back_up(&mut self, world: &mut World, end: End) -> Option<Event> {
-        let backup = (world.sites.len() == 1).then(|| disk_of(world, end, 0).snapshot())?;
+        let disk = (world.sites.len() == 1).then(|| disk_of(world, end, 0))?;
+        if world.dice.random() {
+            let earlier = self.backups(end).choose(&mut world.dice).filter(|_| world.dice.random());
+            let target = earlier.map_or_else(SimDisk::default, |earlier| earlier.disk.snapshot());
+            self.slow_backups.push((end, SlowBackup::begin(disk, target, &mut world.dice)));
+            return None;
+        }
+        let backup = disk.snapshot();
         let names = backup.list().ok()?;
         if let Some(name) = names.choose(&mut world.dice).filter(|name| is_segment(name) && world.dice.random()) {
             self.has_damaged = true;
@@ -93,15 +104,35 @@ impl Nemesis {
         Some("backups")
     }
 
+    /// Each slow backup gets a few files further.
+    fn copy_on(&mut self, world: &mut World) {
+        for (end, mut backup) in std::mem::take(&mut self.slow_backups) {
+            let Some(disk) = backup.copy_on(&mut world.dice) else {
+                self.slow_backups.push((end, backup));
+                continue;
+            };
+            self.has_damaged |= backup.has_missed_a_file();
+            self.backups(end).push(Backup { disk, receiver_synced: world.receiver_synced });
+            world.tally.note("slow backups");
+        }
+    }
+
     fn replace_disk(&mut self, world: &mut World, end: End, site: usize) -> Option<Event> {
         self.impair(end)?;
-        let backup = self.backups(end).choose(&mut world.dice).filter(|_| world.dice.random_bool(0.7));
-        match (backup, end) {
-            (Some(backup), End::Sender) => world.replace_sender_disk(site, backup.disk.snapshot()),
-            (Some(backup), End::Receiver) => world.restore_receiver(backup.disk.snapshot(), backup.receiver_synced),
-            (None, _) => empty_disk(world, end, site),
+        let Some(backup) = self.backups(end).choose(&mut world.dice).filter(|_| world.dice.random_bool(0.7)) else {
+            empty_disk(world, end, site);
+            return Some("disks emptied");
+        };
+        let (mut disk, mut event) = (backup.disk.snapshot(), "disks rolled back");
+        if world.dice.random_bool(0.3) {
+            (disk, event) = (disk_of(world, end, site).snapshot(), "backups restored over a folder");
+            backup.disk.list().ok()?.iter().for_each(|name| drop(copy_file(&backup.disk, &disk, name)));
         }
-        Some(if backup.is_some() { "disks rolled back" } else { "disks emptied" })
+        match end {
+            End::Sender => world.replace_sender_disk(site, disk),
+            End::Receiver => world.restore_receiver(disk, backup.receiver_synced),
+        }
+        Some(event)
     }
 
     /// Rot takes longer than the kernel's writeback, and one fault is mended before the next.

@@ -12,11 +12,12 @@ use crate::World;
 use crate::clients::{Violation, require};
 
 /// The small files that an endpoint keeps twice.
-const REGISTERS: [&str; 6] = ["term", "checkpoint", "retention", "doubt", "floor", "alarms"];
+const REGISTERS: [&str; 7] = ["ties", "term", "checkpoint", "retention", "doubt", "floor", "alarms"];
 
 impl Nemesis {
     /// Looks in on both ends, and objects to any stop or refusal to start that has no cause.
     pub fn attend(&mut self, world: &mut World) -> Result<(), Violation> {
+        self.copy_on(world);
         let site = world.dice.random_range(0..world.sites.len());
         match world.sites[site].host.report() {
             None => self.restart(world, End::Sender, site)?,

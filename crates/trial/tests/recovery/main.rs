@@ -5,6 +5,7 @@ mod clones;
 mod damage;
 mod inputs;
 mod losses;
+mod mixtures;
 mod readers;
 mod refills;
 mod waits;

@@ -1,0 +1,205 @@
+//! Which of the log's records are known to lead to a mark that the receiver has signed.
+//!
+//! A folder that is put together from the files of several times can hold a dead branch: batches that the stream went
+//! on without. Each start writes one chain, so a single position says how far its files are of the stream. That stays
+//! true in any copy of them. All else has to be tied by its marks before the checkpoint passes it, or is hidden.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::sync::Arc;
+
+use scree_log::{Cursor, Disk, Log, Span, Spans, Writer};
+
+use super::invalid;
+use super::kept::Kept;
+use crate::Mark;
+use crate::batch::Batch;
+
+pub struct Ties {
+    log: Log,
+    kept: Kept<BTreeMap<Writer, u64>>,
+    /// All that a writer has written up to here is tied.
+    through: BTreeMap<Writer, u64>,
+    /// What earlier starts have written beyond that.
+    loose: BTreeMap<Writer, Loose>,
+}
+
+struct Loose {
+    spans: Spans,
+    /// In order.
+    marks: VecDeque<Mark>,
+    /// What follows is hidden until it is tied.
+    shown_through: u64,
+}
+
+/// The intact batches after the checkpoint by their last positions, all of one branch as far as their marks can tell.
+type Tail = BTreeMap<u64, Batch>;
+
+impl Ties {
+    /// Reads all that is loose, which is what follows the checkpoint unless the folder is a backup, and gives the tail.
+    pub fn open(disk: Arc<dyn Disk>, log: &Log, checkpoint: Option<Mark>) -> io::Result<(Ties, Vec<Batch>)> {
+        let (kept, written) = (Kept::<BTreeMap<Writer, u64>>::open(disk, "ties")?, log.written());
+        let position = checkpoint.map_or(0, |mark| mark.position);
+        // Earlier versions kept no ties.
+        let through = kept.get().cloned().unwrap_or_else(|| written.keys().map(|&writer| (writer, position)).collect());
+        let mut ties = Ties { log: log.clone(), kept, through, loose: BTreeMap::new() };
+        let branches = ties.read_loose(&written, position)?;
+        ties.note_true(ties.tied_neighbours(&written)?);
+        let tail = checkpoint.map(|mark| ties.choose_tail(mark, branches)).unwrap_or_default();
+        // A full disk must not keep an endpoint from starting, and the next checkpoint tries again.
+        ties.keep().or_else(|error| if error.kind() == io::ErrorKind::StorageFull { Ok(()) } else { Err(error) })?;
+        Ok((ties, tail.into_values().collect()))
+    }
+
+    /// The receiver has synced `mark`. Returns once a start would know what that ties.
+    pub fn keep_saved(&mut self, mark: Mark) -> io::Result<()> {
+        self.note_saved(mark);
+        self.keep()
+    }
+
+    /// Precedes the writing of a refill, which lies at or before `saved`.
+    pub fn cover(&mut self, last: u64, saved: Mark) -> io::Result<()> {
+        let covered = self.kept.get().and_then(|through| through.get(&self.log.writer()));
+        if covered.is_some_and(|&through| last <= through) { Ok(()) } else { self.keep_saved(saved) }
+    }
+
+    /// These are marks of the stream, and so is all that leads to them.
+    pub fn note_true(&mut self, mut marks: Vec<Mark>) {
+        while let Some(mark) = marks.pop() {
+            for (&writer, loose) in &mut self.loose {
+                let count = loose.marks.partition_point(|known| known.position <= mark.position);
+                if count > 0 && loose.marks[count - 1] == mark {
+                    marks.extend(loose.marks.drain(..count));
+                    loose.spans.remove(Span::new(0, mark.position));
+                    loose.shown_through = loose.shown_through.max(mark.position);
+                    self.log.show_only(writer, loose.shown_through);
+                    self.through.insert(writer, mark.position);
+                }
+            }
+        }
+        self.loose.retain(|_, loose| !loose.spans.is_empty());
+    }
+
+    /// Hides all that is loose beyond `position`.
+    pub fn hide_after(&mut self, position: u64) {
+        let writers: Vec<Writer> = self.loose.keys().copied().collect();
+        writers.into_iter().for_each(|writer| self.hide(writer, position));
+    }
+
+    pub fn mend(&mut self) -> io::Result<()> {
+        self.kept.mend()
+    }
+
+    fn note_saved(&mut self, mark: Mark) {
+        self.through.insert(self.log.writer(), self.through(self.log.writer()).max(mark.position));
+        self.note_true(vec![mark]);
+        let is_passed = |loose: &Loose| loose.spans.at_or_after(0).is_some_and(|span| span.first <= mark.position);
+        let passed: Vec<Writer> = self.loose.iter().filter(|(_, loose)| is_passed(loose)).map(|(&w, _)| w).collect();
+        passed.into_iter().for_each(|writer| self.hide(writer, 0));
+    }
+
+    /// What is tied stays.
+    fn hide(&mut self, writer: Writer, after: u64) {
+        let after = after.max(self.through(writer));
+        if let Some(loose) = self.loose.get_mut(&writer).filter(|loose| after < loose.shown_through) {
+            loose.shown_through = after;
+            self.log.show_only(writer, after);
+        }
+    }
+
+    fn through(&self, writer: Writer) -> u64 {
+        self.through.get(&writer).copied().unwrap_or(0)
+    }
+
+    fn keep(&mut self) -> io::Result<()> {
+        let written = self.log.written();
+        self.through.retain(|writer, _| written.contains_key(writer) || *writer == self.log.writer());
+        self.kept.update(self.through.clone())
+    }
+
+    /// Gives each writer's batches after `position`.
+    fn read_loose(
+        &mut self,
+        written: &BTreeMap<Writer, Spans>,
+        position: u64,
+    ) -> io::Result<Vec<(Writer, Vec<Batch>)>> {
+        let mut branches = Vec::new();
+        for (&writer, spans) in written {
+            let (through, mut marks, mut batches) = (self.through(writer), VecDeque::new(), Vec::new());
+            read(&self.log, writer, &after(spans, through.min(position)), |batch| {
+                marks.extend([batch.before, batch.end].into_iter().filter(|mark| mark.position > through));
+                batches.extend((batch.end.position > position).then_some(batch));
+            })?;
+            marks.make_contiguous().sort_by_key(|mark| mark.position);
+            self.loose.insert(writer, Loose { spans: after(spans, through), marks, shown_through: u64::MAX });
+            branches.push((writer, batches));
+        }
+        self.loose.retain(|_, loose| !loose.spans.is_empty());
+        Ok(branches)
+    }
+
+    /// The marks of the tied batches that overlap a loose one, or follow it.
+    fn tied_neighbours(&self, written: &BTreeMap<Writer, Spans>) -> io::Result<Vec<Mark>> {
+        let loose = self.loose.values().flat_map(|loose| loose.spans.iter());
+        let near: Spans = loose.map(|span| Span::new(span.first, span.last + 1)).collect();
+        let mut marks = Vec::new();
+        for (&writer, spans) in written {
+            let tied = spans.without(&after(spans, self.through(writer)));
+            let neighbours = near.without(&near.without(&tied));
+            read(&self.log, writer, &neighbours, |batch| marks.extend([batch.before, batch.end]))?;
+        }
+        Ok(marks)
+    }
+
+    /// Where branches differ it takes the one that is tied further, or else the longer, and hides the rest. The
+    /// handshake then finds out whether that was the right one.
+    fn choose_tail(&mut self, checkpoint: Mark, mut branches: Vec<(Writer, Vec<Batch>)>) -> Tail {
+        self.note_saved(checkpoint);
+        let last = |batches: &[Batch]| batches.last().map(|batch| batch.end.position);
+        branches
+            .sort_by_key(|(writer, batches)| Reverse((self.through(*writer).max(checkpoint.position), last(batches))));
+        let mut tail = Tail::new();
+        for (writer, batches) in branches {
+            let shown_through = self.loose.get(&writer).map_or(u64::MAX, |loose| loose.shown_through);
+            for batch in batches.into_iter().take_while(|batch| batch.end.position <= shown_through) {
+                if !fits(&tail, checkpoint, &batch) {
+                    self.hide(writer, batch.before.position);
+                    break;
+                }
+                tail.insert(batch.end.position, batch);
+            }
+        }
+        tail
+    }
+}
+
+fn fits(tail: &Tail, checkpoint: Mark, batch: &Batch) -> bool {
+    let below = tail.get(&batch.before.position).map(|below| below.end);
+    let below = below.or((batch.before.position <= checkpoint.position).then_some(checkpoint));
+    let next = tail.range(batch.before.position + 1..).next().map(|(_, next)| next);
+    let touching = next.filter(|next| next.before.position <= batch.end.position);
+    below.is_none_or(|below| below == batch.before)
+        && touching.is_none_or(|next| [next.before, next.end].contains(&batch.end))
+}
+
+fn after(spans: &Spans, position: u64) -> Spans {
+    spans.without(&Spans::from_iter([Span::new(0, position)]))
+}
+
+fn read(log: &Log, writer: Writer, spans: &Spans, mut visit: impl FnMut(Batch)) -> io::Result<()> {
+    let mut cursor = Cursor::of_writer(log, writer);
+    for span in spans.iter() {
+        cursor.seek(span.first);
+        while span.contains(cursor.position()) {
+            match cursor.read()? {
+                Some(record) => visit(Batch::parse(record.body).map_err(invalid)?),
+                None => {
+                    let Some(next) = log.next_of_writer(writer, cursor.position()) else { break };
+                    cursor.seek(next);
+                }
+            }
+        }
+    }
+    Ok(())
+}

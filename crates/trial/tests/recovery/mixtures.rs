@@ -1,0 +1,122 @@
+//! Folders that hold the files of several times: slow or incremental backups, and restores over a folder.
+
+use rand::SeedableRng;
+use scree_stream::Worker;
+use scree_trial::{Dice, Process, copy_file};
+
+use super::*;
+
+/// A backup program gets the log from before the sender's recovery, and the checkpoint from after it.
+#[test]
+fn a_backup_that_spans_an_adoption_can_be_restored() -> Outcome {
+    for (seed, is_copied) in (0..8).zip([is_small, |name: &str| name.starts_with("checkpoint")].into_iter().cycle()) {
+        let (world, old) = &mut world_and_backup_with_a_dead_branch(seed, 1)?;
+        restart_sender_on(world, old.clone());
+        let backup = old.snapshot();
+        world.run_until("the refill", |world| world.is_healthy())?;
+        copy(old, &backup, is_copied);
+        restart_sender_on(world, backup);
+        demand_a_true_copy(world)?;
+    }
+    Ok(())
+}
+
+/// The long branch takes more than one refill, so its front was served before any seam showed the fork.
+#[test]
+fn a_backup_that_is_copied_over_a_refilled_folder_changes_no_position() -> Outcome {
+    for (seed, messages) in (0..8).zip([160, 3, 400].into_iter().cycle()) {
+        let (world, old) = &mut world_and_backup_with_a_dead_branch(seed, messages)?;
+        let folder = world.sites[0].host.disk.snapshot();
+        copy(old, &folder, if seed < 6 { |_| true } else { |name| !is_small(name) });
+        restart_sender_on(world, folder);
+        demand_a_true_copy(world)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_dead_branch_among_the_receivers_files_is_shown_to_no_reader() -> Outcome {
+    for seed in 0..8 {
+        let (world, old) = &mut world_and_backup_with_a_dead_branch(seed, 3)?;
+        world.sites[0].host.kill();
+        let folder = world.receiver.disk.snapshot();
+        copy(old, &folder, |name| !is_small(name));
+        restart_receiver_on(world, folder);
+        read_again(world, true)?;
+        world.followers.push(Follower::new(sender_position(old) - 1, true));
+        world.run_for(A_WHILE)?;
+    }
+    Ok(())
+}
+
+/// It holds one file under its open name and its sealed one.
+#[test]
+fn a_backup_that_was_updated_without_deleting_can_be_restored() -> Outcome {
+    let world = &mut world()?;
+    let backups = [world.sites[0].host.disk.snapshot(), world.receiver.disk.snapshot()];
+    offer(world, 100)?;
+    drain(world)?;
+    copy(&world.sites[0].host.disk, &backups[0], |_| true);
+    copy(&world.receiver.disk, &backups[1], |_| true);
+    let [sender_disk, receiver_disk] = backups;
+    restart_sender_on(world, sender_disk);
+    restart_receiver_on(world, receiver_disk);
+    drain(world)?;
+    assert!(world.reports().into_iter().flatten().all(|report| report.refilled_bytes == 0));
+    read_again(world, false)
+}
+
+/// Another start wrote it, and only its marks can tie it to this folder.
+#[test]
+fn a_lost_file_can_be_replaced_by_those_of_the_other_end() -> Outcome {
+    let world = &mut world()?;
+    world.sites[0].host.kill();
+    let folder = world.receiver.disk.snapshot();
+    folder.remove(folder.list().unwrap().iter().find(|name| name.ends_with(".log")).unwrap()).unwrap();
+    copy(&world.sites[0].host.disk, &folder, |name| name.ends_with(".log"));
+    restart_receiver_on(world, folder);
+    read_again(world, true)
+}
+
+/// The backup has messages that were accepted and never sent. The disk is lost, and others take their positions.
+fn world_and_backup_with_a_dead_branch(seed: u64, messages: usize) -> Result<(World, SimDisk), Violation> {
+    let mut world = world()?;
+    world.dice = Dice::seed_from_u64(seed);
+    let payloads = vec![vec![7; if messages == 160 { PAYLOAD_BYTES_MAX } else { 10 }]; messages];
+    let Process { endpoint, store, .. } = world.sites[0].host.process.as_mut().unwrap();
+    assert_eq!(endpoint.handle_submit("last", 1, &payloads), None);
+    while let Some(job) = endpoint.poll_job(world.now, Worker::Commit) {
+        endpoint.handle_done(world.now, store.run(job));
+    }
+    let old = world.sites[0].host.disk.snapshot();
+    restart_sender_on(&mut world, SimDisk::default());
+    world.run_until("the refill", |world| world.is_healthy())?;
+    offer(&mut world, 300)?;
+    drain(&mut world)?;
+    Ok((world, old))
+}
+
+/// Once both ends say that there are two copies, the receiver's may go.
+fn demand_a_true_copy(world: &mut World) -> Outcome {
+    world.run_for(A_WHILE)?;
+    assert_eq!(sender_report(world).stop, None);
+    offer(world, 20)?;
+    drain(world)?;
+    world.start_sender(0).unwrap();
+    drain(world)?;
+    restart_receiver_on(world, SimDisk::default());
+    // The checker would print the whole payload.
+    read_again(world, false).map_err(|Violation { check, detail }| Violation { check, detail: format!("{detail:.80}") })
+}
+
+fn sender_position(disk: &SimDisk) -> u64 {
+    scree_log::Log::open(Arc::new(disk.snapshot()), 0, [0; 32]).unwrap().reach()
+}
+
+fn is_small(name: &str) -> bool {
+    !name.ends_with(".log") && !name.ends_with(".open")
+}
+
+fn copy(from: &SimDisk, to: &SimDisk, is_copied: fn(&str) -> bool) {
+    from.list().unwrap().iter().filter(|name| is_copied(name)).for_each(|name| copy_file(from, to, name).unwrap());
+}
