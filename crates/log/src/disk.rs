@@ -36,6 +36,10 @@ pub trait File: Send + Sync {
     fn truncate(&self, size: u64) -> io::Result<()>;
     /// After a failure the unsynced writes may still be readable, yet never reach the disk unless written again.
     fn sync(&self) -> io::Result<()>;
+    /// Differs between any two files of one disk that are open at the same time.
+    fn identity(&self) -> io::Result<u64> {
+        Ok(0)
+    }
     /// The least that can be unreadable.
     fn sector_bytes(&self) -> usize {
         PAGE_BYTES

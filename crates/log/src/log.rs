@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use crate::recovery::recover;
-use crate::segment::{Index, Segment, SegmentId, open_name, salt_of_open_name};
+use crate::segment::{Index, Segment, SegmentId, open_name, salt_of_unsealed_name};
 use crate::spare::Spares;
 use crate::{Disk, Span, Spans, Writer};
 
@@ -18,6 +18,7 @@ struct Shared {
     disk: Arc<dyn Disk>,
     index: Mutex<Index>,
     spares: Spares,
+    has_unreadable_end: bool,
     /// Segments that their appenders have left, waiting to be sealed.
     finished: Mutex<VecDeque<SegmentId>>,
 }
@@ -34,12 +35,16 @@ impl Log {
     /// Reads only the files that were still being written. All that is held afterwards is synced.
     /// `seed` must be fresh at each start.
     pub fn open(disk: Arc<dyn Disk>, segment_bytes: u64, seed: [u8; 32]) -> io::Result<Log> {
-        let mut index = Index::default();
+        let (mut index, mut has_unreadable_end) = (Index::default(), false);
         let mut names = disk.list()?;
         names.sort_unstable();
         for name in names {
-            let segment = match salt_of_open_name(&name) {
-                Some(salt) => recover(&*disk, salt)?,
+            let segment = match salt_of_unsealed_name(&name) {
+                Some(salt) => {
+                    let recovery = recover(&*disk, &name, salt)?;
+                    has_unreadable_end |= recovery.has_unreadable_end;
+                    recovery.segment
+                }
                 None => Segment::from_sealed_name(&name),
             };
             let Some(segment) = segment else { continue };
@@ -50,7 +55,18 @@ impl Log {
         }
         disk.sync()?;
         let spares = Spares::new(disk.clone(), segment_bytes, seed);
-        Ok(Log(Arc::new(Shared { disk, index: Mutex::new(index), spares, finished: Mutex::default() })))
+        Ok(Log(Arc::new(Shared {
+            disk,
+            index: Mutex::new(index),
+            spares,
+            has_unreadable_end,
+            finished: Mutex::default(),
+        })))
+    }
+
+    /// Whether read errors hid from this start how far a file went, so that [`Log::reach`] may be too low.
+    pub fn has_unreadable_end(&self) -> bool {
+        self.0.has_unreadable_end
     }
 
     /// The positions that are synced, and not known to be damaged.
@@ -181,9 +197,11 @@ impl Log {
         let (disk, name) = (self.disk(), open_name(id.salt));
         let Some(segment) = self.index().get(id).cloned() else { return disk.remove(&name) };
         // Renamed first: the truncation takes away the entry that vouches for the last records.
-        let file = disk.open(&name)?;
-        disk.rename(&name, &segment.sealed_name())?;
+        let renamed = disk.open(&name).and_then(|file| disk.rename(&name, &segment.sealed_name()).map(|()| Some(file)));
+        // One that has been deleted must not hold up pruning.
+        let file = or_if_gone(renamed, None)?;
         self.index().note_sealed(id);
+        let Some(file) = file else { return Ok(()) };
         disk.sync()?;
         self.evict_before(id);
         file.truncate(segment.bytes)
@@ -198,7 +216,8 @@ impl Log {
 
     fn shorten(&self, old: Segment, last: u64) -> io::Result<()> {
         assert!(old.sealed, "an appender is still at work in {}", old.span());
-        let kept = (old.id.first <= last).then(|| Segment { last, damaged: Spans::default(), ..old.clone() });
+        let kept =
+            (old.id.first <= last).then(|| Segment { last, is_aside: false, damaged: Spans::default(), ..old.clone() });
         let changed = match &kept {
             Some(kept) => self.0.disk.rename(&old.sealed_name(), &kept.sealed_name()),
             None => self.0.disk.remove(&old.sealed_name()),

@@ -3,9 +3,9 @@
 use std::io;
 use std::ops::Range;
 
-use crate::record::Scanner;
-use crate::segment::{Segment, SegmentId, open_name, salt_of_open_name};
-use crate::{Disk, File, Span, Spans, salvage};
+use crate::record::{Scanner, last_slot, trailer_after};
+use crate::segment::{Segment, SegmentId, aside_name, salt_of_unsealed_name};
+use crate::{Disk, File, Span, Spans};
 
 /// The first position of each commit that the next start will keep without knowing that it was ever synced. In a
 /// backup, such a commit may be one that the original went on to lose. Ask before opening the log, which forgets this.
@@ -13,8 +13,12 @@ pub fn unvouched(disk: &dyn Disk) -> io::Result<Vec<u64>> {
     let names = disk.list()?;
     let mut vouched: Spans = names.iter().filter_map(|name| Some(Segment::from_sealed_name(name)?.span())).collect();
     let mut kept = Vec::new();
-    for salt in names.iter().filter_map(|name| salt_of_open_name(name)) {
-        let traces = scan(disk.open(&open_name(salt))?, salt)?.traces;
+    for (name, salt) in names.iter().filter_map(|name| Some((name, salt_of_unsealed_name(name)?))) {
+        let Scan { traces, bad_until, .. } = scan(disk.open(name)?, salt)?;
+        if bad_until > 0 && *name == aside_name(salt) {
+            // The start that set it aside has listed its commits.
+            continue;
+        }
         let synced = traces.iter().map(|trace| trace.synced_through).max().unwrap_or(0);
         if let Some(Extent { span, .. }) = Extent::of(&traces) {
             vouched.insert(Span::new(span.first, synced));
@@ -25,42 +29,37 @@ pub fn unvouched(disk: &dyn Disk) -> io::Result<Vec<u64>> {
     Ok(kept.into_iter().filter_map(|span| Some(vouched.gaps_in(span).iter().next()?.first)).collect())
 }
 
-/// Whether a file that was being written runs into a bad sector, with no entry beyond to say how far it went. The next
-/// start takes that for a torn tail, so ask before it.
-pub fn has_unreadable_end(disk: &dyn Disk) -> io::Result<bool> {
-    for salt in disk.list()?.iter().filter_map(|name| salt_of_open_name(name)) {
-        let Scan { traces, bad_until } = scan(disk.open(&open_name(salt))?, salt)?;
-        let end = traces.last().map_or(0, |trace| trace.end);
-        // No entry starts with a zero, so one that can be read shows that nothing more was written.
-        let mut next = [0];
-        let is_blank = disk.open(&open_name(salt))?.read_at(end, &mut next).is_ok() && next == [0];
-        if bad_until > end && !is_blank {
-            return Ok(true);
-        }
-    }
-    Ok(false)
+/// What a start has made of one file.
+pub(crate) struct Recovery {
+    pub segment: Option<Segment>,
+    /// It runs into a bad sector, with no entry beyond to say how far it went.
+    pub has_unreadable_end: bool,
 }
 
 /// Seals the file with all that is known to have been synced, and whatever follows that without a gap.
 ///
 /// A bad record that was synced stays inside the segment's span, so that it shows as damage. Only a tail that no
-/// later entry vouches for is cut.
-pub(crate) fn recover(disk: &dyn Disk, salt: u64) -> io::Result<Option<Segment>> {
-    let name = open_name(salt);
-    let Some(extent) = Extent::of(&scan(disk.open(&name)?, salt)?.traces) else {
-        disk.remove(&name)?;
-        return Ok(None);
+/// later entry vouches for is cut. A read error may pass, so a file that has one is only set aside for the next start.
+pub(crate) fn recover(disk: &dyn Disk, name: &str, salt: u64) -> io::Result<Recovery> {
+    let (scan, file) = (scan(disk.open(name)?, salt)?, disk.open(name)?);
+    let (extent, is_aside) = (Extent::of(&scan.traces), scan.bad_until > 0);
+    let has_unreadable_end = scan.has_unreadable_end(&*file)?;
+    let Some(extent) = extent else {
+        let is_needless = !is_aside || is_blank_at(&*file, 0);
+        if is_needless { disk.remove(name) } else { disk.rename(name, &aside_name(salt)) }?;
+        return Ok(Recovery { segment: None, has_unreadable_end });
     };
-    let file = disk.open(&name)?;
-    write_again(&*file, extent.unsynced.unwrap_or_default())?;
+    extent.unsynced.into_iter().try_for_each(|range| write_again(&*file, range))?;
     file.sync()?;
     let id = SegmentId { first: extent.span.first, salt };
-    let segment = Segment { sealed: true, ..Segment::new(id, extent.span.last, extent.bytes) };
+    let segment = Segment { sealed: true, is_aside, ..Segment::new(id, extent.span.last, extent.bytes) };
     // Renamed first: the truncation may take away the entry that vouches for the last records.
-    disk.rename(&name, &segment.sealed_name())?;
+    disk.rename(name, &segment.sealed_name())?;
     disk.sync()?;
-    file.truncate(extent.bytes)?;
-    Ok(Some(segment))
+    if !is_aside {
+        file.truncate(extent.bytes)?;
+    }
+    Ok(Recovery { segment: Some(segment), has_unreadable_end })
 }
 
 /// An entry without its body.
@@ -74,16 +73,44 @@ struct Trace {
 struct Scan {
     traces: Vec<Trace>,
     bad_until: u64,
+    /// The end of the last record, and of the entries that were written along with it.
+    records_end: u64,
+}
+
+impl Scan {
+    fn has_unreadable_end(&self, file: &dyn File) -> io::Result<bool> {
+        // Any write would have left an entry in the last slot.
+        let known_until = self.traces.last().map_or(last_slot(file, file.size()?), |trace| trace.end);
+        Ok(self.bad_until > known_until && !is_blank_at(file, self.records_end))
+    }
+}
+
+/// No entry starts with a zero, so one that can be read shows that nothing more was written.
+fn is_blank_at(file: &dyn File, offset: u64) -> bool {
+    let mut next = [0];
+    file.read_at(offset, &mut next).is_ok() && next == [0]
 }
 
 fn scan(file: Box<dyn File>, salt: u64) -> io::Result<Scan> {
-    let size = file.size()?;
+    let (size, sector_bytes) = (file.size()?, file.sector_bytes());
     let (mut scanner, mut traces) = (Scanner::new(file, salt), Vec::new());
     while let Some(entry) = scanner.next(size)? {
         let (span, end) = (entry.record.span, entry.end());
         traces.push(Trace { span, synced_through: entry.synced_through, offset: entry.offset, end });
     }
-    Ok(Scan { traces, bad_until: scanner.bad_until })
+    let last_record = traces.iter().rposition(|trace| !trace.span.is_empty());
+    let mut records_end = last_record.map_or(0, |index| traces[index].end);
+    for index in last_record.map_or(traces.len(), |index| index + 1)..traces.len() {
+        let Trace { offset, end, .. } = traces[index];
+        if offset == trailer_after(records_end, sector_bytes) {
+            // The last write is whole. A far entry that says more was copied later, by a backup of the live file.
+            traces.truncate(index + 1);
+            records_end = end;
+            break;
+        }
+        records_end = if offset == records_end { end } else { records_end };
+    }
+    Ok(Scan { traces, bad_until: scanner.bad_until, records_end })
 }
 
 /// The part of a file that is worth keeping.
@@ -91,7 +118,7 @@ struct Extent {
     span: Span,
     bytes: u64,
     /// Where the records lie that are not known to have been synced.
-    unsynced: Option<Range<u64>>,
+    unsynced: Vec<Range<u64>>,
 }
 
 impl Extent {
@@ -103,16 +130,17 @@ impl Extent {
         }
         let first = traces[0].span.first;
         let span = if synced > 0 { Span::new(first.min(synced), synced) } else { Span::new(first, first - 1) };
-        let mut extent = Extent { span, bytes: 0, unsynced: None };
+        let (mut extent, mut is_past_synced) = (Extent { span, bytes: 0, unsynced: Vec::new() }, false);
         for trace in traces {
             if trace.span.first > extent.span.last + 1 {
                 break;
             }
             extent.span.last = extent.span.last.max(trace.span.last);
-            extent.bytes = trace.end;
-            if trace.span.last > synced {
-                extent.unsynced.get_or_insert(trace.offset..trace.end).end = trace.end;
+            if !is_past_synced || !trace.span.is_empty() {
+                extent.bytes = trace.end;
             }
+            is_past_synced |= trace.synced_through == synced;
+            extent.unsynced.extend((trace.span.last > synced).then_some(trace.offset..trace.end));
         }
         (!extent.span.is_empty()).then_some(extent)
     }
@@ -121,6 +149,6 @@ impl Extent {
 /// If the last life's final sync failed, its bytes may be in the page cache alone, and marked as clean.
 fn write_again(file: &dyn File, Range { start, end }: Range<u64>) -> io::Result<()> {
     let mut bytes = vec![0; (end - start) as usize];
-    salvage::read(file, start, &mut bytes)?;
+    file.read_at(start, &mut bytes)?;
     file.write_at(start, &bytes)
 }

@@ -71,12 +71,17 @@ pub(crate) fn overwrite(disk: &dyn Disk, name: &str, offset: u64, bytes: &[u8]) 
 }
 
 fn renew(disk: &dyn Disk, name: &str) -> io::Result<()> {
+    copy_to(&*disk.open(name)?, disk, name)
+}
+
+/// Replaces whatever has that name, and returns once that is synced.
+pub(crate) fn copy_to(old: &dyn File, disk: &dyn Disk, name: &str) -> io::Result<()> {
     let new_name = format!("{name}.new");
-    let (old, new) = (disk.open(name)?, disk.create(&new_name)?);
+    let new = disk.create(&new_name)?;
     new.truncate(0)?;
     let mut buffer = vec![0; COPY_BYTES];
     for offset in (0..old.size()?).step_by(COPY_BYTES) {
-        let bytes = read(&*old, offset, &mut buffer)?.bytes;
+        let bytes = read(old, offset, &mut buffer)?.bytes;
         new.write_at(offset, &buffer[..bytes])?;
     }
     new.sync()?;

@@ -29,6 +29,8 @@ pub(crate) struct Segment {
     pub last: u64,
     pub bytes: u64,
     pub sealed: bool,
+    /// The start could not read all of the file, and left it as it was.
+    pub is_aside: bool,
     /// Found by readers in this life of the process.
     pub damaged: Spans,
     /// What follows is not held, and yet no damage.
@@ -37,7 +39,7 @@ pub(crate) struct Segment {
 
 impl Segment {
     pub fn new(id: SegmentId, last: u64, bytes: u64) -> Segment {
-        Segment { id, last, bytes, sealed: false, damaged: Spans::default(), shown_through: u64::MAX }
+        Segment { id, last, bytes, sealed: false, is_aside: false, damaged: Spans::default(), shown_through: u64::MAX }
     }
 
     pub fn span(&self) -> Span {
@@ -53,6 +55,9 @@ impl Segment {
     }
 
     pub fn sealed_name(&self) -> String {
+        if self.is_aside {
+            return aside_name(self.id.salt);
+        }
         format!("{:020}-{:020}-{}-{:016x}.log", self.id.first, self.last, self.bytes, self.id.salt)
     }
 
@@ -72,6 +77,17 @@ pub(crate) fn open_name(salt: u64) -> String {
 
 pub(crate) fn salt_of_open_name(name: &str) -> Option<u64> {
     u64::from_str_radix(name.strip_suffix(".open")?, 16).ok().filter(|&salt| open_name(salt) == name)
+}
+
+/// The name of a file that each start tries to read again.
+pub(crate) fn aside_name(salt: u64) -> String {
+    format!("{salt:016x}.unread")
+}
+
+/// Of an open file, or one that was set aside.
+pub(crate) fn salt_of_unsealed_name(name: &str) -> Option<u64> {
+    let salt = u64::from_str_radix(name.split_once('.')?.0, 16).ok()?;
+    (name == open_name(salt) || name == aside_name(salt)).then_some(salt)
 }
 
 /// Segments overlap where one was written to mend another.

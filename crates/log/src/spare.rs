@@ -2,7 +2,7 @@
 //!
 //! A sync of blocks that were written before touches no metadata, so it never waits for the file system's journal.
 
-use std::io;
+use std::io::{self, ErrorKind};
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Mutex};
 
@@ -11,7 +11,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::log::lock;
 use crate::segment::open_name;
-use crate::{Disk, File, Writer};
+use crate::{Disk, File, Writer, salvage};
 
 /// Zeros go out in slices, so that a commit never queues behind more than this.
 const SLICE_BYTES: usize = 256 << 10;
@@ -22,6 +22,24 @@ pub(crate) struct Blank {
     pub file: Box<dyn File>,
     pub salt: u64,
     pub zeroed_bytes: u64,
+}
+
+impl Blank {
+    /// Its name was deleted or given to another file, so the next start would find nothing of it.
+    pub fn is_nameless(&self, disk: &dyn Disk) -> bool {
+        let is_another =
+            disk.open(&open_name(self.salt)).and_then(|named| Ok(named.identity()? != self.file.identity()?));
+        is_another.unwrap_or_else(|error| error.kind() == ErrorKind::NotFound)
+    }
+
+    /// Puts the content back under its name, if that is needed.
+    pub fn keep_named(&mut self, disk: &dyn Disk) -> io::Result<()> {
+        if self.is_nameless(disk) {
+            salvage::copy_to(&*self.file, disk, &open_name(self.salt))?;
+            self.file = disk.open(&open_name(self.salt))?;
+        }
+        Ok(())
+    }
 }
 
 pub(crate) struct Spares {
@@ -52,7 +70,8 @@ impl Spares {
     }
 
     pub fn take(&self) -> Option<Blank> {
-        lock(&self.ready).take()
+        let spare = lock(&self.ready).take();
+        spare.filter(|spare| !spare.is_nameless(&*self.disk))
     }
 
     /// Drops the spare, if it is this one.

@@ -164,7 +164,12 @@ impl File for VolatileFile {
         if offset == zeros.end && is_zeros(bytes) {
             return self.real.write_at(offset, bytes).map(|()| zeros.end = end);
         }
-        zeros.start = zeros.start.max(end);
+        // Its far trailer is at the other end.
+        if end.saturating_sub(zeros.start) > zeros.end.saturating_sub(offset) {
+            zeros.end = zeros.end.min(offset);
+        } else {
+            zeros.start = zeros.start.max(end);
+        }
         self.real.write_at(offset, bytes)
     }
 
@@ -183,6 +188,10 @@ impl File for VolatileFile {
         let mark = lock(&self.writes).journal.mark();
         self.real.sync()?;
         lock(&self.writes).journal.forget_before(mark)
+    }
+
+    fn identity(&self) -> io::Result<u64> {
+        self.real.identity()
     }
 }
 

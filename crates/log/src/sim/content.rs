@@ -98,6 +98,10 @@ impl Content {
         self.hides_bad = true;
     }
 
+    pub fn heal(&mut self) {
+        self.bad.clear();
+    }
+
     pub fn evict(&mut self) {
         self.hides_bad = false;
     }

@@ -77,6 +77,11 @@ impl SimDisk {
         lock(&self.state().names[name]).spoil(offset as usize);
     }
 
+    /// The read errors were of the path to the storage, and have passed.
+    pub fn heal_sectors(&self) {
+        self.state().names.values().for_each(|content| lock(content).heal());
+    }
+
     /// A separate disk with what a backup program would read now, and with the same bad sectors.
     pub fn snapshot(&self) -> SimDisk {
         let state = self.state();
@@ -212,6 +217,10 @@ impl File for SimFile {
             content.forget_writes()
         }
         outcome
+    }
+
+    fn identity(&self) -> io::Result<u64> {
+        Ok(Arc::as_ptr(&self.content).addr() as u64)
     }
 
     fn sector_bytes(&self) -> usize {

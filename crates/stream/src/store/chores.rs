@@ -68,6 +68,7 @@ impl Chores {
             checkpointed,
             self.memory.keep_pruning(tend.retention.floors.at_most(needless), tend.retention.confirmations.clone()),
             self.prune(&tend, needless),
+            store.watch_head(),
             self.scrub(store),
             self.memory.keep_alarms(&self.damaged(), &tend.retention),
         ];

@@ -1,8 +1,7 @@
 //! Disks that are full, damaged or of another stream.
 
 use rand::SeedableRng;
-use scree_stream::Worker;
-use scree_trial::{Dice, Process};
+use scree_trial::Dice;
 
 use super::*;
 
@@ -170,7 +169,7 @@ pub fn damaged_copy(world: &mut World, disk: &SimDisk, position: u64) -> SimDisk
 }
 
 /// Runs the sender's commits, and nothing else, until it has said that the payload is accepted.
-fn accept_unsent(world: &mut World, payload: &[u8]) {
+pub fn accept_unsent(world: &mut World, payload: &[u8]) {
     let Process { endpoint, store, .. } = world.sites[0].host.process.as_mut().unwrap();
     assert_eq!(endpoint.handle_submit("last", 1, &[payload]), None);
     while endpoint.poll_answer().is_none_or(|(_, answer)| answer.accepted_through == 0) {
@@ -179,11 +178,9 @@ fn accept_unsent(world: &mut World, payload: &[u8]) {
     }
 }
 
-fn find_text(disk: &SimDisk, text: &[u8]) -> (String, u64) {
+pub fn find_text(disk: &SimDisk, text: &[u8]) -> (String, u64) {
     let find_in = |name: String| {
-        let file = disk.open(&name).unwrap();
-        let mut bytes = vec![0; file.size().unwrap() as usize];
-        file.read_at(0, &mut bytes).unwrap();
+        let bytes = content(disk, &name);
         Some((name, bytes.windows(text.len()).position(|window| window == text)? as u64))
     };
     disk.list().unwrap().into_iter().find_map(find_in).unwrap()

@@ -1,5 +1,6 @@
 //! One story each, including those beyond the stated limits, where the right answer is to stop.
 
+mod accepted;
 mod backups;
 mod clones;
 mod damage;
@@ -17,10 +18,10 @@ use scree_base::encode;
 use scree_log::{Disk, SimDisk, Span};
 use scree_stream::{
     Answer, ConfirmError, Endpoint, PAYLOAD_BYTES_MAX, ReadError, Reason, Receiver, Report, Sender, Settings, State,
-    Stop, reinstate,
+    Stop, Worker, reinstate,
 };
 use scree_trial::clients::{Follower, Violation};
-use scree_trial::{Host, Parcel, World};
+use scree_trial::{Host, Parcel, Process, World};
 
 type Outcome = Result<(), Violation>;
 
@@ -103,4 +104,19 @@ fn await_stop(world: &mut World) -> Result<Stop, Violation> {
 
 fn reason(answer: Option<Answer>) -> Option<Reason> {
     Some(answer?.refusal?.reason)
+}
+
+/// Runs the sender's commits, and nothing else.
+fn run_commits(world: &mut World) {
+    let Process { endpoint, store, .. } = world.sites[0].host.process.as_mut().unwrap();
+    while let Some(job) = endpoint.poll_job(world.now, Worker::Commit) {
+        endpoint.handle_done(world.now, store.run(job));
+    }
+}
+
+fn content(disk: &SimDisk, name: &str) -> Vec<u8> {
+    let file = disk.open(name).unwrap();
+    let mut bytes = vec![0; file.size().unwrap() as usize];
+    file.read_at(0, &mut bytes).unwrap();
+    bytes
 }

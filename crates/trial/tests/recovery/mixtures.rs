@@ -1,8 +1,7 @@
 //! Folders that hold the files of several times: slow or incremental backups, and restores over a folder.
 
 use rand::SeedableRng;
-use scree_stream::Worker;
-use scree_trial::{Dice, Process, copy_file};
+use scree_trial::{Dice, copy_file};
 
 use super::*;
 
@@ -83,11 +82,8 @@ fn world_and_backup_with_a_dead_branch(seed: u64, messages: usize) -> Result<(Wo
     let mut world = world()?;
     world.dice = Dice::seed_from_u64(seed);
     let payloads = vec![vec![7; if messages == 160 { PAYLOAD_BYTES_MAX } else { 10 }]; messages];
-    let Process { endpoint, store, .. } = world.sites[0].host.process.as_mut().unwrap();
-    assert_eq!(endpoint.handle_submit("last", 1, &payloads), None);
-    while let Some(job) = endpoint.poll_job(world.now, Worker::Commit) {
-        endpoint.handle_done(world.now, store.run(job));
-    }
+    assert_eq!(sender(&mut world).handle_submit("last", 1, &payloads), None);
+    run_commits(&mut world);
     let old = world.sites[0].host.disk.snapshot();
     restart_sender_on(&mut world, SimDisk::default());
     world.run_until("the refill", |world| world.is_healthy())?;

@@ -1,0 +1,160 @@
+//! Messages that only the sender has, on a disk that is kept. They are output, or their loss is named.
+
+use scree_trial::copy_file;
+
+use super::damage::{accept_unsent, find_text};
+use super::*;
+
+const LAST_WORDS: &[u8] = b"accepted at the last moment";
+
+#[test]
+fn bad_sectors_in_the_spare_do_not_stop_the_sender() -> Outcome {
+    for spoiled in [0..1, 0..300, 1900..2000] {
+        let (world, disk) = &mut world_with_last_words()?;
+        let spare = spare_of(disk);
+        spoiled.for_each(|offset| disk.spoil_sector(&spare, offset));
+        world.sites[0].host.cut_power(&mut world.dice);
+        demand_saved(world, 1)?;
+    }
+    Ok(())
+}
+
+/// As when a path to the storage fails over. Nothing is damaged.
+#[test]
+fn read_errors_during_one_start_do_no_lasting_harm() -> Outcome {
+    for (from_the_start, to_the_end) in [(true, true), (true, false), (false, true), (false, false)] {
+        let (world, disk) = &mut world_with_last_words()?;
+        let (name, offset) = find_text(disk, LAST_WORDS);
+        let end = if to_the_end { content(disk, &name).len() as u64 } else { offset + 30 };
+        (if from_the_start { 0 } else { offset }..end).for_each(|offset| disk.spoil_sector(&name, offset));
+        disk.evict(&name);
+        world.start_sender(0).unwrap();
+        assert!(matches!(await_stop(world)?, Stop::Damaged { .. }));
+        disk.heal_sectors();
+        demand_saved(world, 1)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn read_errors_during_one_start_take_nothing_from_the_receiver() -> Outcome {
+    let world = &mut world()?;
+    world.sites[0].host.kill();
+    let disk = world.receiver.disk.clone();
+    for name in disk.list().unwrap().iter().filter(|name| name.ends_with(".open")) {
+        (0..content(&disk, name).len() as u64).for_each(|offset| disk.spoil_sector(name, offset));
+        disk.evict(name);
+    }
+    world.start_receiver().unwrap();
+    disk.heal_sectors();
+    world.start_receiver().unwrap();
+    read_again(world, true)
+}
+
+/// On a real disk these are from 2 to 20 sectors of 4 KiB.
+#[test]
+fn a_stray_write_over_the_last_record_and_its_trailer_is_not_taken_for_a_torn_tail() -> Outcome {
+    for (byte, before, bytes) in [(0x55, 0, 192), (0, 0, 192), (0, 93, 400), (0x55, 93, 640)] {
+        let (world, disk) = &mut world_with_last_words()?;
+        world.sites[0].host.cut_power(&mut world.dice);
+        let (name, offset) = find_text(disk, LAST_WORDS);
+        disk.open(&name).unwrap().write_at(offset.saturating_sub(before), &vec![byte; bytes]).unwrap();
+        world.start_sender(0).unwrap();
+        assert!(matches!(await_stop(world)?, Stop::Damaged { .. }));
+    }
+    Ok(())
+}
+
+/// The copy gets the front of the file from before a commit, and its end from after it.
+#[test]
+fn a_copy_of_a_file_that_is_being_written_is_not_taken_for_damage() {
+    let disk = SimDisk::default();
+    let open = |life| scree_log::Log::open(Arc::new(disk.clone()), 4000, [life; 32]).unwrap();
+    let record = |position| scree_log::Record { span: Span::new(position, position), body: vec![7; 50].into() };
+    let log = open(0);
+    log.tend().unwrap();
+    let (mut appender, name) = (scree_log::Appender::urgent(&log), spare_of(&disk));
+    appender.append(&[record(1)]).unwrap();
+    let front = content(&disk, &name);
+    appender.append(&[record(2)]).unwrap();
+    disk.open(&name).unwrap().write_at(0, &front[..2000]).unwrap();
+    assert_eq!(open(1).reach(), 1);
+}
+
+#[test]
+fn nothing_is_accepted_into_a_file_that_was_deleted_or_replaced() -> Outcome {
+    for (is_spare, is_replaced) in [(true, false), (true, true), (false, false), (false, true)] {
+        let (world, disk) = &mut world_with_last_words()?;
+        let name = if is_spare { spare_of(disk) } else { find_text(disk, LAST_WORDS).0 };
+        let backup = disk.snapshot();
+        disk.remove(&name).unwrap();
+        if is_replaced {
+            copy_file(&backup, disk, &name).unwrap();
+        }
+        // The first fills the segment.
+        world.receiver.kill();
+        for seq in [2, 3] {
+            assert_eq!(sender(world).handle_submit("last", seq, &[[7; 2000]]), None);
+            run_commits(world);
+        }
+        world.sites[0].host.cut_power(&mut world.dice);
+        world.start_receiver().unwrap();
+        demand_saved(world, 3)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn an_idle_sender_notices_that_its_open_file_was_deleted_or_emptied() -> Outcome {
+    for is_deleted in [true, false] {
+        let (world, disk) = &mut world_with_last_words()?;
+        world.receiver.kill();
+        let name = find_text(disk, LAST_WORDS).0;
+        if is_deleted { disk.remove(&name) } else { disk.open(&name).unwrap().truncate(0) }.unwrap();
+        world.run_for(A_WHILE)?;
+        world.start_receiver().unwrap();
+        world.forward.flush();
+        if is_deleted {
+            demand_saved(world, 1)?;
+        } else {
+            world.start_sender(0).unwrap();
+            assert!(matches!(await_stop(world)?, Stop::Damaged { .. }));
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn pruning_goes_on_after_the_spare_was_deleted() -> Outcome {
+    let world = &mut world_with(Settings { keep_bytes: Some(4000), ..settings() })?;
+    world.followers.clear();
+    let disk = world.sites[0].host.disk.clone();
+    disk.remove(&spare_of(&disk)).unwrap();
+    offer(world, 3000)?;
+    world.run_for(A_WHILE)?;
+    assert!(disk.used_bytes() < 40_000, "it is to keep 4000 bytes, and has {}", disk.used_bytes());
+    Ok(())
+}
+
+fn world_with_last_words() -> Result<(World, SimDisk), Violation> {
+    let mut world = world()?;
+    world.followers.clear();
+    world.twins.guests = vec!["last"];
+    accept_unsent(&mut world, LAST_WORDS);
+    let disk = world.sites[0].host.disk.clone();
+    Ok((world, disk))
+}
+
+fn demand_saved(world: &mut World, seq: u64) -> Outcome {
+    world.start_sender(0).unwrap();
+    world.run_for(A_WHILE)?;
+    assert_eq!(sender_report(world).stop, None);
+    assert_eq!(sender(world).handle_submit("last", 1, &[[]; 0]).unwrap().saved.seq, seq);
+    Ok(())
+}
+
+/// The file that is ready for the next segment, and holds nothing but zeros.
+fn spare_of(disk: &SimDisk) -> String {
+    let is_spare = |name: &String| name.ends_with(".open") && content(disk, name).iter().all(|&byte| byte == 0);
+    disk.list().unwrap().into_iter().find(is_spare).unwrap()
+}
