@@ -43,10 +43,13 @@ impl Ties {
         let position = checkpoint.map_or(0, |mark| mark.position);
         // Earlier versions kept no ties.
         let through = kept.get().cloned().unwrap_or_else(|| written.keys().map(|&writer| (writer, position)).collect());
+        // Only a checkpoint says which stream they are to.
+        let through = if checkpoint.is_some() { through } else { BTreeMap::new() };
         let mut ties = Ties { log: log.clone(), kept, through, loose: BTreeMap::new() };
         let branches = ties.read_loose(&written, position)?;
         ties.note_true(ties.tied_neighbours(&written)?);
-        let tail = checkpoint.map(|mark| ties.choose_tail(mark, branches)).unwrap_or_default();
+        checkpoint.into_iter().for_each(|mark| ties.note_saved(mark));
+        let tail = ties.choose_tail(checkpoint, branches);
         // A full disk must not keep an endpoint from starting, and the next checkpoint tries again.
         ties.keep().or_else(|error| if error.kind() == io::ErrorKind::StorageFull { Ok(()) } else { Err(error) })?;
         Ok((ties, tail.into_values().collect()))
@@ -154,11 +157,10 @@ impl Ties {
 
     /// Where branches differ it takes the one that is tied further, or else the longer, and hides the rest. The
     /// handshake then finds out whether that was the right one.
-    fn choose_tail(&mut self, checkpoint: Mark, mut branches: Vec<(Writer, Vec<Batch>)>) -> Tail {
-        self.note_saved(checkpoint);
+    fn choose_tail(&mut self, checkpoint: Option<Mark>, mut branches: Vec<(Writer, Vec<Batch>)>) -> Tail {
+        let position = checkpoint.map_or(0, |mark| mark.position);
         let last = |batches: &[Batch]| batches.last().map(|batch| batch.end.position);
-        branches
-            .sort_by_key(|(writer, batches)| Reverse((self.through(*writer).max(checkpoint.position), last(batches))));
+        branches.sort_by_key(|(writer, batches)| Reverse((self.through(*writer).max(position), last(batches))));
         let mut tail = Tail::new();
         for (writer, batches) in branches {
             let shown_through = self.loose.get(&writer).map_or(u64::MAX, |loose| loose.shown_through);
@@ -174,9 +176,9 @@ impl Ties {
     }
 }
 
-fn fits(tail: &Tail, checkpoint: Mark, batch: &Batch) -> bool {
+fn fits(tail: &Tail, checkpoint: Option<Mark>, batch: &Batch) -> bool {
     let below = tail.get(&batch.before.position).map(|below| below.end);
-    let below = below.or((batch.before.position <= checkpoint.position).then_some(checkpoint));
+    let below = below.or(checkpoint.filter(|mark| batch.before.position <= mark.position));
     let next = tail.range(batch.before.position + 1..).next().map(|(_, next)| next);
     let touching = next.filter(|next| next.before.position <= batch.end.position);
     below.is_none_or(|below| below == batch.before)

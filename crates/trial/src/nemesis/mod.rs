@@ -163,6 +163,8 @@ impl Nemesis {
             return None;
         }
         self.impair(End::Sender)?;
+        // They could catch the fence, which a restore is meant to keep.
+        self.slow_backups.retain(|(end, _)| *end == End::Receiver);
         let backup = self.sender_backups.choose(&mut world.dice).filter(|_| world.dice.random());
         world.add_site(backup.map_or(&world.sites[0].host.disk, |backup| &backup.disk).snapshot());
         Some("clones started")

@@ -65,6 +65,20 @@ fn a_backup_that_was_updated_without_deleting_can_be_restored() -> Outcome {
     read_again(world, false)
 }
 
+/// The program listed the folder before it had a checkpoint, and copied the spare once that was in use.
+#[test]
+fn a_backup_that_began_on_an_empty_folder_can_be_restored() -> Outcome {
+    let world = &mut world()?;
+    for (end, restart) in [restart_sender_on, restart_receiver_on].into_iter().enumerate() {
+        let (disk, backup) = ([&world.sites[0].host.disk, &world.receiver.disk][end], SimDisk::default());
+        copy(disk, &backup, |name| name.ends_with(".open"));
+        restart(world, backup);
+        offer(world, 50)?;
+        drain(world)?;
+    }
+    read_again(world, false)
+}
+
 /// Another start wrote it, and only its marks can tie it to this folder.
 #[test]
 fn a_lost_file_can_be_replaced_by_those_of_the_other_end() -> Outcome {
