@@ -17,6 +17,8 @@ const RUN_FRAMING_BYTES: usize = 1 + 8 + 4 + 16 + 5;
 /// Set in a run's count, unless it is of format 1 and ends with its messages.
 const HAS_CHECKSUM: u32 = 1 << 31;
 const LENGTH_BYTES: usize = 4;
+/// A run without a name or messages. It ends a batch whose last request goes on in the next.
+const CONTINUED: [u8; 1 + 8 + 4] = [0; 13];
 /// Batches are cut from blocks of this size, so that most need no allocation.
 const ARENA_BYTES: usize = 1 << 20;
 
@@ -29,6 +31,8 @@ pub struct Batch {
     pub payload_bytes: u32,
     /// Whose counts it raises, and to what.
     pub counts: Arc<[(ProducerId, Count)]>,
+    /// It ends inside a request, and counts for nothing without the rest of that.
+    pub is_continued: bool,
 }
 
 /// The fields are slices of the batch that they came in.
@@ -44,12 +48,12 @@ pub struct Message {
 impl Batch {
     pub fn parse(bytes: Bytes) -> Result<Batch, Malformed> {
         let (mut counts, mut payload_bytes) = (Vec::new(), 0);
-        let before = walk(&bytes, |seen| {
+        let (before, is_continued) = walk(&bytes, |seen| {
             counts.extend(seen.count.map(|count| (ProducerId::of(seen.producer), count)));
             payload_bytes += seen.payload.len() as u32;
         })?;
         let end = Mark { position: counts.last().ok_or(Malformed)?.1.position, digest: Digest::of(&bytes) };
-        Ok(Batch { before, end, bytes, payload_bytes, counts: counts.into() })
+        Ok(Batch { before, end, bytes, payload_bytes, counts: counts.into(), is_continued })
     }
 
     pub fn span(&self) -> Span {
@@ -61,21 +65,32 @@ impl Batch {
     }
 }
 
-/// The batches that follow on from `start` without a gap.
+/// The whole requests that follow on from `start` without a gap.
 pub fn chain(batches: &[Batch], start: Mark) -> impl Iterator<Item = &Batch> {
     let mut mark = start;
-    let later = batches.iter().skip_while(move |batch| batch.before != start);
-    later.take_while(move |batch| std::mem::replace(&mut mark, batch.end) == batch.before)
+    let later = &batches[batches.iter().take_while(|batch| batch.before != start).count()..];
+    let chained = later.iter().take_while(|batch| std::mem::replace(&mut mark, batch.end) == batch.before).count();
+    whole_requests(&later[..chained]).iter()
 }
 
-/// As many of the batches as go into one commit.
+/// Leaves out the front of a request whose end is not there.
+pub fn whole_requests(batches: &[Batch]) -> &[Batch] {
+    &batches[..batches.iter().rposition(|batch| !batch.is_continued).map_or(0, |last| last + 1)]
+}
+
+/// As many whole requests as go into one commit, or else the first.
 pub fn commit_group<'a>(batches: impl Iterator<Item = &'a Batch>) -> Vec<Record> {
-    let mut bytes = 0;
-    let fits = |batch: &&Batch| {
+    let (mut records, mut bytes, mut whole) = (Vec::new(), 0, 0);
+    for batch in batches {
         bytes += batch.bytes.len();
-        bytes <= COMMIT_BYTES_MAX
-    };
-    batches.take_while(fits).map(Batch::record).collect()
+        if bytes > COMMIT_BYTES_MAX && whole > 0 {
+            break;
+        }
+        records.push(batch.record());
+        whole = if batch.is_continued { whole } else { records.len() };
+    }
+    records.truncate(whole);
+    records
 }
 
 /// Adds a batch's messages from position `first` on to `out`.
@@ -104,14 +119,16 @@ struct Seen<'a> {
     count: Option<Count>,
 }
 
-/// The only decoder of batches. Returns the mark before this one.
-fn walk<'a>(mut bytes: &'a [u8], mut visit: impl FnMut(Seen<'a>)) -> Result<Mark, Malformed> {
+/// The only decoder of batches. Returns the mark before this one, and whether this one is continued.
+fn walk<'a>(mut bytes: &'a [u8], mut visit: impl FnMut(Seen<'a>)) -> Result<(Mark, bool), Malformed> {
     if bytes.len() > BATCH_BYTES_MAX {
         return Err(Malformed);
     }
     let before: Mark = scree_base::decode(take(&mut bytes, MARK_BYTES)?)?;
     let mut position = before.position;
-    while let Some(&name_bytes) = bytes.split_off_first() {
+    while bytes != CONTINUED
+        && let Some(&name_bytes) = bytes.split_off_first()
+    {
         let producer = str::from_utf8(take(&mut bytes, name_bytes.into())?).map_err(|_| Malformed)?;
         let (first_seq, count) = (take(&mut bytes, 8)?.get_u64_le(), take(&mut bytes, 4)?.get_u32_le());
         let (has_checksum, count) = (count & HAS_CHECKSUM != 0, u64::from(count & !HAS_CHECKSUM));
@@ -131,7 +148,7 @@ fn walk<'a>(mut bytes: &'a [u8], mut visit: impl FnMut(Seen<'a>)) -> Result<Mark
             visit(seen);
         }
     }
-    Ok(before)
+    Ok((before, !bytes.is_empty()))
 }
 
 fn take<'a>(bytes: &mut &'a [u8], length: usize) -> Result<&'a [u8], Malformed> {
@@ -169,7 +186,7 @@ impl<P: AsRef<[u8]>> Run<'_, P> {
 
     /// Takes off as much as fills a batch of its own.
     fn take_front(&mut self) -> Self {
-        let mut bytes = MARK_BYTES + self.framing_bytes();
+        let mut bytes = MARK_BYTES + self.framing_bytes() + CONTINUED.len();
         let fits = |payload: &&P| {
             bytes += packed_bytes(payload);
             bytes <= BATCH_BYTES_MAX
@@ -206,6 +223,10 @@ impl Packer {
                 self.seal().map(&mut sealed);
             }
             run.after = self.write(&front);
+            if !run.payloads.is_empty() {
+                self.buffer.put_slice(&CONTINUED);
+                self.seal().into_iter().for_each(|batch| sealed(Batch { is_continued: true, ..batch }));
+            }
         }
         run.after
     }
@@ -218,7 +239,7 @@ impl Packer {
         let end = Mark { position: self.position, digest: Digest::of(&bytes) };
         let (before, payload_bytes) =
             (std::mem::replace(&mut self.sealed, end), std::mem::take(&mut self.payload_bytes));
-        Some(Batch { before, end, bytes, payload_bytes, counts: self.counts.drain(..).collect() })
+        Some(Batch { before, end, bytes, payload_bytes, counts: self.counts.drain(..).collect(), is_continued: false })
     }
 
     fn write<P: AsRef<[u8]>>(&mut self, run: &Run<P>) -> Count {
@@ -280,6 +301,7 @@ mod tests {
                 (batch.before, batch.end, batch.payload_bytes)
             );
             assert_eq!(parsed.counts, batch.counts);
+            assert_eq!([parsed.is_continued, batch.is_continued], [batch.end.position == 17; 2]);
             unpack(&batch.bytes, 2, &mut messages).unwrap();
         }
         let sent = requests.iter().flat_map(|(name, payloads)| (1..).zip(payloads).map(move |sent| (name, sent)));

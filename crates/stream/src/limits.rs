@@ -35,6 +35,10 @@ pub const TEND_PERIOD: Duration = Duration::from_millis(100);
 pub const TEND_BYTES: u64 = 16 << 20;
 /// Each tending checks this much of the log for rot: 5 MB/s on an idle stream.
 pub const SCRUB_BYTES: usize = 512 << 10;
+/// It also checks as much as was appended, so that it gains on a log that grows and is pruned: twice the rated load.
+pub const SCRUB_APPENDED_BYTES_MAX: usize = 8 << 20;
+/// The registers and the open files are checked after each pass, and after this many tendings of a longer one.
+pub const SCRUB_SMALL_FILES: u32 = 300;
 /// Tendings without scrubbing between two passes, or a short log would be read without end.
 pub const SCRUB_REST: u32 = 300;
 /// A start replays the log from the last checkpoint. One is taken after this long, or after this much was appended.

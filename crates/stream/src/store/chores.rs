@@ -103,9 +103,9 @@ impl Chores {
     }
 
     fn scrub(&mut self, store: &Store) -> io::Result<()> {
-        match self.scrubber.scrub()? {
+        match self.scrubber.scrub(store.0.appended_bytes.swap(0, Ordering::Relaxed))? {
             Scrubbed::Slice => Ok(()),
-            Scrubbed::Pass => self.memory.mend().and(self.ages.mend()).and(store.mend_registers()),
+            Scrubbed::SmallFilesAreDue => self.memory.mend().and(self.ages.mend()).and(store.mend_registers()),
             Scrubbed::Bad(file) => self.filler.leave(file).and(lock(&store.0.head).leave(file)),
         }
     }

@@ -4,7 +4,7 @@ use std::io;
 
 use scree_log::{BadFile, Cursor, Log, OpenFiles, Span, Spans};
 
-use crate::limits::{SCRUB_BYTES, SCRUB_REST};
+use crate::limits::{SCRUB_APPENDED_BYTES_MAX, SCRUB_BYTES, SCRUB_REST, SCRUB_SMALL_FILES};
 
 /// Its cursor notes any damage in the log's index.
 pub struct Scrubber {
@@ -12,24 +12,24 @@ pub struct Scrubber {
     cursor: Cursor,
     /// Found damaged before this start. They are read first, since an operator may have restored their files.
     suspects: Spans,
-    /// Where the pass has got to.
-    position: u64,
-    /// Read after each pass, before the rest.
+    /// What is left of the pass that is under way.
+    pass: Option<Span>,
+    /// Of the log, since the small and the open files had their turn.
+    slices: u32,
     open_files: OpenFiles,
     rest: u32,
 }
 
 pub enum Scrubbed {
     Slice,
-    /// The last slice of a pass.
-    Pass,
+    SmallFilesAreDue,
     Bad(BadFile),
 }
 
 impl Scrubber {
     pub fn new(log: &Log, suspects: Spans) -> Scrubber {
         let (cursor, open_files) = (Cursor::uncached(log, 1), OpenFiles::default());
-        Scrubber { log: log.clone(), cursor, suspects, position: 1, open_files, rest: 0 }
+        Scrubber { log: log.clone(), cursor, suspects, pass: None, slices: 0, open_files, rest: 0 }
     }
 
     pub fn suspects(&self) -> &Spans {
@@ -37,33 +37,39 @@ impl Scrubber {
     }
 
     /// Does one tending's share.
-    pub fn scrub(&mut self) -> io::Result<Scrubbed> {
+    pub fn scrub(&mut self, appended_bytes: usize) -> io::Result<Scrubbed> {
+        let bytes = SCRUB_BYTES + appended_bytes.min(SCRUB_APPENDED_BYTES_MAX);
         if let Some(suspect) = self.suspects.at_or_after(0) {
-            let last = self.read(suspect)?.map_or(suspect.last, |next| next - 1);
+            let last = self.read(suspect, bytes)?.map_or(suspect.last, |next| next - 1);
             self.suspects.remove(Span::new(suspect.first, last.min(suspect.last)));
             return Ok(Scrubbed::Slice);
         }
         if !self.open_files.is_done() {
-            return Ok(self.open_files.check(&self.log, SCRUB_BYTES)?.map_or(Scrubbed::Slice, Scrubbed::Bad));
+            return Ok(self.open_files.check(&self.log, bytes)?.map_or(Scrubbed::Slice, Scrubbed::Bad));
         }
         self.rest = self.rest.saturating_sub(1);
         if self.rest > 0 {
             return Ok(Scrubbed::Slice);
         }
-        let next = self.read(Span::new(self.position, u64::MAX))?;
-        if next.is_none() {
+        // A pass that chased the head might never get back to the start.
+        let pass = self.pass.unwrap_or_else(|| Span::new(1, self.log.reach()));
+        let next = self.read(pass, bytes)?;
+        self.pass = next.map(|next| Span::new(next, pass.last)).filter(|rest| !rest.is_empty());
+        self.slices += 1;
+        if self.pass.is_none() {
             (self.cursor, self.rest) = (Cursor::uncached(&self.log, 1), SCRUB_REST);
-            self.open_files = OpenFiles::of(&self.log)?;
+        } else if self.slices < SCRUB_SMALL_FILES {
+            return Ok(Scrubbed::Slice);
         }
-        self.position = next.unwrap_or(1);
-        Ok(if next.is_none() { Scrubbed::Pass } else { Scrubbed::Slice })
+        (self.open_files, self.slices) = (OpenFiles::of(&self.log)?, 0);
+        Ok(Scrubbed::SmallFilesAreDue)
     }
 
     /// Gives the position to go on from, unless the log has ended.
-    fn read(&mut self, span: Span) -> io::Result<Option<u64>> {
+    fn read(&mut self, span: Span, bytes_max: usize) -> io::Result<Option<u64>> {
         let mut bytes = 0;
         self.cursor.seek(span.first);
-        while bytes < SCRUB_BYTES && self.cursor.position() <= span.last {
+        while bytes < bytes_max && self.cursor.position() <= span.last {
             if let Some(record) = self.cursor.read()? {
                 bytes += record.body.len();
             } else if let Some(held) = self.log.held().at_or_after(self.cursor.position()) {

@@ -14,7 +14,7 @@ use scree_log::{Cursor, Disk, Log, Span, Spans, Writer};
 use super::invalid;
 use super::kept::Kept;
 use crate::Mark;
-use crate::batch::Batch;
+use crate::batch::{Batch, whole_requests};
 
 pub struct Ties {
     log: Log,
@@ -136,10 +136,23 @@ impl Ties {
             })?;
             marks.make_contiguous().sort_by_key(|mark| mark.position);
             self.loose.insert(writer, Loose { spans: after(spans, through), marks, shown_through: u64::MAX });
+            self.drop_torn_request(writer, &mut batches);
             branches.push((writer, batches));
         }
         self.loose.retain(|_, loose| !loose.spans.is_empty());
         Ok(branches)
+    }
+
+    /// A commit holds whole requests, so a writer that ends inside one was torn there. It never said a word of that.
+    fn drop_torn_request(&mut self, writer: Writer, batches: &mut Vec<Batch>) {
+        let end = self.loose[&writer].spans.iter().next_back().map(|span| span.last);
+        let torn = &batches[whole_requests(batches).len()..];
+        let is_last = torn.last().map(|batch| batch.end.position) == end;
+        let front = torn.chunk_by(|one, next| one.end == next.before).next_back().filter(|_| is_last);
+        if let Some(front) = front {
+            self.hide(writer, front[0].before.position);
+            batches.truncate(batches.len() - front.len());
+        }
     }
 
     /// The marks of the tied batches that overlap a loose one, or follow it.

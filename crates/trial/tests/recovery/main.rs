@@ -10,6 +10,8 @@ mod mixtures;
 mod pruning;
 mod readers;
 mod refills;
+mod requests;
+mod scrubbing;
 mod waits;
 
 use std::sync::Arc;

@@ -1,0 +1,32 @@
+//! Damage is found while the stream is faster than the 5 MB/s that the scrubber reads of an idle log.
+
+use super::*;
+
+const PAYLOAD_BYTES: usize = 40_000;
+
+/// The log holds 8 s of the stream. A scrubber that stays at its floor sees the damage only as that is pruned.
+#[test]
+fn rot_is_mended_under_load_long_before_it_is_pruned() -> Outcome {
+    let settings = Settings { segment_bytes: 1 << 20, keep_bytes: Some(64 << 20), ..Settings::default() };
+    let world = &mut World::new(1, settings, 0);
+    world.followers.clear();
+    world.twins.guests = vec!["last"];
+    world.run_until("service", |world| world.is_healthy())?;
+    let disk = world.sites[0].host.disk.clone();
+    disk.flip_bit("term.0", 100);
+    let (end, mut seq, mut rotten, mut lead) = (world.now + Duration::from_secs(60), 0, Vec::new(), 0);
+    while world.now < end {
+        seq += 1;
+        assert_eq!(sender(world).handle_submit("last", seq, &[vec![7; PAYLOAD_BYTES]]), None);
+        world.step()?;
+        if seq > 2000 && seq % 200 == 0 {
+            rotten.extend(disk.list().unwrap().into_iter().rfind(|name| name.ends_with(".log")));
+            disk.flip_bit(rotten.last().unwrap(), 8 * 100);
+        }
+        let Report { missing, pruned_through, .. } = sender_report(world);
+        lead = lead.max(missing.iter().next_back().map_or(0, |hole| hole.first.saturating_sub(pruned_through)));
+    }
+    assert_eq!(content(&disk, "term.0"), content(&disk, "term.1"));
+    assert!(lead > 400, "damage was found at most {lead} messages ahead of the floor");
+    Ok(())
+}
