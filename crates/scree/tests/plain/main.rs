@@ -3,7 +3,9 @@
 mod access;
 mod bad_input;
 mod clients;
+mod links;
 mod load;
+mod logs;
 mod membership;
 mod mesh;
 mod mob;
