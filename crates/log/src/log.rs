@@ -1,13 +1,13 @@
 //! The set of segments, and the slow work of keeping it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, ErrorKind};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use crate::recovery::recover;
-use crate::segment::{Index, Segment, SegmentId, open_name, salt_of_open_name};
+use crate::segment::{Index, Segment, SegmentId, open_name, salt_of_unsealed_name};
 use crate::spare::Spares;
-use crate::{Disk, Span, Spans};
+use crate::{Disk, Span, Spans, Writer};
 
 /// A handle to one log, to be cloned freely. No lock that an [`Appender`](crate::Appender) needs is held during IO.
 #[derive(Clone)]
@@ -17,6 +17,7 @@ struct Shared {
     disk: Arc<dyn Disk>,
     index: Mutex<Index>,
     spares: Spares,
+    has_unreadable_end: bool,
     /// Segments that their appenders have left, waiting to be sealed.
     finished: Mutex<VecDeque<SegmentId>>,
 }
@@ -25,12 +26,16 @@ impl Log {
     /// Reads only the files that were still being written. All that is held afterwards is synced.
     /// `seed` must be fresh at each start.
     pub fn open(disk: Arc<dyn Disk>, segment_bytes: u64, seed: [u8; 32]) -> io::Result<Log> {
-        let mut index = Index::default();
+        let (mut index, mut has_unreadable_end) = (Index::default(), false);
         let mut names = disk.list()?;
         names.sort_unstable();
         for name in names {
-            let segment = match salt_of_open_name(&name) {
-                Some(salt) => recover(&*disk, salt)?,
+            let segment = match salt_of_unsealed_name(&name) {
+                Some(salt) => {
+                    let recovery = recover(&*disk, &name, salt)?;
+                    has_unreadable_end |= recovery.has_unreadable_end;
+                    recovery.segment
+                }
                 None => Segment::from_sealed_name(&name),
             };
             let Some(segment) = segment else { continue };
@@ -41,7 +46,18 @@ impl Log {
         }
         disk.sync()?;
         let spares = Spares::new(disk.clone(), segment_bytes, seed);
-        Ok(Log(Arc::new(Shared { disk, index: Mutex::new(index), spares, finished: Mutex::default() })))
+        Ok(Log(Arc::new(Shared {
+            disk,
+            index: Mutex::new(index),
+            spares,
+            has_unreadable_end,
+            finished: Mutex::default(),
+        })))
+    }
+
+    /// Whether read errors hid from this start how far a file went, so that [`Log::reach`] may be too low.
+    pub fn has_unreadable_end(&self) -> bool {
+        self.0.has_unreadable_end
     }
 
     /// The positions that are synced, and not known to be damaged.
@@ -57,13 +73,42 @@ impl Log {
     /// The positions around this one that one segment holds, which a cursor can read without a search.
     pub fn segment_around(&self, position: u64) -> Option<Span> {
         let index = self.index();
-        let (segment, held) = (index.holder_of(position)?.span(), index.held().around(position)?);
+        let (segment, held) = (index.holders_of(position).next()?.shown(), index.held().around(position)?);
         Some(Span::new(segment.first.max(held.first), segment.last.min(held.last)))
     }
 
-    /// The highest position that was ever synced, even if it has been damaged since.
+    /// The highest position that was ever synced, even if it has been damaged since. What is hidden does not count.
     pub fn reach(&self) -> u64 {
-        self.index().iter().map(|segment| segment.last).max().unwrap_or(0)
+        self.index().iter().map(Segment::shown).filter(|span| !span.is_empty()).map(|span| span.last).max().unwrap_or(0)
+    }
+
+    /// Of the files that this start makes.
+    pub fn writer(&self) -> Writer {
+        self.0.spares.writer
+    }
+
+    /// The positions in each writer's files, also where they are damaged or hidden.
+    pub fn written(&self) -> BTreeMap<Writer, Spans> {
+        let mut written = BTreeMap::<Writer, Spans>::new();
+        self.index().iter().for_each(|segment| written.entry(segment.id.writer()).or_default().insert(segment.span()));
+        written
+    }
+
+    /// The first position from this one on that the writer's files hold.
+    pub fn next_of_writer(&self, writer: Writer, position: u64) -> Option<u64> {
+        let next_in = |segment: &Segment| segment.damaged.gaps_in(segment.shown()).at_or_after(position);
+        let index = self.index();
+        index
+            .iter()
+            .filter(|segment| segment.id.writer() == writer)
+            .filter_map(next_in)
+            .map(|span| span.first.max(position))
+            .min()
+    }
+
+    /// Hides what an earlier writer has written after `position`, until the next call or start. No file changes.
+    pub fn show_only(&self, writer: Writer, position: u64) {
+        self.index().show_only(writer, position);
     }
 
     pub fn bytes(&self) -> u64 {
@@ -156,9 +201,11 @@ impl Log {
         let (disk, name) = (self.disk(), open_name(id.salt));
         let Some(segment) = self.index().get(id).cloned() else { return disk.remove(&name) };
         // Renamed first: the truncation takes away the entry that vouches for the last records.
-        let file = disk.open(&name)?;
-        disk.rename(&name, &segment.sealed_name())?;
+        let renamed = disk.open(&name).and_then(|file| disk.rename(&name, &segment.sealed_name()).map(|()| Some(file)));
+        // One that has been deleted must not hold up pruning.
+        let file = or_if_gone(renamed, None)?;
         self.index().note_sealed(id);
+        let Some(file) = file else { return Ok(()) };
         disk.sync()?;
         self.evict_before(id);
         file.truncate(segment.bytes)
@@ -173,7 +220,8 @@ impl Log {
 
     fn shorten(&self, old: Segment, last: u64) -> io::Result<()> {
         assert!(old.sealed, "an appender is still at work in {}", old.span());
-        let kept = (old.id.first <= last).then(|| Segment { last, damaged: Spans::default(), ..old.clone() });
+        let kept =
+            (old.id.first <= last).then(|| Segment { last, is_aside: false, damaged: Spans::default(), ..old.clone() });
         let changed = match &kept {
             Some(kept) => self.0.disk.rename(&old.sealed_name(), &kept.sealed_name()),
             None => self.0.disk.remove(&old.sealed_name()),
