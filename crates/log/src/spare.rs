@@ -2,7 +2,8 @@
 //!
 //! A sync of blocks that were written before touches no metadata, so it never waits for the file system's journal.
 
-use std::io;
+use std::io::{self, ErrorKind};
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Mutex};
 
 use rand::{Rng, SeedableRng};
@@ -10,7 +11,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::log::lock;
 use crate::segment::open_name;
-use crate::{Disk, File};
+use crate::{Disk, File, Writer, salvage};
 
 /// Zeros go out in slices, so that a commit never queues behind more than this.
 const SLICE_BYTES: usize = 256 << 10;
@@ -23,18 +24,45 @@ pub(crate) struct Blank {
     pub zeroed_bytes: u64,
 }
 
+impl Blank {
+    /// Its name was deleted or given to another file, so the next start would find nothing of it.
+    pub fn is_nameless(&self, disk: &dyn Disk) -> bool {
+        let is_another =
+            disk.open(&open_name(self.salt)).and_then(|named| Ok(named.identity()? != self.file.identity()?));
+        is_another.unwrap_or_else(|error| error.kind() == ErrorKind::NotFound)
+    }
+
+    /// Puts the content back under its name, if that is needed.
+    pub fn keep_named(&mut self, disk: &dyn Disk) -> io::Result<()> {
+        if self.is_nameless(disk) {
+            salvage::copy_to(&*self.file, disk, &open_name(self.salt))?;
+            self.file = disk.open(&open_name(self.salt))?;
+        }
+        Ok(())
+    }
+}
+
 pub(crate) struct Spares {
     disk: Arc<dyn Disk>,
     pub segment_bytes: u64,
-    salts: Mutex<ChaCha8Rng>,
+    pub writer: Writer,
+    /// The lower half of the next salt.
+    serial: AtomicU32,
     unfinished: Mutex<Option<Blank>>,
     ready: Mutex<Option<Blank>>,
 }
 
 impl Spares {
     pub fn new(disk: Arc<dyn Disk>, segment_bytes: u64, seed: [u8; 32]) -> Spares {
-        let salts = Mutex::new(ChaCha8Rng::from_seed(seed));
-        Spares { disk, segment_bytes, salts, unfinished: Mutex::default(), ready: Mutex::default() }
+        let (writer, serial) = ChaCha8Rng::from_seed(seed).random();
+        Spares {
+            disk,
+            segment_bytes,
+            writer,
+            serial: AtomicU32::new(serial),
+            unfinished: Mutex::default(),
+            ready: Mutex::default(),
+        }
     }
 
     pub fn is_ready(&self) -> bool {
@@ -42,7 +70,8 @@ impl Spares {
     }
 
     pub fn take(&self) -> Option<Blank> {
-        lock(&self.ready).take()
+        let spare = lock(&self.ready).take();
+        spare.filter(|spare| !spare.is_nameless(&*self.disk))
     }
 
     /// Drops the spare, if it is this one.
@@ -55,7 +84,7 @@ impl Spares {
 
     /// A file that grows as it is written.
     pub fn create(&self) -> io::Result<Blank> {
-        let salt = lock(&self.salts).random();
+        let salt = u64::from(self.writer) << Writer::BITS | u64::from(self.serial.fetch_add(1, Ordering::Relaxed));
         let file = self.disk.create(&open_name(salt))?;
         self.disk.sync().inspect_err(|_| self.discard(salt))?;
         Ok(Blank { file, salt, zeroed_bytes: 0 })
