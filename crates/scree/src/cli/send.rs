@@ -8,9 +8,11 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use scree_api::{PAYLOAD_BYTES_MAX, Producer, ProducerError, Progress, dated_name};
 use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncReadExt, BufReader};
+use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
+use super::say;
 use super::tls::TlsOptions;
 
 /// Each read of standard input crosses to another thread, so one should be able to fill a request.
@@ -52,7 +54,7 @@ impl Send {
         let name = self.resume.clone().unwrap_or_else(|| dated_name(&self.label));
         match self.run_as(&name).await {
             Err(error) if error.is::<Outdated>() => {
-                eprintln!("{Outdated}, so this run takes a name that is kept for good");
+                say(&format!("{Outdated}, so this run takes a name that is kept for good"));
                 self.run_as(&name.replace('@', "-")).await
             }
             outcome => outcome,
@@ -61,11 +63,12 @@ impl Send {
 
     async fn run_as(&self, name: &str) -> Result<()> {
         let producer = Producer::start(self.tls.connect(&self.to).await?, name.to_owned());
-        let progress = producer.progress();
+        let (progress, mut terminations) = (producer.progress(), signal(SignalKind::terminate())?);
         let outcome = tokio::select! {
-            outcome = self.submit(producer) => outcome,
+            outcome = self.submit(producer, name) => outcome,
             stall = stall(progress.clone(), Duration::from_secs(self.patience.into())) => Err(stall),
             _ = tokio::signal::ctrl_c() => Err(anyhow!("interrupted")),
+            _ = terminations.recv() => Err(anyhow!("terminated")),
         };
         let Progress { given, skipped, saved_through, receipt, .. } = progress.borrow().clone();
         if let Err(error) = outcome {
@@ -80,8 +83,8 @@ impl Send {
         }
         let saved = format!("saved {given} message{} as {name}", if given == 1 { "" } else { "s" });
         match skipped.unwrap_or(0).min(given) {
-            0 => eprintln!("{saved}"),
-            skipped => eprintln!("{saved}; skipped the first {skipped}, which the sender had"),
+            0 => say(&saved),
+            skipped => say(&format!("{saved}; skipped the first {skipped}, which the sender had")),
         }
         match &self.receipt {
             Some(path) => std::fs::write(path, receipt).with_context(|| format!("cannot write {}", path.display())),
@@ -90,10 +93,19 @@ impl Send {
     }
 
     /// What precedes a bad line is still saved, so that the count in the error is exact.
-    async fn submit(&self, producer: Producer) -> Result<()> {
+    async fn submit(&self, producer: Producer, name: &str) -> Result<()> {
         // No input is read for a name that the sender refuses.
         let is_answered = producer.progress().wait_for(|progress| progress.skipped.is_some()).await.is_ok();
-        let fed = if is_answered { self.feed(&producer).await } else { Ok(()) };
+        if is_answered && self.resume.is_none() {
+            // Before anything is sent, since not every end of a process leaves it time for last words.
+            say(&format!("sending; if this run is cut short, repeat it with `--resume {name}`"));
+        }
+        let mut progress = producer.progress();
+        let fed = tokio::select! {
+            fed = self.feed(&producer), if is_answered => fed,
+            // The producer has failed, however quiet the input is.
+            _ = progress.wait_for(|_| false) => Ok(()),
+        };
         producer.finish().await?;
         fed
     }
@@ -133,11 +145,12 @@ async fn read_file(path: &Path) -> Result<Vec<u8>> {
     Ok(bytes)
 }
 
-/// Resolves once the producer has been waiting for the sender for `patience`, with nothing saved.
+/// Resolves once the producer has been waiting for the sender for `patience`, with nothing saved or compared.
 async fn stall(mut progress: watch::Receiver<Progress>, patience: Duration) -> anyhow::Error {
     let waiting = |progress: &Progress| progress.given > progress.saved_through || progress.skipped.is_none();
-    while let Ok(saved) = progress.wait_for(waiting).await.map(|progress| progress.saved_through) {
-        let moved = progress.wait_for(|progress| progress.saved_through > saved || !waiting(progress));
+    let counts = |progress: &Progress| (progress.saved_through, progress.passed_through);
+    while let Ok(before) = progress.wait_for(waiting).await.map(|progress| counts(&progress)) {
+        let moved = progress.wait_for(|progress| counts(progress) != before || !waiting(progress));
         match timeout(patience, moved).await.map(|moved| moved.is_ok()) {
             Ok(true) => {}
             Ok(false) => break,

@@ -3,12 +3,15 @@
 mod access;
 mod bad_input;
 mod clients;
+mod lines;
 mod links;
 mod load;
 mod logs;
 mod membership;
 mod mesh;
 mod mob;
+mod reading;
+mod sending;
 mod signatures;
 mod status;
 mod storage;

@@ -17,8 +17,8 @@ pub enum ConfirmError {
     #[error("the receiver has yet to settle this reader's standing with the sender, and to write it to its disk")]
     Unsynced,
     #[error(
-        "this reader claimed position {} while the stream ended at {}, so it has a bug or both disks were rolled \
-         back; it is refused until an operator runs `scree reset-reader`", .0.position, .0.head
+        "this reader {0}, so it has a bug or both disks were rolled back; it is refused until an operator runs \
+         `scree reset-reader`"
     )]
     Refused(Overreach),
 }

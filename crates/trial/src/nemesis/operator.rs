@@ -12,13 +12,15 @@ use crate::World;
 use crate::clients::{Violation, require};
 
 /// The small files that an endpoint keeps twice.
-const REGISTERS: [&str; 8] = ["term", "generation", "checkpoint", "retention", "doubt", "floor", "alarms", "ages"];
+const REGISTERS: [&str; 9] =
+    ["term", "generation", "checkpoint", "retention", "doubt", "floor", "alarms", "ages", "ties"];
 
 impl Nemesis {
     /// Looks in on both ends, and objects to any stop or refusal to start that has no cause.
     pub fn attend(&mut self, world: &mut World) -> Result<(), Violation> {
         self.attend_ambush(world);
         self.attend_standby(world)?;
+        self.copy_on(world);
         let site = world.dice.random_range(0..world.sites.len());
         match world.sites[site].host.report() {
             None => self.restart(world, End::Sender, site)?,

@@ -1,13 +1,18 @@
 //! One story each, including those beyond the stated limits, where the right answer is to stop.
 
+mod accepted;
 mod backups;
 mod clones;
 mod damage;
 mod inputs;
 mod losses;
+mod marks;
+mod mixtures;
 mod pruning;
 mod readers;
 mod refills;
+mod requests;
+mod scrubbing;
 mod standbys;
 mod waits;
 
@@ -18,10 +23,10 @@ use scree_base::encode;
 use scree_log::{Disk, SimDisk, Span};
 use scree_stream::{
     Answer, ConfirmError, Endpoint, PAYLOAD_BYTES_MAX, ReadError, Reason, Receiver, Report, Sender, Settings, State,
-    Stop, overrule, reinstate,
+    Stop, Worker, overrule, reinstate,
 };
 use scree_trial::clients::{Follower, Violation};
-use scree_trial::{Host, Parcel, World};
+use scree_trial::{Host, Parcel, Process, World};
 
 type Outcome = Result<(), Violation>;
 
@@ -104,4 +109,19 @@ fn await_stop(world: &mut World) -> Result<Stop, Violation> {
 
 fn reason(answer: Option<Answer>) -> Option<Reason> {
     Some(answer?.refusal?.reason)
+}
+
+/// Runs the sender's commits, and nothing else.
+fn run_commits(world: &mut World) {
+    let Process { endpoint, store, .. } = world.sites[0].host.process.as_mut().unwrap();
+    while let Some(job) = endpoint.poll_job(world.now, Worker::Commit) {
+        endpoint.handle_done(world.now, store.run(job));
+    }
+}
+
+fn content(disk: &SimDisk, name: &str) -> Vec<u8> {
+    let file = disk.open(name).unwrap();
+    let mut bytes = vec![0; file.size().unwrap() as usize];
+    file.read_at(0, &mut bytes).unwrap();
+    bytes
 }
