@@ -7,9 +7,12 @@ mod mischief;
 mod operator;
 mod takeovers;
 
+use std::sync::Arc;
+
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use scree_log::{Disk, SimDisk};
+use scree_stream::reinstate;
 
 use crate::{Weather, World};
 use backup::SlowBackup;
@@ -139,6 +142,11 @@ impl Nemesis {
         if world.dice.random_bool(0.3) {
             (disk, event) = (disk_of(world, end, site).snapshot(), "backups restored over a folder");
             backup.disk.list().ok()?.iter().for_each(|name| drop(copy_file(&backup.disk, &disk, name)));
+        }
+        // The backup may be of a machine that had just been fenced.
+        if reinstate(Arc::new(disk.snapshot())).unwrap_or(false) {
+            reinstate(Arc::new(disk.clone())).ok()?;
+            world.tally.note("backups reinstated");
         }
         match end {
             End::Sender => world.replace_sender_disk(site, disk),

@@ -65,9 +65,10 @@ impl Nemesis {
         matches!(self.absence, Some(Absence::Ambushed(..)))
     }
 
-    /// Once the sender has stopped, the displaced machine is retired and the current one comes back.
+    /// Once either end has stopped, the displaced machine is retired and the current one comes back.
     pub(super) fn attend_ambush(&mut self, world: &mut World) {
-        let has_stopped = matches!(stop(world.sites[0].host.report()), Some(Stop::Fenced | Stop::Outdated));
+        let has_stopped = matches!(stop(world.sites[0].host.report()), Some(Stop::Fenced | Stop::Outdated))
+            || stop(world.receiver.report()) == Some(Stop::Displaced);
         if has_stopped
             && self.is_in_ambush()
             && let Some(Absence::Ambushed(current, readers)) = self.absence.take()
