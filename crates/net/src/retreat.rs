@@ -6,8 +6,8 @@
 use std::time::{Duration, Instant};
 
 const LOOK_GAP: Duration = Duration::from_secs(1);
-/// Of the bytes sent, after parity has mended what it can. At random it takes the loss of 5% of all datagrams.
-const HEAVY_LOSS_ONE_IN: u64 = 20;
+/// Of the bytes sent, after parity has mended what it can. Bulk that goes without it stays below this at 1% loss.
+const HEAVY_LOSS_ONE_IN: u64 = 10;
 /// A look that finds heavy loss is one strike, and one that finds the link well takes one back.
 const STRIKES_MIN: u32 = 4;
 const STRIKES_PER_END: u32 = 2;
@@ -99,7 +99,7 @@ mod tests {
 
     #[test]
     fn light_loss_and_bad_moments_bring_none() {
-        assert_eq!([retreats(|_| 4), retreats(|second| if second % 10 < 3 { 90 } else { 0 })], [[]; 2]);
+        assert_eq!([retreats(|_| 9), retreats(|second| if second % 10 < 3 { 90 } else { 0 })], [[]; 2]);
     }
 
     #[test]

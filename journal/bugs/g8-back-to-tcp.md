@@ -1,0 +1,24 @@
+# G8: a link never went back from QUIC to TCP
+
+## How it showed
+
+A firewall held UDP to 1 MB/s. Three seconds of loss on TCP moved the links, and the stream stayed at 300 to 600 messages a second for good.
+
+## Cause
+
+TCP was tried only if QUIC's handshake went unanswered, and loss over QUIC renewed the suspicion of TCP.
+
+## Fix
+
+A dialler ends a connection over QUIC that has lost over a tenth of its bytes for 4 s, and also gives QUIC up after two connections in a row have ended (`retreat.rs`).
+It dials TCP, and tells the callee. For ten minutes both then move that link only for new losses of its own over TCP. Each further try waits twice as long, up to 128 s.
+
+## Test
+
+`a_link_goes_back_to_tcp_where_udp_is_held_to_a_trickle` in `loopback.rs`, and those in `retreat.rs`. With real processes behind a firewall of 0.1, 1 and 4 MB/s,
+the stream was back within 10 s.
+
+## Cost
+
+Links have one more frame, `\xfftcp`. An older callee takes it for junk and cuts that one connection off. A link that truly loses much tries TCP now and then:
+the lab carried 625 messages a second at 5% against 638, and 291 at 10% against 300. The simulator does not model the retreat.
