@@ -21,4 +21,4 @@ the stream was back within 10 s.
 ## Cost
 
 Links have one more frame, `\xfftcp`. An older callee takes it for junk and cuts that one connection off. A link that truly loses much tries TCP now and then:
-the lab carried 625 messages a second at 5% against 638, and 291 at 10% against 300. The simulator does not model the retreat.
+the lab carried 561 messages a second at 5% against 638, and 264 at 10% against 300, in one run each on a busy machine. The simulator does not model the retreat.
