@@ -5,6 +5,7 @@ mod access;
 mod init;
 mod member;
 mod node;
+mod place;
 mod read;
 mod readers;
 mod reinstate;
@@ -102,6 +103,11 @@ fn print_completions(shell: clap_complete::Shell) -> Result<()> {
     let mut script = Vec::new();
     clap_complete::generate(shell, &mut Command::command(), "scree", &mut script);
     Ok(std::io::stdout().write_all(&script)?)
+}
+
+/// A client goes on with its work if standard error cannot be written.
+fn say(words: &str) {
+    std::io::stderr().write_all(format!("{words}\n").as_bytes()).ok();
 }
 
 fn run_client(client: impl Future<Output = Result<()>>) -> Result<()> {

@@ -43,7 +43,7 @@ impl Chores {
             Chore::Tend(tend) => self.tend(store, *tend),
             Chore::Prepare => Ok(Yield::Tended { spare_is_unfinished: self.log.tend()? }),
             Chore::Fetch { want, span, bytes } => self.fetch(want, span, bytes).map(Yield::Fetched),
-            Chore::Fill { batches, saved } => self.fill(batches, saved).inspect_err(|_| self.filler.finish()),
+            Chore::Fill { batches, saved } => self.fill(store, batches, saved).inspect_err(|_| self.filler.finish()),
         }
     }
 
@@ -71,6 +71,7 @@ impl Chores {
             checkpointed,
             self.memory.keep_pruning(tend.retention.floors.at_most(needless), tend.retention.confirmations.clone()),
             self.prune(&tend, needless),
+            store.watch_head(),
             self.ages.keep(),
             self.scrub(store),
             self.memory.keep_alarms(&self.damaged(), &tend.retention),
@@ -101,9 +102,9 @@ impl Chores {
     }
 
     fn scrub(&mut self, store: &Store) -> io::Result<()> {
-        match self.scrubber.scrub()? {
+        match self.scrubber.scrub(store.0.appended_bytes.swap(0, Ordering::Relaxed))? {
             Scrubbed::Slice => Ok(()),
-            Scrubbed::Pass => self.memory.mend().and(self.ages.mend()).and(store.mend_registers()),
+            Scrubbed::SmallFilesAreDue => self.memory.mend().and(self.ages.mend()).and(store.mend_registers()),
             Scrubbed::Bad(file) => self.filler.leave(file).and(lock(&store.0.head).leave(file)),
         }
     }
@@ -130,14 +131,16 @@ impl Chores {
         Ok(found)
     }
 
-    fn fill(&mut self, bodies: Vec<Bytes>, saved: Mark) -> io::Result<Yield> {
+    fn fill(&mut self, store: &Store, bodies: Vec<Bytes>, saved: Mark) -> io::Result<Yield> {
         let Ok(batches) = bodies.into_iter().map(Batch::parse).collect::<Result<Vec<_>, _>>() else {
             return Ok(Yield::Malformed);
         };
         if let Some(position) = self.find_fork(&batches, saved)? {
             return Ok(Yield::Forked { position });
         }
+        lock(&store.0.ties).cover(batches.last().map_or(0, |batch| batch.end.position), saved)?;
         self.filler.append(&batches.iter().map(Batch::record).collect::<Vec<_>>())?;
+        lock(&store.0.ties).note_true(batches.iter().flat_map(|batch| [batch.before, batch.end]).collect());
         self.filled = batches.last().map(|batch| batch.end);
         Ok(Yield::Filled { bytes: batches.iter().map(|batch| batch.bytes.len() as u64).sum() })
     }
