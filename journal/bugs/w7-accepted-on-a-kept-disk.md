@@ -1,0 +1,30 @@
+# W7: accepted messages went from a disk that was kept
+
+## How it showed
+
+Read errors during one start deleted the open segment, and stopped the sender for good. A stray write over the last record and its trailer made `accepted_through` fall,
+with no alarm. So did deleting the spare, which also ended pruning. An endpoint whose open segment was deleted or emptied went on reporting two copies (N4).
+
+## Cause
+
+A start sealed or deleted a file on the word of one reading, and stored its doubt. All that vouched for the last commit lay in two adjacent sectors. Nothing checked that
+the file being written still had its name.
+
+## Fix
+
+- A file that a start cannot read in full becomes `SALT.unread`, and is neither cut nor deleted. What can be read is used, and each start tries it again.
+- The sender writes its trailer a second time, at the end of the file and at least 32 sectors beyond the records. It counts only if the near one is not intact,
+  since a copy of a live file reads the end later than the front.
+- After each sync and at each tending, the file under the name must be the one being written. If not, it is put back from the open handle. One that was cut or overwritten
+  is sealed, so that it shows as damage. A spare that was deleted is dropped.
+
+## Test
+
+`recovery/accepted.rs`. Each failed without the fix, but for the one about a copy, which guards the far trailer.
+
+## Cost
+
+No further sync. Each of the sender's writes dirties one more page, and each sync is followed by an `open` and two `stat`. Speed was not measured. Segments stay readable by
+the earlier version, which ignores `.unread` files. One such file that holds nothing readable stays until an operator deletes it.
+
+Still unseen: an open segment that is deleted while the sender is *down*, which looks like a backup that missed it, and stray writes over both trailers.
