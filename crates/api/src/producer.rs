@@ -1,5 +1,6 @@
 //! Submits messages and sends them again, across refusals and restarts, until they are saved.
 
+use std::pin::pin;
 use std::time::SystemTime;
 
 use bytes::Bytes;
@@ -11,7 +12,7 @@ use tonic::{Code, Status};
 
 use crate::PAYLOAD_BYTES_MAX;
 use crate::backlog::Backlog;
-use crate::channel::{RETRY_GAP, is_transient};
+use crate::channel::{RETRY_GAP, is_transient, reason};
 use crate::v1::refusal::Reason;
 use crate::v1::sender_client::SenderClient;
 use crate::v1::{Bookmark, Refusal, SubmitRequest, SubmitResponse};
@@ -41,6 +42,8 @@ pub struct Progress {
     pub skipped: Option<u64>,
     /// This producer's own messages up to here are in the stream.
     pub saved_through: u64,
+    /// The sender has needed no more of those up to here. It is ahead of `saved_through` while repeats are compared.
+    pub passed_through: u64,
     /// For [`Producer::resume`]. It is at `saved_through` or before.
     pub bookmark: Bookmark,
     /// The receipt behind `saved_through`.
@@ -133,7 +136,7 @@ enum Interruption {
 
 impl From<Status> for Interruption {
     fn from(status: Status) -> Interruption {
-        let words = status.message().to_owned();
+        let words = reason(&status).to_owned();
         match status.code() {
             _ if is_transient(&status) => Interruption::Passing(format!("the sender does not answer: {words}")),
             Code::AlreadyExists => Interruption::Final(ProducerError::Conflict(words)),
@@ -146,9 +149,32 @@ impl From<Status> for Interruption {
 #[derive(Default)]
 struct Call {
     sent_through: u64,
+    accepted_through: u64,
+    /// How many may be sent beyond `accepted_through`, once the window has been full. It halves with each such refusal
+    /// and grows with each message accepted, so that other producers cannot keep a request from ever fitting.
+    allowance: Option<u64>,
     batch_largest: usize,
     /// The sender cannot verify the messages before `next_seq`, unless more follow.
     unverifiable: Option<Refusal>,
+}
+
+impl Call {
+    /// How many more may be sent.
+    fn room(&self) -> usize {
+        let room = |allowance: u64| (self.accepted_through + allowance).saturating_sub(self.sent_through) as usize;
+        self.allowance.map_or(usize::MAX, room)
+    }
+
+    fn note_accepted(&mut self, seq: u64) {
+        let count = seq.saturating_sub(self.accepted_through);
+        self.accepted_through += count;
+        self.allowance = self.allowance.map(|allowance| allowance + count);
+    }
+
+    fn note_window_full(&mut self, next_seq: u64) {
+        let refused = self.sent_through.saturating_sub(next_seq - 1);
+        (self.sent_through, self.allowance) = (next_seq - 1, Some((refused / 2).max(1)));
+    }
 }
 
 impl Submitter {
@@ -171,29 +197,56 @@ impl Submitter {
         let (requests, outgoing) = mpsc::channel(1);
         let first = SubmitRequest { after: Some(self.bookmark.clone()), ..self.request(1, Vec::new()) };
         requests.try_send(first).expect("a new channel has room");
-        let mut answers = self.client.submit(ReceiverStream::new(outgoing)).await?.into_inner();
+        let mut client = self.client.clone();
+        let opening = async {
+            let mut answers = client.submit(ReceiverStream::new(outgoing)).await?.into_inner();
+            Ok::<_, Status>((answers.message().await?, answers))
+        };
+        let Some((first, mut answers)) = self.take_input_during(opening).await.transpose()? else { return Ok(()) };
         let mut call = Call { sent_through: self.bookmark.seq, ..Call::default() };
-        self.handle_answer(answers.message().await?, &mut call).await?;
+        self.handle_answer(first, &mut call).await?;
         while !self.is_finished(&call)? {
             tokio::select! {
                 biased;
                 answer = answers.message() => self.handle_answer(answer?, &mut call).await?,
-                Ok(slot) = requests.reserve(), if call.sent_through < self.backlog.last_seq() => {
-                    let payloads = self.backlog.batch(call.sent_through + 1, self.batch_max);
+                Ok(slot) = requests.reserve(), if call.sent_through < self.backlog.last_seq() && call.room() > 0 => {
+                    let payloads = self.backlog.batch(call.sent_through + 1, self.batch_max.min(call.room()));
                     let count = payloads.len();
                     slot.send(self.request(call.sent_through + 1, payloads));
                     call.sent_through += count as u64;
                     call.batch_largest = call.batch_largest.max(count);
                 }
-                () = self.take_input(), if self.input.is_some() && self.backlog.has_room() => {}
+                () = self.take_input(), if self.wants_input() => {}
             }
         }
         Ok(())
     }
 
+    /// `None` if the input ends with all saved, for which no sender is needed.
+    async fn take_input_during<T>(&mut self, wait: impl Future<Output = T>) -> Option<T> {
+        let mut wait = pin!(wait);
+        while !self.is_all_saved() {
+            tokio::select! {
+                biased;
+                () = self.take_input(), if self.wants_input() => {}
+                outcome = &mut wait => return Some(outcome),
+            }
+        }
+        None
+    }
+
+    fn wants_input(&self) -> bool {
+        self.input.is_some() && self.backlog.has_room()
+    }
+
+    fn is_all_saved(&self) -> bool {
+        let progress = self.report.borrow();
+        self.input.is_none() && progress.saved_through >= self.backlog.last_seq() && !progress.receipt.is_empty()
+    }
+
     fn is_finished(&self, call: &Call) -> Result<bool, Interruption> {
         let (last_seq, is_all_given) = (self.backlog.last_seq(), self.input.is_none());
-        let is_finished = is_all_given && self.report.borrow().saved_through >= last_seq;
+        let is_finished = self.is_all_saved();
         let is_stuck = |refusal: &&Refusal| match self.bookmark.checksum.is_empty() {
             true => last_seq > self.bookmark.seq,
             false => is_all_given && !is_finished && refusal.next_seq > last_seq,
@@ -217,6 +270,7 @@ impl Submitter {
 
     async fn handle_answer(&mut self, answer: Option<SubmitResponse>, call: &mut Call) -> Result<(), Interruption> {
         let mut answer = answer.ok_or_else(|| Status::unavailable("it ended the call"))?;
+        call.note_accepted(answer.accepted_through);
         let Some(refusal) = answer.refusal.take() else { return self.handle_counts(answer) };
         let why = format!("{}: {}", refusal.reason().as_str_name(), refusal.detail);
         if refusal.reason() != Reason::CatchingUp {
@@ -225,7 +279,7 @@ impl Submitter {
         match refusal.reason() {
             // A new call would have to send the whole window again.
             Reason::WindowFull => {
-                call.sent_through = refusal.next_seq - 1;
+                call.note_window_full(refusal.next_seq);
                 self.pause(why).await;
             }
             // That is how the requests behind a refused one fare.
@@ -259,8 +313,11 @@ impl Submitter {
         }
         self.report.send_modify(|progress| {
             progress.skipped.get_or_insert(accepted);
+            progress.passed_through = self.bookmark.seq;
             if verified > progress.saved_through {
                 (progress.saved_through, progress.receipt, progress.obstacle) = (verified, answer.receipt, None);
+            } else if progress.receipt.is_empty() && answer.saved_through >= progress.saved_through {
+                progress.receipt = answer.receipt;
             }
             if self.bookmark.seq <= progress.saved_through {
                 progress.bookmark = self.bookmark.clone();

@@ -8,12 +8,17 @@ use scree_api::Reader;
 use scree_api::v1::{Message, ReadRequest};
 use tonic::Status;
 
+use super::place::Place;
+use super::say;
 use super::tls::TlsOptions;
 
 /// A silence this long, before the end, is worth an explanation.
 const HINT_AFTER: Duration = Duration::from_secs(3);
 /// What a pipe takes in one write.
 const OUTPUT_BUFFER_BYTES: usize = 64 << 10;
+
+/// All that the usual ways of splitting text into lines take for the end of one.
+const LINE_BREAKS: [char; 10] = ['\n', '\r', '\x0b', '\x0c', '\x1c', '\x1d', '\x1e', '\u{85}', '\u{2028}', '\u{2029}'];
 
 #[derive(clap::Args)]
 pub struct Read {
@@ -23,6 +28,9 @@ pub struct Read {
     /// The first position to print
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
     from: u64,
+    /// Go on after this position. Given as `--marks` prints it, the read is refused unless the stream has that message
+    #[arg(long, value_name = "MARK", conflicts_with = "from")]
+    after: Option<Place>,
     /// Wait for new messages instead of stopping at the end
     #[arg(long, short)]
     follow: bool,
@@ -32,6 +40,9 @@ pub struct Read {
     /// Print position, producer, seq and the escaped payload, separated by tabs
     #[arg(long, short)]
     long: bool,
+    /// Like `--long`, with each position as POSITION:DIGEST, for `--after` and `scree confirm`
+    #[arg(long)]
+    marks: bool,
     /// Read as this named reader, and so not while it is refused. Only `scree confirm` confirms
     #[arg(long = "as", value_name = "READER")]
     reader: Option<String>,
@@ -51,7 +62,8 @@ impl Read {
             );
         }
         let request = ReadRequest {
-            from_position: self.from,
+            from_position: self.after.as_ref().map_or(self.from, |after| after.position.saturating_add(1)),
+            after: self.after.clone().and_then(|after| after.mark),
             allow_behind: self.allow_behind,
             stop_at_end: !self.follow,
             reader: self.reader.clone().unwrap_or_default(),
@@ -71,7 +83,7 @@ impl Read {
         if !self.follow && !self.allow_behind {
             match tokio::time::timeout(HINT_AFTER, reader.next_batch()).await {
                 Ok(batch) => return batch,
-                Err(_) => eprintln!("waiting until the receiver has caught up with the sender; see --allow-behind"),
+                Err(_) => say("waiting until the receiver has caught up with the sender; see --allow-behind"),
             }
         }
         reader.next_batch().await
@@ -79,9 +91,14 @@ impl Read {
 
     fn print(&self, messages: &[Message]) -> io::Result<()> {
         let mut output = BufWriter::with_capacity(OUTPUT_BUFFER_BYTES, io::stdout().lock());
-        for Message { position, producer, seq, payload } in messages {
-            if self.long {
-                write!(output, "{position}\t{}\t{seq}\t{}", producer.escape_debug(), payload.escape_ascii())?;
+        for message @ Message { position, producer, seq, payload, .. } in messages {
+            if self.long || self.marks {
+                let place = Place { position: *position, mark: self.marks.then(|| message.mark()).flatten() };
+                write!(output, "{place}\t{}\t{seq}\t{}", producer.escape_debug(), payload.escape_ascii())?;
+            } else if has_line_break(payload) {
+                output.flush()?;
+                let words = "has a line break, and would pass for two messages; `--long` prints it escaped";
+                return Err(io::Error::other(format!("the message at position {position} {words}")));
             } else {
                 output.write_all(payload)?;
             }
@@ -91,6 +108,14 @@ impl Read {
     }
 }
 
+/// A last carriage return makes one break with the newline that follows it.
+fn has_line_break(payload: &[u8]) -> bool {
+    let line = payload.strip_suffix(b"\r").unwrap_or(payload);
+    // Without a branch for each byte, since nearly all payloads are plain.
+    let is_plain = line.iter().fold(true, |is_plain, byte| is_plain & (b' '..=b'~').contains(byte));
+    !is_plain && line.utf8_chunks().any(|chunk| chunk.valid().contains(LINE_BREAKS))
+}
+
 pub fn refused(status: Status) -> anyhow::Error {
-    anyhow!("the receiver refused: {}", status.message())
+    anyhow!("the receiver refused: {}", scree_api::reason(&status))
 }

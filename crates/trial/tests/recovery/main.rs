@@ -7,6 +7,7 @@ mod damage;
 mod inputs;
 mod losses;
 mod mixtures;
+mod marks;
 mod pruning;
 mod readers;
 mod refills;
