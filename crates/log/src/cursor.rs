@@ -62,11 +62,36 @@ impl Cursor {
         Ok(None)
     }
 
+    /// Shows each record that it can read within `span`.
+    pub fn survey(&mut self, span: Span, mut visit: impl FnMut(Record) -> io::Result<()>) -> io::Result<()> {
+        self.seek(span.first);
+        while span.contains(self.position) {
+            match self.read()? {
+                Some(record) => visit(record)?,
+                None => {
+                    let Some(next) = self.next_held() else { break };
+                    self.position = next;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn next_held(&self) -> Option<u64> {
+        let next_in = |segment: &Segment| segment.damaged.gaps_in(segment.shown()).at_or_after(self.position);
+        let index = self.log.index();
+        let next = index.iter().filter(|segment| self.reads(segment)).filter_map(next_in).map(|span| span.first).min();
+        next.map(|next| next.max(self.position))
+    }
+
+    fn reads(&self, segment: &Segment) -> bool {
+        self.writer.is_none_or(|writer| segment.id.writer() == writer)
+    }
+
     fn holder(&self) -> Option<Segment> {
         let index = self.log.index();
         let current = self.place.as_ref().and_then(|(id, _)| index.get(*id));
-        let is_wanted = |segment: &&Segment| self.writer.is_none_or(|writer| segment.id.writer() == writer);
-        let other = || index.holders_of(self.position).find(is_wanted);
+        let other = || index.holders_of(self.position).find(|segment| self.reads(segment));
         current.filter(|segment| segment.holds(self.position)).or_else(other).cloned()
     }
 

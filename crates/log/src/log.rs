@@ -1,13 +1,13 @@
 //! The set of segments, and the slow work of keeping it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::{self, ErrorKind};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use crate::recovery::recover;
 use crate::segment::{Index, Segment, SegmentId, open_name, salt_of_unsealed_name};
 use crate::spare::Spares;
-use crate::{Disk, Span, Spans, Writer};
+use crate::{Cursor, Disk, Span, Spans, Writer};
 
 /// A handle to one log, to be cloned freely. No lock that an [`Appender`](crate::Appender) needs is held during IO.
 #[derive(Clone)]
@@ -94,16 +94,16 @@ impl Log {
         written
     }
 
-    /// The first position from this one on that the writer's files hold.
-    pub fn next_of_writer(&self, writer: Writer, position: u64) -> Option<u64> {
-        let next_in = |segment: &Segment| segment.damaged.gaps_in(segment.shown()).at_or_after(position);
-        let index = self.index();
-        index
-            .iter()
-            .filter(|segment| segment.id.writer() == writer)
-            .filter_map(next_in)
-            .map(|span| span.first.max(position))
-            .min()
+    /// Takes the sealed files that are gone from the folder for damage, without waiting for a cursor to get there.
+    pub fn notice_missing_files(&self) -> io::Result<()> {
+        let is_held = |segment: &&Segment| segment.sealed && !segment.damaged.gaps_in(segment.span()).is_empty();
+        let sealed: Vec<Segment> = self.index().iter().filter(is_held).cloned().collect();
+        let names: BTreeSet<String> = self.disk().list()?.into_iter().collect();
+        for segment in sealed.iter().filter(|segment| !names.contains(&segment.sealed_name())) {
+            // A cursor makes sure, since the file may have been renamed since.
+            Cursor::of_writer(self, segment.id.writer()).survey(segment.span(), |_| Ok(()))?;
+        }
+        Ok(())
     }
 
     /// Hides what an earlier writer has written after `position`, until the next call or start. No file changes.

@@ -42,6 +42,8 @@ pub const SCRUB_BYTES: usize = 512 << 10;
 pub const SCRUB_APPENDED_BYTES_MAX: usize = 8 << 20;
 /// The registers and the open files are checked after each pass, and after this many tendings of a longer one.
 pub const SCRUB_SMALL_FILES: u32 = 300;
+/// The folder is listed once in this many tendings, to see that no file has gone.
+pub const SCRUB_LISTING: u32 = 20;
 /// Tendings without scrubbing between two passes, or a short log would be read without end.
 pub const SCRUB_REST: u32 = 300;
 /// A start replays the log from the last checkpoint. One is taken after this long, or after this much was appended.

@@ -86,7 +86,7 @@ pub enum Stop {
     #[error("the receiver once held up to position {last}, but {first} is damaged there and the sender lacks it")]
     Lost { first: u64, last: u64 },
     #[error(
-        "the sender's log is damaged {}, which the receiver lacks; \
+        "the sender's log is damaged {}, which the receiver lacks; if read errors were the cause, restart it; \
          to give them up, so that producers resend, see that the receiver misses nothing older, \
          and then empty the sender's data folder",
         extent_of_damage(*first, *last)

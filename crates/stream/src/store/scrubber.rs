@@ -4,7 +4,7 @@ use std::io;
 
 use scree_log::{BadFile, Cursor, Log, OpenFiles, Span, Spans};
 
-use crate::limits::{SCRUB_APPENDED_BYTES_MAX, SCRUB_BYTES, SCRUB_REST, SCRUB_SMALL_FILES};
+use crate::limits::{SCRUB_APPENDED_BYTES_MAX, SCRUB_BYTES, SCRUB_LISTING, SCRUB_REST, SCRUB_SMALL_FILES};
 
 /// Its cursor notes any damage in the log's index.
 pub struct Scrubber {
@@ -18,6 +18,7 @@ pub struct Scrubber {
     slices: u32,
     open_files: OpenFiles,
     rest: u32,
+    until_listing: u32,
 }
 
 pub enum Scrubbed {
@@ -29,7 +30,7 @@ pub enum Scrubbed {
 impl Scrubber {
     pub fn new(log: &Log, suspects: Spans) -> Scrubber {
         let (cursor, open_files) = (Cursor::uncached(log, 1), OpenFiles::default());
-        Scrubber { log: log.clone(), cursor, suspects, pass: None, slices: 0, open_files, rest: 0 }
+        Scrubber { log: log.clone(), cursor, suspects, pass: None, slices: 0, open_files, rest: 0, until_listing: 0 }
     }
 
     pub fn suspects(&self) -> &Spans {
@@ -39,6 +40,11 @@ impl Scrubber {
     /// Does one tending's share.
     pub fn scrub(&mut self, appended_bytes: usize) -> io::Result<Scrubbed> {
         let bytes = SCRUB_BYTES + appended_bytes.min(SCRUB_APPENDED_BYTES_MAX);
+        if self.until_listing == 0 {
+            self.until_listing = SCRUB_LISTING;
+            self.log.notice_missing_files()?;
+        }
+        self.until_listing -= 1;
         if let Some(suspect) = self.suspects.at_or_after(0) {
             let last = self.read(suspect, bytes)?.map_or(suspect.last, |next| next - 1);
             self.suspects.remove(Span::new(suspect.first, last.min(suspect.last)));

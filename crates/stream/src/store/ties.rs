@@ -204,17 +204,7 @@ fn after(spans: &Spans, position: u64) -> Spans {
 
 fn read(log: &Log, writer: Writer, spans: &Spans, mut visit: impl FnMut(Batch)) -> io::Result<()> {
     let mut cursor = Cursor::of_writer(log, writer);
-    for span in spans.iter() {
-        cursor.seek(span.first);
-        while span.contains(cursor.position()) {
-            match cursor.read()? {
-                Some(record) => visit(Batch::parse(record.body).map_err(invalid)?),
-                None => {
-                    let Some(next) = log.next_of_writer(writer, cursor.position()) else { break };
-                    cursor.seek(next);
-                }
-            }
-        }
-    }
-    Ok(())
+    spans
+        .iter()
+        .try_for_each(|span| cursor.survey(span, |record| Batch::parse(record.body).map(&mut visit).map_err(invalid)))
 }

@@ -1,8 +1,30 @@
-//! Damage is found while the stream is faster than the 5 MB/s that the scrubber reads of an idle log.
+//! Damage is found while the far end can still mend it.
 
 use super::*;
 
 const PAYLOAD_BYTES: usize = 40_000;
+
+/// The scrubber is resting, and the next commit comes at once.
+#[test]
+fn files_that_are_deleted_or_emptied_under_a_running_end_are_back_within_seconds() -> Outcome {
+    for (end, suffix, is_deleted) in
+        [0, 1].into_iter().flat_map(|end| [(end, ".open", true), (end, ".open", false), (end, ".log", true)])
+    {
+        let world = &mut world()?;
+        let disk = [&world.sites[0].host.disk, &world.receiver.disk][end].clone();
+        for name in disk.list().unwrap().iter().filter(|name| name.ends_with(suffix)) {
+            if is_deleted { disk.remove(name) } else { disk.open(name).unwrap().truncate(0) }.unwrap();
+        }
+        offer(world, 5)?;
+        drain(world)?;
+        [restart_receiver_on, restart_sender_on][end](world, SimDisk::default());
+        if end == 1 {
+            world.start_receiver().unwrap();
+        }
+        read_again(world, false)?;
+    }
+    Ok(())
+}
 
 /// The log holds 8 s of the stream. A scrubber that stays at its floor sees the damage only as that is pruned.
 #[test]
