@@ -6,7 +6,7 @@ use scree_base::{Life, Malformed, Rope, Signed};
 
 use crate::checkpoint::Seal;
 pub use crate::retention::{Floors, Limits};
-use crate::{Digest, Receipt, Stop};
+use crate::{Digest, Mark, Receipt, Stop};
 
 /// A sender's bid for the stream. The receiver serves only the highest that it has seen.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -47,8 +47,11 @@ pub struct Standing {
 /// What the sender made of the receiver's log beside its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Verdict {
-    /// The sender is behind, and asks for the receiver's checkpoint.
-    Behind(Option<Partial>),
+    /// The sender is behind, and asks for the receiver's checkpoint, provided that this comes after its own `saved` mark.
+    Behind {
+        partial: Option<Partial>,
+        saved: Option<Mark>,
+    },
     /// The receiver's disk is a backup. It is to drop its doubtful tail, and start over.
     Rewind,
     /// The logs agree.
@@ -161,6 +164,10 @@ pub enum Kind {
     Probe,
     /// The body lists the refused readers, of which the far end has an older version.
     Refusals,
+    /// The body is a batch within the receiver's reach, which is damaged at both ends.
+    Bridge,
+    /// The sender has no more of those. The receiver goes on as far as it can and ends the session, or else stops so.
+    Bridged(Stop),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

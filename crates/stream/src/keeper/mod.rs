@@ -17,11 +17,11 @@ use self::pull::Pull;
 use self::schedule::Schedule;
 use self::supply::Supply;
 use crate::checkpoint::{Broken, Checkpoint};
-use crate::job::{Chore, Inventory, Task, Tend, Yield};
+use crate::job::{Chore, Inventory, Kinship, Task, Tend, Yield};
 use crate::outbox::Outbox;
 use crate::retention::{Consent, Limits, Overreach, Refusals, Retention};
 use crate::wire::{Holdings, Kind, Loss, Refill, Session};
-use crate::{Job, Report, Stop};
+use crate::{Job, Mark, Report, Stop};
 
 pub struct Keeper {
     node: NodeId,
@@ -52,6 +52,15 @@ pub struct Keeper {
     refilled_bytes: u64,
     failure: Option<String>,
     fork: Option<u64>,
+    comparison: Option<Comparison>,
+}
+
+/// Of the far end's mark with this end's log, in this session.
+struct Comparison {
+    mark: Mark,
+    kinship: Option<Kinship>,
+    /// Its job is out, or has failed since the last tending.
+    is_asked: bool,
 }
 
 /// The refill of one session, in both directions.
@@ -97,10 +106,12 @@ impl Keeper {
             refilled_bytes: 0,
             failure: None,
             fork: None,
+            comparison: None,
         }
     }
 
     pub fn set_session(&mut self, session: Option<Session>) {
+        self.comparison = None;
         let (absent, supply) = (Spans::default(), Supply::default());
         self.exchange = session.map(|session| Exchange {
             session,
@@ -113,6 +124,12 @@ impl Keeper {
             pace: Pace::default(),
             supply,
         });
+    }
+
+    /// A checkpoint may replace the far end's only if it comes after that. Ask again after each chore.
+    pub fn compare(&mut self, mark: Mark) -> Option<Kinship> {
+        self.comparison.take_if(|comparison| comparison.mark != mark);
+        self.comparison.get_or_insert(Comparison { mark, kinship: None, is_asked: false }).kinship
     }
 
     pub fn open_exchange(&mut self) {
@@ -207,7 +224,8 @@ impl Keeper {
             return None;
         }
         self.choose_pull(now);
-        let owed = saved.filter(|_| self.schedule.is_refills_turn(now)).and_then(|saved| self.refill(saved));
+        let owed =
+            self.poll_comparison().or_else(|| self.refill(saved.filter(|_| self.schedule.is_refills_turn(now))?));
         let chore =
             owed.or_else(|| self.tend(now, saved)).or_else(|| self.refill(saved?)).or_else(|| self.prepare())?;
         self.job = Some(saved.map_or(0, |saved| saved.mark.position));
@@ -295,6 +313,9 @@ impl Keeper {
             Yield::Tended { spare_is_unfinished } => {
                 (self.spare_is_unfinished, self.failure) = (spare_is_unfinished, None);
             }
+            Yield::Compared(mark, kinship) => {
+                self.comparison.iter_mut().filter(|it| it.mark == mark).for_each(|it| it.kinship = Some(kinship));
+            }
             Yield::Fetched(found) => {
                 let Some(exchange) = &mut self.exchange else { return };
                 exchange.supply.handle_fetched(found, exchange.session, outbox);
@@ -335,6 +356,7 @@ impl Keeper {
 
     fn tend(&mut self, now: Instant, saved: Option<&Checkpoint>) -> Option<Chore> {
         self.schedule.take_tending(now).then_some(())?;
+        self.comparison.iter_mut().for_each(|comparison| comparison.is_asked = false);
         if let Some(exchange) = &mut self.exchange {
             exchange.supply.allow_retry();
             exchange.pull.iter_mut().for_each(Pull::allow_retry);
@@ -349,6 +371,12 @@ impl Keeper {
     fn consent(&self) -> Option<Consent> {
         let Keeper { confirmed, receivers_limits, is_receiver_short, .. } = *self;
         self.may_prune.then_some(Consent { confirmed, receivers_limits, is_receiver_short })
+    }
+
+    fn poll_comparison(&mut self) -> Option<Chore> {
+        let comparison = self.comparison.as_mut().filter(|it| it.kinship.is_none() && !it.is_asked)?;
+        comparison.is_asked = true;
+        Some(Chore::Compare(comparison.mark))
     }
 
     fn refill(&mut self, saved: &Checkpoint) -> Option<Chore> {

@@ -37,6 +37,8 @@ pub enum Plan {
     Offer,
     /// The sender cannot work out the counts at the receiver's mark. Take its checkpoint.
     Adopt { cut_after: Option<u64> },
+    /// Both logs are damaged. Send the receiver what it may lack, and compare again unless it stops.
+    Bridge { is_offered: bool, stop: Stop },
 }
 
 pub fn reconcile(own: History, far: Far) -> Result<Plan, Stop> {
@@ -53,11 +55,22 @@ pub fn reconcile(own: History, far: Far) -> Result<Plan, Stop> {
         Err(Stop::Damaged { first, last }) if plan == Plan::Offer || far.has_gone_back => {
             Err(Stop::OnlyCopyDamaged { first, last })
         }
+        Err(stop @ Stop::Lost { .. })
+            if far.receipt.is_some() && (plan == Plan::Offer || own.bridge(far).next().is_some()) =>
+        {
+            Ok(Plan::Bridge { is_offered: plan == Plan::Offer, stop })
+        }
         checked => checked.map(|()| plan),
     }
 }
 
-impl History<'_> {
+impl<'a> History<'a> {
+    /// The batches between the receiver's mark and its reach.
+    pub fn bridge(self, far: Far) -> impl Iterator<Item = &'a Batch> {
+        let lacked = Span::new(far.receipt.map_or(0, |receipt| receipt.mark.position) + 1, far.reach);
+        self.batches.iter().filter(move |batch| lacked.contains(batch.end.position))
+    }
+
     /// All that the receiver holds is known to be of this history.
     fn covers(&self, far: Far) -> bool {
         let (Some(saved), Some(Receipt { mark, .. })) = (self.saved, far.receipt) else { return false };

@@ -12,7 +12,7 @@ use super::memory::Memory;
 use super::scrubber::{Scrubbed, Scrubber};
 use super::{Store, invalid, lock};
 use crate::batch::Batch;
-use crate::job::{Chore, Inventory, Tend, Yield};
+use crate::job::{Chore, Inventory, Kinship, Tend, Yield};
 use crate::retention::{Floors, Limits};
 use crate::wire::Refill;
 use crate::{Mark, Settings};
@@ -42,6 +42,7 @@ impl Chores {
         match chore {
             Chore::Tend(tend) => self.tend(store, *tend),
             Chore::Prepare => Ok(Yield::Tended { spare_is_unfinished: self.log.tend()? }),
+            Chore::Compare(mark) => self.compare(mark).map(|kinship| Yield::Compared(mark, kinship)),
             Chore::Fetch { want, span, bytes } => self.fetch(want, span, bytes).map(Yield::Fetched),
             Chore::Fill { batches, saved } => self.fill(store, batches, saved).inspect_err(|_| self.filler.finish()),
         }
@@ -145,6 +146,14 @@ impl Chores {
         Ok(Yield::Filled { bytes: batches.iter().map(|batch| batch.bytes.len() as u64).sum() })
     }
 
+    fn compare(&self, mark: Mark) -> io::Result<Kinship> {
+        let own = match self.batch_at(mark.position)? {
+            Some(batch) => Some(batch.end),
+            None => self.batch_at(mark.position.saturating_add(1))?.map(|batch| batch.before),
+        };
+        Ok(if own.is_none_or(|own| own == mark) { Kinship::Compatible } else { Kinship::Forked })
+    }
+
     /// Compares the marks at every seam: between the batches, with the log on either side, and with `saved`.
     fn find_fork(&self, batches: &[Batch], saved: Mark) -> io::Result<Option<u64>> {
         let (Some(first), Some(last)) = (batches.first(), batches.last()) else { return Ok(None) };
@@ -156,8 +165,10 @@ impl Chores {
             true => self.batch_at(last.end.position + 1)?.map(|batch| batch.before),
             false => Some(saved),
         };
+        // A batch of another history can begin at a common mark, well below the hole.
+        let within = self.batch_at(first.span().first)?.map(|batch| batch.end);
         let inner = batches.windows(2).map(|pair| (Some(pair[0].end), pair[1].before));
-        let mut seams = inner.chain([(below, first.before), (above, last.end)]);
+        let mut seams = inner.chain([(below, first.before), (within, first.end), (above, last.end)]);
         Ok(seams.find(|(known, claimed)| known.is_some_and(|known| known != *claimed)).map(|(_, mark)| mark.position))
     }
 

@@ -145,6 +145,48 @@ fn last_entry(file: &dyn scree_log::File) -> u64 {
     bytes.windows(4).rposition(|window| window == b"\xa7Scr").unwrap() as u64
 }
 
+/// Each character is a message past the checkpoints, which has rotted at the sender, the receiver or both.
+#[test]
+fn rot_at_both_ends_stops_the_stream_only_where_it_took_both_copies() -> Outcome {
+    let cases = ["sr-", "rs-", "-rs", "r-s", "rsrs-", "srsr", "rrss", "rb-", "rsb-"].map(|case| (case, 0));
+    for (case, senders_lead) in cases.into_iter().chain([("rs-", 1), ("r-s", 2), ("rsrs", 1), ("rb-", 1)]) {
+        let world = &mut World::new(1, Settings { segment_bytes: 20_000, ..settings() }, 0);
+        world.followers.clear();
+        world.twins.guests = vec!["last"];
+        world.run_until("health", |world| world.is_healthy())?;
+        let (texts, mut early) = ((1..=case.len()).map(|n| format!("message {n}")).collect::<Vec<_>>(), None);
+        // The first message is followed by a checkpoint at once, and the next is a second later.
+        for (seq, text) in (1..).zip(["first"].into_iter().chain(texts.iter().map(String::as_str))) {
+            sender(world).handle_submit("last", seq, &[text]);
+            world.run_until("the save", |world| sender_report(world).saved_through == seq)?;
+            world.run_for(Duration::from_millis(if seq == 1 { 200 } else { 0 }))?;
+            early.get_or_insert_with(|| world.receiver.disk.snapshot());
+            world.run_for(Duration::from_millis(if seq > 1 && seq == 1 + senders_lead { 1000 } else { 0 }))?;
+        }
+        let disks = [world.sites[0].host.disk.clone(), world.receiver.disk.clone()];
+        for name in ["checkpoint.0", "checkpoint.1"] {
+            scree_trial::copy_file(early.as_ref().unwrap(), &disks[1], name).unwrap();
+        }
+        for (disk, end) in disks.iter().zip(['s', 'r']) {
+            for (text, _) in texts.iter().zip(case.chars()).filter(|(_, harm)| [end, 'b'].contains(harm)) {
+                let (name, offset) = find_text(disk, text.as_bytes());
+                disk.flip_bit(&name, 8 * offset);
+            }
+        }
+        world.start_sender(0).and(world.start_receiver()).unwrap();
+        if case.contains('b') {
+            assert!(matches!(await_stop(world)?, Stop::Lost { .. }), "{case}");
+            continue;
+        }
+        world.run_for(A_WHILE)?;
+        assert!(world.is_healthy(), "{case}: {:?}", world.reports());
+        let Process { endpoint, store, .. } = world.receiver.process.as_ref().unwrap();
+        let messages = store.reader(2, false).read(&endpoint.horizon(), usize::MAX).unwrap();
+        assert!(messages.iter().map(|message| &message.payload[..]).eq(texts.iter().map(String::as_bytes)), "{case}");
+    }
+    Ok(())
+}
+
 #[test]
 fn damage_at_both_ends_is_named_to_readers() -> Outcome {
     let world = &mut world()?;

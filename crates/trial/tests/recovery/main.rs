@@ -4,6 +4,7 @@ mod accepted;
 mod backups;
 mod clones;
 mod damage;
+mod histories;
 mod inputs;
 mod losses;
 mod marks;

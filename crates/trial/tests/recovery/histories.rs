@@ -1,0 +1,76 @@
+//! Both disks were once rolled back, and the stream went on. One end is then restored from the abandoned history.
+
+use super::*;
+
+const COMMON: u64 = 10;
+
+#[test]
+fn an_end_with_an_abandoned_history_stops_both_and_spoils_nothing() -> Outcome {
+    for (end, dead, live) in [(0, 100, 20), (1, 100, 20), (0, 20, 100), (1, 20, 100)] {
+        let (world, backups) = &mut world_after_a_rollback(dead, live, None)?;
+        let restart = [restart_sender_on, restart_receiver_on][end];
+        restart_both_with(world, restart, backups[end].snapshot());
+        watch_for_dead_messages(world)?;
+        await_stop(world)?;
+
+        restart_both_with(world, restart, SimDisk::default());
+        world.run_until("the refill", |world| world.is_healthy())?;
+        assert_eq!(sender_report(world).saved_through, COMMON + live);
+        watch_for_dead_messages(world)?;
+    }
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "a reader got the abandoned history")]
+fn an_abandoned_history_is_known_after_the_sender_has_pruned_its_place() {
+    let (world, backups) = &mut world_after_a_rollback(20, 300, Some(0)).unwrap();
+    restart_both_with(world, restart_receiver_on, backups[1].snapshot());
+    watch_for_dead_messages(world).unwrap();
+}
+
+/// Gives the abandoned disks too.
+fn world_after_a_rollback(
+    dead: u64,
+    live: u64,
+    senders_keep_bytes: Option<u64>,
+) -> Result<(World, [SimDisk; 2]), Violation> {
+    let mut world = World::new(1, settings(), 0);
+    world.followers.clear();
+    world.twins.guests = vec!["common", "dead", "live"];
+    let snapshots = |world: &World| [world.sites[0].host.disk.snapshot(), world.receiver.disk.snapshot()];
+    save(&mut world, "common", COMMON)?;
+    let [senders, receivers] = snapshots(&world);
+    save(&mut world, "dead", dead)?;
+    let abandoned = snapshots(&world);
+    restart_receiver_on(&mut world, receivers);
+    world.settings.keep_bytes = senders_keep_bytes;
+    restart_sender_on(&mut world, senders);
+    world.settings.keep_bytes = None;
+    save(&mut world, "live", live)?;
+    Ok((world, abandoned))
+}
+
+fn save(world: &mut World, name: &str, messages: u64) -> Outcome {
+    world.run_until("health", |world| world.is_healthy())?;
+    for first_seq in (1..=messages).step_by(10) {
+        assert_eq!(sender(world).handle_submit(name, first_seq, &[[7; 100]; 10]), None);
+        world.run_for(Duration::from_millis(50))?;
+    }
+    world.run_for(A_WHILE)
+}
+
+fn restart_both_with(world: &mut World, restart: fn(&mut World, SimDisk), disk: SimDisk) {
+    world.start_sender(0).and(world.start_receiver()).unwrap();
+    restart(world, disk);
+}
+
+fn watch_for_dead_messages(world: &mut World) -> Outcome {
+    let end = world.now + A_WHILE;
+    world.run_until("the time to pass", |world| {
+        let Process { endpoint, store, .. } = world.receiver.process.as_ref().unwrap();
+        let messages = store.reader(COMMON + 1, false).read(&endpoint.horizon(), 1).unwrap_or_default();
+        assert!(messages.iter().all(|message| message.producer != "dead"), "a reader got the abandoned history");
+        world.now >= end
+    })
+}
