@@ -16,15 +16,15 @@ the file being written still had its name.
 - The sender writes its trailer a second time, at the end of the file and at least 32 sectors beyond the records. It counts only if the near one is not intact,
   since a copy of a live file reads the end later than the front.
 - After each sync and at each tending, the file under the name must be the one being written. If not, it is put back from the open handle. One that was cut or overwritten
-  is sealed, so that it shows as damage. A spare that was deleted is dropped.
+  is sealed, so that it shows as damage. A spare that was deleted is dropped, and the folder is listed every 2 s for sealed files that have gone.
 
 ## Test
 
-`recovery/accepted.rs`. Each failed without the fix, but for the one about a copy, which guards the far trailer.
+`recovery/accepted.rs`, and `files_that_are_deleted...` in `scrubbing.rs`. Each failed without the fix, but for the one about a copy, which guards the far trailer.
 
 ## Cost
 
-No further sync. Each of the sender's writes dirties one more page, and each sync is followed by an `open` and two `stat`. Speed was not measured. Segments stay readable by
+No further sync. Each of the sender's writes dirties one more page, and each sync comes with an `open`, two `stat` and two small reads. Speed was not measured. Segments stay readable by
 the earlier version, which ignores `.unread` files. One such file that holds nothing readable stays until an operator deletes it.
 
 Still unseen: an open segment that is deleted while the sender is *down*, which looks like a backup that missed it, and stray writes over both trailers.
