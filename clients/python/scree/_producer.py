@@ -1,5 +1,6 @@
 """Submits messages and sends them again, across refusals and restarts, until they are saved."""
 
+import sys
 import threading
 import time
 import uuid
@@ -9,13 +10,15 @@ from typing import Self
 
 import grpc
 
-from ._channel import RETRY_GAP_S, Error, Refused, Tls, connect, raise_unless_transient
+from ._channel import CALL_OPTIONS, RETRY_GAP_S, Error, Refused, Tls, connect, raise_unless_transient
 from .scree_pb2 import Bookmark, Refusal, SubmitRequest, SubmitResponse
 
 PAYLOAD_BYTES_MAX = 64 << 10
-_REQUEST_BYTES_MAX = 1 << 20
-# Keeps a request of empty messages, which is all framing, within gRPC's 4 MiB.
-_REQUEST_MESSAGES_MAX = 64 << 10
+# Unless one message is longer. A ping waits behind all that is under way, which on a narrow line takes longer than it
+# may. None is sent while answers keep coming, and each request has one.
+_REQUEST_BYTES_MAX = 16 << 10
+# What protobuf adds to a short payload.
+_FRAMING_BYTES = 2
 
 
 def dated_name(label: str) -> str:
@@ -62,7 +65,7 @@ class Producer:
         self._start = self.bookmark
         self._unverifiable: Refusal | None = None
         self._backlog = _Backlog(self.saved_through, unsaved_max, unsaved_bytes_max)
-        self._batch_max = _REQUEST_MESSAGES_MAX
+        self._batch_max = _REQUEST_BYTES_MAX // _FRAMING_BYTES
         self._failure: Exception | None = None
         self._changed = threading.Condition()
         self._channel = connect(address, tls)
@@ -86,7 +89,7 @@ class Producer:
         """Waits until message `seq` is saved, or else all that were sent. After a `TimeoutError` they still may be."""
         with self._changed:
             goal = self._backlog.last_seq if seq is None else seq
-            self._wait(lambda: self.saved_through >= goal or self._is_stuck(), timeout)
+            self._wait(lambda: self._has_proof_of(goal) or self._is_stuck(), timeout)
             if self.saved_through < goal:
                 raise Refused("UNVERIFIABLE", self._unverifiable.detail)
 
@@ -110,6 +113,10 @@ class Producer:
         self._changed.wait_for(lambda: is_done() or self._failure, timeout)
         if not is_done():
             raise self._failure or TimeoutError(self.obstacle or "no receipt has come back")
+
+    def _has_proof_of(self, seq: int) -> bool:
+        """A producer that has resumed counts messages as saved before it has a receipt for them."""
+        return self.saved_through >= seq and (seq == 0 or bool(self.receipt))
 
     def _is_stuck(self) -> bool:
         """The sender cannot verify what it has been sent, unless more follows."""
@@ -135,7 +142,7 @@ class Producer:
     def _call(self) -> str:
         """Returns why it ended."""
         call = _Call()
-        answers = self._submit(self._requests(call))
+        answers = self._submit(self._requests(call), **CALL_OPTIONS)
         try:
             for answer in answers:
                 with self._changed:
@@ -163,7 +170,7 @@ class Producer:
                 if call.is_over:
                     return
                 first_seq = call.sent_through + 1
-                payloads = self._backlog.batch(first_seq, self._batch_max)
+                payloads = self._backlog.batch(first_seq, min(self._batch_max, call.room()))
                 call.sent_through += len(payloads)
                 call.batch_largest = max(call.batch_largest, len(payloads))
             yield SubmitRequest(producer=self.name, first_seq=first_seq, payloads=payloads)
@@ -177,6 +184,7 @@ class Producer:
         if accepted < saved:
             raise Error(f"{saved} messages should be saved, but the sender knows of only {accepted}")
         self._must_be_new = False
+        call.note_accepted(accepted)
         if call.sent_through is None:
             call.sent_through = self._start.seq
         if answer.HasField("bookmark") and answer.bookmark.seq >= self._start.seq:
@@ -184,6 +192,8 @@ class Producer:
             self._backlog.release_through(self._start.seq)
         if answer.verified_through > self.saved_through:
             self.saved_through, self.receipt, self.obstacle = answer.verified_through, answer.receipt, None
+        elif not self.receipt and answer.saved_through >= self.saved_through:
+            self.receipt = answer.receipt
         if self._start.seq <= self.saved_through:
             self.bookmark = self._start
 
@@ -193,6 +203,7 @@ class Producer:
         why = f"{reason}: {refusal.detail}"
         match refusal.reason:
             case Refusal.WINDOW_FULL:  # A new call would have to send the whole window again.
+                call.allowance = max(1, (call.sent_through - refusal.next_seq + 1) // 2)
                 self.obstacle, call.sent_through = why, None
                 self._changed.notify_all()
                 self._pause()
@@ -215,11 +226,23 @@ class Producer:
 class _Call:
     #: `None` until the sender has answered, and during a pause.
     sent_through: int | None = None
+    accepted_through: int = 0
+    #: How many may be sent beyond that. It halves with each WINDOW_FULL and grows with each message accepted, so that
+    #: other producers cannot keep a request from ever fitting.
+    allowance: int = sys.maxsize
     batch_largest: int = 0
     is_over: bool = False
 
     def is_short_of(self, seq: int) -> bool:
-        return self.sent_through is not None and self.sent_through < seq
+        return self.sent_through is not None and self.sent_through < seq and self.room() > 0
+
+    def room(self) -> int:
+        return self.accepted_through + self.allowance - self.sent_through
+
+    def note_accepted(self, seq: int) -> None:
+        count = max(0, seq - self.accepted_through)
+        self.accepted_through += count
+        self.allowance += count
 
 
 class _Backlog:
@@ -244,11 +267,11 @@ class _Backlog:
             self._bytes -= len(self._payloads.pop(saved))
 
     def batch(self, first_seq: int, messages_max: int) -> list[bytes]:
-        """As many as fit one request."""
+        """As many as fit one request, and at least one."""
         payloads, size = [], 0
         for seq in range(first_seq, min(first_seq + messages_max, self.last_seq + 1)):
-            size += len(self._payloads[seq])
-            if size > _REQUEST_BYTES_MAX:
+            size += _FRAMING_BYTES + len(self._payloads[seq])
+            if payloads and size > _REQUEST_BYTES_MAX:
                 break
             payloads.append(self._payloads[seq])
         return payloads

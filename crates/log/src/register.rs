@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::{Buf, BufMut};
 
+use crate::log::or_if_gone;
 use crate::{Disk, File, salvage};
 
 /// A length goes before a value, and a checksum behind it.
@@ -41,9 +42,18 @@ impl Register {
         if let Some(value) = &value {
             // What was read may be unsynced, and the other copy may be damaged or old.
             register.renew_bad_copies()?;
-            register.store(value)?;
+            match register.store(value) {
+                // The copy that was read is synced, and the next store begins with the other.
+                Err(error) if error.kind() == ErrorKind::StorageFull && register.first != first => {}
+                stored => stored?,
+            }
         }
         Ok((register, value))
+    }
+
+    /// For a value that can be done without, once both copies are damaged.
+    pub fn discard(disk: &dyn Disk, name: &str) -> io::Result<()> {
+        ["1", "0"].iter().try_for_each(|copy| or_if_gone(disk.remove(&format!("{name}.{copy}")), ()))
     }
 
     /// After an error, the next start finds either value.

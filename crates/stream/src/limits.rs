@@ -25,7 +25,10 @@ pub const PIECE_BYTES: usize = 256 << 10;
 /// Keeps one commit to a few milliseconds when there is a backlog. The rest waits for the next.
 pub const COMMIT_BYTES_MAX: usize = 4 << 20;
 
-/// Refill under way, which live traffic may have to queue behind: 100 MB/s over a round trip of 80 ms.
+/// How long live traffic is to queue behind a refill.
+pub const REFILL_DELAY: Duration = Duration::from_secs(1);
+/// Refill under way, at first and at most: 0.1 Mbit/s for about that delay, and 100 MB/s over a round trip of 80 ms.
+pub const REFILL_BYTES_MIN: u64 = 16 << 10;
 pub const REFILL_BYTES_MAX: u64 = 8 << 20;
 /// What one background job reads for the far end, so that the other chores get their turn.
 pub const FETCH_BYTES_MAX: usize = 1 << 20;
@@ -35,6 +38,12 @@ pub const TEND_PERIOD: Duration = Duration::from_millis(100);
 pub const TEND_BYTES: u64 = 16 << 20;
 /// Each tending checks this much of the log for rot: 5 MB/s on an idle stream.
 pub const SCRUB_BYTES: usize = 512 << 10;
+/// It also checks as much as was appended, so that it gains on a log that grows and is pruned: twice the rated load.
+pub const SCRUB_APPENDED_BYTES_MAX: usize = 8 << 20;
+/// The registers and the open files are checked after each pass, and after this many tendings of a longer one.
+pub const SCRUB_SMALL_FILES: u32 = 300;
+/// The folder is listed once in this many tendings, to see that no file has gone.
+pub const SCRUB_LISTING: u32 = 20;
 /// Tendings without scrubbing between two passes, or a short log would be read without end.
 pub const SCRUB_REST: u32 = 300;
 /// A start replays the log from the last checkpoint. One is taken after this long, or after this much was appended.
@@ -42,6 +51,14 @@ pub const CHECKPOINT_PERIOD: Duration = Duration::from_secs(1);
 pub const REPLAY_BYTES: u64 = 32 << 20;
 /// Each further this much in a checkpoint puts off the next by one more period, or one more `REPLAY_BYTES`.
 pub const CHECKPOINT_STEP_BYTES: usize = 4 << 20;
+
+/// How many (position, time) pairs tell the log's age. They fit one page, and keep a message up to a tenth too long.
+pub const AGE_STAMPS: usize = 250;
+/// The most that the log ages from one tending to the next, in case even the monotonic clock leaps.
+pub const AGE_STEP_MAX: Duration = Duration::from_secs(10);
+/// A crash forgets at most one part in this many of the life's running time, and at most `AGES_PERIOD_MAX`.
+pub const AGES_UNSYNCED_SHARE: u64 = 8;
+pub const AGES_PERIOD_MAX: Duration = Duration::from_secs(60);
 
 /// How soon a failed commit is tried again.
 pub const RETRY_PERIOD: Duration = Duration::from_millis(250);

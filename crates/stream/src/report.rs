@@ -86,11 +86,18 @@ pub enum Stop {
     #[error("the receiver once held up to position {last}, but {first} is damaged there and the sender lacks it")]
     Lost { first: u64, last: u64 },
     #[error(
-        "the sender's log is damaged {}, which the receiver lacks; \
-         to give them up, so that producers resend, empty the sender's data folder",
+        "the sender's log is damaged {}, which the receiver lacks; if read errors were the cause, restart it; \
+         to give them up, so that producers resend, see that the receiver misses nothing older, \
+         and then empty the sender's data folder",
         extent_of_damage(*first, *last)
     )]
     Damaged { first: u64, last: u64 },
+    #[error(
+        "the sender's log is damaged {}, and the receiver's disk is old or empty; keep the sender's data folder, \
+         which may be the only copy of saved messages, and restore a later folder of either end",
+        extent_of_damage(*first, *last)
+    )]
+    OnlyCopyDamaged { first: u64, last: u64 },
 }
 
 fn extent_of_damage(first: u64, last: u64) -> String {

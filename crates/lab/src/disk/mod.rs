@@ -164,7 +164,12 @@ impl File for VolatileFile {
         if offset == zeros.end && is_zeros(bytes) {
             return self.real.write_at(offset, bytes).map(|()| zeros.end = end);
         }
-        zeros.start = zeros.start.max(end);
+        // Its far trailer is at the other end.
+        if end.saturating_sub(zeros.start) > zeros.end.saturating_sub(offset) {
+            zeros.end = zeros.end.min(offset);
+        } else {
+            zeros.start = zeros.start.max(end);
+        }
         self.real.write_at(offset, bytes)
     }
 
@@ -184,6 +189,10 @@ impl File for VolatileFile {
         self.real.sync()?;
         lock(&self.writes).journal.forget_before(mark)
     }
+
+    fn identity(&self) -> io::Result<u64> {
+        self.real.identity()
+    }
 }
 
 /// Folding has no early exit, which lets it run many bytes at a time.
@@ -199,21 +208,23 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 mod tests {
     use std::collections::BTreeSet;
 
+    use rand::SeedableRng;
+    use rand::rngs::StdRng;
     use scree_log::Folder;
 
     use super::*;
 
-    const CUTS: usize = 200;
+    const CUTS: u64 = 200;
 
     /// The distinct states in which power cuts leave the files `a` and `b` after `work`.
     fn outcomes(work: impl Fn(&dyn Disk) -> io::Result<()>) -> BTreeSet<[Option<Vec<u8>>; 2]> {
-        let outcome = |_| {
+        let outcome = |seed| {
             let dir = tempfile::tempdir().unwrap();
             let undo = Undo::beside(&dir.path().join("data"));
             fs::create_dir(&undo.data).unwrap();
             fs::write(undo.data.join("a"), [1; 1024]).unwrap();
             work(&VolatileDisk::new(Folder::lock(&undo.data).unwrap(), undo.clone()).unwrap()).unwrap();
-            undo.cut_power(&mut rand::rng()).unwrap();
+            undo.cut_power(&mut StdRng::seed_from_u64(seed)).unwrap();
             ["a", "b"].map(|name| fs::read(undo.data.join(name)).ok())
         };
         (0..CUTS).map(outcome).collect()

@@ -10,14 +10,14 @@ pub enum ConfirmError {
     /// The name is cut short, since gRPC carries errors in headers of a few KiB.
     #[error("the receiver's settings name no reader \"{0:.255}\"")]
     UnknownReader(String),
-    #[error("the receiver has yet to catch up with that position")]
+    #[error("the receiver has yet to catch up with the sender")]
     CatchingUp,
     /// Ask again in a moment.
     #[error("the receiver has yet to write this reader's standing to its disk")]
     Unsynced,
     #[error(
-        "this reader claimed position {} while the stream ended at {}, so it has a bug or both disks were rolled \
-         back; it is refused until an operator runs `scree reset-reader`", .0.position, .0.head
+        "this reader {0}, so it has a bug or both disks were rolled back; it is refused until an operator runs \
+         `scree reset-reader`"
     )]
     Refused(Overreach),
 }
