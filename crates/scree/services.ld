@@ -3,7 +3,7 @@
 SECTIONS {
   .text.services : {
     *(.text.*tokio* .text.*tonic* .text.*hyper* .text.*axum* .text.*tower* .text.*2h2* .text.*h2..* .text.*http*)
-    *(.text.*prost* .text.*prometheus* .text.*hdrhistogram* .text.*matchit* .text.*ureq* .text.*serde_json*)
+    *(.text.*prost* .text.*futures_util* .text.*prometheus* .text.*hdrhistogram* .text.*matchit* .text.*ureq* .text.*serde_json*)
     *(.text.*rcgen* .text.*x509* .text.*asn1* .text.*clap_complete*)
     *(.text.*scree_api* .text.*scree_stream* .text.*scree_log* .text.*scree*endpoint* .text.*scree_mesh*4port*)
     *(.text.*scree_lab*3run* .text.*scree_lab*injector* .text.*scree_lab*hosts*)

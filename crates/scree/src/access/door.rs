@@ -1,30 +1,34 @@
 //! Hands gRPC and HTTP only connections whose rights are known.
 
-use std::collections::VecDeque;
 use std::io::{self, ErrorKind, IoSlice};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Context as _, Result};
 use axum::Router;
 use axum::extract::{ConnectInfo, Request};
 use axum::http::StatusCode;
+use axum::http::header::HOST;
+use axum::http::uri::Authority;
 use axum::middleware::map_request;
 use axum::serve::{IncomingStream, Listener};
+use rustix::process::{Resource, getrlimit};
+use scree_base::NodeId;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
-use tokio::task::{AbortHandle, JoinSet};
-use tokio_stream::Stream;
+use tokio::task::JoinSet;
 
-use super::{Access, Right, Rights};
+use super::lobby::{Caller, Lobby};
+use super::{Access, Holder, Lease, Quota, Right, Rights};
 
-/// The oldest makes way, so callers that say nothing cannot keep out one that does.
 const HANDSHAKES_MAX: usize = 1024;
+/// Enough for fifty open pages, and for the monitoring.
+const ADMIN_CONNECTIONS_MAX: usize = 512;
 /// Anybody who can reach the port can earn a refusal, and must not be able to fill the log.
 const WARNING_GAP: Duration = Duration::from_secs(1);
 
@@ -33,9 +37,21 @@ pub(crate) struct Door {
     clients: mpsc::Receiver<Client>,
 }
 
+/// Whom a door is for, and how many. Both doors together leave over a quarter of the process's file descriptors to the
+/// log, the links and a reload.
+#[derive(Clone)]
+pub(crate) struct Guests {
+    useful_rights: &'static [Right<'static>],
+    connections: Quota,
+}
+
 pub(crate) struct Client {
     stream: Pin<Box<dyn Duplex>>,
-    rights: Rights,
+    pub rights: Rights,
+    pub holder: Holder,
+    /// Set by each read that brings something.
+    pub is_heard: Arc<AtomicBool>,
+    _seat: Lease,
 }
 
 trait Duplex: AsyncRead + AsyncWrite + Send {}
@@ -43,34 +59,77 @@ impl<T: AsyncRead + AsyncWrite + Send> Duplex for T {}
 
 impl Door {
     /// Without `access` it lets everybody in, in the clear.
-    pub fn open(listener: TcpListener, access: Option<Arc<Access>>) -> io::Result<Door> {
+    pub fn open(listener: TcpListener, access: Option<Arc<Access>>, guests: Guests) -> io::Result<Door> {
         let (address, (admitted, clients)) = (listener.local_addr()?, mpsc::channel(1));
-        tokio::spawn(keep_door(listener, access, admitted));
+        tokio::spawn(keep_door(listener, access, guests, admitted));
         Ok(Door { address, clients })
+    }
+
+    pub async fn next(&mut self) -> Client {
+        self.clients.recv().await.expect("its keeper never ends")
+    }
+}
+
+impl Guests {
+    pub fn of_api(node: NodeId) -> Guests {
+        let useful_rights: &[_] = if node == NodeId::SENDER {
+            &[Right::Submit("")]
+        } else {
+            &[Right::Read, Right::Confirm(""), Right::Admin]
+        };
+        Guests { useful_rights, connections: Quota::new(files_max() / 2) }
+    }
+
+    pub fn of_admin() -> Guests {
+        Guests { useful_rights: &[Right::Admin], connections: Quota::new(ADMIN_CONNECTIONS_MAX.min(files_max() / 16)) }
     }
 }
 
 /// Serves `routes` to the holders of [`Right::Admin`].
 pub(crate) async fn for_admins(door: Door, routes: Router) -> io::Result<()> {
     let guard = map_request(async |ConnectInfo(rights): ConnectInfo<Rights>, request: Request| {
+        if matches!(rights, Rights::All) && !is_meant_for_loopback(&request) {
+            return Err((StatusCode::FORBIDDEN, "without TLS, ask for localhost or for an IP address\n".to_owned()));
+        }
         let allowed = rights.require(Right::Admin);
         allowed.map(|()| request).map_err(|status| (StatusCode::FORBIDDEN, format!("{}\n", status.message())))
     });
     axum::serve(door, routes.layer(guard).into_make_service_with_connect_info::<Rights>()).await
 }
 
+/// Any other name may be a web site's, pointed here so that its scripts can read through the operator's browser.
+fn is_meant_for_loopback(request: &Request) -> bool {
+    let is_safe =
+        |host: &str| host.eq_ignore_ascii_case("localhost") || host.trim_matches(['[', ']']).parse::<IpAddr>().is_ok();
+    request
+        .headers()
+        .get(HOST)
+        .is_none_or(|host| Authority::try_from(host.as_bytes()).is_ok_and(|it| is_safe(it.host())))
+}
+
+fn files_max() -> usize {
+    getrlimit(Resource::Nofile).current.map_or(1 << 20, |files| files as usize)
+}
+
 /// Handshakes run side by side, and whoever passes is sent to `admitted`.
-async fn keep_door(mut listener: TcpListener, access: Option<Arc<Access>>, admitted: mpsc::Sender<Client>) {
-    let (mut handshakes, mut by_age, mut quiet_until) = (JoinSet::new(), VecDeque::new(), Instant::now());
+async fn keep_door(
+    mut listener: TcpListener,
+    access: Option<Arc<Access>>,
+    guests: Guests,
+    admitted: mpsc::Sender<Client>,
+) {
+    let (mut handshakes, mut quiet_until) = (JoinSet::new(), Instant::now());
+    let mut lobby = Lobby::new((files_max() / 16).clamp(1, HANDSHAKES_MAX));
     loop {
         tokio::select! {
             (stream, from) = Listener::accept(&mut listener) => {
-                by_age.retain(|handshake: &AbortHandle| !handshake.is_finished());
-                if by_age.len() == HANDSHAKES_MAX {
-                    by_age.pop_front().expect("it is full").abort();
+                let has_greeted = Arc::new(AtomicBool::new(false));
+                let admission = Client::admit(stream, access.clone(), guests.clone(), has_greeted.clone());
+                let handshake = handshakes.spawn(async move { (from, admission.await) });
+                if lobby.enter(Caller { from: from.ip(), has_greeted, handshake }) {
+                    // The one that made way has yet to close its socket.
+                    tokio::task::yield_now().await;
                 }
-                let access = access.clone();
-                by_age.push_back(handshakes.spawn(async move { (from, Client::admit(stream, access).await) }));
             }
             Some(done) = handshakes.join_next() => match done {
                 Ok((_, Ok(client))) => drop(admitted.send(client).await),
@@ -85,31 +144,48 @@ async fn keep_door(mut listener: TcpListener, access: Option<Arc<Access>>, admit
 }
 
 impl Client {
-    async fn admit(stream: TcpStream, access: Option<Arc<Access>>) -> Result<Client> {
+    async fn admit(
+        stream: TcpStream,
+        access: Option<Arc<Access>>,
+        guests: Guests,
+        has_greeted: Arc<AtomicBool>,
+    ) -> Result<Client> {
         stream.set_nodelay(true)?;
-        let Some(access) = access else { return Ok(Client { stream: Box::pin(stream), rights: Rights::All }) };
-        let (stream, pass) = access.admit(stream).await?;
-        Ok(Client { stream: Box::pin(stream), rights: Rights::Of(pass) })
+        let (stream, rights): (Pin<Box<dyn Duplex>>, _) = match access {
+            Some(access) => {
+                let (stream, pass) = access.admit(stream, &has_greeted).await?;
+                (Box::pin(stream), Rights::Of(pass))
+            }
+            None => (Box::pin(stream), Rights::All),
+        };
+        let holder = rights.holder(guests.useful_rights);
+        let _seat = guests.connections.take(&holder, 1).context("too many connections are already open")?;
+        Ok(Client { stream, rights, holder, is_heard: Arc::default(), _seat })
     }
 
     /// Once its pass is withdrawn, not another byte goes either way.
-    fn stream(&mut self) -> io::Result<Pin<&mut dyn Duplex>> {
-        match &self.rights {
-            Rights::Of(pass) if pass.withdrawn.load(Ordering::Relaxed) => Err(ErrorKind::ConnectionAborted.into()),
-            _ => Ok(self.stream.as_mut()),
+    fn stream(&mut self, context: &Context) -> io::Result<Pin<&mut dyn Duplex>> {
+        if let Rights::Of(pass) = &self.rights {
+            pass.task.register(context.waker());
+            if pass.withdrawn.load(Ordering::Relaxed) {
+                return Err(ErrorKind::ConnectionAborted.into());
+            }
         }
+        Ok(self.stream.as_mut())
     }
 }
 
 impl AsyncRead for Client {
     fn poll_read(mut self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
-        self.stream()?.poll_read(context, buffer)
+        let read = self.stream(context)?.poll_read(context, buffer);
+        self.is_heard.fetch_or(read.is_ready(), Ordering::Relaxed);
+        read
     }
 }
 
 impl AsyncWrite for Client {
     fn poll_write(mut self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        self.stream()?.poll_write(context, bytes)
+        self.stream(context)?.poll_write(context, bytes)
     }
 
     fn poll_write_vectored(
@@ -117,7 +193,7 @@ impl AsyncWrite for Client {
         context: &mut Context,
         parts: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
-        self.stream()?.poll_write_vectored(context, parts)
+        self.stream(context)?.poll_write_vectored(context, parts)
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -125,27 +201,11 @@ impl AsyncWrite for Client {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        self.stream()?.poll_flush(context)
+        self.stream(context)?.poll_flush(context)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        self.stream()?.poll_shutdown(context)
-    }
-}
-
-impl Stream for Door {
-    type Item = io::Result<Client>;
-
-    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Option<Self::Item>> {
-        self.clients.poll_recv(context).map(|client| client.map(Ok))
-    }
-}
-
-impl tonic::transport::server::Connected for Client {
-    type ConnectInfo = Rights;
-
-    fn connect_info(&self) -> Rights {
-        self.rights.clone()
+        self.stream(context)?.poll_shutdown(context)
     }
 }
 
@@ -154,7 +214,7 @@ impl Listener for Door {
     type Addr = SocketAddr;
 
     async fn accept(&mut self) -> (Client, SocketAddr) {
-        (self.clients.recv().await.expect("its keeper never ends"), self.address)
+        (self.next().await, self.address)
     }
 
     fn local_addr(&self) -> io::Result<SocketAddr> {

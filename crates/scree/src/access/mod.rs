@@ -1,19 +1,25 @@
 //! Who may use an endpoint's API and admin address: mutual TLS, with the rights written in the client's certificate.
 
 mod door;
+mod lobby;
 pub mod mint;
 mod policy;
+mod quota;
 mod rights;
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
 use anyhow::Result;
-pub(crate) use door::{Door, for_admins};
+pub(crate) use door::{Client, Door, Guests, for_admins};
+use futures_util::task::AtomicWaker;
 pub use policy::{Policy, TlsConfig};
+pub(crate) use quota::{Holder, Lease, Quota};
 pub use rights::Right;
 pub(crate) use rights::Rights;
 use tokio::net::TcpStream;
+use tokio_rustls::LazyConfigAcceptor;
+use tokio_rustls::rustls::server::Acceptor;
 use tokio_rustls::server::TlsStream;
 
 use self::policy::Credential;
@@ -31,6 +37,8 @@ struct State {
 pub(crate) struct Pass {
     credential: Credential,
     withdrawn: AtomicBool,
+    /// The connection's task, which must find out even if the client is quiet.
+    task: AtomicWaker,
 }
 
 impl Access {
@@ -45,6 +53,7 @@ impl Access {
             if let Err(why) = policy.check(&pass.credential) {
                 tracing::warn!("cut off the client {}: {why}", pass.credential.name);
                 pass.withdrawn.store(true, Ordering::Relaxed);
+                pass.task.wake();
             }
         }
         state.policy = policy;
@@ -57,14 +66,16 @@ impl Access {
         clients.chain(state.policy.expiries.iter().cloned()).collect()
     }
 
-    async fn admit(&self, stream: TcpStream) -> Result<(TlsStream<TcpStream>, Arc<Pass>)> {
-        let handshake = self.lock().policy.acceptor.accept(stream);
+    async fn admit(&self, stream: TcpStream, has_greeted: &AtomicBool) -> Result<(TlsStream<TcpStream>, Arc<Pass>)> {
+        let greeting = LazyConfigAcceptor::new(Acceptor::default(), stream).await?;
+        has_greeted.store(true, Ordering::Relaxed);
+        let handshake = greeting.into_stream(self.lock().policy.acceptor.config().clone());
         let stream = handshake.await?;
         let credential = Credential::new(stream.get_ref().1.peer_certificates().unwrap_or_default())?;
         // The policy may have changed during the handshake.
         let mut state = self.lock();
         state.policy.check(&credential)?;
-        let pass = Arc::new(Pass { credential, withdrawn: AtomicBool::new(false) });
+        let pass = Arc::new(Pass { credential, withdrawn: AtomicBool::new(false), task: AtomicWaker::new() });
         state.passes.retain(|pass| pass.strong_count() > 0);
         state.passes.push(Arc::downgrade(&pass));
         Ok((stream, pass))

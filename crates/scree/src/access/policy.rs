@@ -44,7 +44,7 @@ pub(super) struct Credential {
     pub name: String,
     pub uris: Vec<String>,
     pub expiry: Expiry,
-    serial: String,
+    pub serial: String,
     chain: Vec<CertificateDer<'static>>,
     shown_at: UnixTime,
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tonic::{Request, Status};
 
-use super::Pass;
+use super::{Holder, Pass};
 
 #[derive(Clone, Copy)]
 pub enum Right<'a> {
@@ -30,9 +30,32 @@ impl Rights {
         request.extensions().get::<Rights>().expect("every connection comes through a door").clone()
     }
 
-    /// Whether the certificate has this very right, and not just one with a `*` that covers it.
-    pub fn spells_out(&self, right: Right) -> bool {
-        matches!(self, Rights::Of(pass) if pass.credential.uris.contains(&right.to_string()))
+    /// Whether a call that gives no name may come from this reader. An operator's `*` does not make it one.
+    pub fn may_be_reader(&self, name: &str) -> bool {
+        let (Rights::Of(pass), right) = (self, Right::Confirm(name)) else { return false };
+        pass.credential.uris.contains(&right.to_string())
+            || (self.require(right).is_ok() && !self.has_any(Right::Admin))
+    }
+
+    /// Whether it has this right, under whatever name. `right` comes with an empty one.
+    pub fn has_any(&self, right: Right) -> bool {
+        let Rights::Of(pass) = self else { return true };
+        let kind = right.to_string();
+        pass.credential
+            .uris
+            .iter()
+            .any(|uri| right.is_granted_by(uri) || (kind.ends_with(':') && uri.starts_with(&kind)))
+    }
+
+    /// As whom it is counted, at an address that is of use to those with one of these rights.
+    pub fn holder(&self, useful: &[Right]) -> Holder {
+        let Rights::Of(pass) = self else { return Holder::Anybody };
+        let certificate = format!("{} {}", pass.credential.serial, pass.credential.name).into();
+        if useful.iter().any(|&right| self.has_any(right)) {
+            Holder::Entitled(certificate)
+        } else {
+            Holder::Stranger(certificate)
+        }
     }
 
     pub fn require(&self, right: Right) -> Result<(), Status> {

@@ -33,7 +33,7 @@ use self::exclusions::Exclusions;
 use self::papers::Papers;
 use self::watch::Watch;
 pub use self::watch::{Finding, Health, Summary};
-use crate::access::for_admins;
+use crate::access::{Guests, for_admins};
 use crate::{Config, reload};
 
 /// How long a fenced sender may go on troubling its successor in the mesh.
@@ -80,14 +80,15 @@ fn serve<R: Role>(
     reload::on_hangup(config, Verified::clone(&papers.charter()), move |config, identity| {
         reloaded.reload(config.endpoint()?, identity, &stream, &port)
     })?;
-    let (config, access) = (config.endpoint()?, papers.access.clone());
+    let (node, config, access) = (config.node, config.endpoint()?, papers.access.clone());
     let watch = Watch::new(papers.clone(), driver.clone(), exclusions.clone(), config);
     let api = watch.add_grpc_services(api)?;
     let admin = Admin::new(watch.clone(), exclusions.clone(), papers);
+    let (for_clients, for_operators) = ((access.clone(), Guests::of_api(node)), (access.clone(), Guests::of_admin()));
     let clients =
-        service::start(config.api, ("clients", R::CLIENT_THREADS), access.clone(), |door| service::grpc(door, api))?;
+        service::start(config.api, ("clients", R::CLIENT_THREADS), for_clients, |door| service::grpc(door, api, node))?;
     let operators =
-        service::start(config.admin, ("operators", 1), access.clone(), |door| for_admins(door, admin.routes()))?;
+        service::start(config.admin, ("operators", 1), for_operators, |door| for_admins(door, admin.routes()))?;
     operators.spawn(watch.run(mesh.handle(), clients.handle().clone()));
     operators.spawn(leave_mesh_once_fenced(driver.clone(), mesh.handle()));
     let scheme = if access.is_some() { "https" } else { "http" };

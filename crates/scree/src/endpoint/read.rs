@@ -15,14 +15,17 @@ use tonic::service::Routes;
 use tonic::{Request, Response, Status};
 
 use super::driver::{Driver, Role};
+use super::service::Allowance;
 use crate::access::{Right, Rights};
 
-/// Further calls are turned away until one ends. A stalled one holds about three responses.
-const CALLS_MAX: usize = 256;
 /// A response ends with the message that fills this, so it is well within the 4 MiB that gRPC clients take by default.
 const RESPONSE_BYTES_MAX: usize = 256 << 10;
 /// The most that protobuf adds to a message's name and payload.
 const FRAMING_BYTES_MAX: usize = 40;
+/// A reader that holds more while it takes a batch, as one of very many short messages, needs room for it.
+const BATCH_BYTES_FREE: usize = 3 << 19;
+/// Reads of the log under way at once, which bounds what is unpacked and not yet counted.
+static LOG_READS: Semaphore = Semaphore::const_new(8);
 /// A change of a reader's standing is answered once it is on disk. That is looked for this often, for 5 s.
 const SYNC_CHECK_GAP: Duration = Duration::from_millis(10);
 const SYNC_CHECKS_MAX: usize = 500;
@@ -54,13 +57,12 @@ impl Role for Receiving {
 }
 
 pub fn service(driver: Arc<Driver<Receiving>>, store: Store) -> Routes {
-    Routes::new(ReceiverServer::new(Service { driver, store, seats: Arc::new(Semaphore::new(CALLS_MAX)) }))
+    Routes::new(ReceiverServer::new(Service { driver, store }))
 }
 
 struct Service {
     driver: Arc<Driver<Receiving>>,
     store: Store,
-    seats: Arc<Semaphore>,
 }
 
 impl Service {
@@ -84,6 +86,7 @@ impl receiver_server::Receiver for Service {
     async fn read(&self, request: Request<ReadRequest>) -> Result<Response<Self::ReadStream>, Status> {
         let rights = Rights::of(&request);
         rights.require(Right::Read)?;
+        let allowance = request.extensions().get::<Allowance>().expect("every call is given one").clone();
         let request = request.into_inner();
         if request.from_position == 0 {
             return Err(Status::invalid_argument("positions start at 1"));
@@ -96,21 +99,18 @@ impl receiver_server::Receiver for Service {
                 checked => checked.map_err(encode_refusal)?,
             }
         }
-        let seat = self.seats.clone().try_acquire_owned();
-        let seat = seat.map_err(|_| Status::unavailable(format!("{CALLS_MAX} calls are already open")))?;
         let reader = self.store.reader(request.from_position, request.allow_behind);
         let horizon = self.driver.drive(|receiving, _| receiving.horizon.subscribe());
         let (responses, stream) = mpsc::channel(1);
         tokio::spawn(async move {
             tokio::select! {
                 () = responses.closed() => {}
-                outcome = follow(request, rights, reader, horizon, &responses) => {
+                outcome = follow(request, (rights, allowance), reader, horizon, &responses) => {
                     if let Err(status) = outcome {
                         responses.send(Err(status)).await.ok();
                     }
                 }
             }
-            drop(seat);
         });
         Ok(Response::new(ReceiverStream::new(stream)))
     }
@@ -137,7 +137,7 @@ impl receiver_server::Receiver for Service {
 /// Every reader is served from the log at its own pace, so the receiver buffers nothing for a slow one.
 async fn follow(
     request: ReadRequest,
-    rights: Rights,
+    (rights, allowance): (Rights, Allowance),
     mut reader: Reader,
     mut horizons: watch::Receiver<Horizon>,
     responses: &mpsc::Sender<Outcome>,
@@ -148,7 +148,7 @@ async fn follow(
         let horizon = horizons.borrow_and_update().clone();
         // A call that gives no name is known by its certificate.
         let is_caller = |name: &str| match request.reader.as_str() {
-            "" => rights.spells_out(Right::Confirm(name)),
+            "" => rights.may_be_reader(name),
             given => given == name,
         };
         if let Some((_, &overreach)) = horizon.refusals.iter().find(|(name, _)| is_caller(name)) {
@@ -161,9 +161,7 @@ async fn follow(
         let messages;
         (reader, messages) = read_batch(reader, horizon).await?;
         let dry = messages.is_empty() || reader.position() > through;
-        for response in split(messages) {
-            responses.send(Ok(response)).await.map_err(|_| gone())?;
-        }
+        send_batch(messages, &allowance, responses).await?;
         if end.is_some_and(|end| reader.position() > end) {
             return Ok(());
         }
@@ -174,11 +172,36 @@ async fn follow(
 }
 
 async fn read_batch(mut reader: Reader, horizon: Horizon) -> Result<(Reader, Vec<Message>), Status> {
-    let read = move || {
+    off_thread(move || {
         let messages = reader.read(&horizon, RESPONSE_BYTES_MAX).map_err(encode_error)?;
         Ok((reader, messages))
-    };
-    tokio::task::spawn_blocking(read).await.map_err(|error| Status::internal(error.to_string()))?
+    })
+    .await?
+}
+
+async fn off_thread<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> Result<T, Status> {
+    let turn = LOG_READS.acquire().await;
+    let done = tokio::task::spawn_blocking(move || (work(), turn)).await;
+    done.map(|(outcome, _)| outcome).map_err(|error| Status::internal(error.to_string()))
+}
+
+/// Without room for the batch the call ends after one response, so that a reader that calls again still gets on.
+async fn send_batch(
+    messages: Vec<Message>,
+    allowance: &Allowance,
+    responses: &mpsc::Sender<Outcome>,
+) -> Result<(), Status> {
+    let payload_bytes: usize = messages.iter().map(|message| message.payload.len()).sum();
+    let bytes = payload_bytes + messages.len() * size_of::<Message>();
+    let (mut parts, room) = (split(messages), (bytes > BATCH_BYTES_FREE).then(|| allowance.bulk(bytes)).transpose());
+    if let Err(busy) = room {
+        parts.next().map(|first| responses.try_send(Ok(first)));
+        return Err(busy);
+    }
+    for response in parts {
+        responses.send(Ok(response)).await.map_err(|_| Status::cancelled("the reader is gone"))?;
+    }
+    Ok(())
 }
 
 /// A batch names its producer once and a response does so for each message, so one batch can fill many responses.

@@ -5,27 +5,25 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, SystemTime};
 
-use scree_api::REQUEST_BYTES_MAX;
+use futures_util::stream::BoxStream;
 use scree_api::v1::sender_server::{self, SenderServer};
 use scree_api::v1::{self, SubmitRequest, SubmitResponse};
 use scree_base::Instant;
 use scree_stream::{Answer, Bookmark, Endpoint, ProducerId, Reason, Refusal, Sender, Settings, Store, Verifier};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::Semaphore;
 use tokio::time::{Sleep, sleep};
 use tokio_stream::Stream;
 use tonic::service::Routes;
 use tonic::{Request, Response, Status, Streaming};
 
 use super::driver::{Driver, Role};
+use super::service::Bypass;
 use super::switchboard::{Mailbox, Switchboard};
 use super::watch::Gauge;
 use crate::access::{Right, Rights};
 
-/// Further calls are turned away until one ends.
-const CALLS_MAX: usize = 10_000;
-/// Room for the framing of a full request of one-byte payloads. A longer request is not even decoded, and ends its
-/// call.
-const ENCODED_REQUEST_BYTES_MAX: usize = 4 * REQUEST_BYTES_MAX;
+/// A call keeps no more of a name. That is still too long, so it is refused all the same.
+const NAME_BYTES_KEPT: usize = 1024;
 /// Before each step of a lookup. Most calls go on sending meanwhile, and then need none.
 const LOOKUP_GAP: Duration = Duration::from_millis(50);
 /// Steps under way at once, so that a crowd of restarted producers leaves the disk to the stream.
@@ -64,14 +62,12 @@ impl Role for Sending {
 }
 
 pub fn service(driver: Arc<Driver<Sending>>, store: Store) -> Routes {
-    let service = Service { driver, store, seats: Arc::new(Semaphore::new(CALLS_MAX)) };
-    Routes::new(SenderServer::new(service).max_decoding_message_size(ENCODED_REQUEST_BYTES_MAX))
+    Routes::new(SenderServer::new(Service { driver, store }))
 }
 
 struct Service {
     driver: Arc<Driver<Sending>>,
     store: Store,
-    seats: Arc<Semaphore>,
 }
 
 #[tonic::async_trait]
@@ -79,13 +75,11 @@ impl sender_server::Sender for Service {
     type SubmitStream = Call;
 
     async fn submit(&self, request: Request<Streaming<SubmitRequest>>) -> Result<Response<Call>, Status> {
-        let seat = self.seats.clone().try_acquire_owned();
         Ok(Response::new(Call {
-            _seat: seat.map_err(|_| Status::unavailable(format!("{CALLS_MAX} calls are already open")))?,
             driver: self.driver.clone(),
             store: self.store.clone(),
             rights: Rights::of(&request),
-            requests: Some(request.into_inner()),
+            requests: Some(Bypass::decode(&request)),
             mailbox: Arc::default(),
             producer: None,
             verifier: None,
@@ -99,12 +93,11 @@ impl sender_server::Sender for Service {
 
 /// One producer's call. Requests are read only as answers are taken, so a client that stalls holds up itself alone.
 struct Call {
-    _seat: OwnedSemaphorePermit,
     driver: Arc<Driver<Sending>>,
     store: Store,
     rights: Rights,
     /// `None` once the client has closed its side.
-    requests: Option<Streaming<SubmitRequest>>,
+    requests: Option<BoxStream<'static, Result<SubmitRequest, Status>>>,
     mailbox: Arc<Mailbox>,
     /// Set by the first request.
     producer: Option<String>,
@@ -146,6 +139,7 @@ impl Stream for Call {
 impl Call {
     fn handle_request(&mut self, request: SubmitRequest) -> Result<(), Status> {
         let SubmitRequest { producer, first_seq, payloads, after } = request;
+        let producer = producer[..producer.floor_char_boundary(NAME_BYTES_KEPT)].to_owned();
         if after.is_some() && (self.producer.is_some() || !payloads.is_empty()) {
             return Err(Status::invalid_argument("`after` belongs in a call's first request, without payloads"));
         }

@@ -15,7 +15,7 @@ use crate::load::Load;
 use crate::mesh::{Mesh, Process, wait_until};
 
 /// Not yet started.
-fn guarded_mesh() -> Mesh {
+pub fn guarded_mesh() -> Mesh {
     let mesh = Mesh::init();
     mesh.succeed("access init --dir pki", "");
     for node in ["sender", "receiver"] {
@@ -30,22 +30,25 @@ fn guarded_mesh() -> Mesh {
 }
 
 /// Issues a certificate, and returns the options that show it.
-fn client(mesh: &Mesh, name: &str, rights: &str) -> String {
+pub fn client(mesh: &Mesh, name: &str, rights: &str) -> String {
     mesh.succeed(&format!("access issue {name} --dir pki {rights}"), "");
     format!("--ca pki/ca.crt --cert pki/{name}.crt --key pki/{name}.key")
 }
 
-/// The status line of the admin address's answer, unless it hangs up.
-fn admin_answer(mesh: &Mesh, client: &str) -> Option<String> {
+pub fn tls_config(mesh: &Mesh, client: &str) -> Arc<ClientConfig> {
     let certificate = |name: &str| CertificateDer::from_pem_file(mesh.path(&format!("pki/{name}.crt"))).unwrap();
     let key = PrivateKeyDer::from_pem_file(mesh.path(&format!("pki/{client}.key"))).unwrap();
     let mut roots = RootCertStore::empty();
     roots.add(certificate("ca")).unwrap();
     #[allow(deprecated, reason = "the default ciphers are the only ones built")]
     let config = ClientConfig::builder().with_root_certificates(roots);
-    let config = Arc::new(config.with_client_auth_cert(vec![certificate(client)], key).unwrap());
+    Arc::new(config.with_client_auth_cert(vec![certificate(client)], key).unwrap())
+}
+
+/// The status line of the admin address's answer, unless it hangs up.
+fn admin_answer(mesh: &Mesh, client: &str) -> Option<String> {
     let address = mesh.config("sender").endpoint.unwrap().admin;
-    let tls = ClientConnection::new(config, address.ip().into()).unwrap();
+    let tls = ClientConnection::new(tls_config(mesh, client), address.ip().into()).unwrap();
     let (mut admin, mut line) = (StreamOwned::new(tls, TcpStream::connect(address).unwrap()), [0; 12]);
     admin.write_all(b"GET /exclusions HTTP/1.0\r\n\r\n").and_then(|()| admin.read_exact(&mut line)).ok()?;
     Some(String::from_utf8_lossy(&line).into_owned())
@@ -138,4 +141,30 @@ fn a_reload_cuts_off_a_revoked_client_and_no_other() {
     mesh.configure("receiver", |config| config.endpoint.as_mut().unwrap().tls = None);
     mesh.hang_up("receiver", "it takes a restart");
     load.finish();
+}
+
+#[test]
+fn a_refused_reader_cannot_hide_behind_a_star() {
+    let mut mesh = guarded_mesh();
+    mesh.start_all();
+    let scada = client(&mesh, "scada", "--read --confirm sca*");
+    mesh.succeed(&format!("send {}", client(&mesh, "plant", "--submit *")), "open\n");
+    mesh.fail(&format!("confirm --as scada 2 {scada}"), "", "scree reset-reader");
+    mesh.fail(&format!("read {scada}"), "", "scree reset-reader");
+    for (name, rights) in [("archive", "--read --confirm arch*"), ("operator", "--read --confirm * --admin")] {
+        assert_eq!(mesh.succeed(&format!("read {}", client(&mesh, name, rights)), ""), "open\n");
+    }
+}
+
+#[test]
+fn without_tls_the_admin_address_answers_to_no_web_sites_name() {
+    let mut mesh = Mesh::init();
+    mesh.start("sender");
+    for (host, code) in [("localhost:1", 200), ("127.0.0.1", 200), ("[::1]:1", 200), ("localhost.example:1", 403)] {
+        let (mut admin, mut line) =
+            (TcpStream::connect(mesh.config("sender").endpoint.unwrap().admin).unwrap(), [0; 12]);
+        admin.write_all(format!("GET /status HTTP/1.1\r\nHost: {host}\r\n\r\n").as_bytes()).unwrap();
+        admin.read_exact(&mut line).unwrap();
+        assert_eq!(String::from_utf8_lossy(&line), format!("HTTP/1.1 {code}"), "{host}");
+    }
 }

@@ -3,6 +3,7 @@
 mod access;
 mod bad_input;
 mod clients;
+mod greed;
 mod load;
 mod logs;
 mod membership;

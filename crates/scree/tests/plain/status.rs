@@ -4,8 +4,11 @@
 use std::fs;
 
 use scree_api::PAYLOAD_BYTES_MAX;
+use scree_api::v1::sender_client::SenderClient;
+use tokio::sync::mpsc;
+use tokio_stream::wrappers::ReceiverStream;
 
-use crate::clients::{ready_mesh, request, submit};
+use crate::clients::{channel, ready_mesh, request, submit};
 use crate::mesh::{Mesh, Process, lines, wait_until};
 use crate::storage::fail_writes;
 
@@ -202,20 +205,13 @@ fn a_guarantee_layer_that_was_chosen_is_no_fallback() {
 
 #[tokio::test]
 async fn a_producer_is_not_blamed_for_the_requests_behind_a_refused_one() {
-    let mut mesh = Mesh::init();
-    mesh.configure_stream(|stream| stream.window_messages = 10);
-    mesh.start_all();
-    mesh.succeed("send", "first\n");
-    mesh.kill("receiver");
-    let requests = vec![request("p", 1, 8, 1), request("p", 9, 8, 1), request("p", 17, 1, 1)];
-    let mut client = scree_api::v1::sender_client::SenderClient::new(crate::clients::channel(&mesh, "sender").await);
-    let mut answers = client.submit(tokio_stream::iter(requests)).await.unwrap().into_inner();
-    let skipped = Some(scree_api::v1::refusal::Reason::OutOfSequence);
-    while answers.message().await.unwrap().unwrap().refusal.map(|refusal| refusal.reason()) != skipped {}
-    mesh.start("receiver");
-    wait_until("all is well again", || {
-        let findings = mesh.status("sender")["findings"].to_string();
-        assert!(!findings.contains("out_of_sequence"), "{findings}");
-        findings == "[]"
-    });
+    let (mesh, (requests, outgoing)) = (ready_mesh(), mpsc::channel(1));
+    let mut client = SenderClient::new(channel(&mesh, "sender").await);
+    let mut answers = client.submit(ReceiverStream::new(outgoing)).await.unwrap().into_inner();
+    for request in [request("p", 1, 1, PAYLOAD_BYTES_MAX + 1), request("p", 2, 1, 1)] {
+        expect(&mesh, "sender", &[], 0, "");
+        requests.send(request).await.unwrap();
+        assert!(answers.message().await.unwrap().unwrap().refusal.is_some());
+    }
+    assert!(!mesh.status("sender")["findings"].to_string().contains("out_of_sequence"));
 }

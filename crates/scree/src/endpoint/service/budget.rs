@@ -1,0 +1,90 @@
+//! What clients can make an endpoint hold. It comes to a little over half of the 2 GB that an endpoint is given.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+use tonic::Status;
+
+use crate::access::{Holder, Lease, Quota};
+
+/// For connections and calls. A connection that finds no room, for itself or for a call, is closed.
+const SEATS_BYTES: usize = 768 << 20;
+/// The buffers of TLS and HTTP/2, and the least window.
+const CONNECTION_BYTES: usize = WINDOW_BYTES_MIN + (96 << 10);
+/// Its task, its headers, a short request and the answers that wait.
+const CALL_BYTES: usize = 40 << 10;
+
+/// For requests that have come and are not yet looked at. Each new connection gets a share of what is left, so that a
+/// few are fast and many still fit.
+const WINDOWS_BYTES: usize = 256 << 20;
+const WINDOWS_SHARE: usize = 32;
+pub const WINDOW_BYTES_MIN: usize = 128 << 10;
+
+/// For long requests while they come in, and for large batches while a reader takes them.
+const BULK_BYTES: usize = 128 << 20;
+/// A request that is no longer needs none of that, so that no bulk can hold up a command.
+pub const SHORT_REQUEST_BYTES_MAX: usize = 4 << 10;
+/// The call then ends. It may be filling its connection's window, and so holding up the very calls that it waits for.
+const BULK_WAIT_MAX: Duration = Duration::from_secs(5);
+const BULK_CHECK_GAP: Duration = Duration::from_millis(20);
+
+/// Further calls of each kind are turned away until one ends.
+const SUBMITS_MAX: usize = 10_000;
+/// A stalled one holds about three responses.
+const READS_MAX: usize = 256;
+const REFLECTIONS_MAX: usize = 64;
+
+pub struct Budget {
+    seats: Quota,
+    windows: Quota,
+    bulk: Quota,
+    pub submits: Quota,
+    pub reads: Quota,
+    pub reflections: Quota,
+}
+
+/// The budget, as one client may draw on it. Each request has this among its extensions.
+#[derive(Clone)]
+pub struct Allowance {
+    pub budget: Arc<Budget>,
+    pub holder: Holder,
+}
+
+impl Default for Budget {
+    fn default() -> Budget {
+        let [seats, windows, bulk, submits, reads, reflections] =
+            [SEATS_BYTES, WINDOWS_BYTES, BULK_BYTES, SUBMITS_MAX, READS_MAX, REFLECTIONS_MAX].map(Quota::new);
+        Budget { seats, windows, bulk, submits, reads, reflections }
+    }
+}
+
+impl Allowance {
+    pub fn connection(&self) -> Option<Lease> {
+        self.budget.seats.take(&self.holder, CONNECTION_BYTES)
+    }
+
+    pub fn call(&self) -> Option<Lease> {
+        self.budget.seats.take(&self.holder, CALL_BYTES)
+    }
+
+    /// What a connection gets on top of the least window.
+    pub fn window(&self) -> Option<Lease> {
+        self.budget.windows.take(&self.holder, self.budget.windows.free() / WINDOWS_SHARE)
+    }
+
+    pub fn bulk(&self, bytes: usize) -> Result<Lease, Status> {
+        let busy = || Status::unavailable("other calls hold all the memory that this client may use");
+        self.budget.bulk.take(&self.holder, bytes).ok_or_else(busy)
+    }
+
+    pub async fn await_bulk(&self, bytes: usize) -> Result<Lease, Status> {
+        let deadline = Instant::now() + BULK_WAIT_MAX;
+        loop {
+            match self.bulk(bytes) {
+                Err(_) if Instant::now() < deadline => sleep(BULK_CHECK_GAP).await,
+                outcome => return outcome,
+            }
+        }
+    }
+}

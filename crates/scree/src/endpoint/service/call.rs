@@ -1,0 +1,145 @@
+//! One gRPC call, from its headers to the last of its answers.
+
+use std::future::poll_fn;
+use std::pin::Pin;
+
+use bytes::Bytes;
+use h2::server::SendResponse;
+use h2::{RecvStream, SendStream};
+use scree_api::REQUEST_BYTES_MAX;
+use tonic::Status;
+use tonic::body::Body;
+use tonic::codegen::http::{HeaderMap, HeaderValue, Request, Response};
+use tonic::codegen::{Body as _, Service};
+use tonic::service::Routes;
+
+use super::budget::{Allowance, Budget, SHORT_REQUEST_BYTES_MAX};
+use super::requests::{Limit, Requests};
+use crate::access::{Lease, Quota, Right, Rights};
+
+const SUBMIT: &str = "/scree.v1.Sender/Submit";
+/// Room for the framing of a full request of one-byte payloads. A longer request is not even decoded, and ends its
+/// call.
+const SUBMIT_BYTES_MAX: usize = 4 * REQUEST_BYTES_MAX;
+/// Of a request to the receiver, which holds little but a name.
+const READER_BYTES_MAX: usize = 256 << 10;
+
+pub struct Call {
+    pub api: Routes,
+    pub rights: Rights,
+    pub allowance: Allowance,
+    pub leases: Vec<Lease>,
+}
+
+/// The last headers of a call, which hold its leases until they are written. A client that takes no answers thus goes
+/// on paying for calls that have ended.
+struct Farewell {
+    status: HeaderValue,
+    _leases: Vec<Lease>,
+}
+
+impl Call {
+    pub async fn run(mut self, request: Request<RecvStream>, mut reply: SendResponse<Bytes>) {
+        let (seats, limit) = terms(request.uri().path(), &self.rights, &self.allowance.budget);
+        match seats.map(|seats| seats.take(&self.allowance.holder, 1)) {
+            Some(None) => {
+                let refusal = Status::unavailable("too many calls are already open").into_http();
+                self.respond(refusal, &mut reply).await;
+                return;
+            }
+            seat => self.leases.extend(seat.flatten()),
+        }
+        let (mut head, body) = request.into_parts();
+        let (requests, feed) = Requests::new(body, self.allowance.clone(), limit);
+        head.extensions.insert(self.rights.clone());
+        head.extensions.insert(self.allowance.clone());
+        let body = if head.uri.path() == SUBMIT {
+            head.extensions.insert(requests.into_bypass());
+            Body::empty()
+        } else {
+            Body::new(requests.into_body())
+        };
+        tokio::select! {
+            biased;
+            Err(_) = feed => {}
+            _ = self.answer(Request::from_parts(head, body), &mut reply) => {}
+        }
+    }
+
+    /// This and those below give `None` if the client has left.
+    async fn answer(mut self, request: Request<Body>, reply: &mut SendResponse<Bytes>) -> Option<()> {
+        let Ok(response) = tokio::select! {
+            response = self.api.call(request) => response,
+            _ = poll_fn(|context| reply.poll_reset(context)) => return None,
+        };
+        self.respond(response, reply).await
+    }
+
+    async fn respond(self, response: Response<Body>, reply: &mut SendResponse<Bytes>) -> Option<()> {
+        let (mut head, mut body) = response.into_parts();
+        if body.is_end_stream() {
+            head.headers = self.farewell(head.headers);
+            return reply.send_response(Response::from_parts(head, ()), true).ok().map(drop);
+        }
+        let mut stream = reply.send_response(Response::from_parts(head, ()), false).ok()?;
+        loop {
+            let next = poll_fn(|context| Pin::new(&mut body).poll_frame(context));
+            let frame = tokio::select! {
+                frame = next => frame?.ok()?,
+                _ = poll_fn(|context| stream.poll_reset(context)) => return None,
+            };
+            match frame.into_data() {
+                Ok(data) => send(&mut stream, data).await?,
+                Err(frame) => return stream.send_trailers(self.farewell(frame.into_trailers().ok()?)).ok(),
+            }
+        }
+    }
+
+    fn farewell(self, mut headers: HeaderMap) -> HeaderMap {
+        if let Some(status) = headers.get_mut(Status::GRPC_STATUS) {
+            let farewell = Bytes::from_owner(Farewell { status: status.clone(), _leases: self.leases });
+            *status = HeaderValue::from_maybe_shared(farewell).expect("it was a header before");
+            // Or the connection's table of headers would keep it.
+            status.set_sensitive(true);
+        }
+        headers
+    }
+}
+
+impl AsRef<[u8]> for Farewell {
+    fn as_ref(&self) -> &[u8] {
+        self.status.as_bytes()
+    }
+}
+
+/// Which seat a call needs, and how long its requests may be. A client without the right gets no seat, and only a short
+/// request is decoded, to tell it which right it lacks.
+fn terms<'a>(path: &str, rights: &Rights, budget: &'a Budget) -> (Option<&'a Quota>, Limit) {
+    let limit = |bytes_max| Limit { bytes_max, refusal: Status::out_of_range };
+    let (right, seats, bytes_max) = match path {
+        SUBMIT => (Right::Submit(""), Some(&budget.submits), SUBMIT_BYTES_MAX),
+        "/scree.v1.Receiver/Read" => (Right::Read, Some(&budget.reads), READER_BYTES_MAX),
+        "/scree.v1.Receiver/Confirm" => (Right::Confirm(""), None, READER_BYTES_MAX),
+        "/scree.v1.Receiver/ResetReader" => (Right::Admin, None, READER_BYTES_MAX),
+        _ => {
+            return (
+                path.starts_with("/grpc.reflection.").then_some(&budget.reflections),
+                limit(SHORT_REQUEST_BYTES_MAX),
+            );
+        }
+    };
+    if rights.has_any(right) {
+        (seats, limit(bytes_max))
+    } else {
+        (None, Limit { refusal: Status::permission_denied, ..limit(SHORT_REQUEST_BYTES_MAX) })
+    }
+}
+
+/// Waits until nearly all before it is written.
+async fn send(stream: &mut SendStream<Bytes>, data: Bytes) -> Option<()> {
+    stream.reserve_capacity(1);
+    while stream.capacity() == 0 {
+        poll_fn(|context| stream.poll_capacity(context)).await?.ok()?;
+    }
+    stream.send_data(data, false).ok()
+}

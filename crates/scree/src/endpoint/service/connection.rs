@@ -1,0 +1,65 @@
+//! One client's HTTP/2 connection to the API.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use h2::{Ping, PingPong};
+use scree_api::FRAME_BYTES;
+use tokio::time::{sleep, timeout};
+use tonic::service::Routes;
+
+use super::budget::{Allowance, WINDOW_BYTES_MIN};
+use super::call::Call;
+use crate::access::{Client, Lease};
+
+/// A client that vanished without closing gives its calls back after three times this at most.
+const PING_GAP: Duration = Duration::from_secs(60);
+/// So that a few stalled calls leave room for the others on the same connection.
+const CALLS_PER_WINDOW: u32 = 4;
+/// All producers may share one connection.
+const CALLS_MAX: u32 = 12_000;
+const HEADERS_BYTES_MAX: u32 = 8 << 10;
+/// A call's next answer waits until no more than this is unwritten.
+const UNWRITTEN_BYTES_MAX: usize = 1 << 10;
+/// HTTP/2's own. A connection keeps a buffer of its longest frame, so only a wide window gets longer ones.
+const FRAME_BYTES_MIN: u32 = 16 << 10;
+const FRAMES_PER_WINDOW_MIN: u32 = 16;
+
+/// Ends when the client leaves, falls silent or asks for more than its allowance.
+pub async fn serve(client: Client, api: Routes, allowance: Allowance) -> Option<()> {
+    let (_seat, window) = (allowance.connection()?, allowance.window());
+    let (rights, is_heard) = (client.rights.clone(), client.is_heard.clone());
+    let window_bytes = (WINDOW_BYTES_MIN + window.as_ref().map_or(0, Lease::amount)) as u32;
+    let handshake = h2::server::Builder::new()
+        .initial_connection_window_size(window_bytes)
+        .initial_window_size(window_bytes / CALLS_PER_WINDOW)
+        .max_frame_size((window_bytes / FRAMES_PER_WINDOW_MIN).clamp(FRAME_BYTES_MIN, FRAME_BYTES))
+        .max_concurrent_streams(CALLS_MAX)
+        .max_header_list_size(HEADERS_BYTES_MAX)
+        .max_send_buffer_size(UNWRITTEN_BYTES_MAX)
+        .handshake(client);
+    let mut connection = timeout(PING_GAP, handshake).await.ok()?.ok()?;
+    let pings = connection.ping_pong()?;
+    let calls = async {
+        loop {
+            let (request, reply) = connection.accept().await?.ok()?;
+            let leases = vec![allowance.call()?];
+            let call = Call { api: api.clone(), rights: rights.clone(), allowance: allowance.clone(), leases };
+            tokio::spawn(call.run(request, reply));
+        }
+    };
+    tokio::select! {
+        ended = calls => ended,
+        ended = keep_alive(pings, is_heard) => ended,
+    }
+}
+
+async fn keep_alive(mut pings: PingPong, is_heard: Arc<AtomicBool>) -> Option<()> {
+    loop {
+        sleep(PING_GAP).await;
+        if !is_heard.swap(false, Ordering::Relaxed) {
+            timeout(PING_GAP, pings.ping(Ping::opaque())).await.ok()?.ok()?;
+        }
+    }
+}

@@ -1,0 +1,50 @@
+//! Runs the API or the admin address behind its door.
+
+mod budget;
+mod call;
+mod connection;
+mod requests;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use anyhow::Result;
+use scree_base::NodeId;
+use tokio::net::TcpListener;
+use tokio::runtime::{Builder, Runtime};
+use tonic::Status;
+use tonic::body::Body;
+use tonic::service::Routes;
+
+pub use self::budget::Allowance;
+use self::budget::Budget;
+pub use self::requests::Bypass;
+use crate::access::{Access, Door, Guests};
+use crate::config::bind;
+
+/// Serves on threads of its own.
+pub fn start<F: Future<Output: Send> + Send + 'static>(
+    address: SocketAddr,
+    (callers, threads): (&str, usize),
+    (access, guests): (Option<Arc<Access>>, Guests),
+    serve: impl FnOnce(Door) -> F,
+) -> Result<Runtime> {
+    let runtime = Builder::new_multi_thread().worker_threads(threads).thread_name(callers).enable_all().build()?;
+    let _context = runtime.enter();
+    let listener = bind(address, callers)?;
+    listener.set_nonblocking(true)?;
+    runtime.spawn(serve(Door::open(TcpListener::from_std(listener)?, access, guests)?));
+    Ok(runtime)
+}
+
+pub async fn grpc(mut clients: Door, api: Routes, node: NodeId) {
+    let unknown = async move || {
+        Status::unimplemented(format!("this is the {node}, which takes no such call")).into_http::<Body>()
+    };
+    let (api, budget) = (Routes::from(api.into_axum_router().fallback(unknown)).prepare(), Arc::<Budget>::default());
+    loop {
+        let client = clients.next().await;
+        let allowance = Allowance { budget: budget.clone(), holder: client.holder.clone() };
+        tokio::spawn(connection::serve(client, api.clone(), allowance));
+    }
+}

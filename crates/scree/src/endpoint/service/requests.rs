@@ -1,0 +1,144 @@
+//! Cuts what a call sends into requests, and finds room for each before it is gathered.
+
+use std::sync::{Arc, Mutex};
+
+use bytes::{Buf, Bytes};
+use futures_util::stream::{self, BoxStream, StreamExt};
+use h2::{FlowControl, RecvStream};
+use tokio::sync::mpsc;
+use tonic::{Request, Status};
+
+use super::budget::{Allowance, SHORT_REQUEST_BYTES_MAX};
+use crate::access::Lease;
+
+/// gRPC's: whether the request is compressed, and its length.
+const PREFIX_BYTES: usize = 5;
+/// Then the answers so far go out, so that a client that takes none cannot pile them up.
+const REQUESTS_PER_TURN: usize = 8;
+
+pub struct Requests {
+    /// The window bounds these two, since it opens only for what has been used up.
+    arrived: Arc<Mutex<Vec<u8>>>,
+    unread: Bytes,
+    unreleased_bytes: usize,
+    window: FlowControl,
+    /// Rings for each arrival, and is closed at the end.
+    bell: mpsc::Receiver<()>,
+    allowance: Allowance,
+    limit: Limit,
+    room: Option<Lease>,
+    count: usize,
+}
+
+pub struct Limit {
+    pub bytes_max: usize,
+    /// What a longer request earns.
+    pub refusal: fn(String) -> Status,
+}
+
+/// Takes [`Requests`] past gRPC's own decoder, which keeps a buffer of the longest request for as long as a call lasts.
+#[derive(Clone)]
+pub struct Bypass(Arc<Mutex<Option<Requests>>>);
+
+impl Requests {
+    /// The future feeds them, and fails if the call breaks. It copies each frame at once, whether the call reads or
+    /// not, since a few bytes that wait in HTTP/2's queue hold on to the whole buffer that they came in.
+    pub fn new(
+        mut body: RecvStream,
+        allowance: Allowance,
+        limit: Limit,
+    ) -> (Requests, impl Future<Output = Result<(), h2::Error>>) {
+        let (arrived, (ring, bell)) = (Arc::new(Mutex::new(Vec::new())), mpsc::channel(1));
+        let requests = Requests {
+            arrived: arrived.clone(),
+            unread: Bytes::new(),
+            unreleased_bytes: 0,
+            window: body.flow_control().clone(),
+            bell,
+            allowance,
+            limit,
+            room: None,
+            count: 0,
+        };
+        let feed = async move {
+            while let Some(frame) = body.data().await {
+                arrived.lock().expect("nothing panics under this lock").extend_from_slice(&frame?);
+                ring.try_send(()).ok();
+            }
+            Ok(())
+        };
+        (requests, feed)
+    }
+
+    /// For gRPC's own decoder. The room for a long request is kept, as that keeps its buffer.
+    pub fn into_body(self) -> axum::body::Body {
+        axum::body::Body::from_stream(stream::try_unfold(self, async |mut requests: Requests| {
+            let request = requests.next(|_, bytes_max| 3 * bytes_max).await?;
+            Ok::<_, Status>(request.map(|request| (request, requests)))
+        }))
+    }
+
+    pub fn into_bypass(self) -> Bypass {
+        Bypass(Arc::new(Mutex::new(Some(self))))
+    }
+
+    /// With its prefix. `room_bytes` is told its length and the limit.
+    async fn next(&mut self, room_bytes: fn(usize, usize) -> usize) -> Result<Option<Bytes>, Status> {
+        self.count += 1;
+        if self.count.is_multiple_of(REQUESTS_PER_TURN) {
+            tokio::task::yield_now().await;
+        }
+        let mut request = Vec::with_capacity(PREFIX_BYTES);
+        match self.fill(&mut request, PREFIX_BYTES).await {
+            Err(_) if request.is_empty() => return Ok(None),
+            filled => filled?,
+        }
+        let (bytes, Limit { bytes_max, refusal }) = ((&request[1..]).get_u32() as usize, &self.limit);
+        if bytes > *bytes_max {
+            return Err(refusal(format!("a request has {bytes} bytes, and this client's limit here is {bytes_max}")));
+        }
+        if bytes > SHORT_REQUEST_BYTES_MAX && self.room.is_none() {
+            self.room = Some(self.allowance.await_bulk(room_bytes(bytes, *bytes_max)).await?);
+        }
+        request.reserve_exact(bytes);
+        self.fill(&mut request, PREFIX_BYTES + bytes).await?;
+        Ok(Some(request.into()))
+    }
+
+    async fn fill(&mut self, request: &mut Vec<u8>, bytes: usize) -> Result<(), Status> {
+        while request.len() < bytes {
+            while self.unread.is_empty() {
+                self.unread = std::mem::take(&mut *self.arrived.lock().expect("nothing panics under this lock")).into();
+                self.unreleased_bytes = self.unread.len();
+                if self.unread.is_empty() && self.bell.recv().await.is_none() {
+                    return Err(Status::internal("the call ended within a request"));
+                }
+            }
+            request.extend_from_slice(&self.unread.split_to(self.unread.len().min(bytes - request.len())));
+            if self.unread.is_empty() {
+                self.unread = Bytes::new();
+                self.window.release_capacity(self.unreleased_bytes).ok();
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Bypass {
+    /// Whoever takes a request is to be done with it before it next waits.
+    pub fn decode<T, M: prost::Message + Default + 'static>(
+        call: &Request<T>,
+    ) -> BoxStream<'static, Result<M, Status>> {
+        let bypass = call.extensions().get::<Bypass>().and_then(|bypass| bypass.0.lock().ok()?.take());
+        let next = async |mut requests: Requests| {
+            let Some(request) = requests.next(|bytes, _| bytes).await? else { return Ok(None) };
+            requests.room = None;
+            if request[0] != 0 {
+                return Err(Status::internal("a request is compressed, though the call named no encoding"));
+            }
+            let request = M::decode(request.slice(PREFIX_BYTES..)).map_err(|why| Status::internal(why.to_string()))?;
+            Ok(Some((request, requests)))
+        };
+        stream::try_unfold(bypass.expect("this method's calls are given one"), next).boxed()
+    }
+}

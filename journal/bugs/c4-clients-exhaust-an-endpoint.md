@@ -1,0 +1,32 @@
+# C4: a client takes all calls, all memory or all file descriptors
+
+## How it showed
+
+A certificate that could only read took all 10,000 calls of the sender. Unfinished requests took either endpoint past 2 GB, and so did 1,000
+honest producers; 250 stalled readers of empty messages came close. Idle connections used up the descriptors, so that the log failed and a
+reload could not open the config.
+
+## Cause
+
+Seats were given, and up to 4 MB decoded, before rights were checked. Nothing bounded connections, calls or their sum. gRPC's decoder kept a
+buffer of its longest request for as long as a call lasted, and a reader held a whole unpacked batch.
+
+## Fix
+
+Connections, calls, windows and long requests are leased from fixed quotas (`endpoint/service/budget.rs`), of which one certificate never
+gets all (`access/quota.rs`). [security.md](../../docs/security.md#what-a-client-can-take) has the numbers.
+
+The endpoint now drives HTTP/2 itself, and hands gRPC whole requests. That lets it look at the rights and the length before it gathers a
+request, size each connection's window, and count a call until its last answer is written. Frames are copied as they come, since a short one
+that waits holds on to the whole buffer that it was read into.
+
+## Test
+
+`greed.rs` in `crates/scree/tests/plain`, and the test in `access/quota.rs`.
+
+## Cost
+
+There is room for about 2,900 producers with a connection each, and one certificate gets three quarters of any quota. Windows shrink from 8
+MiB for the first connection to near 128 KiB for the 200th, which slows a late one on a long line. Requests are copied once more. The
+endpoint no longer ends a call at the client's `grpc-timeout`, and leaves that to the client. A vanished client is noticed after three
+minutes at most, where it was two.
