@@ -1,6 +1,7 @@
 //! Looks after the saved part of a log, in the same way at both ends: it schedules the background worker, refills
 //! this end's holes from the far end, and serves the far end's.
 
+mod pace;
 mod pull;
 mod schedule;
 mod supply;
@@ -11,13 +12,14 @@ use bytes::Bytes;
 use scree_base::{Instant, NodeId, decode, encode};
 use scree_log::{Span, Spans};
 
+use self::pace::Pace;
 use self::pull::Pull;
 use self::schedule::Schedule;
 use self::supply::Supply;
 use crate::checkpoint::{Broken, Checkpoint};
 use crate::job::{Chore, Inventory, Task, Tend, Yield};
 use crate::outbox::Outbox;
-use crate::retention::{Limits, Overreach, Refusals, Retention};
+use crate::retention::{Consent, Limits, Overreach, Refusals, Retention};
 use crate::wire::{Holdings, Kind, Loss, Refill, Session};
 use crate::{Job, Report, Stop};
 
@@ -27,12 +29,18 @@ pub struct Keeper {
     /// Every named reader has confirmed this position.
     pub confirmed: u64,
     pub receivers_limits: Limits,
+    /// At the sender: the receiver's last status showed it without some saved message.
+    pub is_receiver_short: bool,
+    /// The logs were found to agree. That outlasts the session, since a full disk keeps the next from beginning.
+    may_prune: bool,
     inventory: Inventory,
     /// How far the inventory is to be searched for holes. It knows nothing of what was saved after its job began.
     surveyed_through: u64,
     holes: Spans,
     has_looked_for_holes: bool,
     far_loss: Option<Loss>,
+    /// What the far end had in the last session that was open. It outlasts that session, which the list may not.
+    due_refusals_version: Option<u32>,
     /// The saved position when the job that is out began.
     job: Option<u64>,
     schedule: Schedule,
@@ -57,6 +65,7 @@ struct Exchange {
     /// What the far end has said that it lacks. The next session asks again, since its disk may have been restored.
     absent: Spans,
     pull: Option<Pull>,
+    pace: Pace,
     supply: Supply,
 }
 
@@ -72,10 +81,13 @@ impl Keeper {
             retention,
             confirmed: 0,
             receivers_limits: Limits::default(),
+            is_receiver_short: false,
+            may_prune: false,
             surveyed_through: 0,
             holes: Spans::default(),
             has_looked_for_holes: false,
             far_loss: None,
+            due_refusals_version: None,
             job: None,
             schedule: Schedule::default(),
             spare_is_unfinished: false,
@@ -98,16 +110,27 @@ impl Keeper {
             sent_refusals_version: 0,
             absent,
             pull: None,
+            pace: Pace::default(),
             supply,
         });
     }
 
     pub fn open_exchange(&mut self) {
-        self.exchange.iter_mut().for_each(|exchange| exchange.is_open = true);
+        if let Some(exchange) = &mut self.exchange {
+            (exchange.is_open, self.may_prune) = (true, true);
+        }
+    }
+
+    /// Ends the session, and all pruning until the logs are found to agree again.
+    pub fn end_agreement(&mut self) {
+        (self.exchange, self.may_prune) = (None, false);
     }
 
     pub fn note_appended(&mut self, bytes: usize) {
         self.schedule.note_appended(bytes as u64);
+        if let Some(exchange) = self.exchange.as_mut().filter(|_| self.node == NodeId::RECEIVER) {
+            exchange.pace.note_live(bytes as u64);
+        }
     }
 
     /// The saved position has jumped, and left a hole behind.
@@ -124,6 +147,7 @@ impl Keeper {
         if exchange.is_open {
             self.retention.floors.raise(holdings.floors);
             self.far_loss = holdings.loss;
+            self.due_refusals_version = Some(holdings.refusals_version);
         }
     }
 
@@ -156,20 +180,21 @@ impl Keeper {
         }
     }
 
-    /// The far end has a later version of them, which is on its way.
+    /// The far end has a later version of them, or has yet to say that it has none.
     pub fn awaits_refusals(&self) -> bool {
-        self.exchange.as_ref().is_some_and(|exchange| exchange.far_refusals_version > self.retention.refusals.version)
+        self.due_refusals_version.is_none_or(|due| due > self.retention.refusals.version)
     }
 
-    pub fn handle_done(&mut self, result: io::Result<Yield>, inventory: Inventory, outbox: &mut Outbox) {
+    pub fn handle_done(&mut self, now: Instant, result: io::Result<Yield>, inventory: Inventory, outbox: &mut Outbox) {
         self.surveyed_through = self.surveyed_through.max(self.job.take().expect("a chore was out"));
+        self.schedule.note_done(now);
         self.retention.floors.raise(inventory.floors);
         self.awaited = if inventory.awaited > 0 { inventory.awaited } else { self.awaited };
         (self.inventory, self.has_looked_for_holes) = (inventory, true);
         self.find_holes();
         self.share_refusals(outbox);
         match result {
-            Ok(outcome) => self.handle_yield(outcome, outbox),
+            Ok(outcome) => self.handle_yield(now, outcome, outbox),
             Err(error) => {
                 self.failure = Some(format!("background work failed: {error}"));
                 self.spare_is_unfinished = false;
@@ -181,8 +206,10 @@ impl Keeper {
         if self.job.is_some() {
             return None;
         }
-        self.choose_pull();
-        let chore = self.tend(now, saved).or_else(|| self.refill(saved?)).or_else(|| self.prepare())?;
+        self.choose_pull(now);
+        let owed = saved.filter(|_| self.schedule.is_refills_turn(now)).and_then(|saved| self.refill(saved));
+        let chore =
+            owed.or_else(|| self.tend(now, saved)).or_else(|| self.refill(saved?)).or_else(|| self.prepare())?;
         self.job = Some(saved.map_or(0, |saved| saved.mark.position));
         Some(Job(Task::Chore(chore)))
     }
@@ -263,7 +290,7 @@ impl Keeper {
         self.retention.lost.remove(Span::new(0, self.floor()));
     }
 
-    fn handle_yield(&mut self, outcome: Yield, outbox: &mut Outbox) {
+    fn handle_yield(&mut self, now: Instant, outcome: Yield, outbox: &mut Outbox) {
         match outcome {
             Yield::Tended { spare_is_unfinished } => {
                 (self.spare_is_unfinished, self.failure) = (spare_is_unfinished, None);
@@ -274,15 +301,22 @@ impl Keeper {
             }
             Yield::Filled { bytes } => {
                 self.refilled_bytes += bytes;
-                self.exchange.iter_mut().flat_map(|exchange| &mut exchange.pull).for_each(Pull::note_written);
+                let Some(Exchange { pull: Some(pull), pace, .. }) = &mut self.exchange else { return };
+                pace.note_written(now, bytes);
+                if pull.note_written(pace.window_bytes()) {
+                    pace.note_granted(now);
+                }
             }
             Yield::Malformed => self.exchange.iter_mut().for_each(|exchange| exchange.pull = None),
-            Yield::Forked { position } => (self.fork, self.exchange) = (Some(position), None),
+            Yield::Forked { position } => {
+                self.fork = Some(position);
+                self.end_agreement();
+            }
         }
     }
 
     /// Refills the oldest hole first, unless a reader is waiting further on.
-    fn choose_pull(&mut self) {
+    fn choose_pull(&mut self, now: Instant) {
         let floor = self.floor();
         let Some(exchange) = self.exchange.as_mut().filter(|exchange| exchange.is_open) else { return };
         let mut holes = self.holes.without(&exchange.absent);
@@ -294,7 +328,8 @@ impl Keeper {
         }
         if let (None, Some(span)) = (&exchange.pull, urgent.or(holes.iter().next())) {
             self.wants += 1;
-            exchange.pull = Some(Pull::new(self.wants, span));
+            exchange.pull = Some(Pull::new(self.wants, span, exchange.pace.window_bytes()));
+            exchange.pace.note_want(now);
         }
     }
 
@@ -307,8 +342,13 @@ impl Keeper {
         let moved = saved.filter(|saved| saved.mark.position > self.inventory.checkpoint_position);
         let checkpoint = moved.filter(|saved| self.schedule.take_checkpoint(now, saved.counts.producers())).cloned();
         let (retention, is_filling) = (self.retention.clone(), self.pull().is_some());
-        let Keeper { confirmed, receivers_limits, .. } = *self;
-        Some(Chore::Tend(Tend { checkpoint, retention, confirmed, receivers_limits, is_filling }))
+        let (saved_position, consent) = (saved.map_or(0, |saved| saved.mark.position), self.consent());
+        Some(Chore::Tend(Box::new(Tend { checkpoint, retention, now, saved_position, consent, is_filling })))
+    }
+
+    fn consent(&self) -> Option<Consent> {
+        let Keeper { confirmed, receivers_limits, is_receiver_short, .. } = *self;
+        self.may_prune.then_some(Consent { confirmed, receivers_limits, is_receiver_short })
     }
 
     fn refill(&mut self, saved: &Checkpoint) -> Option<Chore> {

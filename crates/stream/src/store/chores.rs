@@ -7,12 +7,12 @@ use bytes::Bytes;
 use scree_base::NodeId;
 use scree_log::{Appender, Cursor, Log, Span, Spans};
 
+use super::ages::Ages;
 use super::memory::Memory;
 use super::scrubber::{Scrubbed, Scrubber};
 use super::{Store, invalid, lock};
 use crate::batch::Batch;
 use crate::job::{Chore, Inventory, Tend, Yield};
-use crate::limits::FETCH_BYTES_MAX;
 use crate::retention::{Floors, Limits};
 use crate::wire::Refill;
 use crate::{Mark, Settings};
@@ -22,6 +22,7 @@ pub struct Chores {
     log: Log,
     limits: Limits,
     memory: Memory,
+    ages: Ages,
     filler: Appender,
     /// Spares reading back the batch that was last filled in.
     filled: Option<Mark>,
@@ -30,17 +31,18 @@ pub struct Chores {
 }
 
 impl Chores {
-    pub fn new(node: NodeId, log: &Log, settings: &Settings, memory: Memory) -> Chores {
+    pub fn new(node: NodeId, log: &Log, settings: &Settings, memory: Memory, ages: Ages) -> Chores {
         let (filler, fetcher) = (Appender::background(log), Cursor::new(log, 1));
         let scrubber = Scrubber::new(log, memory.damaged());
-        Chores { node, log: log.clone(), limits: Limits::of(settings), memory, filler, filled: None, fetcher, scrubber }
+        let (log, limits) = (log.clone(), Limits::of(settings));
+        Chores { node, log, limits, memory, ages, filler, filled: None, fetcher, scrubber }
     }
 
     pub fn run(&mut self, store: &Store, chore: Chore) -> io::Result<Yield> {
         match chore {
-            Chore::Tend(tend) => self.tend(store, tend),
+            Chore::Tend(tend) => self.tend(store, *tend),
             Chore::Prepare => Ok(Yield::Tended { spare_is_unfinished: self.log.tend()? }),
-            Chore::Fetch { want, span } => self.fetch(want, span).map(Yield::Fetched),
+            Chore::Fetch { want, span, bytes } => self.fetch(want, span, bytes).map(Yield::Fetched),
             Chore::Fill { batches, saved } => self.fill(batches, saved).inspect_err(|_| self.filler.finish()),
         }
     }
@@ -64,10 +66,12 @@ impl Chores {
         let checkpointed = tend.checkpoint.as_ref().map_or(Ok(()), |checkpoint| store.keep_checkpoint(checkpoint));
         // The next start needs all that follows the checkpoint.
         let needless = store.checkpoint_position();
+        self.ages.advance(tend.now, needless, self.limits.keep_age().unwrap_or_default());
         let outcomes = [
             checkpointed,
             self.memory.keep_pruning(tend.retention.floors.at_most(needless), tend.retention.confirmations.clone()),
             self.prune(&tend, needless),
+            self.ages.keep(),
             self.scrub(store),
             self.memory.keep_alarms(&self.damaged(), &tend.retention),
         ];
@@ -76,24 +80,30 @@ impl Chores {
     }
 
     fn prune(&mut self, tend: &Tend, needless: u64) -> io::Result<()> {
-        while let Some(oldest) = self.log.oldest()?.filter(|oldest| oldest.last <= needless) {
-            let is_let_go = |limits: Limits| limits.let_go(&oldest, self.log.bytes(), tend.confirmed);
-            if !is_let_go(self.limits) {
-                break;
-            }
+        let Some(consent) = tend.consent else { return Ok(()) };
+        let let_go = |limits: Limits| self.expired(limits, tend.saved_position).min(limits.released(consent.confirmed));
+        let (own, receivers) = (let_go(self.limits), let_go(consent.receivers_limits));
+        let unwanted = if consent.is_receiver_short { receivers.max(self.memory.floors().receiver) } else { u64::MAX };
+        while let Some(last) = self.log.oldest().filter(|&last| last <= own.min(unwanted).min(needless)) {
             // The sender prunes for the receiver too, where that would do the same.
-            let receiver = if is_let_go(tend.receivers_limits) { oldest.last } else { 0 };
+            let receiver = if last <= receivers { last } else { 0 };
             // The floors go first, or a crash would make this look like a hole.
-            self.memory.keep_pruning(Floors { sender: oldest.last, receiver }, self.memory.confirmations())?;
+            self.memory.keep_pruning(Floors { sender: last, receiver }, self.memory.confirmations())?;
             self.log.drop_oldest()?;
         }
         Ok(())
     }
 
+    /// How far the log is beyond either limit. A backlog counts for neither, since the receiver does not have it.
+    fn expired(&self, limits: Limits, saved_position: u64) -> u64 {
+        let by_size = limits.keep_bytes().map(|bytes| self.log.followed_by(bytes, saved_position));
+        by_size.max(limits.keep_age().map(|age| self.ages.older_than(age))).unwrap_or(0)
+    }
+
     fn scrub(&mut self, store: &Store) -> io::Result<()> {
         match self.scrubber.scrub()? {
             Scrubbed::Slice => Ok(()),
-            Scrubbed::Pass => self.memory.mend().and(store.mend_registers()),
+            Scrubbed::Pass => self.memory.mend().and(self.ages.mend()).and(store.mend_registers()),
             Scrubbed::Bad(file) => self.filler.leave(file).and(lock(&store.0.head).leave(file)),
         }
     }
@@ -104,10 +114,10 @@ impl Chores {
         damaged
     }
 
-    fn fetch(&mut self, want: u64, span: Span) -> io::Result<Vec<(Refill, Bytes)>> {
+    fn fetch(&mut self, want: u64, span: Span, bytes_wanted: usize) -> io::Result<Vec<(Refill, Bytes)>> {
         let (mut found, mut bytes, floors) = (Vec::new(), 0, self.memory.floors());
         self.fetcher.seek(span.first);
-        while bytes < FETCH_BYTES_MAX && span.contains(self.fetcher.position()) {
+        while bytes < bytes_wanted && span.contains(self.fetcher.position()) {
             let first = self.fetcher.position();
             let Some(record) = self.fetcher.read()? else {
                 let last = self.log.held().at_or_after(first).map_or(span.last, |held| span.last.min(held.first - 1));
