@@ -75,3 +75,9 @@ def test_bash_completes_a_subcommand():
     script = run_scree("completions", "bash").stdout
     ask = "COMP_WORDS=(scree member rek); COMP_CWORD=2; _scree scree rek member; echo $COMPREPLY"
     assert subprocess.check_output(["bash"], input=f"{script}\n{ask}", text=True) == "rekey\n"
+
+
+@pytest.mark.parametrize("template", sorted(set(INSTANCES.values())))
+def test_a_unit_runs_nothing_that_a_minimal_system_lacks(template):
+    programs = re.findall(r"^Exec\w+=(\S+)", (UNITS / f"{template}@.service").read_text(), re.MULTILINE)
+    assert set(programs) <= {"/usr/local/bin/scree", "/bin/sh"}

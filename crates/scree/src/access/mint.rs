@@ -57,7 +57,9 @@ fn authority(dir: &Path) -> Result<Issuer<'static, KeyPair>> {
 }
 
 fn write(dir: &Path, name: &str, key: &KeyPair, certificate: &str) -> Result<()> {
-    key_file::create_private(&dir.join(format!("{name}.key")), &key.serialize_pem())?;
     let path = dir.join(format!("{name}.crt"));
+    // Its key may well have been taken away. A client's certificate is then renewed, but all of them rest on this one.
+    ensure!(name != AUTHORITY || !path.exists(), "{} is already an authority", path.display());
+    key_file::create_private(&dir.join(format!("{name}.key")), &key.serialize_pem())?;
     fs::write(&path, certificate).with_context(|| format!("cannot write {}", path.display()))
 }

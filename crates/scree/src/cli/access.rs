@@ -48,7 +48,7 @@ impl Access {
             Access::Init { dir } => mint::found(&dir),
             Access::Issue(issue) => {
                 let serial = mint::issue(&issue.dir, &issue.name, &issue.host, &issue.rights(), issue.days)?;
-                println!("serial {serial}");
+                outln!("serial {serial}")?;
                 Ok(())
             }
         }

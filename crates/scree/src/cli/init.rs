@@ -41,16 +41,16 @@ impl Init {
             }
             None => scree::init(&self.dir, &plan)?,
         }
-        println!("Created a mesh of {} relays. Each node needs only its own folder:", plan.topology.relays);
+        outln!("Created a mesh of {} relays. Each node needs only its own folder:", plan.topology.relays)?;
         // The endpoints, and one relay as an example.
         for node in plan.topology.nodes().take_while(|&node| node <= NodeId::relay(0)) {
             let command = if node.is_relay() { "relay".to_owned() } else { node.to_string() };
-            println!("  scree {command} --config {}", scree::config_path(&self.dir, node).display());
+            outln!("  scree {command} --config {}", scree::config_path(&self.dir, node).display())?;
         }
         if self.keys.is_some() {
-            println!("Put each node's secret into its folder as node.key, on its own machine.");
+            outln!("Put each node's secret into its folder as node.key, on its own machine.")?;
         }
-        println!("No node needs root.key. Keep it off their machines, and with roster.json.");
+        outln!("No node needs root.key. Keep it off their machines, and with roster.json.")?;
         Ok(())
     }
 }

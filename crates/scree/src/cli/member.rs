@@ -69,7 +69,7 @@ impl Member {
         let changed = office.issue()?;
         let all = changed.len() == office.roster.members.len();
         let nodes = if all { "all nodes".to_owned() } else { changed.iter().join(" ") };
-        println!("{paths}\nserial: {}\nnew charters to install: {nodes}", office.roster.serial);
+        outln!("{paths}\nserial: {}\nnew charters to install: {nodes}", office.roster.serial)?;
         Ok(())
     }
 }
@@ -80,7 +80,7 @@ impl Change {
             Change::Add { key, address, links } => {
                 let relay = roster.add(address, read_node_key(&key)?);
                 links.into_iter().for_each(|peer| roster.link(relay, peer));
-                println!("name: {relay}");
+                outln!("name: {relay}")?;
             }
             Change::Remove { relays } => relays.into_iter().try_for_each(|relay| roster.remove(relay))?,
             Change::Link { node, peer } => roster.link(node, peer),

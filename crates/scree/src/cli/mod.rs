@@ -1,6 +1,13 @@
 //! The subcommands, each in the module of its name. `node` has the three daemons, and `readers`, `upkeep` and
 //! `verify` the small ones.
 
+/// Like `println!`, but a failure is an error and no panic.
+macro_rules! outln {
+    ($($words:tt)*) => {
+        anyhow::Context::context(std::io::Write::write_all(&mut std::io::stdout(), (format!($($words)*) + "\n").as_bytes()), "cannot print")
+    };
+}
+
 mod access;
 mod init;
 mod member;

@@ -53,7 +53,7 @@ impl ResetReader {
     pub async fn run(self) -> Result<()> {
         let mut client = ReceiverClient::new(self.tls.connect(&self.at).await?);
         client.reset_reader(ResetReaderRequest { reader: self.reader.clone() }).await.map_err(refused)?;
-        println!("{} may read and confirm again.", self.reader);
+        outln!("{} may read and confirm again.", self.reader)?;
         Ok(())
     }
 }

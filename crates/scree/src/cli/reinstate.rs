@@ -18,7 +18,7 @@ impl Reinstate {
         let data = &config.endpoint()?.data;
         let was_fenced = scree_stream::reinstate(scree::lock_data(data)?)?;
         ensure!(was_fenced, "{} is not the folder of a fenced sender", data.display());
-        println!("At its next start this sender takes the stream back, and fences any other.");
+        outln!("At its next start this sender takes the stream back, and fences any other.")?;
         Ok(())
     }
 }

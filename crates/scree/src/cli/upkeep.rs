@@ -47,8 +47,8 @@ impl Keygen {
         let key = SecretKey::generate(&mut rand::rng());
         key_file::write_secret(&self.file, &key)?;
         fs::File::open(&self.file)?.sync_all()?;
-        println!("{}", String::from(NodeKey(key.public())));
-        Ok(())
+        // No command prints it again, so the secret would be of no use.
+        outln!("{}", String::from(NodeKey(key.public()))).inspect_err(|_| _ = fs::remove_file(&self.file))
     }
 }
 
@@ -66,7 +66,7 @@ impl Install {
             fs::remove_file(&next.key).with_context(|| format!("cannot remove {}", next.key.display()))?;
         }
         let (serial, key) = (identity.charter.edition.serial, identity.key.public().signing);
-        println!("{} has charter {serial} and key {key}, for its next SIGHUP or start", config.node);
+        outln!("{} has charter {serial} and key {key}, for its next SIGHUP or start", config.node)?;
         Ok(())
     }
 }
@@ -91,13 +91,13 @@ fn check_node(path: &Path) -> Result<()> {
         expiries.extend(endpoint.policy()?.into_iter().flat_map(|policy| policy.expiries));
     }
     let charter = &identity.charter;
-    println!("node: {}\nkey: {}\nserial: {}", config.node, identity.key.public().signing, charter.edition.serial);
-    println!("neighbours: {}", charter.neighbours.len());
+    outln!("node: {}\nkey: {}\nserial: {}", config.node, identity.key.public().signing, charter.edition.serial)?;
+    outln!("neighbours: {}", charter.neighbours.len())?;
     for successor in charter.successors.iter().map(|successor| successor.unverified()) {
-        println!("note: the {} is changing to key {}", successor.node, successor.keys.signing);
+        outln!("note: the {} is changing to key {}", successor.node, successor.keys.signing)?;
     }
     for expiry in expiries {
-        println!("{}: {expiry}", if expiry.is_near() { "warning" } else { "note" });
+        outln!("{}: {expiry}", if expiry.is_near() { "warning" } else { "note" })?;
     }
     charter.topology.as_ref().map_or(Ok(()), check_topology)
 }
@@ -105,7 +105,7 @@ fn check_node(path: &Path) -> Result<()> {
 fn check_topology(topology: &Topology) -> Result<()> {
     topology.check().context("the topology is broken")?;
     let paths = Paths::find(topology);
-    println!("relays: {}\n{paths}", topology.relays);
+    outln!("relays: {}\n{paths}", topology.relays)?;
     ensure!(paths.disjoint > 0, "no path leads from the sender to the receiver");
     Ok(())
 }

@@ -1,5 +1,6 @@
 //! `scree receipt verify` and `scree evidence verify`
 
+use std::io::Write;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
@@ -23,13 +24,14 @@ impl Verify {
         let (bytes, root) = self.read()?;
         let receipt = scree_stream::verify_receipt(&bytes, &root).with_context(|| self.is_no("receipt"))?;
         self.check_current(NodeId::RECEIVER, receipt.signer())?;
-        println!("position {}", receipt.mark.position);
-        eprintln!(
+        outln!("position {}", receipt.mark.position)?;
+        writeln!(
+            std::io::stderr(),
             "The receiver, with key {}, has synced stream {} up to there. Its digest is {}.",
             receipt.signer(),
             receipt.stream,
             receipt.mark.digest
-        );
+        )?;
         Ok(())
     }
 
@@ -38,7 +40,7 @@ impl Verify {
         let evidence = Evidence::from_bytes(&bytes).with_context(|| self.is_no("evidence"))?;
         let verdict = evidence.verify(&root).with_context(|| self.is_no("evidence"))?;
         self.check_current(verdict.relay, &verdict.key)?;
-        println!("{verdict}");
+        outln!("{verdict}")?;
         Ok(())
     }
 

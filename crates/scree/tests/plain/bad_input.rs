@@ -146,3 +146,46 @@ fn a_last_line_without_a_newline_is_sent_only_on_request() {
     mesh.succeed("send --unterminated", "close 4");
     assert_eq!(mesh.succeed("read", ""), "open 17\nclose 4\n");
 }
+
+#[test]
+fn output_that_cannot_be_written() {
+    let mesh = Mesh::init();
+    for arguments in ["keygen key", "check --config r0/config.toml", "member renew", "check --config missing.toml"] {
+        let full = || fs::File::create("/dev/full").unwrap();
+        assert_eq!(
+            mesh.command(arguments).stdout(full()).stderr(full()).status().unwrap().code(),
+            Some(1),
+            "{arguments}"
+        );
+    }
+    mesh.succeed("keygen key", "");
+}
+
+#[test]
+fn a_second_authority_in_the_folder_of_the_first() {
+    let mesh = Mesh::init();
+    mesh.succeed("access init --dir pki", "");
+    fs::remove_file(mesh.path("pki/ca.key")).unwrap();
+    mesh.fail("access init --dir pki", "", "is already an authority");
+}
+
+#[test]
+fn the_other_endpoints_address() {
+    let mut mesh = Mesh::init();
+    mesh.start("sender");
+    let api = mesh.api("sender");
+    mesh.configure("receiver", |config| config.endpoint.as_mut().unwrap().api = api);
+    mesh.fail("read", "", "this is the sender");
+}
+
+#[test]
+fn the_guide_moves_the_stream_onto_a_disk_that_is_already_mounted() {
+    let (mesh, guide) = (Mesh::init(), include_str!("../../../../docs/operations.md"));
+    let line = guide.lines().find(|line| line.contains("mesh/sender/data")).unwrap();
+    fs::create_dir_all(mesh.path("lib/sender")).unwrap();
+    let line = line.replace("/var/lib/scree", "lib").replace("mesh/", "");
+    assert!(
+        std::process::Command::new("sh").args(["-c", &line]).current_dir(mesh.path("")).status().unwrap().success()
+    );
+    assert!(mesh.path("lib/sender/checkpoint.0").exists() && !mesh.path("sender/data").exists());
+}
