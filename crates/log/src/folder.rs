@@ -2,7 +2,7 @@
 
 use std::fs::{self, OpenOptions, TryLockError};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -24,6 +24,7 @@ impl Folder {
         let named = |error: io::Error| io::Error::new(error.kind(), format!("{}: {error}", path.display()));
         create_durably(path).map_err(named)?;
         let handle = fs::File::open(path).map_err(named)?;
+        shut_others_out(&handle).ok();
         match handle.try_lock() {
             Ok(()) => Ok(Folder { path: path.to_owned(), handle }),
             Err(TryLockError::Error(error)) => Err(named(error)),
@@ -34,7 +35,13 @@ impl Folder {
     }
 
     fn open_file(&self, name: &str, create: bool) -> io::Result<Box<dyn File>> {
-        let file = OpenOptions::new().read(true).write(true).create(create).truncate(false).open(self.path.join(name));
+        let file = OpenOptions::new()
+            .read(true)
+            .write(true)
+            .create(create)
+            .truncate(false)
+            .mode(0o600)
+            .open(self.path.join(name));
         Ok(Box::new(file?))
     }
 }
@@ -49,9 +56,15 @@ impl Drop for Folder {
 fn create_durably(path: &Path) -> io::Result<()> {
     if !path.is_dir() {
         fs::create_dir_all(path)?;
+        fs::set_permissions(path, fs::Permissions::from_mode(0o700)).ok();
         fs::File::open(path.join(".."))?.sync_all()?;
     }
     Ok(())
+}
+
+/// Of a folder that an earlier version or a restore has made. Whoever does not own it cannot, and goes on all the same.
+fn shut_others_out(folder: &fs::File) -> io::Result<()> {
+    folder.set_permissions(fs::Permissions::from_mode(folder.metadata()?.permissions().mode() & !0o007))
 }
 
 impl Disk for Folder {

@@ -3,6 +3,8 @@
 use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
 use std::process::Stdio;
 use std::sync::Arc;
 
@@ -167,4 +169,16 @@ fn without_tls_the_admin_address_answers_to_no_web_sites_name() {
         admin.read_exact(&mut line).unwrap();
         assert_eq!(String::from_utf8_lossy(&line), format!("HTTP/1.1 {code}"), "{host}");
     }
+}
+
+#[test]
+fn other_users_cannot_read_the_stream_from_its_files() {
+    let (mut mesh, mode) = (Mesh::init(), |path: &Path| fs::metadata(path).unwrap().permissions().mode());
+    let data = mesh.path("receiver/data");
+    assert_eq!(mode(&data) & 0o077, 0);
+    fs::set_permissions(&data, fs::Permissions::from_mode(0o755)).unwrap();
+    mesh.start_all();
+    mesh.succeed("send", "open\n");
+    assert_eq!(mode(&data) & 0o007, 0);
+    assert_eq!(mode(&data.join("checkpoint.0")) & 0o077, 0);
 }
