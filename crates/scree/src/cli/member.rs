@@ -62,16 +62,28 @@ enum Change {
 impl Member {
     pub fn run(self) -> Result<()> {
         let mut office = Office::open(&self.dir)?;
-        self.change.apply(&mut office.roster)?;
-        office.roster.topology.check()?;
-        let paths = Paths::find(&office.roster.topology);
-        ensure!(paths.disjoint > 0, "that would leave no path from the sender to the receiver");
-        let changed = office.issue()?;
-        let all = changed.len() == office.roster.members.len();
-        let nodes = if all { "all nodes".to_owned() } else { changed.iter().join(" ") };
-        outln!("{paths}\nserial: {}\nnew charters to install: {nodes}", office.roster.serial)?;
-        Ok(())
+        let is_unfinished = office.is_unfinished();
+        let outcome = self.change.apply(&mut office.roster).and_then(move |()| issue(office));
+        match outcome {
+            // The same command, run again, may well be refused for what the first run did.
+            Err(error) if is_unfinished => {
+                issue(Office::open(&self.dir)?)?;
+                Err(error.context("an earlier command had failed and is now finished, but this one is refused"))
+            }
+            outcome => outcome,
+        }
     }
+}
+
+fn issue(mut office: Office) -> Result<()> {
+    office.roster.topology.check()?;
+    let paths = Paths::find(&office.roster.topology);
+    ensure!(paths.disjoint > 0, "that would leave no path from the sender to the receiver");
+    let changed = office.issue()?;
+    let all = changed.len() == office.roster.members.len();
+    let nodes = if all { "all nodes".to_owned() } else { changed.iter().join(" ") };
+    outln!("{paths}\nserial: {}\nnew charters to install: {nodes}", office.roster.serial)?;
+    office.finish()
 }
 
 impl Change {

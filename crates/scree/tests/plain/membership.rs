@@ -222,3 +222,19 @@ fn a_reload_names_the_changes_that_take_a_restart() {
     mesh.configure_stream(|stream| stream.keep_seconds = Some(1));
     mesh.hang_up("sender", "it takes a restart to change listen, [endpoint.stream]");
 }
+
+#[test]
+fn a_change_that_failed_halfway_is_finished_and_reported_by_the_next_run() {
+    for change in ["remove r3", "unlink r2 r3"] {
+        let (whole, broken) = (Mesh::init(), Mesh::init());
+        let named = |mesh: &Mesh, change| {
+            let output = String::from_utf8(mesh.run(&format!("member {change}"), "").stdout).unwrap();
+            output.split_once("to install: ").map(|(_, nodes)| nodes.trim().to_owned())
+        };
+        fs::create_dir(broken.path("r3/charter.new")).unwrap();
+        broken.fail(&format!("member {change}"), "", "cannot write the files of r3");
+        fs::remove_dir(broken.path("r3/charter.new")).unwrap();
+        assert_eq!(named(&broken, change), named(&whole, change));
+        assert_eq!(named(&broken, "remove r2"), named(&whole, "remove r2"));
+    }
+}

@@ -1,0 +1,23 @@
+# W15: `scree member`, run again after a failure, leaves the endpoints out
+
+## How it showed
+
+`member remove r2` failed part of the way. The second run named only `r2`, so an operator who followed it never took the relay out.
+
+## Cause
+
+A node was named if its charter differed from the one on file, and the failed run had already replaced the endpoints'.
+
+## Fix
+
+Before it changes anything, the command notes its serial in a file `unreported`, which it removes once it has printed its list. A run that
+finds the file names every node whose charter is that new. If its own change is refused, as a second `unlink` is, it still finishes and
+reports the earlier one.
+
+## Test
+
+`membership::a_change_that_failed_halfway_is_finished_and_reported_by_the_next_run` in `crates/scree/tests/plain`.
+
+## Cost
+
+One more file in the office's folder, while a command is unfinished.
