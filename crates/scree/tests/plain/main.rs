@@ -4,6 +4,7 @@ mod access;
 mod bad_input;
 mod clients;
 mod greed;
+mod links;
 mod load;
 mod logs;
 mod membership;
