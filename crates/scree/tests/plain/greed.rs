@@ -80,7 +80,9 @@ async fn no_certificate_takes_all_calls() {
         for _ in 0..10_000 {
             calls.extend(open(&connection, SUBMIT).await);
         }
-        call(&connection, HEALTH, ()).await;
+        for (response, _) in &mut calls {
+            response.await.ok();
+        }
         mesh.succeed(&format!("send {plant}"), "open\n");
     }
 }
