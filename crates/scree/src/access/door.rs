@@ -29,6 +29,8 @@ use super::{Access, Holder, Lease, Quota, Right, Rights};
 const HANDSHAKES_MAX: usize = 1024;
 /// Enough for fifty open pages, and for the monitoring.
 const ADMIN_CONNECTIONS_MAX: usize = 512;
+/// Then a connection lets its calls use up what it has read, and the other connections have their turn.
+const TURN_BYTES: usize = 32 << 10;
 /// Anybody who can reach the port can earn a refusal, and must not be able to fill the log.
 const WARNING_GAP: Duration = Duration::from_secs(1);
 
@@ -51,6 +53,7 @@ pub(crate) struct Client {
     pub holder: Holder,
     /// Set by each read that brings something.
     pub is_heard: Arc<AtomicBool>,
+    turn_bytes: usize,
     _seat: Lease,
 }
 
@@ -160,7 +163,7 @@ impl Client {
         };
         let holder = rights.holder(guests.useful_rights);
         let _seat = guests.connections.take(&holder, 1).context("too many connections are already open")?;
-        Ok(Client { stream, rights, holder, is_heard: Arc::default(), _seat })
+        Ok(Client { stream, rights, holder, is_heard: Arc::default(), turn_bytes: 0, _seat })
     }
 
     /// Once its pass is withdrawn, not another byte goes either way.
@@ -177,7 +180,14 @@ impl Client {
 
 impl AsyncRead for Client {
     fn poll_read(mut self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        if self.turn_bytes >= TURN_BYTES {
+            self.turn_bytes = 0;
+            context.waker().wake_by_ref();
+            return Poll::Pending;
+        }
+        let before = buffer.filled().len();
         let read = self.stream(context)?.poll_read(context, buffer);
+        self.turn_bytes += buffer.filled().len() - before;
         self.is_heard.fetch_or(read.is_ready(), Ordering::Relaxed);
         read
     }

@@ -20,6 +20,8 @@ const CALLS_PER_WINDOW: u32 = 4;
 /// All producers may share one connection.
 const CALLS_MAX: u32 = 12_000;
 const HEADERS_BYTES_MAX: u32 = 8 << 10;
+/// What HTTP/2 may spend on queueing short frames before it hangs up. One turn of many producers' requests fits.
+const SHORT_FRAMES_BYTES_MAX: usize = 256 << 10;
 /// A call's next answer waits until no more than this is unwritten.
 const UNWRITTEN_BYTES_MAX: usize = 1 << 10;
 /// HTTP/2's own. A connection keeps a buffer of its longest frame, so only a wide window gets longer ones.
@@ -35,6 +37,7 @@ pub async fn serve(client: Client, api: Routes, allowance: Allowance) -> Option<
         .initial_connection_window_size(window_bytes)
         .initial_window_size(window_bytes / CALLS_PER_WINDOW)
         .max_frame_size((window_bytes / FRAMES_PER_WINDOW_MIN).clamp(FRAME_BYTES_MIN, FRAME_BYTES))
+        .data_frame_budget(SHORT_FRAMES_BYTES_MAX.max(window_bytes as usize / 2))
         .max_concurrent_streams(CALLS_MAX)
         .max_header_list_size(HEADERS_BYTES_MAX)
         .max_send_buffer_size(UNWRITTEN_BYTES_MAX)
