@@ -22,11 +22,14 @@ that waits holds on to the whole buffer that it was read into.
 
 ## Test
 
-`greed.rs` in `crates/scree/tests/plain`, and the test in `access/quota.rs`.
+`greed.rs` in `crates/scree/tests/plain`, and the test in `access/quota.rs`. By hand, 2,500 honest producers behind a full window took the
+sender to 451 MiB, and 8,000 calls on 2,000 connections that sent without end and took no answers to 699 MiB.
 
 ## Cost
 
 There is room for about 2,900 producers with a connection each, and one certificate gets three quarters of any quota. Windows shrink from 8
-MiB for the first connection to near 128 KiB for the 200th, which slows a late one on a long line. Requests are copied once more. The
+MiB for the first connection to near 128 KiB for the 200th, which slows a late one on a long line. Requests are copied once more: for 400,000 messages the
+sender's client threads took 1.0 to 1.3 s of CPU against 0.9 to 1.0 s, on a busy machine and a build with debug checks against a release build.
+The
 endpoint no longer ends a call at the client's `grpc-timeout`, and leaves that to the client. A vanished client is noticed after three
 minutes at most, where it was two.

@@ -1,8 +1,7 @@
 //! Disks that are full, damaged or of another stream.
 
 use rand::SeedableRng;
-use scree_stream::Worker;
-use scree_trial::{Dice, Process};
+use scree_trial::Dice;
 
 use super::*;
 
@@ -24,6 +23,21 @@ fn a_full_disk_is_refused_until_there_is_room() -> Outcome {
     world.sites[0].host.disk.set_capacity(None);
     offer(world, 50)?;
     drain(world)
+}
+
+/// The disk fills between the two copies of a checkpoint that has grown. Only a running receiver can prune.
+#[test]
+fn a_receiver_starts_on_a_full_disk() -> Outcome {
+    let world = &mut world()?;
+    world.followers.clear();
+    let disk = world.receiver.disk.clone();
+    let size = |name| disk.open(name).unwrap().size().unwrap();
+    assert_eq!(sender(world).handle_submit("early", 1, &[b"x"]), None);
+    disk.set_capacity(Some(disk.used_bytes() + 60));
+    world.run_for(A_WHILE)?;
+    assert_ne!(size("checkpoint.0"), size("checkpoint.1"));
+    world.start_receiver().unwrap();
+    world.run_until("service", |world| receiver(world).horizon().caught_up)
 }
 
 #[test]
@@ -155,7 +169,7 @@ pub fn damaged_copy(world: &mut World, disk: &SimDisk, position: u64) -> SimDisk
 }
 
 /// Runs the sender's commits, and nothing else, until it has said that the payload is accepted.
-fn accept_unsent(world: &mut World, payload: &[u8]) {
+pub fn accept_unsent(world: &mut World, payload: &[u8]) {
     let Process { endpoint, store, .. } = world.sites[0].host.process.as_mut().unwrap();
     assert_eq!(endpoint.handle_submit("last", 1, &[payload]), None);
     while endpoint.poll_answer().is_none_or(|(_, answer)| answer.accepted_through == 0) {
@@ -164,11 +178,9 @@ fn accept_unsent(world: &mut World, payload: &[u8]) {
     }
 }
 
-fn find_text(disk: &SimDisk, text: &[u8]) -> (String, u64) {
+pub fn find_text(disk: &SimDisk, text: &[u8]) -> (String, u64) {
     let find_in = |name: String| {
-        let file = disk.open(&name).unwrap();
-        let mut bytes = vec![0; file.size().unwrap() as usize];
-        file.read_at(0, &mut bytes).unwrap();
+        let bytes = content(disk, &name);
         Some((name, bytes.windows(text.len()).position(|window| window == text)? as u64))
     };
     disk.list().unwrap().into_iter().find_map(find_in).unwrap()
