@@ -26,7 +26,7 @@ impl Reinstate {
         }
         let was_fenced = scree_stream::reinstate(disk)?;
         ensure!(was_fenced || self.overrule, "{} is not the folder of a fenced {node}", data.display());
-        println!("At its next start this {node} takes the stream back, and fences any other.");
+        outln!("At its next start this {node} takes the stream back, and fences any other.")?;
         Ok(())
     }
 }
