@@ -19,21 +19,23 @@ pub struct Lineage {
     pub folder: Generation,
     /// Messages may have been saved in this one.
     pub anchor: Generation,
+    /// The anchor has seen the folder go further than it does, in the last generation.
+    pub is_short: bool,
     /// An operator has said to go on with whatever the folders have. That holds until the next generation.
     pub is_overruled: bool,
 }
 
 impl Lineage {
-    /// Whether this end's folder has missed a generation that either end remembers.
+    /// Whether this end's folder has missed something that either end remembers.
     pub fn is_old(self, far: Lineage) -> bool {
-        self.folder < self.anchor.max(far.anchor)
+        self.is_short || self.folder < self.anchor.max(far.anchor)
     }
 
     /// Whether going on could give saved positions to other messages, while a third machine still has those.
     ///
     /// A matching pair of backups, on the machines that ran the stream last, is a rollback that somebody has chosen.
     pub fn is_outdated(self, far: Lineage) -> bool {
-        let is_pair = self == far && self.folder != Generation::default();
+        let is_pair = (self.folder, self.anchor) == (far.folder, far.anchor) && self.folder != Generation::default();
         let is_chosen = is_pair || self.is_overruled || far.is_overruled;
         self.is_old(far) && far.is_old(self) && !is_chosen
     }
@@ -51,7 +53,7 @@ impl Descent {
     }
 
     pub fn note_whole(&mut self, generation: Generation) {
-        self.wanted.folder = generation;
+        (self.wanted.folder, self.wanted.is_short) = (generation, false);
     }
 
     pub fn anchor(&mut self, generation: Generation) {
@@ -66,6 +68,6 @@ impl Descent {
 impl Generation {
     /// Of an end that has all before this generation, and will remember that it came.
     pub fn lineage(self) -> Lineage {
-        Lineage { folder: self, anchor: self, is_overruled: false }
+        Lineage { folder: self, anchor: self, is_short: false, is_overruled: false }
     }
 }

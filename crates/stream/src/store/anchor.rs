@@ -60,7 +60,7 @@ impl Anchor {
 
     pub fn lineage(&self) -> Lineage {
         let Record { generation: anchor, is_overruled, .. } = self.record;
-        Lineage { folder: self.folder.get().copied().unwrap_or_default(), anchor, is_overruled }
+        Lineage { folder: self.folder.get().copied().unwrap_or_default(), anchor, is_short: false, is_overruled }
     }
 
     pub fn keep_term(&mut self, term: Term) -> io::Result<()> {
@@ -88,6 +88,6 @@ impl Anchor {
     }
 }
 
-fn of_anchor(error: io::Error) -> io::Error {
+pub fn of_anchor(error: io::Error) -> io::Error {
     io::Error::new(error.kind(), format!("the anchor: {error}"))
 }

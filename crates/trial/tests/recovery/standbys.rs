@@ -10,12 +10,15 @@ use super::*;
 /// Longer than either end waits for one that has taken over.
 const PATIENCE: Duration = Duration::from_secs(20);
 
+/// The backup is from before the takeover, or from after it.
 #[test]
 fn a_displaced_sender_refills_no_empty_or_old_receiver() -> Outcome {
-    for (is_empty, restarts) in [(true, false), (true, true), (false, false), (false, true)] {
+    for (age, restarts) in (0..3).flat_map(|age| [(age, false), (age, true)]) {
         let world = &mut world()?;
-        let disk = if is_empty { SimDisk::default() } else { world.receiver.disk.snapshot() };
+        let before = world.receiver.disk.snapshot();
         let displaced = displace_sender(world)?;
+        let disk = [SimDisk::default(), before, world.receiver.disk.snapshot()][age].clone();
+        save_unheard(world)?;
         let current = std::mem::replace(&mut world.sites[0], displaced);
         restart_receiver_on(world, disk);
         if restarts {
@@ -34,10 +37,12 @@ fn a_displaced_sender_refills_no_empty_or_old_receiver() -> Outcome {
 
 #[test]
 fn a_displaced_receiver_refills_no_empty_or_old_sender() -> Outcome {
-    for (is_empty, restarts) in [(true, false), (true, true), (false, false), (false, true)] {
+    for (age, restarts) in (0..3).flat_map(|age| [(age, false), (age, true)]) {
         let world = &mut world()?;
-        let disk = if is_empty { SimDisk::default() } else { world.sites[0].host.disk.snapshot() };
+        let before = world.sites[0].host.disk.snapshot();
         let displaced = displace_receiver(world)?;
+        let disk = [SimDisk::default(), before, world.sites[0].host.disk.snapshot()][age].clone();
+        save_unheard(world)?;
         let current = std::mem::replace(&mut world.receiver, displaced);
         world.followers.clear();
         restart_sender_on(world, disk);
@@ -53,6 +58,27 @@ fn a_displaced_receiver_refills_no_empty_or_old_sender() -> Outcome {
         drain(world)?;
     }
     Ok(())
+}
+
+/// Known issue. They hold and hear just what they would if no standby had ever run, and must then go on by themselves.
+#[test]
+#[should_panic(expected = "a saved position was given to another message")]
+fn two_displaced_machines_do_not_go_on_with_each_other() {
+    let world = &mut world().unwrap();
+    let (receiver, saved) =
+        (std::mem::replace(&mut world.receiver, Host::new(SimDisk::default())), world.checker.output());
+    world.add_site(world.sites[0].host.disk.snapshot());
+    let sender = world.sites.remove(0);
+    world.start_sender(0).and(world.start_receiver()).unwrap();
+    save_unheard(world).unwrap();
+
+    let world = &mut World::new(2, settings(), 0);
+    (world.sites[0].host, world.receiver, world.twins.guests) = (sender.host, receiver, vec!["late"]);
+    world.followers.clear();
+    world.now += 100 * PATIENCE;
+    super::sender(world).handle_submit("late", 1, &[b"close 4"]);
+    world.run_for(PATIENCE).unwrap();
+    assert_eq!(sender_report(world).saved_through, saved, "a saved position was given to another message");
 }
 
 /// Each end in turn dies after so many steps of a handshake, and one of them comes back without its data.
