@@ -5,11 +5,11 @@ use std::time::Duration;
 use scree_base::Instant;
 
 use super::{Violation, require};
-use crate::World;
+use crate::{Host, World};
 
 #[derive(Default)]
 pub struct Expiry {
-    /// When the receiver first had each position.
+    /// When a receiver first had each position.
     arrivals: Vec<Instant>,
 }
 
@@ -17,7 +17,8 @@ impl Expiry {
     /// To be called after each step.
     pub fn check(&mut self, world: &World) -> Result<(), Violation> {
         let (None, Some(seconds)) = (world.settings.keep_bytes, world.settings.keep_seconds) else { return Ok(()) };
-        self.arrivals.resize(self.arrivals.len().max(world.receiver_synced as usize), world.now);
+        let standby = world.standby.as_ref().and_then(Host::report).map_or(0, |report| report.synced_through);
+        self.arrivals.resize(self.arrivals.len().max(world.receiver_synced.max(standby) as usize), world.now);
         let floor = world.reports().into_iter().flatten().map(|report| report.pruned_through).max().unwrap_or(0);
         let Some(index) = floor.checked_sub(1) else { return Ok(()) };
         let age = self.arrivals.get(index as usize).map(|&arrival| world.now - arrival);

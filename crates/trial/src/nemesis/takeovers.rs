@@ -15,8 +15,8 @@ pub enum Absence {
 }
 
 pub enum Machine {
-    Sender(Site),
-    Receiver(Host<Receiver>),
+    Sender(Box<Site>),
+    Receiver(Box<Host<Receiver>>),
 }
 
 impl Nemesis {
@@ -35,9 +35,9 @@ impl Nemesis {
                 let host = world.sites[0].host.standby(&mut world.dice);
                 world.add_site(host.disk.clone());
                 (world.sites[0].is_displaced, world.sites[1].host) = (true, host);
-                Machine::Sender(world.sites.pop()?)
+                Machine::Sender(world.sites.pop()?.into())
             }
-            End::Receiver => Machine::Receiver(world.receiver.standby(&mut world.dice)),
+            End::Receiver => Machine::Receiver(world.receiver.standby(&mut world.dice).into()),
         };
         self.absence = Some(Absence::Displaced(exchange(world, standby)));
         Some("machines displaced")
@@ -105,10 +105,10 @@ impl Nemesis {
 fn exchange(world: &mut World, machine: Machine) -> Machine {
     world.followers.iter_mut().for_each(Follower::hang_up);
     match machine {
-        Machine::Sender(site) => Machine::Sender(std::mem::replace(&mut world.sites[0], site)),
+        Machine::Sender(site) => Machine::Sender(std::mem::replace(&mut world.sites[0], *site).into()),
         Machine::Receiver(host) => {
             world.receiver_synced = host.report().map_or(0, |report| report.synced_through);
-            Machine::Receiver(std::mem::replace(&mut world.receiver, host))
+            Machine::Receiver(std::mem::replace(&mut world.receiver, *host).into())
         }
     }
 }
