@@ -96,7 +96,9 @@ impl Model for Handshake {
             |message: &&Message| state.sessions < self.bounds.sessions || !matches!(message, Message::Claim(_));
         actions.extend(state.network.iter().filter(is_allowed).map(|&message| Action::ToReceiver(message)));
         actions.push(Action::Sync);
-        actions.extend(self.faults.contains(&Fault::Clone).then_some(Action::Withdraw));
+        // A crash withdraws a promise too, and both together make the search too large.
+        let may_withdraw = self.faults.contains(&Fault::Clone) && !self.faults.contains(&Fault::Crash(End::Receiver));
+        actions.extend(may_withdraw.then_some(Action::Withdraw));
         let faults = &self.faults[state.faults.into()..];
         actions.extend(faults.first().copied().map(Action::Strike));
         let restored = |fault: &Fault| if let Fault::Restore(end) = *fault { Some(end) } else { None };
@@ -233,6 +235,7 @@ fn assert_noticed<M: Model<State: Clone + PartialEq, Action: Clone + PartialEq>>
 #[test]
 fn the_handshake_survives_any_fault() {
     FAULTS.iter().for_each(|&fault| _ = assert_holds(&[fault], USUAL));
+    assert_holds(&[Fault::Clone, Fault::LoseClone], Bounds { sessions: 4, messages: 0 });
 }
 
 #[test]

@@ -104,8 +104,21 @@ fn a_disk_that_is_lost_in_the_midst_of_an_agreement_is_refilled() -> Outcome {
 }
 
 #[test]
+fn the_senders_anchor_waits_for_a_current_receivers_folder() -> Outcome {
+    let world = &mut world()?;
+    world.start_receiver().unwrap();
+    let current = world.receiver.disk.snapshot();
+    world.receiver.disk.fail_syncs(u32::MAX);
+    world.run_for(A_WHILE)?;
+    restart_receiver_on(world, current);
+    restart_sender_on(world, SimDisk::default());
+    drain(world)
+}
+
+#[test]
 fn a_displaced_receiver_names_no_end_and_refuses_no_reader() -> Outcome {
     let world = &mut world_with(Settings { readers: vec!["reader".into(), "other".into()], ..settings() })?;
+    let held_back = world.sites[0].host.process.as_ref().unwrap().status.clone().unwrap();
     let mut displaced = displace_receiver(world)?;
     let (seen, process) = (world.checker.output(), displaced.process.as_mut().unwrap());
     let question = process.endpoint.ask();
@@ -113,6 +126,7 @@ fn a_displaced_receiver_names_no_end_and_refuses_no_reader() -> Outcome {
     assert!(!horizon(&process.endpoint).caught_up);
     assert!(process.store.reader(seen + 1, false).read(&horizon(&process.endpoint), 1).unwrap().is_empty());
     assert_eq!(process.endpoint.handle_confirm("other", seen), Err(ConfirmError::Unsynced));
+    process.endpoint.handle_status(world.now, held_back);
 
     // The standby is gone for good, and so the first takes the stream back.
     world.receiver.kill();
