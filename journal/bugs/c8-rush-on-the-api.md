@@ -10,14 +10,13 @@ Of 1,024 unfinished handshakes, the oldest made way, whoever had begun the other
 
 ## Fix
 
-The oldest of the largest crowd makes way (`access/lobby.rs`). Crowds are told apart by whether they have sent the first message of TLS,
-then by network, then by address.
-
-A rush that greets in TLS from the client's own address, or from 1,024 networks, cannot be told from the client, and still displaces it.
+One from the older half of the largest crowd makes way, drawn by lot (`access/lobby.rs`). Crowds are told apart by whether they have sent the
+first message of TLS, then by network, then by address. A rush that greets in TLS from the client's own address, or from 1,024 networks, cannot
+be told from the client. That client may then need several tries.
 
 ## Test
 
-`greed::a_rush_of_silent_callers_does_not_displace_a_handshake` in `crates/scree/tests/plain`, and the test in `access/lobby.rs`.
+`greed::a_rush_of_silent_callers_does_not_displace_a_handshake` in `crates/scree/tests/plain`, and the tests in `access/lobby.rs`.
 
 ## Cost
 

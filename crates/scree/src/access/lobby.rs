@@ -31,21 +31,22 @@ impl Lobby {
         self.callers.retain(|caller| !caller.handshake.is_finished());
         let is_full = self.callers.len() >= self.callers_max;
         if is_full {
-            self.callers.remove(self.oldest_of_largest_crowd()).handshake.abort();
+            self.callers.remove(self.one_of_largest_crowd()).handshake.abort();
         }
         self.callers.push(caller);
         is_full
     }
 
-    /// Narrows the crowd down by how far its handshakes have got, then by its network, then by its address.
-    fn oldest_of_largest_crowd(&self) -> usize {
+    /// Narrows the crowd down by how far its handshakes have got, then by its network, then by its address. Any of its
+    /// older half may go, so that even a client that looks just like the crowd gets in if it keeps trying.
+    fn one_of_largest_crowd(&self) -> usize {
         let mut crowd = self.callers.iter().map(Caller::marks).enumerate().collect_vec();
         for level in 0..3 {
             let sizes = crowd.iter().counts_by(|(_, marks)| marks[level]);
             let largest = crowd.iter().rev().map(|(_, marks)| marks[level]).max_by_key(|mark| sizes[mark]);
             crowd.retain(|(_, marks)| Some(marks[level]) == largest);
         }
-        crowd[0].0
+        crowd[rand::random_range(..crowd.len().div_ceil(2))].0
     }
 }
 
@@ -63,13 +64,26 @@ impl Caller {
 mod tests {
     use super::*;
 
+    fn caller(from: [u8; 4]) -> Caller {
+        let handshake = tokio::spawn(std::future::pending::<()>()).abort_handle();
+        Caller { from: from.into(), has_greeted: Arc::new(true.into()), handshake }
+    }
+
+    #[tokio::test]
+    async fn a_client_that_looks_like_the_rush_gets_in_if_it_keeps_trying() {
+        let mut lobby = Lobby::new(8);
+        let outlasts_a_full_lobby = |_| {
+            let client = caller([10, 0, 0, 1]);
+            let id = client.handshake.id();
+            lobby.enter(client);
+            (0..8).for_each(|_| _ = lobby.enter(caller([10, 0, 0, 1])));
+            lobby.callers.iter().any(|caller| caller.handshake.id() == id)
+        };
+        assert!((0..1000).any(outlasts_a_full_lobby));
+    }
+
     #[tokio::test]
     async fn a_rush_from_elsewhere_displaces_only_itself() {
-        let caller = |from: [u8; 4]| Caller {
-            from: from.into(),
-            has_greeted: Arc::new(true.into()),
-            handshake: tokio::spawn(std::future::pending::<()>()).abort_handle(),
-        };
         let rushes: [fn(u8) -> [u8; 4]; 2] = [|_| [10, 0, 0, 2], |host| [10, 0, 1, host]];
         for rush in rushes {
             let mut lobby = Lobby::new(8);

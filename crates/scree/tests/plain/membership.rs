@@ -238,3 +238,17 @@ fn a_change_that_failed_halfway_is_finished_and_reported_by_the_next_run() {
         assert_eq!(named(&broken, "remove r2"), named(&whole, "remove r2"));
     }
 }
+
+/// A relay has no disk but its folder, and whoever can put a charter back there can put back any note of it too.
+#[test]
+#[should_panic(expected = "went back to an old charter")]
+fn a_relay_that_restarts_refuses_an_old_charter() {
+    let mut mesh = Mesh::init();
+    let old = fs::read(mesh.path("r0/charter")).unwrap();
+    mesh.succeed("member unlink r0 r1", "");
+    mesh.start("r0");
+    mesh.kill("r0");
+    fs::write(mesh.path("r0/charter"), old).unwrap();
+    mesh.start("r0");
+    assert!(!mesh.log("r0").contains("serial=1"), "it went back to an old charter");
+}
