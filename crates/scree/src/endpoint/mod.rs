@@ -87,7 +87,7 @@ fn serve<R: Role>(
     let admin = Admin::new(watch.clone(), exclusions.clone(), papers);
     let (for_clients, for_operators) = ((access.clone(), Guests::of_api(node)), (access.clone(), Guests::of_admin()));
     let clients =
-        service::start(config.api, ("clients", R::CLIENT_THREADS), for_clients, |door| service::grpc(door, api, node))?;
+        service::start(config.api, ("clients", R::CLIENT_THREADS), for_clients, |door| service::grpc(door, api))?;
     let operators =
         service::start(config.admin, ("operators", 1), for_operators, |door| for_admins(door, admin.routes()))?;
     operators.spawn(watch.run(mesh.handle(), clients.handle().clone()));

@@ -170,15 +170,6 @@ fn a_second_authority_in_the_folder_of_the_first() {
 }
 
 #[test]
-fn the_other_endpoints_address() {
-    let mut mesh = Mesh::init();
-    mesh.start("sender");
-    let api = mesh.api("sender");
-    mesh.configure("receiver", |config| config.endpoint.as_mut().unwrap().api = api);
-    mesh.fail("read", "", "this is the sender");
-}
-
-#[test]
 fn the_guide_moves_the_stream_onto_a_disk_that_is_already_mounted() {
     let (mesh, guide) = (Mesh::init(), include_str!("../../../../docs/operations.md"));
     let line = guide.lines().find(|line| line.contains("mesh/sender/data")).unwrap();

@@ -9,11 +9,8 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use anyhow::Result;
-use scree_base::NodeId;
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
-use tonic::Status;
-use tonic::body::Body;
 use tonic::service::Routes;
 
 pub use self::budget::Allowance;
@@ -37,11 +34,8 @@ pub fn start<F: Future<Output: Send> + Send + 'static>(
     Ok(runtime)
 }
 
-pub async fn grpc(mut clients: Door, api: Routes, node: NodeId) {
-    let unknown = async move || {
-        Status::unimplemented(format!("this is the {node}, which takes no such call")).into_http::<Body>()
-    };
-    let (api, budget) = (Routes::from(api.into_axum_router().fallback(unknown)).prepare(), Arc::<Budget>::default());
+pub async fn grpc(mut clients: Door, api: Routes) {
+    let (api, budget) = (api.prepare(), Arc::<Budget>::default());
     loop {
         let client = clients.next().await;
         let allowance = Allowance { budget: budget.clone(), holder: client.holder.clone() };
