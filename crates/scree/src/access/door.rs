@@ -16,6 +16,7 @@ use axum::http::header::HOST;
 use axum::http::uri::Authority;
 use axum::middleware::map_request;
 use axum::serve::{IncomingStream, Listener};
+use rustix::net::sockopt;
 use rustix::process::{Resource, getrlimit};
 use scree_base::NodeId;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
@@ -29,6 +30,8 @@ use super::{Access, Holder, Lease, Quota, Right, Rights};
 const HANDSHAKES_MAX: usize = 1024;
 /// Enough for fifty open pages, and for the monitoring.
 const ADMIN_CONNECTIONS_MAX: usize = 512;
+/// The admin address has no pings, so only the kernel's probes free the seat of a viewer that has vanished.
+const IDLE_PROBE_GAP: Duration = Duration::from_secs(60);
 /// Then a connection lets its calls use up what it has read, and the other connections have their turn.
 const TURN_BYTES: usize = 32 << 10;
 /// Anybody who can reach the port can earn a refusal, and must not be able to fill the log.
@@ -154,6 +157,8 @@ impl Client {
         has_greeted: Arc<AtomicBool>,
     ) -> Result<Client> {
         stream.set_nodelay(true)?;
+        sockopt::set_socket_keepalive(&stream, true)?;
+        sockopt::set_tcp_keepidle(&stream, IDLE_PROBE_GAP)?;
         let (stream, rights): (Pin<Box<dyn Duplex>>, _) = match access {
             Some(access) => {
                 let (stream, pass) = access.admit(stream, &has_greeted).await?;

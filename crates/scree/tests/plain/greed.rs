@@ -203,6 +203,21 @@ async fn a_revoked_client_that_keeps_quiet_loses_its_connection() {
     assert!(tokio::time::timeout(Duration::from_secs(30), end).await.is_ok(), "it is still connected");
 }
 
+/// The kernel's table shows the timer that is running, and 2 is that of its probes.
+#[test]
+fn a_quiet_connection_to_the_admin_address_is_probed() {
+    let mut mesh = Mesh::init();
+    mesh.start("sender");
+    let viewer = TcpStream::connect(mesh.config("sender").endpoint.unwrap().admin).unwrap();
+    let ports = [viewer.peer_addr(), viewer.local_addr()].map(|address| format!(":{:04X}", address.unwrap().port()));
+    wait_until("it has a timer", || {
+        fs::read_to_string("/proc/net/tcp").unwrap().lines().any(|line| {
+            let fields: Vec<_> = line.split_whitespace().collect();
+            fields[1].ends_with(&ports[0]) && fields[2].ends_with(&ports[1]) && fields[5].starts_with("02")
+        })
+    });
+}
+
 /// Has sent the first message of TLS.
 fn greet(mesh: &Mesh, node: &str, client: &str) -> StreamOwned<ClientConnection, TcpStream> {
     let mut tls = ClientConnection::new(tls_config(mesh, client), mesh.api(node).ip().into()).unwrap();

@@ -212,7 +212,9 @@ impl<R: Role> Watch<R> {
         self.samples().awaited = "mesh";
         let (reply, survey) = oneshot::channel();
         port.call(|port, now| drop(reply.send(port.survey(now))));
-        self.sample(survey.await.ok());
+        let survey = survey.await.ok();
+        self.samples().awaited = "watch";
+        self.sample(survey);
     }
 
     fn sample(&self, survey: Option<Survey>) {
