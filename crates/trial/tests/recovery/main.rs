@@ -14,6 +14,7 @@ mod readers;
 mod refills;
 mod requests;
 mod scrubbing;
+mod standbys;
 mod waits;
 
 use std::sync::Arc;
@@ -23,7 +24,7 @@ use scree_base::encode;
 use scree_log::{Disk, SimDisk, Span};
 use scree_stream::{
     Answer, ConfirmError, Endpoint, PAYLOAD_BYTES_MAX, ReadError, Reason, Receiver, Report, Sender, Settings, State,
-    Stop, Worker, reinstate,
+    Stop, Worker, overrule, reinstate,
 };
 use scree_trial::clients::{Follower, Violation};
 use scree_trial::{Host, Parcel, Process, World};
@@ -89,7 +90,7 @@ fn restart_sender_on(world: &mut World, disk: SimDisk) {
 }
 
 fn restart_receiver_on(world: &mut World, disk: SimDisk) {
-    world.receiver = Host::new(disk);
+    world.receiver.replace_disk(disk);
     world.start_receiver().unwrap();
 }
 
