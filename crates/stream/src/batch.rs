@@ -9,6 +9,7 @@ use scree_log::{Record, Span};
 
 use crate::limits::{BATCH_BYTES_MAX, BATCH_BYTES_TARGET, COMMIT_BYTES_MAX};
 use crate::producers::{Count, Lifetime, checksum_after};
+use crate::seams::Seam;
 use crate::{Digest, Mark, ProducerId, ShortDigest};
 
 const MARK_BYTES: usize = 8 + 32;
@@ -17,8 +18,10 @@ const RUN_FRAMING_BYTES: usize = 1 + 8 + 4 + 16 + 5;
 /// Set in a run's count, unless it is of format 1 and ends with its messages.
 const HAS_CHECKSUM: u32 = 1 << 31;
 const LENGTH_BYTES: usize = 4;
-/// A run without a name or messages. It ends a batch whose last request goes on in the next.
-const CONTINUED: [u8; 1 + 8 + 4] = [0; 13];
+/// Of a run without a name or messages. Its first seq is the seam that it carries, or 0.
+const SIGN_BYTES: usize = 1 + 8 + 4;
+/// Ends a batch whose last request goes on in the next.
+const CONTINUED: [u8; SIGN_BYTES] = [0; SIGN_BYTES];
 /// Batches are cut from blocks of this size, so that most need no allocation.
 const ARENA_BYTES: usize = 1 << 20;
 
@@ -33,6 +36,8 @@ pub struct Batch {
     pub counts: Arc<[(ProducerId, Count)]>,
     /// It ends inside a request, and counts for nothing without the rest of that.
     pub is_continued: bool,
+    /// It is the first of a sender's life.
+    pub seam: Option<Seam>,
 }
 
 /// The fields are slices of the batch that they came in.
@@ -49,12 +54,12 @@ pub struct Message {
 impl Batch {
     pub fn parse(bytes: Bytes) -> Result<Batch, Malformed> {
         let (mut counts, mut payload_bytes) = (Vec::new(), 0);
-        let (before, is_continued) = walk(&bytes, |seen| {
+        let Frame { before, seam, is_continued } = walk(&bytes, |seen| {
             counts.extend(seen.count.map(|count| (ProducerId::of(seen.producer), count)));
             payload_bytes += seen.payload.len() as u32;
         })?;
         let end = Mark { position: counts.last().ok_or(Malformed)?.1.position, digest: Digest::of(&bytes) };
-        Ok(Batch { before, end, bytes, payload_bytes, counts: counts.into(), is_continued })
+        Ok(Batch { before, end, bytes, payload_bytes, counts: counts.into(), is_continued, seam })
     }
 
     pub fn span(&self) -> Span {
@@ -121,13 +126,20 @@ struct Seen<'a> {
     count: Option<Count>,
 }
 
-/// The only decoder of batches. Returns the mark before this one, and whether this one is continued.
-fn walk<'a>(mut bytes: &'a [u8], mut visit: impl FnMut(Seen<'a>)) -> Result<(Mark, bool), Malformed> {
+/// What a batch says besides its messages.
+struct Frame {
+    before: Mark,
+    seam: Option<Seam>,
+    is_continued: bool,
+}
+
+/// The only decoder of batches.
+fn walk<'a>(mut bytes: &'a [u8], mut visit: impl FnMut(Seen<'a>)) -> Result<Frame, Malformed> {
     if bytes.len() > BATCH_BYTES_MAX {
         return Err(Malformed);
     }
     let before: Mark = scree_base::decode(take(&mut bytes, MARK_BYTES)?)?;
-    let mut position = before.position;
+    let (mut position, mut seam) = (before.position, None);
     while bytes != CONTINUED
         && let Some(&name_bytes) = bytes.split_off_first()
     {
@@ -136,6 +148,9 @@ fn walk<'a>(mut bytes: &'a [u8], mut visit: impl FnMut(Seen<'a>)) -> Result<(Mar
         let (has_checksum, count) = (count & HAS_CHECKSUM != 0, u64::from(count & !HAS_CHECKSUM));
         // The number after the last must exist too.
         first_seq.max(position).checked_add(count + 1).ok_or(Malformed)?;
+        if count == 0 {
+            seam = Seam::new(first_seq as u32);
+        }
         for index in 0..count {
             let length = take(&mut bytes, LENGTH_BYTES)?.get_u32_le();
             let payload = take(&mut bytes, length as usize)?;
@@ -150,7 +165,7 @@ fn walk<'a>(mut bytes: &'a [u8], mut visit: impl FnMut(Seen<'a>)) -> Result<(Mar
             visit(seen);
         }
     }
-    Ok((before, !bytes.is_empty()))
+    Ok(Frame { before, seam, is_continued: !bytes.is_empty() })
 }
 
 fn take<'a>(bytes: &mut &'a [u8], length: usize) -> Result<&'a [u8], Malformed> {
@@ -166,6 +181,8 @@ pub struct Packer {
     buffer: BytesMut,
     payload_bytes: u32,
     counts: Vec<(ProducerId, Count)>,
+    /// Until the first batch is sealed.
+    seam: Option<Seam>,
 }
 
 /// Consecutive messages of one producer.
@@ -188,7 +205,7 @@ impl<P: AsRef<[u8]>> Run<'_, P> {
 
     /// Takes off as much as fills a batch of its own.
     fn take_front(&mut self) -> Self {
-        let mut bytes = MARK_BYTES + self.framing_bytes() + CONTINUED.len();
+        let mut bytes = MARK_BYTES + self.framing_bytes() + 2 * SIGN_BYTES;
         let fits = |payload: &&P| {
             bytes += packed_bytes(payload);
             bytes <= BATCH_BYTES_MAX
@@ -204,8 +221,15 @@ fn packed_bytes(payload: &impl AsRef<[u8]>) -> usize {
 }
 
 impl Packer {
-    pub fn after(mark: Mark) -> Packer {
-        Packer { sealed: mark, position: mark.position, buffer: BytesMut::new(), payload_bytes: 0, counts: Vec::new() }
+    pub fn after(mark: Mark, seam: Seam) -> Packer {
+        Packer {
+            sealed: mark,
+            position: mark.position,
+            buffer: BytesMut::new(),
+            payload_bytes: 0,
+            counts: Vec::new(),
+            seam: Some(seam),
+        }
     }
 
     pub fn position(&self) -> u64 {
@@ -241,7 +265,15 @@ impl Packer {
         let end = Mark { position: self.position, digest: Digest::of(&bytes) };
         let (before, payload_bytes) =
             (std::mem::replace(&mut self.sealed, end), std::mem::take(&mut self.payload_bytes));
-        Some(Batch { before, end, bytes, payload_bytes, counts: self.counts.drain(..).collect(), is_continued: false })
+        Some(Batch {
+            before,
+            end,
+            bytes,
+            payload_bytes,
+            counts: self.counts.drain(..).collect(),
+            is_continued: false,
+            seam: self.seam.take(),
+        })
     }
 
     fn write<P: AsRef<[u8]>>(&mut self, run: &Run<P>) -> Count {
@@ -272,6 +304,11 @@ impl Packer {
         }
         self.buffer.put_u64_le(self.sealed.position);
         self.buffer.put_slice(&self.sealed.digest.0);
+        if let Some(seam) = self.seam {
+            self.buffer.put_u8(0);
+            self.buffer.put_u64_le(seam.get().into());
+            self.buffer.put_u32_le(0);
+        }
     }
 }
 
@@ -281,7 +318,7 @@ mod tests {
     use crate::{PAYLOAD_BYTES_MAX, StreamId};
 
     fn pack(requests: &[(&str, Vec<Vec<u8>>)]) -> Vec<Batch> {
-        let (mut packer, mut batches) = (Packer::after(Mark::origin(StreamId([1; 16]))), Vec::new());
+        let (mut packer, mut batches) = (Packer::after(Mark::origin(StreamId([1; 16])), Seam::MAX), Vec::new());
         for (name, payloads) in requests {
             let run = Run { name, producer: ProducerId::of(name), after: Count::default(), payloads };
             packer.pack(run, |batch| batches.push(batch));
@@ -303,6 +340,7 @@ mod tests {
                 (batch.before, batch.end, batch.payload_bytes)
             );
             assert_eq!(parsed.counts, batch.counts);
+            assert_eq!([parsed.seam, batch.seam], [Some(Seam::MAX).filter(|_| batch.before.position == 0); 2]);
             assert_eq!([parsed.is_continued, batch.is_continued], [batch.end.position == 17; 2]);
             unpack(&batch.bytes, 2, &mut messages).unwrap();
         }

@@ -4,13 +4,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use scree_base::{PublicKey, SecretKey, Signable, decode, encode};
 
 use crate::batch::Batch;
-use crate::limits::PIECE_BYTES;
+use crate::limits::{PIECE_BYTES, SEAMS_MAX};
 use crate::outbox::Outbox;
 use crate::producers::Counts;
 use crate::wire::{Kind, Partial, Piece, Session};
 use crate::{DATED_PRODUCERS_MAX, Digest, Mark, PRODUCERS_MAX, Receipt, StreamId};
 
-const CHECKPOINT_BYTES_MAX: usize = (PRODUCERS_MAX + DATED_PRODUCERS_MAX as usize) * Counts::ENTRY_BYTES + 128;
+const CHECKPOINT_BYTES_MAX: usize =
+    (PRODUCERS_MAX + DATED_PRODUCERS_MAX as usize + SEAMS_MAX) * Counts::ENTRY_BYTES + 128;
 
 /// Only ever at a mark that the receiver has synced, so it is never taken back.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
@@ -46,7 +47,13 @@ impl Checkpoint {
     pub fn advance(&mut self, batch: &Batch) {
         assert_eq!(batch.before, self.mark);
         batch.counts.iter().for_each(|&(producer, count)| self.counts.set(producer, count));
+        batch.seam.into_iter().for_each(|seam| self.counts.seams.insert(batch.before.position, seam));
         self.mark = batch.end;
+    }
+
+    /// Gives this one's position if `later` is seen to be of another history.
+    pub fn fork_before(&self, later: &Checkpoint) -> Option<u64> {
+        Some(self.mark.position).filter(|&position| self.counts.seams.differ(&later.counts.seams, position))
     }
 
     pub fn receipt(&self) -> Receipt {

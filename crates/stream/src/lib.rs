@@ -21,6 +21,7 @@ mod receipt;
 mod receiver;
 mod report;
 mod retention;
+mod seams;
 mod sender;
 mod settings;
 mod store;

@@ -8,6 +8,8 @@ use aes::{Aes256Dec, Aes256Enc};
 use borsh::{BorshDeserialize, BorshSerialize};
 use ring::digest::{SHA256, digest};
 
+use crate::seams::{Seam, Seams};
+
 /// A name that is dated further ahead of the sender's clock is kept for good. Forgetting it would bar all names until
 /// that date.
 const CLOCK_SKEW_S_MAX: u64 = 600;
@@ -98,13 +100,22 @@ pub struct Counts {
     dated: usize,
     dated_max: u32,
     forgotten_through: Option<u32>,
+    /// They are encoded among the counts, where earlier versions take them for names without messages.
+    pub seams: Seams,
 }
 
 impl Counts {
     pub const ENTRY_BYTES: usize = 2 * 16 + 2 * 8 + 5;
 
     pub fn new(dated_max: u32) -> Counts {
-        Counts { shards: vec![Arc::default(); 256], producers: 0, dated: 0, dated_max, forgotten_through: None }
+        Counts {
+            shards: vec![Arc::default(); 256],
+            producers: 0,
+            dated: 0,
+            dated_max,
+            forgotten_through: None,
+            seams: Seams::default(),
+        }
     }
 
     pub fn get(&self, producer: ProducerId) -> Option<Count> {
@@ -138,8 +149,11 @@ impl Counts {
             FORMAT_2 => {
                 (counts.dated_max, counts.forgotten_through) = BorshDeserialize::deserialize_reader(reader)?;
                 for _ in 0..u32::deserialize_reader(reader)? {
-                    let (producer, count) = BorshDeserialize::deserialize_reader(reader)?;
-                    counts.insert(producer, count);
+                    let (producer, count): (ProducerId, Count) = BorshDeserialize::deserialize_reader(reader)?;
+                    match Seam::new(count.checksum as u32).filter(|_| count.seq == 0) {
+                        Some(seam) => counts.seams.insert(count.position, seam),
+                        None => counts.insert(producer, count),
+                    }
                 }
             }
             entries => {
@@ -178,11 +192,16 @@ impl Counts {
     }
 }
 
-/// The counts are encoded as one list of pairs, in order of id.
+/// The counts are encoded as one list of pairs, in order of id, and then the seams.
 impl BorshSerialize for Counts {
     fn serialize<W: borsh::io::Write>(&self, writer: &mut W) -> borsh::io::Result<()> {
-        (FORMAT_2, self.dated_max, self.forgotten_through, self.producers as u32).serialize(writer)?;
-        self.shards.iter().flat_map(|shard| shard.iter()).try_for_each(|entry| entry.serialize(writer))
+        (FORMAT_2, self.dated_max, self.forgotten_through, (self.producers + self.seams.iter().len()) as u32)
+            .serialize(writer)?;
+        self.shards.iter().flat_map(|shard| shard.iter()).try_for_each(|entry| entry.serialize(writer))?;
+        self.seams.iter().try_for_each(|(position, seam)| {
+            let count = Count { checksum: seam.get().into(), position, ..Count::default() };
+            (ProducerId(u128::from(position).to_le_bytes()), count).serialize(writer)
+        })
     }
 }
 

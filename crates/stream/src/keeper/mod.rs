@@ -244,6 +244,12 @@ impl Keeper {
         Holdings { floors: self.retention.floors, has_holes: self.may_have_holes(), loss, want, refusals_version }
     }
 
+    /// Stops this process for good.
+    pub fn note_fork(&mut self, position: u64) {
+        self.fork = Some(position);
+        self.end_agreement();
+    }
+
     pub fn stop(&self) -> Option<Stop> {
         self.fork.map(|position| Stop::Forked { position })
     }
@@ -329,10 +335,7 @@ impl Keeper {
                 }
             }
             Yield::Malformed => self.exchange.iter_mut().for_each(|exchange| exchange.pull = None),
-            Yield::Forked { position } => {
-                self.fork = Some(position);
-                self.end_agreement();
-            }
+            Yield::Forked { position } => self.note_fork(position),
         }
     }
 

@@ -22,20 +22,19 @@ fn an_end_with_an_abandoned_history_stops_both_and_spoils_nothing() -> Outcome {
 }
 
 #[test]
-#[should_panic(expected = "a reader got the abandoned history")]
-fn an_abandoned_history_is_known_after_the_sender_has_pruned_its_place() {
-    let (world, backups) = &mut world_after_a_rollback(20, 300, Some(0)).unwrap();
-    restart_both_with(world, restart_receiver_on, backups[1].snapshot());
-    watch_for_dead_messages(world).unwrap();
+fn an_abandoned_history_is_known_after_its_place_was_pruned() -> Outcome {
+    for (end, dead, live) in [(0, 300, 20), (1, 300, 20), (0, 20, 300), (1, 20, 300)] {
+        let (world, backups) = &mut world_after_a_rollback(dead, live, Some(4000))?;
+        restart_both_with(world, [restart_sender_on, restart_receiver_on][end], backups[end].snapshot());
+        watch_for_dead_messages(world)?;
+        await_stop(world)?;
+    }
+    Ok(())
 }
 
 /// Gives the abandoned disks too.
-fn world_after_a_rollback(
-    dead: u64,
-    live: u64,
-    senders_keep_bytes: Option<u64>,
-) -> Result<(World, [SimDisk; 2]), Violation> {
-    let mut world = World::new(1, settings(), 0);
+fn world_after_a_rollback(dead: u64, live: u64, keep_bytes: Option<u64>) -> Result<(World, [SimDisk; 2]), Violation> {
+    let mut world = World::new(1, Settings { keep_bytes, ..settings() }, 0);
     world.followers.clear();
     world.twins.guests = vec!["common", "dead", "live"];
     let snapshots = |world: &World| [world.sites[0].host.disk.snapshot(), world.receiver.disk.snapshot()];
@@ -44,9 +43,7 @@ fn world_after_a_rollback(
     save(&mut world, "dead", dead)?;
     let abandoned = snapshots(&world);
     restart_receiver_on(&mut world, receivers);
-    world.settings.keep_bytes = senders_keep_bytes;
     restart_sender_on(&mut world, senders);
-    world.settings.keep_bytes = None;
     save(&mut world, "live", live)?;
     Ok((world, abandoned))
 }

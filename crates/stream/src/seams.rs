@@ -1,0 +1,54 @@
+//! Where one sender's life took over from another's. Only there can two histories of a stream part.
+
+use std::collections::BTreeMap;
+use std::num::NonZeroU32;
+
+use crate::limits::SEAMS_MAX;
+
+/// A random number with which a life opens its first batch.
+pub type Seam = NonZeroU32;
+
+/// The latest seams, by the position before each. They outlast pruning, and tell whether one checkpoint leads to another.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Seams(BTreeMap<u64, Seam>);
+
+impl Seams {
+    pub fn insert(&mut self, position: u64, seam: Seam) {
+        self.0.insert(position, seam);
+        if self.0.len() > SEAMS_MAX {
+            self.0.pop_first();
+        }
+    }
+
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = (u64, Seam)> {
+        self.0.iter().map(|(&position, &seam)| (position, seam))
+    }
+
+    /// Whether the two histories differ up to `position`, as far back as both remember.
+    pub fn differ(&self, other: &Seams, position: u64) -> bool {
+        let known = self.known_from().max(other.known_from()).min(position)..position;
+        !self.0.range(known.clone()).eq(other.0.range(known))
+    }
+
+    fn known_from(&self) -> u64 {
+        self.0.keys().next().copied().filter(|_| self.0.len() == SEAMS_MAX).unwrap_or(0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn seams(positions: impl Iterator<Item = u64>) -> Seams {
+        let mut seams = Seams::default();
+        positions.for_each(|position| seams.insert(position, Seam::MIN));
+        seams
+    }
+
+    #[test]
+    fn what_either_has_forgotten_or_not_reached_is_no_difference() {
+        let long = seams(0..1000);
+        assert!([0, 10, 800, 1000].into_iter().all(|position| !seams(0..position).differ(&long, position)));
+        assert!(seams(0..899).differ(&long, 900));
+    }
+}
