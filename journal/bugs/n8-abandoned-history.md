@@ -14,10 +14,14 @@ A checkpoint was handed over because its position was higher. Only the refill co
 The end that is ahead first looks for the other's mark in its log, and stops both if it has another there. Nothing has been overwritten by then, so emptying the wrong folder is a cure.
 A refilled batch that overlaps one that is held must equal it.
 
+That says nothing once the place is pruned. But two histories can part only where a sender started. So each life opens its first batch with a random *seam*, and a checkpoint
+keeps the last 256. An end adopts no checkpoint whose seams differ from its own up to its own mark (`seams.rs`).
+
 ## Test
 
-`recovery/histories.rs`, which failed without the fix.
+`recovery/histories.rs`, whose two tests failed without the fix.
 
 ## Cost
 
-The sender's status carries its mark while it is behind. A handover waits for the reading of one segment.
+The sender's status carries its mark while it is behind. A handover waits for the reading of one segment. A seam takes 13 bytes in a batch and 49 in a checkpoint.
+The earlier version reads both, as a run and a name without messages. Histories that parted before the upgrade, or more than 256 starts ago, are compared only by the log.
