@@ -8,7 +8,7 @@ use scree_stream::Settings;
 
 use crate::clients::{Expiry, Follower, Violation, require};
 use crate::nemesis::Nemesis;
-use crate::{Dice, Host, Tally, World};
+use crate::{Dice, Tally, World};
 
 const STORM: Duration = Duration::from_secs(20);
 const CALM_MAX: Duration = Duration::from_secs(600);
@@ -26,11 +26,11 @@ pub fn run_trial(seed: u64) -> Result<Tally, Violation> {
     (world.load, world.twins.load) = (0.0, 0.0);
     calm(&mut world, &mut nemesis)?;
     read_again(&mut world)?;
+    world.tally.add("runs that pruned", world.receiver.report().is_some_and(|report| report.pruned_through > 0).into());
     read_the_senders_copy(&mut world)?;
     world.checker.check_stream(world.sites[0].disk_id)?;
     world.twins.check(&world.checker.twin_output)?;
     world.tally.add("messages", world.checker.output());
-    world.tally.add("runs that pruned", world.receiver.report().is_some_and(|report| report.pruned_through > 0).into());
     Ok(world.tally)
 }
 
@@ -85,7 +85,7 @@ fn read_again(world: &mut World) -> Result<(), Violation> {
 
 /// An empty receiver can get the stream only from the sender's log.
 fn read_the_senders_copy(world: &mut World) -> Result<(), Violation> {
-    world.receiver = Host::new(SimDisk::default());
+    world.receiver.replace_disk(SimDisk::default());
     world.start_receiver().expect("an empty disk has no faults");
     read_again(world)
 }

@@ -18,6 +18,7 @@ fn a_fixed_set_passes_and_reaches_the_rare_branches() {
     let mut total = Tally::default();
     (0..200).for_each(|seed| total.merge(&run(seed)));
     for event in [
+        "ambushes stopped",
         "backups restored over a folder",
         "bits flipped",
         "clones fenced",
@@ -26,6 +27,7 @@ fn a_fixed_set_passes_and_reaches_the_rare_branches() {
         "handshakes replayed",
         "lookups",
         "receipts forged",
+        "receivers fenced",
         "recoveries completed",
         "refused: storage failed",
         "refused: window full",

@@ -1,11 +1,13 @@
 //! Producers and readers that drive the real endpoints, and a checker of all that they are told.
 
+mod asker;
 mod checker;
 mod expiry;
 mod follower;
 mod producers;
 mod twins;
 
+pub(crate) use asker::Asker;
 pub(crate) use checker::require;
 pub use checker::{Checker, Violation};
 pub use expiry::Expiry;
