@@ -15,6 +15,8 @@ log without a checkpoint for damage.
 A file whose last sector is blank was never written, since [the far trailer](w7-accepted-on-a-kept-disk.md) would be there. A start is content with one synced copy on a full disk.
 Of the names of one file it keeps the latest. A log of about one segment without a checkpoint starts like an empty disk, and is used as far as [its marks tie it](w2-dead-branch.md).
 
+Still open: a backup that caught both copies of one register in a write is refused, with the advice to empty the folder (one seed in 6,000).
+
 ## Test
 
 `bad_sectors_in_the_spare...`, `a_receiver_starts_on_a_full_disk`, `a_backup_that_was_updated...` and `a_backup_that_began...` in `recovery/`. Each failed without the fix.

@@ -1,10 +1,11 @@
 //! What `cp` and `rsync` make of a folder that is in use.
 
 use std::io;
+use std::sync::Arc;
 
 use rand::Rng;
 use rand::seq::SliceRandom;
-use scree_log::{Disk, SimDisk};
+use scree_log::{Disk, Register, SimDisk};
 
 use crate::Dice;
 
@@ -41,6 +42,12 @@ impl SlowBackup {
     pub fn has_missed_a_file(&self) -> bool {
         self.has_missed_a_file
     }
+}
+
+/// Each of its two copies was caught in the midst of a write, at different times.
+pub fn has_torn_register(disk: &SimDisk) -> bool {
+    let is_torn = |name: &str| Register::open(Arc::new(disk.snapshot()), name).is_err();
+    disk.list().into_iter().flatten().any(|name| name.strip_suffix(".1").is_some_and(is_torn))
 }
 
 pub fn copy_file(from: &SimDisk, to: &SimDisk, name: &str) -> io::Result<()> {

@@ -15,8 +15,8 @@ use scree_log::{Disk, SimDisk};
 use scree_stream::reinstate;
 
 use crate::{Weather, World};
-use backup::SlowBackup;
 pub use backup::copy_file;
+use backup::{SlowBackup, has_torn_register};
 use mischief::{browse, change_weather, forge_receipt, upset};
 use takeovers::Absence;
 
@@ -143,6 +143,7 @@ impl Nemesis {
             (disk, event) = (disk_of(world, end, site).snapshot(), "backups restored over a folder");
             backup.disk.list().ok()?.iter().for_each(|name| drop(copy_file(&backup.disk, &disk, name)));
         }
+        self.has_damaged |= has_torn_register(&disk);
         // The backup may be of a machine that had just been fenced.
         if reinstate(Arc::new(disk.snapshot())).unwrap_or(false) {
             reinstate(Arc::new(disk.clone())).ok()?;

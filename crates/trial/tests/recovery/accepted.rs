@@ -124,6 +124,18 @@ fn an_idle_sender_notices_that_its_open_file_was_deleted_or_emptied() -> Outcome
     Ok(())
 }
 
+/// Nothing tells that from a backup which missed the file, and on which the sender must start.
+#[test]
+#[should_panic(expected = "an accepted message has gone in silence")]
+fn an_open_file_that_is_deleted_while_the_sender_is_down_is_missed() {
+    let (world, disk) = &mut world_with_last_words().unwrap();
+    world.sites[0].host.kill();
+    disk.remove(&find_text(disk, LAST_WORDS).0).unwrap();
+    world.start_sender(0).unwrap();
+    world.run_for(A_WHILE).unwrap();
+    assert!(sender_report(world).stop.is_some(), "an accepted message has gone in silence");
+}
+
 #[test]
 fn pruning_goes_on_after_the_spare_was_deleted() -> Outcome {
     let world = &mut world_with(Settings { keep_bytes: Some(4000), ..settings() })?;

@@ -79,6 +79,16 @@ fn a_backup_that_began_on_an_empty_folder_can_be_restored() -> Outcome {
     read_again(world, false)
 }
 
+/// Seed 3001970. The start names the remedy, which is to empty the folder.
+#[test]
+#[should_panic(expected = "both copies of checkpoint are damaged")]
+fn a_backup_that_caught_each_copy_of_a_register_in_a_write_can_be_restored() {
+    let world = &mut world().unwrap();
+    let backup = world.receiver.disk.snapshot();
+    ["checkpoint.0", "checkpoint.1"].into_iter().for_each(|name| backup.open(name).unwrap().truncate(50).unwrap());
+    restart_receiver_on(world, backup);
+}
+
 /// Another start wrote it, and only its marks can tie it to this folder.
 #[test]
 fn a_lost_file_can_be_replaced_by_those_of_the_other_end() -> Outcome {
