@@ -143,6 +143,7 @@ impl Nemesis {
             (disk, event) = (disk_of(world, end, site).snapshot(), "backups restored over a folder");
             backup.disk.list().ok()?.iter().for_each(|name| drop(copy_file(&backup.disk, &disk, name)));
         }
+        let receiver_synced = backup.receiver_synced;
         self.has_damaged |= has_torn_register(&disk);
         // The backup may be of a machine that had just been fenced.
         if reinstate(Arc::new(disk.snapshot())).unwrap_or(false) {
@@ -151,7 +152,7 @@ impl Nemesis {
         }
         match end {
             End::Sender => world.replace_sender_disk(site, disk),
-            End::Receiver => world.restore_receiver(disk, backup.receiver_synced),
+            End::Receiver => world.restore_receiver(disk, receiver_synced),
         }
         Some(event)
     }
