@@ -229,6 +229,6 @@ fn encode_refusal(error: ConfirmError) -> Status {
     match error {
         ConfirmError::UnknownReader(_) => Status::not_found(message),
         ConfirmError::CatchingUp | ConfirmError::Unsynced => Status::unavailable(message),
-        ConfirmError::Refused(_) => Status::failed_precondition(message),
+        ConfirmError::Refused(_) | ConfirmError::Stopped(_) => Status::failed_precondition(message),
     }
 }

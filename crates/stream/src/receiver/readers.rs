@@ -20,6 +20,8 @@ pub enum ConfirmError {
          back; it is refused until an operator runs `scree reset-reader`", .0.position, .0.head
     )]
     Refused(Overreach),
+    #[error("the stream has stopped: {0}")]
+    Stopped(crate::Stop),
 }
 
 /// A reader that claims more than the stream has is refused from then on. The positions that it claims will be given

@@ -137,3 +137,13 @@ fn a_session_that_ends_before_the_refusals_have_arrived_leaves_them_awaited() ->
         matches!(answer, Err(ConfirmError::Refused(_)))
     })
 }
+
+#[test]
+fn a_stopped_receiver_says_so_to_a_confirmation_and_a_reset() -> Outcome {
+    let world = &mut world_with(named())?;
+    restart_receiver_on(world, World::new(2, named(), 1).receiver.disk);
+    let stopped = Err(ConfirmError::Stopped(await_stop(world)?));
+    assert_eq!([confirm(world, 0)?, confirm(world, 100)?], [stopped.clone(), stopped.clone()]);
+    assert_eq!(receiver(world).reset_reader("other"), stopped);
+    Ok(())
+}
