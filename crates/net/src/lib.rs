@@ -22,9 +22,12 @@ mod peers;
 mod preamble;
 pub mod quic;
 mod rate;
+mod records;
+mod retreat;
 mod tcp;
 mod tcp_info;
 mod tls;
+mod turns;
 mod udp;
 mod wire;
 
