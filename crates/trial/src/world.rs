@@ -25,6 +25,8 @@ pub struct World {
     /// The senders. There is more than one while a clone runs.
     pub sites: Vec<Site>,
     pub receiver: Host<Receiver>,
+    /// A second receiver, while one runs. The two change places when the sender has changed over.
+    pub standby: Option<Host<Receiver>>,
     /// From the senders to the receiver.
     pub forward: Channel,
     pub back: Channel,
@@ -55,6 +57,8 @@ pub struct Site {
     is_holder: bool,
     /// The receiver's log has grown under another sender, so this disk's unsaved messages may have lost their places.
     is_overtaken: bool,
+    /// It was cut off while another served. The twins stay away, since it cannot know how far they have got.
+    pub(crate) is_displaced: bool,
 }
 
 impl Site {
@@ -83,6 +87,7 @@ impl World {
             settings,
             sites: Vec::new(),
             receiver: Host::new(receiver_disk),
+            standby: None,
             forward: Channel::default(),
             back: Channel::default(),
             followers: vec![Follower::new(1, false)],
@@ -110,17 +115,20 @@ impl World {
             start: 0,
             is_holder: false,
             is_overtaken: false,
+            is_displaced: false,
         });
     }
 
     pub fn replace_sender_disk(&mut self, site: usize, disk: SimDisk) {
+        self.sites[site].host.kill();
         self.add_site(disk);
-        self.sites.swap_remove(site);
+        self.sites[site].host.anchor = self.sites.swap_remove(site).host.anchor;
     }
 
     /// The receiver is not started. `synced` is how far it had synced when the backup was taken.
     pub fn restore_receiver(&mut self, disk: SimDisk, synced: u64) {
-        (self.receiver, self.receiver_synced) = (Host::new(disk), synced);
+        self.receiver.replace_disk(disk);
+        self.receiver_synced = synced;
     }
 
     pub fn start_sender(&mut self, site: usize) -> Result<(), OpenError> {
@@ -146,12 +154,28 @@ impl World {
             self.produce(site)?;
         }
         self.note_holder();
-        self.receiver.deliver(&self.forward.take_arrivals(self.now, &mut self.dice));
-        self.receiver.step(self.now, &mut self.back, &mut self.dice);
+        let arrivals = self.forward.take_arrivals(self.now, &mut self.dice);
+        for host in [&mut self.receiver].into_iter().chain(&mut self.standby) {
+            host.deliver(&arrivals);
+            host.step(self.now, &mut self.back, &mut self.dice);
+            let receipt = status_of(host).and_then(|status| status.grant?.receipt);
+            self.checker.note_signed(receipt.map_or(0, |receipt| receipt.unverified().mark.position));
+            if let Some(process) = host.running(self.now) {
+                process.asker.step(&mut process.endpoint, &self.checker, &mut self.dice)?;
+            }
+        }
+        if self.standby.as_ref().is_some_and(|standby| self.is_anchored_with(standby)) {
+            self.change_receivers();
+        }
         self.note_receiver_synced();
-        let receipt = self.receiver_status().and_then(|status| status.grant?.receipt);
-        self.checker.note_signed(receipt.map_or(0, |receipt| receipt.unverified().mark.position));
         self.consume()
+    }
+
+    /// The readers go over to the standby.
+    pub fn change_receivers(&mut self) {
+        self.standby.iter_mut().for_each(|standby| std::mem::swap(standby, &mut self.receiver));
+        self.followers.iter_mut().for_each(Follower::hang_up);
+        self.receiver_synced = self.receiver.report().map_or(0, |report| report.synced_through);
     }
 
     pub fn run_for(&mut self, span: Duration) -> Result<(), Violation> {
@@ -180,7 +204,16 @@ impl World {
     }
 
     pub fn receiver_status(&self) -> Option<ReceiverStatus> {
-        decode(self.receiver.process.as_ref()?.status.as_ref()?).ok()
+        status_of(&self.receiver)
+    }
+
+    /// It is the first sender's receiver, and knows that.
+    fn is_anchored_with(&self, receiver: &Host<Receiver>) -> bool {
+        let is_anchored = |status: ReceiverStatus| {
+            let grant = status.grant?;
+            Some(Some(grant.session) == self.sites[0].session() && Some(grant.lineage.anchor) == status.granted)
+        };
+        status_of(receiver).and_then(is_anchored).unwrap_or(false)
     }
 
     /// An overtaken disk is as old as a backup, and counts as replaced. A process that has answered is not excused.
@@ -209,13 +242,17 @@ impl World {
     }
 
     fn produce(&mut self, site: usize) -> Result<(), Violation> {
-        let Site { host, producers: Some(producers), start, .. } = &mut self.sites[site] else { return Ok(()) };
+        let Site { host, producers: Some(producers), start, is_displaced, .. } = &mut self.sites[site] else {
+            return Ok(());
+        };
         let Some(process) = host.running(self.now) else { return Ok(()) };
         let answers = producers.collect(&mut process.endpoint, &mut self.checker)?;
         let may_prune = self.settings.keep_bytes.or(self.settings.keep_seconds).is_some();
         let server =
             Server { process: *start, sender: &mut process.endpoint, store: &process.store, answers, may_prune };
-        self.twins.step(server, &mut self.dice, &mut self.tally)?;
+        if !*is_displaced {
+            self.twins.step(server, &mut self.dice, &mut self.tally)?;
+        }
         let fresh = if self.dice.random_bool(self.load) { self.dice.random_range(1..5) } else { 0 };
         if self.checker.producers() > 0 && (fresh > 0 || self.dice.random_bool(0.1)) {
             producers.submit(&mut process.endpoint, &mut self.checker, fresh, &mut self.dice)?;
@@ -224,7 +261,11 @@ impl World {
         Ok(())
     }
 
+    /// A receiver that is being displaced falls behind unawares, so beside a standby it has only its `asker`.
     fn consume(&mut self) -> Result<(), Violation> {
+        if self.standby.is_some() && !self.is_anchored_with(&self.receiver) {
+            return Ok(());
+        }
         let Some(process) = self.receiver.running(self.now) else { return Ok(()) };
         let horizon = process.endpoint.horizon();
         for follower in &mut self.followers {
@@ -240,6 +281,10 @@ impl World {
         }
         Ok(())
     }
+}
+
+fn status_of(receiver: &Host<Receiver>) -> Option<ReceiverStatus> {
+    decode(receiver.process.as_ref()?.status.as_ref()?).ok()
 }
 
 fn refusal_event(reason: Reason) -> &'static str {
