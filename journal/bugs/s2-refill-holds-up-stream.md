@@ -10,9 +10,11 @@ The taker kept 8 MiB of refill under way on any path, and live batches wait in t
 
 ## Fix
 
-The taker sizes that window by delay (`keeper/pace.rs`). It starts at 16 KiB, and times each window from its grant to the disk. It doubles while that takes little longer
+The receiver sizes that window by delay (`keeper/pace.rs`). It starts at 16 KiB, and times each window from its grant to the disk. It doubles while that takes little longer
 than the shortest time seen, and is otherwise set so as to queue for a second. Behind a live backlog it is at least a second's worth of the live rate. The giver reads no
 more than its credit, rounded up to a batch. The same case now stands still for 1.0 s.
+
+The sender's refill keeps the full window, since no live batch goes that way.
 
 A path that narrows suddenly must still carry the window that is already under way, once. Only a second queue in the port would mend that.
 
@@ -23,4 +25,6 @@ A path that narrows suddenly must still carry the window that is already under w
 
 ## Cost
 
-Each session's refill takes nine round trips or more to reach its full window. Its top speed on a fast path was not measured again. No format changes.
+Each session's refill takes nine round trips or more to reach its full window, and gets less of a busy path. In the simulator, one run each, 20 MB over three links took
+0 to 30% longer with the fast router, and up to 55% longer with the guarantee layer alone. Beside a live stream that overloads the path, neither ended within 118 s, against 91 and 105 s before.
+Its top speed with real processes was not measured again. No format changes.

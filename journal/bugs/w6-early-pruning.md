@@ -6,6 +6,7 @@ A drill found a position "no longer kept" at less than half of `keep_bytes` from
 
 - A receiver on a backup dropped all past its checkpoint, also what was saved and what the sender had pruned.
 - A sender with a lower limit pruned what an emptied receiver was still being refilled with.
+- Seen in the same drill later: an emptied receiver held its readers for a backlog beyond `keep_bytes`, and pruned it meanwhile.
 - A damaged sender advised emptying its folder while the receiver's was old or empty.
 
 ## Cause
@@ -15,17 +16,18 @@ The size counted the unsaved backlog. The rewind was older than the second sync,
 ## Fix
 
 Only whole segments of saved messages count, and overlaps once. A rewind drops only a write that nothing vouches for, and not even that if it is in the sender's chain; the model does the same as to the first.
-While the receiver lacks saved messages, the sender keeps all that the receiver's limits would. A new stop, `OnlyCopyDamaged`, says to keep the folder.
+While the receiver lacks saved messages, the sender keeps all that the receiver's limits would. Neither end prunes while readers are held for a catch-up, and the receiver
+then waits as long again, up to a minute, unless its disk fails. A new stop, `OnlyCopyDamaged`, says to keep the folder.
 [stream.md](../../docs/stream.md#what-deletes) lists all that deletes.
 
 One unvouched commit from before the sender's saved mark is still dropped and refilled. If the sender has pruned it, it is reported as lost: nothing could show that it was the stream's.
 
 ## Test
 
-In `recovery/pruning.rs`: `a_backlog_does_not_count...`, `a_restored_receiver_keeps_a_saved_tail...`, `the_sender_keeps_what_an_emptied_receiver...` and
+In `recovery/pruning.rs`: `a_backlog_does_not_count...`, `a_backlog_beyond_the_limit...`, `a_restored_receiver_keeps_a_saved_tail...`, `the_sender_keeps_what_an_emptied_receiver...` and
 `a_damaged_sender_does_not_ask...`. Each failed without the fix.
 
 ## Cost
 
 The sender's log can exceed `keep_bytes` by its window and one more segment, and by what the receiver would keep for as long as that is being refilled.
-The statuses have one more kind of stop, which an older receiver cannot read.
+After a catch-up the receiver's can exceed it by the backlog and by a minute of the stream. The statuses have one more kind of stop, which an older receiver cannot read.

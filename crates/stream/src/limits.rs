@@ -50,6 +50,8 @@ pub const REPLAY_BYTES: u64 = 32 << 20;
 /// Each further this much in a checkpoint puts off the next by one more period, or one more `REPLAY_BYTES`.
 pub const CHECKPOINT_STEP_BYTES: usize = 4 << 20;
 
+/// The longest that pruning waits for readers after a catch-up has held them.
+pub const GRACE_MAX: Duration = Duration::from_secs(60);
 /// How many (position, time) pairs tell the log's age. They fit one page, and keep a message up to a tenth too long.
 pub const AGE_STAMPS: usize = 250;
 /// The most that the log ages from one tending to the next, in case even the monotonic clock leaps.

@@ -82,6 +82,8 @@ pub struct Consent {
     pub receivers_limits: Limits,
     /// The receiver has yet to get saved messages from this end, which therefore keeps all that the receiver would.
     pub is_receiver_short: bool,
+    /// What is due beyond this has to wait.
+    pub through: u64,
 }
 
 /// The named readers that are refused. Only the receiver changes them, and both ends keep them, so either disk may be

@@ -31,6 +31,8 @@ pub struct Keeper {
     pub receivers_limits: Limits,
     /// At the sender: the receiver's last status showed it without some saved message.
     pub is_receiver_short: bool,
+    /// Pruning goes no further for now.
+    pub cleared_through: u64,
     /// The logs were found to agree. That outlasts the session, since a full disk keeps the next from beginning.
     may_prune: bool,
     inventory: Inventory,
@@ -82,6 +84,7 @@ impl Keeper {
             confirmed: 0,
             receivers_limits: Limits::default(),
             is_receiver_short: false,
+            cleared_through: 0,
             may_prune: false,
             surveyed_through: 0,
             holes: Spans::default(),
@@ -110,7 +113,7 @@ impl Keeper {
             sent_refusals_version: 0,
             absent,
             pull: None,
-            pace: Pace::default(),
+            pace: Pace::new(self.node),
             supply,
         });
     }
@@ -128,9 +131,7 @@ impl Keeper {
 
     pub fn note_appended(&mut self, bytes: usize) {
         self.schedule.note_appended(bytes as u64);
-        if let Some(exchange) = self.exchange.as_mut().filter(|_| self.node == NodeId::RECEIVER) {
-            exchange.pace.note_live(bytes as u64);
-        }
+        self.exchange.iter_mut().for_each(|exchange| exchange.pace.note_live(bytes as u64));
     }
 
     /// The saved position has jumped, and left a hole behind.
@@ -233,6 +234,10 @@ impl Keeper {
     /// This end needs nothing up to here.
     pub fn floor(&self) -> u64 {
         self.retention.floors.of(self.node)
+    }
+
+    pub fn prunable_through(&self) -> u64 {
+        self.inventory.prunable_through
     }
 
     pub fn synced_refusal(&self, reader: &str) -> Option<&Overreach> {
@@ -347,8 +352,8 @@ impl Keeper {
     }
 
     fn consent(&self) -> Option<Consent> {
-        let Keeper { confirmed, receivers_limits, is_receiver_short, .. } = *self;
-        self.may_prune.then_some(Consent { confirmed, receivers_limits, is_receiver_short })
+        let Keeper { confirmed, receivers_limits, is_receiver_short, cleared_through: through, .. } = *self;
+        self.may_prune.then_some(Consent { confirmed, receivers_limits, is_receiver_short, through })
     }
 
     fn refill(&mut self, saved: &Checkpoint) -> Option<Chore> {

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use scree_base::Instant;
+use scree_base::{Instant, NodeId};
 
 use crate::limits::{REFILL_BYTES_MAX, REFILL_BYTES_MIN, REFILL_DELAY};
 
 /// A delay-based window. Each round times one window from its grant to the disk.
 pub struct Pace {
+    least_bytes: u64,
     window_bytes: u64,
     /// How long a round takes when the refill does not queue behind itself.
     base: Duration,
@@ -23,6 +24,12 @@ struct Round {
 }
 
 impl Pace {
+    /// No live batch goes towards the sender, so its refill holds up none.
+    pub fn new(taker: NodeId) -> Pace {
+        let least_bytes = if taker == NodeId::SENDER { REFILL_BYTES_MAX } else { REFILL_BYTES_MIN };
+        Pace { least_bytes, window_bytes: least_bytes, base: Duration::MAX, live_bytes: 0, round: None }
+    }
+
     pub fn window_bytes(&self) -> u64 {
         self.window_bytes
     }
@@ -48,19 +55,13 @@ impl Pace {
         let Some(round) = self.round.take_if(|round| round.left_bytes == 0) else { return };
         let took = (now - round.began).max(Duration::from_nanos(1));
         // The least window queues next to nothing, so it shows a path that has become longer.
-        self.base = if self.window_bytes == REFILL_BYTES_MIN { took } else { self.base.min(took) };
+        self.base = if self.window_bytes == self.least_bytes { took } else { self.base.min(took) };
         let factor =
             if took < self.base + REFILL_DELAY / 2 { 2.0 } else { (self.base + REFILL_DELAY).div_duration_f64(took) };
         // Behind a live backlog all rounds are long, and the refill must still get its share.
         let share = (self.live_bytes - round.live_bytes_before) as f64 * REFILL_DELAY.div_duration_f64(took).min(1.0);
         let wanted = (self.window_bytes as f64 * factor).max(share) as u64;
-        self.window_bytes = wanted.clamp(REFILL_BYTES_MIN, REFILL_BYTES_MAX);
-    }
-}
-
-impl Default for Pace {
-    fn default() -> Pace {
-        Pace { window_bytes: REFILL_BYTES_MIN, base: Duration::MAX, live_bytes: 0, round: None }
+        self.window_bytes = wanted.clamp(self.least_bytes, REFILL_BYTES_MAX);
     }
 }
 
@@ -82,7 +83,7 @@ mod tests {
 
     #[test]
     fn the_window_fills_each_new_path_and_queues_little() {
-        let (mut pace, mut now) = (Pace::default(), Instant::START);
+        let (mut pace, mut now) = (Pace::new(NodeId::RECEIVER), Instant::START);
         pace.note_want(now);
         for (bytes_per_s, round_trip_s) in [(125e3, 0.03), (1e8, 0.08), (12.5e3, 0.5), (1e6, 0.1), (1e6, 5.0)] {
             let queue_s = settle(&mut pace, &mut now, bytes_per_s, round_trip_s);

@@ -23,6 +23,7 @@ pub struct Chores {
     limits: Limits,
     memory: Memory,
     ages: Ages,
+    prunable_through: u64,
     filler: Appender,
     /// Spares reading back the batch that was last filled in.
     filled: Option<Mark>,
@@ -35,7 +36,7 @@ impl Chores {
         let (filler, fetcher) = (Appender::background(log), Cursor::new(log, 1));
         let scrubber = Scrubber::new(log, memory.damaged());
         let (log, limits) = (log.clone(), Limits::of(settings));
-        Chores { node, log, limits, memory, ages, filler, filled: None, fetcher, scrubber }
+        Chores { node, log, limits, memory, ages, prunable_through: 0, filler, filled: None, fetcher, scrubber }
     }
 
     pub fn run(&mut self, store: &Store, chore: Chore) -> io::Result<Yield> {
@@ -54,6 +55,7 @@ impl Chores {
             floors: self.memory.floors(),
             refusals: self.memory.refusals(),
             checkpoint_position: store.checkpoint_position(),
+            prunable_through: self.prunable_through,
             awaited: store.0.awaited.swap(0, Ordering::Relaxed),
         }
     }
@@ -81,11 +83,17 @@ impl Chores {
     }
 
     fn prune(&mut self, tend: &Tend, needless: u64) -> io::Result<()> {
+        self.prunable_through = 0;
         let Some(consent) = tend.consent else { return Ok(()) };
         let let_go = |limits: Limits| self.expired(limits, tend.saved_position).min(limits.released(consent.confirmed));
         let (own, receivers) = (let_go(self.limits), let_go(consent.receivers_limits));
         let unwanted = if consent.is_receiver_short { receivers.max(self.memory.floors().receiver) } else { u64::MAX };
-        while let Some(last) = self.log.oldest().filter(|&last| last <= own.min(unwanted).min(needless)) {
+        let due = own.min(unwanted).min(needless);
+        while let Some(last) = self.log.oldest().filter(|&last| last <= due) {
+            if last > consent.through {
+                self.prunable_through = due;
+                break;
+            }
             // The sender prunes for the receiver too, where that would do the same.
             let receiver = if last <= receivers { last } else { 0 };
             // The floors go first, or a crash would make this look like a hole.

@@ -205,3 +205,42 @@ fn a_full_receiver_is_cured_by_pruning_although_its_session_has_ended() -> Outco
     receiver(world).handle_confirm("reader", 300).unwrap();
     world.run_until("room", |world| world.is_healthy())
 }
+
+#[test]
+fn a_sender_that_is_cut_off_does_not_prune_on_the_receivers_old_terms() -> Outcome {
+    let world = &mut world_with(by_age())?;
+    (world.forward.weather.is_blocked, world.back.weather.loss) = (true, 1.0);
+    world.followers.clear();
+    world.settings.readers = vec!["reader".into()];
+    world.start_receiver().unwrap();
+    world.run_for(KEEP + A_WHILE)?;
+    (world.forward.weather.is_blocked, world.back.weather.loss) = (false, 0.0);
+    drain(world)?;
+    assert_eq!(floors(world), [0, 0]);
+    Ok(())
+}
+
+/// The reader is the world's own, which fails at a pruned position.
+#[test]
+fn a_backlog_beyond_the_limit_is_not_pruned_while_readers_are_held_for_it() -> Outcome {
+    let world = &mut world_with(Settings { keep_bytes: Some(50_000), window_messages: 5000, ..settings() })?;
+    world.receiver.kill();
+    offer(world, 3000)?;
+    restart_receiver_on(world, SimDisk::default());
+    world.forward.bytes_per_s = Some(100_000);
+    drain(world)?;
+    world.run_until("pruning", |world| floors(world).iter().all(|&floor| floor > 1000))
+}
+
+#[test]
+fn a_receiver_whose_disk_fills_while_it_catches_up_prunes_all_the_same() -> Outcome {
+    let world = &mut world_with(Settings { keep_bytes: Some(50_000), window_messages: 20_000, ..settings() })?;
+    world.followers.clear();
+    world.receiver.kill();
+    offer(world, 3000)?;
+    restart_receiver_on(world, SimDisk::default());
+    world.receiver.disk.set_capacity(Some(300_000));
+    world.forward.bytes_per_s = Some(50_000);
+    world.run_until("a full disk", |world| receiver(world).report().state == State::StorageFailed)?;
+    world.run_until("the catch-up", |world| world.is_healthy())
+}
