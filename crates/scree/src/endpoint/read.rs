@@ -17,16 +17,19 @@ use tonic::{Request, Response, Status};
 
 use super::driver::{Driver, Role};
 use super::history::{History, decode_mark};
+use super::service::Allowance;
 use crate::access::{Right, Rights};
 
-/// Further calls are turned away until one ends. A stalled one holds about three responses.
-const CALLS_MAX: usize = 256;
 /// A response ends with the message that fills this, so it is well within the 4 MiB that gRPC clients take by default.
 const RESPONSE_BYTES_MAX: usize = 256 << 10;
 /// A call's responses double from this, so that a line too narrow for a client's pings carries some before it is cut.
 const FIRST_RESPONSE_BYTES_MAX: usize = 4 << 10;
 /// The most that protobuf adds to a message's name and payload.
 const FRAMING_BYTES_MAX: usize = 58;
+/// A reader that holds more while it takes a batch, as one of very many short messages, needs room for it.
+const BATCH_BYTES_FREE: usize = 3 << 19;
+/// Reads of the log under way at once, which bounds what is unpacked and not yet counted.
+static LOG_READS: Semaphore = Semaphore::const_new(8);
 /// A change of a reader's standing is answered once it is on disk. That is looked for this often, for 5 s.
 const SYNC_CHECK_GAP: Duration = Duration::from_millis(10);
 const SYNC_CHECKS_MAX: usize = 500;
@@ -61,7 +64,7 @@ impl Role for Receiving {
 
 pub fn service(driver: Arc<Driver<Receiving>>, store: Store) -> Routes {
     let history = Arc::new(History::new(store.clone()));
-    Routes::new(ReceiverServer::new(Service { driver, store, history, seats: Arc::new(Semaphore::new(CALLS_MAX)) }))
+    Routes::new(ReceiverServer::new(Service { driver, store, history }))
 }
 
 #[derive(Clone)]
@@ -69,7 +72,6 @@ struct Service {
     driver: Arc<Driver<Receiving>>,
     store: Store,
     history: Arc<History>,
-    seats: Arc<Semaphore>,
 }
 
 impl Service {
@@ -126,6 +128,7 @@ impl receiver_server::Receiver for Service {
     async fn read(&self, request: Request<ReadRequest>) -> Result<Response<Self::ReadStream>, Status> {
         let rights = Rights::of(&request);
         rights.require(Right::Read)?;
+        let allowance = request.extensions().get::<Allowance>().expect("every call is given one").clone();
         let request = request.into_inner();
         if request.from_position == 0 {
             return Err(Status::invalid_argument("positions start at 1"));
@@ -141,8 +144,6 @@ impl receiver_server::Receiver for Service {
                 checked => checked.map_err(encode_refusal)?,
             }
         }
-        let seat = self.seats.clone().try_acquire_owned();
-        let seat = seat.map_err(|_| Status::unavailable(format!("{CALLS_MAX} calls are already open")))?;
         let reader = self.store.reader(request.from_position, request.allow_behind).after(seen);
         let (horizon, question) = self.driver.drive(|receiving, _| {
             (receiving.horizon.subscribe(), (!request.allow_behind).then(|| receiving.receiver.ask()))
@@ -151,13 +152,12 @@ impl receiver_server::Receiver for Service {
         tokio::spawn(async move {
             tokio::select! {
                 () = responses.closed() => {}
-                outcome = follow(&service, request, rights, reader, horizon, question, &responses) => {
+                outcome = follow(&service, request, (rights, allowance), reader, horizon, question, &responses) => {
                     if let Err(status) = outcome {
                         responses.send(Err(status)).await.ok();
                     }
                 }
             }
-            drop(seat);
         });
         Ok(Response::new(ReceiverStream::new(stream)))
     }
@@ -190,7 +190,7 @@ impl receiver_server::Receiver for Service {
 async fn follow(
     service: &Service,
     request: ReadRequest,
-    rights: Rights,
+    (rights, allowance): (Rights, Allowance),
     mut reader: Reader,
     mut horizons: watch::Receiver<Horizon>,
     question: Option<Question>,
@@ -204,7 +204,7 @@ async fn follow(
         let horizon = question.into_iter().fold(latest, |horizon, asked| horizon.since(asked, request.from_position));
         // A call that gives no name is known by its certificate.
         let is_caller = |name: &str| match request.reader.as_str() {
-            "" => rights.spells_out(Right::Confirm(name)),
+            "" => rights.may_be_reader(name),
             given => given == name,
         };
         if let Some((_, &overreach)) = horizon.refusals.iter().find(|(name, _)| is_caller(name)) {
@@ -226,9 +226,7 @@ async fn follow(
             Err(error) => return Err(service.turn_away(&request.reader, error).await),
         };
         let dry = messages.is_empty() || reader.position() > through;
-        for response in split(messages, &mut response_bytes_max) {
-            responses.send(Ok(response)).await.map_err(|_| gone())?;
-        }
+        send_batch(messages, &mut response_bytes_max, &allowance, responses).await?;
         if end.is_some_and(|end| reader.has_passed(end)) {
             let damage = |span| format!("this is not the end: damage keeps positions {span} from being read here");
             return cut_off.map(damage).map(Status::failed_precondition).map_or(Ok(()), Err);
@@ -270,7 +268,31 @@ async fn await_change(horizons: &mut watch::Receiver<Horizon>, stuck: Option<Stu
 }
 
 async fn off_thread<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> Result<T, Status> {
-    tokio::task::spawn_blocking(work).await.map_err(|error| Status::internal(error.to_string()))
+    let turn = LOG_READS.acquire().await;
+    let done = tokio::task::spawn_blocking(move || (work(), turn)).await;
+    done.map(|(outcome, _)| outcome).map_err(|error| Status::internal(error.to_string()))
+}
+
+/// Without room for all, the call ends after those that need none, so that a reader that calls again still gets on.
+async fn send_batch(
+    mut messages: Vec<Message>,
+    response_bytes_max: &mut usize,
+    allowance: &Allowance,
+    responses: &mpsc::Sender<Outcome>,
+) -> Result<(), Status> {
+    let (mut bytes, mut free_count) = (0, 0);
+    for message in &messages {
+        bytes += size_of::<Message>() + message.payload.len();
+        free_count += usize::from(bytes <= BATCH_BYTES_FREE);
+    }
+    let room = (free_count < messages.len()).then(|| allowance.bulk(bytes)).transpose();
+    if room.is_err() {
+        messages = messages.drain(..free_count).collect();
+    }
+    for response in split(messages, response_bytes_max) {
+        responses.send(Ok(response)).await.map_err(|_| Status::cancelled("the reader is gone"))?;
+    }
+    room.map(drop)
 }
 
 /// A batch names its producer once and a response does so for each message, so one batch can fill many responses.
