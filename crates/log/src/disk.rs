@@ -1,7 +1,6 @@
 //! The little that a log asks of a file system.
 
 use std::io;
-use std::time::Duration;
 
 /// The page cache reads no less, and direct reads that are aligned to it suit every device.
 pub(crate) const PAGE_BYTES: usize = 4096;
@@ -20,8 +19,6 @@ pub trait Disk: Send + Sync {
     /// Open files stay usable.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
     fn remove(&self, name: &str) -> io::Result<()>;
-    /// The time since the file was last written.
-    fn age(&self, name: &str) -> io::Result<Duration>;
     fn sync(&self) -> io::Result<()>;
     /// A hint that the file will not be read soon, so that the memory that caches it can be used again.
     fn evict(&self, _name: &str) {}

@@ -4,7 +4,6 @@ use std::fs::{self, OpenOptions, TryLockError};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use rustix::fs::OFlags;
 
@@ -97,10 +96,6 @@ impl Disk for Folder {
 
     fn remove(&self, name: &str) -> io::Result<()> {
         fs::remove_file(self.path.join(name))
-    }
-
-    fn age(&self, name: &str) -> io::Result<Duration> {
-        Ok(fs::metadata(self.path.join(name))?.modified()?.elapsed().unwrap_or_default())
     }
 
     fn sync(&self) -> io::Result<()> {

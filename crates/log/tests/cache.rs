@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
 
 use scree_log::{Appender, Cursor, Disk, File, Log, Record, SimDisk, Span};
 
@@ -86,10 +85,6 @@ impl Disk for CachingDisk {
 
     fn remove(&self, name: &str) -> io::Result<()> {
         self.disk.remove(name)
-    }
-
-    fn age(&self, name: &str) -> io::Result<Duration> {
-        self.disk.age(name)
     }
 
     fn sync(&self) -> io::Result<()> {

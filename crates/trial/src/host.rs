@@ -121,7 +121,6 @@ impl<E: Role> Host<E> {
     }
 
     pub fn step(&mut self, now: Instant, out: &mut Channel, dice: &mut Dice) {
-        self.disk.set_time(now.since_start());
         let disk_speed = self.disk_speed;
         let Some(process) = self.running(now) else { return };
         process.take_inputs(now);

@@ -10,7 +10,6 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
-use std::time::Duration;
 use std::{fs, io};
 
 use scree_log::{Disk, File};
@@ -112,10 +111,6 @@ impl<D: Disk> Disk for VolatileDisk<D> {
             names.push(&NameChange::Removed { name: name.to_owned(), inode })?;
         }
         self.real.remove(name)
-    }
-
-    fn age(&self, name: &str) -> io::Result<Duration> {
-        self.real.age(name)
     }
 
     fn evict(&self, name: &str) {

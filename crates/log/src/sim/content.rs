@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
-use std::time::Duration;
 
 use rand::Rng;
 use rustix::io::Errno;
@@ -20,7 +19,6 @@ pub(super) struct Content {
     bad: BTreeSet<usize>,
     /// The page cache still has what those held.
     hides_bad: bool,
-    pub written_at: Duration,
 }
 
 impl Content {
@@ -43,7 +41,7 @@ impl Content {
         Ok(length)
     }
 
-    pub fn write(&mut self, offset: usize, bytes: &[u8], now: Duration) -> io::Result<()> {
+    pub fn write(&mut self, offset: usize, bytes: &[u8]) -> io::Result<()> {
         if bytes.is_empty() {
             return Ok(());
         }
@@ -59,7 +57,6 @@ impl Content {
         self.cached.resize(self.cached.len().max(range.end), 0);
         self.cached[range.clone()].copy_from_slice(bytes);
         self.dirty.push(range);
-        self.written_at = now;
         Ok(())
     }
 

@@ -5,7 +5,6 @@ mod content;
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
 
 use rand::Rng;
 
@@ -24,7 +23,6 @@ struct State {
     names: Names,
     /// What `names` was before each change since the last sync. A power cut goes back to any of them.
     earlier_names: Vec<Names>,
-    now: Duration,
     capacity_bytes: Option<u64>,
     syncs_to_fail: u32,
     changes_until_crash: Option<u32>,
@@ -63,11 +61,6 @@ impl SimDisk {
         self.state().used_bytes()
     }
 
-    /// Sets the clock by which files age.
-    pub fn set_time(&self, now: Duration) {
-        self.state().now = now;
-    }
-
     pub fn flip_bit(&self, name: &str, bit: u64) {
         lock(&self.state().names[name]).flip_bit(bit);
     }
@@ -88,7 +81,7 @@ impl SimDisk {
         let copy =
             |(name, content): (&String, &Arc<_>)| (name.clone(), Arc::new(Mutex::new(Content::copy(&lock(content)))));
         let names = state.names.iter().map(copy).collect();
-        SimDisk(Arc::new(Mutex::new(State { names, now: state.now, ..State::default() })))
+        SimDisk(Arc::new(Mutex::new(State { names, ..State::default() })))
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -163,11 +156,6 @@ impl Disk for SimDisk {
         Ok(())
     }
 
-    fn age(&self, name: &str) -> io::Result<Duration> {
-        let state = self.state();
-        Ok(state.now.saturating_sub(lock(&*state.find(name)?).written_at))
-    }
-
     fn sync(&self) -> io::Result<()> {
         let mut state = self.begin_change()?;
         state.begin_sync()?;
@@ -196,7 +184,7 @@ impl File for SimFile {
         let room = state.capacity_bytes.map_or(u64::MAX, |capacity| capacity.saturating_sub(state.used_bytes()));
         let mut content = lock(&self.content);
         let fits = content.size().saturating_add(room).saturating_sub(offset).min(bytes.len() as u64) as usize;
-        content.write(offset as usize, &bytes[..fits], state.now)?;
+        content.write(offset as usize, &bytes[..fits])?;
         if fits < bytes.len() { Err(ErrorKind::StorageFull.into()) } else { Ok(()) }
     }
 
