@@ -24,7 +24,7 @@ pub(super) struct Content {
 impl Content {
     pub fn copy(&self) -> Content {
         let (cached, bad) = (self.cached.clone(), self.bad.clone());
-        Content { durable: cached.clone(), cached, dirty: Vec::new(), bad, hides_bad: false, ..*self }
+        Content { durable: cached.clone(), cached, dirty: Vec::new(), bad, hides_bad: false }
     }
 
     pub fn size(&self) -> u64 {
