@@ -132,7 +132,10 @@ fn pruning_goes_on_after_the_spare_was_deleted() -> Outcome {
     disk.remove(&spare_of(&disk)).unwrap();
     offer(world, 3000)?;
     world.run_for(A_WHILE)?;
-    assert!(disk.used_bytes() < 40_000, "it is to keep 4000 bytes, and has {}", disk.used_bytes());
+    // The oldest segment is kept whole, and may have a message of 64 KiB.
+    let oldest = disk.list().unwrap().into_iter().filter(|name| name.ends_with(".log")).min().unwrap();
+    let bytes = disk.used_bytes() - disk.open(&oldest).unwrap().size().unwrap();
+    assert!(bytes < 38_000, "it is to keep 4000 bytes, and has {bytes} after its oldest segment");
     Ok(())
 }
 

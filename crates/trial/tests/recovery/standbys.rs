@@ -1,0 +1,213 @@
+//! Machines that take over, and those that come back.
+
+use scree_base::decode;
+use scree_stream::Horizon;
+use scree_stream::wire::{Ballot, ReceiverStatus, SenderStatus};
+use scree_trial::Site;
+
+use super::*;
+
+/// Longer than either end waits for one that has taken over.
+const PATIENCE: Duration = Duration::from_secs(20);
+
+#[test]
+fn a_displaced_sender_refills_no_empty_or_old_receiver() -> Outcome {
+    for (is_empty, restarts) in [(true, false), (true, true), (false, false), (false, true)] {
+        let world = &mut world()?;
+        let disk = if is_empty { SimDisk::default() } else { world.receiver.disk.snapshot() };
+        let displaced = displace_sender(world)?;
+        let current = std::mem::replace(&mut world.sites[0], displaced);
+        restart_receiver_on(world, disk);
+        if restarts {
+            world.start_sender(0).unwrap();
+        }
+        assert_eq!(await_stop(world)?, if restarts { Stop::Outdated } else { Stop::Fenced });
+
+        // The one that has stopped still runs, and must not keep the other out.
+        world.sites.insert(0, current);
+        offer(world, 50)?;
+        world.run_until("the drain", |world| world.checker.is_drained())?;
+        read_again(world, false)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_displaced_receiver_refills_no_empty_or_old_sender() -> Outcome {
+    for (is_empty, restarts) in [(true, false), (true, true), (false, false), (false, true)] {
+        let world = &mut world()?;
+        let disk = if is_empty { SimDisk::default() } else { world.sites[0].host.disk.snapshot() };
+        let displaced = displace_receiver(world)?;
+        let current = std::mem::replace(&mut world.receiver, displaced);
+        world.followers.clear();
+        restart_sender_on(world, disk);
+        if restarts {
+            world.start_receiver().unwrap();
+        }
+        assert_eq!(await_stop(world)?, Stop::Outdated);
+
+        world.standby = Some(current);
+        world.followers.push(Follower::new(1, false));
+        await_fence(world)?;
+        offer(world, 50)?;
+        drain(world)?;
+    }
+    Ok(())
+}
+
+/// Each end in turn dies after so many steps of a handshake, and one of them comes back without its data.
+#[test]
+fn a_disk_that_is_lost_in_the_midst_of_an_agreement_is_refilled() -> Outcome {
+    for (steps, loses_senders) in (0..50).flat_map(|steps| [(steps, true), (steps, false)]) {
+        let world = &mut World::new(steps, settings(), 3);
+        offer(world, 20)?;
+        world.run_until("two copies", |world| world.checker.is_drained() && world.is_healthy())?;
+        world.start_sender(0).unwrap();
+        (0..steps).try_for_each(|_| world.step())?;
+        world.sites[0].host.cut_power(&mut world.dice);
+        world.receiver.cut_power(&mut world.dice);
+        if loses_senders {
+            world.replace_sender_disk(0, SimDisk::default());
+        } else {
+            world.restore_receiver(SimDisk::default(), 0);
+        }
+        world.start_sender(0).and(world.start_receiver()).unwrap();
+        world.run_until("the refill", |world| world.is_healthy())?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_displaced_receiver_names_no_end_and_refuses_no_reader() -> Outcome {
+    let world = &mut world_with(Settings { readers: vec!["reader".into(), "other".into()], ..settings() })?;
+    let mut displaced = displace_receiver(world)?;
+    let (seen, process) = (world.checker.output(), displaced.process.as_mut().unwrap());
+    let question = process.endpoint.ask();
+    let horizon = |receiver: &Receiver| -> Horizon { receiver.horizon().since(question, seen + 1) };
+    assert!(!horizon(&process.endpoint).caught_up);
+    assert!(process.store.reader(seen + 1, false).read(&horizon(&process.endpoint), 1).unwrap().is_empty());
+    assert_eq!(process.endpoint.handle_confirm("other", seen), Err(ConfirmError::Unsynced));
+
+    // The standby is gone for good, and so the first takes the stream back.
+    world.receiver.kill();
+    world.standby = Some(displaced);
+    offer(world, 50)?;
+    drain(world)?;
+    assert!(horizon(receiver(world)).caught_up && horizon(receiver(world)).through > seen);
+    assert_eq!(receiver(world).handle_confirm("other", seen), Ok(()));
+    Ok(())
+}
+
+#[test]
+fn of_two_receivers_the_older_is_fenced_until_it_is_reinstated() -> Outcome {
+    let world = &mut world()?;
+    let mut standby = Host::new(SimDisk::default());
+    standby.start(&world.keys, &world.settings, &mut world.dice).unwrap();
+    (world.standby, world.load) = (Some(standby), 0.5);
+    let mut first = await_fence(world)?;
+    assert_eq!((sender_report(world).sessions, receiver(world).report().sessions), (2, 1));
+
+    first.cut_power(&mut world.dice);
+    first.start(&world.keys, &world.settings, &mut world.dice).unwrap();
+    assert_eq!(first.report().unwrap().stop, Some(Stop::Displaced));
+    assert!(reinstate(Arc::new(first.disk.clone())).unwrap());
+    first.start(&world.keys, &world.settings, &mut world.dice).unwrap();
+    (world.standby, world.load) = (Some(first), 0.0);
+    await_fence(world)?;
+    drain(world)
+}
+
+#[test]
+fn the_claim_of_a_dead_clone_fences_nobody() -> Outcome {
+    let world = &mut world()?;
+    let before = world.forward.history().len();
+    let claim = |world: &World| {
+        let is_claim = |it: &&Parcel| status(it).is_some_and(|status| status.claim.is_some());
+        world.forward.history()[before..].iter().find(is_claim).cloned()
+    };
+    world.forward.weather.loss = 1.0;
+    world.add_site(world.sites[0].host.disk.snapshot());
+    world.start_sender(1).unwrap();
+    world.run_until("the clone's claim", |world| claim(world).is_some())?;
+    world.sites.truncate(1);
+    world.forward.weather.loss = 0.0;
+
+    world.receiver.deliver(&[claim(world).unwrap()]);
+    world.run_for(PATIENCE)?;
+    assert_eq!((sender_report(world).stop, receiver(world).report().sessions > 2), (None, true));
+    offer(world, 50)?;
+    drain(world)
+}
+
+#[test]
+fn the_receiver_of_another_stream_fences_nobody() -> Outcome {
+    let other = &mut World::new(2, settings(), 0);
+    for _ in 0..3 {
+        other.start_sender(0).unwrap();
+        other.run_for(A_WHILE)?;
+    }
+    let world = &mut world()?;
+    let own = world.receiver.disk.snapshot();
+    world.followers.clear();
+    restart_receiver_on(world, other.receiver.disk.snapshot());
+    assert_eq!(await_stop(world)?, Stop::OtherStream);
+
+    restart_receiver_on(world, own);
+    world.followers.push(Follower::new(1, false));
+    offer(world, 50)?;
+    drain(world)
+}
+
+#[test]
+fn a_thief_of_either_key_cannot_use_up_the_epochs() -> Outcome {
+    let world = &mut world()?;
+    let mut grant = world.receiver_status().unwrap();
+    let ballot = Ballot { epoch: u64::MAX, ..grant.promised.unwrap() };
+    let mut bid = world.forward.history().iter().filter_map(status).find(|it| it.claim.is_some()).unwrap();
+    bid.claim.iter_mut().for_each(|claim| (claim.ballot, claim.challenge) = (ballot, grant.challenge));
+    world.receiver.deliver(&[Parcel::Status(encode(&bid).into())]);
+    world.run_for(A_WHILE)?;
+
+    grant = ReceiverStatus { withdrawn_epoch: u64::MAX, ..grant };
+    world.start_sender(0).unwrap();
+    world.sites[0].host.deliver(&[Parcel::Status(encode(&grant).into())]);
+    offer(world, 50)?;
+    drain(world)?;
+    assert!(world.reports().into_iter().flatten().all(|report| report.epoch < 10));
+    Ok(())
+}
+
+/// Gives the first sender, which has heard nothing of the standby or of what that has saved.
+fn displace_sender(world: &mut World) -> Result<Site, Violation> {
+    world.add_site(world.sites[0].host.disk.snapshot());
+    let displaced = world.sites.remove(0);
+    world.start_sender(0).unwrap();
+    save_unheard(world).map(|()| displaced)
+}
+
+fn displace_receiver(world: &mut World) -> Result<Host<Receiver>, Violation> {
+    let standby = Host::new(world.receiver.disk.snapshot());
+    let displaced = std::mem::replace(&mut world.receiver, standby);
+    world.start_receiver().unwrap();
+    save_unheard(world).map(|()| displaced)
+}
+
+fn save_unheard(world: &mut World) -> Outcome {
+    offer(world, 100)?;
+    drain(world)?;
+    world.forward.flush();
+    world.back.flush();
+    Ok(())
+}
+
+/// Retires the receiver that is fenced.
+fn await_fence(world: &mut World) -> Result<Host<Receiver>, Violation> {
+    let stop = |world: &World| world.standby.as_ref()?.report()?.stop;
+    world.run_until("a fence", |world| stop(world) == Some(Stop::Displaced))?;
+    world.run_for(A_WHILE)?;
+    Ok(world.standby.take().unwrap())
+}
+
+fn status(parcel: &Parcel) -> Option<SenderStatus> {
+    if let Parcel::Status(status) = parcel { decode(status).ok() } else { None }
+}
