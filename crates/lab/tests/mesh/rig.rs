@@ -14,6 +14,7 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 use tokio::runtime::{self, Runtime};
 use tokio_stream::StreamExt;
+use tokio_stream::wrappers::ReceiverStream;
 
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_scree-lab");
 pub const MESSAGE_BYTES: usize = 1024;
@@ -133,7 +134,9 @@ impl Rig {
         let request = SubmitRequest { producer: "rig".into(), first_seq, payloads, after: None };
         self.runtime.block_on(async {
             let channel = scree_api::connect(&self.mesh.addresses.sender_api.to_string()).await.unwrap();
-            let requests = tokio_stream::once(request).chain(tokio_stream::pending());
+            // The requests must end with the poll, or the call would stay open.
+            let (_more, rest) = tokio::sync::mpsc::channel(1);
+            let requests = tokio_stream::once(request).chain(ReceiverStream::new(rest));
             let mut answers = SenderClient::new(channel).submit(requests).await.unwrap().into_inner();
             answers.message().await.unwrap().unwrap()
         })
