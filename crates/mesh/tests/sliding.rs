@@ -6,6 +6,8 @@
 //!                 r3
 //! ```
 
+mod rekeyed;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 

@@ -1,5 +1,7 @@
 //! Promise 4: one honest path among relays that all attack it. Clocks stand hours apart and drift, as in every simulation.
 
+mod progress;
+
 use std::sync::Once;
 
 use rayon::prelude::*;

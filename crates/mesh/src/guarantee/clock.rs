@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use scree_base::{Instant, Life, NodeId, Verified};
+use scree_base::{Instant, Life, NodeId, PublicKey, Verified};
 
 use super::tuning::{BEACON_INTERVAL, BEACON_LEASE, BEACONS_KEPT};
 use crate::wire::Beacon;
@@ -37,6 +37,14 @@ impl Clock {
 
     pub fn newest(&self) -> &Verified<Beacon> {
         &self.newest
+    }
+
+    pub fn is_of(&self, origin: NodeId, key: &PublicKey) -> bool {
+        self.newest.origin == origin && self.newest.signer() == key
+    }
+
+    pub fn is_exclusive(&self, now: Instant) -> bool {
+        self.newest.is_exclusive && self.is_fresh(now)
     }
 
     pub fn is_fresh(&self, now: Instant) -> bool {

@@ -2,7 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use scree_base::{Charter, Instant, NodeId, Signable, Signed, Verified};
+use itertools::Itertools;
+use scree_base::{Charter, Instant, NodeId, PublicKey, Signable, Signed, Verified};
 
 use super::clock::Clock;
 use super::exits::{Exits, Slot, Way};
@@ -18,8 +19,9 @@ use crate::{Connection, Output};
 pub struct Forwarder {
     /// In place of [`HELD_BYTES_MAX`].
     pub held_bytes_max: Option<usize>,
-    /// By origin.
-    clocks: BTreeMap<NodeId, Clock>,
+    /// One for each key of each origin. An origin cannot outbid a beacon under a key that it has retired, so during a
+    /// rotation the two keys' beacons are not compared.
+    clocks: Vec<Clock>,
     transits: BTreeMap<PacketId, Transit>,
     /// The last makes way.
     by_rank: BTreeSet<(u8, PacketId)>,
@@ -73,15 +75,19 @@ enum Answered {
 impl Forwarder {
     /// Whether an origin has lately ordered the mesh to carry nothing but this layer.
     pub fn is_exclusive(&self, now: Instant) -> bool {
-        self.clocks.keys().any(|&origin| self.is_exclusive_to(now, origin))
+        self.clocks.iter().any(|clock| clock.is_exclusive(now))
     }
 
     pub fn is_exclusive_to(&self, now: Instant, origin: NodeId) -> bool {
-        self.clocks.get(&origin).is_some_and(|clock| clock.newest().is_exclusive && clock.is_fresh(now))
+        self.clocks.iter().any(|clock| clock.newest().origin == origin && clock.is_exclusive(now))
     }
 
     pub fn newest_beacon(&self, origin: NodeId) -> Option<&Beacon> {
-        self.clocks.get(&origin).map(|clock| &**clock.newest())
+        self.clocks.iter().map(|clock| &**clock.newest()).filter(|beacon| beacon.origin == origin).max()
+    }
+
+    pub fn newest_beacon_under(&self, origin: NodeId, key: &PublicKey) -> Option<&Verified<Beacon>> {
+        self.clocks.iter().find(|clock| clock.is_of(origin, key)).map(Clock::newest)
     }
 
     /// Whether the neighbour has lately taken a packet.
@@ -96,13 +102,13 @@ impl Forwarder {
 
     /// Neighbours would take a beacon under a retired key for a forgery, and its origin could not outbid it.
     pub fn reload(&mut self, charter: &Charter) {
-        self.clocks.retain(|&origin, clock| verify(charter, origin, clock.newest().signed().clone()).is_some());
+        self.clocks.retain(|clock| verify(charter, clock.newest().origin, clock.newest().signed().clone()).is_some());
     }
 
     /// A neighbour gets the beacon ahead of any packet.
     pub fn handle_connection(&mut self, now: Instant, connection: Connection, is_open: bool) {
         self.exits.handle_connection(now, connection, is_open);
-        for clock in self.clocks.values().filter(|clock| is_open && clock.is_fresh(now)) {
+        for clock in self.clocks.iter().filter(|clock| is_open && clock.is_fresh(now)) {
             self.exits.send_now(connection, Frame::Beacon(clock.newest().signed().clone()).encode());
         }
     }
@@ -116,20 +122,25 @@ impl Forwarder {
         beacon: Signed<Beacon>,
     ) -> Result<(), Misbehavior> {
         let origin = beacon.unverified().origin;
-        if let Some(newest) = self.clocks.get(&origin).map(Clock::newest)
-            && **newest >= *beacon.unverified()
+        let checked = || verify(charter, origin, beacon.clone()).ok_or(Misbehavior::ForgedBeacon);
+        // Most beacons are repeats, and need no check.
+        let key = match charter.accepted_keys(origin).exactly_one() {
+            Ok(keys) => keys.signing,
+            Err(_) if self.clocks.iter().any(|clock| *clock.newest().signed() == beacon) => return Ok(()),
+            Err(_) => *checked()?.signer(),
+        };
+        if let Some(newest) = self.newest_beacon_under(origin, &key).filter(|&newest| **newest >= *beacon.unverified())
         {
             if let Some(from) = from.filter(|_| **newest > *beacon.unverified()) {
                 self.exits.send_now(from, Frame::Beacon(newest.signed().clone()).encode());
             }
             return Ok(());
         }
-        let frame = Frame::Beacon(beacon.clone()).encode();
-        let beacon = verify(charter, origin, beacon).ok_or(Misbehavior::ForgedBeacon)?;
-        match self.clocks.get_mut(&origin) {
-            Some(clock) => clock.advance(now, beacon),
-            None => _ = self.clocks.insert(origin, Clock::new(now, beacon)),
+        match self.clocks.iter_mut().find(|clock| clock.is_of(origin, &key)) {
+            Some(clock) => clock.advance(now, checked()?),
+            None => self.clocks.push(Clock::new(now, checked()?)),
         }
+        let frame = Frame::Beacon(beacon).encode();
         for &peer in charter.neighbours.iter().filter(|_| charter.node.is_relay() || from.is_none()) {
             if self.exits.is_open(Connection::dialled(peer)) {
                 self.exits.send_now(Connection::dialled(peer), frame.clone());
@@ -270,7 +281,8 @@ impl Forwarder {
 
     /// `None` unless the packet is of the life whose clock this node follows.
     pub fn local(&self, header: &Header, timetable: &Timetable, ms: u16) -> Option<Instant> {
-        let clock = self.clocks.get(&header.origin).filter(|clock| clock.newest().life == header.life)?;
+        let is_of_life = |clock: &&Clock| (clock.newest().origin, clock.newest().life) == (header.origin, header.life);
+        let clock = self.clocks.iter().filter(is_of_life).max_by_key(|clock| clock.newest().time_us)?;
         Some(clock.local(timetable.sent_us.saturating_add(1000 * u64::from(ms))))
     }
 
@@ -360,4 +372,37 @@ impl Forwarder {
 fn verify<T: Signable + Clone>(charter: &Charter, endpoint: NodeId, signed: Signed<T>) -> Option<Verified<T>> {
     let mut accepted = charter.accepted_keys(endpoint).filter(|_| !endpoint.is_relay());
     accepted.find_map(|keys| signed.clone().verify(&keys.signing).ok())
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use rand_chacha::ChaCha8Rng;
+    use scree_base::{Authority, Life, SecretKey, Topology};
+
+    use super::*;
+    use crate::Side;
+
+    /// The sender may have retired the first of the two keys, and would take an answer under it for a forgery.
+    #[test]
+    fn a_beacon_under_one_key_of_a_rotation_does_not_outrank_the_other_keys() {
+        let [root, old, new] = [1, 2, 3].map(|seed| SecretKey::from_seed([seed; 32]));
+        let (origin, relay, root_key) = (NodeId::SENDER, NodeId::relay(0), root.public().signing);
+        let topology = Topology { relays: 1, links: vec![(origin, relay), (relay, NodeId::RECEIVER)] };
+        let key = |node: NodeId| SecretKey::from_seed([2 + 2 * node.index() as u8; 32]).public();
+        let authority = Authority::new(root, topology, key).unwrap().with_successor(origin, new.public());
+        let charter = authority.charter(relay).verify(&root_key).unwrap();
+        let (call, mut rng) = (Connection { peer: origin, side: Side::Accepted(0) }, ChaCha8Rng::seed_from_u64(0));
+
+        for [earlier, later] in [[&old, &new], [&new, &old]] {
+            let mut forwarder = Forwarder::default();
+            forwarder.handle_connection(Instant::START, call, true);
+            for (key, epoch, is_exclusive) in [(earlier, 5, false), (later, 0, true)] {
+                let beacon = key.sign(Beacon { origin, epoch, life: Life::draw(&mut rng), time_us: 0, is_exclusive });
+                forwarder.handle_beacon(Instant::START, &charter, Some(call), beacon).unwrap();
+            }
+            assert!(forwarder.is_exclusive_to(Instant::START, origin));
+            assert!(std::iter::from_fn(|| forwarder.poll_output()).all(|output| !matches!(output, Output::Send(..))));
+        }
+    }
 }

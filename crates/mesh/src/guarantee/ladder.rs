@@ -16,7 +16,8 @@ use super::search::Search;
 use super::strikes::{NoPath, Strikes, allowance};
 use super::tuning::{
     BEHIND, CATCH_UP, COST_BYTES_MIN, DATA_BYTES_FIRST, DATA_BYTES_MAX, DRAIN_TIME, HINT_SHARE, IDLE_INTERVAL, MBIT_S,
-    PACKETS_PER_S, POLL_INTERVAL, SEARCH_REST, STOP_BYTES,
+    PACKETS_PER_S, POLL_INTERVAL, SEARCH_REST, STOP_BYTES, UNEARNED_BONUS_MAX, UNEARNED_GAIN, UNEARNED_MIN,
+    UNEARNED_PER_LINK,
 };
 use crate::trace::{self, Decision};
 use crate::wire::{PacketId, Stop, Timetable};
@@ -32,6 +33,10 @@ pub struct Ladder {
     flights: BTreeMap<PacketId, Flight>,
     deadlines: BTreeSet<(Instant, PacketId)>,
     packets: u64,
+    /// How many of the flights were sent without credit.
+    unearned: usize,
+    /// How many more may be, for those that were delivered.
+    unearned_bonus: usize,
     /// When class 0 last sent.
     polled_at: Instant,
     /// When a veteran last delivered.
@@ -67,6 +72,7 @@ struct Flight {
     witnesses: usize,
     /// A timeout has freed its data for other packets.
     is_given_up: bool,
+    is_unearned: bool,
 }
 
 impl Plan {
@@ -88,6 +94,8 @@ impl Ladder {
             flights: BTreeMap::new(),
             deadlines: BTreeSet::new(),
             packets: 0,
+            unearned: 0,
+            unearned_bonus: 0,
             polled_at: now,
             carried_at: None,
             is_cut_off: false,
@@ -96,9 +104,13 @@ impl Ladder {
         }
     }
 
-    /// The fast router has been sending until now.
+    /// The fast router has been sending until now. On narrow links what it has left takes longer to clear than others may
+    /// be spared, so those that were working are not closed until they have settled again.
     pub fn take_over(&mut self, now: Instant) {
         self.drained_at = now + DRAIN_TIME;
+        let hints = self.classes.iter().filter_map(|class| class.hint.as_ref().filter(|hint| hint.failures == 0));
+        let links: BTreeSet<_> = hints.flat_map(|hint| hint.path.iter().map(|hop| hop.link)).collect();
+        self.classes.iter_mut().for_each(|class| class.strikes.unsettle(now, &links));
     }
 
     /// Suggests the path by these relays. The proof holds for any hints.
@@ -111,10 +123,10 @@ impl Ladder {
         self.classes.iter().filter_map(|class| Some(relays(&class.hint.as_ref()?.path).collect()))
     }
 
-    /// Of class 0 and the classes that deliver. Those that are too fast for every path keep doubling theirs.
+    /// Of the classes that deliver. The others keep doubling theirs.
     pub fn highest_ceiling(&self) -> Duration {
         let delivering = self.classes.iter().filter(|class| class.hint.as_ref().is_some_and(|hint| hint.failures == 0));
-        delivering.chain(self.classes.first()).map(|class| class.strikes.ceiling()).max().unwrap_or_default()
+        delivering.map(|class| class.strikes.ceiling()).max().unwrap_or_default()
     }
 
     /// Says so once for each time that class 0 runs out of paths.
@@ -131,7 +143,7 @@ impl Ladder {
         rng: &mut impl Rng,
     ) -> Option<Plan> {
         loop {
-            let index = self.classes.iter().position(|class| class.next_at().is_some_and(|at| at <= now))?;
+            let index = self.classes.iter().position(|class| self.next_at(class).is_some_and(|at| at <= now))?;
             let class = &mut self.classes[index];
             class.send_at += (now - class.send_at).saturating_sub(CATCH_UP);
             let is_needed = silence > IDLE_INTERVAL * (index as u32 + 1)
@@ -149,6 +161,7 @@ impl Ladder {
         if !flight.flow.is_veteran() {
             self.search.begin_trial(&flight.flow.path);
         }
+        self.unearned += usize::from(flight.is_unearned);
         self.deadlines.insert((flight.deadline, packet));
         self.flights.insert(packet, flight);
     }
@@ -174,6 +187,8 @@ impl Ladder {
         acknowledge(backlog, std::mem::take(&mut flight.pieces));
         let flight = self.land(backlog, packet);
         self.is_cut_off = false;
+        self.unearned_bonus =
+            UNEARNED_BONUS_MAX.min(self.unearned_bonus + UNEARNED_GAIN * usize::from(flight.is_unearned));
         self.carried_at = if flight.flow.is_veteran() { Some(now) } else { self.carried_at };
         let classes = &mut self.classes[flight.class.into()..];
         classes.iter_mut().take(2).for_each(|class| class.earn(flight.sending_time));
@@ -196,6 +211,7 @@ impl Ladder {
     pub fn handle_timeout(&mut self, now: Instant, backlog: &mut impl Backlog) {
         while let Some(&(_, packet)) = self.deadlines.first().filter(|(at, _)| *at <= now) {
             let flight = self.land(backlog, packet);
+            self.unearned_bonus = self.unearned_bonus.saturating_sub(flight.is_unearned.into());
             if flight.sent_at >= self.drained_at {
                 self.strike(now, &flight);
             }
@@ -213,13 +229,20 @@ impl Ladder {
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
-        let sends = self.classes.iter().filter_map(Class::next_at);
+        let sends = self.classes.iter().filter_map(|class| self.next_at(class));
         sends.chain(self.deadlines.first().map(|&(at, _)| at)).min()
+    }
+
+    /// A small mesh has little to search, and a narrow link would only be filled by it.
+    fn next_at(&self, class: &Class) -> Option<Instant> {
+        let has_room = self.unearned < UNEARNED_MIN + UNEARNED_PER_LINK * self.graph.link_count + self.unearned_bonus;
+        class.next_at().filter(|_| has_room || class.has_credit())
     }
 
     fn land(&mut self, backlog: &mut impl Backlog, packet: PacketId) -> Flight {
         let flight = self.flights.remove(&packet).expect("a flight ends once");
         self.deadlines.remove(&(flight.deadline, packet));
+        self.unearned -= usize::from(flight.is_unearned);
         self.claims.release(backlog, (flight.class, flight.number));
         if !flight.flow.is_veteran() {
             self.search.end_trial(&flight.flow.path);
@@ -277,6 +300,7 @@ impl Ladder {
             return None;
         };
         let deadline = now + Duration::from_millis(stops[0].back_ms.into());
+        let is_unearned = !self.classes[index].has_credit();
         let sending_time = self.classes[index].spend(cost_bytes);
         trace::note(|| Decision::Send {
             serial: number,
@@ -297,6 +321,7 @@ impl Ladder {
             deadline,
             witnesses: 0,
             is_given_up: false,
+            is_unearned,
         };
         Some(Plan { timetable: Timetable { class, sent_us: micros(now), stops }, flight })
     }

@@ -1,6 +1,6 @@
 //! One class's strikes against links, and the paths that they leave open.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use scree_base::Instant;
@@ -73,6 +73,10 @@ impl Strikes {
     /// A link that has just come into use collects its strikes faster than its connection can get up to speed.
     pub fn is_settling(&self, link: Link, count: u8, sent_at: Instant) -> bool {
         self.closes(count) && self.warned_at.get(&link).is_some_and(|&at| sent_at < at + SETTLING_TIME)
+    }
+
+    pub fn unsettle(&mut self, now: Instant, links: &BTreeSet<Link>) {
+        self.warned_at.extend(links.iter().map(|&link| (link, now)));
     }
 
     /// A packet failed here that was allowed the time for `count` strikes. Others sent with it add nothing.

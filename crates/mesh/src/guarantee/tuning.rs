@@ -28,6 +28,12 @@ pub const FILL: f64 = 0.85;
 pub const PACKETS_PER_S: f64 = 2000.0;
 /// The classes within this rate search for paths without credit. It is the speed of a search that has found nothing.
 pub const SEARCH_RATE: f64 = PACKETS_PER_S * COST_BYTES_MIN as f64 / FILL;
+/// Packets of that search under way, at most: so many, and so many more for each link of the mesh.
+pub const UNEARNED_MIN: usize = 8;
+pub const UNEARNED_PER_LINK: usize = 2;
+/// Each that is delivered allows so many more, and each that fails one less, since a slow, wide path needs thousands.
+pub const UNEARNED_GAIN: usize = 8;
+pub const UNEARNED_BONUS_MAX: usize = 8192;
 /// One that has run out of paths while others deliver is most likely too fast, and stops that for this long.
 pub const SEARCH_REST: Duration = s(60);
 /// An acknowledged packet earns its class, and the next, this much sending time for each second that it took itself.
@@ -158,18 +164,31 @@ pub const REDIAL_INTERVAL: Duration = ms(100);
 pub const BEHIND: Duration = s(2);
 /// The fast router is judged this often while the stream is behind.
 pub const PERIOD: Duration = s(10);
+/// Where the guarantee has found no path, a period lasts this many of the fast router's round trips, up to the bound.
+pub const SLOW_PERIOD_RTTS: u32 = 3;
+pub const SLOW_PERIOD_MAX: Duration = s(25);
 /// However well it does, the guarantee is owed a turn after this many periods behind.
 pub const PERIODS_BEHIND_MAX: u32 = 10;
-/// A turn that ended early is still owed, so the fast router then gets only this many.
-pub const PERIODS_AFTER_YIELD: u32 = 1;
+/// Once they are used up it gets this many after each turn, doubling. They are few at first, since a cold ladder is slow.
+pub const PATIENCE_MIN: u32 = 4;
+pub const PATIENCE_MAX: u32 = 16;
 /// After this long without a period behind, those are forgotten.
 pub const RECOVERY: Duration = s(60);
 /// What the fast router has left in the connections' queues is given this long to clear.
 pub const DRAIN_TIME: Duration = s(3);
-/// The guarantee's turn, as a multiple of its highest ceiling: two minutes at first.
-pub const TURN_CEILINGS: u32 = 60;
-/// While the stream stays behind, both layers' turns double up to this many times their first length.
-pub const STRETCH_MAX: u32 = 16;
+/// The guarantee's whole turn, as a multiple of its ceiling: half a minute at first.
+pub const TURN_CEILINGS: u32 = 15;
+/// While the stream stays behind, it doubles up to this many times its first length.
+pub const STRETCH_MAX: u32 = 64;
+/// A turn that is owed is stretched at least this much. One that an outage may have brought on starts short.
+pub const STRETCH_OWED: u32 = 4;
+/// The guarantee owes this share of the fast router's recent rate, which is a mean over about this long.
+pub const RATE_SHARE_OWED: f64 = 0.5;
+pub const RECORD_MEMORY: Duration = s(20);
+/// It owes at least this, which is well within class 0.
+pub const TRICKLE_RATE: f64 = RATE_MIN / 8.0;
+/// It loses the turn once it is this many ceilings' worth short. Corrupt relays cannot hold a warm ladder up for so long.
+pub const CREDIT_CEILINGS: u32 = 8;
 
 const _: () =
     assert!((TIMETABLE_CEILINGS as u128 * CEILING_MAX.as_millis() + 2 * SLACK.as_millis()) <= u16::MAX as u128);

@@ -89,9 +89,14 @@ impl Port {
         };
         turns.observe(now, progress, ladder.as_ref().map_or(Duration::ZERO, Ladder::highest_ceiling));
         if ladder.as_mut().is_some_and(Ladder::poll_cut_off) {
-            turns.handle_cut_off(now, progress);
+            turns.handle_cut_off(now, self.router.measured_rtt());
+            self.router.handle_stranded();
         }
-        let works = is_active && (self.has_turn() || self.slide.forwarder.is_exclusive_to(now, self.far_end));
+        let is_far_turn = self.slide.forwarder.is_exclusive_to(now, self.far_end);
+        if is_far_turn {
+            turns.handle_far_turn(now);
+        }
+        let works = is_active && (self.has_turn() || is_far_turn);
         if !works && self.guarantee.needed_since.is_some_and(|since| self.guarantee.turns.has_recovered(now, since)) {
             (self.guarantee.ladder, self.guarantee.needed_since) = (None, None);
         }
@@ -103,7 +108,8 @@ impl Port {
     pub(super) fn send_beacon(&mut self, now: Instant) {
         let (origin, works) = (self.slide.charter.node, self.guarantee.working_since.is_some());
         let is_exclusive = works && self.has_turn();
-        let (known, life) = (self.slide.forwarder.newest_beacon(origin).copied(), self.slide.ledger.life());
+        let (key, life) = (self.slide.key.public().signing, self.slide.ledger.life());
+        let known = self.slide.forwarder.newest_beacon_under(origin, &key).map(|known| **known);
         if let Some(beacon) = self.guarantee.beacons.poll(now, (origin, life), known.as_ref(), (works, is_exclusive)) {
             // Relays that follow an earlier life's clock have turned our packets away, through no fault of any link.
             if known.is_some_and(|known| known.life != life) {

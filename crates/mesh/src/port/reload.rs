@@ -34,7 +34,7 @@ impl Port {
     /// Their links may be gone, or their reports come under the old key. Their data goes again.
     pub(super) fn abandon_flights(&mut self) {
         self.router.abandon(&mut self.outbox);
-        self.outbox.rewind();
+        self.outbox.handle_loss(0..self.outbox.end());
     }
 
     /// All that was believed of the relay was learnt of whoever held its old key.

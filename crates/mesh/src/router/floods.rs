@@ -20,6 +20,8 @@ pub struct Floods {
     dials: usize,
     /// When one was last acknowledged.
     pub answered_at: f64,
+    /// Nothing else is known to get through, until data does.
+    pub are_urgent: bool,
 }
 
 /// How the stream is doing.
@@ -40,7 +42,7 @@ impl Floods {
     /// Whether one has got through in this stall, and data still does not. Then they carry the oldest data, which
     /// is harder for a relay to pass that only lures.
     pub fn are_alone(&self, now: f64, silence: f64) -> bool {
-        now - self.answered_at < silence
+        self.are_urgent || now - self.answered_at < silence
     }
 
     pub fn poll(&mut self, map: &Map, need: Need, rng: &mut impl Rng) -> Option<Flood> {

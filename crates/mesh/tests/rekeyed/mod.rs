@@ -1,0 +1,118 @@
+//! Ports and relays in a row, while a change of keys has reached only the sender.
+
+use std::time::Duration;
+
+use scree_base::{Authority, Charter, Instant, NodeId, SecretKey, Topology, Verified};
+use scree_mesh::guarantee::Layer;
+use scree_mesh::{Connection, Event, Input, Machine, Output, Port, Relay, Settings, Side};
+
+const ROW: [NodeId; 4] = [NodeId::SENDER, NodeId::relay(0), NodeId::relay(1), NodeId::RECEIVER];
+const STEP: Duration = Duration::from_millis(2);
+const NEW_KEY_SEED: [u8; 32] = [9; 32];
+
+struct Row {
+    now: Instant,
+    ports: [Port; 2],
+    relays: [Relay; 2],
+    under_way: Vec<(NodeId, Input)>,
+}
+
+impl Row {
+    fn new(authority: &Authority, sender: Port) -> Row {
+        let receiver = Port::new(charter(authority, ROW[3]), key(ROW[3]), Settings::default(), [1; 32]);
+        let relays = [ROW[1], ROW[2]].map(|it| Relay::new(charter(authority, it), key(it), [it.index() as u8; 32]));
+        Row { now: Instant::START, ports: [sender, receiver], relays, under_way: Vec::new() }
+    }
+
+    /// Whether an item crosses within so many seconds.
+    fn delivers(&mut self, seconds: u64) -> bool {
+        self.ports[0].send(vec![7; 1000].into(), 1000);
+        let deadline = self.now + Duration::from_secs(seconds);
+        while self.now < deadline {
+            self.step();
+            if std::iter::from_fn(|| self.ports[1].poll_event()).any(|event| matches!(event, Event::Item(_))) {
+                return true;
+            }
+        }
+        false
+    }
+
+    fn restart_sender(&mut self, sender: Port) {
+        self.ports[0] = sender;
+        let ended = [Connection::dialled(ROW[0]), call(ROW[0])].map(|it| (ROW[1], Input::Disconnected(it)));
+        self.under_way = ended.into();
+    }
+
+    fn step(&mut self) {
+        self.now += STEP;
+        let now = self.now;
+        for (node, input) in std::mem::take(&mut self.under_way) {
+            self.machine(node).handle_input(now, input);
+        }
+        for node in ROW {
+            self.machine(node).handle_timeout(now);
+            while let Some(output) = self.machine(node).poll_output(now) {
+                let mirror =
+                    |it: Connection| if it.side == Side::Dialled { call(node) } else { Connection::dialled(node) };
+                self.under_way.extend(match output {
+                    Output::Dial(peer) => {
+                        vec![(peer, Input::Connected(call(node))), (node, Input::Connected(Connection::dialled(peer)))]
+                    }
+                    Output::Send(to, frame) => {
+                        vec![(to.peer, Input::Frame(mirror(to), [frame.head, frame.body].concat().into()))]
+                    }
+                    Output::Close(to) => vec![(to.peer, Input::Disconnected(mirror(to)))],
+                    Output::Keep(_) => Vec::new(),
+                });
+            }
+        }
+    }
+
+    fn machine(&mut self, node: NodeId) -> &mut dyn Machine {
+        if node.is_relay() { &mut self.relays[node.index() - 2] } else { &mut self.ports[node.index()] }
+    }
+}
+
+fn call(peer: NodeId) -> Connection {
+    Connection { peer, side: Side::Accepted(0) }
+}
+
+fn key(node: NodeId) -> SecretKey {
+    SecretKey::from_seed([node.index() as u8; 32])
+}
+
+fn root() -> SecretKey {
+    SecretKey::from_seed([255; 32])
+}
+
+fn authority(rekeyed: Option<NodeId>) -> Authority {
+    let topology = Topology { relays: 2, links: ROW.windows(2).map(|hop| (hop[0], hop[1])).collect() };
+    let key = |node| if Some(node) == rekeyed { SecretKey::from_seed(NEW_KEY_SEED) } else { key(node) }.public();
+    Authority::new(root(), topology, key).unwrap()
+}
+
+fn charter(authority: &Authority, node: NodeId) -> Verified<Charter> {
+    authority.charter(node).verify(&root().public().signing).unwrap()
+}
+
+#[test]
+fn the_fast_router_delivers_past_a_relay_whose_macs_it_cannot_check() {
+    let sender = Port::new(charter(&authority(Some(ROW[2])), ROW[0]), key(ROW[0]), Settings::default(), [0; 32]);
+    let mut row = Row::new(&authority(None), sender);
+    assert!(row.delivers(5) && row.ports[0].layer() == Layer::Fast);
+}
+
+/// Each restart under the old key has raised the epoch of the beacons that the relays hold.
+#[test]
+fn the_guarantee_uses_relays_that_have_not_retired_the_senders_old_key() {
+    let new_key = SecretKey::from_seed(NEW_KEY_SEED);
+    let (rotating, retired) = (authority(None).with_successor(ROW[0], new_key.public()), authority(Some(ROW[0])));
+    let settings = Settings { fast_router: false, ..Settings::default() };
+    let sender = |authority, key, life| Port::new(charter(authority, ROW[0]), key, settings.clone(), [life; 32]);
+    let mut row = Row::new(&rotating, sender(&rotating, key(ROW[0]), 10));
+    for next in [sender(&rotating, key(ROW[0]), 11), sender(&retired, new_key.clone(), 12)] {
+        assert!(row.delivers(10));
+        row.restart_sender(next);
+    }
+    assert!(row.delivers(10));
+}
