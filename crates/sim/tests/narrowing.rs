@@ -1,4 +1,4 @@
-//! Links that lose nearly all their capacity at once, with megabytes offered to them.
+//! Links that lose nearly all their capacity at once, with megabytes offered to them, or that become slower.
 
 use rayon::prelude::*;
 use scree_base::{NodeId, Topology};
@@ -7,13 +7,17 @@ use scree_sim::{Figures, Options, Simulation, Streams};
 
 const NARROWING_AT_S: f64 = 4.0;
 
-/// Two paths of three links.
+/// Each has three links.
+fn paths(count: u32, load: Load) -> Workload {
+    let path = |it: u32| [NodeId::SENDER, NodeId::relay(2 * it), NodeId::relay(2 * it + 1), NodeId::RECEIVER];
+    let links = (0..count).map(path).flat_map(|path| [0, 1, 2].map(|hop| (path[hop], path[hop + 1]))).collect();
+    Workload { topology: Topology { relays: 2 * count, links }, faults: Vec::new(), load }
+}
+
 fn narrow(delay_ms: f64, mbit_s: f64) -> Figures {
-    let path = |first| [NodeId::SENDER, NodeId::relay(first), NodeId::relay(first + 1), NodeId::RECEIVER];
-    let links = [path(0), path(2)].iter().flat_map(|path| path.windows(2).map(|hop| (hop[0], hop[1]))).collect();
     let rate = vec![(0.0, 20_000.0), (NARROWING_AT_S + 1.0, 0.0)];
     let load = Load { warmup_s: 30.0, rate, ..Load::steady(60.0, 0.0) };
-    let mut workload = Workload { topology: Topology { relays: 4, links }, faults: Vec::new(), load };
+    let mut workload = paths(2, load);
     for (at, mbit_s) in [(0.0, None), (NARROWING_AT_S, Some(mbit_s))] {
         workload.add(at, Fault::Shape { links: Links::All, shape: Shape { delay_ms, mbit_s, ..Shape::default() } });
     }
@@ -30,4 +34,30 @@ fn delivery_recovers_on_short_and_long_links() {
         assert!(figures.longest_gap_s < gap_s_max, "{delay_ms} ms, {mbit_s} Mbit/s: {figures:?}");
         assert!(figures.saved_mbit_s > mbit_s, "under half of both paths at {delay_ms} ms: {figures:?}");
     });
+}
+
+/// The links can carry six times the stream, before and after.
+fn assert_keeps_up_when_slower(path_count: u32, from_ms: f64, delay_ms: f64, jitter_ms: f64) {
+    const MESSAGES_PER_S: f64 = 1500.0;
+    let mut workload = paths(path_count, Load { warmup_s: 20.0, ..Load::steady(30.0, MESSAGES_PER_S) });
+    for (at, delay_ms, jitter_ms) in [(0.0, from_ms, 0.0), (2.0, delay_ms, jitter_ms)] {
+        let shape = Shape { delay_ms, jitter_ms, mbit_s: Some(80.0), ..Shape::default() };
+        workload.add(at, Fault::Shape { links: Links::All, shape });
+    }
+    let figures = Simulation::<Streams>::new(workload, Options::new(1)).run(0.0);
+    assert_eq!(figures.violations, [""; 0]);
+    assert!(figures.saved_per_s > 0.9 * MESSAGES_PER_S, "{delay_ms} ms: {}", figures.saved_per_s);
+}
+
+#[test]
+fn a_longer_delay_is_not_taken_for_a_links_queue() {
+    assert_keeps_up_when_slower(1, 0.0, 100.0, 0.0);
+    assert_keeps_up_when_slower(1, 2.0, 30.0, 0.0);
+}
+
+/// An endpoint with two neighbours also gauges its line. The second case is how a busy machine looks.
+#[test]
+fn a_longer_delay_is_not_taken_for_a_full_line() {
+    assert_keeps_up_when_slower(2, 0.0, 30.0, 0.0);
+    assert_keeps_up_when_slower(2, 0.0, 3.0, 3.0);
 }
