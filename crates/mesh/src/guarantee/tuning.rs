@@ -169,7 +169,7 @@ pub const SLOW_PERIOD_RTTS: u32 = 3;
 pub const SLOW_PERIOD_MAX: Duration = s(25);
 /// However well it does, the guarantee is owed a turn after this many periods behind.
 pub const PERIODS_BEHIND_MAX: u32 = 10;
-/// Once they are used up it gets this many after each turn, doubling. They are few at first, since a cold ladder is slow.
+/// Once they are used up it gets this many, doubling each time. They are few at first, since a cold ladder is slow.
 pub const PATIENCE_MIN: u32 = 4;
 pub const PATIENCE_MAX: u32 = 16;
 /// After this long without a period behind, those are forgotten.
@@ -182,9 +182,9 @@ pub const TURN_CEILINGS: u32 = 15;
 pub const STRETCH_MAX: u32 = 64;
 /// A turn that is owed is stretched at least this much. One that an outage may have brought on starts short.
 pub const STRETCH_OWED: u32 = 4;
-/// The guarantee owes this share of the fast router's recent rate, which is a mean over about this long.
+/// The guarantee owes this share of the fast router's recent rate, which is a mean over about so many ceilings.
 pub const RATE_SHARE_OWED: f64 = 0.5;
-pub const RECORD_MEMORY: Duration = s(20);
+pub const RECORD_CEILINGS: u32 = 10;
 /// It owes at least this, which is well within class 0.
 pub const TRICKLE_RATE: f64 = RATE_MIN / 8.0;
 /// It loses the turn once it is this many ceilings' worth short. Corrupt relays cannot hold a warm ladder up for so long.

@@ -44,7 +44,7 @@ fn a_path_that_moves_among_sinkholes_is_followed() {
 
 #[test]
 fn a_healed_relay_is_used_although_the_gang_has_its_key() {
-    let case = Case::new(2.0, 100.0).needle(6, 4, &[Attack::Scapegoat, Attack::Ghost], &[3]);
+    let case = Case::new(2.0, 100.0).needle(8, 6, &[Attack::Scapegoat, Attack::Ghost], &[4]);
     case.gaps_from(15.0).share_from(45.0).assert_holds();
 }
 
