@@ -23,6 +23,11 @@ fn a_fenced_sender_with_the_only_copy_is_reinstated_without_loss() -> Outcome {
     world.sites[0].host.kill();
     assert!(reinstate(Arc::new(world.sites[0].host.disk.clone())).unwrap());
     world.start_sender(0).unwrap();
+    assert_eq!(await_stop(world)?, Stop::Outdated, "only the operator knows that the clone saved nothing");
+
+    let Host { disk, anchor, .. } = &world.sites[0].host;
+    overrule(Arc::new(disk.clone()), Arc::new(anchor.clone())).unwrap();
+    world.start_sender(0).unwrap();
     offer(world, 50)?;
     drain(world)?;
     read_again(world, false)
