@@ -21,6 +21,8 @@ pub enum ConfirmError {
          `scree reset-reader`"
     )]
     Refused(Overreach),
+    #[error("the stream has stopped: {0}")]
+    Stopped(crate::Stop),
 }
 
 /// A reader that claims more than the stream has is refused from then on. The positions that it claims will be given
