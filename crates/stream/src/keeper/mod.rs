@@ -43,6 +43,8 @@ pub struct Keeper {
     far_loss: Option<Loss>,
     /// What the far end had in the last session that was open. It outlasts that session, which the list may not.
     due_refusals_version: Option<u32>,
+    /// They are as this start found them, and have not been compared with the far end's.
+    has_found_refusals: bool,
     /// The saved position when the job that is out began.
     job: Option<u64>,
     schedule: Schedule,
@@ -100,6 +102,7 @@ impl Keeper {
             has_looked_for_holes: false,
             far_loss: None,
             due_refusals_version: None,
+            has_found_refusals: true,
             job: None,
             schedule: Schedule::default(),
             spare_is_unfinished: false,
@@ -165,7 +168,7 @@ impl Keeper {
         if exchange.is_open {
             self.retention.floors.raise(holdings.floors);
             self.far_loss = holdings.loss;
-            self.due_refusals_version = Some(holdings.refusals_version);
+            (self.due_refusals_version, self.has_found_refusals) = (Some(holdings.refusals_version), false);
         }
     }
 
@@ -179,7 +182,7 @@ impl Keeper {
     pub fn handle_refusals(&mut self, body: &Bytes) -> Result<(), Broken> {
         let refusals: Refusals = decode(body).map_err(|_| Broken)?;
         if refusals.version > self.retention.refusals.version {
-            self.retention.refusals = refusals;
+            (self.retention.refusals, self.has_found_refusals) = (refusals, false);
             self.schedule.hurry();
         }
         Ok(())
@@ -201,6 +204,20 @@ impl Keeper {
     /// The far end has a later version of them, or has yet to say that it has none.
     pub fn awaits_refusals(&self) -> bool {
         self.due_refusals_version.is_none_or(|due| due > self.retention.refusals.version)
+    }
+
+    /// The far end has said that its disk has them.
+    pub fn are_refusals_shared(&self) -> bool {
+        self.due_refusals_version >= Some(self.retention.refusals.version)
+    }
+
+    /// This folder is old, and may hold changes that never reached the far end. Their versions may have been used again,
+    /// so at the first hearing the far end's list wins, if it has one.
+    pub fn yield_refusals(&mut self, far_version: u32) {
+        if let Some(earlier) = far_version.checked_sub(1).filter(|_| self.has_found_refusals) {
+            self.retention.refusals.version = self.retention.refusals.version.min(earlier);
+            self.schedule.hurry();
+        }
     }
 
     pub fn handle_done(&mut self, now: Instant, result: io::Result<Yield>, inventory: Inventory, outbox: &mut Outbox) {
@@ -287,8 +304,8 @@ impl Keeper {
     }
 
     fn share_refusals(&mut self, outbox: &mut Outbox) {
-        let refusals = &self.inventory.refusals;
-        if let Some(exchange) = self.exchange.as_mut().filter(|exchange| exchange.is_open)
+        let (refusals, is_current) = (&self.inventory.refusals, !self.awaits_refusals());
+        if let Some(exchange) = self.exchange.as_mut().filter(|exchange| exchange.is_open && is_current)
             && refusals.version > exchange.far_refusals_version.max(exchange.sent_refusals_version)
         {
             exchange.sent_refusals_version = refusals.version;

@@ -99,6 +99,8 @@ impl Readers {
             self.unjudged.remove(name);
             keeper.set_refusal(name, None);
         }
-        self.check(keeper, name, 0, Bounds { synced: 0, end: None })
+        self.check(keeper, name, 0, Bounds { synced: 0, end: None })?;
+        // Or the refusal would come back with the loss of this disk.
+        if keeper.are_refusals_shared() { Ok(()) } else { Err(ConfirmError::Unsynced) }
     }
 }

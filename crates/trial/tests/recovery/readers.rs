@@ -147,3 +147,30 @@ fn a_stopped_receiver_says_so_to_a_confirmation_and_a_reset() -> Outcome {
     assert_eq!(receiver(world).reset_reader("other"), stopped);
     Ok(())
 }
+
+/// The backup's list and the sender's have one version, and differ.
+#[test]
+fn a_reset_that_only_a_backup_knows_of_ends_no_later_refusal() -> Outcome {
+    let world = &mut world_with(named())?;
+    world.followers.clear();
+    let beyond = world.checker.output() + 10;
+    assert!(confirm(world, beyond)?.is_err());
+    drain(world)?;
+    world.back.weather.loss = 1.0;
+    let _ = receiver(world).reset_reader("other");
+    world.run_for(A_WHILE)?;
+    let (backup, answer) = (world.receiver.disk.snapshot(), receiver(world).reset_reader("other"));
+
+    world.back.weather.loss = 0.0;
+    restart_receiver_on(world, SimDisk::default());
+    drain(world)?;
+    let is_refused =
+        |world: &mut World, name| matches!(receiver(world).handle_confirm(name, beyond), Err(ConfirmError::Refused(_)));
+    world.run_until("a second refusal", |world| is_refused(world, "reader"))?;
+    drain(world)?;
+    restart_receiver_on(world, backup);
+    drain(world)?;
+    assert_eq!(alarms(world), [2, 2]);
+    assert_eq!(answer, Err(ConfirmError::Unsynced), "the reset was answered while one disk had it");
+    Ok(())
+}
