@@ -12,7 +12,7 @@ The name was printed only at the end, and only Ctrl-C was caught. `eprintln!` pa
 ## Fix
 
 `send` prints its name before it sends anything, which also covers SIGKILL, and leaves SIGHUP to `nohup`. SIGTERM fails the run as Ctrl-C does.
-`send` and `read` go on when they cannot print to standard error. An endpoint answers a call that it does not have by saying which it is.
+`send` and `read` go on when they cannot print to standard error. A missing service is put into words, in Python too.
 
 ## Test
 

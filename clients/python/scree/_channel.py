@@ -69,5 +69,7 @@ def connect(address: str, tls: Tls | None) -> grpc.Channel:
 
 
 def raise_unless_transient(error: grpc.RpcError) -> None:
+    if error.code() == grpc.StatusCode.UNIMPLEMENTED:
+        raise Refused("UNIMPLEMENTED", "it has no such call, so this may be the other endpoint") from None
     if error.code() not in _TRANSIENT:
         raise Refused(error.code().name, error.details()) from None

@@ -75,6 +75,15 @@ pub(crate) fn is_transient(status: &Status) -> bool {
     status.source().is_some() || matches!(status.code(), Code::Unavailable | Code::Unknown | Code::Cancelled)
 }
 
+/// Why the call was refused. gRPC itself gives no words for a service that is not there.
+pub fn reason(status: &Status) -> &str {
+    match (status.code(), status.message()) {
+        (Code::Unimplemented, "") => "it has no such call, so this may be the address of the other endpoint",
+        (code, "") => code.description(),
+        (_, words) => words,
+    }
+}
+
 fn endpoint(address: &str, tls: Option<&Tls>) -> Result<Endpoint, tonic::transport::Error> {
     let Some(Tls { ca, certificate, key }) = tls else { return Endpoint::from_shared(format!("http://{address}")) };
     let config = ClientTlsConfig::new().timeout(ANSWER_WAIT_MAX).ca_certificate(Certificate::from_pem(ca));

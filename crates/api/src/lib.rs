@@ -22,7 +22,9 @@ mod channel;
 mod producer;
 mod reader;
 
-pub use channel::{CONNECTION_WINDOW_BYTES, FRAME_BYTES, STREAM_WINDOW_BYTES, Tls, Unreachable, connect, connect_with};
+pub use channel::{
+    CONNECTION_WINDOW_BYTES, FRAME_BYTES, STREAM_WINDOW_BYTES, Tls, Unreachable, connect, connect_with, reason,
+};
 pub use producer::{Producer, ProducerError, Progress, dated_name};
 pub use reader::Reader;
 

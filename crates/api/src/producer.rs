@@ -12,7 +12,7 @@ use tonic::{Code, Status};
 
 use crate::PAYLOAD_BYTES_MAX;
 use crate::backlog::Backlog;
-use crate::channel::{RETRY_GAP, is_transient};
+use crate::channel::{RETRY_GAP, is_transient, reason};
 use crate::v1::refusal::Reason;
 use crate::v1::sender_client::SenderClient;
 use crate::v1::{Bookmark, Refusal, SubmitRequest, SubmitResponse};
@@ -136,7 +136,7 @@ enum Interruption {
 
 impl From<Status> for Interruption {
     fn from(status: Status) -> Interruption {
-        let words = status.message().to_owned();
+        let words = reason(&status).to_owned();
         match status.code() {
             _ if is_transient(&status) => Interruption::Passing(format!("the sender does not answer: {words}")),
             Code::AlreadyExists => Interruption::Final(ProducerError::Conflict(words)),

@@ -117,5 +117,5 @@ fn has_line_break(payload: &[u8]) -> bool {
 }
 
 pub fn refused(status: Status) -> anyhow::Error {
-    anyhow!("the receiver refused: {}", status.message())
+    anyhow!("the receiver refused: {}", scree_api::reason(&status))
 }

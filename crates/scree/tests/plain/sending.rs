@@ -73,8 +73,8 @@ fn a_run_that_cannot_print_still_writes_its_receipt() {
 fn the_other_endpoints_port_is_called_that() {
     let mesh = Mesh::running();
     let [sender, receiver] = ["sender", "receiver"].map(|node| mesh.api(node));
-    mesh.fail(&format!("send --to {receiver}"), "line\n", "this is the receiver");
-    mesh.fail(&format!("read --at {sender}"), "", "this is the sender");
+    mesh.fail(&format!("send --to {receiver}"), "line\n", "the other endpoint");
+    mesh.fail(&format!("read --at {sender}"), "", "the other endpoint");
 }
 
 #[test]
