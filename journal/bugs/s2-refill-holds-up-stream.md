@@ -16,7 +16,8 @@ more than its credit, rounded up to a batch. The same case now stands still for 
 
 The sender's refill keeps the full window, since no live batch goes that way.
 
-A path that narrows suddenly must still carry the window that is already under way, once. Only a second queue in the port would mend that.
+A path that narrows suddenly must still carry the window that is already under way, once. Only a second queue in the port would mend that, and
+`live_messages_do_not_wait_long_if_the_path_narrows...` is expected to fail.
 
 ## Test
 

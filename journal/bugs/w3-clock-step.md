@@ -11,10 +11,10 @@ A segment's age was the wall clock less its file's date, and endless if the file
 
 ## Fix
 
-No wall clock and no file's date is read. Each end counts how long it has run, over all its starts, and notes by that time when positions were saved
+No wall clock and no file's date is read, and `Disk` no longer offers one, so the trial has no clock to step. Each end counts how long it has run, over all its starts, and notes by that time when positions were saved
 (`store/ages.rs`). The register is written often after a start and once a minute later on, so short lives add up. Whatever goes wrong with it makes the log younger.
 
-Asking that both clocks agree was not enough of a gain: a file that is dated in the future would then never be pruned.
+The wall clock does not even get a veto: a file that is dated in the future would then never be pruned.
 
 ## Test
 

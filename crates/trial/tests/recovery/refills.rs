@@ -97,6 +97,17 @@ fn a_refill_advances_although_each_chore_outlasts_the_tending_period() -> Outcom
 
 #[test]
 fn live_messages_do_not_wait_long_behind_a_refill_on_a_narrow_path() -> Outcome {
+    refill_beside_live_messages(0)
+}
+
+/// The window that is under way has been queued already.
+#[test]
+#[should_panic(expected = "a live message waited")]
+fn live_messages_do_not_wait_long_if_the_path_narrows_in_the_midst_of_a_refill() {
+    refill_beside_live_messages(2_000_000).unwrap();
+}
+
+fn refill_beside_live_messages(narrows_after_bytes: u64) -> Outcome {
     const BYTES_PER_S: u64 = 125_000;
     let world = &mut world()?;
     offer(world, 30_000)?;
@@ -104,12 +115,13 @@ fn live_messages_do_not_wait_long_behind_a_refill_on_a_narrow_path() -> Outcome 
     let refill_s = sender_report(world).log_bytes / BYTES_PER_S;
     assert!(refill_s > 30);
     restart_receiver_on(world, SimDisk::default());
+    world.run_until("the narrowing", |world| receiver(world).report().refilled_bytes >= narrows_after_bytes)?;
     (world.forward.bytes_per_s, world.load) = (Some(BYTES_PER_S), 0.05);
     let began = world.now;
     while world.now < began + A_WHILE || !world.is_healthy() {
         let (goal, since) = (sender_report(world).synced_through + 1, world.now);
         world.run_until("a live message", |world| sender_report(world).saved_through >= goal)?;
-        assert!(world.now - since < Duration::from_secs(5), "{:?} at {:?}", world.now - since, since - began);
+        assert!(world.now - since < Duration::from_secs(5), "a live message waited {:?}", world.now - since);
     }
     assert!((world.now - began).as_secs() < refill_s * 5 / 4, "the path was not kept full");
     Ok(())
