@@ -235,7 +235,7 @@ fn assert_noticed<M: Model<State: Clone + PartialEq, Action: Clone + PartialEq>>
 #[test]
 fn the_handshake_survives_any_fault() {
     FAULTS.iter().for_each(|&fault| _ = assert_holds(&[fault], USUAL));
-    assert_holds(&[Fault::Clone, Fault::LoseClone], Bounds { sessions: 4, messages: 0 });
+    assert_holds(&[Fault::Clone, Fault::LoseClone], Bounds { sessions: 3, messages: 1 });
 }
 
 #[test]
