@@ -30,4 +30,6 @@
 
 ## Cost
 
-More requests and frames for the same data.
+More requests and frames for the same data. Fixed small requests halved a Python producer's rate, so there they grow to what the call has carried in a quarter
+of a second. With that, 200,000 messages of 1 KB took 1.9 s to send, as before, and 0.6 s to read, against 0.5 (two runs each, on a busy machine).
+The Rust client was not measured.

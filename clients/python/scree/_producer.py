@@ -5,7 +5,7 @@ import threading
 import time
 import uuid
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Self
 
 import grpc
@@ -14,9 +14,12 @@ from ._channel import CALL_OPTIONS, RETRY_GAP_S, Error, Refused, Tls, connect, r
 from .scree_pb2 import Bookmark, Refusal, SubmitRequest, SubmitResponse
 
 PAYLOAD_BYTES_MAX = 64 << 10
-# Unless one message is longer. A ping waits behind all that is under way, which on a narrow line takes longer than it
-# may. None is sent while answers keep coming, and each request has one.
-_REQUEST_BYTES_MAX = 16 << 10
+# A ping waits behind all that is under way, which on a narrow line takes longer than it may. None is sent while answers
+# keep coming, and each request has one. So a request is small, or else what the line has shown to carry in this time.
+_REQUEST_TIME_S = 0.25
+_SMALL_REQUEST_BYTES, _REQUEST_BYTES_MAX = 16 << 10, 1 << 20
+# More than gRPC takes before the line has carried any of it.
+_BUFFERED_BYTES_MAX = 4 << 20
 # What protobuf adds to a short payload.
 _FRAMING_BYTES = 2
 
@@ -170,8 +173,9 @@ class Producer:
                 if call.is_over:
                     return
                 first_seq = call.sent_through + 1
-                payloads = self._backlog.batch(first_seq, min(self._batch_max, call.room()))
+                payloads = self._backlog.batch(first_seq, min(self._batch_max, call.room()), call.request_bytes())
                 call.sent_through += len(payloads)
+                call.sent_bytes += sum(map(len, payloads))
                 call.batch_largest = max(call.batch_largest, len(payloads))
             yield SubmitRequest(producer=self.name, first_seq=first_seq, payloads=payloads)
 
@@ -231,6 +235,8 @@ class _Call:
     #: other producers cannot keep a request from ever fitting.
     allowance: int = sys.maxsize
     batch_largest: int = 0
+    sent_bytes: int = 0
+    began: float = field(default_factory=time.monotonic)
     is_over: bool = False
 
     def is_short_of(self, seq: int) -> bool:
@@ -238,6 +244,10 @@ class _Call:
 
     def room(self) -> int:
         return self.accepted_through + self.allowance - self.sent_through
+
+    def request_bytes(self) -> float:
+        rate = (self.sent_bytes - _BUFFERED_BYTES_MAX) / (time.monotonic() - self.began + _REQUEST_TIME_S)
+        return min(max(rate * _REQUEST_TIME_S, _SMALL_REQUEST_BYTES), _REQUEST_BYTES_MAX)
 
     def note_accepted(self, seq: int) -> None:
         count = max(0, seq - self.accepted_through)
@@ -266,12 +276,12 @@ class _Backlog:
         for saved in range(self.last_seq - len(self._payloads) + 1, min(seq, self.last_seq) + 1):
             self._bytes -= len(self._payloads.pop(saved))
 
-    def batch(self, first_seq: int, messages_max: int) -> list[bytes]:
+    def batch(self, first_seq: int, messages_max: int, bytes_max: float) -> list[bytes]:
         """As many as fit one request, and at least one."""
         payloads, size = [], 0
         for seq in range(first_seq, min(first_seq + messages_max, self.last_seq + 1)):
             size += _FRAMING_BYTES + len(self._payloads[seq])
-            if payloads and size > _REQUEST_BYTES_MAX:
+            if payloads and size > bytes_max:
                 break
             payloads.append(self._payloads[seq])
         return payloads
