@@ -18,6 +18,7 @@ use scree_base::NodeId;
 use crate::alarm::Alarm;
 use crate::preamble::{PREAMBLE_BYTES, Preambles};
 use crate::rate::Warnings;
+use crate::tcp_info::{disorder, unsent_bytes};
 use crate::{Cookie, Disorder, Identity, Ready, SocketId, Wire};
 
 /// Callers that have not said who they are. The oldest makes way; a neighbour says so in its first packet.
@@ -27,6 +28,9 @@ const ACCEPTS_PER_WAIT_MAX: usize = 16;
 /// Room for all the neighbours of a dense mesh to call at once.
 const BACKLOG: i32 = 1024;
 const EVENTS_PER_WAIT_MAX: usize = 512;
+/// A socket that is closed with more unsent is reset. The kernel would keep that for minutes, and a neighbour that does
+/// not read could leave megabytes there with each call.
+const LINGERING_BYTES_MAX: u32 = 1 << 10;
 
 const LISTENER: Token = Token(0);
 const WAKER: Token = Token(1);
@@ -215,10 +219,13 @@ impl Wire for Tcp {
     }
 
     fn disorder(&self, socket: SocketId) -> Option<Disorder> {
-        self.sockets.get(&socket).map(|socket| crate::tcp_info::disorder(&socket.stream))
+        self.sockets.get(&socket).map(|socket| disorder(&socket.stream))
     }
 
     fn close(&mut self, socket: SocketId) {
+        if self.sockets.get(&socket).is_some_and(|socket| unsent_bytes(&socket.stream) > LINGERING_BYTES_MAX) {
+            self.reset(socket);
+        }
         self.sockets.remove(&socket);
     }
 

@@ -6,19 +6,27 @@ use std::time::Duration;
 use crate::{Disorder, Path};
 
 /// Kernels before 5.4 do not count early segments, and leave the zero.
-#[expect(unsafe_code, reason = "no library offers TCP_INFO safely")]
 pub(crate) fn disorder(socket: &impl AsRawFd) -> Disorder {
-    let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
-    // SAFETY: the struct holds integers alone, so any bytes are valid. The kernel writes `length` of them at most.
-    let info = unsafe {
-        let mut info: libc::tcp_info = std::mem::zeroed();
-        libc::getsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_INFO, (&raw mut info).cast(), &mut length);
-        info
-    };
+    let info = info(socket);
     let path = Path {
         round_trip: Duration::from_micros(info.tcpi_min_rtt.into()),
         queue: Duration::from_micros(info.tcpi_rtt.saturating_sub(info.tcpi_min_rtt).into()),
         segment_bytes: info.tcpi_snd_mss as usize,
     };
     Disorder { early_segments: info.tcpi_rcv_ooopack, path }
+}
+
+pub(crate) fn unsent_bytes(socket: &impl AsRawFd) -> u32 {
+    info(socket).tcpi_notsent_bytes
+}
+
+#[expect(unsafe_code, reason = "no library offers TCP_INFO safely")]
+fn info(socket: &impl AsRawFd) -> libc::tcp_info {
+    let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
+    // SAFETY: the struct holds integers alone, so any bytes are valid. The kernel writes `length` of them at most.
+    unsafe {
+        let mut info: libc::tcp_info = std::mem::zeroed();
+        libc::getsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_INFO, (&raw mut info).cast(), &mut length);
+        info
+    }
 }

@@ -163,12 +163,7 @@ fn a_hail_of_tiny_frames_arrives_whole_and_over_several_turns() {
 /// TLS allows 32 in a row, and any byte of a frame starts its count again.
 #[test]
 fn a_neighbour_that_keeps_changing_its_key_is_cut_off() {
-    let star = Star::new(2);
-    let (hub, mut socket) = (star.start(HUB), TcpStream::connect(star.address(HUB)).unwrap());
-    socket.write_all(&Preambles::new(star.identity(SPOKE)).write(HUB, Cookie::draw()).unwrap()).unwrap();
-    let mut tls = Tls::new(&key(SPOKE)).client(&[key(HUB).public().signing]).unwrap();
-    tls.complete_io(&mut socket).unwrap();
-    assert!(matches!(hub.next(), Input::Connected(_)));
+    let (hub, mut socket, mut tls) = Star::new(2).called_by_hand();
     for (changes, is_heard) in [(1, true), (30, false)] {
         (0..changes).for_each(|_| tls.refresh_traffic_keys().unwrap());
         tls.writer().write_all(&[0; 4]).unwrap();
@@ -200,6 +195,19 @@ fn a_neighbour_that_does_not_read_is_cut_off() {
     let frame = Bytes::from(vec![0; FRAME_BYTES_MAX]);
     (0..1000).for_each(|_| spoke.send(HUB, frame.clone()));
     assert!(matches!(spoke.next(), Input::Disconnected(Connection { peer: HUB, .. })));
+}
+
+/// After a mere close the kernel would keep megabytes for it, and as much again for each further call.
+#[test]
+fn what_waits_in_the_kernel_ends_with_its_connection() {
+    let (hub, socket, _) = Star::new(2).called_by_hand();
+    let (frame, deadline) = (Bytes::from(vec![0; FRAME_BYTES_MAX]), std::time::Instant::now() + PATIENCE);
+    (0..1000).for_each(|_| hub.send(SPOKE, frame.clone()));
+    assert!(matches!(hub.next(), Input::Disconnected(_)));
+    while socket.take_error().unwrap().is_none() {
+        assert!(std::time::Instant::now() < deadline, "the connection is not reset");
+        std::thread::sleep(Duration::from_millis(1));
+    }
 }
 
 #[test]
@@ -437,6 +445,15 @@ impl Star {
 
     fn tcp(&self, identity: &Identity) -> Tcp {
         Tcp::new(self.listeners[identity.charter.node.index()].try_clone().unwrap(), identity).unwrap()
+    }
+
+    fn called_by_hand(&self) -> (Node, TcpStream, rustls::Connection) {
+        let (hub, mut socket) = (self.start(HUB), TcpStream::connect(self.address(HUB)).unwrap());
+        socket.write_all(&Preambles::new(self.identity(SPOKE)).write(HUB, Cookie::draw()).unwrap()).unwrap();
+        let mut tls = Tls::new(&key(SPOKE)).client(&[key(HUB).public().signing]).unwrap();
+        tls.complete_io(&mut socket).unwrap();
+        assert!(matches!(hub.next(), Input::Connected(_)));
+        (hub, socket, tls)
     }
 
     fn connected_pair(&self) -> (Node, Node) {
