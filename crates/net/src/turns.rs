@@ -33,6 +33,8 @@ const DEBT_HALF_LIFE_MS: u64 = 1000;
 pub(crate) struct Turns {
     /// In seconds, of each open socket.
     debts: BTreeMap<SocketId, Fading<DEBT_HALF_LIFE_MS>>,
+    /// Unpaid time that was taken since a socket's last visit, and is charged at its next.
+    arrears: BTreeMap<SocketId, Duration>,
     waiting: BTreeSet<SocketId>,
     /// Of this turn, with the next at the end.
     queue: Vec<SocketId>,
@@ -44,8 +46,8 @@ pub(crate) struct Turns {
 
 impl Turns {
     pub fn new() -> Turns {
-        let (debts, waiting, queue, unpaid_time_left, thread_time) = Default::default();
-        Turns { debts, waiting, queue, began: Instant::now(), unpaid_time_left, thread_time }
+        let (debts, arrears, waiting, queue, unpaid_time_left, thread_time) = Default::default();
+        Turns { debts, arrears, waiting, queue, began: Instant::now(), unpaid_time_left, thread_time }
     }
 
     pub fn add(&mut self, now: Instant, socket: SocketId) {
@@ -54,6 +56,7 @@ impl Turns {
 
     pub fn remove(&mut self, socket: SocketId) {
         self.debts.remove(&socket);
+        self.arrears.remove(&socket);
         self.waiting.remove(&socket);
         self.queue.retain(|&queued| queued != socket);
     }
@@ -87,7 +90,10 @@ impl Turns {
         if self.is_over() {
             self.waiting.extend(self.queue.drain(..));
         }
-        self.queue.pop().inspect(|_| self.thread_time = thread_time().saturating_sub(TIME_PER_VISIT))
+        let socket = self.queue.pop()?;
+        let owed = TIME_PER_VISIT + self.arrears.remove(&socket).unwrap_or_default();
+        self.thread_time = thread_time().saturating_sub(owed);
+        Some(socket)
     }
 
     /// For the time since `poll` or the last charge, which has brought these frames.
@@ -95,6 +101,11 @@ impl Turns {
         let before = std::mem::replace(&mut self.thread_time, thread_time());
         let bytes = frames.iter().map(Bytes::len).sum();
         self.book(socket, self.thread_time - before + TIME_PER_FRAME * frames.len() as u32, bytes, is_kept);
+    }
+
+    /// For sending, outside the turn. The bytes pay as those of a frame do.
+    pub fn charge_later(&mut self, socket: SocketId, time: Duration, bytes: usize) {
+        *self.arrears.entry(socket).or_default() += time.saturating_sub(TIME_PER_BYTE * bytes as u32);
     }
 
     pub fn is_over(&self) -> bool {
@@ -115,7 +126,7 @@ impl Turns {
 }
 
 /// It stands still while the thread is paused or waits for a core.
-fn thread_time() -> Duration {
+pub(crate) fn thread_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().expect("it is not negative")
 }
 

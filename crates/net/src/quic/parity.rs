@@ -26,6 +26,8 @@ const SMALL_GROUP_PIECES: usize = 3;
 const BULK_GROUP_PIECES_MIN: usize = 12;
 /// Set in the place of each datagram of such a group.
 const BARE: u8 = 0x80;
+/// QUIC has none shorter. Each packet costs time, so a few bytes must not be cut into dozens.
+const PACKET_BYTES_MIN: u16 = 21;
 /// The datagrams of a group arrive close together, so few groups are ever open. Whoever has most makes way.
 const OPEN_GROUPS_MAX: usize = 32;
 
@@ -188,6 +190,7 @@ impl Member<'_> {
         let (label, place) =
             (Label { number, bytes, packet_bytes, is_bare: place & BARE != 0 }, usize::from(place & !BARE));
         let fits = (1..=GROUP_BYTES_MAX).contains(&bytes.into())
+            && packet_bytes >= bytes.min(PACKET_BYTES_MIN)
             && usize::from(bytes) <= usize::from(packet_bytes) * GROUP_PIECES_MAX * BATCH_GROUPS_MAX;
         // Were a short body filled up, a stranger could have a whole group mended for the price of its headers.
         let is_whole = fits && place < label.places() && body.len() >= label.body_bytes(place);
@@ -267,6 +270,12 @@ mod tests {
         let mut arrivals = Vec::new();
         Mender::default().take(address(1), Batch { bytes: &headers, stride: HEADER_BYTES }, || false, &mut arrivals);
         assert_eq!(arrivals.len(), 0);
+    }
+
+    #[test]
+    fn a_short_datagram_is_not_cut_into_dozens_of_packets() {
+        let counts = [1, 21].map(|stride| arrivals(Batch { bytes: &[7; 42], stride }, &[], 1).len());
+        assert!(counts[0] == 0 && counts[1] >= 2, "{counts:?}");
     }
 
     #[test]

@@ -131,6 +131,16 @@ fn feigned_loss_buys_few_copies() {
     assert!(sent_bytes < 8 * FRAME_BYTES + 20 * start.elapsed().as_millis() as usize, "{sent_bytes} bytes");
 }
 
+/// A copy of a thousand short pieces takes five times as long to send as the packets that ask for it take to read.
+#[test]
+fn the_time_that_sending_takes_counts_towards_a_sessions_next_turn() {
+    let mut call = Call::new();
+    call.victim.quic.outlet.datagrams.time_per_send = Duration::from_millis(60);
+    assert!(!call.send(&[IMMEDIATE_ACK]).is_empty());
+    call.send(&[PING]);
+    assert!(call.victim.quic.turns.is_over());
+}
+
 /// The far end, with the near one played by the test.
 struct Victim {
     quic: Quic<Tray>,

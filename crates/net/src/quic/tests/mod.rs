@@ -17,6 +17,7 @@ use scree_mesh::limits::REPORT_FRAME_BYTES_MIN;
 
 use super::session::FRAMES_PER_TURN_MAX;
 use super::*;
+use crate::turns::thread_time;
 use crate::{Batch, Cookie, Preambles};
 
 /// Endpoints, since a relay also limits what strangers can make it hold.
@@ -156,6 +157,7 @@ struct Pair {
 struct Tray {
     outgoing: Vec<Vec<u8>>,
     incoming: Vec<Vec<u8>>,
+    time_per_send: Duration,
 }
 
 impl Pair {
@@ -215,6 +217,8 @@ impl Pair {
 impl Datagrams for Tray {
     fn send(&mut self, _: SocketAddr, batch: Batch) {
         assert!(self.outgoing.len() < 100_000, "it sends without end");
+        let done = thread_time() + self.time_per_send;
+        while thread_time() < done {}
         self.outgoing.extend(batch.datagrams().map(<[u8]>::to_vec));
     }
 
