@@ -134,6 +134,25 @@ fn both_endpoints_change_keys_within_one_session_and_old_receipts_hold() {
 }
 
 #[test]
+fn a_quiet_stream_gives_receipts_under_the_receivers_new_key() {
+    let mesh = enrolled_mesh("tcp");
+    let send = "send --resume plant --receipt receipt";
+    mesh.succeed(send, "first\n");
+    keygen(&mesh, "receiver");
+    for (change, key) in [("rekey receiver --key receiver.pub", ""), ("retire receiver", "--key receiver.key")] {
+        member(&mesh, change);
+        for node in NODES {
+            mesh.succeed(&format!("{} {}", install(node), if node == "receiver" { key } else { "" }), "");
+            mesh.hang_up(node, "reloaded serial");
+        }
+    }
+    crate::mesh::wait_until("the receipt holds under the new charter", || {
+        mesh.succeed(send, "first\n");
+        mesh.run("receipt verify --root-key office/root.pub --charter sender/charter receipt", "").status.success()
+    });
+}
+
+#[test]
 fn a_change_of_keys_survives_crashes_and_a_lost_disk() {
     let mut mesh = enrolled_mesh("tcp");
     let load = Load::start(&mesh, "");
@@ -237,4 +256,18 @@ fn a_change_that_failed_halfway_is_finished_and_reported_by_the_next_run() {
         assert_eq!(named(&broken, change), named(&whole, change));
         assert_eq!(named(&broken, "remove r2"), named(&whole, "remove r2"));
     }
+}
+
+/// A relay has no disk but its folder, and whoever can put a charter back there can put back any note of it too.
+#[test]
+#[should_panic(expected = "went back to an old charter")]
+fn a_relay_that_restarts_refuses_an_old_charter() {
+    let mut mesh = Mesh::init();
+    let old = fs::read(mesh.path("r0/charter")).unwrap();
+    mesh.succeed("member unlink r0 r1", "");
+    mesh.start("r0");
+    mesh.kill("r0");
+    fs::write(mesh.path("r0/charter"), old).unwrap();
+    mesh.start("r0");
+    assert!(!mesh.log("r0").contains("serial=1"), "it went back to an old charter");
 }

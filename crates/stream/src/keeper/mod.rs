@@ -31,6 +31,8 @@ pub struct Keeper {
     pub receivers_limits: Limits,
     /// At the sender: the receiver's last status showed it without some saved message.
     pub is_receiver_short: bool,
+    /// Pruning goes no further for now.
+    pub cleared_through: u64,
     /// The logs were found to agree. That outlasts the session, since a full disk keeps the next from beginning.
     may_prune: bool,
     inventory: Inventory,
@@ -41,6 +43,8 @@ pub struct Keeper {
     far_loss: Option<Loss>,
     /// What the far end had in the last session that was open. It outlasts that session, which the list may not.
     due_refusals_version: Option<u32>,
+    /// They are as this start found them, and have not been compared with the far end's.
+    has_found_refusals: bool,
     /// The saved position when the job that is out began.
     job: Option<u64>,
     schedule: Schedule,
@@ -91,12 +95,14 @@ impl Keeper {
             confirmed: 0,
             receivers_limits: Limits::default(),
             is_receiver_short: false,
+            cleared_through: 0,
             may_prune: false,
             surveyed_through: 0,
             holes: Spans::default(),
             has_looked_for_holes: false,
             far_loss: None,
             due_refusals_version: None,
+            has_found_refusals: true,
             job: None,
             schedule: Schedule::default(),
             spare_is_unfinished: false,
@@ -121,7 +127,7 @@ impl Keeper {
             sent_refusals_version: 0,
             absent,
             pull: None,
-            pace: Pace::default(),
+            pace: Pace::new(self.node),
             supply,
         });
     }
@@ -145,9 +151,7 @@ impl Keeper {
 
     pub fn note_appended(&mut self, bytes: usize) {
         self.schedule.note_appended(bytes as u64);
-        if let Some(exchange) = self.exchange.as_mut().filter(|_| self.node == NodeId::RECEIVER) {
-            exchange.pace.note_live(bytes as u64);
-        }
+        self.exchange.iter_mut().for_each(|exchange| exchange.pace.note_live(bytes as u64));
     }
 
     /// The saved position has jumped, and left a hole behind.
@@ -164,7 +168,7 @@ impl Keeper {
         if exchange.is_open {
             self.retention.floors.raise(holdings.floors);
             self.far_loss = holdings.loss;
-            self.due_refusals_version = Some(holdings.refusals_version);
+            (self.due_refusals_version, self.has_found_refusals) = (Some(holdings.refusals_version), false);
         }
     }
 
@@ -178,7 +182,7 @@ impl Keeper {
     pub fn handle_refusals(&mut self, body: &Bytes) -> Result<(), Broken> {
         let refusals: Refusals = decode(body).map_err(|_| Broken)?;
         if refusals.version > self.retention.refusals.version {
-            self.retention.refusals = refusals;
+            (self.retention.refusals, self.has_found_refusals) = (refusals, false);
             self.schedule.hurry();
         }
         Ok(())
@@ -200,6 +204,20 @@ impl Keeper {
     /// The far end has a later version of them, or has yet to say that it has none.
     pub fn awaits_refusals(&self) -> bool {
         self.due_refusals_version.is_none_or(|due| due > self.retention.refusals.version)
+    }
+
+    /// The far end has said that its disk has them.
+    pub fn are_refusals_shared(&self) -> bool {
+        self.due_refusals_version >= Some(self.retention.refusals.version)
+    }
+
+    /// This folder is old, and may hold changes that never reached the far end. Their versions may have been used again,
+    /// so at the first hearing the far end's list wins, if it has one.
+    pub fn yield_refusals(&mut self, far_version: u32) {
+        if let Some(earlier) = far_version.checked_sub(1).filter(|_| self.has_found_refusals) {
+            self.retention.refusals.version = self.retention.refusals.version.min(earlier);
+            self.schedule.hurry();
+        }
     }
 
     pub fn handle_done(&mut self, now: Instant, result: io::Result<Yield>, inventory: Inventory, outbox: &mut Outbox) {
@@ -244,6 +262,12 @@ impl Keeper {
         Holdings { floors: self.retention.floors, has_holes: self.may_have_holes(), loss, want, refusals_version }
     }
 
+    /// Stops this process for good.
+    pub fn note_fork(&mut self, position: u64) {
+        self.fork = Some(position);
+        self.end_agreement();
+    }
+
     pub fn stop(&self) -> Option<Stop> {
         self.fork.map(|position| Stop::Forked { position })
     }
@@ -251,6 +275,10 @@ impl Keeper {
     /// This end needs nothing up to here.
     pub fn floor(&self) -> u64 {
         self.retention.floors.of(self.node)
+    }
+
+    pub fn prunable_through(&self) -> u64 {
+        self.inventory.prunable_through
     }
 
     pub fn synced_refusal(&self, reader: &str) -> Option<&Overreach> {
@@ -282,8 +310,8 @@ impl Keeper {
     }
 
     fn share_refusals(&mut self, outbox: &mut Outbox) {
-        let refusals = &self.inventory.refusals;
-        if let Some(exchange) = self.exchange.as_mut().filter(|exchange| exchange.is_open)
+        let (refusals, is_current) = (&self.inventory.refusals, !self.awaits_refusals());
+        if let Some(exchange) = self.exchange.as_mut().filter(|exchange| exchange.is_open && is_current)
             && refusals.version > exchange.far_refusals_version.max(exchange.sent_refusals_version)
         {
             exchange.sent_refusals_version = refusals.version;
@@ -329,10 +357,7 @@ impl Keeper {
                 }
             }
             Yield::Malformed => self.exchange.iter_mut().for_each(|exchange| exchange.pull = None),
-            Yield::Forked { position } => {
-                self.fork = Some(position);
-                self.end_agreement();
-            }
+            Yield::Forked { position } => self.note_fork(position),
         }
     }
 
@@ -369,8 +394,8 @@ impl Keeper {
     }
 
     fn consent(&self) -> Option<Consent> {
-        let Keeper { confirmed, receivers_limits, is_receiver_short, .. } = *self;
-        self.may_prune.then_some(Consent { confirmed, receivers_limits, is_receiver_short })
+        let Keeper { confirmed, receivers_limits, is_receiver_short, cleared_through: through, .. } = *self;
+        self.may_prune.then_some(Consent { confirmed, receivers_limits, is_receiver_short, through })
     }
 
     fn poll_comparison(&mut self) -> Option<Chore> {

@@ -5,15 +5,20 @@
 mod backup;
 mod mischief;
 mod operator;
+mod takeovers;
+
+use std::sync::Arc;
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use scree_log::{Disk, SimDisk};
+use scree_stream::reinstate;
 
-use crate::{Host, Weather, World};
-use backup::SlowBackup;
+use crate::{Weather, World};
 pub use backup::copy_file;
+use backup::{SlowBackup, has_torn_register};
 use mischief::{browse, change_weather, forge_receipt, upset};
+use takeovers::Absence;
 
 /// The name under which the tally counts a fault.
 type Event = &'static str;
@@ -30,6 +35,9 @@ pub struct Nemesis {
     impaired: Option<End>,
     /// Whether a disk has ever rotted or lost a file. Without that, no report of damage is true.
     has_damaged: bool,
+    absence: Option<Absence>,
+    /// The current machine is back, and the far end may not have heard it yet.
+    is_leaving_ambush: bool,
     sender_backups: Vec<Backup>,
     receiver_backups: Vec<Backup>,
     slow_backups: Vec<(End, SlowBackup)>,
@@ -46,16 +54,21 @@ impl Nemesis {
     pub fn strike(&mut self, world: &mut World) {
         let end = if world.dice.random() { End::Sender } else { End::Receiver };
         let site = world.dice.random_range(0..world.sites.len());
-        let event = match (world.dice.random_range(0..20), end) {
+        let event = match (world.dice.random_range(0..23), end) {
             (0..7, End::Sender) => Some(upset(&mut world.sites[site].host, world.now, &mut world.dice)),
             (0..7, End::Receiver) => Some(upset(&mut world.receiver, world.now, &mut world.dice)),
             (7..10, _) => Some(change_weather(world, end)),
             (10, _) => forge_receipt(world),
-            (11, _) => Some(browse(world)),
+            (11, _) if !world.followers.is_empty() => Some(browse(world)),
+            (11, _) => None,
+            _ if self.is_in_ambush() => None,
             (12..14, _) => self.back_up(world, end),
             (14..17, _) => self.replace_disk(world, end, site),
             (17..19, _) => self.rot(world, end, site),
-            _ => self.clone_sender(world),
+            (19, End::Sender) => self.clone_sender(world),
+            (19, End::Receiver) => self.clone_receiver(world),
+            (20, _) => world.standby.as_mut().map(|standby| upset(standby, world.now, &mut world.dice)),
+            _ => self.displace(world, end).or_else(|| self.ambush(world)),
         };
         event.into_iter().for_each(|event| world.tally.note(event));
     }
@@ -64,7 +77,9 @@ impl Nemesis {
     pub fn relent(&mut self, world: &mut World) {
         let fair = Weather { replay: 0.02, ..Weather::default() };
         (world.forward.weather, world.back.weather) = (fair, fair);
-        for disk in world.sites.iter().map(|site| &site.host.disk).chain([&world.receiver.disk]) {
+        let senders = world.sites.iter().flat_map(|site| [&site.host.disk, &site.host.anchor]);
+        let receivers = world.standby.iter().chain([&world.receiver]).flat_map(|host| [&host.disk, &host.anchor]);
+        for disk in senders.chain(receivers) {
             disk.crash_after(None);
             disk.fail_syncs(0);
             disk.set_capacity(None);
@@ -128,9 +143,16 @@ impl Nemesis {
             (disk, event) = (disk_of(world, end, site).snapshot(), "backups restored over a folder");
             backup.disk.list().ok()?.iter().for_each(|name| drop(copy_file(&backup.disk, &disk, name)));
         }
+        let receiver_synced = backup.receiver_synced;
+        self.has_damaged |= has_torn_register(&disk);
+        // The backup may be of a machine that had just been fenced.
+        if reinstate(Arc::new(disk.snapshot())).unwrap_or(false) {
+            reinstate(Arc::new(disk.clone())).ok()?;
+            world.tally.note("backups reinstated");
+        }
         match end {
             End::Sender => world.replace_sender_disk(site, disk),
-            End::Receiver => world.restore_receiver(disk, backup.receiver_synced),
+            End::Receiver => world.restore_receiver(disk, receiver_synced),
         }
         Some(event)
     }
@@ -178,7 +200,7 @@ fn disk_of(world: &World, end: End, site: usize) -> SimDisk {
 fn empty_disk(world: &mut World, end: End, site: usize) {
     match end {
         End::Sender => world.replace_sender_disk(site, SimDisk::default()),
-        End::Receiver => world.receiver = Host::new(SimDisk::default()),
+        End::Receiver => world.receiver.replace_disk(SimDisk::default()),
     }
 }
 

@@ -124,6 +124,18 @@ fn an_idle_sender_notices_that_its_open_file_was_deleted_or_emptied() -> Outcome
     Ok(())
 }
 
+/// Nothing tells that from a backup which missed the file, and on which the sender must start.
+#[test]
+#[should_panic(expected = "an accepted message has gone in silence")]
+fn an_open_file_that_is_deleted_while_the_sender_is_down_is_missed() {
+    let (world, disk) = &mut world_with_last_words().unwrap();
+    world.sites[0].host.kill();
+    disk.remove(&find_text(disk, LAST_WORDS).0).unwrap();
+    world.start_sender(0).unwrap();
+    world.run_for(A_WHILE).unwrap();
+    assert!(sender_report(world).stop.is_some(), "an accepted message has gone in silence");
+}
+
 #[test]
 fn pruning_goes_on_after_the_spare_was_deleted() -> Outcome {
     let world = &mut world_with(Settings { keep_bytes: Some(4000), ..settings() })?;
@@ -132,7 +144,10 @@ fn pruning_goes_on_after_the_spare_was_deleted() -> Outcome {
     disk.remove(&spare_of(&disk)).unwrap();
     offer(world, 3000)?;
     world.run_for(A_WHILE)?;
-    assert!(disk.used_bytes() < 40_000, "it is to keep 4000 bytes, and has {}", disk.used_bytes());
+    // The oldest segment is kept whole, and may have a message of 64 KiB.
+    let oldest = disk.list().unwrap().into_iter().filter(|name| name.ends_with(".log")).min().unwrap();
+    let bytes = disk.used_bytes() - disk.open(&oldest).unwrap().size().unwrap();
+    assert!(bytes < 38_000, "it is to keep 4000 bytes, and has {bytes} after its oldest segment");
     Ok(())
 }
 
