@@ -75,12 +75,16 @@ class Reader:
 
     def confirm(self, name: str, position: int) -> None:
         """Lets both endpoints prune through `position`, as far as the reader of this name is concerned."""
+        has_warned = False
         while not self._closed.is_set():
             try:
                 self._confirm(ConfirmRequest(reader=name, position=position, after=self.mark), **CALL_OPTIONS)
                 return
             except grpc.RpcError as error:
                 raise_unless_transient(error)
+                if not has_warned and not self._closed.is_set():
+                    has_warned = True
+                    _log.warning("waiting for the receiver: %s", error.details())
             self._closed.wait(RETRY_GAP_S)
         raise Error("the reader is closed")
 

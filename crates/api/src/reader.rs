@@ -26,12 +26,7 @@ impl Reader {
         loop {
             // A call that has failed would pass for one that has ended.
             match self.receive().await.inspect_err(|_| self.call = None) {
-                Err(status) if is_transient(&status) => {
-                    if !std::mem::replace(&mut warned, true) {
-                        tracing::warn!("waiting for the receiver: {}", status.message());
-                    }
-                    tokio::time::sleep(RETRY_GAP).await;
-                }
+                Err(status) if is_transient(&status) => pause(&status, &mut warned).await,
                 result => return result,
             }
         }
@@ -40,10 +35,11 @@ impl Reader {
     /// Lets both endpoints prune through `position`, as far as the reader of this name is concerned. Call it only
     /// once those messages have had their effect. Waits out any outage.
     pub async fn confirm(&mut self, name: &str, position: u64) -> Result<(), Status> {
+        let mut warned = false;
         loop {
             let request = ConfirmRequest { reader: name.to_owned(), position, after: self.request.after.clone() };
             match self.client.confirm(request).await {
-                Err(status) if is_transient(&status) => tokio::time::sleep(RETRY_GAP).await,
+                Err(status) if is_transient(&status) => pause(&status, &mut warned).await,
                 result => return result.map(drop),
             }
         }
@@ -66,6 +62,13 @@ impl Reader {
             None => Err(Status::unavailable("it ended the call")),
         }
     }
+}
+
+async fn pause(status: &Status, warned: &mut bool) {
+    if !std::mem::replace(warned, true) {
+        tracing::warn!("waiting for the receiver: {}", status.message());
+    }
+    tokio::time::sleep(RETRY_GAP).await;
 }
 
 impl Message {

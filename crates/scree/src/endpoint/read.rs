@@ -93,9 +93,9 @@ impl Service {
 
     async fn check_confirm(&self, name: &str, position: u64, seen: Seen) -> Result<(), Status> {
         let claimed = position.max(seen.position);
-        self.once_past(&[ConfirmError::Unsynced], |receiver| receiver.check_reader(name, claimed))
-            .await
-            .map_err(encode_refusal)?;
+        let check =
+            |receiver: &mut Receiver| receiver.check_running().and_then(|()| receiver.check_reader(name, claimed));
+        self.once_past(&[ConfirmError::Unsynced], check).await.map_err(encode_refusal)?;
         let horizon = self.driver.drive(|receiving, _| receiving.receiver.horizon());
         let (history, own_name) = (self.history.clone(), name.to_owned());
         match off_thread(move || history.check(&own_name, seen, &horizon)).await? {
@@ -230,6 +230,11 @@ async fn follow(
         if end.is_some_and(|end| reader.has_passed(end)) {
             let damage = |span| format!("this is not the end: damage keeps positions {span} from being read here");
             return cut_off.map(damage).map(Status::failed_precondition).map_or(Ok(()), Err);
+        }
+        if let Some(end) = end.filter(|&end| request.after.as_ref().is_some_and(|mark| mark.position > end)) {
+            return Err(Status::failed_precondition(format!(
+                "the mark cannot be checked: this receiver ends at {end}"
+            )));
         }
         if dry {
             let hole = request.allow_behind.then(|| reader.hole(through)).flatten();

@@ -28,6 +28,8 @@ const NAME_BYTES_KEPT: usize = 1024;
 const LOOKUP_GAP: Duration = Duration::from_millis(50);
 /// Steps under way at once, so that a crowd of restarted producers leaves the disk to the stream.
 static LOOKUPS: Semaphore = Semaphore::const_new(2);
+/// Before each try to correct a refusal that had no exact number. Most calls ask again sooner, and then need none.
+const CORRECTION_GAP: Duration = Duration::from_secs(2);
 
 pub struct Sending {
     sender: Sender,
@@ -84,6 +86,8 @@ impl sender_server::Sender for Service {
             producer: None,
             verifier: None,
             lookup_gap: None,
+            correction_gap: None,
+            has_sent_payloads: false,
             is_behind_refusal: false,
             taken_through: 0,
             saved_through: 0,
@@ -103,6 +107,9 @@ struct Call {
     producer: Option<String>,
     verifier: Option<Verifier>,
     lookup_gap: Option<Pin<Box<Sleep>>>,
+    /// The call was given [`Refusal::UNKNOWN_SEQ`]. A producer that goes on from there would never send again.
+    correction_gap: Option<Pin<Box<Sleep>>>,
+    has_sent_payloads: bool,
     /// Requests that were under way behind a refused one skip numbers through no mistake of the producer's.
     is_behind_refusal: bool,
     /// A client that closes its side is still answered until its bookmark and all that was taken from it are saved.
@@ -130,7 +137,7 @@ impl Stream for Call {
                 Poll::Ready(Some(request)) => self.handle_request(request?)?,
                 Poll::Ready(None) => self.requests = None,
                 Poll::Pending if needs_lookup => ready!(self.poll_lookup(context))?,
-                Poll::Pending => return Poll::Pending,
+                Poll::Pending => ready!(self.poll_correction(context)),
             }
         }
     }
@@ -156,6 +163,9 @@ impl Call {
                 ));
             }
         }
+        // The answer to a question does not tell that earlier payloads are to be sent again.
+        self.correction_gap.take_if(|_| !payloads.is_empty() || !self.has_sent_payloads);
+        self.has_sent_payloads |= !payloads.is_empty();
         if self.submit(first_seq, &payloads)
             && let Some(last_seq) = last_seq
         {
@@ -203,7 +213,30 @@ impl Call {
         Poll::Ready(Ok(()))
     }
 
+    /// Repeats the refusal with exact numbers, once the sender has them.
+    fn poll_correction(&mut self, context: &mut Context) -> Poll<()> {
+        let (Some(gap), Some(producer)) = (&mut self.correction_gap, &self.producer) else { return Poll::Pending };
+        ready!(gap.as_mut().poll(context));
+        self.correction_gap = self.driver.drive(|sending, _| {
+            let mut answer = sending.sender.handle_submit(producer, Refusal::UNKNOWN_SEQ, &[[]])?;
+            let refusal = answer.refusal.as_mut()?;
+            match refusal.reason {
+                Reason::CatchingUp => return Some(Box::pin(sleep(CORRECTION_GAP))),
+                Reason::OutOfSequence => {
+                    (refusal.reason, refusal.detail) = (Reason::CatchingUp, "the sender has caught up since".into());
+                }
+                _ => {}
+            }
+            self.mailbox.put(answer);
+            None
+        });
+        Poll::Ready(())
+    }
+
     fn respond(&mut self, mut answer: Answer) -> Result<SubmitResponse, Status> {
+        if self.verifier.is_none() && answer.refusal.as_ref().is_some_and(|it| it.next_seq == Refusal::UNKNOWN_SEQ) {
+            self.correction_gap = Some(Box::pin(sleep(CORRECTION_GAP)));
+        }
         self.is_behind_refusal |= answer.refusal.as_ref().is_some_and(|it| it.reason != Reason::OutOfSequence);
         let verification = self.verifier.as_mut().map(|verifier| verifier.judge(&mut answer));
         let verified_through = verification.map(|verification| verification.verified_through);

@@ -5,6 +5,8 @@ use std::io::{self, Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::time::Duration;
 
+use scree_api::v1::ReadRequest;
+
 use crate::mesh::{Mesh, PATIENCE, Process, lines, wait_until};
 
 /// An address that leads to `far` at this rate each way.
@@ -57,6 +59,17 @@ fn a_reader_gets_through_a_narrow_line() {
     let (_reads, output) = ([256.0, 40.0].map(read), |name| std::fs::read_to_string(mesh.path(name)).unwrap());
     wait_until("all is read", || output("256") == lines(1..=300));
     wait_until("the narrowest line carries some", || output("40").starts_with(&lines(1..=10)));
+}
+
+/// The message needs 16 s. The client's ping waits behind it, and ends each connection after 7 s.
+#[tokio::test]
+#[should_panic(expected = "the message gets through")]
+async fn the_longest_message_gets_through_the_narrowest_line() {
+    let mesh = Mesh::running();
+    mesh.succeed("send", &("x".repeat(scree_api::PAYLOAD_BYTES_MAX) + "\n"));
+    let channel = scree_api::connect(&narrow_line(mesh.api("receiver"), 32.0).to_string()).await.unwrap();
+    let mut reader = scree_api::Reader::new(channel, ReadRequest { from_position: 1, ..ReadRequest::default() });
+    tokio::time::timeout(PATIENCE / 2, reader.next_batch()).await.expect("the message gets through").unwrap();
 }
 
 #[test]

@@ -4,11 +4,11 @@ use std::fs;
 use std::os::unix::fs::FileExt;
 
 use scree_api::Reader;
-use scree_api::v1::ReadRequest;
+use scree_api::v1::{Mark, ReadRequest};
 use tonic::Code;
 
 use crate::clients::{channel, ready_mesh};
-use crate::mesh::{Mesh, Process, lines, wait_until};
+use crate::mesh::{Mesh, PATIENCE, Process, lines, wait_until};
 
 const ENDPOINTS: [&str; 2] = ["sender", "receiver"];
 
@@ -47,6 +47,56 @@ async fn a_reader_does_not_go_on_in_a_history_that_was_rolled_back() {
     assert_eq!(mesh.status("receiver")["refused_readers"], 2);
     mesh.succeed("reset-reader scada", "");
     mesh.fail(&format!("confirm --as scada {}", marks[2]), "", "at position 3 that the stream does not have");
+}
+
+/// With the reader `scada`, and the mark of its one message.
+fn marked_mesh() -> (Mesh, String) {
+    let mut mesh = Mesh::init();
+    mesh.configure_stream(|stream| stream.readers = vec!["scada".into()]);
+    mesh.start_all();
+    mesh.succeed("send", "open 17\n");
+    let mark = mesh.succeed("read --marks", "").split('\t').next().unwrap().to_owned();
+    (mesh, mark)
+}
+
+#[test]
+fn a_stopped_receiver_says_so_to_a_confirmation_with_a_mark() {
+    let ((mut mesh, mark), other) = (marked_mesh(), Mesh::init());
+    mesh.kill("receiver");
+    fs::remove_dir_all(mesh.path("receiver/data")).unwrap();
+    mesh.copy_folder(&other.path("receiver/data"), &mesh.path("receiver/data"));
+    mesh.start("receiver");
+    Process::start(&mesh, &format!("confirm --as scada {mark}")).fail("the stream has stopped");
+}
+
+#[test]
+fn commands_that_wait_for_the_sender_say_so_and_end_when_it_is_back() {
+    let (mut mesh, mark) = marked_mesh();
+    let await_words = |mesh: &Mesh, arguments: &str| {
+        let words = mesh.path(&format!("{arguments}.log"));
+        let command = Process(mesh.command(arguments).stderr(fs::File::create(&words).unwrap()).spawn().unwrap());
+        wait_until("it says why it waits", || fs::read_to_string(&words).unwrap().contains("the sender"));
+        command
+    };
+    mesh.kill("sender");
+    let read = await_words(&mesh, "read --from 2");
+    mesh.kill("receiver");
+    mesh.start("receiver");
+    let confirm = await_words(&mesh, &format!("confirm --as scada {mark}"));
+    mesh.start("sender");
+    [read, confirm].iter_mut().for_each(Process::succeed);
+}
+
+#[tokio::test]
+async fn a_read_that_may_be_behind_does_not_wait_for_ever_for_a_later_mark() {
+    let mut mesh = ready_mesh();
+    ENDPOINTS.iter().for_each(|node| mesh.kill(node));
+    mesh.start("receiver");
+    let after = Some(Mark { position: 2, digest: vec![0; 16].into() });
+    let request = ReadRequest { from_position: 1, after, allow_behind: true, stop_at_end: true, reader: String::new() };
+    let mut reader = Reader::new(channel(&mesh, "receiver").await, request);
+    let outcome = tokio::time::timeout(PATIENCE, reader.next_batch()).await.expect("the read ends");
+    assert_eq!(outcome.unwrap_err().code(), Code::FailedPrecondition);
 }
 
 #[tokio::test]

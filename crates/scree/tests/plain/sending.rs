@@ -6,10 +6,13 @@ use std::time::Duration;
 use rustix::process::{Pid, Signal, kill_process};
 use scree_api::Producer;
 use scree_api::v1::refusal::Reason;
+use scree_api::v1::sender_client::SenderClient;
 use scree_api::v1::{Bookmark, SubmitRequest};
+use tokio::time::timeout;
+use tokio_stream::StreamExt;
 
 use crate::clients::{channel, ready_mesh, request, submit};
-use crate::mesh::{Mesh, Process, wait_until};
+use crate::mesh::{Mesh, PATIENCE, Process, wait_until};
 
 #[track_caller]
 fn await_count(mesh: &Mesh, count: &str, position: u64) {
@@ -33,6 +36,26 @@ async fn a_sender_that_is_catching_up_offers_no_number_that_is_taken() {
     mesh.succeed("send", "ready\n");
     let refusal = submit(&mesh, vec![request("p", next_seq, 1, 1)]).await.unwrap()[0].refusal.clone().unwrap();
     assert_eq!((refusal.reason(), refusal.next_seq), (Reason::OutOfSequence, 4));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_producer_that_goes_on_from_next_seq_outlasts_the_catching_up() {
+    let mut mesh = Mesh::running();
+    mesh.succeed("send --resume p", "a\nb\nc\n");
+    ["sender", "receiver"].iter().for_each(|node| mesh.kill(node));
+    mesh.start("sender");
+    let (mut client, mut calls) = (SenderClient::new(channel(&mesh, "sender").await), Vec::new());
+    for count in [0, 1] {
+        let requests = tokio_stream::once(request("p", 4, count, 1)).chain(tokio_stream::pending());
+        let mut call = client.submit(requests).await.unwrap().into_inner();
+        assert_eq!(call.message().await.unwrap().unwrap().refusal.unwrap().reason(), Reason::CatchingUp);
+        calls.push(call);
+    }
+    mesh.start("receiver");
+    for mut call in calls {
+        let answer = timeout(PATIENCE, call.message()).await.expect("it is told where to go on").unwrap().unwrap();
+        assert_eq!((answer.saved_through, answer.refusal.unwrap().next_seq), (3, 4));
+    }
 }
 
 #[tokio::test]

@@ -124,7 +124,7 @@ impl Scene<'_> {
         if outcome.is_err() || !verdict.is_clean() {
             record::write(&self.dir.join("record.jsonl"), &record)?;
         }
-        outcome.with_context(|| format!("{summary}\n  it ended early"))?;
+        outcome.with_context(|| format!("{summary}\n  it ended early, so what was not yet read counts as lost"))?;
         ensure!(verdict.is_clean(), summary);
         Ok(summary)
     }
