@@ -1,0 +1,28 @@
+# G1: the guarantee took the turn from a router that worked, and kept it
+
+## How it showed
+
+In a siege with flapping links, a pause of the receiver for 20 s stopped the stream for the next two minutes: 0 to 8% was saved. A path that moved every 5 s had gaps of up to two minutes, with no
+corrupt relay too. One narrow line beside the path held the stream to a quarter of it. A healed relay whose key the gang had kept gave 115 s of nothing.
+
+## Cause
+
+The ladder cannot climb where links flap, and only the fast router was judged. The guarantee kept its turn for 120 s, doubling, however little it delivered. After a turn that had yielded, the router
+got one period. Its bytes counted in any order, and twice after a change of turn.
+
+## Fix
+
+The guarantee owes half of the router's recent rate, and loses the turn once it is 16 s in debt. That rate is a mean over both layers' turns, so a burst buys little, and it stands still in an outage.
+The router is then held to what was owed. Its bytes count once, and only when they are in order. A first turn that an outage may have brought on lasts 30 s, and the router keeps the periods that it had left.
+It is not judged during the far end's turn, or the two ends could hand each other the turn for ever. [The protocol](../../docs/protocol.md#the-guarantee) has the rules, and step 5 of the proof is redone.
+
+A first version let the router keep its turn at the cut ladder's own rate. One good period would then have bought 160 s of a trickle.
+
+## Test
+
+`sim/tests/progress/turns.rs`: three pauses in a siege, a router that is behind in one, two moving paths, a narrow line beside the path, and a healed relay. The unit tests of `turns.rs` state the schedule.
+
+## Cost
+
+While the stream stays behind and the ladder is of no use, it still has 16 s in every 176, and more at first. Where only the ladder delivers, the router gets two more periods of 10 s in the first two minutes.
+A cold ladder's warm-up is spread over short turns, which the proof covers only for the first two ceilings. No format changes.

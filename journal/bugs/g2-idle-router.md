@@ -1,0 +1,24 @@
+# G2: a fast router that delivered nothing kept the turn
+
+## How it showed
+
+After an outage, a link that only the guarantee can use was back, and nothing was output for 72 to 85 s. And once a relay on the only path had a new key that it did not use yet, the router sent no data at all,
+which made the lab's `rekey` test fail now and then.
+
+## Cause
+
+When the guarantee found no path, the rate to beat was 0, and delivering nothing was not less than that. An acknowledgement with one MAC that could not be checked counted as a failure, so no link was up,
+no flood counted as answered, and floods carried no data.
+
+## Fix
+
+The router has to beat its bar, and not only to reach it. Very slow paths live on its floods, so after "no path" its period is three round trips, up to 25 s, and floods leave at once with data.
+An acknowledgement that opens counts as a flood's answer, whatever its MACs. The lab's rig also left a call open at each poll, and ends it now.
+
+## Test
+
+`a_fast_router_that_delivers_nothing_loses_the_turn_after_an_outage` in `sim/tests/progress/turns.rs`, and `the_fast_router_delivers_past_a_relay_whose_macs_it_cannot_check` in `mesh/tests/rekeyed`. Both failed without the fix.
+
+## Cost
+
+A path whose round trip is over 25 s now carries nothing, where the router's floods had 100 s to cross it. Past a MAC that it cannot check, the router still has only floods, until the guarantee takes over.
