@@ -22,6 +22,7 @@ mod receipt;
 mod receiver;
 mod report;
 mod retention;
+mod seams;
 mod sender;
 mod settings;
 mod store;

@@ -21,6 +21,8 @@ pub enum ConfirmError {
          `scree reset-reader`"
     )]
     Refused(Overreach),
+    #[error("the stream has stopped: {0}")]
+    Stopped(crate::Stop),
 }
 
 /// A reader that claims more than the stream has is refused from then on. The positions that it claims will be given
@@ -97,6 +99,8 @@ impl Readers {
             self.unjudged.remove(name);
             keeper.set_refusal(name, None);
         }
-        self.check(keeper, name, 0, Bounds { synced: 0, end: None })
+        self.check(keeper, name, 0, Bounds { synced: 0, end: None })?;
+        // Or the refusal would come back with the loss of this disk.
+        if keeper.are_refusals_shared() { Ok(()) } else { Err(ConfirmError::Unsynced) }
     }
 }
