@@ -19,7 +19,7 @@
 
 1. A wait that outlasts a link's smallest window becomes part of its round trip. A line that has been full for a second is drained, and the wait that is left no longer counts.
 2. What came during a pause counts as spread over it. An overflowing connection is reset. After a pause one packet of data leaves until something comes back, and a connection that follows one given up is offered one old packet.
-   The ladder's unearned search is bounded by the size of the mesh and by its success, and links that worked are not closed in a turn's first 12 s.
+   The ladder's unearned search is bounded by the size of the mesh and by its success, and links that worked are not closed in a turn's first 12 s. A link's last allowance has room for the lower classes' packets.
 3. A packet is late after 4 s or four RTTs at most.
 4. Losses count for no more time than has passed.
 

@@ -364,7 +364,12 @@ impl Ladder {
         let class = &mut self.classes[index];
         let (length, way_max) = (class.time_for(bytes), class.way_max(path));
         let strikes: Vec<u8> = path.iter().map(|hop| class.strikes.count(hop.link)).collect();
-        let path: Vec<_> = path.iter().zip(&strikes).map(|(&hop, &count)| (hop, allowance(count))).collect();
+        // Before a link is closed it gets half of the time for waiting: on a narrow one, a packet of each lower class
+        // may be due at once. An open path has one such link as a rule.
+        let last_chances = strikes.iter().filter(|&&count| class.strikes.closes(count)).count();
+        let grace = way_max.saturating_sub(class.strikes.ceiling()) / (2 * last_chances.max(1) as u32);
+        let allowed = |count| allowance(count) + grace * class.strikes.closes(count).into();
+        let path: Vec<_> = path.iter().zip(&strikes).map(|(&hop, &count)| (hop, allowed(count))).collect();
         Some((strikes, class.calendar.book(now, self.graph.origin, &path, length, way_max)?))
     }
 }

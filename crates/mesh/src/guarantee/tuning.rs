@@ -184,7 +184,7 @@ pub const STRETCH_MAX: u32 = 64;
 pub const STRETCH_OWED: u32 = 4;
 /// The guarantee owes this share of the fast router's recent rate, which is a mean over about so many ceilings.
 pub const RATE_SHARE_OWED: f64 = 0.5;
-pub const RECORD_CEILINGS: u32 = 10;
+pub const RECORD_CEILINGS: u32 = 14;
 /// It owes at least this, which is well within class 0.
 pub const TRICKLE_RATE: f64 = RATE_MIN / 8.0;
 /// It loses the turn once it is this many ceilings' worth short. Corrupt relays cannot hold a warm ladder up for so long.

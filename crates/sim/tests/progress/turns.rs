@@ -34,12 +34,12 @@ fn a_fast_router_that_is_behind_in_a_siege_gets_the_turn_back() {
 
 #[test]
 fn a_path_of_moving_links_is_followed() {
-    Case::new(2.0, 200.0).moving_links(5, 6).share_from(100.0).assert_holds();
+    Case::new(2.0, 260.0).moving_links(5, 6).share_from(150.0).assert_holds();
 }
 
 #[test]
 fn a_path_that_moves_among_sinkholes_is_followed() {
-    Case::new(2.0, 200.0).moving_gang(5, 6, &[Attack::Sinkhole]).share_from(100.0).assert_holds();
+    Case::new(2.0, 260.0).moving_gang(5, 6, &[Attack::Sinkhole]).share_from(150.0).assert_holds();
 }
 
 #[test]
