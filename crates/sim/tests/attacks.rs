@@ -235,7 +235,7 @@ fn a_slanderer_keeps_the_sender_waiting_and_is_never_blamed() {
 }
 
 #[test]
-fn a_hint_before_each_loss_keeps_a_dropper_free_of_strikes() {
+fn a_hint_before_each_loss_hurts_and_spares_a_dropper_no_strikes() {
     let strikes = |attacks: &[Attack]| {
         let simulation = chain([corrupt(ATTACKER, Corruption::joined(attacks))]);
         assert!(simulation.figures().wait_max_ms > CALM_WAIT_MS_MAX);
@@ -243,7 +243,7 @@ fn a_hint_before_each_loss_keeps_a_dropper_free_of_strikes() {
     };
     let volley = Attack::Volley { one_in: ONE_IN };
     let (plain, churned) = (strikes(&[volley]), strikes(&[Attack::Churn, volley]));
-    assert!(churned < plain / 10.0, "{churned} {plain}");
+    assert!(churned > plain / 2.0, "{churned} {plain}");
 }
 
 #[test]

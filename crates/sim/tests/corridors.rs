@@ -5,6 +5,7 @@
 //!               \ SLOW /
 //! ```
 
+use rayon::prelude::*;
 use scree_base::{NodeId, Topology};
 use scree_faults::{Attack, Fault, Links, Load, Shape, Workload};
 use scree_sim::{Options, Ports, Simulation};
@@ -115,4 +116,13 @@ fn a_round_trip_from_a_busy_moment_does_not_outlast_a_stall() {
     });
     assert!(rtts_ms[0] > 700.0 && rtts_ms[1] < 20.0, "{rtts_ms:?}");
     assert!(simulation.score().second(7).wait_max_ms < 20.0, "{:?}", simulation.score().second(7));
+}
+
+#[test]
+fn a_dropper_of_one_in_2000_is_avoided_although_it_hints_at_a_stall_before_each_loss() {
+    scree_sim::use_cheap_signatures();
+    (1..4).into_par_iter().for_each(|seed| {
+        let pursuit = scree_sim::campaign::pursue(&[Attack::Churn, Attack::Volley { one_in: 2000 }], seed, 60.0);
+        assert!(pursuit.lost_until_avoided.is_some_and(|lost| (1..5).contains(&lost)), "seed {seed}");
+    });
 }

@@ -42,7 +42,7 @@ fn the_whole_system_survives_chaos_and_lost_disks() {
 #[test]
 fn a_lone_dropper_is_avoided_before_it_has_lost_twenty_packets() {
     droppers(400).into_par_iter().for_each(|attack| {
-        let pursuit = pursue(attack, 1, 6.0);
+        let pursuit = pursue(&[attack], 1, 6.0);
         let is_provable = matches!(attack, Attack::Drop { .. } | Attack::Cook { .. } | Attack::Substitute { .. });
         assert!(pursuit.lost_until_avoided.is_some_and(|lost| (1..20).contains(&lost)), "{attack:?}");
         assert!(!is_provable || pursuit.lost_until_excluded.is_some(), "{attack:?}");

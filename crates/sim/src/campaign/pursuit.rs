@@ -1,7 +1,7 @@
 //! One relay on the busiest route of a calm mesh starts to lose a packet now and then.
 
 use scree_base::NodeId;
-use scree_faults::{Attack, Fault, Layout, Load, Recipe};
+use scree_faults::{Attack, Corruption, Fault, Layout, Load, Recipe};
 use scree_mesh::{Standing, Survey};
 
 use crate::{Figures, Options, Ports, Simulation};
@@ -30,12 +30,13 @@ pub fn droppers(one_in: u32) -> Vec<Attack> {
     Attack::catalogue(one_in).into_iter().filter(hides).collect()
 }
 
-pub fn pursue(attack: Attack, seed: u64, seconds: f64) -> Pursuit {
+/// The `attacks` are played together, and the first says how the dropper hides.
+pub fn pursue(attacks: &[Attack], seed: u64, seconds: f64) -> Pursuit {
     let load = Load { sizes: vec![(64, 1.0)], ..Load::steady(SETTLE_S + seconds, RATE) };
     let workload = Recipe::new(seed, Layout::Layered, RELAYS, load).build();
     let mut simulation = Simulation::<Ports>::new(workload, Options::new(seed));
     simulation.run_until(SETTLE_S);
-    let mut pair = ambush(&mut simulation, attack);
+    let mut pair = ambush(&mut simulation, attacks);
 
     let (mut lost_until_avoided, mut lost_until_excluded, mut lost) = (None, None, 0);
     while simulation.seconds() < SETTLE_S + seconds {
@@ -45,10 +46,10 @@ pub fn pursue(attack: Attack, seed: u64, seconds: f64) -> Pursuit {
         if lost == 0 && survey(&simulation).lanes.first().is_some_and(|busiest| !busiest.contains(&dropper)) {
             // The route has moved on by itself, and a dropper that carries nothing tests nothing.
             simulation.apply(&Fault::Heal { relays: pair.into() });
-            pair = ambush(&mut simulation, attack);
+            pair = ambush(&mut simulation, attacks);
             continue;
         }
-        if lost_until_avoided.is_none() && is_avoided(&survey(&simulation), attack, pair) {
+        if lost_until_avoided.is_none() && is_avoided(&survey(&simulation), attacks[0], pair) {
             lost_until_avoided = Some(lost);
         }
         if simulation.score().exclusions().iter().any(|exclusion| exclusion.relay == dropper) {
@@ -59,11 +60,11 @@ pub fn pursue(attack: Attack, seed: u64, seconds: f64) -> Pursuit {
 }
 
 /// Corrupts a relay in the middle of the busiest route. Returns it and the next, which a colluder needs too.
-fn ambush(simulation: &mut Simulation<Ports>, attack: Attack) -> [NodeId; 2] {
+fn ambush(simulation: &mut Simulation<Ports>, attacks: &[Attack]) -> [NodeId; 2] {
     let busiest = &survey(simulation).lanes[0];
     let pair @ [dropper, next] = [busiest[busiest.len() / 2 - 1], busiest[busiest.len() / 2]];
-    simulation.apply(&Fault::Corrupt { relays: vec![dropper], corruption: attack.into() });
-    if let Attack::Collude { .. } = attack {
+    simulation.apply(&Fault::Corrupt { relays: vec![dropper], corruption: Corruption::joined(attacks) });
+    if let Attack::Collude { .. } = attacks[0] {
         let corruption = Attack::Collude { one_in: u32::MAX }.into();
         simulation.apply(&Fault::Corrupt { relays: vec![next], corruption });
     }

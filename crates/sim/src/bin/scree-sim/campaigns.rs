@@ -55,7 +55,7 @@ impl Chaos {
 impl Droppers {
     /// Returns whether all promises held.
     pub fn play(&self) -> bool {
-        let pursue = |&attack| (attack, campaign::pursue(attack, self.seed, self.seconds));
+        let pursue = |&attack| (attack, campaign::pursue(&[attack], self.seed, self.seconds));
         let pursuits: Vec<_> = campaign::droppers(self.one_in).par_iter().map(pursue).collect();
         println!("| kind | lost until avoided | lost until excluded | lost a minute | wait p99, ms |");
         println!("|---|---|---|---|---|");
