@@ -33,3 +33,6 @@
 More requests and frames for the same data. Fixed small requests halved a Python producer's rate, so there they grow to what the call has carried in a quarter
 of a second. With that, 200,000 messages of 1 KB took 1.9 s to send, as before, and 0.6 s to read, against 0.5 (two runs each, on a busy machine).
 The Rust client was not measured.
+
+**Attacked.** The scripts pass. Python clients of both versions outlasted a paused sender with thousands of short requests waiting. The limit under 4 is real: a message of 64 KiB
+never gets through 32 kbit/s, and `the_longest_message_gets_through_the_narrowest_line` is expected to fail. A longer wait for pings would mend it, and slow every recovery from a power cut.

@@ -26,3 +26,5 @@ In `plain/sending.rs`: `a_request_that_needs_the_whole_window_is_sent_in_parts` 
 ## Cost
 
 After a long wait at a full window, a producer takes some round trips to the sender to get back to its pace. Not measured.
+
+**Attacked.** The three scripts pass, and a reading found no order of refusals that leaves a producer without an allowance.

@@ -23,3 +23,5 @@ in `plain/reading.rs`.
 ## Cost
 
 An `allow_behind` reader at a hole also fails if the mesh is cut for 10 s. Other readers wait as before.
+
+**Attacked.** The script passes. With a mark beyond the receiver's end such a read [still hung](w8-waits-with-a-mark.md), which is mended.

@@ -21,3 +21,5 @@ language takes for one: LF, CR, VT, FF, the separators 0x1c to 0x1e, and U+0085,
 ## Cost
 
 Payloads with those bytes need `--long`. Speed was not measured.
+
+**Attacked.** The script passes, and a reading of the three forms of output found no other way to two lines.

@@ -26,3 +26,5 @@ The clients take the first receipt that covers what they count as saved, and wai
 ## Cost
 
 `next_seq` has another value in that refusal. A resumed Python producer's `flush` waits for the sender's first answer.
+
+**Attacked.** Both clients of 96a3072 get through the new refusal. Plain producers [stalled at it](w11-plain-producer-stalls.md), which is mended.

@@ -21,3 +21,5 @@ In `plain/sending.rs`: `a_run_that_is_ended_by_a_signal_can_be_resumed`, `a_run_
 ## Cost
 
 One more line on standard error in each run.
+
+**Attacked.** The script passes, and a reading found no way to send before the name is printed.

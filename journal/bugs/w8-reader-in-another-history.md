@@ -27,3 +27,6 @@ for the commands. The example consumer keeps it in its database. A program that 
 
 The API gains three fields. Each message that is read has 18 more bytes, and the receiver hashes each batch for each reader. A `confirm` with a mark
 reads the log as far as that mark. Speed was not measured. No file changes its format.
+
+**Attacked.** Two named Python readers came back by their marks and confirmed, while both ends pruned at once, through 107 kills, pauses, and old and empty disks.
+Neither was refused or skipped a message, and none of 128 reads to the end was short. Confirmations and reads with a mark could [wait for ever](w8-waits-with-a-mark.md).

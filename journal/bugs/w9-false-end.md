@@ -21,3 +21,5 @@ Both readers drop the failed call, and make a new one from the last message that
 ## Cost
 
 A lock for each message in Python. Not measured.
+
+**Attacked.** The script, the run under [W8](w8-reader-in-another-history.md), and a reading of how an endpoint and gRPC end a call without a status, showed no false end.
