@@ -49,6 +49,7 @@ On a lone narrow path the stream is always behind, so the layers have to take tu
 
 A turn may end early when the stream catches up, or every short outage would cost two minutes of slow sending. At first the fast router then had its whole patience again. But under `withhold` the data
 *has* arrived, so the guarantee catches up at once. That gave the gang another 100 s, and left 53% in place of 89%. A turn that ended early is now still owed.
+[Later](bugs/g1-unjudged-guarantee.md) the guarantee came to be judged too.
 
 ## What is left
 

@@ -22,6 +22,8 @@ A first version let the router keep its turn at the cut ladder's own rate. One g
 
 `sim/tests/progress/turns.rs`: three pauses in a siege, a router that is behind in one, two moving paths, a narrow line beside the path, and a healed relay. The unit tests of `turns.rs` state the schedule.
 
+**Still open:** where the fast router itself gets only about a third, the ladder's turns take the stream below that. `a_thin_siege_leaves_a_third...` gets 21%, and is expected to fail.
+
 ## Cost
 
 While the stream stays behind and the ladder is of no use, it still has 16 s in every 176, and more at first. Where only the ladder delivers, the router gets two more periods of 10 s in the first two minutes.

@@ -10,7 +10,7 @@
 ## Cause
 
 1. Round trips are measured against the shortest that was ever seen. So a longer delay looked like a queue, both on a link and on an endpoint's line. Sending less did not cure it, and window and limit were cut without end.
-   The small packets were a result of that, and not its cause.
+   On a busy machine, waits of 2 ms for a core had the line's limit cut in the same way. The small packets were a result of that, and not its cause.
 2. A backlog counted as offered in one instant. A connection that overflowed was closed and not reset. The router's first burst met the ladder's last packets, its connection was given up, and each new one was offered all held packets again.
 3. The pause was taken for a link's round trip, and a packet's patience had no bound.
 4. Before anything had come back, each loss counted as 40 ms of losses.
@@ -18,6 +18,7 @@
 ## Fix
 
 1. A wait that outlasts a link's smallest window becomes part of its round trip. A line that has been full for a second is drained, and the wait that is left no longer counts.
+   A wait of under 10 ms that would hold fewer than four small packets does not cut the limit.
 2. What came during a pause counts as spread over it. An overflowing connection is reset. After a pause one packet of data leaves until something comes back, and a connection that follows one given up is offered one old packet.
    The ladder's unearned search is bounded by the size of the mesh and by its success, and links that worked are not closed in a turn's first 12 s. A link's last allowance has room for the lower classes' packets.
 3. A packet is late after 4 s or four RTTs at most.
@@ -25,7 +26,7 @@
 
 ## Test
 
-1. Both `a_longer_delay_is_not_taken_for...` in `sim/tests/narrowing.rs`.
+1. Both `a_longer_delay_is_not_taken_for...` in `sim/tests/narrowing.rs`, and `short_waits_on_a_busy_machine...` in `router/line.rs`.
 2. `a_backlog_is_not_written_to_a_narrow_link_at_once` in `sim/tests/progress/turns.rs`. The other changes show in `a_checkpoint_that_takes_minutes_reaches_an_empty_sender`, over many seeds. The reset in `net` has no test.
 3. `a_lost_trial_does_not_hold_up_the_stream...` in `fuzz/tests/corpus.rs`.
 4. `besieged` and `hunted` in `sim/tests/full_rate.rs`.
