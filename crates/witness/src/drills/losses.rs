@@ -85,9 +85,9 @@ fn spoil_end_of_log(
     clients.note(Event::StopAllowed(node == SENDER));
     mesh.kill(node)?;
     for path in mesh.files(node, "open")? {
-        let last = fs::read(&path)?.iter().rposition(|&byte| byte != 0);
-        // The sender's last records lie in the sector before its trailer.
-        let trailer = if node == SENDER { SECTOR_BYTES } else { 0 };
+        // The sender's last records lie in the sector before its trailer, and a second trailer ends the file.
+        let (bytes, trailer) = (fs::read(&path)?, if node == SENDER { SECTOR_BYTES } else { 0 });
+        let last = bytes[..bytes.len().saturating_sub(2 * trailer)].iter().rposition(|&byte| byte != 0);
         last.into_iter().try_for_each(|last| sectors.spoil(&path, last.saturating_sub(trailer) as u64))?;
     }
     mesh.start(node)?;
