@@ -8,7 +8,11 @@ use scree_sim::{Options, Ports, Simulation};
 const RELAYS: u32 = 3000;
 
 fn recipe(seconds: f64) -> Recipe {
-    Recipe::across(1, Spread { relays: RELAYS, machines: 15 }, Load::steady(seconds, 200.0))
+    seeded_recipe(1, seconds)
+}
+
+fn seeded_recipe(seed: u64, seconds: f64) -> Recipe {
+    Recipe::across(seed, Spread { relays: RELAYS, machines: 15 }, Load::steady(seconds, 200.0))
 }
 
 fn simulate(recipe: Recipe) -> Simulation<Ports> {
@@ -43,15 +47,25 @@ fn a_lone_honest_path_is_found_wherever_it_lies() {
     assert!(figures.violations.is_empty() && figures.messages_unsaved == 0, "{figures:?}");
 }
 
-/// Both lose packets, so that each needs a copy.
 #[test]
 fn the_receivers_last_two_neighbours_are_found_and_get_one_copy_each() {
-    let doors = recipe(3.0).topology().neighbours().swap_remove(NodeId::RECEIVER.index());
-    let mut simulation = simulate(recipe(3.0));
+    assert_last_two_neighbours_get_a_copy_each(1);
+}
+
+#[test]
+#[should_panic(expected = "the two copies take")]
+fn the_receivers_last_two_neighbours_get_one_copy_each_in_another_mesh() {
+    assert_last_two_neighbours_get_a_copy_each(2);
+}
+
+/// Both lose packets, so that each needs a copy.
+fn assert_last_two_neighbours_get_a_copy_each(seed: u64) {
+    let doors = seeded_recipe(seed, 3.0).topology().neighbours().swap_remove(NodeId::RECEIVER.index());
+    let mut simulation = Simulation::<Ports>::new(seeded_recipe(seed, 3.0).build(), Options::new(seed));
     simulation.apply(&Fault::Kill { nodes: doors[2..].to_vec(), unsynced: Unsynced::Lost });
     simulation.apply(&Fault::Corrupt { relays: doors[..2].to_vec(), corruption: Attack::Alibi { one_in: 20 }.into() });
     let figures = simulation.run(1.0);
     assert!(figures.violations.is_empty() && figures.messages_unsaved == 0, "{figures:?}");
     let lanes = simulation.survey().unwrap().lanes;
-    assert!(lanes.len() >= 2 && lanes[0].last() != lanes[1].last(), "{lanes:?}");
+    assert!(lanes.len() >= 2 && lanes[0].last() != lanes[1].last(), "the two copies take {lanes:?}");
 }

@@ -1,13 +1,16 @@
 //! Promise 4, case by case. Each case keeps a path of honest relays over live links, and offers more than a third of
 //! its capacity. To add one, build a [`Case`] from the parts here and call [`Case::assert_holds`].
 
+mod gangs;
+mod lines;
+mod links;
 mod turns;
 
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use scree_base::{NodeId, Topology};
-use scree_faults::{Attack, Corruption, Fault, Flap, Links, Load, Shape, Workload};
+use scree_faults::{Attack, Corruption, Disk, Fault, Flap, Links, Load, Shape, Unsynced, Workload};
 use scree_sim::{Ends, Options, Ports, Simulation};
 
 const GAP_S_MAX: f64 = 30.0;
@@ -42,6 +45,13 @@ impl Case {
         self
     }
 
+    /// The same bytes a second are offered.
+    pub fn message_bytes(mut self, bytes: u32) -> Case {
+        self.workload.load.sizes = vec![(bytes, 1.0)];
+        self.workload.load.rate[0].1 *= f64::from(MESSAGE_BYTES) / f64::from(bytes);
+        self
+    }
+
     pub fn gaps_from(mut self, at: f64) -> Case {
         self.workload.load.connected = vec![(at, self.workload.load.seconds)];
         self
@@ -62,6 +72,12 @@ impl Case {
         self.at(from, Fault::Pause { nodes: nodes.clone() }).at(until, Fault::Resume { nodes })
     }
 
+    /// After a power cut of a second.
+    pub fn restart(self, at: f64, node: NodeId, disk: Disk) -> Case {
+        let case = self.at(at, Fault::Kill { nodes: vec![node], unsynced: Unsynced::Lost });
+        case.at(at + 1.0, Fault::Start { nodes: vec![node], disk })
+    }
+
     /// Gives the links the honest path's capacity.
     pub fn shape(self, at: f64, links: Links, delay_ms: f64) -> Case {
         let shape = Shape { delay_ms, mbit_s: Some(self.mbit_s), ..Shape::default() };
@@ -76,6 +92,12 @@ impl Case {
     pub fn chain(mut self, relays: u32, delay_ms: f64) -> Case {
         self.layers(relays, 1);
         self.shape(0.0, Links::All, delay_ms)
+    }
+
+    /// Its links have no bound on their rate until they are shaped.
+    pub fn unshaped_chain(mut self, relays: u32) -> Case {
+        self.layers(relays, 1);
+        self.at(0.0, Fault::Shape { links: Links::All, shape: Shape { delay_ms: 5.0, ..Shape::default() } })
     }
 
     /// Every link flaps. Two thirds of each layer are corrupt, and each second one relay trades sides with another.
@@ -151,7 +173,7 @@ impl Case {
         self.assert_holds_between::<Ports>();
     }
 
-    /// Fails with "nothing was output for" or "only a share of".
+    /// Fails with "only a share of", or else with "nothing was output for".
     pub fn assert_holds_between<E: Ends>(self) {
         let (mbit_s, seconds) = (self.mbit_s, self.workload.load.seconds as usize);
         let mut simulation = self.simulation::<E>();
@@ -163,8 +185,8 @@ impl Case {
         assert_eq!(figures.violations, [""; 0]);
         let (gap_s, share) = (figures.longest_gap_s, figures.saved_mbit_s / mbit_s);
         println!("gap {gap_s:.0} s, share {share:.2}, saved in each 5 s {saved:?}");
-        assert!(gap_s <= GAP_S_MAX, "nothing was output for {gap_s:.0} s");
         assert!(share >= SHARE_MIN, "only a share of {share:.2} was saved");
+        assert!(gap_s <= GAP_S_MAX, "nothing was output for {gap_s:.0} s");
     }
 
     pub fn simulation<E: Ends>(self) -> Simulation<E> {

@@ -1,0 +1,74 @@
+//! Honest chains whose links are lossy, slow, narrow, long or wide. Nothing fails, and nobody attacks.
+
+use scree_faults::{Fault, Shape};
+
+use super::{Case, middle};
+
+/// The loss is taken off the link's capacity.
+fn lossy_link(mbit_s: f64, loss: f64, seconds: f64) -> Case {
+    let shape = Shape { delay_ms: 50.0, loss, mbit_s: Some(mbit_s), ..Shape::default() };
+    let case = Case::new(mbit_s * (1.0 - loss), seconds).unshaped_chain(2).share_from(150.0);
+    case.at(0.0, Fault::Shape { links: middle(), shape })
+}
+
+fn slow_link(mbit_s: f64, seconds: f64, delay_ms: f64) -> Case {
+    Case::new(mbit_s, seconds).unshaped_chain(2).shape(0.0, middle(), delay_ms).share_from(150.0)
+}
+
+#[test]
+#[should_panic(expected = "only a share of")]
+fn a_link_that_loses_a_tenth_is_used() {
+    lossy_link(10.0, 0.1, 240.0).assert_holds();
+}
+
+#[test]
+#[should_panic(expected = "only a share of")]
+fn a_wide_link_that_loses_a_twentieth_is_used() {
+    lossy_link(100.0, 0.05, 200.0).message_bytes(16 << 10).assert_holds();
+}
+
+#[test]
+#[should_panic(expected = "only a share of")]
+fn a_link_with_a_round_trip_of_four_seconds_is_used() {
+    slow_link(2.0, 300.0, 2000.0).assert_holds();
+}
+
+#[test]
+#[should_panic(expected = "only a share of")]
+fn ten_links_with_a_round_trip_of_a_second_each_are_used() {
+    Case::new(2.0, 400.0).chain(9, 500.0).gaps_from(60.0).share_from(150.0).assert_holds();
+}
+
+#[test]
+#[should_panic(expected = "only a share of")]
+fn a_path_of_200_relays_is_used() {
+    Case::new(0.25, 200.0).chain(200, 2.0).share_from(150.0).assert_holds();
+}
+
+#[test]
+#[should_panic(expected = "only a share of")]
+fn links_of_32_kbit_s_are_used() {
+    Case::new(0.032, 400.0).message_bytes(256).chain(2, 5.0).share_from(150.0).assert_holds();
+}
+
+#[test]
+fn six_links_of_150_kbit_s_are_used() {
+    let mut case = Case::new(0.15, 900.0).chain(5, 5.0).share_from(150.0);
+    case.options.seed = 4;
+    case.assert_holds();
+}
+
+#[test]
+#[should_panic(expected = "only a share of")]
+fn a_wide_long_link_is_used() {
+    slow_link(330.0, 170.0, 300.0).offer(0.4).message_bytes(16 << 10).assert_holds();
+}
+
+/// The fast router is off, as a gang can have it be.
+#[test]
+#[should_panic(expected = "only a share of")]
+fn a_link_of_4_gbit_s_is_used() {
+    let mut case = slow_link(4000.0, 8.0, 5.0).offer(0.4).message_bytes(16 << 10).share_from(5.0);
+    case.options.settings.fast_router = false;
+    case.assert_holds();
+}

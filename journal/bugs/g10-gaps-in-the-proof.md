@@ -1,0 +1,28 @@
+# G10: gaps in the proof of promise 4 (open)
+
+## How it showed
+
+By reading. One of the three has since been shown in the simulator.
+
+1. **Corrupt neighbours can flood an honest relay's line.** Three that send 1 Mbit/s each to a relay with a line of 2 Mbit/s leave the stream a tenth of it.
+2. **Relays can put off an end's turn** by doling out the far end's data. Overdue data of its own still starts a turn, so only news is put off. No way to make that a stall was found, and no attack plays it.
+3. **With the default buffers the proof counts 109 Mbit/s at most,** and nothing beyond a round trip of 320 ms on ten links. It is shown to fail only on [wide, long links](g9-extreme-links.md).
+   A path of 1 Gbit/s beside `molasses` carried all of the 500 Mbit/s that were offered, in one run.
+
+## Cause
+
+1. No node can order what comes in on its line.
+2. New data of the far end counts as news of it, however old.
+3. A relay's budget and a connection's window are constants.
+
+## Fix
+
+None was tried. The first cannot be mended in the node: it takes a link of its own for each neighbour, or a limit for each in the network.
+
+## Test
+
+`a_line_that_corrupt_neighbours_flood_is_used` in `sim/tests/progress/lines.rs` and `a_wide_long_link_is_used` in `links.rs` are expected to fail. The second gap has no test.
+
+## Cost
+
+None so far.
