@@ -1,5 +1,6 @@
 """The Python package on connections that break or crawl. `run` plays these with the oldest grpcio too."""
 
+import queue
 import socket
 import threading
 import time
@@ -33,22 +34,41 @@ def test_both_clients_come_back_after_a_restart_of_endpoints_that_have_tls(guard
         assert output.result(timeout=PATIENCE_S).payload == b"during"
 
 
-def narrow_line(stack, address):
-    """An address that leads to the given one at 256 kbit/s each way."""
-    listener = stack.enter_context(socket.create_server(("127.0.0.1", 0)))
+def trickle(source, sink):
+    """256 kbit/s."""
+    with suppress(OSError), source, sink:
+        while chunk := source.recv(3200):
+            time.sleep(len(chunk) / 32_000)
+            sink.sendall(chunk)
 
-    def trickle(source, sink):
-        with suppress(OSError), source, sink:
-            while chunk := source.recv(3200):
-                time.sleep(len(chunk) / 32_000)
+
+def delay(source, sink):
+    """Half a second, at any rate."""
+    chunks = queue.SimpleQueue()
+
+    def deliver():
+        with suppress(OSError), sink:
+            for due, chunk in iter(chunks.get, None):
+                time.sleep(max(0, due - time.monotonic()))
                 sink.sendall(chunk)
+
+    threading.Thread(target=deliver, daemon=True).start()
+    with suppress(OSError):
+        while chunk := source.recv(1 << 20):
+            chunks.put((time.monotonic() + 0.5, chunk))
+    chunks.put(None)
+
+
+def line(stack, address, carry):
+    """An address that leads to the given one, with `carry` each way."""
+    listener = stack.enter_context(socket.create_server(("127.0.0.1", 0)))
 
     def serve():
         with suppress(OSError):
             while True:
                 ends = listener.accept()[0], socket.create_connection(address.split(":"))
                 for pair in (ends, ends[::-1]):
-                    threading.Thread(target=trickle, args=pair, daemon=True).start()
+                    threading.Thread(target=carry, args=pair, daemon=True).start()
 
     threading.Thread(target=serve, daemon=True).start()
     return f"127.0.0.1:{listener.getsockname()[1]}"
@@ -59,11 +79,19 @@ def test_both_clients_get_through_a_narrow_line(mesh, stack):
     mesh.send(*payloads)
     with (
         ThreadPoolExecutor() as pool,
-        closing(scree.Producer(narrow_line(stack, mesh.sender_api), "plant")) as producer,
-        scree.Reader(narrow_line(stack, mesh.receiver_api)) as reader,
+        closing(scree.Producer(line(stack, mesh.sender_api, trickle), "plant")) as producer,
+        scree.Reader(line(stack, mesh.receiver_api, trickle)) as reader,
     ):
         output = pool.submit(lambda: [next(reader).payload for _ in payloads])
         for payload in payloads:
             producer.send(payload)
         producer.flush(timeout=PATIENCE_S)
         assert output.result(timeout=PATIENCE_S) == payloads
+
+
+def test_a_reader_keeps_a_long_line_busy(mesh, stack):
+    """With a window that does not grow, the oldest grpcio needs over 60 round trips."""
+    payloads = [bytes(60_000)] * 200
+    mesh.send(*payloads)
+    with ThreadPoolExecutor() as pool, scree.Reader(line(stack, mesh.receiver_api, delay)) as reader:
+        assert pool.submit(lambda: [next(reader).payload for _ in payloads]).result(timeout=40) == payloads

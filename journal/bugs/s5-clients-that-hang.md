@@ -19,7 +19,7 @@
 1. All calls wait until the channel is ready. `tests/run` plays the tests of connections with the oldest grpcio as well.
 2. The handshake has 5 s.
 3. The producer takes input, and can finish, while it opens a call. `send` ends when the producer does.
-4. Requests, and the frames that the Rust client takes, have 16 KiB, so something arrives often enough and no ping is sent. Python no longer sends pings to size its window.
+4. Requests, and the frames that the Rust client takes, have 16 KiB, so something arrives often enough and no ping is sent. Python's producer no longer sends pings to size its window ([its reader does](s5-python-reader-on-a-long-line.md)).
    Below 66 kbit/s a ping is sent all the same, and the connection breaks every 7 s. A call's first responses are small, so each makes headway: that was tried at 40 kbit/s.
    A line must still carry one piece, or one message if that is longer, in 7 s: 19 kbit/s, or 75 for the longest messages. Those two figures are reckoned, not tried.
 
@@ -34,5 +34,6 @@ More requests and frames for the same data. Fixed small requests halved a Python
 of a second. With that, 200,000 messages of 1 KB took 1.9 s to send, as before, and 0.6 s to read, against 0.5 (two runs each, on a busy machine).
 The Rust client was not measured.
 
-**Attacked.** The scripts pass. Python clients of both versions outlasted a paused sender with thousands of short requests waiting. The limit under 4 is real: a message of 64 KiB
+**Attacked.** The scripts pass, and both clients carried messages of 64 KiB over 256 and 512 kbit/s. Python's reader had become slow on long lines, which is mended.
+Python clients of both versions outlasted a paused sender with thousands of short requests waiting. The limit under 4 is real: a message of 64 KiB
 never gets through 32 kbit/s, and `the_longest_message_gets_through_the_narrowest_line` is expected to fail. A longer wait for pings would mend it, and slow every recovery from a power cut.

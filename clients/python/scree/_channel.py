@@ -15,9 +15,6 @@ _OPTIONS = {
     "grpc.keepalive_timeout_ms": 1000 * _ANSWER_WAIT_MAX_S,
     "grpc.http2.ping_timeout_ms": 1000 * _ANSWER_WAIT_MAX_S,
     "grpc.http2.max_pings_without_data": 0,
-    # The pings that would size the window wait behind the data, and time out on a narrow line.
-    "grpc.http2.bdp_probe": 0,
-    "grpc.http2.lookahead_bytes": 2 << 20,
     # By default the pause between attempts grows to two minutes.
     "grpc.initial_reconnect_backoff_ms": 100,
     "grpc.max_reconnect_backoff_ms": 500,
@@ -52,9 +49,13 @@ class Tls:
     key: str | Path
 
 
-def connect(address: str, tls: Tls | None) -> grpc.Channel:
-    """Makes one call, so that a wrong address or certificate is reported at once and with its cause."""
-    options = list(_OPTIONS.items())
+def connect(address: str, tls: Tls | None, *, sizes_window: bool) -> grpc.Channel:
+    """Makes one call, so that a wrong address or certificate is reported at once and with its cause.
+
+    A reader on a long line needs a wide window. The pings that size it wait behind the data, and on a narrow line end
+    the connection every few seconds, which a reader outlasts because each call's first responses are small.
+    """
+    options = [*_OPTIONS.items(), ("grpc.http2.bdp_probe", int(sizes_window))]
     if tls:
         ca, key, certificate = (Path(path).read_bytes() for path in (tls.ca, tls.key, tls.certificate))
         channel = grpc.secure_channel(address, grpc.ssl_channel_credentials(ca, key, certificate), options)

@@ -71,7 +71,7 @@ class Producer:
         self._batch_max = _REQUEST_BYTES_MAX // _FRAMING_BYTES
         self._failure: Exception | None = None
         self._changed = threading.Condition()
-        self._channel = connect(address, tls)
+        self._channel = connect(address, tls, sizes_window=False)
         self._submit = self._channel.stream_stream(
             "/scree.v1.Sender/Submit", SubmitRequest.SerializeToString, SubmitResponse.FromString
         )

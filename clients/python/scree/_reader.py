@@ -43,7 +43,7 @@ class Reader:
         self._after, self._last = after, None
         self._options = {"stop_at_end": stop_at_end, "allow_behind": allow_behind, "reader": name}
         self._closed, self._turn = threading.Event(), threading.Lock()
-        self._channel = connect(address, tls)
+        self._channel = connect(address, tls, sizes_window=True)
         self._read = self._channel.unary_stream(
             "/scree.v1.Receiver/Read", ReadRequest.SerializeToString, ReadResponse.FromString
         )

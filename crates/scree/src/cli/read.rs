@@ -83,7 +83,7 @@ impl Read {
         if !self.follow && !self.allow_behind {
             match tokio::time::timeout(HINT_AFTER, reader.next_batch()).await {
                 Ok(batch) => return batch,
-                Err(_) => say("waiting until the receiver has heard from the sender and caught up; see --allow-behind"),
+                Err(_) => say("waiting for the receiver, which may be waiting for the sender; see --allow-behind"),
             }
         }
         reader.next_batch().await
