@@ -50,3 +50,8 @@ an abandoned request was thrown away.
 
 One run of each. Letting the refill overtake live data would be faster still, but would cost the waits of commands, and
 was not tried.
+
+## `Lost` in a drill that ended early
+
+On crowded cores `namesakes-in-python` twice ran out of time, with the window full, and then reported `Lost`. The judge counts all that was saved and not yet read.
+Both meshes were started again from their folders and read to the end: all 91,028 claims of "saved" were in the streams. The drill's verdict now says so when it ends early.
