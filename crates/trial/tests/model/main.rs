@@ -240,14 +240,18 @@ fn the_handshake_survives_any_fault() {
 
 #[test]
 #[ignore = "takes minutes"]
-fn the_handshake_survives_any_two_faults_and_three_longer_stories() {
+fn the_handshake_survives_any_two_faults() {
     let pairs = FAULTS.iter().flat_map(|&first| FAULTS.map(|second| [first, second]));
     let pairs = pairs.filter(|pair| *pair != [Fault::Clone; 2]);
-    let stories = assert_holds(&DEAD_BRANCH, Bounds { sessions: 4, messages: 2 })
-        + assert_holds(&DEAD_CLONE, Bounds { sessions: 4, messages: 1 })
-        + assert_holds(&RACE, Bounds { sessions: 5, messages: 1 });
-    let states = stories + pairs.map(|pair| assert_holds(&pair, USUAL)).sum::<usize>();
-    println!("{states} states in all");
+    println!("{} states in all", pairs.map(|pair| assert_holds(&pair, USUAL)).sum::<usize>());
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn the_handshake_survives_three_longer_stories() {
+    assert_holds(&DEAD_BRANCH, Bounds { sessions: 4, messages: 2 });
+    assert_holds(&DEAD_CLONE, Bounds { sessions: 4, messages: 1 });
+    assert_holds(&RACE, Bounds { sessions: 5, messages: 1 });
 }
 
 #[test]
