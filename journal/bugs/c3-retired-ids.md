@@ -11,7 +11,7 @@ acknowledgements that is followed by a frame. And an early piece of a handshake 
 
 ## Fix
 
-A connection that retires more than 16 ids is cut off. Unacknowledged packets count towards the common bound, and an end that only listens pings in one
+A connection that retires 16 different ids is cut off. Unacknowledged packets count towards the common bound, and an end that only listens pings in one
 packet of 32, so that an honest neighbour acknowledges them. The packets of a handshake are copied. A node that is set to `tcp` opens no UDP port.
 
 ## Test
@@ -22,3 +22,6 @@ packet of 32, so that an honest neighbour acknowledges them. The packets of a ha
 ## Cost
 
 A node that is set to `quic` can no longer call one that is set to `tcp`.
+
+**Attacked.** The first case was played again with real processes, and holds. But the fix cut off an honest neighbour, on a link with 15% loss and much reordering: it counted frames, and
+the neighbour had repeated its one retirement 17 times. Now the ids that are issued are counted (`a_caller_that_repeats_one_retirement_is_not_cut_off`).

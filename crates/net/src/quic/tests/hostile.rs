@@ -67,6 +67,14 @@ fn a_caller_that_keeps_retiring_connection_ids_is_cut_off() {
     assert!(!call.victim.is_connected());
 }
 
+/// An honest neighbour repeats its one retirement for as long as that seems lost.
+#[test]
+fn a_caller_that_repeats_one_retirement_is_not_cut_off() {
+    let mut call = Call::new();
+    (1..50).for_each(|_| _ = call.send(&[0x19, 1]));
+    assert!(call.victim.is_connected());
+}
+
 /// QUIC would sort and copy hundreds of pieces for every few bytes of these.
 #[test]
 fn a_packet_of_one_byte_pieces_is_refused_unread() {
