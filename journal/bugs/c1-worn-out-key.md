@@ -19,3 +19,5 @@ A session ends as soon as its connection is closed, whoever closed it, and befor
 ## Cost
 
 None seen.
+
+**Attacked.** The library's ways of closing a connection were read against the code, and nothing was found. The case of four minutes was not played again.

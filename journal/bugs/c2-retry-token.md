@@ -20,3 +20,5 @@ each packet, and beyond that 16 KB a second. That mends a relative too: by feign
 ## Cost
 
 A link that loses more than three packets in four is slowed further. With 5% and 10% of datagrams lost, the lab carried as much as before.
+
+**Attacked.** The first case was played again with real processes, and holds. Feigned loss could still buy [time that was not charged](c6-uncharged-time.md).

@@ -19,3 +19,5 @@ Short frames are gathered into one piece. While 1,024 pieces are unacknowledged,
 ## Cost
 
 Bodies under 4 KiB are copied once more. With 1,024 pieces under way, a short frame waits for the next acknowledgement. Not measured apart.
+
+**Attacked.** The first case was played again with real processes, and holds. Even 1,024 pieces are dear to repeat, which is [now charged](c6-uncharged-time.md).

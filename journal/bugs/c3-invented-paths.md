@@ -9,3 +9,5 @@
 **Test.** `growth::invented_paths_do_not_make_the_sender_grow`, in `crates/sim/tests/meddling`.
 
 **Cost.** In a very large mesh a gang can fill the 256 places with true paths of its own until the next draw. That delays only the fast router.
+
+**Attacked.** By reading only: both ways into that list go through the bound.

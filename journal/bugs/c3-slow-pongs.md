@@ -10,3 +10,5 @@ for 29,348 pongs. With three such neighbours a real receiver's heap went from 7 
 **Test.** `growth::a_trickle_of_pongs_does_not_make_the_receiver_grow`, in `crates/sim/tests/meddling`.
 
 **Cost.** None known. On a link that long, pings are paced by the pongs.
+
+**Attacked.** The other collections of the mesh that a neighbour can add to were read for their bounds. Only [the inbox](c3-overlapping-resends.md) was found wanting.

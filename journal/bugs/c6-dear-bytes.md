@@ -22,3 +22,5 @@ The two attacks themselves end the connection: over 256 frames in a QUIC packet,
 ## Cost
 
 See [the long cookie](c1-long-cookie.md) for CPU. Up to 1 MiB of QUIC packets may wait for their turn. What the machine does with a frame is charged at a flat 1 µs.
+
+**Attacked.** Both first cases were played again with real processes, and hold. [Three other ways](c6-uncharged-time.md) to take time were found.

@@ -19,3 +19,5 @@ The newest makes way.
 ## Cost
 
 None.
+
+**Attacked.** The first case was played again with real processes, and holds.

@@ -22,3 +22,5 @@ the stream was back within 10 s.
 
 Links have one more frame, `\xfftcp`. An older callee takes it for junk and cuts that one connection off. A link that truly loses much tries TCP now and then:
 the lab carried 561 messages a second at 5% against 638, and 264 at 10% against 300, in one run each on a busy machine. The simulator does not model the retreat.
+
+**Attacked.** With real processes behind a firewall of 1 and 3 MB/s, the stream was back within 10 s. A long link, and a firewall that delays and does not drop, were not tried.

@@ -10,3 +10,5 @@ again, and a new offence got no new term.
 **Test.** `a_term_that_began_while_the_clock_was_years_ahead_ends`, in `crates/mesh/tests/evidence.rs`.
 
 **Cost.** After such a step a restart ends that term early, and the relay has to be convicted again.
+
+**Attacked.** By reading only. Nothing was found.

@@ -12,3 +12,5 @@ it is for. It carries its writer's clock, and each packet echoes the latest. So 
 
 **Cost.** Four bytes in each packet and acknowledgement, so the endpoints speak version 7 and must be upgraded together. Over a round trip of more than 8 s, the status
 says `no_path` although packets arrive. Routing does not go by this.
+
+**Attacked.** By reading only, for replays, restarts of either end and the wrap of the stamp. Nothing was found.

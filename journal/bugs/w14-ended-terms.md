@@ -10,3 +10,5 @@ excluded that key for the rest of the old one's term, up to a day.
 **Test.** `survey::a_term_ends_at_both_endpoints` and `a_new_key_ends_a_term_at_a_receiver_that_learns_of_it_first`, in `crates/sim/tests/meddling`.
 
 **Cost.** A receiver that has not heard of a term for 60 s may plan a refill through that relay.
+
+**Attacked.** By reading only. A term that is repeated in each packet makes nothing grow at the receiver.

@@ -20,9 +20,10 @@ const NODES: [&str; 4] = ["r0", "r1", "receiver", "sender"];
 const THIEVES_PER_KEY: usize = 4;
 const THIEF_LIFE: Duration = Duration::from_millis(50);
 
+/// Links that lose nothing stay on TCP. Nodes that were set to it would not hear the thieves that call over QUIC.
 #[test]
 fn thieves_get_no_packet_and_do_not_stop_the_stream_over_tcp() {
-    carry_past_thieves("tcp");
+    carry_past_thieves("auto");
 }
 
 #[test]
