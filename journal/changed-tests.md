@@ -201,3 +201,17 @@ Each failure was traced to its cause.
 ## With floods that carry data
 
 `hoarded_packets_cross_honest_links…` failed when floods began to carry data sooner, since four messages got through in them. The test is as it was. The `hoard` attack now drops such floods, as a sinkhole does.
+
+## The links, the mesh and three unsteady tests, checked by a second reader
+
+| test | the change | verdict |
+|---|---|---|
+| The power cuts in the lab's `disk` | Seeds 0 to 199, where the draws were random | As strict: as many cuts, and the same states are demanded. Other runs no longer try other cuts |
+| `an_old_or_broken_charter...` | `expiring` had to be among the findings, and no longer the first | The test was wrong, since a true `behind` comes first. But it was **looser** than it had to be, as any false finding passed. Now `expiring` must be there at once, and must come to be first but for `behind` |
+| Fuzz `docket` | What is left of a term is compared with its length, and not with what was left at time 0 | The same bound: at 96a3072 those were equal. At time 0 a term can now be over |
+| The seal's digest | Renewed for version 7 | The same check, and both new fields are in it |
+| The `mob` tests | Unchanged, but the debug program is 1.3 MiB smaller | The same limits and load. **Kinder** by that much, though the program is still larger than the release that the limits are about. The three peaked at 13.2 of 16, 17.2 of 32 and 16.4 of 32 MiB |
+| `a_hail_of_tiny_frames_cuts_its_sender_off` | 20,000 frames must all arrive, and at most half in one turn | The rule changed on purpose, since it cut off honest backlogs. **Looser** about one turn, which may have 10,000 frames for 4,096. The code allows about 5,000, and TLS one record more |
+| `thieves_get_no_packet_and_do_not_stop_the_stream_over_tcp` | Unchanged, but nodes that are set to `tcp` stopped hearing half of its thieves | It had become **looser.** Its nodes are now set to `auto`, so they use TCP and answer both, as before |
+| `SeesLoss` in `loopback.rs`, and the move of `quic/tests.rs` | It can stop after some losses | As strict: its older users lose for ever, and no test was dropped |
+| The two tests that weigh the inbox | Each packet now has a head of 2,000 bytes | Stricter: the same bounds, which one of them missed until short pieces were copied. Not checked by anybody else |

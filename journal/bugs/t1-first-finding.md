@@ -4,7 +4,7 @@
 
 **Cause.** Two. The test demanded that `expiring` is the *first* finding, where a true one may come before it. And a stream that was once short of CPU stayed behind, which is part of [G3](README.md).
 
-**Fix.** The test looks for `expiring` among the findings. It still demands that the stream flows afterwards.
+**Fix.** The test looks for `expiring` among the findings, and waits until only `behind` may come before it. It still demands that the stream flows afterwards.
 
 **Test.** The same.
 

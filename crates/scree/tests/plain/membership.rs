@@ -181,9 +181,12 @@ fn an_old_or_broken_charter_changes_nothing_and_an_expired_one_stops_nothing() {
     fs::copy(mesh.path("sender/charter"), mesh.path("first")).unwrap();
     assert_eq!(member(&mesh, "renew --days 0"), "all nodes");
     update(&mesh, &load, "r0 r1 r2 r3 receiver sender");
-    // A busy machine may add a finding, and a true one.
-    let findings = mesh.status("sender")["findings"].as_array().unwrap().clone();
-    assert!(findings.iter().any(|finding| finding["reason"] == "expiring"), "{findings:?}");
+    let reasons = || -> Vec<_> {
+        mesh.status("sender")["findings"].as_array().unwrap().iter().map(|it| it["reason"].clone()).collect()
+    };
+    assert!(reasons().contains(&"expiring".into()));
+    // On a busy machine the stream may truly be behind, and other findings may come and go.
+    wait_until("the expiry comes first", || reasons().iter().find(|it| *it != "behind") == Some(&"expiring".into()));
     assert!(mesh.succeed("check --config r0/config.toml", "").contains("warning: the charter expired"));
     for node in ["r0", "r2"] {
         mesh.kill(node);
