@@ -23,4 +23,7 @@ the stream was back within 10 s.
 Links have one more frame, `\xfftcp`. An older callee takes it for junk and cuts that one connection off. A link that truly loses much tries TCP now and then:
 the lab carried 561 messages a second at 5% against 638, and 264 at 10% against 300, in one run each on a busy machine. The simulator does not model the retreat.
 
-**Attacked.** With real processes behind a firewall of 1 and 3 MB/s, the stream was back within 10 s. A long link, and a firewall that delays and does not drop, were not tried.
+**Attacked.** With real processes behind a firewall of 1 and 3 MB/s, the stream was back within 10 s. But one that *queues* UDP at 1 MB/s loses little or nothing,
+and held the stream at 200 to 430 messages a second to the end of each run. So a queue of over 40 ms that has stood for 10 s now counts as heavy loss does
+(`a_standing_queue_brings_tries_and_a_passing_one_none` in `retreat.rs`). Both links were then back on TCP within 50 s. The cost is that a lossy link which is truly full
+also tries TCP now and then, which was not measured. A firewall on a long link was not tried.

@@ -8,7 +8,10 @@ use std::time::{Duration, Instant};
 const LOOK_GAP: Duration = Duration::from_secs(1);
 /// Of the bytes sent, after parity has mended what it can. Bulk that goes without it stays below this at 1% loss.
 const HEAVY_LOSS_ONE_IN: u64 = 10;
-/// A look that finds heavy loss is one strike, and one that finds the link well takes one back.
+/// A firewall may hold datagrams back and drop none. A burst or a busy machine does so too, but not for this long.
+const LONG_QUEUE: Duration = Duration::from_millis(40);
+const QUEUED_LOOKS_MAX: u32 = 10;
+/// A look that finds heavy loss or a standing queue is one strike, and one that finds the link well takes one back.
 const STRIKES_MIN: u32 = 4;
 const STRIKES_PER_END: u32 = 2;
 const DOUBLINGS_MAX: u32 = 5;
@@ -21,6 +24,8 @@ pub(crate) struct Tally {
     pub sent_bytes: u64,
     pub lost_bytes: u64,
     pub highest_acknowledged: u64,
+    /// By how much its round trip now exceeds its shortest.
+    pub queue: Duration,
 }
 
 /// For the connections that we dial to one neighbour. What returns true asks for a retreat.
@@ -28,6 +33,8 @@ pub(crate) struct Tally {
 pub(crate) struct Retreat {
     /// None while there is no connection over QUIC.
     last_look: Option<(Instant, Tally)>,
+    /// In a row.
+    queued_looks: u32,
     strikes: u32,
     doublings: u32,
     last_retreat: Option<Instant>,
@@ -37,7 +44,7 @@ pub(crate) struct Retreat {
 
 impl Retreat {
     pub fn handle_connected(&mut self, now: Instant) {
-        self.is_untold = false;
+        (self.is_untold, self.queued_looks) = (false, 0);
         self.last_look = Some((now, Tally::default()));
     }
 
@@ -46,10 +53,13 @@ impl Retreat {
         let Some((_, before)) = self.last_look.filter(|&(at, _)| now >= at + LOOK_GAP) else { return false };
         let (_, after) = *self.last_look.insert((now, tally()));
         let lost_bytes = after.lost_bytes.saturating_sub(before.lost_bytes);
-        if lost_bytes * HEAVY_LOSS_ONE_IN > after.sent_bytes.saturating_sub(before.sent_bytes) {
+        let is_lossy = lost_bytes * HEAVY_LOSS_ONE_IN > after.sent_bytes.saturating_sub(before.sent_bytes);
+        let is_heard = after.highest_acknowledged > before.highest_acknowledged;
+        self.queued_looks = if after.queue > LONG_QUEUE { self.queued_looks + u32::from(is_heard) } else { 0 };
+        if is_lossy || is_heard && self.queued_looks > QUEUED_LOOKS_MAX {
             return self.strike(now, 1);
         }
-        self.strikes = self.strikes.saturating_sub((after.highest_acknowledged > before.highest_acknowledged).into());
+        self.strikes = self.strikes.saturating_sub(is_heard.into());
         false
     }
 
@@ -64,7 +74,7 @@ impl Retreat {
         let is_due = self.strikes >= STRIKES_MIN << doublings;
         if is_due {
             let doublings = DOUBLINGS_MAX.min(doublings + 1);
-            *self = Retreat { last_look: None, strikes: 0, doublings, last_retreat: Some(now), is_untold: true };
+            *self = Retreat { doublings, last_retreat: Some(now), is_untold: true, ..Retreat::default() };
         }
         is_due
     }
@@ -74,12 +84,17 @@ impl Retreat {
 mod tests {
     use super::*;
 
-    /// The seconds of five minutes in which it retreats, if the link comes back to QUIC at once.
     fn retreats(lost_percent: impl Fn(u32) -> u64) -> Vec<u32> {
+        retreats_with_queue(lost_percent, |_| 0)
+    }
+
+    /// The seconds of five minutes in which it retreats, if the link comes back to QUIC at once.
+    fn retreats_with_queue(lost_percent: impl Fn(u32) -> u64, queue_ms: impl Fn(u32) -> u64) -> Vec<u32> {
         let (start, mut retreat, mut tally) = (Instant::now(), Retreat::default(), Tally::default());
         retreat.handle_connected(start);
         let is_retreat = |&second: &u32| {
-            let Tally { sent_bytes, lost_bytes, highest_acknowledged } = &mut tally;
+            let Tally { sent_bytes, lost_bytes, highest_acknowledged, queue } = &mut tally;
+            *queue = Duration::from_millis(queue_ms(second));
             (*sent_bytes, *highest_acknowledged) = (*sent_bytes + 100, second.into());
             *lost_bytes += lost_percent(second);
             let is_retreat = retreat.look(start + second * LOOK_GAP, || tally);
@@ -95,6 +110,12 @@ mod tests {
     #[test]
     fn lasting_heavy_loss_brings_ever_rarer_tries() {
         assert_eq!(retreats(|_| 30), [4, 12, 28, 60, 124, 252]);
+    }
+
+    #[test]
+    fn a_standing_queue_brings_tries_and_a_passing_one_none() {
+        assert_eq!(retreats_with_queue(|_| 0, |_| 60), [14, 32, 58, 100, 174]);
+        assert_eq!(retreats_with_queue(|_| 0, |second| if second % 20 < 10 { 500 } else { 30 }), []);
     }
 
     #[test]
