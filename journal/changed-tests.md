@@ -215,3 +215,10 @@ Each failure was traced to its cause.
 | `thieves_get_no_packet_and_do_not_stop_the_stream_over_tcp` | Unchanged, but nodes that are set to `tcp` stopped hearing half of its thieves | It had become **looser.** Its nodes are now set to `auto`, so they use TCP and answer both, as before |
 | `SeesLoss` in `loopback.rs`, and the move of `quic/tests.rs` | It can stop after some losses | As strict: its older users lose for ever, and no test was dropped |
 | The two tests that weigh the inbox | Each packet now has a head of 2,000 bytes | Stricter: the same bounds, which one of them missed until short pieces were copied. Not checked by anybody else |
+## The clients' tests, checked by a second reader
+
+| test | the change | verdict |
+|---|---|---|
+| `a_second_send_is_never_taken_for_a_repeat_of_the_first` | It demanded that one message be printed as two lines. Now the first four are compared plainly, and the fifth with `--long` | The test was wrong (W10). As strict: the same five messages, and no more |
+| `a_batch_starts_at_its_seq_and_fits_a_request` | Messages of 1,000 bytes for 64 KiB, since a request has 16 KiB | Stricter: 16 still fill a request, and a longer message must go alone |
+| `guarded` and `issue` in `tests/`; the consumer's `consume` | Moved, to be shared | Unchanged |
