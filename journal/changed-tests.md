@@ -201,3 +201,12 @@ Each failure was traced to its cause.
 ## With floods that carry data
 
 `hoarded_packets_cross_honest_links…` failed when floods began to carry data sooner, since four messages got through in them. The test is as it was. The `hoard` attack now drops such floods, as a sinkhole does.
+
+## Pruning and refills, checked by a second reader
+
+| test | the change | verdict |
+|---|---|---|
+| `a_slow_refill_is_sent_once` (8827179) | It demanded that the port's queue never grow, and now counts the bytes that the port gets | The test was wrong: it demanded the whole history in the queue at once, which was the bug. The deadline and the range of bytes left are the same. It allows 1% of the history for longer envelopes, so **a repeat of under 40 KB would pass** |
+| The model's rewind (e110a44) | It drops only what was never shown, and a start doubts only that | Truer: the product changed in the same way. No property or fault was removed. The model has no seams, and so drops a tail that the product may keep |
+| `lossy-siege` and `choked-siege` (68c6951) | They look for the words that links log now | The tests were wrong, and could not pass. The same counts are demanded |
+| `a_refill_gets_a_fixed_share...` | Before it was first committed, its window was 4,000 messages and not 1,000 | The draft's backlog was as long as the whole refill, and not the 20 s that it meant. That case takes 386 s, against a limit of 352 s and over 600 s without the fix, since the first round is spent at the least window. The limit is unchanged |

@@ -19,3 +19,5 @@ After each tending the refill goes first for as long as the tending took, whethe
 ## Cost
 
 During a refill on a slow disk, checkpoints, pruning and scrubbing come about half as often. Nothing changes while a tending takes under 50 ms.
+
+**Attacked.** Its script ends in 2 s. A reading of the schedule found no other way to starve the refill.

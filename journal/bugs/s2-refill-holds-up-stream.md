@@ -11,7 +11,7 @@ The taker kept 8 MiB of refill under way on any path, and live batches wait in t
 ## Fix
 
 The receiver sizes that window by delay (`keeper/pace.rs`). It starts at 16 KiB, and times each window from its grant to the disk. It doubles while that takes little longer
-than the shortest time seen, and is otherwise set so as to queue for a second. Behind a live backlog it is at least a second's worth of the live rate. The giver reads no
+than the shortest time seen, and is otherwise set so as to queue for a second. Behind a live backlog it is at least half of the live bytes that came in the last round. The giver reads no
 more than its credit, rounded up to a batch. The same case now stands still for 1.0 s.
 
 The sender's refill keeps the full window, since no live batch goes that way.
@@ -27,5 +27,8 @@ A path that narrows suddenly must still carry the window that is already under w
 ## Cost
 
 Each session's refill takes nine round trips or more to reach its full window, and gets less of a busy path. In the simulator, one run each, 20 MB over three links took
-0 to 30% longer with the fast router, and up to 55% longer with the guarantee layer alone. Beside a live stream that overloads the path, neither ended within 118 s, against 91 and 105 s before.
+0 to 30% longer with the fast router, and up to 55% longer with the guarantee layer alone. Beside a live stream that overloads the path, neither ended within 118 s, against 91 and 105 s before. That was with the first share, of a second's worth.
 Its top speed with real processes was not measured again. No format changes.
+
+**Attacked.** Its script stands still for 0.6 s. Behind a live backlog of T seconds the refill got only 1/T of the path: 467 s for what takes 88 s alone. It now gets a third, so a live
+backlog takes up to half as long again meanwhile. `a_refill_gets_a_fixed_share...` failed without that. Delays that vary by seconds still pass for a narrow path and shrink the window, which was not measured.

@@ -25,3 +25,5 @@ Each failed without the fix. `ends_that_restart_twice_a_second...` and `damaged_
 
 A new register of 4 KB, `ages`, and two more syncs a minute. Messages are kept longer by the time that the end was down, and by up to 2% for the register's coarseness
 (a tenth if the limit was set only later). A folder from before this fix starts at age zero, so it can grow to twice `keep_seconds` once, unless `keep_bytes` is set too.
+
+**Attacked.** The three scripts that showed it pass. The register was read for ways to overstate an age (restores, adoptions, pauses, a lost copy), and none was found.

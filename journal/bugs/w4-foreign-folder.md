@@ -24,3 +24,5 @@ In `recovery/pruning.rs`: `a_folder_of_another_stream_has_nothing_pruned`, `a_se
 ## Cost
 
 An end that starts while the other is away prunes nothing until they meet. Its log does not grow meanwhile. The sender prunes a round trip later, and not during an outage.
+
+**Attacked.** With full disks at either end and every order of restarts. [Two stalls](w4-full-disk-waits-for-room.md) were found and mended. The script with stale limits passes.

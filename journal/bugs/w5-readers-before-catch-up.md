@@ -27,3 +27,5 @@ In `recovery/readers.rs`: `a_restored_receiver_answers_for_no_reader...`, `a_res
 ## Cost
 
 After any start of the receiver, nobody can confirm or reset until the sender has been heard. A reset needs the sender at any time. The clients retry a confirmation by themselves.
+
+**Attacked.** Its scripts pass, also that with a stopped receiver. The wait could leave a full disk [with no way to confirm](w4-full-disk-waits-for-room.md), which is mended.

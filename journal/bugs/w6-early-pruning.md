@@ -20,7 +20,10 @@ While the receiver lacks saved messages, the sender keeps all that the receiver'
 then waits as long again, up to a minute, unless its disk fails. A new stop, `OnlyCopyDamaged`, says to keep the folder.
 [stream.md](../../docs/stream.md#what-deletes) lists all that deletes.
 
-One unvouched commit from before the sender's saved mark is still dropped and refilled. If the sender has pruned it, it is reported as lost: nothing could show that it was the stream's.
+An unvouched commit from before the sender's saved mark is kept [if the seams vouch for it](w6-unvouched-commit.md).
+
+A sender whose accepted messages are damaged stays stopped beside an old or empty receiver. Those messages may have been saved and read, no disk has them, and going on
+would give their positions and their producers' numbers to others. `a_damaged_sender_goes_on_with_an_empty_receiver` is expected to fail.
 
 ## Test
 
@@ -31,3 +34,6 @@ In `recovery/pruning.rs`: `a_backlog_does_not_count...`, `a_backlog_beyond_the_l
 
 The sender's log can exceed `keep_bytes` by its window and one more segment, and by what the receiver would keep for as long as that is being refilled.
 After a catch-up the receiver's can exceed it by the backlog and by a minute of the stream. The statuses have one more kind of stop, which an older receiver cannot read.
+
+**Attacked.** Each removal, renaming and truncation was held against the list. Three more deletions of a last copy were found and mended:
+[a file that was put back](w6-file-put-back.md), [a sender's backup](w6-backup-pruned-before-it-mends.md) and [an unvouched commit](w6-unvouched-commit.md).

@@ -29,6 +29,14 @@ pub fn unvouched(disk: &dyn Disk) -> io::Result<Vec<u64>> {
     Ok(kept.into_iter().filter_map(|span| Some(vouched.gaps_in(span).iter().next()?.first)).collect())
 }
 
+/// The end of the last record in an unsealed file that is known to have been synced.
+pub(crate) fn vouched_bytes(file: Box<dyn File>, salt: u64) -> io::Result<u64> {
+    let Scan { traces, .. } = scan(file, salt)?;
+    let synced = traces.iter().map(|trace| trace.synced_through).max().unwrap_or(0);
+    let last = traces.iter().rfind(|trace| !trace.span.is_empty() && trace.span.last <= synced);
+    Ok(last.map_or(0, |trace| trace.end))
+}
+
 /// What a start has made of one file.
 pub(crate) struct Recovery {
     pub segment: Option<Segment>,

@@ -24,6 +24,11 @@ impl Seams {
         self.0.iter().map(|(&position, &seam)| (position, seam))
     }
 
+    /// Of the life that wrote `position`, if that is remembered.
+    pub fn at(&self, position: u64) -> Option<Seam> {
+        self.0.range(..position).next_back().map(|(_, &seam)| seam)
+    }
+
     /// Whether the two histories differ up to `position`, as far back as both remember.
     pub fn differ(&self, other: &Seams, position: u64) -> bool {
         let known = self.known_from().max(other.known_from()).min(position)..position;

@@ -7,6 +7,7 @@ use scree_base::{Life, Malformed, Rope, Signed};
 use crate::checkpoint::Seal;
 pub use crate::lineage::{Generation, Lineage};
 pub use crate::retention::{Floors, Limits};
+use crate::seams::Seam;
 use crate::{Digest, Mark, Receipt, Stop, StreamId};
 
 /// A sender's bid for the stream. The receiver serves only the highest that it has seen.
@@ -122,6 +123,8 @@ pub struct Grant {
     /// Its log ends in a write that nothing vouches for, and no sender has agreed with that since the start. A backup
     /// can hold a write that the original lost in a power cut, and that the stream then went on without.
     pub has_doubtful_tail: bool,
+    /// Of the sender's life that wrote the receipt's position.
+    pub seam: Option<Seam>,
     /// A start would hide part of what the receipt covers from readers, so it does not count as saved yet.
     pub is_hiding: bool,
     /// The last sender that its data folder is known to have agreed with.
@@ -153,7 +156,7 @@ pub struct Partial {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Holdings {
     pub floors: Floors,
-    /// Other than what is lost.
+    /// Other than what this session has found to be lost.
     pub has_holes: bool,
     pub loss: Option<Loss>,
     pub want: Option<Want>,

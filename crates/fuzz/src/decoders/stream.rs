@@ -57,6 +57,7 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
         receipt: Some(CAST.key(NodeId::RECEIVER).sign(Receipt { stream: STREAM, mark: Mark::origin(STREAM) })),
         reach: 12,
         has_doubtful_tail: true,
+        seam: 19.try_into().ok(),
         is_hiding: false,
         agreed: Some(ballot),
         lineage: generation.lineage(),

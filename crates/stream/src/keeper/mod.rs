@@ -144,6 +144,13 @@ impl Keeper {
         }
     }
 
+    /// The far end has found that the logs agree. Confirmations and pruning wait for nothing more, since all that
+    /// follows may need room on the disk.
+    pub fn note_agreed(&mut self, far: Holdings) {
+        self.may_prune = true;
+        self.note_far_refusals(far.refusals_version);
+    }
+
     /// Ends the session, and all pruning until the logs are found to agree again.
     pub fn end_agreement(&mut self) {
         (self.exchange, self.may_prune) = (None, false);
@@ -168,7 +175,7 @@ impl Keeper {
         if exchange.is_open {
             self.retention.floors.raise(holdings.floors);
             self.far_loss = holdings.loss;
-            (self.due_refusals_version, self.has_found_refusals) = (Some(holdings.refusals_version), false);
+            self.note_far_refusals(holdings.refusals_version);
         }
     }
 
@@ -259,7 +266,10 @@ impl Keeper {
         let loss = lost.iter().next().map(|Span { first, last }| Loss { first, last, messages: lost.positions() });
         let want = self.pull().map(Pull::want);
         let refusals_version = self.inventory.refusals.version;
-        Holdings { floors: self.retention.floors, has_holes: self.may_have_holes(), loss, want, refusals_version }
+        // The far end may have been restored since a loss was found, and must not prune before it has been asked again.
+        let is_unasked = |exchange: &Exchange| !self.holes.without(&exchange.absent).is_empty();
+        let has_holes = self.may_have_holes() || self.exchange.as_ref().is_some_and(is_unasked);
+        Holdings { floors: self.retention.floors, has_holes, loss, want, refusals_version }
     }
 
     /// Stops this process for good.
@@ -307,6 +317,10 @@ impl Keeper {
             refilled_bytes: self.refilled_bytes,
             ..Report::default()
         }
+    }
+
+    fn note_far_refusals(&mut self, version: u32) {
+        (self.due_refusals_version, self.has_found_refusals) = (Some(version), false);
     }
 
     fn share_refusals(&mut self, outbox: &mut Outbox) {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use scree_base::{Instant, NodeId};
 
-use crate::limits::{REFILL_BYTES_MAX, REFILL_BYTES_MIN, REFILL_DELAY};
+use crate::limits::{REFILL_BYTES_MAX, REFILL_BYTES_MIN, REFILL_DELAY, REFILL_SHARE_MIN};
 
 /// A delay-based window. Each round times one window from its grant to the disk.
 pub struct Pace {
@@ -59,7 +59,8 @@ impl Pace {
         let factor =
             if took < self.base + REFILL_DELAY / 2 { 2.0 } else { (self.base + REFILL_DELAY).div_duration_f64(took) };
         // Behind a live backlog all rounds are long, and the refill must still get its share.
-        let share = (self.live_bytes - round.live_bytes_before) as f64 * REFILL_DELAY.div_duration_f64(took).min(1.0);
+        let live_bytes = (self.live_bytes - round.live_bytes_before) as f64;
+        let share = live_bytes * REFILL_DELAY.div_duration_f64(took).clamp(REFILL_SHARE_MIN, 1.0);
         let wanted = (self.window_bytes as f64 * factor).max(share) as u64;
         self.window_bytes = wanted.clamp(self.least_bytes, REFILL_BYTES_MAX);
     }

@@ -3,6 +3,7 @@
 use scree_log::{Span, Spans};
 
 use crate::batch::{Batch, chain};
+use crate::seams::{Seam, Seams};
 use crate::{Mark, Receipt, Stop};
 
 /// The sender's log, from its saved mark on.
@@ -10,6 +11,7 @@ use crate::{Mark, Receipt, Stop};
 pub struct History<'a> {
     /// `None` on an empty disk.
     pub saved: Option<Receipt>,
+    pub seams: Option<&'a Seams>,
     /// Synced and in order, with gaps where the start found damage.
     pub batches: &'a [Batch],
     /// The highest position that the start found to have been synced, or `u64::MAX` if bad sectors hide that.
@@ -23,6 +25,8 @@ pub struct Far {
     /// The highest position that it knows itself to have had.
     pub reach: u64,
     pub has_doubtful_tail: bool,
+    /// Of the life that wrote the receipt's position.
+    pub seam: Option<Seam>,
     /// It has forgotten an agreement that the sender remembers.
     pub has_gone_back: bool,
 }
@@ -74,7 +78,9 @@ impl<'a> History<'a> {
     /// All that the receiver holds is known to be of this history.
     fn covers(&self, far: Far) -> bool {
         let (Some(saved), Some(Receipt { mark, .. })) = (self.saved, far.receipt) else { return false };
-        far.reach <= mark.position && self.leads_to(saved.mark, mark)
+        // A life writes one chain. So its seam vouches for a saved position, even if that has been pruned.
+        let seam = self.seams.filter(|_| mark.position < saved.mark.position).and_then(|seams| seams.at(mark.position));
+        far.reach <= mark.position && (self.leads_to(saved.mark, mark) || seam.is_some() && seam == far.seam)
     }
 
     fn leads_to(&self, saved: Mark, far: Mark) -> bool {

@@ -59,6 +59,27 @@ fn a_lost_disk_is_a_loss_of_all_that_only_it_kept() -> Outcome {
     Ok(())
 }
 
+/// The backup is beyond the sender's limit, and the receiver has given up on those positions.
+#[test]
+fn a_senders_backup_is_not_pruned_before_it_has_mended_a_loss() -> Outcome {
+    let world = &mut world()?;
+    let backup = world.sites[0].host.disk.snapshot();
+    world.settings.keep_bytes = Some(0);
+    world.start_sender(0).unwrap();
+    world.run_until("pruning", |world| sender_report(world).pruned_through > 100)?;
+    world.settings.keep_bytes = None;
+    restart_receiver_on(world, SimDisk::default());
+    world.run_until("the loss", |world| is_named_as_lost(world, 1) && world.is_healthy())?;
+
+    (world.settings.keep_bytes, world.receiver.disk_speed) = (Some(0), 0.02);
+    restart_sender_on(world, backup);
+    world.run_until("pruning", |world| {
+        !world.sites[0].host.disk.list().unwrap().iter().any(|it| it.ends_with(".log"))
+    })?;
+    assert_eq!(receiver(world).report().lost_messages, 0);
+    read_again(world, false)
+}
+
 #[test]
 fn an_empty_sender_is_not_refilled_with_what_it_had_pruned() -> Outcome {
     let world = &mut world_with_one_copy()?;

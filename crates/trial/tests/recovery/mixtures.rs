@@ -65,6 +65,29 @@ fn a_backup_that_was_updated_without_deleting_can_be_restored() -> Outcome {
     read_again(world, false)
 }
 
+/// A start on the earlier backup seals the file that was open in it. The later one has more under the same salt.
+#[test]
+fn a_file_that_is_put_back_is_not_dropped_for_a_shorter_version_of_itself() -> Outcome {
+    for (before, between) in [1, 5, 9].into_iter().flat_map(|before| [(before, 1), (before, 100)]) {
+        let world = &mut world()?;
+        offer(world, before)?;
+        drain(world)?;
+        let earlier = world.receiver.disk.snapshot();
+        offer(world, between)?;
+        drain(world)?;
+        let later = world.receiver.disk.snapshot();
+        world.sites[0].host.kill();
+        world.followers.clear();
+        restart_receiver_on(world, earlier.clone());
+        world.receiver.kill();
+        copy(&later, &earlier, |name| !is_small(name));
+        world.start_receiver().unwrap();
+        assert_eq!(receiver(world).report().synced_through, world.checker.output(), "{before} {between}");
+        read_again(world, true)?;
+    }
+    Ok(())
+}
+
 /// The program listed the folder before it had a checkpoint, and copied the spare once that was in use.
 #[test]
 fn a_backup_that_began_on_an_empty_folder_can_be_restored() -> Outcome {

@@ -244,3 +244,117 @@ fn a_receiver_whose_disk_fills_while_it_catches_up_prunes_all_the_same() -> Outc
     world.run_until("a full disk", |world| receiver(world).report().state == State::StorageFailed)?;
     world.run_until("the catch-up", |world| world.is_healthy())
 }
+
+/// A named reader has let the disk of that end fill.
+fn world_with_a_full_disk(end: usize) -> Result<World, Violation> {
+    let mut world = World::new(1, Settings { readers: vec!["reader".into()], keep_bytes: Some(0), ..settings() }, 3);
+    world.followers.clear();
+    offer(&mut world, 300)?;
+    world.run_for(A_WHILE)?;
+    let disk = [&world.sites[0].host.disk, &world.receiver.disk][end];
+    disk.set_capacity(Some(disk.used_bytes()));
+    world.load = 0.5;
+    world.run_until("a full disk", |world| world.reports()[end].as_ref().unwrap().state == State::StorageFailed)?;
+    world.run_for(Duration::from_millis(500))?;
+    world.load = 0.0;
+    Ok(world)
+}
+
+fn demand_a_cure(world: &mut World) -> Outcome {
+    world.run_until("a confirmation", |world| receiver(world).handle_confirm("reader", 300).is_ok())?;
+    world.run_until("room", |world| world.is_healthy() && floors(world).iter().all(|&floor| floor > 200))
+}
+
+#[test]
+fn a_full_disk_is_cured_by_a_confirmation_whichever_ends_restart() -> Outcome {
+    for (end, restarts) in (0..2).flat_map(|end| ["s", "r", "sr", "rs", "rsrs"].map(|restarts| (end, restarts))) {
+        let world = &mut world_with_a_full_disk(end)?;
+        for restart in restarts.chars() {
+            if restart == 's' { world.start_sender(0) } else { world.start_receiver() }.unwrap();
+            world.run_for(A_WHILE)?;
+        }
+        demand_a_cure(world)?;
+    }
+    Ok(())
+}
+
+/// Only the status lets it prune, and a write that fails keeps the next session from beginning.
+#[test]
+fn a_full_receiver_is_cured_although_it_got_a_dead_senders_batches_and_not_its_status() -> Outcome {
+    let world = &mut world_with_a_full_disk(1)?;
+    world.start_receiver().unwrap();
+    let sent = world.forward.history().len();
+    let items = |world: &World| -> Vec<Parcel> {
+        world.forward.history()[sent..].iter().filter(|parcel| matches!(parcel, Parcel::Item(_))).cloned().collect()
+    };
+    world.run_until("the batches", |world| items(world).len() > 5)?;
+    world.forward.flush();
+    world.receiver.deliver(&items(world));
+    world.start_sender(0).unwrap();
+    world.run_for(A_WHILE)?;
+    demand_a_cure(world)
+}
+
+/// A folder from before these registers has none of them, and no room has been left for them.
+#[test]
+fn a_disk_that_an_earlier_version_has_filled_is_cured() -> Outcome {
+    for end in 0..2 {
+        let world = &mut world_with_a_full_disk(end)?;
+        let disk = [&world.sites[0].host.disk, &world.receiver.disk][end].clone();
+        let is_new = |name: &&String| ["ages", "generation", "ties"].iter().any(|new| name.starts_with(new));
+        disk.list().unwrap().iter().filter(is_new).for_each(|name| disk.remove(name).unwrap());
+        disk.set_capacity(Some(disk.used_bytes()));
+        if end == 0 { world.start_sender(0) } else { world.start_receiver() }.unwrap();
+        demand_a_cure(world)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_restored_receiver_keeps_an_unvouched_commit_that_the_sender_has_pruned() -> Outcome {
+    restore_an_unvouched_commit(1)
+}
+
+/// The sender then remembers nothing that could tell this commit from one that the stream went on without.
+#[test]
+#[should_panic(expected = "Lost")]
+fn a_restored_receiver_keeps_an_unvouched_commit_from_before_the_senders_last_256_starts() {
+    restore_an_unvouched_commit(257).unwrap();
+}
+
+fn restore_an_unvouched_commit(starts: u32) -> Outcome {
+    let world = &mut world()?;
+    let vouched = world.checker.output();
+    world.receiver.disk.fail_syncs(u32::MAX);
+    offer(world, 5)?;
+    world.run_for(A_WHILE)?;
+    let backup = world.receiver.disk.snapshot();
+    world.receiver.disk.fail_syncs(0);
+    for _ in 0..starts {
+        restart_sender_keeping_nothing(world);
+        offer(world, 1)?;
+    }
+    offer(world, 100)?;
+    drain(world)?;
+    assert!(sender_report(world).pruned_through > vouched + 50);
+    restart_receiver_on(world, backup);
+    assert!(receiver(world).horizon().through == vouched && receiver(world).report().synced_through > vouched);
+    world.run_for(A_WHILE)?;
+    assert!(read(world, vouched + 1, false).unwrap() > 0);
+    Ok(())
+}
+
+/// Its accepted messages may have been saved and read, so nothing else can be given their positions.
+#[test]
+#[should_panic(expected = "OnlyCopyDamaged")]
+fn a_damaged_sender_goes_on_with_an_empty_receiver() {
+    let world = &mut world().unwrap();
+    world.receiver.kill();
+    offer(world, 150).unwrap();
+    let (disk, head) = (world.sites[0].host.disk.clone(), sender_report(world).synced_through);
+    let damaged = damaged_copy(world, &disk, head);
+    restart_sender_on(world, damaged);
+    restart_receiver_on(world, SimDisk::default());
+    world.run_for(A_WHILE).unwrap();
+    assert_eq!(sender_report(world).stop, None);
+}

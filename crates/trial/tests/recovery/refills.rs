@@ -107,6 +107,22 @@ fn live_messages_do_not_wait_long_if_the_path_narrows_in_the_midst_of_a_refill()
     refill_beside_live_messages(2_000_000).unwrap();
 }
 
+/// The producers keep the window full, so each round of the refill waits behind 20 s of live batches.
+#[test]
+fn a_refill_gets_a_fixed_share_of_a_path_that_the_live_stream_overloads() -> Outcome {
+    const BYTES_PER_S: u64 = 10_000;
+    let world = &mut world()?;
+    offer(world, 4000)?;
+    drain(world)?;
+    let alone_s = sender_report(world).log_bytes / BYTES_PER_S;
+    restart_receiver_on(world, SimDisk::default());
+    (world.forward.bytes_per_s, world.load) = (Some(BYTES_PER_S), 1.0);
+    let began = world.now;
+    world.run_until("the refill", |world| world.is_healthy())?;
+    assert!((world.now - began).as_secs() < alone_s * 4, "{:?} for {alone_s} s", world.now - began);
+    Ok(())
+}
+
 fn refill_beside_live_messages(narrows_after_bytes: u64) -> Outcome {
     const BYTES_PER_S: u64 = 125_000;
     let world = &mut world()?;

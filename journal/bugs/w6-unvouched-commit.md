@@ -1,0 +1,28 @@
+# A rewind deleted the last copy of a saved commit
+
+## How it showed
+
+A backup of the receiver caught a commit before its second sync. The commit was saved, the sender restarted and pruned it, and the backup was restored.
+The receiver dropped the commit, and reported it as lost.
+
+## Cause
+
+The sender could vouch for such a write only from its saved mark on. And had it done so, the adoption that follows would have hidden the write,
+since no later mark ties it across the hole.
+
+## Fix
+
+The grant names the seam of the life that wrote the receiver's last position. A life writes one chain, so if the sender's checkpoint has the same seam there,
+the write is the stream's. An adoption at the receiver first ties all that the receiver trusts.
+
+A checkpoint remembers 256 seams, and data from before there were seams has none. The sender then holds nothing that could tell this commit from one that
+the stream went on without, so it is still dropped.
+
+## Test
+
+`a_restored_receiver_keeps_an_unvouched_commit_that_the_sender_has_pruned` in `recovery/pruning.rs`, which failed without either half of the fix.
+`..._from_before_the_senders_last_256_starts` is expected to fail.
+
+## Cost
+
+Up to 5 more bytes in the receiver's status, within version 7.
