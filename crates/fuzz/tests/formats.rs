@@ -1,7 +1,10 @@
 //! Keeps the formats on the wire from changing unnoticed. The targets' seeds are the samples.
 
-use scree_base::encode;
+use scree_base::{Malformed, decode, encode};
 use scree_fuzz::Target;
+use scree_mesh::limits::STATUS_BYTES_MAX;
+use scree_stream::wire::{ReceiverStatus, SenderStatus, Verdict};
+use scree_stream::{Mark, Stop, StreamId};
 
 /// If one of these has to change, so does the version of that format. `docs/operations.md` says where each is.
 const DIGESTS: [(&str, &str); 3] =
@@ -11,4 +14,22 @@ const DIGESTS: [(&str, &str); 3] =
 fn each_version_is_written_as_it_always_was() {
     let digest = |name| blake3::hash(&encode(&(Target::named(name).unwrap().seeds)())).to_hex()[..16].to_owned();
     assert_eq!(DIGESTS.map(|(name, _)| (name, digest(name))), DIGESTS.map(|(name, known)| (name, known.to_owned())));
+}
+
+/// The port asserts on that, so a longer one would end the process.
+#[test]
+fn the_longest_statuses_fit_the_port() {
+    let (mut senders, mut receivers) = (fullest(decode::<SenderStatus>), fullest(decode::<ReceiverStatus>));
+    let grant = receivers.grant.as_mut().unwrap();
+    grant.stop = Some(Stop::Lost { first: 1, last: 2 });
+    let saved = Some(Mark::origin(fullest(decode::<StreamId>)));
+    senders.standing.as_mut().unwrap().verdict = Verdict::Behind { partial: grant.partial, saved };
+    let lengths = [encode(&senders).len(), encode(&receivers).len()];
+    println!("{lengths:?} bytes");
+    assert!(lengths.iter().all(|&length| length <= STATUS_BYTES_MAX));
+}
+
+/// A byte of 1 makes each option `Some`, also one that is added later. The longest variants are left to the caller.
+fn fullest<T>(decode: impl Fn(&[u8]) -> Result<T, Malformed>) -> T {
+    (0..2 * STATUS_BYTES_MAX).find_map(|length| decode(&vec![1; length]).ok()).unwrap()
 }
