@@ -231,3 +231,19 @@ Each failure was traced to its cause.
 | `a_second_send_is_never_taken_for_a_repeat_of_the_first` | It demanded that one message be printed as two lines. Now the first four are compared plainly, and the fifth with `--long` | The test was wrong (W10). As strict: the same five messages, and no more |
 | `a_batch_starts_at_its_seq_and_fits_a_request` | Messages of 1,000 bytes for 64 KiB, since a request has 16 KiB | Stricter: 16 still fill a request, and a longer message must go alone |
 | `guarded` and `issue` in `tests/`; the consumer's `consume` | Moved, to be shared | Unchanged |
+
+## Takeovers and anchors, checked by a second reader
+
+| test | the change | verdict |
+|---|---|---|
+| `a_fenced_sender_with_the_only_copy...` | It expects a stop, and overrules that | The test was wrong: it demanded W1's refill from a displaced sender. All that it checked after that is still checked |
+| `a_sender_is_fenced_once...` | It reads with `--allow-behind` while no sender runs | The test was wrong, since an end now needs a sender's word. The same messages are demanded |
+| `pruning_goes_on_after_the_spare_was_deleted` | The oldest segment is not counted | **Looser**: a log that had stayed in one segment would have passed. It now also demands that the floor is near the end |
+| The drill `twins-on-shared-links` | The twin is never heard, where it was to take over | The drill was wrong, and failed at 96a3072: relays hear no caller from an unknown address. Two other drills keep the duel |
+| The model's flaw `NoFreeEpoch` | Dropped | **Looser.** Run again, it still breaks "nothing stops", after 15.9 million states. It is back |
+| The model's flaw `NoWithdrawal` | Dropped for `PromiseFences` | Right. Run again on its old story and on the dead clone's, it breaks nothing, since a promise no longer fences |
+| The model's flaw `NoRise`, and its dead clone | A longer story; the claim outlives the clone, and only an agreement excuses a fence | Stricter |
+| The model's recovery | A second disk may go only once both ends have the agreement | Fewer states, but the product's `only_one_copy` lasts at least as long |
+| The trial's producers | They ask for their counts again after a stop | As strict: each answer is checked as before |
+| The trial's twins, followers, ages and fenced backups | Exceptions beside a displaced sender or a second receiver | As strict, since they hold only under faults that are new. `Asker` checks the end that each receiver names meanwhile |
+| The trial's "runs that pruned" | Counted before the receiver's disk is emptied | A tally, and no check of the product |

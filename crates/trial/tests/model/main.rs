@@ -272,4 +272,5 @@ fn each_rule_is_needed() {
 fn so_is_each_rule_that_only_a_long_story_breaks() {
     assert_fails(Flaw::OneSync, &DEAD_BRANCH, USUAL);
     assert_fails(Flaw::CutUnvouched, &DEAD_BRANCH, USUAL);
+    assert_fails(Flaw::NoFreeEpoch, &RACE, Bounds { sessions: 5, messages: 1 });
 }

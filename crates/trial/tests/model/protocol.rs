@@ -29,6 +29,8 @@ pub enum Flaw {
     PromiseFences,
     /// A serving sender stays below a withdrawn promise.
     NoRise,
+    /// A newcomer bids the very next epoch.
+    NoFreeEpoch,
     /// A restarted receiver serves readers as soon as a sender has agreed.
     ServesAtOnce,
 }

@@ -41,6 +41,7 @@ impl State {
     }
 
     pub fn handle_at_sender(&mut self, index: usize, message: Message) -> Option<()> {
+        let step = if self.flaw == Some(Flaw::NoFreeEpoch) { 1 } else { NEWCOMER_STEP };
         let promise_fences = self.flaw == Some(Flaw::PromiseFences);
         let sender = Some(&mut self.senders[index]).filter(|sender| !sender.disk.is_fenced)?;
         let own = (sender.disk.ballot.0, sender.life);
@@ -51,9 +52,9 @@ impl State {
                 sender.disk.is_fenced = true
             }
             Message::Status { promised, withdrawn_epoch, challenge, .. } => {
-                let is_outbid = promised.1 != own.1 && promised.0 >= own.0 || own.0 < withdrawn_epoch + NEWCOMER_STEP;
+                let is_outbid = promised.1 != own.1 && promised.0 >= own.0 || own.0 < withdrawn_epoch + step;
                 if !sender.has_served() && (sender.disk.ballot != own || is_outbid) {
-                    let epoch = own.0.max(promised.0).max(withdrawn_epoch) + NEWCOMER_STEP;
+                    let epoch = own.0.max(promised.0).max(withdrawn_epoch) + step;
                     (sender.disk.ballot, sender.session) = ((epoch, sender.life), None);
                 }
                 self.network.insert(Message::Claim(Claim { ballot: sender.disk.ballot, challenge, turn: sender.turn }));

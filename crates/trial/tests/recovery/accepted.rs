@@ -148,6 +148,8 @@ fn pruning_goes_on_after_the_spare_was_deleted() -> Outcome {
     let oldest = disk.list().unwrap().into_iter().filter(|name| name.ends_with(".log")).min().unwrap();
     let bytes = disk.used_bytes() - disk.open(&oldest).unwrap().size().unwrap();
     assert!(bytes < 38_000, "it is to keep 4000 bytes, and has {bytes} after its oldest segment");
+    let Report { pruned_through, saved_through, .. } = sender_report(world);
+    assert!(saved_through - pruned_through < 1000, "it has pruned {pruned_through} of {saved_through}");
     Ok(())
 }
 
