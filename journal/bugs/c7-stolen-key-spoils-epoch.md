@@ -20,3 +20,5 @@ never run. A bound on each leap alone would have shut that standby out. The 256 
 ## Cost
 
 None in speed or format. After a theft of an endpoint's key and then a change of the root key, a standby with no anchor may need `scree member renew` until the serial has passed the old one.
+
+**Attacked.** The script passes. By reading, a thief can also make the receiver's anchor run ahead of both folders. The stream then stops, and names `--overrule` as the way on.

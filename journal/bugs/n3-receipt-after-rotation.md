@@ -19,3 +19,5 @@ It also takes one for the same position with another signature.
 ## Cost
 
 None.
+
+**Attacked.** The script passes, and a reading found nothing.

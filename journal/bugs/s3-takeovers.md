@@ -24,3 +24,5 @@ The drill `site-lost` follows the guide at both ends, and the three `twins` dril
 ## Cost
 
 A dead clone's claim holds the stream up for 5 s. A takeover at another address needs the office. The receiver's status names its stream and its last agreement.
+
+**Attacked.** The scripts pass. A reading for replayed and held-back statuses found no way to fence a lone sender or receiver.

@@ -14,7 +14,7 @@ pub mod process;
 pub mod reload;
 
 pub use config::{Config, EndpointConfig};
-pub use endpoint::{Finding, Health, Summary, check_data, lock_anchor, lock_data, run_endpoint};
+pub use endpoint::{Finding, Health, Summary, check_data, lock_data, lock_used_anchor, run_endpoint};
 pub use init::{Secrets, enrol, init, init_share};
 pub use layout::{config_path, data_path, key_path, root_key_path};
 pub use plan::Plan;

@@ -1,8 +1,11 @@
 //! `scree reinstate`
 
-use std::path::PathBuf;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+use rustix::process::{Gid, Uid, geteuid};
+use rustix::thread::{set_thread_gid, set_thread_uid};
 use scree::Config;
 
 #[derive(clap::Args)]
@@ -20,13 +23,23 @@ impl Reinstate {
     pub fn run(self) -> Result<()> {
         let config = Config::load(&self.config)?;
         let data = &config.endpoint()?.data;
+        become_owner_of(data).with_context(|| format!("cannot act as the owner of {}", data.display()))?;
         let (disk, node) = (scree::lock_data(data)?, config.node);
         if self.overrule {
-            scree_stream::overrule(disk.clone(), scree::lock_anchor(&config, &disk)?)?;
+            scree_stream::overrule(disk.clone(), scree::lock_used_anchor(&config, &disk)?)?;
         }
         let was_fenced = scree_stream::reinstate(disk)?;
         ensure!(was_fenced || self.overrule, "{} is not the folder of a fenced {node}", data.display());
         outln!("At its next start this {node} takes the stream back, and fences any other.")?;
         Ok(())
     }
+}
+
+/// The endpoint's user could not open a file that root has made.
+fn become_owner_of(folder: &Path) -> rustix::io::Result<()> {
+    let Some(owner) = folder.metadata().ok().filter(|owner| geteuid().is_root() && owner.uid() != 0) else {
+        return Ok(());
+    };
+    set_thread_gid(Gid::from_raw(owner.gid()))?;
+    set_thread_uid(Uid::from_raw(owner.uid()))
 }

@@ -3,7 +3,7 @@
 //! Each fact is the name of an empty file, which can neither rot nor be torn.
 
 use std::io::ErrorKind;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -26,20 +26,32 @@ pub fn lock_data(path: &Path) -> Result<Arc<dyn Disk>> {
 /// Opens the endpoint's anchor: where the config says, where the unit has made a folder, or else beside the config.
 /// An earlier unit lets nothing be written there. That endpoint still runs, with its anchor in `data`.
 pub fn lock_anchor(config: &Config, data: &Arc<dyn Disk>) -> Result<Arc<dyn Disk>> {
-    let endpoint = config.endpoint()?;
-    let beside_data =
-        Some(endpoint.data.with_extension("anchor")).filter(|path| path.is_dir() && *path != endpoint.data);
-    let chosen = endpoint.anchor.clone().or(beside_data);
-    match Folder::lock(chosen.as_ref().unwrap_or(&config.path.with_extension("anchor"))) {
+    let (path, is_chosen) = anchor_path(config)?;
+    match Folder::lock(&path) {
         Err(error)
-            if chosen.is_none()
-                && matches!(error.kind(), ErrorKind::ReadOnlyFilesystem | ErrorKind::PermissionDenied) =>
+            if !is_chosen && matches!(error.kind(), ErrorKind::ReadOnlyFilesystem | ErrorKind::PermissionDenied) =>
         {
             tracing::warn!(%error, "the anchor will not outlast the data folder; set `anchor` in [endpoint]");
             Ok(data.clone())
         }
         locked => Ok(Arc::new(locked.context("cannot use the anchor's folder")?)),
     }
+}
+
+/// Opens the anchor that the endpoint has been using. Outside its unit, [`lock_anchor`] could make another.
+pub fn lock_used_anchor(config: &Config, data: &Arc<dyn Disk>) -> Result<Arc<dyn Disk>> {
+    let (path, is_chosen) = anchor_path(config)?;
+    let is_in_data = !is_chosen && !path.is_dir() && scree_stream::holds_anchor(&**data);
+    if is_in_data { Ok(data.clone()) } else { lock_anchor(config, data) }
+}
+
+/// Also says whether the config or the unit has provided for it.
+fn anchor_path(config: &Config) -> Result<(PathBuf, bool)> {
+    let endpoint = config.endpoint()?;
+    let beside_data =
+        Some(endpoint.data.with_extension("anchor")).filter(|path| path.is_dir() && *path != endpoint.data);
+    let chosen = endpoint.anchor.clone().or(beside_data);
+    Ok(chosen.map_or_else(|| (config.path.with_extension("anchor"), false), |path| (path, true)))
 }
 
 /// Whether an endpoint would start on a data folder, which may be in use or may not exist yet.

@@ -28,7 +28,8 @@ use scree_stream::{Receiver, Sender, Stop};
 use tonic::service::Routes;
 
 use self::admin::Admin;
-pub use self::data::{check_data, lock_anchor, lock_data};
+use self::data::lock_anchor;
+pub use self::data::{check_data, lock_data, lock_used_anchor};
 use self::driver::{Driver, Role};
 use self::exclusions::Exclusions;
 use self::papers::Papers;

@@ -2,10 +2,11 @@
 
 use std::fs;
 use std::net::TcpStream;
+use std::os::unix::fs::MetadataExt;
 use std::process::{Command, Stdio};
 use std::time::SystemTime;
 
-use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, prlimit};
+use rustix::process::{Pid, Resource, Rlimit, Signal, geteuid, kill_process, prlimit};
 use scree::Config;
 
 use crate::mesh::{Mesh, lines, wait_until};
@@ -183,4 +184,40 @@ fn an_empty_receiver_is_refilled_from_an_outdated_sender_only_on_purpose() {
     mesh.start("sender");
     mesh.succeed("send", "close 4\n");
     assert_eq!(mesh.succeed("read", ""), "first\nclose 4\n");
+}
+
+/// The guide's commands are run as root, and the unit runs the endpoint as a user of its own.
+#[test]
+fn overruling_as_root_leaves_no_file_that_the_endpoints_user_cannot_open() {
+    const USER: u32 = 4321;
+    if !geteuid().is_root() {
+        return;
+    }
+    let mut mesh = Mesh::running();
+    mesh.succeed("send", "first\n");
+    mesh.kill("receiver");
+    fs::remove_dir_all(mesh.path("receiver/data")).unwrap();
+    fs::create_dir(mesh.path("receiver/data")).unwrap();
+    assert!(Command::new("chown").args(["-R", &USER.to_string()]).arg(mesh.path("")).status().unwrap().success());
+    mesh.succeed("reinstate --overrule --config receiver/config.toml", "");
+    for file in ["data", "config.anchor"].iter().flat_map(|it| fs::read_dir(mesh.path("receiver").join(it)).unwrap()) {
+        let path = file.unwrap().path();
+        assert_eq!(path.metadata().unwrap().uid(), USER, "{}", path.display());
+    }
+}
+
+/// An earlier unit keeps the endpoint from making the anchor's folder, but does not keep the operator from it.
+#[test]
+fn overruling_finds_an_anchor_that_is_kept_with_the_data() {
+    let mut mesh = Mesh::running();
+    mesh.succeed("send", "first\n");
+    mesh.kill("sender");
+    let (folder, data) = (mesh.path("sender/config.anchor"), mesh.path("sender/data"));
+    for file in fs::read_dir(&folder).unwrap().flatten() {
+        fs::rename(file.path(), data.join(file.file_name())).unwrap();
+    }
+    fs::remove_dir(&folder).unwrap();
+    let before = fs::read(data.join("anchor.0")).unwrap();
+    mesh.succeed("reinstate --overrule --config sender/config.toml", "");
+    assert!(!folder.exists() && fs::read(data.join("anchor.0")).unwrap() != before);
 }

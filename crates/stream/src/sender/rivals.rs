@@ -6,7 +6,7 @@
 use scree_base::Instant;
 
 use crate::limits::TAKEOVER_PATIENCE;
-use crate::wire::{ReceiverStatus, Session};
+use crate::wire::{Holdings, ReceiverStatus, Session};
 
 #[derive(Default)]
 pub struct Rivals {
@@ -15,6 +15,7 @@ pub struct Rivals {
     /// The challenge of the receiver that is to be fenced. It is void once that receiver has had another session.
     pub displaced: Option<Session>,
     watch: Watch,
+    trial: Trial,
     /// The last status heard, if it is being held back. The port would not give it again.
     held: Option<ReceiverStatus>,
 }
@@ -28,6 +29,37 @@ enum Watch {
         until: Instant,
     },
     Unanswered,
+}
+
+/// What the session's receiver and the sender have between them.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Copies {
+    Two,
+    /// One of them is being refilled.
+    One,
+    /// Both lack some positions, which a rival may have.
+    Lost,
+}
+
+impl Copies {
+    pub fn of(holdings: [Holdings; 2], is_far_anchored: bool) -> Copies {
+        if holdings.iter().any(|end| end.loss.is_some()) {
+            Copies::Lost
+        } else if is_far_anchored && holdings.iter().all(|end| !end.has_holes) {
+            Copies::Two
+        } else {
+            Copies::One
+        }
+    }
+}
+
+/// A loss is a reason to change receivers only once, since both may have it.
+#[derive(Default, PartialEq)]
+enum Trial {
+    #[default]
+    Unneeded,
+    Due,
+    Done,
 }
 
 impl Rivals {
@@ -48,14 +80,32 @@ impl Rivals {
     }
 
     /// The rival is fenced only once the stream has two copies without it.
-    pub fn handle_answer(&mut self, answered: u32, is_whole: bool) {
+    pub fn handle_answer(&mut self, answered: u32, copies: Copies) {
+        let is_whole = copies == Copies::Two;
+        if is_whole {
+            self.trial = Trial::Unneeded;
+        }
         match self.watch {
-            Watch::Asking { rival, .. } if answered == self.asked => {
+            _ if answered != self.asked => {}
+            Watch::Asking { .. } | Watch::Unanswered if copies == Copies::Lost && self.trial != Trial::Done => {
+                self.trial = Trial::Due;
+            }
+            Watch::Asking { rival, .. } => {
                 self.displaced = if is_whole { Some(rival) } else { self.displaced };
                 self.watch = Watch::Calm;
             }
-            Watch::Unanswered if answered == self.asked => self.watch = Watch::Calm,
-            _ => {}
+            Watch::Unanswered | Watch::Calm => self.watch = Watch::Calm,
+        }
+    }
+
+    /// The new session's receiver gets its own time to answer.
+    pub fn handle_new_session(&mut self) {
+        let has_changed_over = matches!(self.watch, Watch::Unanswered);
+        if has_changed_over {
+            self.watch = Watch::Calm;
+        }
+        if self.trial == Trial::Due {
+            self.trial = if has_changed_over { Trial::Done } else { Trial::Unneeded };
         }
     }
 

@@ -4,7 +4,7 @@ use super::damage::damaged_copy;
 use super::*;
 
 /// The receiver keeps everything, and the sender next to nothing.
-fn world_with_one_copy() -> Result<World, Violation> {
+pub fn world_with_one_copy() -> Result<World, Violation> {
     let mut world = world()?;
     world.settings.keep_bytes = Some(0);
     world.start_sender(0).unwrap();

@@ -5,6 +5,7 @@ use scree_stream::Horizon;
 use scree_stream::wire::{Ballot, ReceiverStatus, SenderStatus};
 use scree_trial::Site;
 
+use super::losses::world_with_one_copy;
 use super::*;
 
 /// Longer than either end waits for one that has taken over.
@@ -71,14 +72,93 @@ fn two_displaced_machines_do_not_go_on_with_each_other() {
     let sender = world.sites.remove(0);
     world.start_sender(0).and(world.start_receiver()).unwrap();
     save_unheard(world).unwrap();
+    demand_that_nothing_is_saved(sender.host, receiver, saved);
+}
 
-    let world = &mut World::new(2, settings(), 0);
-    (world.sites[0].host, world.receiver, world.twins.guests) = (sender.host, receiver, vec!["late"]);
+/// Known issue, also under an earlier unit, which keeps the anchor with the data. The two are in the same state as if
+/// no standby had ever run and the receiver's site was lost, and must then go on by themselves.
+#[test]
+#[should_panic(expected = "a saved position was given to another message")]
+fn a_displaced_sender_refills_no_receiver_that_has_lost_its_anchor_too() {
+    let world = &mut world().unwrap();
+    let saved = world.checker.output();
+    let displaced = displace_sender(world).unwrap();
+    world.receiver = Host::new(SimDisk::default());
+    world.start_receiver().unwrap();
+    let receiver = std::mem::replace(&mut world.receiver, Host::new(SimDisk::default()));
+    demand_that_nothing_is_saved(displaced.host, receiver, saved);
+}
+
+/// The power fails as the disk is lost, and the backup is from just before the last commit.
+#[test]
+fn a_power_cut_lets_no_recent_backup_pass_for_current() -> Outcome {
+    for seed in 0..8 {
+        let world = &mut World::new(seed, settings(), 3);
+        offer(world, 20)?;
+        drain(world)?;
+        let displaced = displace_sender(world)?;
+        let (backup, output) = (world.receiver.disk.snapshot(), world.checker.output());
+        world.load = 0.5;
+        world.run_until("more to be read", |world| world.checker.output() > output)?;
+        world.receiver.cut_power(&mut world.dice);
+        world.sites[0] = displaced;
+        restart_receiver_on(world, backup);
+        world.start_sender(0).unwrap();
+        assert_eq!(await_stop(world)?, Stop::Outdated);
+    }
+    Ok(())
+}
+
+/// The receiver's folder has then joined the new generation, and its anchor still has the note of the last.
+#[test]
+fn a_pair_of_backups_goes_on_after_a_crash_in_their_first_agreement() -> Outcome {
+    for steps in 0..50 {
+        let world = &mut World::new(steps, settings(), 3);
+        offer(world, 20)?;
+        drain(world)?;
+        let [senders, receivers] = [world.sites[0].host.disk.snapshot(), world.receiver.disk.snapshot()];
+        offer(world, 20)?;
+        drain(world)?;
+        let anchors = [world.sites[0].host.anchor.clone(), world.receiver.anchor.clone()];
+
+        let world = &mut World::new(steps, settings(), 0);
+        world.followers.clear();
+        [world.sites[0].host.anchor, world.receiver.anchor] = anchors;
+        restart_sender_on(world, senders);
+        restart_receiver_on(world, receivers);
+        (0..steps).try_for_each(|_| world.step())?;
+        world.start_sender(0).and(world.start_receiver()).unwrap();
+        world.run_until("two copies", |world| world.is_healthy())?;
+    }
+    Ok(())
+}
+
+/// Neither is fenced, since each may have what the other lacks.
+#[test]
+fn two_receivers_that_have_both_lost_messages_do_not_take_turns_for_ever() -> Outcome {
+    let world = &mut world_with_one_copy()?;
     world.followers.clear();
-    world.now += 100 * PATIENCE;
-    super::sender(world).handle_submit("late", 1, &[b"close 4"]);
-    world.run_for(PATIENCE).unwrap();
-    assert_eq!(sender_report(world).saved_through, saved, "a saved position was given to another message");
+    restart_receiver_on(world, SimDisk::default());
+    drain(world)?;
+    let mut standby = Host::new(SimDisk::default());
+    standby.start(&world.keys, &world.settings, &mut world.dice).unwrap();
+    world.standby = Some(standby);
+    world.run_for(PATIENCE)?;
+    let sessions = sender_report(world).sessions;
+    world.run_for(PATIENCE)?;
+    assert_eq!(sender_report(world).sessions, sessions);
+    Ok(())
+}
+
+#[test]
+fn a_receiver_that_has_what_its_standby_lacks_for_good_takes_the_stream_back() -> Outcome {
+    let world = &mut world_with_one_copy()?;
+    let mut standby = Host::new(SimDisk::default());
+    standby.start(&world.keys, &world.settings, &mut world.dice).unwrap();
+    world.standby = Some(standby);
+    await_fence(world)?;
+    drain(world)?;
+    read_again(world, false)
 }
 
 /// Each end in turn dies after so many steps of a handshake, and one of them comes back without its data.
@@ -215,6 +295,17 @@ fn a_thief_of_either_key_cannot_use_up_the_epochs() -> Outcome {
     drain(world)?;
     assert!(world.reports().into_iter().flatten().all(|report| report.epoch < 10));
     Ok(())
+}
+
+/// In a world of their own, whose checker does not know what the others have saved.
+fn demand_that_nothing_is_saved(sender: Host<Sender>, receiver: Host<Receiver>, saved: u64) {
+    let world = &mut World::new(2, settings(), 0);
+    (world.sites[0].host, world.receiver, world.twins.guests) = (sender, receiver, vec!["late"]);
+    world.followers.clear();
+    world.now += 100 * PATIENCE;
+    super::sender(world).handle_submit("late", 1, &[b"close 4"]);
+    world.run_for(PATIENCE).unwrap();
+    assert_eq!(sender_report(world).saved_through, saved, "a saved position was given to another message");
 }
 
 /// Gives the first sender, which has heard nothing of the standby or of what that has saved.

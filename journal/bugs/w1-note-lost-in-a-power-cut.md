@@ -1,0 +1,23 @@
+# W1, sequel: after a power cut a recent backup passed for current
+
+## How it showed
+
+The receiver lost its disk in a power cut, and got a backup from just before. With a displaced sender it then said that it had caught up at 129, after 130 had been read.
+
+## Cause
+
+The anchor's note of how far the log goes was synced only in the background.
+
+## Fix
+
+Each commit syncs the note before anything is sent or signed for. Nothing cheaper would do: without the note, that backup is just like a disk that has only lost power.
+A note that cannot be written still fails no commit.
+
+## Test
+
+`a_power_cut_lets_no_recent_backup_pass_for_current` in `crates/trial/tests/recovery/standbys.rs`, which failed without the fix.
+
+## Cost
+
+A message waits for five syncs, where it was three, and the anchor's disk must be as quick as the data's. In three pairs of runs on a busy machine, the median wait for
+one message was 4.0, 7.6 and 7.2 ms before, and 5.9, 8.5 and 6.6 ms after. Throughput was not measured.
