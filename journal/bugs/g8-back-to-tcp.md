@@ -25,5 +25,6 @@ the lab carried 561 messages a second at 5% against 638, and 264 at 10% against 
 
 **Attacked.** With real processes behind a firewall of 1 and 3 MB/s, the stream was back within 10 s. But one that *queues* UDP at 1 MB/s loses little or nothing,
 and held the stream at 200 to 430 messages a second to the end of each run. So a queue of over 40 ms that has stood for 10 s now counts as heavy loss does
-(`a_standing_queue_brings_tries_and_a_passing_one_none` in `retreat.rs`). Both links were then back on TCP within 50 s. The cost is that a lossy link which is truly full
-also tries TCP now and then, which was not measured. A firewall on a long link was not tried.
+(`a_standing_queue_brings_tries_and_a_passing_one_none` in `retreat.rs`). In three runs the stream was then back within 50 s. At 5 MB/s the queue was only 10 to 35 ms, so one of
+over 5 ms counts after two minutes. That has only its unit test: in the later runs, on a crowded machine, links tried TCP and moved again, as they had before any loss was added, and the rate
+did not stay up. The cost is that a lossy link which is truly full, or on a machine that is always busy, also tries TCP now and then. That was not measured. A firewall on a long link was not tried.

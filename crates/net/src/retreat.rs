@@ -8,9 +8,9 @@ use std::time::{Duration, Instant};
 const LOOK_GAP: Duration = Duration::from_secs(1);
 /// Of the bytes sent, after parity has mended what it can. Bulk that goes without it stays below this at 1% loss.
 const HEAVY_LOSS_ONE_IN: u64 = 10;
-/// A firewall may hold datagrams back and drop none. A burst or a busy machine does so too, but not for this long.
-const LONG_QUEUE: Duration = Duration::from_millis(40);
-const QUEUED_LOOKS_MAX: u32 = 10;
+/// A firewall may hold datagrams back and drop none. A queue of this length stands once this many more looks have found
+/// it than have not. A short one needs many, since a busy machine looks the same.
+const STANDING_QUEUES: [(Duration, u32); 2] = [(Duration::from_millis(40), 10), (Duration::from_millis(5), 120)];
 /// A look that finds heavy loss or a standing queue is one strike, and one that finds the link well takes one back.
 const STRIKES_MIN: u32 = 4;
 const STRIKES_PER_END: u32 = 2;
@@ -33,8 +33,7 @@ pub(crate) struct Tally {
 pub(crate) struct Retreat {
     /// None while there is no connection over QUIC.
     last_look: Option<(Instant, Tally)>,
-    /// In a row.
-    queued_looks: u32,
+    queued_looks: [u32; STANDING_QUEUES.len()],
     strikes: u32,
     doublings: u32,
     last_retreat: Option<Instant>,
@@ -44,7 +43,7 @@ pub(crate) struct Retreat {
 
 impl Retreat {
     pub fn handle_connected(&mut self, now: Instant) {
-        (self.is_untold, self.queued_looks) = (false, 0);
+        (self.is_untold, self.queued_looks) = Default::default();
         self.last_look = Some((now, Tally::default()));
     }
 
@@ -55,8 +54,8 @@ impl Retreat {
         let lost_bytes = after.lost_bytes.saturating_sub(before.lost_bytes);
         let is_lossy = lost_bytes * HEAVY_LOSS_ONE_IN > after.sent_bytes.saturating_sub(before.sent_bytes);
         let is_heard = after.highest_acknowledged > before.highest_acknowledged;
-        self.queued_looks = if after.queue > LONG_QUEUE { self.queued_looks + u32::from(is_heard) } else { 0 };
-        if is_lossy || is_heard && self.queued_looks > QUEUED_LOOKS_MAX {
+        let is_queued = is_heard && self.note_queue(after.queue);
+        if is_lossy || is_queued {
             return self.strike(now, 1);
         }
         self.strikes = self.strikes.saturating_sub(is_heard.into());
@@ -66,6 +65,16 @@ impl Retreat {
     /// Whichever end has given it up.
     pub fn handle_end(&mut self, now: Instant) -> bool {
         self.last_look.take().is_some() && self.strike(now, STRIKES_PER_END)
+    }
+
+    /// Returns whether one stands.
+    fn note_queue(&mut self, queue: Duration) -> bool {
+        let mut stands = false;
+        for (looks, (length, looks_max)) in self.queued_looks.iter_mut().zip(STANDING_QUEUES) {
+            *looks = if queue > length { *looks + 1 } else { looks.saturating_sub(1) };
+            stands |= *looks > looks_max;
+        }
+        stands
     }
 
     fn strike(&mut self, now: Instant, strikes: u32) -> bool {
@@ -115,7 +124,8 @@ mod tests {
     #[test]
     fn a_standing_queue_brings_tries_and_a_passing_one_none() {
         assert_eq!(retreats_with_queue(|_| 0, |_| 60), [14, 32, 58, 100, 174]);
-        assert_eq!(retreats_with_queue(|_| 0, |second| if second % 20 < 10 { 500 } else { 30 }), []);
+        assert_eq!(retreats_with_queue(|_| 0, |_| 10), [124, 252]);
+        assert_eq!(retreats_with_queue(|_| 0, |second| if second % 20 < 10 { 500 } else { 4 }), []);
     }
 
     #[test]
