@@ -31,4 +31,5 @@ Each session's refill takes nine round trips or more to reach its full window, a
 Its top speed with real processes was not measured again. No format changes.
 
 **Attacked.** Its script stands still for 0.6 s. Behind a live backlog of T seconds the refill got only 1/T of the path: 467 s for what takes 88 s alone. It now gets a third, so a live
-backlog takes up to half as long again meanwhile. `a_refill_gets_a_fixed_share...` failed without that. Delays that vary by seconds still pass for a narrow path and shrink the window, which was not measured.
+backlog takes up to half as long again meanwhile. `a_refill_gets_a_fixed_share...` failed without that. Delays that vary by seconds still pass for a narrow path and keep the window small, and
+`the_window_grows_on_a_path_whose_delay_varies_by_seconds` is expected to fail.

@@ -37,3 +37,4 @@ After a catch-up the receiver's can exceed it by the backlog and by a minute of 
 
 **Attacked.** Each removal, renaming and truncation was held against the list. Three more deletions of a last copy were found and mended:
 [a file that was put back](w6-file-put-back.md), [a sender's backup](w6-backup-pruned-before-it-mends.md) and [an unvouched commit](w6-unvouched-commit.md).
+[Mixed folders](w6-mixed-folders.md) could also make pruning early.

@@ -140,14 +140,14 @@ impl Log {
     }
 
     /// The highest position that is followed by `bytes` of whole segments which end by `through`, or 0. Of segments
-    /// that overlap, only one counts.
+    /// that overlap, only one counts, and none that is hidden.
     pub fn followed_by(&self, bytes: u64, through: u64) -> u64 {
         let (mut position, mut counted) = (through, 0u64);
         for segment in self.index().iter().rev() {
             if counted >= bytes {
                 break;
             }
-            if segment.last <= position {
+            if segment.last <= position.min(segment.shown_through) {
                 (position, counted) = (segment.id.first - 1, counted.saturating_add(segment.bytes));
             }
         }

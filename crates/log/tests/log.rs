@@ -56,6 +56,17 @@ fn a_power_cut_at_any_step_leaves_a_prefix_with_all_that_was_acknowledged() {
 }
 
 #[test]
+fn a_hidden_segment_does_not_count_towards_what_is_kept() {
+    let disk = SimDisk::default();
+    write(&open(&disk, 0), 8);
+    let log = open(&disk, 1);
+    Appender::urgent(&log).append(&[Record { span: Span::new(48, 48), body: vec![0; 50_000].into() }]).unwrap();
+    assert_eq!(log.followed_by(50_000, 48), 47);
+    log.show_only(log.writer(), 0);
+    assert_eq!(log.followed_by(50_000, 48), 0);
+}
+
+#[test]
 fn a_commit_that_failed_in_one_file_and_was_vouched_for_in_another_is_not_in_doubt() {
     let disk = SimDisk::default();
     let log = open(&disk, 0);

@@ -82,6 +82,19 @@ mod tests {
         queues.skip(30).fold(0.0, f64::max)
     }
 
+    /// A wide path that holds up every second round. Each such round looks like a narrowing.
+    #[test]
+    #[should_panic(expected = "the window stayed at")]
+    fn the_window_grows_on_a_path_whose_delay_varies_by_seconds() {
+        let (mut pace, mut now) = (Pace::new(NodeId::RECEIVER), Instant::START);
+        for took_ms in [100, 4000].into_iter().cycle().take(60) {
+            pace.note_granted(now);
+            now += Duration::from_millis(took_ms);
+            pace.note_written(now, pace.window_bytes());
+        }
+        assert!(pace.window_bytes() > 16 * REFILL_BYTES_MIN, "the window stayed at {}", pace.window_bytes());
+    }
+
     #[test]
     fn the_window_fills_each_new_path_and_queues_little() {
         let (mut pace, mut now) = (Pace::new(NodeId::RECEIVER), Instant::START);

@@ -33,6 +33,32 @@ fn a_backup_that_is_copied_over_a_refilled_folder_changes_no_position() -> Outco
     Ok(())
 }
 
+/// Both ends are rolled back, and the receiver's backup was slow: it has a confirmation from after its log.
+#[test]
+fn a_confirmation_beyond_a_rollback_releases_no_new_message() -> Outcome {
+    let world = &mut World::new(1, Settings { readers: vec!["reader".into()], keep_bytes: Some(0), ..settings() }, 3);
+    world.followers.clear();
+    offer(world, 100)?;
+    world.run_for(A_WHILE)?;
+    let (end, backups) = (sender_report(world).saved_through, [&world.sites[0].host.disk, &world.receiver.disk]);
+    let [sender_disk, receiver_disk] = backups.map(SimDisk::snapshot);
+    offer(world, 200)?;
+    world.run_for(A_WHILE)?;
+    receiver(world).handle_confirm("reader", 300).unwrap();
+    world.run_until("the confirmation", |world| sender_report(world).confirmed_through == Some(300))?;
+    world.run_for(Duration::from_millis(200))?;
+    copy(&world.receiver.disk, &receiver_disk, |name| name.starts_with("retention"));
+
+    // The checker would not accept a rollback.
+    let world = &mut World::new(1, world.settings.clone(), 0);
+    world.followers.clear();
+    restart_sender_on(world, sender_disk);
+    restart_receiver_on(world, receiver_disk);
+    world.run_until("service", |world| world.is_healthy())?;
+    assert_eq!(receiver(world).report().confirmed_through, Some(end));
+    Ok(())
+}
+
 #[test]
 fn a_dead_branch_among_the_receivers_files_is_shown_to_no_reader() -> Outcome {
     for seed in 0..8 {
