@@ -11,7 +11,7 @@ The anchor's note of how far the log goes was synced only in the background.
 ## Fix
 
 Each commit syncs the note before anything is sent or signed for. Nothing cheaper would do: without the note, that backup is just like a disk that has only lost power.
-A note that cannot be written still fails no commit.
+A note that cannot be written still fails no commit, since the log has that commit by then and cannot take it twice. That is open, with a test that is expected to fail.
 
 ## Test
 
