@@ -19,6 +19,7 @@ use axum::serve::{IncomingStream, Listener};
 use rustix::net::sockopt;
 use rustix::process::{Resource, getrlimit};
 use scree_base::NodeId;
+use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
@@ -32,6 +33,8 @@ const HANDSHAKES_MAX: usize = 1024;
 const ADMIN_CONNECTIONS_MAX: usize = 512;
 /// The admin address has no pings, so only the kernel's probes free the seat of a viewer that has vanished.
 const IDLE_PROBE_GAP: Duration = Duration::from_secs(60);
+/// Or the kernel would keep 4 MiB for each client that takes no answers, out of the memory that the links need.
+const UNSENT_BYTES_MAX: u32 = 64 << 10;
 /// Then a connection lets its calls use up what it has read, and the other connections have their turn.
 const TURN_BYTES: usize = 32 << 10;
 /// Anybody who can reach the port can earn a refusal, and must not be able to fill the log.
@@ -157,6 +160,7 @@ impl Client {
         has_greeted: Arc<AtomicBool>,
     ) -> Result<Client> {
         stream.set_nodelay(true)?;
+        SockRef::from(&stream).set_tcp_notsent_lowat(UNSENT_BYTES_MAX)?;
         sockopt::set_socket_keepalive(&stream, true)?;
         sockopt::set_tcp_keepidle(&stream, IDLE_PROBE_GAP)?;
         let (stream, rights): (Pin<Box<dyn Duplex>>, _) = match access {

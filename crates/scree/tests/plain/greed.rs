@@ -28,7 +28,7 @@ const HEALTH: &str = "grpc.health.v1.Health/Check";
 type Call = (ResponseFuture, SendStream<Bytes>);
 
 /// Returns the options of an honest producer. `onlooker` may only read, and `rival` only submit.
-fn running_mesh() -> (Mesh, String) {
+pub fn running_mesh() -> (Mesh, String) {
     let mut mesh = guarded_mesh();
     mesh.start_all();
     let [plant, ..] = [("plant", "--submit *"), ("rival", "--submit rival"), ("onlooker", "--read")]
@@ -67,7 +67,7 @@ async fn call(calls: &SendRequest<Bytes>, method: &str, message: impl prost::Mes
     (&mut response).await.ok().map(|_| (response, requests))
 }
 
-fn peak_mib(mesh: &mut Mesh, node: &str) -> u64 {
+pub fn peak_mib(mesh: &mut Mesh, node: &str) -> u64 {
     let status = fs::read_to_string(format!("/proc/{}/status", mesh.process(node).id())).unwrap();
     status.split("VmHWM:").nth(1).unwrap().split_whitespace().next().unwrap().parse::<u64>().unwrap() >> 10
 }
@@ -134,6 +134,24 @@ async fn a_call_keeps_nothing_of_a_long_request() {
     }
     let peak = peak_mib(&mut mesh, "sender");
     assert!(peak < 200, "{peak} MiB");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn many_long_requests_on_one_connection_are_all_taken() {
+    let mesh = ready_mesh();
+    let client = SenderClient::new(channel(&mesh, "sender").await);
+    let (start, mut calls) = (tokio::sync::watch::Sender::new(false), Vec::new());
+    // Each is refused, which spares the disk.
+    let long = request("p", 7, 16, PAYLOAD_BYTES_MAX);
+    for _ in 0..400 {
+        let (mut start, long) = (start.subscribe(), long.clone());
+        let requests = futures_util::stream::once(async move { start.changed().await.map(|()| long).unwrap() });
+        calls.push(client.clone().submit(requests).await.unwrap().into_inner());
+    }
+    start.send_replace(true);
+    for answers in &mut calls {
+        assert!(answers.message().await.unwrap().unwrap().refusal.is_some());
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
@@ -209,17 +227,19 @@ fn a_quiet_connection_to_the_admin_address_is_probed() {
     let mut mesh = Mesh::init();
     mesh.start("sender");
     let viewer = TcpStream::connect(mesh.config("sender").endpoint.unwrap().admin).unwrap();
-    let ports = [viewer.peer_addr(), viewer.local_addr()].map(|address| format!(":{:04X}", address.unwrap().port()));
-    wait_until("it has a timer", || {
-        fs::read_to_string("/proc/net/tcp").unwrap().lines().any(|line| {
-            let fields: Vec<_> = line.split_whitespace().collect();
-            fields[1].ends_with(&ports[0]) && fields[2].ends_with(&ports[1]) && fields[5].starts_with("02")
-        })
-    });
+    wait_until("it has a timer", || kernels_view(&viewer).is_some_and(|fields| fields[5].starts_with("02")));
+}
+
+/// The fields that the kernel's table has for the other end of this connection.
+pub fn kernels_view(socket: &TcpStream) -> Option<Vec<String>> {
+    let ports = [socket.peer_addr(), socket.local_addr()].map(|address| format!(":{:04X}", address.unwrap().port()));
+    let table = fs::read_to_string("/proc/net/tcp").unwrap();
+    let mut lines = table.lines().map(|line| line.split_whitespace().map(str::to_owned).collect::<Vec<_>>());
+    lines.find(|fields| fields[1].ends_with(&ports[0]) && fields[2].ends_with(&ports[1]))
 }
 
 /// Has sent the first message of TLS.
-fn greet(mesh: &Mesh, node: &str, client: &str) -> StreamOwned<ClientConnection, TcpStream> {
+pub fn greet(mesh: &Mesh, node: &str, client: &str) -> StreamOwned<ClientConnection, TcpStream> {
     let mut tls = ClientConnection::new(tls_config(mesh, client), mesh.api(node).ip().into()).unwrap();
     let mut socket = TcpStream::connect(mesh.api(node)).unwrap();
     tls.write_tls(&mut socket).unwrap();

@@ -61,11 +61,16 @@ impl Default for Budget {
 
 impl Allowance {
     pub fn connection(&self) -> Option<Lease> {
-        self.budget.seats.take(&self.holder, CONNECTION_BYTES)
+        self.extra(CONNECTION_BYTES)
     }
 
     pub fn call(&self) -> Option<Lease> {
-        self.budget.seats.take(&self.holder, CALL_BYTES)
+        self.extra(CALL_BYTES)
+    }
+
+    /// For what a connection holds because of its calls, and may keep after them.
+    pub fn extra(&self, bytes: usize) -> Option<Lease> {
+        self.budget.seats.take(&self.holder, bytes)
     }
 
     /// What a connection gets on top of the least window.

@@ -4,22 +4,23 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use h2::{Ping, PingPong};
+use h2::{Ping, PingPong, RecvStream};
 use scree_api::FRAME_BYTES;
 use tokio::time::{sleep, timeout};
+use tonic::codegen::http::Request;
 use tonic::service::Routes;
 
 use super::budget::{Allowance, WINDOW_BYTES_MIN};
 use super::call::Call;
+use super::toll::{CALLS_MAX, HEADERS_BYTES_MAX, Toll};
 use crate::access::{Client, Lease};
 
 /// A client that vanished without closing gives its calls back after three times this at most.
 const PING_GAP: Duration = Duration::from_secs(60);
 /// So that a few stalled calls leave room for the others on the same connection.
 const CALLS_PER_WINDOW: u32 = 4;
-/// All producers may share one connection.
-const CALLS_MAX: u32 = 12_000;
-const HEADERS_BYTES_MAX: u32 = 8 << 10;
+/// Frames that earn a reset, as those for a call that has long ended do. Each takes a place that no call pays for.
+const STRAY_FRAMES_MAX: usize = 256;
 /// What HTTP/2 may spend on queueing short frames before it hangs up. One turn of many producers' requests fits.
 const SHORT_FRAMES_BYTES_MAX: usize = 256 << 10;
 /// A call's next answer waits until no more than this is unwritten.
@@ -33,29 +34,43 @@ pub async fn serve(client: Client, api: Routes, allowance: Allowance) -> Option<
     let (_seat, window) = (allowance.connection()?, allowance.window());
     let (rights, is_heard) = (client.rights.clone(), client.is_heard.clone());
     let window_bytes = (WINDOW_BYTES_MIN + window.as_ref().map_or(0, Lease::amount)) as u32;
+    let (reader, writer) = tokio::io::split(client);
+    let (toll, mut tickets) = Toll::new(reader, allowance.clone());
     let handshake = h2::server::Builder::new()
         .initial_connection_window_size(window_bytes)
         .initial_window_size(window_bytes / CALLS_PER_WINDOW)
         .max_frame_size((window_bytes / FRAMES_PER_WINDOW_MIN).clamp(FRAME_BYTES_MIN, FRAME_BYTES))
         .data_frame_budget(SHORT_FRAMES_BYTES_MAX.max(window_bytes as usize / 2))
-        .max_concurrent_streams(CALLS_MAX)
-        .max_header_list_size(HEADERS_BYTES_MAX)
+        .max_concurrent_streams(CALLS_MAX as u32)
+        .max_header_list_size(HEADERS_BYTES_MAX as u32)
+        .header_table_size(0)
+        .max_local_error_reset_streams(Some(STRAY_FRAMES_MAX))
         .max_send_buffer_size(UNWRITTEN_BYTES_MAX)
-        .handshake(client);
+        .handshake(tokio::io::join(toll, writer));
     let mut connection = timeout(PING_GAP, handshake).await.ok()?.ok()?;
     let pings = connection.ping_pong()?;
     let calls = async {
         loop {
             let (request, reply) = connection.accept().await?.ok()?;
-            let leases = vec![allowance.call()?];
+            let leases = tickets.try_recv().ok()?;
             let call = Call { api: api.clone(), rights: rights.clone(), allowance: allowance.clone(), leases };
-            tokio::spawn(call.run(request, reply));
+            tokio::spawn(call.run(strip(request)?, reply));
         }
     };
     tokio::select! {
         ended = calls => ended,
         ended = keep_alive(pings, is_heard) => ended,
     }
+}
+
+/// Keeps what gRPC goes by. The path is copied, since it holds on to the whole buffer that it came in.
+fn strip(request: Request<RecvStream>) -> Option<Request<RecvStream>> {
+    let (head, body) = request.into_parts();
+    let mut request = Request::builder().method(head.method).uri(head.uri.path());
+    for name in ["content-type", "grpc-encoding"] {
+        request = head.headers.get(name).into_iter().fold(request, |request, value| request.header(name, value));
+    }
+    request.body(body).ok()
 }
 
 async fn keep_alive(mut pings: PingPong, is_heard: Arc<AtomicBool>) -> Option<()> {

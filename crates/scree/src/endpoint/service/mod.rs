@@ -4,6 +4,7 @@ mod budget;
 mod call;
 mod connection;
 mod requests;
+mod toll;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
