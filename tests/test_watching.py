@@ -3,12 +3,14 @@
 import json
 import re
 import subprocess
-from contextlib import closing
+from contextlib import closing, contextmanager
 from pathlib import Path
 
+import grpc
 import pytest
 import scree
-from conftest import ROOT, eventually, fetch, start
+from conftest import PROGRAMS, ROOT, eventually, fetch, start
+from grpc_health.v1 import health_pb2, health_pb2_grpc
 
 RULES = ROOT / "deploy/prometheus/alerts.yml"
 
@@ -25,6 +27,21 @@ def send(mesh, name, count):
     with scree.Producer(mesh.sender_api, name) as producer:
         for _ in range(count):
             producer.send(bytes(1000))
+
+
+def threads(pid, name):
+    return [task.name for task in Path(f"/proc/{pid}/task").iterdir() if (task / "comm").read_text().strip() == name]
+
+
+@contextmanager
+def tampering(stack, injection, *targets):
+    """`injection` and `targets` are in strace's words."""
+    strace = start(stack, ["strace", *targets, "-o", "/dev/null", "-e", f"inject={injection}"], stderr=subprocess.PIPE)
+    assert b"attached" in strace.stderr.readline()
+    try:
+        yield
+    finally:
+        strace.terminate()
 
 
 def test_the_alerts_fire_when_they_should_and_only_then():
@@ -101,14 +118,40 @@ def test_the_receiver_names_its_own_disk_when_that_hangs(mesh, stack):
 @pytest.mark.parametrize(("thread", "role"), [(None, "mesh"), ("news", "stream"), ("clients", "clients")])
 def test_an_idle_endpoint_is_not_healthy_while_one_of_its_threads_hangs(mesh, stack, thread, role):
     pid = mesh.pid("receiver")
-    tasks = Path(f"/proc/{pid}/task").iterdir()
-    ids = [task.name for task in tasks if (task / "comm").read_text().strip() == thread] if thread else [str(pid)]
-    command = ["strace", "-p", ",".join(ids), "-o", "/dev/null", "-e", "inject=all:delay_enter=100s"]
-    strace = start(stack, command, stderr=subprocess.PIPE)
-    assert b"attached" in strace.stderr.readline()
-    try:
+    with tampering(stack, "all:delay_enter=100s", "-p", ",".join(threads(pid, thread)) if thread else str(pid)):
         eventually(lambda: f"thread for the {role} has not answered" in fetch(f"{mesh.receiver_admin}/status"))
         assert "stuck" in reasons(mesh.receiver_admin)
-    finally:
-        strace.terminate()
     eventually(lambda: reasons(mesh.receiver_admin) == [])
+
+
+@pytest.mark.parametrize(
+    ("injection", "reason"),
+    [
+        ("fsync,fdatasync:delay_enter=100s", "disk_hangs"),
+        ("statfs:delay_enter=100s", "disk_hangs"),
+        ("fsync,fdatasync:error=EIO", "storage_failed"),
+    ],
+)
+def test_an_idle_endpoint_is_not_healthy_on_a_bad_disk(mesh, stack, injection, reason):
+    with tampering(stack, injection, "-f", "-p", str(mesh.pid("sender"))):
+        eventually(lambda: reason in reasons(mesh.sender_admin))
+    eventually(lambda: reasons(mesh.sender_admin) == [])
+
+
+def test_a_receiver_is_not_healthy_while_its_readers_hang_on_the_disk(mesh, stack):
+    send(mesh, "plant", 10)
+    with tampering(stack, "pread64:delay_enter=100s", "-f", "-p", str(mesh.pid("receiver"))):
+        start(stack, [PROGRAMS / "scree", "read", "--at", mesh.receiver_api], stdout=subprocess.DEVNULL)
+        eventually(lambda: "disk has yet to finish a read" in fetch(f"{mesh.receiver_admin}/status"))
+    eventually(lambda: reasons(mesh.receiver_admin) == [])
+
+
+def test_grpc_health_is_not_left_standing_by_the_thread_that_watches(mesh, stack):
+    health = health_pb2_grpc.HealthStub(stack.enter_context(grpc.insecure_channel(mesh.sender_api)))
+    request, answer = health_pb2.HealthCheckRequest(), health_pb2.HealthCheckResponse
+    eventually(lambda: health.Check(request).status == answer.SERVING)
+    changes = (change.status for change in health.Watch(request, timeout=60))
+    assert next(changes) == answer.SERVING
+    with tampering(stack, "all:delay_enter=100s", "-p", ",".join(threads(mesh.pid("sender"), "operators"))):
+        assert next(changes) == health.Check(request).status == answer.NOT_SERVING
+    assert next(changes) == answer.SERVING

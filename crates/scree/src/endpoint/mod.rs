@@ -83,7 +83,7 @@ fn serve<R: Role>(
         reloaded.reload(config.endpoint()?, identity, &stream, &port)
     })?;
     let (node, config, access) = (config.node, config.endpoint()?, papers.access.clone());
-    let watch = Watch::new(papers.clone(), driver.clone(), exclusions.clone(), config);
+    let watch = Watch::new(papers.clone(), driver.clone(), exclusions.clone(), config)?;
     let api = watch.add_grpc_services(api)?;
     let admin = Admin::new(watch.clone(), exclusions.clone(), papers);
     let (for_clients, for_operators) = ((access.clone(), Guests::of_api(node)), (access.clone(), Guests::of_admin()));

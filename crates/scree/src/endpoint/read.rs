@@ -98,7 +98,7 @@ impl Service {
             .map_err(encode_refusal)?;
         let horizon = self.driver.drive(|receiving, _| receiving.receiver.horizon());
         let (history, own_name) = (self.history.clone(), name.to_owned());
-        match off_thread(move || history.check(&own_name, seen, &horizon)).await? {
+        match off_thread(self, move || history.check(&own_name, seen, &horizon)).await? {
             Ok(true) => Ok(()),
             // There is nothing left to compare with, and nothing left to prune.
             Err(ReadError::Pruned { position: pruned, .. }) if position <= pruned => Ok(()),
@@ -220,7 +220,7 @@ async fn follow(
         }
         let Horizon { through, cut_off, refilled_bytes, .. } = horizon;
         let outcome;
-        (outcome, reader) = off_thread(move || (reader.read(&horizon, RESPONSE_BYTES_MAX), reader)).await?;
+        (outcome, reader) = off_thread(service, move || (reader.read(&horizon, RESPONSE_BYTES_MAX), reader)).await?;
         let messages = match outcome {
             Ok(messages) => messages,
             Err(error) => return Err(service.turn_away(&request.reader, error).await),
@@ -267,9 +267,12 @@ async fn await_change(horizons: &mut watch::Receiver<Horizon>, stuck: Option<Stu
     })?
 }
 
-async fn off_thread<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> Result<T, Status> {
-    let turn = LOG_READS.acquire().await;
-    let done = tokio::task::spawn_blocking(move || (work(), turn)).await;
+async fn off_thread<T: Send + 'static>(
+    service: &Service,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> Result<T, Status> {
+    let (turn, driver) = (LOG_READS.acquire().await, service.driver.clone());
+    let done = tokio::task::spawn_blocking(move || (driver.time_read(work), turn)).await;
     done.map(|(outcome, _)| outcome).map_err(|error| Status::internal(error.to_string()))
 }
 

@@ -196,7 +196,7 @@ impl Call {
         ready!(self.lookup_gap.get_or_insert_with(|| Box::pin(sleep(LOOKUP_GAP))).as_mut().poll(context));
         self.lookup_gap = None;
         if let (Some(verifier), Ok(_turn)) = (&mut self.verifier, LOOKUPS.try_acquire()) {
-            let outcome = tokio::task::block_in_place(|| verifier.look_up(&self.store));
+            let outcome = tokio::task::block_in_place(|| self.driver.time_read(|| verifier.look_up(&self.store)));
             outcome.map_err(|error| Status::unavailable(format!("the log cannot be read: {error}")))?;
             self.submit(1, &[[]; 0]);
         }

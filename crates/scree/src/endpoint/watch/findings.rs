@@ -16,6 +16,10 @@ const SILENCE_S: f32 = 1.5;
 const STALL_S: f64 = 3.0;
 /// Work in the background yields to the stream, so on a slow disk it takes far longer than a commit.
 const CHORE_S_MAX: f64 = 30.0;
+/// One read for a client may search a whole segment.
+const READ_S_MAX: f64 = 10.0;
+/// Since the last probe of the disk ended. That is the gap between two, and more than a commit may take.
+const PROBE_S_MAX: f64 = 7.0;
 /// A mesh that will take longer over what it has been handed is choked, however evenly it delivers.
 const DELIVERY_S_MAX: f64 = 60.0;
 /// Of the spans that were lost. The rest are in the report.
@@ -50,6 +54,7 @@ pub struct Facts<'a> {
     /// Absent while the mesh loop does not run.
     pub survey: Option<&'a Survey>,
     pub ages: Ages,
+    pub probe_failure: Option<&'a str>,
     /// The thread that the next sample waits for.
     pub awaited: &'a str,
     /// Without it the guarantee layer is no fallback.
@@ -63,6 +68,9 @@ pub struct Ages {
     /// Of the write that is under way, if any.
     pub commit_s: f64,
     pub chore_s: f64,
+    /// Of the oldest read that is under way for a client.
+    pub read_s: f64,
+    pub probe_s: f64,
     /// How long [`is_all_delivered`] has held.
     pub delivered_s: f64,
 }
@@ -98,21 +106,33 @@ impl Facts<'_> {
     }
 
     fn storage(&self) -> Option<Finding> {
-        let detail = self.report.detail.as_ref()?;
-        Some(if self.report.state == State::StorageFailed {
+        let failure = self.report.detail.as_deref().filter(|_| self.report.state == State::StorageFailed);
+        if let Some(detail) = failure.or(self.probe_failure) {
             let advice = "Make room or mend it, and the stream resumes by itself.";
-            critical("storage_failed", format!("This endpoint's disk takes no writes: {detail}. {advice}"))
-        } else {
-            warning("upkeep_failed", format!("The stream goes on, but the log's {detail}."))
-        })
+            return Some(critical(
+                "storage_failed",
+                format!("This endpoint's disk takes no writes: {detail}. {advice}"),
+            ));
+        }
+        Some(warning("upkeep_failed", format!("The stream goes on, but the log's {}.", self.report.detail.as_ref()?)))
     }
 
     fn hung_disk(&self) -> Option<Finding> {
-        let Ages { commit_s, chore_s, .. } = self.ages;
+        let Ages { commit_s, chore_s, read_s, probe_s, .. } = self.ages;
         let end = if self.is_sender() { "sender" } else { "receiver" };
         if commit_s > STALL_S {
             let cause = format!("the {end}'s disk has yet to finish a write");
             return Some(critical("disk_hangs", format!("Nothing new can be saved: after {commit_s:.0} s, {cause}.")));
+        }
+        if probe_s > PROBE_S_MAX {
+            return Some(critical(
+                "disk_hangs",
+                format!("The {end}'s disk has not answered a probe for {probe_s:.0} s."),
+            ));
+        }
+        if read_s > READ_S_MAX {
+            let cause = format!("the {end}'s disk has yet to finish a read");
+            return Some(critical("disk_hangs", format!("A client is held up: after {read_s:.0} s, {cause}.")));
         }
         let words = format!("One step of the log's upkeep has taken {chore_s:.0} s. Check the {end}'s disk.");
         (chore_s > CHORE_S_MAX).then(|| warning("upkeep_hangs", words))
@@ -267,7 +287,16 @@ mod tests {
     fn reasons(report: Report, window: Option<&Window>, survey: Option<&Survey>, ages: Ages) -> String {
         let (report, first_expiry) =
             (&Report { state: State::Running, ..report }, &Expiry { unix_s: u32::MAX.into(), what: String::new() });
-        let facts = Facts { report, first_expiry, window, survey, ages, awaited: "mesh", has_fast_router: true };
+        let facts = Facts {
+            report,
+            first_expiry,
+            window,
+            survey,
+            ages,
+            probe_failure: None,
+            awaited: "mesh",
+            has_fast_router: true,
+        };
         facts.findings().into_iter().map(|finding| finding.reason).join(" ")
     }
 

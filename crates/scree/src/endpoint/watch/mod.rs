@@ -5,11 +5,12 @@
 
 mod findings;
 mod gauge;
+mod health;
 mod metrics;
+mod probe;
 mod summary;
 
 use std::collections::VecDeque;
-use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
@@ -21,18 +22,17 @@ use scree_mesh::{Port, Survey};
 use scree_net::Handle;
 use scree_stream::{Endpoint, Report, State};
 use serde::Serialize;
-use tokio::runtime::{self, Builder};
+use tokio::runtime;
 use tokio::sync::oneshot;
 use tokio::time::{MissedTickBehavior, timeout};
 use tonic::service::Routes;
-use tonic_health::ServingStatus;
 use tonic_health::pb::health_server::HealthServer;
-use tonic_health::server::{HealthReporter, HealthService};
 
 use self::findings::{Ages, Facts};
 pub use self::findings::{Finding, Health};
 pub use self::gauge::Gauge;
 use self::gauge::{Waits, Window};
+use self::probe::Probe;
 use self::summary::Routing;
 pub use self::summary::{Second, Summary};
 use super::driver::{Driver, Role};
@@ -53,9 +53,8 @@ pub struct Watch<R> {
     papers: Papers,
     driver: Arc<Driver<R>>,
     exclusions: Exclusions,
-    data: PathBuf,
+    probe: Probe,
     has_fast_router: bool,
-    grpc_health: HealthReporter,
     samples: Mutex<Samples>,
 }
 
@@ -68,7 +67,6 @@ struct Samples {
     report: Report,
     survey: Option<Arc<Survey>>,
     routing: Option<Routing>,
-    disk_free_bytes: Option<u64>,
     history: VecDeque<Second>,
     /// Since the start.
     waits: Waits,
@@ -88,7 +86,7 @@ impl<R: Role> Watch<R> {
         driver: Arc<Driver<R>>,
         exclusions: Exclusions,
         config: &EndpointConfig,
-    ) -> Arc<Watch<R>> {
+    ) -> Result<Arc<Watch<R>>> {
         let samples = Mutex::new(Samples {
             taken_at: Instant::now(),
             awaited: "watch",
@@ -96,26 +94,22 @@ impl<R: Role> Watch<R> {
             report: Report::default(),
             survey: None,
             routing: None,
-            disk_free_bytes: None,
             history: VecDeque::new(),
             waits: Waits::default(),
         });
-        Arc::new(Watch {
+        Ok(Arc::new(Watch {
             node: papers.charter().node,
             papers,
             driver,
             exclusions,
-            data: config.data.clone(),
+            probe: Probe::start(config.data.clone())?,
             has_fast_router: config.mesh.fast_router,
-            grpc_health: HealthReporter::new(),
             samples,
-        })
+        }))
     }
 
     /// Adds health, and reflection in both the versions that clients ask for.
-    pub fn add_grpc_services(&self, api: Routes) -> Result<Routes> {
-        // Before the first call is taken, since a new reporter says that all is well.
-        Builder::new_current_thread().build()?.block_on(self.set_grpc_health(false));
+    pub fn add_grpc_services(self: &Arc<Self>, api: Routes) -> Result<Routes> {
         let reflection = || {
             tonic_reflection::server::Builder::configure()
                 .register_encoded_file_descriptor_set(DESCRIPTORS)
@@ -123,19 +117,15 @@ impl<R: Role> Watch<R> {
                 .with_service_name(self.grpc_service())
                 .with_service_name(tonic_health::pb::health_server::SERVICE_NAME)
         };
-        let health = HealthServer::new(HealthService::from_health_reporter(self.grpc_health.clone()));
+        let health = HealthServer::new(health::Service(self.clone()));
         Ok(api.add_service(health).add_service(reflection().build_v1()?).add_service(reflection().build_v1alpha()?))
     }
 
     pub async fn run(self: Arc<Self>, port: Handle<Port>, clients: runtime::Handle) {
         let mut ticks = tokio::time::interval(SAMPLE_GAP);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let (mut findings, mut was_ready) = (Vec::new(), false);
-        let mut announce = async || {
-            let is_ready = self.is_ready();
-            if std::mem::replace(&mut was_ready, is_ready) != is_ready {
-                self.set_grpc_health(is_ready).await;
-            }
+        let mut findings = Vec::new();
+        let mut announce = || {
             let before = std::mem::replace(&mut findings, self.status().summary.findings);
             log_changes(&before, &findings);
         };
@@ -143,16 +133,18 @@ impl<R: Role> Watch<R> {
             ticks.tick().await;
             let mut round = pin!(self.go_round(&port, &clients));
             while timeout(SAMPLE_GAP, &mut round).await.is_err() {
-                announce().await;
+                announce();
             }
-            announce().await;
+            announce();
         }
     }
 
     /// The stream's part is read afresh, which takes its lock for about as long as one submission does.
     pub fn status(&self) -> Status {
         let (report, window) = self.read_stream();
-        let [commit_s, chore_s] = self.driver.job_ages().map(|age| age.as_secs_f64());
+        let [commit_s, chore_s, read_s] = self.driver.job_ages().map(|age| age.as_secs_f64());
+        let probe = self.probe.read();
+        let [sample_s, probe_s] = [self.samples().taken_at, probe.taken_at].map(|at| at.elapsed().as_secs_f64());
         let (first_expiry, samples) = (self.papers.first_expiry(), self.samples());
         let delivered_s = samples.delivered_since.map_or(0.0, |since| (samples.taken_at - since).as_secs_f64());
         let findings = Facts {
@@ -160,7 +152,8 @@ impl<R: Role> Watch<R> {
             first_expiry: &first_expiry,
             window: window.as_ref(),
             survey: samples.survey.as_deref(),
-            ages: Ages { sample_s: samples.taken_at.elapsed().as_secs_f64(), commit_s, chore_s, delivered_s },
+            ages: Ages { sample_s, commit_s, chore_s, read_s, probe_s, delivered_s },
+            probe_failure: probe.failure.as_deref(),
             awaited: samples.awaited,
             has_fast_router: self.has_fast_router,
         }
@@ -172,7 +165,7 @@ impl<R: Role> Watch<R> {
             last_second: samples.history.back().copied().unwrap_or_default(),
             window,
             routing: samples.routing.clone(),
-            disk_free_bytes: samples.disk_free_bytes,
+            disk_free_bytes: probe.free_bytes,
             charter_serial: self.papers.charter().edition.serial,
             first_expiry,
         };
@@ -221,13 +214,11 @@ impl<R: Role> Watch<R> {
         let mut waits = Waits::default();
         self.driver.inspect(|role, _| role.gauge().map(|gauge| gauge.swap_waits(&mut waits)));
         let (report, window) = self.read_stream();
-        let disk = rustix::fs::statvfs(&self.data).ok();
         let mut samples = self.samples();
         let is_delivered = survey.as_ref().is_some_and(findings::is_all_delivered);
         samples.delivered_since = is_delivered.then(|| samples.delivered_since.unwrap_or_else(Instant::now));
         samples.routing = survey.as_ref().map(Routing::from);
         samples.survey = survey.map(Arc::new);
-        samples.disk_free_bytes = disk.map(|disk| disk.f_bavail * disk.f_frsize);
         samples.add_second(report, window.as_ref(), &waits);
     }
 
@@ -236,13 +227,6 @@ impl<R: Role> Watch<R> {
             let report = role.machine().report();
             (report, role.gauge().map(|gauge| gauge.read(now)))
         })
-    }
-
-    async fn set_grpc_health(&self, is_ready: bool) {
-        let status = if is_ready { ServingStatus::Serving } else { ServingStatus::NotServing };
-        for service in ["", self.grpc_service()] {
-            self.grpc_health.set_service_status(service, status).await;
-        }
     }
 
     fn grpc_service(&self) -> &'static str {

@@ -1,0 +1,70 @@
+//! Tries the data folder's disk, which an idle stream would not, on a thread that nothing waits for.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use rustix::fs::{Mode, OFlags};
+use rustix::io::Errno;
+
+const PROBE_GAP: Duration = Duration::from_secs(2);
+
+#[derive(Clone)]
+pub struct Probe(Arc<Mutex<Reading>>);
+
+#[derive(Clone)]
+pub struct Reading {
+    pub taken_at: Instant,
+    pub free_bytes: Option<u64>,
+    pub failure: Option<String>,
+}
+
+impl Probe {
+    pub fn start(folder: PathBuf) -> io::Result<Probe> {
+        let probe = Probe(Arc::new(Mutex::new(Reading { taken_at: Instant::now(), free_bytes: None, failure: None })));
+        let own = probe.clone();
+        thread::Builder::new().name("probe".into()).spawn(move || own.run(&folder))?;
+        Ok(probe)
+    }
+
+    pub fn read(&self) -> Reading {
+        self.lock().clone()
+    }
+
+    fn run(&self, folder: &Path) {
+        let mut file = None;
+        loop {
+            let free_bytes = rustix::fs::statvfs(folder).ok().map(|disk| disk.f_bavail * disk.f_frsize);
+            self.lock().free_bytes = free_bytes;
+            let failure = write(folder, &mut file).err().filter(is_fault).map(|error| error.to_string());
+            *self.lock() = Reading { taken_at: Instant::now(), free_bytes, failure };
+            thread::sleep(PROBE_GAP);
+        }
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Reading> {
+        self.0.lock().expect("nothing panics under this lock")
+    }
+}
+
+/// The file has no name, so no backup sees it. Where there can be no such file, the folder is synced instead.
+fn write(folder: &Path, kept: &mut Option<File>) -> io::Result<()> {
+    let create = || rustix::fs::open(folder, OFlags::TMPFILE | OFlags::WRONLY | OFlags::CLOEXEC, Mode::WUSR);
+    let file = match kept.take().map_or_else(|| create().map(File::from), Ok) {
+        Err(Errno::OPNOTSUPP) => return File::open(folder)?.sync_all(),
+        file => file?,
+    };
+    file.write_all_at(&[1], 0)?;
+    file.sync_data()?;
+    *kept = Some(file);
+    Ok(())
+}
+
+/// A lack of room is none, since the log may have set some aside.
+fn is_fault(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::ROFS))
+}
