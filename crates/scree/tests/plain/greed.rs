@@ -137,13 +137,15 @@ async fn a_call_keeps_nothing_of_a_long_request() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-async fn many_long_requests_on_one_connection_are_all_taken() {
+async fn many_long_requests_on_one_narrow_connection_are_all_taken() {
     let mesh = ready_mesh();
+    // They leave the next one the least window.
+    let _earlier: Vec<_> = (0..200).map(|_| TcpStream::connect(mesh.api("sender")).unwrap()).collect();
     let client = SenderClient::new(channel(&mesh, "sender").await);
     let (start, mut calls) = (tokio::sync::watch::Sender::new(false), Vec::new());
     // Each is refused, which spares the disk.
     let long = request("p", 7, 16, PAYLOAD_BYTES_MAX);
-    for _ in 0..400 {
+    for _ in 0..200 {
         let (mut start, long) = (start.subscribe(), long.clone());
         let requests = futures_util::stream::once(async move { start.changed().await.map(|()| long).unwrap() });
         calls.push(client.clone().submit(requests).await.unwrap().into_inner());

@@ -1,9 +1,8 @@
-//! What clients can make an endpoint hold. It comes to a little over half of the 2 GB that an endpoint is given.
+//! What clients can make an endpoint hold. It comes to about two thirds of the 2 GB that an endpoint is given.
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
+use tokio::sync::watch;
 use tonic::Status;
 
 use crate::access::{Holder, Lease, Quota};
@@ -25,9 +24,8 @@ pub const WINDOW_BYTES_MIN: usize = 128 << 10;
 const BULK_BYTES: usize = 128 << 20;
 /// A request that is no longer needs none of that, so that no bulk can hold up a command.
 pub const SHORT_REQUEST_BYTES_MAX: usize = 4 << 10;
-/// The call then ends. It may be filling its connection's window, and so holding up the very calls that it waits for.
-const BULK_WAIT_MAX: Duration = Duration::from_secs(5);
-const BULK_CHECK_GAP: Duration = Duration::from_millis(20);
+/// For what has come of long requests that wait for such room. A call that finds none of this either ends at once.
+const PARKED_BYTES: usize = 128 << 20;
 
 /// Further calls of each kind are turned away until one ends.
 const SUBMITS_MAX: usize = 10_000;
@@ -39,23 +37,33 @@ pub struct Budget {
     seats: Quota,
     windows: Quota,
     bulk: Quota,
+    parked: Quota,
     pub submits: Quota,
     pub reads: Quota,
     pub reflections: Quota,
 }
 
-/// The budget, as one client may draw on it. Each request has this among its extensions.
+/// The budget, as one connection may draw on it. Each request has this among its extensions.
 #[derive(Clone)]
 pub struct Allowance {
     pub budget: Arc<Budget>,
     pub holder: Holder,
+    /// The sum of its [`Parked`], by which its window is widened.
+    pub parked_bytes: watch::Sender<usize>,
+}
+
+/// Bytes that wait outside their connection's window, where they would hold up the very calls that they wait for.
+pub struct Parked {
+    lease: Lease,
+    sum: watch::Sender<usize>,
 }
 
 impl Default for Budget {
     fn default() -> Budget {
-        let [seats, windows, bulk, submits, reads, reflections] =
-            [SEATS_BYTES, WINDOWS_BYTES, BULK_BYTES, SUBMITS_MAX, READS_MAX, REFLECTIONS_MAX].map(Quota::new);
-        Budget { seats, windows, bulk, submits, reads, reflections }
+        let [seats, windows, bulk, parked, submits, reads, reflections] =
+            [SEATS_BYTES, WINDOWS_BYTES, BULK_BYTES, PARKED_BYTES, SUBMITS_MAX, READS_MAX, REFLECTIONS_MAX]
+                .map(Quota::new);
+        Budget { seats, windows, bulk, parked, submits, reads, reflections }
     }
 }
 
@@ -79,17 +87,28 @@ impl Allowance {
     }
 
     pub fn bulk(&self, bytes: usize) -> Result<Lease, Status> {
-        let busy = || Status::unavailable("other calls hold all the memory that this client may use");
         self.budget.bulk.take(&self.holder, bytes).ok_or_else(busy)
     }
 
-    pub async fn await_bulk(&self, bytes: usize) -> Result<Lease, Status> {
-        let deadline = Instant::now() + BULK_WAIT_MAX;
-        loop {
-            match self.bulk(bytes) {
-                Err(_) if Instant::now() < deadline => sleep(BULK_CHECK_GAP).await,
-                outcome => return outcome,
-            }
-        }
+    pub fn park(&self, bytes: usize) -> Result<Parked, Status> {
+        let lease = self.budget.parked.take(&self.holder, bytes).ok_or_else(busy)?;
+        self.parked_bytes.send_modify(|sum| *sum += bytes);
+        Ok(Parked { lease, sum: self.parked_bytes.clone() })
     }
+}
+
+impl Parked {
+    pub fn bytes(&self) -> usize {
+        self.lease.amount()
+    }
+}
+
+impl Drop for Parked {
+    fn drop(&mut self) {
+        self.sum.send_modify(|sum| *sum -= self.bytes());
+    }
+}
+
+fn busy() -> Status {
+    Status::unavailable("other calls hold all the memory that this client may use")
 }

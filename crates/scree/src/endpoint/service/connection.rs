@@ -49,9 +49,16 @@ pub async fn serve(client: Client, api: Routes, allowance: Allowance) -> Option<
         .handshake(tokio::io::join(toll, writer));
     let mut connection = timeout(PING_GAP, handshake).await.ok()?.ok()?;
     let pings = connection.ping_pong()?;
+    let mut parked_bytes = allowance.parked_bytes.subscribe();
     let calls = async {
         loop {
-            let (request, reply) = connection.accept().await?.ok()?;
+            let (request, reply) = tokio::select! {
+                call = connection.accept() => call?.ok()?,
+                _ = parked_bytes.changed() => {
+                    connection.set_target_window_size(window_bytes + *parked_bytes.borrow() as u32);
+                    continue;
+                }
+            };
             let leases = tickets.try_recv().ok()?;
             let call = Call { api: api.clone(), rights: rights.clone(), allowance: allowance.clone(), leases };
             tokio::spawn(call.run(strip(request)?, reply));

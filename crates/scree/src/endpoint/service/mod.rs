@@ -39,7 +39,8 @@ pub async fn grpc(mut clients: Door, api: Routes) {
     let (api, budget) = (api.prepare(), Arc::<Budget>::default());
     loop {
         let client = clients.next().await;
-        let allowance = Allowance { budget: budget.clone(), holder: client.holder.clone() };
+        let allowance =
+            Allowance { budget: budget.clone(), holder: client.holder.clone(), parked_bytes: Default::default() };
         tokio::spawn(connection::serve(client, api.clone(), allowance));
     }
 }

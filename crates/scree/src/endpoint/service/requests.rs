@@ -1,20 +1,25 @@
 //! Cuts what a call sends into requests, and finds room for each before it is gathered.
 
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use futures_util::stream::{self, BoxStream, StreamExt};
 use h2::{FlowControl, RecvStream};
 use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep};
 use tonic::{Request, Status};
 
-use super::budget::{Allowance, SHORT_REQUEST_BYTES_MAX};
+use super::budget::{Allowance, Parked, SHORT_REQUEST_BYTES_MAX};
 use crate::access::Lease;
 
 /// gRPC's: whether the request is compressed, and its length.
 const PREFIX_BYTES: usize = 5;
 /// Then the answers so far go out, so that a client that takes none cannot pile them up.
 const REQUESTS_PER_TURN: usize = 8;
+/// The call then ends, so that its client learns what is in the way.
+const ROOM_WAIT_MAX: Duration = Duration::from_secs(30);
+const ROOM_CHECK_GAP: Duration = Duration::from_millis(20);
 
 pub struct Requests {
     /// The window bounds these two, since it opens only for what has been used up.
@@ -98,11 +103,30 @@ impl Requests {
             return Err(refusal(format!("a request has {bytes} bytes, and this client's limit here is {bytes_max}")));
         }
         if bytes > SHORT_REQUEST_BYTES_MAX && self.room.is_none() {
-            self.room = Some(self.allowance.await_bulk(room_bytes(bytes, *bytes_max)).await?);
+            self.room = Some(self.await_room(room_bytes(bytes, *bytes_max)).await?);
         }
         request.reserve_exact(bytes);
         self.fill(&mut request, PREFIX_BYTES + bytes).await?;
         Ok(Some(request.into()))
+    }
+
+    async fn await_room(&mut self, bytes: usize) -> Result<Lease, Status> {
+        let (deadline, mut parked) = (Instant::now() + ROOM_WAIT_MAX, None);
+        loop {
+            match self.allowance.bulk(bytes) {
+                Err(_) if Instant::now() < deadline => {}
+                outcome => return outcome,
+            }
+            let arrived_bytes = self.window.used_capacity();
+            if parked.as_ref().map(Parked::bytes) != Some(arrived_bytes) {
+                drop(parked);
+                parked = Some(self.allowance.park(arrived_bytes)?);
+            }
+            tokio::select! {
+                Some(()) = self.bell.recv() => {}
+                () = sleep(ROOM_CHECK_GAP) => {}
+            }
+        }
     }
 
     async fn fill(&mut self, request: &mut Vec<u8>, bytes: usize) -> Result<(), Status> {
