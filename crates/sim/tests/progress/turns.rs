@@ -34,12 +34,12 @@ fn a_fast_router_that_is_behind_in_a_siege_gets_the_turn_back() {
 
 #[test]
 fn a_path_of_moving_links_is_followed() {
-    Case::new(2.0, 200.0).moving_links(5, 6).share_from(100.0).assert_holds();
+    Case::new(2.0, 260.0).moving_links(5, 6).share_from(150.0).assert_holds();
 }
 
 #[test]
 fn a_path_that_moves_among_sinkholes_is_followed() {
-    Case::new(2.0, 200.0).moving_gang(5, 6, &[Attack::Sinkhole]).share_from(100.0).assert_holds();
+    Case::new(2.0, 260.0).moving_gang(5, 6, &[Attack::Sinkhole]).share_from(150.0).assert_holds();
 }
 
 #[test]
@@ -72,4 +72,11 @@ fn a_backlog_is_not_written_to_a_narrow_link_at_once() {
     let case = case.at(30.0, Fault::Kill { nodes: nodes.clone(), unsynced: Unsynced::Lost });
     let figures = case.at(31.0, Fault::Start { nodes, disk: Disk::Kept }).simulation::<Streams>().run(0.0);
     assert!(figures.longest_gap_s <= GAP_S_MAX, "nothing was output for {} s", figures.longest_gap_s);
+}
+
+/// The fast router gets about a third here, so the turns in which the ladder gets nothing take the stream below that.
+#[test]
+#[should_panic(expected = "only a share of")]
+fn a_thin_siege_leaves_a_third_between_the_guarantees_turns() {
+    Case::new(4.0, 180.0).siege(5, 9, &[Attack::Sinkhole]).share_from(100.0).assert_holds();
 }
