@@ -9,6 +9,7 @@ mod health;
 mod metrics;
 mod probe;
 mod summary;
+mod workers;
 
 use std::collections::VecDeque;
 use std::pin::pin;
@@ -35,6 +36,7 @@ use self::gauge::{Waits, Window};
 use self::probe::Probe;
 use self::summary::Routing;
 pub use self::summary::{Second, Summary};
+use self::workers::Workers;
 use super::driver::{Driver, Role};
 use super::exclusions::Exclusions;
 use super::papers::Papers;
@@ -124,14 +126,14 @@ impl<R: Role> Watch<R> {
     pub async fn run(self: Arc<Self>, port: Handle<Port>, clients: runtime::Handle) {
         let mut ticks = tokio::time::interval(SAMPLE_GAP);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let mut findings = Vec::new();
+        let (mut findings, mut workers) = (Vec::new(), Workers::new(clients.metrics()));
         let mut announce = || {
             let before = std::mem::replace(&mut findings, self.status().summary.findings);
             log_changes(&before, &findings);
         };
         loop {
             ticks.tick().await;
-            let mut round = pin!(self.go_round(&port, &clients));
+            let mut round = pin!(self.go_round(&port, &clients, &mut workers));
             while timeout(SAMPLE_GAP, &mut round).await.is_err() {
                 announce();
             }
@@ -197,11 +199,14 @@ impl<R: Role> Watch<R> {
     }
 
     /// Takes a sample once each thread has answered, so that the sample's age tells of any that hangs.
-    async fn go_round(&self, port: &Handle<Port>, clients: &runtime::Handle) {
+    async fn go_round(&self, port: &Handle<Port>, clients: &runtime::Handle, workers: &mut Workers) {
         self.samples().awaited = "stream";
         self.driver.echo().await;
         self.samples().awaited = "clients";
         clients.spawn(async {}).await.ok();
+        while workers.is_any_hung(Instant::now()) {
+            tokio::time::sleep(SAMPLE_GAP).await;
+        }
         self.samples().awaited = "mesh";
         let (reply, survey) = oneshot::channel();
         port.call(|port, now| drop(reply.send(port.survey(now))));
