@@ -231,3 +231,9 @@ Each failure was traced to its cause.
 | `a_second_send_is_never_taken_for_a_repeat_of_the_first` | It demanded that one message be printed as two lines. Now the first four are compared plainly, and the fifth with `--long` | The test was wrong (W10). As strict: the same five messages, and no more |
 | `a_batch_starts_at_its_seq_and_fits_a_request` | Messages of 1,000 bytes for 64 KiB, since a request has 16 KiB | Stricter: 16 still fill a request, and a longer message must go alone |
 | `guarded` and `issue` in `tests/`; the consumer's `consume` | Moved, to be shared | Unchanged |
+
+## The API's and the status's tests, checked by a second reader
+
+| test | the change | verdict |
+|---|---|---|
+| `driver/tests.rs`, and the shared functions of `plain/access.rs`, `mesh.rs` and `status.rs` | Shared with new tests, and given an anchor | As strict: no assertion or limit changed |

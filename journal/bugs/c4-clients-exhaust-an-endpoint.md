@@ -33,3 +33,5 @@ sender's client threads took 1.0 to 1.3 s of CPU against 0.9 to 1.0 s, on a busy
 The
 endpoint no longer ends a call at the client's `grpc-timeout`, and leaves that to the client. A vanished client is noticed after three
 minutes at most, where it was two.
+
+**Attacked.** The scripts pass. grpcio's deadlines, cancellation, half-close, health, reflection and 3,000 calls at once went as on 96a3072. Hand-made frames found [memory that nobody paid for](c4-unpaid-frames.md), and honest producers [a deadlock](c4-waiting-requests-block-their-connection.md). Over 13,000 connections of random frames ended no process. They did trip a debug assertion in `h2` as it drops a dead connection, which a release build leaves out.

@@ -22,3 +22,5 @@ calls: `wrong_tokens_do_not_fill_the_senders_log`.
 ## Cost
 
 A library's warning shows only with `SCREE_LOG=debug`.
+
+**Attacked.** The script passes, and reading the code found no way round the escaping.

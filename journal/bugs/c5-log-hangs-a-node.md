@@ -22,3 +22,5 @@ failure or a panic goes the same way, and the node waits 2 s for it at most.
 ## Cost
 
 One more thread in each node, and at most twice 64 KiB while the log hangs. A kill can lose the last lines.
+
+**Attacked.** The script passes, and reading the code found nothing.

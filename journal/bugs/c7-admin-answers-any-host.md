@@ -19,3 +19,5 @@ Without TLS, a request must name `localhost`, an IP address or no host. Any othe
 ## Cost
 
 A proxy or a scraper that uses another name for loopback must now give the address.
+
+**Attacked.** The script passes, and reading the code found nothing.

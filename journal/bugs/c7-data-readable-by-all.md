@@ -19,3 +19,5 @@ A new data folder is 0700, and a new file 0600. At each start an existing folder
 ## Cost
 
 A backup must run as the endpoint's user or as root, as it already had to under the unit.
+
+**Attacked.** The script passes. Nothing more was tried.

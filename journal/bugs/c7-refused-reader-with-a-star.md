@@ -19,3 +19,5 @@ Any right that covers the name counts, unless the certificate is an operator's, 
 ## Cost
 
 A certificate that covers several readers cannot read without a name while one of them is refused.
+
+**Attacked.** Only by reading the code, which found nothing.

@@ -19,3 +19,5 @@ It also wakes the connection's task, which then ends.
 ## Cost
 
 None.
+
+**Attacked.** The script passes, and reading the code found nothing.

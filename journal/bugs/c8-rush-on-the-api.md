@@ -21,3 +21,5 @@ be told from the client. That client may then need several tries.
 ## Cost
 
 While the lobby is full, each new caller costs three passes over it. That was not measured.
+
+**Attacked.** Only by reading the code. What is left costs a new client time, and [breaks no promise](../../docs/security.md).

@@ -25,3 +25,5 @@ The last three tests of `bad_input.rs` in `crates/scree/tests/plain`, and `test_
 ## Cost
 
 None.
+
+**Attacked.** The script passes. Nothing more was tried.

@@ -16,8 +16,6 @@ A sample is taken only once the threads for the stream, the clients and the mesh
 `stuck`. The driver notes when each disk job went out: a commit older than 3 s gives `disk_hangs` at either end, and a chore older than 30 s
 gives `upkeep_hangs`. A config with a window of 0 is refused.
 
-A disk that hangs while nothing is asked of it shows only once something is.
-
 ## Test
 
 In `tests/test_watching.py`, `test_an_idle_endpoint_is_not_healthy_while_one_of_its_threads_hangs` and
@@ -27,3 +25,5 @@ In `tests/test_watching.py`, `test_an_idle_endpoint_is_not_healthy_while_one_of_
 
 Two new reasons, `stuck` and `upkeep_hangs`. `/livez` and `/readyz` now fail after 10 s without an answer from any of the three threads.
 Speed was not measured.
+
+**Attacked.** The scripts pass. Hanging single threads and system calls found [four more such states](w13-healthy-while-idle.md).

@@ -24,3 +24,5 @@ number behind another refusal on the same call is counted and not shown. `fallba
 ## Cost
 
 One new reason. A receiver that really cannot save is named up to a second later.
+
+**Attacked.** Only by reading the code, which found nothing.

@@ -21,3 +21,5 @@ reports the earlier one.
 ## Cost
 
 One more file in the office's folder, while a command is unfinished.
+
+**Attacked.** The script passes. By the code, a second `add` or `rekey` is refused for its key, and then finishes the first.
