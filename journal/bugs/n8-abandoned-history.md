@@ -24,4 +24,4 @@ keeps the last 256. An end adopts no checkpoint whose seams differ from its own 
 ## Cost
 
 The sender's status carries its mark while it is behind. A handover waits for the reading of one segment. A seam takes 13 bytes in a batch and 49 in a checkpoint.
-The earlier version reads both, as a run and a name without messages. Histories that parted before the upgrade, or more than 256 starts ago, are compared only by the log.
+The earlier version would drop seams, so [the folder is now format 3](format-3.md). Histories that parted before the upgrade, or more than 256 starts ago, are compared only by the log.

@@ -100,7 +100,7 @@ pub struct Counts {
     dated: usize,
     dated_max: u32,
     forgotten_through: Option<u32>,
-    /// They are encoded among the counts, where earlier versions take them for names without messages.
+    /// They are encoded among the counts, as names without messages.
     pub seams: Seams,
 }
 

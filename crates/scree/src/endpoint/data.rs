@@ -14,9 +14,9 @@ use crate::Config;
 
 const FORMAT_PREFIX: &str = "format-";
 /// Without it, the files of a later version would be taken for damage, and be replaced.
-const FORMAT: &str = "format-2";
+const FORMAT: &str = "format-3";
 /// Such a folder is carried on in the new format, after which its own version refuses it.
-const EARLIER_FORMAT: &str = "format-1";
+const EARLIER_FORMATS: [&str; 2] = ["format-1", "format-2"];
 
 /// Opens a data folder for this process alone.
 pub fn lock_data(path: &Path) -> Result<Arc<dyn Disk>> {
@@ -61,7 +61,7 @@ pub fn claim(disk: &dyn Disk, charter: &Verified<Charter>) -> Result<()> {
 }
 
 fn check(files: &[String], charter: &Verified<Charter>) -> Result<()> {
-    let is_known = |name: &str| [EARLIER_FORMAT, FORMAT].contains(&name);
+    let is_known = |name: &str| name == FORMAT || EARLIER_FORMATS.contains(&name);
     if let Some(other) = files.iter().find(|name| name.starts_with(FORMAT_PREFIX) && !is_known(name)) {
         bail!("the data folder has {other}, and this version reads only up to {FORMAT}");
     }

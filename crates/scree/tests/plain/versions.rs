@@ -2,6 +2,7 @@
 //!
 //! `tests/format-1` was written by the program at commit 2a2f9b6, and is never to be made afresh. Its data folders hold
 //! twelve messages of the producer `old`, and two exclusions from a mesh with the root key `evidence-root.pub`.
+//! `tests/format-2` was written at 96a3072. It has twelve saved messages, and the sender eight more that it has accepted.
 
 use std::fs;
 use std::io::{Read, Write};
@@ -15,13 +16,17 @@ use crate::mesh::{Mesh, lines, wait_until};
 use crate::storage::replace_disk;
 
 fn mesh_beside_old_files() -> Mesh {
+    mesh_beside("format-1")
+}
+
+fn mesh_beside(format: &str) -> Mesh {
     let mesh = Mesh::init();
-    mesh.copy_folder(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/format-1"), &mesh.path("old"));
+    mesh.copy_folder(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests").join(format), &mesh.path("old"));
     mesh
 }
 
-fn mesh_on_old_folders() -> Mesh {
-    let mesh = mesh_beside_old_files();
+fn mesh_on_old_folders(format: &str) -> Mesh {
+    let mesh = mesh_beside(format);
     for node in ["sender", "receiver"] {
         fs::remove_dir_all(mesh.path(node).join("data")).unwrap();
         fs::rename(mesh.path("old").join(node), mesh.path(node).join("data")).unwrap();
@@ -31,7 +36,7 @@ fn mesh_on_old_folders() -> Mesh {
 
 #[test]
 fn the_refusal_to_resume_a_pruned_name_of_an_earlier_version_gives_advice_that_works() {
-    let mut mesh = mesh_on_old_folders();
+    let mut mesh = mesh_on_old_folders("format-1");
     mesh.configure_stream(|stream| (stream.segment_bytes, stream.keep_bytes) = (1 << 14, Some(0)));
     mesh.start_all();
     wait_until("it has pruned", || {
@@ -44,7 +49,7 @@ fn the_refusal_to_resume_a_pruned_name_of_an_earlier_version_gives_advice_that_w
 
 #[test]
 fn the_stream_goes_on_from_the_data_folders_of_an_earlier_version() {
-    let mut mesh = mesh_on_old_folders();
+    let mut mesh = mesh_on_old_folders("format-1");
     mesh.start_all();
     mesh.fail("send --resume old", &lines(2..=21), "other messages");
     mesh.succeed("send --resume old", &lines(1..=20));
@@ -57,6 +62,20 @@ fn the_stream_goes_on_from_the_data_folders_of_an_earlier_version() {
     assert!(exclusions.as_array().unwrap().iter().map(|exclusion| &exclusion["relay"]).eq(["r0", "r1"]));
     let evidence = mesh.get_bytes("sender", exclusions[0]["evidence"].as_str().unwrap());
     assert_eq!(evidence, (200, fs::read(mesh.path("old/evidence")).unwrap()));
+}
+
+/// That version would serve the files that this one hides, and overlook those that it sets aside.
+#[test]
+fn a_folder_of_format_2_is_carried_on_and_marked_so_that_its_version_refuses_it() {
+    let mut mesh = mesh_on_old_folders("format-2");
+    mesh.start_all();
+    assert!(mesh.succeed("read", "") == lines(1..=20));
+    mesh.succeed("send --resume old", &lines(1..=30));
+    for node in ["receiver", "sender"] {
+        assert!(mesh.path(node).join("data/format-3").exists());
+    }
+    replace_disk(&mut mesh, "receiver");
+    assert!(mesh.succeed("read", "") == lines(1..=30));
 }
 
 #[test]
@@ -81,9 +100,9 @@ fn the_receipts_evidence_and_charters_of_an_earlier_version_hold() {
 #[test]
 fn the_files_of_a_later_version_are_refused() {
     let mesh = Mesh::init();
-    fs::write(mesh.path("sender/data/format-3"), "").unwrap();
+    fs::write(mesh.path("sender/data/format-4"), "").unwrap();
     for command in ["sender --config sender/config.toml", "check --config sender/config.toml"] {
-        mesh.fail(command, "", "has format-3, and this version reads only up to format-2");
+        mesh.fail(command, "", "has format-4, and this version reads only up to format-3");
     }
     let mut charter = fs::read(mesh.path("r0/charter")).unwrap();
     charter[..15].copy_from_slice(b"scree charter 2");
