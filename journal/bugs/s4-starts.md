@@ -15,12 +15,14 @@ log without a checkpoint for damage.
 A file whose last sector is blank was never written, since [the far trailer](w7-accepted-on-a-kept-disk.md) would be there. A start is content with one synced copy on a full disk.
 Of the names of one file it keeps the latest. A log of about one segment without a checkpoint starts like an empty disk, and is used as far as [its marks tie it](w2-dead-branch.md).
 
-Still open: a backup that caught both copies of one register in a write is refused, with the advice to empty the folder (one seed in 6,000).
+A backup could also catch both copies of one register in a write (one seed in 6,000, and likelier with a large checkpoint). Now a second copy of more than one sector
+is written under another name and renamed, so whoever opens it reads one whole value. On a full disk it is still overwritten in place.
 
 ## Test
 
-`bad_sectors_in_the_spare...`, `a_receiver_starts_on_a_full_disk`, `a_backup_that_was_updated...` and `a_backup_that_began...` in `recovery/`. Each failed without the fix.
+`bad_sectors_in_the_spare...`, `a_receiver_starts_on_a_full_disk`, `a_backup_that_was_updated...`, `a_backup_that_caught...` and `a_backup_that_began...` in `recovery/`. Each failed without the fix.
 
 ## Cost
 
 Files of the earlier version have no far trailer. At the first start after the upgrade, bad sectors over all that such a file holds pass for a spare, though the file is kept.
+A long register costs a rename and a sync of the folder at each write, and a backup program may report that a `.new` file has vanished.

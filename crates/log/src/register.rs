@@ -60,7 +60,9 @@ impl Register {
     pub fn store(&mut self, value: &[u8]) -> io::Result<()> {
         let bytes = encode(value);
         for _ in 0..2 {
-            self.write(&self.copies[self.first], &bytes)?;
+            if !(self.first == 1 && self.replace_second(&bytes)?) {
+                self.write(&self.copies[self.first], &bytes)?;
+            }
             self.first = 1 - self.first;
         }
         self.names_synced = true;
@@ -81,6 +83,18 @@ impl Register {
 
     fn renew_bad_copies(&self) -> io::Result<()> {
         self.copies.iter().try_for_each(|name| salvage::renew_if_bad(&*self.disk, name))
+    }
+
+    /// A backup can catch each copy in a write of its own. So the second is put in place whole, if there is room and it
+    /// has more than the one sector that is read and written at once. Says whether it was.
+    fn replace_second(&self, bytes: &[u8]) -> io::Result<bool> {
+        if self.disk.open(&self.copies[0]).is_ok_and(|file| bytes.len() <= file.sector_bytes()) {
+            return Ok(false);
+        }
+        match salvage::replace(&*self.disk, &self.copies[1], |new| new.write_at(0, bytes)) {
+            Err(error) if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => Ok(false),
+            replaced => replaced.map(|()| true),
+        }
     }
 
     fn write(&self, name: &str, bytes: &[u8]) -> io::Result<()> {

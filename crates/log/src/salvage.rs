@@ -74,17 +74,23 @@ fn renew(disk: &dyn Disk, name: &str) -> io::Result<()> {
     copy_to(&*disk.open(name)?, disk, name)
 }
 
-/// Replaces whatever has that name, and returns once that is synced.
 pub(crate) fn copy_to(old: &dyn File, disk: &dyn Disk, name: &str) -> io::Result<()> {
+    replace(disk, name, |new| {
+        let mut buffer = vec![0; COPY_BYTES];
+        (0..old.size()?).step_by(COPY_BYTES).try_for_each(|offset| {
+            let bytes = read(old, offset, &mut buffer)?.bytes;
+            new.write_at(offset, &buffer[..bytes])
+        })
+    })
+}
+
+/// Replaces whatever has that name in one step, and returns once that is synced.
+pub(crate) fn replace(disk: &dyn Disk, name: &str, fill: impl FnOnce(&dyn File) -> io::Result<()>) -> io::Result<()> {
     let new_name = format!("{name}.new");
     let new = disk.create(&new_name)?;
-    new.truncate(0)?;
-    let mut buffer = vec![0; COPY_BYTES];
-    for offset in (0..old.size()?).step_by(COPY_BYTES) {
-        let bytes = read(old, offset, &mut buffer)?.bytes;
-        new.write_at(offset, &buffer[..bytes])?;
-    }
-    new.sync()?;
+    let filled = new.truncate(0).and_then(|()| fill(&*new)).and_then(|()| new.sync());
+    // On a full disk the room is better given back.
+    filled.inspect_err(|_| drop(disk.remove(&new_name)))?;
     disk.rename(&new_name, name)?;
     disk.sync()
 }

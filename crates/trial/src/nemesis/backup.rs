@@ -1,11 +1,10 @@
 //! What `cp` and `rsync` make of a folder that is in use.
 
 use std::io;
-use std::sync::Arc;
 
 use rand::Rng;
 use rand::seq::SliceRandom;
-use scree_log::{Disk, Register, SimDisk};
+use scree_log::{Disk, SimDisk};
 
 use crate::Dice;
 
@@ -33,21 +32,16 @@ impl SlowBackup {
     pub fn copy_on(&mut self, dice: &mut Dice) -> Option<SimDisk> {
         let left = self.names.len().saturating_sub(dice.random_range(0..=self.files_at_once));
         for name in self.names.split_off(left) {
-            self.has_missed_a_file |= copy_file(&self.source, &self.target, &name).is_err();
+            let is_missed = copy_file(&self.source, &self.target, &name).is_err();
+            self.has_missed_a_file |= is_missed && !name.ends_with(".last") && !name.ends_with(".new");
         }
         self.names.is_empty().then(|| self.target.snapshot())
     }
 
-    /// It was renamed or pruned since the listing, or has a bad sector.
+    /// One that holds data was renamed or pruned since the listing, or has a bad sector.
     pub fn has_missed_a_file(&self) -> bool {
         self.has_missed_a_file
     }
-}
-
-/// Each of its two copies was caught in the midst of a write, at different times.
-pub fn has_torn_register(disk: &SimDisk) -> bool {
-    let is_torn = |name: &str| Register::open(Arc::new(disk.snapshot()), name).is_err();
-    disk.list().into_iter().flatten().any(|name| name.strip_suffix(".1").is_some_and(is_torn))
 }
 
 pub fn copy_file(from: &SimDisk, to: &SimDisk, name: &str) -> io::Result<()> {

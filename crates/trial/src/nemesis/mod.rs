@@ -15,8 +15,8 @@ use scree_log::{Disk, SimDisk};
 use scree_stream::reinstate;
 
 use crate::{Weather, World};
+use backup::SlowBackup;
 pub use backup::copy_file;
-use backup::{SlowBackup, has_torn_register};
 use mischief::{browse, change_weather, forge_receipt, upset};
 use takeovers::Absence;
 
@@ -144,7 +144,6 @@ impl Nemesis {
             backup.disk.list().ok()?.iter().for_each(|name| drop(copy_file(&backup.disk, &disk, name)));
         }
         let receiver_synced = backup.receiver_synced;
-        self.has_damaged |= has_torn_register(&disk);
         // The backup may be of a machine that had just been fenced.
         if reinstate(Arc::new(disk.snapshot())).unwrap_or(false) {
             reinstate(Arc::new(disk.clone())).ok()?;
@@ -185,8 +184,6 @@ impl Nemesis {
             return None;
         }
         self.impair(End::Sender)?;
-        // They could catch the fence, which a restore is meant to keep.
-        self.slow_backups.retain(|(end, _)| *end == End::Receiver);
         let backup = self.sender_backups.choose(&mut world.dice).filter(|_| world.dice.random());
         world.add_site(backup.map_or(&world.sites[0].host.disk, |backup| &backup.disk).snapshot());
         Some("clones started")

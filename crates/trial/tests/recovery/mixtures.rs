@@ -79,14 +79,21 @@ fn a_backup_that_began_on_an_empty_folder_can_be_restored() -> Outcome {
     read_again(world, false)
 }
 
-/// Seed 3001970. The start names the remedy, which is to empty the folder.
+/// Seed 3001970. The program reads the front of each copy before a write, and the rest after it.
 #[test]
-#[should_panic(expected = "both copies of checkpoint are damaged")]
-fn a_backup_that_caught_each_copy_of_a_register_in_a_write_can_be_restored() {
-    let world = &mut world().unwrap();
-    let backup = world.receiver.disk.snapshot();
-    ["checkpoint.0", "checkpoint.1"].into_iter().for_each(|name| backup.open(name).unwrap().truncate(50).unwrap());
+fn a_backup_that_caught_each_copy_of_a_register_in_a_write_can_be_restored() -> Outcome {
+    let world = &mut world()?;
+    let (disk, backup) = (world.receiver.disk.clone(), world.receiver.disk.snapshot());
+    for name in ["checkpoint.0", "checkpoint.1"] {
+        let (source, mut bytes) = (disk.open(name).unwrap(), content(&disk, name));
+        offer(world, 20)?;
+        drain(world)?;
+        source.read_at(50, &mut bytes[50..]).unwrap();
+        backup.open(name).unwrap().write_at(0, &bytes).unwrap();
+    }
     restart_receiver_on(world, backup);
+    drain(world)?;
+    read_again(world, false)
 }
 
 /// Another start wrote it, and only its marks can tie it to this folder.
