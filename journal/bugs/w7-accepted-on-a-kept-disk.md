@@ -24,7 +24,10 @@ the file being written still had its name.
 
 ## Cost
 
-No further sync. Each of the sender's writes dirties one more page, and each sync comes with an `open`, two `stat` and two small reads. Speed was not measured. Segments stay readable by
-the earlier version, which ignores `.unread` files. One such file that holds nothing readable stays until an operator deletes it.
+No further sync. Each of the sender's writes dirties one more page, and each sync comes with an `open`, two `stat` and two small reads. Speed was not measured. The earlier version
+would overlook `.unread` files, so [the folder is now format 3](format-3.md). One such file that holds nothing readable stays until an operator deletes it.
 
-Still unseen: an open segment that is deleted while the sender is *down*, which looks like a backup that missed it, and stray writes over both trailers.
+Still unseen: stray writes over both trailers.
+
+**Attacked.** A segment that was deleted while the sender was down still went in silence, and is [now missed](w7-deleted-while-down.md). Reading the code for other orders of
+torn writes, stale trailers and live copies found nothing.

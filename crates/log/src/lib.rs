@@ -28,7 +28,7 @@ pub use archive::{Archive, Archived};
 pub use cursor::Cursor;
 pub use disk::{Disk, File};
 pub use folder::Folder;
-pub use log::Log;
+pub use log::{Log, or_if_gone};
 pub use open_files::{BadFile, OpenFiles};
 pub use record::{RECORD_BYTES_MAX, Record};
 pub use recovery::unvouched;

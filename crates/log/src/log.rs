@@ -82,6 +82,11 @@ impl Log {
         self.index().iter().map(Segment::shown).filter(|span| !span.is_empty()).map(|span| span.last).max().unwrap_or(0)
     }
 
+    /// Whether the file with this salt has records.
+    pub fn has_file(&self, salt: u64) -> bool {
+        self.index().iter().any(|segment| segment.id.salt == salt)
+    }
+
     /// Of the files that this start makes.
     pub fn writer(&self) -> Writer {
         self.0.spares.writer
@@ -246,6 +251,6 @@ fn two_versions(one: &Segment, other: &Segment) -> io::Error {
 }
 
 /// An operator may have deleted a file to make room.
-pub(crate) fn or_if_gone<T>(result: io::Result<T>, value: T) -> io::Result<T> {
+pub fn or_if_gone<T>(result: io::Result<T>, value: T) -> io::Result<T> {
     result.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(value) } else { Err(error) })
 }

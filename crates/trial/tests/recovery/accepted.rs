@@ -124,16 +124,55 @@ fn an_idle_sender_notices_that_its_open_file_was_deleted_or_emptied() -> Outcome
     Ok(())
 }
 
-/// Nothing tells that from a backup which missed the file, and on which the sender must start.
 #[test]
-#[should_panic(expected = "an accepted message has gone in silence")]
-fn an_open_file_that_is_deleted_while_the_sender_is_down_is_missed() {
-    let (world, disk) = &mut world_with_last_words().unwrap();
+fn the_last_file_is_missed_if_it_is_deleted_or_emptied_while_the_sender_is_down() -> Outcome {
+    for (is_sealed, is_deleted) in [(false, true), (false, false), (true, true)] {
+        let (world, disk) = &mut world_with_last_words()?;
+        if is_sealed {
+            world.start_sender(0).unwrap();
+        }
+        world.sites[0].host.kill();
+        let (name, backup) = (find_text(disk, LAST_WORDS).0, disk.snapshot());
+        if is_deleted { disk.remove(&name) } else { disk.open(&name).unwrap().truncate(0) }.unwrap();
+        for _ in 0..2 {
+            world.start_sender(0).unwrap();
+            world.run_for(A_WHILE)?;
+            let stop = sender_report(world).stop;
+            assert!(matches!(stop, Some(Stop::Damaged { .. })), "an accepted message has gone in silence");
+        }
+        copy_file(&backup, disk, &name).unwrap();
+        demand_saved(world, 1)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn the_last_file_is_not_missed_if_all_in_it_was_saved() -> Outcome {
+    let (world, disk) = &mut world_with_last_words()?;
+    world.run_for(A_WHILE)?;
     world.sites[0].host.kill();
     disk.remove(&find_text(disk, LAST_WORDS).0).unwrap();
-    world.start_sender(0).unwrap();
-    world.run_for(A_WHILE).unwrap();
-    assert!(sender_report(world).stop.is_some(), "an accepted message has gone in silence");
+    demand_saved(world, 1)
+}
+
+/// The program listed the folder early and copied its files late, or missed one that was sealed meanwhile.
+#[test]
+fn a_backup_without_the_last_file_is_not_taken_for_damage() -> Outcome {
+    for is_missed in [false, true] {
+        let (world, disk) = &mut world_with_last_words()?;
+        let (backup, listed) = (disk.snapshot(), disk.list().unwrap());
+        if is_missed {
+            backup.remove(&find_text(disk, LAST_WORDS).0).unwrap();
+        }
+        for seq in 2..6 {
+            assert_eq!(sender(world).handle_submit("last", seq, &[[7; 2000]]), None);
+            run_commits(world);
+        }
+        listed.iter().filter(|name| !name.ends_with(".open")).for_each(|name| drop(copy_file(disk, &backup, name)));
+        world.replace_sender_disk(0, backup);
+        demand_saved(world, u64::from(!is_missed))?;
+    }
+    Ok(())
 }
 
 #[test]
