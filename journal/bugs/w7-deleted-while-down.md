@@ -15,11 +15,12 @@ After a segment's first commit the sender makes an empty file, `SALT.last`, and 
 tag has listed the segment, and misses it only if it was sealed meanwhile, by when the anchor as a rule names a later one. So a tag without its segment, while the anchor names
 the same, is damage. The sender stops and names the positions, unless the receiver has them all. With the file put back it goes on.
 
-No fix is possible if the tag is deleted too, or the segment is cut short: a backup can be just that folder, byte for byte.
+No fix is possible if the tag is deleted too, or the segment is cut short or filled with zeros: a backup, restored alone or over the folder, can be just that, byte for byte.
+The first form of this fix took zeros for damage, and three seeds in 3,000 showed that.
 
 ## Test
 
-`the_last_file_is_missed...` in `recovery/accepted.rs`, which failed without the fix. The two after it guard against false alarms. It was also played with real processes.
+`the_last_file_is_missed...` in `recovery/accepted.rs`, which failed without the fix. The three after it guard against false alarms. It was also played with real processes.
 
 ## Cost
 

@@ -31,7 +31,7 @@ pub use folder::Folder;
 pub use log::{Log, or_if_gone};
 pub use open_files::{BadFile, OpenFiles};
 pub use record::{RECORD_BYTES_MAX, Record};
-pub use recovery::unvouched;
+pub use recovery::{is_spare, unvouched};
 pub use register::Register;
 pub use segment::Writer;
 pub use sim::SimDisk;

@@ -3,8 +3,9 @@
 use std::io;
 use std::ops::Range;
 
+use crate::log::or_if_gone;
 use crate::record::{Scanner, last_slot, trailer_after};
-use crate::segment::{Segment, SegmentId, aside_name, salt_of_unsealed_name};
+use crate::segment::{Segment, SegmentId, aside_name, open_name, salt_of_unsealed_name};
 use crate::{Disk, File, Span, Spans};
 
 /// The first position of each commit that the next start will keep without knowing that it was ever synced. In a
@@ -27,6 +28,12 @@ pub fn unvouched(disk: &dyn Disk) -> io::Result<Vec<u64>> {
     }
     // A commit that failed in one file may have been written again, and vouched for, in another.
     Ok(kept.into_iter().filter_map(|span| Some(vouched.gaps_in(span).iter().next()?.first)).collect())
+}
+
+/// Whether the next start will drop that file because nothing in it was ever synced, and not because it was emptied.
+pub fn is_spare(disk: &dyn Disk, salt: u64) -> io::Result<bool> {
+    let Some(file) = or_if_gone(disk.open(&open_name(salt)).map(Some), None)? else { return Ok(false) };
+    Ok(file.size()? > 0 && Extent::of(&scan(file, salt)?.traces).is_none())
 }
 
 /// What a start has made of one file.

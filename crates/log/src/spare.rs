@@ -86,7 +86,8 @@ impl Spares {
     pub fn create(&self) -> io::Result<Blank> {
         let salt = u64::from(self.writer) << Writer::BITS | u64::from(self.serial.fetch_add(1, Ordering::Relaxed));
         let file = self.disk.create(&open_name(salt))?;
-        self.disk.sync().inspect_err(|_| self.discard(salt))?;
+        // So that a file without a byte is one that somebody has emptied.
+        file.truncate(1).and_then(|()| self.disk.sync()).inspect_err(|_| self.discard(salt))?;
         Ok(Blank { file, salt, zeroed_bytes: 0 })
     }
 

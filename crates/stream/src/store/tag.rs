@@ -6,7 +6,9 @@
 use std::io;
 use std::sync::Arc;
 
-use scree_log::Disk;
+use scree_log::{Disk, is_spare, or_if_gone};
+
+use super::reach::Written;
 
 const SUFFIX: &str = ".last";
 
@@ -21,30 +23,35 @@ impl Tag {
         Ok(Tag { names: disk.list()?.into_iter().filter(|name| name.ends_with(SUFFIX)).collect(), disk })
     }
 
-    pub fn is_on(&self, salt: u64) -> bool {
-        self.names.contains(&name_of(salt))
+    /// Gives back what the anchor has noted, if the log must have that segment. Ask before opening the log.
+    pub fn confirm(&mut self, noted: Written) -> io::Result<Option<Written>> {
+        // A backup that is restored over the folder can turn the segment into the spare that it once was.
+        if self.is_on(noted.salt) && is_spare(&*self.disk, noted.salt)? {
+            self.remove()?;
+        }
+        Ok(self.is_on(noted.salt).then_some(noted))
     }
 
     /// Holds up no commit for a sync, and fails none: the folder is synced at each sealing, and the next commit tries again.
     pub fn move_to(&mut self, salt: u64) {
         if !self.is_on(salt) && self.disk.create(&name_of(salt)).is_ok() {
-            self.names.retain(|name| remove(&*self.disk, name).is_err());
+            self.names.retain(|name| or_if_gone(self.disk.remove(name), ()).is_err());
             self.names.push(name_of(salt));
         }
     }
 
-    /// Precedes a cut of the log, after which the segment is rightly gone.
+    /// Precedes whatever may rightly remove the segment.
     pub fn remove(&mut self) -> io::Result<()> {
-        self.names.iter().try_for_each(|name| remove(&*self.disk, name))?;
+        self.names.iter().try_for_each(|name| or_if_gone(self.disk.remove(name), ()))?;
         self.names.clear();
         self.disk.sync()
+    }
+
+    fn is_on(&self, salt: u64) -> bool {
+        self.names.contains(&name_of(salt))
     }
 }
 
 fn name_of(salt: u64) -> String {
     format!("{salt:016x}{SUFFIX}")
-}
-
-fn remove(disk: &dyn Disk, name: &str) -> io::Result<()> {
-    scree_log::or_if_gone(disk.remove(name), ())
 }

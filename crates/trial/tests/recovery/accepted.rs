@@ -175,6 +175,22 @@ fn a_backup_without_the_last_file_is_not_taken_for_damage() -> Outcome {
     Ok(())
 }
 
+/// Seed 9101226.
+#[test]
+fn a_backup_that_is_restored_over_the_last_file_is_not_taken_for_damage() -> Outcome {
+    let (world, disk) = &mut world_with_last_words()?;
+    let (backup, spare) = (disk.snapshot(), spare_of(disk));
+    for seq in 2..4 {
+        assert_eq!(sender(world).handle_submit("last", seq, &[vec![7; if seq == 2 { 2000 } else { 1 }]]), None);
+        run_commits(world);
+    }
+    world.sites[0].host.kill();
+    assert_ne!(content(disk, &spare), content(&backup, &spare));
+    backup.list().unwrap().iter().for_each(|name| copy_file(&backup, disk, name).unwrap());
+    world.start_sender(0).unwrap();
+    demand_saved(world, 1)
+}
+
 #[test]
 fn pruning_goes_on_after_the_spare_was_deleted() -> Outcome {
     let world = &mut world_with(Settings { keep_bytes: Some(4000), ..settings() })?;
