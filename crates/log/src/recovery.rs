@@ -36,6 +36,14 @@ pub fn is_spare(disk: &dyn Disk, salt: u64) -> io::Result<bool> {
     Ok(file.size()? > 0 && Extent::of(&scan(file, salt)?.traces).is_none())
 }
 
+/// The end of the last record in an unsealed file that is known to have been synced.
+pub(crate) fn vouched_bytes(file: Box<dyn File>, salt: u64) -> io::Result<u64> {
+    let Scan { traces, .. } = scan(file, salt)?;
+    let synced = traces.iter().map(|trace| trace.synced_through).max().unwrap_or(0);
+    let last = traces.iter().rfind(|trace| !trace.span.is_empty() && trace.span.last <= synced);
+    Ok(last.map_or(0, |trace| trace.end))
+}
+
 /// What a start has made of one file.
 pub(crate) struct Recovery {
     pub segment: Option<Segment>,
