@@ -15,7 +15,7 @@ The end that is ahead first looks for the other's mark in its log, and stops bot
 A refilled batch that overlaps one that is held must equal it.
 
 That says nothing once the place is pruned. But two histories can part only where a sender started. So each life opens its first batch with a random *seam*, and a checkpoint
-keeps the last 256. An end adopts no checkpoint whose seams differ from its own up to its own mark (`seams.rs`).
+keeps the last 65,536. An end adopts no checkpoint whose seams differ from its own up to its own mark (`seams.rs`).
 
 ## Test
 
@@ -24,4 +24,8 @@ keeps the last 256. An end adopts no checkpoint whose seams differ from its own 
 ## Cost
 
 The sender's status carries its mark while it is behind. A handover waits for the reading of one segment. A seam takes 13 bytes in a batch and 49 in a checkpoint.
-The earlier version would drop seams, so [the folder is now format 3](format-3.md). Histories that parted before the upgrade, or more than 256 starts ago, are compared only by the log.
+The earlier version would drop seams, so [the folder is now format 3](format-3.md). Histories that parted before the upgrade, or more than 65,536 starts ago, are compared only by the log.
+For the first no fix is possible, since nothing of the fork is left. The second has an expected failure in `seams.rs`.
+
+**Attacked.** With the first bound of 256 seams, a sender that had crashed that often let a reader get the abandoned history (`..._and_many_starts`, which failed then).
+A checkpoint grows only by the starts that there were, to 3 MB at most.

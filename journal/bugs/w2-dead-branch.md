@@ -27,3 +27,7 @@ Walking the chain down from the end would need no register. But a start would re
 
 A new register, with 12 bytes for each start that still has a file. Two more small syncs for each checkpoint, and before a start's first commit. Speed was not measured.
 A folder without the register is trusted up to its checkpoint, as before, so a dead branch that an earlier version has already let in stays unseen until a refill meets it.
+
+**Attacked.** At the upgrade each old file was trusted up to the checkpoint, also beyond its own end. A longer version of it, put back later, then had its dead tail go into a refill, which stopped the stream
+(`a_longer_version...`, which failed). Now it is trusted only as far as it went. The trial no longer drops a slow backup when a clone starts.
+By reading, an old checkpoint that is restored over a long log makes a start read all that follows it into memory.

@@ -44,6 +44,8 @@ impl Seams {
 mod tests {
     use super::*;
 
+    const END: u64 = SEAMS_MAX as u64 + 744;
+
     fn seams(positions: impl Iterator<Item = u64>) -> Seams {
         let mut seams = Seams::default();
         positions.for_each(|position| seams.insert(position, Seam::MIN));
@@ -52,8 +54,20 @@ mod tests {
 
     #[test]
     fn what_either_has_forgotten_or_not_reached_is_no_difference() {
-        let long = seams(0..1000);
-        assert!([0, 10, 800, 1000].into_iter().all(|position| !seams(0..position).differ(&long, position)));
-        assert!(seams(0..899).differ(&long, 900));
+        let long = seams(0..END);
+        assert!([0, 10, END - 200, END].into_iter().all(|position| !seams(0..position).differ(&long, position)));
+        assert!(seams(0..END - 101).differ(&long, END - 100));
+    }
+
+    #[test]
+    #[should_panic(expected = "the fork is forgotten")]
+    fn a_fork_shows_after_any_number_of_starts() {
+        assert!(seams(0..5).differ(&seams(0..END), 10), "the fork is forgotten");
+    }
+
+    #[test]
+    #[should_panic(expected = "the life is forgotten")]
+    fn a_seam_vouches_for_a_commit_after_any_number_of_starts() {
+        seams(0..END).at(10).expect("the life is forgotten");
     }
 }

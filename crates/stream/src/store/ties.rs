@@ -41,8 +41,10 @@ impl Ties {
     pub fn open(disk: Arc<dyn Disk>, log: &Log, checkpoint: Option<Mark>) -> io::Result<(Ties, Vec<Batch>)> {
         let (kept, written) = (Kept::<BTreeMap<Writer, u64>>::open(disk, "ties")?, log.written());
         let position = checkpoint.map_or(0, |mark| mark.position);
-        // Earlier versions kept no ties.
-        let through = kept.get().cloned().unwrap_or_else(|| written.keys().map(|&writer| (writer, position)).collect());
+        // Earlier versions kept no ties. A backup may have more of a file than is here, and that may be dead.
+        let as_found =
+            |(&writer, spans): (&Writer, &Spans)| Some((writer, spans.iter().next_back()?.last.min(position)));
+        let through = kept.get().cloned().unwrap_or_else(|| written.iter().filter_map(as_found).collect());
         // Only a checkpoint says which stream they are to.
         let through = if checkpoint.is_some() { through } else { BTreeMap::new() };
         let mut ties = Ties { log: log.clone(), kept, through, loose: BTreeMap::new() };

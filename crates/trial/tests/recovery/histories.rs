@@ -32,19 +32,19 @@ fn an_abandoned_history_is_known_after_its_place_was_pruned() -> Outcome {
     Ok(())
 }
 
-/// Neither the log nor the seams reach back to the fork.
 #[test]
-#[should_panic(expected = "a reader got the abandoned history")]
-fn an_abandoned_history_is_known_after_its_place_was_pruned_and_many_starts() {
-    let (world, [_, backup]) = &mut world_after_a_rollback(20, 300, Some(4000)).unwrap();
+fn an_abandoned_history_is_known_after_its_place_was_pruned_and_many_starts() -> Outcome {
+    let (world, [_, backup]) = &mut world_after_a_rollback(20, 300, Some(4000))?;
     for seq in 301..560 {
         world.start_sender(0).unwrap();
-        world.run_until("health", |world| world.is_healthy()).unwrap();
+        world.run_until("health", |world| world.is_healthy())?;
         assert_eq!(sender(world).handle_submit("live", seq, &[b"x"]), None);
-        world.run_until("the receipt", |world| sender_report(world).saved_through == COMMON + seq).unwrap();
+        world.run_until("the receipt", |world| sender_report(world).saved_through == COMMON + seq)?;
     }
+    world.run_for(A_WHILE)?;
     restart_both_with(world, restart_receiver_on, backup.snapshot());
-    watch_for_dead_messages(world).unwrap();
+    watch_for_dead_messages(world)?;
+    await_stop(world).map(drop)
 }
 
 /// Gives the abandoned disks too.

@@ -131,33 +131,24 @@ fn a_lost_file_can_be_replaced_by_those_of_the_other_end() -> Outcome {
     read_again(world, true)
 }
 
-/// The folder is from a backup that caught the file early, and a later backup has all of it.
+/// A folder of an earlier version is trusted as it is found, and no further.
 #[test]
-fn a_file_that_is_put_back_takes_the_place_of_a_shorter_version() -> Outcome {
-    let world = &mut World::new(1, Settings { segment_bytes: 20_000, ..settings() }, 0);
-    world.followers.clear();
-    world.twins.guests = vec!["early"];
+fn a_longer_version_of_a_file_from_before_the_upgrade_changes_no_position() -> Outcome {
+    let world = &mut world()?;
+    let folder = world.sites[0].host.disk.snapshot();
+    super::damage::accept_unsent(world, b"dead");
+    let later = world.sites[0].host.disk.snapshot();
+    restart_sender_on(world, folder.clone());
     world.run_until("health", |world| world.is_healthy())?;
-    let backups = [1, 2].map(|seq| {
-        assert_eq!(sender(world).handle_submit("early", seq, &[b"x"]), None);
-        world.run_for(A_WHILE).unwrap();
-        world.receiver.disk.snapshot()
-    });
-    for backup in backups.iter().rev() {
-        restart_receiver_on(world, backup.clone());
-    }
-    let [folder, later] = &backups;
-    world.start_sender(0).unwrap();
-    world.run_for(A_WHILE)?;
-    // Both other copies of the second message are lost.
+    offer(world, 50)?;
+    drain(world)?;
     world.sites[0].host.kill();
-    world.receiver.kill();
-    let is_refilled = |name: &&String| name.starts_with(&format!("{:020}", 2)) || name.ends_with(".open");
-    folder.list().unwrap().iter().filter(is_refilled).for_each(|name| folder.remove(name).unwrap());
-    copy(later, folder, |name| name.ends_with(".log"));
-    world.start_receiver().unwrap();
-    assert_eq!(read(world, 2, true).unwrap(), 1);
-    Ok(())
+    scree_log::Register::discard(&folder, "ties").unwrap();
+    world.start_sender(0).unwrap();
+    world.sites[0].host.kill();
+    copy(&later, &folder, |name| !is_small(name));
+    restart_sender_on(world, folder);
+    demand_a_true_copy(world)
 }
 
 /// The backup has messages that were accepted and never sent. The disk is lost, and others take their positions.

@@ -315,11 +315,9 @@ fn a_restored_receiver_keeps_an_unvouched_commit_that_the_sender_has_pruned() ->
     restore_an_unvouched_commit(1)
 }
 
-/// The sender then remembers nothing that could tell this commit from one that the stream went on without.
 #[test]
-#[should_panic(expected = "Lost")]
-fn a_restored_receiver_keeps_an_unvouched_commit_from_before_the_senders_last_256_starts() {
-    restore_an_unvouched_commit(257).unwrap();
+fn a_restored_receiver_keeps_an_unvouched_commit_from_before_the_senders_last_256_starts() -> Outcome {
+    restore_an_unvouched_commit(257)
 }
 
 fn restore_an_unvouched_commit(starts: u32) -> Outcome {
