@@ -247,3 +247,8 @@ Each failure was traced to its cause.
 | The trial's producers | They ask for their counts again after a stop | As strict: each answer is checked as before |
 | The trial's twins, followers, ages and fenced backups | Exceptions beside a displaced sender or a second receiver | As strict, since they hold only under faults that are new. `Asker` checks the end that each receiver names meanwhile |
 | The trial's "runs that pruned" | Counted before the receiver's disk is emptied | A tally, and no check of the product |
+## The API's and the status's tests, checked by a second reader
+
+| test | the change | verdict |
+|---|---|---|
+| `driver/tests.rs`, and the shared functions of `plain/access.rs`, `mesh.rs` and `status.rs` | Shared with new tests, and given an anchor | As strict: no assertion or limit changed |
