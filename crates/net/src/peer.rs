@@ -18,6 +18,8 @@ const ATTEMPTS_MAX: usize = 8;
 /// The oldest attempts are left to finish, or a link slower than that could never connect.
 const ATTEMPTS_SPARED: usize = 2;
 const ATTEMPT_AGE_MAX: Duration = Duration::from_secs(5);
+/// Of a dial over TCP that the far end's kernel has answered. It needs two round trips, and may be on a slow link.
+const ANSWERED_DIAL_AGE_MAX: Duration = Duration::from_secs(10);
 /// A dial that took longer has probably been repeated, and tells nothing of the round trip.
 const ROUND_TRIP_MAX: Duration = Duration::from_micros(312_500);
 /// Twice the pace of an honest dialler. At under a millisecond each, a neighbour can claim 2% of a core.
@@ -217,7 +219,7 @@ impl Peer {
     }
 
     pub fn expired(&self, now: Instant) -> impl Iterator<Item = Socket> {
-        let expired = move |attempt: &&Attempt| attempt.started + ATTEMPT_AGE_MAX <= now;
+        let expired = move |attempt: &&Attempt| attempt.started + attempt.age_max() <= now;
         self.attempts.iter().filter(expired).map(|attempt| attempt.socket)
     }
 
@@ -250,6 +252,13 @@ impl Peer {
 }
 
 const VOUCHED: Class = Class::Call { is_vouched: true };
+
+impl Attempt {
+    fn age_max(&self) -> Duration {
+        let is_answered_dial = (self.socket.0, self.class) == (Carrier::Tcp, Class::Dial) && self.answer_due.is_some();
+        if is_answered_dial { ANSWERED_DIAL_AGE_MAX } else { ATTEMPT_AGE_MAX }
+    }
+}
 
 #[cfg(test)]
 mod tests {
@@ -290,6 +299,15 @@ mod tests {
         assert_eq!(full().adopt(now, tcp(2), 2), [tcp(2)]);
         assert_eq!(full().adopt(now + ATTEMPT_AGE_MAX, tcp(2), 2), [tcp(1)]);
         assert_eq!(full().handle_voucher(now, cookies[2].voucher()), [tcp(0), tcp(1)]);
+    }
+
+    #[test]
+    fn an_answered_dial_has_time_for_two_round_trips_of_four_seconds() {
+        let (now, round_trip) = (Instant::now(), Duration::from_secs(4));
+        let mut peer = peer_with(now, &[Purpose::Dial; 2]);
+        peer.note_writable(now + round_trip, tcp(0));
+        assert_eq!(Vec::from_iter(peer.expired(now + 2 * round_trip)), [tcp(1)]);
+        assert_eq!(peer.expired(now + ANSWERED_DIAL_AGE_MAX).count(), 2);
     }
 
     #[test]
