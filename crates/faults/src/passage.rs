@@ -20,6 +20,8 @@ pub struct Passage {
     pub loss: Option<Loss>,
     /// How many of its packets arrive at the first try.
     pub delivered: usize,
+    /// What QUIC has to send again.
+    pub lost_bytes: usize,
     /// One of its segments arrives ahead of a lost one.
     pub overtaken: bool,
 }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 const LOOK_GAP: Duration = Duration::from_secs(1);
 /// Of the bytes sent, after parity has mended what it can. Bulk that goes without it stays below this at 1% loss.
-const HEAVY_LOSS_ONE_IN: u64 = 10;
+pub(crate) const HEAVY_LOSS_ONE_IN: u64 = 10;
 /// A look that finds heavy loss is one strike, and one that finds the link well takes one back.
 const STRIKES_MIN: u32 = 4;
 const STRIKES_PER_END: u32 = 2;

@@ -16,13 +16,11 @@ fn slow_link(mbit_s: f64, seconds: f64, delay_ms: f64) -> Case {
 }
 
 #[test]
-#[should_panic(expected = "only a share of")]
 fn a_link_that_loses_a_tenth_is_used() {
     lossy_link(10.0, 0.1, 240.0).assert_holds();
 }
 
 #[test]
-#[should_panic(expected = "only a share of")]
 fn a_wide_link_that_loses_a_twentieth_is_used() {
     lossy_link(100.0, 0.05, 200.0).message_bytes(16 << 10).assert_holds();
 }
@@ -31,6 +29,12 @@ fn a_wide_link_that_loses_a_twentieth_is_used() {
 #[should_panic(expected = "only a share of")]
 fn a_link_with_a_round_trip_of_four_seconds_is_used() {
     slow_link(2.0, 300.0, 2000.0).assert_holds();
+}
+
+/// By then the ceiling has doubled twice.
+#[test]
+fn a_link_with_a_round_trip_of_four_seconds_is_used_in_the_end() {
+    slow_link(1.0, 900.0, 2000.0).gaps_from(750.0).share_from(750.0).assert_holds();
 }
 
 #[test]

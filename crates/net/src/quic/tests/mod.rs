@@ -68,6 +68,32 @@ fn mangle(datagrams: &mut Vec<Vec<u8>>, tape: &mut Vec<Vec<u8>>, rng: &mut StdRn
     }
 }
 
+#[test]
+fn bulk_gets_its_parity_back_where_one_datagram_in_twenty_is_lost() {
+    assert!(share_of_bulk_without_parity(0.0) > 0.9);
+    assert!(share_of_bulk_without_parity(0.05) < 0.1);
+}
+
+/// In the second half of 1,000 frames. They go two at a time, so that no group is large enough for parity anyway.
+fn share_of_bulk_without_parity(loss: f64) -> f64 {
+    let (mut pair, mut rng) = (Pair::connected(), StdRng::seed_from_u64(1));
+    let (mut sent, mut arrived, mut are_bare) = (0, 0, Vec::new());
+    while arrived < 1000 {
+        if sent < arrived + 2 {
+            let frame = Transmit { head: vec![0; 5000].into(), is_bulk: true, ..Transmit::default() };
+            pair.near.send(&mut pair.peers[0], scree_mesh::Connection::dialled(FAR), frame);
+            sent += 1;
+        }
+        let inputs = pair.turn(|datagrams| {
+            let full = datagrams.iter().filter(|datagram| arrived > 500 && datagram.len() > 1000);
+            are_bare.extend(full.map(|datagram| datagram[parity::HEADER_BYTES - 1] & parity::BARE != 0));
+            datagrams.retain(|_| !rng.random_bool(loss));
+        });
+        arrived += inputs.iter().filter(|input| matches!(input, Input::Frame(..))).count();
+    }
+    are_bare.iter().filter(|&&is_bare| is_bare).count() as f64 / are_bare.len() as f64
+}
+
 /// A corrupt relay further on can make an honest one pass back this many reports at once.
 #[test]
 fn a_backlog_of_frames_arrives_whole_and_over_several_turns() {
