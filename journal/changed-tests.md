@@ -201,3 +201,33 @@ Each failure was traced to its cause.
 ## With floods that carry data
 
 `hoarded_packets_cross_honest_links…` failed when floods began to carry data sooner, since four messages got through in them. The test is as it was. The `hoard` attack now drops such floods, as a sinkhole does.
+
+## Pruning and refills, checked by a second reader
+
+| test | the change | verdict |
+|---|---|---|
+| `a_slow_refill_is_sent_once` (8827179) | It demanded that the port's queue never grow, and now counts the bytes that the port gets | The test was wrong: it demanded the whole history in the queue at once, which was the bug. The deadline and the range of bytes left are the same. It allows 1% of the history for longer envelopes, so **a repeat of under 40 KB would pass** |
+| The model's rewind (e110a44) | It drops only what was never shown, and a start doubts only that | Truer: the product changed in the same way. No property or fault was removed. The model has no seams, and so drops a tail that the product may keep |
+| `lossy-siege` and `choked-siege` (68c6951) | They look for the words that links log now | The tests were wrong, and could not pass. The same counts are demanded |
+| `a_refill_gets_a_fixed_share...` | Before it was first committed, its window was 4,000 messages and not 1,000 | The draft's backlog was as long as the whole refill, and not the 20 s that it meant. That case takes 386 s, against a limit of 352 s and over 600 s without the fix, since the first round is spent at the least window. The limit is unchanged |
+
+## The links, the mesh and three unsteady tests, checked by a second reader
+
+| test | the change | verdict |
+|---|---|---|
+| The power cuts in the lab's `disk` | Seeds 0 to 199, where the draws were random | As strict: as many cuts, and the same states are demanded. Other runs no longer try other cuts |
+| `an_old_or_broken_charter...` | `expiring` had to be among the findings, and no longer the first | The test was wrong, since a true `behind` comes first. But it was **looser** than it had to be, as any false finding passed. Now `expiring` must be there at once, and must come to be first but for `behind` |
+| Fuzz `docket` | What is left of a term is compared with its length, and not with what was left at time 0 | The same bound: at 96a3072 those were equal. At time 0 a term can now be over |
+| The seal's digest | Renewed for version 7 | The same check, and both new fields are in it |
+| The `mob` tests | Unchanged, but the debug program is 1.3 MiB smaller | The same limits and load. **Kinder** by that much, though the program is still larger than the release that the limits are about. The three peaked at 13.2 of 16, 17.2 of 32 and 16.4 of 32 MiB |
+| `a_hail_of_tiny_frames_cuts_its_sender_off` | 20,000 frames must all arrive, and at most half in one turn | The rule changed on purpose, since it cut off honest backlogs. **Looser** about one turn, which may have 10,000 frames for 4,096. The code allows about 5,000, and TLS one record more |
+| `thieves_get_no_packet_and_do_not_stop_the_stream_over_tcp` | Unchanged, but nodes that are set to `tcp` stopped hearing half of its thieves | It had become **looser.** Its nodes are now set to `auto`, so they use TCP and answer both, as before |
+| `SeesLoss` in `loopback.rs`, and the move of `quic/tests.rs` | It can stop after some losses | As strict: its older users lose for ever, and no test was dropped |
+| The two tests that weigh the inbox | Each packet now has a head of 2,000 bytes | Stricter: the same bounds, which one of them missed until short pieces were copied. Not checked by anybody else |
+## The clients' tests, checked by a second reader
+
+| test | the change | verdict |
+|---|---|---|
+| `a_second_send_is_never_taken_for_a_repeat_of_the_first` | It demanded that one message be printed as two lines. Now the first four are compared plainly, and the fifth with `--long` | The test was wrong (W10). As strict: the same five messages, and no more |
+| `a_batch_starts_at_its_seq_and_fits_a_request` | Messages of 1,000 bytes for 64 KiB, since a request has 16 KiB | Stricter: 16 still fill a request, and a longer message must go alone |
+| `guarded` and `issue` in `tests/`; the consumer's `consume` | Moved, to be shared | Unchanged |

@@ -21,7 +21,8 @@ Parity for all of the guarantee's packets was tried first. It gave 23 and 59%, a
 | 5%, from 10 to 60 s | 215 | 330 |
 | 10%, from 150 s on | 11% of the link | 12% |
 
-The simulator has neither QUIC's congestion window nor the [retreat to TCP](g8-back-to-tcp.md). By reading, both set in at such losses: a full group has two checks, and at 10% one in five is still lost. That was not traced.
+The simulator has neither QUIC's congestion window nor the [retreat to TCP](g8-back-to-tcp.md). With TCP barred, 5% gave 400 and 10% still 140, so the retreat explains little.
+By reading, the window stays near its least: a full group has two checks, at 10% one in five is still lost, and a loss beside any queue cuts the window. That was not traced, and its test shows only the lost groups.
 
 ## Test
 

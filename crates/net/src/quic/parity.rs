@@ -250,7 +250,7 @@ mod tests {
         }
     }
 
-    /// A link that loses more than one in ten retreats to TCP, which does worse there.
+    /// Each that is lost stalls the link, and with any queue cuts its window.
     #[test]
     #[should_panic(expected = "groups of 1,000 were lost")]
     fn parity_mends_nine_full_groups_in_ten_where_a_tenth_is_lost() {
