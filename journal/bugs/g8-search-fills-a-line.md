@@ -3,7 +3,7 @@
 ## How it showed
 
 All simulated. A sender with a line of 0.5 Mbit/s that is not stated, among scapegoats, saves 41% but has gaps of 42 s. At 0.25 Mbit/s it saves 1%.
-A sender that gets 30 MB back over links of 0.5 Mbit/s, while it sends, saves 18%, with no attacker.
+A sender that gets 30 MB back over links of 0.5 Mbit/s, while it sends, saves 24 to 43% on four seeds, with no attacker.
 
 ## Cause
 
