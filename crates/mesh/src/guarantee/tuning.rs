@@ -156,6 +156,8 @@ pub const STALL_LENGTHS: u32 = 10;
 /// A connection that has answered nothing for this long, beyond what the narrowest path needs for its oldest frame, is
 /// replaced. TCP's back-off would keep it silent long after an outage.
 pub const SILENCE_MAX: Duration = s(3);
+/// That doubles for each connection in a row that confirms nothing, until it is longer than any allowance.
+pub const SILENCE_DOUBLINGS_MAX: u32 = 3;
 pub const REDIAL_INTERVAL: Duration = ms(100);
 
 // Turns.

@@ -10,8 +10,9 @@ use std::time::Duration;
 use scree_base::Instant;
 
 use super::tuning::{
-    RATE_MIN, SILENCE_MAX, STALL_LENGTHS, STALL_MAX, STALL_MEMORY, STALL_ROUND_TRIPS, WINDOW_BYTES_FIRST,
-    WINDOW_BYTES_MAX, WINDOW_DELAY, WINDOW_DELAY_MAX, WINDOW_FRAMES_MAX, WINDOW_QUEUE_BYTES, WINDOW_SHRINK,
+    RATE_MIN, SILENCE_DOUBLINGS_MAX, SILENCE_MAX, STALL_LENGTHS, STALL_MAX, STALL_MEMORY, STALL_ROUND_TRIPS,
+    WINDOW_BYTES_FIRST, WINDOW_BYTES_MAX, WINDOW_DELAY, WINDOW_DELAY_MAX, WINDOW_FRAMES_MAX, WINDOW_QUEUE_BYTES,
+    WINDOW_SHRINK,
 };
 
 #[derive(Debug)]
@@ -22,6 +23,8 @@ pub struct Window<T> {
     bytes_max: usize,
     idle_rtt: Option<Duration>,
     confirmed_at: Instant,
+    /// Connections in a row that were given up with nothing confirmed.
+    mute_connections: u32,
     /// Moving averages over time: how much of it was spent in stalls, and how long the stall was at each moment.
     stalled_share: f64,
     mean_stall: Duration,
@@ -45,6 +48,7 @@ impl<T> Default for Window<T> {
             bytes_max: WINDOW_BYTES_FIRST,
             idle_rtt: None,
             confirmed_at: Instant::START,
+            mute_connections: 0,
             stalled_share: 0.0,
             mean_stall: Duration::ZERO,
         }
@@ -100,7 +104,8 @@ impl<T> Window<T> {
     /// The next connection crosses the same link, so it keeps the window of one that was working.
     pub fn handle_reconnect(&mut self, now: Instant) {
         if self.is_stuck(now) {
-            *self = Window::default();
+            let mute_connections = if self.idle_rtt.is_none() { self.mute_connections + 1 } else { 0 };
+            *self = Window { mute_connections: mute_connections.min(SILENCE_DOUBLINGS_MAX), ..Window::default() };
         }
         (self.unconfirmed, self.bytes) = (VecDeque::new(), 0);
     }
@@ -112,8 +117,14 @@ impl<T> Window<T> {
     pub fn is_stuck(&self, now: Instant) -> bool {
         self.unconfirmed.front().is_some_and(|oldest| {
             let crossing = Duration::from_secs_f64(oldest.bytes as f64 / RATE_MIN);
-            now > oldest.at.max(self.confirmed_at) + SILENCE_MAX + crossing
+            now > oldest.at.max(self.confirmed_at) + self.patience() + crossing
         })
+    }
+
+    /// A link that is slower than the first guess must get to show its round trip.
+    fn patience(&self) -> Duration {
+        let guess = SILENCE_MAX * (1 << self.mute_connections);
+        self.idle_rtt.map_or(guess, |idle| guess.min(2 * idle).max(SILENCE_MAX))
     }
 
     fn note_stall(&mut self, now: Instant, sent: &Sent<T>, idle: Duration) {

@@ -33,7 +33,6 @@ fn a_link_with_a_round_trip_of_four_seconds_is_used() {
 
 /// By then the ceiling has doubled twice.
 #[test]
-#[should_panic(expected = "only a share of")]
 fn a_link_with_a_round_trip_of_four_seconds_is_used_in_the_end() {
     slow_link(1.0, 900.0, 2000.0).gaps_from(750.0).share_from(750.0).assert_holds();
 }
