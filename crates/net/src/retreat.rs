@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 const LOOK_GAP: Duration = Duration::from_secs(1);
 /// Of the bytes sent, after parity has mended what it can. Bulk that goes without it stays below this at 1% loss.
-const HEAVY_LOSS_ONE_IN: u64 = 10;
+pub(crate) const HEAVY_LOSS_ONE_IN: u64 = 10;
 /// A firewall may hold datagrams back and drop none. A queue of this length stands once this many more looks have found
 /// it than have not. A short one needs many, since a busy machine looks the same.
 const STANDING_QUEUES: [(Duration, u32); 2] = [(Duration::from_millis(40), 10), (Duration::from_millis(5), 120)];
