@@ -231,3 +231,15 @@ Each failure was traced to its cause.
 | `a_second_send_is_never_taken_for_a_repeat_of_the_first` | It demanded that one message be printed as two lines. Now the first four are compared plainly, and the fifth with `--long` | The test was wrong (W10). As strict: the same five messages, and no more |
 | `a_batch_starts_at_its_seq_and_fits_a_request` | Messages of 1,000 bytes for 64 KiB, since a request has 16 KiB | Stricter: 16 still fill a request, and a longer message must go alone |
 | `guarded` and `issue` in `tests/`; the consumer's `consume` | Moved, to be shared | Unchanged |
+
+## The log's tests, checked by a second reader
+
+| test | the change | verdict |
+|---|---|---|
+| The trial, with both copies of a register torn | It excused the refused start, and from then on any report of damage | **Looser.** The product was fixed, and the excuse is gone |
+| The trial, when a clone starts | It dropped the sender's slow backups, which could catch a fence | It reached less. That is taken back: such a backup is restored and reinstated like any other |
+| The trial, after a slow backup has missed a file | Damage may be reported | As strict as for the backups that lose a segment on purpose. A vanished `.last` or `.new` file excuses nothing |
+| The drill `bad-sectors` | It skipped the file's last two sectors, to aim past the far trailer | **Looser:** a file that has grown has earlier far trailers too, and it would then spoil a blank sector. Now it looks no further than the first blank one |
+| `a_cut_and_a_prune_last`, `cache.rs`, `skipped-sync.patch` | They follow changed signatures | As strict. Each planted patch still applies |
+| `the_files_of_a_later_version_are_refused` | `format-4` for `format-3` | As strict: it is still the next version |
+| `a_backup_that_caught_each_copy...`, an expected failure | It cut both copies to 50 bytes. Now it reads each across a write, and must pass | The old form was damage to both copies, which is rightly refused. The new one failed with the same error before the fix |

@@ -20,3 +20,5 @@ far as one of its own ties them (`receiver/bridge.rs`). Then the two compare aga
 ## Cost
 
 Two new kinds of item, and one more handshake in this case.
+
+**Attacked.** By reading only: a bridge out of a dead branch, and one beside a write in doubt. No wrong answer was found.

@@ -21,3 +21,5 @@ receipt or checkpoint lies inside a request, and a lost sender disk cannot split
 
 Such a batch ends with a run without messages, 13 bytes, which the earlier version reads and ignores. The front of a large request is output only once its end has
 arrived, and a commit can be as large as one request.
+
+**Attacked.** By reading: a request torn in each of its parts, a failed commit that is written again in another file, and a session that ends inside a request. Nothing was found.

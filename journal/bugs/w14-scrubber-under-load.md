@@ -20,3 +20,5 @@ The registers and the open files have a turn after every 300 tendings of a pass 
 ## Cost
 
 During a pass the disk reads as much as it writes, past the page cache. Speed was not measured. Above 80 MB/s with retention, the scrubber can still be overtaken by the floor.
+
+**Attacked.** By reading only: a pass beside pruning, hidden files and earlier damage. Nothing was found.

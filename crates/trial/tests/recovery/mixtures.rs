@@ -145,6 +145,20 @@ fn a_backup_that_caught_each_copy_of_a_register_in_a_write_can_be_restored() -> 
     read_again(world, false)
 }
 
+/// The start reads all that follows the backup's checkpoint, however much that is.
+#[test]
+#[should_panic(expected = "the whole log is in memory")]
+fn a_backup_that_is_restored_over_a_long_log_takes_no_more_memory_than_the_window() {
+    let world = &mut world().unwrap();
+    let (disk, backup) = (world.sites[0].host.disk.clone(), world.sites[0].host.disk.snapshot());
+    offer(world, 2 * settings().window_messages).and_then(|()| drain(world)).unwrap();
+    world.sites[0].host.kill();
+    copy(&backup, &disk, is_small);
+    world.start_sender(0).unwrap();
+    let fill = sender(world).fill();
+    assert!(fill.taken_through - fill.saved_through <= settings().window_messages, "the whole log is in memory");
+}
+
 /// Another start wrote it, and only its marks can tie it to this folder.
 #[test]
 fn a_lost_file_can_be_replaced_by_those_of_the_other_end() -> Outcome {

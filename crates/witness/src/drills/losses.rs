@@ -85,9 +85,10 @@ fn spoil_end_of_log(
     clients.note(Event::StopAllowed(node == SENDER));
     mesh.kill(node)?;
     for path in mesh.files(node, "open")? {
-        // The sender's last records lie in the sector before its trailer, and a second trailer ends the file.
+        // The sender's last records lie in the sector before its trailer, and its far trailers beyond a blank one.
         let (bytes, trailer) = (fs::read(&path)?, if node == SENDER { SECTOR_BYTES } else { 0 });
-        let last = bytes[..bytes.len().saturating_sub(2 * trailer)].iter().rposition(|&byte| byte != 0);
+        let written = bytes.chunks(SECTOR_BYTES).take_while(|sector| sector.iter().any(|&byte| byte != 0));
+        let last = bytes[..written.map(<[u8]>::len).sum()].iter().rposition(|&byte| byte != 0);
         last.into_iter().try_for_each(|last| sectors.spoil(&path, last.saturating_sub(trailer) as u64))?;
     }
     mesh.start(node)?;
