@@ -243,3 +243,8 @@ Each failure was traced to its cause.
 | `a_cut_and_a_prune_last`, `cache.rs`, `skipped-sync.patch` | They follow changed signatures | As strict. Each planted patch still applies |
 | `the_files_of_a_later_version_are_refused` | `format-4` for `format-3` | As strict: it is still the next version |
 | `a_backup_that_caught_each_copy...`, an expected failure | It cut both copies to 50 bytes. Now it reads each across a write, and must pass | The old form was damage to both copies, which is rightly refused. The new one failed with the same error before the fix |
+## The API's and the status's tests, checked by a second reader
+
+| test | the change | verdict |
+|---|---|---|
+| `driver/tests.rs`, and the shared functions of `plain/access.rs`, `mesh.rs` and `status.rs` | Shared with new tests, and given an anchor | As strict: no assertion or limit changed |
