@@ -25,7 +25,7 @@ Walking the chain down from the end would need no register. But a start would re
 
 ## Cost
 
-A new register, with 12 bytes for each start that still has a file. Two more small syncs for each checkpoint, and before a start's first commit. Speed was not measured.
+A new register, with 12 bytes for each start that still has a file. Two more small syncs for each checkpoint, and before a start's first commit. Speed was measured [with W7](w7-accepted-on-a-kept-disk.md).
 A folder without the register is trusted up to its checkpoint, as before, so a dead branch that an earlier version has already let in stays unseen until a refill meets it.
 
 **Attacked.** At the upgrade each old file was trusted up to the checkpoint, also beyond its own end. A longer version of it, put back later, then had its dead tail go into a refill, which stopped the stream

@@ -24,7 +24,9 @@ the file being written still had its name.
 
 ## Cost
 
-No further sync. Each of the sender's writes dirties one more page, and each sync comes with an `open`, two `stat` and two small reads. Speed was not measured. The earlier version
+No further sync. Each of the sender's writes dirties one more page, and each sync comes with an `open`, two `stat` and two small reads. Against 96a3072, in the optimised debug build on a busy machine,
+a commit of 1 KB takes 8 µs more in memory. On the disk, in five runs side by side, its median rose by 14 to 64% at the sender (507 to 596 µs in the middle) and by 5 to 40%
+at the receiver. `back_to_back`, with all of the stream's fixes, saved 88,000 messages a second for 101,000: the medians of five such runs, which range from 72,000 to 111,000. The earlier version
 would overlook `.unread` files, so [the folder is now format 3](format-3.md). One such file that holds nothing readable stays until an operator deletes it.
 
 Still unseen: stray writes over both trailers.
