@@ -95,6 +95,17 @@ mod tests {
         assert!(pace.window_bytes() > 16 * REFILL_BYTES_MIN, "the window stayed at {}", pace.window_bytes());
     }
 
+    /// A larger window would be queued all at once, and hold up the live stream.
+    #[test]
+    #[should_panic(expected = "the refill gets only")]
+    fn a_refill_keeps_its_share_behind_a_full_window_of_live_batches() {
+        let (mut pace, backlog_bytes) = (Pace::new(NodeId::RECEIVER), 256 << 20);
+        pace.note_want(Instant::START);
+        pace.note_live(backlog_bytes);
+        pace.note_written(Instant::START + Duration::from_secs(25), pace.window_bytes());
+        assert!(pace.window_bytes() >= backlog_bytes / 4, "the refill gets only {}", pace.window_bytes());
+    }
+
     #[test]
     fn the_window_fills_each_new_path_and_queues_little() {
         let (mut pace, mut now) = (Pace::new(NodeId::RECEIVER), Instant::START);
