@@ -7,7 +7,8 @@
 
 use rayon::prelude::*;
 use scree_base::{NodeId, Topology};
-use scree_faults::{Attack, Fault, Links, Load, Shape, Workload};
+use scree_faults::{Attack, Corruption, Fault, Layout, Links, Load, Recipe, Shape, Workload};
+use scree_mesh::Standing;
 use scree_sim::{Options, Ports, Simulation};
 
 const FIRST: NodeId = NodeId::relay(0);
@@ -125,4 +126,37 @@ fn a_dropper_of_one_in_2000_is_avoided_although_it_hints_at_a_stall_before_each_
         let pursuit = scree_sim::campaign::pursue(&[Attack::Churn, Attack::Volley { one_in: 2000 }], seed, 60.0);
         assert!(pursuit.lost_until_avoided.is_some_and(|lost| (1..5).contains(&lost)), "seed {seed}");
     });
+}
+
+/// The relay that plays this has not been corrupt before, and is on the busiest route of a siege like the main job's.
+/// Returns its losses, and in how many of the following seconds the sender named it.
+fn named_in_siege(attacks: &[Attack], seconds: u32) -> (u64, usize) {
+    const SETTLE_S: u32 = 4;
+    let load = Load { sizes: vec![(64, 1.0)], ..Load::steady((SETTLE_S + seconds).into(), 2000.0) };
+    let workload = Recipe::new(1, Layout::Layered, 90, load).flap().open_siege(60, 0.0, &Attack::main_job()).build();
+    let corrupts = |fault: &Fault, relay| matches!(fault, Fault::Corrupt { relays, .. } if relays.contains(&relay));
+    let mut simulation = Simulation::<Ports>::new(workload.clone(), Options::new(1));
+    simulation.run_until(SETTLE_S.into());
+    let lanes = simulation.survey().unwrap().lanes.concat();
+    let &relay = lanes.iter().find(|&&relay| workload.faults.iter().all(|it| !corrupts(&it.fault, relay))).unwrap();
+    simulation.apply(&Fault::Corrupt { relays: vec![relay], corruption: Corruption::joined(attacks) });
+    let is_named_at = |&second: &u32| {
+        simulation.run_until((SETTLE_S + second).into());
+        let standing = simulation.survey().unwrap().relays.iter().find(|it| it.relay == relay).unwrap().standing;
+        !matches!(standing, Standing::Trusted | Standing::Untried)
+    };
+    let named_s = (1..=seconds).filter(is_named_at).count();
+    (simulation.relay(relay).unwrap().packets_harmed(), named_s)
+}
+
+/// Where links flap, every busy relay is blamed for more than this dropper loses.
+#[test]
+#[should_panic(expected = "as an honest relay")]
+fn a_hinting_dropper_of_one_in_2000_is_told_from_an_honest_relay_in_a_siege() {
+    scree_sim::use_cheap_signatures();
+    let dropper = [Attack::Churn, Attack::Volley { one_in: 2000 }];
+    let ((lost, named_s), (_, honest_named_s)) =
+        rayon::join(|| named_in_siege(&dropper, 30), || named_in_siege(&[Attack::Volley { one_in: u32::MAX }], 30));
+    assert!(lost > 0);
+    assert!(named_s > 2 * honest_named_s, "named for {named_s} s, and for {honest_named_s} s as an honest relay");
 }

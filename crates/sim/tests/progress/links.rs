@@ -72,3 +72,9 @@ fn a_link_of_4_gbit_s_is_used() {
     case.options.settings.fast_router = false;
     case.assert_holds();
 }
+
+#[test]
+#[should_panic(expected = "only a share of 0.00")]
+fn a_path_with_a_round_trip_of_half_a_minute_is_used() {
+    Case::new(0.1, 600.0).chain(9, 1500.0).gaps_from(300.0).share_from(300.0).assert_holds();
+}
