@@ -128,17 +128,15 @@ fn a_dropper_of_one_in_2000_is_avoided_although_it_hints_at_a_stall_before_each_
     });
 }
 
-/// The relay that plays this has not been corrupt before, and is on the busiest route of a siege like the main job's.
-/// Returns its losses, and in how many of the following seconds the sender named it.
+/// The busiest relay in a siege turns to these attacks. Returns its losses, and in how many of the following seconds
+/// the sender named it.
 fn named_in_siege(attacks: &[Attack], seconds: u32) -> (u64, usize) {
     const SETTLE_S: u32 = 4;
     let load = Load { sizes: vec![(64, 1.0)], ..Load::steady((SETTLE_S + seconds).into(), 2000.0) };
-    let workload = Recipe::new(1, Layout::Layered, 90, load).flap().open_siege(60, 0.0, &Attack::main_job()).build();
-    let corrupts = |fault: &Fault, relay| matches!(fault, Fault::Corrupt { relays, .. } if relays.contains(&relay));
-    let mut simulation = Simulation::<Ports>::new(workload.clone(), Options::new(1));
+    let workload = Recipe::new(1, Layout::Layered, 36, load).flap().open_siege(24, 0.0, &[Attack::Sinkhole]).build();
+    let mut simulation = Simulation::<Ports>::new(workload, Options::new(1));
     simulation.run_until(SETTLE_S.into());
-    let lanes = simulation.survey().unwrap().lanes.concat();
-    let &relay = lanes.iter().find(|&&relay| workload.faults.iter().all(|it| !corrupts(&it.fault, relay))).unwrap();
+    let relay = simulation.survey().unwrap().relays.iter().max_by_key(|it| it.counts.delivered).unwrap().relay;
     simulation.apply(&Fault::Corrupt { relays: vec![relay], corruption: Corruption::joined(attacks) });
     let is_named_at = |&second: &u32| {
         simulation.run_until((SETTLE_S + second).into());
@@ -157,6 +155,8 @@ fn a_hinting_dropper_of_one_in_2000_is_told_from_an_honest_relay_in_a_siege() {
     let dropper = [Attack::Churn, Attack::Volley { one_in: 2000 }];
     let ((lost, named_s), (_, honest_named_s)) =
         rayon::join(|| named_in_siege(&dropper, 30), || named_in_siege(&[Attack::Volley { one_in: u32::MAX }], 30));
-    assert!(lost > 0);
-    assert!(named_s > 2 * honest_named_s, "named for {named_s} s, and for {honest_named_s} s as an honest relay");
+    assert!(
+        lost > 0 && named_s > 2 * honest_named_s,
+        "it lost {lost} and was named for {named_s} s, and for {honest_named_s} s as an honest relay"
+    );
 }

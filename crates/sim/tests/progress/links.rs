@@ -1,6 +1,6 @@
-//! Honest chains whose links are lossy, slow, narrow, long or wide. Nothing fails, and nobody attacks.
+//! Honest chains whose links are lossy, slow, narrow, long or wide. Nobody attacks.
 
-use scree_faults::{Fault, Shape};
+use scree_faults::{Fault, Flap, Shape};
 
 use super::{Case, middle};
 
@@ -77,4 +77,13 @@ fn a_link_of_4_gbit_s_is_used() {
 #[should_panic(expected = "only a share of 0.00")]
 fn a_path_with_a_round_trip_of_half_a_minute_is_used() {
     Case::new(0.1, 600.0).chain(9, 1500.0).gaps_from(300.0).share_from(300.0).assert_holds();
+}
+
+/// The link is up for nine tenths of the time, and a round trip takes 2.4 s.
+#[test]
+#[should_panic(expected = "only a share of")]
+fn a_long_path_with_a_link_that_flaps_is_used() {
+    let flap = Flap { up_s: [8.0, 16.0], down_s: [0.5, 2.0], seed: 1 };
+    let case = Case::new(10.0, 300.0).message_bytes(4096).chain(2, 400.0).share_from(150.0);
+    case.at(0.0, Fault::Flap { links: middle(), flap }).assert_holds();
 }
