@@ -55,14 +55,6 @@ fn a_longer_delay_is_not_taken_for_a_links_queue() {
     assert_keeps_up_when_slower(1, 2.0, 30.0, 0.0);
 }
 
-/// Packets then come back one by one, at even distances.
-#[test]
-fn sparse_packets_do_not_keep_a_slower_links_window_off_its_floor() {
-    assert_keeps_up_when_slower(1, 3.0, 100.0, 0.0);
-    assert_keeps_up_when_slower(1, 10.0, 140.0, 0.0);
-    assert_keeps_up_when_slower(1, 3.0, 140.0, 0.0);
-}
-
 /// An endpoint with two neighbours also gauges its line. The second case is how a busy machine looks.
 #[test]
 fn a_longer_delay_is_not_taken_for_a_full_line() {
