@@ -237,3 +237,13 @@ Each failure was traced to its cause.
 | test | the change | verdict |
 |---|---|---|
 | `driver/tests.rs`, and the shared functions of `plain/access.rs`, `mesh.rs` and `status.rs` | Shared with new tests, and given an anchor | As strict: no assertion or limit changed |
+
+## The turns and the hinting dropper, checked by a second reader
+
+| test | the change | verdict |
+|---|---|---|
+| `one_that_delivers_nothing...`, `turns_double...`, `a_turn_is_stretched...` | First turns last 30 s for 120, and the seconds that follow from that | The schedule changed on purpose. As strict: exact seconds, as before |
+| `one_that_is_behind...`, `turns_double...` | The slower guarantee delivered 60,000 for 50,000 | A **kinder** workload, and needlessly so. It is 50,000 again |
+| `a_turn_that_ends_early...` | It yields within 11 s for 3 | The rule changed on purpose, but the bound was **looser** than it had to be. It is now exactly 10 s |
+| `a_hint_before_each_loss...` | The dropper must have over half of a plain one's strikes, where it had to have under a tenth | The old test demanded the bug. But it was also the only proof that `churn` sends its hints, and none has replaced it |
+| `a_healed_relay_is_used...` | New, and not seen to fail | The same mesh as a workload gives nothing in 85 s on 96a3072, and 66% now |

@@ -28,3 +28,8 @@ A first version let the router keep its turn at the cut ladder's own rate. One g
 
 While the stream stays behind and the ladder is of no use, it still has 16 s in every 176, and more at first. Where only the ladder delivers, the router gets two more periods of 10 s in the first two minutes.
 A cold ladder's warm-up is spread over short turns, which the proof covers only for the first two ceilings. No format changes.
+
+**Attacked.** With new seeds, in the simulator: four pauses of 14 to 42 s at full size, seven draws of a lone path, and some fifty chains and small gangs beside 96a3072. None that held there broke.
+One attack on the schedule works, in a model of the two layers, and is **open**; the old schedule could not cut a turn short. Relays that leave the router a window with a few holes can have a warm ladder's pause follow its start, which
+is over 16 s. Every turn is then cut short, and the router keeps 160 s at class 0's rate. `a_turn_outlasts_a_pause_that_follows_its_start` in `turns.rs` is expected to fail. No gang in the simulator plays it.
+Crediting the ladder with the router's bytes that it puts in order might mend it, and was not tried.

@@ -19,3 +19,5 @@ A node keeps one clock for each accepted key of an origin, and compares only bea
 ## Cost
 
 During a rotation a beacon that is no exact repeat costs up to four signature checks, where a stale one cost none. No format changes.
+
+**Attacked.** By reading only: beacons under two keys, repeats and a reload. Nothing was found.

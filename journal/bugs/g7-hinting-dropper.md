@@ -13,3 +13,6 @@ A dropper that feigns a whole outage for each loss does just what an honest rela
 at a loss of 1 in 25. It now demands that it does not.
 
 **Cost.** None measured. In a flapping mesh of 60 with 30 corrupt, as many honest relays were avoided as before.
+
+**Attacked.** Inside a siege the bug is **still open.** With 90 and 600 relays and flapping links, every busy relay is *avoided* nearly all the time, even one that loses nothing. So the name does not tell the dropper from an honest relay,
+and it stays in use as much. On 96a3072 honest relays were avoided too. `a_hinting_dropper_of_one_in_2000_is_told_from_an_honest_relay_in_a_siege` in `corridors.rs` is expected to fail.
