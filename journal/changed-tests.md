@@ -232,6 +232,17 @@ Each failure was traced to its cause.
 | `a_batch_starts_at_its_seq_and_fits_a_request` | Messages of 1,000 bytes for 64 KiB, since a request has 16 KiB | Stricter: 16 still fill a request, and a longer message must go alone |
 | `guarded` and `issue` in `tests/`; the consumer's `consume` | Moved, to be shared | Unchanged |
 
+## The log's tests, checked by a second reader
+
+| test | the change | verdict |
+|---|---|---|
+| The trial, with both copies of a register torn | It excused the refused start, and from then on any report of damage | **Looser.** The product was fixed, and the excuse is gone |
+| The trial, when a clone starts | It dropped the sender's slow backups, which could catch a fence | It reached less. That is taken back: such a backup is restored and reinstated like any other |
+| The trial, after a slow backup has missed a file | Damage may be reported | As strict as for the backups that lose a segment on purpose. A vanished `.last` or `.new` file excuses nothing |
+| The drill `bad-sectors` | It skipped the file's last two sectors, to aim past the far trailer | **Looser:** a file that has grown has earlier far trailers too, and it would then spoil a blank sector. Now it looks no further than the first blank one |
+| `a_cut_and_a_prune_last`, `cache.rs`, `skipped-sync.patch` | They follow changed signatures | As strict. Each planted patch still applies |
+| `the_files_of_a_later_version_are_refused` | `format-4` for `format-3` | As strict: it is still the next version |
+| `a_backup_that_caught_each_copy...`, an expected failure | It cut both copies to 50 bytes. Now it reads each across a write, and must pass | The old form was damage to both copies, which is rightly refused. The new one failed with the same error before the fix |
 ## Takeovers and anchors, checked by a second reader
 
 | test | the change | verdict |
@@ -252,3 +263,13 @@ Each failure was traced to its cause.
 | test | the change | verdict |
 |---|---|---|
 | `driver/tests.rs`, and the shared functions of `plain/access.rs`, `mesh.rs` and `status.rs` | Shared with new tests, and given an anchor | As strict: no assertion or limit changed |
+
+## The turns and the hinting dropper, checked by a second reader
+
+| test | the change | verdict |
+|---|---|---|
+| `one_that_delivers_nothing...`, `turns_double...`, `a_turn_is_stretched...` | First turns last 30 s for 120, and the seconds that follow from that | The schedule changed on purpose. As strict: exact seconds, as before |
+| `one_that_is_behind...`, `turns_double...` | The slower guarantee delivered 60,000 for 50,000 | A **kinder** workload, and needlessly so. It is 50,000 again |
+| `a_turn_that_ends_early...` | It yields within 11 s for 3 | The rule changed on purpose, but the bound was **looser** than it had to be. It is now exactly 10 s |
+| `a_hint_before_each_loss...` | The dropper must have over half of a plain one's strikes, where it had to have under a tenth | The old test demanded the bug. But it was also the only proof that `churn` sends its hints, and none has replaced it |
+| `a_healed_relay_is_used...` | New, and not seen to fail | The same mesh as a workload gives nothing in 85 s on 96a3072, and 66% now |
