@@ -1,18 +1,22 @@
 //! What a start makes of the files that were being written when the process ended.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 
 use crate::log::or_if_gone;
 use crate::record::{Scanner, last_slot, trailer_after};
-use crate::segment::{Segment, SegmentId, aside_name, open_name, salt_of_unsealed_name};
+use crate::segment::{Segment, SegmentId, Writer, aside_name, open_name, salt_of_unsealed_name};
 use crate::{Disk, File, Span, Spans};
 
 /// The first position of each commit that the next start will keep without knowing that it was ever synced. In a
 /// backup, such a commit may be one that the original went on to lose. Ask before opening the log, which forgets this.
 pub fn unvouched(disk: &dyn Disk) -> io::Result<Vec<u64>> {
     let names = disk.list()?;
-    let mut vouched: Spans = names.iter().filter_map(|name| Some(Segment::from_sealed_name(name)?.span())).collect();
+    let mut vouched = BTreeMap::<Writer, Spans>::new();
+    for segment in names.iter().filter_map(|name| Segment::from_sealed_name(name)) {
+        vouched.entry(segment.id.writer()).or_default().insert(segment.span());
+    }
     let mut kept = Vec::new();
     for (name, salt) in names.iter().filter_map(|name| Some((name, salt_of_unsealed_name(name)?))) {
         let Scan { traces, bad_until, .. } = scan(disk.open(name)?, salt)?;
@@ -22,12 +26,17 @@ pub fn unvouched(disk: &dyn Disk) -> io::Result<Vec<u64>> {
         }
         let synced = traces.iter().map(|trace| trace.synced_through).max().unwrap_or(0);
         if let Some(Extent { span, .. }) = Extent::of(&traces) {
-            vouched.insert(Span::new(span.first, synced));
-            kept.push(span);
+            let writer = SegmentId { first: span.first, salt }.writer();
+            vouched.entry(writer).or_default().insert(Span::new(span.first, synced));
+            kept.push((writer, span));
         }
     }
-    // A commit that failed in one file may have been written again, and vouched for, in another.
-    Ok(kept.into_iter().filter_map(|span| Some(vouched.gaps_in(span).iter().next()?.first)).collect())
+    // A commit that failed in one file may have been written again, and vouched for, in another. Another start may
+    // have put other messages there.
+    Ok(kept
+        .into_iter()
+        .filter_map(|(writer, span)| Some(vouched[&writer].gaps_in(span).iter().next()?.first))
+        .collect())
 }
 
 /// Whether the next start will drop that file because nothing in it was ever synced, and not because it was emptied.

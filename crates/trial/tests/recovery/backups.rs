@@ -1,5 +1,7 @@
 //! Disks that go back in time, and writes that were never synced.
 
+use scree_trial::copy_file;
+
 use super::*;
 
 #[test]
@@ -118,4 +120,31 @@ fn back_up_a_dead_branch(world: &mut World) -> Result<SimDisk, Violation> {
     restart_sender_on(world, SimDisk::default());
     world.run_until("the refill", |world| world.is_healthy())?;
     Ok(backup)
+}
+
+/// The folder's own files have the same positions, and must not be taken to vouch for that write.
+#[test]
+fn a_dead_branch_is_in_doubt_also_if_the_backup_is_copied_over_the_folder() -> Outcome {
+    let world = &mut world()?;
+    let earlier = world.receiver.disk.snapshot();
+    offer(world, 20)?;
+    drain(world)?;
+    world.start_receiver().unwrap();
+    drain(world)?;
+    let backup = back_up_a_dead_branch(world)?;
+    // With a checkpoint that lags, a start prefers the branch of the writer that was tied last.
+    ["checkpoint.0", "checkpoint.1"].iter().for_each(|name| copy_file(&earlier, &backup, name).unwrap());
+    offer(world, 200)?;
+    world.followers.push(Follower::new(1, false));
+    drain(world)?;
+
+    world.sites[0].host.kill();
+    let folder = world.receiver.disk.snapshot();
+    backup.list().unwrap().iter().for_each(|name| copy_file(&backup, &folder, name).unwrap());
+    restart_receiver_on(world, folder);
+    world.followers = vec![Follower::new(1, true)];
+    world.run_for(A_WHILE)?;
+    world.start_sender(0).unwrap();
+    drain(world)?;
+    read_again(world, false)
 }
