@@ -33,5 +33,5 @@ Its top speed with real processes was not measured again. No format changes.
 **Attacked.** Its script stands still for 0.6 s. Behind a live backlog of T seconds the refill got only 1/T of the path: 467 s for what takes 88 s alone. It now gets a third, so a live
 backlog takes up to half as long again meanwhile. `a_refill_gets_a_fixed_share...` failed without that. Delays that vary by seconds still pass for a narrow path and keep the window small, and
 `the_window_grows_on_a_path_whose_delay_varies_by_seconds` is expected to fail.
-The window's old bound of 8 MiB still holds, so behind a backlog of more than 16 MiB the share falls, to 3% at the default window. `a_refill_keeps_its_share_behind_a_full_window...` is
-expected to fail. The drill `reader-ahead` timed out that way on crowded cores.
+The window's bound of 8 MiB then still cut that share to 3% behind a full live window, and the drill `reader-ahead` timed out on crowded cores. The share may now be up to 64 MiB, which the sender
+holds in memory. It is queued in one piece, so live output can pause for half as long as its backlog is. `a_refill_keeps_its_share_behind_a_full_window...` failed without that.

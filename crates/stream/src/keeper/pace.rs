@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use scree_base::{Instant, NodeId};
 
-use crate::limits::{REFILL_BYTES_MAX, REFILL_BYTES_MIN, REFILL_DELAY, REFILL_SHARE_MIN};
+use crate::limits::{REFILL_BYTES_MAX, REFILL_BYTES_MIN, REFILL_DELAY, REFILL_SHARE_BYTES_MAX, REFILL_SHARE_MIN};
 
 /// A delay-based window. Each round times one window from its grant to the disk.
 pub struct Pace {
@@ -61,8 +61,8 @@ impl Pace {
         // Behind a live backlog all rounds are long, and the refill must still get its share.
         let live_bytes = (self.live_bytes - round.live_bytes_before) as f64;
         let share = live_bytes * REFILL_DELAY.div_duration_f64(took).clamp(REFILL_SHARE_MIN, 1.0);
-        let wanted = (self.window_bytes as f64 * factor).max(share) as u64;
-        self.window_bytes = wanted.clamp(self.least_bytes, REFILL_BYTES_MAX);
+        let wanted = ((self.window_bytes as f64 * factor) as u64).clamp(self.least_bytes, REFILL_BYTES_MAX);
+        self.window_bytes = wanted.max((share as u64).min(REFILL_SHARE_BYTES_MAX));
     }
 }
 
@@ -95,9 +95,7 @@ mod tests {
         assert!(pace.window_bytes() > 16 * REFILL_BYTES_MIN, "the window stayed at {}", pace.window_bytes());
     }
 
-    /// A larger window would be queued all at once, and hold up the live stream.
     #[test]
-    #[should_panic(expected = "the refill gets only")]
     fn a_refill_keeps_its_share_behind_a_full_window_of_live_batches() {
         let (mut pace, backlog_bytes) = (Pace::new(NodeId::RECEIVER), 256 << 20);
         pace.note_want(Instant::START);
