@@ -36,6 +36,7 @@
 A line that stays full loses three quarters of its rate for a few rounds of pings, at most once a second. A turn of the router starts one round trip later. Recovery from a delay of 0 to 100 ms takes some 15 s.
 With 30 ms of jitter on every write it recovered in some runs only. None of it was measured with real processes at the full rate.
 
-**Attacked.** Jitter of 30 and 100 ms and flapping links did no worse than on 96a3072 by promise 4. But case 1 is **only partly mended.** Over 48 rises of delay, the router often stayed at two thirds of the load, and twice at 3 to 5% for 25 s or more,
-which is the 67 messages a second that a drill once showed. Packets that come back one by one each look like a high rate, so the window stays near eight packets, and never reaches the floor at which the link's round trip is measured again.
-Bounding that rate by what is under way, once a long queue has lasted four round trips, cured all 48. It is in the history and was taken back, since `a_slow_refill_ends` failed with it. The guarantee still takes over after 100 s.
+**Attacked.** Jitter of 30 and 100 ms and flapping links did no worse than on 96a3072 by promise 4. But case 1 was only partly mended. Over 48 rises of delay, the router twice stayed at 3 to 5% of the load for 25 s or more,
+which is about the 67 messages a second that a drill once showed. Packets that come back one by one each look like a high rate, so the window stayed near eight packets, and never reached the floor at which the link's round trip is measured again.
+Now what is under way bounds that rate, once a round trip of three times a full path's has lasted for four of them. The worst of the 48 then gets 60% from 30 s on. `sparse_packets_do_not_keep...` in `router/delays.rs` tests it.
+A factor of 1.5 cured all 48, but `a_slow_refill_ends` failed with it.
