@@ -232,6 +232,32 @@ Each failure was traced to its cause.
 | `a_batch_starts_at_its_seq_and_fits_a_request` | Messages of 1,000 bytes for 64 KiB, since a request has 16 KiB | Stricter: 16 still fill a request, and a longer message must go alone |
 | `guarded` and `issue` in `tests/`; the consumer's `consume` | Moved, to be shared | Unchanged |
 
+## The log's tests, checked by a second reader
+
+| test | the change | verdict |
+|---|---|---|
+| The trial, with both copies of a register torn | It excused the refused start, and from then on any report of damage | **Looser.** The product was fixed, and the excuse is gone |
+| The trial, when a clone starts | It dropped the sender's slow backups, which could catch a fence | It reached less. That is taken back: such a backup is restored and reinstated like any other |
+| The trial, after a slow backup has missed a file | Damage may be reported | As strict as for the backups that lose a segment on purpose. A vanished `.last` or `.new` file excuses nothing |
+| The drill `bad-sectors` | It skipped the file's last two sectors, to aim past the far trailer | **Looser:** a file that has grown has earlier far trailers too, and it would then spoil a blank sector. Now it looks no further than the first blank one |
+| `a_cut_and_a_prune_last`, `cache.rs`, `skipped-sync.patch` | They follow changed signatures | As strict. Each planted patch still applies |
+| `the_files_of_a_later_version_are_refused` | `format-4` for `format-3` | As strict: it is still the next version |
+| `a_backup_that_caught_each_copy...`, an expected failure | It cut both copies to 50 bytes. Now it reads each across a write, and must pass | The old form was damage to both copies, which is rightly refused. The new one failed with the same error before the fix |
+## Takeovers and anchors, checked by a second reader
+
+| test | the change | verdict |
+|---|---|---|
+| `a_fenced_sender_with_the_only_copy...` | It expects a stop, and overrules that | The test was wrong: it demanded W1's refill from a displaced sender. All that it checked after that is still checked |
+| `a_sender_is_fenced_once...` | It reads with `--allow-behind` while no sender runs | The test was wrong, since an end now needs a sender's word. The same messages are demanded |
+| `pruning_goes_on_after_the_spare_was_deleted` | The oldest segment is not counted | **Looser**: a log that had stayed in one segment would have passed. It now also demands that the floor is near the end |
+| The drill `twins-on-shared-links` | The twin is never heard, where it was to take over | The drill was wrong, and failed at 96a3072: relays hear no caller from an unknown address. Two other drills keep the duel |
+| The model's flaw `NoFreeEpoch` | Dropped | **Looser.** Run again, it still breaks "nothing stops", after 15.9 million states. It is back |
+| The model's flaw `NoWithdrawal` | Dropped for `PromiseFences` | Right. Run again on its old story and on the dead clone's, it breaks nothing, since a promise no longer fences |
+| The model's flaw `NoRise`, and its dead clone | A longer story; the claim outlives the clone, and only an agreement excuses a fence | Stricter |
+| The model's recovery | A second disk may go only once both ends have the agreement | Fewer states, but the product's `only_one_copy` lasts at least as long |
+| The trial's producers | They ask for their counts again after a stop | As strict: each answer is checked as before |
+| The trial's twins, followers, ages and fenced backups | Exceptions beside a displaced sender or a second receiver | As strict, since they hold only under faults that are new. `Asker` checks the end that each receiver names meanwhile |
+| The trial's "runs that pruned" | Counted before the receiver's disk is emptied | A tally, and no check of the product |
 ## The API's and the status's tests, checked by a second reader
 
 | test | the change | verdict |
