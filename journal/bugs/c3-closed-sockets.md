@@ -22,3 +22,5 @@ the stream needs that buffer on a long link.
 ## Cost
 
 One more system call for each close. Frames that were still unsent on such a connection are lost, as after any other end, and packets are offered again.
+
+**Attacked.** By reading only. Nothing was found.

@@ -25,3 +25,7 @@ kernel takes no more once 64 KiB are unsent. Headers may have 16 KiB again.
 
 Requests' headers are no longer compressed by a table. A connection with one call pays 10 KiB more. A connection is closed after 256 frames
 that earn a reset, where it was 1,024; that bound has no test. Speed was not measured.
+
+**Attacked.** The toll's parser was read against `h2`, and no disagreement was found. One connection of grpcio and one of Node's `http2` each outlasted pings, 13,000 short calls, 400 that the
+sender ended while they sent, and 1,000 that were cancelled. [Calls that were cancelled at once](c4-cancelled-calls.md) did break it. A client that never says that it has emptied its table pays for 108 buffers, which is
+108 MiB once it has sent a frame of 256 KiB (reckoned). No such client was tried.

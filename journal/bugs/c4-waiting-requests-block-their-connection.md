@@ -22,3 +22,5 @@ quota has nothing ends at once. The 400 calls now take 1.2 s.
 ## Cost
 
 Clients can make an endpoint hold 128 MiB more. A request waits 30 s for room before it is refused, where it was 5 s.
+
+**Attacked.** By reading only. Nothing was found.

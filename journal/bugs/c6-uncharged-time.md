@@ -28,3 +28,5 @@ and `a_short_datagram_is_not_cut_into_dozens_of_packets` in `parity.rs`. The fir
 ## Cost
 
 Two more readings of a clock each time that a QUIC session sends. The bounds on what TCP connections hold can be passed by 64 KiB.
+
+**Attacked.** By reading only. Nothing was found.

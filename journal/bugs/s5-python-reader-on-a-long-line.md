@@ -22,3 +22,5 @@ Producers still send no such pings. The same read takes 0.6 s with either versio
 
 At 256 kbit/s a Python reader gets about two thirds of the line, and logs each break. With messages of 64 KiB it read 14 in 45 s, against 20 (one run each).
 Its line must carry a message in 5 s, not 7 (reckoned).
+
+**Attacked.** By reading only. Nothing was found.

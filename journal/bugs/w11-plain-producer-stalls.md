@@ -24,3 +24,5 @@ and overlooks the counts in the answers to its later questions is not helped.
 ## Cost
 
 Such a producer goes on up to 2 s after the sender is ready, and gets one answer that it did not ask for.
+
+**Attacked.** By reading only. The repeated refusal takes its numbers under the stream's lock, and the question behind it can never be taken as a message. No way to a false number was found.

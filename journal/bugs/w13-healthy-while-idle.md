@@ -25,3 +25,5 @@ The last three of `tests/test_watching.py`, which fail on 96a3072, and the test 
 
 One more thread, and one sync every 2 s, so the disk never sleeps. A `Watch` of gRPC's health learns of a change up to a second later. Speed was
 not measured.
+
+**Attacked.** By reading, and by stopping the thread for news at 720 random moments, at none of which the status hung. Nothing was found.

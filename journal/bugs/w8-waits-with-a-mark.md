@@ -27,3 +27,5 @@ Python's line in the log has no test.
 ## Cost
 
 None.
+
+**Attacked.** By reading only. Nothing was found.

@@ -139,6 +139,18 @@ fn a_connection_pays_for_the_most_calls_that_it_has_had() {
     assert!((1..60).contains(&clients.len()), "{}", clients.len());
 }
 
+/// As when the deadlines of many calls pass during a pause of the endpoint.
+#[test]
+fn calls_that_are_cancelled_at_once_do_not_cost_the_connection() {
+    let (mesh, _) = running_mesh();
+    let mut client = Client::connect(&mesh, "rival").unwrap();
+    client.take_settings();
+    for call in 0..200 {
+        client.call(&[EMPTY_THE_TABLE, HEALTH].concat()).frame(RESET, 0, 2 * call + 1, &[0, 0, 0, 8]);
+    }
+    client.sync().unwrap();
+}
+
 #[test]
 fn a_call_may_have_long_headers() {
     let (mesh, _) = running_mesh();
@@ -155,7 +167,8 @@ fn answers_that_are_not_taken_do_not_pile_up_in_the_kernel() {
     (0..2000).for_each(|_| client.frame(PING, 0, 0, &[0; 8]));
     client.stream.sock.set_write_timeout(Some(Duration::from_secs(2))).unwrap();
     while client.stream.write_all(&client.unsent).is_ok() {}
-    let queues = kernels_view(&client.stream.sock).unwrap().remove(4);
+    // The table is read in parts, and can miss a line while other connections come and go.
+    let queues = (0..100).find_map(|_| kernels_view(&client.stream.sock)).unwrap().remove(4);
     let unsent_bytes = usize::from_str_radix(&queues[..8], 16).unwrap();
     assert!(unsent_bytes < 1 << 20, "{unsent_bytes}");
 }

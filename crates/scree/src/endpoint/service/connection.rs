@@ -42,6 +42,8 @@ pub async fn serve(client: Client, api: Routes, allowance: Allowance) -> Option<
         .max_frame_size((window_bytes / FRAMES_PER_WINDOW_MIN).clamp(FRAME_BYTES_MIN, FRAME_BYTES))
         .data_frame_budget(SHORT_FRAMES_BYTES_MAX.max(window_bytes as usize / 2))
         .max_concurrent_streams(CALLS_MAX as u32)
+        // Calls that are cancelled before they are looked at have paid the toll like any others.
+        .max_pending_accept_reset_streams(CALLS_MAX)
         .max_header_list_size(HEADERS_BYTES_MAX as u32)
         .header_table_size(0)
         .max_local_error_reset_streams(Some(STRAY_FRAMES_MAX))
