@@ -20,7 +20,7 @@ fn a_narrow_line_that_is_not_stated_is_used() {
 }
 
 #[test]
-#[should_panic(expected = "only a share of")]
+#[should_panic(expected = "no long gap, and only a share of")]
 fn a_line_that_corrupt_neighbours_flood_is_used() {
     let mut case = Case::new(2.0, 200.0).unshaped_chain(2).share_from(150.0);
     let gang = case.relays(3);

@@ -173,7 +173,8 @@ impl Case {
         self.assert_holds_between::<Ports>();
     }
 
-    /// Fails with "only a share of", or else with "nothing was output for".
+    /// Fails with "only a share of", or else with "nothing was output for". The first also tells of gaps, so that a
+    /// case which is expected to miss the share can still be held to them.
     pub fn assert_holds_between<E: Ends>(self) {
         let (mbit_s, seconds) = (self.mbit_s, self.workload.load.seconds as usize);
         let mut simulation = self.simulation::<E>();
@@ -185,7 +186,8 @@ impl Case {
         assert_eq!(figures.violations, [""; 0]);
         let (gap_s, share) = (figures.longest_gap_s, figures.saved_mbit_s / mbit_s);
         println!("gap {gap_s:.0} s, share {share:.2}, saved in each 5 s {saved:?}");
-        assert!(share >= SHARE_MIN, "only a share of {share:.2} was saved");
+        let gaps = if gap_s <= GAP_S_MAX { "no long gap" } else { "a long gap" };
+        assert!(share >= SHARE_MIN, "{gaps}, and only a share of {share:.2} was saved");
         assert!(gap_s <= GAP_S_MAX, "nothing was output for {gap_s:.0} s");
     }
 
