@@ -24,5 +24,5 @@ The first form of this fix took zeros for damage, and three seeds in 3,000 showe
 
 ## Cost
 
-One empty file, made anew for each segment, and no sync. So a power cut can take the tag or the note, and a deletion after that may go unseen. A backup that missed the
+One empty file, made anew for each segment, and no sync. So a power cut can take the tag, and a deletion after that may go unseen. A backup that missed the
 last segment because a start sealed it, with nothing accepted since, stops the sender like any other damage to unsaved messages.
