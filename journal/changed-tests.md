@@ -273,3 +273,15 @@ Each failure was traced to its cause.
 | `a_turn_that_ends_early...` | It yields within 11 s for 3 | The rule changed on purpose, but the bound was **looser** than it had to be. It is now exactly 10 s |
 | `a_hint_before_each_loss...` | The dropper must have over half of a plain one's strikes, where it had to have under a tenth | The old test demanded the bug. But it was also the only proof that `churn` sends its hints, and none has replaced it |
 | `a_healed_relay_is_used...` | New, and not seen to fail | The same mesh as a workload gives nothing in 85 s on 96a3072, and 66% now |
+
+## Tests that those readers changed, checked by another
+
+| test | the change | verdict |
+|---|---|---|
+| `an_old_or_broken_charter...` | `expiring` must be there at once, and come to be first but for `behind` | As strict as it can be without depending on timing. Only a false finding that passes by itself is now let through |
+| `thieves_get_no_packet_and_do_not_stop_the_stream_over_tcp` | Its nodes are set to `auto` | As strict: the same thieves, load and assertions. It does not assert that the links stay on TCP |
+| The two tests that weigh the inbox | Each packet has a head of 2,000 bytes | Stricter: the same bounds, with more to hold |
+| `tampering` and `threads` in `test_watching.py` | Moved, to be shared | Unchanged: the same command and assertions |
+| `a_quiet_connection_to_the_admin_address_is_probed` | It shares `kernels_view`, which takes the first line with both ports, and not any | As strict: only one line has them. The other user read the table once, and now reads again if a line is missed |
+| The simulator's check that a link which fits is not closed (`frame_share`) | Above 1% loss a link's capacity is reckoned with parity | **Looser** there by about a third, and unchanged up to 1%. The old bound became wrong with the product: from 1%, groups of 11 pieces lose the tenth that brings parity back, and small frames then pay for it too |
+| `assert_holds` in `progress/mod.rs` | The share is asserted before the gaps | The same for cases that pass. It was **looser** for expected failures, whose gaps went unchecked. Three with gaps of 6 s or less are held to the bound again. Three with 17 to 25 s are not, and the others exceed it |
