@@ -15,7 +15,7 @@ In part. The packets of the search that are under way are now bounded by the siz
 
 ## Test
 
-In `sim/tests/progress/lines.rs`, `a_narrow_line_that_is_not_stated_is_used` and `narrow_links_are_used_both_ways` are expected to fail. `a_sender_that_loses_its_disk_among_scapegoats_goes_on` passes.
+In `sim/tests/progress/lines.rs`, `a_narrow_line_that_is_not_stated_is_used` is expected to fail. `narrow_links_are_used_both_ways` now passes with its one seed, at a share of 0.58, though no fix was aimed at it. `a_sender_that_loses_its_disk_among_scapegoats_goes_on` passes.
 
 ## Cost
 

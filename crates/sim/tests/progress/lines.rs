@@ -30,7 +30,6 @@ fn a_line_that_corrupt_neighbours_flood_is_used() {
 
 /// The sender gets 30 MB back while it sends.
 #[test]
-#[should_panic(expected = "only a share of")]
 fn narrow_links_are_used_both_ways() {
     let mut case = Case::new(0.5, 300.0).unshaped_chain(2).shape(12.0, Links::All, 5.0);
     let rate = case.workload.load.rate[0].1;
