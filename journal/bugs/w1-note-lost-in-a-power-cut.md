@@ -11,13 +11,13 @@ The anchor's note of how far the log goes was synced only in the background.
 ## Fix
 
 Each commit syncs the note before anything is sent or signed for. Nothing cheaper would do: without the note, that backup is just like a disk that has only lost power.
-A note that cannot be written still fails no commit, since the log has that commit by then and cannot take it twice. That is open, with a test that is expected to fail.
+A note that could not be written let such a backup pass too. So the note now comes inside the commit, after the records' sync, and its failure counts as that sync's.
 
 ## Test
 
-`a_power_cut_lets_no_recent_backup_pass_for_current` in `crates/trial/tests/recovery/standbys.rs`, which failed without the fix.
+`a_power_cut_lets_no_recent_backup_pass_for_current` in `crates/trial/tests/recovery/standbys.rs`, and `nothing_is_saved_that_an_anchor_has_failed_to_note`. Both failed without their fixes.
 
 ## Cost
 
-A message waits for five syncs, where it was three, and the anchor's disk must be as quick as the data's. In three pairs of runs on a busy machine, the median wait for
+A message waits for five syncs, where it was three, and the anchor's disk must be as quick as the data's. While it takes no writes, the stream stands still. In three pairs of runs on a busy machine, the median wait for
 one message was 4.0, 7.6 and 7.2 ms before, and 5.9, 8.5 and 6.6 ms after. Throughput was not measured.

@@ -92,32 +92,39 @@ fn a_displaced_sender_refills_no_receiver_that_has_lost_its_anchor_too() {
 /// The power fails as the disk is lost, and the backup is from just before the last commit.
 #[test]
 fn a_power_cut_lets_no_recent_backup_pass_for_current() -> Outcome {
-    restore_recent_backup(0)
-}
-
-/// Known issue. A note that cannot be written fails no commit.
-#[test]
-#[should_panic(expected = "answered behind")]
-fn a_failing_anchor_lets_no_recent_backup_pass_for_current() {
-    restore_recent_backup(u32::MAX).unwrap();
-}
-
-fn restore_recent_backup(failed_syncs: u32) -> Outcome {
     for seed in 0..8 {
         let world = &mut World::new(seed, settings(), 3);
         offer(world, 20)?;
         drain(world)?;
         let displaced = displace_sender(world)?;
         let (backup, output) = (world.receiver.disk.snapshot(), world.checker.output());
-        world.receiver.anchor.fail_syncs(failed_syncs);
         world.load = 0.5;
         world.run_until("more to be read", |world| world.checker.output() > output)?;
         world.receiver.cut_power(&mut world.dice);
-        world.receiver.anchor.fail_syncs(0);
         world.sites[0] = displaced;
         restart_receiver_on(world, backup);
         world.start_sender(0).unwrap();
         assert_eq!(await_stop(world)?, Stop::Outdated);
+    }
+    Ok(())
+}
+
+/// Or a backup from that time would pass for current.
+#[test]
+fn nothing_is_saved_that_an_anchor_has_failed_to_note() -> Outcome {
+    for seed in 0..8 {
+        let world = &mut World::new(seed, settings(), 3);
+        offer(world, 20)?;
+        drain(world)?;
+        let anchor = [&world.receiver.anchor, &world.sites[0].host.anchor][seed as usize % 2].clone();
+        let output = world.checker.output();
+        anchor.fail_syncs(u32::MAX);
+        world.load = 0.5;
+        world.run_for(Duration::from_secs(5))?;
+        assert_eq!(world.checker.output(), output, "seed {seed}");
+        anchor.fail_syncs(0);
+        world.run_until("more to be read", |world| world.checker.output() > output)?;
+        drain(world)?;
     }
     Ok(())
 }
