@@ -28,10 +28,11 @@ pub fn drop_earlier_versions(disk: &dyn Disk) -> io::Result<()> {
 }
 
 /// The lowest is the latest. A file grows, is sealed, and may then be cut, which leaves the bytes in its name as they are.
-/// Being sealed is not enough, since a start on a backup seals a file that the original went on to write.
+/// Being sealed is not enough, since a start on a backup seals a file that the original went on to write. Nor is the
+/// name, since a copy may have broken off.
 fn rank(disk: &dyn Disk, name: &str, salt: u64) -> io::Result<(Reverse<u64>, u64)> {
     Ok(match Segment::from_sealed_name(name) {
-        Some(segment) => (Reverse(segment.bytes), segment.last),
+        Some(segment) => (Reverse(segment.bytes.min(disk.open(name)?.size()?)), segment.last),
         None => (Reverse(vouched_bytes(disk.open(name)?, salt)?), u64::MAX),
     })
 }

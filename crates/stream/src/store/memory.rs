@@ -68,8 +68,14 @@ impl Memory {
     /// Floors only rise. The receiver's goes first, or a crash could make pruning look like a loss.
     pub fn keep_pruning(&mut self, mut floors: Floors, confirmations: BTreeMap<String, u64>) -> io::Result<()> {
         floors.raise(self.floors());
-        self.receivers_floor.update(floors.receiver)?;
-        self.pruning.update(Pruning { senders_floor: floors.sender, confirmations })
+        self.keep(floors, confirmations)
+    }
+
+    /// No floor is written beyond the checkpoint, but a slow backup can hold one from later. After a rollback, it would
+    /// pass new messages off as pruned.
+    pub fn cut_floors(&mut self, checkpoint_position: u64) -> io::Result<()> {
+        let floors = self.floors().at_most(checkpoint_position);
+        if floors == self.floors() { Ok(()) } else { self.keep(floors, self.confirmations()) }
     }
 
     pub fn keep_alarms(&mut self, damaged: &Spans, retention: &Retention) -> io::Result<()> {
@@ -80,6 +86,11 @@ impl Memory {
 
     pub fn mend(&mut self) -> io::Result<()> {
         [self.pruning.mend(), self.receivers_floor.mend(), self.alarms.mend()].into_iter().collect()
+    }
+
+    fn keep(&mut self, floors: Floors, confirmations: BTreeMap<String, u64>) -> io::Result<()> {
+        self.receivers_floor.update(floors.receiver)?;
+        self.pruning.update(Pruning { senders_floor: floors.sender, confirmations })
     }
 }
 

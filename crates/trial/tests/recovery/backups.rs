@@ -148,3 +148,28 @@ fn a_dead_branch_is_in_doubt_also_if_the_backup_is_copied_over_the_folder() -> O
     drain(world)?;
     read_again(world, false)
 }
+
+/// The first start seals the write. The second copy then takes away the register's doubt, and leaves the sealed file.
+#[test]
+fn a_dead_branch_stays_in_doubt_if_a_backup_is_restored_over_it() -> Outcome {
+    for is_earlier in [false, true] {
+        let world = &mut world()?;
+        let earlier = world.receiver.disk.snapshot();
+        let backup = back_up_a_dead_branch(world)?;
+        offer(world, 200)?;
+        world.followers.push(Follower::new(1, false));
+        drain(world)?;
+
+        world.sites[0].host.kill();
+        let (folder, second) = (backup.snapshot(), if is_earlier { earlier } else { backup });
+        restart_receiver_on(world, folder.clone());
+        second.list().unwrap().iter().for_each(|name| copy_file(&second, &folder, name).unwrap());
+        restart_receiver_on(world, folder);
+        world.followers = vec![Follower::new(1, true)];
+        world.run_for(A_WHILE)?;
+        world.start_sender(0).unwrap();
+        drain(world)?;
+        read_again(world, false)?;
+    }
+    Ok(())
+}

@@ -33,29 +33,23 @@ fn a_backup_that_is_copied_over_a_refilled_folder_changes_no_position() -> Outco
     Ok(())
 }
 
-/// Both ends are rolled back, and the receiver's backup was slow: it has a confirmation from after its log.
 #[test]
 fn a_confirmation_beyond_a_rollback_releases_no_new_message() -> Outcome {
-    let world = &mut World::new(1, Settings { readers: vec!["reader".into()], keep_bytes: Some(0), ..settings() }, 3);
-    world.followers.clear();
-    offer(world, 100)?;
-    world.run_for(A_WHILE)?;
-    let (end, backups) = (sender_report(world).saved_through, [&world.sites[0].host.disk, &world.receiver.disk]);
-    let [sender_disk, receiver_disk] = backups.map(SimDisk::snapshot);
-    offer(world, 200)?;
-    world.run_for(A_WHILE)?;
-    receiver(world).handle_confirm("reader", 300).unwrap();
-    world.run_until("the confirmation", |world| sender_report(world).confirmed_through == Some(300))?;
-    world.run_for(Duration::from_millis(200))?;
-    copy(&world.receiver.disk, &receiver_disk, |name| name.starts_with("retention"));
+    let (world, end) = &mut world_after_a_rollback(|name| name.starts_with("retention"))?;
+    assert_eq!(receiver(world).report().confirmed_through, Some(*end));
+    Ok(())
+}
 
-    // The checker would not accept a rollback.
-    let world = &mut World::new(1, world.settings.clone(), 0);
-    world.followers.clear();
-    restart_sender_on(world, sender_disk);
-    restart_receiver_on(world, receiver_disk);
-    world.run_until("service", |world| world.is_healthy())?;
-    assert_eq!(receiver(world).report().confirmed_through, Some(end));
+#[test]
+fn a_floor_beyond_a_rollback_hides_no_new_message() -> Outcome {
+    let (world, end) = &mut world_after_a_rollback(|name| name.starts_with("retention") || name.starts_with("floor"))?;
+    world.twins.guests = vec!["new"];
+    assert_eq!(sender(world).handle_submit("new", 1, &[b"x"]), None);
+    world.run_for(A_WHILE)?;
+    assert!(world.is_healthy() && sender_report(world).saved_through == *end + 1);
+    restart_receiver_on(world, SimDisk::default());
+    world.run_for(A_WHILE)?;
+    assert_eq!(read(world, *end + 1, false).unwrap(), 1);
     Ok(())
 }
 
@@ -110,6 +104,63 @@ fn a_file_that_is_put_back_is_not_dropped_for_a_shorter_version_of_itself() -> O
         world.start_receiver().unwrap();
         assert_eq!(receiver(world).report().synced_through, world.checker.output(), "{before} {between}");
         read_again(world, true)?;
+    }
+    Ok(())
+}
+
+/// The copy of the later version broke off, and its name still claims all of it.
+#[test]
+fn a_file_is_not_dropped_for_a_later_version_that_was_cut_short() -> Outcome {
+    mix_with_harmed_later_versions(|disk, name| disk.open(name).unwrap().truncate(10).unwrap())
+}
+
+/// A start reads no sealed file, and the log can hold only one version of each.
+#[test]
+#[should_panic(expected = "the intact version has gone")]
+fn a_file_is_not_dropped_for_a_later_version_that_has_rotted() {
+    mix_with_harmed_later_versions(|disk, name| disk.flip_bit(name, 100)).unwrap();
+}
+
+fn mix_with_harmed_later_versions(harm: fn(&SimDisk, &str)) -> Outcome {
+    let world = &mut world()?;
+    offer(world, 5)?;
+    drain(world)?;
+    let (folder, end) = (world.receiver.disk.snapshot(), world.checker.output());
+    offer(world, 100)?;
+    drain(world)?;
+    let (later, known) = (world.receiver.disk.snapshot(), folder.list().unwrap());
+    for name in later.list().unwrap().iter().filter(|name| name.ends_with(".log") && !known.contains(name)) {
+        harm(&later, name);
+        copy_file(&later, &folder, name).unwrap();
+    }
+    world.sites[0].host.kill();
+    restart_receiver_on(world, folder);
+    for position in 1..=end {
+        assert!(read(world, position, true).is_ok_and(|count| count > 0), "the intact version has gone");
+    }
+    Ok(())
+}
+
+/// Each start on a backup seals its open file, so the three folders have three sealed versions of one.
+#[test]
+fn folders_of_three_times_give_the_latest_whichever_were_started() -> Outcome {
+    for (end, started) in (0..2).flat_map(|end| (0..8).map(move |started| (end, started))) {
+        let (world, mut backups) = (&mut world()?, Vec::new());
+        for _ in 0..3 {
+            offer(world, 1 + started % 3)?;
+            drain(world)?;
+            backups.push([&world.sites[0].host.disk, &world.receiver.disk][end].snapshot());
+        }
+        let (restart, folder) = ([restart_sender_on, restart_receiver_on][end], backups[0].snapshot());
+        for (index, backup) in backups.iter().enumerate() {
+            if started >> index & 1 == 1 {
+                restart(world, backup.clone());
+            }
+            copy(backup, &folder, |name| !is_small(name));
+        }
+        restart(world, folder);
+        assert_eq!(world.reports()[end].as_ref().unwrap().synced_through, world.checker.output(), "{end} {started}");
+        demand_a_true_copy(world)?;
     }
     Ok(())
 }
@@ -189,6 +240,31 @@ fn a_longer_version_of_a_file_from_before_the_upgrade_changes_no_position() -> O
     copy(&later, &folder, |name| !is_small(name));
     restart_sender_on(world, folder);
     demand_a_true_copy(world)
+}
+
+/// Both ends are rolled back, and the receiver's backup was slow: some of its files are from after its log. Gives the
+/// stream's end too.
+fn world_after_a_rollback(is_late: fn(&str) -> bool) -> Result<(World, u64), Violation> {
+    let world = &mut World::new(1, Settings { readers: vec!["reader".into()], keep_bytes: Some(0), ..settings() }, 3);
+    world.followers.clear();
+    offer(world, 100)?;
+    world.run_for(A_WHILE)?;
+    let (end, backups) = (sender_report(world).saved_through, [&world.sites[0].host.disk, &world.receiver.disk]);
+    let [sender_disk, receiver_disk] = backups.map(SimDisk::snapshot);
+    offer(world, 200)?;
+    world.run_for(A_WHILE)?;
+    receiver(world).handle_confirm("reader", 300).unwrap();
+    world.run_until("the confirmation", |world| sender_report(world).confirmed_through == Some(300))?;
+    world.run_for(Duration::from_millis(200))?;
+    copy(&world.receiver.disk, &receiver_disk, is_late);
+
+    // The checker would not accept a rollback.
+    let mut world = World::new(1, world.settings.clone(), 0);
+    world.followers.clear();
+    restart_sender_on(&mut world, sender_disk);
+    restart_receiver_on(&mut world, receiver_disk);
+    world.run_until("service", |world| world.is_healthy())?;
+    Ok((world, end))
 }
 
 /// The backup has messages that were accepted and never sent. The disk is lost, and others take their positions.

@@ -310,6 +310,50 @@ fn a_disk_that_an_earlier_version_has_filled_is_cured() -> Outcome {
     Ok(())
 }
 
+/// An earlier version kept no anchor, and the new one lies on the disk that it has filled.
+#[test]
+#[should_panic(expected = "waiting for a confirmation")]
+fn a_full_disk_is_cured_although_it_has_to_take_a_new_anchor() {
+    let world = &mut world_with_a_full_disk(1).unwrap();
+    world.receiver.anchor = world.receiver.disk.clone();
+    world.start_sender(0).and(world.start_receiver()).unwrap();
+    // The start has freed the spare, which would be room enough.
+    world.receiver.disk.set_capacity(Some(world.receiver.disk.used_bytes()));
+    demand_a_cure(world).unwrap();
+}
+
+/// A reader that has yet to read what fills the disk can confirm none of it.
+#[test]
+#[should_panic(expected = "the reader is held")]
+fn a_full_receiver_serves_its_readers_after_both_ends_restart() {
+    let world = &mut world_with_a_full_disk(1).unwrap();
+    world.start_sender(0).and(world.start_receiver()).unwrap();
+    world.run_for(KEEP).unwrap();
+    let read = read(world, 1, false);
+    assert!(matches!(read, Ok(1..)), "the reader is held: {read:?}");
+}
+
+/// The sender dies between its checkpoint and its list of refused readers, and the failed write bars the next session.
+#[test]
+#[should_panic(expected = "waiting for a confirmation")]
+fn a_restored_receiver_that_fills_before_it_has_the_refusals_is_cured() {
+    let world = &mut World::new(1, Settings { readers: vec!["reader".into()], keep_bytes: Some(0), ..settings() }, 3);
+    world.followers.clear();
+    offer(world, 300).and_then(|()| world.run_for(A_WHILE)).unwrap();
+    let backup = world.receiver.disk.snapshot();
+    receiver(world).refuse_reader("reader", 1).unwrap_err();
+    world.run_until("the reset", |world| receiver(world).reset_reader("reader").is_ok()).unwrap();
+    world.start_sender(0).unwrap();
+    offer(world, 100).and_then(|()| world.run_for(A_WHILE)).unwrap();
+    let sent = world.forward.history().len();
+    restart_receiver_on(world, backup.clone());
+    backup.set_capacity(Some(backup.used_bytes()));
+    let is_item = |parcel: &Parcel| matches!(parcel, Parcel::Item(_));
+    world.run_until("the checkpoint", |world| world.forward.history()[sent..].iter().any(is_item)).unwrap();
+    world.start_sender(0).unwrap();
+    demand_a_cure(world).unwrap();
+}
+
 #[test]
 fn a_restored_receiver_keeps_an_unvouched_commit_that_the_sender_has_pruned() -> Outcome {
     restore_an_unvouched_commit(1)
