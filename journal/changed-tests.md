@@ -285,3 +285,4 @@ Each failure was traced to its cause.
 | `a_quiet_connection_to_the_admin_address_is_probed` | It shares `kernels_view`, which takes the first line with both ports, and not any | As strict: only one line has them. The other user read the table once, and now reads again if a line is missed |
 | The simulator's check that a link which fits is not closed (`frame_share`) | Above 1% loss a link's capacity is reckoned with parity | **Looser** there by about a third, and unchanged up to 1%. The old bound became wrong with the product: from 1%, groups of 11 pieces lose the tenth that brings parity back, and small frames then pay for it too |
 | `assert_holds` in `progress/mod.rs` | The share is asserted before the gaps | The same for cases that pass. It was **looser** for expected failures, whose gaps went unchecked. Three with gaps of 6 s or less are held to the bound again. Three with 17 to 25 s are not, and the others exceed it |
+| `narrow_links_are_used_both_ways` | Seed 1 came to pass, so the expected failure was red. It now demands the share of seeds 1 to 5, of which three miss it | Stricter, and the bug is still open. Not checked by anybody else |

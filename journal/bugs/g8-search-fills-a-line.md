@@ -15,7 +15,7 @@ In part. The packets of the search that are under way are now bounded by the siz
 
 ## Test
 
-In `sim/tests/progress/lines.rs`, `a_narrow_line_that_is_not_stated_is_used` is expected to fail. `narrow_links_are_used_both_ways` now passes with its one seed, at a share of 0.58, though no fix was aimed at it. `a_sender_that_loses_its_disk_among_scapegoats_goes_on` passes.
+In `sim/tests/progress/lines.rs`, `a_narrow_line_that_is_not_stated_is_used` and `narrow_links_are_used_both_ways` are expected to fail. The second demands the share of seeds 1 to 5, which now give 58, 18, 46, 6 and 17%. `a_sender_that_loses_its_disk_among_scapegoats_goes_on` passes.
 
 ## Cost
 
