@@ -22,3 +22,5 @@ ends' marked folders.
 ## Cost
 
 Going back to the earlier program takes backups from before the upgrade.
+
+**Attacked.** By reading only: the test of a later format is as strict as before. The `.doubt` file that has come since needs no new format.

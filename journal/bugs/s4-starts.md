@@ -27,4 +27,5 @@ is written under another name and renamed, so whoever opens it reads one whole v
 Files of the earlier version have no far trailer. At the first start after the upgrade, bad sectors over all that such a file holds pass for a spare, though the file is kept.
 A long register costs a rename and a sync of the folder at each write, and a backup program may report that a `.new` file has vanished.
 
-**Attacked.** The incremental backup was played again, and started. The trial no longer excuses a torn register.
+**Attacked.** The incremental backup was played again, and started. The trial no longer excuses a torn register. The renamed second copy was read against a crash
+or a failed sync at each step, and a full disk. Nothing broke.

@@ -19,3 +19,5 @@ The note is lowered to the log's end just before a folder joins.
 ## Cost
 
 One more sync after a restore.
+
+**Attacked.** By reading only: the note is lowered only for a folder that has caught up. Nothing broke.

@@ -21,3 +21,6 @@ A note that could not be written let such a backup pass too. So the note now com
 
 A message waits for five syncs, where it was three, and the anchor's disk must be as quick as the data's. While it takes no writes, the stream stands still. In three pairs of runs on a busy machine, the median wait for
 one message was 4.0, 7.6 and 7.2 ms before, and 5.9, 8.5 and 6.6 ms after. Throughput was not measured.
+
+**Attacked.** A note that fails, before or after it is written, was read against retries and crashes. Nothing broke. A bad sector under the note is mended by the next note on the simulated disk.
+A file system that reads a block before it writes part of it would instead fail each commit until `reach` is deleted. That was not tried.

@@ -20,3 +20,5 @@ The two tests named `overruling_...` in `crates/scree/tests/plain/storage.rs`, w
 ## Cost
 
 None.
+
+**Attacked.** By reading only, and nothing broke.

@@ -19,3 +19,5 @@ A loss is a reason to change over only once, and the receiver of each new sessio
 ## Cost
 
 None.
+
+**Attacked.** By reading only, and nothing broke.

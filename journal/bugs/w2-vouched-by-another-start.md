@@ -20,3 +20,5 @@ Only files of the same start vouch for a write. Otherwise it is in doubt until a
 ## Cost
 
 The files of 96a3072 do not tell their start. If that version had just written a failed commit again, the first start after the upgrade hides it until a sender has agreed.
+
+**Attacked.** The same backup, [restored twice](w2-restored-twice.md), showed the dead message again. That is mended.

@@ -25,3 +25,11 @@ without the fix. `a_full_disk_is_cured_by_a_confirmation_whichever_ends_restart`
 ## Cost
 
 None. An anchor that is new and lies on the full disk itself still needs a few kilobytes to be freed by hand.
+
+**Attacked.** Three stalls are left, each with an expected failure in `recovery/pruning.rs`. None loses anything, and each waits for room to be made by hand.
+
+- A new anchor on the full disk cannot take the promise to a freshly started sender (`a_full_disk_is_cured_although_it_has_to_take_a_new_anchor`).
+- A full receiver that restarts beside a freshly started sender holds its readers for a backlog that it cannot store. A reader that has yet to read can then confirm nothing
+  (`a_full_receiver_serves_its_readers_after_both_ends_restart`).
+- A restored receiver fills, and the sender dies before its list of refused readers has come. No confirmation is taken without that list, and the failed write bars the next session
+  (`a_restored_receiver_that_fills_before_it_has_the_refusals_is_cured`).

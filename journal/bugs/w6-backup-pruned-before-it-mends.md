@@ -19,3 +19,5 @@ In each session the receiver reports a lost range as a hole until the sender has
 ## Cost
 
 While something is lost, the far end shows `only_one_copy` for a round trip per lost range after each new session.
+
+**Attacked.** By reading only: each session's first grant already shows the hole. Nothing broke.

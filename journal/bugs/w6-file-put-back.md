@@ -22,3 +22,7 @@ What the longer one adds must still be tied by its marks.
 ## Cost
 
 A start that finds an open file beside a sealed version reads the open one. No format changes.
+
+**Attacked.** Folders from three times, each started or not, gave the latest version at both ends. A later version whose copy had broken off still won by its name, and the intact one was deleted.
+A sealed file now counts only for the bytes that it has (`a_file_is_not_dropped_for_a_later_version_that_was_cut_short`, which failed before). **Open:** a later version that has rotted
+still wins, since a start reads no sealed file and the log holds one version of each. `..._that_has_rotted` is expected to fail. The backup that the earlier version came from is not touched.

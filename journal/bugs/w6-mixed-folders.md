@@ -22,3 +22,6 @@ When the logs agree, confirmations are cut to the stream's end. Hidden segments 
 ## Cost
 
 None.
+
+**Attacked.** The same backup with [a later floor](w6-floor-beyond-a-rollback.md) lost a new message, which is mended. By reading, a cut confirmation reaches the disk only at the next
+tending, so a crash before that would let it cover what was saved in between.

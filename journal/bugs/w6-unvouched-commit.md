@@ -26,3 +26,5 @@ the stream went on without, so it is still dropped.
 ## Cost
 
 Up to 5 more bytes in the receiver's status, within version 7.
+
+**Attacked.** By reading only: equal seams at one position mean one life, and so one chain. Nothing broke here, but the doubt itself did not outlast [a second restore](w2-restored-twice.md).

@@ -26,3 +26,5 @@ The first form of this fix took zeros for damage, and three seeds in 3,000 showe
 
 One empty file, made anew for each segment, and no sync. So a power cut can take the tag, and a deletion after that may go unseen. A backup that missed the
 last segment because a start sealed it, with nothing accepted since, stops the sender like any other damage to unsaved messages.
+
+**Attacked.** Pruning of the tagged segment, a cut, a rollback and a failed tag were read for false alarms, and folders from three times were played. None was found.

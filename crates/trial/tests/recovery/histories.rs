@@ -41,7 +41,6 @@ fn an_abandoned_history_is_known_after_its_place_was_pruned_and_many_starts() ->
         assert_eq!(sender(world).handle_submit("live", seq, &[b"x"]), None);
         world.run_until("the receipt", |world| sender_report(world).saved_through == COMMON + seq)?;
     }
-    world.run_for(A_WHILE)?;
     restart_both_with(world, restart_receiver_on, backup.snapshot());
     watch_for_dead_messages(world)?;
     await_stop(world).map(drop)

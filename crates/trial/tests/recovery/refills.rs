@@ -110,8 +110,19 @@ fn live_messages_do_not_wait_long_if_the_path_narrows_in_the_midst_of_a_refill()
 /// The producers keep the window full, so each round of the refill waits behind 20 s of live batches.
 #[test]
 fn a_refill_gets_a_fixed_share_of_a_path_that_the_live_stream_overloads() -> Outcome {
+    refill_beside_a_full_window(1000)
+}
+
+/// Its first round is spent at the least window, and the backlog is as long as the whole refill.
+#[test]
+#[should_panic(expected = "the refill took")]
+fn a_refill_gets_that_share_behind_a_backlog_of_its_own_size() {
+    refill_beside_a_full_window(4000).unwrap();
+}
+
+fn refill_beside_a_full_window(window_messages: u64) -> Outcome {
     const BYTES_PER_S: u64 = 10_000;
-    let world = &mut world()?;
+    let world = &mut world_with(Settings { window_messages, ..settings() })?;
     offer(world, 4000)?;
     drain(world)?;
     let alone_s = sender_report(world).log_bytes / BYTES_PER_S;
@@ -119,7 +130,7 @@ fn a_refill_gets_a_fixed_share_of_a_path_that_the_live_stream_overloads() -> Out
     (world.forward.bytes_per_s, world.load) = (Some(BYTES_PER_S), 1.0);
     let began = world.now;
     world.run_until("the refill", |world| world.is_healthy())?;
-    assert!((world.now - began).as_secs() < alone_s * 4, "{:?} for {alone_s} s", world.now - began);
+    assert!((world.now - began).as_secs() < alone_s * 4, "the refill took {:?} for {alone_s} s", world.now - began);
     Ok(())
 }
 

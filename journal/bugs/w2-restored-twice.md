@@ -1,0 +1,24 @@
+# W2, sequel: a second restore made a dead write look vouched for
+
+## How it showed
+
+A backup of the receiver had caught a write that the stream went on without. The receiver was started on it while the sender was down, and then that backup was copied over
+the folder again. An `allow_behind` reader got the dead message at a saved position.
+
+## Cause
+
+A start seals such a write, and kept its doubt in a register alone. The second copy replaced the register and left the sealed file.
+
+## Fix
+
+The doubt is also the name of an empty file, `POSITION.doubt`, which a copy leaves alone (`store/doubt.rs`).
+
+A sealed file that is taken out of a folder in doubt, and put into another without that name, still passes for vouched. Nothing in it says otherwise.
+
+## Test
+
+`a_dead_branch_stays_in_doubt_if_a_backup_is_restored_over_it` in `recovery/backups.rs`, which failed without the fix.
+
+## Cost
+
+One empty file while there is a doubt, and a sync of the folder when that ends. A disk that is too full for the file goes without it.
