@@ -8,6 +8,8 @@ For the shape of the design, read [two layers](two-layers.md), [corridors](corri
 [the guarantee](guarantee.md), [records](evidence.md) and [recovery](stream-recovery.md), in that order.
 [The glossary](../docs/glossary.md) explains the terms, the workloads and the attacks.
 
+[The bugs](bugs/README.md) have a list of their own, with one file for each.
+
 ## How to read the figures
 
 - A figure belongs to the code of its day. [The benchmarks](../docs/benchmarks.md) have the present ones.

@@ -1,4 +1,4 @@
-# G7: a dropper that hinted at a stall first was never found
+# G7: a dropper that hinted at a stall first was never found (open in a siege)
 
 **How it showed.** `churn+volley` lost 1 packet in 2,000 for two minutes. It had no strikes at all, was never named, and stayed on the busiest route.
 

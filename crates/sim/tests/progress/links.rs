@@ -1,6 +1,8 @@
 //! Honest chains whose links are lossy, slow, narrow, long or wide. Nobody attacks.
 
-use scree_faults::{Fault, Flap, Shape};
+use scree_base::NodeId;
+use scree_faults::{Disk, Fault, Flap, Shape};
+use scree_sim::Streams;
 
 use super::{Case, middle};
 
@@ -91,4 +93,17 @@ fn a_long_path_with_a_link_that_flaps_is_used() {
     let flap = Flap { up_s: [8.0, 16.0], down_s: [0.5, 2.0], seed: 1 };
     let case = Case::new(10.0, 300.0).message_bytes(4096).chain(2, 400.0).share_from(150.0);
     case.at(0.0, Fault::Flap { links: middle(), flap }).assert_holds();
+}
+
+/// The router offers the link more than a connection may queue, which ends that connection.
+#[test]
+#[should_panic(expected = "more connections")]
+fn a_sender_that_restarts_with_a_backlog_does_not_cut_off_a_long_link() {
+    let [usual, made] = [1.0, 25.0].map(|burst| {
+        let mut case = Case::new(80.0, 25.0).offer(0.3).chain(2, 100.0);
+        let rate = case.workload.load.rate[0].1;
+        case.workload.load.rate.extend([(10.0, burst * rate), (12.0, rate)]);
+        case.restart(12.0, NodeId::SENDER, Disk::Kept).simulation::<Streams>().run(0.0).connections
+    });
+    assert!(made <= usual, "it took {} more connections", made - usual);
 }
