@@ -286,3 +286,20 @@ Each failure was traced to its cause.
 | The simulator's check that a link which fits is not closed (`frame_share`) | Above 1% loss a link's capacity is reckoned with parity | **Looser** there by about a third, and unchanged up to 1%. The old bound became wrong with the product: from 1%, groups of 11 pieces lose the tenth that brings parity back, and small frames then pay for it too |
 | `assert_holds` in `progress/mod.rs` | The share is asserted before the gaps | The same for cases that pass. It was **looser** for expected failures, whose gaps went unchecked. Three with gaps of 6 s or less are held to the bound again. Three with 17 to 25 s are not, and the others exceed it |
 | `narrow_links_are_used_both_ways` | Seed 1 came to pass, so the expected failure was red. It now demands the share of seeds 1 to 5, of which three miss it | Stricter, and the bug is still open. Not checked by anybody else |
+
+## The stream's tests that its readers changed, checked by another
+
+| test | the change | verdict |
+|---|---|---|
+| `a_refill_gets_a_fixed_share...` | A window of 1,000 messages for the draft's 4,000 | A **kinder** workload, chosen after a failure. The draft's case is back beside it with the same limit, and is expected to fail: 386 s for 352 |
+| The drill `bad-sectors` | It looks no further than the first blank sector | As strict, by reading: its payloads are random, so no sector of records is blank. As before, it does not assert that it found a sector to spoil |
+| `a_backup_that_caught_each_copy...` | It reads each copy across a write | The old form was wrong, as no fix could pass it. The new one also demands the whole stream |
+| `the_files_of_a_later_version_are_refused` | `format-4` | As strict: the same two commands and message |
+| The trial's slow backups | A vanished `.last` or `.new` file excuses no damage | Stricter: any vanished file did. A `.doubt` file has been added to those, which nobody else has checked |
+| `the_last_file_is_missed...`, `..._last_256_starts`, `a_refill_keeps_its_share...` | Expected failures that now pass | The last two are unchanged. The first is stricter: three harms, two starts each, and the remedy |
+| `..._pruned_and_many_starts` | The same, with a wait of 3 s added before the restore, and a stop demanded | The wait was a **kinder** timing, and needless. It is gone |
+| `nothing_is_saved_that_an_anchor_has_failed_to_note` | It replaces an expected failure | As strict: the old one began with a message that was read without its note, and this demands that there is none, at either end |
+| `a_file_that_is_put_back_takes_the_place...` | Removed | `a_file_that_is_put_back_is_not_dropped...` has that story, with the file open and sealed |
+| The model's `NoFreeEpoch` | Brought back | The same story and bounds as at 96a3072. No other rule of the model changed with it |
+| `pruning_goes_on_after_the_spare_was_deleted` | Fewer than 1,000 of over 3,000 messages may be left | Stricter: a log that stays in one segment now fails |
+| `two_displaced_machines...` | Its end became a helper | The same steps and assertion |
