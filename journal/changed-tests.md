@@ -303,3 +303,10 @@ Each failure was traced to its cause.
 | The model's `NoFreeEpoch` | Brought back | The same story and bounds as at 96a3072. No other rule of the model changed with it |
 | `pruning_goes_on_after_the_spare_was_deleted` | Fewer than 1,000 of over 3,000 messages may be left | Stricter: a log that stays in one segment now fails |
 | `two_displaced_machines...` | Its end became a helper | The same steps and assertion |
+
+## After the check of the promises
+
+| test | the change | verdict |
+|---|---|---|
+| The drill `intruders` | It reads with `--long` | Since [W10](bugs/w10-one-message-as-two.md) a plain read fails on its random payloads, whatever the rights. The checker found that, and proposed this change |
+| `narrow_links_are_used_both_ways` | Seeds 1 to 5, for seed 1 | Stricter, and still expected to fail. A second reader ran seeds 2 to 7, of which five fail |

@@ -89,7 +89,7 @@ impl Authority {
     }
 
     fn can_read(&self, mesh: &Mesh, holder: Option<&Path>) -> Result<bool> {
-        succeeds(self.command(&["read", "--at", &mesh.api(RECEIVER)], holder)?.spawn()?)
+        succeeds(self.command(&["read", "--long", "--at", &mesh.api(RECEIVER)], holder)?.spawn()?)
     }
 
     fn command(&self, arguments: &[&str], holder: Option<&Path>) -> Result<Command> {
