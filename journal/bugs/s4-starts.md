@@ -28,4 +28,5 @@ Files of the earlier version have no far trailer. At the first start after the u
 A long register costs a rename and a sync of the folder at each write, and a backup program may report that a `.new` file has vanished.
 
 **Attacked.** The incremental backup was played again, and started. The trial no longer excuses a torn register. The renamed second copy was read against a crash
-or a failed sync at each step, and a full disk. Nothing broke.
+or a failed sync at each step. Seed 9218900 found that a full disk left a new second copy empty. A backup with only a torn first copy, restored over that, was then refused. A long second copy
+is now written in place only if it exists (`a_full_disk_leaves_no_torn_second_copy_of_a_new_register`, which failed before).

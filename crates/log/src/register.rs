@@ -92,7 +92,8 @@ impl Register {
             return Ok(false);
         }
         match salvage::replace(&*self.disk, &self.copies[1], |new| new.write_at(0, bytes)) {
-            Err(error) if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => Ok(false),
+            // Only a copy that exists takes less room in place. A torn new one would say that a value had been stored.
+            Err(error) if is_full(&error) && self.disk.open(&self.copies[1]).is_ok() => Ok(false),
             replaced => replaced.map(|()| true),
         }
     }
@@ -107,6 +108,10 @@ impl Register {
         }
         if self.names_synced { Ok(()) } else { self.disk.sync() }
     }
+}
+
+fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
 }
 
 fn read(opened: io::Result<Box<dyn File>>) -> io::Result<Found> {

@@ -233,3 +233,30 @@ fn a_backup_unpacked_over_a_newer_folder_is_refused() {
     let refusal = Log::open(Arc::new(disk), SEGMENT_BYTES, [2; 32]).err().expect("it would hold what it cannot read");
     assert_eq!(refusal.kind(), io::ErrorKind::InvalidData);
 }
+
+/// The retry may go to another file, and the first is then dropped.
+#[test]
+fn a_commit_that_finds_no_room_for_its_voucher_is_not_noted() {
+    for room in 0..300 {
+        let (disk, mut is_noted) = (SimDisk::default(), false);
+        let mut appender = Appender::urgent(&open(&disk, 0)).vouching();
+        disk.set_capacity(Some(room));
+        let note = |_| {
+            is_noted = true;
+            Ok(())
+        };
+        let is_done = appender.append_noted(&records(1..=1), note).is_ok();
+        assert_eq!(is_noted, is_done, "with room for {room} bytes");
+    }
+}
+
+/// A backup with a torn first copy may be restored over the folder, and must still pass for one without a value.
+#[test]
+fn a_full_disk_leaves_no_torn_second_copy_of_a_new_register() {
+    let disk = SimDisk::default();
+    let reopen = || Register::open(Arc::new(disk.clone()), "value");
+    disk.set_capacity(Some(150));
+    reopen().unwrap().0.store(&[7; 100]).unwrap_err();
+    disk.open("value.0").unwrap().truncate(50).unwrap();
+    assert_eq!(reopen().unwrap().1, None);
+}

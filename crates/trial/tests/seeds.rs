@@ -4,9 +4,10 @@ use scree_trial::{Tally, run_trial};
 
 /// Every seed that has ever failed. A change of the protocol gives a seed another course, so the graver bugs
 /// that they found also have tests of their own, in `recovery/` or with the log.
-const ONCE_FAILED: [u64; 34] = [
-    7422964, 44, 325, 3381, 7689, 13098, 30, 40, 194, 217, 292, 505, 2110, 3323, 5368, 5879, 6277, 7889, 8186, 9344,
-    12307, 13745, 15012, 17498, 17625, 18576, 20456, 22988, 1903, 9316, 10135, 19059, 108573, 205116,
+const ONCE_FAILED: [u64; 37] = [
+    9213306, 9217109, 9218900, 7422964, 44, 325, 3381, 7689, 13098, 30, 40, 194, 217, 292, 505, 2110, 3323, 5368, 5879,
+    6277, 7889, 8186, 9344, 12307, 13745, 15012, 17498, 17625, 18576, 20456, 22988, 1903, 9316, 10135, 19059, 108573,
+    205116,
 ];
 
 fn run(seed: u64) -> Tally {
