@@ -31,8 +31,8 @@ Worst first. Each test runs, and is expected to fail.
 | [T3](t3-other-seeds.md) | two tests fail on other seeds, and break no promise | `..._in_another_mesh`, `..._on_other_seeds` | not tried |
 | T4 | statements and figures in the documents that are of earlier code | none | not begun, but for what the fixes changed |
 
-**Not yet attacked by anybody but their authors:** [W2's second restore](w2-restored-twice.md), [the note's place in a commit](w1-note-ahead-of-the-log.md), the floors beyond a rollback and
-the ranking of cut files ([W6](w6-mixed-folders.md)), [cancelled calls](c4-cancelled-calls.md), and the last mend of [G3](g3-slow-router.md). Many other sequels were attacked by reading only, as their files say.
+**Not yet attacked by anybody but their authors:** [W2's second restore](w2-restored-twice.md), [the note's place in a commit](w1-note-ahead-of-the-log.md), [a floor beyond a rollback](w6-floor-beyond-a-rollback.md),
+[the ranking of cut files](w6-file-put-back.md), [cancelled calls](c4-cancelled-calls.md), and the last mend of [G3](g3-slow-router.md). Many other sequels were attacked by reading only, as their files say.
 
 **Suspected, and not shown:** replayed timed packets may cost a relay two signatures each while its budget is full. A gRPC client that never empties its table of headers is charged
 up to 108 MiB for a connection; only tonic, grpcio and Node were tried. A bad sector under the anchor's note may fail each commit on some file systems.
