@@ -53,3 +53,17 @@ fn seeds_that_once_failed_pass() {
 fn a_seed_replays() {
     assert_eq!(run(7), run(7));
 }
+
+/// Known issue. After failing syncs and a power cut, the sender cannot read one batch that it had synced.
+#[test]
+#[should_panic(expected = "damaged within positions 163 to 166")]
+fn failing_syncs_and_a_power_cut_damage_no_synced_batch() {
+    run(9400483);
+}
+
+/// Known issue of the trial, which does not count it as damage when a restore overwrites accepted messages.
+#[test]
+#[should_panic(expected = "damaged within positions 146 to 169")]
+fn a_restore_over_accepted_messages_is_known_for_damage() {
+    run(9304283);
+}
