@@ -29,30 +29,34 @@ Worst first. Each test runs, and is expected to fail.
 | [a relay's charter](old-charter-at-a-relays-restart.md) | a restart takes an old one | `a_relay_that_restarts_refuses_an_old_charter` | whoever can put it back can remove any note |
 | [T2](t2-drills.md) | the drill `shown-not-saved` times out, and CI runs no drill | `a_sender_that_restarts_with_a_backlog...`, for one cause | trace the 24% |
 | [T3](t3-other-seeds.md) | two tests fail on other seeds, and break no promise | `..._in_another_mesh`, `..._on_other_seeds` | not tried |
+| [S3](s3-takeovers.md) | a twin with the same key at another address never gets in | the drill `twins-on-shared-links` shows it; none is expected to fail | relays cannot tell it from a thief, so a standby there needs its own key |
+| [the trial](w7-deleted-while-down.md) | it does not count a restore over accepted messages as damage, and so fails seed 9304283 | `a_restore_over_accepted_messages...` | mend the trial |
 | T4 | statements and figures in the documents that are of earlier code | none | not begun, but for what the fixes changed |
 
 **Not yet attacked by anybody but their authors:** [W2's second restore](w2-restored-twice.md), [the note's place in a commit](w1-note-ahead-of-the-log.md), [a floor beyond a rollback](w6-floor-beyond-a-rollback.md),
-[the ranking of cut files](w6-file-put-back.md), [cancelled calls](c4-cancelled-calls.md), and the last mend of [G3](g3-slow-router.md). Many other sequels were attacked by reading only, as their files say.
+[the ranking of cut files](w6-file-put-back.md), [the scanner](w7-batch-unreadable-after-failing-syncs.md), [cancelled calls](c4-cancelled-calls.md), and the last mend of [G3](g3-slow-router.md). Many other sequels were attacked by reading only, as their files say.
 
 **Suspected, and not shown:** replayed timed packets may cost a relay two signatures each while its budget is full. A gRPC client that never empties its table of headers is charged
 up to 108 MiB for a connection; only tonic, grpcio and Node were tried. A bad sector under the anchor's note may fail each commit on some file systems.
-On overloaded cores, a reader that a restored receiver held was overtaken by `keep_bytes`, and got `OUT_OF_RANGE` (the drills `empty-after-pruning` and `old-after-pruning`, once each).
+A sealed file that is moved out of a folder in doubt passes for vouched.
+
+**Seen, and without a test:** on overloaded cores, a reader that a restored receiver held was overtaken by `keep_bytes`, and got `OUT_OF_RANGE` (the drills `empty-after-pruning` and `old-after-pruning`, once each).
 
 ## What the fixes cost
 
 The endpoints speak version 7, and must be upgraded together. Data folders become format 3, which the earlier program refuses. Each endpoint needs a folder for its anchor, on another disk that is as quick.
 Without the sender, a read ends only with `--allow-behind`. Each file has its own costs.
 
-96a3072 against 428f58b, which has most of the fixes but not [the anchor's sync](w1-note-lost-in-a-power-cut.md) in each commit. Three alternating runs on a quiet machine of 32 cores, all at the full rate and with no violation:
+96a3072 against caa434a, in three alternating runs on a machine of 32 cores. All held the full rate, with no violation. The top rate was not measured.
 
     bench/audit --seed 8101 'calm --seconds 10' 'corvane --seconds 20' 'field --seconds 20'
 
 | | median wait, ms | | p99, ms | | cores | |
 |---|---|---|---|---|---|---|
 | | before | after | before | after | before | after |
-| `calm` | 34 | 34-35 | 38-39 | 38-39 | 5.5-5.6 | 5.6-5.8 |
-| `corvane` | 42-43 | 44-45 | 51-54 | 54-59 | 8.7-9.1 | 9.2-9.6 |
-| `field` | 72-83 | 89-99 | 229-408 | 266-494 | 10.4-11.3 | 11.1-11.9 |
+| `calm` | 34 | 36 | 38-39 | 41-42 | 5.5-5.6 | 5.6-5.7 |
+| `corvane` | 42-44 | 45-49 | 51-52 | 55-66 | 8.7-8.8 | 9.1-9.9 |
+| `field` | 72-95 | 86-125 | 184-400 | 321-417 | 10.0-11.1 | 11.2-12.5 |
 
 ## All files
 
@@ -80,6 +84,7 @@ A bug is fixed unless it is [listed above](#open).
 - [A folder from several times made pruning early](w6-mixed-folders.md)
 - [A rewind deleted the last copy of a saved commit](w6-unvouched-commit.md)
 - [W7: accepted messages went from a disk that was kept](w7-accepted-on-a-kept-disk.md)
+- [W7, sequel: the sender could not read a batch that it had synced](w7-batch-unreadable-after-failing-syncs.md)
 - [W7: the sender's last segment was deleted while it was down](w7-deleted-while-down.md)
 - [W8: a reader went on in another history](w8-reader-in-another-history.md)
 - [W8, sequel: three waits of readers that never ended, or gave no reason](w8-waits-with-a-mark.md)

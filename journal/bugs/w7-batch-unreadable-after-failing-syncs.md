@@ -1,4 +1,4 @@
-# Open: the sender could not read a batch that it had synced
+# W7, sequel: the sender could not read a batch that it had synced
 
 ## How it showed
 
@@ -7,17 +7,17 @@ The receiver's disk had just been emptied, so the stream stopped and named those
 
 ## Cause
 
-Not established. One guess: a failed sync loses the entry that vouches for a commit, the next record has overwritten only the last byte or so of the trailer that lay there, and the scanner
-steps over that record's start.
+A failed sync lost the entry that should have covered an old trailer. The next record began in that trailer's last byte, which by chance was the record's first. So the trailer was
+still valid, and the scanner stepped over it and over the record's start. The header of a record that was given up could hide later ones in the same way.
 
 ## Fix
 
-None yet.
+The scanner steps only over an intact record. After any other entry it looks on from the next byte.
 
 ## Test
 
-`failing_syncs_and_a_power_cut_damage_no_synced_batch` in `crates/trial/tests/seeds.rs` is expected to fail.
+The two tests in `crates/log/src/record.rs`, and the seed. All failed without the fix.
 
 ## Cost
 
-None.
+A search of 36 bytes for each entry without a body, and of the body of a damaged record. No format changes.

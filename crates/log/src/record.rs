@@ -137,8 +137,14 @@ impl Scanner {
 
     fn take_entry(&mut self, header: Header) -> Option<Entry> {
         let offset = self.offset;
-        let body = self.take(HEADER_BYTES + header.body_bytes).split_off(HEADER_BYTES);
+        let body = self.buffer.slice(HEADER_BYTES..HEADER_BYTES + header.body_bytes);
         let intact = crc32fast::hash(&body) == header.body_checksum;
+        if intact && !body.is_empty() {
+            self.take(HEADER_BYTES + body.len());
+        } else {
+            // It may be left from an earlier write, and a record may begin inside it.
+            self.skip_to_magic();
+        }
         intact.then_some(Entry {
             record: Record { span: header.span, body },
             synced_through: header.synced_through,
@@ -169,5 +175,39 @@ impl Scanner {
             self.buffer = buffer.into();
         }
         Ok(self.buffer.len() >= bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Disk, SimDisk};
+
+    const SPAN: Span = Span { first: 5, last: 6 };
+
+    fn entry(salt: u64, span: Span, body: &[u8]) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        encode(&mut bytes, salt, span, body, 4);
+        bytes
+    }
+
+    /// A failed sync has lost the write that covered the front of `stale`.
+    fn is_found_inside(salt: u64, stale: &[u8], offset: usize) -> bool {
+        let file = SimDisk::default().create("file").unwrap();
+        file.write_at(0, stale).and_then(|()| file.write_at(offset as u64, &entry(salt, SPAN, b"record"))).unwrap();
+        let (end, mut scanner) = (file.size().unwrap(), Scanner::new(file, salt));
+        std::iter::from_fn(|| scanner.next(end).unwrap()).any(|entry| entry.record.span == SPAN)
+    }
+
+    #[test]
+    fn a_record_that_begins_in_the_last_byte_of_an_old_trailer_is_found() {
+        let trailer = |salt| entry(salt, Span::new(5, 4), &[]);
+        let salt = (0..).find(|&salt| trailer(salt).ends_with(&MAGIC[..1])).unwrap();
+        assert!(is_found_inside(salt, &trailer(salt), HEADER_BYTES - 1));
+    }
+
+    #[test]
+    fn a_record_in_the_body_of_one_that_was_given_up_is_found() {
+        assert!(is_found_inside(1, &entry(1, Span::new(5, 9), &[7; 200]), HEADER_BYTES));
     }
 }
