@@ -30,15 +30,15 @@ Worst first. Each test runs, and is expected to fail.
 | [T2](t2-drills.md) | the drill `shown-not-saved` times out, and CI runs no drill | `a_sender_that_restarts_with_a_backlog...`, for one cause | trace the 24% |
 | [T3](t3-other-seeds.md) | two tests fail on other seeds, and break no promise | `..._in_another_mesh`, `..._on_other_seeds` | not tried |
 | [S3](s3-takeovers.md) | a twin with the same key at another address never gets in | the drill `twins-on-shared-links` shows it; none is expected to fail | relays cannot tell it from a thief, so a standby there needs its own key |
-| [the trial](w7-deleted-while-down.md) | it does not count a restore over accepted messages as damage, and so fails seed 9304283 | `a_restore_over_accepted_messages...` | mend the trial |
+| [the trial](t3-seeds-of-the-trial.md) | three seeds fail: two seem to be its own fault, and one stop of a restored sender is not diagnosed | three in `seeds.rs` | diagnose 9708162, and mend the trial |
 | T4 | statements and figures in the documents that are of earlier code | none | not begun, but for what the fixes changed |
 
-**Not yet attacked by anybody but their authors:** [W2's second restore](w2-restored-twice.md), [the note's place in a commit](w1-note-ahead-of-the-log.md), [a floor beyond a rollback](w6-floor-beyond-a-rollback.md),
-[the ranking of cut files](w6-file-put-back.md), [the scanner](w7-batch-unreadable-after-failing-syncs.md), [cancelled calls](c4-cancelled-calls.md), and the last mend of [G3](g3-slow-router.md). Many other sequels were attacked by reading only, as their files say.
+**Not yet attacked by anybody but their authors:** [the sync of a torn register](s4-checkpoint-went-back.md), [the scanner's last mend](w7-batch-unreadable-after-failing-syncs.md), [cancelled calls](c4-cancelled-calls.md),
+and the last mend of [G3](g3-slow-router.md). [W2's second restore](w2-restored-twice.md), [the note's place](w1-note-ahead-of-the-log.md), [the floors](w6-floor-beyond-a-rollback.md) and many other sequels were attacked by reading only.
 
 **Suspected, and not shown:** replayed timed packets may cost a relay two signatures each while its budget is full. A gRPC client that never empties its table of headers is charged
 up to 108 MiB for a connection; only tonic, grpcio and Node were tried. A bad sector under the anchor's note may fail each commit on some file systems.
-A sealed file that is moved out of a folder in doubt passes for vouched.
+A start in doubt fails if the disk's quota, and not its room, is used up. A sealed file that is moved out of a folder in doubt passes for vouched.
 
 **Seen, and without a test:** on overloaded cores, a reader that a restored receiver held was overtaken by `keep_bytes`, and got `OUT_OF_RANGE` (the drills `empty-after-pruning` and `old-after-pruning`, once each).
 
@@ -152,6 +152,7 @@ A bug is fixed unless it is [listed above](#open).
 - [S1: on a slow disk the refill never ran](s1-refill-starved.md)
 - [S2: a refill held up the live stream](s2-refill-holds-up-stream.md)
 - [S3: a takeover left the stream with no sender](s3-takeovers.md)
+- [S4, sequel: a start on a full disk let a checkpoint go back](s4-checkpoint-went-back.md)
 - [S4: rot at both ends, in different places, stopped the stream](s4-rot-at-both-ends.md)
 - [S4: an endpoint would not start or serve, with nothing lost](s4-starts.md)
 - [S5: clients hung](s5-clients-that-hang.md)
@@ -166,6 +167,7 @@ A bug is fixed unless it is [listed above](#open).
 - [T1: the `mob` tests failed now and then](t1-mob-memory.md)
 - [T1: a test of the lab's disk failed once in 55 runs](t1-unseeded-power-cuts.md)
 - [T2: drills that failed (partly open)](t2-drills.md)
+- [Three seeds of the trial that fail (open)](t3-seeds-of-the-trial.md)
 - [T3: seeded tests that failed on other seeds, and one that was ignored (partly open)](t3-other-seeds.md)
 
 ### N: found by the check of the promises

@@ -21,3 +21,6 @@ The two tests in `crates/log/src/record.rs`, and the seed. All failed without th
 ## Cost
 
 A search of 36 bytes for each entry without a body, and of the body of a damaged record. No format changes.
+
+**Attacked.** 6,400 torn commits with entries in their payloads gave nothing wrong. But where a disk had lost the write of a sector, the search found an old trailer inside the last record, which then passed for a
+torn tail. Entries without a body no longer count inside a damaged record (`an_old_trailer_in_the_body...`, which failed without that).

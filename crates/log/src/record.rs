@@ -113,11 +113,13 @@ pub(crate) struct Scanner {
     buffer: Bytes,
     /// The end of the last sector that could not be read, or 0.
     pub bad_until: u64,
+    /// The end of the last record whose body was bad. An entry without a body in there is older than that record.
+    damaged_until: u64,
 }
 
 impl Scanner {
     pub fn new(file: Box<dyn File>, salt: u64) -> Scanner {
-        Scanner { file, salt, offset: 0, buffer: Bytes::new(), bad_until: 0 }
+        Scanner { file, salt, offset: 0, buffer: Bytes::new(), bad_until: 0, damaged_until: 0 }
     }
 
     /// Looks at nothing from offset `end` on, since a writer may be busy there.
@@ -145,7 +147,11 @@ impl Scanner {
             // It may be left from an earlier write, and a record may begin inside it.
             self.skip_to_magic();
         }
-        intact.then_some(Entry {
+        if !intact {
+            self.damaged_until = self.damaged_until.max(offset + (HEADER_BYTES + body.len()) as u64);
+        }
+        let is_stale = body.is_empty() && offset < self.damaged_until;
+        (intact && !is_stale).then_some(Entry {
             record: Record { span: header.span, body },
             synced_through: header.synced_through,
             offset,
@@ -204,6 +210,16 @@ mod tests {
         let trailer = |salt| entry(salt, Span::new(5, 4), &[]);
         let salt = (0..).find(|&salt| trailer(salt).ends_with(&MAGIC[..1])).unwrap();
         assert!(is_found_inside(salt, &trailer(salt), HEADER_BYTES - 1));
+    }
+
+    /// The disk has lost the write of one sector. Recovery would take the trailer for the end of the last write.
+    #[test]
+    fn an_old_trailer_in_the_body_of_a_damaged_record_is_passed_over() {
+        let file = SimDisk::default().create("file").unwrap();
+        file.write_at(0, &entry(1, SPAN, &[7; 200])).unwrap();
+        file.write_at(100, &entry(1, Span::new(5, 4), &[])).unwrap();
+        let end = file.size().unwrap();
+        assert!(Scanner::new(file, 1).next(end).unwrap().is_none());
     }
 
     #[test]

@@ -43,8 +43,12 @@ impl Register {
             // What was read may be unsynced, and the other copy may be damaged or old.
             register.renew_bad_copies()?;
             match register.store(value) {
-                // The copy that was read is synced, and the next store begins with the other.
-                Err(error) if error.kind() == ErrorKind::StorageFull && register.first != first => {}
+                // The copy that was read is synced, and the next store begins with the other. That one must stay torn,
+                // or a power cut could bring its old value back.
+                Err(error) if error.kind() == ErrorKind::StorageFull && register.first != first => {
+                    let other = register.disk.open(&register.copies[register.first]);
+                    or_if_gone(other.and_then(|file| file.sync()), ())?;
+                }
                 stored => stored?,
             }
         }
