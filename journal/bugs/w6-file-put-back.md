@@ -24,5 +24,15 @@ What the longer one adds must still be tied by its marks.
 A start that finds an open file beside a sealed version reads the open one. No format changes.
 
 **Attacked.** Folders from three times, each started or not, gave the latest version at both ends. A later version whose copy had broken off still won by its name, and the intact one was deleted.
-A sealed file now counts only for the bytes that it has (`a_file_is_not_dropped_for_a_later_version_that_was_cut_short`, which failed before). **Open:** a later version that has rotted
-still wins, since a start reads no sealed file and the log holds one version of each. `..._that_has_rotted` is expected to fail. The backup that the earlier version came from is not touched.
+A sealed file now counts only for the bytes that it has (`a_file_is_not_dropped_for_a_later_version_that_was_cut_short`, which failed before).
+
+## Sequel: a version that had rotted
+
+A later version that had rotted still won, and the intact one was deleted. So was a later open one that one start could not read.
+
+A start now reads all versions of a file, the sealed ones past the page cache, and drops one only if each position that it claims was just read in a version that is kept and synced.
+An unsealed one with a read error is never dropped. Those that remain are renamed `vN-NAME`, and the log holds them side by side, like any segments that overlap, until they are pruned.
+So two versions also make up for each other's damage.
+
+`a_file_is_not_dropped_for_a_later_version_that_has_rotted`, and the two tests of versions in `crates/log/tests/sectors.rs`, failed without this. It costs each start the reading of all files that have
+several versions. Earlier programs ignore the new names. A sender that has an unsealed version with an unreadable end now stops, as it does for any such file.

@@ -6,7 +6,8 @@ use std::ops::Range;
 
 use crate::log::or_if_gone;
 use crate::record::{Scanner, last_slot, trailer_after};
-use crate::segment::{Segment, SegmentId, Writer, aside_name, open_name, salt_of_unsealed_name};
+use crate::segment::{Segment, SegmentId, Writer, aside_name, open_name, salt_of_unsealed_name, split_version};
+use crate::versions::Contents;
 use crate::{Disk, File, Span, Spans};
 
 /// The first position of each commit that the next start will keep without knowing that it was ever synced. In a
@@ -20,13 +21,13 @@ pub fn unvouched(disk: &dyn Disk) -> io::Result<Vec<u64>> {
     let mut kept = Vec::new();
     for (name, salt) in names.iter().filter_map(|name| Some((name, salt_of_unsealed_name(name)?))) {
         let Scan { traces, bad_until, .. } = scan(disk.open(name)?, salt)?;
-        if bad_until > 0 && *name == aside_name(salt) {
+        if bad_until > 0 && *name == aside_name(salt, split_version(name).0) {
             // The start that set it aside has listed its commits.
             continue;
         }
         let synced = traces.iter().map(|trace| trace.synced_through).max().unwrap_or(0);
         if let Some(Extent { span, .. }) = Extent::of(&traces) {
-            let writer = SegmentId { first: span.first, salt }.writer();
+            let writer = SegmentId::new(span.first, salt).writer();
             vouched.entry(writer).or_default().insert(Span::new(span.first, synced));
             kept.push((writer, span));
         }
@@ -45,12 +46,12 @@ pub fn is_spare(disk: &dyn Disk, salt: u64) -> io::Result<bool> {
     Ok(file.size()? > 0 && Extent::of(&scan(file, salt)?.traces).is_none())
 }
 
-/// The end of the last record in an unsealed file that is known to have been synced.
-pub(crate) fn vouched_bytes(file: Box<dyn File>, salt: u64) -> io::Result<u64> {
-    let Scan { traces, .. } = scan(file, salt)?;
+/// Of a file that is not sealed.
+pub(crate) fn contents(file: Box<dyn File>, salt: u64) -> io::Result<Contents> {
+    let Scan { traces, bad_until, .. } = scan(file, salt)?;
     let synced = traces.iter().map(|trace| trace.synced_through).max().unwrap_or(0);
-    let last = traces.iter().rfind(|trace| !trace.span.is_empty() && trace.span.last <= synced);
-    Ok(last.map_or(0, |trace| trace.end))
+    let claimed = (bad_until == 0).then(|| Extent::of(&traces).map_or(Span::new(1, 0), |extent| extent.span));
+    Ok(Contents { claimed, intact: traces.iter().map(|trace| trace.span).filter(|span| span.last <= synced).collect() })
 }
 
 /// What a start has made of one file.
@@ -66,16 +67,16 @@ pub(crate) struct Recovery {
 /// later entry vouches for is cut. A read error may pass, so a file that has one is only set aside for the next start.
 pub(crate) fn recover(disk: &dyn Disk, name: &str, salt: u64) -> io::Result<Recovery> {
     let (scan, file) = (scan(disk.open(name)?, salt)?, disk.open(name)?);
-    let (extent, is_aside) = (Extent::of(&scan.traces), scan.bad_until > 0);
+    let (extent, is_aside, version) = (Extent::of(&scan.traces), scan.bad_until > 0, split_version(name).0);
     let has_unreadable_end = scan.has_unreadable_end(&*file)?;
     let Some(extent) = extent else {
         let is_needless = !is_aside || is_blank_at(&*file, 0);
-        if is_needless { disk.remove(name) } else { disk.rename(name, &aside_name(salt)) }?;
+        if is_needless { disk.remove(name) } else { disk.rename(name, &aside_name(salt, version)) }?;
         return Ok(Recovery { segment: None, has_unreadable_end });
     };
     extent.unsynced.into_iter().try_for_each(|range| write_again(&*file, range))?;
     file.sync()?;
-    let id = SegmentId { first: extent.span.first, salt };
+    let id = SegmentId { first: extent.span.first, salt, version };
     let segment = Segment { sealed: true, is_aside, ..Segment::new(id, extent.span.last, extent.bytes) };
     // Renamed first: the truncation may take away the entry that vouches for the last records.
     disk.rename(name, &segment.sealed_name())?;

@@ -11,12 +11,18 @@ use crate::{Span, Spans};
 pub(crate) struct SegmentId {
     pub first: u64,
     pub salt: u64,
+    /// 0, unless the folder has had to keep several versions of the file.
+    pub version: u32,
 }
 
 /// One start of a process. It is the upper half of the salt of each file that it makes.
 pub type Writer = u32;
 
 impl SegmentId {
+    pub fn new(first: u64, salt: u64) -> SegmentId {
+        SegmentId { first, salt, version: 0 }
+    }
+
     pub fn writer(self) -> Writer {
         (self.salt >> Writer::BITS) as Writer
     }
@@ -55,17 +61,19 @@ impl Segment {
     }
 
     pub fn sealed_name(&self) -> String {
+        let SegmentId { first, salt, version } = self.id;
         if self.is_aside {
-            return aside_name(self.id.salt);
+            return aside_name(salt, version);
         }
-        format!("{:020}-{:020}-{}-{:016x}.log", self.id.first, self.last, self.bytes, self.id.salt)
+        with_version(version, &format!("{first:020}-{:020}-{}-{salt:016x}.log", self.last, self.bytes))
     }
 
     pub fn from_sealed_name(name: &str) -> Option<Segment> {
-        let mut fields = name.strip_suffix(".log")?.split('-');
+        let (version, plain) = split_version(name);
+        let mut fields = plain.strip_suffix(".log")?.split('-');
         let mut field = |radix| u64::from_str_radix(fields.next()?, radix).ok();
         let (first, last, bytes, salt) = (field(10)?, field(10)?, field(10)?, field(16)?);
-        let segment = Segment { sealed: true, ..Segment::new(SegmentId { first, salt }, last, bytes) };
+        let segment = Segment { sealed: true, ..Segment::new(SegmentId { first, salt, version }, last, bytes) };
         (0 < first && first <= last && last < u64::MAX && segment.sealed_name() == name).then_some(segment)
     }
 }
@@ -80,14 +88,24 @@ pub(crate) fn salt_of_open_name(name: &str) -> Option<u64> {
 }
 
 /// The name of a file that each start tries to read again.
-pub(crate) fn aside_name(salt: u64) -> String {
-    format!("{salt:016x}.unread")
+pub(crate) fn aside_name(salt: u64, version: u32) -> String {
+    with_version(version, &format!("{salt:016x}.unread"))
 }
 
 /// Of an open file, or one that was set aside.
 pub(crate) fn salt_of_unsealed_name(name: &str) -> Option<u64> {
-    let salt = u64::from_str_radix(name.split_once('.')?.0, 16).ok()?;
-    (name == open_name(salt) || name == aside_name(salt)).then_some(salt)
+    let (version, plain) = split_version(name);
+    let salt = u64::from_str_radix(plain.split_once('.')?.0, 16).ok()?;
+    (name == with_version(version, &open_name(salt)) || name == aside_name(salt, version)).then_some(salt)
+}
+
+pub(crate) fn with_version(version: u32, name: &str) -> String {
+    if version == 0 { name.to_owned() } else { format!("v{version}-{name}") }
+}
+
+pub(crate) fn split_version(name: &str) -> (u32, &str) {
+    let split = name.strip_prefix('v').and_then(|rest| rest.split_once('-'));
+    split.and_then(|(version, plain)| Some((version.parse().ok()?, plain))).unwrap_or((0, name))
 }
 
 /// Segments overlap where one was written to mend another.
@@ -122,8 +140,7 @@ impl Index {
     }
 
     pub fn holders_of(&self, position: u64) -> impl Iterator<Item = &Segment> {
-        let candidates =
-            self.held.around(position).map(|_| self.segments.range(..=SegmentId { first: position, salt: u64::MAX }));
+        let candidates = self.held.around(position).map(|_| self.segments.range(..SegmentId::new(position + 1, 0)));
         candidates
             .into_iter()
             .flatten()

@@ -1,15 +1,24 @@
 //! One file under several of its names, as in a backup that was updated without deleting, or restored over a folder.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
-use crate::Disk;
-use crate::recovery::vouched_bytes;
-use crate::segment::{Segment, salt_of_unsealed_name};
+use crate::record::Scanner;
+use crate::recovery::contents;
+use crate::segment::{Segment, salt_of_unsealed_name, split_version, with_version};
+use crate::{Disk, Span, Spans};
 
-/// Keeps the latest version of each file. They agree wherever they overlap, so the others add nothing but what was
-/// never vouched for, or what the log has since given up.
+/// What one version of a file has to offer.
+pub(crate) struct Contents {
+    /// What the log would take it to hold. `None` if read errors may hide a part of that.
+    pub claimed: Option<Span>,
+    /// Read just now, and vouched for. Where a file was cut, this includes what the log has given up.
+    pub intact: Spans,
+}
+
+/// Drops each version of a file that has nothing which cannot be read in a later one. Any others get names under which
+/// the log can hold them side by side, since they agree wherever they overlap.
 pub fn drop_earlier_versions(disk: &dyn Disk) -> io::Result<()> {
     let mut files = BTreeMap::<u64, Vec<String>>::new();
     for name in disk.list()? {
@@ -18,21 +27,43 @@ pub fn drop_earlier_versions(disk: &dyn Disk) -> io::Result<()> {
             files.entry(salt).or_default().push(name);
         }
     }
-    for (salt, names) in files.into_iter().filter(|(_, names)| names.len() > 1) {
-        let ranked = names.into_iter().map(|name| Ok((rank(disk, &name, salt)?, name)));
-        let mut versions = ranked.collect::<io::Result<Vec<_>>>()?;
-        versions.sort_unstable();
-        versions.iter().skip(1).try_for_each(|(_, name)| disk.remove(name))?;
+    files.into_iter().filter(|(_, names)| names.len() > 1).try_for_each(|(salt, names)| sift(disk, salt, &names))
+}
+
+fn sift(disk: &dyn Disk, salt: u64, names: &[String]) -> io::Result<()> {
+    let versions = names.iter().map(|name| Ok((read(disk, name, salt)?, name)));
+    let mut versions = versions.collect::<io::Result<Vec<_>>>()?;
+    // The latest first. A file grows, is sealed, and may then be cut. Being sealed is not enough, since a start on a
+    // backup seals a file that the original went on to write.
+    versions.sort_by_key(|(Contents { intact, .. }, name)| {
+        let last = Segment::from_sealed_name(name).map_or(u64::MAX, |segment| segment.last);
+        (Reverse(intact.positions()), last, *name)
+    });
+    let mut taken: BTreeSet<u32> = names.iter().map(|name| split_version(name).0).collect();
+    let (mut held, mut kept) = (Spans::default(), BTreeSet::new());
+    for (Contents { claimed, intact }, name) in versions {
+        if !kept.is_empty() && claimed.is_some_and(|claimed| held.gaps_in(claimed).is_empty()) {
+            disk.remove(name)?;
+            continue;
+        }
+        // It may have been copied in a moment ago.
+        disk.open(name)?.sync()?;
+        intact.iter().for_each(|span| held.insert(span));
+        let (version, plain) = split_version(name);
+        if !kept.insert(version) {
+            let free = (1..).find(|&version| taken.insert(version)).expect("a folder has fewer files");
+            disk.rename(name, &with_version(free, plain))?;
+        }
+        disk.sync()?;
     }
     Ok(())
 }
 
-/// The lowest is the latest. A file grows, is sealed, and may then be cut, which leaves the bytes in its name as they are.
-/// Being sealed is not enough, since a start on a backup seals a file that the original went on to write. Nor is the
-/// name, since a copy may have broken off.
-fn rank(disk: &dyn Disk, name: &str, salt: u64) -> io::Result<(Reverse<u64>, u64)> {
-    Ok(match Segment::from_sealed_name(name) {
-        Some(segment) => (Reverse(segment.bytes.min(disk.open(name)?.size()?)), segment.last),
-        None => (Reverse(vouched_bytes(disk.open(name)?, salt)?), u64::MAX),
-    })
+fn read(disk: &dyn Disk, name: &str, salt: u64) -> io::Result<Contents> {
+    let Some(segment) = Segment::from_sealed_name(name) else { return contents(disk.open(name)?, salt) };
+    let (mut scanner, mut intact) = (Scanner::new(disk.open_uncached(name)?, salt), Spans::default());
+    while let Some(entry) = scanner.next(segment.bytes)? {
+        intact.insert(entry.record.span);
+    }
+    Ok(Contents { claimed: Some(segment.span()), intact })
 }

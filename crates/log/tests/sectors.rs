@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use scree_log::{Appender, Archive, Cursor, Disk, Log, Record, Register, SimDisk, Span};
+use scree_log::{Appender, Archive, Cursor, Disk, Log, Record, Register, SimDisk, Span, drop_earlier_versions};
 
 const RECORDS: u64 = 10;
 
@@ -113,4 +113,52 @@ fn an_archive_is_mended_from_its_other_copy() {
     values.push(vec![6; 50]);
     archive.append(&values[5..]).unwrap();
     assert_eq!((open().1, is_sound(&disk)), (values, true));
+}
+
+/// One file with three records and then with six, each open or sealed by a start. Gives the folder and both names.
+fn two_versions(are_sealed: [bool; 2]) -> (SimDisk, [String; 2]) {
+    let (original, folder) = (SimDisk::default(), SimDisk::default());
+    let mut appender = Appender::urgent(&Log::open(Arc::new(original.clone()), 4000, [0; 32]).unwrap());
+    let names = [0, 1].map(|index| {
+        (1..=3).for_each(|n| appender.append(&[record(3 * index as u64 + n)]).unwrap());
+        let backup = original.snapshot();
+        if are_sealed[index] {
+            open(&backup, 1);
+        }
+        let name = backup.list().unwrap().remove(0);
+        let (source, name) = (backup.open(&name).unwrap(), name.replace(".open", [".open", ".unread"][index]));
+        let mut bytes = vec![0; source.size().unwrap() as usize];
+        source.read_at(0, &mut bytes).and_then(|_| folder.create(&name)?.write_at(0, &bytes)).unwrap();
+        name
+    });
+    (folder, names)
+}
+
+fn readable_after_a_start(disk: &SimDisk) -> Vec<u64> {
+    drop_earlier_versions(disk).unwrap();
+    readable(&open(disk, 2))
+}
+
+const STATES: [[bool; 2]; 4] = [[false, false], [false, true], [true, false], [true, true]];
+
+#[test]
+fn two_versions_of_a_file_make_up_for_each_others_bad_sectors() {
+    for are_sealed in STATES {
+        let (disk, [earlier, later]) = two_versions(are_sealed);
+        spoil(&disk, &earlier, 350);
+        spoil(&disk, &later, 50);
+        (0..2).for_each(|_| assert_eq!(readable_after_a_start(&disk), [1, 2, 3, 4, 5, 6], "{are_sealed:?}"));
+    }
+}
+
+#[test]
+fn no_version_of_a_file_is_dropped_for_read_errors_that_pass() {
+    for (are_sealed, index) in STATES.into_iter().flat_map(|state| [(state, 0), (state, 1)]) {
+        let (disk, names) = two_versions(are_sealed);
+        (0..disk.open(&names[index]).unwrap().size().unwrap()).for_each(|offset| spoil(&disk, &names[index], offset));
+        assert!(readable_after_a_start(&disk).starts_with(&[1, 2, 3]), "{are_sealed:?} {index}");
+        disk.heal_sectors();
+        assert_eq!(readable_after_a_start(&disk), [1, 2, 3, 4, 5, 6], "{are_sealed:?} {index}");
+        assert_eq!(disk.list().unwrap().len(), 1);
+    }
 }

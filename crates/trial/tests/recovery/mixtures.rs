@@ -114,11 +114,9 @@ fn a_file_is_not_dropped_for_a_later_version_that_was_cut_short() -> Outcome {
     mix_with_harmed_later_versions(|disk, name| disk.open(name).unwrap().truncate(10).unwrap())
 }
 
-/// A start reads no sealed file, and the log can hold only one version of each.
 #[test]
-#[should_panic(expected = "the intact version has gone")]
-fn a_file_is_not_dropped_for_a_later_version_that_has_rotted() {
-    mix_with_harmed_later_versions(|disk, name| disk.flip_bit(name, 100)).unwrap();
+fn a_file_is_not_dropped_for_a_later_version_that_has_rotted() -> Outcome {
+    mix_with_harmed_later_versions(|disk, name| disk.flip_bit(name, 100))
 }
 
 fn mix_with_harmed_later_versions(harm: fn(&SimDisk, &str)) -> Outcome {
