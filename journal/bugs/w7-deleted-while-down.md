@@ -30,3 +30,17 @@ last segment because a start sealed it, with nothing accepted since, stops the s
 **Attacked.** Pruning of the tagged segment, a cut, a rollback and a failed tag were read for false alarms, and folders from three times were played. None was found.
 Seed 9304283 still fails, and by its files the trial is at fault. A backup that was copied over the sender's folder overwrote an open file of accepted messages, and left a later one.
 The sender rightly stops at that gap, but the trial does not count a restore as damage. It has not been changed, and the seed is expected to fail in `seeds.rs`.
+
+## Sequel: after a power cut, and a segment that is cut short or zeroed
+
+Both still passed in silence. The claim above that no fix is possible was too wide: a backup differs from such a folder in its tags.
+
+- The tag is synced, and nothing in its segment is accepted before that.
+- Its name, `SALT-OFFSET.last`, has the place of the segment's far trailer. Every backup that has listed the tag has something written there or beyond. A segment that has not is damaged, and is kept unsealed, so that each start sees that.
+- A backup that is restored over the folder can still bring back the blank spare. But it brings its own tag along, since a sender's folder now always has one. So beside a second tag the sender goes on.
+- Whenever the sender goes on with less than its anchor has seen, as on any backup or an empty disk, it names those positions as `unsaved_lost`, in its log, status and metrics. Producers see it in `accepted_through`, as before.
+
+`the_last_file_is_missed_also_after_a_power_cut` and `..._if_it_is_cut_short_or_zeroed_while_the_sender_is_down` failed without this. `accepted_messages_that_go_with_a_folder_are_named` tests the last point.
+
+It costs one sync of the folder for each segment, on the commit's path, and that was not measured. A backup that missed its tag, and is restored over accepted messages in the next segment, stops the sender like any other damage to those.
+A segment that loses only what it grew by after its first commit, beyond its spare's size, gives the warning and no stop.

@@ -115,8 +115,11 @@ impl Cursor {
         if let Some(file) = self.open_if_there(&open_name(id.salt))? {
             return Ok(Some(file));
         }
-        let name = self.log.index().get(id).map(Segment::sealed_name);
-        name.map_or(Ok(None), |name| self.open_if_there(&name))
+        let Some(segment) = self.log.index().get(id).cloned() else { return Ok(None) };
+        match self.open_if_there(&segment.sealed_name())? {
+            None if segment.is_aside => self.open_if_there(&Segment { is_aside: false, ..segment }.sealed_name()),
+            found => Ok(found),
+        }
     }
 
     fn open_if_there(&self, name: &str) -> io::Result<Option<Box<dyn File>>> {

@@ -18,6 +18,8 @@ struct Shared {
     index: Mutex<Index>,
     spares: Spares,
     has_unreadable_end: bool,
+    /// Those that the start could read. If one is aside, then only for a doubt.
+    doubted: Vec<SegmentId>,
     /// Segments that their appenders have left, waiting to be sealed.
     finished: Mutex<VecDeque<SegmentId>>,
 }
@@ -26,14 +28,26 @@ impl Log {
     /// Reads only the files that were still being written. All that is held afterwards is synced.
     /// `seed` must be fresh at each start.
     pub fn open(disk: Arc<dyn Disk>, segment_bytes: u64, seed: [u8; 32]) -> io::Result<Log> {
-        let (mut index, mut has_unreadable_end) = (Index::default(), false);
+        Log::open_doubting(disk, segment_bytes, seed, |_, _| false)
+    }
+
+    /// The same, but leaves a file unsealed if it `is_in_doubt`, given its salt and the positions that nothing in it
+    /// vouches for. A sealed name would vouch for all, in any folder that the file is moved to.
+    pub fn open_doubting(
+        disk: Arc<dyn Disk>,
+        segment_bytes: u64,
+        seed: [u8; 32],
+        is_in_doubt: impl Fn(u64, Span) -> bool,
+    ) -> io::Result<Log> {
+        let (mut index, mut has_unreadable_end, mut doubted) = (Index::default(), false, Vec::new());
         let mut names = disk.list()?;
         names.sort_unstable();
         for name in names {
             let segment = match salt_of_unsealed_name(&name) {
                 Some(salt) => {
-                    let recovery = recover(&*disk, &name, salt)?;
+                    let recovery = recover(&*disk, &name, salt, |unvouched| is_in_doubt(salt, unvouched))?;
                     has_unreadable_end |= recovery.has_unreadable_end;
+                    doubted.extend(recovery.segment.iter().filter(|_| !recovery.has_read_errors).map(|it| it.id));
                     recovery.segment
                 }
                 None => Segment::from_sealed_name(&name),
@@ -51,6 +65,7 @@ impl Log {
             index: Mutex::new(index),
             spares,
             has_unreadable_end,
+            doubted,
             finished: Mutex::default(),
         })))
     }
@@ -137,6 +152,18 @@ impl Log {
             self.0.disk.sync()?;
         }
         self.0.disk.sync()
+    }
+
+    /// Seals the files that the start has left for a doubt. The folder is not synced.
+    pub fn end_doubt(&self) -> io::Result<()> {
+        let is_doubted = |segment: &&Segment| segment.is_aside && self.0.doubted.contains(&segment.id);
+        let doubted: Vec<Segment> = self.index().iter().filter(is_doubted).cloned().collect();
+        doubted.into_iter().try_for_each(|segment| {
+            let sealed = Segment { is_aside: false, ..segment.clone() };
+            or_if_gone(self.disk().rename(&segment.sealed_name(), &sealed.sealed_name()), ())?;
+            self.index().note_sealed(segment.id);
+            Ok(())
+        })
     }
 
     /// The last position of the segment that [`Log::drop_oldest`] would remove. `None` while that is being written.

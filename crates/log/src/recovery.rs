@@ -4,9 +4,8 @@ use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 
-use crate::log::or_if_gone;
 use crate::record::{Scanner, last_slot, trailer_after};
-use crate::segment::{Segment, SegmentId, Writer, aside_name, open_name, salt_of_unsealed_name, split_version};
+use crate::segment::{Segment, SegmentId, Writer, aside_name, salt_of_unsealed_name, split_version};
 use crate::versions::Contents;
 use crate::{Disk, File, Span, Spans};
 
@@ -40,12 +39,6 @@ pub fn unvouched(disk: &dyn Disk) -> io::Result<Vec<u64>> {
         .collect())
 }
 
-/// Whether the next start will drop that file because nothing in it was ever synced, and not because it was emptied.
-pub fn is_spare(disk: &dyn Disk, salt: u64) -> io::Result<bool> {
-    let Some(file) = or_if_gone(disk.open(&open_name(salt)).map(Some), None)? else { return Ok(false) };
-    Ok(file.size()? > 0 && Extent::of(&scan(file, salt)?.traces).is_none())
-}
-
 /// Of a file that is not sealed.
 pub(crate) fn contents(file: Box<dyn File>, salt: u64) -> io::Result<Contents> {
     let Scan { traces, bad_until, .. } = scan(file, salt)?;
@@ -59,21 +52,29 @@ pub(crate) struct Recovery {
     pub segment: Option<Segment>,
     /// It runs into a bad sector, with no entry beyond to say how far it went.
     pub has_unreadable_end: bool,
+    pub has_read_errors: bool,
 }
 
 /// Seals the file with all that is known to have been synced, and whatever follows that without a gap.
 ///
 /// A bad record that was synced stays inside the segment's span, so that it shows as damage. Only a tail that no
 /// later entry vouches for is cut. A read error may pass, so a file that has one is only set aside for the next start.
-pub(crate) fn recover(disk: &dyn Disk, name: &str, salt: u64) -> io::Result<Recovery> {
+/// So is one that `is_in_doubt`, given what nothing in it vouches for.
+pub(crate) fn recover(
+    disk: &dyn Disk,
+    name: &str,
+    salt: u64,
+    is_in_doubt: impl Fn(Span) -> bool,
+) -> io::Result<Recovery> {
     let (scan, file) = (scan(disk.open(name)?, salt)?, disk.open(name)?);
-    let (extent, is_aside, version) = (Extent::of(&scan.traces), scan.bad_until > 0, split_version(name).0);
+    let (extent, has_read_errors, version) = (Extent::of(&scan.traces), scan.bad_until > 0, split_version(name).0);
     let has_unreadable_end = scan.has_unreadable_end(&*file)?;
     let Some(extent) = extent else {
-        let is_needless = !is_aside || is_blank_at(&*file, 0);
+        let is_needless = !has_read_errors || is_blank_at(&*file, 0);
         if is_needless { disk.remove(name) } else { disk.rename(name, &aside_name(salt, version)) }?;
-        return Ok(Recovery { segment: None, has_unreadable_end });
+        return Ok(Recovery { segment: None, has_unreadable_end, has_read_errors });
     };
+    let is_aside = has_read_errors || is_in_doubt(Span::new(extent.synced + 1, extent.span.last));
     extent.unsynced.into_iter().try_for_each(|range| write_again(&*file, range))?;
     file.sync()?;
     let id = SegmentId { first: extent.span.first, salt, version };
@@ -84,7 +85,7 @@ pub(crate) fn recover(disk: &dyn Disk, name: &str, salt: u64) -> io::Result<Reco
     if !is_aside {
         file.truncate(extent.bytes)?;
     }
-    Ok(Recovery { segment: Some(segment), has_unreadable_end })
+    Ok(Recovery { segment: Some(segment), has_unreadable_end, has_read_errors })
 }
 
 /// An entry without its body.
@@ -142,6 +143,7 @@ fn scan(file: Box<dyn File>, salt: u64) -> io::Result<Scan> {
 struct Extent {
     span: Span,
     bytes: u64,
+    synced: u64,
     /// Where the records lie that are not known to have been synced.
     unsynced: Vec<Range<u64>>,
 }
@@ -155,7 +157,7 @@ impl Extent {
         }
         let first = traces[0].span.first;
         let span = if synced > 0 { Span::new(first.min(synced), synced) } else { Span::new(first, first - 1) };
-        let (mut extent, mut is_past_synced) = (Extent { span, bytes: 0, unsynced: Vec::new() }, false);
+        let (mut extent, mut is_past_synced) = (Extent { span, bytes: 0, synced, unsynced: Vec::new() }, false);
         for trace in traces {
             if trace.span.first > extent.span.last + 1 {
                 break;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::{Buf, BufMut};
 
 use crate::log::or_if_gone;
-use crate::{Disk, File, salvage};
+use crate::{Disk, File, is_full, salvage};
 
 /// A length goes before a value, and a checksum behind it.
 pub(crate) const FRAME_BYTES: usize = 8 + 4;
@@ -45,7 +45,7 @@ impl Register {
             match register.store(value) {
                 // The copy that was read is synced, and the next store begins with the other. That one must stay torn,
                 // or a power cut could bring its old value back.
-                Err(error) if error.kind() == ErrorKind::StorageFull && register.first != first => {
+                Err(error) if is_full(&error) && register.first != first => {
                     let other = register.disk.open(&register.copies[register.first]);
                     or_if_gone(other.and_then(|file| file.sync()), ())?;
                 }
@@ -112,10 +112,6 @@ impl Register {
         }
         if self.names_synced { Ok(()) } else { self.disk.sync() }
     }
-}
-
-fn is_full(error: &io::Error) -> bool {
-    matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
 }
 
 fn read(opened: io::Result<Box<dyn File>>) -> io::Result<Found> {

@@ -10,11 +10,16 @@ use crate::{Disk, File};
 const COPY_BYTES: usize = 256 << 10;
 
 /// Whether the device or the file system's own checksums failed, and not something that passes, like a lack of memory.
-pub(crate) fn is_damage(error: &io::Error) -> bool {
+pub fn is_damage(error: &io::Error) -> bool {
     matches!(
         Errno::from_io_error(error),
         Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN | Errno::NODATA | Errno::ILSEQ)
     )
+}
+
+/// Whether the disk has no room, or none for this user.
+pub fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
 }
 
 /// What [`read`] gave.
@@ -85,7 +90,7 @@ pub(crate) fn copy_to(old: &dyn File, disk: &dyn Disk, name: &str) -> io::Result
 }
 
 /// Replaces whatever has that name in one step, and returns once that is synced.
-pub(crate) fn replace(disk: &dyn Disk, name: &str, fill: impl FnOnce(&dyn File) -> io::Result<()>) -> io::Result<()> {
+pub fn replace(disk: &dyn Disk, name: &str, fill: impl FnOnce(&dyn File) -> io::Result<()>) -> io::Result<()> {
     let new_name = format!("{name}.new");
     let new = disk.create(&new_name)?;
     let filled = new.truncate(0).and_then(|()| fill(&*new)).and_then(|()| new.sync());

@@ -35,7 +35,7 @@ pub(crate) struct Segment {
     pub last: u64,
     pub bytes: u64,
     pub sealed: bool,
-    /// The start could not read all of the file, and left it as it was.
+    /// The start could not read all of the file, or was in doubt about it, and left it as it was.
     pub is_aside: bool,
     /// Found by readers in this life of the process.
     pub damaged: Spans,
@@ -164,7 +164,7 @@ impl Index {
     }
 
     pub fn note_sealed(&mut self, id: SegmentId) {
-        self.segments.entry(id).and_modify(|segment| segment.sealed = true);
+        self.segments.entry(id).and_modify(|segment| (segment.sealed, segment.is_aside) = (true, false));
     }
 
     pub fn note_damage(&mut self, id: SegmentId, span: Span) {

@@ -41,6 +41,9 @@ pub struct Report {
     /// misses, this has the first span.
     pub lost: Spans,
     pub lost_messages: u64,
+    /// Positions that this machine's sender had written before this start, and that neither log then had. Messages that
+    /// it had accepted there have gone with its data, and their producers must resend them.
+    pub unsaved_lost: Spans,
     /// One end lacks what it should have and the other may, or the far end has not been heard to deny that.
     pub only_one_copy: bool,
     pub refilled_bytes: u64,

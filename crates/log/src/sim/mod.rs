@@ -24,6 +24,8 @@ struct State {
     /// What `names` was before each change since the last sync. A power cut goes back to any of them.
     earlier_names: Vec<Names>,
     capacity_bytes: Option<u64>,
+    /// The capacity is a quota, which allows no new file either.
+    is_quota: bool,
     syncs_to_fail: u32,
     changes_until_crash: Option<u32>,
 }
@@ -54,7 +56,14 @@ impl SimDisk {
     }
 
     pub fn set_capacity(&self, bytes: Option<u64>) {
-        self.state().capacity_bytes = bytes;
+        let mut state = self.state();
+        (state.capacity_bytes, state.is_quota) = (bytes, false);
+    }
+
+    /// Until the next [`SimDisk::set_capacity`].
+    pub fn use_up_quota(&self) {
+        let mut state = self.state();
+        (state.capacity_bytes, state.is_quota) = (Some(state.used_bytes()), true);
     }
 
     pub fn used_bytes(&self) -> u64 {
@@ -127,6 +136,9 @@ impl Disk for SimDisk {
 
     fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
         if self.state().find(name).is_err() {
+            if self.state().is_quota {
+                return Err(ErrorKind::QuotaExceeded.into());
+            }
             self.begin_change()?.change_names().insert(name.to_owned(), Arc::default());
         }
         self.open(name)
@@ -185,7 +197,8 @@ impl File for SimFile {
         let mut content = lock(&self.content);
         let fits = content.size().saturating_add(room).saturating_sub(offset).min(bytes.len() as u64) as usize;
         content.write(offset as usize, &bytes[..fits])?;
-        if fits < bytes.len() { Err(ErrorKind::StorageFull.into()) } else { Ok(()) }
+        let full = if state.is_quota { ErrorKind::QuotaExceeded } else { ErrorKind::StorageFull };
+        if fits < bytes.len() { Err(full.into()) } else { Ok(()) }
     }
 
     fn size(&self) -> io::Result<u64> {

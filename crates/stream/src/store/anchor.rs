@@ -49,6 +49,10 @@ impl Anchor {
         self.record.stream
     }
 
+    pub fn is_foreign(&self) -> bool {
+        self.is_foreign
+    }
+
     /// The data folder's term, with any higher bid or promise that the folder has lost.
     pub fn restore(&self, term: Term) -> Term {
         Term { ballot: term.ballot.max(self.record.ballot), ..term }

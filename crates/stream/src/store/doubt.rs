@@ -1,12 +1,12 @@
-//! The first position of a write that nothing vouched for, and that a start has sealed.
+//! The first position of a write that nothing vouched for, and that a start has kept.
 //!
 //! A register has it. So has the name of an empty file, since a backup that is copied over the folder replaces the
-//! register and leaves the sealed write.
+//! register and leaves that write.
 
 use std::io;
 use std::sync::Arc;
 
-use scree_log::{Disk, or_if_gone};
+use scree_log::{Disk, Span, is_full, or_if_gone};
 
 use super::kept::Kept;
 
@@ -28,7 +28,11 @@ impl Doubt {
         self.kept.get().copied().filter(|&first| first != NO_DOUBT)
     }
 
-    /// Precedes the opening of the log, which seals its tail. The register is written at the first start in any case, so
+    pub fn covers(&self, span: Span) -> bool {
+        !span.is_empty() && self.first().is_some_and(|first| first <= span.last)
+    }
+
+    /// Precedes the opening of the log, which syncs its tail. The register is written at the first start in any case, so
     /// that a later one needs no room for it on a full disk.
     pub fn begin(&mut self, unvouched: Vec<u64>, checkpoint_position: u64) -> io::Result<()> {
         // Refills lie below the checkpoint.
@@ -36,7 +40,7 @@ impl Doubt {
         self.kept.update(found.chain(self.first()).min().unwrap_or(NO_DOUBT))?;
         match self.first().map(|first| self.disk.create(&name_of(first))) {
             // A full disk must not keep an endpoint from starting.
-            Some(Err(error)) if error.kind() != io::ErrorKind::StorageFull => Err(error),
+            Some(Err(error)) if !is_full(&error) => Err(error),
             _ => Ok(()),
         }
     }

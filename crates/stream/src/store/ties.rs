@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::Arc;
 
-use scree_log::{Cursor, Disk, Log, Span, Spans, Writer};
+use scree_log::{Cursor, Disk, Log, Span, Spans, Writer, is_full};
 
 use super::invalid;
 use super::kept::Kept;
@@ -53,7 +53,7 @@ impl Ties {
         checkpoint.into_iter().for_each(|mark| ties.note_saved(mark));
         let tail = ties.choose_tail(checkpoint, branches);
         // A full disk must not keep an endpoint from starting, and the next checkpoint tries again.
-        ties.keep().or_else(|error| if error.kind() == io::ErrorKind::StorageFull { Ok(()) } else { Err(error) })?;
+        ties.keep().or_else(|error| if is_full(&error) { Ok(()) } else { Err(error) })?;
         Ok((ties, tail.into_values().collect()))
     }
 

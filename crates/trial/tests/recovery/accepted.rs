@@ -1,11 +1,13 @@
 //! Messages that only the sender has, on a disk that is kept. They are output, or their loss is named.
 
-use scree_trial::copy_file;
+use rand::SeedableRng;
+use scree_trial::{Dice, copy_file};
 
 use super::damage::{accept_unsent, find_text};
 use super::*;
 
 const LAST_WORDS: &[u8] = b"accepted at the last moment";
+const NEXT_WORDS: &[u8] = b"accepted into the next file";
 
 #[test]
 fn bad_sectors_in_the_spare_do_not_stop_the_sender() -> Outcome {
@@ -134,14 +136,59 @@ fn the_last_file_is_missed_if_it_is_deleted_or_emptied_while_the_sender_is_down(
         world.sites[0].host.kill();
         let (name, backup) = (find_text(disk, LAST_WORDS).0, disk.snapshot());
         if is_deleted { disk.remove(&name) } else { disk.open(&name).unwrap().truncate(0) }.unwrap();
-        for _ in 0..2 {
-            world.start_sender(0).unwrap();
-            world.run_for(A_WHILE)?;
-            let stop = sender_report(world).stop;
-            assert!(matches!(stop, Some(Stop::Damaged { .. })), "an accepted message has gone in silence");
-        }
+        demand_damage(world)?;
         copy_file(&backup, disk, &name).unwrap();
         demand_saved(world, 1)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn the_last_file_is_missed_also_after_a_power_cut() -> Outcome {
+    for seed in 0..8 {
+        let (world, disk) = &mut world_with_last_words_in_a_new_file()?;
+        world.sites[0].host.cut_power(&mut Dice::seed_from_u64(seed));
+        disk.remove(&find_text(disk, NEXT_WORDS).0).unwrap();
+        demand_damage(world)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn the_last_file_is_missed_if_it_is_cut_short_or_zeroed_while_the_sender_is_down() -> Outcome {
+    for (cut, is_zeroed) in (0..4).flat_map(|cut| [(cut, false), (cut, true)]) {
+        let (world, disk) = &mut world_with_last_words_in_a_new_file()?;
+        assert_eq!(sender(world).handle_submit("last", 4, &[b"behind those"]), None);
+        run_commits(world);
+        world.sites[0].host.kill();
+        let ((name, offset), backup) = (find_text(disk, b"behind those"), disk.snapshot());
+        let (file, bytes) = (disk.open(&name).unwrap(), content(disk, &name).len() as u64);
+        file.truncate([0, 10, offset - 100, offset][cut]).unwrap();
+        if is_zeroed {
+            file.truncate(bytes).unwrap();
+        }
+        demand_damage(world)?;
+        copy_file(&backup, disk, &name).unwrap();
+        demand_saved(world, 4)?;
+    }
+    Ok(())
+}
+
+/// The backup is from before the last commit, in the same file. Nothing in the folder can tell it from a current one.
+#[test]
+fn accepted_messages_that_go_with_a_folder_are_named() -> Outcome {
+    for is_empty in [false, true] {
+        let (world, disk) = &mut world_with_last_words()?;
+        let (backup, saved) = (disk.snapshot(), sender_report(world).saved_through);
+        assert_eq!(sender(world).handle_submit("last", 2, &[b"x"]), None);
+        run_commits(world);
+        world.replace_sender_disk(0, if is_empty { SimDisk::default() } else { backup });
+        let kept = u64::from(!is_empty);
+        demand_saved(world, kept)?;
+        assert_eq!(Vec::from_iter(sender_report(world).unsaved_lost.iter()), [Span::new(saved + kept + 1, saved + 2)]);
+        offer(world, 5)?;
+        demand_saved(world, kept)?;
+        assert!(sender_report(world).unsaved_lost.is_empty());
     }
     Ok(())
 }
@@ -215,6 +262,30 @@ fn world_with_last_words() -> Result<(World, SimDisk), Violation> {
     accept_unsent(&mut world, LAST_WORDS);
     let disk = world.sites[0].host.disk.clone();
     Ok((world, disk))
+}
+
+/// Message 2 fills the segment, so message 3 is the first in what was the spare.
+fn world_with_last_words_in_a_new_file() -> Result<(World, SimDisk), Violation> {
+    let (mut world, disk) = world_with_last_words()?;
+    for (seq, payload) in [(2, &[7; 2000][..]), (3, NEXT_WORDS)] {
+        world.receiver.kill();
+        world.run_for(A_WHILE)?;
+        assert_eq!(sender(&mut world).handle_submit("last", seq, &[payload]), None);
+        run_commits(&mut world);
+    }
+    world.start_receiver().unwrap();
+    Ok((world, disk))
+}
+
+/// At the first start, and at the next.
+fn demand_damage(world: &mut World) -> Outcome {
+    for _ in 0..2 {
+        world.start_sender(0).unwrap();
+        world.run_for(A_WHILE)?;
+        let stop = sender_report(world).stop;
+        assert!(matches!(stop, Some(Stop::Damaged { .. })), "an accepted message has gone in silence");
+    }
+    Ok(())
 }
 
 fn demand_saved(world: &mut World, seq: u64) -> Outcome {

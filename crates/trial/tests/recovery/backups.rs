@@ -173,3 +173,38 @@ fn a_dead_branch_stays_in_doubt_if_a_backup_is_restored_over_it() -> Outcome {
     }
     Ok(())
 }
+
+/// A start on the backup has found the write. Only its segments are then put into an earlier folder.
+#[test]
+fn a_dead_branch_stays_in_doubt_if_its_file_is_moved_to_another_folder() -> Outcome {
+    let world = &mut world()?;
+    let folder = world.receiver.disk.snapshot();
+    let backup = back_up_a_dead_branch(world)?;
+    offer(world, 200)?;
+    world.followers.push(Follower::new(1, false));
+    drain(world)?;
+
+    world.sites[0].host.kill();
+    restart_receiver_on(world, backup.clone());
+    let is_segment = |name: &&String| [".log", ".unread"].iter().any(|suffix| name.ends_with(suffix));
+    backup.list().unwrap().iter().filter(is_segment).for_each(|name| copy_file(&backup, &folder, name).unwrap());
+    restart_receiver_on(world, folder);
+    world.followers = vec![Follower::new(1, true)];
+    world.run_for(A_WHILE)?;
+    world.start_sender(0).unwrap();
+    drain(world)?;
+    read_again(world, false)
+}
+
+#[test]
+fn a_receiver_in_doubt_starts_with_its_quota_used_up() -> Outcome {
+    let world = &mut world()?;
+    let backup = back_up_a_dead_branch(world)?;
+    // The start would like to write both.
+    backup.remove("checkpoint.1").and_then(|()| scree_log::Register::discard(&backup, "ties")).unwrap();
+    backup.use_up_quota();
+    restart_receiver_on(world, backup.clone());
+    backup.set_capacity(None);
+    world.followers.push(Follower::new(1, false));
+    drain(world)
+}

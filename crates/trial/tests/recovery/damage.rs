@@ -227,3 +227,18 @@ pub fn find_text(disk: &SimDisk, text: &[u8]) -> (String, u64) {
     };
     disk.list().unwrap().into_iter().find_map(find_in).unwrap()
 }
+
+/// The file is padded to the sector's end, since some file systems read all of a block in order to change any of it.
+#[test]
+fn a_bad_sector_under_the_anchors_note_fails_no_commit() -> Outcome {
+    let world = &mut world()?;
+    for anchor in [&world.sites[0].host.anchor, &world.receiver.anchor] {
+        let note = anchor.open("reach").unwrap();
+        let end = note.size().unwrap().next_multiple_of(note.sector_bytes() as u64);
+        note.truncate(end).unwrap();
+        anchor.spoil_sector("reach", end - 1);
+        anchor.evict("reach");
+    }
+    offer(world, 20)?;
+    drain(world)
+}

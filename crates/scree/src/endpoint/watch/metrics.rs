@@ -48,6 +48,11 @@ impl Families {
         );
         self.one("missing_messages", "Saved, and damaged or absent on this disk.", report.missing.positions() as f64);
         self.one("lost_messages", "Saved, meant to be kept, and on neither disk.", report.lost_messages as f64);
+        self.one(
+            "unsaved_lost_messages",
+            "Written before this start and never saved, and gone from the sender's folder.",
+            report.unsaved_lost.positions() as f64,
+        );
         self.one("charter_serial", "Of the charter in force.", summary.charter_serial as f64);
         self.one(
             "expiry_timestamp_seconds",

@@ -127,9 +127,12 @@ impl<R: Role> Watch<R> {
         let mut ticks = tokio::time::interval(SAMPLE_GAP);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (mut findings, mut workers) = (Vec::new(), Workers::new(clients.metrics()));
+        let mut has_told_loss = false;
         let mut announce = || {
-            let before = std::mem::replace(&mut findings, self.status().summary.findings);
+            let Status { summary, report } = self.status();
+            let before = std::mem::replace(&mut findings, summary.findings);
             log_changes(&before, &findings);
+            has_told_loss = has_told_loss || log_unsaved_loss(&report);
         };
         loop {
             ticks.tick().await;
@@ -267,6 +270,19 @@ impl Samples {
         self.waits.0 += &waits.0;
         self.report = report;
     }
+}
+
+/// Says whether there is one. It is no finding, since nothing is left for an operator to mend.
+fn log_unsaved_loss(report: &Report) -> bool {
+    let Some(span) = report.unsaved_lost.iter().next() else { return false };
+    tracing::warn!(
+        reason = "unsaved_lost",
+        "Positions {} to {} were written here and never saved, and the data folder no longer has them. \
+         Producers must resend what was accepted there.",
+        span.first,
+        span.last
+    );
+    true
 }
 
 fn log_changes(before: &[Finding], after: &[Finding]) {
