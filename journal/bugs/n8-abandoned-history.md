@@ -25,7 +25,16 @@ keeps the last 65,536. An end adopts no checkpoint whose seams differ from its o
 
 The sender's status carries its mark while it is behind. A handover waits for the reading of one segment. A seam takes 13 bytes in a batch and 49 in a checkpoint.
 The earlier version would drop seams, so [the folder is now format 3](format-3.md). Histories that parted before the upgrade, or more than 65,536 starts ago, are compared only by the log.
-For the first no fix is possible, since nothing of the fork is left. The second has an expected failure in `seams.rs`.
+For the first no fix is possible, since nothing of the fork is left.
 
 **Attacked.** With the first bound of 256 seams, a sender that had crashed that often let a reader get the abandoned history (`..._and_many_starts`, which failed then).
 A checkpoint grows only by the starts that there were, to 3 MB at most.
+
+## Sequel: more starts than are remembered
+
+A folder from over 65,536 starts ago, whose end the other log had pruned, still passed for true. No chain of seams can mend that: a digest of the forgotten ones
+cannot be checked against a prefix without the seams between. So the end that is ahead now stops both (`Stop::TooOld`) when neither its seams nor its log know the other's mark.
+Nothing is overwritten, and an empty folder is a cure.
+
+`an_abandoned_history_does_not_pass_for_true_after_more_starts_than_are_remembered` failed without this. It writes the seams into the checkpoints, and does not play each start.
+The cost is that a true backup of that age is refused too, and that the statuses have one more kind of stop. Folders from before format 3 are still believed, or no backup from before the upgrade could be restored beside a log that prunes.

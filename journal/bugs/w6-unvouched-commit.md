@@ -15,13 +15,13 @@ since no later mark ties it across the hole.
 The grant names the seam of the life that wrote the receiver's last position. A life writes one chain, so if the sender's checkpoint has the same seam there,
 the write is the stream's. An adoption at the receiver first ties all that the receiver trusts.
 
-A checkpoint remembers 65,536 seams, and data from before there were seams has none. The sender then holds nothing that could tell this commit from one that
-the stream went on without, so it is still dropped.
+A checkpoint remembers 65,536 seams. For an older commit the sender looks in its log, and if that is pruned, [both ends stop](n8-abandoned-history.md) and nothing is dropped.
+Data from before there were seams has none. The sender then holds nothing that could tell this commit from one that the stream went on without, so it is still dropped.
 
 ## Test
 
 `a_restored_receiver_keeps_an_unvouched_commit_that_the_sender_has_pruned` in `recovery/pruning.rs`, which failed without either half of the fix.
-`..._from_before_the_senders_last_256_starts` failed while it remembered 256. The bound that is left has an expected failure in `seams.rs`.
+`..._from_before_the_senders_last_256_starts` failed while it remembered 256. `a_backups_last_commit_is_kept_after_more_starts_than_are_remembered` in `recovery/histories.rs` failed without the stop.
 
 ## Cost
 

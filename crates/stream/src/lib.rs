@@ -29,9 +29,10 @@ mod store;
 pub mod wire;
 
 pub use batch::{Batch, Message};
+pub use checkpoint::Checkpoint;
 pub use endpoint::{Endpoint, PortCall};
 pub use job::{Done, Job, Worker};
-pub use limits::{DATED_PRODUCERS_MAX, PAYLOAD_BYTES_MAX, PRODUCER_NAME_BYTES_MAX, PRODUCERS_MAX};
+pub use limits::{DATED_PRODUCERS_MAX, PAYLOAD_BYTES_MAX, PRODUCER_NAME_BYTES_MAX, PRODUCERS_MAX, SEAMS_MAX};
 pub use mark::{Digest, Mark, ShortDigest, StreamId};
 pub use producers::{Count, ProducerId};
 pub use reader::{Horizon, Question, ReadError, Reader, Seen};

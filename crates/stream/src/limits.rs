@@ -11,7 +11,8 @@ pub const PRODUCER_NAME_BYTES_MAX: usize = u8::MAX as usize;
 pub const PRODUCERS_MAX: usize = 1 << 22;
 /// Beyond this many dated names, a quarter are forgotten. At one a second, each is kept for two days or more.
 pub const DATED_PRODUCERS_MAX: u32 = 1 << 18;
-/// A checkpoint remembers this many starts of a sender, which outlasts a day of crashes. An older backup is compared only by the log.
+/// A checkpoint remembers this many starts of a sender, which outlasts a day of crashes. An older backup is compared only by the log,
+/// and refused if that is pruned.
 pub const SEAMS_MAX: usize = 1 << 16;
 /// What one step of a lookup reads of the sender's log, give or take a segment.
 pub const LOOKUP_BYTES: usize = 64 << 20;

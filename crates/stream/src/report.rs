@@ -111,6 +111,11 @@ pub enum Stop {
          `scree reinstate --overrule`"
     )]
     Outdated,
+    #[error(
+        "one data folder ends at position {position}, too many starts ago to tell whether it is of this history, \
+         and the other log no longer holds that place; move that folder aside, and start its endpoint on an empty one"
+    )]
+    TooOld { position: u64 },
 }
 
 impl Stop {

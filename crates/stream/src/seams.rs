@@ -29,6 +29,11 @@ impl Seams {
         self.0.range(..position).next_back().map(|(_, &seam)| seam)
     }
 
+    /// Whether the seam of the life that wrote `position` has had to make room.
+    pub fn has_forgotten(&self, position: u64) -> bool {
+        (1..=self.known_from()).contains(&position)
+    }
+
     /// Whether the two histories differ up to `position`, as far back as both remember.
     pub fn differ(&self, other: &Seams, position: u64) -> bool {
         let known = self.known_from().max(other.known_from()).min(position)..position;
@@ -60,14 +65,9 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the fork is forgotten")]
-    fn a_fork_shows_after_any_number_of_starts() {
-        assert!(seams(0..5).differ(&seams(0..END), 10), "the fork is forgotten");
-    }
-
-    #[test]
-    #[should_panic(expected = "the life is forgotten")]
-    fn a_seam_vouches_for_a_commit_after_any_number_of_starts() {
-        seams(0..END).at(10).expect("the life is forgotten");
+    fn each_life_is_either_remembered_or_known_to_be_forgotten() {
+        let long = seams(0..END);
+        assert!((1..=END).all(|position| long.at(position).is_none() == long.has_forgotten(position)));
+        assert!(!long.has_forgotten(0) && !seams(5..10).has_forgotten(3));
     }
 }

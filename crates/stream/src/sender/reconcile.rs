@@ -27,6 +27,8 @@ pub struct Far {
     pub has_doubtful_tail: bool,
     /// Of the life that wrote the receipt's position.
     pub seam: Option<Seam>,
+    /// The sender has looked for the receipt's mark in its own log, and found it.
+    pub is_in_log: bool,
     /// It has forgotten an agreement that the sender remembers.
     pub has_gone_back: bool,
 }
@@ -75,12 +77,19 @@ impl<'a> History<'a> {
         self.batches.iter().filter(move |batch| lacked.contains(batch.end.position))
     }
 
+    /// The receiver's, if it is too old for the seams to say anything of it.
+    pub fn forgotten_mark(self, far: Far) -> Option<Mark> {
+        let (saved, seams, Receipt { stream, mark }) = (self.saved?, self.seams?, far.receipt?);
+        (stream == saved.stream && seams.has_forgotten(mark.position)).then_some(mark)
+    }
+
     /// All that the receiver holds is known to be of this history.
     fn covers(&self, far: Far) -> bool {
         let (Some(saved), Some(Receipt { mark, .. })) = (self.saved, far.receipt) else { return false };
         // A life writes one chain. So its seam vouches for a saved position, even if that has been pruned.
         let seam = self.seams.filter(|_| mark.position < saved.mark.position).and_then(|seams| seams.at(mark.position));
-        far.reach <= mark.position && (self.leads_to(saved.mark, mark) || seam.is_some() && seam == far.seam)
+        let is_known = far.is_in_log || self.leads_to(saved.mark, mark) || seam.is_some() && seam == far.seam;
+        far.reach <= mark.position && is_known
     }
 
     fn leads_to(&self, saved: Mark, far: Mark) -> bool {

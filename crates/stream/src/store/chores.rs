@@ -159,7 +159,7 @@ impl Chores {
             Some(batch) => Some(batch.end),
             None => self.batch_at(mark.position.saturating_add(1))?.map(|batch| batch.before),
         };
-        Ok(if own.is_none_or(|own| own == mark) { Kinship::Compatible } else { Kinship::Forked })
+        Ok(own.map_or(Kinship::Unknown, |own| if own == mark { Kinship::Same } else { Kinship::Forked }))
     }
 
     /// Compares the marks at every seam: between the batches, with the log on either side, and with `saved`.

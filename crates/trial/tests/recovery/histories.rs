@@ -1,5 +1,8 @@
 //! Both disks were once rolled back, and the stream went on. One end is then restored from the abandoned history.
 
+use scree_log::Register;
+use scree_stream::{Checkpoint, SEAMS_MAX};
+
 use super::*;
 
 const COMMON: u64 = 10;
@@ -44,6 +47,63 @@ fn an_abandoned_history_is_known_after_its_place_was_pruned_and_many_starts() ->
     restart_both_with(world, restart_receiver_on, backup.snapshot());
     watch_for_dead_messages(world)?;
     await_stop(world).map(drop)
+}
+
+#[test]
+fn an_abandoned_history_does_not_pass_for_true_after_more_starts_than_are_remembered() -> Outcome {
+    for end in 0..2 {
+        let (world, backups) = &mut world_after_a_rollback(20, 300, Some(4000))?;
+        outlive_the_seams(world)?;
+        restart_both_with(world, [restart_sender_on, restart_receiver_on][end], backups[end].snapshot());
+        watch_for_dead_messages(world)?;
+        assert_eq!(sender_report(world).stop, Some(Stop::TooOld { position: COMMON + 20 }));
+        restart_both_with(world, [restart_sender_on, restart_receiver_on][end], SimDisk::default());
+        world.run_until("the refill", |world| world.is_healthy())?;
+    }
+    Ok(())
+}
+
+/// If the sender's log still has the place, that vouches for it. Otherwise nothing does, and it may be the last copy.
+#[test]
+fn a_backups_last_commit_is_kept_after_more_starts_than_are_remembered() -> Outcome {
+    for keep_bytes in [None, Some(4000)] {
+        let (world, _) = &mut world_after_a_rollback(20, 20, keep_bytes)?;
+        world.receiver.disk.fail_syncs(u32::MAX);
+        assert_eq!(sender(world).handle_submit("live", 21, &[b"last copy"]), None);
+        world.run_for(A_WHILE)?;
+        let backup = world.receiver.disk.snapshot();
+        world.receiver.disk.fail_syncs(0);
+        outlive_the_seams(world)?;
+        restart_both_with(world, restart_receiver_on, backup);
+        world.run_until("a verdict", |world| world.is_healthy() || sender_report(world).stop.is_some())?;
+        if keep_bytes.is_some() {
+            assert_eq!(receiver(world).report().synced_through, COMMON + 21, "the commit has gone");
+        }
+        assert_eq!(sender_report(world).stop.is_some(), keep_bytes.is_some());
+    }
+    Ok(())
+}
+
+/// Saves many messages, and makes both checkpoints say that each had a life of its own.
+fn outlive_the_seams(world: &mut World) -> Outcome {
+    world.settings.window_messages = 2 * SEAMS_MAX as u64;
+    world.twins.guests.push("many");
+    world.start_sender(0).unwrap();
+    world.run_until("health", |world| world.is_healthy())?;
+    for first_seq in (1..SEAMS_MAX as u64).step_by(4096) {
+        assert_eq!(sender(world).handle_submit("many", first_seq, &[[]; 4096]), None);
+        world.run_for(Duration::from_millis(50))?;
+    }
+    world.run_for(A_WHILE)?;
+    for disk in [&world.sites[0].host.disk, &world.receiver.disk] {
+        let (mut register, bytes) = Register::open(Arc::new(disk.clone()), "checkpoint").unwrap();
+        let mut checkpoint: Checkpoint = scree_base::decode(&bytes.unwrap()).unwrap();
+        for position in (0..checkpoint.mark.position).rev().take(SEAMS_MAX) {
+            checkpoint.counts.seams.insert(position, 7.try_into().unwrap());
+        }
+        register.store(&encode(&checkpoint)).unwrap();
+    }
+    Ok(())
 }
 
 /// Gives the abandoned disks too.
