@@ -1,21 +1,22 @@
-# W1, sequel: a bad sector under the anchor's note failed each commit
+# W1, sequel: a bad sector under the anchor's note failed each commit, and a lost note stayed lost
 
 ## How it showed
 
 On the simulated disk, with the note's sector unreadable and not in the page cache, the stream stalled for good.
+And if the note was removed under a running endpoint (N12), it was never put back. A backup and an empty disk then gave saved positions to other messages.
 
 ## Cause
 
-A file system reads a block in order to change a part of it. The registers move to a new file when that fails, and the note did not.
+A file system reads a block in order to change a part of it. The registers move to a new file when that fails, and the note did not. It was also opened only once, and never checked.
 
 ## Fix
 
-A note whose write meets damage is put in place as a new file.
+The note is opened by its name each time, and is put in place as a new file if it is gone or damaged. The scrubber checks it along with the registers.
 
 ## Test
 
-`a_bad_sector_under_the_anchors_note_fails_no_commit` in `recovery/damage.rs`, which failed without the fix. It was not tried on a real bad sector.
+`a_bad_sector_under_the_anchors_note_fails_no_commit` and `the_anchors_note_is_put_back_if_it_is_removed_or_rots` in `recovery/damage.rs`, which failed without the fix. It was not tried on a real bad sector.
 
 ## Cost
 
-None while the disk is sound. A start that cannot read the note still goes without it.
+One `open` for each commit, not measured. A start that cannot read the note still goes without it.

@@ -242,3 +242,25 @@ fn a_bad_sector_under_the_anchors_note_fails_no_commit() -> Outcome {
     offer(world, 20)?;
     drain(world)
 }
+
+/// Without it, a backup and an empty disk would give saved positions to other messages.
+#[test]
+fn the_anchors_note_is_put_back_if_it_is_removed_or_rots() -> Outcome {
+    for (is_removed, is_idle) in [(true, false), (true, true), (false, true)] {
+        let world = &mut world()?;
+        let (backup, anchor) = (world.sites[0].host.disk.snapshot(), world.sites[0].host.anchor.clone());
+        offer(world, 20)?;
+        drain(world)?;
+        if is_removed {
+            anchor.remove("reach").unwrap()
+        } else {
+            anchor.flip_bit("reach", 100)
+        }
+        if is_idle { world.run_for(Duration::from_secs(40)) } else { offer(world, 1) }?;
+        restart_receiver_on(world, SimDisk::default());
+        restart_sender_on(world, backup);
+        world.run_for(A_WHILE)?;
+        assert_eq!(sender_report(world).stop, Some(Stop::Outdated), "{is_removed} {is_idle}");
+    }
+    Ok(())
+}
