@@ -1,23 +1,22 @@
-# A relay that restarts takes an old charter (open)
+# A relay that restarted took an old charter
 
 ## How it showed
 
-It was read in the code, and then tried: with its earlier charter put back, a restarted relay runs under it, and so trusts keys that were
-retired since.
+It was read in the code, and then tried: with its earlier charter put back, a restarted relay ran under it, and so trusted keys that had been retired since.
 
 ## Cause
 
-A relay writes nothing, so it remembers no serial across a restart.
+A relay wrote nothing, so it remembered no serial across a restart.
 
 ## Fix
 
-None. A note of the serial would have to lie in the relay's own folder, and whoever can put the charter back there can remove the note, or
-replace the root key. The endpoints do remember their serial, and refuse a retired key all the same.
+A relay notes each serial as an endpoint does, at a start and at a reload, and both the start and `scree check` refuse an older one (`membership/serials.rs`). Its unit gives it a state folder, apart from
+the charter's, so putting `/etc/scree` back leaves the notes alone. Whoever can remove the notes too can also replace the root key, and has a corrupt relay.
 
 ## Test
 
-`membership::a_relay_that_restarts_refuses_an_old_charter` in `crates/scree/tests/plain` is expected to fail.
+`a_relay_that_restarts_refuses_an_old_charter` in `crates/scree/tests/plain/membership.rs`. It was expected to fail before.
 
 ## Cost
 
-None.
+One empty file and one sync for each charter. A relay with an old charter is down until it gets the new one. Under the earlier unit it cannot write: it warns, and runs as before.

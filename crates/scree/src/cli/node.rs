@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use scree::Config;
+use scree::membership::serials;
 use scree_base::NodeId;
 use scree_mesh::Relay;
 use scree_net::{Carrier, Dual, EventLoop, Identity, Network, Tcp, Udp};
@@ -40,6 +41,7 @@ impl Node {
     pub fn run_relay(self) -> Result<()> {
         let config = self.prepare(NodeId::is_relay)?;
         let identity = config.identity()?;
+        serials::claim_for_relay(&config, &identity.charter)?;
         serve_relay(&config, self.network(&config, &identity)?, identity)
     }
 
@@ -75,7 +77,8 @@ fn serve_relay(config: &Config, network: impl Network, identity: Identity) -> Re
     relay.slide_mut().forwarder.held_bytes_max = config.guarantee_bytes;
     let (charter, mesh) = (identity.charter.clone(), EventLoop::new(relay, network, identity));
     let handle = mesh.handle();
-    scree::reload::on_hangup(config, charter, move |_, identity| {
+    scree::reload::on_hangup(config, charter, move |config, identity| {
+        serials::claim_for_relay(config, &identity.charter)?;
         handle.reload(identity, Relay::reload);
         Ok(())
     })?;

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use scree::Config;
 use scree::expiry::Expiry;
 use scree::key_file::{self, NodeKey};
-use scree::membership::{Paths, charter_file, replace_file};
+use scree::membership::{Paths, charter_file, replace_file, serials};
 use scree_base::{SecretKey, Topology};
 
 use super::init::read_topology;
@@ -89,6 +89,8 @@ fn check_node(path: &Path) -> Result<()> {
         endpoint.check_exposure()?;
         scree::check_data(&endpoint.data, &identity.charter)?;
         expiries.extend(endpoint.policy()?.into_iter().flat_map(|policy| policy.expiries));
+    } else {
+        serials::check_relay(&config, &identity.charter)?;
     }
     let charter = &identity.charter;
     outln!("node: {}\nkey: {}\nserial: {}", config.node, identity.key.public().signing, charter.edition.serial)?;

@@ -6,11 +6,12 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use scree_base::{Charter, Verified};
 use scree_log::{Disk, Folder};
 
 use crate::Config;
+use crate::membership::serials;
 
 const FORMAT_PREFIX: &str = "format-";
 /// Without it, the files of a later version would be taken for damage, and be replaced.
@@ -56,15 +57,14 @@ fn anchor_path(config: &Config) -> Result<(PathBuf, bool)> {
 
 /// Whether an endpoint would start on a data folder, which may be in use or may not exist yet.
 pub fn check_data(path: &Path, charter: &Verified<Charter>) -> Result<()> {
-    let entries = std::fs::read_dir(path).into_iter().flatten().flatten();
-    check(&entries.map(|entry| entry.file_name().to_string_lossy().into_owned()).collect::<Vec<_>>(), charter)
+    check(&serials::list(path), charter)
 }
 
 /// Checks the folder, and notes the format and the charter in it. A full disk is no reason to refuse either.
 pub fn claim(disk: &dyn Disk, charter: &Verified<Charter>) -> Result<()> {
     let files = disk.list()?;
     check(&files, charter)?;
-    for marker in [FORMAT.to_owned(), format!("{}{}", charter_prefix(charter), charter.edition.serial)] {
+    for marker in [FORMAT.to_owned(), serials::note(charter)] {
         if !files.contains(&marker) {
             disk.create(&marker).and_then(|_| disk.sync()).ok();
         }
@@ -77,13 +77,5 @@ fn check(files: &[String], charter: &Verified<Charter>) -> Result<()> {
     if let Some(other) = files.iter().find(|name| name.starts_with(FORMAT_PREFIX) && !is_known(name)) {
         bail!("the data folder has {other}, and this version reads only up to {FORMAT}");
     }
-    let (prefix, serial) = (charter_prefix(charter), charter.edition.serial);
-    let newest = files.iter().filter_map(|name| name.strip_prefix(&prefix)?.parse().ok()).max().unwrap_or(serial);
-    ensure!(serial >= newest, "this endpoint has had charter {newest}, and does not go back to charter {serial}");
-    Ok(())
-}
-
-/// Each root key has its own serials.
-fn charter_prefix(charter: &Verified<Charter>) -> String {
-    format!("charter-{}-", charter.signer())
+    serials::check(files, charter)
 }

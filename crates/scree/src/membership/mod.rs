@@ -5,6 +5,7 @@ mod office;
 mod paths;
 mod replace;
 mod roster;
+pub mod serials;
 
 pub use office::Office;
 pub use paths::Paths;

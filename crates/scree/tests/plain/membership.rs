@@ -5,7 +5,7 @@ use std::fs;
 use scree_base::NodeId;
 
 use crate::load::Load;
-use crate::mesh::{Mesh, NODES, lines, wait_until};
+use crate::mesh::{Mesh, NODES, Process, lines, wait_until};
 use crate::storage::replace_disk;
 
 /// The root key is in `office`, and no node's secret has ever been there.
@@ -261,16 +261,25 @@ fn a_change_that_failed_halfway_is_finished_and_reported_by_the_next_run() {
     }
 }
 
-/// A relay has no disk but its folder, and whoever can put a charter back there can put back any note of it too.
 #[test]
-#[should_panic(expected = "went back to an old charter")]
 fn a_relay_that_restarts_refuses_an_old_charter() {
-    let mut mesh = Mesh::init();
-    let old = fs::read(mesh.path("r0/charter")).unwrap();
-    mesh.succeed("member unlink r0 r1", "");
-    mesh.start("r0");
-    mesh.kill("r0");
-    fs::write(mesh.path("r0/charter"), old).unwrap();
-    mesh.start("r0");
-    assert!(!mesh.log("r0").contains("serial=1"), "it went back to an old charter");
+    for is_reloaded in [false, true] {
+        let mut mesh = Mesh::init();
+        let old = fs::read(mesh.path("r0/charter")).unwrap();
+        mesh.start("r0");
+        mesh.succeed("member unlink r0 r1", "");
+        if is_reloaded {
+            mesh.hang_up("r0", "reloaded serial=2");
+        } else {
+            mesh.kill("r0");
+            mesh.start("r0");
+        }
+        mesh.kill("r0");
+        let new = fs::read(mesh.path("r0/charter")).unwrap();
+        fs::write(mesh.path("r0/charter"), old).unwrap();
+        mesh.fail("check --config r0/config.toml", "", "does not go back to charter 1");
+        Process::start(&mesh, "relay --config r0/config.toml").fail("does not go back to charter 1");
+        fs::write(mesh.path("r0/charter"), new).unwrap();
+        mesh.start("r0");
+    }
 }
