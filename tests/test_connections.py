@@ -6,7 +6,9 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
+from functools import partial
 
+import pytest
 import scree
 from conftest import PATIENCE_S, eventually, issue
 
@@ -34,11 +36,10 @@ def test_both_clients_come_back_after_a_restart_of_endpoints_that_have_tls(guard
         assert output.result(timeout=PATIENCE_S).payload == b"during"
 
 
-def trickle(source, sink):
-    """256 kbit/s."""
+def trickle(source, sink, kbit_s):
     with suppress(OSError), source, sink:
         while chunk := source.recv(3200):
-            time.sleep(len(chunk) / 32_000)
+            time.sleep(len(chunk) / 125 / kbit_s)
             sink.sendall(chunk)
 
 
@@ -74,13 +75,14 @@ def line(stack, address, carry):
     return f"127.0.0.1:{listener.getsockname()[1]}"
 
 
-def test_both_clients_get_through_a_narrow_line(mesh, stack):
-    payloads = [bytes(1000)] * 400
+@pytest.mark.parametrize(("payloads", "kbit_s"), [([bytes(1000)] * 400, 256), ([bytes(64 << 10)], 56)])
+def test_both_clients_get_through_a_narrow_line(mesh, stack, payloads, kbit_s):
+    carry = partial(trickle, kbit_s=kbit_s)
     mesh.send(*payloads)
     with (
         ThreadPoolExecutor() as pool,
-        closing(scree.Producer(line(stack, mesh.sender_api, trickle), "plant")) as producer,
-        scree.Reader(line(stack, mesh.receiver_api, trickle)) as reader,
+        closing(scree.Producer(line(stack, mesh.sender_api, carry), "plant")) as producer,
+        scree.Reader(line(stack, mesh.receiver_api, carry)) as reader,
     ):
         output = pool.submit(lambda: [next(reader).payload for _ in payloads])
         for payload in payloads:

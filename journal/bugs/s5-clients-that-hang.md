@@ -35,5 +35,4 @@ of a second. With that, 200,000 messages of 1 KB took 1.9 s to send, as before, 
 The Rust client was not measured.
 
 **Attacked.** The scripts pass, and both clients carried messages of 64 KiB over 256 and 512 kbit/s. Python's reader had become slow on long lines, which is mended.
-Python clients of both versions outlasted a paused sender with thousands of short requests waiting. The limit under 4 is real: a message of 64 KiB
-never gets through 32 kbit/s, and `the_longest_message_gets_through_the_narrowest_line` is expected to fail. A longer wait for pings would mend it, and slow every recovery from a power cut.
+Python clients of both versions outlasted a paused sender with thousands of short requests waiting. The limit under 4 was real, and [is mended](s5-longest-message-on-a-narrow-line.md).

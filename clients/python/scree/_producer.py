@@ -10,7 +10,7 @@ from typing import Self
 
 import grpc
 
-from ._channel import CALL_OPTIONS, RETRY_GAP_S, Error, Refused, Tls, connect, raise_unless_transient
+from ._channel import CALL_OPTIONS, RETRY_GAP_S, Connection, Error, Refused, Tls, raise_unless_transient
 from .scree_pb2 import Bookmark, Refusal, SubmitRequest, SubmitResponse
 
 PAYLOAD_BYTES_MAX = 64 << 10
@@ -71,10 +71,7 @@ class Producer:
         self._batch_max = _REQUEST_BYTES_MAX // _FRAMING_BYTES
         self._failure: Exception | None = None
         self._changed = threading.Condition()
-        self._channel = connect(address, tls, sizes_window=False)
-        self._submit = self._channel.stream_stream(
-            "/scree.v1.Sender/Submit", SubmitRequest.SerializeToString, SubmitResponse.FromString
-        )
+        self._connection = Connection(address, tls, sizes_window=False)
         threading.Thread(target=self._run, name=f"scree producer {name}", daemon=True).start()
 
     def send(self, payload: bytes, timeout: float | None = None) -> int:
@@ -99,7 +96,7 @@ class Producer:
     def close(self) -> None:
         """Stops resending. What was not saved may still arrive, or not."""
         self._fail(Error("the producer is closed"))
-        self._channel.close()
+        self._connection.close()
 
     def __enter__(self) -> Self:
         return self
@@ -145,21 +142,24 @@ class Producer:
     def _call(self) -> str:
         """Returns why it ended."""
         call = _Call()
-        answers = self._submit(self._requests(call), **CALL_OPTIONS)
+        submit = self._connection.channel.stream_stream(
+            "/scree.v1.Sender/Submit", SubmitRequest.SerializeToString, SubmitResponse.FromString
+        )
+        answers = submit(self._requests(call), **CALL_OPTIONS)
         try:
-            for answer in answers:
-                with self._changed:
-                    if answer.refusal.reason != Refusal.CATCHING_UP:
-                        self._handle_counts(answer, call)
-                    if answer.HasField("refusal") and (why := self._handle_refusal(answer.refusal, call)):
-                        return why
-                    self._changed.notify_all()
+            with self._connection.watch(answers):
+                for answer in answers:
+                    with self._changed:
+                        if answer.refusal.reason != Refusal.CATCHING_UP:
+                            self._handle_counts(answer, call)
+                        if answer.HasField("refusal") and (why := self._handle_refusal(answer.refusal, call)):
+                            return why
+                        self._changed.notify_all()
             return "the sender ended the call"
         except grpc.RpcError as error:
             raise_unless_transient(error)
             return f"the sender does not answer: {error.details()}"
         finally:
-            answers.cancel()
             with self._changed:
                 call.is_over = True
                 self._changed.notify_all()

@@ -7,9 +7,10 @@ from typing import Self
 
 import grpc
 
-from ._channel import CALL_OPTIONS, RETRY_GAP_S, Error, Tls, connect, raise_unless_transient
+from ._channel import CALL_OPTIONS, RETRY_GAP_S, Connection, Error, Tls, raise_unless_transient
 from .scree_pb2 import ConfirmRequest, Mark, Message, ReadRequest, ReadResponse
 
+_READ, _CONFIRM = "/scree.v1.Receiver/Read", "/scree.v1.Receiver/Confirm"
 _log = logging.getLogger("scree")
 
 
@@ -43,11 +44,7 @@ class Reader:
         self._after, self._last = after, None
         self._options = {"stop_at_end": stop_at_end, "allow_behind": allow_behind, "reader": name}
         self._closed, self._turn = threading.Event(), threading.Lock()
-        self._channel = connect(address, tls, sizes_window=True)
-        self._read = self._channel.unary_stream(
-            "/scree.v1.Receiver/Read", ReadRequest.SerializeToString, ReadResponse.FromString
-        )
-        self._confirm = self._channel.unary_unary("/scree.v1.Receiver/Confirm", ConfirmRequest.SerializeToString)
+        self._connection = Connection(address, tls, sizes_window=True)
         self._messages = self._follow()
 
     def __iter__(self) -> Self:
@@ -78,7 +75,8 @@ class Reader:
         has_warned = False
         while not self._closed.is_set():
             try:
-                self._confirm(ConfirmRequest(reader=name, position=position, after=self.mark), **CALL_OPTIONS)
+                call = self._connection.channel.unary_unary(_CONFIRM, ConfirmRequest.SerializeToString)
+                call(ConfirmRequest(reader=name, position=position, after=self.mark), **CALL_OPTIONS)
                 return
             except grpc.RpcError as error:
                 raise_unless_transient(error)
@@ -91,7 +89,7 @@ class Reader:
     def close(self) -> None:
         """Ends the iteration. Another thread may call it."""
         self._closed.set()
-        self._channel.close()
+        self._connection.close()
 
     def __enter__(self) -> Self:
         return self
@@ -118,13 +116,10 @@ class Reader:
             self._closed.wait(RETRY_GAP_S)
 
     def _call(self) -> Iterator[Message]:
-        responses = self._read(
-            ReadRequest(from_position=self.position, after=self.mark, **self._options), **CALL_OPTIONS
-        )
-        try:
+        call = self._connection.channel.unary_stream(_READ, ReadRequest.SerializeToString, ReadResponse.FromString)
+        responses = call(ReadRequest(from_position=self.position, after=self.mark, **self._options), **CALL_OPTIONS)
+        with self._connection.watch(responses):
             for response in responses:
                 for message in response.messages:
                     self.position, self._last = message.position + 1, message
                     yield message
-        finally:
-            responses.cancel()

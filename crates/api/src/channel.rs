@@ -3,10 +3,13 @@
 use std::error::Error;
 use std::time::Duration;
 
+use hyper_util::rt::TokioIo;
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Identity};
 use tonic::{Code, Status};
 use tonic_health::pb::HealthCheckRequest;
 use tonic_health::pb::health_client::HealthClient;
+
+use crate::line::{ANSWER_WAIT_MIN, Dialler, PING_GAP};
 
 /// Two full requests or responses, so that one call never waits for a window update.
 pub const STREAM_WINDOW_BYTES: u32 = 2 << 20;
@@ -15,11 +18,9 @@ pub const CONNECTION_WINDOW_BYTES: u32 = 32 << 20;
 /// Larger than HTTP/2's default of 16 KiB, which costs a system call for every 16 messages.
 pub const FRAME_BYTES: u32 = 256 << 10;
 
-/// An endpoint that has lost power closes nothing, so an unanswered ping has to end the connection.
-const PING_GAP: Duration = Duration::from_secs(2);
-const ANSWER_WAIT_MAX: Duration = Duration::from_secs(5);
-/// Of a frame that a client takes, and of a request unless one message is longer. A ping waits behind all that is under
-/// way, which on a narrow line takes longer than it may. None is sent while such pieces, or their answers, keep coming.
+/// A ping may wait behind a whole window. It is the line that ends a silent connection.
+const PING_WAIT_MAX: Duration = Duration::from_secs(24 * 3600);
+/// Of a frame that a client takes, and of a request unless one message is longer. So answers keep coming on a narrow line.
 pub(crate) const PIECE_BYTES: usize = 16 << 10;
 /// About a round trip across the mesh, which is the soonest that a full window can have room again.
 pub(crate) const RETRY_GAP: Duration = Duration::from_millis(50);
@@ -48,14 +49,22 @@ pub async fn connect(address: &str) -> Result<Channel, Unreachable> {
 /// Like [`connect`]. With `tls`, the endpoint's certificate must name the host.
 pub async fn connect_with(address: &str, tls: Option<&Tls>) -> Result<Channel, Unreachable> {
     let attempt = async {
-        endpoint(address.trim_start_matches("http://").trim_start_matches("https://"), tls)?
+        let endpoint = endpoint(address.trim_start_matches("http://").trim_start_matches("https://"), tls)?;
+        let (uri, usual_port) = (endpoint.uri(), if tls.is_some() { 443 } else { 80 });
+        let dialler = Dialler::new(format!("{}:{}", uri.host().unwrap_or(""), uri.port_u16().unwrap_or(usual_port)));
+        let connector = tower::service_fn(move |_| {
+            let dialler = dialler.clone();
+            async { dialler.dial().await.map(TokioIo::new) }
+        });
+        endpoint
             .initial_stream_window_size(STREAM_WINDOW_BYTES)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
             .max_frame_size(PIECE_BYTES as u32)
-            .connect_timeout(ANSWER_WAIT_MAX)
+            .connect_timeout(ANSWER_WAIT_MIN)
             .http2_keep_alive_interval(PING_GAP)
-            .keep_alive_timeout(ANSWER_WAIT_MAX)
-            .connect()
+            .keep_alive_while_idle(true)
+            .keep_alive_timeout(PING_WAIT_MAX)
+            .connect_with_connector(connector)
             .await
     };
     let unreachable = |error: &(dyn Error + 'static)| Unreachable {
@@ -86,7 +95,7 @@ pub fn reason(status: &Status) -> &str {
 
 fn endpoint(address: &str, tls: Option<&Tls>) -> Result<Endpoint, tonic::transport::Error> {
     let Some(Tls { ca, certificate, key }) = tls else { return Endpoint::from_shared(format!("http://{address}")) };
-    let config = ClientTlsConfig::new().timeout(ANSWER_WAIT_MAX).ca_certificate(Certificate::from_pem(ca));
+    let config = ClientTlsConfig::new().timeout(ANSWER_WAIT_MIN).ca_certificate(Certificate::from_pem(ca));
     Endpoint::from_shared(format!("https://{address}"))?
         .tls_config(config.identity(Identity::from_pem(certificate, key)))
 }

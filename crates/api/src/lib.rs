@@ -19,6 +19,7 @@
 
 mod backlog;
 mod channel;
+mod line;
 mod producer;
 mod reader;
 

@@ -5,7 +5,9 @@ use std::io::{self, Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::time::Duration;
 
+use rustix::process::{Pid, Signal, kill_process};
 use scree_api::v1::ReadRequest;
+use scree_api::v1::receiver_client::ReceiverClient;
 
 use crate::mesh::{Mesh, PATIENCE, Process, lines, wait_until};
 
@@ -61,15 +63,34 @@ fn a_reader_gets_through_a_narrow_line() {
     wait_until("the narrowest line carries some", || output("40").starts_with(&lines(1..=10)));
 }
 
-/// The message needs 16 s. The client's ping waits behind it, and ends each connection after 7 s.
+/// The message needs 16 s, and the client's ping waits behind it.
 #[tokio::test]
-#[should_panic(expected = "the message gets through")]
 async fn the_longest_message_gets_through_the_narrowest_line() {
     let mesh = Mesh::running();
     mesh.succeed("send", &("x".repeat(scree_api::PAYLOAD_BYTES_MAX) + "\n"));
     let channel = scree_api::connect(&narrow_line(mesh.api("receiver"), 32.0).to_string()).await.unwrap();
     let mut reader = scree_api::Reader::new(channel, ReadRequest { from_position: 1, ..ReadRequest::default() });
     tokio::time::timeout(PATIENCE / 2, reader.next_batch()).await.expect("the message gets through").unwrap();
+}
+
+/// The request needs 8 s, in which nothing comes back.
+#[tokio::test]
+async fn the_longest_message_is_submitted_through_a_narrow_line() {
+    let mesh = Mesh::running();
+    let channel = scree_api::connect(&narrow_line(mesh.api("sender"), 64.0).to_string()).await.unwrap();
+    let producer = scree_api::Producer::start(channel, "plant".into());
+    producer.send(vec![b'x'; scree_api::PAYLOAD_BYTES_MAX].into()).await.unwrap();
+    tokio::time::timeout(PATIENCE, producer.finish()).await.unwrap().unwrap();
+}
+
+#[tokio::test]
+async fn a_reader_gives_up_an_endpoint_that_has_gone_silent() {
+    let mut mesh = Mesh::running();
+    let channel = scree_api::connect(&mesh.api("receiver").to_string()).await.unwrap();
+    let request = ReadRequest { from_position: 1, ..ReadRequest::default() };
+    let mut call = ReceiverClient::new(channel).read(request).await.unwrap().into_inner();
+    kill_process(Pid::from_child(mesh.process("receiver")), Signal::STOP).unwrap();
+    tokio::time::timeout(PATIENCE, call.message()).await.unwrap().unwrap_err();
 }
 
 #[test]

@@ -1,0 +1,91 @@
+//! A TCP connection that ends when the endpoint has gone silent. One that has lost power closes nothing.
+//!
+//! HTTP/2's pings ask for a sign of life, but are not timed themselves: on a narrow line they wait behind the data.
+
+use std::io;
+use std::pin::Pin;
+use std::sync::{Arc, Mutex};
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+use tokio::time::{Instant, Interval, MissedTickBehavior, interval};
+
+pub const PING_GAP: Duration = Duration::from_secs(2);
+pub const ANSWER_WAIT_MIN: Duration = Duration::from_secs(5);
+/// The longest message needs this at 7 kbit/s.
+const ANSWER_WAIT_MAX: Duration = Duration::from_secs(80);
+/// A line that is answered, and silent within this many waits, may only be too narrow for a request.
+const YOUNG_WAITS_MAX: u32 = 4;
+const TICK: Duration = Duration::from_millis(250);
+
+/// Makes one line after another, and hands on how long they must wait for an answer.
+#[derive(Clone)]
+pub struct Dialler {
+    address: Arc<str>,
+    answer_wait: Arc<Mutex<Duration>>,
+}
+
+impl Dialler {
+    pub fn new(address: String) -> Dialler {
+        Dialler { address: address.into(), answer_wait: Arc::new(Mutex::new(ANSWER_WAIT_MIN)) }
+    }
+
+    pub async fn dial(self) -> io::Result<Line> {
+        let stream = TcpStream::connect(&*self.address).await?;
+        stream.set_nodelay(true)?;
+        let answer_wait = std::mem::replace(&mut *self.answer_wait.lock().unwrap(), ANSWER_WAIT_MIN);
+        let (dialled, mut ticks) = (Instant::now(), interval(TICK));
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        Ok(Line { stream, dialler: self, answer_wait, dialled, is_answered: false, silence: Duration::ZERO, ticks })
+    }
+}
+
+pub struct Line {
+    stream: TcpStream,
+    dialler: Dialler,
+    answer_wait: Duration,
+    dialled: Instant,
+    is_answered: bool,
+    /// Counted in ticks, which leaves out any time for which the client itself was held up and sent no ping.
+    silence: Duration,
+    ticks: Interval,
+}
+
+impl Line {
+    fn give_up(&self) -> io::Error {
+        if self.is_answered && self.dialled.elapsed() < YOUNG_WAITS_MAX * self.answer_wait {
+            *self.dialler.answer_wait.lock().unwrap() = ANSWER_WAIT_MAX.min(2 * self.answer_wait);
+        }
+        io::Error::new(io::ErrorKind::TimedOut, "it has gone silent")
+    }
+}
+
+impl AsyncRead for Line {
+    fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
+        if let Poll::Ready(read) = Pin::new(&mut self.stream).poll_read(cx, buffer) {
+            (self.is_answered, self.silence) = (true, Duration::ZERO);
+            return Poll::Ready(read);
+        }
+        while self.silence <= PING_GAP + self.answer_wait {
+            ready!(self.ticks.poll_tick(cx));
+            self.silence += TICK;
+        }
+        Poll::Ready(Err(self.give_up()))
+    }
+}
+
+impl AsyncWrite for Line {
+    fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.stream).poll_write(cx, bytes)
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(cx)
+    }
+}
