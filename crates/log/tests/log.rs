@@ -260,3 +260,102 @@ fn a_full_disk_leaves_no_torn_second_copy_of_a_new_register() {
     disk.open("value.0").unwrap().truncate(50).unwrap();
     assert_eq!(reopen().unwrap().1, None);
 }
+
+/// Seed 9704064 of the trial. A store has reached the second copy and torn the first, of which the disk still has the
+/// old value.
+#[test]
+fn a_register_does_not_go_back_after_a_start_on_a_full_disk() {
+    for seed in 0..16 {
+        let disk = SimDisk::default();
+        let reopen = || Register::open(Arc::new(disk.clone()), "value").unwrap();
+        reopen().0.store(&[1; 100]).unwrap();
+        let mut register = reopen().0;
+        disk.set_capacity(Some(disk.used_bytes() + 100));
+        register.store(&[2; 200]).unwrap_err();
+        disk.set_capacity(Some(disk.used_bytes() + 200));
+        register.store(&[3; 300]).unwrap_err();
+        assert_eq!(reopen().1, Some(vec![3; 300]));
+        disk.cut_power(&mut ChaCha8Rng::seed_from_u64(seed));
+        assert_eq!(reopen().1, Some(vec![3; 300]));
+    }
+}
+
+/// Arms one fault, or ends all of them.
+fn upset(disk: &SimDisk, rng: &mut ChaCha8Rng) {
+    match rng.random_range(0..5) {
+        0 => disk.fail_syncs(rng.random_range(0..3)),
+        1 => disk.crash_after(Some(rng.random_range(0..8))),
+        2 | 3 => disk.set_capacity(Some(disk.used_bytes() + rng.random_range(0..100))),
+        _ => disk.set_capacity(None),
+    }
+}
+
+fn end_process(disk: &SimDisk, rng: &mut ChaCha8Rng) {
+    disk.crash_after(None);
+    if rng.random() {
+        disk.cut_power(rng);
+    }
+}
+
+#[test]
+fn a_register_never_goes_back_behind_what_a_store_or_a_start_has_given() {
+    for seed in 0..20_000 {
+        let (disk, rng) = (SimDisk::default(), &mut ChaCha8Rng::seed_from_u64(seed));
+        let (mut known, mut last) = (0, 0);
+        for _ in 0..12 {
+            upset(&disk, rng);
+            match Register::open(Arc::new(disk.clone()), "value") {
+                Ok((mut register, value)) => {
+                    let found = value.map_or(0, |value| value[0]);
+                    assert!(found >= known, "seed {seed}: from {known} back to {found}");
+                    known = found;
+                    for _ in 0..rng.random_range(0..4) {
+                        upset(&disk, rng);
+                        last += 1;
+                        known = register.store(&vec![last; rng.random_range(1..150)]).map_or(known, |()| last);
+                    }
+                }
+                Err(error) => assert_ne!(error.kind(), io::ErrorKind::InvalidData, "seed {seed}"),
+            }
+            end_process(&disk, rng);
+        }
+    }
+}
+
+/// Failed syncs leave old entries where later ones were to cover them.
+#[test]
+fn no_run_of_failed_writes_loses_a_commit_or_looks_like_damage() {
+    for seed in 0..40_000 {
+        let (disk, rng) = (SimDisk::default(), &mut ChaCha8Rng::seed_from_u64(seed));
+        let (mut known, mut vouched) = (0, 0);
+        for _ in 0..5 {
+            if let Ok(log) = Log::open(Arc::new(disk.clone()), 2000, rng.random()) {
+                let found = read_from(&log, 1);
+                assert!(found.len() as u64 >= known && log.reach() == 2 * found.len() as u64, "seed {seed}");
+                known = found.len() as u64;
+                assert_eq!(found, records(1..=known));
+                let mut appender =
+                    if seed % 4 == 0 { Appender::urgent(&log).vouching() } else { Appender::urgent(&log) };
+                let mut last = known;
+                for _ in 0..rng.random_range(0..20) {
+                    match rng.random_range(0..6) {
+                        0 => upset(&disk, rng),
+                        1 => disk.fail_syncs(1),
+                        2 => drop(log.tend()),
+                        3 if last == known => vouched = appender.vouch().map_or(vouched, |()| known),
+                        _ => {
+                            last += rng.random_range(u64::from(last == known)..3);
+                            known = appender.append(&records(known + 1..=last)).map_or(known, |()| last);
+                        }
+                    }
+                }
+            }
+            end_process(&disk, rng);
+        }
+        let disk = disk.snapshot();
+        for name in disk.list().unwrap() {
+            disk.flip_bit(&name, rng.random_range(0..=8 * disk.open(&name).unwrap().size().unwrap().min(1000)));
+        }
+        assert!(open(&disk, 0).reach() >= 2 * vouched, "seed {seed}: rot has passed for a torn tail");
+    }
+}
