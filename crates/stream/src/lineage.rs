@@ -31,12 +31,19 @@ impl Lineage {
         self.is_short || self.folder < self.anchor.max(far.anchor)
     }
 
+    /// Whether a receiver's folder is old. Unless it is, it joins a generation before the sender's does, so that shows
+    /// even if both anchors have missed it.
+    pub fn lags(self, sender: Lineage) -> bool {
+        self.is_old(sender) || self.folder < sender.folder
+    }
+
     /// Whether going on could give saved positions to other messages, while a third machine still has those.
     ///
     /// A matching pair of backups, on the machines that ran the stream last, is a rollback that somebody has chosen.
-    pub fn is_outdated(self, far: Lineage) -> bool {
+    /// `is_one_moment` says that the two logs are as they can be at one time.
+    pub fn is_outdated(self, far: Lineage, is_one_moment: bool) -> bool {
         let is_pair = (self.folder, self.anchor) == (far.folder, far.anchor) && self.folder != Generation::default();
-        let is_chosen = is_pair || self.is_overruled || far.is_overruled;
+        let is_chosen = is_pair && is_one_moment || self.is_overruled || far.is_overruled;
         self.is_old(far) && far.is_old(self) && !is_chosen
     }
 }

@@ -79,7 +79,7 @@ pub enum Stop {
     Fenced,
     #[error("both data folders are empty, so where the stream stood is unknown; restore one of them")]
     BothEmpty,
-    #[error("the two data folders belong to different streams")]
+    #[error("the two data folders belong to different streams, or an empty one has the anchor of another")]
     OtherStream,
     #[error("the two logs hold different histories at or before position {position}")]
     Forked { position: u64 },

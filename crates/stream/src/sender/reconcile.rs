@@ -3,6 +3,7 @@
 use scree_log::{Span, Spans};
 
 use crate::batch::{Batch, chain};
+use crate::checkpoint::Checkpoint;
 use crate::seams::{Seam, Seams};
 use crate::{Mark, Receipt, Stop};
 
@@ -73,6 +74,17 @@ impl<'a> History<'a> {
     pub fn bridge(self, far: Far) -> impl Iterator<Item = &'a Batch> {
         let lacked = Span::new(far.receipt.map_or(0, |receipt| receipt.mark.position) + 1, far.reach);
         self.batches.iter().filter(move |batch| lacked.contains(batch.end.position))
+    }
+
+    /// Whether the batches that follow on from the saved mark are seen to be of another history than `far`.
+    pub fn parts_from(&self, far: &Checkpoint) -> bool {
+        let (Some(saved), Some(mut seams)) = (self.saved, self.seams.cloned()) else { return false };
+        let mut end = saved.mark.position;
+        for batch in chain(self.batches, saved.mark) {
+            batch.seam.into_iter().for_each(|seam| seams.insert(end, seam));
+            end = batch.end.position;
+        }
+        seams.differ(&far.counts.seams, end.min(far.mark.position))
     }
 
     /// All that the receiver holds is known to be of this history.

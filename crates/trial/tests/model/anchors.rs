@@ -137,13 +137,15 @@ impl Anchors {
         let [sender, receiver] = ends.map(|end| state.machines[end]);
         (state.session, state.sessions) = (None, state.sessions + 1);
         let own = sender.log.filter(|&own| receiver.log.is_none_or(|far| far.is_prefix_of(own)));
-        let is_outdated = sender.lineage.is_outdated(receiver.lineage) && self.flaw != Some(Flaw::NoComparison);
+        let is_one_moment = own.is_some() && receiver.log.is_some();
+        let is_outdated =
+            sender.lineage.is_outdated(receiver.lineage, is_one_moment) && self.flaw != Some(Flaw::NoComparison);
         let Some(log) = own.or(receiver.log).filter(|_| !is_outdated) else {
             return state.has_stopped_needlessly |= ends.iter().any(|&end| state.current[end]);
         };
         state.machines[ends[0]].log = Some(log);
         (0..3).filter(|machine| !ends.contains(machine)).for_each(|machine| state.current[machine] = false);
-        let is_far_old = receiver.log.is_none() || receiver.lineage.is_old(sender.lineage);
+        let is_far_old = receiver.log.is_none() || receiver.lineage.lags(sender.lineage);
         state.session = Some(Session { ends, head: log.len(), is_far_old });
     }
 

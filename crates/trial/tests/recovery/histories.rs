@@ -21,6 +21,41 @@ fn an_end_with_an_abandoned_history_stops_both_and_spoils_nothing() -> Outcome {
     Ok(())
 }
 
+/// The sender's disk does not yet know that those messages are saved, so they look like ones that were replaced.
+#[test]
+fn an_abandoned_history_does_not_displace_what_was_saved_since_the_last_checkpoint() -> Outcome {
+    for dead in [10, 20, 100] {
+        let (world, [_, backup]) = &mut world_after_a_rollback(dead, 0, None)?;
+        save_and_restore_at_once(world, backup)?;
+        await_stop(world)?;
+
+        restart_both_with(world, restart_receiver_on, SimDisk::default());
+        world.run_until("the refill", |world| world.is_healthy())?;
+        assert_eq!(sender_report(world).saved_through, COMMON + 20);
+    }
+    Ok(())
+}
+
+/// Known issue. The anchors went back too, so the abandoned history passes for the later one.
+#[test]
+#[should_panic(expected = "a reader got the abandoned history")]
+fn the_history_of_two_machines_that_were_put_back_whole_displaces_nothing_either() {
+    let (abandoned, [_, backup]) = &mut world_after_a_rollback(100, 0, None).unwrap();
+    restart_both_with(abandoned, restart_receiver_on, backup.snapshot());
+    save(abandoned, "dead", 0).unwrap();
+    let (world, _) = &mut world_after_a_rollback(0, 0, None).unwrap();
+    save_and_restore_at_once(world, &abandoned.receiver.disk).unwrap();
+}
+
+#[test]
+fn an_abandoned_history_is_adopted_if_the_stream_has_not_gone_on_without_it() -> Outcome {
+    let (world, [_, backup]) = &mut world_after_a_rollback(100, 0, None)?;
+    restart_both_with(world, restart_receiver_on, backup.snapshot());
+    world.run_until("the refill", |world| world.is_healthy())?;
+    assert_eq!(sender_report(world).saved_through, COMMON + 100);
+    Ok(())
+}
+
 #[test]
 fn an_abandoned_history_is_known_after_its_place_was_pruned() -> Outcome {
     for (end, dead, live) in [(0, 300, 20), (1, 300, 20), (0, 20, 300), (1, 20, 300)] {
@@ -69,6 +104,13 @@ fn save(world: &mut World, name: &str, messages: u64) -> Outcome {
         world.run_for(Duration::from_millis(50))?;
     }
     world.run_for(A_WHILE)
+}
+
+fn save_and_restore_at_once(world: &mut World, receivers: &SimDisk) -> Outcome {
+    assert_eq!(sender(world).handle_submit("live", 1, &[[7; 100]; 20]), None);
+    world.run_until("the receipt", |world| sender_report(world).saved_through == COMMON + 20)?;
+    restart_both_with(world, restart_receiver_on, receivers.snapshot());
+    watch_for_dead_messages(world)
 }
 
 fn restart_both_with(world: &mut World, restart: fn(&mut World, SimDisk), disk: SimDisk) {

@@ -239,6 +239,47 @@ fn a_displaced_receiver_names_no_end_and_refuses_no_reader() -> Outcome {
 }
 
 #[test]
+fn a_displaced_receiver_names_no_early_end_to_a_sender_that_has_lost_its_anchor() -> Outcome {
+    let world = &mut world()?;
+    let standby = Host::new(world.receiver.disk.snapshot());
+    let displaced = std::mem::replace(&mut world.receiver, standby);
+    world.start_receiver().unwrap();
+    offer(world, 10)?;
+    let before = sender_report(world).saved_through;
+    world.run_until("a receipt", |world| sender_report(world).saved_through > before)?;
+    let saved = sender_report(world).saved_through;
+    (world.receiver, world.sites[0].host.anchor) = (displaced, SimDisk::default());
+    world.followers.clear();
+    world.forward.flush();
+    world.start_sender(0).unwrap();
+    let question = receiver(world).ask();
+    world.run_until("an end", |world| {
+        let horizon = world.receiver.process.as_ref().unwrap().endpoint.horizon().since(question, 1);
+        assert!(!horizon.caught_up || horizon.through >= saved, "the stream was said to end before what is saved");
+        horizon.caught_up
+    })
+}
+
+/// No endpoint has restarted between the backups, so they are of one generation.
+#[test]
+fn backups_of_different_ages_are_no_pair() -> Outcome {
+    for is_senders_first in [false, true] {
+        let world = &mut world()?;
+        let mut disks = Vec::new();
+        for is_senders in [is_senders_first, !is_senders_first] {
+            world.run_for(A_WHILE)?;
+            disks.push(if is_senders { world.sites[0].host.disk.snapshot() } else { world.receiver.disk.snapshot() });
+            save_unheard(world)?;
+        }
+        world.followers.clear();
+        restart_sender_on(world, disks.remove(usize::from(!is_senders_first)));
+        restart_receiver_on(world, disks.remove(0));
+        assert_eq!(await_stop(world)?, Stop::Outdated);
+    }
+    Ok(())
+}
+
+#[test]
 fn of_two_receivers_the_older_is_fenced_until_it_is_reinstated() -> Outcome {
     let world = &mut world()?;
     let mut standby = Host::new(SimDisk::default());
@@ -296,6 +337,22 @@ fn the_receiver_of_another_stream_fences_nobody() -> Outcome {
     world.followers.push(Follower::new(1, false));
     offer(world, 50)?;
     drain(world)
+}
+
+#[test]
+fn the_anchor_of_another_stream_is_named_when_it_stops_a_refill() -> Outcome {
+    let other = &mut World::new(2, settings(), 0);
+    other.run_for(A_WHILE)?;
+    let world = &mut world()?;
+    world.followers.clear();
+    world.receiver.anchor = other.receiver.anchor.clone();
+    restart_receiver_on(world, SimDisk::default());
+    assert!(await_stop(world)?.to_string().contains("anchor"));
+
+    world.receiver.anchor = SimDisk::default();
+    restart_receiver_on(world, SimDisk::default());
+    world.start_sender(0).unwrap();
+    world.run_until("the refill", |world| world.is_healthy())
 }
 
 #[test]

@@ -1,0 +1,21 @@
+# N13: backups of different ages passed for a matching pair
+
+## How it showed
+
+Both ends were restored, from backups that were taken at different times with no restart between them. The guide says that the stream then stops. It went on, and gave saved positions to other messages.
+
+## Cause
+
+Two folders of one generation counted as a pair that somebody had chosen, however far apart their logs were.
+
+## Fix
+
+They are a pair only if the receiver's log ends among the sender's unsaved batches, as it does at any one moment. Otherwise both stop until a current folder turns up, or the operator overrules it.
+
+## Test
+
+`backups_of_different_ages_are_no_pair` in `recovery/standbys.rs` failed without the fix.
+
+## Cost
+
+Such a restore now takes `scree reinstate --overrule`, as the guide always had it.

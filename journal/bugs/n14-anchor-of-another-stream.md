@@ -1,0 +1,21 @@
+# N14: another stream's anchor stopped a refill, and the reason named the wrong thing
+
+## How it showed
+
+A machine that had served a trial took over an endpoint, with an empty data folder. Both ends stopped with "the two data folders belong to different streams", and emptying the folder again did not help.
+
+## Cause
+
+An empty folder has no stream, so its anchor speaks for it. That stop is right, since the far end may be the wrong one. But nothing named the anchor.
+
+## Fix
+
+The reason and [the remedy](../../docs/stream.md#when-it-stops) name it.
+
+## Test
+
+`the_anchor_of_another_stream_is_named_when_it_stops_a_refill` in `recovery/standbys.rs`.
+
+## Cost
+
+None.
