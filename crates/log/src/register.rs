@@ -85,6 +85,11 @@ impl Register {
         Ok(())
     }
 
+    /// Far cheaper than [`Register::mend`].
+    pub fn lacks_a_copy(&self) -> bool {
+        self.copies.iter().any(|name| self.disk.open(name).is_err_and(|error| error.kind() == ErrorKind::NotFound))
+    }
+
     fn renew_bad_copies(&self) -> io::Result<()> {
         self.copies.iter().try_for_each(|name| salvage::renew_if_bad(&*self.disk, name))
     }

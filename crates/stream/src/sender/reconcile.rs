@@ -3,6 +3,7 @@
 use scree_log::{Span, Spans};
 
 use crate::batch::{Batch, chain};
+use crate::checkpoint::Checkpoint;
 use crate::seams::{Seam, Seams};
 use crate::{Mark, Receipt, Stop};
 
@@ -81,6 +82,17 @@ impl<'a> History<'a> {
     pub fn forgotten_mark(self, far: Far) -> Option<Mark> {
         let (saved, seams, Receipt { stream, mark }) = (self.saved?, self.seams?, far.receipt?);
         (stream == saved.stream && seams.has_forgotten(mark.position)).then_some(mark)
+    }
+
+    /// Whether the batches that follow on from the saved mark are seen to be of another history than `far`.
+    pub fn parts_from(&self, far: &Checkpoint) -> bool {
+        let (Some(saved), Some(mut seams)) = (self.saved, self.seams.cloned()) else { return false };
+        let mut end = saved.mark.position;
+        for batch in chain(self.batches, saved.mark) {
+            batch.seam.into_iter().for_each(|seam| seams.insert(end, seam));
+            end = batch.end.position;
+        }
+        seams.differ(&far.counts.seams, end.min(far.mark.position))
     }
 
     /// All that the receiver holds is known to be of this history.

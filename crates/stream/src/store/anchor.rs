@@ -87,6 +87,10 @@ impl Anchor {
         self.kept.mend().map_err(of_anchor)
     }
 
+    pub fn put_back_if_removed(&mut self) -> io::Result<()> {
+        self.kept.put_back_if_removed().map_err(of_anchor)
+    }
+
     fn keep(&mut self) -> io::Result<()> {
         if self.is_foreign { Ok(()) } else { self.kept.update(self.record).map_err(of_anchor) }
     }

@@ -75,6 +75,7 @@ impl Chores {
             self.memory.keep_pruning(tend.retention.floors.at_most(needless), tend.retention.confirmations.clone()),
             self.prune(&tend, needless),
             store.watch_head(),
+            store.watch_anchor(),
             self.ages.keep(),
             self.scrub(store),
             self.memory.keep_alarms(&self.damaged(), &tend.retention),

@@ -31,6 +31,10 @@ impl<T: BorshSerialize + BorshDeserialize> Kept<T> {
         self.value.as_ref().map_or(Ok(()), |value| self.register.mend(&encode(value)))
     }
 
+    pub fn put_back_if_removed(&mut self) -> io::Result<()> {
+        if self.register.lacks_a_copy() { self.mend() } else { Ok(()) }
+    }
+
     /// Writes only a change.
     pub fn update(&mut self, value: T) -> io::Result<()>
     where

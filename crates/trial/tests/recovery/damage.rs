@@ -252,11 +252,12 @@ fn the_anchors_note_is_put_back_if_it_is_removed_or_rots() -> Outcome {
         offer(world, 20)?;
         drain(world)?;
         if is_removed {
-            anchor.remove("reach").unwrap()
+            anchor.list().unwrap().iter().for_each(|name| anchor.remove(name).unwrap())
         } else {
             anchor.flip_bit("reach", 100)
         }
-        if is_idle { world.run_for(Duration::from_secs(40)) } else { offer(world, 1) }?;
+        offer(world, u64::from(!is_idle))?;
+        world.run_for(Duration::from_secs(if is_removed { 1 } else { 40 }))?;
         restart_receiver_on(world, SimDisk::default());
         restart_sender_on(world, backup);
         world.run_for(A_WHILE)?;
