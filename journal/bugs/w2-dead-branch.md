@@ -30,4 +30,4 @@ A folder without the register is trusted up to its checkpoint, as before, so a d
 
 **Attacked.** At the upgrade each old file was trusted up to the checkpoint, also beyond its own end. A longer version of it, put back later, then had its dead tail go into a refill, which stopped the stream
 (`a_longer_version...`, which failed). Now it is trusted only as far as it went. The trial no longer drops a slow backup when a clone starts.
-Still open, with an expected failure: an old checkpoint that is restored over a long log makes a start read all that follows it into memory.
+An old checkpoint that was restored over a long log [had it all read into memory](s4-restore-over-a-long-log.md).

@@ -56,6 +56,12 @@ impl Checkpoint {
         Some(self.mark.position).filter(|&position| self.counts.seams.differ(&later.counts.seams, position))
     }
 
+    /// Whether the seams show `later` to be of the same history.
+    pub fn is_before(&self, later: &Checkpoint) -> bool {
+        let is_known = self.stream == later.stream && !later.counts.seams.has_forgotten(self.mark.position);
+        is_known && self.mark.position < later.mark.position && self.fork_before(later).is_none()
+    }
+
     pub fn receipt(&self) -> Receipt {
         Receipt { stream: self.stream, mark: self.mark }
     }

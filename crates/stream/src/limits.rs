@@ -56,6 +56,8 @@ pub const SCRUB_REST: u32 = 300;
 /// A start replays the log from the last checkpoint. One is taken after this long, or after this much was appended.
 pub const CHECKPOINT_PERIOD: Duration = Duration::from_secs(1);
 pub const REPLAY_BYTES: u64 = 32 << 20;
+/// A milestone is taken after this many segments. So a backup that is restored over the folder adds as many to a replay.
+pub const MILESTONE_SEGMENTS: u64 = 4;
 /// Each further this much in a checkpoint puts off the next by one more period, or one more `REPLAY_BYTES`.
 pub const CHECKPOINT_STEP_BYTES: usize = 4 << 20;
 

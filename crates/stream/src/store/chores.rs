@@ -67,6 +67,8 @@ impl Chores {
             self.filler.finish();
         }
         let checkpointed = tend.checkpoint.as_ref().map_or(Ok(()), |checkpoint| store.keep_checkpoint(checkpoint));
+        let checkpointed =
+            checkpointed.and_then(|()| tend.checkpoint.iter().try_for_each(|it| store.keep_milestone_if_due(it)));
         // The next start needs all that follows the checkpoint.
         let needless = store.checkpoint_position();
         self.ages.advance(tend.now, needless, self.limits.keep_age().unwrap_or_default());

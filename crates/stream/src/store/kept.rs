@@ -27,6 +27,10 @@ impl<T: BorshSerialize + BorshDeserialize> Kept<T> {
         self.value.as_ref()
     }
 
+    pub fn into_value(self) -> Option<T> {
+        self.value
+    }
+
     pub fn mend(&mut self) -> io::Result<()> {
         self.value.as_ref().map_or(Ok(()), |value| self.register.mend(&encode(value)))
     }

@@ -16,11 +16,15 @@ use super::kept::Kept;
 use crate::Mark;
 use crate::batch::{Batch, whole_requests};
 
+const NAME: &str = "ties";
+
+/// All that a writer has written up to here is tied.
+pub type Through = BTreeMap<Writer, u64>;
+
 pub struct Ties {
     log: Log,
-    kept: Kept<BTreeMap<Writer, u64>>,
-    /// All that a writer has written up to here is tied.
-    through: BTreeMap<Writer, u64>,
+    kept: Kept<Through>,
+    through: Through,
     /// What earlier starts have written beyond that.
     loose: BTreeMap<Writer, Loose>,
 }
@@ -39,7 +43,7 @@ type Tail = BTreeMap<u64, Batch>;
 impl Ties {
     /// Reads all that is loose, which is what follows the checkpoint unless the folder is a backup, and gives the tail.
     pub fn open(disk: Arc<dyn Disk>, log: &Log, checkpoint: Option<Mark>) -> io::Result<(Ties, Vec<Batch>)> {
-        let (kept, written) = (Kept::<BTreeMap<Writer, u64>>::open(disk, "ties")?, log.written());
+        let (kept, written) = (Kept::<Through>::open(disk, NAME)?, log.written());
         let position = checkpoint.map_or(0, |mark| mark.position);
         // Earlier versions kept no ties. A backup may have more of a file than is here, and that may be dead.
         let as_found =
@@ -90,6 +94,10 @@ impl Ties {
     pub fn hide_after(&mut self, position: u64) {
         let writers: Vec<Writer> = self.loose.keys().copied().collect();
         writers.into_iter().for_each(|writer| self.hide(writer, position));
+    }
+
+    pub fn to_through(&self) -> Through {
+        self.through.clone()
     }
 
     pub fn mend(&mut self) -> io::Result<()> {
@@ -189,6 +197,16 @@ impl Ties {
         }
         tail
     }
+}
+
+/// Adds the ties of a later checkpoint. The register's own may be of another history beyond `common`.
+pub fn merge(disk: Arc<dyn Disk>, mut later: Through, common: u64) -> io::Result<()> {
+    let mut kept = Kept::<Through>::open(disk, NAME)?;
+    for (&writer, &position) in kept.get().into_iter().flatten() {
+        let known = later.entry(writer).or_default();
+        *known = position.min(common).max(*known);
+    }
+    kept.set(later)
 }
 
 fn fits(tail: &Tail, checkpoint: Option<Mark>, batch: &Batch) -> bool {

@@ -194,18 +194,32 @@ fn a_backup_that_caught_each_copy_of_a_register_in_a_write_can_be_restored() -> 
     read_again(world, false)
 }
 
-/// The start reads all that follows the backup's checkpoint, however much that is.
 #[test]
-#[should_panic(expected = "the whole log is in memory")]
-fn a_backup_that_is_restored_over_a_long_log_takes_no_more_memory_than_the_window() {
-    let world = &mut world().unwrap();
+fn a_backup_that_is_restored_over_a_long_log_takes_no_more_memory_than_the_window() -> Outcome {
+    let world = &mut world()?;
     let (disk, backup) = (world.sites[0].host.disk.clone(), world.sites[0].host.disk.snapshot());
-    offer(world, 2 * settings().window_messages).and_then(|()| drain(world)).unwrap();
+    offer(world, 2 * settings().window_messages).and_then(|()| drain(world))?;
     world.sites[0].host.kill();
     copy(&backup, &disk, is_small);
     world.start_sender(0).unwrap();
     let fill = sender(world).fill();
     assert!(fill.taken_through - fill.saved_through <= settings().window_messages, "the whole log is in memory");
+    demand_a_true_copy(world)
+}
+
+/// The files between the two have been pruned, so no replay leads from the backup's checkpoint to the folder's end.
+#[test]
+fn a_receiver_goes_on_from_its_own_log_if_a_backup_is_restored_over_that() -> Outcome {
+    let world = &mut world_with(Settings { keep_bytes: Some(40_000), ..settings() })?;
+    let (disk, backup) = (world.receiver.disk.clone(), world.receiver.disk.snapshot());
+    offer(world, 2000).and_then(|()| drain(world))?;
+    world.sites[0].host.kill();
+    world.receiver.kill();
+    copy(&backup, &disk, |_| true);
+    world.start_receiver().unwrap();
+    assert_eq!(receiver(world).report().synced_through, world.checker.output());
+    world.start_sender(0).unwrap();
+    offer(world, 20).and_then(|()| drain(world))
 }
 
 /// Another start wrote it, and only its marks can tie it to this folder.

@@ -1,0 +1,63 @@
+//! A copy of the checkpoint and the ties, taken every few segments, under a name that has its position.
+//!
+//! A backup that is copied over the folder replaces the registers and leaves this. A start would otherwise have to read
+//! all that follows the backup's checkpoint into memory.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use scree_log::{Disk, Register, is_full};
+
+use super::kept::Kept;
+use super::ties::{self, Through};
+use crate::checkpoint::Checkpoint;
+
+const SUFFIX: &str = ".milestone";
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Milestone {
+    pub checkpoint: Checkpoint,
+    pub ties: Through,
+}
+
+pub struct Milestones {
+    disk: Arc<dyn Disk>,
+    /// Of the last one up to the checkpoint, or 0.
+    pub position: u64,
+}
+
+impl Milestones {
+    /// Moves the checkpoint on to the latest one that it is known to lead to. One that cannot be read is done without.
+    pub fn open(disk: Arc<dyn Disk>, checkpoint: &mut Kept<Checkpoint>) -> io::Result<Milestones> {
+        let position_of = |kept: &Kept<Checkpoint>| kept.get().map_or(0, |it| it.mark.position);
+        let (positions, start) = (positions(&*disk)?, position_of(checkpoint));
+        let read = |&position: &u64| Kept::<Milestone>::open(disk.clone(), &name_of(position)).ok()?.into_value();
+        let follows = |later: &Milestone| checkpoint.get().is_some_and(|it| it.is_before(&later.checkpoint));
+        if let Some(later) = positions.iter().filter(|&&it| it > start).rev().filter_map(read).find(follows) {
+            let moved = ties::merge(disk.clone(), later.ties, start).and_then(|()| checkpoint.set(later.checkpoint));
+            // A full disk must not keep an endpoint from starting.
+            moved.or_else(|error| if is_full(&error) { Ok(()) } else { Err(error) })?;
+        }
+        let position = positions.range(..=position_of(checkpoint)).next_back().copied().unwrap_or(0);
+        Ok(Milestones { disk, position })
+    }
+
+    /// Removes all others, or on a failure this one, since the room may be needed.
+    pub fn keep(&mut self, milestone: Milestone) -> io::Result<()> {
+        let position = milestone.checkpoint.mark.position;
+        let kept = Kept::open(self.disk.clone(), &name_of(position)).and_then(|mut kept| kept.set(milestone));
+        self.position = kept.map_or(self.position, |()| position);
+        let mut others = positions(&*self.disk)?.into_iter().filter(|&other| other != self.position);
+        others.try_for_each(|other| Register::discard(&*self.disk, &name_of(other)))
+    }
+}
+
+fn positions(disk: &dyn Disk) -> io::Result<BTreeSet<u64>> {
+    Ok(disk.list()?.iter().filter_map(|name| name.split_once(SUFFIX)?.0.parse().ok()).collect())
+}
+
+fn name_of(position: u64) -> String {
+    format!("{position}{SUFFIX}")
+}
