@@ -1,23 +1,32 @@
-# Three seeds of the trial that fail (open)
+# Seeds at which the trial was wrong
 
 ## How it showed
 
-Three of some 36,000 new seeds still fail.
+| seed | what happened |
+|---|---|
+| 9708162, 9304283 | a restored sender stopped as damaged, and the trial had harmed no file |
+| 10002390 | saved positions were lost after the receiver's disk was emptied |
 
-| seed | what happens | cause |
-|---|---|---|
-| 9708162 | a sender that was restored from a backup with a hole stops as damaged | not sought. The stop may be right |
-| 9304283 | a restore over the sender's folder overwrote accepted messages, and the sender stops | by its files, [the trial is at fault](w7-deleted-while-down.md) |
-| 9712144 | the trial panics, since a snapshot gives a read error | the trial takes it that a snapshot has no faults |
+A fourth, 9712144, had been put down to the trial, and was [a bug of the log](s4-bad-sector-among-zeros.md).
+
+## Cause
+
+In 9708162 a slow backup copied an open file, and later the spare, which had become the next segment meanwhile. In 9304283 a backup that was copied over the folder turned a segment
+back into a spare, and left a later one. Either folder has a gap among accepted messages, which the receiver lacked too. It is just what a kept disk is after a stray write,
+so the sender is right to stop and to name the positions. The trial knew only of the damage that it did on purpose.
+
+In 10002390 the sender's folder held a dead branch at the same positions as a segment that then got a bad sector. The trial read through the log by positions, found them all,
+and took the disk for whole. It then emptied the other, which is beyond the stated limit.
 
 ## Fix
 
-None yet.
+The trial notes the gaps of each folder that it puts a sender on, and accepts a stop whose first and last positions lie in those, until that recovery is complete.
+It takes a disk for whole only if its batches also form one chain up to the receiver's mark.
 
 ## Test
 
-Each seed is expected to fail in `crates/trial/tests/seeds.rs`. A change to the stream can give a seed another course.
+The seeds are among those that must pass, in `crates/trial/tests/seeds.rs`. Each failed before the mend and passed after it, on the same course.
 
 ## Cost
 
-None.
+None. A sender's backup with such a gap still needs an operator if the receiver lacks those positions.

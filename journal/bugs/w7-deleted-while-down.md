@@ -28,5 +28,4 @@ One empty file, made anew for each segment, and no sync. So a power cut can take
 last segment because a start sealed it, with nothing accepted since, stops the sender like any other damage to unsaved messages.
 
 **Attacked.** Pruning of the tagged segment, a cut, a rollback and a failed tag were read for false alarms, and folders from three times were played. None was found.
-Seed 9304283 still fails, and by its files the trial is at fault. A backup that was copied over the sender's folder overwrote an open file of accepted messages, and left a later one.
-The sender rightly stops at that gap, but the trial does not count a restore as damage. It has not been changed, and the seed is expected to fail in `seeds.rs`.
+Seed 9304283 stopped a sender too, and [the trial was at fault](t3-seeds-of-the-trial.md).

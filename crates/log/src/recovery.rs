@@ -7,7 +7,7 @@ use std::ops::Range;
 use crate::log::or_if_gone;
 use crate::record::{Scanner, last_slot, trailer_after};
 use crate::segment::{Segment, SegmentId, Writer, aside_name, open_name, salt_of_unsealed_name};
-use crate::{Disk, File, Span, Spans};
+use crate::{Disk, File, Span, Spans, salvage};
 
 /// The first position of each commit that the next start will keep without knowing that it was ever synced. In a
 /// backup, such a commit may be one that the original went on to lose. Ask before opening the log, which forgets this.
@@ -171,8 +171,15 @@ impl Extent {
 }
 
 /// If the last life's final sync failed, its bytes may be in the page cache alone, and marked as clean.
+///
+/// A record is intact in spite of a bad sector if it had only zeros there. That sector is not cached, and is left alone.
 fn write_again(file: &dyn File, Range { start, end }: Range<u64>) -> io::Result<()> {
     let mut bytes = vec![0; (end - start) as usize];
-    file.read_at(start, &mut bytes)?;
-    file.write_at(start, &bytes)
+    match file.read_at(start, &mut bytes) {
+        Err(error) if salvage::is_damage(&error) => {}
+        read => return read.and_then(|_| file.write_at(start, &bytes)),
+    }
+    let sector_bytes = file.sector_bytes() as u64;
+    let middle = (start.midpoint(end) / sector_bytes).max(start / sector_bytes + 1) * sector_bytes;
+    if middle < end { write_again(file, start..middle).and_then(|()| write_again(file, middle..end)) } else { Ok(()) }
 }

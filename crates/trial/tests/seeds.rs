@@ -4,10 +4,10 @@ use scree_trial::{Tally, run_trial};
 
 /// Every seed that has ever failed. A change of the protocol gives a seed another course, so the graver bugs
 /// that they found also have tests of their own, in `recovery/` or with the log.
-const ONCE_FAILED: [u64; 39] = [
-    9704064, 9400483, 9213306, 9217109, 9218900, 7422964, 44, 325, 3381, 7689, 13098, 30, 40, 194, 217, 292, 505, 2110,
-    3323, 5368, 5879, 6277, 7889, 8186, 9344, 12307, 13745, 15012, 17498, 17625, 18576, 20456, 22988, 1903, 9316,
-    10135, 19059, 108573, 205116,
+const ONCE_FAILED: [u64; 43] = [
+    9304283, 9708162, 9712144, 10002390, 9704064, 9400483, 9213306, 9217109, 9218900, 7422964, 44, 325, 3381, 7689,
+    13098, 30, 40, 194, 217, 292, 505, 2110, 3323, 5368, 5879, 6277, 7889, 8186, 9344, 12307, 13745, 15012, 17498,
+    17625, 18576, 20456, 22988, 1903, 9316, 10135, 19059, 108573, 205116,
 ];
 
 fn run(seed: u64) -> Tally {
@@ -52,25 +52,4 @@ fn seeds_that_once_failed_pass() {
 #[test]
 fn a_seed_replays() {
     assert_eq!(run(7), run(7));
-}
-
-/// Known issue of the trial, which does not count it as damage when a restore overwrites accepted messages.
-#[test]
-#[should_panic(expected = "damaged within positions 146 to 169")]
-fn a_restore_over_accepted_messages_is_known_for_damage() {
-    run(9304283);
-}
-
-/// Known issue. A sender that was restored from a backup with a hole stops, and the cause has not been sought.
-#[test]
-#[should_panic(expected = "damaged within positions 47 to 51")]
-fn a_sender_on_a_backup_with_a_hole_goes_on() {
-    run(9708162);
-}
-
-/// Known issue of the trial, which takes it that a snapshot can always be opened.
-#[test]
-#[should_panic(expected = "a snapshot has no faults")]
-fn the_trial_bears_a_snapshot_that_cannot_be_opened() {
-    run(9712144);
 }

@@ -3,6 +3,7 @@
 //! The one rule it keeps is the stated limit: it does lasting harm to one end's disk only while the other's is current.
 
 mod backup;
+mod inspection;
 mod mischief;
 mod operator;
 mod takeovers;
@@ -11,7 +12,7 @@ use std::sync::Arc;
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use scree_log::{Disk, SimDisk};
+use scree_log::{Disk, SimDisk, Spans};
 use scree_stream::reinstate;
 
 use crate::{Weather, World};
@@ -35,6 +36,8 @@ pub struct Nemesis {
     impaired: Option<End>,
     /// Whether a disk has ever rotted or lost a file. Without that, no report of damage is true.
     has_damaged: bool,
+    /// But for these, which a folder lacked when a sender was put on it.
+    restored_gaps: Spans,
     absence: Option<Absence>,
     /// The current machine is back, and the far end may not have heard it yet.
     is_leaving_ambush: bool,
@@ -150,7 +153,10 @@ impl Nemesis {
             world.tally.note("backups reinstated");
         }
         match end {
-            End::Sender => world.replace_sender_disk(site, disk),
+            End::Sender => {
+                self.note_gaps(&disk);
+                world.replace_sender_disk(site, disk)
+            }
             End::Receiver => world.restore_receiver(disk, receiver_synced),
         }
         Some(event)
@@ -186,7 +192,12 @@ impl Nemesis {
         self.impair(End::Sender)?;
         let backup = self.sender_backups.choose(&mut world.dice).filter(|_| world.dice.random());
         world.add_site(backup.map_or(&world.sites[0].host.disk, |backup| &backup.disk).snapshot());
+        self.note_gaps(&world.sites[1].host.disk);
         Some("clones started")
+    }
+
+    fn note_gaps(&mut self, disk: &SimDisk) {
+        inspection::gaps(disk).iter().for_each(|gap| self.restored_gaps.insert(gap));
     }
 }
 

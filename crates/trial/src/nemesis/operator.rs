@@ -1,19 +1,14 @@
 //! The operator, who restarts what has died, replaces what is damaged, and knows when a recovery is complete.
 
-use std::sync::Arc;
-
 use rand::Rng;
-use scree_log::{Cursor, Disk, Log, SimDisk};
+use scree_log::{SimDisk, Spans};
 use scree_stream::{OpenError, Report, Stop};
 
+use super::inspection::is_intact;
 use super::mischief::replay_handshake;
 use super::{End, Nemesis, disk_of, empty_disk};
 use crate::World;
 use crate::clients::{Violation, require};
-
-/// The small files that an endpoint keeps twice.
-const REGISTERS: [&str; 9] =
-    ["term", "generation", "checkpoint", "retention", "doubt", "floor", "alarms", "ages", "ties"];
 
 impl Nemesis {
     /// Looks in on both ends, and objects to any stop or refusal to start that has no cause.
@@ -37,7 +32,7 @@ impl Nemesis {
             require!(report.lost.is_empty() && report.refused_readers == 0, "false alarm", "{report:?}");
         }
         if self.impaired.is_some() && is_whole(world) {
-            (self.impaired, self.is_leaving_ambush) = (None, false);
+            (self.impaired, self.is_leaving_ambush, self.restored_gaps) = (None, false, Spans::default());
             world.tally.note("recoveries completed");
         }
         Ok(())
@@ -77,13 +72,19 @@ impl Nemesis {
                 world.sites.remove(site);
             }
             Some(Stop::Outdated) if self.is_leaving_ambush => {}
-            Some(Stop::Damaged { .. }) if self.has_damaged && self.impaired == Some(End::Sender) => {
+            Some(Stop::Damaged { first, last })
+                if self.impaired == Some(End::Sender) && self.is_damaged(first, last) =>
+            {
                 world.tally.note("damage to unsaved data reported");
                 world.replace_sender_disk(site, SimDisk::default());
             }
             Some(stop) => return Err(Violation { check: "stopped", detail: format!("the sender: {stop}") }),
         }
         Ok(())
+    }
+
+    fn is_damaged(&self, first: u64, last: u64) -> bool {
+        self.has_damaged || [first, last].iter().all(|&position| self.restored_gaps.around(position).is_some())
     }
 }
 
@@ -99,33 +100,10 @@ fn check_nothing_forgotten(world: &World) -> Result<(), Violation> {
 
 /// The ends say that they have recovered, and neither disk hides damage that they have yet to come upon.
 fn is_whole(world: &World) -> bool {
-    let ends = [&world.sites[0].host.disk, &world.receiver.disk].into_iter().zip(world.reports());
+    let Some(receipt) = world.receiver_status().and_then(|status| status.grant?.receipt) else { return false };
+    let mut ends = [&world.sites[0].host.disk, &world.receiver.disk].into_iter().zip(world.reports());
     let is_intact = |(disk, report): (&SimDisk, Option<Report>)| {
-        report.is_some_and(|report| has_intact_log(disk, report.pruned_through, report.synced_through))
-            && has_intact_registers(disk)
-            && has_sound_open_files(disk)
+        report.is_some_and(|report| is_intact(disk, &report, receipt.unverified().mark))
     };
-    world.sites.len() == 1 && world.standby.is_none() && world.is_healthy() && ends.into_iter().all(is_intact)
-}
-
-/// The log can reach past `synced`, since a commit is on disk before its process hears so.
-fn has_intact_log(disk: &SimDisk, pruned: u64, synced: u64) -> bool {
-    let log = Log::open(Arc::new(disk.snapshot()), 0, [0; 32]).expect("a snapshot has no faults");
-    let mut cursor = Cursor::new(&log, pruned + 1);
-    while let Ok(Some(_)) = cursor.read() {}
-    cursor.position() > synced.max(log.reach())
-}
-
-fn has_intact_registers(disk: &SimDisk) -> bool {
-    REGISTERS.iter().all(|name| content(disk, &format!("{name}.0")) == content(disk, &format!("{name}.1")))
-}
-
-fn has_sound_open_files(disk: &SimDisk) -> bool {
-    disk.list().into_iter().flatten().all(|name| !name.ends_with(".open") || content(disk, &name).is_some())
-}
-
-fn content(disk: &SimDisk, name: &str) -> Option<Vec<u8>> {
-    let file = disk.open_uncached(name).ok()?;
-    let mut bytes = vec![0; file.size().ok()? as usize];
-    file.read_at(0, &mut bytes).ok().map(|_| bytes)
+    world.sites.len() == 1 && world.standby.is_none() && world.is_healthy() && ends.all(is_intact)
 }

@@ -227,3 +227,22 @@ pub fn find_text(disk: &SimDisk, text: &[u8]) -> (String, u64) {
     };
     disk.list().unwrap().into_iter().find_map(find_in).unwrap()
 }
+
+/// Seed 9712144: a bad sector is taken for zeros, so a record that had only zeros there is intact.
+#[test]
+fn a_receiver_starts_with_a_bad_sector_among_the_zeros_of_an_unvouched_commit() -> Outcome {
+    let world = &mut world()?;
+    world.followers.clear();
+    world.receiver.disk.fail_syncs(u32::MAX);
+    assert_eq!(sender(world).handle_submit("early", 1, &[[&b"zeros follow"[..], &[0; 200]].concat()]), None);
+    world.run_for(A_WHILE)?;
+    let backup = world.receiver.disk.snapshot();
+    let find = |name: String| Some((content(&backup, &name).windows(12).position(|it| it == b"zeros follow")?, name));
+    let (offset, name) = backup.list().unwrap().into_iter().find_map(find).unwrap();
+    backup.spoil_sector(&name, offset as u64 + 100);
+    backup.evict(&name);
+    restart_receiver_on(world, backup);
+    drain(world)?;
+    assert_eq!(read(world, world.checker.output() + 1, false).unwrap(), 1);
+    Ok(())
+}

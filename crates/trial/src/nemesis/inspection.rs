@@ -1,0 +1,66 @@
+//! What a disk really holds, whatever its endpoint says.
+
+use std::sync::Arc;
+
+use scree_log::{Cursor, Disk, Log, SimDisk, Span, Spans};
+use scree_stream::{Batch, Mark, Report};
+
+/// The small files that an endpoint keeps twice.
+const REGISTERS: [&str; 9] =
+    ["term", "generation", "checkpoint", "retention", "doubt", "floor", "alarms", "ages", "ties"];
+
+/// It hides no damage that its endpoint has yet to come upon. `signed` is the receiver's mark.
+pub fn is_intact(disk: &SimDisk, report: &Report, signed: Mark) -> bool {
+    let log = log_of(disk);
+    has_all_positions(&log, report.pruned_through, report.synced_through)
+        && has_chain(&log, report.pruned_through, signed)
+        && has_intact_registers(disk)
+        && has_sound_open_files(disk)
+}
+
+/// The positions that no file has, although a later one is there. Files that were copied at different times leave those.
+pub fn gaps(disk: &SimDisk) -> Spans {
+    let disk = disk.snapshot();
+    scree_log::drop_earlier_versions(&disk).expect("bad sectors are taken for zeros");
+    let log = log_of(&disk);
+    log.held().gaps_in(Span::new(1, log.reach()))
+}
+
+fn log_of(disk: &SimDisk) -> Log {
+    Log::open(Arc::new(disk.snapshot()), 0, [0; 32]).expect("bad sectors are taken for zeros")
+}
+
+/// The log can reach past `synced`, since a commit is on disk before its process hears so.
+fn has_all_positions(log: &Log, pruned: u64, synced: u64) -> bool {
+    let mut cursor = Cursor::new(log, pruned + 1);
+    while let Ok(Some(_)) = cursor.read() {}
+    cursor.position() > synced.max(log.reach())
+}
+
+/// A dead branch can have the very positions at which the stream's own batches are damaged.
+fn has_chain(log: &Log, pruned: u64, end: Mark) -> bool {
+    let mut batches = Vec::new();
+    for writer in log.written().into_keys() {
+        let keep = |record: scree_log::Record| {
+            batches.extend(Batch::parse(record.body));
+            Ok(())
+        };
+        Cursor::of_writer(log, writer).survey(Span::new(pruned + 1, end.position), keep).expect("as at the opening");
+    }
+    batches.sort_by_key(|batch| batch.end.position);
+    batches.iter().rfold(end, |mark, batch| if batch.end == mark { batch.before } else { mark }).position <= pruned
+}
+
+fn has_intact_registers(disk: &SimDisk) -> bool {
+    REGISTERS.iter().all(|name| content(disk, &format!("{name}.0")) == content(disk, &format!("{name}.1")))
+}
+
+fn has_sound_open_files(disk: &SimDisk) -> bool {
+    disk.list().into_iter().flatten().all(|name| !name.ends_with(".open") || content(disk, &name).is_some())
+}
+
+fn content(disk: &SimDisk, name: &str) -> Option<Vec<u8>> {
+    let file = disk.open_uncached(name).ok()?;
+    let mut bytes = vec![0; file.size().ok()? as usize];
+    file.read_at(0, &mut bytes).ok().map(|_| bytes)
+}

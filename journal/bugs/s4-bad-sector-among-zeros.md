@@ -1,0 +1,22 @@
+# S4, sequel: a bad sector among a record's zeros kept an endpoint from starting
+
+## How it showed
+
+In seed 9712144 a log could not be opened, with an I/O error. Every later start would have failed alike.
+
+## Cause
+
+A start takes a bad sector for zeros, so a record that has only zeros there is intact. If nothing vouches for that record, the start writes it again, and read it for that
+without allowing for bad sectors.
+
+## Fix
+
+It writes again all but the sectors that cannot be read. Those are not in the page cache, which is the only reason for the write.
+
+## Test
+
+`a_receiver_starts_with_a_bad_sector_among_the_zeros...` in `recovery/damage.rs`, which failed without the fix.
+
+## Cost
+
+None.
