@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::sync::Arc;
 
 use scree_log::{Cursor, Span, Spans};
 
@@ -88,11 +89,14 @@ pub struct Reader {
     unchecked: Option<Seen>,
     /// The positions whose digest [`Reader::check`] found last, since a log is slow to go back in.
     checked: Option<(Span, ShortDigest)>,
+    /// From when a catch-up has kept it waiting until it has got to the end.
+    delay: Option<Arc<()>>,
 }
 
 impl Reader {
     pub(crate) fn new(store: Store, position: u64, allow_behind: bool) -> Reader {
-        Reader { cursor: Cursor::new(store.log(), position), store, allow_behind, unchecked: None, checked: None }
+        let cursor = Cursor::new(store.log(), position);
+        Reader { cursor, store, allow_behind, unchecked: None, checked: None, delay: None }
     }
 
     /// It then gives nothing until the stream is known to have that message.
@@ -120,6 +124,30 @@ impl Reader {
 
     /// Reads whole batches until it has `bytes_max` or more. If it gives nothing, wait for the horizon to change.
     pub fn read(&mut self, horizon: &Horizon, bytes_max: usize) -> Result<Vec<Message>, ReadError> {
+        let messages = self.read_if_allowed(horizon, bytes_max)?;
+        if self.position() > horizon.through.max(horizon.target) {
+            self.delay = None;
+        } else if messages.is_empty() && self.position() <= horizon.target {
+            self.delay = Some(self.store.note_delayed());
+        }
+        Ok(messages)
+    }
+
+    /// Fails unless the stream has that message. `false` if that cannot be told before the horizon has changed.
+    /// It moves the reader.
+    pub fn check(&mut self, horizon: &Horizon, Seen { position, digest }: Seen) -> Result<bool, ReadError> {
+        let next = position.saturating_add(1);
+        if !self.may_read(horizon, next)? || position > horizon.through {
+            return Ok(false);
+        }
+        match self.digest_at(horizon, position)? {
+            Some(own) if own == digest => Ok(true),
+            Some(_) => Err(ReadError::OtherHistory { position }),
+            None => self.await_refill(horizon, next.min(horizon.through)).map(|()| false),
+        }
+    }
+
+    fn read_if_allowed(&mut self, horizon: &Horizon, bytes_max: usize) -> Result<Vec<Message>, ReadError> {
         let start = self.position();
         if !self.may_read(horizon, start)? {
             return Ok(Vec::new());
@@ -137,20 +165,6 @@ impl Reader {
             self.await_refill(horizon, start)?;
         }
         Ok(messages)
-    }
-
-    /// Fails unless the stream has that message. `false` if that cannot be told before the horizon has changed.
-    /// It moves the reader.
-    pub fn check(&mut self, horizon: &Horizon, Seen { position, digest }: Seen) -> Result<bool, ReadError> {
-        let next = position.saturating_add(1);
-        if !self.may_read(horizon, next)? || position > horizon.through {
-            return Ok(false);
-        }
-        match self.digest_at(horizon, position)? {
-            Some(own) if own == digest => Ok(true),
-            Some(_) => Err(ReadError::OtherHistory { position }),
-            None => self.await_refill(horizon, next.min(horizon.through)).map(|()| false),
-        }
     }
 
     /// The next batch tells it as well, so whatever can be read on from can also be checked.

@@ -137,6 +137,8 @@ pub struct Grant {
     /// Every named reader has confirmed this position.
     pub confirmed: u64,
     pub limits: Limits,
+    /// Readers have yet to have their chance at what those would let go.
+    pub holds_pruning: bool,
     pub stop: Option<Stop>,
     pub partial: Option<Partial>,
     /// How many of the sender's items had arrived by its last probe.

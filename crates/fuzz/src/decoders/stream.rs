@@ -65,6 +65,7 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
         echo,
         confirmed: 13,
         limits: Limits::default(),
+        holds_pruning: true,
         stop: Some(Stop::Forked { position: 14 }),
         partial: Some(Partial { digest: Mark::origin(STREAM).digest, bytes: 16 }),
         probed: 17,

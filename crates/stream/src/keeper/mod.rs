@@ -291,6 +291,10 @@ impl Keeper {
         self.inventory.prunable_through
     }
 
+    pub fn has_delayed_readers(&self) -> bool {
+        self.inventory.has_delayed_readers
+    }
+
     pub fn synced_refusal(&self, reader: &str) -> Option<&Overreach> {
         self.inventory.refusals.readers.get(reader)
     }

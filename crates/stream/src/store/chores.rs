@@ -1,6 +1,7 @@
 //! The jobs of the background worker.
 
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
@@ -58,6 +59,7 @@ impl Chores {
             checkpoint_position: store.checkpoint_position(),
             prunable_through: self.prunable_through,
             awaited: store.0.awaited.swap(0, Ordering::Relaxed),
+            has_delayed_readers: Arc::strong_count(&store.0.delayed) > 1,
         }
     }
 

@@ -232,6 +232,56 @@ fn a_backlog_beyond_the_limit_is_not_pruned_while_readers_are_held_for_it() -> O
     world.run_until("pruning", |world| floors(world).iter().all(|&floor| floor > 1000))
 }
 
+/// An emptied receiver is about to get a backlog of several times its limit. Gives where the backlog begins.
+fn world_with_a_long_catch_up() -> Result<(World, u64), Violation> {
+    let mut world = world_with(Settings { keep_bytes: Some(50_000), window_messages: 5000, ..settings() })?;
+    world.followers.clear();
+    world.receiver.kill();
+    let first = sender_report(&mut world).saved_through + 1;
+    offer(&mut world, 3000)?;
+    restart_receiver_on(&mut world, SimDisk::default());
+    world.forward.bytes_per_s = Some(100_000);
+    Ok((world, first))
+}
+
+/// Takes one batch in each `period`.
+fn read_slowly(world: &mut World, first: u64, last: u64, period: Duration) -> Result<(), ReadError> {
+    let mut reader = world.receiver.process.as_ref().unwrap().store.reader(first, false);
+    while reader.position() <= last {
+        reader.read(&receiver(world).horizon(), 1)?;
+        world.run_for(period).unwrap();
+    }
+    Ok(())
+}
+
+/// The sender would prune it for both ends, as soon as the backlog has crossed.
+#[test]
+fn a_held_reader_gets_what_has_yet_to_be_refilled_from_before_the_backlog() -> Outcome {
+    let (world, backlog) = &mut world_with_a_long_catch_up()?;
+    world.receiver.disk_speed = 0.1;
+    read_slowly(world, *backlog - 100, *backlog, Duration::from_millis(20)).unwrap();
+    world.run_until("pruning", |world| floors(world).iter().all(|&floor| floor > 1000))
+}
+
+#[test]
+fn a_held_reader_that_is_slower_than_the_mesh_gets_the_whole_backlog() -> Outcome {
+    let (world, backlog) = &mut world_with_a_long_catch_up()?;
+    read_slowly(world, *backlog, *backlog + 2900, Duration::from_millis(30)).unwrap();
+    world.run_for(A_WHILE)?;
+    assert!(floors(world).iter().all(|&floor| floor > 1000));
+    Ok(())
+}
+
+#[test]
+fn a_held_reader_that_stalls_puts_off_pruning_by_no_more_than_a_minute() -> Outcome {
+    let (world, backlog) = &mut world_with_a_long_catch_up()?;
+    let mut stalled = world.receiver.process.as_ref().unwrap().store.reader(*backlog, false);
+    world.run_until("a message", |world| !stalled.read(&receiver(world).horizon(), 1).unwrap().is_empty())?;
+    world.run_for(Duration::from_secs(60) + A_WHILE)?;
+    assert!(floors(world).iter().all(|&floor| floor > 1000));
+    Ok(())
+}
+
 #[test]
 fn a_receiver_whose_disk_fills_while_it_catches_up_prunes_all_the_same() -> Outcome {
     let world = &mut world_with(Settings { keep_bytes: Some(50_000), window_messages: 20_000, ..settings() })?;

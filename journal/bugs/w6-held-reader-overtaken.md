@@ -1,0 +1,25 @@
+# W6, sequel: pruning overtook a reader that had been held for a catch-up
+
+## How it showed
+
+On overloaded cores the drills `empty-after-pruning` and `old-after-pruning` each failed once. A reader waited at a restored receiver, and got `OUT_OF_RANGE` at the moment when it was let go.
+
+## Cause
+
+After a catch-up the receiver put off its pruning, but the sender did not. Once the backlog had crossed, the sender pruned for both ends, and so excused the hole in which the reader was waiting.
+
+The receiver also waited only as long as the catch-up had taken. That is too short for any reader that is slower than the mesh.
+
+## Fix
+
+The receiver's status says while it holds its pruning, and the sender then holds its own. The hold also lasts until each reader that the catch-up kept waiting has got to the end or hung up,
+but for no more than a minute after readers were let go. An end whose disk fails does not wait.
+
+## Test
+
+`a_held_reader_gets_what...` and `a_held_reader_that_is_slower...` in `recovery/pruning.rs`. Both failed without the fix, the first just as the drills did. A third shows that a stalled reader holds nothing up for good.
+
+## Cost
+
+One more byte in the receiver's status, so the endpoints speak version 8. After a catch-up the sender's log can now exceed its limits as the receiver's can, by up to a minute of the stream.
+A reader that needs longer than that is overtaken like any slow one, unless it is named.
