@@ -24,12 +24,25 @@ without the fix. `a_full_disk_is_cured_by_a_confirmation_whichever_ends_restart`
 
 ## Cost
 
-None. An anchor that is new and lies on the full disk itself still needs a few kilobytes to be freed by hand.
+None.
 
-**Attacked.** Three stalls are left, each with an expected failure in `recovery/pruning.rs`. None loses anything, and each waits for room to be made by hand.
+**Attacked.** Three more stalls were found, and are mended below.
 
-- A new anchor on the full disk cannot take the promise to a freshly started sender (`a_full_disk_is_cured_although_it_has_to_take_a_new_anchor`).
-- A full receiver that restarts beside a freshly started sender holds its readers for a backlog that it cannot store. A reader that has yet to read can then confirm nothing
-  (`a_full_receiver_serves_its_readers_after_both_ends_restart`).
-- A restored receiver fills, and the sender dies before its list of refused readers has come. No confirmation is taken without that list, and the failed write bars the next session
-  (`a_restored_receiver_that_fills_before_it_has_the_refusals_is_cured`).
+## The sequel
+
+**How it showed.** A new anchor on the full disk could not take a promise. A full receiver that restarted beside a new sender held its readers for a backlog that it could not store, so they could confirm nothing.
+A restored receiver filled before the list of refused readers had come, and its failed write barred the next session, which would have brought that.
+
+**Cause.** In each, something that pruning waits for needed room.
+
+**Fix.** Each data folder has a `reserve`, which a start makes from the room of the old spare. It makes way whenever a ballot, a generation, a checkpoint, a floor or an alarm finds the disk full, and takes back
+what is left. A backlog can be far larger than any reserve, so the two waits behind one are gone: the receiver lets no batch come before it has the list, and if it is full and its folder is not seen to be old, it serves readers.
+It still names no end of the stream before it has the backlog.
+
+**Test.** `a_full_disk_is_cured_although_it_has_to_take_a_new_anchor`, `a_full_receiver_serves_its_readers...` and `a_restored_receiver_that_fills...` in `recovery/pruning.rs`. All were expected failures before.
+`an_old_receiver_holds_its_readers_although_it_is_full` guards the other side.
+
+**Cost.** 1 MiB in each data folder. One more round trip at the start of a session, if the receiver lacks the newest list.
+
+A backup passes for current if the anchor was restored or lost with it, and it has all that the sender's checkpoint has. If the sender has just started and that disk is full, readers now get the front of the stream
+before the rest is stored. Room must still be made by hand if the anchor's own disk is another and is full, if another program takes the reserve in the moment that it is spent, or if a checkpoint has grown by more than it.

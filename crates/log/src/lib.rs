@@ -32,7 +32,7 @@ pub use log::{Log, or_if_gone};
 pub use open_files::{BadFile, OpenFiles};
 pub use record::{RECORD_BYTES_MAX, Record};
 pub use recovery::{is_spare, unvouched};
-pub use register::Register;
+pub use register::{Register, is_full};
 pub use segment::Writer;
 pub use sim::SimDisk;
 pub use spans::{Span, Spans};

@@ -114,7 +114,8 @@ impl Register {
     }
 }
 
-fn is_full(error: &io::Error) -> bool {
+/// Of room or of quota.
+pub fn is_full(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
 }
 

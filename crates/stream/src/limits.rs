@@ -68,6 +68,9 @@ pub const AGE_STEP_MAX: Duration = Duration::from_secs(10);
 pub const AGES_UNSYNCED_SHARE: u64 = 8;
 pub const AGES_PERIOD_MAX: Duration = Duration::from_secs(60);
 
+/// What is set aside for the small files on a full disk, unless a segment is less. They take about 30 pages, and the
+/// rest lets a checkpoint grow by 10,000 producers.
+pub const RESERVE_BYTES_MAX: u64 = 1 << 20;
 /// How soon a failed commit is tried again.
 pub const RETRY_PERIOD: Duration = Duration::from_millis(250);
 /// The last item is followed by a probe this often, until the far end has answered one.

@@ -131,7 +131,7 @@ pub struct Grant {
     pub agreed: Option<Ballot>,
     /// As its disks have it.
     pub lineage: Lineage,
-    /// It has heard that this session is open, and has synced that.
+    /// It has heard that this session is open, has synced that, and has the newest list of refused readers.
     pub is_open: bool,
     pub echo: Echo,
     /// Every named reader has confirmed this position.

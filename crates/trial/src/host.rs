@@ -51,6 +51,8 @@ pub struct Process<E> {
     pub inbox: Vec<Parcel>,
     /// As last given to the port.
     pub status: Option<Bytes>,
+    /// Its jobs get no further.
+    pub hung: Option<Worker>,
     /// A receiver's.
     pub(crate) asker: Asker,
     repeat_at: Instant,
@@ -84,7 +86,8 @@ impl<E: Role> Host<E> {
         let (endpoint, store) = E::start(self, keys, settings.clone(), dice.random())?;
         let workers = [(Worker::Commit, Stage::Idle), (Worker::Background, Stage::Idle)];
         let (inbox, asker, repeat_at) = (Vec::new(), Asker::default(), Instant::START);
-        self.process = Some(Process { endpoint, store, inbox, status: None, asker, repeat_at, heard: None, workers });
+        self.process =
+            Some(Process { endpoint, store, inbox, status: None, hung: None, asker, repeat_at, heard: None, workers });
         Ok(())
     }
 
@@ -147,7 +150,7 @@ impl<E: Endpoint> Process<E> {
     }
 
     fn work_disk(&mut self, now: Instant, speed: f64, dice: &mut Dice) {
-        for (worker, stage) in &mut self.workers {
+        for (worker, stage) in self.workers.iter_mut().filter(|(worker, _)| Some(*worker) != self.hung) {
             *stage = match std::mem::take(stage) {
                 Stage::Queued(job) if dice.random_bool(speed) => Stage::Finished(self.store.run(job)),
                 Stage::Finished(done) if dice.random_bool(speed) => {

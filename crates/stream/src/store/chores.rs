@@ -14,7 +14,7 @@ use super::scrubber::{Scrubbed, Scrubber};
 use super::{Store, invalid, lock};
 use crate::batch::Batch;
 use crate::job::{Chore, Inventory, Kinship, Tend, Yield};
-use crate::retention::{Floors, Limits};
+use crate::retention::{Floors, Limits, Retention};
 use crate::wire::Refill;
 use crate::{Mark, Settings};
 
@@ -68,19 +68,22 @@ impl Chores {
         if !tend.is_filling {
             self.filler.finish();
         }
-        let checkpointed = tend.checkpoint.as_ref().map_or(Ok(()), |checkpoint| store.keep_checkpoint(checkpoint));
+        let reserve = &store.0.reserve;
+        let checkpointed = reserve.spend_on(|| tend.checkpoint.iter().try_for_each(|it| store.keep_checkpoint(it)));
         // The next start needs all that follows the checkpoint.
         let needless = store.checkpoint_position();
         self.ages.advance(tend.now, needless, self.limits.keep_age().unwrap_or_default());
+        let Retention { floors, confirmations, .. } = &tend.retention;
         let outcomes = [
             checkpointed,
-            self.memory.keep_pruning(tend.retention.floors.at_most(needless), tend.retention.confirmations.clone()),
+            reserve.spend_on(|| self.memory.keep_pruning(floors.at_most(needless), confirmations.clone())),
             self.prune(&tend, needless),
             store.watch_head(),
             self.ages.keep(),
             self.scrub(store),
-            self.memory.keep_alarms(&self.damaged(), &tend.retention),
+            reserve.spend_on(|| self.memory.keep_alarms(&self.damaged(), &tend.retention)),
         ];
+        reserve.replenish();
         let spare_is_unfinished = self.log.tend()?;
         outcomes.into_iter().collect::<io::Result<()>>().map(|()| Yield::Tended { spare_is_unfinished })
     }

@@ -33,6 +33,7 @@ fn a_receiver_starts_on_a_full_disk() -> Outcome {
     let disk = world.receiver.disk.clone();
     let size = |name| disk.open(name).unwrap().size().unwrap();
     assert_eq!(sender(world).handle_submit("early", 1, &[b"x"]), None);
+    disk.remove("reserve").unwrap();
     disk.set_capacity(Some(disk.used_bytes() + 60));
     world.run_for(A_WHILE)?;
     assert_ne!(size("checkpoint.0"), size("checkpoint.1"));

@@ -1,5 +1,7 @@
 //! What may not be enough to delete a saved message.
 
+use scree_stream::wire::{Item, Kind};
+
 use super::damage::damaged_copy;
 use super::*;
 
@@ -351,7 +353,7 @@ fn a_disk_that_an_earlier_version_has_filled_is_cured() -> Outcome {
     for end in 0..2 {
         let world = &mut world_with_a_full_disk(end)?;
         let disk = [&world.sites[0].host.disk, &world.receiver.disk][end].clone();
-        let is_new = |name: &&String| ["ages", "generation", "ties"].iter().any(|new| name.starts_with(new));
+        let is_new = |name: &&String| ["ages", "generation", "ties", "reserve"].iter().any(|new| name.starts_with(new));
         disk.list().unwrap().iter().filter(is_new).for_each(|name| disk.remove(name).unwrap());
         disk.set_capacity(Some(disk.used_bytes()));
         if end == 0 { world.start_sender(0) } else { world.start_receiver() }.unwrap();
@@ -362,10 +364,11 @@ fn a_disk_that_an_earlier_version_has_filled_is_cured() -> Outcome {
 
 /// An earlier version kept no anchor, and the new one lies on the disk that it has filled.
 #[test]
-#[should_panic(expected = "waiting for a confirmation")]
 fn a_full_disk_is_cured_although_it_has_to_take_a_new_anchor() {
     let world = &mut world_with_a_full_disk(1).unwrap();
     world.receiver.anchor = world.receiver.disk.clone();
+    world.receiver.disk.remove("reserve").unwrap();
+    world.receiver.disk.set_capacity(Some(world.receiver.disk.used_bytes()));
     world.start_sender(0).and(world.start_receiver()).unwrap();
     // The start has freed the spare, which would be room enough.
     world.receiver.disk.set_capacity(Some(world.receiver.disk.used_bytes()));
@@ -374,7 +377,6 @@ fn a_full_disk_is_cured_although_it_has_to_take_a_new_anchor() {
 
 /// A reader that has yet to read what fills the disk can confirm none of it.
 #[test]
-#[should_panic(expected = "the reader is held")]
 fn a_full_receiver_serves_its_readers_after_both_ends_restart() {
     let world = &mut world_with_a_full_disk(1).unwrap();
     world.start_sender(0).and(world.start_receiver()).unwrap();
@@ -383,25 +385,54 @@ fn a_full_receiver_serves_its_readers_after_both_ends_restart() {
     assert!(matches!(read, Ok(1..)), "the reader is held: {read:?}");
 }
 
-/// The sender dies between its checkpoint and its list of refused readers, and the failed write bars the next session.
 #[test]
-#[should_panic(expected = "waiting for a confirmation")]
-fn a_restored_receiver_that_fills_before_it_has_the_refusals_is_cured() {
-    let world = &mut World::new(1, Settings { readers: vec!["reader".into()], keep_bytes: Some(0), ..settings() }, 3);
+fn an_old_receiver_holds_its_readers_although_it_is_full() -> Outcome {
+    let world = &mut world()?;
     world.followers.clear();
-    offer(world, 300).and_then(|()| world.run_for(A_WHILE)).unwrap();
     let backup = world.receiver.disk.snapshot();
-    receiver(world).refuse_reader("reader", 1).unwrap_err();
-    world.run_until("the reset", |world| receiver(world).reset_reader("reader").is_ok()).unwrap();
-    world.start_sender(0).unwrap();
-    offer(world, 100).and_then(|()| world.run_for(A_WHILE)).unwrap();
-    let sent = world.forward.history().len();
+    offer(world, 100).and_then(|()| world.run_for(A_WHILE))?;
+    world.receiver.kill();
+    offer(world, 200)?;
     restart_receiver_on(world, backup.clone());
     backup.set_capacity(Some(backup.used_bytes()));
-    let is_item = |parcel: &Parcel| matches!(parcel, Parcel::Item(_));
-    world.run_until("the checkpoint", |world| world.forward.history()[sent..].iter().any(is_item)).unwrap();
-    world.start_sender(0).unwrap();
-    demand_a_cure(world).unwrap();
+    world.run_for(KEEP)?;
+    assert_eq!((receiver(world).report().state, read(world, 1, false).unwrap()), (State::StorageFailed, 0));
+    Ok(())
+}
+
+/// The sender dies before it has sent its list of refused readers, and a failed write would bar the next session.
+#[test]
+fn a_restored_receiver_that_fills_before_it_has_the_refusals_is_cured() -> Outcome {
+    for backlog in [0, 200] {
+        let settings = Settings { readers: vec!["reader".into()], keep_bytes: Some(0), ..settings() };
+        let world = &mut World::new(1, settings, 3);
+        world.followers.clear();
+        offer(world, 300).and_then(|()| world.run_for(A_WHILE))?;
+        let backup = world.receiver.disk.snapshot();
+        receiver(world).refuse_reader("reader", 1).unwrap_err();
+        world.run_until("the reset", |world| receiver(world).reset_reader("reader").is_ok())?;
+        world.start_sender(0).unwrap();
+        offer(world, 100).and_then(|()| world.run_for(A_WHILE))?;
+        world.receiver.kill();
+        offer(world, backlog)?;
+        let sent = world.forward.history().len();
+        restart_receiver_on(world, backup.clone());
+        backup.set_capacity(Some(backup.used_bytes()));
+        let is_piece =
+            |it: &Parcel| matches!(it, Parcel::Item(it) if matches!(Item::decode(it).unwrap().kind, Kind::Piece(_)));
+        world.run_until("the checkpoint", |world| world.forward.history()[sent..].iter().any(is_piece))?;
+        if backlog > 0 {
+            // The list is sent after the next chore, and that hangs.
+            world.sites[0].host.process.as_mut().unwrap().hung = Some(Worker::Background);
+            world.run_for(A_WHILE)?;
+        }
+        world.start_sender(0).unwrap();
+        world.run_until("a confirmation", |world| receiver(world).handle_confirm("reader", 300).is_ok())?;
+        if backlog == 0 {
+            demand_a_cure(world)?;
+        }
+    }
+    Ok(())
 }
 
 #[test]
