@@ -36,11 +36,11 @@ A restored receiver filled before the list of refused readers had come, and its 
 **Cause.** In each, something that pruning waits for needed room.
 
 **Fix.** Each data folder has a `reserve`, which a start makes from the room of the old spare. It makes way whenever a ballot, a generation, a checkpoint, a floor or an alarm finds the disk full, and takes back
-what is left. A backlog can be far larger than any reserve, so the two waits behind one are gone: the receiver lets no batch come before it has the list, and if it is full and its folder is not seen to be old, it serves readers.
+what is left. A backlog can be far larger than any reserve, so the two waits behind one are gone: the receiver lets no batch come before it has the list, and if it is full of what a named reader has yet to confirm, and its folder is neither seen to be old nor damaged, it serves readers.
 It still names no end of the stream before it has the backlog.
 
 **Test.** `a_full_disk_is_cured_although_it_has_to_take_a_new_anchor`, `a_full_receiver_serves_its_readers...` and `a_restored_receiver_that_fills...` in `recovery/pruning.rs`. All were expected failures before.
-`an_old_receiver_holds_its_readers_although_it_is_full` guards the other side.
+`an_old_or_damaged_receiver_holds_its_readers...` guards the other side. The first form of this fix overlooked damage, which seed 10019424 showed.
 
 **Cost.** 1 MiB in each data folder. One more round trip at the start of a session, if the receiver lacks the newest list.
 

@@ -1,6 +1,7 @@
 //! What may not be enough to delete a saved message.
 
 use scree_stream::wire::{Item, Kind};
+use scree_trial::copy_file;
 
 use super::damage::damaged_copy;
 use super::*;
@@ -385,18 +386,31 @@ fn a_full_receiver_serves_its_readers_after_both_ends_restart() {
     assert!(matches!(read, Ok(1..)), "the reader is held: {read:?}");
 }
 
+/// Seed 10019424 had the damage, and a new sender that could not tell that the receiver had once had more.
 #[test]
-fn an_old_receiver_holds_its_readers_although_it_is_full() -> Outcome {
-    let world = &mut world()?;
-    world.followers.clear();
-    let backup = world.receiver.disk.snapshot();
-    offer(world, 100).and_then(|()| world.run_for(A_WHILE))?;
-    world.receiver.kill();
-    offer(world, 200)?;
-    restart_receiver_on(world, backup.clone());
-    backup.set_capacity(Some(backup.used_bytes()));
-    world.run_for(KEEP)?;
-    assert_eq!((receiver(world).report().state, read(world, 1, false).unwrap()), (State::StorageFailed, 0));
+fn an_old_or_damaged_receiver_holds_its_readers_although_it_is_full() -> Outcome {
+    for is_old in [true, false] {
+        let world = &mut world_with(Settings { readers: vec!["reader".into()], ..settings() })?;
+        world.followers.clear();
+        let (senders_disk, old) = (world.sites[0].host.disk.clone(), world.receiver.disk.snapshot());
+        let checkpoints = [&senders_disk, &world.receiver.disk].map(|disk| (disk.snapshot(), disk.clone()));
+        offer(world, 150).and_then(|()| world.run_for(A_WHILE))?;
+        let head = sender_report(world).saved_through;
+        for (earlier, disk) in checkpoints {
+            ["checkpoint.0", "checkpoint.1"].iter().for_each(|name| copy_file(&earlier, &disk, name).unwrap());
+        }
+        let disk = if is_old { old } else { world.receiver.disk.snapshot() };
+        if !is_old {
+            disk.remove(segments(&disk).iter().nth_back(1).unwrap()).unwrap();
+        }
+        world.start_sender(0).unwrap();
+        restart_receiver_on(world, disk.clone());
+        disk.set_capacity(Some(disk.used_bytes()));
+        world.run_for(KEEP)?;
+        let Report { state, synced_through, .. } = receiver(world).report();
+        assert!(state == State::StorageFailed && synced_through < head);
+        assert_eq!(read(world, 1, false).unwrap(), 0);
+    }
     Ok(())
 }
 
