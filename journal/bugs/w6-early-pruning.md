@@ -25,6 +25,10 @@ An unvouched commit from before the sender's saved mark is kept [if the seams vo
 A sender whose accepted messages are damaged stays stopped beside an old or empty receiver. Those messages may have been saved and read, no disk has them, and going on
 would give their positions and their producers' numbers to others. `a_damaged_sender_goes_on_with_an_empty_receiver` is expected to fail.
 
+No fix is possible. In `no_disk_shows_whether_the_damaged_messages_were_read` a reader has had them in one world and not in the other, and both folders and both anchors are the same, byte for byte.
+A receiver's anchor that outlasts its folder can show that they were not read, unless it is a standby's copy. Even then, going on would drop accepted messages, which a sender does not do by itself beside a current receiver either.
+So the choice is the operator's. The guide now has a way to give up just the damaged end, and `an_operator_can_give_up...` follows it.
+
 ## Test
 
 In `recovery/pruning.rs`: `a_backlog_does_not_count...`, `a_backlog_beyond_the_limit...`, `a_restored_receiver_keeps_a_saved_tail...`, `the_sender_keeps_what_an_emptied_receiver...` and

@@ -19,6 +19,8 @@ but for no more than a minute after readers were let go. An end whose disk fails
 
 `a_held_reader_gets_what...` and `a_held_reader_that_is_slower...` in `recovery/pruning.rs`. Both failed without the fix, the first just as the drills did. A third shows that a stalled reader holds nothing up for good.
 
+`old-after-pruning` had a fault of its own too. It chose where to read again before its follower had caught up, once 68,000 messages from the end of a log that keeps 30,000. It now chooses after the drain, as its sibling does.
+
 ## Cost
 
 One more byte in the receiver's status, so the endpoints speak version 8. After a catch-up the sender's log can now exceed its limits as the receiver's can, by up to a minute of the stream.

@@ -495,3 +495,59 @@ fn a_damaged_sender_goes_on_with_an_empty_receiver() {
     world.run_for(A_WHILE).unwrap();
     assert_eq!(sender_report(world).stop, None);
 }
+
+/// The sender has accepted 150 messages and heard no receipt. Its last segment then rots, and the receiver's machine is lost.
+/// Neither end is started.
+fn world_with_the_only_copy_damaged(have_arrived: bool) -> Result<World, Violation> {
+    let mut world = world()?;
+    (world.forward.weather.is_blocked, world.back.weather.is_blocked) = (true, true);
+    offer(&mut world, 150)?;
+    world.run_for(A_WHILE)?;
+    world.sites[0].host.kill();
+    let (disk, head) = (world.sites[0].host.disk.clone(), world.checker.output() + 150);
+    let damaged = damaged_copy(&mut world, &disk, head);
+    world.forward.weather.is_blocked = !have_arrived;
+    world.run_for(A_WHILE)?;
+    world.forward.flush();
+    world.back.flush();
+    (world.forward.weather.is_blocked, world.back.weather.is_blocked) = (false, false);
+    world.receiver = Host::new(SimDisk::default());
+    world.replace_sender_disk(0, damaged);
+    Ok(world)
+}
+
+/// So a sender that went on in the one world would, in the other, give positions that were read to other messages.
+#[test]
+fn no_disk_shows_whether_the_damaged_messages_were_read() -> Outcome {
+    let (unread, read) = (world_with_the_only_copy_damaged(false)?, world_with_the_only_copy_damaged(true)?);
+    assert!(read.checker.output() >= unread.checker.output() + 150);
+    let files = |world: &World| {
+        let disks =
+            [&world.sites[0].host.disk, &world.sites[0].host.anchor, &world.receiver.disk, &world.receiver.anchor];
+        disks.map(|disk| Vec::from_iter(disk.list().unwrap().into_iter().map(|name| (content(disk, &name), name))))
+    };
+    assert!(files(&unread) == files(&read));
+    Ok(())
+}
+
+/// As `docs/operations.md` has it.
+#[test]
+fn an_operator_can_give_up_the_damaged_messages_and_keep_the_rest() -> Outcome {
+    let world = &mut world_with_the_only_copy_damaged(false)?;
+    world.start_sender(0).and(world.start_receiver()).unwrap();
+    let Stop::OnlyCopyDamaged { first, .. } = await_stop(world)? else { panic!("another stop") };
+    let Host { disk, anchor, .. } = &world.sites[0].host;
+    let disk = disk.snapshot();
+    let is_earlier =
+        |name: &str| name.split('-').nth(1).and_then(|last| last.parse().ok()).is_some_and(|last: u64| last < first);
+    let is_of_log = |name: &str| [".log", ".open", ".unread", ".last"].iter().any(|end| name.ends_with(end));
+    disk.list()
+        .unwrap()
+        .iter()
+        .filter(|name| is_of_log(name) && !is_earlier(name))
+        .for_each(|name| disk.remove(name).unwrap());
+    overrule(Arc::new(disk.clone()), Arc::new(anchor.clone())).unwrap();
+    restart_sender_on(world, disk);
+    drain(world)?;
+    read_again(world, false)
+}

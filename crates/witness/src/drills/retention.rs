@@ -85,7 +85,9 @@ pub fn old_after_pruning(scene: &mut Scene) -> Result<()> {
         replace_disk(&mut mesh, &clients, node, Some(&backup_of(node)))?;
         await_pruning(&mesh, &clients)?;
     }
-    finish(&clients, clients.followed_through() - 5000)
+    clients.await_progress(2000)?;
+    clients.drain()?;
+    clients.reread(clients.followed_through() - 10_000)
 }
 
 /// Waits until the start of the stream is gone.
