@@ -3,19 +3,22 @@
 use std::sync::Arc;
 
 use scree_log::{Cursor, Disk, Log, SimDisk, Span, Spans};
-use scree_stream::{Batch, Mark, Report};
+use scree_stream::{Batch, Horizon, Mark, Report, Store};
+
+use crate::{Host, Role};
 
 /// The small files that an endpoint keeps twice.
 const REGISTERS: [&str; 9] =
     ["term", "generation", "checkpoint", "retention", "doubt", "floor", "alarms", "ages", "ties"];
 
-/// It hides no damage that its endpoint has yet to come upon. `signed` is the receiver's mark.
-pub fn is_intact(disk: &SimDisk, report: &Report, signed: Mark) -> bool {
-    let log = log_of(disk);
+/// Its disk hides no damage that it has yet to come upon. `signed` is the receiver's mark.
+pub fn is_intact<E: Role>(host: &Host<E>, signed: Mark) -> bool {
+    let (Some(process), Some(report), log) = (&host.process, host.report(), log_of(&host.disk)) else { return false };
     has_all_positions(&log, report.pruned_through, report.synced_through)
         && has_chain(&log, report.pruned_through, signed)
-        && has_intact_registers(disk)
-        && has_sound_open_files(disk)
+        && has_intact_registers(&host.disk)
+        && has_sound_open_files(&host.disk)
+        && shows_all(&process.store, &report)
 }
 
 /// The positions that no file has, although a later one is there. Files that were copied at different times leave those.
@@ -49,6 +52,13 @@ fn has_chain(log: &Log, pruned: u64, end: Mark) -> bool {
     }
     batches.sort_by_key(|batch| batch.end.position);
     batches.iter().rfold(end, |mark, batch| if batch.end == mark { batch.before } else { mark }).position <= pruned
+}
+
+/// The second copy of a damaged batch may lie in a file that this process hides. Ask last, since it learns of damage so.
+fn shows_all(store: &Store, report: &Report) -> bool {
+    let (mut reader, mut horizon) = (store.reader(report.pruned_through + 1, true), Horizon::default());
+    horizon.through = report.saved_through;
+    reader.read(&horizon, usize::MAX).is_ok() && reader.position() > report.saved_through
 }
 
 fn has_intact_registers(disk: &SimDisk) -> bool {

@@ -2,7 +2,7 @@
 
 use rand::Rng;
 use scree_log::{SimDisk, Spans};
-use scree_stream::{OpenError, Report, Stop};
+use scree_stream::{OpenError, Stop};
 
 use super::inspection::is_intact;
 use super::mischief::replay_handshake;
@@ -101,9 +101,7 @@ fn check_nothing_forgotten(world: &World) -> Result<(), Violation> {
 /// The ends say that they have recovered, and neither disk hides damage that they have yet to come upon.
 fn is_whole(world: &World) -> bool {
     let Some(receipt) = world.receiver_status().and_then(|status| status.grant?.receipt) else { return false };
-    let mut ends = [&world.sites[0].host.disk, &world.receiver.disk].into_iter().zip(world.reports());
-    let is_intact = |(disk, report): (&SimDisk, Option<Report>)| {
-        report.is_some_and(|report| is_intact(disk, &report, receipt.unverified().mark))
-    };
-    world.sites.len() == 1 && world.standby.is_none() && world.is_healthy() && ends.all(is_intact)
+    let signed = receipt.unverified().mark;
+    let is_settled = world.sites.len() == 1 && world.standby.is_none() && world.is_healthy();
+    is_settled && is_intact(&world.sites[0].host, signed) && is_intact(&world.receiver, signed)
 }
