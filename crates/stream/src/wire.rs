@@ -131,12 +131,14 @@ pub struct Grant {
     pub agreed: Option<Ballot>,
     /// As its disks have it.
     pub lineage: Lineage,
-    /// It has heard that this session is open, and has synced that.
+    /// It has heard that this session is open, has synced that, and has the newest list of refused readers.
     pub is_open: bool,
     pub echo: Echo,
     /// Every named reader has confirmed this position.
     pub confirmed: u64,
     pub limits: Limits,
+    /// Readers have yet to have their chance at what those would let go.
+    pub holds_pruning: bool,
     pub stop: Option<Stop>,
     pub partial: Option<Partial>,
     /// How many of the sender's items had arrived by its last probe.

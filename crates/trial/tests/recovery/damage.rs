@@ -33,6 +33,7 @@ fn a_receiver_starts_on_a_full_disk() -> Outcome {
     let disk = world.receiver.disk.clone();
     let size = |name| disk.open(name).unwrap().size().unwrap();
     assert_eq!(sender(world).handle_submit("early", 1, &[b"x"]), None);
+    disk.remove("reserve").unwrap();
     disk.set_capacity(Some(disk.used_bytes() + 60));
     world.run_for(A_WHILE)?;
     assert_ne!(size("checkpoint.0"), size("checkpoint.1"));
@@ -263,5 +264,24 @@ fn the_anchors_note_is_put_back_if_it_is_removed_or_rots() -> Outcome {
         world.run_for(A_WHILE)?;
         assert_eq!(sender_report(world).stop, Some(Stop::Outdated), "{is_removed} {is_idle}");
     }
+    Ok(())
+}
+
+/// Seed 9712144: a bad sector is taken for zeros, so a record that had only zeros there is intact.
+#[test]
+fn a_receiver_starts_with_a_bad_sector_among_the_zeros_of_an_unvouched_commit() -> Outcome {
+    let world = &mut world()?;
+    world.followers.clear();
+    world.receiver.disk.fail_syncs(u32::MAX);
+    assert_eq!(sender(world).handle_submit("early", 1, &[[&b"zeros follow"[..], &[0; 200]].concat()]), None);
+    world.run_for(A_WHILE)?;
+    let backup = world.receiver.disk.snapshot();
+    let find = |name: String| Some((content(&backup, &name).windows(12).position(|it| it == b"zeros follow")?, name));
+    let (offset, name) = backup.list().unwrap().into_iter().find_map(find).unwrap();
+    backup.spoil_sector(&name, offset as u64 + 100);
+    backup.evict(&name);
+    restart_receiver_on(world, backup);
+    drain(world)?;
+    assert_eq!(read(world, world.checker.output() + 1, false).unwrap(), 1);
     Ok(())
 }

@@ -1,5 +1,8 @@
 //! What may not be enough to delete a saved message.
 
+use scree_stream::wire::{Item, Kind};
+use scree_trial::copy_file;
+
 use super::damage::damaged_copy;
 use super::*;
 
@@ -232,6 +235,56 @@ fn a_backlog_beyond_the_limit_is_not_pruned_while_readers_are_held_for_it() -> O
     world.run_until("pruning", |world| floors(world).iter().all(|&floor| floor > 1000))
 }
 
+/// An emptied receiver is about to get a backlog of several times its limit. Gives where the backlog begins.
+fn world_with_a_long_catch_up() -> Result<(World, u64), Violation> {
+    let mut world = world_with(Settings { keep_bytes: Some(50_000), window_messages: 5000, ..settings() })?;
+    world.followers.clear();
+    world.receiver.kill();
+    let first = sender_report(&mut world).saved_through + 1;
+    offer(&mut world, 3000)?;
+    restart_receiver_on(&mut world, SimDisk::default());
+    world.forward.bytes_per_s = Some(100_000);
+    Ok((world, first))
+}
+
+/// Takes one batch in each `period`.
+fn read_slowly(world: &mut World, first: u64, last: u64, period: Duration) -> Result<(), ReadError> {
+    let mut reader = world.receiver.process.as_ref().unwrap().store.reader(first, false);
+    while reader.position() <= last {
+        reader.read(&receiver(world).horizon(), 1)?;
+        world.run_for(period).unwrap();
+    }
+    Ok(())
+}
+
+/// The sender would prune it for both ends, as soon as the backlog has crossed.
+#[test]
+fn a_held_reader_gets_what_has_yet_to_be_refilled_from_before_the_backlog() -> Outcome {
+    let (world, backlog) = &mut world_with_a_long_catch_up()?;
+    world.receiver.disk_speed = 0.1;
+    read_slowly(world, *backlog - 100, *backlog, Duration::from_millis(20)).unwrap();
+    world.run_until("pruning", |world| floors(world).iter().all(|&floor| floor > 1000))
+}
+
+#[test]
+fn a_held_reader_that_is_slower_than_the_mesh_gets_the_whole_backlog() -> Outcome {
+    let (world, backlog) = &mut world_with_a_long_catch_up()?;
+    read_slowly(world, *backlog, *backlog + 2900, Duration::from_millis(30)).unwrap();
+    world.run_for(A_WHILE)?;
+    assert!(floors(world).iter().all(|&floor| floor > 1000));
+    Ok(())
+}
+
+#[test]
+fn a_held_reader_that_stalls_puts_off_pruning_by_no_more_than_a_minute() -> Outcome {
+    let (world, backlog) = &mut world_with_a_long_catch_up()?;
+    let mut stalled = world.receiver.process.as_ref().unwrap().store.reader(*backlog, false);
+    world.run_until("a message", |world| !stalled.read(&receiver(world).horizon(), 1).unwrap().is_empty())?;
+    world.run_for(Duration::from_secs(60) + A_WHILE)?;
+    assert!(floors(world).iter().all(|&floor| floor > 1000));
+    Ok(())
+}
+
 #[test]
 fn a_receiver_whose_disk_fills_while_it_catches_up_prunes_all_the_same() -> Outcome {
     let world = &mut world_with(Settings { keep_bytes: Some(50_000), window_messages: 20_000, ..settings() })?;
@@ -301,7 +354,7 @@ fn a_disk_that_an_earlier_version_has_filled_is_cured() -> Outcome {
     for end in 0..2 {
         let world = &mut world_with_a_full_disk(end)?;
         let disk = [&world.sites[0].host.disk, &world.receiver.disk][end].clone();
-        let is_new = |name: &&String| ["ages", "generation", "ties"].iter().any(|new| name.starts_with(new));
+        let is_new = |name: &&String| ["ages", "generation", "ties", "reserve"].iter().any(|new| name.starts_with(new));
         disk.list().unwrap().iter().filter(is_new).for_each(|name| disk.remove(name).unwrap());
         disk.set_capacity(Some(disk.used_bytes()));
         if end == 0 { world.start_sender(0) } else { world.start_receiver() }.unwrap();
@@ -312,10 +365,11 @@ fn a_disk_that_an_earlier_version_has_filled_is_cured() -> Outcome {
 
 /// An earlier version kept no anchor, and the new one lies on the disk that it has filled.
 #[test]
-#[should_panic(expected = "waiting for a confirmation")]
 fn a_full_disk_is_cured_although_it_has_to_take_a_new_anchor() {
     let world = &mut world_with_a_full_disk(1).unwrap();
     world.receiver.anchor = world.receiver.disk.clone();
+    world.receiver.disk.remove("reserve").unwrap();
+    world.receiver.disk.set_capacity(Some(world.receiver.disk.used_bytes()));
     world.start_sender(0).and(world.start_receiver()).unwrap();
     // The start has freed the spare, which would be room enough.
     world.receiver.disk.set_capacity(Some(world.receiver.disk.used_bytes()));
@@ -324,7 +378,6 @@ fn a_full_disk_is_cured_although_it_has_to_take_a_new_anchor() {
 
 /// A reader that has yet to read what fills the disk can confirm none of it.
 #[test]
-#[should_panic(expected = "the reader is held")]
 fn a_full_receiver_serves_its_readers_after_both_ends_restart() {
     let world = &mut world_with_a_full_disk(1).unwrap();
     world.start_sender(0).and(world.start_receiver()).unwrap();
@@ -333,25 +386,67 @@ fn a_full_receiver_serves_its_readers_after_both_ends_restart() {
     assert!(matches!(read, Ok(1..)), "the reader is held: {read:?}");
 }
 
-/// The sender dies between its checkpoint and its list of refused readers, and the failed write bars the next session.
+/// Seed 10019424 had the damage, and a new sender that could not tell that the receiver had once had more.
 #[test]
-#[should_panic(expected = "waiting for a confirmation")]
-fn a_restored_receiver_that_fills_before_it_has_the_refusals_is_cured() {
-    let world = &mut World::new(1, Settings { readers: vec!["reader".into()], keep_bytes: Some(0), ..settings() }, 3);
-    world.followers.clear();
-    offer(world, 300).and_then(|()| world.run_for(A_WHILE)).unwrap();
-    let backup = world.receiver.disk.snapshot();
-    receiver(world).refuse_reader("reader", 1).unwrap_err();
-    world.run_until("the reset", |world| receiver(world).reset_reader("reader").is_ok()).unwrap();
-    world.start_sender(0).unwrap();
-    offer(world, 100).and_then(|()| world.run_for(A_WHILE)).unwrap();
-    let sent = world.forward.history().len();
-    restart_receiver_on(world, backup.clone());
-    backup.set_capacity(Some(backup.used_bytes()));
-    let is_item = |parcel: &Parcel| matches!(parcel, Parcel::Item(_));
-    world.run_until("the checkpoint", |world| world.forward.history()[sent..].iter().any(is_item)).unwrap();
-    world.start_sender(0).unwrap();
-    demand_a_cure(world).unwrap();
+fn an_old_or_damaged_receiver_holds_its_readers_although_it_is_full() -> Outcome {
+    for is_old in [true, false] {
+        let world = &mut world_with(Settings { readers: vec!["reader".into()], ..settings() })?;
+        world.followers.clear();
+        let (senders_disk, old) = (world.sites[0].host.disk.clone(), world.receiver.disk.snapshot());
+        let checkpoints = [&senders_disk, &world.receiver.disk].map(|disk| (disk.snapshot(), disk.clone()));
+        offer(world, 150).and_then(|()| world.run_for(A_WHILE))?;
+        let head = sender_report(world).saved_through;
+        for (earlier, disk) in checkpoints {
+            ["checkpoint.0", "checkpoint.1"].iter().for_each(|name| copy_file(&earlier, &disk, name).unwrap());
+        }
+        let disk = if is_old { old } else { world.receiver.disk.snapshot() };
+        if !is_old {
+            disk.remove(segments(&disk).iter().nth_back(1).unwrap()).unwrap();
+        }
+        world.start_sender(0).unwrap();
+        restart_receiver_on(world, disk.clone());
+        disk.set_capacity(Some(disk.used_bytes()));
+        world.run_for(KEEP)?;
+        let Report { state, synced_through, .. } = receiver(world).report();
+        assert!(state == State::StorageFailed && synced_through < head);
+        assert_eq!(read(world, 1, false).unwrap(), 0);
+    }
+    Ok(())
+}
+
+/// The sender dies before it has sent its list of refused readers, and a failed write would bar the next session.
+#[test]
+fn a_restored_receiver_that_fills_before_it_has_the_refusals_is_cured() -> Outcome {
+    for backlog in [0, 200] {
+        let settings = Settings { readers: vec!["reader".into()], keep_bytes: Some(0), ..settings() };
+        let world = &mut World::new(1, settings, 3);
+        world.followers.clear();
+        offer(world, 300).and_then(|()| world.run_for(A_WHILE))?;
+        let backup = world.receiver.disk.snapshot();
+        receiver(world).refuse_reader("reader", 1).unwrap_err();
+        world.run_until("the reset", |world| receiver(world).reset_reader("reader").is_ok())?;
+        world.start_sender(0).unwrap();
+        offer(world, 100).and_then(|()| world.run_for(A_WHILE))?;
+        world.receiver.kill();
+        offer(world, backlog)?;
+        let sent = world.forward.history().len();
+        restart_receiver_on(world, backup.clone());
+        backup.set_capacity(Some(backup.used_bytes()));
+        let is_piece =
+            |it: &Parcel| matches!(it, Parcel::Item(it) if matches!(Item::decode(it).unwrap().kind, Kind::Piece(_)));
+        world.run_until("the checkpoint", |world| world.forward.history()[sent..].iter().any(is_piece))?;
+        if backlog > 0 {
+            // The list is sent after the next chore, and that hangs.
+            world.sites[0].host.process.as_mut().unwrap().hung = Some(Worker::Background);
+            world.run_for(A_WHILE)?;
+        }
+        world.start_sender(0).unwrap();
+        world.run_until("a confirmation", |world| receiver(world).handle_confirm("reader", 300).is_ok())?;
+        if backlog == 0 {
+            demand_a_cure(world)?;
+        }
+    }
+    Ok(())
 }
 
 #[test]
@@ -399,4 +494,60 @@ fn a_damaged_sender_goes_on_with_an_empty_receiver() {
     restart_receiver_on(world, SimDisk::default());
     world.run_for(A_WHILE).unwrap();
     assert_eq!(sender_report(world).stop, None);
+}
+
+/// The sender has accepted 150 messages and heard no receipt. Its last segment then rots, and the receiver's machine is lost.
+/// Neither end is started.
+fn world_with_the_only_copy_damaged(have_arrived: bool) -> Result<World, Violation> {
+    let mut world = world()?;
+    (world.forward.weather.is_blocked, world.back.weather.is_blocked) = (true, true);
+    offer(&mut world, 150)?;
+    world.run_for(A_WHILE)?;
+    world.sites[0].host.kill();
+    let (disk, head) = (world.sites[0].host.disk.clone(), world.checker.output() + 150);
+    let damaged = damaged_copy(&mut world, &disk, head);
+    world.forward.weather.is_blocked = !have_arrived;
+    world.run_for(A_WHILE)?;
+    world.forward.flush();
+    world.back.flush();
+    (world.forward.weather.is_blocked, world.back.weather.is_blocked) = (false, false);
+    world.receiver = Host::new(SimDisk::default());
+    world.replace_sender_disk(0, damaged);
+    Ok(world)
+}
+
+/// So a sender that went on in the one world would, in the other, give positions that were read to other messages.
+#[test]
+fn no_disk_shows_whether_the_damaged_messages_were_read() -> Outcome {
+    let (unread, read) = (world_with_the_only_copy_damaged(false)?, world_with_the_only_copy_damaged(true)?);
+    assert!(read.checker.output() >= unread.checker.output() + 150);
+    let files = |world: &World| {
+        let disks =
+            [&world.sites[0].host.disk, &world.sites[0].host.anchor, &world.receiver.disk, &world.receiver.anchor];
+        disks.map(|disk| Vec::from_iter(disk.list().unwrap().into_iter().map(|name| (content(disk, &name), name))))
+    };
+    assert!(files(&unread) == files(&read));
+    Ok(())
+}
+
+/// As `docs/operations.md` has it.
+#[test]
+fn an_operator_can_give_up_the_damaged_messages_and_keep_the_rest() -> Outcome {
+    let world = &mut world_with_the_only_copy_damaged(false)?;
+    world.start_sender(0).and(world.start_receiver()).unwrap();
+    let Stop::OnlyCopyDamaged { first, .. } = await_stop(world)? else { panic!("another stop") };
+    let Host { disk, anchor, .. } = &world.sites[0].host;
+    let disk = disk.snapshot();
+    let is_earlier =
+        |name: &str| name.split('-').nth(1).and_then(|last| last.parse().ok()).is_some_and(|last: u64| last < first);
+    let is_of_log = |name: &str| [".log", ".open", ".unread", ".last"].iter().any(|end| name.ends_with(end));
+    disk.list()
+        .unwrap()
+        .iter()
+        .filter(|name| is_of_log(name) && !is_earlier(name))
+        .for_each(|name| disk.remove(name).unwrap());
+    overrule(Arc::new(disk.clone()), Arc::new(anchor.clone())).unwrap();
+    restart_sender_on(world, disk);
+    drain(world)?;
+    read_again(world, false)
 }
