@@ -133,7 +133,7 @@ fn a_dead_branch_is_in_doubt_also_if_the_backup_is_copied_over_the_folder() -> O
     drain(world)?;
     let backup = back_up_a_dead_branch(world)?;
     // With a checkpoint that lags, a start prefers the branch of the writer that was tied last.
-    ["checkpoint.0", "checkpoint.1"].iter().for_each(|name| copy_file(&earlier, &backup, name).unwrap());
+    hold_checkpoint_back(&earlier, &backup);
     offer(world, 200)?;
     world.followers.push(Follower::new(1, false));
     drain(world)?;

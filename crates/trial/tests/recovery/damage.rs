@@ -165,9 +165,7 @@ fn rot_at_both_ends_stops_the_stream_only_where_it_took_both_copies() -> Outcome
             world.run_for(Duration::from_millis(if seq > 1 && seq == 1 + senders_lead { 1000 } else { 0 }))?;
         }
         let disks = [world.sites[0].host.disk.clone(), world.receiver.disk.clone()];
-        for name in ["checkpoint.0", "checkpoint.1"] {
-            scree_trial::copy_file(early.as_ref().unwrap(), &disks[1], name).unwrap();
-        }
+        hold_checkpoint_back(early.as_ref().unwrap(), &disks[1]);
         for (disk, end) in disks.iter().zip(['s', 'r']) {
             for (text, _) in texts.iter().zip(case.chars()).filter(|(_, harm)| [end, 'b'].contains(harm)) {
                 let (name, offset) = find_text(disk, text.as_bytes());

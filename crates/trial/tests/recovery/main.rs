@@ -120,6 +120,12 @@ fn run_commits(world: &mut World) {
     }
 }
 
+/// As if no checkpoint had been written since `earlier`, and so no milestone either.
+fn hold_checkpoint_back(earlier: &SimDisk, disk: &SimDisk) {
+    disk.list().unwrap().iter().filter(|name| name.contains(".milestone")).for_each(|name| disk.remove(name).unwrap());
+    ["checkpoint.0", "checkpoint.1"].iter().for_each(|name| scree_trial::copy_file(earlier, disk, name).unwrap());
+}
+
 fn content(disk: &SimDisk, name: &str) -> Vec<u8> {
     let file = disk.open(name).unwrap();
     let mut bytes = vec![0; file.size().unwrap() as usize];

@@ -1,7 +1,6 @@
 //! What may not be enough to delete a saved message.
 
 use scree_stream::wire::{Item, Kind};
-use scree_trial::copy_file;
 
 use super::damage::damaged_copy;
 use super::*;
@@ -155,11 +154,7 @@ fn a_restored_receiver_keeps_a_saved_tail_that_the_sender_has_pruned() -> Outcom
         offer(world, 100)?;
         drain(world)?;
         let backup = world.receiver.disk.snapshot();
-        for name in ["checkpoint.0", "checkpoint.1"] {
-            let mut bytes = vec![0; checkpoints.open(name).unwrap().size().unwrap() as usize];
-            checkpoints.open(name).unwrap().read_at(0, &mut bytes).unwrap();
-            backup.remove(name).and_then(|()| backup.create(name)?.write_at(0, &bytes)).unwrap();
-        }
+        hold_checkpoint_back(&checkpoints, &backup);
         let end = world.checker.output();
         restart_sender_keeping_nothing(world);
         world.run_until("pruning", |world| sender_report(world).pruned_through == end && world.is_healthy())?;
@@ -397,7 +392,7 @@ fn an_old_or_damaged_receiver_holds_its_readers_although_it_is_full() -> Outcome
         offer(world, 150).and_then(|()| world.run_for(A_WHILE))?;
         let head = sender_report(world).saved_through;
         for (earlier, disk) in checkpoints {
-            ["checkpoint.0", "checkpoint.1"].iter().for_each(|name| copy_file(&earlier, &disk, name).unwrap());
+            hold_checkpoint_back(&earlier, &disk);
         }
         let disk = if is_old { old } else { world.receiver.disk.snapshot() };
         if !is_old {
