@@ -98,6 +98,18 @@ fn an_abandoned_history_does_not_pass_for_true_after_more_starts_than_are_rememb
     Ok(())
 }
 
+/// Nothing of the fork is left, and a true backup from before the upgrade looks the same.
+#[test]
+#[should_panic(expected = "a reader got the abandoned history")]
+fn an_abandoned_history_from_before_there_were_seams_is_known_after_its_place_was_pruned() {
+    let (world, [_, backup]) = &mut world_after_a_rollback(20, 300, Some(4000)).unwrap();
+    let disks = [&world.sites[0].host.disk, &world.receiver.disk, backup];
+    edit_checkpoints(disks, |checkpoint| checkpoint.counts.seams = Default::default());
+    world.settings.keep_bytes = None;
+    restart_both_with(world, restart_receiver_on, backup.snapshot());
+    watch_for_dead_messages(world).unwrap();
+}
+
 /// If the sender's log still has the place, that vouches for it. Otherwise nothing does, and it may be the last copy.
 #[test]
 fn a_backups_last_commit_is_kept_after_more_starts_than_are_remembered() -> Outcome {
@@ -130,15 +142,21 @@ fn outlive_the_seams(world: &mut World) -> Outcome {
         world.run_for(Duration::from_millis(50))?;
     }
     world.run_for(A_WHILE)?;
-    for disk in [&world.sites[0].host.disk, &world.receiver.disk] {
-        let (mut register, bytes) = Register::open(Arc::new(disk.clone()), "checkpoint").unwrap();
-        let mut checkpoint: Checkpoint = scree_base::decode(&bytes.unwrap()).unwrap();
+    edit_checkpoints([&world.sites[0].host.disk, &world.receiver.disk], |checkpoint| {
         for position in (0..checkpoint.mark.position).rev().take(SEAMS_MAX) {
             checkpoint.counts.seams.insert(position, 7.try_into().unwrap());
         }
+    });
+    Ok(())
+}
+
+fn edit_checkpoints<const N: usize>(disks: [&SimDisk; N], edit: fn(&mut Checkpoint)) {
+    for disk in disks {
+        let (mut register, bytes) = Register::open(Arc::new(disk.clone()), "checkpoint").unwrap();
+        let mut checkpoint = scree_base::decode(&bytes.unwrap()).unwrap();
+        edit(&mut checkpoint);
         register.store(&encode(&checkpoint)).unwrap();
     }
-    Ok(())
 }
 
 /// Gives the abandoned disks too.

@@ -68,6 +68,28 @@ fn a_dead_branch_among_the_receivers_files_is_shown_to_no_reader() -> Outcome {
     Ok(())
 }
 
+/// The sender's segments have unsaved messages too, and nothing in their names says so.
+#[test]
+fn a_senders_dead_branch_that_follows_on_from_the_receivers_log_is_shown_to_no_reader() -> Outcome {
+    let world = &mut world()?;
+    let folder = world.receiver.disk.snapshot();
+    super::damage::accept_unsent(world, b"dead");
+    world.start_sender(0).unwrap();
+    copy(&world.sites[0].host.disk, &folder, |name| name.ends_with(".log"));
+    restart_sender_on(world, SimDisk::default());
+    world.forward.flush();
+    world.run_until("the refill", |world| world.is_healthy())?;
+    offer(world, 20).and_then(|()| drain(world))?;
+
+    world.sites[0].host.kill();
+    restart_receiver_on(world, folder);
+    world.followers = vec![Follower::new(1, true)];
+    world.run_for(A_WHILE)?;
+    world.start_sender(0).unwrap();
+    drain(world)?;
+    read_again(world, false)
+}
+
 /// It holds one file under its open name and its sealed one.
 #[test]
 fn a_backup_that_was_updated_without_deleting_can_be_restored() -> Outcome {
