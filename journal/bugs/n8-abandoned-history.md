@@ -38,3 +38,4 @@ Nothing is overwritten, and an empty folder is a cure.
 
 `an_abandoned_history_does_not_pass_for_true_after_more_starts_than_are_remembered` failed without this. It writes the seams into the checkpoints, and does not play each start.
 The cost is that a true backup of that age is refused too, and that the statuses have one more kind of stop. Folders from before format 3 are still believed, or no backup from before the upgrade could be restored beside a log that prunes.
+That has an expected failure in `recovery/histories.rs`.

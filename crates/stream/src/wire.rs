@@ -36,6 +36,8 @@ pub struct Claim {
     pub challenge: Session,
     /// How many sessions this life has had. With the ballot's life it is the sender's nonce.
     pub turn: u32,
+    /// The last generation that the sender's folder has caught up in.
+    pub folder: Generation,
 }
 
 impl Claim {
@@ -48,6 +50,7 @@ impl Claim {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Standing {
     pub session: Session,
+    pub generation: Generation,
     pub verdict: Verdict,
     /// The sender's folder and its anchor have this session's generation. No batch is sent before that.
     pub is_anchored: bool,

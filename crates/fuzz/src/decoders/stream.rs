@@ -50,7 +50,15 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
         refusals_version: 1,
     };
     let (verdict, echo) = (Verdict::Open(Extent { due: 9, head: 10, is_far_old: true }), Echo::default());
-    let standing = Some(Standing { session, verdict, is_anchored: true, echo, probed: 15, holdings });
+    let standing = Some(Standing {
+        session,
+        generation: Generation { epoch: 20, turn: 21 },
+        verdict,
+        is_anchored: true,
+        echo,
+        probed: 15,
+        holdings,
+    });
     let generation = Generation { epoch: 2, turn: 11 };
     let grant = Grant {
         session,
@@ -78,7 +86,7 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
     let item = |kind| Item { session, number: 18, kind, body: first_batch().into() }.encode().join().into();
     vec![
         encode(&SenderStatus {
-            claim: Some(Claim { ballot, challenge: session, turn: 11 }),
+            claim: Some(Claim { ballot, challenge: session, turn: 11, folder: Generation { epoch: 22, turn: 23 } }),
             standing,
             displaced: Some(session),
         }),

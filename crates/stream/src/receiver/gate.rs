@@ -29,7 +29,7 @@ pub struct Gate {
     withdraw_at: Option<Instant>,
     /// The last life to lose a promise that way, and how long it gets the next time.
     laggard: Option<(Life, Duration)>,
-    /// The last life that has found that it cannot go on with this receiver, and whether another is waiting for that.
+    /// The last life that has found that it cannot go on with this receiver, and whether it has lost the promise since.
     stopped: Option<(Life, bool)>,
     sessions: u64,
     rng: ChaCha20Rng,
@@ -64,6 +64,7 @@ impl Gate {
         }
         let wins = Some(claim.ballot) >= self.promised;
         if wins {
+            self.stopped = self.stopped.map(|(life, is_barred)| (life, is_barred || life != claim.ballot.life));
             self.withdraw_at.take_if(|_| self.promised.is_some_and(|ballot| ballot.life != claim.ballot.life));
             self.promised = Some(claim.ballot);
             self.term.ballot = self.term.ballot.max(self.promised);
@@ -74,6 +75,11 @@ impl Gate {
             self.withdraw_at = self.withdraw_at.or(Some(now + self.patience(holder)));
         }
         wins
+    }
+
+    /// Whether the claim is current, and would take the stream from another life.
+    pub fn is_takeover(&self, claim: Claim) -> bool {
+        claim.challenge == self.challenge && self.promised.is_some_and(|ballot| ballot.life != claim.ballot.life)
     }
 
     /// The claim to grant, once the promise to it is on disk.
@@ -114,6 +120,7 @@ impl Gate {
     /// The holder of the promise has found that the logs agree. That goes to disk ahead of its first batch.
     pub fn note_agreed(&mut self) {
         (self.term.agreed, self.withdraw_at) = (self.promised, None);
+        self.stopped.take_if(|(life, _)| self.promised.is_some_and(|ballot| ballot.life == *life));
     }
 
     /// The holder of the promise has found that they do not. Once it has lost the promise, it gets no other.

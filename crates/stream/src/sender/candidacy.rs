@@ -86,10 +86,11 @@ impl Candidacy {
         self.is_broken = true;
     }
 
-    pub fn claim(&self) -> Option<Claim> {
+    pub fn claim(&self, folder: Generation) -> Option<Claim> {
         let is_wanted =
             (self.is_out_of_step || self.is_broken) && !self.term.fenced && self.term.ballot == self.synced.ballot;
-        Some(Claim { ballot: self.own_ballot()?, challenge: self.challenge?, turn: self.turn }).filter(|_| is_wanted)
+        Some(Claim { ballot: self.own_ballot()?, challenge: self.challenge?, turn: self.turn, folder })
+            .filter(|_| is_wanted)
     }
 
     pub fn unsynced_term(&self) -> Option<Term> {

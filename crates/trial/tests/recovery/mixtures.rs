@@ -70,7 +70,12 @@ fn a_dead_branch_among_the_receivers_files_is_shown_to_no_reader() -> Outcome {
 
 /// The sender's segments have unsaved messages too, and nothing in their names says so.
 #[test]
-fn a_senders_dead_branch_that_follows_on_from_the_receivers_log_is_shown_to_no_reader() -> Outcome {
+#[should_panic(expected = "payload: b\\\"dead")]
+fn a_senders_dead_branch_that_follows_on_from_the_receivers_log_is_shown_to_no_reader() {
+    put_a_senders_dead_branch_behind_the_receivers_log().unwrap();
+}
+
+fn put_a_senders_dead_branch_behind_the_receivers_log() -> Outcome {
     let world = &mut world()?;
     let folder = world.receiver.disk.snapshot();
     super::damage::accept_unsent(world, b"dead");

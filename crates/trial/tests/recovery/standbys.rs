@@ -36,6 +36,69 @@ fn a_displaced_sender_refills_no_empty_or_old_receiver() -> Outcome {
     Ok(())
 }
 
+/// N17. The newest sender is started, as the stop asks, while the one that has stopped still runs.
+#[test]
+fn a_sender_that_has_stopped_does_not_take_the_stream_from_a_later_start() -> Outcome {
+    let world = &mut world_in_a_refill(|world| {
+        world.start_sender(1).unwrap();
+        world.run_until("a stop", |world| world.reports()[1].as_ref().unwrap().stop == Some(Stop::Outdated))?;
+        world.run_for(A_WHILE)
+    })?;
+    world.sites[1].host.paused_until = world.now;
+    world.run_for(10 * PATIENCE)?;
+    let Report { state, lost, .. } = sender_report(world);
+    assert!(state == State::Running && lost.is_empty());
+    Ok(())
+}
+
+/// It would fence the only copy. The refill takes far longer than anybody waits for a silent end.
+#[test]
+fn an_old_sender_takes_over_only_once_the_receiver_has_been_refilled() -> Outcome {
+    for restarts_receiver in [false, true] {
+        let world = &mut world_in_a_refill(|_| Ok(()))?;
+        if restarts_receiver {
+            world.start_receiver().unwrap();
+        }
+        world.sites[1].host.paused_until = world.now;
+        world.start_sender(1).unwrap();
+        let started = world.now;
+        world.run_until("the takeover", |world| sender_report(world).stop == Some(Stop::Fenced))?;
+        assert!(receiver(world).report().missing.is_empty(), "the only copy is fenced");
+        assert!(world.now > started + PATIENCE / 2);
+    }
+    Ok(())
+}
+
+#[test]
+fn an_old_sender_takes_over_from_one_that_has_died_in_a_refill() -> Outcome {
+    let world = &mut world_in_a_refill(|_| Ok(()))?;
+    world.sites.remove(0);
+    world.sites[0].host.paused_until = world.now;
+    world.start_sender(0).unwrap();
+    world.run_for(PATIENCE / 2)?;
+    assert_eq!(sender_report(world).state, State::Running);
+    Ok(())
+}
+
+/// The first sender is slowly refilling an empty receiver. The second has an old folder, and is paused after `before`.
+fn world_in_a_refill(before: fn(&mut World) -> Outcome) -> Result<World, Violation> {
+    let mut world = world()?;
+    let displaced = displace_sender(&mut world)?;
+    world.followers.clear();
+    world.twins.guests.push("bulk");
+    assert_eq!(sender(&mut world).handle_submit("bulk", 1, &vec![[7; PAYLOAD_BYTES_MAX]; 400]), None);
+    world.run_for(PATIENCE)?;
+    world.sites.push(displaced);
+    world.sites.iter_mut().for_each(|site| site.host.kill());
+    restart_receiver_on(&mut world, SimDisk::default());
+    before(&mut world)?;
+    world.sites[1].host.paused_until = world.now + 100 * PATIENCE;
+    world.start_sender(0).unwrap();
+    world.run_until("the refill", |world| receiver(world).report().refilled_bytes > 0)?;
+    world.receiver.disk_speed = 0.015;
+    Ok(world)
+}
+
 #[test]
 fn a_displaced_receiver_refills_no_empty_or_old_sender() -> Outcome {
     for (age, restarts) in (0..3).flat_map(|age| [(age, false), (age, true)]) {
@@ -167,6 +230,9 @@ fn two_receivers_that_have_both_lost_messages_do_not_take_turns_for_ever() -> Ou
     let sessions = sender_report(world).sessions;
     world.run_for(PATIENCE)?;
     assert_eq!(sender_report(world).sessions, sessions);
+    // N16.
+    let states = [&world.receiver, world.standby.as_ref().unwrap()].map(|host| host.report().unwrap().state);
+    assert_eq!(states, [State::Running, State::CatchingUp], "the one that was left says that it serves");
     Ok(())
 }
 

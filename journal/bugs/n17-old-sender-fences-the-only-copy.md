@@ -1,0 +1,26 @@
+# N17: a sender with an old folder fenced the only copy
+
+## How it showed
+
+A displaced sender had met a receiver that had lost its disk, and both had stopped. The newest sender was started, as the stop asks, and began to refill the receiver. The one that had stopped then outbid it,
+adopted the receiver's checkpoint and fenced it. Both ends reported two copies and a loss, and retiring the fenced machine would have destroyed the only copy.
+
+## Cause
+
+A life that had stopped was barred only if its promise was withdrawn, and not if it was outbid. And any newcomer could take the stream in the midst of a refill that it could not carry on.
+
+## Fix
+
+A life that has stopped gets no further promise once another has won one.
+
+A claim also names the generation of its folder. If that is older than the receiver's anchor, and the receiver has holes, the claim waits until those are filled or the refill has stood still for 5 s (`receiver/deferral.rs`).
+That covers a restart of either, and any standby.
+
+## Test
+
+`a_sender_that_has_stopped_does_not_take_the_stream_from_a_later_start` and `an_old_sender_takes_over_only_once_the_receiver_has_been_refilled` in `recovery/standbys.rs`. Both failed without the fix.
+
+## Cost
+
+12 bytes in a claim, within version 8. A sender on an old or empty disk waits 5 s if the receiver has holes too, and for the whole refill if another sender is giving it.
+If the refill stands still for 5 s, as on a cut path, the takeover goes ahead. What only the fenced sender has is then reported as lost, so keep a fenced machine while there is a loss.
