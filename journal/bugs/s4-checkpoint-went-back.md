@@ -14,8 +14,11 @@ The start syncs the torn copy.
 
 ## Test
 
-The seed, in `crates/trial/tests/seeds.rs`, which failed without the fix. It has no story of its own yet.
+The seed, in `crates/trial/tests/seeds.rs`, which failed without the fix. So did its story, `a_register_does_not_go_back_after_a_start_on_a_full_disk` in `crates/log/tests/log.rs`.
 
 ## Cost
 
 One sync in such a start.
+
+**Attacked.** 300,000 runs of twelve starts each, with values that grow and shrink, full disks, failing syncs, crashes and power cuts, never gave an older value than a store or a start had given.
+Without the fix the 1,000th did. The suite keeps 20,000 (`a_register_never_goes_back...`). The start [did not know a used-up quota](s4-quota.md) for a full disk.

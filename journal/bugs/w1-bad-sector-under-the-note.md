@@ -4,6 +4,7 @@
 
 On the simulated disk, with the note's sector unreadable and not in the page cache, the stream stalled for good.
 And if the note was removed under a running endpoint (N12), it was never put back. A backup and an empty disk then gave saved positions to other messages.
+With the anchor's whole folder removed, the stream stopped at the far end's next start.
 
 ## Cause
 
@@ -12,6 +13,7 @@ A file system reads a block in order to change a part of it. The registers move 
 ## Fix
 
 The note is opened by its name each time, and is put in place as a new file if it is gone or damaged. The scrubber checks it along with the registers.
+Each tending puts back any of the anchor's files that is gone, and makes and locks its folder again if need be.
 
 ## Test
 
@@ -19,4 +21,4 @@ The note is opened by its name each time, and is put in place as a new file if i
 
 ## Cost
 
-One `open` for each commit, not measured. A start that cannot read the note still goes without it.
+One `open` for each commit and three for each tending, not measured. A start that cannot read the note still goes without it.

@@ -41,5 +41,6 @@ Both still passed in silence. The claim above that no fix is possible was too wi
 
 `the_last_file_is_missed_also_after_a_power_cut` and `..._if_it_is_cut_short_or_zeroed_while_the_sender_is_down` failed without this. `accepted_messages_that_go_with_a_folder_are_named` tests the last point.
 
-It costs one sync of the folder for each segment, on the commit's path, and that was not measured. A backup that missed its tag, and is restored over accepted messages in the next segment, stops the sender like any other damage to those.
+It costs one sync of the folder for each segment, on the commit's path, and that was not measured. A backup that missed its tag, and is restored over accepted messages in the next segment, stops the sender like any other damage to those:
+that folder is byte for byte one whose segment was zeroed. Seed 11011112 showed it, one in 17,000, and the trial now counts such a restore as damage.
 A segment that loses only what it grew by after its first commit, beyond its spare's size, gives the warning and no stop.

@@ -28,7 +28,7 @@ pub fn lock_data(path: &Path) -> Result<Arc<dyn Disk>> {
 /// An earlier unit lets nothing be written there. That endpoint still runs, with its anchor in `data`.
 pub fn lock_anchor(config: &Config, data: &Arc<dyn Disk>) -> Result<Arc<dyn Disk>> {
     let (path, is_chosen) = anchor_path(config)?;
-    match Folder::lock(&path) {
+    match Folder::lock_lasting(&path) {
         Err(error)
             if !is_chosen && matches!(error.kind(), ErrorKind::ReadOnlyFilesystem | ErrorKind::PermissionDenied) =>
         {

@@ -78,6 +78,12 @@ impl<'a> History<'a> {
         self.batches.iter().filter(move |batch| lacked.contains(batch.end.position))
     }
 
+    /// The receiver's, if it is too old for the seams to say anything of it.
+    pub fn forgotten_mark(self, far: Far) -> Option<Mark> {
+        let (saved, seams, Receipt { stream, mark }) = (self.saved?, self.seams?, far.receipt?);
+        (stream == saved.stream && seams.has_forgotten(mark.position)).then_some(mark)
+    }
+
     /// Whether the batches that follow on from the saved mark are seen to be of another history than `far`.
     pub fn parts_from(&self, far: &Checkpoint) -> bool {
         let (Some(saved), Some(mut seams)) = (self.saved, self.seams.cloned()) else { return false };
@@ -87,12 +93,6 @@ impl<'a> History<'a> {
             end = batch.end.position;
         }
         seams.differ(&far.counts.seams, end.min(far.mark.position))
-    }
-
-    /// The receiver's, if it is too old for the seams to say anything of it.
-    pub fn forgotten_mark(self, far: Far) -> Option<Mark> {
-        let (saved, seams, Receipt { stream, mark }) = (self.saved?, self.seams?, far.receipt?);
-        (stream == saved.stream && seams.has_forgotten(mark.position)).then_some(mark)
     }
 
     /// All that the receiver holds is known to be of this history.

@@ -70,6 +70,8 @@ impl Chores {
         }
         let reserve = &store.0.reserve;
         let checkpointed = reserve.spend_on(|| tend.checkpoint.iter().try_for_each(|it| store.keep_checkpoint(it)));
+        let checkpointed =
+            checkpointed.and_then(|()| tend.checkpoint.iter().try_for_each(|it| store.keep_milestone_if_due(it)));
         // The next start needs all that follows the checkpoint.
         let needless = store.checkpoint_position();
         self.ages.advance(tend.now, needless, self.limits.keep_age().unwrap_or_default());
@@ -79,6 +81,7 @@ impl Chores {
             reserve.spend_on(|| self.memory.keep_pruning(floors.at_most(needless), confirmations.clone())),
             self.prune(&tend, needless),
             store.watch_head(),
+            store.watch_anchor(),
             self.ages.keep(),
             self.scrub(store),
             reserve.spend_on(|| self.memory.keep_alarms(&self.damaged(), &tend.retention)),

@@ -142,11 +142,14 @@ impl Nemesis {
             return Some("disks emptied");
         };
         let (mut disk, mut event) = (backup.disk.snapshot(), "disks rolled back");
+        let receiver_synced = backup.receiver_synced;
         if world.dice.random_bool(0.3) {
             (disk, event) = (disk_of(world, end, site).snapshot(), "backups restored over a folder");
-            backup.disk.list().ok()?.iter().for_each(|name| drop(copy_file(&backup.disk, &disk, name)));
+            let names = backup.disk.list().ok()?;
+            names.iter().for_each(|name| drop(copy_file(&backup.disk, &disk, name)));
+            // Its spare may now blank the last segment, and only its tag would show that this is no damage.
+            self.has_damaged |= end == End::Sender && !names.iter().any(|name| name.ends_with(".last"));
         }
-        let receiver_synced = backup.receiver_synced;
         // The backup may be of a machine that had just been fenced.
         if reinstate(Arc::new(disk.snapshot())).unwrap_or(false) {
             reinstate(Arc::new(disk.clone())).ok()?;
