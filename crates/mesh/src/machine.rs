@@ -5,6 +5,8 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 use scree_base::{Instant, NodeId};
 
+use crate::limits::CONNECTION_BYTES_MAX;
+
 /// A relay, or an endpoint's port.
 ///
 /// Feed it with `handle_*`. Then call `poll_output` until it is dry, and sleep until `poll_timeout` or the next input.
@@ -14,6 +16,11 @@ pub trait Machine {
     fn handle_timeout(&mut self, now: Instant);
     fn poll_output(&mut self, now: Instant) -> Option<Output>;
     fn poll_timeout(&self) -> Option<Instant>;
+
+    /// The most that it has unconfirmed on one connection. It does not change once the machine runs.
+    fn connection_bytes_max(&self) -> usize {
+        CONNECTION_BYTES_MAX
+    }
 }
 
 /// Authenticated, ordered and reliable for as long as it lasts.
@@ -75,4 +82,6 @@ pub struct Transmit {
     pub payload_bytes: u32,
     /// Bandwidth counts for more than the wait, so a lossy link is not to spend much on parity.
     pub is_bulk: bool,
+    /// The size of the new, verified data that it confirms. Nothing else tells the transport the stream from junk.
+    pub taken_bytes: u32,
 }

@@ -67,4 +67,8 @@ impl Machine for Relay {
     fn poll_timeout(&self) -> Option<Instant> {
         self.slide.poll_timeout()
     }
+
+    fn connection_bytes_max(&self) -> usize {
+        self.slide.forwarder.connection_bytes_max()
+    }
 }

@@ -75,8 +75,8 @@ struct Worker<L> {
 impl<N: Network> Network for Apart<N> {
     type Links = ApartLinks;
 
-    fn into_links(self, identity: Identity) -> ApartLinks {
-        ApartLinks::start(self.0.into_links(identity))
+    fn into_links(self, identity: Identity, connection_bytes: usize) -> ApartLinks {
+        ApartLinks::start(self.0.into_links(identity, connection_bytes))
     }
 }
 

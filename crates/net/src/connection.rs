@@ -73,6 +73,10 @@ impl Connection {
         self.outbox.bytes()
     }
 
+    pub fn incoming_bytes(&self) -> usize {
+        self.deframer.held_bytes()
+    }
+
     /// The memory that the neighbour ties up by sending or reading slowly.
     pub fn held_bytes(&self) -> usize {
         let unwritten = if self.tls.wants_write() { self.ciphertext_bytes } else { 0 };
@@ -104,12 +108,12 @@ impl Connection {
 
     /// A small frame waits for the next flush, and so for company. A packet does not wait for the next to be signed,
     /// and shares no record: frames that can only be opened together would all wait for the last.
-    pub fn send(&mut self, wire: &mut impl Wire, transmit: Transmit) -> Result<(), Broken> {
+    pub fn send(&mut self, wire: &mut impl Wire, transmit: Transmit, bytes_max: usize) -> Result<(), Broken> {
         if transmit.body.len() < LARGE_PACKET_BYTES {
-            return Ok(self.outbox.push(transmit)?);
+            return Ok(self.outbox.push(transmit, bytes_max)?);
         }
         self.flush(wire)?;
-        self.outbox.push(transmit)?;
+        self.outbox.push(transmit, bytes_max)?;
         self.flush(wire)
     }
 

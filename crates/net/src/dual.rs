@@ -10,6 +10,8 @@ use std::{io, mem};
 use scree_base::NodeId;
 use scree_mesh::{Connection, Input, Output, Side, Transmit};
 
+use crate::bodies::Bodies;
+use crate::hoard::Bounds;
 use crate::links::Links;
 use crate::network::Transport;
 use crate::quic::Quic;
@@ -34,6 +36,9 @@ pub struct DualLinks<W, D> {
     peers: Peers,
     tcp: Links<W>,
     quic: Quic<D>,
+    bounds: Bounds,
+    /// Those on connections that have been kept.
+    bodies: Bodies,
     only: Option<Carrier>,
     choice: Choice,
     start: Instant,
@@ -53,8 +58,10 @@ struct Look {
 impl<W: Wire, D: Datagrams> Network for Dual<W, D> {
     type Links = DualLinks<W, D>;
 
-    fn into_links(self, identity: Identity) -> DualLinks<W, D> {
+    fn into_links(self, identity: Identity, connection_bytes: usize) -> DualLinks<W, D> {
         DualLinks {
+            bounds: Bounds::new(identity.charter.node, connection_bytes),
+            bodies: Bodies::default(),
             peers: Peers::new(identity.charter.node),
             tcp: Links::new(self.wire, identity.clone()),
             quic: Quic::new(self.datagrams, identity),
@@ -104,6 +111,8 @@ impl<W: Wire, D: Datagrams> Transport for DualLinks<W, D> {
     fn flush(&mut self) {
         self.tcp.flush(&mut self.peers);
         self.quic.flush(&mut self.peers);
+        self.quic.bound_receiving(&mut self.peers, self.bounds.receiving_bytes);
+        self.bound_sending();
     }
 
     fn reload(&mut self, identity: Identity) {
@@ -216,8 +225,12 @@ impl<W: Wire, D: Datagrams> DualLinks<W, D> {
         }
     }
 
-    fn send(&mut self, now: Instant, connection: Connection, transmit: Transmit) {
-        match self.peers.socket(connection) {
+    fn send(&mut self, now: Instant, connection: Connection, mut transmit: Transmit) {
+        let socket = self.peers.socket(connection);
+        if socket.is_some_and(|socket| self.peers.was_kept(socket)) {
+            transmit.body = self.bodies.lend(transmit.body);
+        }
+        match socket {
             Some((Carrier::Tcp, socket)) => self.tcp.send(&mut self.peers, now, socket, transmit),
             Some((Carrier::Quic, socket)) => {
                 if connection.side == Side::Dialled {
@@ -226,6 +239,18 @@ impl<W: Wire, D: Datagrams> DualLinks<W, D> {
                 self.quic.send(&mut self.peers, connection, transmit);
             }
             None => {}
+        }
+    }
+
+    fn bound_sending(&mut self) {
+        while self.tcp.sending_bytes(&self.peers) + self.quic.sending_bytes(&self.peers)
+            > self.bounds.sending_bytes + self.bodies.repeated_bytes()
+        {
+            let stalest = self.tcp.stalest_sender(&self.peers).max(self.quic.stalest_sender(&self.peers));
+            match stalest.expect("something is held") {
+                (_, (Carrier::Tcp, socket)) => self.tcp.cut_off(&mut self.peers, socket),
+                (_, (Carrier::Quic, socket)) => self.quic.cut_off(&mut self.peers, socket),
+            }
         }
     }
 

@@ -22,7 +22,7 @@ pub struct EventLoop<M, N: Network> {
 impl<M: Machine, N: Network> EventLoop<M, N> {
     pub fn new(machine: M, network: N, identity: Identity) -> EventLoop<M, N> {
         let (sender, commands) = mpsc::channel();
-        let links = network.into_links(identity);
+        let links = network.into_links(identity, machine.connection_bytes_max());
         let handle = Handle { commands: sender, waker: links.waker() };
         EventLoop { machine, links, clock: Clock::start(), commands, handle, is_stopped: false }
     }

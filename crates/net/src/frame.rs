@@ -5,8 +5,8 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use scree_mesh::{FRAME_BYTES_MAX, Transmit};
 
-/// A neighbour that lets this much pile up is not reading, and is cut off.
-const OUTBOX_BYTES_MAX: usize = 6 << 20;
+/// A stranger that lets this much pile up is not reading, and is cut off.
+pub(crate) const OUTBOX_BYTES_MAX: usize = 6 << 20;
 /// What a queued frame costs beyond its bytes, so that the bound also holds for many tiny ones.
 const FRAME_OVERHEAD_BYTES: usize = 256;
 /// An empty outbox keeps room for no more frames than this.
@@ -84,10 +84,10 @@ pub(crate) struct Framed {
 }
 
 impl Outbox {
-    pub fn push(&mut self, transmit: Transmit) -> Result<(), FrameError> {
+    pub fn push(&mut self, transmit: Transmit, bytes_max: usize) -> Result<(), FrameError> {
         let length = transmit.head.len() + transmit.body.len();
         let framed = Framed { prefix: (length as u32).to_le_bytes(), transmit };
-        if self.bytes + framed.cost() > OUTBOX_BYTES_MAX {
+        if self.bytes + framed.cost() > bytes_max {
             return Err(FrameError::OutboxFull);
         }
         self.bytes += framed.cost();
@@ -142,7 +142,7 @@ mod tests {
     fn frames_survive_any_cutting_of_the_stream() {
         let sent = [0, 1, 300, 0, FRAME_BYTES_MAX, 2].map(transmit);
         let mut outbox = Outbox::default();
-        sent.iter().for_each(|transmit| outbox.push(transmit.clone()).unwrap());
+        sent.iter().for_each(|transmit| outbox.push(transmit.clone(), OUTBOX_BYTES_MAX).unwrap());
         let stream: Vec<u8> = outbox.take(usize::MAX).iter().flat_map(|framed| framed.parts().concat()).collect();
         for piece_bytes in [1, 3, 4, 5, 4096, stream.len()] {
             let (mut deframer, mut frames) = (Deframer::default(), Vec::new());
@@ -162,7 +162,7 @@ mod tests {
     #[test]
     fn empty_frames_fill_the_outbox_too() {
         let mut outbox = Outbox::default();
-        let queued = (0..).take_while(|_| outbox.push(transmit(0)).is_ok()).count();
+        let queued = (0..).take_while(|_| outbox.push(transmit(0), OUTBOX_BYTES_MAX).is_ok()).count();
         assert_eq!(queued, OUTBOX_BYTES_MAX / FRAME_OVERHEAD_BYTES);
     }
 }

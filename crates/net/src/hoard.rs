@@ -2,44 +2,79 @@
 //!
 //! It is not the one that has most, which is usually the honest link with the stream on it: twenty hoarders could each
 //! stay just below that. It is the one whose bytes stay longest, so a hoard must turn over faster than the stream.
+//!
+//! Connections that have been kept have a bound for each direction, and strangers one of their own on each carrier.
 
 use std::time::Instant;
 
 use scree_base::NodeId;
-use scree_mesh::limits::BUFFER_BYTES_MAX;
+use scree_mesh::limits::{BUFFER_BYTES_MAX, BUFFER_STRETCH_MAX, CONNECTION_BYTES_MAX};
 
 use crate::peers::{CONNECTIONS_MAX, RELAY_CONNECTIONS_MAX};
 use crate::rate::Fading;
 
-/// Most of it is usually the relay's own buffer, whose bytes the connections share. It does not grow with that buffer:
-/// a packet on a connection that is cut stays there, and is offered again.
-const RELAY_HELD_BYTES_MAX: usize = BUFFER_BYTES_MAX;
-const ENDPOINT_HELD_BYTES_MAX: usize = 64 << 20;
+const RELAY_STRANGERS_BYTES_MAX: usize = 6 << 20;
+const ENDPOINT_STRANGERS_BYTES_MAX: usize = 64 << 20;
+/// Kept connections may hold this many times what the machine has unconfirmed on one. Most of it is the machine's own.
+const RELAY_SENDING_WINDOWS: usize = 2;
+const ENDPOINT_WINDOWS: usize = 8;
 /// Several round trips of a long link.
 const TURNOVER_HALF_LIFE_MS: u64 = 250;
+/// Or a few answers behind a gap, which bring no turnover, would be staler than any hoard with a trickle.
+const TURNOVER_BYTES_MIN: f64 = 4096.0;
 /// The shares of all connections together come to this part of a bound, so that they leave the stream the rest.
 pub(crate) const SHARES_ONE_IN: usize = 4;
 
-/// On all of a node's connections over one protocol.
-pub(crate) fn held_bytes_max(node: NodeId) -> usize {
-    if node.is_relay() { RELAY_HELD_BYTES_MAX } else { ENDPOINT_HELD_BYTES_MAX }
+const _: () = assert!(BUFFER_STRETCH_MAX as usize * BUFFER_BYTES_MAX < RELAY_SENDING_WINDOWS * CONNECTION_BYTES_MAX);
+
+/// On all of a node's connections over one protocol that have never been kept.
+pub(crate) fn strangers_bytes_max(node: NodeId) -> usize {
+    if node.is_relay() { RELAY_STRANGERS_BYTES_MAX } else { ENDPOINT_STRANGERS_BYTES_MAX }
 }
 
-/// The bytes that have lately passed through one connection.
+/// On all the others, over both protocols.
+#[derive(Clone, Copy)]
+pub(crate) struct Bounds {
+    pub sending_bytes: usize,
+    /// Of what waits behind gaps. An honest neighbour can have its whole window there.
+    pub receiving_bytes: usize,
+}
+
+/// The bytes that have lately passed through one connection, one way. What comes in counts once the machine takes it.
 #[derive(Default)]
 pub(crate) struct Turnover(Fading<TURNOVER_HALF_LIFE_MS>);
+
+/// The greatest makes way. Those that keep to an equal share of what strangers may hold come last.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Staleness {
+    is_over_share: bool,
+    /// The bits of a float that is not negative sort as the float does.
+    age: u64,
+}
+
+impl Bounds {
+    pub fn new(node: NodeId, connection_bytes: usize) -> Bounds {
+        if node.is_relay() {
+            Bounds {
+                sending_bytes: RELAY_SENDING_WINDOWS * connection_bytes,
+                receiving_bytes: connection_bytes / 4 * 5,
+            }
+        } else {
+            let bytes = ENDPOINT_WINDOWS * connection_bytes;
+            Bounds { sending_bytes: bytes, receiving_bytes: bytes }
+        }
+    }
+}
 
 impl Turnover {
     pub fn add(&mut self, now: Instant, bytes: usize) {
         self.0.add(now, bytes as f64);
     }
 
-    /// The greatest makes way. Those that keep to an equal share of what `node` may hold come last.
-    pub fn staleness(&self, now: Instant, node: NodeId, held_bytes: usize) -> impl Ord + use<> {
+    pub fn staleness(&self, now: Instant, node: NodeId, held_bytes: usize) -> Staleness {
         let connections_max = if node.is_relay() { RELAY_CONNECTIONS_MAX } else { CONNECTIONS_MAX };
-        let is_over_share = held_bytes > held_bytes_max(node) / SHARES_ONE_IN / connections_max;
-        // The bits of a float that is not negative sort as the float does.
-        (is_over_share, (held_bytes as f64 / (1.0 + self.0.get(now))).to_bits())
+        let is_over_share = held_bytes > strangers_bytes_max(node) / SHARES_ONE_IN / connections_max;
+        Staleness { is_over_share, age: (held_bytes as f64 / (TURNOVER_BYTES_MIN + self.0.get(now))).to_bits() }
     }
 }
 
@@ -52,20 +87,8 @@ mod tests {
     fn hoarders_that_leave_the_stream_too_little_are_over_their_share() {
         let (now, relay, mut stream) = (Instant::now(), NodeId::relay(0), Turnover::default());
         let stream_bytes = scree_mesh::limits::LINK_BUFFER_BYTES_MAX;
-        let hoard_bytes = (held_bytes_max(relay) - stream_bytes) / RELAY_CONNECTIONS_MAX;
+        let hoard_bytes = (strangers_bytes_max(relay) - stream_bytes) / RELAY_CONNECTIONS_MAX;
         stream.add(now, stream_bytes);
         assert!(Turnover::default().staleness(now, relay, hoard_bytes) > stream.staleness(now, relay, stream_bytes));
-    }
-
-    /// Over QUIC what a neighbour sends counts as turnover, and the transport cannot tell junk from the stream.
-    #[test]
-    #[should_panic(expected = "the honest link makes way")]
-    fn junk_that_turns_over_faster_than_a_long_link_does_not_have_it_cut_off() {
-        let (now, relay, [mut stream, mut junk]) = (Instant::now(), NodeId::relay(0), <[Turnover; 2]>::default());
-        let (stream_bytes, junk_bytes) = (5 << 20, 2 << 20);
-        stream.add(now, stream_bytes);
-        junk.add(now, 2 * junk_bytes);
-        let is_spared = stream.staleness(now, relay, stream_bytes) < junk.staleness(now, relay, junk_bytes);
-        assert!(is_spared, "the honest link makes way");
     }
 }

@@ -6,6 +6,7 @@
 
 mod alarm;
 mod apart;
+mod bodies;
 mod choice;
 mod connection;
 mod cookie;
@@ -43,7 +44,7 @@ pub use loss::Path;
 pub use network::Network;
 pub use peers::{Peers, RELAY_NEIGHBOURS_MAX};
 pub use preamble::{PREAMBLE_BYTES, Preambles, Stranger};
-pub use sparing::Sparing;
+pub use sparing::{Losses, Sparing};
 pub use tcp::Tcp;
 pub use tls::Tls;
 pub use udp::{Batch, Datagrams, Udp};

@@ -13,7 +13,8 @@ use crate::{Carrier, Dual, Identity, Wire};
 pub trait Network {
     type Links: Transport;
 
-    fn into_links(self, identity: Identity) -> Self::Links;
+    /// With room for what [the machine](scree_mesh::Machine::connection_bytes_max) has unconfirmed.
+    fn into_links(self, identity: Identity, connection_bytes: usize) -> Self::Links;
 }
 
 pub trait Transport: Send + 'static {
@@ -35,7 +36,7 @@ pub trait Transport: Send + 'static {
 impl<W: Wire> Network for W {
     type Links = DualLinks<W, ()>;
 
-    fn into_links(self, identity: Identity) -> DualLinks<W, ()> {
-        Dual { wire: self, datagrams: (), only: Some(Carrier::Tcp) }.into_links(identity)
+    fn into_links(self, identity: Identity, connection_bytes: usize) -> DualLinks<W, ()> {
+        Dual { wire: self, datagrams: (), only: Some(Carrier::Tcp) }.into_links(identity, connection_bytes)
     }
 }

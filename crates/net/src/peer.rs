@@ -79,6 +79,7 @@ pub(crate) struct Open {
     pub socket: Socket,
     pub side: Side,
     pub kept_until: Instant,
+    pub was_kept: bool,
     purpose: Purpose,
     since: Instant,
 }
@@ -209,7 +210,8 @@ impl Peer {
         let losers = superseded.chain(replaced.map(|open| open.socket)).collect();
         let side = if purpose == Purpose::Dial { Side::Dialled } else { Side::Accepted(number) };
         self.attempts.remove(index);
-        self.connections.push(Open { socket, side, kept_until: now, purpose, since: now });
+        let was_kept = side == Side::Dialled && now < self.kept_until;
+        self.connections.push(Open { socket, side, kept_until: now, was_kept, purpose, since: now });
         losers
     }
 

@@ -108,7 +108,7 @@ impl Peers {
         peer.connections
             .iter_mut()
             .filter(|open| open.side == connection.side)
-            .for_each(|open| open.kept_until = until);
+            .for_each(|open| (open.kept_until, open.was_kept) = (until, true));
     }
 
     /// A call does not share in what its name has earned.
@@ -117,6 +117,12 @@ impl Peers {
             Side::Dialled => now < self.peers[&peer].kept_until,
             Side::Accepted(_) => self.peers[&peer].connection(side).is_some_and(|call| now < call.kept_until),
         })
+    }
+
+    /// At any time. What it was given then can take longer to drain than it is kept for.
+    pub(crate) fn was_kept(&self, socket: Socket) -> bool {
+        let open = self.connections.get(&socket).and_then(|it| self.peers[&it.peer].connection(it.side));
+        open.is_some_and(|open| open.was_kept)
     }
 
     /// The cookie to dial with, if a dial is due.

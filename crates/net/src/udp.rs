@@ -15,6 +15,8 @@ use crate::Tcp;
 const KERNEL_BUFFER_BYTES: usize = 4 << 20;
 /// The kernel joins datagrams up to this size.
 const SLOT_BYTES: usize = 64 << 10;
+/// It takes no more in one call, since that with its headers has to pass for one datagram.
+const SEND_BYTES_MAX: usize = 63 << 10;
 const SLOTS: usize = 8;
 /// For all neighbours together. An endpoint's turn brings hundreds of short answers, and none should wait for the next.
 const BYTES_PER_TURN: usize = 512 << 10;
@@ -101,7 +103,8 @@ impl Datagrams for Option<Udp> {
 
 impl Datagrams for Udp {
     fn send(&mut self, destination: SocketAddr, batch: Batch) {
-        for contents in batch.bytes.chunks(batch.stride * self.state.max_gso_segments()) {
+        let together = self.state.max_gso_segments().min(SEND_BYTES_MAX / batch.stride).max(1);
+        for contents in batch.bytes.chunks(batch.stride * together) {
             let segment_size = Some(batch.stride).filter(|&stride| stride < contents.len());
             let transmit = Transmit { destination, ecn: None, contents, segment_size, src_ip: None };
             self.state.try_send((&self.socket).into(), &transmit).ok();

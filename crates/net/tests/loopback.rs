@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use scree_base::{Authority, Instant, NodeId, SecretKey, Topology};
+use scree_mesh::limits::CONNECTION_BYTES_MAX;
 use scree_mesh::{Connection, FRAME_BYTES_MAX, Input, Machine, Output, Transmit};
 use scree_net::{
     Batch, Carrier, Cookie, Datagrams, Disorder, Dual, EventLoop, Handle, Identity, Network, Path, Preambles, Ready,
@@ -80,7 +81,7 @@ fn a_lossy_link_stays_on_tcp_where_udp_goes_unanswered() {
 #[test]
 fn a_link_goes_back_to_tcp_where_udp_is_held_to_a_trickle() {
     let (star, frame) = (Star::new(2), Bytes::from(vec![0; 20_000]));
-    let hub = Node::start_dual(&star, star.identity(HUB), None, |tcp| SeesLoss(tcp, Cell::new(0), 2));
+    let hub = Node::start_dual(&star, star.identity(HUB), None, |tcp| SeesLoss(tcp, Cell::new(0), 2, Arc::default()));
     let wire = star.tcp(&star.identity(SPOKE));
     let datagrams = Policed(Udp::beside(&wire).unwrap(), std::time::Instant::now());
     let spoke = Node::start(Dual { wire, datagrams, only: None }, star.identity(SPOKE));
@@ -247,6 +248,54 @@ fn hoarders_cannot_have_a_busy_neighbour_cut_off_in_their_place() {
     let _slow = stall((&hub, HUB), honest);
     (0..8).for_each(|_| hub.send(SPOKE, frame.clone()));
     assert!(matches!(hub.next(), Input::Disconnected(hoarder) if hoarder.peer != SPOKE));
+}
+
+/// After a mere close, a wire that queues by itself would keep a narrow link from the next connection.
+#[test]
+fn a_connection_that_overflows_is_reset() {
+    let (star, frame, was_reset) = (Star::new(2), Bytes::from(vec![0; FRAME_BYTES_MAX]), Arc::<AtomicBool>::default());
+    let wire = SeesLoss(star.tcp(&star.identity(HUB)), Cell::new(0), 0, was_reset.clone());
+    let hub = Node::start(wire, star.identity(HUB));
+    let _stalled = stall((&hub, HUB), star.start(SPOKE));
+    (0..1000).for_each(|_| hub.send(SPOKE, frame.clone()));
+    assert!(matches!(hub.next(), Input::Disconnected(_)) && was_reset.load(Relaxed));
+}
+
+/// Each has as much under way as the machine allows, and all have the same packets, as in a flood.
+#[test]
+fn kept_neighbours_that_read_slowly_are_not_cut_off_for_what_they_were_sent() {
+    let frames: Vec<_> =
+        (0..=CONNECTION_BYTES_MAX / FRAME_BYTES_MAX).map(|_| vec![0; FRAME_BYTES_MAX].into()).collect();
+    let (hub, stalled) = stall_kept(4);
+    for (number, frame) in (1..=4).flat_map(|number| frames.iter().map(move |frame: &Bytes| (number, frame))) {
+        hub.output(Output::Send(hub.latest(NodeId::relay(number)), whole(frame.clone())));
+    }
+    while !hub.has_sent_all() {}
+    for (spoke, resume) in stalled {
+        drop(resume);
+        frames.iter().for_each(|_| _ = spoke.next_frame(Some(Connection::dialled(HUB))));
+    }
+}
+
+/// Those on either carrier would fit by themselves.
+#[test]
+fn kept_neighbours_share_one_bound_over_both_carriers() {
+    let (hub, _stalled) = stall_kept(4);
+    for (number, _) in (1..=4).flat_map(|number| (0..80).map(move |frame| (number, frame))) {
+        hub.send(NodeId::relay(number), vec![0; FRAME_BYTES_MAX].into());
+    }
+    assert!(matches!(hub.next(), Input::Disconnected(_)));
+}
+
+/// Every other one calls over QUIC.
+fn stall_kept(spokes: u32) -> (Node, Vec<(Node, mpsc::Sender<()>)>) {
+    let star = Star::new(1 + spokes);
+    let start = |node, carrier| Node::start_dual(&star, star.identity(node), Some(carrier), |tcp| tcp);
+    let hub = start(HUB, Carrier::Tcp);
+    let spokes = (1..=spokes).map(NodeId::relay).zip([Carrier::Tcp, Carrier::Quic].into_iter().cycle());
+    let stalled = spokes.map(|(node, carrier)| stall((&hub, HUB), start(node, carrier))).collect();
+    hub.connections.borrow().iter().for_each(|&connection| hub.output(Output::Keep(connection)));
+    (hub, stalled)
 }
 
 /// Connects `spoke`, which then reads nothing for as long as the result is kept.
@@ -542,12 +591,12 @@ impl Drop for Node {
     }
 }
 
-/// Loopback loses nothing, so this one pretends, so many times.
-struct SeesLoss(Tcp, Cell<u32>, u32);
+/// Loopback loses nothing, so this one pretends, so many times. It also tells whether it has reset a socket.
+struct SeesLoss(Tcp, Cell<u32>, u32, Arc<AtomicBool>);
 
 impl SeesLoss {
     fn new(tcp: Tcp) -> SeesLoss {
-        SeesLoss(tcp, Cell::new(0), u32::MAX)
+        SeesLoss(tcp, Cell::new(0), u32::MAX, Arc::default())
     }
 }
 
@@ -575,6 +624,7 @@ impl Wire for SeesLoss {
     }
 
     fn reset(&mut self, socket: SocketId) {
+        self.3.store(true, Relaxed);
         self.0.reset(socket);
     }
 

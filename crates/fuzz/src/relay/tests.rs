@@ -357,6 +357,17 @@ fn hoarded_packets_keep_within_the_guarantees_budget_and_the_lowest_class_stays(
     bench.finish();
 }
 
+/// Each would cost it a check and a signature, and be dropped again.
+#[test]
+fn a_packet_that_has_made_way_is_not_signed_for_again() {
+    let mut bench = bench_with_a_clock();
+    bench.relay.slide_mut().forwarder.held_bytes_max = Some(100_000);
+    let trip = |class| Trip { class, allowance_ms: 4000, bytes: Magnitude(u8::MAX), ..Trip::default() };
+    let packets: Vec<_> = (1..10).map(|class| bench.offer_timed([HOSTILE[1], HOSTILE[0]], trip(class))).collect();
+    TimedStep::Replay { age: 1 }.take(&mut bench);
+    assert_eq!(bench.watch.taken(0), packets.last().copied());
+}
+
 /// They would fill its budget with low classes, and keep its books open, for as long as its clock had been slow.
 #[test]
 fn a_relay_that_was_fed_an_old_beacon_takes_no_packets_from_its_future() {

@@ -96,6 +96,10 @@ impl Exits {
         self.write(now, way);
     }
 
+    pub fn limit_window(&mut self, way: Way, bytes: usize) {
+        self.exits.entry(way).or_default().window.limit_bytes = bytes;
+    }
+
     pub fn is_waiting(&self, way: Way, slot: Slot) -> bool {
         self.exits.get(&way).is_some_and(|exit| exit.waiting.contains_key(&slot))
     }

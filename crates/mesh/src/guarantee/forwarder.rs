@@ -7,9 +7,11 @@ use scree_base::{Charter, Instant, NodeId, PublicKey, Signable, Signed, Verified
 
 use super::clock::Clock;
 use super::exits::{Exits, Slot, Way};
-use super::tuning::{BEACON_DIALS_MAX, CLOCK_LAG_MAX, HELD_BYTES_MAX, SILENCE_MAX, SLACK, TRANSIT_BYTES};
+use super::tuning::{
+    BEACON_DIALS_MAX, CLOCK_LAG_MAX, HELD_BYTES_MAX, SHED_PACKETS_MAX, SILENCE_MAX, SLACK, TRANSIT_BYTES, WINDOW_ONE_IN,
+};
 use crate::account::{Discard, Ledger};
-use crate::limits::DELIVERY_BYTES_MAX;
+use crate::limits::{CONNECTION_BYTES_MAX, DELIVERY_BYTES_MAX, RAISED_CONNECTION_BYTES_MAX};
 use crate::wire::{
     Answer, Beacon, Delivery, Frame, Header, Mac, Micros, Misbehavior, PacketId, ReportKey, Timetable, VerifiedPacket,
 };
@@ -29,6 +31,8 @@ pub struct Forwarder {
     timers: BTreeSet<(Instant, PacketId)>,
     /// Packets that this relay has signed for, and not yet booked as passed on or discarded.
     unbooked: BTreeSet<PacketId>,
+    /// Packets that have made way, the latest and those before. Each replay would cost two signatures.
+    shed: [BTreeSet<PacketId>; 2],
     exits: Exits,
     /// To this node's own packets.
     answers: VecDeque<(PacketId, Answer)>,
@@ -88,6 +92,11 @@ impl Forwarder {
 
     pub fn newest_beacon_under(&self, origin: NodeId, key: &PublicKey) -> Option<&Verified<Beacon>> {
         self.clocks.iter().find(|clock| clock.is_of(origin, key)).map(Clock::newest)
+    }
+
+    pub fn connection_bytes_max(&self) -> usize {
+        let share = self.held_bytes_max.unwrap_or(HELD_BYTES_MAX) / WINDOW_ONE_IN;
+        share.clamp(CONNECTION_BYTES_MAX, RAISED_CONNECTION_BYTES_MAX)
     }
 
     /// Whether the neighbour has lately taken a packet.
@@ -160,7 +169,8 @@ impl Forwarder {
         }
         let [sent_at, ends_at] = [0, timetable.stops[0].back_ms].map(|ms| self.local(header, timetable, ms));
         let is_current = sent_at.zip(ends_at).is_some_and(|(from, to)| from < now + CLOCK_LAG_MAX && now < to);
-        Ok(is_current && !self.transits.contains_key(&header.id()))
+        let id = header.id();
+        Ok(is_current && !self.transits.contains_key(&id) && !self.shed.iter().any(|shed| shed.contains(&id)))
     }
 
     /// Takes charge of a packet with a timetable. A relay has signed for it, and gives the key that it shares with the
@@ -186,6 +196,7 @@ impl Forwarder {
                 packet: packet.packet().clone(),
             };
             transit.queued = Some((Way::On(taker), slot));
+            self.exits.limit_window(Way::On(taker), self.connection_bytes_max());
             self.exits.push(now, Way::On(taker), slot, offer.encode());
         }
         giver.into_iter().for_each(|call| self.exits.answer_on(now, call));
@@ -263,6 +274,9 @@ impl Forwarder {
             if is_hopeless && !transit.is_late && transit.taker.is_some() {
                 self.time_out(now, packet, Vec::new());
             }
+        }
+        if self.transits.is_empty() {
+            self.shed = Default::default();
         }
     }
 
@@ -342,6 +356,7 @@ impl Forwarder {
         let is_late = !is_owed && !inherits_priority && now > transit.answer_at;
         let slot = Slot { class: transit.class, is_late, booked_at: transit.answer_at, packet };
         transit.queued = Some((Way::Back(giver), slot));
+        self.exits.limit_window(Way::Back(giver), self.connection_bytes_max());
         self.exits.push(now, Way::Back(giver), slot, Frame::Answer { packet, answer }.encode());
     }
 
@@ -353,6 +368,10 @@ impl Forwarder {
             && let Some(&(_, packet)) = self.by_rank.last()
         {
             self.forget(custodian, packet);
+            if self.shed[0].len() == SHED_PACKETS_MAX {
+                self.shed[1] = std::mem::take(&mut self.shed[0]);
+            }
+            self.shed[0].insert(packet);
         }
     }
 

@@ -131,12 +131,14 @@ pub const BEACON_DIALS_MAX: usize = 64;
 pub const HELD_BYTES_MAX: usize = 48 << 20;
 /// What remembering one packet counts as.
 pub const TRANSIT_BYTES: usize = 400;
+/// It remembers at least so many of the latest packets that have made way: all of some 20 s, in 4 MB at most.
+pub const SHED_PACKETS_MAX: usize = 1 << 16;
 /// What a connection may have unanswered at first.
 pub const WINDOW_BYTES_FIRST: usize = 8 << 10;
-/// A relay's transport cuts a connection off once all of them together hold 6 MiB.
-pub const WINDOW_BYTES_MAX: usize = 11 << 19;
-/// Or a burst of tiny answers could be taken for a flood, and cost an honest link its connection.
-pub const WINDOW_FRAMES_MAX: usize = 1024;
+/// At most it may have this part of all that the relay holds.
+pub const WINDOW_ONE_IN: usize = 4;
+/// A frame counts as at least this much towards that, which bounds their number.
+pub const WINDOW_FRAME_BYTES_MIN: usize = 4 << 10;
 /// The window's target lets frames wait for this and one idle round trip.
 pub const WINDOW_DELAY: Duration = ms(20);
 /// The most that the round trip adds. On a narrow link it is mostly the frame's own length, and no reason for a queue.
@@ -192,4 +194,5 @@ pub const CREDIT_CEILINGS: u32 = 8;
 
 const _: () =
     assert!((TIMETABLE_CEILINGS as u128 * CEILING_MAX.as_millis() + 2 * SLACK.as_millis()) <= u16::MAX as u128);
+const _: () = assert!(HELD_BYTES_MAX / WINDOW_ONE_IN == crate::limits::CONNECTION_BYTES_MAX);
 const _: () = assert!(STRIKES_PER_PARDON > 1);

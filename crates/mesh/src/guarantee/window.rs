@@ -10,12 +10,15 @@ use std::time::Duration;
 use scree_base::Instant;
 
 use super::tuning::{
-    RATE_MIN, SILENCE_MAX, STALL_LENGTHS, STALL_MAX, STALL_MEMORY, STALL_ROUND_TRIPS, WINDOW_BYTES_FIRST,
-    WINDOW_BYTES_MAX, WINDOW_DELAY, WINDOW_DELAY_MAX, WINDOW_FRAMES_MAX, WINDOW_QUEUE_BYTES, WINDOW_SHRINK,
+    RATE_MIN, SILENCE_MAX, STALL_LENGTHS, STALL_MAX, STALL_MEMORY, STALL_ROUND_TRIPS, WINDOW_BYTES_FIRST, WINDOW_DELAY,
+    WINDOW_DELAY_MAX, WINDOW_FRAME_BYTES_MIN, WINDOW_QUEUE_BYTES, WINDOW_SHRINK,
 };
+use crate::limits::CONNECTION_BYTES_MAX;
 
 #[derive(Debug)]
 pub struct Window<T> {
+    /// It grows no further, however long and wide the link is.
+    pub limit_bytes: usize,
     /// Oldest first.
     unconfirmed: VecDeque<Sent<T>>,
     bytes: usize,
@@ -40,6 +43,7 @@ struct Sent<T> {
 impl<T> Default for Window<T> {
     fn default() -> Window<T> {
         Window {
+            limit_bytes: CONNECTION_BYTES_MAX,
             unconfirmed: VecDeque::new(),
             bytes: 0,
             bytes_max: WINDOW_BYTES_FIRST,
@@ -58,7 +62,8 @@ impl<T> Window<T> {
         let round_trips =
             self.idle_rtt.map_or(0.0, |idle| self.silence(now, oldest.at, idle).div_duration_f64(self.target(idle)));
         let extra_bytes = (self.bytes_max.saturating_sub(WINDOW_QUEUE_BYTES) as f64 * round_trips) as usize;
-        self.bytes <= WINDOW_BYTES_MAX.min(self.bytes_max + extra_bytes) && self.unconfirmed.len() < WINDOW_FRAMES_MAX
+        self.bytes <= self.limit_bytes.min(self.bytes_max + extra_bytes)
+            && self.unconfirmed.len() < self.limit_bytes / WINDOW_FRAME_BYTES_MIN
     }
 
     pub fn is_empty(&self) -> bool {
@@ -91,7 +96,7 @@ impl<T> Window<T> {
             self.bytes_max = self.bytes_max.saturating_sub(shrinkage as usize).max(least);
         } else if self.bytes > self.bytes_max {
             let growth = if rtt < idle * 9 / 8 { 1.0 } else { headroom.clamp(0.0, 1.0) } * sent.bytes as f64;
-            self.bytes_max = (self.bytes_max + growth as usize).min(WINDOW_BYTES_MAX);
+            self.bytes_max = (self.bytes_max + growth as usize).min(self.limit_bytes);
         }
         (self.bytes, self.idle_rtt, self.confirmed_at) = (self.bytes - sent.bytes, Some(idle), now);
         Some(sent.name)
@@ -100,7 +105,7 @@ impl<T> Window<T> {
     /// The next connection crosses the same link, so it keeps the window of one that was working.
     pub fn handle_reconnect(&mut self, now: Instant) {
         if self.is_stuck(now) {
-            *self = Window::default();
+            *self = Window { limit_bytes: self.limit_bytes, ..Window::default() };
         }
         (self.unconfirmed, self.bytes) = (VecDeque::new(), 0);
     }

@@ -10,7 +10,7 @@ use super::link::{Link, Reply, Subject};
 use crate::limits::{ANSWERS_PER_S_MAX, CHATTER_PER_S_MAX, CONTROL_BYTES_PER_S_MAX, FLOODS_PER_S_MAX, KEEP_TIME};
 use crate::router::tuning::LAG_MAX;
 use crate::wire::Frame;
-use crate::{Connection, Output, Side};
+use crate::{Connection, Output, Side, Transmit};
 
 #[derive(Debug, Default)]
 pub struct Links {
@@ -112,6 +112,11 @@ impl Links {
     /// For offers and answers, which the protocol itself keeps in bounds.
     pub fn send(&mut self, connection: Connection, frame: &Frame) {
         self.outputs.push_back(Output::Send(connection, frame.encode()));
+    }
+
+    /// For the answer to a frame that has brought so much new, verified data.
+    pub fn confirm(&mut self, connection: Connection, frame: &Frame, bytes: usize) {
+        self.outputs.push_back(Output::Send(connection, Transmit { taken_bytes: bytes as u32, ..frame.encode() }));
     }
 
     /// For reports and floods. They are dropped if the connection has ended or has used up its control budget.

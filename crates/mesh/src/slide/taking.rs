@@ -40,7 +40,8 @@ impl Slide {
     ) {
         self.links.keep(now, giver);
         let custody = self.key.sign(self.ledger.take(giver.peer, life, packet.id()));
-        self.links.send(giver, &Frame::Custody { custody, height: height.map(Into::into) });
+        let frame = Frame::Custody { custody, height: height.map(Into::into) };
+        self.links.confirm(giver, &frame, packet.packet().wire_bytes());
     }
 
     pub(super) fn handle_flood(

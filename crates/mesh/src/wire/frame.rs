@@ -69,7 +69,7 @@ impl Frame {
                 head,
                 body: packet.body.clone(),
                 payload_bytes: packet.header.unverified().payload_bytes,
-                is_bulk: false,
+                ..Transmit::default()
             },
             _ => Transmit { head, ..Transmit::default() },
         }

@@ -1,50 +1,63 @@
-//! The two checks of RAID 6: P is the sum of the pieces in GF(256), and Q their sum weighted by powers of two.
+//! Check `n` is the sum of the pieces in GF(256), weighted by the powers of 2ⁿ. The first two are those of RAID 6.
+//!
+//! Beyond the third, about one choice of checks in 256 says the same thing twice, and so mends one piece less.
 
 /// The polynomial that defines the field, without its highest bit.
 const POLYNOMIAL: u8 = 0x1d;
 
-/// P and Q. A short piece counts as filled up with zeros.
-pub fn checks<'a>(data: impl Iterator<Item = &'a [u8]>, width: usize) -> [Vec<u8>; 2] {
-    let (mut p, mut q) = (vec![0; width], vec![0; width]);
-    for body in data {
-        for ((p, q), byte) in p.iter_mut().zip(&mut q).zip(body) {
-            (*p, *q) = (*p ^ byte, doubled(*q) ^ byte);
-        }
-        q.iter_mut().skip(body.len()).for_each(|q| *q = doubled(*q));
+/// A short piece counts as filled up with zeros.
+pub fn check(number: usize, data: &[u8], width: usize) -> Vec<u8> {
+    let mut check = vec![0; width];
+    for body in data.chunks(width) {
+        (0..number).for_each(|_| check.iter_mut().for_each(|byte| *byte = doubled(*byte)));
+        check.iter_mut().zip(body).for_each(|(check, byte)| *check ^= byte);
     }
-    [p, q]
+    check
 }
 
 /// Fills in the pieces of `data` that are `missing`, and zero until then. Returns whether the checks sufficed.
-pub fn mend(data: &mut [u8], width: usize, missing: &[usize], sent: &[Option<Vec<u8>>; 2]) -> bool {
+pub fn mend(data: &mut [u8], width: usize, missing: &[usize], sent: &[Option<Vec<u8>>]) -> bool {
     if missing.is_empty() || missing.len() > sent.iter().flatten().count() {
         return missing.is_empty();
     }
-    let of_present = checks(data.chunks(width), width);
-    // What is left of each check is that of the missing pieces alone.
-    let rest = |check: usize| Some(sum(sent[check].as_ref()?, &of_present[check]));
-    let weight = |index: usize| power(2, data.len() / width - 1 - index);
-    let mended = match (missing, rest(0), rest(1)) {
-        (&[_], Some(p), _) => vec![p],
-        (&[only], None, Some(q)) => vec![scaled(&q, inverse(weight(only)))],
-        (&[a, b], Some(p), Some(q)) => {
-            let first = scaled(&sum(&q, &scaled(&p, weight(b))), inverse(weight(a) ^ weight(b)));
-            vec![first.clone(), sum(&p, &first)]
-        }
-        _ => unreachable!("there is a check for each missing piece"),
+    let sent: Vec<_> = sent.iter().enumerate().filter_map(|(number, body)| Some((number, body.as_ref()?))).collect();
+    // For each check: the weights of the missing pieces, and then of which checks it is the sum.
+    let equation = |(row, &(number, _))| {
+        let weights = missing.iter().map(|index| power(power(2, number), data.len() / width - 1 - index));
+        weights.chain((0..sent.len()).map(|column| u8::from(column == row))).collect()
     };
-    for (index, piece) in missing.iter().zip(mended) {
-        data[index * width..][..piece.len()].copy_from_slice(&piece);
+    let mut equations: Vec<Vec<u8>> = sent.iter().enumerate().map(equation).collect();
+    if !solve(&mut equations, missing.len()) {
+        return false;
+    }
+    let mut rests: Vec<_> = sent.iter().map(|&(number, _)| check(number, data, width)).collect();
+    rests.iter_mut().zip(&sent).for_each(|(rest, (_, body))| add_scaled(rest, body, 1));
+    for (index, equation) in missing.iter().zip(&equations) {
+        for (rest, &factor) in rests.iter().zip(&equation[missing.len()..]) {
+            add_scaled(&mut data[index * width..][..width], rest, factor);
+        }
     }
     true
 }
 
-fn sum(a: &[u8], b: &[u8]) -> Vec<u8> {
-    a.iter().zip(b).map(|(a, b)| a ^ b).collect()
+/// By Gauss and Jordan. Returns whether each of the first equations now has its own unknown alone.
+fn solve(equations: &mut [Vec<u8>], unknowns: usize) -> bool {
+    for unknown in 0..unknowns {
+        let Some(row) = (unknown..equations.len()).find(|&row| equations[row][unknown] != 0) else { return false };
+        equations.swap(unknown, row);
+        let mut pivot = vec![0; equations[unknown].len()];
+        add_scaled(&mut pivot, &equations[unknown], inverse(equations[unknown][unknown]));
+        for equation in equations.iter_mut() {
+            let factor = equation[unknown];
+            add_scaled(equation, &pivot, factor);
+        }
+        equations[unknown] = pivot;
+    }
+    true
 }
 
-fn scaled(bytes: &[u8], factor: u8) -> Vec<u8> {
-    bytes.iter().map(|&byte| product(byte, factor)).collect()
+fn add_scaled(sum: &mut [u8], bytes: &[u8], factor: u8) {
+    sum.iter_mut().zip(bytes).for_each(|(sum, &byte)| *sum ^= product(byte, factor));
 }
 
 fn doubled(value: u8) -> u8 {
@@ -56,7 +69,7 @@ fn product(a: u8, b: u8) -> u8 {
 }
 
 fn power(base: u8, exponent: usize) -> u8 {
-    (0..exponent).fold(1, |total, _| product(total, base))
+    (0..8).rev().fold(1, |total, bit| product(product(total, total), if exponent >> bit & 1 == 0 { 1 } else { base }))
 }
 
 /// Any value but zero, to the power of 255, is one.

@@ -1,4 +1,4 @@
-//! The two ways in which a neighbour can make us hold bytes, counted so that all neighbours can share one bound.
+//! The two ways in which a neighbour can make us hold bytes, counted so that all neighbours can share their bounds.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -9,6 +9,12 @@ use bytes::Bytes;
 
 /// What a piece costs beyond its bytes, here and in QUIC's own books, so that the bound also holds for tiny ones.
 const PIECE_OVERHEAD_BYTES: usize = 160;
+
+#[derive(Clone, Copy)]
+pub struct Held {
+    pub sending_bytes: usize,
+    pub receiving_bytes: usize,
+}
 
 /// Pieces of a stream that wait for an earlier one, or for their turn. QUIC could keep them itself, but would not say
 /// how many.
@@ -26,6 +32,12 @@ pub struct Unacknowledged(Arc<AtomicUsize>);
 struct Loan {
     piece: Bytes,
     total: Arc<AtomicUsize>,
+}
+
+impl Held {
+    pub fn bytes(&self) -> usize {
+        self.sending_bytes + self.receiving_bytes
+    }
 }
 
 impl Early {

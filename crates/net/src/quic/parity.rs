@@ -2,14 +2,17 @@
 //!
 //! QUIC's costs go by the packet, so its packets are large. Each is cut into a group of datagrams, led by one or two
 //! checks, and survives the loss of as many. The checks go first, since only the last datagram of a batch may be short.
+//! A link that loses much puts extra checks before those. Their places lie beyond the group's, where a node that does not
+//! know them ignores them.
 //! Nothing here needs authentication, as QUIC refuses whatever is wrongly put together.
 
 use std::net::SocketAddr;
 
 use bytes::BytesMut;
 
-use super::checks::{checks, mend};
+use super::checks::{check, mend};
 use crate::Batch;
+use crate::sparing::EXTRA_CHECKS_MAX;
 
 pub const HEADER_BYTES: usize = 7;
 /// With all headers it fits the 1,280 bytes that every IPv6 path carries, and nearly every other. It is also the size
@@ -20,10 +23,13 @@ const GROUP_PIECES_MAX: usize = 14;
 pub const GROUP_BYTES_MAX: usize = GROUP_PIECES_MAX * PIECE_BYTES;
 /// As many as the kernel takes in one batch, of 64 KiB at most.
 pub const BATCH_GROUPS_MAX: usize = 3;
+const USUAL_CHECKS_MAX: usize = 2;
 /// Up to this many pieces do as well with one check.
 const SMALL_GROUP_PIECES: usize = 3;
 /// Bulk goes without checks in groups of fewer pieces, where they would add more than a sixth.
 const BULK_GROUP_PIECES_MIN: usize = 12;
+/// A packet of bulk up to this size makes such a group.
+pub const BARE_BYTES_MAX: usize = (BULK_GROUP_PIECES_MIN - 1) * PIECE_BYTES;
 /// Set in the place of each datagram of such a group.
 pub(super) const BARE: u8 = 0x80;
 /// QUIC has none shorter. Each packet costs time, so a few bytes must not be cut into dozens.
@@ -58,7 +64,7 @@ struct Group {
     next_place: usize,
     /// It shows that the link loses or reorders datagrams.
     has_gap: bool,
-    checks: [Option<Vec<u8>>; 2],
+    checks: [Option<Vec<u8>>; USUAL_CHECKS_MAX + EXTRA_CHECKS_MAX],
     missing: Vec<usize>,
     /// Gone once it is whole, which may be before the last datagram has come.
     data: Option<BytesMut>,
@@ -77,21 +83,33 @@ struct Member<'a> {
     body: &'a [u8],
 }
 
+enum Role {
+    Check(usize),
+    Piece(usize),
+}
+
 impl Protector {
     pub fn protect(&mut self, packets: Batch, is_bulk: bool) -> Batch<'_> {
+        self.protect_with(packets, is_bulk, 0)
+    }
+
+    /// A full group gets so many extra checks, and a smaller one its share.
+    pub fn protect_with(&mut self, packets: Batch, is_bulk: bool, extra_checks: usize) -> Batch<'_> {
         let stride = HEADER_BYTES + PIECE_BYTES.min(packets.bytes.len());
         self.buffer.clear();
         for data in packets.bytes.chunks(GROUP_BYTES_MAX / packets.stride * packets.stride) {
             self.groups = self.groups.wrapping_add(1);
-            let is_bare = is_bulk && data.len().div_ceil(PIECE_BYTES) < BULK_GROUP_PIECES_MIN;
+            let is_bare = is_bulk && data.len() <= BARE_BYTES_MAX;
             let label =
                 Label { number: self.groups, bytes: data.len() as u16, packet_bytes: packets.stride as u16, is_bare };
-            let checks = checks(data.chunks(label.width()), label.width());
-            let bodies = checks[..label.checks()].iter().map(Vec::as_slice).chain(data.chunks(label.width()));
-            for (place, body) in bodies.enumerate() {
+            let extra = (extra_checks * (label.pieces() + 2)).div_ceil(GROUP_PIECES_MAX + 2);
+            for place in (label.places()..label.places() + extra).chain(0..label.places()) {
                 self.buffer.resize(self.buffer.len().next_multiple_of(stride), 0);
                 self.buffer.extend(label.header(place as u8));
-                self.buffer.extend_from_slice(body);
+                match label.role(place) {
+                    Role::Check(number) => self.buffer.extend(check(number, data, label.width())),
+                    Role::Piece(index) => self.buffer.extend(&data[index * label.width()..][..label.body_bytes(place)]),
+                }
             }
         }
         Batch { bytes: &self.buffer, stride }
@@ -127,16 +145,18 @@ impl Mender {
 impl Group {
     fn new(from: SocketAddr, label: Label) -> Group {
         let (missing, data) = ((0..label.pieces()).collect(), BytesMut::zeroed(label.pieces() * label.width()));
-        Group { from, label, next_place: 0, has_gap: false, checks: [None, None], missing, data: Some(data) }
+        Group { from, label, next_place: 0, has_gap: false, checks: Default::default(), missing, data: Some(data) }
     }
 
     fn add(&mut self, &Member { label, place, body }: &Member) {
-        self.has_gap |= std::mem::replace(&mut self.next_place, place + 1) != place;
+        if place < label.places() {
+            self.has_gap |= std::mem::replace(&mut self.next_place, place + 1) != place;
+        }
         let Some(data) = &mut self.data else { return };
         let body = &body[..body.len().min(label.width())];
-        match place.checked_sub(label.checks()) {
-            None => self.checks[place] = Some(body.to_vec()),
-            Some(index) => {
+        match label.role(place) {
+            Role::Check(number) => self.checks[number] = Some(body.to_vec()),
+            Role::Piece(index) => {
                 data[index * label.width()..][..body.len()].copy_from_slice(body);
                 self.missing.retain(|&missing| missing != index);
             }
@@ -173,8 +193,19 @@ impl Label {
         self.checks() + self.pieces()
     }
 
+    fn role(self, place: usize) -> Role {
+        match place.checked_sub(self.checks()) {
+            None => Role::Check(place),
+            Some(index) if index < self.pieces() => Role::Piece(index),
+            Some(_) => Role::Check(place - self.pieces()),
+        }
+    }
+
     fn body_bytes(self, place: usize) -> usize {
-        self.width().min(usize::from(self.bytes) - place.saturating_sub(self.checks()) * PIECE_BYTES)
+        match self.role(place) {
+            Role::Check(_) => self.width(),
+            Role::Piece(index) => self.width().min(usize::from(self.bytes) - index * PIECE_BYTES),
+        }
     }
 
     fn header(self, place: u8) -> [u8; HEADER_BYTES] {
@@ -193,7 +224,7 @@ impl Member<'_> {
             && packet_bytes >= bytes.min(PACKET_BYTES_MIN)
             && usize::from(bytes) <= usize::from(packet_bytes) * GROUP_PIECES_MAX * BATCH_GROUPS_MAX;
         // Were a short body filled up, a stranger could have a whole group mended for the price of its headers.
-        let is_whole = fits && place < label.places() && body.len() >= label.body_bytes(place);
+        let is_whole = fits && place < label.places() + EXTRA_CHECKS_MAX && body.len() >= label.body_bytes(place);
         is_whole.then_some(Member { label, place, body })
     }
 }
@@ -212,8 +243,11 @@ mod tests {
 
     /// What QUIC is given if the datagrams numbered in `lost` are, and the rest comes in batches of `together`.
     fn arrivals(sent: Batch, lost: &[usize], together: usize) -> Vec<Arrival> {
-        let (mut protector, mut mender, mut arrivals) = (Protector::default(), Mender::default(), Vec::new());
-        let protected = protector.protect(sent, false);
+        arrivals_of(Protector::default().protect(sent, false), lost, together)
+    }
+
+    fn arrivals_of(protected: Batch, lost: &[usize], together: usize) -> Vec<Arrival> {
+        let (mut mender, mut arrivals) = (Mender::default(), Vec::new());
         let kept = protected.datagrams().enumerate().filter(|(number, _)| !lost.contains(number));
         for part in kept.map(|(_, datagram)| datagram).collect::<Vec<_>>().chunks(together) {
             mender.take(address(1), Batch { bytes: &part.concat(), stride: protected.stride }, || true, &mut arrivals);
@@ -252,13 +286,30 @@ mod tests {
 
     /// Each that is lost stalls the link, and with any queue cuts its window.
     #[test]
-    #[should_panic(expected = "groups of 1,000 were lost")]
     fn parity_mends_nine_full_groups_in_ten_where_a_tenth_is_lost() {
-        let (sent, mut rng) =
-            (Batch { bytes: &[7; GROUP_BYTES_MAX], stride: GROUP_BYTES_MAX }, StdRng::seed_from_u64(1));
-        let mut draw = || Vec::from_iter((0..2 * GROUP_PIECES_MAX).filter(|_| rng.random_bool(0.1)));
-        let lost = (0..1000).filter(|_| arrivals(sent, &draw(), 1).is_empty()).count();
+        let lost = groups_lost(GROUP_BYTES_MAX, 2, 0.1);
         assert!(lost <= 100, "{lost} groups of 1,000 were lost");
+    }
+
+    #[test]
+    fn all_extra_checks_mend_groups_of_any_size_where_a_fifth_is_lost() {
+        for bytes in [300, 2000, 6000, GROUP_BYTES_MAX - 1] {
+            assert!(groups_lost(bytes, EXTRA_CHECKS_MAX, 0.2) < 30, "{bytes}");
+        }
+    }
+
+    /// Of 1,000. The others must come back as they were sent, and once.
+    fn groups_lost(bytes: usize, extra_checks: usize, loss: f64) -> usize {
+        let (mut protector, mut rng) = (Protector::default(), StdRng::seed_from_u64(1));
+        let bytes: Vec<u8> = (0..bytes).map(|_| rng.random()).collect();
+        let sent = protector.protect_with(Batch { bytes: &bytes, stride: bytes.len() }, false, extra_checks);
+        let is_lost = |_: &u32| {
+            let lost = Vec::from_iter((0..2 * GROUP_PIECES_MAX).filter(|_| rng.random_bool(loss)));
+            let arrivals = arrivals_of(sent, &lost, 1);
+            assert!(arrivals.len() <= 1 && arrivals.iter().all(|arrival| arrival.packet == bytes));
+            arrivals.is_empty()
+        };
+        (0..1000).filter(is_lost).count()
     }
 
     #[test]

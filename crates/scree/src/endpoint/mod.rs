@@ -53,7 +53,7 @@ pub fn run_endpoint(
     let papers = Papers::new(config.endpoint()?, identity.charter.clone(), disk.clone())?;
     let (endpoint, Identity { charter, key, .. }) = (config.endpoint()?, identity.clone());
     let port = Port::new(charter.clone(), key.clone(), endpoint.mesh.clone(), rand::random());
-    let mesh = EventLoop::new(port, Apart(network), identity);
+    let mesh = EventLoop::new(port.with_guarantee_bytes(config.guarantee_bytes), Apart(network), identity);
     let exclusions = Exclusions::start(disk.clone(), mesh.handle())?;
     let anchor = lock_anchor(config, &disk)?;
     let unreadable = || format!("cannot open the log in {}", endpoint.data.display());

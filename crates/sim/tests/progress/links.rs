@@ -66,7 +66,6 @@ fn six_links_of_150_kbit_s_are_used() {
 }
 
 #[test]
-#[should_panic(expected = "no long gap, and only a share of")]
 fn a_wide_long_link_is_used() {
     slow_link(330.0, 170.0, 300.0).offer(0.4).message_bytes(16 << 10).assert_holds();
 }
@@ -95,9 +94,8 @@ fn a_long_path_with_a_link_that_flaps_is_used() {
     case.at(0.0, Fault::Flap { links: middle(), flap }).assert_holds();
 }
 
-/// The router offers the link more than a connection may queue, which ends that connection.
+/// The router would offer the link more than a connection may queue.
 #[test]
-#[should_panic(expected = "more connections")]
 fn a_sender_that_restarts_with_a_backlog_does_not_cut_off_a_long_link() {
     let [usual, made] = [1.0, 25.0].map(|burst| {
         let mut case = Case::new(80.0, 25.0).offer(0.3).chain(2, 100.0);

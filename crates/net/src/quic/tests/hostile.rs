@@ -119,7 +119,7 @@ fn unacknowledged_answers_are_kept_in_few_pieces() {
 fn unacknowledged_acknowledgements_count_as_held() {
     let mut call = Call::new();
     (0..1000).for_each(|_| _ = call.send(&[IMMEDIATE_ACK]));
-    assert!(call.victim.quic.held.values().sum::<usize>() > 200_000);
+    assert!(call.victim.quic.held.values().map(Held::bytes).sum::<usize>() > 200_000);
 }
 
 /// Whatever went before the one packet that is acknowledged counts as lost.
@@ -147,6 +147,45 @@ fn the_time_that_sending_takes_counts_towards_a_sessions_next_turn() {
     assert!(!call.send(&[IMMEDIATE_ACK]).is_empty());
     call.send(&[PING]);
     assert!(call.victim.quic.turns.is_over());
+}
+
+/// It turns over twice as fast as the honest link, which has a window under way.
+#[test]
+fn junk_that_turns_over_faster_than_a_long_link_does_not_have_it_cut_off() {
+    let staleness = |is_taken: bool, held_frames: u32| {
+        let (mut call, frame) = (Call::new(), [&9996u32.to_le_bytes()[..], &[0; 9996]].concat());
+        call.victim.peers.keep(Instant::now(), call.connection);
+        for number in (0..20).chain((21..).take(held_frames as usize)) {
+            call.send(&stream(10_000 * number, &frame));
+        }
+        let confirmation = Transmit { taken_bytes: if is_taken { 200_000 } else { 0 }, ..Transmit::default() };
+        call.victim.quic.send(&mut call.victim.peers, call.connection, confirmation);
+        call.victim.quic.stalest_receiver(&call.victim.peers).0
+    };
+    assert!(staleness(true, 20) < staleness(false, 10), "the honest link makes way");
+}
+
+#[test]
+fn what_waits_behind_the_gaps_of_kept_neighbours_is_bounded() {
+    let mut call = Call::new();
+    call.victim.peers.keep(Instant::now(), call.connection);
+    (1..=10).for_each(|number| _ = call.send(&stream(10_000 * number, &[0; 10_000])));
+    for (bytes_max, stays) in [(200_000, true), (90_000, false)] {
+        call.victim.quic.bound_receiving(&mut call.victim.peers, bytes_max);
+        assert_eq!(call.victim.is_connected(), stays);
+    }
+}
+
+/// QUIC keeps a piece that comes early as a slice of its packet, and nobody counts the rest of that buffer.
+#[test]
+fn an_early_piece_of_a_handshake_does_not_keep_what_came_with_it() {
+    let (id, header, mut sealed) = ([7; 20], [INITIAL], crypto(100, &[0]));
+    let tag = initial_keys(&id, Side::Client).local.packet.encrypt_in_place(0, &header, &mut sealed).unwrap();
+    let mut rest = BytesMut::from(&[&sealed, tag.as_ref(), &[0; 16_000]].concat()[..]);
+    let mut payload = rest.split_to(rest.len() - 16_000);
+    let keys = Victim::new().quic.handshakes.doorman().crypto.initial_keys(1, &ConnectionId::new(&id)).ok().unwrap();
+    keys.packet.remote.decrypt(0, &header, &mut payload).unwrap();
+    assert!(rest.freeze().is_unique() && payload == crypto(100, &[0]));
 }
 
 /// The far end, with the near one played by the test.

@@ -34,7 +34,7 @@ fn no_damage_to_datagrams_changes_or_reorders_frames() {
     let (mut sent, mut expected, mut intact) = (0, None, 0);
     while intact < 2000 {
         pair.near.dial(&mut pair.peers[0], Instant::now(), FAR);
-        if pair.near.held.values().sum::<usize>() < 100_000 {
+        if pair.near.held.values().map(Held::bytes).sum::<usize>() < 100_000 {
             pair.send(frame(sent));
             sent += 1;
         }
@@ -94,6 +94,21 @@ fn share_of_bulk_without_parity(loss: f64) -> f64 {
     are_bare.iter().filter(|&&is_bare| is_bare).count() as f64 / are_bare.len() as f64
 }
 
+#[test]
+fn a_link_that_loses_a_tenth_gets_extra_checks() {
+    let (mut pair, mut rng, mut last_place) = (Pair::connected(), StdRng::seed_from_u64(1), 0);
+    // The 17th datagram of a full group and the next two.
+    while last_place < 18 {
+        if pair.near.held.values().map(Held::bytes).sum::<usize>() < 100_000 {
+            pair.send(vec![0; 50_000].into());
+        }
+        pair.turn(|datagrams| {
+            last_place = datagrams.iter().map(|datagram| datagram[parity::HEADER_BYTES - 1]).fold(last_place, u8::max);
+            datagrams.retain(|_| !rng.random_bool(0.1));
+        });
+    }
+}
+
 /// A corrupt relay further on can make an honest one pass back this many reports at once.
 #[test]
 fn a_backlog_of_frames_arrives_whole_and_over_several_turns() {
@@ -110,7 +125,7 @@ fn a_backlog_of_frames_arrives_whole_and_over_several_turns() {
 #[test]
 fn what_waits_behind_a_gap_or_for_an_acknowledgement_is_counted_until_it_is_let_go() {
     let mut pair = Pair::connected();
-    let held = |end: &Quic<Tray>| end.held.values().sum::<usize>();
+    let held = |end: &Quic<Tray>| end.held.values().map(Held::bytes).sum::<usize>();
     pair.send(vec![0; 5000].into());
     pair.turn(Vec::clear);
     pair.send(vec![0; 5000].into());
