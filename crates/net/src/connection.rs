@@ -7,6 +7,7 @@ use bytes::Bytes;
 use scree_mesh::Transmit;
 use scree_mesh::limits::LARGE_PACKET_BYTES;
 
+use crate::cramp::Cramp;
 use crate::frame::{Deframer, FrameError, Framed, Outbox};
 use crate::hoard::Turnover;
 use crate::records::Records;
@@ -45,6 +46,7 @@ pub(crate) struct Connection {
     pub hoarding_since: Option<Instant>,
     /// Of its outbox.
     pub turnover: Turnover,
+    pub cramp: Cramp,
 }
 
 impl Connection {
@@ -62,6 +64,7 @@ impl Connection {
             writable,
             hoarding_since: None,
             turnover: Turnover::default(),
+            cramp: Cramp::default(),
         }
     }
 

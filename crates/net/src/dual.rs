@@ -44,7 +44,7 @@ pub struct DualLinks<W, D> {
     start: Instant,
     looks: BTreeMap<Connection, Look>,
     speakers: Vec<Connection>,
-    /// Neighbours that have asked for QUIC.
+    /// Neighbours that have asked for QUIC, or whose links need it.
     requests: BTreeSet<NodeId>,
     retreats: BTreeMap<NodeId, Retreat>,
 }
@@ -231,7 +231,12 @@ impl<W: Wire, D: Datagrams> DualLinks<W, D> {
             transmit.body = self.bodies.lend(transmit.body);
         }
         match socket {
-            Some((Carrier::Tcp, socket)) => self.tcp.send(&mut self.peers, now, socket, transmit),
+            Some((Carrier::Tcp, socket)) => {
+                self.tcp.send(&mut self.peers, now, socket, transmit);
+                if connection.side == Side::Dialled && self.tcp.is_cramped(now, socket) {
+                    self.requests.insert(connection.peer);
+                }
+            }
             Some((Carrier::Quic, socket)) => {
                 if connection.side == Side::Dialled {
                     self.look_for_retreat(now, connection, socket);

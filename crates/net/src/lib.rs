@@ -10,6 +10,7 @@ mod bodies;
 mod choice;
 mod connection;
 mod cookie;
+mod cramp;
 mod dual;
 mod event_loop;
 mod frame;

@@ -45,6 +45,11 @@ pub trait Wire: Send + 'static {
     /// Nothing, unless the socket is open.
     fn disorder(&self, socket: SocketId) -> Option<Disorder>;
 
+    /// As its writer sees it.
+    fn path(&self, socket: SocketId) -> Option<Path> {
+        self.disorder(socket).map(|disorder| disorder.path)
+    }
+
     /// Called once for each socket that was dialled or accepted, also after an error.
     fn close(&mut self, socket: SocketId);
 

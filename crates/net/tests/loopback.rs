@@ -3,7 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::io::{self, IoSlice, Read, Write};
-use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::net::{SocketAddr, TcpListener, TcpStream, UdpSocket};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Barrier, mpsc};
 use std::time::Duration;
@@ -75,6 +75,25 @@ fn a_lossy_link_stays_on_tcp_where_udp_goes_unanswered() {
         [Input::Connected(Connection { peer: SPOKE, .. }), Input::Connected(Connection { peer: HUB, .. })]
     ));
     check_frames_and_end((hub, spoke));
+}
+
+/// The spoke does not read, which to the hub is the same as a kernel that has all that it may under way.
+#[test]
+fn a_long_link_that_tcps_buffers_hold_back_is_dialled_over_quic() {
+    let (star, to, deadline) = (Star::new(2), Connection::dialled(SPOKE), std::time::Instant::now() + PATIENCE);
+    let hub = Node::start_dual(&star, star.identity(HUB), None, SeesLoss::new);
+    let (spoke, port) = (star.start(SPOKE), UdpSocket::bind(star.address(SPOKE)).unwrap());
+    hub.output(Output::Dial(SPOKE));
+    assert!(matches!([hub.next(), spoke.next()], [Input::Connected(_), Input::Connected(_)]));
+    let (_resume, pause) = mpsc::channel::<()>();
+    spoke.handle.call(move |_, _| pause.recv().unwrap_or_default());
+    hub.output(Output::Keep(to));
+    (0..150).for_each(|_| hub.send(SPOKE, vec![0; FRAME_BYTES_MAX].into()));
+    port.set_read_timeout(Some(Duration::from_millis(50))).unwrap();
+    while port.recv(&mut [0; 1500]).is_err() {
+        assert!(std::time::Instant::now() < deadline, "the link stays on TCP");
+        hub.send(SPOKE, "more".into());
+    }
 }
 
 /// TCP loses two segments and then none. A firewall lets QUIC's handshakes through, and little else.
@@ -605,6 +624,10 @@ impl Wire for SeesLoss {
         let path = Path::over_ethernet(Duration::from_millis(5));
         let looks = self.1.replace(self.1.get() + 1) + 1;
         Some(Disorder { early_segments: if looks <= self.2 { looks } else { 0 }, path })
+    }
+
+    fn path(&self, _: SocketId) -> Option<Path> {
+        Some(Path::over_ethernet(Duration::from_millis(600)))
     }
 
     fn dial(&mut self, peer: NodeId, address: SocketAddr, cookie: Cookie) -> io::Result<SocketId> {

@@ -208,6 +208,11 @@ impl<W: Wire> Wire for FaultyWire<W> {
         })
     }
 
+    fn path(&self, id: SocketId) -> Option<Path> {
+        let Phase::Open(socket) = &self.connections.get(&id)?.phase else { return None };
+        Some(Path { queue: socket.queue, ..Path::over_ethernet(socket.round_trip) })
+    }
+
     fn close(&mut self, id: SocketId) {
         if let Some(real) = self.remove(id) {
             self.real.close(real);
