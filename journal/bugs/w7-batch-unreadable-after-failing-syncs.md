@@ -24,3 +24,6 @@ A search of 36 bytes for each entry without a body, and of the body of a damaged
 
 **Attacked.** 6,400 torn commits with entries in their payloads gave nothing wrong. But where a disk had lost the write of a sector, the search found an old trailer inside the last record, which then passed for a
 torn tail. Entries without a body no longer count inside a damaged record (`an_old_trailer_in_the_body...`, which failed without that).
+
+**Attacked again,** with that mend. 100,000 runs of five starts each, with failing syncs, full disks, crashes and power cuts, lost no commit and showed no damage, and a bit that was then flipped in each file
+never passed for a torn tail. The scanner from before both mends fails on the 31,360th. The suite keeps 40,000 (`no_run_of_failed_writes...` in `crates/log/tests/log.rs`).

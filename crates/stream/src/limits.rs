@@ -11,7 +11,8 @@ pub const PRODUCER_NAME_BYTES_MAX: usize = u8::MAX as usize;
 pub const PRODUCERS_MAX: usize = 1 << 22;
 /// Beyond this many dated names, a quarter are forgotten. At one a second, each is kept for two days or more.
 pub const DATED_PRODUCERS_MAX: u32 = 1 << 18;
-/// A checkpoint remembers this many starts of a sender, which outlasts a day of crashes. An older backup is compared only by the log.
+/// A checkpoint remembers this many starts of a sender, which outlasts a day of crashes. An older backup is compared only by the log,
+/// and refused if that is pruned.
 pub const SEAMS_MAX: usize = 1 << 16;
 /// What one step of a lookup reads of the sender's log, give or take a segment.
 pub const LOOKUP_BYTES: usize = 64 << 20;
@@ -55,6 +56,8 @@ pub const SCRUB_REST: u32 = 300;
 /// A start replays the log from the last checkpoint. One is taken after this long, or after this much was appended.
 pub const CHECKPOINT_PERIOD: Duration = Duration::from_secs(1);
 pub const REPLAY_BYTES: u64 = 32 << 20;
+/// A milestone is taken after this many segments. So a backup that is restored over the folder adds as many to a replay.
+pub const MILESTONE_SEGMENTS: u64 = 4;
 /// Each further this much in a checkpoint puts off the next by one more period, or one more `REPLAY_BYTES`.
 pub const CHECKPOINT_STEP_BYTES: usize = 4 << 20;
 
@@ -68,6 +71,9 @@ pub const AGE_STEP_MAX: Duration = Duration::from_secs(10);
 pub const AGES_UNSYNCED_SHARE: u64 = 8;
 pub const AGES_PERIOD_MAX: Duration = Duration::from_secs(60);
 
+/// What is set aside for the small files on a full disk, unless a segment is less. They take about 30 pages, and the
+/// rest lets a checkpoint grow by 10,000 producers.
+pub const RESERVE_BYTES_MAX: u64 = 1 << 20;
 /// How soon a failed commit is tried again.
 pub const RETRY_PERIOD: Duration = Duration::from_millis(250);
 /// The last item is followed by a probe this often, until the far end has answered one.

@@ -27,8 +27,16 @@ impl<T: BorshSerialize + BorshDeserialize> Kept<T> {
         self.value.as_ref()
     }
 
+    pub fn into_value(self) -> Option<T> {
+        self.value
+    }
+
     pub fn mend(&mut self) -> io::Result<()> {
         self.value.as_ref().map_or(Ok(()), |value| self.register.mend(&encode(value)))
+    }
+
+    pub fn put_back_if_removed(&mut self) -> io::Result<()> {
+        if self.register.lacks_a_copy() { self.mend() } else { Ok(()) }
     }
 
     /// Writes only a change.

@@ -114,11 +114,9 @@ fn a_file_is_not_dropped_for_a_later_version_that_was_cut_short() -> Outcome {
     mix_with_harmed_later_versions(|disk, name| disk.open(name).unwrap().truncate(10).unwrap())
 }
 
-/// A start reads no sealed file, and the log can hold only one version of each.
 #[test]
-#[should_panic(expected = "the intact version has gone")]
-fn a_file_is_not_dropped_for_a_later_version_that_has_rotted() {
-    mix_with_harmed_later_versions(|disk, name| disk.flip_bit(name, 100)).unwrap();
+fn a_file_is_not_dropped_for_a_later_version_that_has_rotted() -> Outcome {
+    mix_with_harmed_later_versions(|disk, name| disk.flip_bit(name, 100))
 }
 
 fn mix_with_harmed_later_versions(harm: fn(&SimDisk, &str)) -> Outcome {
@@ -196,18 +194,32 @@ fn a_backup_that_caught_each_copy_of_a_register_in_a_write_can_be_restored() -> 
     read_again(world, false)
 }
 
-/// The start reads all that follows the backup's checkpoint, however much that is.
 #[test]
-#[should_panic(expected = "the whole log is in memory")]
-fn a_backup_that_is_restored_over_a_long_log_takes_no_more_memory_than_the_window() {
-    let world = &mut world().unwrap();
+fn a_backup_that_is_restored_over_a_long_log_takes_no_more_memory_than_the_window() -> Outcome {
+    let world = &mut world()?;
     let (disk, backup) = (world.sites[0].host.disk.clone(), world.sites[0].host.disk.snapshot());
-    offer(world, 2 * settings().window_messages).and_then(|()| drain(world)).unwrap();
+    offer(world, 2 * settings().window_messages).and_then(|()| drain(world))?;
     world.sites[0].host.kill();
     copy(&backup, &disk, is_small);
     world.start_sender(0).unwrap();
     let fill = sender(world).fill();
     assert!(fill.taken_through - fill.saved_through <= settings().window_messages, "the whole log is in memory");
+    demand_a_true_copy(world)
+}
+
+/// The files between the two have been pruned, so no replay leads from the backup's checkpoint to the folder's end.
+#[test]
+fn a_receiver_goes_on_from_its_own_log_if_a_backup_is_restored_over_that() -> Outcome {
+    let world = &mut world_with(Settings { keep_bytes: Some(40_000), ..settings() })?;
+    let (disk, backup) = (world.receiver.disk.clone(), world.receiver.disk.snapshot());
+    offer(world, 2000).and_then(|()| drain(world))?;
+    world.sites[0].host.kill();
+    world.receiver.kill();
+    copy(&backup, &disk, |_| true);
+    world.start_receiver().unwrap();
+    assert_eq!(receiver(world).report().synced_through, world.checker.output());
+    world.start_sender(0).unwrap();
+    offer(world, 20).and_then(|()| drain(world))
 }
 
 /// Another start wrote it, and only its marks can tie it to this folder.
