@@ -6,9 +6,11 @@
 
 mod alarm;
 mod apart;
+mod bodies;
 mod choice;
 mod connection;
 mod cookie;
+mod cramp;
 mod dual;
 mod event_loop;
 mod frame;
@@ -43,7 +45,7 @@ pub use loss::Path;
 pub use network::Network;
 pub use peers::{Peers, RELAY_NEIGHBOURS_MAX};
 pub use preamble::{PREAMBLE_BYTES, Preambles, Stranger};
-pub use sparing::Sparing;
+pub use sparing::{Losses, Sparing};
 pub use tcp::Tcp;
 pub use tls::Tls;
 pub use udp::{Batch, Datagrams, Udp};
