@@ -238,6 +238,18 @@ impl Attack {
         [Attack::Volley { one_in }, Attack::Turncoat, Attack::Dawdle { ms: 10 }, Attack::Smear]
     }
 
+    /// Every other kind that is aimed at either layer, and needs no real connections. Some do nothing unless joined.
+    pub const fn aimed() -> [Attack; 31] {
+        use Attack::*;
+        let (late, never, nursery, leak) =
+            (Withhold { ms: 400 }, Withhold { ms: 0 }, Nursery { packets: 2 }, Leak { share: 0.3 });
+        [
+            late, never, Scapegoat, Groom, Blackout, Bait, Drip, Jam, nursery, leak, Choke, Warp, Garble, Sluggard,
+            Molasses, Tarpit, Descend, Ration, Stair, Lift, Lag, Snipe, Cut, Inflate, FalseAlarm, Gate, Sieve, Churn,
+            Slander, Hoard, Echo,
+        ]
+    }
+
     /// Whether it is aimed at the router, and so not in the catalogue.
     pub fn is_aimed(&self) -> bool {
         !Attack::catalogue(1).iter().any(|general| discriminant(general) == discriminant(self))

@@ -4,7 +4,7 @@ use rayon::prelude::*;
 use scree_base::{NodeId, Topology};
 use scree_faults::{Attack, Disk, Fault, Layout, Links, Load, Recipe, Shape, Unsynced, Workload};
 use scree_mesh::Standing;
-use scree_sim::campaign::{chaos, droppers, pursue};
+use scree_sim::campaign::{aimed_chaos, chaos, droppers, pursue};
 use scree_sim::{Options, Ports, Simulation, Streams};
 
 fn simulate(workload: Workload) -> Simulation<Ports> {
@@ -36,6 +36,13 @@ fn chaos_excludes_no_innocent_and_ends_in_delivery() {
 fn the_whole_system_survives_chaos_and_lost_disks() {
     (100..116).into_par_iter().for_each(|seed| {
         assert_eq!(chaos::<Streams>(seed).figures.violations, [""; 0], "seed {seed}");
+    });
+}
+
+#[test]
+fn the_whole_system_survives_chaos_with_attacks_that_are_aimed_at_its_layers() {
+    (200..212).into_par_iter().for_each(|seed| {
+        assert_eq!(aimed_chaos::<Streams>(seed).figures.violations, [""; 0], "seed {seed}");
     });
 }
 

@@ -8,6 +8,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use scree_base::NodeId;
 use scree_faults::{Attack, Corruption, Disk, Fault, Flap, Layout, Links, Load, Recipe, Shape, Unsynced};
+use scree_mesh::Settings;
 
 use crate::{Ends, Figures, Options, Simulation};
 
@@ -16,6 +17,10 @@ const CHAOS_S: f64 = 6.0;
 const DRAIN_S_MAX: f64 = 60.0;
 /// Of the faults that hit a node, this share is aimed at the endpoints.
 const ENDPOINT_SHARE: f64 = 0.2;
+/// Of the storms with aimed attacks, this share has the guarantee layer alone. A storm is too short to bring on its turn.
+const GUARANTEE_SHARE: f64 = 0.4;
+/// Of an aimed gang's members, this share plays the gang's common plan.
+const LOYAL_SHARE: f64 = 0.7;
 
 pub struct Trial {
     pub figures: Figures,
@@ -32,10 +37,21 @@ struct Storm<E> {
     weak: Vec<NodeId>,
     /// The one endpoint whose disk may be replaced. Saved data is safe only while the other's is current.
     careless: NodeId,
+    /// What most of the gang plays, if its attacks are aimed at the two layers.
+    plan: Option<Corruption>,
 }
 
 /// Any broken promise, a failure to finish included, is among the figures' violations.
 pub fn chaos<E: Ends>(seed: u64) -> Trial {
+    play::<E>(seed, false)
+}
+
+/// The same mesh and load, with a gang that aims at the fast router and the guarantee.
+pub fn aimed_chaos<E: Ends>(seed: u64) -> Trial {
+    play::<E>(seed, true)
+}
+
+fn play<E: Ends>(seed: u64, is_aimed: bool) -> Trial {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     let layout = *Layout::ALL.choose(&mut rng).expect("there are layouts");
     let mut recipe = Recipe::new(rng.random(), layout, rng.random_range(4..=24), draw_load(&mut rng));
@@ -45,10 +61,12 @@ pub fn chaos<E: Ends>(seed: u64) -> Trial {
     let weak = workload.topology.nodes().filter(|node| !core.contains(node) && rng.random_bool(weak_share)).collect();
     let links = workload.topology.links.clone();
     let jitter = Duration::from_micros(*[0, 0, 200, 3000].choose(&mut rng).expect("there are four"));
-    let simulation = Simulation::<E>::new(workload, Options { jitter, ..Options::new(rng.random()) });
+    let plan = is_aimed.then(|| draw_aimed(&mut rng));
+    let settings = Settings { fast_router: !(is_aimed && rng.random_bool(GUARANTEE_SHARE)), ..Settings::default() };
+    let simulation = Simulation::<E>::new(workload, Options { jitter, settings, ..Options::new(rng.random()) });
     let careless = if rng.random() { NodeId::SENDER } else { NodeId::RECEIVER };
 
-    let mut storm = Storm { simulation, rng, links, weak, careless };
+    let mut storm = Storm { simulation, rng, links, weak, careless, plan };
     let faults = storm.rage();
     storm.leave_alone(&core);
     let finished = storm.simulation.drain(DRAIN_S_MAX);
@@ -63,6 +81,14 @@ fn draw_load(rng: &mut impl Rng) -> Load {
     let sizes = vec![(0, 2.0), (100, 60.0), (1024, 36.0), (64 << 10, rng.random_range(0.0..2.0))];
     let window = rng.random_bool(0.3).then(|| rng.random_range(10..300));
     Load { sizes, window, producers: 5, warmup_s: 0.0, ..Load::steady(CHAOS_S, rng.random_range(40.0..250.0)) }
+}
+
+/// Up to three kinds, and half of the time with stolen keys.
+fn draw_aimed(rng: &mut impl Rng) -> Corruption {
+    let (kinds, count) = ([&Attack::aimed()[..], &Attack::tailored(5)].concat(), rng.random_range(1..=3));
+    let mut attacks: Vec<_> = kinds.choose_multiple(rng, count).copied().collect();
+    attacks.extend(rng.random::<bool>().then_some(Attack::Ghost));
+    Corruption::joined(&attacks)
 }
 
 impl<E: Ends> Storm<E> {
@@ -100,16 +126,24 @@ impl<E: Ends> Storm<E> {
         }
     }
 
-    /// Half of the time it picks one of the kinds that go for the innocent.
     fn corrupt(&mut self, relay: NodeId) {
+        let corruption = match self.plan {
+            Some(plan) if self.rng.random_bool(LOYAL_SHARE) => plan,
+            Some(_) if self.rng.random() => draw_aimed(&mut self.rng),
+            _ => self.draw_general(),
+        };
+        self.simulation.apply(&Fault::Corrupt { relays: vec![relay], corruption });
+    }
+
+    /// Half of the time it picks one of the kinds that go for the innocent.
+    fn draw_general(&mut self) -> Corruption {
         let one_in = self.log_uniform(1.0, 100.0) as u32;
         let framers = [Attack::Frame { one_in }, Attack::Collude { one_in }, Attack::Ghost, Attack::Forge];
         let all = [&Attack::catalogue(one_in)[..], &Attack::tailored(one_in)].concat();
         let kinds = if self.rng.random() { &framers[..] } else { &all };
         let attack = *kinds.choose(&mut self.rng).expect("there are kinds");
         let after_packets = if self.rng.random_bool(0.3) { self.rng.random_range(0..200) } else { 0 };
-        self.simulation
-            .apply(&Fault::Corrupt { relays: vec![relay], corruption: Corruption::sleeper(attack, after_packets) });
+        Corruption::sleeper(attack, after_packets)
     }
 
     fn disturb_links(&mut self) {

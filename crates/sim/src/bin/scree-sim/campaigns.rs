@@ -11,6 +11,9 @@ pub struct Chaos {
     first_seed: u64,
     #[arg(long, default_value_t = 2000)]
     seeds: u64,
+    /// Plays only the storms whose gang aims at the two layers. Otherwise each seed is played with and without that
+    #[arg(long)]
+    aimed: bool,
 }
 
 #[derive(Args)]
@@ -26,8 +29,14 @@ pub struct Droppers {
 impl Chaos {
     /// Returns whether all promises held.
     pub fn play<E: Ends>(&self) -> bool {
+        let general_held = self.aimed || self.play_with("general", campaign::chaos::<E>);
+        self.play_with("aimed", campaign::aimed_chaos::<E>) && general_held
+    }
+
+    fn play_with(&self, attacks: &str, storm: fn(u64) -> Trial) -> bool {
+        println!("With {attacks} attacks:");
         let play = |seed| {
-            let trial = campaign::chaos::<E>(seed);
+            let trial = storm(seed);
             trial.figures.violations.iter().for_each(|violation| println!("seed {seed}: {violation}"));
             (seed, trial)
         };
