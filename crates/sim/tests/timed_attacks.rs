@@ -222,29 +222,21 @@ fn a_sluggard_carries_the_stream_and_keeps_its_giver_waiting() {
     assert!(figures.saved_per_s > RATE / 2.0 && figures.wait_p99_ms > 2.0 * calm().figures.wait_p99_ms, "{figures:?}");
 }
 
+/// Jitter alone brings some 25 strikes on most seeds and up to 300 on a few, so sums say little.
 #[test]
 fn a_sniper_is_silent_about_a_packet_that_an_honest_relay_brings_late() {
-    assert_a_sniper_adds_strikes(1);
-}
-
-/// Here jitter alone brings over 250 on two seeds, which outweighs the 65 or so that the sniper adds to each.
-#[test]
-#[should_panic(expected = "not twice as many")]
-fn a_sniper_doubles_the_strikes_on_other_seeds() {
-    assert_a_sniper_adds_strikes(111);
-}
-
-fn assert_a_sniper_adds_strikes(first_seed: u64) {
     // The packets no longer run ahead, so jitter makes them late.
     let shape = Shape { delay_ms: 2.0, jitter_ms: 100.0, ..Shape::default() };
     let late = || [corrupt(&[0], &[Attack::Lag]), Fault::Shape { links: Links::Pairs(vec![(R(1), R(2))]), shape }];
-    // Jitter alone brings from none to 200 strikes, so one seed says little.
-    let run = |seed, gang| Run::seeded(seed, 4.0, late(), gang, &[Attack::Snipe]);
-    let strikes = |seed, gang| run(seed, gang).strikes.iter().filter(|it| it.link == 2).count();
-    let (alone, sniped): (Vec<_>, Vec<_>) =
-        (first_seed..first_seed + 10).map(|seed| (strikes(seed, &[]), strikes(seed, &[3]))).unzip();
+    let strikes = |seed, gang| {
+        let run = Run::seeded(seed, 4.0, late(), gang, &[Attack::Snipe]);
+        run.strikes.iter().filter(|it| it.link == 2).count()
+    };
+    let (mut alone, mut sniped): (Vec<_>, Vec<_>) =
+        (1..11).chain(111..121).map(|seed| (strikes(seed, &[]), strikes(seed, &[3]))).unzip();
     assert!(sniped.iter().zip(&alone).all(|(sniped, alone)| sniped > alone), "{alone:?} {sniped:?}");
-    assert!(sniped.iter().sum::<usize>() > 2 * alone.iter().sum::<usize>(), "not twice as many: {alone:?} {sniped:?}");
+    let [alone, sniped] = [&mut alone, &mut sniped].map(|strikes| *strikes.select_nth_unstable(10).1);
+    assert!(sniped > 2 * alone, "the median rose from {alone} to only {sniped}");
 }
 
 /// Each run fails if the link is closed.
