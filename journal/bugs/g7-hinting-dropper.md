@@ -1,4 +1,4 @@
-# G7: a dropper that hinted at a stall first was never found (open in a siege)
+# G7: a dropper that hinted at a stall first was never found
 
 **How it showed.** `churn+volley` lost 1 packet in 2,000 for two minutes. It had no strikes at all, was never named, and stayed on the busiest route.
 
@@ -14,5 +14,39 @@ at a loss of 1 in 25. It now demands that it does not.
 
 **Cost.** None measured. In a flapping mesh of 60 with 30 corrupt, as many honest relays were avoided as before.
 
-**Attacked.** Inside a siege the bug is **still open.** With 90 and 600 relays and flapping links, every busy relay is *avoided* nearly all the time, even one that loses nothing. So the name does not tell the dropper from an honest relay,
-and it stays in use as much. On 96a3072 honest relays were avoided too. `a_hinting_dropper_of_one_in_2000_is_told_from_an_honest_relay_in_a_siege` in `corridors.rs` is expected to fail.
+**Attacked.** Inside a siege the bug was still there, and that part follows.
+
+## In a siege
+
+### How it showed
+
+With flapping links every busy relay was *avoided* nearly all the time, even one that lost nothing. So the name did not tell the dropper from an honest relay, and it stayed in use as much.
+
+### Cause
+
+A busy relay in `corvane` carries some 150 packets a second, so this dropper loses one in 13 s, which is about as long as strikes last. An honest relay gets more blame than that from two sources.
+At each end of an outage packets are lost on a link that seems to work. And each loss at a corrupt neighbour is shared at once and for good, before that neighbour has shown what it is.
+
+### Fix
+
+`router/droppers.rs` counts only losses that no outage explains: the giver's planned exit delivered before, during and after the loss, and the packet did not turn up late. What a relay pleads plays no part,
+and a pleaded detour is charged to the exit that it left. In three runs of `corvane`, 7 of 485 such drops fell between two honest nodes.
+Drops are kept by link for a minute, and twice a second all are shared out anew among the links' ends. So a neighbour that is found out later takes its drops back.
+A suspect is shown as avoided and is priced. While over 0.5% of data is lost, strikes alone no longer show a relay as avoided. Exclusions and evidence are untouched.
+
+### What can still hide
+
+- A dropper whose link stays silent for 250 ms round each loss, or that drops only what meets a real outage. An honest relay does just the same.
+- One that has stolen the keys of the next two relays, and reports the loss between those. They become suspect in its place.
+- One that drops only on one link cannot be told from the relay at its other end. Both are shown as avoided while they have strikes, and the link is priced.
+
+Several corrupt neighbours can likewise have an honest relay avoided for some minutes. That excludes nobody, and a suspect is used when the other paths are worse.
+
+### Test
+
+`a_dropper_of_one_in_2000_is_told_from_an_honest_relay_in_a_siege_whatever_it_pleads` in `corridors.rs`, and three tests in `droppers.rs`. Without the fix the honest relay is named in 60 s of 60.
+It replaces an expected failure whose mesh had no honest path, so that its "honest" relay lost as much as its dropper.
+
+### Cost
+
+32 bytes for each link and direction, at the endpoints only. No format changes.

@@ -7,7 +7,7 @@
 
 use rayon::prelude::*;
 use scree_base::{NodeId, Topology};
-use scree_faults::{Attack, Corruption, Fault, Layout, Links, Load, Recipe, Shape, Workload};
+use scree_faults::{Attack, Corruption, Fault, Flap, Links, Load, Shape, Workload};
 use scree_mesh::Standing;
 use scree_sim::{Options, Ports, Simulation};
 
@@ -128,35 +128,63 @@ fn a_dropper_of_one_in_2000_is_avoided_although_it_hints_at_a_stall_before_each_
     });
 }
 
-/// The busiest relay in a siege turns to these attacks. Returns its losses, and in how many of the following seconds
-/// the sender named it.
-fn named_in_siege(attacks: &[Attack], seconds: u32) -> (u64, usize) {
-    const SETTLE_S: u32 = 4;
-    let load = Load { sizes: vec![(64, 1.0)], ..Load::steady((SETTLE_S + seconds).into(), 2000.0) };
-    let workload = Recipe::new(1, Layout::Layered, 36, load).flap().open_siege(24, 0.0, &[Attack::Sinkhole]).build();
-    let mut simulation = Simulation::<Ports>::new(workload, Options::new(1));
-    simulation.run_until(SETTLE_S.into());
-    let relay = simulation.survey().unwrap().relays.iter().max_by_key(|it| it.counts.delivered).unwrap().relay;
-    simulation.apply(&Fault::Corrupt { relays: vec![relay], corruption: Corruption::joined(attacks) });
-    let is_named_at = |&second: &u32| {
-        simulation.run_until((SETTLE_S + second).into());
-        let standing = simulation.survey().unwrap().relays.iter().find(|it| it.relay == relay).unwrap().standing;
-        !matches!(standing, Standing::Trusted | Standing::Untried)
-    };
-    let named_s = (1..=seconds).filter(is_named_at).count();
-    (simulation.relay(relay).unwrap().packets_harmed(), named_s)
+/// What became of a busy relay in the second half of a siege.
+#[derive(Debug)]
+struct Sequel {
+    named_s: usize,
+    packets: u64,
 }
 
-/// Where links flap, every busy relay is blamed for more than this dropper loses.
+/// Three layers of four relays, each linked to all of the next. All links flap, and in each outer layer one relay loses
+/// 1 packet in 50. The first relay of the middle layer is a little the fastest, and plays these attacks.
+fn besieged(attacks: &[Attack], seed: u64) -> Sequel {
+    const HALF_S: u32 = 30;
+    let layer = |depth: u32| (4 * depth..4 * depth + 4).map(NodeId::relay).collect::<Vec<_>>();
+    let layers = [vec![NodeId::SENDER], layer(0), layer(1), layer(2), vec![NodeId::RECEIVER]];
+    let join = |pair: &[Vec<NodeId>]| pair[0].iter().flat_map(|&a| pair[1].iter().map(move |&b| (a, b))).collect();
+    let (links, relay) = (layers.windows(2).flat_map::<Vec<_>, _>(join).collect::<Vec<_>>(), layers[2][0]);
+    let own_links = Links::Pairs(links.iter().copied().filter(|&(a, b)| a == relay || b == relay).collect());
+    let load = Load { sizes: vec![(64, 1.0)], ..Load::steady((2 * HALF_S).into(), 2000.0) };
+    let mut workload = Workload { topology: Topology { relays: 12, links }, faults: Vec::new(), load };
+    let faults = [
+        delay(Links::All, 4.0),
+        delay(own_links, 3.5),
+        Fault::Flap { links: Links::All, flap: Flap { up_s: [2.0, 6.0], down_s: [0.5, 2.0], seed } },
+        corrupt(&layers[1][..1], Attack::Alibi { one_in: 50 }),
+        corrupt(&layers[3][..1], Attack::Mute { one_in: 50 }),
+        Fault::Corrupt { relays: vec![relay], corruption: Corruption::joined(attacks) },
+    ];
+    faults.into_iter().for_each(|fault| workload.add(0.0, fault));
+    let mut simulation = Simulation::<Ports>::new(workload, Options::new(seed));
+    let look = |second: u32| {
+        simulation.run_until(second.into());
+        simulation.survey().unwrap().relays.into_iter().find(|it| it.relay == relay).unwrap()
+    };
+    let looks: Vec<_> = (HALF_S..=2 * HALF_S).map(look).collect();
+    assert_eq!(simulation.run(5.0).violations, [""; 0]);
+    Sequel {
+        named_s: looks[1..].iter().filter(|it| !matches!(it.standing, Standing::Trusted | Standing::Untried)).count(),
+        packets: looks[HALF_S as usize].counts.delivered - looks[0].counts.delivered,
+    }
+}
+
 #[test]
-#[should_panic(expected = "as an honest relay")]
-fn a_hinting_dropper_of_one_in_2000_is_told_from_an_honest_relay_in_a_siege() {
+fn a_dropper_of_one_in_2000_is_told_from_an_honest_relay_in_a_siege_whatever_it_pleads() {
     scree_sim::use_cheap_signatures();
-    let dropper = [Attack::Churn, Attack::Volley { one_in: 2000 }];
-    let ((lost, named_s), (_, honest_named_s)) =
-        rayon::join(|| named_in_siege(&dropper, 30), || named_in_siege(&[Attack::Volley { one_in: u32::MAX }], 30));
-    assert!(
-        lost > 0 && named_s > 2 * honest_named_s,
-        "it lost {lost} and was named for {named_s} s, and for {honest_named_s} s as an honest relay"
-    );
+    let one_in = 2000;
+    let kinds: [&[Attack]; 5] = [
+        &[Attack::Mute { one_in: u32::MAX }],
+        &[Attack::Churn, Attack::Volley { one_in }],
+        &[Attack::Mute { one_in }],
+        &[Attack::Frame { one_in }],
+        &[Attack::Collude { one_in }],
+    ];
+    let play = |attacks: &&[Attack]| {
+        let (one, other) = rayon::join(|| besieged(attacks, 1), || besieged(attacks, 2));
+        Sequel { named_s: one.named_s + other.named_s, packets: one.packets + other.packets }
+    };
+    let sequels: Vec<_> = kinds.par_iter().map(play).collect();
+    let (honest, droppers) = sequels.split_first().unwrap();
+    assert!(droppers.iter().all(|it| it.named_s > 2 * honest.named_s), "named as an honest relay is: {sequels:?}");
+    assert!(droppers.iter().map(|it| it.packets).sum::<u64>() < 3 * honest.packets, "used as much: {sequels:?}");
 }

@@ -46,6 +46,8 @@ pub struct Flight {
     pub stalled: Option<[NodeId; 2]>,
     /// A failure that came early. It is believed only if no acknowledgement follows in time.
     pub failure: Option<Feedback>,
+    /// The link on which it was reported lost and when, until it is known whether that link had an outage.
+    pub missing: Option<([NodeId; 2], f64)>,
     /// It has missed its time.
     pub is_late: bool,
     pub fate: Option<Fate>,

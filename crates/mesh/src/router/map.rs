@@ -1,6 +1,7 @@
 //! What plans are made from. Planners only read it, and only reports change it.
 
 use super::delays::Delays;
+use super::droppers::Droppers;
 use super::graph::{Edge, Graph};
 use super::reputation::Reputation;
 use super::tuning::*;
@@ -10,6 +11,7 @@ pub struct Map {
     pub graph: Graph,
     pub delays: Delays,
     pub reputation: Reputation,
+    pub droppers: Droppers,
     pub now: f64,
     pub rtt: f64,
     /// RTTs that a unit of risk costs.
@@ -21,7 +23,8 @@ impl Map {
     pub fn price(&self, edge: Edge) -> f64 {
         let excluded = if self.is_excluded(edge) { EXCLUDED_PRICE * self.rtt } else { 0.0 };
         let strikes = STRIKE_PRICE * self.rtt * self.reputation.relay(self.graph.head[edge]).strikes.min(1.0);
-        self.delays.time(edge) + self.risk_price(self.reputation.risk(edge)) + excluded + strikes
+        let suspect = if self.droppers.is_shunned(&self.graph, edge) { SUSPECT_PRICE * self.rtt } else { 0.0 };
+        self.delays.time(edge) + self.risk_price(self.reputation.risk(edge)) + excluded + strikes + suspect
     }
 
     pub fn risk_price(&self, risk: f64) -> f64 {

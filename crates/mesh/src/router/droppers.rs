@@ -1,0 +1,214 @@
+//! Finds relays that lose a packet now and then, among links that flap and neighbours that lose far more.
+//!
+//! An outage loses a packet for good only if it lasts until the connection is given up. So what is lost on a link that
+//! kept delivering was *dropped* by one of its ends, whatever they plead. Which end shows in their other links.
+
+use std::array::from_fn;
+
+use super::graph::{Edge, GOAL, Graph, Renumbering, Vertex};
+use super::tuning::*;
+
+/// For each of [`DROP_RATES`], the logarithm of how likely a relay is to have it, less a constant.
+type Belief = [f64; DROP_RATES.len()];
+
+#[derive(Debug, Default)]
+pub struct Droppers {
+    /// By edge.
+    links: Vec<Link>,
+    /// By vertex.
+    relays: Vec<Relay>,
+    judged_at: f64,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Link {
+    /// The first and the latest of the acknowledgements that have come over it without a long silence.
+    steady_since: f64,
+    delivered_at: f64,
+    /// Lately. A burst counts once.
+    drops: f64,
+    dropped_at: f64,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Relay {
+    /// Packets, lately.
+    delivered: f64,
+    /// That it drops any.
+    chance: f64,
+    is_suspect: bool,
+}
+
+impl Droppers {
+    pub fn renumber(&mut self, earlier: &Renumbering) {
+        earlier.take_edges(&mut self.links);
+        earlier.take_vertices(&mut self.relays);
+    }
+
+    pub fn advance(&mut self, now: f64, graph: &Graph) {
+        if now - self.judged_at >= JUDGE_INTERVAL {
+            let kept = ((std::mem::replace(&mut self.judged_at, now) - now) / DROP_MEMORY).exp();
+            self.relays.iter_mut().for_each(|relay| relay.delivered *= kept);
+            for link in &mut self.links {
+                link.drops = if link.drops < DROPS_MIN { 0.0 } else { link.drops * kept };
+            }
+            self.judge(graph);
+        }
+    }
+
+    pub fn is_suspect(&self, vertex: Vertex) -> bool {
+        self.relays[vertex].is_suspect
+    }
+
+    /// Whether recent drops may well be its own, if only because nothing tells it from its neighbour.
+    pub fn is_possible(&self, vertex: Vertex) -> bool {
+        self.relays[vertex].chance > POSSIBLE_CHANCE
+    }
+
+    /// Whether it leads to a suspect, or has had so many drops that it does not matter whose they were.
+    pub fn is_shunned(&self, graph: &Graph, edge: Edge) -> bool {
+        self.is_suspect(graph.head[edge]) || self.links[edge].drops > SHUNNED_DROPS
+    }
+
+    pub fn start_afresh(&mut self, graph: &Graph, vertex: Vertex) {
+        self.relays[vertex] = Relay::default();
+        graph.exits[vertex].iter().flat_map(|&edge| [edge, edge ^ 1]).for_each(|edge| self.links[edge].drops = 0.0);
+    }
+
+    pub fn handle_delivered(&mut self, now: f64, graph: &Graph, path: &[Edge]) {
+        for &edge in path {
+            let link = &mut self.links[edge];
+            link.steady_since = if now - link.delivered_at < OUTAGE_MIN { link.steady_since } else { now };
+            link.delivered_at = now;
+            self.relays[graph.head[edge]].delivered += 1.0;
+        }
+    }
+
+    /// A packet was reported lost on this edge at `lost_at`, and has not turned up in the [`OUTAGE_MIN`] since.
+    pub fn handle_missing(&mut self, edge: Edge, sent_at: f64, lost_at: f64) {
+        let link = &mut self.links[edge];
+        if link.steady_since < sent_at && link.delivered_at > lost_at && sent_at > link.dropped_at {
+            (link.drops, link.dropped_at) = (link.drops + 1.0, lost_at);
+        }
+    }
+
+    /// Belief propagation: each link with drops tells each of its ends what the other end leaves unexplained. So a
+    /// relay is cleared of an old drop as soon as its neighbour is seen to drop elsewhere too.
+    fn judge(&mut self, graph: &Graph) {
+        let edges: Vec<Edge> = (0..self.links.len()).filter(|&edge| self.links[edge].drops > 0.0).collect();
+        let mut beliefs: Vec<Belief> = (0..self.relays.len()).map(|vertex| self.prior(vertex)).collect();
+        let mut told = vec![[Belief::default(); 2]; edges.len()];
+        for _ in 0..JUDGE_ROUNDS {
+            for (&edge, told) in edges.iter().zip(&mut told) {
+                let ends = [graph.tail(edge), graph.head[edge]];
+                let elsewhere: [Belief; 2] = from_fn(|end| from_fn(|rate| beliefs[ends[end]][rate] - told[end][rate]));
+                *told = from_fn(|end| unexplained(self.links[edge].drops, elsewhere[1 - end]));
+                for end in 0..2 {
+                    beliefs[ends[end]] = from_fn(|rate| elsewhere[end][rate] + told[end][rate]);
+                }
+            }
+        }
+        for (relay, belief) in self.relays.iter_mut().zip(beliefs) {
+            relay.chance = 1.0 - chances(belief)[0];
+            relay.is_suspect = relay.chance > if relay.is_suspect { POSSIBLE_CHANCE } else { SUSPECT_CHANCE };
+        }
+    }
+
+    /// From its deliveries alone.
+    fn prior(&self, vertex: Vertex) -> Belief {
+        let chance = if vertex > GOAL { DROPPER_PRIOR } else { 0.0 };
+        DROP_RATES.map(|rate| if rate > 0.0 { chance.ln() - rate * self.relays[vertex].delivered } else { 0.0 })
+    }
+}
+
+/// What so many drops on a link say of one end, given what is believed of the other.
+fn unexplained(drops: f64, other: Belief) -> Belief {
+    let other = chances(other);
+    DROP_RATES.map(|own| {
+        let odds = |rate: f64| (1.0 + (own + rate) / ACCIDENT_RATE).powf(drops.min(DROPS_MAX));
+        DROP_RATES.into_iter().zip(other).map(|(rate, chance)| chance * odds(rate)).sum::<f64>().ln()
+    })
+}
+
+fn chances(belief: Belief) -> [f64; DROP_RATES.len()] {
+    let most = belief.into_iter().fold(f64::MIN, f64::max);
+    let weights = belief.map(|log| (log - most).exp());
+    weights.map(|weight| weight / weights.iter().sum::<f64>())
+}
+
+#[cfg(test)]
+mod tests {
+    use scree_base::NodeId;
+
+    use super::*;
+
+    /// Relay 0 comes after the sender, and relays 1 to 3 lie between it and the receiver.
+    struct Fan {
+        graph: Graph,
+        droppers: Droppers,
+        now: f64,
+    }
+
+    impl Fan {
+        fn new() -> Fan {
+            let (ends, hub) = ([NodeId::SENDER, NodeId::RECEIVER], NodeId::relay(0));
+            let spokes = (1..4).map(NodeId::relay).flat_map(|relay| [(hub, relay), (relay, ends[1])]);
+            let (graph, mut droppers) = (Graph::new(ends, spokes.chain([(ends[0], hub)])), Droppers::default());
+            droppers.renumber(&graph.renumbering(&Graph::default()));
+            Fan { graph, droppers, now: LONG_MEMORY }
+        }
+
+        fn path(&self, spoke: u32) -> Vec<Edge> {
+            self.graph.follow([NodeId::relay(0), NodeId::relay(spoke), NodeId::RECEIVER])
+        }
+
+        fn deliver(&mut self, spoke: u32, packets: u32) {
+            for _ in 0..packets {
+                self.now += 1.0;
+                self.droppers.handle_delivered(self.now, &self.graph, &self.path(spoke));
+                self.droppers.advance(self.now, &self.graph);
+            }
+        }
+
+        /// One of 2,000 packets is lost on that link of the path, which is then silent for so long.
+        fn lose(&mut self, spoke: u32, place: usize, silence: f64) {
+            self.deliver(spoke, 1000);
+            let sent_at = self.now;
+            self.now += silence;
+            self.deliver(spoke, 100);
+            self.droppers.handle_missing(self.path(spoke)[place], sent_at, sent_at + 50.0);
+            self.deliver(spoke, 900);
+        }
+
+        fn suspects(&self) -> Vec<u32> {
+            (0..4).filter(|&it| self.droppers.is_suspect(self.graph.vertex(NodeId::relay(it)).unwrap())).collect()
+        }
+    }
+
+    #[test]
+    fn drops_on_many_links_are_their_common_ends_and_outages_are_nobodys() {
+        for (silence, suspects) in [(0.0, vec![0]), (OUTAGE_MIN, vec![])] {
+            let mut fan = Fan::new();
+            (1..4).for_each(|spoke| fan.lose(spoke, 1, silence));
+            assert_eq!(fan.suspects(), suspects);
+        }
+    }
+
+    #[test]
+    fn a_relay_is_cleared_when_its_neighbours_drop_elsewhere_too() {
+        let mut fan = Fan::new();
+        for place in [1, 2, 2] {
+            (1..4).for_each(|spoke| fan.lose(spoke, place, 0.0));
+        }
+        assert_eq!(fan.suspects(), [1, 2, 3]);
+    }
+
+    #[test]
+    fn a_suspicion_fades_without_any_traffic() {
+        let mut fan = Fan::new();
+        (0..60).for_each(|_| fan.lose(1, 2, 0.0));
+        assert_eq!(fan.suspects(), [1]);
+        fan.droppers.advance(fan.now + 5.0 * DROP_MEMORY, &fan.graph);
+        assert!(fan.suspects().is_empty());
+    }
+}
