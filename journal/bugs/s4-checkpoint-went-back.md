@@ -22,3 +22,6 @@ One sync in such a start.
 
 **Attacked.** 300,000 runs of twelve starts each, with values that grow and shrink, full disks, failing syncs, crashes and power cuts, never gave an older value than a store or a start had given.
 Without the fix the 1,000th did. The suite keeps 20,000 (`a_register_never_goes_back...`). The start [did not know a used-up quota](s4-quota.md) for a full disk.
+
+Seed 11041808 showed a relative. A full disk tore the first writing of a small second copy, a backup with a torn first copy was restored over that, and the start was refused. A new second copy is now
+always put in place whole (`a_second_copy_of_less_than_a_sector...`, which failed before).

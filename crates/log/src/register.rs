@@ -94,10 +94,10 @@ impl Register {
         self.copies.iter().try_for_each(|name| salvage::renew_if_bad(&*self.disk, name))
     }
 
-    /// A backup can catch each copy in a write of its own. So the second is put in place whole, if there is room and it
-    /// has more than the one sector that is read and written at once. Says whether it was.
+    /// A backup can catch each copy in a write of its own. So the second is put in place whole, if it is new, or if there is
+    /// room and it has more than the one sector that is read and written at once. Says whether it was.
     fn replace_second(&self, bytes: &[u8]) -> io::Result<bool> {
-        if self.disk.open(&self.copies[0]).is_ok_and(|file| bytes.len() <= file.sector_bytes()) {
+        if self.disk.open(&self.copies[1]).is_ok_and(|file| bytes.len() <= file.sector_bytes()) {
             return Ok(false);
         }
         match salvage::replace(&*self.disk, &self.copies[1], |new| new.write_at(0, bytes)) {

@@ -261,6 +261,15 @@ fn a_full_disk_leaves_no_torn_second_copy_of_a_new_register() {
     assert_eq!(reopen().unwrap().1, None);
 }
 
+/// Seed 11041808 of the trial. With a backup's torn first copy over the folder, both would be damaged.
+#[test]
+fn a_second_copy_of_less_than_a_sector_is_also_made_whole_or_not_at_all() {
+    let disk = SimDisk::default();
+    disk.set_capacity(Some(20));
+    Register::open(Arc::new(disk.clone()), "value").unwrap().0.store(b"x").unwrap_err();
+    assert_eq!(disk.list().unwrap(), ["value.0"]);
+}
+
 /// Seed 9704064 of the trial. A store has reached the second copy and torn the first, of which the disk still has the
 /// old value.
 #[test]
