@@ -37,15 +37,17 @@ pub enum Copies {
     Two,
     /// One of them is being refilled.
     One,
-    /// Both lack some positions, which a rival may have.
+    /// Each has been asked for all that the other lacks. Both lack some positions, which a rival may have.
     Lost,
 }
 
 impl Copies {
     pub fn of(holdings: [Holdings; 2], is_far_anchored: bool) -> Copies {
-        if holdings.iter().any(|end| end.loss.is_some()) {
+        if holdings.iter().any(|end| end.has_holes) {
+            Copies::One
+        } else if holdings.iter().any(|end| end.loss.is_some()) {
             Copies::Lost
-        } else if is_far_anchored && holdings.iter().all(|end| !end.has_holes) {
+        } else if is_far_anchored {
             Copies::Two
         } else {
             Copies::One
@@ -59,6 +61,8 @@ enum Trial {
     #[default]
     Unneeded,
     Due,
+    /// The other has the session, and may yet turn out to have what is lost. If it falls silent, that proves nothing.
+    UnderWay,
     Done,
 }
 
@@ -84,6 +88,8 @@ impl Rivals {
         let is_whole = copies == Copies::Two;
         if is_whole {
             self.trial = Trial::Unneeded;
+        } else if copies == Copies::Lost && self.trial == Trial::UnderWay {
+            self.trial = Trial::Done;
         }
         match self.watch {
             _ if answered != self.asked => {}
@@ -104,8 +110,10 @@ impl Rivals {
         if has_changed_over {
             self.watch = Watch::Calm;
         }
-        if self.trial == Trial::Due {
-            self.trial = if has_changed_over { Trial::Done } else { Trial::Unneeded };
+        match (&self.trial, has_changed_over) {
+            (Trial::Due, true) => self.trial = Trial::UnderWay,
+            (Trial::Due, false) | (Trial::UnderWay, true) => self.trial = Trial::Unneeded,
+            _ => {}
         }
     }
 

@@ -84,10 +84,7 @@ fn an_old_sender_takes_over_from_one_that_has_died_in_a_refill() -> Outcome {
 fn world_in_a_refill(before: fn(&mut World) -> Outcome) -> Result<World, Violation> {
     let mut world = world()?;
     let displaced = displace_sender(&mut world)?;
-    world.followers.clear();
-    world.twins.guests.push("bulk");
-    assert_eq!(sender(&mut world).handle_submit("bulk", 1, &vec![[7; PAYLOAD_BYTES_MAX]; 400]), None);
-    world.run_for(PATIENCE)?;
+    save_in_bulk(&mut world)?;
     world.sites.push(displaced);
     world.sites.iter_mut().for_each(|site| site.host.kill());
     restart_receiver_on(&mut world, SimDisk::default());
@@ -234,6 +231,26 @@ fn two_receivers_that_have_both_lost_messages_do_not_take_turns_for_ever() -> Ou
     let states = [&world.receiver, world.standby.as_ref().unwrap()].map(|host| host.report().unwrap().state);
     assert_eq!(states, [State::Running, State::CatchingUp], "the one that was left says that it serves");
     Ok(())
+}
+
+/// N18. Each time the sender goes back to the displaced receiver, and finds a loss there.
+#[test]
+fn a_receiver_that_is_paused_twice_still_refills_the_sender() -> Outcome {
+    let world = &mut world()?;
+    let displaced = displace_receiver(world)?;
+    save_in_bulk(world)?;
+    restart_sender_on(world, SimDisk::default());
+    world.sites[0].host.disk_speed = 0.1;
+    world.run_until("the refill", |world| sender_report(world).refilled_bytes > 0)?;
+    world.standby = Some(displaced);
+    for _ in 0..2 {
+        world.receiver.paused_until = world.now + PATIENCE;
+        world.run_for(PATIENCE)?;
+        let Report { lost, refilled_bytes, .. } = sender_report(world);
+        assert!(!lost.is_empty());
+        world.run_until("the return", |world| sender_report(world).refilled_bytes > refilled_bytes)?;
+    }
+    world.run_until("the end of the loss", |world| sender_report(world).lost.is_empty())
 }
 
 #[test]
@@ -472,6 +489,14 @@ fn save_unheard(world: &mut World) -> Outcome {
     world.forward.flush();
     world.back.flush();
     Ok(())
+}
+
+/// So much that a refill takes long.
+fn save_in_bulk(world: &mut World) -> Outcome {
+    world.followers.clear();
+    world.twins.guests.push("bulk");
+    assert_eq!(sender(world).handle_submit("bulk", 1, &vec![[7; PAYLOAD_BYTES_MAX]; 400]), None);
+    world.run_for(PATIENCE)
 }
 
 /// Retires the receiver that is fenced.
