@@ -13,9 +13,11 @@ What was saved since the last checkpoint looks unsaved at a start, and unsaved b
 
 Only a later generation can have replaced them. If the sender's folder is the later one, it compares the seams of those batches with the receiver's checkpoint, and both stop if they differ.
 Stopping also for equal generations was tried. It stopped a slow backup of the sender for nothing.
+Damage to the first batch after the checkpoint takes its seam. So such a sender also compares the marks of the batches that are left, with the receipt or with the receiver's log
+(`..._although_the_first_batch_since_the_checkpoint_is_damaged`, which failed without that).
 
-**Open.** If the anchors went back with the disks, the abandoned history can have the higher generation, and looks just like a successor's. The same holds if the first batch after the checkpoint is damaged, since its seam is gone.
-To close that second, the sender would have to sync each receipt before it tells a producer.
+**Open.** If the anchors went back with the disks, the abandoned history can have the higher generation, and looks just like a successor's.
+To close that, the sender would have to sync each receipt before it tells a producer. It is also open if damage has taken the seam, and either no batch is left or the abandoned log has pruned the place.
 
 ## Test
 

@@ -95,6 +95,11 @@ impl<'a> History<'a> {
         seams.differ(&far.counts.seams, end.min(far.mark.position))
     }
 
+    /// The end of the last batch that begins at or before the mark at `position`.
+    pub fn mark_near(self, position: u64) -> Option<Mark> {
+        self.batches.iter().rfind(|batch| batch.before.position <= position).map(|batch| batch.end)
+    }
+
     /// All that the receiver holds is known to be of this history.
     fn covers(&self, far: Far) -> bool {
         let (Some(saved), Some(Receipt { mark, .. })) = (self.saved, far.receipt) else { return false };

@@ -39,6 +39,27 @@ fn an_abandoned_history_does_not_displace_what_was_saved_since_the_last_checkpoi
     Ok(())
 }
 
+/// That batch had the seam, so only the marks of those behind it show the fork.
+#[test]
+fn an_abandoned_history_displaces_nothing_although_the_first_batch_since_the_checkpoint_is_damaged() -> Outcome {
+    for (dead, first) in [(10, 5), (10, 10), (20, 10), (100, 10)] {
+        let (world, [_, backup]) = &mut world_after_a_rollback(dead, 0, None)?;
+        let (disk, earlier) = (world.sites[0].host.disk.clone(), world.sites[0].host.disk.snapshot());
+        for (seq, payloads) in [(1, vec![b"the first"; first]), (first as u64 + 1, vec![b"the later"; 20 - first])] {
+            assert_eq!(sender(world).handle_submit("live", seq, &payloads), None);
+            world.run_for(A_WHILE)?;
+        }
+        hold_checkpoint_back(&earlier, &disk);
+        let (name, offset) = super::damage::find_text(&disk, b"the first");
+        disk.flip_bit(&name, 8 * offset);
+        restart_both_with(world, restart_receiver_on, backup.snapshot());
+        watch_for_dead_messages(world)?;
+        await_stop(world)?;
+        super::damage::find_text(&disk, b"the later");
+    }
+    Ok(())
+}
+
 /// Known issue. The anchors went back too, so the abandoned history passes for the later one.
 #[test]
 #[should_panic(expected = "a reader got the abandoned history")]
