@@ -36,7 +36,7 @@ A restored receiver filled before the list of refused readers had come, and its 
 **Cause.** In each, something that pruning waits for needed room.
 
 **Fix.** Each data folder has a `reserve`, which a start makes from the room of the old spare. It makes way whenever a ballot, a generation, a checkpoint, a floor or an alarm finds the disk full, and takes back
-what is left. A backlog can be far larger than any reserve, so the two waits behind one are gone: the receiver lets no batch come before it has the list, and if it is full of what a named reader has yet to confirm, and its folder is neither seen to be old nor damaged, it serves readers.
+what is left. A backlog can be far larger than any reserve, so the two waits behind one are gone: the receiver lets no batch come before it has the list, and if it is full of what a named reader has yet to confirm, and its folder is undamaged and current by its anchor, it serves readers.
 It still names no end of the stream before it has the backlog.
 
 **Test.** `a_full_disk_is_cured_although_it_has_to_take_a_new_anchor`, `a_full_receiver_serves_its_readers...` and `a_restored_receiver_that_fills...` in `recovery/pruning.rs`. All were expected failures before.
@@ -44,5 +44,5 @@ It still names no end of the stream before it has the backlog.
 
 **Cost.** 1 MiB in each data folder. One more round trip at the start of a session, if the receiver lacks the newest list.
 
-A backup passes for current if the anchor was restored or lost with it, and it has all that the sender's checkpoint has. If the sender has just started and that disk is full, readers now get the front of the stream
-before the rest is stored. Room must still be made by hand if the anchor's own disk is another and is full, if another program takes the reserve in the moment that it is spent, or if a checkpoint has grown by more than it.
+A backup passes for current if the anchor was restored with it, or was lost and the receiver has been started twice since, and it has all that the sender's checkpoint has. If the sender has just started and that disk is full, readers now get the front of the stream
+before the rest is stored. That is true output, with no end, and `a_full_receiver_holds_its_readers_although_its_anchor...` is expected to fail for it. Room must still be made by hand if the anchor's own disk is another and is full, if another program takes the reserve in the moment that it is spent, or if a checkpoint has grown by more than it.

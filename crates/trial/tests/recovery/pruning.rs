@@ -381,32 +381,55 @@ fn a_full_receiver_serves_its_readers_after_both_ends_restart() {
     assert!(matches!(read, Ok(1..)), "the reader is held: {read:?}");
 }
 
-/// Seed 10019424 had the damage, and a new sender that could not tell that the receiver had once had more.
+/// What becomes of the receiver's anchor.
+enum Anchor {
+    Kept,
+    Lost,
+    Restored,
+}
+
+/// Both ends restart. The receiver is full and lacks saved messages, which the sender's checkpoint is too early to show.
+fn read_at_a_full_receiver(is_old: bool, anchor: Anchor) -> Result<usize, Violation> {
+    let world = &mut World::new(1, Settings { readers: vec!["reader".into()], ..settings() }, 3);
+    world.followers.clear();
+    offer(world, 200).and_then(|()| world.run_for(A_WHILE))?;
+    let (old, old_anchor) = (world.receiver.disk.snapshot(), world.receiver.anchor.snapshot());
+    let checkpoints = [&world.sites[0].host.disk, &world.receiver.disk].map(|disk| (disk.snapshot(), disk.clone()));
+    offer(world, 150).and_then(|()| world.run_for(A_WHILE))?;
+    let head = sender_report(world).saved_through;
+    checkpoints.iter().for_each(|(earlier, disk)| hold_checkpoint_back(earlier, disk));
+    let disk = if is_old { old } else { world.receiver.disk.snapshot() };
+    if !is_old {
+        disk.remove(segments(&disk).iter().nth_back(1).unwrap()).unwrap();
+    }
+    match anchor {
+        Anchor::Kept => {}
+        Anchor::Lost => world.receiver.anchor = SimDisk::default(),
+        Anchor::Restored => world.receiver.anchor = old_anchor,
+    }
+    world.start_sender(0).unwrap();
+    restart_receiver_on(world, disk.clone());
+    disk.set_capacity(Some(disk.used_bytes()));
+    world.run_for(KEEP)?;
+    let Report { state, synced_through, .. } = receiver(world).report();
+    assert!(state == State::StorageFailed && synced_through < head);
+    Ok(read(world, 1, false).unwrap())
+}
+
+/// Seed 10019424 had the damage.
 #[test]
 fn an_old_or_damaged_receiver_holds_its_readers_although_it_is_full() -> Outcome {
-    for is_old in [true, false] {
-        let world = &mut world_with(Settings { readers: vec!["reader".into()], ..settings() })?;
-        world.followers.clear();
-        let (senders_disk, old) = (world.sites[0].host.disk.clone(), world.receiver.disk.snapshot());
-        let checkpoints = [&senders_disk, &world.receiver.disk].map(|disk| (disk.snapshot(), disk.clone()));
-        offer(world, 150).and_then(|()| world.run_for(A_WHILE))?;
-        let head = sender_report(world).saved_through;
-        for (earlier, disk) in checkpoints {
-            hold_checkpoint_back(&earlier, &disk);
-        }
-        let disk = if is_old { old } else { world.receiver.disk.snapshot() };
-        if !is_old {
-            disk.remove(segments(&disk).iter().nth_back(1).unwrap()).unwrap();
-        }
-        world.start_sender(0).unwrap();
-        restart_receiver_on(world, disk.clone());
-        disk.set_capacity(Some(disk.used_bytes()));
-        world.run_for(KEEP)?;
-        let Report { state, synced_through, .. } = receiver(world).report();
-        assert!(state == State::StorageFailed && synced_through < head);
-        assert_eq!(read(world, 1, false).unwrap(), 0);
+    for (is_old, anchor) in [(true, Anchor::Kept), (true, Anchor::Lost), (false, Anchor::Kept)] {
+        assert_eq!(read_at_a_full_receiver(is_old, anchor)?, 0);
     }
     Ok(())
+}
+
+/// All four disks are then just as if nothing had been restored, and a receiver that held its readers would stay full.
+#[test]
+#[should_panic(expected = "it has served")]
+fn a_full_receiver_holds_its_readers_although_its_anchor_was_restored_too() {
+    assert_eq!(read_at_a_full_receiver(true, Anchor::Restored).unwrap(), 0, "it has served");
 }
 
 /// The sender dies before it has sent its list of refused readers, and a failed write would bar the next session.
