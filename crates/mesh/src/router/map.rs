@@ -16,6 +16,9 @@ pub struct Map {
     pub rtt: f64,
     /// RTTs that a unit of risk costs.
     pub risk_scale: f64,
+    /// Whether the stream keeps up, and has lately lost little. Otherwise rare losses are not worth a detour, and drops
+    /// may be forged or of its own making.
+    pub is_at_ease: bool,
 }
 
 impl Map {
@@ -23,7 +26,8 @@ impl Map {
     pub fn price(&self, edge: Edge) -> f64 {
         let excluded = if self.is_excluded(edge) { EXCLUDED_PRICE * self.rtt } else { 0.0 };
         let strikes = STRIKE_PRICE * self.rtt * self.reputation.relay(self.graph.head[edge]).strikes.min(1.0);
-        let suspect = if self.droppers.is_shunned(&self.graph, edge) { SUSPECT_PRICE * self.rtt } else { 0.0 };
+        let is_shunned = self.is_at_ease && self.droppers.is_shunned(&self.graph, edge);
+        let suspect = if is_shunned { SUSPECT_PRICE * self.rtt } else { 0.0 };
         self.delays.time(edge) + self.risk_price(self.reputation.risk(edge)) + excluded + strikes + suspect
     }
 
