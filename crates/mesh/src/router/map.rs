@@ -1,6 +1,7 @@
 //! What plans are made from. Planners only read it, and only reports change it.
 
 use super::delays::Delays;
+use super::droppers::Droppers;
 use super::graph::{Edge, Graph};
 use super::reputation::Reputation;
 use super::tuning::*;
@@ -10,10 +11,14 @@ pub struct Map {
     pub graph: Graph,
     pub delays: Delays,
     pub reputation: Reputation,
+    pub droppers: Droppers,
     pub now: f64,
     pub rtt: f64,
     /// RTTs that a unit of risk costs.
     pub risk_scale: f64,
+    /// Whether the stream keeps up, and has lately lost little. Otherwise rare losses are not worth a detour, and drops
+    /// may be forged or of its own making.
+    pub is_at_ease: bool,
 }
 
 impl Map {
@@ -21,7 +26,9 @@ impl Map {
     pub fn price(&self, edge: Edge) -> f64 {
         let excluded = if self.is_excluded(edge) { EXCLUDED_PRICE * self.rtt } else { 0.0 };
         let strikes = STRIKE_PRICE * self.rtt * self.reputation.relay(self.graph.head[edge]).strikes.min(1.0);
-        self.delays.time(edge) + self.risk_price(self.reputation.risk(edge)) + excluded + strikes
+        let is_shunned = self.is_at_ease && self.droppers.is_shunned(&self.graph, edge);
+        let suspect = if is_shunned { SUSPECT_PRICE * self.rtt } else { 0.0 };
+        self.delays.time(edge) + self.risk_price(self.reputation.risk(edge)) + excluded + strikes + suspect
     }
 
     pub fn risk_price(&self, risk: f64) -> f64 {
