@@ -17,7 +17,7 @@ packet of 32, so that an honest neighbour acknowledges them. The packets of a ha
 ## Test
 
 `a_caller_that_keeps_retiring_connection_ids_is_cut_off` and `unacknowledged_acknowledgements_count_as_held` in `crates/net/src/quic/tests/hostile.rs`;
-`a_node_that_is_set_to_tcp_does_not_listen_for_quic` in `crates/scree/tests/plain/links.rs`. The copying has no test.
+`a_node_that_is_set_to_tcp_does_not_listen_for_quic` in `crates/scree/tests/plain/links.rs`. `an_early_piece_of_a_handshake_does_not_keep_what_came_with_it` in `net/src/quic/tests/hostile.rs` fails without the copying.
 
 ## Cost
 

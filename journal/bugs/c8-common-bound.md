@@ -1,27 +1,33 @@
-# C8: hoarders can have a long honest link cut off (partly mended)
+# C8: hoarders could have a long honest link cut off
 
 ## How it showed
 
-It was found by reading, and the tests below confirm who is chosen. It was not played with real processes.
+It was found by reading, and the tests below confirm who was chosen. It was not played with real processes.
 
 ## Cause
 
-A relay's connections hold 6 MiB together, and the one whose bytes stay longest makes way.
+A relay's connections held 6 MiB together, and the one whose bytes stayed longest made way.
 
 1. Those that kept to their share came last, but a share was a 64th, and each neighbour has three connections. Such hoarders could fill the bound.
-2. Over QUIC, junk that waits behind a gap counts as turnover. If it turns over faster than an honest link's round trip, that link is the stalest.
+2. Over QUIC, junk that waited behind a gap counted as turnover. If it turned over faster than an honest link's round trip, that link was the stalest.
+3. A packet that waited on several links counted once for each, although it is in memory once.
 
 ## Fix
 
 1. All shares together come to a quarter of the bound, and of the strangers' 1 MiB.
-2. **Open.** The transport cannot tell junk from the stream. A link that is cut off twice now [tries TCP](g8-back-to-tcp.md), whose bound is apart and counts only what we
-   send. That does not help a link that is set to `quic` or is truly lossy. A bound for each direction would spare the sending side, for 6 MiB more.
+2. Connections that a signed packet has ever named have a bound for each direction (`net/src/hoard.rs`): 24 MiB for sending, over both carriers, and 15 MiB behind gaps.
+   What comes in counts as turnover only once the machine confirms it as new and verified. All other connections keep the 6 MiB, apart from those.
+3. A body counts once (`bodies.rs`).
+
+Neighbours can still have a long link cut off if they fill the rest of a bound with data that moves faster. But that must now be new packets of an endpoint, megabytes of them in each round trip.
 
 ## Test
 
-In `hoard.rs`: `hoarders_that_leave_the_stream_too_little_are_over_their_share`, and
-`junk_that_turns_over_faster_than_a_long_link_does_not_have_it_cut_off`, which is expected to fail.
+`hoarders_that_leave_the_stream_too_little_are_over_their_share` in `hoard.rs`, `junk_that_turns_over_faster_than_a_long_link_does_not_have_it_cut_off` in `quic/tests/hostile.rs`, and
+`kept_neighbours_that_read_slowly_are_not_cut_off_for_what_they_were_sent` in `loopback.rs`. Each failed without its fix.
+`kept_neighbours_share_one_bound_over_both_carriers` and `what_waits_behind_the_gaps_of_kept_neighbours_is_bounded` show that the new bounds hold.
 
 ## Cost
 
-None seen.
+Neighbours can make a relay's transport hold 51 MiB, where it was 12. With the guarantee's 48 and some 10 for the process, that adds up to about 115 MB of the documented 128. The sum was not provoked in a run:
+the `mob` tests, which pass unchanged, are of neighbours that no packet names. Each packet takes a lock and two small allocations more on each link. That was not measured.

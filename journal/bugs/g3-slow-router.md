@@ -27,7 +27,7 @@
 ## Test
 
 1. Both `a_longer_delay_is_not_taken_for...` in `sim/tests/narrowing.rs`, and `short_waits_on_a_busy_machine...` in `router/line.rs`.
-2. `a_backlog_is_not_written_to_a_narrow_link_at_once` in `sim/tests/progress/turns.rs`. The other changes show in `a_checkpoint_that_takes_minutes_reaches_an_empty_sender`, over many seeds. The reset in `net` has no test.
+2. `a_backlog_is_not_written_to_a_narrow_link_at_once` in `sim/tests/progress/turns.rs`. The other changes show in `a_checkpoint_that_takes_minutes_reaches_an_empty_sender`, over many seeds. `a_connection_that_overflows_is_reset` in `net/tests/loopback.rs` fails without the reset.
 3. `a_lost_trial_does_not_hold_up_the_stream...` in `fuzz/tests/corpus.rs`.
 4. `besieged` and `hunted` in `sim/tests/full_rate.rs`.
 
