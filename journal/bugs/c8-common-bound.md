@@ -29,5 +29,5 @@ Neighbours can still have a long link cut off if they fill the rest of a bound w
 
 ## Cost
 
-Neighbours can make a relay's transport hold 51 MiB, where it was 12. With the guarantee's 48 and some 10 for the process, that adds up to about 115 MB of the documented 128. The sum was not provoked in a run:
+Neighbours can make a relay's transport hold 46 MiB, where it was 7. A relay whose guarantee was busy peaked at 71 MiB with no attack, so the sum is about 123 MB of the documented 128. It was not provoked in a run:
 the `mob` tests, which pass unchanged, are of neighbours that no packet names. Each packet takes a lock and two small allocations more on each link. That was not measured.

@@ -1,34 +1,42 @@
-# G9: a lossy link got under a third (fixed in the simulator, open with real processes)
+# G9: a lossy link got under a third (fixed up to a tenth of loss)
 
 ## How it showed
 
-One link of a chain has a round trip of 100 ms. With 10% loss at 10 Mbit/s, 17% of it was used, and with 5% at 100 Mbit/s, 32% (simulated).
+One link of a chain has a round trip of 100 ms. With 10% loss at 10 Mbit/s, 17% of it was used, and with 5% at 100 Mbit/s, 32% (simulated). After a first mend the simulator gave 65%, and real processes still 12%.
 
 ## Cause
 
-Small packets of a backlog went without parity, whatever the loss. At 5% a quarter of them were lost, and each loss held up all behind it. The guarantee then closed the link.
+1. Small packets of a backlog went without parity, whatever the loss. Each loss held up all behind it, and the guarantee then closed the link.
+2. A full group had two checks, so at 10% one in five was still lost. A trace showed 15 to 25% of the bytes lost, and a [retreat to TCP](g8-back-to-tcp.md) every few seconds.
+3. QUIC's window took the time that its own packets need on a narrow link for a queue, and a loss beside a queue cuts it. It stayed at 35 to 110 KB.
 
 ## Fix
 
-A connection counts what it loses. Once that is over a tenth of its bytes, bulk has parity for a minute (`net/src/sparing.rs`, which the simulator shares). The two cases now give 65 and 66%.
-Parity for all of the guarantee's packets was tried first. It gave 23 and 59%, and had a link with 0.5% loss closed.
+1. Once a connection loses over a tenth of its bytes, bulk has parity for a minute (`net/src/sparing.rs`, which the simulator shares).
+2. While it still loses over 2%, it adds checks, up to eight more for a full group, and tries one fewer every 15 s. Only what meets no queue counts: when all loss did, a full link ran up to the most, and carried a third less.
+3. A delay is a queue only if it stands for more than two full packets (`quic/window.rs`).
 
-**Real processes gain less.** Messages a second over 10 Mbit/s, where a third is about 390. One run each, on a busy machine:
+Real processes under the audit, from 150 s on, one run each on a crowded machine:
 
-| loss | before | after |
-|---|---|---|
-| 3%, from 10 to 60 s | 200 | 450 |
-| 5%, from 10 to 60 s | 215 | 330 |
-| 10%, from 150 s on | 11% of the link | 12% |
+| link | loss | share | longest gap |
+|---|---|---|---|
+| 10 Mbit/s (`lossy_link`) | 10% | 49%, and was 12% | 6 s |
+| 100 Mbit/s (`lossy_wide_link`) | 5% | 58% | 3 s |
+| 10 Mbit/s | 2%, 5% | 50%, 54% | 3 s, 4 s |
+| 1 Mbit/s | 10% | 38% | 8 s |
+| 10 Mbit/s, with a round trip of 10 ms | 10% | 44% | 3 s |
+| 10 Mbit/s | 20% | **26%** | 21 s |
 
-The simulator has neither QUIC's congestion window nor the [retreat to TCP](g8-back-to-tcp.md). With TCP barred, 5% gave 400 and 10% still 140, so the retreat explains little.
-By reading, the window stays near its least: a full group has two checks, at 10% one in five is still lost, and a loss beside any queue cuts the window. That was not traced, and its test shows only the lost groups.
+The simulator has the extra checks too, and gives 59 and 70% for the two cases on three seeds. It has neither QUIC's window nor the retreat.
+
+**Open.** At 20% the share is under a third. That was not traced. Each new connection has to find its checks anew. No test that is free of timing shows it.
 
 ## Test
 
-`a_link_that_loses_a_tenth_is_used` and `a_wide_link_that_loses_a_twentieth_is_used` in `sim/tests/progress/links.rs`, and `bulk_gets_its_parity_back_where_one_datagram_in_twenty_is_lost` in `net/src/quic/tests`. All failed without the fix.
-`parity_mends_nine_full_groups_in_ten_where_a_tenth_is_lost` is expected to fail.
+`a_link_that_loses_a_tenth_is_used` and `a_wide_link_that_loses_a_twentieth_is_used` in `sim/tests/progress/links.rs`. In `net/src/quic`: `bulk_gets_its_parity_back_where_one_datagram_in_twenty_is_lost`,
+`parity_mends_nine_full_groups_in_ten_where_a_tenth_is_lost`, `a_link_that_loses_a_tenth_gets_extra_checks` and `the_time_that_its_own_packets_take_on_a_narrow_link_is_no_queue`. Each failed without its fix.
 
 ## Cost
 
-Parity takes up to a third of a link that loses over 1%, also where the loss comes of a full queue. The simulator now counts that when it judges whether a class fits such a link. No format changes.
+Parity takes up to a third of a link that loses over 1%, and about half at 10%. The simulator counts that when it judges whether a class fits such a link. The CPU of the extra checks was not measured.
+They are datagrams with places beyond their group's, which an older node ignores, by reading.

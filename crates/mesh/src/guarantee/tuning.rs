@@ -135,6 +135,9 @@ pub const TRANSIT_BYTES: usize = 400;
 pub const SHED_PACKETS_MAX: usize = 1 << 16;
 /// What a connection may have unanswered at first.
 pub const WINDOW_BYTES_FIRST: usize = 8 << 10;
+/// Of the last connection's window. A new one starts slowly, and our confirmations wait behind all that it is given. On
+/// a long link the neighbour would take that for silence, and close it again.
+pub const WINDOW_BYTES_CARRIED: usize = 1 << 20;
 /// At most it may have this part of all that the relay holds.
 pub const WINDOW_ONE_IN: usize = 4;
 /// A frame counts as at least this much towards that, which bounds their number.

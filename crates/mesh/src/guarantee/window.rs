@@ -10,8 +10,8 @@ use std::time::Duration;
 use scree_base::Instant;
 
 use super::tuning::{
-    RATE_MIN, SILENCE_MAX, STALL_LENGTHS, STALL_MAX, STALL_MEMORY, STALL_ROUND_TRIPS, WINDOW_BYTES_FIRST, WINDOW_DELAY,
-    WINDOW_DELAY_MAX, WINDOW_FRAME_BYTES_MIN, WINDOW_QUEUE_BYTES, WINDOW_SHRINK,
+    RATE_MIN, SILENCE_MAX, STALL_LENGTHS, STALL_MAX, STALL_MEMORY, STALL_ROUND_TRIPS, WINDOW_BYTES_CARRIED,
+    WINDOW_BYTES_FIRST, WINDOW_DELAY, WINDOW_DELAY_MAX, WINDOW_FRAME_BYTES_MIN, WINDOW_QUEUE_BYTES, WINDOW_SHRINK,
 };
 use crate::limits::CONNECTION_BYTES_MAX;
 
@@ -108,6 +108,7 @@ impl<T> Window<T> {
             *self = Window { limit_bytes: self.limit_bytes, ..Window::default() };
         }
         (self.unconfirmed, self.bytes) = (VecDeque::new(), 0);
+        self.bytes_max = self.bytes_max.min(WINDOW_BYTES_CARRIED);
     }
 
     pub fn confirmed_at(&self) -> Option<Instant> {
@@ -167,6 +168,14 @@ mod tests {
             window.handle_confirmed(now, |()| true).unwrap();
         }
         (busy.div_duration_f64(half), wait)
+    }
+
+    #[test]
+    fn a_new_connection_is_not_given_the_whole_window_of_a_wide_long_link() {
+        let mut window = Window::<()> { bytes_max: CONNECTION_BYTES_MAX, ..Window::default() };
+        window.handle_reconnect(Instant::START);
+        window.handle_sent(Instant::START, (), 2 << 20);
+        assert!(!window.has_room(Instant::START));
     }
 
     #[test]
