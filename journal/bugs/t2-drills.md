@@ -13,15 +13,18 @@ for a refill, because of [G3](g3-slow-router.md), [S2](s2-refill-holds-up-stream
 
 The stale drills were [changed](../changed-tests.md), and those three bugs mended.
 
-**Open.** `shown-not-saved` gets much further, and has still missed its 90 s for two copies. Over 80 Mbit/s with a round trip of 600 ms, live messages and refill together
-kept to 24% of the path. The cause was not traced, and the simulator gives 46%. In the same drill a sender that restarts with a backlog offers its link more than a connection may queue, and so cuts it off
-a few times. CI does not run the drills yet.
+`shown-not-saved` then still kept to 24% of its 80 Mbit/s, for two reasons.
+
+- Its links get their delay after the first packets. The router had learnt 0 ms for each, raised that to some 120 of the true 200, and took the rest for a queue. That was just the queue that a full link
+  is allowed, so the windows stood still. Any link that becomes about twice as long under load did that. The router now drains a standing queue for a moment, and takes a wait that does not fall for the link's length (`router/drain.rs`).
+- The lab's link was not as wide as it said. It left all but 256 KiB of the bytes on the wire in the kernel, whose buffer overflowed, so that loopback stalled for 200 ms at a time. That gave 3 MB/s,
+  and the drill still failed with the router mended. The lab now holds what fills the link.
 
 ## Test
 
-The drills; [the promises](../../docs/promises.md) have their latest results. `a_sender_that_restarts_with_a_backlog_does_not_cut_off_a_long_link` in `sim/tests/progress/links.rs` is expected to fail.
-No test that is free of timing shows the 24%.
+The drills; [the promises](../../docs/promises.md) have their latest results. `a_link_that_becomes_twice_as_long_is_filled_again` in `sim/tests/narrowing.rs`, and
+`a_long_wide_link_takes_what_fills_it` in `lab/src/wire/tests.rs`.
 
 ## Cost
 
-None.
+A link that stays full is drained every 15 s or 24 round trips. One simulated path of 40 Mbit/s and 600 ms carried 33.6 Mbit/s, against 34.4.

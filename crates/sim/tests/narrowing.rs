@@ -38,21 +38,31 @@ fn delivery_recovers_on_short_and_long_links() {
 
 /// The links can carry six times the stream, before and after.
 fn assert_keeps_up_when_slower(path_count: u32, from_ms: f64, delay_ms: f64, jitter_ms: f64) {
-    const MESSAGES_PER_S: f64 = 1500.0;
-    let mut workload = paths(path_count, Load { warmup_s: 20.0, ..Load::steady(30.0, MESSAGES_PER_S) });
+    assert_carries_when_slower(1500.0, path_count, from_ms, delay_ms, jitter_ms);
+}
+
+fn assert_carries_when_slower(messages_per_s: f64, path_count: u32, from_ms: f64, delay_ms: f64, jitter_ms: f64) {
+    let mut workload = paths(path_count, Load { warmup_s: 20.0, ..Load::steady(30.0, messages_per_s) });
     for (at, delay_ms, jitter_ms) in [(0.0, from_ms, 0.0), (2.0, delay_ms, jitter_ms)] {
         let shape = Shape { delay_ms, jitter_ms, mbit_s: Some(80.0), ..Shape::default() };
         workload.add(at, Fault::Shape { links: Links::All, shape });
     }
     let figures = Simulation::<Streams>::new(workload, Options::new(1)).run(0.0);
     assert_eq!(figures.violations, [""; 0]);
-    assert!(figures.saved_per_s > 0.9 * MESSAGES_PER_S, "{delay_ms} ms: {}", figures.saved_per_s);
+    assert!(figures.saved_per_s > 0.9 * messages_per_s, "{delay_ms} ms: {}", figures.saved_per_s);
 }
 
 #[test]
 fn a_longer_delay_is_not_taken_for_a_links_queue() {
     assert_keeps_up_when_slower(1, 0.0, 100.0, 0.0);
     assert_keeps_up_when_slower(1, 2.0, 30.0, 0.0);
+}
+
+/// The rise is about the queue that a full link is allowed, so the window neither grows nor falls to its floor.
+#[test]
+fn a_link_that_becomes_twice_as_long_is_filled_again() {
+    assert_carries_when_slower(7000.0, 1, 50.0, 100.0, 0.0);
+    assert_carries_when_slower(7000.0, 1, 10.0, 20.0, 0.0);
 }
 
 /// An endpoint with two neighbours also gauges its line. The second case is how a busy machine looks.

@@ -12,7 +12,8 @@ use super::AT_ONCE;
 use super::stamp::{STAMP_BYTES, Unstamper, WRITE_BYTES_MAX, stamp};
 use crate::clock;
 
-/// The rest waits in the kernel, which in the end blocks the writer. Its stamps keep it from being late.
+/// Beyond what a link has on the wire. The rest waits in the kernel, which in the end blocks the writer. Its stamps
+/// keep it from being late.
 const HELD_BYTES_MAX: usize = 256 << 10;
 /// From another host, or where a line is shared, what waits in the kernel does become late. This is more than a link
 /// has under way.
@@ -25,6 +26,8 @@ pub struct Socket {
     /// What the lines add to it.
     pub queue: Duration,
     on_line: bool,
+    /// What fills the link one way. Left to the kernel, that overflows its buffer, and loopback stalls for a timeout.
+    wire_bytes: usize,
     /// The far end is on another host, so its stamps mean nothing here.
     abroad: bool,
     /// The end of a write that the kernel had no room for.
@@ -62,6 +65,7 @@ impl Socket {
             round_trip: Duration::ZERO,
             queue: Duration::ZERO,
             on_line: false,
+            wire_bytes: 0,
             abroad,
             unsent: Vec::new(),
             unstamper: Unstamper::default(),
@@ -82,6 +86,7 @@ impl Socket {
     /// Moves bytes from the kernel onto the link, and off the link once they are due. Returns whether any arrived.
     pub fn advance(&mut self, wire: &mut impl Wire, link: &mut Link, now: Duration, scratch: &mut [u8]) -> bool {
         (self.round_trip, self.queue, self.on_line) = (2 * link.delay(), link.queueing(now), link.has_line());
+        self.wire_bytes = (link.shape().mbit_s.unwrap_or(0.0) / 8e-6 * link.delay().as_secs_f64()) as usize;
         while self.wants_input() {
             self.take_input(wire, link, now, scratch);
         }
@@ -121,7 +126,7 @@ impl Socket {
 
     pub fn wants_input(&self) -> bool {
         let bytes_max = if self.abroad || self.on_line { HELD_ON_TIME_BYTES_MAX } else { HELD_BYTES_MAX };
-        self.inflow == Inflow::Pending && self.held_bytes < bytes_max
+        self.inflow == Inflow::Pending && self.held_bytes < bytes_max + self.wire_bytes
     }
 
     pub fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {

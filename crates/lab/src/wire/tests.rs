@@ -126,6 +126,18 @@ fn more_than_all_buffers_hold_arrives_intact() {
     pair.transfer(&(0..3_000_000u64).flat_map(u64::to_le_bytes).collect::<Vec<u8>>());
 }
 
+/// The bytes never arrive within the test, and are more than the kernel holds.
+#[test]
+fn a_long_wide_link_takes_what_fills_it() {
+    let (mut pair, began, mut written) = (Pair::connected(), Instant::now(), 0);
+    pair.change(LinkChange::Shape(Shape { delay_ms: 1e6, mbit_s: Some(1.0), ..Shape::default() }));
+    pair.until(|pair| {
+        assert!(began.elapsed() < Duration::from_secs(100), "it took only {written} bytes");
+        written += pair.caller.write(&[0; 64 << 10]).unwrap_or(0);
+        written > 48 << 20
+    });
+}
+
 #[test]
 fn a_dial_takes_a_round_trip_and_a_write_one_way() {
     let (mut pair, began) = (Pair::new(), Instant::now());
