@@ -10,28 +10,23 @@ The taker kept 8 MiB of refill under way on any path, and live batches wait in t
 
 ## Fix
 
-The receiver sizes that window by delay (`keeper/pace.rs`). It starts at 16 KiB, and times each window from its grant to the disk. It doubles while that takes little longer
-than the shortest time seen, and is otherwise set so as to queue for a second. Behind a live backlog it is at least half of the live bytes that came in the last round. The giver reads no
-more than its credit, rounded up to a batch. The same case now stands still for 1.0 s.
+The port has two lanes (`base/lanes.rs`). An item lengthens the outbox at once, but gets its place there only when a packet reaches that far. So live items pass the refill
+that has not left, and the refill gets a third of the path behind a live backlog. Each lane has its own numbers and probes.
 
-The sender's refill keeps the full window, since no live batch goes that way.
+The routers send all that they are offered, and what has left keeps its place. So the port offers them 16 KiB of refill at first, more as that arrives, and never more than twice
+what they have taken (`mesh/bulk.rs`). The taker's credit is a plain 8 MiB again.
 
-A path that narrows suddenly must still carry the window that is already under way, once. Only a second queue in the port would mend that, and
-`live_messages_do_not_wait_long_if_the_path_narrows...` is expected to fail.
+A first fix had the receiver size its window by delay. That could not help a path that narrows, got a refill little of the path behind a backlog, and took a varying delay for a narrow path. It is gone.
 
 ## Test
 
-`live_messages_do_not_wait_long_behind_a_refill_on_a_narrow_path` in `recovery/refills.rs`, which failed without the fix, and the test in `pace.rs`.
-`a_slow_refill_is_sent_once` demanded that the port get all 4 MB at once, which was the bug. It now counts the bytes that the port gets, with the same deadline.
+In `recovery/refills.rs`, `live_messages_do_not_wait_long_behind_a_refill_on_a_narrow_path` failed before any fix. `..._if_the_path_narrows_in_the_midst_of_a_refill` and
+`a_refill_gets_that_share_behind_a_backlog_of_its_own_size` failed with the first. The trial only stands in for the port, so `sim/tests/progress/refills.rs` plays those cases with the real one.
+Where 40 Mbit/s narrow to 1, a live message waited 44 s with the first fix, 23 s with the lanes alone, and now waits 4.5 s.
+
+`a_slow_refill_is_sent_once` demanded that the port get all 4 MB at once. It now counts the bytes that the port gets, with the same deadline.
 
 ## Cost
 
-Each session's refill takes nine round trips or more to reach its full window, and gets less of a busy path. In the simulator, one run each, 20 MB over three links took
-0 to 30% longer with the fast router, and up to 55% longer with the guarantee layer alone. Beside a live stream that overloads the path, neither ended within 118 s, against 91 and 105 s before. That was with the first share, of a second's worth.
-Its top speed with real processes was not measured again. No format changes.
-
-**Attacked.** Its script stands still for 0.6 s. Behind a live backlog of T seconds the refill got only 1/T of the path: 467 s for what takes 88 s alone. It now gets a third, so a live
-backlog takes up to half as long again meanwhile. `a_refill_gets_a_fixed_share...` failed without that. Delays that vary by seconds still pass for a narrow path and keep the window small, and
-`the_window_grows_on_a_path_whose_delay_varies_by_seconds` is expected to fail.
-The window's bound of 8 MiB then still cut that share to 3% behind a full live window, and the drill `reader-ahead` timed out on crowded cores. The share may now be up to 64 MiB, which the sender
-holds in memory. It is queued in one piece, so live output can pause for half as long as its backlog is. `a_refill_keeps_its_share_behind_a_full_window...` failed without that.
+The endpoints speak version 8, and each status is 8 bytes longer. A refill takes some round trips to get up to speed. In the simulator, one run each, 130 MB over 80 Mbit/s and 600 ms took 27 s
+against 25 with the first fix, and 53 s against 37 with the guarantee layer alone. A refill now counts as a backlog, so the guarantee gets its turns. In those a live message waited up to 6 s on a link of 1 Mbit/s.

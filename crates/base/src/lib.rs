@@ -3,6 +3,7 @@
 
 mod charter;
 mod keys;
+mod lanes;
 mod name;
 mod rope;
 mod scheme;
@@ -12,6 +13,7 @@ mod topology;
 
 pub use charter::{Authority, Certificate, Charter, Edition};
 pub use keys::{PublicKey, PublicKeys, SecretKey};
+pub use lanes::{Lane, Lanes, PerLane};
 pub use name::{BadName, Life, NodeId};
 pub use rope::Rope;
 pub use scheme::{REPLACED_TOO_LATE, StandIn, replace_signatures};

@@ -10,6 +10,7 @@
 #![forbid(unsafe_code)]
 
 pub mod account;
+mod bulk;
 pub mod guarantee;
 pub mod limits;
 mod machine;

@@ -1,11 +1,15 @@
 //! Items, laid end to end as one run of bytes, from which packets of any size can be cut.
+//!
+//! An item lengthens the run at once, but gets its place in it only when a packet reaches that far. So live items pass
+//! the bulk that has not left yet, and the routers see one backlog.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 
 use rangemap::RangeSet;
-use scree_base::Rope;
+use scree_base::{Lane, Lanes, Rope};
 
+use crate::bulk::Bulk;
 use crate::limits::PIECES_MAX;
 
 /// Each item is preceded by its length.
@@ -15,6 +19,10 @@ pub const LENGTH_BYTES: usize = size_of::<u32>();
 pub struct Outbox {
     /// An item stays until it and all before it are acknowledged.
     items: VecDeque<Item>,
+    /// These fill the run from `placed_end` to `end`, in an order that is still open. Each has its payload's bytes.
+    unplaced: Lanes<(Rope, u32)>,
+    placed_end: u64,
+    bulk: Bulk,
     end: u64,
     unacked: RangeSet<u64>,
     /// The part of `unacked` that is not on its way.
@@ -26,21 +34,27 @@ pub struct Outbox {
 #[derive(Debug)]
 struct Item {
     start: u64,
+    lane: Lane,
     bytes: Rope,
     payload_bytes: u32,
 }
 
 impl Outbox {
     pub fn push(&mut self, bytes: Rope, payload_bytes: u32) {
-        let item = Item { start: self.end, bytes, payload_bytes };
-        self.end = item.end();
-        self.unacked.insert(item.start..self.end);
-        self.unsent.insert(item.start..self.end);
-        self.items.push_back(item);
+        self.push_in(Lane::Live, bytes, payload_bytes);
+    }
+
+    pub fn push_in(&mut self, lane: Lane, bytes: Rope, payload_bytes: u32) {
+        match lane {
+            Lane::Live => self.lengthen(lane, bytes, payload_bytes),
+            Lane::Bulk => self.bulk.push(bytes, payload_bytes),
+        }
+        self.admit_bulk();
     }
 
     pub fn clear(&mut self) {
-        self.handle_ack(0..self.end);
+        (self.items, self.unplaced, self.bulk, self.unacked, self.unsent) = Default::default();
+        self.placed_end = self.end;
     }
 
     /// The far end has lost its buffer, so all that is still here goes again.
@@ -52,11 +66,15 @@ impl Outbox {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.items.is_empty()
+        self.floor() == self.end
+    }
+
+    pub fn has(&self, lane: Lane) -> bool {
+        self.unplaced.has(lane) || self.items.iter().any(|item| item.lane == lane)
     }
 
     pub fn floor(&self) -> u64 {
-        self.items.front().map_or(self.end, |item| item.start)
+        self.items.front().map_or(self.placed_end, |item| item.start)
     }
 
     pub fn end(&self) -> u64 {
@@ -69,7 +87,7 @@ impl Outbox {
     }
 
     pub fn unacked_bytes(&self) -> usize {
-        size(&self.unacked)
+        size(&self.unacked) + self.bulk.held_bytes()
     }
 
     /// It counts no further than `bytes_max`.
@@ -138,16 +156,20 @@ impl Outbox {
         if range.is_empty() {
             return 0;
         }
+        self.place_through(range.end);
         let fresh = self.unacked.overlapping(&range).map(|unacked| overlap(unacked, &range)).sum();
         self.unacked.remove(range.clone());
         self.unsent.remove(range);
         let through = self.through();
-        while self.items.pop_front_if(|item| item.end() <= through).is_some() {}
+        let arrived = std::iter::from_fn(|| self.items.pop_front_if(|item| item.end() <= through));
+        self.bulk.handle_delivered(arrived.map(|item| item.bulk_bytes()).sum());
+        self.admit_bulk();
         fresh
     }
 
     /// Appends unacknowledged data to `out`, and returns how much of it is client payload.
-    pub fn read(&self, range: &Range<u64>, out: &mut Vec<u8>) -> u32 {
+    pub fn read(&mut self, range: &Range<u64>, out: &mut Vec<u8>) -> u32 {
+        self.place_through(range.end);
         out.reserve(length(range) + ring::aead::MAX_TAG_LEN);
         let first = self.items.partition_point(|item| item.end() <= range.start);
         let mut payload_bytes = 0;
@@ -164,9 +186,38 @@ impl Outbox {
         }
         payload_bytes as u32
     }
+
+    fn admit_bulk(&mut self) {
+        while let Some((bytes, payload_bytes)) = self.bulk.poll_admitted() {
+            self.lengthen(Lane::Bulk, bytes, payload_bytes);
+        }
+    }
+
+    fn lengthen(&mut self, lane: Lane, bytes: Rope, payload_bytes: u32) {
+        let added = self.end..self.end + (LENGTH_BYTES + bytes.len()) as u64;
+        self.unplaced.push(lane, (bytes, payload_bytes), length(&added));
+        self.end = added.end;
+        self.unacked.insert(added.clone());
+        self.unsent.insert(added);
+    }
+
+    fn place_through(&mut self, offset: u64) {
+        while self.placed_end < offset
+            && let Some((lane, (bytes, payload_bytes))) = self.unplaced.pop()
+        {
+            let item = Item { start: self.placed_end, lane, bytes, payload_bytes };
+            self.placed_end = item.end();
+            self.bulk.handle_placed(item.bulk_bytes());
+            self.items.push_back(item);
+        }
+    }
 }
 
 impl Item {
+    fn bulk_bytes(&self) -> usize {
+        if self.lane == Lane::Bulk { self.bytes.len() } else { 0 }
+    }
+
     fn end(&self) -> u64 {
         self.start + (LENGTH_BYTES + self.bytes.len()) as u64
     }

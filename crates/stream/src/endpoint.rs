@@ -1,7 +1,7 @@
 //! What the two ends have in common, for whoever runs them.
 
 use bytes::Bytes;
-use scree_base::{Charter, Instant, Rope, SecretKey, Verified};
+use scree_base::{Charter, Instant, Lane, Rope, SecretKey, Verified};
 
 use crate::{Done, Job, Report, Worker};
 
@@ -28,11 +28,12 @@ pub trait Endpoint {
 #[derive(Clone, Debug)]
 pub enum PortCall {
     Send {
+        lane: Lane,
         item: Rope,
         payload_bytes: u32,
     },
-    /// Send this item only if all others are delivered, so that nothing piles up during an outage.
-    SendIfIdle(Rope),
+    /// Send this item only if all others of its lane are delivered, so that nothing piles up during an outage.
+    SendIfIdle(Lane, Rope),
     /// Forget the items that are not yet delivered.
     Clear,
     SetStatus(Bytes),

@@ -1,30 +1,33 @@
-//! Checks that the items of a session arrive in order, and that none is missing.
+//! Checks that the items of each lane of a session arrive in order, and that none is missing.
 
 use std::cmp::Ordering;
+
+use scree_base::PerLane;
 
 use crate::checkpoint::Broken;
 use crate::wire::{Item, Kind};
 
 #[derive(Default)]
 pub struct Inbox {
-    next: u64,
-    probed: u64,
+    next: PerLane<u64>,
+    probed: PerLane<u64>,
 }
 
 impl Inbox {
     /// Says whether the item is new, and fails on a gap.
     pub fn admit(&mut self, item: &Item) -> Result<bool, Broken> {
-        match (item.number.cmp(&self.next), &item.kind) {
+        let lane = item.kind.lane();
+        match (item.number.cmp(&self.next[lane]), &item.kind) {
             (Ordering::Greater, _) => return Err(Broken),
             (Ordering::Less, _) => return Ok(false),
-            (Ordering::Equal, Kind::Probe) => self.probed = self.next,
-            (Ordering::Equal, _) => self.next += 1,
+            (Ordering::Equal, Kind::Probe(_)) => self.probed[lane] = self.next[lane],
+            (Ordering::Equal, _) => self.next[lane] += 1,
         }
         Ok(true)
     }
 
     /// How many items had arrived by the last probe. A count of all would change the status ahead of each receipt.
-    pub fn probed(&self) -> u64 {
+    pub fn probed(&self) -> PerLane<u64> {
         self.probed
     }
 }

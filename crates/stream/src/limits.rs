@@ -27,14 +27,7 @@ pub const PIECE_BYTES: usize = 256 << 10;
 /// Keeps one commit to a few milliseconds when there is a backlog. The rest waits for the next.
 pub const COMMIT_BYTES_MAX: usize = 4 << 20;
 
-/// How long live traffic is to queue behind a refill.
-pub const REFILL_DELAY: Duration = Duration::from_secs(1);
-/// Behind a live backlog, a refill gets this many bytes for each live one: a third of the path.
-pub const REFILL_SHARE_MIN: f64 = 0.5;
-/// The sender holds that share in memory. This much is a fifth of the path behind a full window of the default size.
-pub const REFILL_SHARE_BYTES_MAX: u64 = 64 << 20;
-/// Refill under way, at first and at most: 0.1 Mbit/s for about that delay, and 100 MB/s over a round trip of 80 ms.
-pub const REFILL_BYTES_MIN: u64 = 16 << 10;
+/// Refill under way, which each end may hold in memory: 100 MB/s over a round trip of 80 ms.
 pub const REFILL_BYTES_MAX: u64 = 8 << 20;
 /// What one background job reads for the far end, so that the other chores get their turn.
 pub const FETCH_BYTES_MAX: usize = 1 << 20;

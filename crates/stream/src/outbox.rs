@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use borsh::BorshSerialize;
 use bytes::Bytes;
-use scree_base::{Instant, encode};
+use scree_base::{Instant, Lane, PerLane, encode};
 
 use crate::PortCall;
 use crate::limits::PROBE_PERIOD;
@@ -15,7 +15,12 @@ use crate::wire::{Item, Kind, Session};
 pub struct Outbox {
     calls: VecDeque<PortCall>,
     status: Vec<u8>,
-    /// How many items this session has had.
+    lanes: PerLane<Numbering>,
+}
+
+#[derive(Default)]
+struct Numbering {
+    /// How many items this lane has had in this session.
     sent: u64,
     /// The session, until the far end has said that it has all of those.
     unconfirmed: Option<Session>,
@@ -24,9 +29,11 @@ pub struct Outbox {
 
 impl Outbox {
     pub fn send(&mut self, session: Session, kind: Kind, body: Bytes, payload_bytes: u32) {
-        let item = Item { session, number: self.sent, kind, body }.encode();
-        self.calls.push_back(PortCall::Send { item, payload_bytes });
-        (self.sent, self.unconfirmed, self.probe_at) = (self.sent + 1, Some(session), None);
+        let lane = kind.lane();
+        let number = self.lanes[lane].sent;
+        let item = Item { session, number, kind, body }.encode();
+        self.calls.push_back(PortCall::Send { lane, item, payload_bytes });
+        self.lanes[lane] = Numbering { sent: number + 1, unconfirmed: Some(session), probe_at: None };
     }
 
     /// Ends the session.
@@ -35,24 +42,26 @@ impl Outbox {
             Outbox { calls: [PortCall::Clear].into(), status: std::mem::take(&mut self.status), ..Outbox::default() };
     }
 
-    pub fn handle_probed(&mut self, items: u64) {
-        if items >= self.sent {
-            (self.unconfirmed, self.probe_at) = (None, None);
+    pub fn handle_probed(&mut self, items: PerLane<u64>) {
+        for (numbering, _) in self.lanes.0.iter_mut().zip(items.0).filter(|(it, items)| *items >= it.sent) {
+            (numbering.unconfirmed, numbering.probe_at) = (None, None);
         }
     }
 
     /// To be called after sending, and at [`Outbox::probe_at`].
     pub fn probe_if_due(&mut self, now: Instant) {
-        let Some(session) = self.unconfirmed else { return };
-        if self.probe_at.take_if(|at| *at <= now).is_some() {
-            let probe = Item { session, number: self.sent, kind: Kind::Probe, body: Bytes::new() };
-            self.calls.push_back(PortCall::SendIfIdle(probe.encode()));
+        for lane in Lane::BOTH {
+            let Numbering { sent, unconfirmed: Some(session), probe_at } = &mut self.lanes[lane] else { continue };
+            if probe_at.take_if(|at| *at <= now).is_some() {
+                let probe = Item { session: *session, number: *sent, kind: Kind::Probe(lane), body: Bytes::new() };
+                self.calls.push_back(PortCall::SendIfIdle(lane, probe.encode()));
+            }
+            probe_at.get_or_insert(now + PROBE_PERIOD);
         }
-        self.probe_at.get_or_insert(now + PROBE_PERIOD);
     }
 
     pub fn probe_at(&self) -> Option<Instant> {
-        self.probe_at
+        self.lanes.0.iter().filter_map(|numbering| numbering.probe_at).min()
     }
 
     pub fn pop(&mut self) -> Option<PortCall> {

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use scree_base::{Life, Malformed, Rope, Signed};
+use scree_base::{Lane, Life, Malformed, PerLane, Rope, Signed};
 
 use crate::checkpoint::Seal;
 pub use crate::lineage::{Generation, Lineage};
@@ -52,8 +52,8 @@ pub struct Standing {
     /// The sender's folder and its anchor have this session's generation. No batch is sent before that.
     pub is_anchored: bool,
     pub echo: Echo,
-    /// How many of the receiver's items had arrived by its last probe.
-    pub probed: u64,
+    /// How many of the receiver's items had arrived by each lane's last probe.
+    pub probed: PerLane<u64>,
     pub holdings: Holdings,
 }
 
@@ -139,8 +139,8 @@ pub struct Grant {
     pub limits: Limits,
     pub stop: Option<Stop>,
     pub partial: Option<Partial>,
-    /// How many of the sender's items had arrived by its last probe.
-    pub probed: u64,
+    /// How many of the sender's items had arrived by each lane's last probe.
+    pub probed: PerLane<u64>,
     pub holdings: Holdings,
 }
 
@@ -185,7 +185,7 @@ pub struct Want {
 
 pub struct Item {
     pub session: Session,
-    /// How many this end has sent before it in the session, probes aside.
+    /// How many this end has sent before it in the session and in its lane, probes aside.
     pub number: u64,
     pub kind: Kind,
     pub body: Bytes,
@@ -200,8 +200,8 @@ pub enum Kind {
     Piece(Piece),
     /// The body is a batch that was wanted, or empty if the far end lacks these positions too.
     Refill(Refill),
-    /// Has no body. It shows whether the items before it have all arrived.
-    Probe,
+    /// Has no body. It shows whether the items before it in this lane have all arrived.
+    Probe(Lane),
     /// The body lists the refused readers, of which the far end has an older version.
     Refusals,
     /// The body is a batch within the receiver's reach, which is damaged at both ends.
@@ -224,6 +224,17 @@ pub struct Refill {
     pub last: u64,
     /// The giver's. An item can overtake the status, and what was pruned must not be taken for lost.
     pub floors: Floors,
+}
+
+impl Kind {
+    /// A refill answers a want and depends on no other item, so it need not keep its place among them.
+    pub fn lane(&self) -> Lane {
+        match self {
+            Kind::Refill(_) => Lane::Bulk,
+            Kind::Probe(lane) => *lane,
+            _ => Lane::Live,
+        }
+    }
 }
 
 impl Item {

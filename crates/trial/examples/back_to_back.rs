@@ -118,7 +118,7 @@ impl<E: Endpoint> Runner<E> {
         let now = scree_base::Instant::START + self.start.elapsed();
         for input in first.into_iter().chain(self.inbox.try_iter()) {
             match input {
-                Input::Far(PortCall::Send { item, .. } | PortCall::SendIfIdle(item)) => {
+                Input::Far(PortCall::Send { item, .. } | PortCall::SendIfIdle(_, item)) => {
                     self.endpoint.handle_item(now, item.join())
                 }
                 Input::Far(PortCall::SetStatus(status)) => self.endpoint.handle_status(now, status),

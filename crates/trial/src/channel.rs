@@ -6,7 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use scree_base::Instant;
+use scree_base::{Instant, Lane, Lanes};
+use scree_stream::wire::Item;
 
 use crate::Dice;
 
@@ -44,8 +45,10 @@ pub enum Parcel {
 #[derive(Default)]
 pub struct Channel {
     pub weather: Weather,
-    /// Items queue for a line of this rate. Statuses pass them, as in a port.
+    /// Items queue in their lanes for a line of this rate. Statuses pass them, as in a port.
     pub bytes_per_s: Option<u64>,
+    /// Each with the time that it came.
+    waiting: Lanes<(Instant, Bytes)>,
     busy_until: Instant,
     /// In order of arrival.
     under_way: VecDeque<(Instant, Parcel)>,
@@ -60,17 +63,18 @@ impl Channel {
 
     /// Like `send`, but not kept for replay.
     pub fn carry(&mut self, now: Instant, parcel: Parcel, dice: &mut Dice) {
-        let Weather { loss, repeat, hold, hold_max, .. } = self.weather;
-        let copies = usize::from(!dice.random_bool(loss)) + usize::from(dice.random_bool(repeat));
-        let sent = self.queue(now, &parcel);
-        for _ in 0..copies {
-            let held = if dice.random_bool(hold) { hold_max.mul_f64(dice.random()) } else { Duration::ZERO };
-            let due = sent + DELAY + held;
-            self.under_way.insert(self.under_way.partition_point(|&(at, _)| at <= due), (due, parcel.clone()));
+        match parcel {
+            Parcel::Item(item) => {
+                let (lane, bytes) = (Item::decode(&item).map_or(Lane::Live, |item| item.kind.lane()), item.len());
+                self.waiting.push(lane, (now, item), bytes);
+                self.feed_line(now, dice);
+            }
+            status => self.launch(now, status, dice),
         }
     }
 
     pub fn take_arrivals(&mut self, now: Instant, dice: &mut Dice) -> Vec<Parcel> {
+        self.feed_line(now, dice);
         if self.weather.is_blocked {
             return Vec::new();
         }
@@ -82,11 +86,24 @@ impl Channel {
         arrivals
     }
 
-    /// When the parcel has crossed the line.
-    fn queue(&mut self, now: Instant, parcel: &Parcel) -> Instant {
-        let (Some(rate), Parcel::Item(item)) = (self.bytes_per_s, parcel) else { return now };
-        self.busy_until = self.busy_until.max(now) + Duration::from_secs_f64(item.len() as f64 / rate as f64);
-        self.busy_until
+    fn feed_line(&mut self, now: Instant, dice: &mut Dice) {
+        while (self.busy_until <= now || self.bytes_per_s.is_none())
+            && let Some((_, (came_at, item))) = self.waiting.pop()
+        {
+            let crossing = |rate| Duration::from_secs_f64(item.len() as f64 / rate as f64);
+            self.busy_until = self.bytes_per_s.map_or(now, |rate| self.busy_until.max(came_at) + crossing(rate));
+            self.launch(self.busy_until, Parcel::Item(item), dice);
+        }
+    }
+
+    fn launch(&mut self, sent: Instant, parcel: Parcel, dice: &mut Dice) {
+        let Weather { loss, repeat, hold, hold_max, .. } = self.weather;
+        let copies = usize::from(!dice.random_bool(loss)) + usize::from(dice.random_bool(repeat));
+        for _ in 0..copies {
+            let held = if dice.random_bool(hold) { hold_max.mul_f64(dice.random()) } else { Duration::ZERO };
+            let due = sent + DELAY + held;
+            self.under_way.insert(self.under_way.partition_point(|&(at, _)| at <= due), (due, parcel.clone()));
+        }
     }
 
     /// Something that was sent. The recent past is the likelier to do harm, so it gets half of the draws.
@@ -102,6 +119,6 @@ impl Channel {
 
     /// Loses what is under way. It can still be replayed.
     pub fn flush(&mut self) {
-        self.under_way.clear();
+        (self.waiting, self.under_way) = Default::default();
     }
 }

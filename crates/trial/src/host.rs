@@ -165,7 +165,7 @@ impl<E: Endpoint> Process<E> {
     fn call_port(&mut self, now: Instant, out: &mut Channel, dice: &mut Dice) {
         while let Some(call) = self.endpoint.poll_port() {
             match call {
-                PortCall::Send { item, .. } | PortCall::SendIfIdle(item) => {
+                PortCall::Send { item, .. } | PortCall::SendIfIdle(_, item) => {
                     out.send(now, Parcel::Item(item.join()), dice)
                 }
                 // Whatever has left the port arrives all the same, and here all has.

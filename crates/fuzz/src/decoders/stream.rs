@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 
 use bytes::Bytes;
-use scree_base::{NodeId, encode};
+use scree_base::{NodeId, PerLane, encode};
 use scree_stream::wire::{
     Ballot, Claim, Echo, Extent, Floors, Generation, Grant, Holdings, Item, Kind, Limits, Loss, Partial,
     ReceiverStatus, Refill, SenderStatus, Session, Standing, Verdict, Want,
@@ -50,7 +50,7 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
         refusals_version: 1,
     };
     let (verdict, echo) = (Verdict::Open(Extent { due: 9, head: 10, is_far_old: true }), Echo::default());
-    let standing = Some(Standing { session, verdict, is_anchored: true, echo, probed: 15, holdings });
+    let standing = Some(Standing { session, verdict, is_anchored: true, echo, probed: PerLane([15, 16]), holdings });
     let generation = Generation { epoch: 2, turn: 11 };
     let grant = Grant {
         session,
@@ -67,7 +67,7 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
         limits: Limits::default(),
         stop: Some(Stop::Forked { position: 14 }),
         partial: Some(Partial { digest: Mark::origin(STREAM).digest, bytes: 16 }),
-        probed: 17,
+        probed: PerLane([17, 18]),
         holdings,
     };
     let (stream, promised, granted) = (Some(STREAM), Some(ballot), Some(generation));

@@ -13,7 +13,7 @@ use scree_base::{Instant, NodeId};
 use scree_faults::{Disk, Due, Unsynced};
 use scree_log::SimDisk;
 use scree_mesh::{Machine, Port};
-use scree_stream::{Receiver, Sender, Settings, found};
+use scree_stream::{Endpoint, Receiver, Report, Sender, Settings, found};
 
 use crate::{Boot, Ends, Score};
 use producers::Producers;
@@ -38,6 +38,10 @@ impl Streams {
     /// What the sender has given its port in this life.
     pub fn sent_bytes(&self) -> usize {
         self.sender.running.as_ref().map_or(0, |sender| sender.item_bytes)
+    }
+
+    pub fn receiver_report(&self) -> Option<Report> {
+        self.receiver.running.as_ref().map(|receiver| receiver.endpoint.report())
     }
 }
 

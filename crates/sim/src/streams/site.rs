@@ -101,11 +101,11 @@ impl<E: Endpoint> Running<E> {
         }
         while let Some(call) = self.endpoint.poll_port() {
             match call {
-                PortCall::Send { item, payload_bytes } => {
+                PortCall::Send { lane, item, payload_bytes } => {
                     self.item_bytes += item.len();
-                    self.port.send(item, payload_bytes);
+                    self.port.send_in(lane, item, payload_bytes);
                 }
-                PortCall::SendIfIdle(item) => self.port.send_if_idle(item),
+                PortCall::SendIfIdle(lane, item) => self.port.send_if_idle(lane, item),
                 PortCall::Clear => self.port.clear(),
                 PortCall::SetStatus(status) => self.port.set_status(status),
             }

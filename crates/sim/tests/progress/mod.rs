@@ -4,6 +4,7 @@
 mod gangs;
 mod lines;
 mod links;
+mod refills;
 mod turns;
 
 use rand::seq::IndexedRandom;

@@ -1,7 +1,6 @@
 //! Looks after the saved part of a log, in the same way at both ends: it schedules the background worker, refills
 //! this end's holes from the far end, and serves the far end's.
 
-mod pace;
 mod pull;
 mod schedule;
 mod supply;
@@ -12,7 +11,6 @@ use bytes::Bytes;
 use scree_base::{Instant, NodeId, decode, encode};
 use scree_log::{Span, Spans};
 
-use self::pace::Pace;
 use self::pull::Pull;
 use self::schedule::Schedule;
 use self::supply::Supply;
@@ -78,7 +76,6 @@ struct Exchange {
     /// What the far end has said that it lacks. The next session asks again, since its disk may have been restored.
     absent: Spans,
     pull: Option<Pull>,
-    pace: Pace,
     supply: Supply,
 }
 
@@ -127,7 +124,6 @@ impl Keeper {
             sent_refusals_version: 0,
             absent,
             pull: None,
-            pace: Pace::new(self.node),
             supply,
         });
     }
@@ -158,7 +154,6 @@ impl Keeper {
 
     pub fn note_appended(&mut self, bytes: usize) {
         self.schedule.note_appended(bytes as u64);
-        self.exchange.iter_mut().for_each(|exchange| exchange.pace.note_live(bytes as u64));
     }
 
     /// The saved position has jumped, and left a hole behind.
@@ -236,7 +231,7 @@ impl Keeper {
         self.find_holes();
         self.share_refusals(outbox);
         match result {
-            Ok(outcome) => self.handle_yield(now, outcome, outbox),
+            Ok(outcome) => self.handle_yield(outcome, outbox),
             Err(error) => {
                 self.failure = Some(format!("background work failed: {error}"));
                 self.spare_is_unfinished = false;
@@ -248,7 +243,7 @@ impl Keeper {
         if self.job.is_some() {
             return None;
         }
-        self.choose_pull(now);
+        self.choose_pull();
         let owed =
             self.poll_comparison().or_else(|| self.refill(saved.filter(|_| self.schedule.is_refills_turn(now))?));
         let chore =
@@ -350,7 +345,7 @@ impl Keeper {
         self.retention.lost.remove(Span::new(0, self.floor()));
     }
 
-    fn handle_yield(&mut self, now: Instant, outcome: Yield, outbox: &mut Outbox) {
+    fn handle_yield(&mut self, outcome: Yield, outbox: &mut Outbox) {
         match outcome {
             Yield::Tended { spare_is_unfinished } => {
                 (self.spare_is_unfinished, self.failure) = (spare_is_unfinished, None);
@@ -364,11 +359,7 @@ impl Keeper {
             }
             Yield::Filled { bytes } => {
                 self.refilled_bytes += bytes;
-                let Some(Exchange { pull: Some(pull), pace, .. }) = &mut self.exchange else { return };
-                pace.note_written(now, bytes);
-                if pull.note_written(pace.window_bytes()) {
-                    pace.note_granted(now);
-                }
+                self.exchange.iter_mut().flat_map(|exchange| &mut exchange.pull).for_each(Pull::note_written);
             }
             Yield::Malformed => self.exchange.iter_mut().for_each(|exchange| exchange.pull = None),
             Yield::Forked { position } => self.note_fork(position),
@@ -376,7 +367,7 @@ impl Keeper {
     }
 
     /// Refills the oldest hole first, unless a reader is waiting further on.
-    fn choose_pull(&mut self, now: Instant) {
+    fn choose_pull(&mut self) {
         let floor = self.floor();
         let Some(exchange) = self.exchange.as_mut().filter(|exchange| exchange.is_open) else { return };
         let mut holes = self.holes.without(&exchange.absent);
@@ -388,8 +379,7 @@ impl Keeper {
         }
         if let (None, Some(span)) = (&exchange.pull, urgent.or(holes.iter().next())) {
             self.wants += 1;
-            exchange.pull = Some(Pull::new(self.wants, span, exchange.pace.window_bytes()));
-            exchange.pace.note_want(now);
+            exchange.pull = Some(Pull::new(self.wants, span));
         }
     }
 

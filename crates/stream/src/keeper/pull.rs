@@ -5,6 +5,7 @@ use scree_log::{Span, Spans};
 
 use crate::Mark;
 use crate::job::Chore;
+use crate::limits::REFILL_BYTES_MAX;
 use crate::wire::{Refill, Want};
 
 /// One want. It waits for as long as its session lasts, and keeps what arrives until that is written.
@@ -15,13 +16,12 @@ pub struct Pull {
     arrived: Vec<(Refill, Bytes)>,
     /// How many of `arrived` are in the job that is out, or that failed.
     writing: usize,
-    written_bytes: u64,
 }
 
 impl Pull {
-    pub fn new(id: u64, span: Span, credit_bytes: u64) -> Pull {
-        let want = Want { id, first: span.first, last: span.last, credit_bytes };
-        Pull { want, next: span.first, arrived: Vec::new(), writing: 0, written_bytes: 0 }
+    pub fn new(id: u64, span: Span) -> Pull {
+        let want = Want { id, first: span.first, last: span.last, credit_bytes: REFILL_BYTES_MAX };
+        Pull { want, next: span.first, arrived: Vec::new(), writing: 0 }
     }
 
     pub fn want(&self) -> Want {
@@ -55,13 +55,10 @@ impl Pull {
         Some(Chore::Fill { batches: run.iter().map(|(_, body)| body.clone()).collect(), saved })
     }
 
-    /// Renews the credit, so that `window_bytes` may be under way, and says whether that raised it.
-    pub fn note_written(&mut self, window_bytes: u64) -> bool {
+    /// Renews the credit.
+    pub fn note_written(&mut self) {
         let written = self.arrived.drain(..std::mem::take(&mut self.writing));
-        self.written_bytes += written.map(|(_, body)| body.len() as u64).sum::<u64>();
-        let before = self.want.credit_bytes;
-        self.want.credit_bytes = before.max(self.written_bytes + window_bytes);
-        self.want.credit_bytes > before
+        self.want.credit_bytes += written.map(|(_, body)| body.len() as u64).sum::<u64>();
     }
 
     /// Only while no job is out.

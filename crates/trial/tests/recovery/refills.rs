@@ -100,24 +100,49 @@ fn live_messages_do_not_wait_long_behind_a_refill_on_a_narrow_path() -> Outcome 
     refill_beside_live_messages(0)
 }
 
-/// The window that is under way has been queued already.
 #[test]
-#[should_panic(expected = "a live message waited")]
-fn live_messages_do_not_wait_long_if_the_path_narrows_in_the_midst_of_a_refill() {
-    refill_beside_live_messages(2_000_000).unwrap();
+fn live_messages_do_not_wait_long_if_the_path_narrows_in_the_midst_of_a_refill() -> Outcome {
+    refill_beside_live_messages(2_000_000)
 }
 
-/// The producers keep the window full, so each round of the refill waits behind 20 s of live batches.
+/// The producers keep the window full, so 20 s of live batches are always waiting.
 #[test]
 fn a_refill_gets_a_fixed_share_of_a_path_that_the_live_stream_overloads() -> Outcome {
     refill_beside_a_full_window(1000)
 }
 
-/// Its first round is spent at the least window, and the backlog is as long as the whole refill.
 #[test]
-#[should_panic(expected = "the refill took")]
-fn a_refill_gets_that_share_behind_a_backlog_of_its_own_size() {
-    refill_beside_a_full_window(4000).unwrap();
+fn a_refill_gets_that_share_behind_a_backlog_of_its_own_size() -> Outcome {
+    refill_beside_a_full_window(4000)
+}
+
+/// A wide path that stands still for 4 s at a time.
+#[test]
+fn a_refill_is_not_slowed_by_a_delay_that_varies_by_seconds() -> Outcome {
+    let world = &mut world()?;
+    offer(world, 30_000)?;
+    drain(world)?;
+    restart_receiver_on(world, SimDisk::default());
+    world.run_until("the refill", |world| receiver(world).report().refilled_bytes > 0)?;
+    for (is_blocked, ms) in [(true, 4000), (false, 100)].repeat(5) {
+        world.forward.weather.is_blocked = is_blocked;
+        world.run_for(Duration::from_millis(ms))?;
+    }
+    assert!(receiver(world).report().missing.is_empty());
+    Ok(())
+}
+
+/// No later item of its lane shows the gap, and the other lane is never idle.
+#[test]
+fn the_loss_of_a_refills_last_item_shows_beside_live_messages() -> Outcome {
+    let world = &mut world()?;
+    restart_receiver_on(world, SimDisk::default());
+    world.run_until("the checkpoint", |world| !receiver(world).report().missing.is_empty())?;
+    world.forward.weather.is_blocked = true;
+    world.run_for(Duration::from_millis(500))?;
+    world.forward.flush();
+    (world.forward.weather.is_blocked, world.load) = (false, 1.0);
+    world.run_until("two copies", |world| world.is_healthy())
 }
 
 fn refill_beside_a_full_window(window_messages: u64) -> Outcome {

@@ -1,0 +1,79 @@
+//! Lets bulk into the outbox only as it drains.
+//!
+//! The routers try to send all that they are offered, and what has left once keeps its place ahead of later live items.
+//! So bulk starts slowly, and is never offered at more than twice what they have taken. No clock is read, so a delay
+//! that varies does not pass for a narrow path.
+
+use std::collections::VecDeque;
+
+use scree_base::Rope;
+
+use crate::limits::BULK_WINDOW_BYTES_MIN;
+
+#[derive(Debug, Default)]
+pub struct Bulk {
+    /// Each item with its payload's bytes.
+    held: VecDeque<(Rope, u32)>,
+    held_bytes: usize,
+    /// In the outbox, and the part of that which has begun to leave.
+    admitted_bytes: usize,
+    placed_bytes: usize,
+    window_bytes: usize,
+}
+
+impl Bulk {
+    pub fn push(&mut self, item: Rope, payload_bytes: u32) {
+        self.held_bytes += item.len();
+        self.held.push_back((item, payload_bytes));
+    }
+
+    pub fn poll_admitted(&mut self) -> Option<(Rope, u32)> {
+        let is_open = self.admitted_bytes < self.window_bytes.max(BULK_WINDOW_BYTES_MIN);
+        let (item, payload_bytes) = self.held.pop_front_if(|_| is_open)?;
+        (self.held_bytes, self.admitted_bytes) = (self.held_bytes - item.len(), self.admitted_bytes + item.len());
+        Some((item, payload_bytes))
+    }
+
+    pub fn handle_placed(&mut self, bytes: usize) {
+        self.placed_bytes += bytes;
+    }
+
+    /// All that one acknowledgement has completed.
+    pub fn handle_delivered(&mut self, bytes: usize) {
+        if bytes > 0 {
+            self.window_bytes = (self.window_bytes.max(BULK_WINDOW_BYTES_MIN) + bytes).min(2 * self.placed_bytes);
+            (self.admitted_bytes, self.placed_bytes) = (self.admitted_bytes - bytes, self.placed_bytes - bytes);
+        }
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.held_bytes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use scree_base::Lane;
+
+    use crate::outbox::Outbox;
+
+    /// What is on offer after each round trip, over a path that takes so much in each.
+    fn offers(widths: &[usize]) -> Vec<u64> {
+        let mut outbox = Outbox::default();
+        (0..4000).for_each(|_| outbox.push_in(Lane::Bulk, vec![0; 1020].into(), 0));
+        let round = |&bytes_max: &usize| {
+            let range = outbox.take_unsent(bytes_max, 0).remove(0);
+            outbox.read(&range, &mut Vec::new());
+            outbox.handle_ack(range);
+            (outbox.end() - outbox.through()) >> 10
+        };
+        widths.iter().map(round).collect()
+    }
+
+    #[test]
+    fn the_offer_doubles_while_all_is_taken_and_follows_a_narrowing() {
+        assert_eq!(offers(&[1 << 20; 4]), [34, 68, 136, 272]);
+        let narrowed = offers(&[[1 << 20; 4].as_slice(), &[16 << 10; 20]].concat());
+        assert_eq!(narrowed.last(), Some(&32));
+    }
+}
