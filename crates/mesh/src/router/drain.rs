@@ -9,6 +9,7 @@ pub struct Drain {
     phase: Phase,
     /// No drain begins before then.
     rests_until: f64,
+    sampled_at: f64,
 }
 
 /// Each with the shortest round trip of the link that it has seen.
@@ -55,10 +56,13 @@ impl Drain {
     /// Gives the link's round trip without queues, once that is found to have risen.
     pub fn handle_sample(&mut self, now: f64, Sample { sent_at, time, queue, flying_bytes }: Sample) -> Option<f64> {
         let (total, is_thinned) = (now - sent_at, self.has_thinned(sent_at));
+        let is_steady = now - std::mem::replace(&mut self.sampled_at, now) < RECENT_RTTS * total;
         match &mut self.phase {
-            _ if queue.is_none() => self.phase = Phase::Idle,
+            _ if queue.is_none() || !is_steady => self.phase = Phase::Idle,
             Phase::Idle if now < self.rests_until => {}
-            Phase::Idle => self.phase = Phase::Watching { until: now + RECENT_RTTS * total, least: time },
+            Phase::Idle => {
+                self.phase = Phase::Watching { until: now + LINK_DRAIN_AFTER.max(RECENT_RTTS * total), least: time }
+            }
             Phase::Watching { until, least } if now < *until || flying_bytes < DRAINED_WINDOW_MIN => {
                 *least = least.min(time);
             }
