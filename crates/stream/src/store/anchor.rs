@@ -49,6 +49,10 @@ impl Anchor {
         self.record.stream
     }
 
+    pub fn is_foreign(&self) -> bool {
+        self.is_foreign
+    }
+
     /// The data folder's term, with any higher bid or promise that the folder has lost.
     pub fn restore(&self, term: Term) -> Term {
         Term { ballot: term.ballot.max(self.record.ballot), ..term }
@@ -81,6 +85,10 @@ impl Anchor {
     pub fn mend(&mut self) -> io::Result<()> {
         self.folder.mend()?;
         self.kept.mend().map_err(of_anchor)
+    }
+
+    pub fn put_back_if_removed(&mut self) -> io::Result<()> {
+        self.kept.put_back_if_removed().map_err(of_anchor)
     }
 
     fn keep(&mut self) -> io::Result<()> {
