@@ -16,13 +16,20 @@ that has not left, and the refill gets a third of the path behind a live backlog
 The routers send all that they are offered, and what has left keeps its place. So the port offers them 16 KiB of refill at first, more as that arrives, and never more than twice
 what they have taken (`mesh/bulk.rs`). The taker's credit is a plain 8 MiB again.
 
+A wide path that narrows still has megabytes under way. If it then delivers for 3 s at a rate that would keep a live item waiting for as long again, the port gives up all places, and takes each item anew.
+The far end skips what it gets twice.
+
 A first fix had the receiver size its window by delay. That could not help a path that narrows, got a refill little of the path behind a backlog, and took a varying delay for a narrow path. It is gone.
 
 ## Test
 
 In `recovery/refills.rs`, `live_messages_do_not_wait_long_behind_a_refill_on_a_narrow_path` failed before any fix. `..._if_the_path_narrows_in_the_midst_of_a_refill` and
 `a_refill_gets_that_share_behind_a_backlog_of_its_own_size` failed with the first. The trial only stands in for the port, so `sim/tests/progress/refills.rs` plays those cases with the real one.
-Where 40 Mbit/s narrow to 1, a live message waited 44 s with the first fix, 23 s with the lanes alone, and now waits 4.5 s.
+Where 40 Mbit/s narrow to 1, a live message waited 44 s with the first fix, 23 s with the lanes alone, and now waits 4.5 s. From 400 Mbit/s it waited 41 s until places were given up, and now as little.
+`a_refill_is_not_slowed_by_a_delay_that_varies_by_seconds` failed with the first fix too.
+
+**Open.** With the guarantee layer alone, a link that narrows from 100 to 1 Mbit/s delivers nothing for 10 to 30 s, even with only one batch of refill under way. A live message then waited 17 and 42 s.
+`live_messages_pass_a_refill_on_a_link_that_narrows_under_the_guarantee` is expected to fail.
 
 `a_slow_refill_is_sent_once` demanded that the port get all 4 MB at once. It now counts the bytes that the port gets, with the same deadline.
 

@@ -1,14 +1,15 @@
 //! Lets bulk into the outbox only as it drains.
 //!
 //! The routers try to send all that they are offered, and what has left once keeps its place ahead of later live items.
-//! So bulk starts slowly, and is never offered at more than twice what they have taken. No clock is read, so a delay
+//! So bulk starts slowly, and is never offered at more than twice what they have taken. That reads no clock, so a delay
 //! that varies does not pass for a narrow path.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
-use scree_base::Rope;
+use scree_base::{Instant, Rope};
 
-use crate::limits::BULK_WINDOW_BYTES_MIN;
+use crate::limits::{BULK_PATIENCE_S, BULK_RECALLED_BYTES_MIN, BULK_WINDOW_BYTES_MIN};
 
 #[derive(Debug, Default)]
 pub struct Bulk {
@@ -19,6 +20,15 @@ pub struct Bulk {
     admitted_bytes: usize,
     placed_bytes: usize,
     window_bytes: usize,
+}
+
+/// Notices a path that has narrowed under bulk. It delivers steadily, which a path that stalls does not, and far too
+/// slowly for what has left.
+#[derive(Debug, Default)]
+pub struct Narrowing {
+    looks_at: Instant,
+    delivered_bytes: u64,
+    seconds: u32,
 }
 
 impl Bulk {
@@ -48,6 +58,23 @@ impl Bulk {
 
     pub fn held_bytes(&self) -> usize {
         self.held_bytes
+    }
+
+    pub fn into_held(self) -> impl Iterator<Item = (Rope, u32)> {
+        self.held.into_iter()
+    }
+}
+
+impl Narrowing {
+    /// `delivered_bytes` counts from the port's start. `ahead_bytes` gives the bulk that live items wait behind.
+    pub fn poll(&mut self, now: Instant, delivered_bytes: u64, ahead_bytes: impl FnOnce() -> u64) -> bool {
+        if now < self.looks_at {
+            return false;
+        }
+        let rate = delivered_bytes - std::mem::replace(&mut self.delivered_bytes, delivered_bytes);
+        let is_slow = rate > 0 && ahead_bytes() > BULK_RECALLED_BYTES_MIN.max(rate * u64::from(BULK_PATIENCE_S));
+        (self.looks_at, self.seconds) = (now + Duration::from_secs(1), if is_slow { self.seconds + 1 } else { 0 });
+        self.seconds >= BULK_PATIENCE_S
     }
 }
 

@@ -4,8 +4,10 @@
 //! the bulk that has not left yet, and the routers see one backlog.
 
 use std::collections::VecDeque;
+use std::mem::take;
 use std::ops::Range;
 
+use itertools::Itertools;
 use rangemap::RangeSet;
 use scree_base::{Lane, Lanes, Rope};
 
@@ -55,6 +57,26 @@ impl Outbox {
     pub fn clear(&mut self) {
         (self.items, self.unplaced, self.bulk, self.unacked, self.unsent) = Default::default();
         self.placed_end = self.end;
+    }
+
+    /// Gives up the places that the items have, and takes each anew. Those that have arrived unacknowledged come twice.
+    pub fn requeue(&mut self) {
+        let (placed, mut unplaced, bulk) = (take(&mut self.items), take(&mut self.unplaced), take(&mut self.bulk));
+        self.clear();
+        let placed = placed.into_iter().map(|item| (item.lane, (item.bytes, item.payload_bytes)));
+        let all =
+            placed.chain(std::iter::from_fn(|| unplaced.pop())).chain(bulk.into_held().map(|it| (Lane::Bulk, it)));
+        all.for_each(|(lane, (bytes, payload_bytes))| self.push_in(lane, bytes, payload_bytes));
+    }
+
+    /// The unacknowledged bulk that some live item waits behind. The first and the last item are left out, since even
+    /// a narrow path has those under way.
+    pub fn bulk_ahead_bytes(&self) -> u64 {
+        let live = self.items.iter().rposition(|item| item.lane == Lane::Live).unwrap_or(0);
+        let ahead = self.items.range(..if self.unplaced.has(Lane::Live) { self.items.len() } else { live });
+        let between = ahead.filter(|item| item.lane == Lane::Bulk).dropping_back(1).skip(1);
+        let unacked = |whole: Range<u64>| self.unacked.overlapping(&whole).map(|it| overlap(it, &whole)).sum::<u64>();
+        between.map(|item| unacked(item.start..item.end())).sum()
     }
 
     /// The far end has lost its buffer, so all that is still here goes again.

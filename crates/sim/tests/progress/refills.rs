@@ -12,25 +12,25 @@ const LOSS_AT_S: f64 = 20.0;
 const RESUMED_AT_S: f64 = 23.0;
 
 /// The history is written while the links have no bound. The middle one then has each of these widths from its time on.
-fn refill(live_per_s: f64, widths: &[(f64, f64)]) -> Simulation<Streams> {
+fn refill(live_per_s: f64, widths: &[(f64, f64)]) -> Case {
     let mut case = Case::new(1.0, 120.0).unshaped_chain(2);
     case.workload.load.rate = vec![(0.0, HISTORY_MB * 200.0), (5.0, 20.0), (LOSS_AT_S - 5.0, live_per_s)];
     for &(at, mbit_s) in widths {
         let shape = Shape { delay_ms: 5.0, mbit_s: Some(mbit_s), ..Shape::default() };
         case = case.at(at, Fault::Shape { links: middle(), shape });
     }
-    case.restart(LOSS_AT_S, NodeId::RECEIVER, Disk::Empty).simulation()
+    case.restart(LOSS_AT_S, NodeId::RECEIVER, Disk::Empty)
 }
 
-/// The refill must go on meanwhile, at half of the last width or better.
-fn assert_live_messages_wait_little(widths: &[(f64, f64)]) {
+/// The last width is 1 Mbit/s, of which the refill must get half meanwhile.
+fn assert_live_messages_wait_little(case: Case) {
     const UNTIL_S: f64 = 70.0;
-    let mut simulation = refill(20.0, widths);
+    let mut simulation = case.simulation();
     let refilled_mbit = refilled_mbit(&mut simulation, 30.0, UNTIL_S);
     let wait_s = (RESUMED_AT_S as usize..UNTIL_S as usize).map(|at| simulation.score().second(at).wait_max_ms / 1e3);
     let (wait_s, unsaved) = (wait_s.fold(0.0, f64::max), simulation.score().unsaved());
     assert!(wait_s < 8.0 && unsaved < 160, "a live message waited {wait_s} s, and {unsaved} still do");
-    assert!(refilled_mbit > (UNTIL_S - 30.0) * widths[widths.len() - 1].1 / 2.0, "{refilled_mbit}");
+    assert!(refilled_mbit > (UNTIL_S - 30.0) / 2.0, "{refilled_mbit}");
 }
 
 fn refilled_mbit(simulation: &mut Simulation<Streams>, from_s: f64, until_s: f64) -> f64 {
@@ -39,22 +39,38 @@ fn refilled_mbit(simulation: &mut Simulation<Streams>, from_s: f64, until_s: f64
         simulation.ends().receiver_report().expect("it runs").refilled_bytes
     });
     assert_eq!(simulation.figures().violations, [""; 0]);
+    assert_eq!(simulation.ends().receiver_report().map(|report| report.sessions), Some(1), "an item was lost");
     (after - before) as f64 * 8e-6
 }
 
 #[test]
 fn live_messages_pass_a_refill_on_a_narrow_link_that_they_have_never_filled() {
-    assert_live_messages_wait_little(&[(8.0, 1.0)]);
+    assert_live_messages_wait_little(refill(20.0, &[(8.0, 1.0)]));
 }
 
 #[test]
 fn live_messages_pass_a_refill_on_a_link_that_narrows() {
-    assert_live_messages_wait_little(&[(8.0, 40.0), (RESUMED_AT_S, 1.0)]);
+    assert_live_messages_wait_little(refill(20.0, &[(8.0, 40.0), (RESUMED_AT_S, 1.0)]));
+}
+
+/// The megabytes that have left would take over half a minute.
+#[test]
+fn live_messages_pass_a_refill_on_a_wide_link_that_narrows() {
+    assert_live_messages_wait_little(refill(20.0, &[(8.0, 400.0), (RESUMED_AT_S - 1.0, 1.0)]));
+}
+
+/// The ladder delivers nothing for a while after a narrowing, however little refill has left.
+#[test]
+#[should_panic(expected = "a live message waited")]
+fn live_messages_pass_a_refill_on_a_link_that_narrows_under_the_guarantee() {
+    let mut case = refill(20.0, &[(8.0, 100.0), (RESUMED_AT_S, 1.0)]);
+    case.options.settings.fast_router = false;
+    assert_live_messages_wait_little(case);
 }
 
 /// They are offered at ten times the link's width.
 #[test]
 fn a_refill_passes_a_backlog_of_live_messages() {
-    let refilled_mbit = refilled_mbit(&mut refill(2500.0, &[(8.0, 2.0)]), 40.0, 70.0);
+    let refilled_mbit = refilled_mbit(&mut refill(2500.0, &[(8.0, 2.0)]).simulation(), 40.0, 70.0);
     assert!(refilled_mbit > 30.0 * 2.0 / 5.0, "{refilled_mbit}");
 }
