@@ -137,7 +137,8 @@ fn a_refill_is_not_slowed_by_a_delay_that_varies_by_seconds() -> Outcome {
 fn the_loss_of_a_refills_last_item_shows_beside_live_messages() -> Outcome {
     let world = &mut world()?;
     restart_receiver_on(world, SimDisk::default());
-    world.run_until("the checkpoint", |world| !receiver(world).report().missing.is_empty())?;
+    let wants = |world: &mut World| world.receiver_status()?.grant?.holdings.want;
+    world.run_until("the want", |world| wants(world).is_some())?;
     world.forward.weather.is_blocked = true;
     world.run_for(Duration::from_millis(500))?;
     world.forward.flush();
