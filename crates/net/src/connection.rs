@@ -7,6 +7,7 @@ use bytes::Bytes;
 use scree_mesh::Transmit;
 use scree_mesh::limits::LARGE_PACKET_BYTES;
 
+use crate::cramp::Cramp;
 use crate::frame::{Deframer, FrameError, Framed, Outbox};
 use crate::hoard::Turnover;
 use crate::records::Records;
@@ -45,6 +46,7 @@ pub(crate) struct Connection {
     pub hoarding_since: Option<Instant>,
     /// Of its outbox.
     pub turnover: Turnover,
+    pub cramp: Cramp,
 }
 
 impl Connection {
@@ -62,6 +64,7 @@ impl Connection {
             writable,
             hoarding_since: None,
             turnover: Turnover::default(),
+            cramp: Cramp::default(),
         }
     }
 
@@ -71,6 +74,10 @@ impl Connection {
 
     pub fn queued_bytes(&self) -> usize {
         self.outbox.bytes()
+    }
+
+    pub fn incoming_bytes(&self) -> usize {
+        self.deframer.held_bytes()
     }
 
     /// The memory that the neighbour ties up by sending or reading slowly.
@@ -104,12 +111,12 @@ impl Connection {
 
     /// A small frame waits for the next flush, and so for company. A packet does not wait for the next to be signed,
     /// and shares no record: frames that can only be opened together would all wait for the last.
-    pub fn send(&mut self, wire: &mut impl Wire, transmit: Transmit) -> Result<(), Broken> {
+    pub fn send(&mut self, wire: &mut impl Wire, transmit: Transmit, bytes_max: usize) -> Result<(), Broken> {
         if transmit.body.len() < LARGE_PACKET_BYTES {
-            return Ok(self.outbox.push(transmit)?);
+            return Ok(self.outbox.push(transmit, bytes_max)?);
         }
         self.flush(wire)?;
-        self.outbox.push(transmit)?;
+        self.outbox.push(transmit, bytes_max)?;
         self.flush(wire)
     }
 

@@ -117,6 +117,11 @@ impl Channel {
         &self.history
     }
 
+    /// Forgets the items that wait for the line. Whatever has left arrives all the same.
+    pub fn clear(&mut self) {
+        self.waiting = Lanes::default();
+    }
+
     /// Loses what is under way. It can still be replayed.
     pub fn flush(&mut self) {
         (self.waiting, self.under_way) = Default::default();

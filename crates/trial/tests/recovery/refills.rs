@@ -143,7 +143,9 @@ fn the_loss_of_a_refills_last_item_shows_beside_live_messages() -> Outcome {
     world.run_for(Duration::from_millis(500))?;
     world.forward.flush();
     (world.forward.weather.is_blocked, world.load) = (false, 1.0);
-    world.run_until("two copies", |world| world.is_healthy())
+    world.run_for(Duration::from_secs(5))?;
+    assert!(receiver(world).report().missing.is_empty());
+    Ok(())
 }
 
 fn refill_beside_a_full_window(window_messages: u64) -> Outcome {
