@@ -20,10 +20,10 @@ The stale drills were [changed](../changed-tests.md), and those three bugs mende
 - The lab's link was not as wide as it said. It left all but 256 KiB of the bytes on the wire in the kernel, whose buffer overflowed, so that loopback stalled for 200 ms at a time. That gave 3 MB/s,
   and the drill still failed with the router mended. The lab now holds what fills the link.
 
-CI plays six drills. Each passed 13 times of 13 on three overloaded cores, in at most 47 s in all, where any one wait may take 90.
+CI plays five drills. Each passed 13 times of 13 on three overloaded cores, in at most 47 s in all, where any one wait may take 90.
 
-**Open.** On those cores `twins-on-shared-links` failed once in 13 plays. The twin started 80 ms after the sender, was heard although no relay has its address, and fenced the sender. The record was not
-shown to be wrong, and the cause was not traced. No test that is free of timing shows it.
+**Open.** On those cores `twins-on-shared-links` failed once in 13 plays. The twin started 80 ms after the sender, was heard although no relay has its address, and fenced the sender. The judge found no
+breach, and the cause was not traced. No test that is free of timing shows it.
 
 ## Test
 
