@@ -91,8 +91,8 @@ fn world_in_a_refill(before: fn(&mut World) -> Outcome) -> Result<World, Violati
     before(&mut world)?;
     world.sites[1].host.paused_until = world.now + 100 * PATIENCE;
     world.start_sender(0).unwrap();
+    world.forward.bytes_per_s = Some(1_000_000);
     world.run_until("the refill", |world| receiver(world).report().refilled_bytes > 0)?;
-    world.receiver.disk_speed = 0.015;
     Ok(world)
 }
 
