@@ -15,9 +15,9 @@ use super::graph::{Graph, Hop, Path};
 use super::search::Search;
 use super::strikes::{NoPath, Strikes, allowance};
 use super::tuning::{
-    BEHIND, CATCH_UP, COST_BYTES_MIN, DATA_BYTES_FIRST, DATA_BYTES_MAX, DRAIN_TIME, HINT_SHARE, IDLE_INTERVAL, MBIT_S,
-    PACKETS_PER_S, POLL_INTERVAL, SEARCH_REST, STOP_BYTES, UNEARNED_BONUS_MAX, UNEARNED_GAIN, UNEARNED_MIN,
-    UNEARNED_PER_LINK,
+    BEHIND, CATCH_UP, CEILING_MAX, COST_BYTES_MIN, DATA_BYTES_FIRST, DATA_BYTES_MAX, DRAIN_TIME, HINT_SHARE,
+    IDLE_INTERVAL, MBIT_S, PACKETS_PER_S, POLL_INTERVAL, SEARCH_REST, STOP_BYTES, UNEARNED_BONUS_MAX, UNEARNED_GAIN,
+    UNEARNED_MIN, UNEARNED_PER_LINK,
 };
 use crate::trace::{self, Decision};
 use crate::wire::{PacketId, Stop, Timetable};
@@ -111,6 +111,16 @@ impl Ladder {
         let hints = self.classes.iter().filter_map(|class| class.hint.as_ref().filter(|hint| hint.failures == 0));
         let links: BTreeSet<_> = hints.flat_map(|hint| hint.path.iter().map(|hop| hop.link)).collect();
         self.classes.iter_mut().for_each(|class| class.strikes.unsettle(now, &links));
+    }
+
+    /// Whether a path that takes so long there and back can be open to class 0. If not, that counts as running out of
+    /// paths, but for the strikes.
+    pub fn admits(&mut self, now: Instant, round_trip: Duration) -> bool {
+        let links = self.graph.shortest_path(|_| 1).map_or(0, |path| path.len() as u32);
+        let needed = CEILING_MAX.min((round_trip / 2).max(links * allowance(0)));
+        let low = self.classes.iter_mut().filter(|class| class.strikes.ceiling() < needed);
+        low.for_each(|class| class.strikes.raise_ceiling(now));
+        self.classes[0].strikes.ceiling() >= needed
     }
 
     /// Suggests the path by these relays. The proof holds for any hints.

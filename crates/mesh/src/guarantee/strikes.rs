@@ -114,10 +114,15 @@ impl Strikes {
         open(self).ok_or_else(|| {
             self.counts.fill(0);
             self.warned_at.clear();
-            if now >= self.ceiling_since + CEILING_LIFE * self.ceiling {
-                (self.ceiling, self.ceiling_since) = (CEILING_MAX.min(2 * self.ceiling), now);
-            }
+            self.raise_ceiling(now);
             NoPath::Exhausted
         })
+    }
+
+    /// The ceiling may be too low. It doubles if it has had its time.
+    pub fn raise_ceiling(&mut self, now: Instant) {
+        if now >= self.ceiling_since + CEILING_LIFE * self.ceiling {
+            (self.ceiling, self.ceiling_since) = (CEILING_MAX.min(2 * self.ceiling), now);
+        }
     }
 }

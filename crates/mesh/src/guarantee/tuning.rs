@@ -153,8 +153,8 @@ pub const STALL_MEMORY: Duration = s(4);
 pub const STALL_ROUND_TRIPS: f64 = 3.0;
 /// They add no more than this many times their own length, since a busy neighbour also confirms in small bunches.
 pub const STALL_LENGTHS: u32 = 10;
-/// A connection that has answered nothing for this long, beyond what the narrowest path needs for its oldest frame, is
-/// replaced. TCP's back-off would keep it silent long after an outage.
+/// A connection that has answered nothing for this long or two round trips, beyond what the narrowest path needs for its
+/// oldest frame, is replaced. TCP's back-off would keep it silent long after an outage.
 pub const SILENCE_MAX: Duration = s(3);
 pub const REDIAL_INTERVAL: Duration = ms(100);
 
@@ -167,6 +167,10 @@ pub const PERIOD: Duration = s(10);
 /// Where the guarantee has found no path, a period lasts this many of the fast router's round trips, up to the bound.
 pub const SLOW_PERIOD_RTTS: u32 = 3;
 pub const SLOW_PERIOD_MAX: Duration = s(25);
+/// A path counts as slower only once no answer has been as quick as before for this long.
+pub const ROUND_TRIP_MEMORY: Duration = s(20);
+/// Until anything has ever been answered, the fast router keeps the turn for this much longer than it has had it before.
+pub const FIRST_ANSWER_WAIT: Duration = s(15);
 /// However well it does, the guarantee is owed a turn after this many periods behind.
 pub const PERIODS_BEHIND_MAX: u32 = 10;
 /// Once they are used up it gets this many, doubling each time. They are few at first, since a cold ladder is slow.

@@ -13,6 +13,7 @@ use super::tuning::{
     RATE_MIN, SILENCE_MAX, STALL_LENGTHS, STALL_MAX, STALL_MEMORY, STALL_ROUND_TRIPS, WINDOW_BYTES_FIRST,
     WINDOW_BYTES_MAX, WINDOW_DELAY, WINDOW_DELAY_MAX, WINDOW_FRAMES_MAX, WINDOW_QUEUE_BYTES, WINDOW_SHRINK,
 };
+use crate::limits::LINK_ROUND_TRIP_MAX;
 
 #[derive(Debug)]
 pub struct Window<T> {
@@ -112,7 +113,8 @@ impl<T> Window<T> {
     pub fn is_stuck(&self, now: Instant) -> bool {
         self.unconfirmed.front().is_some_and(|oldest| {
             let crossing = Duration::from_secs_f64(oldest.bytes as f64 / RATE_MIN);
-            now > oldest.at.max(self.confirmed_at) + SILENCE_MAX + crossing
+            let patience = self.idle_rtt.map_or(LINK_ROUND_TRIP_MAX, |idle| SILENCE_MAX.max(2 * idle));
+            now > oldest.at.max(self.confirmed_at) + patience + crossing
         })
     }
 
@@ -162,6 +164,19 @@ mod tests {
             window.handle_confirmed(now, |()| true).unwrap();
         }
         (busy.div_duration_f64(half), wait)
+    }
+
+    #[test]
+    fn its_patience_follows_the_links_round_trip() {
+        let at = |s| Instant::START + Duration::from_secs(s);
+        for (round_trip_s, patience_s) in [(0, 3), (4, 8)] {
+            let mut window = Window::default();
+            window.handle_sent(at(0), (), 0);
+            assert!(!window.is_stuck(at(round_trip_s)));
+            window.handle_confirmed(at(round_trip_s), |()| true).unwrap();
+            window.handle_sent(at(10), (), 0);
+            assert!(!window.is_stuck(at(10 + patience_s)) && window.is_stuck(at(11 + patience_s)));
+        }
     }
 
     #[test]

@@ -7,12 +7,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use itertools::Itertools;
 use scree_base::{Instant, NodeId};
 
-use super::Port;
 use super::presence::Stamp;
 use super::seal::{Status, Ticket};
+use super::{Port, TICK};
 use crate::Connection;
 use crate::guarantee::tuning::{LINE_RATE, MBIT_S, MEMORY_MIN};
-use crate::guarantee::{Backlog, Beacons, Ladder, Layer, Plan, Progress, Turns};
+use crate::guarantee::{Backlog, Beacons, Ladder, Layer, Plan, Progress, RoundTrip, Turns};
 use crate::outbox::Outbox;
 use crate::wire::{Answer, Course, Delivery, Mac, PacketId, VerifiedPacket};
 
@@ -31,6 +31,7 @@ pub struct Guarantee {
     active_since: Instant,
     /// When the latest packet that it has answered was sent. Its status is no older, whatever relays have hoarded.
     informed_as_of: Instant,
+    round_trip: RoundTrip,
 }
 
 /// What a [`Delivery`] holds for the origin.
@@ -50,7 +51,8 @@ impl Guarantee {
         if self.working_since.is_some() { Layer::Guarantee } else { Layer::Fast }
     }
 
-    pub fn handle_answered(&mut self, sent_at: Instant) {
+    pub fn handle_answered(&mut self, now: Instant, sent_at: Instant, is_flood: bool) {
+        self.round_trip.handle_answer(now, sent_at, is_flood);
         self.informed_as_of = self.informed_as_of.max(sent_at);
     }
 
@@ -78,6 +80,9 @@ impl Port {
 
     /// While the far end's guarantee has its turn, relays carry nothing else, so ours works too if it has data.
     pub(super) fn take_turns(&mut self, now: Instant) {
+        if self.is_routing() {
+            self.guarantee.round_trip.handle_wait(TICK);
+        }
         let is_active = self.is_active();
         let Guarantee { turns, ladder, active_since, informed_as_of, .. } = &mut self.guarantee;
         *active_since = if is_active { *active_since } else { now };
@@ -88,7 +93,10 @@ impl Port {
             silence: now - *informed_as_of.max(active_since),
         };
         turns.observe(now, progress, ladder.as_ref().map_or(Duration::ZERO, Ladder::highest_ceiling));
-        if ladder.as_mut().is_some_and(Ladder::poll_cut_off) {
+        let is_cut_off = ladder.as_mut().is_some_and(Ladder::poll_cut_off);
+        let is_cut_off = is_cut_off || self.is_turn_vain(now);
+        let turns = &mut self.guarantee.turns;
+        if is_cut_off {
             turns.handle_cut_off(now, self.router.measured_rtt());
             self.router.handle_stranded();
         }
@@ -175,8 +183,22 @@ impl Port {
         !self.settings.fast_router || self.guarantee.turns.layer() == Layer::Guarantee
     }
 
+    /// Whether the ladder is about to take the mesh, though no answer could come back within its timetables.
+    fn is_turn_vain(&mut self, now: Instant) -> bool {
+        let Guarantee { turns, working_since, round_trip, .. } = &self.guarantee;
+        if turns.layer() == Layer::Fast || working_since.is_some() {
+            return false;
+        }
+        let Some(round_trip) = round_trip.least() else { return round_trip.is_awaited() };
+        if self.guarantee.ladder.is_none() {
+            self.build_ladder(now);
+        }
+        self.guarantee.ladder.as_mut().is_some_and(|ladder| !ladder.admits(now, round_trip))
+    }
+
     fn change_layer(&mut self, now: Instant, works: bool) {
         self.guarantee.working_since = works.then_some(now);
+        self.guarantee.round_trip.handle_abandoned();
         self.abandon_ladder_flights();
         self.abandon_flights();
         if works && self.guarantee.ladder.is_none() {
@@ -218,7 +240,7 @@ impl Port {
         let Some((life, Confirmation { ticket, through, status, stamp }, _)) = opened else { return };
         self.heard_at = now;
         self.presence.handle_answer(now, sent_at, stamp);
-        self.guarantee.handle_answered(sent_at);
+        self.guarantee.handle_answered(now, sent_at, false);
         let is_admitted = self.ticket == Some(ticket);
         let mut fresh_bytes = 0;
         self.with_ladder(|ladder, backlog, _| {

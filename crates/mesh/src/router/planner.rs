@@ -43,14 +43,15 @@ impl Planner {
         let is_fit = |edge| is_up(edge) && (others.is_empty() || map.has_spare(edge));
         let price = |edge| if is_fit(edge) { price(map, others, edge) } else { f64::INFINITY };
         let path = map.graph.tree(ORIGIN, Some(&self.tree), price).path_to(&map.graph, GOAL);
-        (1..=CORRIDOR_EXITS_MAX / 2).contains(&path.len()).then_some(path)
+        (1..=CORRIDOR_EXITS_MAX).contains(&path.len()).then_some(path)
     }
 
     /// Each detour follows the cheapest way on until it meets the corridor further along.
     pub fn corridor(&self, map: &Map, outline: Outline) -> Corridor {
         let Outline { path, rtt, detour_bytes, is_bulk, .. } = outline;
         let (graph, goal) = (&map.graph, map.graph.head[path[path.len() - 1]]);
-        let detour_bytes = detour_bytes.min(EXIT_BYTES * (CORRIDOR_EXITS_MAX / 4) as f64);
+        let detour_bytes =
+            detour_bytes.min(EXIT_BYTES * ((CORRIDOR_EXITS_MAX - path.len()) / 2).min(CORRIDOR_EXITS_MAX / 4) as f64);
         let mut draft = Draft { map, outline, exits: Vec::new(), prices: vec![(goal, 0.0)], bytes_left: 0.0 };
         for (place, &planned) in path.iter().enumerate().rev() {
             draft.bytes_left += detour_bytes / path.len() as f64;

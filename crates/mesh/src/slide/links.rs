@@ -6,7 +6,7 @@ use std::time::Duration;
 use scree_base::{Instant, NodeId};
 
 use super::RateCap;
-use super::link::{Link, Reply, Subject};
+use super::link::{Leeway, Link, Reply, Subject};
 use crate::limits::{ANSWERS_PER_S_MAX, CHATTER_PER_S_MAX, CONTROL_BYTES_PER_S_MAX, FLOODS_PER_S_MAX, KEEP_TIME};
 use crate::router::tuning::LAG_MAX;
 use crate::wire::Frame;
@@ -21,10 +21,7 @@ pub struct Links {
     open: BTreeMap<Connection, Allowance>,
     outputs: VecDeque<Output>,
     pings: u32,
-    /// From the latest corridor.
-    pub slack: Duration,
-    /// The queue that the latest reply met, on whichever link, since links may share a line.
-    lag: Duration,
+    pub leeway: Leeway,
 }
 
 /// Each connection has its own, so that a caller with a stolen key cannot spend the true neighbour's.
@@ -74,7 +71,7 @@ impl Links {
     pub fn handle_reply(&mut self, now: Instant, peer: NodeId, subject: Subject) -> Option<Reply> {
         self.entry(peer)
             .handle_reply(now, subject)
-            .inspect(|reply| self.lag = reply.queue.unwrap_or_default().min(LAG_MAX))
+            .inspect(|reply| self.leeway.lag = reply.queue.unwrap_or_default().min(LAG_MAX))
     }
 
     /// A link is kept from before it is dialled, and a call only while it is open.
@@ -133,15 +130,15 @@ impl Links {
         self.calls(giver.peer).into_iter().for_each(|call| self.send_control(now, call, frame, rank));
     }
 
-    pub fn close(&mut self, connection: Connection) {
-        self.set_connected(connection, false);
+    pub fn close(&mut self, now: Instant, connection: Connection) {
+        self.set_connected(now, connection, false);
         self.outputs.push_back(Output::Close(connection));
     }
 
     /// Frames meant for the old connection must not go out on the next.
-    pub fn set_connected(&mut self, connection: Connection, connected: bool) {
+    pub fn set_connected(&mut self, now: Instant, connection: Connection, connected: bool) {
         if connection.side == Side::Dialled {
-            self.entry(connection.peer).set_connected(connected);
+            self.entry(connection.peer).set_connected(now, connected);
         }
         if connected {
             self.open.insert(connection, Allowance::new());
@@ -153,19 +150,20 @@ impl Links {
 
     /// Returns the neighbours whose links have gone down, or whose connections it has given up.
     pub fn handle_timeout(&mut self, now: Instant) -> Vec<NodeId> {
-        self.watched.retain(|peer| self.links[peer].poll_timeout(self.slack, self.lag).is_some());
-        let is_overdue = |peer: &NodeId| self.links[peer].poll_timeout(self.slack, self.lag) <= Some(now);
+        self.watched.retain(|peer| self.links[peer].poll_timeout(self.leeway).is_some());
+        let is_overdue = |peer: &NodeId| self.links[peer].poll_timeout(self.leeway) <= Some(now);
         let overdue: Vec<_> = self.watched.iter().copied().filter(is_overdue).collect();
+        let leeway = self.leeway;
         for &peer in &overdue {
-            if self.entry(peer).handle_overdue(now) {
-                self.close(Connection::dialled(peer));
+            if self.entry(peer).handle_overdue(now, leeway) {
+                self.close(now, Connection::dialled(peer));
             }
         }
         overdue
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
-        self.watched.iter().filter_map(|peer| self.links[peer].poll_timeout(self.slack, self.lag)).min()
+        self.watched.iter().filter_map(|peer| self.links[peer].poll_timeout(self.leeway)).min()
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {

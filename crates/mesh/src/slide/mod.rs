@@ -99,7 +99,7 @@ impl Slide {
         self.forwarder.reload(&self.charter);
         for &peer in &earlier.neighbours {
             if !self.charter.is_neighbour(peer) {
-                self.links.calls(peer).into_iter().for_each(|call| self.links.close(call));
+                self.links.calls(peer).into_iter().for_each(|call| self.links.close(now, call));
                 self.close(now, Connection::dialled(peer));
             }
         }
@@ -184,7 +184,7 @@ impl Slide {
 
     fn handle_connection(&mut self, now: Instant, connection: Connection, connected: bool) {
         self.forwarder.handle_connection(now, connection, connected);
-        self.links.set_connected(connection, connected);
+        self.links.set_connected(now, connection, connected);
         if connection.side == Side::Dialled {
             self.handle_link_change(now, connection.peer);
         }
@@ -234,7 +234,7 @@ impl Slide {
     }
 
     fn close(&mut self, now: Instant, connection: Connection) {
-        self.links.close(connection);
+        self.links.close(now, connection);
         if connection.side == Side::Dialled {
             self.handle_link_change(now, connection.peer);
         }

@@ -28,20 +28,17 @@ fn a_wide_link_that_loses_a_twentieth_is_used() {
 }
 
 #[test]
-#[should_panic(expected = "only a share of")]
 fn a_link_with_a_round_trip_of_four_seconds_is_used() {
     slow_link(2.0, 300.0, 2000.0).assert_holds();
 }
 
 /// By then the ceiling has doubled twice.
 #[test]
-#[should_panic(expected = "only a share of")]
 fn a_link_with_a_round_trip_of_four_seconds_is_used_in_the_end() {
     slow_link(1.0, 900.0, 2000.0).gaps_from(750.0).share_from(750.0).assert_holds();
 }
 
 #[test]
-#[should_panic(expected = "only a share of")]
 fn ten_links_with_a_round_trip_of_a_second_each_are_used() {
     Case::new(2.0, 400.0).chain(9, 500.0).gaps_from(60.0).share_from(150.0).assert_holds();
 }
@@ -53,7 +50,7 @@ fn a_path_of_200_relays_is_used() {
 }
 
 #[test]
-#[should_panic(expected = "only a share of")]
+#[should_panic(expected = "nothing was output for")]
 fn links_of_32_kbit_s_are_used() {
     Case::new(0.032, 400.0).message_bytes(256).chain(2, 5.0).share_from(150.0).assert_holds();
 }
@@ -81,7 +78,6 @@ fn a_link_of_4_gbit_s_is_used() {
 }
 
 #[test]
-#[should_panic(expected = "only a share of 0.00")]
 fn a_path_with_a_round_trip_of_half_a_minute_is_used() {
     Case::new(0.1, 600.0).chain(9, 1500.0).gaps_from(300.0).share_from(300.0).assert_holds();
 }

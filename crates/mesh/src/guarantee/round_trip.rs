@@ -1,0 +1,66 @@
+//! How quickly the far end can answer at best. It says whether a turn of the ladder could deliver anything.
+//!
+//! Any answer can lower it, and only one to a flood can raise it. A flood takes the quickest way there is, so corrupt
+//! relays cannot make it longer than that of an honest path which is up.
+
+use std::time::Duration;
+
+use scree_base::Instant;
+
+use super::tuning::{FIRST_ANSWER_WAIT, ROUND_TRIP_MEMORY};
+use crate::limits::PATH_ROUND_TRIP_MAX;
+
+#[derive(Debug, Default)]
+pub struct RoundTrip {
+    /// `None` until anything has been answered.
+    least: Option<Duration>,
+    /// When an answer was last about as quick.
+    seen_at: Instant,
+    /// Until then: for how long floods have had the mesh in this turn, and in earlier ones.
+    awaited: (Duration, Duration),
+}
+
+impl RoundTrip {
+    pub fn least(&self) -> Option<Duration> {
+        self.least
+    }
+
+    /// Whether no answer has ever come, and the first may still be on its way. The wait doubles with each that was vain.
+    pub fn is_awaited(&self) -> bool {
+        self.least.is_none() && self.awaited.0 < PATH_ROUND_TRIP_MAX.min(FIRST_ANSWER_WAIT + self.awaited.1)
+    }
+
+    /// The fast router has been sending for so much longer.
+    pub fn handle_wait(&mut self, length: Duration) {
+        self.awaited.0 += length;
+    }
+
+    /// The packets that were under way are forgotten.
+    pub fn handle_abandoned(&mut self) {
+        self.awaited.1 += std::mem::take(&mut self.awaited.0);
+    }
+
+    pub fn handle_answer(&mut self, now: Instant, sent_at: Instant, is_flood: bool) {
+        let (took, is_stale) = (now - sent_at, sent_at > self.seen_at + ROUND_TRIP_MEMORY);
+        let least = self.least.filter(|_| !(is_flood && is_stale)).map_or(took, |least| least.min(took));
+        self.least = Some(least);
+        self.seen_at = if took <= 2 * least { now } else { self.seen_at };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_flood_raises_it_and_only_after_quick_answers_have_ceased() {
+        let mut round_trip = RoundTrip::default();
+        let mut answer = |sent_s, took_s, is_flood| {
+            let sent_at = Instant::START + Duration::from_secs(sent_s);
+            round_trip.handle_answer(sent_at + Duration::from_secs(took_s), sent_at, is_flood);
+            round_trip.least().unwrap().as_secs()
+        };
+        assert_eq!([answer(0, 1, false), answer(5, 9, true), answer(100, 9, false)], [1; 3]);
+        assert_eq!([answer(110, 8, true), answer(110, 50, true), answer(170, 1, false)], [8, 8, 1]);
+    }
+}
