@@ -227,9 +227,7 @@ fn a_sniper_is_silent_about_a_packet_that_an_honest_relay_brings_late() {
     assert_a_sniper_adds_strikes(1);
 }
 
-/// Here jitter alone brings over 250 on two seeds, which outweighs the 65 or so that the sniper adds to each.
 #[test]
-#[should_panic(expected = "not twice as many")]
 fn a_sniper_doubles_the_strikes_on_other_seeds() {
     assert_a_sniper_adds_strikes(111);
 }

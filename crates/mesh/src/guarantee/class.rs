@@ -84,6 +84,10 @@ impl Class {
         self.credit != Some(Duration::ZERO)
     }
 
+    pub fn delivers_on(&self, path: &Path) -> bool {
+        self.hint.as_ref().is_some_and(|hint| hint.failures == 0 && hint.path == *path)
+    }
+
     /// When it may send its next packet.
     pub fn next_at(&self) -> Option<Instant> {
         if self.has_credit() { Some(self.send_at) } else { self.searches_from.map(|from| from.max(self.send_at)) }

@@ -67,6 +67,7 @@ impl Exits {
 
     /// A packet has come on this call.
     pub fn answer_on(&mut self, now: Instant, call: Connection) {
+        self.exits.entry(Way::On(call.peer)).and_modify(|exit| exit.window.handle_oncoming());
         let exit = self.exits.entry(way(call)).or_default();
         if exit.connection != Some(call) && self.open.contains(&call) {
             exit.connect(now, Some(call));
@@ -79,6 +80,11 @@ impl Exits {
 
     pub fn confirmed_at(&self, peer: NodeId) -> Option<Instant> {
         self.exits.get(&Way::On(peer))?.window.confirmed_at()
+    }
+
+    /// Whether a packet for this neighbour would have to wait.
+    pub fn is_busy(&self, now: Instant, peer: NodeId) -> bool {
+        self.exits.get(&Way::On(peer)).is_some_and(|exit| !exit.waiting.is_empty() || exit.window.is_queued(now))
     }
 
     pub fn held_bytes(&self) -> usize {

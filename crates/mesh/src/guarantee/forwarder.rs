@@ -95,6 +95,11 @@ impl Forwarder {
         self.exits.confirmed_at(peer).is_some_and(|at| now - at < SILENCE_MAX)
     }
 
+    /// Whether a packet for this neighbour would have to wait.
+    pub fn is_busy(&self, now: Instant, peer: NodeId) -> bool {
+        self.exits.is_busy(now, peer)
+    }
+
     /// Whether the node's books are in balance as far as this layer goes.
     pub fn is_booked(&self) -> bool {
         self.unbooked.is_empty()

@@ -145,11 +145,13 @@ impl Ladder {
     }
 
     /// With no data it only keeps in touch: one class after another joins in as the far end's `silence` grows.
+    /// `is_busy` says whether a packet for that neighbour would have to wait.
     pub fn poll_plan(
         &mut self,
         now: Instant,
         silence: Duration,
         backlog: &mut impl Backlog,
+        is_busy: impl Fn(NodeId) -> bool,
         rng: &mut impl Rng,
     ) -> Option<Plan> {
         loop {
@@ -159,7 +161,10 @@ impl Ladder {
             let is_needed = silence > IDLE_INTERVAL * (index as u32 + 1)
                 || index == 0 && now - self.polled_at >= POLL_INTERVAL
                 || backlog.missing(0..u64::MAX, 1).is_some();
-            if is_needed && let Some(plan) = self.plan(now, index, backlog, rng) {
+            if is_needed
+                && let Some(flow) = self.next_flow(now, index, &is_busy, rng)
+                && let Some(plan) = self.plan(now, index, flow, backlog)
+            {
                 self.polled_at = if index == 0 { now } else { self.polled_at };
                 return Some(plan);
             }
@@ -282,9 +287,25 @@ impl Ladder {
         });
     }
 
-    fn plan(&mut self, now: Instant, index: usize, backlog: &mut impl Backlog, rng: &mut impl Rng) -> Option<Plan> {
+    /// The search takes only room that the origin's own links have to spare. On a shared line nothing else would put
+    /// the lower classes ahead of it, and a neighbour that feigns a queue keeps it off no link but its own.
+    fn next_flow(
+        &mut self,
+        now: Instant,
+        index: usize,
+        is_busy: impl Fn(NodeId) -> bool,
+        rng: &mut impl Rng,
+    ) -> Option<Flow> {
         let mut flow = self.classes[index].ready_flow().or_else(|| self.new_flow(now, index, rng))?;
         flow.path = self.classes[index].pinned_path().unwrap_or(flow.path);
+        if !self.classes[index].has_credit() && is_busy(flow.path[0].to) {
+            self.classes[index].handle_blocked(flow, Duration::ZERO);
+            return None;
+        }
+        Some(flow)
+    }
+
+    fn plan(&mut self, now: Instant, index: usize, flow: Flow, backlog: &mut impl Backlog) -> Option<Plan> {
         let (class, number) = (index as u8, self.packets);
         self.packets += 1;
 
@@ -353,7 +374,10 @@ impl Ladder {
                 self.classes[index].searches_from.iter_mut().for_each(|from| *from = now + SEARCH_REST);
             }
         }
-        path.ok().map(Flow::new)
+        // Small packets could show nothing new of a path that is working, and each costs the way back as much as a full one.
+        let path = path.ok()?;
+        let is_working = self.classes[index].has_credit() && self.classes.iter().any(|class| class.delivers_on(&path));
+        Some(Flow { proven_bytes: is_working.then_some(DATA_BYTES_MAX), ..Flow::new(path) })
     }
 
     /// A path that has worked for lower classes only may be too narrow for this one, and is tried only with credit.

@@ -22,6 +22,8 @@ pub struct Window<T> {
     bytes: usize,
     bytes_max: usize,
     idle_rtt: Option<Duration>,
+    /// A frame that is alone on its link may still wait for others on a shared line.
+    least_rtt: Option<Duration>,
     confirmed_at: Instant,
     /// Moving averages over time: how much of it was spent in stalls, and how long the stall was at each moment.
     stalled_share: f64,
@@ -45,6 +47,7 @@ impl<T> Default for Window<T> {
             bytes: 0,
             bytes_max: WINDOW_BYTES_FIRST,
             idle_rtt: None,
+            least_rtt: None,
             confirmed_at: Instant::START,
             stalled_share: 0.0,
             mean_stall: Duration::ZERO,
@@ -62,6 +65,12 @@ impl<T> Window<T> {
         self.bytes <= WINDOW_BYTES_MAX.min(self.bytes_max + extra_bytes) && self.unconfirmed.len() < WINDOW_FRAMES_MAX
     }
 
+    /// Whether the oldest frame has met a queue, on the link or on a line.
+    pub fn is_queued(&self, now: Instant) -> bool {
+        let target = self.target(self.least_rtt.unwrap_or_default());
+        self.unconfirmed.front().is_some_and(|oldest| now - oldest.at > target)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.unconfirmed.is_empty()
     }
@@ -77,11 +86,18 @@ impl<T> Window<T> {
         self.bytes += bytes;
     }
 
+    /// Data has come the other way, and a confirmation may wait behind it. A window that took that queue for the link's
+    /// length would keep as long a one of its own.
+    pub fn handle_oncoming(&mut self) {
+        self.unconfirmed.front_mut().into_iter().for_each(|oldest| oldest.was_alone = false);
+    }
+
     /// Confirmations come in order. Returns the oldest frame's name, unless the confirmation is not for that.
     pub fn handle_confirmed(&mut self, now: Instant, is_for: impl FnOnce(&T) -> bool) -> Option<T> {
         let sent = self.unconfirmed.pop_front_if(|sent| is_for(&sent.name))?;
         let rtt = (now - sent.at).max(Duration::from_micros(1));
         let idle = self.idle_rtt.filter(|_| !sent.was_alone).map_or(rtt, |idle| idle.min(rtt));
+        self.least_rtt = Some(self.least_rtt.map_or(rtt, |least| least.min(rtt)));
         self.note_stall(now, &sent, idle);
 
         let headroom = self.target(idle).div_duration_f64(rtt) - 1.0;

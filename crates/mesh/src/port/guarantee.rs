@@ -137,13 +137,7 @@ impl Port {
             self.build_ladder(now);
         }
         let silence = self.ticket.map_or(Duration::MAX, |_| now - self.heard_at);
-        while let Some(plan) = self
-            .with_ladder(|ladder, backlog, rng| {
-                ladder.handle_timeout(now, backlog);
-                ladder.poll_plan(now, silence, backlog, rng)
-            })
-            .flatten()
-        {
+        while let Some(plan) = self.poll_plan(now, silence) {
             self.launch_plan(now, plan);
         }
     }
@@ -176,7 +170,7 @@ impl Port {
     }
 
     pub(super) fn abandon_ladder_flights(&mut self) {
-        self.with_ladder(|ladder, backlog, _| ladder.abandon(backlog));
+        self.with_ladder(|ladder, backlog| ladder.abandon(backlog));
     }
 
     fn has_turn(&self) -> bool {
@@ -225,11 +219,17 @@ impl Port {
         self.guarantee.needed_since.get_or_insert(now);
     }
 
+    fn poll_plan(&mut self, now: Instant, silence: Duration) -> Option<Plan> {
+        let (ladder, backlog) = (self.guarantee.ladder.as_mut()?, &mut Admitted(&mut self.outbox, self.ticket));
+        ladder.handle_timeout(now, backlog);
+        ladder.poll_plan(now, silence, backlog, |peer| self.slide.forwarder.is_busy(now, peer), &mut self.rng)
+    }
+
     fn launch_plan(&mut self, now: Instant, plan: Plan) {
         let body = self.seal_body(now, plan.pieces());
         let packet = self.sign_body(&body, Course::Timed(plan.timetable.clone()));
         self.router.traffic.guaranteed += 1;
-        self.with_ladder(|ladder, _, _| ladder.launch(packet.id(), plan));
+        self.with_ladder(|ladder, _| ladder.launch(packet.id(), plan));
         self.slide.forward(now, &packet, None, None);
     }
 
@@ -243,7 +243,7 @@ impl Port {
         self.guarantee.handle_answered(now, sent_at, false);
         let is_admitted = self.ticket == Some(ticket);
         let mut fresh_bytes = 0;
-        self.with_ladder(|ladder, backlog, _| {
+        self.with_ladder(|ladder, backlog| {
             ladder.handle_delivered(now, backlog, *packet, |Admitted(outbox, _), pieces| {
                 let arrived = pieces.into_iter().chain(Some(0..through)).filter(|_| is_admitted);
                 fresh_bytes = arrived.map(|range| outbox.handle_ack(range)).sum();
@@ -261,15 +261,12 @@ impl Port {
         let Some(relays) = self.guarantee.ladder.as_ref().and_then(|ladder| ladder.relays(packet)) else { return };
         let is_witness = |&relay: &NodeId| self.report_key(relay).is_some_and(|key| key.unwrap(packet, &mut chain));
         let witnesses = relays.take_while(is_witness).count();
-        self.with_ladder(|ladder, backlog, _| ladder.handle_failed(backlog, packet, witnesses));
+        self.with_ladder(|ladder, backlog| ladder.handle_failed(backlog, packet, witnesses));
     }
 
-    fn with_ladder<T>(
-        &mut self,
-        work: impl FnOnce(&mut Ladder, &mut Admitted, &mut rand_chacha::ChaCha20Rng) -> T,
-    ) -> Option<T> {
+    fn with_ladder<T>(&mut self, work: impl FnOnce(&mut Ladder, &mut Admitted) -> T) -> Option<T> {
         let ladder = self.guarantee.ladder.as_mut()?;
-        Some(work(ladder, &mut Admitted(&mut self.outbox, self.ticket), &mut self.rng))
+        Some(work(ladder, &mut Admitted(&mut self.outbox, self.ticket)))
     }
 }
 

@@ -28,9 +28,8 @@ fn a_line_that_corrupt_neighbours_flood_is_used() {
     case.corrupt(0.0, gang, &[Attack::Flood { mbit_s: 1.0 }]).at(0.0, line(NodeId::relay(0), 2.0)).assert_holds();
 }
 
-/// The sender gets 30 MB back while it sends. Some seeds reach the share.
+/// The sender gets 30 MB back while it sends.
 #[test]
-#[should_panic(expected = "only a share of")]
 fn narrow_links_are_used_both_ways() {
     for seed in 1..=5 {
         let mut case = Case::new(0.5, 300.0).unshaped_chain(2).shape(12.0, Links::All, 5.0);
