@@ -18,8 +18,8 @@ pub const MBIT_S: f64 = 125e3;
 pub const RATE_MIN: f64 = 0.048 * MBIT_S;
 /// Each class multiplies the rate of all below it by this. Some class then fits any path to within a quarter.
 pub const RATE_RATIO: f64 = 4.0 / 3.0;
-/// The line that is assumed unless the operator states a narrower one.
-pub const LINE_RATE: f64 = 1000.0 * MBIT_S;
+/// The line that is assumed unless the operator states a narrower one. A class sends only once the one below delivers.
+pub const LINE_RATE: f64 = 10_000.0 * MBIT_S;
 /// The ladder ends at this share of the line, which leaves room for TCP's headers or QUIC's parity.
 pub const LINE_SHARE: f64 = 0.82;
 /// A class sends at this share of the rate that it books, so that bookings seldom wait long for each other.
@@ -91,6 +91,8 @@ pub const REFRESH_PER_LINK: Duration = Duration::from_micros(15);
 pub const STRIKES_PER_PARDON: u32 = 4;
 /// A flow that has delivered this many full packets in a row makes its path a hint for other flows.
 pub const HINT_PACKETS: u32 = 3;
+/// So does a packet of the far end that has more than this, which takes a flow's fourth.
+pub const HINT_BYTES: usize = 4 * DATA_BYTES_FIRST;
 /// At most this share of new flows follow a hint. The others search.
 pub const HINT_SHARE: f64 = 0.75;
 /// Data that has failed once is holding up the stream, and is left to such flows for this long.

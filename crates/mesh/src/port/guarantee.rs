@@ -11,7 +11,7 @@ use super::presence::Stamp;
 use super::seal::{Status, Ticket};
 use super::{Port, TICK};
 use crate::Connection;
-use crate::guarantee::tuning::{LINE_RATE, MBIT_S, MEMORY_MIN};
+use crate::guarantee::tuning::{HINT_BYTES, LINE_RATE, MBIT_S, MEMORY_MIN};
 use crate::guarantee::{Backlog, Beacons, Ladder, Layer, Plan, Progress, RoundTrip, Turns};
 use crate::outbox::Outbox;
 use crate::wire::{Answer, Course, Delivery, Mac, PacketId, VerifiedPacket};
@@ -146,6 +146,12 @@ impl Port {
     pub(super) fn handle_timed_packet(&mut self, now: Instant, giver: Connection, packet: VerifiedPacket) {
         let (id, life) = (packet.id(), packet.life);
         self.slide.forward(now, &packet, Some(giver), None);
+        // Only a path that has worked for the far end gets much data, and it will most likely serve the other way too.
+        if let Some((ladder, timetable)) = self.guarantee.ladder.as_mut().zip(packet.timetable())
+            && packet.packet().body.len() > HINT_BYTES
+        {
+            ladder.hint(&timetable.stops.iter().rev().map(|stop| stop.node).filter(|node| node.is_relay()).collect_vec());
+        }
         if self.unpack(now, packet).is_some() {
             let (ticket, through) = self.inbox.standing(life);
             let (status, stamp) = (self.status.clone(), self.presence.stamp(now));

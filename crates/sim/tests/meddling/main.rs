@@ -3,3 +3,4 @@
 mod growth;
 mod mesh;
 mod survey;
+mod turns;
