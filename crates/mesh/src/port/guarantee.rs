@@ -150,7 +150,8 @@ impl Port {
         if let Some((ladder, timetable)) = self.guarantee.ladder.as_mut().zip(packet.timetable())
             && packet.packet().body.len() > HINT_BYTES
         {
-            ladder.hint(&timetable.stops.iter().rev().map(|stop| stop.node).filter(|node| node.is_relay()).collect_vec());
+            ladder
+                .hint(&timetable.stops.iter().rev().map(|stop| stop.node).filter(|node| node.is_relay()).collect_vec());
         }
         if self.unpack(now, packet).is_some() {
             let (ticket, through) = self.inbox.standing(life);

@@ -70,7 +70,6 @@ fn a_wide_long_link_is_used() {
 
 /// The fast router is off, as a gang can have it be.
 #[test]
-#[should_panic(expected = "no long gap, and only a share of")]
 fn a_link_of_4_gbit_s_is_used() {
     let mut case = slow_link(4000.0, 8.0, 5.0).offer(0.4).message_bytes(16 << 10).share_from(5.0);
     case.options.settings.fast_router = false;
