@@ -84,13 +84,14 @@ impl Port {
             self.guarantee.round_trip.handle_wait(TICK);
         }
         let is_active = self.is_active();
-        let Guarantee { turns, ladder, active_since, informed_as_of, .. } = &mut self.guarantee;
+        let Guarantee { turns, ladder, active_since, informed_as_of, round_trip, .. } = &mut self.guarantee;
         *active_since = if is_active { *active_since } else { now };
         let progress = Progress {
             end: self.outbox.end(),
             through: self.outbox.through(),
             delivered_bytes: self.delivered_bytes,
             silence: now - *informed_as_of.max(active_since),
+            round_trip: round_trip.least().unwrap_or_default(),
         };
         turns.observe(now, progress, ladder.as_ref().map_or(Duration::ZERO, Ladder::highest_ceiling));
         let is_cut_off = ladder.as_mut().is_some_and(Ladder::poll_cut_off);
