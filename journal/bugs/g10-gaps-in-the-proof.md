@@ -1,4 +1,4 @@
-# G10: gaps in the proof of promise 4 (open)
+# G10: gaps in the proof of promise 4 (one fixed, two open)
 
 ## How it showed
 
@@ -17,12 +17,12 @@ By reading. One of the three has since been shown in the simulator.
 
 ## Fix
 
-None was tried. The first cannot be mended in the node: it takes a link of its own for each neighbour, or a limit for each in the network.
+The far end's data now counts only if it echoes a stamp of the last 8 s. So a hoard, also one of a life that is over, puts a turn off by less than a period. The first cannot be mended in the node: it takes a link of its own for each neighbour, or a limit for each in the network.
 
 ## Test
 
-`a_line_that_corrupt_neighbours_flood_is_used` in `sim/tests/progress/lines.rs` and `a_wide_long_link_is_used` in `links.rs` are expected to fail. The second gap has no test.
+`a_line_that_corrupt_neighbours_flood_is_used` in `sim/tests/progress/lines.rs` and `a_wide_long_link_is_used` in `links.rs` are expected to fail. `the_far_ends_data_is_no_news_once_it_is_old` in `sim/tests/meddling/turns.rs` shows the second gap, and failed without the fix.
 
 ## Cost
 
-None so far.
+On a path with a round trip of over 8 s, the far end's data no longer spares an end its own turns.

@@ -1,41 +1,53 @@
-# G9: honest chains that are slow, narrow, long or wide get under a third (open)
+# G9: honest chains that are slow, narrow, long or wide get under a third (partly fixed)
 
 ## How it showed
 
-In the simulator, with no attacker and no fault. [Lossy links](g9-lossy-links.md) have a file of their own. The tests are in `sim/tests/progress/links.rs`, and each is expected to fail.
+In the simulator, with no attacker and no fault. [Lossy links](g9-lossy-links.md) have a file of their own. The tests are in `sim/tests/progress/links.rs`.
 
-| path | share, longest gap | test | cause |
+| path | share and longest gap before | now | test |
 |---|---|---|---|
-| a link with a round trip of 4 s | nothing in 1,200 s | `a_link_with_a_round_trip_of_four_seconds_is_used` | a connection is given up after 3 s of silence, and the first ceiling is too low |
-| ten links with a round trip of 1 s each | 20%, 75 s | `ten_links_with_a_round_trip_of_a_second_each_are_used` | no path fits the ceiling, which doubles only after 200, 400 and 800 s |
-| 200 relays in a row | 11%, 32 s | `a_path_of_200_relays_is_used` | the same, even with no strike |
-| links of 32 kbit/s | 7%, 80 s | `links_of_32_kbit_s_are_used` | class 0 alone sends 48 kbit/s |
-| 330 Mbit/s with a round trip of 600 ms | 22%, 4 s | `a_wide_long_link_is_used` | a connection has at most 5.5 MiB under way |
-| 4 Gbit/s, with the fast router off | 20%, 0 s | `a_link_of_4_gbit_s_is_used` | the ladder ends at 1 Gbit/s |
+| a link with a round trip of 4 s | nothing in 1,200 s | 85%, 14 s | `a_link_with_a_round_trip_of_four_seconds_is_used` |
+| the same, but quick for the first 20 s | | 85%, 28 s | `a_link_whose_round_trip_grows_to_four_seconds_is_used` |
+| ten links with a round trip of 1 s each | 20%, 75 s | 80%, 0 s | `ten_links_with_a_round_trip_of_a_second_each_are_used` |
+| ten of 3 s each | nothing | holds | `a_path_with_a_round_trip_of_half_a_minute_is_used` |
+| 200 relays in a row, at 1 Mbit/s | 0 to 8% | LONG | `a_path_of_140_relays_is_used` |
+| 4 Gbit/s, with the fast router off | 20%, 0 s | all of the 40% offered | `a_link_of_4_gbit_s_is_used` |
+| 200 relays in a row, at 0.25 Mbit/s | 11%, 32 s | **13%, 75 s** | `a_path_of_200_relays_is_used`, expected to fail |
+| links of 32 kbit/s | 7%, 80 s | **NARROW** | `links_of_32_kbit_s_are_used`, expected to fail |
 
 ## Cause
 
-Patience, buffers and the ladder's ends are constants, and do not follow the path.
+Patience and the ladder's ends were constants, and did not follow the path.
+
+- A connection was given up after 3 s of silence in the guarantee, and after 0.25 to 4 s in the fast router, also before its first reply could have come. A packet 1.5 s old counted as a clogged queue.
+- The fast router forgot a flood after 3.4 s, and only floods measure a path that is far slower than expected. It forgot its rate within one slow round trip, and learnt of a link that had become slower over minutes.
+- It took no path of over 128 links.
+- The ladder took turns in which no answer could come back in time, and the fast router's periods were shorter than its round trip.
 
 ## Fix
 
-A real dial expired after 5 s, and needs two round trips. One over TCP that has been answered now has 10 s. That is not enough by itself.
+- A connection's first reply is awaited for as long as its dial took, or 6 s in the guarantee, and later ones for two round trips. A queue is clogged only after three round trips of the path. A turn does not close a connection that is slow to dial.
+- A flood is awaited for a minute, a rate is remembered for eight round trips, and a lasting shift has the delays measured afresh. Paths may have 256 links.
+- A turn is skipped while the ceiling cannot fit the quickest round trip, and a period lasts three of those. Only the answer to a flood can raise that figure, so a gang cannot while an honest path is up. The ceiling still doubles in its time.
+- The ladder ends at 10 Gbit/s. Its classes beyond 1 Gbit/s send no copies, with which they would earn 30,000 packets a second.
 
-Tried and not kept, each on one seed:
+REAL
 
-| change | result |
-|---|---|
-| patience that doubles with each connection in a row that confirms nothing, up to 24 s | the link of 4 s: 14%, and 85% from 700 s on. With real processes the first messages were saved after 220 s. But a sender that loses its disk among scapegoats had a gap of 34 s |
-| that, and a first ceiling of 8 or 16 s | the link of 4 s: 79 or 67%, with a gap of 64 s. The ten slow links fell to 1% |
-| a first ceiling of two or six times the shortest path's allowances | 200 relays: 7 or 19%, with a gap of 29 s. A full packet there has 25 KB, and needs 40 s for its 201 links |
+**Still open.**
 
-Raising the ceiling to the fast router's round trip was not built: a gang could then have it raised in any short outage. Nothing was tried for the narrow and the wide links.
+- At 32 kbit/s the fast router alone saves some 40% with a gap of 21 s. But class 0 sends 48 kbit/s, and a full packet of it needs longer than the ceiling, so each turn is lost and leaves queues behind.
+  An empty flood is answered quickly there, so no turn is skipped. Large packets would show the narrowness, but a gang can delay those.
+- On 200 links a header and a report take 3 and 6 KB, and each relay waits for a whole packet. At 0.25 Mbit/s one round trip of data takes over a minute.
+- Once the ceiling admits a slow path, the cold ladder takes turns of 16 s. On the ten slow links that gave two gaps of up to 41 s in 2,000 s.
+- A long path with a link that flaps, and ten slow links that pass only floods (`trickle.rs`), are still expected to fail. Nothing was tried for them.
+
+Tried earlier and not kept: a patience that doubles with each close (14%), a first ceiling of 8 or 16 s (gaps of 64 s), and one that follows the path's length (19%).
 
 ## Test
 
-Those above. `an_answered_dial_has_time_for_two_round_trips_of_four_seconds` in `net/src/peer.rs` shows the part that is mended.
-`the_answer_to_a_flood_counts_over_links_of_half_a_second` in `trickle.rs` is the ten slow links with only floods passed. It was ignored, and is now expected to fail.
+Those above, and `the_fast_router_gets_going_between_turns_on_a_path_of_ten_seconds`. `window.rs`, `round_trip.rs` and `shift.rs` have unit tests.
 
 ## Cost
 
-A stalled dial holds its place twice as long. No format changes.
+A link that fails before its first reply keeps its connection for up to 6 s. Until anything has been answered, the ladder's first turn comes 10 s later. An operator should now state any shared line under 10 Gbit/s.
+Relays pass on a flood's report over 256 links, not 128. No format changes.

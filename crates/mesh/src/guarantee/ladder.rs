@@ -15,9 +15,9 @@ use super::graph::{Graph, Hop, Path};
 use super::search::Search;
 use super::strikes::{NoPath, Strikes, allowance};
 use super::tuning::{
-    BEHIND, CATCH_UP, CEILING_MAX, COST_BYTES_MIN, DATA_BYTES_FIRST, DATA_BYTES_MAX, DRAIN_TIME, HINT_SHARE,
-    IDLE_INTERVAL, MBIT_S, PACKETS_PER_S, POLL_INTERVAL, SEARCH_REST, STOP_BYTES, UNEARNED_BONUS_MAX, UNEARNED_GAIN,
-    UNEARNED_MIN, UNEARNED_PER_LINK,
+    BEHIND, CATCH_UP, CEILING_MAX, COPY_RATE_MAX, COST_BYTES_MIN, DATA_BYTES_FIRST, DATA_BYTES_MAX, DRAIN_TIME,
+    HINT_SHARE, IDLE_INTERVAL, MBIT_S, PACKETS_PER_S, POLL_INTERVAL, SEARCH_REST, STOP_BYTES, UNEARNED_BONUS_MAX,
+    UNEARNED_GAIN, UNEARNED_MIN, UNEARNED_PER_LINK,
 };
 use crate::trace::{self, Decision};
 use crate::wire::{PacketId, Stop, Timetable};
@@ -318,6 +318,11 @@ impl Ladder {
         if flow.proven_bytes.is_some() {
             pieces = self.claims.claim(now, backlog, (class, number), room_bytes, flow.is_veteran());
             room_bytes = if pieces.is_empty() { DATA_BYTES_FIRST } else { room_bytes };
+        }
+        if pieces.is_empty() && self.classes[index].total_rate > COPY_RATE_MAX {
+            self.claims.release(backlog, (class, number));
+            self.classes[index].handle_blocked(flow, Duration::ZERO);
+            return None;
         }
         if pieces.is_empty() {
             pieces = self.claims.copy(backlog, room_bytes);

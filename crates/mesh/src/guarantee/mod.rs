@@ -5,7 +5,7 @@
 //! node's [`Forwarder`] keeps to. What does not come back in time is a strike against one link, and that link has a
 //! corrupt end, or needs more time, or is too narrow for the class.
 //!
-//! The origin estimates no rate and no round trip, and no answer holds a figure that a relay could write.
+//! The ladder estimates no rate and no round trip, and no answer holds a figure that a relay could write.
 
 mod calendar;
 mod claims;

@@ -20,6 +20,8 @@ pub const RATE_MIN: f64 = 0.048 * MBIT_S;
 pub const RATE_RATIO: f64 = 4.0 / 3.0;
 /// The line that is assumed unless the operator states a narrower one. A class sends only once the one below delivers.
 pub const LINE_RATE: f64 = 10_000.0 * MBIT_S;
+/// Classes beyond this rate send only data that no other has, or copies alone would earn them a hail of packets.
+pub const COPY_RATE_MAX: f64 = 1000.0 * MBIT_S;
 /// The ladder ends at this share of the line, which leaves room for TCP's headers or QUIC's parity.
 pub const LINE_SHARE: f64 = 0.82;
 /// A class sends at this share of the rate that it books, so that bookings seldom wait long for each other.

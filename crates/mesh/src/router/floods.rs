@@ -19,7 +19,9 @@ pub struct Floods {
     /// The new links that each relay was to dial for the last.
     dials: usize,
     /// When one was last acknowledged.
-    pub answered_at: f64,
+    answered_at: f64,
+    /// When the latest of those had left. Later ones may still be answered.
+    pub answered_as_of: f64,
     /// Nothing else is known to get through, until data does.
     pub are_urgent: bool,
 }
@@ -43,6 +45,10 @@ impl Floods {
     /// is harder for a relay to pass that only lures.
     pub fn are_alone(&self, now: f64, silence: f64) -> bool {
         self.are_urgent || now - self.answered_at < silence
+    }
+
+    pub fn handle_answer(&mut self, now: f64, sent_at: f64) {
+        (self.answered_at, self.answered_as_of) = (now, self.answered_as_of.max(sent_at));
     }
 
     pub fn poll(&mut self, map: &Map, need: Need, rng: &mut impl Rng) -> Option<Flood> {

@@ -83,6 +83,7 @@ impl Slide {
     /// timers can close a connection during the guarantee's turn.
     fn make_way(&mut self, now: Instant) {
         self.forget_all();
+        self.links.asking().into_iter().for_each(|peer| self.links.entry(peer).withdraw_if_slow());
         self.links.asking().into_iter().for_each(|peer| self.close(now, Connection::dialled(peer)));
     }
 }

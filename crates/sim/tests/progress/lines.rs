@@ -10,13 +10,23 @@ fn line(node: NodeId, mbit_s: f64) -> Fault {
     Fault::Line { nodes: vec![node], mbit_s: Some(mbit_s) }
 }
 
+/// The sender has it, among scapegoats.
+fn unstated_line(mbit_s: f64, depth: u32) -> Case {
+    let wide = Fault::Shape { links: Links::All, shape: Shape { delay_ms: 3.0, ..Shape::default() } };
+    let mut case = Case::new(mbit_s, 240.0).needle(depth, 8, &[Attack::Scapegoat], &[]).share_from(150.0);
+    case.options.settings.line_kbit_s = 1_000_000.try_into().ok();
+    case.at(0.0, wide).at(0.0, line(NodeId::SENDER, mbit_s))
+}
+
+#[test]
+fn the_search_leaves_room_on_a_line_that_is_not_stated() {
+    unstated_line(0.5, 3).assert_holds();
+}
+
 #[test]
 #[should_panic(expected = "only a share of")]
 fn a_narrow_line_that_is_not_stated_is_used() {
-    let wide = Fault::Shape { links: Links::All, shape: Shape { delay_ms: 3.0, ..Shape::default() } };
-    let mut case = Case::new(0.25, 240.0).needle(5, 8, &[Attack::Scapegoat], &[]).share_from(150.0);
-    case.options.settings.line_kbit_s = 1_000_000.try_into().ok();
-    case.at(0.0, wide).at(0.0, line(NodeId::SENDER, 0.25)).assert_holds();
+    unstated_line(0.25, 5).assert_holds();
 }
 
 #[test]

@@ -32,6 +32,17 @@ fn a_link_with_a_round_trip_of_four_seconds_is_used() {
     slow_link(2.0, 300.0, 2000.0).assert_holds();
 }
 
+#[test]
+fn a_link_whose_round_trip_grows_to_four_seconds_is_used() {
+    Case::new(2.0, 100.0).chain(2, 5.0).shape(20.0, middle(), 2000.0).share_from(60.0).assert_holds();
+}
+
+/// By then the ceiling admits the path, and the guarantee takes turns.
+#[test]
+fn the_fast_router_gets_going_between_turns_on_a_path_of_ten_seconds() {
+    Case::new(0.25, 1300.0).chain(9, 500.0).gaps_from(1250.0).share_from(900.0).assert_holds();
+}
+
 /// By then the ceiling has doubled twice.
 #[test]
 fn a_link_with_a_round_trip_of_four_seconds_is_used_in_the_end() {
@@ -41,6 +52,11 @@ fn a_link_with_a_round_trip_of_four_seconds_is_used_in_the_end() {
 #[test]
 fn ten_links_with_a_round_trip_of_a_second_each_are_used() {
     Case::new(2.0, 400.0).chain(9, 500.0).gaps_from(60.0).share_from(150.0).assert_holds();
+}
+
+#[test]
+fn a_path_of_140_relays_is_used() {
+    Case::new(1.0, 70.0).chain(140, 2.0).share_from(50.0).assert_holds();
 }
 
 #[test]
