@@ -10,10 +10,10 @@ In the simulator, with no attacker and no fault. [Lossy links](g9-lossy-links.md
 | the same, but quick for the first 20 s | | 85%, 28 s | `a_link_whose_round_trip_grows_to_four_seconds_is_used` |
 | ten links with a round trip of 1 s each | 20%, 75 s | 80%, 0 s | `ten_links_with_a_round_trip_of_a_second_each_are_used` |
 | ten of 3 s each | nothing | holds | `a_path_with_a_round_trip_of_half_a_minute_is_used` |
-| 200 relays in a row, at 1 Mbit/s | 0 to 8% | LONG | `a_path_of_140_relays_is_used` |
+| 200 relays in a row, at 1 Mbit/s | 0 to 8% | 49%, 23 s | `a_path_of_140_relays_is_used` |
 | 4 Gbit/s, with the fast router off | 20%, 0 s | all of the 40% offered | `a_link_of_4_gbit_s_is_used` |
 | 200 relays in a row, at 0.25 Mbit/s | 11%, 32 s | **13%, 75 s** | `a_path_of_200_relays_is_used`, expected to fail |
-| links of 32 kbit/s | 7%, 80 s | **NARROW** | `links_of_32_kbit_s_are_used`, expected to fail |
+| links of 32 kbit/s | 7%, 80 s | **19 to 34%, 34 to 68 s** | `links_of_32_kbit_s_are_used`, expected to fail |
 
 ## Cause
 
@@ -31,7 +31,7 @@ Patience and the ladder's ends were constants, and did not follow the path.
 - A turn is skipped while the ceiling cannot fit the quickest round trip, and a period lasts three of those. Only the answer to a flood can raise that figure, so a gang cannot while an honest path is up. The ceiling still doubles in its time.
 - The ladder ends at 10 Gbit/s. Its classes beyond 1 Gbit/s send no copies, with which they would earn 30,000 packets a second.
 
-REAL
+With real processes the link of 4 s carried 82% in one run. There it turns slow after the nodes have connected, and **the first message took 32 s**: a dial of 8 s, and then a vain turn of the ladder.
 
 **Still open.**
 

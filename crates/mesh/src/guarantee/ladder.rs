@@ -15,9 +15,9 @@ use super::graph::{Graph, Hop, Path};
 use super::search::Search;
 use super::strikes::{NoPath, Strikes, allowance};
 use super::tuning::{
-    BEHIND, CATCH_UP, CEILING_MAX, COPY_RATE_MAX, COST_BYTES_MIN, DATA_BYTES_FIRST, DATA_BYTES_MAX, DRAIN_TIME,
-    HINT_SHARE, IDLE_INTERVAL, MBIT_S, PACKETS_PER_S, POLL_INTERVAL, SEARCH_REST, STOP_BYTES, UNEARNED_BONUS_MAX,
-    UNEARNED_GAIN, UNEARNED_MIN, UNEARNED_PER_LINK,
+    BEHIND, CATCH_UP, CEILING_MAX, CLIMB_CLASSES, COPY_RATE_MAX, COST_BYTES_MIN, DATA_BYTES_FIRST, DATA_BYTES_MAX,
+    DRAIN_TIME, HINT_SHARE, IDLE_INTERVAL, MBIT_S, PACKETS_PER_S, POLL_INTERVAL, SEARCH_REST, STOP_BYTES,
+    UNEARNED_BONUS_MAX, UNEARNED_GAIN, UNEARNED_MIN, UNEARNED_PER_LINK,
 };
 use crate::trace::{self, Decision};
 use crate::wire::{PacketId, Stop, Timetable};
@@ -206,7 +206,8 @@ impl Ladder {
             UNEARNED_BONUS_MAX.min(self.unearned_bonus + UNEARNED_GAIN * usize::from(flight.is_unearned));
         self.carried_at = if flight.flow.is_veteran() { Some(now) } else { self.carried_at };
         let classes = &mut self.classes[flight.class.into()..];
-        classes.iter_mut().take(2).for_each(|class| class.earn(flight.sending_time));
+        let reach = if classes[0].searches_from.is_some() { 1 } else { CLIMB_CLASSES };
+        classes.iter_mut().take(1 + reach).for_each(|class| class.earn(flight.sending_time));
         classes[0].false_alarms += flight.sending_time * flight.is_given_up.into();
         classes[0].handle_delivered(flight.flow, flight.room_bytes);
     }

@@ -40,6 +40,8 @@ pub const UNEARNED_BONUS_MAX: usize = 8192;
 pub const SEARCH_REST: Duration = s(60);
 /// An acknowledged packet earns its class, and the next, this much sending time for each second that it took itself.
 pub const EARNING: f64 = 1.25;
+/// Beyond the search's rate it earns so many next classes. Each step up takes a round trip, which a gang can make last seconds.
+pub const CLIMB_CLASSES: usize = 2;
 /// With no data, class 0 sends once the far end has been silent for this long, class 1 after twice as long, and so on.
 pub const IDLE_INTERVAL: Duration = ms(300);
 /// It also sends this often whatever it hears, since relays can keep up a trickle of old answers without the receipt.

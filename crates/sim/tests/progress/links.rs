@@ -40,7 +40,7 @@ fn a_link_whose_round_trip_grows_to_four_seconds_is_used() {
 /// By then the ceiling admits the path, and the guarantee takes turns.
 #[test]
 fn the_fast_router_gets_going_between_turns_on_a_path_of_ten_seconds() {
-    Case::new(0.25, 1300.0).chain(9, 500.0).gaps_from(1250.0).share_from(900.0).assert_holds();
+    Case::new(0.25, 1300.0).chain(9, 500.0).gaps_from(900.0).share_from(900.0).assert_holds();
 }
 
 /// By then the ceiling has doubled twice.
