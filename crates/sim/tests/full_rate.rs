@@ -25,20 +25,21 @@ struct Bounds {
 }
 
 macro_rules! cases {
-    ($($name:ident: $mesh:expr => $p99_beyond_rtt_ms:expr, $gap_s:expr, $crossings:expr;)*) => {$(
+    ($($name:ident: $mesh:expr $(, and $seeds:expr)? => $p99_beyond_rtt_ms:expr, $gap_s:expr, $crossings:expr;)*) => {$(
         #[test]
         fn $name() {
-            check($mesh, Bounds { p99_beyond_rtt_ms: $p99_beyond_rtt_ms, gap_s: $gap_s, crossings: $crossings });
+            let bounds = Bounds { p99_beyond_rtt_ms: $p99_beyond_rtt_ms, gap_s: $gap_s, crossings: $crossings };
+            check($mesh, &[&SEEDS[..], $(&$seeds)?].concat(), bounds);
         }
     )*};
 }
 
-// Each row is a mesh, and then its `Bounds`.
+// Each row is a mesh, any further seeds that once failed, and then its `Bounds`.
 cases! {
     calm: Recipe::build => 3.0, 0.05, 6.5;
     besieged: |mesh| siege(mesh).build() => 23.0, 0.25, 16.0;
     hunted: |mesh| siege(mesh).hunter(2, 400).build() => 55.0, 0.25, 19.0;
-    among_scapegoats: |mesh| scapegoats(mesh).build() => 40.0, 0.4, 26.0;
+    among_scapegoats: |mesh| scapegoats(mesh).build(), and [4] => 40.0, 0.4, 26.0;
     among_scapegoats_with_every_key: |mesh| steal_keys(scapegoats(mesh).build()) => 3000.0, 3.5, 26.0;
     calm_on_a_real_network: |mesh| real_network(mesh).build() => 120.0, 0.2, 16.0;
     besieged_on_a_real_network: |mesh| real_network(siege(mesh)).build() => 1300.0, 0.5, 18.0;
@@ -70,9 +71,9 @@ fn real_network(mesh: Recipe) -> Recipe {
     mesh.rough_links(1.0, 0.001).lines(1000.0)
 }
 
-fn check(mesh: fn(Recipe) -> Workload, bounds: Bounds) {
+fn check(mesh: fn(Recipe) -> Workload, seeds: &[u64], bounds: Bounds) {
     scree_sim::use_cheap_signatures();
-    SEEDS.into_par_iter().for_each(|seed| {
+    seeds.par_iter().for_each(|&seed| {
         let load = Load { warmup_s: WARMUP_S, ..Load::steady(SECONDS, RATE) };
         let workload = mesh(Recipe::new(seed, Layout::Layered, RELAYS, load));
         let figures = Simulation::<Ports>::new(workload, Options::new(seed)).run(DRAIN_S_MAX);

@@ -58,18 +58,27 @@ fn it_takes_over_from_a_fast_router_that_is_stopped_or_left_a_trickle() {
 }
 
 /// The second half of ten seconds counts.
+fn assert_found_among_100_relays(seed: u64, gang: Attack) {
+    CHEAP_SIGNATURES.call_once(scree_sim::use_cheap_signatures);
+    let load = Load { warmup_s: 5.0, ..Load::steady(10.0, 2000.0) };
+    let workload = Recipe::new(seed, Layout::Layered, 100, load).lone_path(2.0 * MBIT_S, &[gang]).build();
+    let mut simulation = Simulation::<Ports>::new(workload, Options::new(seed));
+    let figures = simulation.run(0.0);
+    assert!(figures.violations.is_empty() && figures.saved_mbit_s > MBIT_S, "{gang:?}, seed {seed}: {figures:?}");
+    assert_eq!(simulation.decisions().guarantee_s, 0.0, "{gang:?}, seed {seed}");
+}
+
 #[test]
 fn the_fast_router_finds_the_path_among_100_relays_before_the_layer_wakes() {
-    CHEAP_SIGNATURES.call_once(scree_sim::use_cheap_signatures);
     let gangs = [Attack::Sinkhole, Attack::Scapegoat, Attack::Withhold { ms: 0 }, Attack::Gate, Attack::Hoard];
-    gangs.into_par_iter().for_each(|gang| {
-        let load = Load { warmup_s: 5.0, ..Load::steady(10.0, 2000.0) };
-        let workload = Recipe::new(1, Layout::Layered, 100, load).lone_path(2.0 * MBIT_S, &[gang]).build();
-        let mut simulation = Simulation::<Ports>::new(workload, Options::new(1));
-        let figures = simulation.run(0.0);
-        assert!(figures.violations.is_empty() && figures.saved_mbit_s > MBIT_S, "{gang:?}: {figures:?}");
-        assert_eq!(simulation.decisions().guarantee_s, 0.0, "{gang:?}");
-    });
+    gangs.into_par_iter().for_each(|gang| assert_found_among_100_relays(1, gang));
+}
+
+/// On these seeds the path's narrow link is blamed, for being slow or swamped.
+#[test]
+fn the_search_comes_back_to_an_honest_link_that_it_has_blamed() {
+    let cases = [(6, Attack::Gate), (14, Attack::Gate), (5, Attack::Hoard)];
+    cases.into_par_iter().for_each(|(seed, gang)| assert_found_among_100_relays(seed, gang));
 }
 
 #[test]

@@ -140,7 +140,7 @@ impl<T> Window<T> {
     }
 
     fn note_stall(&mut self, now: Instant, sent: &Sent<T>, idle: Duration) {
-        let frame_time = (now - sent.at).mul_f64(sent.bytes as f64 / self.bytes as f64);
+        let frame_time = (now - sent.at).mul_f64(sent.bytes as f64 / self.bytes.max(1) as f64);
         let stall = self.silence(now, sent.at, idle).saturating_sub(2 * frame_time);
         let gap = (now - self.confirmed_at.max(sent.at)).max(Duration::from_micros(1));
         let weight = gap.div_duration_f64(STALL_MEMORY).min(1.0);

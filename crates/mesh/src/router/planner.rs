@@ -33,7 +33,8 @@ pub struct Outline<'a> {
 
 impl Planner {
     /// The cheapest, for a packet whose other copies take the edges in `others`. A further copy takes only spare room.
-    pub fn path(&mut self, map: &Map, others: &[Edge]) -> Option<Vec<Edge>> {
+    /// A resend keeps off the relays where data is late, long before the reports say which of them has lost it.
+    pub fn path(&mut self, map: &Map, others: &[Edge], is_resend: bool) -> Option<Vec<Edge>> {
         let usual = (map.rtt / 2.0).clamp(4.0 * SURVEY_INTERVAL, 8.0 * SURVEY_INTERVAL);
         let is_up = |edge| map.reputation.is_up(edge);
         if map.now - self.surveyed_at > if self.is_stale { SURVEY_INTERVAL } else { usual } {
@@ -41,7 +42,8 @@ impl Planner {
             (self.surveyed_at, self.is_stale) = (map.now, false);
         }
         let is_fit = |edge| is_up(edge) && (others.is_empty() || map.has_spare(edge));
-        let price = |edge| if is_fit(edge) { price(map, others, edge) } else { f64::INFINITY };
+        let late = |edge| if is_resend && map.reputation.is_late(edge) { OVERLAP_PRICE * map.rtt } else { 0.0 };
+        let price = |edge| if is_fit(edge) { price(map, others, edge) + late(edge) } else { f64::INFINITY };
         let path = map.graph.tree(ORIGIN, Some(&self.tree), price).path_to(&map.graph, GOAL);
         (1..=CORRIDOR_EXITS_MAX).contains(&path.len()).then_some(path)
     }

@@ -13,7 +13,11 @@ pub struct Search {
     records: Vec<Record>,
     /// Scores count only by how they stand to this.
     level: f64,
+    /// Toward the far end: by the weights, and by the count of links alone.
     tree: Tree,
+    shortest: Tree,
+    failures: usize,
+    served_at: f64,
     draws: usize,
     trials: usize,
     candidates: Vec<Candidate>,
@@ -27,6 +31,9 @@ struct Record {
     score: f64,
     weight: f64,
     blamed_at: f64,
+    /// What it had lately delivered at this time, in whole packets or through a queue.
+    carried_bytes: f64,
+    carried_at: f64,
     /// Under way.
     trials: f64,
 }
@@ -54,11 +61,26 @@ impl Search {
         self.trials.max(self.candidates.len()) <= self.records.len() / 4
     }
 
-    /// The lightest path unless it is crowded, and whether it is to get a whole packet.
+    /// The lightest path or else any shortest one, unless it is crowded, and whether it is to get a whole packet.
     pub fn draw(&mut self, map: &Map, rng: &mut impl Rng) -> Option<(Vec<Edge>, bool)> {
-        let path = self.walk(map, rng).filter(|path| path.iter().all(|&edge| is_clear(map, edge)))?;
+        if self.draws == 0 {
+            self.shortest = downhill_tree(map, |_| 1.0);
+        }
+        if self.draws.is_multiple_of(SEARCH_DRAWS) {
+            self.tree = downhill_tree(map, |edge| self.cost(map, edge));
+        }
+        self.draws += 1;
+        let is_open = |path: &Vec<Edge>| path.iter().all(|&edge| is_clear(map, edge));
+        // With stolen keys a gang can lead the weights where it likes, but not these.
+        if self.draws.is_multiple_of(2)
+            && map.now - self.served_at > BLIND_AFTER_RTTS * map.rtt
+            && let Some(path) = walk(map, &self.shortest, |_| 1.0, rng).filter(is_open)
+        {
+            return Some((path, false));
+        }
+        let path = walk(map, &self.tree, |edge| self.cost(map, edge), rng).filter(is_open)?;
         let worst = path.iter().map(|edge| self.records[edge & !1].score).fold(f64::MIN, f64::max);
-        if worst > self.level + 1.5 {
+        if worst > self.level + SCORE_HEIGHT {
             self.level = worst - 1.0;
             self.reweigh();
         }
@@ -85,6 +107,14 @@ impl Search {
         self.enter(path);
     }
 
+    pub fn handle_carried(&mut self, now: f64, path: &[Edge], bytes: f64) {
+        for edge in path {
+            let record = &mut self.records[edge & !1];
+            record.carried_bytes = record.carried_bytes * ((record.carried_at - now) / LONG_MEMORY).exp() + bytes;
+            record.carried_at = now;
+        }
+    }
+
     pub fn handle_sent(&mut self, path: &[Edge], bytes: f64) {
         self.count(path, 1);
         if let Some(it) = self.candidates.iter_mut().find(|it| it.path == path) {
@@ -92,7 +122,8 @@ impl Search {
         }
     }
 
-    pub fn handle_served(&mut self, path: &[Edge], bytes: f64, is_queued: bool) {
+    pub fn handle_served(&mut self, now: f64, path: &[Edge], bytes: f64, is_queued: bool) {
+        self.served_at = now;
         self.count(path, -1);
         let (it, gain) = (self.enter(path), if is_queued { QUEUED_GAIN } else { 2.0 });
         it.credit_bytes = (it.credit_bytes + gain * bytes).min(2.0 * (it.flying_bytes + bytes));
@@ -108,10 +139,15 @@ impl Search {
     pub fn handle_failed(&mut self, now: f64, sent_at: f64, path: &[Edge], place: usize) {
         self.count(path, -1);
         self.candidates.retain(|it| !it.path.contains(&path[place]));
-        if sent_at >= self.records[path[place] & !1].blamed_at {
-            self.records[path[place] & !1].blamed_at = now;
+        let record = &mut self.records[path[place] & !1];
+        if sent_at >= record.blamed_at && record.score <= self.level + SCORE_HEIGHT {
+            record.blamed_at = now;
             self.charge(path[place], 1.0);
             self.credit(&path[..place]);
+            self.failures += 1;
+            if self.failures.is_multiple_of(FAILURES_PER_PARDON) {
+                self.pardon(now);
+            }
         }
     }
 
@@ -135,23 +171,14 @@ impl Search {
         (record.weight + HOP_WEIGHT) * (1.0 + record.trials.clamp(0.0, BUSY_TRIALS)) + taken
     }
 
-    /// Goes downhill in a tree that several trials share.
-    fn walk(&mut self, map: &Map, rng: &mut impl Rng) -> Option<Vec<Edge>> {
-        if self.draws.is_multiple_of(SEARCH_DRAWS) {
-            self.tree = map.graph.tree(GOAL, None, |edge| self.cost(map, edge));
-            self.tree.distance[ORIGIN] = f64::INFINITY;
+    /// Forgives a heavy link that has lately carried a load: the sooner, the more it carried.
+    /// It may only have been down or swamped, and would else wait until every link of the gang has failed as often.
+    fn pardon(&mut self, now: f64) {
+        let is_missed = |it: &&mut Record| it.score > self.level && now - it.carried_at < LONG_MEMORY;
+        let claim = |it: &&mut Record| (it.carried_bytes.sqrt() * (now - it.blamed_at)).to_bits();
+        if let Some(record) = self.records.iter_mut().filter(is_missed).max_by_key(claim) {
+            (record.score, record.weight) = (self.level - 1.0, 1.0 / STEEPNESS);
         }
-        self.draws += 1;
-        let (mut vertex, mut path) = (ORIGIN, Vec::new());
-        while vertex != GOAL {
-            let rest = |edge: Edge| self.tree.distance[map.graph.head[edge]];
-            let downhill = map.graph.exits[vertex].iter().filter(|&&edge| rest(edge) < self.tree.distance[vertex]);
-            let mut shaken = |edge| self.cost(map, edge) * (1.0 + WEIGHT_NOISE * rng.random::<f64>()) + rest(edge);
-            let (_, edge) = downhill.map(|&edge| (shaken(edge).to_bits(), edge)).min()?;
-            path.push(edge);
-            vertex = map.graph.head[edge];
-        }
-        Some(path)
     }
 
     fn count(&mut self, path: &[Edge], change: isize) {
@@ -172,6 +199,26 @@ impl Search {
     fn reweigh(&mut self) {
         (0..self.records.len()).step_by(2).for_each(|edge| self.charge(edge, 0.0));
     }
+}
+
+fn downhill_tree(map: &Map, cost: impl Fn(Edge) -> f64) -> Tree {
+    let mut tree = map.graph.tree(GOAL, None, cost);
+    tree.distance[ORIGIN] = f64::INFINITY;
+    tree
+}
+
+/// Goes downhill in a tree that several trials share.
+fn walk(map: &Map, tree: &Tree, cost: impl Fn(Edge) -> f64, rng: &mut impl Rng) -> Option<Vec<Edge>> {
+    let (mut vertex, mut path) = (ORIGIN, Vec::new());
+    while vertex != GOAL {
+        let rest = |edge: Edge| tree.distance[map.graph.head[edge]];
+        let downhill = map.graph.exits[vertex].iter().filter(|&&edge| rest(edge) < tree.distance[vertex]);
+        let mut shaken = |edge| cost(edge) * (1.0 + WEIGHT_NOISE * rng.random::<f64>()) + rest(edge);
+        let (_, edge) = downhill.map(|&edge| (shaken(edge).to_bits(), edge)).min()?;
+        path.push(edge);
+        vertex = map.graph.head[edge];
+    }
+    Some(path)
 }
 
 fn is_clear(map: &Map, edge: Edge) -> bool {

@@ -65,8 +65,9 @@ fn a_path_of_200_relays_is_used() {
     Case::new(0.25, 200.0).chain(200, 2.0).share_from(150.0).assert_holds();
 }
 
+/// The gap is too long on every seed, and the share too small on most.
 #[test]
-#[should_panic(expected = "nothing was output for")]
+#[should_panic(expected = "a long gap")]
 fn links_of_32_kbit_s_are_used() {
     Case::new(0.032, 400.0).message_bytes(256).chain(2, 5.0).share_from(150.0).assert_holds();
 }

@@ -189,7 +189,7 @@ impl Case {
         println!("gap {gap_s:.0} s, share {share:.2}, saved in each 5 s {saved:?}");
         let gaps = if gap_s <= GAP_S_MAX { "no long gap" } else { "a long gap" };
         assert!(share >= SHARE_MIN, "{gaps}, and only a share of {share:.2} was saved");
-        assert!(gap_s <= GAP_S_MAX, "nothing was output for {gap_s:.0} s");
+        assert!(gap_s <= GAP_S_MAX, "{gaps}: nothing was output for {gap_s:.0} s");
     }
 
     pub fn simulation<E: Ends>(self) -> Simulation<E> {
