@@ -32,7 +32,12 @@ class Reader:
         from_position: int | None = None,
         *,
         after: Mark | None = None,
+        # It gains an iterator that ends. It is off because a consumer follows the stream; turn it on for an export.
+        # Nothing was measured. See journal/bugs/w9-false-end.md.
         stop_at_end: bool = False,
+        # It gains a read that needs no sender; the time that it saves was not measured. It is off because an old disk
+        # then passes its end off as the end of the stream. Turn it on when the sender's site is gone. See
+        # journal/restart-time.md and journal/bugs/s7-allow-behind-at-a-hole.md.
         allow_behind: bool = False,
         name: str = "",
         tls: Tls | None = None,

@@ -27,6 +27,8 @@ pub struct Args {
     /// Messages of 1 KiB a second.
     #[arg(long, default_value_t = 40_000.0)]
     rate: f64,
+    // It gains each host the copying of 65 MB: drawing 200,000 relays takes 1.4 s. It is off because a run needs the
+    // other files too; turn it on at the hosts of a lab of many machines. See journal/many-machines.md.
     /// Writes only topology.json, which is all that a host needs and is quicker drawn than copied.
     #[arg(long)]
     topology_only: bool,

@@ -64,6 +64,9 @@ pub fn run(args: &Args) -> Result<()> {
 
 /// For comparing the two. All nodes inherit the variable from whatever started the lab.
 fn forced_carrier() -> Result<Option<Carrier>> {
+    // It gains runs on one carrier: on a busy machine `field` had a p99 of 2,213 ms held to TCP, and 694 held to QUIC.
+    // It is off so that the lab plays the product's default; set it to find out whether a carrier is at fault. See
+    // journal/shared-lines.md.
     match std::env::var("SCREE_LAB_LINKS").ok().as_deref() {
         None => Ok(None),
         Some("tcp") => Ok(Some(Carrier::Tcp)),

@@ -45,6 +45,10 @@ pub struct EndpointConfig {
     pub data: PathBuf,
     /// A folder on another disk than `data`, in place of the usual one.
     pub anchor: Option<PathBuf>,
+    // It gains clients that are known by certificate, each with its own rights. It is off because it needs
+    // certificates, so both addresses must then be on loopback. Turn it on for clients on other machines, or if local
+    // users are not trusted. For 400,000 messages the sender took 2.8 to 2.9 s of CPU with it, and 2.6 to 2.8 without.
+    // See journal/changing-keys.md.
     /// For both addresses.
     pub tls: Option<TlsConfig>,
     #[serde(default)]

@@ -12,13 +12,22 @@ pub struct Settings {
     pub window_bytes: u64,
     /// The size of a log file, which is the unit of pruning.
     pub segment_bytes: u64,
+    // Both limits are off by default, since deleting cannot be undone. They gain a log of bounded size, which otherwise
+    // grows by 3.5 TB a day at the full rate. Set one at each end for any stream that could fill its disk. Their effect
+    // on speed was not measured. See journal/losses.md and journal/bugs/w3-clock-step.md.
     /// Prunes the oldest of the log beyond this much of saved messages. With neither limit, all is kept.
     pub keep_bytes: Option<u64>,
     /// Prunes what was saved longer ago, by the time that this end has run.
     pub keep_seconds: Option<u64>,
+    // Empty by default, since a reader that stops then fills both disks. A name gains that nothing is pruned before
+    // that reader has confirmed it, which was not measured. Name each reader that must miss nothing, once a limit above
+    // is set. See "Confirming" in journal/losses.md.
     /// At the receiver: the readers whose confirmation both ends wait for before they prune.
     /// They are named here and not in the data folder, so that the loss of a disk cannot release what they need.
     pub readers: Vec<String>,
+    // It gains a stream that goes on when a stopped reader would fill the disk, which was not measured. It is off
+    // because that reader then loses messages for good. Turn it on only where new messages matter more than those. No
+    // journal entry is about it; "Confirming" in journal/losses.md is about the readers.
     /// Lets this end prune without waiting for those readers.
     pub drop_unconfirmed: bool,
 }

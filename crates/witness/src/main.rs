@@ -68,6 +68,8 @@ struct Watch {
     /// The position that the next message will get
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
     from: u64,
+    // It gains a verdict with no false alarm when the sender loses its disk. It is off because it would excuse a real
+    // loss; turn it on only for such a run. Nothing was measured. See journal/witness.md.
     /// The sender's disk will be replaced, so what is accepted and not saved may be lost
     #[arg(long)]
     sender_disk_doubted: bool,

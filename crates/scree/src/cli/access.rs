@@ -29,12 +29,16 @@ pub struct Issue {
     /// May submit as this producer. A * at the end stands for any rest
     #[arg(long, value_name = "PRODUCER")]
     submit: Vec<String>,
+    // This right and `admin` gain what they say, and are off so that a certificate has only what it was given. Turn
+    // this on for a consumer, and that for an operator or a monitor. Nothing was measured, and they have no journal
+    // entry.
     /// May read the stream
     #[arg(long)]
     read: bool,
     /// May confirm as this named reader
     #[arg(long, value_name = "READER")]
     confirm: Vec<String>,
+    // Off by default, as `read` is and for its reason.
     /// May use the admin address
     #[arg(long)]
     admin: bool,

@@ -31,15 +31,26 @@ pub struct Read {
     /// Go on after this position. Given as `--marks` prints it, the read is refused unless the stream has that message
     #[arg(long, value_name = "MARK", conflicts_with = "from")]
     after: Option<Place>,
+    // It gains new messages as they come. It is off so that the command ends; turn it on for a consumer that runs for
+    // good. Nothing was measured, and it has no journal entry.
     /// Wait for new messages instead of stopping at the end
     #[arg(long, short)]
     follow: bool,
+    // It gains a read that needs no sender; the time that it saves was not measured. It is off because an old disk then
+    // passes its end off as the end of the stream. Turn it on when the sender's site is gone. See
+    // journal/restart-time.md and journal/bugs/s7-allow-behind-at-a-hole.md.
     /// Read what a restarted receiver has, without waiting until it has heard from the sender
     #[arg(long)]
     allow_behind: bool,
+    // It gains each message's origin, and one line for any payload. It is off so that a pipe gets the payloads as they
+    // were sent; turn it on for payloads that may hold line breaks. Nothing was measured. See
+    // journal/bugs/w10-one-message-as-two.md.
     /// Print position, producer, seq and the escaped payload, separated by tabs
     #[arg(long, short)]
     long: bool,
+    // It gains a place to resume from that another history cannot pass for. It is off because the consumer must parse
+    // it; turn it on for any that resumes or confirms. Nothing was measured. See
+    // journal/bugs/w8-reader-in-another-history.md.
     /// Like `--long`, with each position as POSITION:DIGEST, for `--after` and `scree confirm`
     #[arg(long)]
     marks: bool,

@@ -13,6 +13,9 @@ pub struct Reinstate {
     /// The config.toml of the endpoint, which must not be running
     #[arg(long)]
     config: PathBuf,
+    // It gains a stream that goes on when no current folder is left, which was not measured. It is off because it gives
+    // up saved messages. Turn it on only once every current disk and backup is known to be gone. See
+    // journal/bugs/w1-displaced-endpoints.md.
     /// Go on even if both data folders have missed a part of the stream. What was saved in that part is given up, and
     /// its positions go to other messages
     #[arg(long)]

@@ -23,9 +23,13 @@ pub struct Send {
     /// The sender's API
     #[arg(long, default_value = "127.0.0.1:7400")]
     to: String,
+    // It gains messages that hold any bytes. It is off because a command is usually a line; turn it on for binary
+    // payloads. Nothing was measured, and it has no journal entry.
     /// Each line of input is the path of a file, which is sent as one message
     #[arg(long)]
     files: bool,
+    // It gains input that lacks its last newline. It is off because half a command could be sent; turn it on only for
+    // input that is known to be whole. Nothing was measured, and it has no journal entry.
     /// Send a last line that has no newline too. Without this it is an error, since the line may have been cut off
     #[arg(long)]
     unterminated: bool,

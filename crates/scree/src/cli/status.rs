@@ -27,6 +27,8 @@ pub struct Status {
     /// An endpoint's admin address. The sender knows the most
     #[arg(long, default_value = "127.0.0.1:7402")]
     at: String,
+    // It gains every field, in a form to parse. It is off because a person usually reads this; turn it on in scripts.
+    // Nothing was measured. journal/watching.md is about the status.
     /// Print all that the endpoint says, for a program to read
     #[arg(long)]
     json: bool,

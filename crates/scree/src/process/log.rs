@@ -35,6 +35,8 @@ pub fn log_to_stderr() {
     let of_libraries = if level >= Level::DEBUG { level.into() } else { LevelFilter::OFF };
     let filter = Targets::new().with_target("scree", level).with_default(of_libraries);
     let logger = tracing_subscriber::fmt().with_max_level(level).with_target(false).with_writer(|| Line);
+    // JSON gains fields that a collector can parse. It is off because a person usually reads the log; turn it on for a
+    // collector. Nothing was measured, and it has no journal entry.
     match std::env::var("SCREE_LOG_FORMAT").as_deref() {
         Ok("json") => logger.json().flatten_event(true).finish().with(filter).try_init().ok(),
         _ => logger.finish().with(filter).try_init().ok(),

@@ -11,6 +11,8 @@ pub struct Chaos {
     first_seed: u64,
     #[arg(long, default_value_t = 2000)]
     seeds: u64,
+    // It gains the time of the other storms, which was not measured. It is off because those find other bugs; turn it
+    // on after a change to a layer or its turns. See journal/bugs/t3-other-seeds.md.
     /// Plays only the storms whose gang aims at the two layers. Otherwise each seed is played with and without that
     #[arg(long)]
     aimed: bool,

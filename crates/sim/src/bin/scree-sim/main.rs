@@ -14,9 +14,13 @@ use scree_sim::{Ports, Streams};
 struct Arguments {
     #[command(subcommand)]
     command: Command,
+    // It gains a check of promises 1 to 3 with the mesh, which was not measured. It is off because the logs in memory
+    // keep runs short; turn it on after a change to the endpoints. See journal/simulator.md.
     /// Runs the real endpoints on simulated disks too, and not the mesh layer alone. Their logs are held in memory
     #[arg(long, global = true)]
     whole: bool,
+    // It gains the product's own scheme. It is off because 20 s of `corvane` then take 37.6 s of CPU, and not 20.4.
+    // Turn it on to rule the hash out as the cause of a failure. See journal/cheap-signatures.md.
     /// Signs with Ed25519, and not with a keyed hash. The run is the same, and slower
     #[arg(long, global = true)]
     real_signatures: bool,

@@ -40,6 +40,8 @@ pub struct Run {
     /// How long to wait for the last messages, with the faults still in force
     #[arg(long, default_value_t = 10.0)]
     drain_s: f64,
+    // It gains the course of a run. It is off because it is long; turn it on to see when a failing seed goes wrong.
+    // Nothing was measured, and it has no journal entry.
     /// Reports each second and each exclusion on standard error
     #[arg(long, short)]
     verbose: bool,
