@@ -3,9 +3,11 @@
 import itertools
 import json
 import signal
+import sys
 import threading
+import traceback
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import closing, suppress
 
 import grpc
 import pytest
@@ -160,6 +162,32 @@ def test_a_reader_goes_on_after_an_exception_and_does_not_claim_the_end(mesh, st
         for _ in range(2):
             with pytest.raises(scree.Refused, match="OUT_OF_RANGE"):
                 list(reader)
+
+
+def test_a_reader_skips_nothing_wherever_an_exception_strikes(mesh, stack):
+    """Python runs a signal's handler as a function begins, and as a built-in one returns."""
+    countdown = 0
+
+    def strike(frame, event, _):
+        nonlocal countdown
+        is_in_reader = any(it.f_code is scree.Reader.__next__.__code__ for it, _ in traceback.walk_stack(frame))
+        if is_in_reader and event in ("call", "c_return") and (countdown := countdown - 1) == 0:
+            raise KeyboardInterrupt
+
+    payloads, read = [payload(seq) for seq in range(1, 1000)], []
+    mesh.send(*payloads)
+    stack.callback(sys.setprofile, None)
+    with scree.Reader(mesh.receiver_api, stop_at_end=True) as reader:
+        steps = itertools.cycle(range(1, 20))
+        for unstruck in reader:
+            read.append(unstruck.payload)
+            countdown = next(steps)
+            sys.setprofile(strike)
+            with suppress(KeyboardInterrupt):
+                read.extend(message.payload for message in reader)
+            sys.setprofile(None)
+            assert reader.position == len(read) + 1
+    assert read == payloads
 
 
 def test_a_resumed_producer_with_nothing_to_send_has_a_receipt(mesh):

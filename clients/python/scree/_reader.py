@@ -2,7 +2,10 @@
 
 import logging
 import threading
-from collections.abc import Iterator
+import time
+import weakref
+from collections.abc import Iterator, Sequence
+from queue import SimpleQueue
 from typing import Self
 
 import grpc
@@ -24,6 +27,9 @@ class Reader:
 
     A program that restarts gives an earlier run's `mark` as `after`, and goes on from there. `Refused` is raised if the
     stream lacks the last message that was read: it is another stream, or both of its disks were rolled back.
+
+    A `for` loop may go on after a signal's handler has raised. One that is raised in the caller's own code, as just
+    after `next` has returned, finds that message already yielded.
     """
 
     def __init__(
@@ -47,54 +53,57 @@ class Reader:
         #: Of the next message.
         self.position = from_position
         self._after, self._last = after, None
-        self._options = {"stop_at_end": stop_at_end, "allow_behind": allow_behind, "reader": name}
-        self._closed, self._turn = threading.Event(), threading.Lock()
+        self._batch, self._index = (), 0
+        self._turn = threading.Lock()
         self._connection = Connection(address, tls, sizes_window=True)
-        self._messages = self._follow()
+        request = ReadRequest(
+            from_position=from_position, after=after, stop_at_end=stop_at_end, allow_behind=allow_behind, reader=name
+        )
+        self._feed = _Feed(self._connection, request)
+        self._close = weakref.finalize(self, self._feed.close)
 
     def __iter__(self) -> Self:
         return self
 
     def __next__(self) -> Message:
-        if self._closed.is_set():
-            raise StopIteration
-        with self._turn:
-            place = self.position, self._last
-            try:
-                return next(self._messages)
-            except StopIteration:
-                raise
-            except BaseException:
-                # The generator is finished, which would pass for the end. A signal can come after it has moved on.
-                (self.position, self._last), self._messages = place, self._follow()
-                raise
+        # A signal's handler can raise after any call, so none may come between this `try` and the caller.
+        place = None
+        try:
+            with self._turn:
+                while self._index == len(self._batch) or self._feed.is_closed:
+                    self._batch, self._index = self._feed.after(self._batch), 0
+                place, message = (self.position, self._last, self._index), self._batch[self._index]
+                self.position, self._last, self._index = message.position + 1, message, self._index + 1
+            return message
+        except BaseException:
+            if place:
+                self.position, self._last, self._index = place
+            raise
 
     @property
     def mark(self) -> Mark | None:
         """Of the last message yielded, to be kept with its effect."""
-        last = self._last
-        return Mark(position=last.position, digest=last.digest) if last and last.digest else self._after
+        return _mark_of(self._last) or self._after
 
     def confirm(self, name: str, position: int) -> None:
         """Lets both endpoints prune through `position`, as far as the reader of this name is concerned."""
         has_warned = False
-        while not self._closed.is_set():
+        while not self._feed.is_closed:
             try:
                 call = self._connection.channel.unary_unary(_CONFIRM, ConfirmRequest.SerializeToString)
                 call(ConfirmRequest(reader=name, position=position, after=self.mark), **CALL_OPTIONS)
                 return
             except grpc.RpcError as error:
                 raise_unless_transient(error)
-                if not has_warned and not self._closed.is_set():
+                if not has_warned and not self._feed.is_closed:
                     has_warned = True
                     _log.warning("waiting for the receiver: %s", error.details())
-            self._closed.wait(RETRY_GAP_S)
+            time.sleep(RETRY_GAP_S)
         raise Error("the reader is closed")
 
     def close(self) -> None:
         """Ends the iteration. Another thread may call it."""
-        self._closed.set()
-        self._connection.close()
+        self._close()
 
     def __enter__(self) -> Self:
         return self
@@ -102,29 +111,77 @@ class Reader:
     def __exit__(self, *_) -> None:
         self.close()
 
-    def _follow(self) -> Iterator[Message]:
+
+class _Feed:
+    """Reads on a thread of its own, since gRPC can hang for good after an exception from a signal's handler."""
+
+    def __init__(self, connection: Connection, request: ReadRequest):
+        self.is_closed = False
+        self._connection, self._request = connection, request
+        # A batch or an exception. The thread sets it only while it is `None`, and the reader only while it is not.
+        self._outcome: Sequence[Message] | Exception | None = None
+        # Only to wake the other side, so a token too many does no harm. These queues are safe against such exceptions.
+        self._asked, self._answered = SimpleQueue(), SimpleQueue()
+        threading.Thread(target=self._run, name="scree reader", daemon=True).start()
+
+    def after(self, finished: Sequence[Message]) -> Sequence[Message]:
+        """The next batch. It may be asked again after any exception."""
+        while True:
+            outcome = self._outcome
+            if isinstance(outcome, StopIteration) or self.is_closed:
+                raise StopIteration
+            if isinstance(outcome, Exception):
+                self._outcome = None
+                raise outcome
+            if outcome is finished:
+                self._outcome = None
+            elif outcome is not None:
+                return outcome
+            self._asked.put(None)
+            self._answered.get()
+
+    def close(self) -> None:
+        self.is_closed = True
+        self._asked.put(None)
+        self._answered.put(None)
+        self._connection.close()
+
+    def _run(self) -> None:
+        batches = self._follow()
+        while not self.is_closed:
+            self._asked.get()
+            if self._outcome is None:
+                try:
+                    self._outcome = next(batches)
+                except Exception as error:  # noqa: BLE001 - it is raised again in the reader's thread.
+                    self._outcome, batches = error, self._follow()
+            self._answered.put(None)
+
+    def _follow(self) -> Iterator[Sequence[Message]]:
         warned_at = None
-        while not self._closed.is_set():
+        while not self.is_closed:
             try:
                 yield from self._call()
-                if self._options["stop_at_end"]:
+                if self._request.stop_at_end:
                     return
             except grpc.RpcError as error:
                 raise_unless_transient(error)
-                if warned_at != self.position and not self._closed.is_set():
-                    warned_at = self.position
+                if warned_at != self._request.from_position and not self.is_closed:
+                    warned_at = self._request.from_position
                     _log.warning("waiting for the receiver: %s", error.details())
-            except ValueError:
-                # gRPC's answer to a call on a channel that another thread has just closed.
-                if not self._closed.is_set():
-                    raise
-            self._closed.wait(RETRY_GAP_S)
+            time.sleep(RETRY_GAP_S)
 
-    def _call(self) -> Iterator[Message]:
+    def _call(self) -> Iterator[Sequence[Message]]:
         call = self._connection.channel.unary_stream(_READ, ReadRequest.SerializeToString, ReadResponse.FromString)
-        responses = call(ReadRequest(from_position=self.position, after=self.mark, **self._options), **CALL_OPTIONS)
+        responses = call(self._request, **CALL_OPTIONS)
         with self._connection.watch(responses):
             for response in responses:
-                for message in response.messages:
-                    self.position, self._last = message.position + 1, message
-                    yield message
+                if messages := list(response.messages):
+                    self._request.from_position = messages[-1].position + 1
+                    if mark := _mark_of(messages[-1]):
+                        self._request.after.CopyFrom(mark)
+                    yield messages
+
+
+def _mark_of(message: Message | None) -> Mark | None:
+    return Mark(position=message.position, digest=message.digest) if message and message.digest else None

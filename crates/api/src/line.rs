@@ -3,14 +3,15 @@
 //! HTTP/2's pings ask for a sign of life, but are not timed themselves: on a narrow line they wait behind the data.
 
 use std::io;
+use std::net::SocketAddr;
 use std::pin::Pin;
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::TcpStream;
-use tokio::time::{Instant, Interval, MissedTickBehavior, interval};
+use tokio::net::{TcpStream, lookup_host};
+use tokio::time::{Instant, Interval, MissedTickBehavior, interval, timeout};
 
 pub const PING_GAP: Duration = Duration::from_secs(2);
 pub const ANSWER_WAIT_MIN: Duration = Duration::from_secs(5);
@@ -33,7 +34,7 @@ impl Dialler {
     }
 
     pub async fn dial(self) -> io::Result<Line> {
-        let stream = TcpStream::connect(&*self.address).await?;
+        let stream = connect_to_any(&Vec::from_iter(lookup_host(&*self.address).await?)).await?;
         stream.set_nodelay(true)?;
         let answer_wait = std::mem::replace(&mut *self.answer_wait.lock().unwrap(), ANSWER_WAIT_MIN);
         let (dialled, mut ticks) = (Instant::now(), interval(TICK));
@@ -87,5 +88,37 @@ impl AsyncWrite for Line {
 
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
         Pin::new(&mut self.stream).poll_shutdown(cx)
+    }
+}
+
+/// Each address has its part of the wait, so that a silent one does not hide the next.
+async fn connect_to_any(addresses: &[SocketAddr]) -> io::Result<TcpStream> {
+    let mut failure = io::Error::new(io::ErrorKind::NotFound, "the name has no address");
+    for address in addresses {
+        match timeout(ANSWER_WAIT_MIN / addresses.len() as u32, TcpStream::connect(address)).await {
+            Ok(Ok(stream)) => return Ok(stream),
+            Ok(Err(error)) => failure = error,
+            Err(elapsed) => failure = elapsed.into(),
+        }
+    }
+    Err(failure)
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::{TcpListener, TcpSocket};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_silent_address_does_not_hide_the_next() {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let (full, live) = (socket.listen(0).unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+        let addresses = [full.local_addr().unwrap(), live.local_addr().unwrap()];
+        // With this in its queue, the kernel ignores further calls.
+        let _waiting = TcpStream::connect(addresses[0]).await.unwrap();
+        let stream = timeout(ANSWER_WAIT_MIN, connect_to_any(&addresses)).await.expect("it is in time").unwrap();
+        assert_eq!(stream.peer_addr().unwrap(), addresses[1]);
     }
 }

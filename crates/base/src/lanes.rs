@@ -88,7 +88,8 @@ mod tests {
             }
             (0..10_000).for_each(|_| lanes.push(Lane::Bulk, bulk_bytes, bulk_bytes));
             (0..10_000).for_each(|_| lanes.push(Lane::Live, live_bytes, live_bytes));
-            let mut sent = PerLane([0, 0]);
+            // The last bulk item may still be on the line, so it counts.
+            let mut sent = PerLane([0, 1000]);
             while sent[Lane::Live] < 60_000 {
                 let (lane, bytes) = lanes.pop().unwrap();
                 sent[lane] += bytes;

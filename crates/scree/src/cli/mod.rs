@@ -21,6 +21,7 @@ mod status;
 mod tls;
 mod upkeep;
 mod verify;
+mod whole_lines;
 
 use std::io::Write;
 use std::process::ExitCode;

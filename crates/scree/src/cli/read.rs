@@ -1,6 +1,6 @@
 //! `scree read`
 
-use std::io::{self, BufWriter, ErrorKind, Write};
+use std::io::{self, ErrorKind, Write};
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail};
@@ -9,13 +9,11 @@ use scree_api::v1::{Message, ReadRequest};
 use tonic::Status;
 
 use super::place::Place;
-use super::say;
 use super::tls::TlsOptions;
+use super::{say, whole_lines};
 
 /// A silence this long, before the end, is worth an explanation.
 const HINT_AFTER: Duration = Duration::from_secs(3);
-/// What a pipe takes in one write.
-const OUTPUT_BUFFER_BYTES: usize = 64 << 10;
 
 /// All that the usual ways of splitting text into lines take for the end of one.
 const LINE_BREAKS: [char; 10] = ['\n', '\r', '\x0b', '\x0c', '\x1c', '\x1d', '\x1e', '\u{85}', '\u{2028}', '\u{2029}'];
@@ -101,13 +99,13 @@ impl Read {
     }
 
     fn print(&self, messages: &[Message]) -> io::Result<()> {
-        let mut output = BufWriter::with_capacity(OUTPUT_BUFFER_BYTES, io::stdout().lock());
+        let mut output = Vec::new();
         for message @ Message { position, producer, seq, payload, .. } in messages {
             if self.long || self.marks {
                 let place = Place { position: *position, mark: self.marks.then(|| message.mark()).flatten() };
                 write!(output, "{place}\t{}\t{seq}\t{}", producer.escape_debug(), payload.escape_ascii())?;
             } else if has_line_break(payload) {
-                output.flush()?;
+                whole_lines::print(&output)?;
                 let words = "has a line break, and would pass for two messages; `--long` prints it escaped";
                 return Err(io::Error::other(format!("the message at position {position} {words}")));
             } else {
@@ -115,7 +113,7 @@ impl Read {
             }
             output.write_all(b"\n")?;
         }
-        output.flush()
+        whole_lines::print(&output)
     }
 }
 

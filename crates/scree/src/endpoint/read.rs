@@ -227,14 +227,14 @@ async fn follow(
         };
         let dry = messages.is_empty() || reader.position() > through;
         send_batch(messages, &mut response_bytes_max, &allowance, responses).await?;
-        if end.is_some_and(|end| reader.has_passed(end)) {
-            let damage = |span| format!("this is not the end: damage keeps positions {span} from being read here");
-            return cut_off.map(damage).map(Status::failed_precondition).map_or(Ok(()), Err);
-        }
         if let Some(end) = end.filter(|&end| request.after.as_ref().is_some_and(|mark| mark.position > end)) {
             return Err(Status::failed_precondition(format!(
                 "the mark cannot be checked: this receiver ends at {end}"
             )));
+        }
+        if end.is_some_and(|end| reader.has_passed(end)) {
+            let damage = |span| format!("this is not the end: damage keeps positions {span} from being read here");
+            return cut_off.map(damage).map(Status::failed_precondition).map_or(Ok(()), Err);
         }
         if dry {
             let hole = request.allow_behind.then(|| reader.hole(through)).flatten();

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::os::unix::fs::FileExt;
+use std::process::Stdio;
 
 use scree_api::Reader;
 use scree_api::v1::{Mark, ReadRequest};
@@ -92,11 +93,33 @@ async fn a_read_that_may_be_behind_does_not_wait_for_ever_for_a_later_mark() {
     let mut mesh = ready_mesh();
     ENDPOINTS.iter().for_each(|node| mesh.kill(node));
     mesh.start("receiver");
-    let after = Some(Mark { position: 2, digest: vec![0; 16].into() });
-    let request = ReadRequest { from_position: 1, after, allow_behind: true, stop_at_end: true, reader: String::new() };
-    let mut reader = Reader::new(channel(&mesh, "receiver").await, request);
-    let outcome = tokio::time::timeout(PATIENCE, reader.next_batch()).await.expect("the read ends");
-    assert_eq!(outcome.unwrap_err().code(), Code::FailedPrecondition);
+    for from_position in 1..=3 {
+        let after = Some(Mark { position: 2, digest: vec![0; 16].into() });
+        let request = ReadRequest { from_position, after, allow_behind: true, stop_at_end: true, reader: "".into() };
+        let mut reader = Reader::new(channel(&mesh, "receiver").await, request);
+        let outcome = tokio::time::timeout(PATIENCE, reader.next_batch()).await.expect("the read ends");
+        assert_eq!(outcome.unwrap_err().code(), Code::FailedPrecondition);
+    }
+}
+
+#[test]
+fn a_read_that_is_killed_at_a_full_pipe_leaves_only_whole_lines() {
+    let (mesh, mut from) = (Mesh::running(), 1);
+    for payload_bytes in [1000, 20_000, 64 << 10] {
+        let (line, count) = ("x".repeat(payload_bytes) + "\n", (1 << 20) / payload_bytes);
+        mesh.succeed("send", &line.repeat(count));
+        assert_eq!(mesh.succeed(&format!("read --from {from}"), ""), line.repeat(count));
+        let mut read = Process(mesh.command(&format!("read --from {from}")).stdout(Stdio::piped()).spawn().unwrap());
+        let (mut pipe, mut held) = (read.0.stdout.take().unwrap(), 0);
+        wait_until("the pipe fills no further", || {
+            let before = std::mem::replace(&mut held, rustix::io::ioctl_fionread(&pipe).unwrap());
+            before > 0 && before == held
+        });
+        drop(read);
+        let left = std::io::read_to_string(&mut pipe).unwrap();
+        assert_eq!(left.len() % line.len(), 0, "a line of {payload_bytes} bytes was cut");
+        from += count;
+    }
 }
 
 #[tokio::test]

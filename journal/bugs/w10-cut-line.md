@@ -1,0 +1,25 @@
+# W10, sequel: a `scree read` that was stopped left half a command in its pipe
+
+**Found by** a tester of the clients.
+
+## How it showed
+
+The consumer was slow, and `scree read` got SIGTERM, SIGINT or SIGKILL. The consumer's last line had a true mark and half a payload. It applied that, and resumed after it.
+
+## Cause
+
+A write to a full pipe waits with a part of it written, unless it has at most 4 KiB.
+
+## Fix
+
+Each write is of whole lines, and either that short or made to an empty pipe that can hold it (`cli/whole_lines.rs`). A longer line waits for that, and has the pipe grown if need be.
+
+No such rule exists for a file or a socket, or for a pipe that the kernel refuses to grow. There the missing newline is the sign, as [the guide](../../docs/running.md) now says.
+
+## Test
+
+`a_read_that_is_killed_at_a_full_pipe_leaves_only_whole_lines` in `plain/reading.rs` failed without the fix. The tester's script passes.
+
+## Cost
+
+Writes of 4 KiB in place of 64, except to an empty pipe. Not measured.

@@ -1,0 +1,23 @@
+# W9, sequel: the Python reader skipped a message when a signal's handler raised
+
+**Found by** a tester of the clients.
+
+## How it showed
+
+A program caught an alarm's exception and iterated on. 10 of 64 such exceptions lost a message, and `mark` had passed it. An exception inside grpcio could hang the reader for good.
+
+## Cause
+
+The place was put back only for exceptions within the reader's lock, and Python also runs handlers as a lock is released. grpcio's own locks are not safe against such exceptions.
+
+## Fix
+
+The place is put back for any exception within `__next__`. The calls are made on a thread of the reader's own, which no handler runs on.
+
+## Test
+
+`test_a_reader_skips_nothing_wherever_an_exception_strikes` in `tests/test_client.py` raises at each step in turn, and failed without the fix. The tester's script passes, with its exceptions raised anywhere.
+
+## Cost
+
+A thread for each reader, and a hand-over for each response. Not measured.
