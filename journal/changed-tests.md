@@ -311,3 +311,4 @@ Each failure was traced to its cause.
 | The drill `intruders` | It reads with `--long` | Since [W10](bugs/w10-one-message-as-two.md) a plain read fails on its random payloads, whatever the rights. The checker found that, and proposed this change |
 | `narrow_links_are_used_both_ways` | Seeds 1 to 5, for seed 1 | Stricter, and still expected to fail. A second reader ran seeds 2 to 7, of which five fail |
 | `the_bulk_lane_gets_a_third...` | It counts the last bulk item that went before, as the queue does. The bounds are the same | It had never passed. Not yet checked |
+| `links_of_32_kbit_s_are_used`, which is expected to fail | It expects the long gap, and no longer that the share holds as well | The limits are the same, and it still fails. On seeds 1 to 12 the gap is 33 to 73 s and the share 11 to 48%, so the share had held by luck. **Looser** in that. Not yet checked |
