@@ -35,6 +35,7 @@ const SYNC_CHECK_GAP: Duration = Duration::from_millis(10);
 const SYNC_CHECKS_MAX: usize = 500;
 /// A reader that may be behind does not count on a sender. It waits at a hole only while refills come this often.
 const REFILL_WAIT_MAX: Duration = Duration::from_secs(10);
+const VERDICT_WAIT_MAX: Duration = Duration::from_secs(5);
 
 pub struct Receiving {
     receiver: Receiver,
@@ -145,9 +146,8 @@ impl receiver_server::Receiver for Service {
             }
         }
         let reader = self.store.reader(request.from_position, request.allow_behind).after(seen);
-        let (horizon, question) = self.driver.drive(|receiving, _| {
-            (receiving.horizon.subscribe(), (!request.allow_behind).then(|| receiving.receiver.ask()))
-        });
+        let (horizon, question) =
+            self.driver.drive(|receiving, _| (receiving.horizon.subscribe(), receiving.receiver.ask()));
         let ((responses, stream), service) = (mpsc::channel(1), self.clone());
         tokio::spawn(async move {
             tokio::select! {
@@ -193,15 +193,17 @@ async fn follow(
     (rights, allowance): (Rights, Allowance),
     mut reader: Reader,
     mut horizons: watch::Receiver<Horizon>,
-    question: Option<Question>,
+    question: Question,
     responses: &mpsc::Sender<Outcome>,
 ) -> Result<(), Status> {
+    if request.allow_behind {
+        await_verdict(&mut horizons, question, request.from_position).await;
+    }
     let (mut end, gone) = (None, || Status::cancelled("the reader is gone"));
     let (mut stuck, mut response_bytes_max) = (None, FIRST_RESPONSE_BYTES_MAX);
     loop {
         responses.reserve().await.map(drop).map_err(|_| gone())?;
-        let latest = horizons.borrow_and_update().clone();
-        let horizon = question.into_iter().fold(latest, |horizon, asked| horizon.since(asked, request.from_position));
+        let horizon = horizons.borrow_and_update().clone().since(question, request.from_position);
         // A call that gives no name is known by its certificate.
         let is_caller = |name: &str| match request.reader.as_str() {
             "" => rights.may_be_reader(name),
@@ -242,6 +244,13 @@ async fn follow(
             await_change(&mut horizons, stuck).await?;
         }
     }
+}
+
+/// A reader that may be behind needs no sender. But if it seems to be ahead, only the sender can say that it is.
+async fn await_verdict(horizons: &mut watch::Receiver<Horizon>, question: Question, position: u64) {
+    let is_pending = |it: &Horizon| it.caught_up && !it.clone().since(question, position).caught_up;
+    let verdict = horizons.wait_for(|horizon| position - 1 <= horizon.through || !is_pending(horizon));
+    tokio::time::timeout(VERDICT_WAIT_MAX, verdict).await.ok();
 }
 
 /// A reader's wait at a hole.

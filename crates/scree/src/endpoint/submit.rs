@@ -26,6 +26,8 @@ use crate::access::{Right, Rights};
 const NAME_BYTES_KEPT: usize = 1024;
 /// Before each step of a lookup. Most calls go on sending meanwhile, and then need none.
 const LOOKUP_GAP: Duration = Duration::from_millis(50);
+/// Sending puts a lookup off for no longer. A standby may follow the first producer at a distance for ever.
+const LOOKUP_DELAY_MAX: Duration = Duration::from_secs(2);
 /// Steps under way at once, so that a crowd of restarted producers leaves the disk to the stream.
 static LOOKUPS: Semaphore = Semaphore::const_new(2);
 /// Before each try to correct a refusal that had no exact number. Most calls ask again sooner, and then need none.
@@ -86,6 +88,7 @@ impl sender_server::Sender for Service {
             producer: None,
             verifier: None,
             lookup_gap: None,
+            needs_lookup_since: None,
             correction_gap: None,
             has_sent_payloads: false,
             is_behind_refusal: false,
@@ -107,6 +110,7 @@ struct Call {
     producer: Option<String>,
     verifier: Option<Verifier>,
     lookup_gap: Option<Pin<Box<Sleep>>>,
+    needs_lookup_since: Option<std::time::Instant>,
     /// The call was given [`Refusal::UNKNOWN_SEQ`]. A producer that goes on from there would never send again.
     correction_gap: Option<Pin<Box<Sleep>>>,
     has_sent_payloads: bool,
@@ -128,6 +132,8 @@ impl Stream for Call {
             let verifier_is = |state: fn(&Verifier) -> bool| self.verifier.as_ref().is_some_and(state);
             let is_done = self.saved_through >= self.taken_through || verifier_is(Verifier::has_given_up);
             let (may_read, needs_lookup) = (!verifier_is(Verifier::needs_start), verifier_is(Verifier::needs_lookup));
+            self.needs_lookup_since =
+                needs_lookup.then(|| self.needs_lookup_since.unwrap_or_else(std::time::Instant::now));
             let next = match &mut self.requests {
                 Some(requests) if may_read => Pin::new(requests).poll_next(context),
                 None if is_done => return Poll::Ready(None),
@@ -171,7 +177,7 @@ impl Call {
         {
             self.is_behind_refusal = false;
             self.taken_through = self.taken_through.max(last_seq);
-            self.lookup_gap = None;
+            self.lookup_gap.take_if(|_| self.needs_lookup_since.is_none_or(|since| since.elapsed() < LOOKUP_DELAY_MAX));
         }
         Ok(())
     }

@@ -102,6 +102,15 @@ async fn a_read_that_may_be_behind_does_not_wait_for_ever_for_a_later_mark() {
     }
 }
 
+/// A standby may have saved more.
+#[test]
+fn a_read_that_may_be_behind_is_called_ahead_only_on_the_senders_word() {
+    let mut mesh = ready_mesh();
+    mesh.fail("read --allow-behind --from 61", "", "the stream ends at 1");
+    mesh.kill("sender");
+    assert_eq!(mesh.succeed("read --allow-behind --from 61", ""), "");
+}
+
 #[test]
 fn a_read_that_is_killed_at_a_full_pipe_leaves_only_whole_lines() {
     let (mesh, mut from) = (Mesh::running(), 1);

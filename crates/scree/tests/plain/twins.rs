@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use scree_api::v1::{Bookmark, SubmitRequest};
 use scree_api::{Producer, ProducerError, Progress};
@@ -48,6 +48,22 @@ async fn of_two_that_race_under_one_name_the_loser_is_told() {
         outcomes => panic!("{outcomes:?}"),
     }
     mesh.await_findings("sender", &["conflict"]);
+}
+
+#[tokio::test]
+async fn a_standby_that_keeps_sending_behind_the_first_is_told_what_is_saved() {
+    const COUNT: usize = 20_000;
+    let mesh = ready_mesh();
+    run(&mesh, Bookmark::default(), &"a".repeat(COUNT)).await.unwrap();
+    let standby = Producer::resume(channel(&mesh, "sender").await, "p".into(), Bookmark::default());
+    for _ in 1..COUNT {
+        if standby.progress().borrow().saved_through > 0 {
+            return;
+        }
+        standby.send("a".into()).await.unwrap();
+        tokio::time::sleep(Duration::from_millis(1)).await;
+    }
+    panic!("it was told nothing");
 }
 
 #[tokio::test]

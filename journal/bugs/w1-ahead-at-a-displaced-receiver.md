@@ -1,0 +1,23 @@
+# W1, sequel: a displaced receiver told a reader that both ends had lost messages
+
+**Found by** a tester of the core, in a storm.
+
+## How it showed
+
+A standby had saved through 60. The first receiver was cut off, and told an `allow_behind` reader from 61 that the stream ends at 10, and that both ends had lost the rest.
+
+## Cause
+
+Such a read asked for no fresh word from the sender, and was judged by that of a session long past.
+
+## Fix
+
+Every read asks. One that may be behind is served without the answer, but is not called ahead without it. If it starts beyond the end, it waits 5 s for the answer, and then fares as at a restarted receiver.
+
+## Test
+
+`a_read_that_may_be_behind_is_called_ahead_only_on_the_senders_word` in `plain/reading.rs` failed without the fix. The tester's script passes.
+
+## Cost
+
+That wait.
