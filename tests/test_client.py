@@ -7,7 +7,7 @@ import sys
 import threading
 import traceback
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, suppress
+from contextlib import closing, contextmanager, suppress
 
 import grpc
 import pytest
@@ -164,30 +164,43 @@ def test_a_reader_goes_on_after_an_exception_and_does_not_claim_the_end(mesh, st
                 list(reader)
 
 
-def test_a_reader_skips_nothing_wherever_an_exception_strikes(mesh, stack):
-    """Python runs a signal's handler as a function begins, and as a built-in one returns."""
-    countdown = 0
+@contextmanager
+def interrupted(function, step):
+    """Raises at that step within the function, as a signal's handler can: on entering a call or leaving a built-in."""
+    steps = itertools.count()
 
     def strike(frame, event, _):
-        nonlocal countdown
-        is_in_reader = any(it.f_code is scree.Reader.__next__.__code__ for it, _ in traceback.walk_stack(frame))
-        if is_in_reader and event in ("call", "c_return") and (countdown := countdown - 1) == 0:
+        is_within = any(it.f_code is function.__code__ for it, _ in traceback.walk_stack(frame))
+        if is_within and event in ("call", "c_return") and next(steps) == step:
             raise KeyboardInterrupt
 
+    sys.setprofile(strike)
+    try:
+        with suppress(KeyboardInterrupt):
+            yield
+    finally:
+        sys.setprofile(None)
+
+
+def test_a_reader_skips_nothing_wherever_an_exception_strikes(mesh):
     payloads, read = [payload(seq) for seq in range(1, 1000)], []
     mesh.send(*payloads)
-    stack.callback(sys.setprofile, None)
     with scree.Reader(mesh.receiver_api, stop_at_end=True) as reader:
-        steps = itertools.cycle(range(1, 20))
-        for unstruck in reader:
+        for step, unstruck in zip(itertools.cycle(range(20)), reader):
             read.append(unstruck.payload)
-            countdown = next(steps)
-            sys.setprofile(strike)
-            with suppress(KeyboardInterrupt):
+            with interrupted(scree.Reader.__next__, step):
                 read.extend(message.payload for message in reader)
-            sys.setprofile(None)
             assert reader.position == len(read) + 1
     assert read == payloads
+
+
+def test_a_producer_goes_on_wherever_an_exception_strikes(mesh):
+    with closing(scree.Producer(mesh.sender_api, "plant")) as producer:
+        for step in range(30):
+            with interrupted(scree.Producer.send, step):
+                producer.send(b"open 17")
+            producer.flush(timeout=PATIENCE_S)
+    assert len(read_all(mesh)) == producer.saved_through > 0
 
 
 def test_a_resumed_producer_with_nothing_to_send_has_a_receipt(mesh):

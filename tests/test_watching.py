@@ -3,7 +3,7 @@
 import json
 import re
 import subprocess
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
 import grpc
@@ -136,6 +136,20 @@ def test_an_idle_endpoint_is_not_healthy_on_a_bad_disk(mesh, stack, injection, r
     with tampering(stack, injection, "-f", "-p", str(mesh.pid("sender"))):
         eventually(lambda: reason in reasons(mesh.sender_admin))
     eventually(lambda: reasons(mesh.sender_admin) == [])
+
+
+def test_an_idle_endpoint_is_not_healthy_if_only_its_anchors_disk_is_bad(mesh, stack):
+    pid = mesh.pid("receiver")
+
+    def nameless_file_of_the_anchor():
+        with suppress(FileNotFoundError):
+            names = (str(link.readlink()) for link in Path(f"/proc/{pid}/fd").iterdir())
+            return next((name for name in names if "anchor/#" in name), None)
+
+    name = eventually(nameless_file_of_the_anchor)
+    with tampering(stack, "pwrite64:error=EROFS", "-f", "-p", str(pid), "-P", name.removesuffix(" (deleted)")):
+        eventually(lambda: "storage_failed" in reasons(mesh.receiver_admin))
+    eventually(lambda: reasons(mesh.receiver_admin) == [])
 
 
 def test_a_receiver_is_not_healthy_while_its_readers_hang_on_the_disk(mesh, stack):

@@ -70,24 +70,30 @@ class Producer:
         self._backlog = _Backlog(self.saved_through, unsaved_max, unsaved_bytes_max)
         self._batch_max = _REQUEST_BYTES_MAX // _FRAMING_BYTES
         self._failure: Exception | None = None
-        self._changed = threading.Condition()
+        # A signal's handler can raise between a Condition's taking of its lock and the block, but not a bare lock's.
+        self._lock = threading.RLock()
+        self._changed = threading.Condition(self._lock)
         self._connection = Connection(address, tls, sizes_window=False)
         threading.Thread(target=self._run, name=f"scree producer {name}", daemon=True).start()
 
     def send(self, payload: bytes, timeout: float | None = None) -> int:
-        """Returns the message's number, which says nothing yet of its fate. After a `TimeoutError` it was not taken."""
+        """Returns the message's number, which says nothing yet of its fate. After a `TimeoutError` it was not taken.
+
+        If a signal's handler raises, it may have been taken or not. So limit the wait with `timeout`, and not an alarm.
+        """
         payload = bytes(memoryview(payload))
         if len(payload) > PAYLOAD_BYTES_MAX:
             raise ValueError(f"a message has {len(payload)} bytes, and the limit is {PAYLOAD_BYTES_MAX}")
-        with self._changed:
+        with self._lock:
             self._wait(lambda: not self._failure and self._backlog.has_room(), timeout)
-            self._backlog.push(payload)
+            # First, so that no exception can leave a message unnoticed.
             self._changed.notify_all()
+            self._backlog.push(payload)
             return self._backlog.last_seq
 
     def flush(self, seq: int | None = None, timeout: float | None = None) -> None:
         """Waits until message `seq` is saved, or else all that were sent. After a `TimeoutError` they still may be."""
-        with self._changed:
+        with self._lock:
             goal = self._backlog.last_seq if seq is None else seq
             self._wait(lambda: self._has_proof_of(goal) or self._is_stuck(), timeout)
             if self.saved_through < goal:
@@ -123,7 +129,7 @@ class Producer:
         return self._unverifiable is not None and self._unverifiable.next_seq > self._backlog.last_seq
 
     def _fail(self, failure: Exception) -> None:
-        with self._changed:
+        with self._lock:
             self._failure = self._failure or failure
             self._changed.notify_all()
 
@@ -136,7 +142,7 @@ class Producer:
             self._fail(failure)
 
     def _pause(self) -> None:
-        with self._changed:
+        with self._lock:
             self._changed.wait_for(lambda: self._failure, RETRY_GAP_S)
 
     def _call(self) -> str:
@@ -149,7 +155,7 @@ class Producer:
         try:
             with self._connection.watch(answers):
                 for answer in answers:
-                    with self._changed:
+                    with self._lock:
                         if answer.refusal.reason != Refusal.CATCHING_UP:
                             self._handle_counts(answer, call)
                         if answer.HasField("refusal") and (why := self._handle_refusal(answer.refusal, call)):
@@ -160,7 +166,7 @@ class Producer:
             raise_unless_transient(error)
             return f"the sender does not answer: {error.details()}"
         finally:
-            with self._changed:
+            with self._lock:
                 call.is_over = True
                 self._changed.notify_all()
 
@@ -168,7 +174,7 @@ class Producer:
         """The first is empty, and says where the call starts."""
         yield SubmitRequest(producer=self.name, first_seq=1, after=self._start)
         while True:
-            with self._changed:
+            with self._lock:
                 self._changed.wait_for(lambda: call.is_over or call.is_short_of(self._backlog.last_seq))
                 if call.is_over:
                     return
@@ -268,9 +274,9 @@ class _Backlog:
         return len(self._payloads) < self._messages_max and self._bytes < self._bytes_max
 
     def push(self, payload: bytes) -> None:
+        self._bytes += len(payload)
         self.last_seq += 1
         self._payloads[self.last_seq] = payload
-        self._bytes += len(payload)
 
     def release_through(self, seq: int) -> None:
         for saved in range(self.last_seq - len(self._payloads) + 1, min(seq, self.last_seq) + 1):

@@ -28,7 +28,7 @@ pub struct Horizon {
     /// The last [`Question`] that the sender has answered, and how far the stream had got before the receiver caught up.
     pub(crate) answered: u64,
     pub(crate) target: u64,
-    /// The end of the log, which is known even if the batch before it is not held.
+    /// The mark at `through`, which is known even if the batch before it is not held.
     pub(crate) head: Option<Mark>,
     pub(crate) stop: Option<Stop>,
     pub(crate) floor: u64,

@@ -40,19 +40,19 @@ async fn main() -> Result<()> {
     let arguments = Arguments::parse();
     let mut database = Connection::open(&arguments.database)?;
     database.execute_batch(SCHEMA)?;
-    let (position, name) = (applied(&database)?, arguments.name.clone().unwrap_or_default());
+    let (mut position, name) = (applied(&database)?, arguments.name.clone().unwrap_or_default());
     let after = mark_at(&database, position)?;
     let request = ReadRequest { from_position: position + 1, after, reader: name, ..ReadRequest::default() };
     let mut reader = Reader::new(scree_api::connect(&arguments.at).await?, request);
-    while let Some(messages) = reader.next_batch().await? {
-        let position = apply_batch(&mut database, &messages)?;
-        println!("applied through {position}");
-        // Only after the commit. A confirmation that is lost merely delays pruning until the next.
+    loop {
+        // Only after the commit. A start repeats the last confirmation, for which a full disk may be waiting.
         if let Some(name) = &arguments.name {
             reader.confirm(name, position).await?;
         }
+        let Some(messages) = reader.next_batch().await? else { return Ok(()) };
+        position = apply_batch(&mut database, &messages)?;
+        println!("applied through {position}");
     }
-    Ok(())
 }
 
 fn applied(database: &Connection) -> Result<u64> {

@@ -1,9 +1,9 @@
 //! The consumer is killed again and again while it reads from a real receiver.
 
-use std::io::{BufRead, BufReader};
-use std::net::{SocketAddr, TcpListener};
+use std::io::{BufRead, BufReader, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::path::Path;
-use std::process::{Child, Command, Stdio};
+use std::process::{Command, Stdio};
 use std::sync::mpsc;
 use std::time::Duration;
 
@@ -18,7 +18,7 @@ const COMMANDS_PER_ROUND: u64 = 2000;
 #[tokio::test]
 async fn each_command_takes_effect_once() {
     let dir = tempfile::tempdir().unwrap();
-    let ([sender, receiver], path) = (start_endpoints(dir.path()), dir.path().join("grid.db"));
+    let ([sender, receiver, _], path) = (start_endpoints(dir.path()), dir.path().join("grid.db"));
     let channel = scree_api::connect(&sender.to_string()).await.unwrap();
     for round in 0..ROUNDS {
         let producer = Producer::start(channel.clone(), format!("round {round}"));
@@ -46,7 +46,7 @@ async fn a_database_is_not_carried_on_from_another_stream() {
     let dirs = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let (path, mut receivers) = (dirs[0].path().join("grid.db"), Vec::new());
     for (dir, commands) in dirs.iter().zip([1, 2]) {
-        let [sender, receiver] = start_endpoints(dir.path());
+        let [sender, receiver, _] = start_endpoints(dir.path());
         let producer = Producer::start(scree_api::connect(&sender.to_string()).await.unwrap(), "plant".into());
         for _ in 0..commands {
             producer.send("north 1".into()).await.unwrap();
@@ -55,30 +55,50 @@ async fn a_database_is_not_carried_on_from_another_stream() {
         receivers.push(receiver);
     }
     consume(receivers[0], &path, 1, Duration::ZERO);
-    let mut consumer = spawn_consumer(receivers[1], &path);
+    let mut consumer = consumer(receivers[1], &path).spawn().unwrap();
     let report = BufReader::new(consumer.stdout.take().unwrap()).lines().next();
     consumer.kill().and_then(|()| consumer.wait()).unwrap();
     assert!(report.is_none(), "{report:?}");
 }
 
-fn spawn_consumer(receiver: SocketAddr, database: &Path) -> Child {
+#[tokio::test]
+async fn a_start_confirms_what_an_earlier_run_has_applied() {
+    let dir = tempfile::tempdir().unwrap();
+    let ([sender, receiver, admin], path) = (start_endpoints(dir.path()), dir.path().join("grid.db"));
+    let producer = Producer::start(scree_api::connect(&sender.to_string()).await.unwrap(), "plant".into());
+    producer.send("north 1".into()).await.unwrap();
+    producer.finish().await.unwrap();
+    consume(receiver, &path, 1, Duration::ZERO);
+    let mut consumer = consumer(receiver, &path).arg("--name=grid").spawn().unwrap();
+    let is_confirmed = (0..300).any(|_| {
+        std::thread::sleep(Duration::from_millis(100));
+        let mut status = TcpStream::connect(admin).unwrap();
+        status.write_all(b"GET /status HTTP/1.0\r\nHost: localhost\r\n\r\n").unwrap();
+        std::io::read_to_string(status).unwrap().contains(r#""confirmed_through":1"#)
+    });
+    consumer.kill().and_then(|()| consumer.wait()).unwrap();
+    assert!(is_confirmed);
+}
+
+fn consumer(receiver: SocketAddr, database: &Path) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_scree-consumer"));
-    command.arg(format!("--at={receiver}")).arg("--database").arg(database).stdout(Stdio::piped()).spawn().unwrap()
+    command.arg(format!("--at={receiver}")).arg("--database").arg(database).stdout(Stdio::piped());
+    command
 }
 
 /// Kills the consumer `delay` after it has reported `position` or a later one.
 fn consume(receiver: SocketAddr, database: &Path, position: u64, delay: Duration) {
-    let mut consumer = spawn_consumer(receiver, database);
+    let mut consumer = consumer(receiver, database).spawn().unwrap();
     let mut reports = BufReader::new(consumer.stdout.take().unwrap()).lines().map(Result::unwrap);
     assert!(reports.any(|report| report.rsplit(' ').next().unwrap().parse::<u64>().unwrap() >= position));
     std::thread::sleep(delay);
     consumer.kill().and_then(|()| consumer.wait()).unwrap();
 }
 
-/// Runs two directly linked endpoints on threads of this process, and returns their APIs.
-fn start_endpoints(dir: &Path) -> [SocketAddr; 2] {
+/// Runs two directly linked endpoints on threads of this process, and returns their APIs and the receiver's admin address.
+fn start_endpoints(dir: &Path) -> [SocketAddr; 3] {
     let free = [(); 6].map(|()| TcpListener::bind("127.0.0.1:0").unwrap()).map(|port| port.local_addr().unwrap());
-    let plan = Plan {
+    let mut plan = Plan {
         topology: Topology { relays: 0, links: vec![(NodeId::SENDER, NodeId::RECEIVER)] },
         addresses: free[..2].to_vec(),
         apis: [free[2], free[3]],
@@ -86,6 +106,7 @@ fn start_endpoints(dir: &Path) -> [SocketAddr; 2] {
         stream: Default::default(),
         mesh: Default::default(),
     };
+    plan.stream.readers = vec!["grid".into()];
     scree::init(dir, &plan).unwrap();
     for node in plan.topology.nodes() {
         let (config, (ready, is_ready)) = (Config::load(&scree::config_path(dir, node)).unwrap(), mpsc::channel());
@@ -96,5 +117,5 @@ fn start_endpoints(dir: &Path) -> [SocketAddr; 2] {
         });
         is_ready.recv().unwrap();
     }
-    plan.apis
+    [plan.apis[0], plan.apis[1], plan.admins[1]]
 }

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
+use rustix::fs::Access;
 use scree_base::{Charter, Verified};
 use scree_log::{Disk, Folder};
 
@@ -44,6 +45,12 @@ pub fn lock_used_anchor(config: &Config, data: &Arc<dyn Disk>) -> Result<Arc<dyn
     let (path, is_chosen) = anchor_path(config)?;
     let is_in_data = !is_chosen && !path.is_dir() && scree_stream::holds_anchor(&**data);
     if is_in_data { Ok(data.clone()) } else { lock_anchor(config, data) }
+}
+
+/// The folder that [`lock_anchor`] has settled on.
+pub fn anchor_in_use(config: &Config) -> Result<PathBuf> {
+    let ((path, _), data) = (anchor_path(config)?, &config.endpoint()?.data);
+    Ok(if rustix::fs::access(&path, Access::WRITE_OK).is_ok() { path } else { data.clone() })
 }
 
 /// Also says whether the config or the unit has provided for it.

@@ -83,8 +83,8 @@ fn serve<R: Role>(
     reload::on_hangup(config, Verified::clone(&papers.charter()), move |config, identity| {
         reloaded.reload(config.endpoint()?, identity, &stream, &port)
     })?;
-    let (node, config, access) = (config.node, config.endpoint()?, papers.access.clone());
     let watch = Watch::new(papers.clone(), driver.clone(), exclusions.clone(), config)?;
+    let (node, config, access) = (config.node, config.endpoint()?, papers.access.clone());
     let api = watch.add_grpc_services(api)?;
     let admin = Admin::new(watch.clone(), exclusions.clone(), papers);
     let (for_clients, for_operators) = ((access.clone(), Guests::of_api(node)), (access.clone(), Guests::of_admin()));

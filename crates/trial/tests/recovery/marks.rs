@@ -76,3 +76,22 @@ fn the_last_mark_that_was_pruned_is_still_checked() -> Outcome {
     assert!(matches!(read_after(world, gone), Err(ReadError::Pruned { .. })));
     Ok(())
 }
+
+#[test]
+fn the_mark_before_a_write_in_doubt_is_checked_although_its_batch_is_not_held() -> Outcome {
+    let world = &mut world()?;
+    let last = *marks(world).last().unwrap();
+    world.followers.clear();
+    restart_receiver_on(world, SimDisk::default());
+    world.run_until("service", |world| receiver(world).horizon().caught_up)?;
+    world.receiver.disk.fail_syncs(u32::MAX);
+    offer(world, 5)?;
+    world.run_for(A_WHILE)?;
+    restart_receiver_on(world, world.receiver.disk.snapshot());
+    let process = world.receiver.process.as_ref().unwrap();
+    let horizon = process.endpoint.horizon();
+    assert!(horizon.through == last.position && process.endpoint.report().synced_through > last.position);
+    let check = |seen| process.store.reader(1, true).check(&horizon, seen);
+    assert!(matches!((check(last), check(foreign(last))), (Ok(true), Err(ReadError::OtherHistory { .. }))));
+    Ok(())
+}

@@ -37,10 +37,11 @@ use self::probe::Probe;
 use self::summary::Routing;
 pub use self::summary::{Second, Summary};
 use self::workers::Workers;
+use super::data::anchor_in_use;
 use super::driver::{Driver, Role};
 use super::exclusions::Exclusions;
 use super::papers::Papers;
-use crate::EndpointConfig;
+use crate::Config;
 use crate::expiry::unix_s;
 
 /// One point of the history.
@@ -87,8 +88,9 @@ impl<R: Role> Watch<R> {
         papers: Papers,
         driver: Arc<Driver<R>>,
         exclusions: Exclusions,
-        config: &EndpointConfig,
+        config: &Config,
     ) -> Result<Arc<Watch<R>>> {
+        let (endpoint, anchor) = (config.endpoint()?, anchor_in_use(config)?);
         let samples = Mutex::new(Samples {
             taken_at: Instant::now(),
             awaited: "watch",
@@ -104,8 +106,8 @@ impl<R: Role> Watch<R> {
             papers,
             driver,
             exclusions,
-            probe: Probe::start(config.data.clone())?,
-            has_fast_router: config.mesh.fast_router,
+            probe: Probe::start(endpoint.data.clone(), anchor)?,
+            has_fast_router: endpoint.mesh.fast_router,
             samples,
         }))
     }

@@ -1,4 +1,4 @@
-//! Tries the data folder's disk, which an idle stream would not, on a thread that nothing waits for.
+//! Tries the disks of the data folder and the anchor, which an idle stream would not, on a thread that nothing waits for.
 
 use std::fs::File;
 use std::io;
@@ -24,10 +24,10 @@ pub struct Reading {
 }
 
 impl Probe {
-    pub fn start(folder: PathBuf) -> io::Result<Probe> {
+    pub fn start(data: PathBuf, anchor: PathBuf) -> io::Result<Probe> {
         let probe = Probe(Arc::new(Mutex::new(Reading { taken_at: Instant::now(), free_bytes: None, failure: None })));
         let own = probe.clone();
-        thread::Builder::new().name("probe".into()).spawn(move || own.run(&folder))?;
+        thread::Builder::new().name("probe".into()).spawn(move || own.run(&data, &anchor))?;
         Ok(probe)
     }
 
@@ -35,12 +35,14 @@ impl Probe {
         self.lock().clone()
     }
 
-    fn run(&self, folder: &Path) {
-        let mut file = None;
+    fn run(&self, data: &Path, anchor: &Path) {
+        let mut folders = [(data, None), (anchor, None)];
         loop {
-            let free_bytes = rustix::fs::statvfs(folder).ok().map(|disk| disk.f_bavail * disk.f_frsize);
+            let free_bytes = rustix::fs::statvfs(data).ok().map(|disk| disk.f_bavail * disk.f_frsize);
             self.lock().free_bytes = free_bytes;
-            let failure = write(folder, &mut file).err().filter(is_fault).map(|error| error.to_string());
+            let failure = folders.iter_mut().find_map(|(folder, file)| {
+                write(folder, file).err().filter(is_fault).map(|error| format!("{error} in {}", folder.display()))
+            });
             *self.lock() = Reading { taken_at: Instant::now(), free_bytes, failure };
             thread::sleep(PROBE_GAP);
         }

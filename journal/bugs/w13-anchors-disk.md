@@ -1,0 +1,23 @@
+# W13, sequel: an idle endpoint was "healthy" while its anchor's disk took no writes
+
+**Found by** a tester of the operator's tools.
+
+## How it showed
+
+The anchor's disk was remounted read-only. The status stayed *ok* until the next message could not be saved.
+
+## Cause
+
+Each commit needs both disks, and only the data's was probed.
+
+## Fix
+
+The probe tries both, and names the folder that fails.
+
+## Test
+
+`test_an_idle_endpoint_is_not_healthy_if_only_its_anchors_disk_is_bad` in `tests/test_watching.py`. It was not run without the fix, with which comes the file that it tampers with. The tester's script failed before, and passes.
+
+## Cost
+
+One more sync every 2 s.
