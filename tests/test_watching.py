@@ -3,7 +3,7 @@
 import json
 import re
 import subprocess
-from contextlib import closing, contextmanager, suppress
+from contextlib import closing, contextmanager
 from pathlib import Path
 
 import grpc
@@ -138,16 +138,9 @@ def test_an_idle_endpoint_is_not_healthy_on_a_bad_disk(mesh, stack, injection, r
     eventually(lambda: reasons(mesh.sender_admin) == [])
 
 
-def test_an_idle_endpoint_is_not_healthy_if_only_its_anchors_disk_is_bad(mesh, stack):
-    pid = mesh.pid("receiver")
-
-    def nameless_file_of_the_anchor():
-        with suppress(FileNotFoundError):
-            names = (str(link.readlink()) for link in Path(f"/proc/{pid}/fd").iterdir())
-            return next((name for name in names if "anchor/#" in name), None)
-
-    name = eventually(nameless_file_of_the_anchor)
-    with tampering(stack, "pwrite64:error=EROFS", "-f", "-p", str(pid), "-P", name.removesuffix(" (deleted)")):
+def test_an_idle_endpoint_is_not_healthy_if_only_its_anchors_disk_is_bad(mesh, stack, folder):
+    (anchor,) = folder.glob("mesh/receiver/*.anchor")
+    with tampering(stack, "open,openat:error=EROFS", "-f", "-p", str(mesh.pid("receiver")), "-P", str(anchor)):
         eventually(lambda: "storage_failed" in reasons(mesh.receiver_admin))
     eventually(lambda: reasons(mesh.receiver_admin) == [])
 

@@ -16,7 +16,7 @@ The probe tries both, and names the folder that fails.
 
 ## Test
 
-`test_an_idle_endpoint_is_not_healthy_if_only_its_anchors_disk_is_bad` in `tests/test_watching.py`. It was not run without the fix, with which comes the file that it tampers with. The tester's script failed before, and passes.
+`test_an_idle_endpoint_is_not_healthy_if_only_its_anchors_disk_is_bad` in `tests/test_watching.py` failed without the fix. The tester's script passes.
 
 ## Cost
 

@@ -36,13 +36,12 @@ impl Probe {
     }
 
     fn run(&self, data: &Path, anchor: &Path) {
-        let mut folders = [(data, None), (anchor, None)];
+        let mut file = None;
         loop {
             let free_bytes = rustix::fs::statvfs(data).ok().map(|disk| disk.f_bavail * disk.f_frsize);
             self.lock().free_bytes = free_bytes;
-            let failure = folders.iter_mut().find_map(|(folder, file)| {
-                write(folder, file).err().filter(is_fault).map(|error| format!("{error} in {}", folder.display()))
-            });
+            // A file that is kept open would stop an operator from making the anchor's disk read-only.
+            let failure = fault(data, &mut file).or_else(|| fault(anchor, &mut None));
             *self.lock() = Reading { taken_at: Instant::now(), free_bytes, failure };
             thread::sleep(PROBE_GAP);
         }
@@ -51,6 +50,10 @@ impl Probe {
     fn lock(&self) -> MutexGuard<'_, Reading> {
         self.0.lock().expect("nothing panics under this lock")
     }
+}
+
+fn fault(folder: &Path, kept: &mut Option<File>) -> Option<String> {
+    write(folder, kept).err().filter(is_fault).map(|error| format!("{error} in {}", folder.display()))
 }
 
 /// The file has no name, so no backup sees it. Where there can be no such file, the folder is synced instead.
