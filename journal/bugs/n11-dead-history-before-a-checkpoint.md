@@ -16,13 +16,20 @@ Stopping also for equal generations was tried. It stopped a slow backup of the s
 Damage to the first batch after the checkpoint takes its seam. So such a sender also compares the marks of the batches that are left, with the receipt or with the receiver's log
 (`..._although_the_first_batch_since_the_checkpoint_is_damaged`, which failed without that).
 
-**Open.** If the anchors went back with the disks, the abandoned history can have the higher generation, and looks just like a successor's.
-To close that, the sender would have to sync each receipt before it tells a producer. It is also open if damage has taken the seam, and either no batch is left or the abandoned log has pruned the place.
+If the anchors went back with the disks, the abandoned history can have the higher generation, and looks just like a successor's. So the sender now notes each receipt's mark in its anchor before it
+tells anybody, along with its next commit or in a write of its own. A start goes on from that mark, as if a checkpoint had been written there. If damage lies before it, the receiver looks for it in its log.
+The comparisons above remain for a sender that has lost its anchor.
+
+**Left.** A sender whose folder is lost or old too cannot tell such a history from a successor's. Nor can one whose seam is damaged, if the abandoned log has pruned the place. Neither disk is current then.
+
+**Attacked.** A tester of the fixes had `reinstate --overrule` end in "different histories". A receiver that is catching up keeps its folder's old generation, so a displaced sender took its own unsaved batches for the later ones.
+It no longer does if the receiver's anchor is ahead of it (`an_overruled_sender_drops_its_unsaved_batches...` in `recovery/standbys.rs`, which failed before).
 
 ## Test
 
-`an_abandoned_history_does_not_displace_what_was_saved_since_the_last_checkpoint` in `recovery/histories.rs` failed without the fix. `the_history_of_two_machines_that_were_put_back_whole...` is expected to fail.
+`an_abandoned_history_does_not_displace_what_was_saved_since_the_last_checkpoint` and `the_history_of_two_machines_that_were_put_back_whole...` in `recovery/histories.rs`. Each failed without its fix.
 
 ## Cost
 
-None.
+"Saved" comes later by one sync of the anchor, and under load by the rest of one commit and all of the next. No sync is added under load. While the sender's anchor fails or its commits hang, nothing more is called saved.
+The anchor's note grows from 60 bytes to 145, and earlier programs still read it.

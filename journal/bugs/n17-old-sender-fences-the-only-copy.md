@@ -23,4 +23,15 @@ That covers a restart of either, and any standby.
 ## Cost
 
 12 bytes in a claim, within version 8. A sender on an old or empty disk waits 5 s if the receiver has holes too, and for the whole refill if another sender is giving it.
-If the refill stands still for 5 s, as on a cut path, the takeover goes ahead. What only the fenced sender has is then reported as lost, so keep a fenced machine while there is a loss.
+
+## Sequel: a pause of 6 s, or a narrow link
+
+A tester of the fixes paused either end in the refill, or gave it links on which one batch takes over 5 s. The old sender then took over and fenced the only copy, as before.
+
+No wait tells a pause from a death, so the takeover must not depend on one. The grant now names the first and the last position that the receiver lacks. A sender whose anchor is behind the receiver's, and which lacks any of that,
+stops as one that has missed a part of the stream. The other takes the stream back when it is heard again.
+
+`an_old_sender_does_not_fence_one_that_is_paused_in_a_refill` failed without that, and the tester's three cases pass.
+
+It costs 17 bytes in a grant. If the newer machine is really gone, and the receiver's holes with it, the live stream now waits for `scree reinstate --overrule`. A standby that can fill the holes needs none,
+nor does the machine that served last if it has lost its folder. A copy of that machine's anchor passes for it, and damage that the receiver has yet to find cannot count.

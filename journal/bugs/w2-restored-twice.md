@@ -25,3 +25,5 @@ Doubting every unknown writer would also hide the files of a later backup of the
 ## Cost
 
 One empty file while there is a doubt, and a sync of the folder when that ends. A disk that is too full for the file goes without it.
+
+**Attacked.** A file that had been in doubt [kept the size of a spare](w2-doubted-file-keeps-its-size.md).

@@ -154,7 +154,7 @@ impl Log {
         self.0.disk.sync()
     }
 
-    /// Seals the files that the start has left for a doubt. The folder is not synced.
+    /// Seals the files that the start has left for a doubt.
     pub fn end_doubt(&self) -> io::Result<()> {
         let is_doubted = |segment: &&Segment| segment.is_aside && self.0.doubted.contains(&segment.id);
         let doubted: Vec<Segment> = self.index().iter().filter(is_doubted).cloned().collect();
@@ -162,7 +162,7 @@ impl Log {
             let sealed = Segment { is_aside: false, ..segment.clone() };
             or_if_gone(self.disk().rename(&segment.sealed_name(), &sealed.sealed_name()), ())?;
             self.index().note_sealed(segment.id);
-            Ok(())
+            self.trim(&sealed)
         })
     }
 
@@ -261,8 +261,15 @@ impl Log {
         or_if_gone(changed, ())?;
         let mut index = self.index();
         index.remove(old.id);
-        kept.into_iter().for_each(|kept| index.insert(kept));
-        Ok(())
+        kept.iter().for_each(|kept| index.insert(kept.clone()));
+        drop(index);
+        kept.filter(|_| old.is_aside).map_or(Ok(()), |kept| self.trim(&kept))
+    }
+
+    /// For a file that was aside, and still has the size of a spare. Its name must vouch for its last records first.
+    fn trim(&self, sealed: &Segment) -> io::Result<()> {
+        self.disk().sync()?;
+        or_if_gone(self.disk().open(&sealed.sealed_name()).and_then(|file| file.truncate(sealed.bytes)), ())
     }
 }
 

@@ -102,6 +102,19 @@ fn what_a_backup_vouches_for_is_all_that_was_acknowledged_and_outlasts_a_power_c
 }
 
 #[test]
+fn a_file_that_was_in_doubt_takes_no_more_room_than_is_counted() {
+    for is_cut in [false, true] {
+        let disk = SimDisk::default();
+        let log = Log::open(Arc::new(disk.clone()), 10_000, [0; 32]).unwrap();
+        while log.tend().unwrap() {}
+        Appender::urgent(&log).vouching().append(&records(1..=3)).unwrap();
+        let log = Log::open_doubting(Arc::new(disk.clone()), 10_000, [1; 32], |_, _| true).unwrap();
+        if is_cut { log.cut_after(2) } else { log.end_doubt() }.unwrap();
+        assert_eq!(disk.used_bytes(), log.bytes());
+    }
+}
+
+#[test]
 fn no_flipped_bit_puts_an_acknowledged_commit_in_doubt() {
     let original = SimDisk::default();
     Appender::urgent(&open(&original, 0)).vouching().append(&records(1..=3)).unwrap();

@@ -13,6 +13,19 @@ pub struct Generation {
     pub turn: u32,
 }
 
+/// How far a folder goes, or an anchor has seen the stream go. A later generation may have cut it back.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Stage {
+    pub generation: Generation,
+    pub position: u64,
+}
+
+impl Stage {
+    pub fn position_in(self, generation: Generation) -> u64 {
+        if self.generation == generation { self.position } else { 0 }
+    }
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Lineage {
     /// The data folder has all that was saved before this generation.
@@ -31,10 +44,21 @@ impl Lineage {
         self.is_short || self.folder < self.anchor.max(far.anchor)
     }
 
+    /// Of a folder that goes up to `position`, in the light of what the far end's anchor has `seen`. Its own anchor may
+    /// be new, or have gone back with it.
+    pub fn measured(self, position: u64, seen: Stage) -> Lineage {
+        Lineage { is_short: self.is_short || Stage { generation: self.folder, position } < seen, ..self }
+    }
+
     /// Whether a receiver's folder is old. Unless it is, it joins a generation before the sender's does, so that shows
     /// even if both anchors have missed it.
     pub fn lags(self, sender: Lineage) -> bool {
         self.is_old(sender) || self.folder < sender.folder
+    }
+
+    /// Whether the far log is of an earlier generation. One that is catching up has only its anchor to deny that.
+    pub fn is_later_than(self, far: Lineage) -> bool {
+        self.folder > far.folder && self.folder >= far.anchor
     }
 
     /// Whether going on could give saved positions to other messages, while a third machine still has those.

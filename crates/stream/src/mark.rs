@@ -26,7 +26,7 @@ impl Mark {
 }
 
 /// The front of a batch's digest, which readers get with each of its messages.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ShortDigest(pub [u8; 16]);
 
 impl Digest {

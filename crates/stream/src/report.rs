@@ -44,6 +44,8 @@ pub struct Report {
     /// Positions that this machine's sender had written before this start, and that neither log then had. Messages that
     /// it had accepted there have gone with its data, and their producers must resend them.
     pub unsaved_lost: Spans,
+    /// The same if both folders had gone back. Those messages may have been saved and read.
+    pub rolled_back: Spans,
     /// One end lacks what it should have and the other may, or the far end has not been heard to deny that.
     pub only_one_copy: bool,
     pub refilled_bytes: u64,

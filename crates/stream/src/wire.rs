@@ -8,7 +8,7 @@ use crate::checkpoint::Seal;
 pub use crate::lineage::{Generation, Lineage};
 pub use crate::retention::{Floors, Limits};
 use crate::seams::Seam;
-use crate::{Digest, Mark, Receipt, Stop, StreamId};
+use crate::{Digest, Mark, Receipt, ShortDigest, Stop, StreamId};
 
 /// A sender's bid for the stream. The receiver serves only the highest that it has seen.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -134,6 +134,10 @@ pub struct Grant {
     pub agreed: Option<Ballot>,
     /// As its disks have it.
     pub lineage: Lineage,
+    /// How far its anchor had seen it write before this start, in the anchor's generation.
+    pub anchored_position: u64,
+    /// The first and the last of the saved positions that it lacks, other than those known to be lost.
+    pub holes: Option<(u64, u64)>,
     /// It has heard that this session is open, has synced that, and has the newest list of refused readers.
     pub is_open: bool,
     pub echo: Echo,
@@ -153,7 +157,7 @@ pub struct Grant {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Partial {
     /// Of the whole.
-    pub digest: Digest,
+    pub digest: ShortDigest,
     pub bytes: u64,
 }
 

@@ -80,7 +80,7 @@ struct Exchange {
 }
 
 impl Keeper {
-    pub fn new(node: NodeId, retention: Retention) -> Keeper {
+    pub fn new(node: NodeId, retention: Retention, holes: Spans) -> Keeper {
         Keeper {
             node,
             inventory: Inventory {
@@ -95,7 +95,7 @@ impl Keeper {
             cleared_through: 0,
             may_prune: false,
             surveyed_through: 0,
-            holes: Spans::default(),
+            holes,
             has_looked_for_holes: false,
             far_loss: None,
             due_refusals_version: None,
@@ -267,6 +267,16 @@ impl Keeper {
         Holdings { floors: self.retention.floors, has_holes, loss, want, refusals_version }
     }
 
+    /// What some other folder may have, and this one lacks.
+    pub fn open_holes(&self) -> Spans {
+        self.holes.without(&self.retention.lost)
+    }
+
+    /// Whether this log, which goes up to `end`, has holes within `span` too or ends before that does.
+    pub fn lacks_part_of(&self, span: Span, end: u64) -> bool {
+        end < span.last || self.holes.at_or_after(span.first).is_some_and(|hole| hole.first <= span.last)
+    }
+
     /// Stops this process for good.
     pub fn note_fork(&mut self, position: u64) {
         self.fork = Some(position);
@@ -333,7 +343,7 @@ impl Keeper {
     }
 
     fn may_have_holes(&self) -> bool {
-        !self.has_looked_for_holes || !self.holes.without(&self.retention.lost).is_empty()
+        !self.has_looked_for_holes || !self.open_holes().is_empty()
     }
 
     fn pull(&self) -> Option<&Pull> {

@@ -1,6 +1,7 @@
 //! Keeps a sender with an old folder waiting while another is refilling the receiver.
 //!
-//! Its takeover would fence the only copy. The other may be dead, so the wait ends once the refill stands still.
+//! It could not carry the refill on. The other may be dead, so the wait ends once the refill stands still. The newcomer
+//! then gets a session, in which it takes over if it has what the receiver lacks, and otherwise stops.
 
 use scree_base::Instant;
 

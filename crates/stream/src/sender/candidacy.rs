@@ -101,6 +101,11 @@ impl Candidacy {
         self.synced = term;
     }
 
+    /// The receiver may have been replaced, and have got no further than its start.
+    pub fn is_out_of_step(&self) -> bool {
+        self.is_out_of_step
+    }
+
     pub fn is_fenced(&self) -> bool {
         self.term.fenced
     }

@@ -34,6 +34,12 @@ pub struct Far {
     pub has_gone_back: bool,
 }
 
+impl Far {
+    pub fn mark(self) -> Option<Mark> {
+        self.receipt.map(|receipt| receipt.mark)
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Plan {
     /// Have the receiver drop its doubtful tail, and compare again.
@@ -98,6 +104,11 @@ impl<'a> History<'a> {
     /// The end of the last batch that begins at or before the mark at `position`.
     pub fn mark_near(self, position: u64) -> Option<Mark> {
         self.batches.iter().rfind(|batch| batch.before.position <= position).map(|batch| batch.end)
+    }
+
+    /// Whether the start found the log to go as far as `mark`, which is saved, and yet does not count it so.
+    pub fn hides(self, mark: Mark) -> bool {
+        self.saved.is_some_and(|saved| saved.mark.position < mark.position) && mark.position <= self.reach
     }
 
     /// All that the receiver holds is known to be of this history.

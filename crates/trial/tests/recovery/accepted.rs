@@ -259,6 +259,7 @@ fn world_with_last_words() -> Result<(World, SimDisk), Violation> {
     let mut world = world()?;
     world.followers.clear();
     world.twins.guests = vec!["last"];
+    begin_segment(&mut world)?;
     accept_unsent(&mut world, LAST_WORDS);
     let disk = world.sites[0].host.disk.clone();
     Ok((world, disk))

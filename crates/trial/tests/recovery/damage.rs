@@ -96,6 +96,7 @@ fn a_bad_sector_that_takes_saved_and_unsent_messages_is_reported() -> Outcome {
     const SAVED: &[u8] = b"saved in time";
     const LAST_WORDS: &[u8] = b"accepted at the last moment";
     let world = &mut world()?;
+    begin_segment(world)?;
     assert_eq!(sender(world).handle_submit("early", 1, &[SAVED]), None);
     let disk = world.sites[0].host.disk.clone();
     world.followers.clear();
@@ -118,6 +119,7 @@ fn one_bad_sector_at_the_end_stops_the_sender_only_if_it_took_what_the_receiver_
     const SAVED: &[u8] = b"saved in time";
     for is_all_sent in [true, false] {
         let world = &mut world()?;
+        begin_segment(world)?;
         assert_eq!(sender(world).handle_submit("early", 1, &[SAVED]), None);
         world.followers.clear();
         world.run_for(A_WHILE)?;

@@ -27,9 +27,9 @@ fn an_end_with_an_abandoned_history_stops_both_and_spoils_nothing() -> Outcome {
 /// The sender's disk does not yet know that those messages are saved, so they look like ones that were replaced.
 #[test]
 fn an_abandoned_history_does_not_displace_what_was_saved_since_the_last_checkpoint() -> Outcome {
-    for dead in [10, 20, 100] {
+    for (dead, is_noted) in [10, 20, 100].into_iter().flat_map(|dead| [(dead, false), (dead, true)]) {
         let (world, [_, backup]) = &mut world_after_a_rollback(dead, 0, None)?;
-        save_and_restore_at_once(world, backup)?;
+        save_and_restore_at_once(world, backup, is_noted)?;
         await_stop(world)?;
 
         restart_both_with(world, restart_receiver_on, SimDisk::default());
@@ -44,31 +44,29 @@ fn an_abandoned_history_does_not_displace_what_was_saved_since_the_last_checkpoi
 fn an_abandoned_history_displaces_nothing_although_the_first_batch_since_the_checkpoint_is_damaged() -> Outcome {
     for (dead, first) in [(10, 5), (10, 10), (20, 10), (100, 10)] {
         let (world, [_, backup]) = &mut world_after_a_rollback(dead, 0, None)?;
-        let (disk, earlier) = (world.sites[0].host.disk.clone(), world.sites[0].host.disk.snapshot());
-        for (seq, payloads) in [(1, vec![b"the first"; first]), (first as u64 + 1, vec![b"the later"; 20 - first])] {
-            assert_eq!(sender(world).handle_submit("live", seq, &payloads), None);
-            world.run_for(A_WHILE)?;
-        }
-        hold_checkpoint_back(&earlier, &disk);
-        let (name, offset) = super::damage::find_text(&disk, b"the first");
-        disk.flip_bit(&name, 8 * offset);
-        restart_both_with(world, restart_receiver_on, backup.snapshot());
-        watch_for_dead_messages(world)?;
-        await_stop(world)?;
-        super::damage::find_text(&disk, b"the later");
+        save_with_the_first_batch_damaged(world, first)?;
+        hold_receipts_back(world);
+        demand_a_stop_beside(world, backup)?;
     }
     Ok(())
 }
 
-/// Known issue. The anchors went back too, so the abandoned history passes for the later one.
+/// The anchors went back too, so the abandoned history has the later generation.
 #[test]
-#[should_panic(expected = "a reader got the abandoned history")]
-fn the_history_of_two_machines_that_were_put_back_whole_displaces_nothing_either() {
-    let (abandoned, [_, backup]) = &mut world_after_a_rollback(100, 0, None).unwrap();
-    restart_both_with(abandoned, restart_receiver_on, backup.snapshot());
-    save(abandoned, "dead", 0).unwrap();
-    let (world, _) = &mut world_after_a_rollback(0, 0, None).unwrap();
-    save_and_restore_at_once(world, &abandoned.receiver.disk).unwrap();
+fn the_history_of_two_machines_that_were_put_back_whole_displaces_nothing_either() -> Outcome {
+    for dead in [10, 20, 100] {
+        let (abandoned, [_, backup]) = &mut world_after_a_rollback(dead, 0, None)?;
+        restart_both_with(abandoned, restart_receiver_on, backup.snapshot());
+        save(abandoned, "dead", 0)?;
+        let (world, _) = &mut world_after_a_rollback(0, 0, None)?;
+        save_and_restore_at_once(world, &abandoned.receiver.disk, true)?;
+        await_stop(world)?;
+
+        let (world, _) = &mut world_after_a_rollback(0, 0, None)?;
+        save_with_the_first_batch_damaged(world, 10)?;
+        demand_a_stop_beside(world, &abandoned.receiver.disk)?;
+    }
+    Ok(())
 }
 
 #[test]
@@ -205,11 +203,34 @@ fn save(world: &mut World, name: &str, messages: u64) -> Outcome {
     world.run_for(A_WHILE)
 }
 
-fn save_and_restore_at_once(world: &mut World, receivers: &SimDisk) -> Outcome {
+fn save_and_restore_at_once(world: &mut World, receivers: &SimDisk, is_noted: bool) -> Outcome {
     assert_eq!(sender(world).handle_submit("live", 1, &[[7; 100]; 20]), None);
     world.run_until("the receipt", |world| sender_report(world).saved_through == COMMON + 20)?;
+    if !is_noted {
+        hold_receipts_back(world);
+    }
     restart_both_with(world, restart_receiver_on, receivers.snapshot());
     watch_for_dead_messages(world)
+}
+
+fn save_with_the_first_batch_damaged(world: &mut World, first: usize) -> Outcome {
+    let (disk, earlier) = (world.sites[0].host.disk.clone(), world.sites[0].host.disk.snapshot());
+    for (seq, payloads) in [(1, vec![b"the first"; first]), (first as u64 + 1, vec![b"the later"; 20 - first])] {
+        assert_eq!(sender(world).handle_submit("live", seq, &payloads), None);
+        world.run_for(A_WHILE)?;
+    }
+    hold_checkpoint_back(&earlier, &disk);
+    let (name, offset) = super::damage::find_text(&disk, b"the first");
+    disk.flip_bit(&name, 8 * offset);
+    Ok(())
+}
+
+fn demand_a_stop_beside(world: &mut World, receivers: &SimDisk) -> Outcome {
+    restart_both_with(world, restart_receiver_on, receivers.snapshot());
+    watch_for_dead_messages(world)?;
+    await_stop(world)?;
+    super::damage::find_text(&world.sites[0].host.disk, b"the later");
+    Ok(())
 }
 
 fn restart_both_with(world: &mut World, restart: fn(&mut World, SimDisk), disk: SimDisk) {

@@ -126,6 +126,22 @@ fn hold_checkpoint_back(earlier: &SimDisk, disk: &SimDisk) {
     ["checkpoint.0", "checkpoint.1"].iter().for_each(|name| scree_trial::copy_file(earlier, disk, name).unwrap());
 }
 
+/// As if the sender had noted no receipt, which earlier versions did not.
+fn hold_receipts_back(world: &World) {
+    world.sites[0].host.anchor.open("reach").unwrap().truncate(60).unwrap();
+}
+
+/// The sender's segment has just begun and it has a spare, wherever the dice had left its log.
+fn begin_segment(world: &mut World) -> Outcome {
+    world.followers.clear();
+    world.twins.guests.push("filler");
+    for (seq, bytes) in [(1, settings().segment_bytes as usize), (2, 1)] {
+        assert_eq!(sender(world).handle_submit("filler", seq, &[vec![7; bytes]]), None);
+        world.run_for(A_WHILE)?;
+    }
+    Ok(())
+}
+
 fn content(disk: &SimDisk, name: &str) -> Vec<u8> {
     let file = disk.open(name).unwrap();
     let mut bytes = vec![0; file.size().unwrap() as usize];

@@ -389,7 +389,8 @@ enum Anchor {
 }
 
 /// Both ends restart. The receiver is full and lacks saved messages, which the sender's checkpoint is too early to show.
-fn read_at_a_full_receiver(is_old: bool, anchor: Anchor) -> Result<usize, Violation> {
+/// It must serve no reader until it has got past those. Says whether it is still short of them for lack of room.
+fn read_at_a_full_receiver(is_old: bool, anchor: Anchor) -> Result<bool, Violation> {
     let world = &mut World::new(1, Settings { readers: vec!["reader".into()], ..settings() }, 3);
     world.followers.clear();
     offer(world, 200).and_then(|()| world.run_for(A_WHILE))?;
@@ -402,6 +403,9 @@ fn read_at_a_full_receiver(is_old: bool, anchor: Anchor) -> Result<usize, Violat
     if !is_old {
         disk.remove(segments(&disk).iter().nth_back(1).unwrap()).unwrap();
     }
+    if !matches!(anchor, Anchor::Restored) {
+        hold_receipts_back(world);
+    }
     match anchor {
         Anchor::Kept => {}
         Anchor::Lost => world.receiver.anchor = SimDisk::default(),
@@ -410,26 +414,29 @@ fn read_at_a_full_receiver(is_old: bool, anchor: Anchor) -> Result<usize, Violat
     world.start_sender(0).unwrap();
     restart_receiver_on(world, disk.clone());
     disk.set_capacity(Some(disk.used_bytes()));
-    world.run_for(KEEP)?;
+    let end = world.now + KEEP;
+    world.run_until("the time to pass", |world| {
+        let is_behind = receiver(world).report().synced_through < head;
+        assert!(!is_behind || read(world, 1, false).unwrap() == 0, "it has served");
+        world.now >= end
+    })?;
     let Report { state, synced_through, .. } = receiver(world).report();
-    assert!(state == State::StorageFailed && synced_through < head);
-    Ok(read(world, 1, false).unwrap())
+    Ok(state == State::StorageFailed && synced_through < head)
 }
 
 /// Seed 10019424 had the damage.
 #[test]
 fn an_old_or_damaged_receiver_holds_its_readers_although_it_is_full() -> Outcome {
     for (is_old, anchor) in [(true, Anchor::Kept), (true, Anchor::Lost), (false, Anchor::Kept)] {
-        assert_eq!(read_at_a_full_receiver(is_old, anchor)?, 0);
+        assert!(read_at_a_full_receiver(is_old, anchor)?);
     }
     Ok(())
 }
 
-/// All four disks are then just as if nothing had been restored, and a receiver that held its readers would stay full.
+/// Only the sender's anchor then shows that more was saved.
 #[test]
-#[should_panic(expected = "it has served")]
-fn a_full_receiver_holds_its_readers_although_its_anchor_was_restored_too() {
-    assert_eq!(read_at_a_full_receiver(true, Anchor::Restored).unwrap(), 0, "it has served");
+fn a_full_receiver_holds_its_readers_although_its_anchor_was_restored_too() -> Outcome {
+    read_at_a_full_receiver(true, Anchor::Restored).map(drop)
 }
 
 /// The sender dies before it has sent its list of refused readers, and a failed write would bar the next session.

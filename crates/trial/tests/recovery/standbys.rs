@@ -69,14 +69,89 @@ fn an_old_sender_takes_over_only_once_the_receiver_has_been_refilled() -> Outcom
     Ok(())
 }
 
+/// N17. Nobody can tell that from a death.
 #[test]
-fn an_old_sender_takes_over_from_one_that_has_died_in_a_refill() -> Outcome {
+fn an_old_sender_does_not_fence_one_that_is_paused_in_a_refill() -> Outcome {
+    for (restarts_receiver, is_new) in [(false, false), (true, false), (false, true)] {
+        let world = &mut world_in_a_refill(|_| Ok(()))?;
+        world.sites[0].host.paused_until = world.now + PATIENCE;
+        if restarts_receiver {
+            world.start_receiver().unwrap();
+        }
+        if is_new {
+            world.sites[1].host = Host::new(SimDisk::default());
+        }
+        world.sites[1].host.paused_until = world.now;
+        world.start_sender(1).unwrap();
+        world.run_for(5 * PATIENCE)?;
+        let Report { state, lost, only_one_copy, .. } = sender_report(world);
+        assert!(state == State::Running && lost.is_empty() && !only_one_copy, "the only copy is fenced");
+    }
+    Ok(())
+}
+
+#[test]
+fn an_old_sender_takes_over_from_one_that_has_died_in_a_refill_once_it_is_told_to() -> Outcome {
     let world = &mut world_in_a_refill(|_| Ok(()))?;
     world.sites.remove(0);
     world.sites[0].host.paused_until = world.now;
     world.start_sender(0).unwrap();
     world.run_for(PATIENCE / 2)?;
+    assert_eq!(sender_report(world).stop, Some(Stop::Outdated));
+    let Host { disk, anchor, .. } = &world.sites[0].host;
+    overrule(Arc::new(disk.clone()), Arc::new(anchor.clone())).unwrap();
+    world.start_sender(0).unwrap();
+    world.run_for(PATIENCE / 2)?;
     assert_eq!(sender_report(world).state, State::Running);
+    Ok(())
+}
+
+/// The receiver's log is then of the newest generation, and its folder has yet to join that.
+#[test]
+fn an_overruled_sender_drops_its_unsaved_batches_for_a_receiver_that_was_catching_up() -> Outcome {
+    let world = &mut world()?;
+    super::damage::accept_unsent(world, b"dead");
+    let mut displaced = std::mem::replace(&mut world.sites[0].host, Host::new(SimDisk::default()));
+    world.replace_sender_disk(0, SimDisk::default());
+    world.start_sender(0).unwrap();
+    world.run_until("the refill", |world| world.is_healthy()).and_then(|()| save_unheard(world))?;
+    world.followers.clear();
+    world.receiver.kill();
+    world.twins.guests.push("bulk");
+    assert_eq!(sender(world).handle_submit("bulk", 1, &vec![[7; PAYLOAD_BYTES_MAX]; 100]), None);
+    world.run_for(A_WHILE)?;
+    world.forward.flush();
+    world.forward.bytes_per_s = Some(1_000_000);
+    restart_receiver_on(world, SimDisk::default());
+    world.run_until("a checkpoint", |world| receiver(world).report().synced_through > 0)?;
+    world.run_for(Duration::from_millis(100))?;
+
+    displaced.kill();
+    overrule(Arc::new(displaced.disk.clone()), Arc::new(displaced.anchor.clone())).unwrap();
+    let receivers = [world.receiver.disk.clone(), world.receiver.anchor.clone()];
+    let world = &mut World::new(1, settings(), 0);
+    world.followers.clear();
+    (world.sites[0].host, [world.receiver.disk, world.receiver.anchor]) = (displaced, receivers);
+    world.start_sender(0).and(world.start_receiver()).unwrap();
+    world.run_for(PATIENCE)?;
+    assert_eq!((sender_report(world).stop, sender_report(world).state), (None, State::Running));
+    Ok(())
+}
+
+/// It has all that the receiver lacks. Or it is on the machine that served last, so that no other has more.
+#[test]
+fn a_sender_needs_no_operator_to_take_over_in_a_refill_if_it_fences_no_better_copy() -> Outcome {
+    for is_standby in [true, false] {
+        let world = &mut world_in_a_refill(|_| Ok(()))?;
+        world.sites.truncate(1);
+        let disk = if is_standby { world.sites[0].host.disk.snapshot() } else { SimDisk::default() };
+        if is_standby {
+            world.sites[0].host.anchor = SimDisk::default();
+        }
+        restart_sender_on(world, disk);
+        world.run_for(PATIENCE / 2)?;
+        assert_eq!(sender_report(world).state, State::Running);
+    }
     Ok(())
 }
 
@@ -169,6 +244,59 @@ fn a_power_cut_lets_no_recent_backup_pass_for_current() -> Outcome {
     Ok(())
 }
 
+/// No end has restarted since the backup, and the standby's anchor is new or a copy. So only the far end's knows better.
+#[test]
+fn a_standby_on_a_backup_from_the_last_generation_refills_no_empty_or_old_end() -> Outcome {
+    for case in 0..8 {
+        let [is_senders, has_anchor, is_far_empty] = [1, 2, 4].map(|bit| case & bit > 0);
+        let world = &mut world()?;
+        let copy = |disk: &SimDisk, is_copied| if is_copied { disk.snapshot() } else { SimDisk::default() };
+        let senders = copy(&world.sites[0].host.disk, is_senders || !is_far_empty);
+        offer(world, if is_far_empty { 0 } else { 20 }).and_then(|()| drain(world))?;
+        let receivers = copy(&world.receiver.disk, !is_senders || !is_far_empty);
+        let anchor = copy(if is_senders { &world.sites[0].host.anchor } else { &world.receiver.anchor }, has_anchor);
+        save_unheard(world)?;
+        world.followers.clear();
+        *(if is_senders { &mut world.sites[0].host.anchor } else { &mut world.receiver.anchor }) = anchor;
+        restart_receiver_on(world, receivers);
+        restart_sender_on(world, senders);
+        assert_eq!(await_stop(world)?, Stop::Outdated, "case {case}");
+    }
+    Ok(())
+}
+
+/// The first receiver has output them, and its receipt never arrived.
+#[test]
+fn a_standby_receiver_gives_no_unsaved_positions_to_an_emptied_sender() -> Outcome {
+    let world = &mut world()?;
+    let standby = Host::new(world.receiver.disk.snapshot());
+    world.back.weather.is_blocked = true;
+    offer(world, 20).and_then(|()| world.run_for(A_WHILE))?;
+    world.followers.clear();
+    world.back.flush();
+    (world.receiver, world.back.weather.is_blocked) = (standby, false);
+    world.start_receiver().unwrap();
+    restart_sender_on(world, SimDisk::default());
+    assert_eq!(await_stop(world)?, Stop::Outdated);
+    Ok(())
+}
+
+/// It cannot sync its bid or its promise, so nothing ends the last session.
+#[test]
+fn no_end_reports_two_copies_beside_an_empty_one_that_cannot_write() -> Outcome {
+    for end in 0..2 {
+        let (world, disk) = (&mut world()?, SimDisk::default());
+        world.followers.clear();
+        [restart_sender_on, restart_receiver_on][end](world, disk.clone());
+        disk.fail_syncs(u32::MAX);
+        world.run_for(A_WHILE)?;
+        assert!(world.reports()[1 - end].as_ref().unwrap().only_one_copy, "end {end} has no copy");
+        disk.fail_syncs(0);
+        world.run_until("two copies", |world| world.is_healthy())?;
+    }
+    Ok(())
+}
+
 /// Or a backup from that time would pass for current.
 #[test]
 fn nothing_is_saved_that_an_anchor_has_failed_to_note() -> Outcome {
@@ -210,6 +338,26 @@ fn a_pair_of_backups_goes_on_after_a_crash_in_their_first_agreement() -> Outcome
         world.start_sender(0).and(world.start_receiver()).unwrap();
         world.run_until("two copies", |world| world.is_healthy())?;
     }
+    Ok(())
+}
+
+#[test]
+fn saved_messages_that_go_in_a_rollback_are_not_called_unsaved() -> Outcome {
+    let world = &mut world()?;
+    let ([senders, receivers], first) =
+        ([world.sites[0].host.disk.snapshot(), world.receiver.disk.snapshot()], world.checker.output() + 1);
+    save_unheard(world)?;
+    let (anchors, last) = ([world.sites[0].host.anchor.clone(), world.receiver.anchor.clone()], world.checker.output());
+
+    let world = &mut World::new(1, settings(), 0);
+    world.followers.clear();
+    [world.sites[0].host.anchor, world.receiver.anchor] = anchors;
+    restart_sender_on(world, senders);
+    restart_receiver_on(world, receivers);
+    world.run_until("two copies", |world| world.is_healthy())?;
+    let Report { unsaved_lost, rolled_back, .. } = sender_report(world);
+    assert!(unsaved_lost.is_empty(), "they were saved");
+    assert_eq!(Vec::from_iter(rolled_back.iter()), [Span::new(first, last)]);
     Ok(())
 }
 

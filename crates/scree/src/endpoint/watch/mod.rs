@@ -274,6 +274,16 @@ impl Samples {
 
 /// Says whether there is one. It is no finding, since nothing is left for an operator to mend.
 fn log_unsaved_loss(report: &Report) -> bool {
+    if let Some(span) = report.rolled_back.iter().next() {
+        tracing::warn!(
+            reason = "rolled_back",
+            "Both data folders have gone back, and positions {} to {} will go to other messages. \
+             What they held may have been saved and read.",
+            span.first,
+            span.last
+        );
+        return true;
+    }
     let Some(span) = report.unsaved_lost.iter().next() else { return false };
     tracing::warn!(
         reason = "unsaved_lost",

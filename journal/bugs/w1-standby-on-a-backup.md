@@ -1,0 +1,24 @@
+# W1, sequel: a standby on a backup gave saved positions to other messages
+
+## How it showed
+
+A tester of operations took a backup of one end, saved ten more messages, and started a new machine on it while the far end had lost its data disk. Both said *ok*, and position 11 went to another message. No anchor had been lost.
+
+## Cause
+
+Within one generation only an end's own anchor could show its folder to be short. A standby's is new, or was copied with the folder.
+
+## Fix
+
+Each end measures the other's folder by its own note too. The grant carries the receiver's, which is all that it had written. The sender's is [the saved mark](n11-dead-history-before-a-checkpoint.md),
+since a current receiver may lack the rest. A receiver with a new anchor is held to all that the sender had written: the machine before it may have output that.
+
+## Test
+
+`a_standby_on_a_backup_from_the_last_generation_refills_no_empty_or_old_end` and `a_standby_receiver_gives_no_unsaved_positions...` in `recovery/standbys.rs`. Both failed without the fix, and the tester's cases pass.
+
+## Cost
+
+8 bytes in a grant, within version 8. To make room, a partly received checkpoint is named by 16 bytes of its digest. The longest status now has all of its 512 bytes.
+A current receiver that has lost its anchor, beside a sender that has lost unsaved messages with its folder, needs `--overrule`.
+A receiver that is put back with its anchor, beside an emptied sender, is still believed if it lacks only what was output and not yet saved. It is then just like a current one.

@@ -1,0 +1,21 @@
+# W14: after a rollback, saved messages were called "never saved"
+
+## How it showed
+
+A tester of operations restored both folders. The sender named the positions since as `unsaved_lost`, and asked for them to be resent. They had been saved and read.
+
+## Cause
+
+It took all that its anchor had seen, and neither log had, for unsaved. That holds only beside a current receiver.
+
+## Fix
+
+If both folders are old, or the anchor's saved mark lies among them, it names those positions as `rolled_back`, and says that they may have been read.
+
+## Test
+
+`saved_messages_that_go_in_a_rollback_are_not_called_unsaved` in `recovery/standbys.rs`, which failed without the fix.
+
+## Cost
+
+One more field in the status.
