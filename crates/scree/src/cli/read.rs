@@ -1,6 +1,6 @@
 //! `scree read`
 
-use std::io::{self, BufWriter, ErrorKind, Write};
+use std::io::{self, ErrorKind, Write};
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail};
@@ -9,13 +9,11 @@ use scree_api::v1::{Message, ReadRequest};
 use tonic::Status;
 
 use super::place::Place;
-use super::say;
 use super::tls::TlsOptions;
+use super::{say, whole_lines};
 
 /// A silence this long, before the end, is worth an explanation.
 const HINT_AFTER: Duration = Duration::from_secs(3);
-/// What a pipe takes in one write.
-const OUTPUT_BUFFER_BYTES: usize = 64 << 10;
 
 /// All that the usual ways of splitting text into lines take for the end of one.
 const LINE_BREAKS: [char; 10] = ['\n', '\r', '\x0b', '\x0c', '\x1c', '\x1d', '\x1e', '\u{85}', '\u{2028}', '\u{2029}'];
@@ -31,15 +29,26 @@ pub struct Read {
     /// Go on after this position. Given as `--marks` prints it, the read is refused unless the stream has that message
     #[arg(long, value_name = "MARK", conflicts_with = "from")]
     after: Option<Place>,
+    // It gains new messages as they come. It is off so that the command ends; turn it on for a consumer that runs for
+    // good. Nothing was measured, and it has no journal entry.
     /// Wait for new messages instead of stopping at the end
     #[arg(long, short)]
     follow: bool,
+    // It gains a read that needs no sender; the time that it saves was not measured. It is off because an old disk then
+    // passes its end off as the end of the stream. Turn it on when the sender's site is gone. See
+    // journal/restart-time.md and journal/bugs/s7-allow-behind-at-a-hole.md.
     /// Read what a restarted receiver has, without waiting until it has heard from the sender
     #[arg(long)]
     allow_behind: bool,
+    // It gains each message's origin, and one line for any payload. It is off so that a pipe gets the payloads as they
+    // were sent; turn it on for payloads that may hold line breaks. Nothing was measured. See
+    // journal/bugs/w10-one-message-as-two.md.
     /// Print position, producer, seq and the escaped payload, separated by tabs
     #[arg(long, short)]
     long: bool,
+    // It gains a place to resume from that another history cannot pass for. It is off because the consumer must parse
+    // it; turn it on for any that resumes or confirms. Nothing was measured. See
+    // journal/bugs/w8-reader-in-another-history.md.
     /// Like `--long`, with each position as POSITION:DIGEST, for `--after` and `scree confirm`
     #[arg(long)]
     marks: bool,
@@ -90,13 +99,13 @@ impl Read {
     }
 
     fn print(&self, messages: &[Message]) -> io::Result<()> {
-        let mut output = BufWriter::with_capacity(OUTPUT_BUFFER_BYTES, io::stdout().lock());
+        let mut output = Vec::new();
         for message @ Message { position, producer, seq, payload, .. } in messages {
             if self.long || self.marks {
                 let place = Place { position: *position, mark: self.marks.then(|| message.mark()).flatten() };
                 write!(output, "{place}\t{}\t{seq}\t{}", producer.escape_debug(), payload.escape_ascii())?;
             } else if has_line_break(payload) {
-                output.flush()?;
+                whole_lines::print(&output)?;
                 let words = "has a line break, and would pass for two messages; `--long` prints it escaped";
                 return Err(io::Error::other(format!("the message at position {position} {words}")));
             } else {
@@ -104,7 +113,7 @@ impl Read {
             }
             output.write_all(b"\n")?;
         }
-        output.flush()
+        whole_lines::print(&output)
     }
 }
 
