@@ -138,6 +138,13 @@ def test_an_idle_endpoint_is_not_healthy_on_a_bad_disk(mesh, stack, injection, r
     eventually(lambda: reasons(mesh.sender_admin) == [])
 
 
+def test_an_idle_endpoint_is_not_healthy_if_only_its_anchors_disk_is_bad(mesh, stack, folder):
+    (anchor,) = folder.glob("mesh/receiver/*.anchor")
+    with tampering(stack, "open,openat:error=EROFS", "-f", "-p", str(mesh.pid("receiver")), "-P", str(anchor)):
+        eventually(lambda: "storage_failed" in reasons(mesh.receiver_admin))
+    eventually(lambda: reasons(mesh.receiver_admin) == [])
+
+
 def test_a_receiver_is_not_healthy_while_its_readers_hang_on_the_disk(mesh, stack):
     send(mesh, "plant", 10)
     with tampering(stack, "pread64:delay_enter=100s", "-f", "-p", str(mesh.pid("receiver"))):
