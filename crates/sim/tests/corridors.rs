@@ -128,6 +128,30 @@ fn a_dropper_of_one_in_2000_is_avoided_although_it_hints_at_a_stall_before_each_
     });
 }
 
+/// The first of three relays side by side has an excuse for each loss. Its round trip is half the others'.
+#[test]
+fn a_careful_dropper_of_one_in_2000_is_routed_round_in_a_calm_mesh() {
+    const HALF_S: u32 = 60;
+    scree_sim::use_cheap_signatures();
+    (1..3).into_par_iter().for_each(|seed| {
+        let links = |relay| vec![(NodeId::SENDER, relay), (relay, NodeId::RECEIVER)];
+        let topology = Topology { relays: 3, links: (0..3).map(NodeId::relay).flat_map(links).collect() };
+        let load = Load { sizes: vec![(64, 1.0)], ..Load::steady((2 * HALF_S).into(), 500.0) };
+        let mut workload = Workload { topology, faults: Vec::new(), load };
+        workload.add(0.0, delay(Links::All, 2.0));
+        workload.add(0.0, delay(Links::Pairs(links(FIRST)), 1.0));
+        workload.add(0.0, corrupt(&[FIRST], Attack::Alibi { one_in: 2000 }));
+        let mut simulation = Simulation::<Ports>::new(workload, Options::new(seed));
+        let [before, after] = [HALF_S, 2 * HALF_S].map(|second| {
+            simulation.run_until(second.into());
+            [FIRST, FAST, SLOW].map(|relay| simulation.traffic(relay).payload_bytes as f64)
+        });
+        let share = (after[0] - before[0]) / (after.iter().sum::<f64>() - before.iter().sum::<f64>());
+        assert!(share < 0.1, "seed {seed}: it still has a share of {share:.2}");
+        assert_eq!(simulation.run(5.0).violations, [""; 0]);
+    });
+}
+
 /// What became of a busy relay in the second half of a siege.
 #[derive(Debug)]
 struct Sequel {

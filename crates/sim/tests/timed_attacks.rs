@@ -235,7 +235,9 @@ fn a_sniper_is_silent_about_a_packet_that_an_honest_relay_brings_late() {
     let (mut alone, mut sniped): (Vec<_>, Vec<_>) =
         (1..11).chain(111..121).map(|seed| (strikes(seed, &[]), strikes(seed, &[3]))).unzip();
     assert!(sniped.iter().zip(&alone).all(|(sniped, alone)| sniped > alone), "{alone:?} {sniped:?}");
-    let [alone, sniped] = [&mut alone, &mut sniped].map(|strikes| *strikes.select_nth_unstable(10).1);
+    let mut added: Vec<_> = sniped.iter().zip(&alone).map(|(sniped, alone)| sniped - alone).collect();
+    let [alone, sniped, added] = [&mut alone, &mut sniped, &mut added].map(|it| *it.select_nth_unstable(10).1);
+    assert!(added > 40, "it adds only {added}, as one does that lets half of its chances pass");
     assert!(sniped > 2 * alone, "the median rose from {alone} to only {sniped}");
 }
 

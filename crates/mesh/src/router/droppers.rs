@@ -32,8 +32,9 @@ struct Link {
 
 #[derive(Clone, Debug, Default)]
 struct Relay {
-    /// Packets, lately.
+    /// Packets of data: lately, and since the last judgement.
     delivered: f64,
+    unjudged: f64,
     /// That it drops any.
     chance: f64,
     is_suspect: bool,
@@ -47,11 +48,8 @@ impl Droppers {
 
     pub fn advance(&mut self, now: f64, graph: &Graph) {
         if now - self.judged_at >= JUDGE_INTERVAL {
-            let kept = ((std::mem::replace(&mut self.judged_at, now) - now) / DROP_MEMORY).exp();
-            self.relays.iter_mut().for_each(|relay| relay.delivered *= kept);
-            for link in &mut self.links {
-                link.drops = if link.drops < DROPS_MIN { 0.0 } else { link.drops * kept };
-            }
+            let elapsed = now - std::mem::replace(&mut self.judged_at, now);
+            self.fade(elapsed, graph);
             self.judge(graph);
         }
     }
@@ -75,12 +73,13 @@ impl Droppers {
         graph.exits[vertex].iter().flat_map(|&edge| [edge, edge ^ 1]).for_each(|edge| self.links[edge].drops = 0.0);
     }
 
-    pub fn handle_delivered(&mut self, now: f64, graph: &Graph, path: &[Edge]) {
+    /// Only data clears a relay, which could spare whatever is small.
+    pub fn handle_delivered(&mut self, now: f64, graph: &Graph, path: &[Edge], is_data: bool) {
         for &edge in path {
             let link = &mut self.links[edge];
             link.steady_since = if now - link.delivered_at < OUTAGE_MIN { link.steady_since } else { now };
             link.delivered_at = now;
-            self.relays[graph.head[edge]].delivered += 1.0;
+            self.relays[graph.head[edge]].unjudged += f64::from(is_data);
         }
     }
 
@@ -89,6 +88,20 @@ impl Droppers {
         let link = &mut self.links[edge];
         if link.steady_since < sent_at && link.delivered_at > lost_at && sent_at > link.dropped_at {
             (link.drops, link.dropped_at) = (link.drops + 1.0, lost_at);
+        }
+    }
+
+    /// What is known of a relay gives way to its newer packets. By time alone it fades slowly, or a relay would be
+    /// cleared just for having been routed round.
+    fn fade(&mut self, elapsed: f64, graph: &Graph) {
+        let kept = |relay: &Relay| (-elapsed / DROP_MEMORY - relay.unjudged / DROP_MEMORY_PACKETS).exp();
+        for (edge, link) in self.links.iter_mut().enumerate().filter(|(_, link)| link.drops > 0.0) {
+            let [giver, taker] = [graph.tail(edge), graph.head[edge]].map(|end| kept(&self.relays[end]));
+            let kept = if graph.tail(edge) <= GOAL { taker } else { giver.max(taker) };
+            link.drops = if link.drops < DROPS_MIN { 0.0 } else { link.drops * kept };
+        }
+        for relay in &mut self.relays {
+            (relay.delivered, relay.unjudged) = ((relay.delivered + relay.unjudged) * kept(relay), 0.0);
         }
     }
 
@@ -165,7 +178,7 @@ mod tests {
         fn deliver(&mut self, spoke: u32, packets: u32) {
             for _ in 0..packets {
                 self.now += 1.0;
-                self.droppers.handle_delivered(self.now, &self.graph, &self.path(spoke));
+                self.droppers.handle_delivered(self.now, &self.graph, &self.path(spoke), true);
                 self.droppers.advance(self.now, &self.graph);
             }
         }
