@@ -317,3 +317,5 @@ Each failure was traced to its cause.
 | The digest of the format `stream` | New, within version 8 | Not yet checked. A grant has two more fields, and a shorter digest |
 | `the_bulk_lane_gets_a_third...` | It counts the last bulk item that went before, as the queue does. The bounds are the same | It had never passed. Not yet checked |
 | `links_of_32_kbit_s_are_used`, which is expected to fail | It expects the long gap, and no longer that the share holds as well | The limits are the same, and it still fails. On seeds 1 to 12 the gap is 33 to 73 s and the share 11 to 48%, so the share had held by luck. **Looser** in that. Not yet checked |
+| `a_sniper_is_silent...` (b799408) | It compares the medians of twenty seeds, for the sums of ten | The test was wrong, since sums follow the jitter. But the medians were **looser:** a sniper that lets half of its chances pass gave a factor of 3.3 and passed, where the sums gave 1.98 and failed. The second reader added that the median gain must be over 40 strikes. It is 55, and 28 for that sniper |
+| `among_scapegoats` | Seeds 1 to 7, for 1 and 2. Each must keep every bound but that of 40 ms on the wait. The median must keep that, two seeds 25 ms, and all 160 ms | The test was wrong: [one seed in six misses 40 ms](bugs/t3-lucky-router.md#what-is-open), whichever router was tried. Stricter about gaps, crossings and the usual wait, and **looser** about one seed's wait. `among_scapegoats_on_every_seed` keeps that, and is expected to fail. Not yet checked |

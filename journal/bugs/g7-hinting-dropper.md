@@ -31,7 +31,7 @@ At each end of an outage packets are lost on a link that seems to work. And each
 
 `router/droppers.rs` counts only losses that no outage explains: the giver's planned exit delivered before, during and after the loss, and the packet did not turn up late. What a relay pleads plays no part,
 and a pleaded detour is charged to the exit that it left. In three runs of `corvane`, 7 of 485 such drops fell between two honest nodes.
-Drops are kept by link for a minute, and twice a second all are shared out anew among the links' ends. So a neighbour that is found out later takes its drops back.
+Drops are kept by link for a minute ([now longer](g7-dropper-cleared-by-detour.md)), and twice a second all are shared out anew among the links' ends. So a neighbour that is found out later takes its drops back.
 A suspect is shown as avoided and is priced. While over 0.5% of data is lost, strikes alone no longer show a relay as avoided. Exclusions and evidence are untouched.
 
 ### What can still hide

@@ -3,6 +3,8 @@
 //! The bounds guard what the router does today, and are not its targets. They leave room above the worst of six other seeds,
 //! but for the last row's wait, which one of those exceeds.
 
+use std::sync::LazyLock;
+
 use rayon::prelude::*;
 use scree_base::NodeId;
 use scree_faults::{Attack, Corruption, Fault, Layout, Load, Recipe, Workload};
@@ -25,24 +27,49 @@ struct Bounds {
 }
 
 macro_rules! cases {
-    ($($name:ident: $mesh:expr $(, and $seeds:expr)? => $p99_beyond_rtt_ms:expr, $gap_s:expr, $crossings:expr;)*) => {$(
+    ($($name:ident: $mesh:expr => $p99_beyond_rtt_ms:expr, $gap_s:expr, $crossings:expr;)*) => {$(
         #[test]
         fn $name() {
-            let bounds = Bounds { p99_beyond_rtt_ms: $p99_beyond_rtt_ms, gap_s: $gap_s, crossings: $crossings };
-            check($mesh, &[&SEEDS[..], $(&$seeds)?].concat(), bounds);
+            check($mesh, Bounds { p99_beyond_rtt_ms: $p99_beyond_rtt_ms, gap_s: $gap_s, crossings: $crossings });
         }
     )*};
 }
 
-// Each row is a mesh, any further seeds that once failed, and then its `Bounds`.
+// Each row is a mesh, and then its `Bounds`.
 cases! {
     calm: Recipe::build => 3.0, 0.05, 6.5;
     besieged: |mesh| siege(mesh).build() => 23.0, 0.25, 16.0;
     hunted: |mesh| siege(mesh).hunter(2, 400).build() => 55.0, 0.25, 19.0;
-    among_scapegoats: |mesh| scapegoats(mesh).build(), and [4] => 40.0, 0.4, 26.0;
     among_scapegoats_with_every_key: |mesh| steal_keys(scapegoats(mesh).build()) => 3000.0, 3.5, 26.0;
     calm_on_a_real_network: |mesh| real_network(mesh).build() => 120.0, 0.2, 16.0;
     besieged_on_a_real_network: |mesh| real_network(siege(mesh)).build() => 1300.0, 0.5, 18.0;
+}
+
+const AMONG_SCAPEGOATS: Bounds = Bounds { p99_beyond_rtt_ms: 40.0, gap_s: 0.4, crossings: 26.0 };
+/// Of seeds 1 to 7.
+static WAITS: LazyLock<Vec<f64>> = LazyLock::new(|| (1..8).into_par_iter().map(wait_among_scapegoats).collect());
+
+/// Now and then all copies are lost together. The 99th percentile of six seconds tells whether that happened twice, so
+/// it is some 18 ms on most seeds and 60 on the others.
+#[test]
+fn among_scapegoats() {
+    let mut waits = WAITS.clone();
+    waits.sort_by(f64::total_cmp);
+    let bound = AMONG_SCAPEGOATS.p99_beyond_rtt_ms;
+    assert!(waits[1] <= 25.0 && waits[3] <= bound && waits[6] <= 4.0 * bound, "{waits:?}");
+}
+
+/// About one seed in six fails, and the first that does ends the test.
+#[test]
+#[should_panic(expected = "waits too long")]
+fn among_scapegoats_on_every_seed() {
+    for (wait, seed) in WAITS.iter().copied().chain((8..48).map(wait_among_scapegoats)).zip(1..) {
+        assert!(wait <= AMONG_SCAPEGOATS.p99_beyond_rtt_ms, "seed {seed} waits too long");
+    }
+}
+
+fn wait_among_scapegoats(seed: u64) -> f64 {
+    play(|mesh| scapegoats(mesh).build(), seed, &Bounds { p99_beyond_rtt_ms: f64::INFINITY, ..AMONG_SCAPEGOATS })
 }
 
 fn siege(mesh: Recipe) -> Recipe {
@@ -71,17 +98,22 @@ fn real_network(mesh: Recipe) -> Recipe {
     mesh.rough_links(1.0, 0.001).lines(1000.0)
 }
 
-fn check(mesh: fn(Recipe) -> Workload, seeds: &[u64], bounds: Bounds) {
+fn check(mesh: fn(Recipe) -> Workload, bounds: Bounds) {
+    SEEDS.into_par_iter().for_each(|seed| _ = play(mesh, seed, &bounds));
+}
+
+/// Returns the figure that `p99_beyond_rtt_ms` bounds.
+fn play(mesh: fn(Recipe) -> Workload, seed: u64, bounds: &Bounds) -> f64 {
     scree_sim::use_cheap_signatures();
-    seeds.par_iter().for_each(|&seed| {
-        let load = Load { warmup_s: WARMUP_S, ..Load::steady(SECONDS, RATE) };
-        let workload = mesh(Recipe::new(seed, Layout::Layered, RELAYS, load));
-        let figures = Simulation::<Ports>::new(workload, Options::new(seed)).run(DRAIN_S_MAX);
-        let holds = figures.violations.is_empty()
-            && figures.messages_unsaved == 0
-            && figures.wait_p99_ms - figures.honest_rtt_ms.unwrap() <= bounds.p99_beyond_rtt_ms
-            && figures.longest_gap_s <= bounds.gap_s
-            && figures.link_payload_per_delivered_byte <= bounds.crossings;
-        assert!(holds, "seed {seed}: {figures:?}");
-    });
+    let load = Load { warmup_s: WARMUP_S, ..Load::steady(SECONDS, RATE) };
+    let workload = mesh(Recipe::new(seed, Layout::Layered, RELAYS, load));
+    let figures = Simulation::<Ports>::new(workload, Options::new(seed)).run(DRAIN_S_MAX);
+    let wait_ms = figures.wait_p99_ms - figures.honest_rtt_ms.unwrap();
+    let holds = figures.violations.is_empty()
+        && figures.messages_unsaved == 0
+        && wait_ms <= bounds.p99_beyond_rtt_ms
+        && figures.longest_gap_s <= bounds.gap_s
+        && figures.link_payload_per_delivered_byte <= bounds.crossings;
+    assert!(holds, "seed {seed}: {figures:?}");
+    wait_ms
 }

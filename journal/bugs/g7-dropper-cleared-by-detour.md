@@ -1,0 +1,25 @@
+# G7: a careful dropper was cleared for having been routed round
+
+## How it showed
+
+The check of the promises found P50 broken: on one of three equal paths an `alibi` dropper of 1 in 2,000 was shown as avoided, and stayed in use. The reader of [the fix for sieges](g7-hinting-dropper.md#in-a-siege) ran that case again,
+with real processes on a busy machine. It still carried 4 to 36% of the payload for four minutes, and twice became trusted again. In the simulator, on the fastest of three paths, it kept 7 to 74%.
+
+## Cause
+
+It takes about three drops to make a suspect, and drops were forgotten within a minute. A relay that had lost its traffic dropped nothing, and probes spoke for it meanwhile. And a suspect cost only 0.15 RTT, so a path that was slower by more never replaced it.
+
+## Fix
+
+Drops give way to the relay's next 12,000 packets, and by time alone only over five minutes. Only data counts in its favour. A suspect costs half an RTT.
+
+## Test
+
+`a_careful_dropper_of_one_in_2000_is_routed_round_in_a_calm_mesh` in `crates/sim/tests/corridors.rs` allows it a tenth. Without the fix 15 of 16 seeds have more. With it the worst has 4%.
+REAL
+
+## Cost
+
+A healed dropper stays a suspect for some minutes, unless it is used. In two simulated runs of `corvane` the p99 went from 53 to 55 ms and from 58 to 59. No format changes.
+
+A suspect is still used while the stream is behind and for 4 s after, and where every other path is slower by half an RTT. Every few minutes it is tried again.
