@@ -310,4 +310,30 @@ Each failure was traced to its cause.
 |---|---|---|
 | The drill `intruders` | It reads with `--long` | Since [W10](bugs/w10-one-message-as-two.md) a plain read fails on its random payloads, whatever the rights. The checker found that, and proposed this change |
 | `narrow_links_are_used_both_ways` | Seeds 1 to 5, for seed 1 | Stricter, and still expected to fail. A second reader ran seeds 2 to 7, of which five fail |
-| `the_bulk_lane_gets_a_third...` | It counts the last bulk item that went before, as the queue does. The bounds are the same | It had never passed. Not yet checked |
+| `the_bulk_lane_gets_a_third...` | It counts the last bulk item that went before, as the queue does. The bounds are the same | It had never passed. A second reader agrees: the queue charges that item, so the old bounds were off centre by its size. They are as narrow as before |
+
+## The stream's and the clients' tests since c69c06f, checked by a second reader
+
+None of these had been listed. They were judged by reading, and not run.
+
+| test | the change | verdict |
+|---|---|---|
+| The trial's channel | Items wait in two lanes for a line with a rate, and `Clear` drops those that wait | A **kinder** model. It is a perfect port, with nothing under way when a line narrows. The product changed, so the old one was wrong. The seeds set no rate, and meet no difference |
+| `..._if_the_path_narrows_in_the_midst_of_a_refill`, `..._behind_a_backlog_of_its_own_size` | Expected failures that now pass, with the same limits | They pass on that model, and so say nothing of the port. `sim/tests/progress/refills.rs` has the real one, with **looser** bounds: 8 s for 5, and a fifth of the path for a quarter |
+| The three tests of `keeper/pace.rs` | Removed with that file | Two have successors in `recovery/refills.rs`. The third filled five paths, one with a round trip of 5 s, and has none: **looser**. A real refill [is slow on such a path](bugs/s2-refill-holds-up-stream.md) |
+| The two expected failures of `seams.rs` | One test, that a life is remembered or known to be forgotten | They demanded what no bounded list can give. The two stories `..._after_more_starts_than_are_remembered` demand the outcome |
+| The trial's `restored_gaps` | A sender may stop as damaged at a gap that its backup had | The trial was wrong: that folder has lost accepted messages. The excuse is tied to those positions, and ends with the recovery |
+| The trial's restores over a sender's folder | A backup without a tag counts as damage | Right for that stop, but **looser** than it had to be. `has_damaged` is never cleared, so it also excuses later reports of damage and failed starts at an impaired end, whether or not a segment was blanked |
+| The trial's slow backups | A vanished milestone or `reserve` excuses no damage | As strict: new files bring no new excuse |
+| The trial's `is_whole` | The batches must form one chain, and the running endpoint must read them all | The trial was wrong, and harmed a second disk beyond the stated limit. Each run must still end whole. A little **kinder**: that read shows the endpoint damage which it would have had to find |
+| Three expected failures of `seeds.rs` | Now among the seeds that must pass | Two pass by the excuse above, and the third by a fix that has its own test |
+| The model of the anchors | It calls `lags`, and says whether two logs are of one moment | It follows the product, with the same properties and bounds. It has no checkpoints, so any prefix counts as one moment |
+| `a_dead_branch_is_in_doubt_also...`, `rot_at_both_ends...`, `a_restored_receiver_keeps_a_saved_tail...` | `hold_checkpoint_back` also removes the milestones | As strict. A milestone would undo the lagging checkpoint that they are about |
+| `a_receiver_starts_on_a_full_disk`, `a_disk_that_an_earlier_version_has_filled...`, `..._has_to_take_a_new_anchor` | The `reserve` is removed first | As strict. With it they would have more room than before |
+| `a_restored_receiver_that_fills...` | It must pass, waits for a piece of the checkpoint and not any item, and has a second case | The first case demands the cure as before. The new one demands only a confirmation |
+| `a_backup_that_is_restored_over_a_long_log...`, `..._that_has_rotted`, `a_full_receiver_serves_its_readers...`, `the_longest_message_gets_through...` | Expected failures that now pass | The same steps and limits. The first also demands a true copy |
+| `the_last_file_is_missed_if_it_is_deleted...`, `two_receivers_that_have_both_lost...` | A shared helper, and one more assertion | Unchanged, and stricter |
+| `a_relay_that_restarts_refuses_an_old_charter` | It must pass, also after a reload and in `scree check` | Stricter |
+| The drill `old-after-pruning` | It reads the last 10,000 again, chosen after the drain | The drill was wrong: it could choose a place that was rightly pruned by then. The old length varied from about 7,000 up |
+| `test_both_clients_get_through_a_narrow_line` | A second case | The first has the same load and rate |
+| `version_8_is_sealed_as_it_always_was`, `outdated-refill.patch` | They follow a new version and a changed line | As strict |

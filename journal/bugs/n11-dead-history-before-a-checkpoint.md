@@ -26,3 +26,5 @@ To close that, the sender would have to sync each receipt before it tells a prod
 ## Cost
 
 None.
+
+**Attacked.** With real processes the stop held for abandoned histories of 6 to 600 messages, after further starts of the sender, and for a restore over the folder. The fix brought one false stop. A receiver that is catching up keeps its old generation, so an overruled sender with unsaved messages took itself for the later one, and both stopped for a fork.

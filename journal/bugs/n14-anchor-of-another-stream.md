@@ -19,3 +19,5 @@ The reason and [the remedy](../../docs/stream.md#when-it-stops) name it.
 ## Cost
 
 None.
+
+**Attacked.** With real processes at either end, the stop named the anchor and the remedy worked.

@@ -19,3 +19,5 @@ A current receiver's folder joins each generation before the sender's does. So o
 ## Cost
 
 None.
+
+**Attacked.** With real processes each read had all 60 messages, also after two starts of the sender, and with the receiver's anchor gone too.

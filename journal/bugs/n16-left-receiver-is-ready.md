@@ -19,3 +19,5 @@ The sender's standing names its generation. A receiver that hears of a later one
 ## Cost
 
 12 bytes in the sender's status, within version 8. Its readers are not told: they wait, and no read ends, as before.
+
+**Attacked.** With real processes the one that was left failed `/readyz`. It served again once the other was killed, and the two changed places again when that came back.

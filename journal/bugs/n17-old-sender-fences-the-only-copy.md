@@ -24,3 +24,5 @@ That covers a restart of either, and any standby.
 
 12 bytes in a claim, within version 8. A sender on an old or empty disk waits 5 s if the receiver has holes too, and for the whole refill if another sender is giving it.
 If the refill stands still for 5 s, as on a cut path, the takeover goes ahead. What only the fenced sender has is then reported as lost, so keep a fenced machine while there is a loss.
+
+**Attacked.** With real processes it held beside a sender that had stopped, when both started at once, through a restart of either end or the relay, and under a live backlog. The wait of 5 s did not: a pause of 6 s of the receiver or of the newest sender had the only copy fenced, and so had links of 200 kbit/s, on which one batch takes longer.

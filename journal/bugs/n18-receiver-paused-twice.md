@@ -20,3 +20,5 @@ The try counts only once that receiver has been asked for all that is missing, a
 ## Cost
 
 A change for a loss waits for the end of the refill that is under way.
+
+**Attacked.** With real processes the refill ended with no loss after three pauses, three kills or three cuts of 8 s, and only the displaced receiver was fenced. `data_lost` shows until the newest receiver has refilled the range.

@@ -37,3 +37,5 @@ Where 40 Mbit/s narrow to 1, a live message waited 44 s with the first fix, 23 s
 
 The endpoints speak version 8, and each status is 8 bytes longer. A refill takes some round trips to get up to speed. In the simulator, one run each, 130 MB over 80 Mbit/s and 600 ms took 27 s
 against 25 with the first fix, and 53 s against 37 with the guarantee layer alone. A refill now counts as a backlog, so the guarantee gets its turns. In those a live message waited up to 6 s on a link of 1 Mbit/s.
+
+**Attacked.** With real processes, 19 refills ran on links that narrowed from 40 Mbit/s to between 1 and 4, and no message was lost or changed. With the fast router, delivery stood still for at most 7 s. With the guarantee layer alone it did for the whole 10 s of a narrowing. A round trip of 3.2 s seems to pass for a narrowing: beside 20 small live messages a second the refill got 7 to 9 MB in 150 s, against 84 to 101 without.

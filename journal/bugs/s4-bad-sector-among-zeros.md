@@ -20,3 +20,5 @@ It writes again all but the sectors that cannot be read. Those are not in the pa
 ## Cost
 
 None.
+
+**Attacked.** A real receiver was killed in the write of 40,000 zeros, and three of those sectors were made to fail by injected errors. It started twice, and gave the message intact.

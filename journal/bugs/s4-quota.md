@@ -19,3 +19,5 @@ One function, `is_full`, says what a full disk is.
 ## Cost
 
 None.
+
+**Attacked.** A real receiver that was killed in a write started with `EDQUOT` injected for new files and for growth. It took a confirmation and pruned. No real quota was tried.

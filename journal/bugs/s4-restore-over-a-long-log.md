@@ -22,3 +22,5 @@ A start moves the checkpoint on to a later milestone, if the seams show that the
 Two more copies of the checkpoint on disk, written in the background once in 256 MiB by default. Speed was not measured. Earlier programs ignore the files.
 What the backup has beyond its own checkpoint is hidden unless its marks tie it to the later log. Restore into an empty folder to get that.
 A start still reads it all if the milestone is damaged, if the disk is too full to move on to it, or if the backup is of another stream or history.
+
+**Attacked.** With real processes, either end started in 24 MB under a backup that was copied over 320 MB. Eight runs under load, with 506 steps, mixed such restores with updated backups, rotted milestones, empty disks and kills, and lost or changed no message.

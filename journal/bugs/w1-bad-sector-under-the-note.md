@@ -22,3 +22,5 @@ Each tending puts back any of the anchor's files that is gone, and makes and loc
 ## Cost
 
 One `open` for each commit and three for each tending, not measured. A start that cannot read the note still goes without it.
+
+**Attacked.** With real processes the note's sector failed under load, across a restart and while idle, by injected errors, and the anchor's folder was removed once and eight times in a row. Each time a backup beside an empty disk stopped both ends afterwards. While idle, the note took up to 30 s to mend.

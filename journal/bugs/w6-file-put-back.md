@@ -36,3 +36,5 @@ So two versions also make up for each other's damage.
 
 `a_file_is_not_dropped_for_a_later_version_that_has_rotted`, and the two tests of versions in `crates/log/tests/sectors.rs`, failed without this. It costs each start the reading of all files that have
 several versions. Earlier programs ignore the new names. A sender that has an unsealed version with an unreadable end now stops, as it does for any such file.
+
+**Attacked.** With real processes a lost range was cured by its files, also with rot in the later version or in both, and with the earlier backup copied over them. The `v1-` files lasted through three starts, and were pruned.

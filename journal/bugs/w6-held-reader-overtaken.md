@@ -25,3 +25,5 @@ The receiver's status tells the sender so. An end whose disk fails does not wait
 
 One more byte in the receiver's status, so the endpoints speak version 8. After a catch-up the sender's log can now exceed its limits as the receiver's can, by up to a minute of the stream, and a refill that pruning would have cut short goes on that long.
 A reader that needs longer than that is overtaken like any slow one, unless it is named.
+
+**Attacked.** With real processes a reader of 2,000 messages a second got the refill and a backlog of 2.5 times the limit, and both ends then pruned.
