@@ -315,8 +315,6 @@ Each failure was traced to its cause.
 | Two tests of N11 in `histories.rs` | They also, or only, go without that note | Not yet checked. For the same reason |
 | `world_with_last_words`, and two tests of bad sectors in `damage.rs` | The sender first begins a new segment | Not yet checked. They need their messages in one file, and had that by the luck of the dice. No assertion changed, and they pass on the earlier code too |
 | The digest of the format `stream` | New, within version 8 | Not yet checked. A grant has two more fields, and a shorter digest |
-| `the_bulk_lane_gets_a_third...` | It counts the last bulk item that went before, as the queue does. The bounds are the same | It had never passed. Not yet checked |
-
 | `the_bulk_lane_gets_a_third...` | It counts the last bulk item that went before, as the queue does. The bounds are the same | It had never passed. A second reader agrees: the queue charges that item, so the old bounds were off centre by its size. They are as narrow as before |
 
 ## The stream's and the clients' tests since c69c06f, checked by a second reader

@@ -47,7 +47,4 @@ It still names no end of the stream before it has the backlog.
 A backup whose anchor was restored with it passed for current, if it had all that the sender's checkpoint had, and served the front of the stream before the rest was stored.
 The sender now [notes each receipt](n11-dead-history-before-a-checkpoint.md), and sees that it is old (`a_full_receiver_holds_its_readers_although_its_anchor...`, which failed before). Room must still be made by hand if the anchor's own disk is another and is full, if another program takes the reserve in the moment that it is spent, or if a checkpoint has grown by more than it.
 
-A backup passes for current if the anchor was restored with it, or was lost and the receiver has been started twice since, and it has all that the sender's checkpoint has. If the sender has just started and that disk is full, readers now get the front of the stream
-before the rest is stored. That is true output, with no end, and `a_full_receiver_holds_its_readers_although_its_anchor...` is expected to fail for it. Room must still be made by hand if the anchor's own disk is another and is full, if another program takes the reserve in the moment that it is spent, or if a checkpoint has grown by more than it.
-
 **Attacked.** With real processes on a tmpfs, either disk or both were filled 32 times, with up to three restarts each, some with the anchor on that disk or with few inodes. Reading and confirming cured each. No other program competed for the room.
