@@ -20,4 +20,4 @@ They are a pair only if the receiver's log ends among the sender's unsaved batch
 
 Such a restore now takes `scree reinstate --overrule`, as the guide always had it.
 
-**Attacked.** With real processes, backups 1.5 s apart stopped both ends in either order, a matching pair went on, and the overrule worked. A sender's backup that is taken before its next checkpoint, within a second, still pairs with the receiver's from before those messages.
+**Attacked.** With real processes, backups 1.5 s apart stopped both ends in either order, a matching pair went on, and the overrule worked. A sender's backup that is taken before its next checkpoint, within a second, still paired with the receiver's from before those messages. That stops too, now that the sender notes each receipt.

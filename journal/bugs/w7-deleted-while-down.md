@@ -45,4 +45,4 @@ It costs one sync of the folder for each segment, on the commit's path, and that
 that folder is byte for byte one whose segment was zeroed. Seed 11011112 showed it, one in 17,000, and the trial now counts such a restore as damage.
 A segment that loses only what it grew by after its first commit, beyond its spare's size, gives the warning and no stop.
 
-**Attacked.** With real processes the last segment was deleted, cut and zeroed at three places, and overwritten, both open and sealed. The sender stopped each time but one: with random bytes from the middle of an open file on, it went on and named the positions as `unsaved_lost`. After both disks were rolled back, that also named saved positions as never saved. No power cut was played.
+**Attacked.** With real processes the last segment was deleted, cut and zeroed at three places, and overwritten, both open and sealed. The sender stopped each time but one: with random bytes from the middle of an open file on, it went on and named the positions as `unsaved_lost`. After both disks were rolled back, that also named saved positions as never saved. No power cut was played. These runs came before the sender noted receipts, and the open file gave the same results afterwards.
