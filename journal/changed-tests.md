@@ -304,6 +304,21 @@ Each failure was traced to its cause.
 | `pruning_goes_on_after_the_spare_was_deleted` | Fewer than 1,000 of over 3,000 messages may be left | Stricter: a log that stays in one segment now fails |
 | `two_displaced_machines...` | Its end became a helper | The same steps and assertion |
 
+## The bounds' and the parity's tests, checked by a second reader
+
+These are the changes under `net`, `lab` and `faults` from c69c06f to 9c99fd2. They were read, and not run.
+
+| test | the change | verdict |
+|---|---|---|
+| `junk_that_turns_over_faster...` | An expected failure in `hoard.rs` became a test of two sessions in `hostile.rs` | The old form was wrong: it gave both the same kind of turnover, so no fix could pass it. As strict for what comes in, with the same ratio of two. But the test sets `taken_bytes` itself, no test shows that the machine does, and none covers junk that asks for answers |
+| `parity_mends_nine_full_groups_in_ten...` | An expected failure is now given two extra checks by hand. The seed and the limit are the same | The old form could be passed only by more parity on every link. Alone the new one is **looser**. With `a_link_that_loses_a_tenth_gets_extra_checks` it is as strict, and it also compares the bytes. That second test has no deadline, so it would hang and not fail |
+| `frames_spared` in `sparing.rs` | The new interface | As strict: the same frames, times and limits |
+| `hoarders_that_leave_the_stream_too_little...`; two tests in `frame.rs`; three in `quic/tests` | A bound or a sum has a new name | As strict: the same 6 MiB and the same sums |
+| `SeesLoss` in `loopback.rs` | It notes a reset, and gives a path of 600 ms | As strict. Only the move of a cramped link looks at that path, and that takes a backlog for 5 s |
+| `hoarders_cannot_have_a_busy_neighbour_cut_off...`, and the tests of one shared bound | Not changed | They now reach only the strangers' bound. No test shows who makes way among kept connections that send |
+| The simulator's QUIC (`faults/src/quic.rs`) | Extra checks, which also count against a lossy link's capacity | The formula is the product's. **Kinder** in one place: a link that loses 5 or 10% counts as a seventh narrower when the simulator judges whether a class fits it. The share of capacity that the tests demand does not use that figure |
+| The lab's sockets | They hold what fills the link one way, beside the 256 KiB | **Kinder** to long, wide links, and rightly so: a real line holds those bytes. No test's limit changed |
+
 ## After the check of the promises
 
 | test | the change | verdict |

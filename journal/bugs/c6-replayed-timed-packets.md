@@ -20,3 +20,5 @@ A neighbour that has more dropped packets than that, all within their timetables
 ## Cost
 
 Up to 4 MB, by reckoning, and only once the budget has been full.
+
+**Attacked.** A giver replayed its latest 300 packets to a real relay with a budget of 400 KB. None of 282,000 replays was signed for again, and at c69c06f 86,786 of 222,000 were. A ring of over 65,536 packets was not tried.

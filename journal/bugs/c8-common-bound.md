@@ -31,3 +31,8 @@ Neighbours can still have a long link cut off if they fill the rest of a bound w
 
 Neighbours can make a relay's transport hold 46 MiB, where it was 7. A relay whose guarantee was busy peaked at 71 MiB with no attack, so the sum is about 123 MB of the documented 128. It was not provoked in a run:
 the `mob` tests, which pass unchanged, are of neighbours that no packet names. Each packet takes a lock and two small allocations more on each link. That was not measured.
+
+**Attacked.** Real relays at 9c99fd2, by neighbours that hand over one packet and then hoard: behind gaps, or by asking for answers to old beacons that they do not take.
+**That broke the 128 MB.** With the guarantee on a link of 600 ms whose far end paused now and then, 16 such neighbours and three strangers took a relay to 127, 129 and 140 MiB.
+It was 99 without the strangers, 85 with no attack, and 60 at c69c06f. The link that paused was cut off two or three times in a run, and never without the attack.
+A link that did not pause was not cut off, in either direction. Answers to old beacons do count as turnover in sending, so junk could still do that in principle: seven runs that aimed at it failed.

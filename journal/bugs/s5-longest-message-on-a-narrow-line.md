@@ -21,3 +21,6 @@ and the newest grpcio. Beside the first are tests of a producer, and of an endpo
 ## Cost
 
 An endpoint that loses power in a connection's first half minute makes the next connection wait twice as long. An idle Rust channel now pings every 2 s too. By reckoning, the longest message still needs 7 kbit/s.
+
+**Attacked.** At 9c99fd2 both clients outlasted an idle half minute, two silences (7 s each) and messages of 65 KB at 48 kbit/s, with each message once. The Rust client never tried a name's second address if the first was silent.
+That was new, and 977db37 has mended it. The Python client also doubles its wait when a young connection is merely closed: after two such ends, a silence took it 21 s, and the Rust client 6.
