@@ -34,5 +34,5 @@ the `mob` tests, which pass unchanged, are of neighbours that no packet names. E
 
 **Attacked.** Real relays at 9c99fd2, by neighbours that hand over one packet and then hoard: behind gaps, or by asking for answers to old beacons that they do not take.
 **That broke the 128 MB.** With the guarantee on a link of 600 ms whose far end paused now and then, 16 such neighbours and three strangers took a relay to 127, 129 and 140 MiB.
-It was 99 without the strangers, 85 with no attack, and 60 at c69c06f. The link that paused was cut off two or three times in a run, and never without the attack.
-A link that did not pause was not cut off, in either direction. Answers to old beacons do count as turnover in sending, so junk could still do that in principle: seven runs that aimed at it failed.
+It was 99 without the strangers, 85 with no attack, and 60 at c69c06f. The link that paused was cut off up to three times in a run, and never without the attack.
+A link that did not pause was not cut off, in either direction. Answers to old beacons do count as turnover in sending, so junk could still do that in principle: eight runs that aimed at it failed, four of them before any bound was reached.

@@ -24,5 +24,5 @@ A connection that is cut off for hoarding is now reset too, as one that overflow
 
 Memory, [as above](c8-common-bound.md#cost). No format changes.
 
-**Attacked.** A real sender was killed twice with a backlog of over 60 MB, before a first link of 600 ms over QUIC. No link was cut off, and every message came once and in order. But c69c06f cut none off there either.
+**Attacked.** A real sender was killed twice with a backlog of 8,000 messages a second for 8 s or more, before a first link of 600 ms over QUIC. No link was cut off, and every message came once and in order. But c69c06f cut none off there either.
 A long link over TCP was not tried. For the cost in memory, see [the bounds](c8-common-bound.md#cost).
