@@ -357,3 +357,5 @@ None of these had been listed. They were judged by reading, and not run.
 | The drill `old-after-pruning` | It reads the last 10,000 again, chosen after the drain | The drill was wrong: it could choose a place that was rightly pruned by then. The old length varied from about 7,000 up |
 | `test_both_clients_get_through_a_narrow_line` | A second case | The first has the same load and rate |
 | `version_8_is_sealed_as_it_always_was`, `outdated-refill.patch` | They follow a new version and a changed line | As strict |
+| `the_bulk_lane_gets_a_third...` | It counts the last bulk item that went before, as the queue does. The bounds are the same | It had never passed. Not yet checked |
+| `links_of_32_kbit_s_are_used`, which is expected to fail | It expects the long gap, and no longer that the share holds as well | The limits are the same, and it still fails. On seeds 1 to 12 the gap is 33 to 73 s and the share 11 to 48%, so the share had held by luck. **Looser** in that. Not yet checked |

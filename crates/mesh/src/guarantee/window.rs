@@ -13,7 +13,7 @@ use super::tuning::{
     RATE_MIN, SILENCE_MAX, STALL_LENGTHS, STALL_MAX, STALL_MEMORY, STALL_ROUND_TRIPS, WINDOW_BYTES_CARRIED,
     WINDOW_BYTES_FIRST, WINDOW_DELAY, WINDOW_DELAY_MAX, WINDOW_FRAME_BYTES_MIN, WINDOW_QUEUE_BYTES, WINDOW_SHRINK,
 };
-use crate::limits::CONNECTION_BYTES_MAX;
+use crate::limits::{CONNECTION_BYTES_MAX, LINK_ROUND_TRIP_MAX};
 
 #[derive(Debug)]
 pub struct Window<T> {
@@ -24,6 +24,8 @@ pub struct Window<T> {
     bytes: usize,
     bytes_max: usize,
     idle_rtt: Option<Duration>,
+    /// A frame that is alone on its link may still wait for others on a shared line.
+    least_rtt: Option<Duration>,
     confirmed_at: Instant,
     /// Moving averages over time: how much of it was spent in stalls, and how long the stall was at each moment.
     stalled_share: f64,
@@ -48,6 +50,7 @@ impl<T> Default for Window<T> {
             bytes: 0,
             bytes_max: WINDOW_BYTES_FIRST,
             idle_rtt: None,
+            least_rtt: None,
             confirmed_at: Instant::START,
             stalled_share: 0.0,
             mean_stall: Duration::ZERO,
@@ -66,6 +69,12 @@ impl<T> Window<T> {
             && self.unconfirmed.len() < self.limit_bytes / WINDOW_FRAME_BYTES_MIN
     }
 
+    /// Whether the oldest frame has met a queue, on the link or on a line.
+    pub fn is_queued(&self, now: Instant) -> bool {
+        let target = self.target(self.least_rtt.unwrap_or_default());
+        self.unconfirmed.front().is_some_and(|oldest| now - oldest.at > target)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.unconfirmed.is_empty()
     }
@@ -81,11 +90,18 @@ impl<T> Window<T> {
         self.bytes += bytes;
     }
 
+    /// Data has come the other way, and a confirmation may wait behind it. A window that took that queue for the link's
+    /// length would keep as long a one of its own.
+    pub fn handle_oncoming(&mut self) {
+        self.unconfirmed.front_mut().into_iter().for_each(|oldest| oldest.was_alone = false);
+    }
+
     /// Confirmations come in order. Returns the oldest frame's name, unless the confirmation is not for that.
     pub fn handle_confirmed(&mut self, now: Instant, is_for: impl FnOnce(&T) -> bool) -> Option<T> {
         let sent = self.unconfirmed.pop_front_if(|sent| is_for(&sent.name))?;
         let rtt = (now - sent.at).max(Duration::from_micros(1));
         let idle = self.idle_rtt.filter(|_| !sent.was_alone).map_or(rtt, |idle| idle.min(rtt));
+        self.least_rtt = Some(self.least_rtt.map_or(rtt, |least| least.min(rtt)));
         self.note_stall(now, &sent, idle);
 
         let headroom = self.target(idle).div_duration_f64(rtt) - 1.0;
@@ -118,12 +134,13 @@ impl<T> Window<T> {
     pub fn is_stuck(&self, now: Instant) -> bool {
         self.unconfirmed.front().is_some_and(|oldest| {
             let crossing = Duration::from_secs_f64(oldest.bytes as f64 / RATE_MIN);
-            now > oldest.at.max(self.confirmed_at) + SILENCE_MAX + crossing
+            let patience = self.idle_rtt.map_or(LINK_ROUND_TRIP_MAX, |idle| SILENCE_MAX.max(2 * idle));
+            now > oldest.at.max(self.confirmed_at) + patience + crossing
         })
     }
 
     fn note_stall(&mut self, now: Instant, sent: &Sent<T>, idle: Duration) {
-        let frame_time = (now - sent.at).mul_f64(sent.bytes as f64 / self.bytes as f64);
+        let frame_time = (now - sent.at).mul_f64(sent.bytes as f64 / self.bytes.max(1) as f64);
         let stall = self.silence(now, sent.at, idle).saturating_sub(2 * frame_time);
         let gap = (now - self.confirmed_at.max(sent.at)).max(Duration::from_micros(1));
         let weight = gap.div_duration_f64(STALL_MEMORY).min(1.0);
@@ -176,6 +193,19 @@ mod tests {
         window.handle_reconnect(Instant::START);
         window.handle_sent(Instant::START, (), 2 << 20);
         assert!(!window.has_room(Instant::START));
+    }
+
+    #[test]
+    fn its_patience_follows_the_links_round_trip() {
+        let at = |s| Instant::START + Duration::from_secs(s);
+        for (round_trip_s, patience_s) in [(0, 3), (4, 8)] {
+            let mut window = Window::default();
+            window.handle_sent(at(0), (), 0);
+            assert!(!window.is_stuck(at(round_trip_s)));
+            window.handle_confirmed(at(round_trip_s), |()| true).unwrap();
+            window.handle_sent(at(10), (), 0);
+            assert!(!window.is_stuck(at(10 + patience_s)) && window.is_stuck(at(11 + patience_s)));
+        }
     }
 
     #[test]

@@ -28,22 +28,35 @@ fn a_wide_link_that_loses_a_twentieth_is_used() {
 }
 
 #[test]
-#[should_panic(expected = "only a share of")]
 fn a_link_with_a_round_trip_of_four_seconds_is_used() {
     slow_link(2.0, 300.0, 2000.0).assert_holds();
 }
 
+#[test]
+fn a_link_whose_round_trip_grows_to_four_seconds_is_used() {
+    Case::new(2.0, 100.0).chain(2, 5.0).shape(20.0, middle(), 2000.0).share_from(60.0).assert_holds();
+}
+
+/// By then the ceiling admits the path, and the guarantee takes turns.
+#[test]
+fn the_fast_router_gets_going_between_turns_on_a_path_of_ten_seconds() {
+    Case::new(0.25, 1300.0).chain(9, 500.0).gaps_from(900.0).share_from(900.0).assert_holds();
+}
+
 /// By then the ceiling has doubled twice.
 #[test]
-#[should_panic(expected = "only a share of")]
 fn a_link_with_a_round_trip_of_four_seconds_is_used_in_the_end() {
     slow_link(1.0, 900.0, 2000.0).gaps_from(750.0).share_from(750.0).assert_holds();
 }
 
 #[test]
-#[should_panic(expected = "only a share of")]
 fn ten_links_with_a_round_trip_of_a_second_each_are_used() {
     Case::new(2.0, 400.0).chain(9, 500.0).gaps_from(60.0).share_from(150.0).assert_holds();
+}
+
+#[test]
+fn a_path_of_140_relays_is_used() {
+    Case::new(1.0, 70.0).chain(140, 2.0).share_from(50.0).assert_holds();
 }
 
 #[test]
@@ -52,8 +65,9 @@ fn a_path_of_200_relays_is_used() {
     Case::new(0.25, 200.0).chain(200, 2.0).share_from(150.0).assert_holds();
 }
 
+/// The gap is too long on every seed, and the share too small on most.
 #[test]
-#[should_panic(expected = "only a share of")]
+#[should_panic(expected = "a long gap")]
 fn links_of_32_kbit_s_are_used() {
     Case::new(0.032, 400.0).message_bytes(256).chain(2, 5.0).share_from(150.0).assert_holds();
 }
@@ -72,7 +86,6 @@ fn a_wide_long_link_is_used() {
 
 /// The fast router is off, as a gang can have it be.
 #[test]
-#[should_panic(expected = "no long gap, and only a share of")]
 fn a_link_of_4_gbit_s_is_used() {
     let mut case = slow_link(4000.0, 8.0, 5.0).offer(0.4).message_bytes(16 << 10).share_from(5.0);
     case.options.settings.fast_router = false;
@@ -80,7 +93,6 @@ fn a_link_of_4_gbit_s_is_used() {
 }
 
 #[test]
-#[should_panic(expected = "only a share of 0.00")]
 fn a_path_with_a_round_trip_of_half_a_minute_is_used() {
     Case::new(0.1, 600.0).chain(9, 1500.0).gaps_from(300.0).share_from(300.0).assert_holds();
 }
