@@ -14,9 +14,8 @@ A start seals such a write, and kept its doubt in a register alone. The second c
 The doubt is also the name of an empty file, `POSITION.doubt`, which a copy leaves alone (`store/doubt.rs`).
 
 A sealed file that was taken out of a folder in doubt, and put into another without that name, still passed for vouched, and a reader got the dead message. So a start now leaves such a file unsealed,
-as `SALT.unread`, until the doubt ends (`a_dead_branch_stays_in_doubt_if_its_file_is_moved_to_another_folder`, which failed before). A segment that was sealed by an earlier version, or by a sender, says nothing of the kind.
-**Open,** with an expected failure in `recovery/mixtures.rs`: if a sender's segment with a dead branch is copied into the receiver's folder, and follows on from its log, an `allow_behind` reader gets that.
-Doubting every unknown writer would also hide the files of a later backup of the receiver, which are put back to be read.
+as `SALT.unread`, until the doubt ends (`a_dead_branch_stays_in_doubt_if_its_file_is_moved_to_another_folder`, which failed before). A segment that was sealed by an earlier version says nothing of the kind.
+Nor did [a sender's](w2-senders-file-at-the-receiver.md).
 
 ## Test
 

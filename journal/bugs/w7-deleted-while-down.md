@@ -44,3 +44,6 @@ Both still passed in silence. The claim above that no fix is possible was too wi
 It costs one sync of the folder for each segment, on the commit's path, and that was not measured. A backup that missed its tag, and is restored over accepted messages in the next segment, stops the sender like any other damage to those:
 that folder is byte for byte one whose segment was zeroed. Seed 11011112 showed it, one in 17,000, and the trial now counts such a restore as damage.
 A segment that loses only what it grew by after its first commit, beyond its spare's size, gives the warning and no stop.
+
+**Open, and no fix is possible:** a last segment that is lost together with its tag gives the warning and no stop. `the_last_file_is_missed_although_its_tag_has_gone_too` is expected to fail.
+The test after it makes a slow backup that has the same files, byte for byte, and the sender must start on that. Only unsaved messages can go so.

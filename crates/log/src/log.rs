@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::{self, ErrorKind};
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use crate::record::{HEADER_BYTES, Scanner};
 use crate::recovery::recover;
 use crate::segment::{Index, Segment, SegmentId, open_name, salt_of_unsealed_name};
 use crate::spare::Spares;
@@ -100,6 +101,17 @@ impl Log {
     /// Whether the file with this salt has records.
     pub fn has_file(&self, salt: u64) -> bool {
         self.index().iter().any(|segment| segment.id.salt == salt)
+    }
+
+    /// Whether one of the writer's files beyond `position` is seen to be of an urgent appender that was not vouching.
+    /// Whoever wrote that took nothing in it for final.
+    pub fn is_tentative(&self, writer: Writer, position: u64) -> bool {
+        let is_asked = |segment: &&Segment| segment.id.writer() == writer && segment.last > position;
+        let segments: Vec<Segment> = self.index().iter().filter(is_asked).cloned().collect();
+        segments.iter().any(|segment| {
+            let scanner = self.disk().open(&segment.sealed_name()).map(|file| Scanner::new(file, segment.id.salt));
+            scanner.and_then(|mut it| it.next(HEADER_BYTES as u64)).is_ok_and(|entry| entry.is_some())
+        })
     }
 
     /// Of the files that this start makes.

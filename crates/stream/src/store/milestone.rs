@@ -26,6 +26,8 @@ pub struct Milestones {
     disk: Arc<dyn Disk>,
     /// Of the last one up to the checkpoint, or 0.
     pub position: u64,
+    /// Of a later one that the checkpoint is not known to lead to, or 0. A start would read all the way there.
+    pub foreign_position: u64,
 }
 
 impl Milestones {
@@ -35,13 +37,16 @@ impl Milestones {
         let (positions, start) = (positions(&*disk)?, position_of(checkpoint));
         let read = |&position: &u64| Kept::<Milestone>::open(disk.clone(), &name_of(position)).ok()?.into_value();
         let follows = |later: &Milestone| checkpoint.get().is_some_and(|it| it.is_before(&later.checkpoint));
-        if let Some(later) = positions.iter().filter(|&&it| it > start).rev().filter_map(read).find(follows) {
+        let (own, foreign): (Vec<_>, Vec<_>) =
+            positions.iter().filter(|&&it| it > start).filter_map(read).partition(follows);
+        let foreign_position = foreign.last().map_or(0, |it| it.checkpoint.mark.position);
+        if let Some(later) = own.into_iter().next_back() {
             let moved = ties::merge(disk.clone(), later.ties, start).and_then(|()| checkpoint.set(later.checkpoint));
             // A full disk must not keep an endpoint from starting.
             moved.or_else(|error| if is_full(&error) { Ok(()) } else { Err(error) })?;
         }
         let position = positions.range(..=position_of(checkpoint)).next_back().copied().unwrap_or(0);
-        Ok(Milestones { disk, position })
+        Ok(Milestones { disk, position, foreign_position })
     }
 
     /// Removes all others, or on a failure this one, since the room may be needed.

@@ -5,10 +5,11 @@
 //! true in any copy of them. All else has to be tied by its marks before the checkpoint passes it, or is hidden.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::sync::Arc;
 
+use scree_base::NodeId;
 use scree_log::{Cursor, Disk, Log, Span, Spans, Writer, is_full};
 
 use super::invalid;
@@ -42,7 +43,12 @@ type Tail = BTreeMap<u64, Batch>;
 
 impl Ties {
     /// Reads all that is loose, which is what follows the checkpoint unless the folder is a backup, and gives the tail.
-    pub fn open(disk: Arc<dyn Disk>, log: &Log, checkpoint: Option<Mark>) -> io::Result<(Ties, Vec<Batch>)> {
+    pub fn open(
+        node: NodeId,
+        disk: Arc<dyn Disk>,
+        log: &Log,
+        checkpoint: Option<Mark>,
+    ) -> io::Result<(Ties, Vec<Batch>)> {
         let (kept, written) = (Kept::<Through>::open(disk, NAME)?, log.written());
         let position = checkpoint.map_or(0, |mark| mark.position);
         // Earlier versions kept no ties. A backup may have more of a file than is here, and that may be dead.
@@ -55,6 +61,9 @@ impl Ties {
         let branches = ties.read_loose(&written, position)?;
         ties.note_true(ties.tied_neighbours(&written)?);
         checkpoint.into_iter().for_each(|mark| ties.note_saved(mark));
+        if node == NodeId::RECEIVER {
+            ties.hide_borrowed(position, &branches);
+        }
         let tail = ties.choose_tail(checkpoint, branches);
         // A full disk must not keep an endpoint from starting, and the next checkpoint tries again.
         ties.keep().or_else(|error| if is_full(&error) { Ok(()) } else { Err(error) })?;
@@ -176,6 +185,18 @@ impl Ties {
             read(&self.log, writer, &neighbours, |batch| marks.extend([batch.before, batch.end]))?;
         }
         Ok(marks)
+    }
+
+    /// A sender's file has messages that were never saved. It counts only as far as the receiver's own tie it.
+    fn hide_borrowed(&mut self, position: u64, branches: &[(Writer, Vec<Batch>)]) {
+        let (borrowed, own): (Vec<_>, Vec<_>) =
+            branches.iter().partition(|(writer, _)| self.log.is_tentative(*writer, position));
+        let marks = own.iter().flat_map(|(_, batches)| batches).flat_map(|batch| [batch.before, batch.end]);
+        let digests: BTreeSet<_> = marks.map(|mark| mark.digest.0).collect();
+        for (writer, batches) in borrowed {
+            let tied = batches.iter().rfind(|batch| digests.contains(&batch.end.digest.0));
+            self.hide(*writer, tied.map_or(position, |batch| batch.end.position));
+        }
     }
 
     /// Where branches differ it takes the one that is tied further, or else the longer, and hides the rest. The

@@ -193,6 +193,34 @@ fn accepted_messages_that_go_with_a_folder_are_named() -> Outcome {
     Ok(())
 }
 
+/// Known issue. The next test shows why no fix is possible.
+#[test]
+#[should_panic(expected = "an accepted message has gone in silence")]
+fn the_last_file_is_missed_although_its_tag_has_gone_too() {
+    let (world, disk) = &mut world_with_last_words_in_a_new_file().unwrap();
+    remove_the_last_file_and_its_tag(world, disk);
+    demand_damage(world).unwrap();
+}
+
+/// A backup program lists the folder before the new file is made, and misses the tag when that has moved.
+#[test]
+fn a_folder_without_its_last_file_and_its_tag_is_just_a_slow_backup() -> Outcome {
+    let (world, disk) = &mut world_with_last_words()?;
+    world.receiver.kill();
+    // A busy sender has none.
+    disk.remove(&spare_of(disk)).unwrap();
+    assert_eq!(sender(world).handle_submit("last", 2, &[[7; 2000]]), None);
+    run_commits(world);
+    let (listed, backup) = (disk.list().unwrap(), SimDisk::default());
+    assert_eq!(sender(world).handle_submit("last", 3, &[NEXT_WORDS]), None);
+    run_commits(world);
+    listed.iter().for_each(|name| drop(copy_file(disk, &backup, name)));
+    remove_the_last_file_and_its_tag(world, disk);
+    let files = |disk: &SimDisk| Vec::from_iter(disk.list().unwrap().into_iter().map(|it| (content(disk, &it), it)));
+    assert!(files(&backup) == files(disk));
+    Ok(())
+}
+
 #[test]
 fn the_last_file_is_not_missed_if_all_in_it_was_saved() -> Outcome {
     let (world, disk) = &mut world_with_last_words()?;
@@ -276,6 +304,12 @@ fn world_with_last_words_in_a_new_file() -> Result<(World, SimDisk), Violation> 
     }
     world.start_receiver().unwrap();
     Ok((world, disk))
+}
+
+fn remove_the_last_file_and_its_tag(world: &mut World, disk: &SimDisk) {
+    world.sites[0].host.kill();
+    disk.remove(&find_text(disk, NEXT_WORDS).0).unwrap();
+    disk.list().unwrap().iter().filter(|name| name.ends_with(".last")).for_each(|name| disk.remove(name).unwrap());
 }
 
 /// At the first start, and at the next.

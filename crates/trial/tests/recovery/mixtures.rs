@@ -70,29 +70,34 @@ fn a_dead_branch_among_the_receivers_files_is_shown_to_no_reader() -> Outcome {
 
 /// The sender's segments have unsaved messages too, and nothing in their names says so.
 #[test]
-#[should_panic(expected = "payload: b\\\"dead")]
-fn a_senders_dead_branch_that_follows_on_from_the_receivers_log_is_shown_to_no_reader() {
-    put_a_senders_dead_branch_behind_the_receivers_log().unwrap();
-}
+fn a_senders_dead_branch_that_follows_on_from_the_receivers_log_is_shown_to_no_reader() -> Outcome {
+    for (is_sealed, is_current) in [(true, false), (false, false), (true, true)] {
+        let world = &mut world()?;
+        let (mut folder, checkpoint) = (world.receiver.disk.snapshot(), world.receiver.disk.snapshot());
+        super::damage::accept_unsent(world, b"dead");
+        if is_sealed {
+            world.start_sender(0).unwrap();
+        }
+        let senders = world.sites[0].host.disk.snapshot();
+        restart_sender_on(world, SimDisk::default());
+        world.forward.flush();
+        world.run_until("the refill", |world| world.is_healthy())?;
+        offer(world, 20).and_then(|()| drain(world))?;
+        if is_current {
+            folder = world.receiver.disk.snapshot();
+            hold_checkpoint_back(&checkpoint, &folder);
+        }
+        copy(&senders, &folder, |name| !is_small(name));
 
-fn put_a_senders_dead_branch_behind_the_receivers_log() -> Outcome {
-    let world = &mut world()?;
-    let folder = world.receiver.disk.snapshot();
-    super::damage::accept_unsent(world, b"dead");
-    world.start_sender(0).unwrap();
-    copy(&world.sites[0].host.disk, &folder, |name| name.ends_with(".log"));
-    restart_sender_on(world, SimDisk::default());
-    world.forward.flush();
-    world.run_until("the refill", |world| world.is_healthy())?;
-    offer(world, 20).and_then(|()| drain(world))?;
-
-    world.sites[0].host.kill();
-    restart_receiver_on(world, folder);
-    world.followers = vec![Follower::new(1, true)];
-    world.run_for(A_WHILE)?;
-    world.start_sender(0).unwrap();
-    drain(world)?;
-    read_again(world, false)
+        world.sites[0].host.kill();
+        restart_receiver_on(world, folder);
+        world.followers = vec![Follower::new(1, true)];
+        world.run_for(A_WHILE)?;
+        world.start_sender(0).unwrap();
+        drain(world)?;
+        read_again(world, false)?;
+    }
+    Ok(())
 }
 
 /// It holds one file under its open name and its sealed one.
@@ -232,6 +237,20 @@ fn a_backup_that_is_restored_over_a_long_log_takes_no_more_memory_than_the_windo
     let fill = sender(world).fill();
     assert!(fill.taken_through - fill.saved_through <= settings().window_messages, "the whole log is in memory");
     demand_a_true_copy(world)
+}
+
+#[test]
+fn a_backup_of_another_stream_over_a_long_log_is_not_read_into_memory() -> Outcome {
+    let other = &mut World::new(2, settings(), 3);
+    offer(other, 20).and_then(|()| drain(other))?;
+    let world = &mut world()?;
+    offer(world, 2000).and_then(|()| drain(world))?;
+    world.settings.window_bytes = 10_000;
+    world.sites[0].host.kill();
+    copy(&other.sites[0].host.disk, &world.sites[0].host.disk, |_| true);
+    let error = world.start_sender(0).expect_err("the whole log is in memory");
+    assert!(error.to_string().contains("restore into an empty folder"));
+    Ok(())
 }
 
 /// The files between the two have been pruned, so no replay leads from the backup's checkpoint to the folder's end.

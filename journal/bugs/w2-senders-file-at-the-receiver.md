@@ -1,0 +1,24 @@
+# W2, sequel: a sender's dead branch was output from the receiver's folder
+
+## How it showed
+
+The author of [an earlier fix](w2-restored-twice.md) copied a sender's segments into a folder of the receiver. One had accepted messages that the stream went on without, and followed on from that log. An `allow_behind` reader got them.
+
+## Cause
+
+The receiver's sealed files hold only what it has vouched for, and nothing told a sender's from those.
+
+## Fix
+
+The sender opens each segment with an entry without a body. At a receiver's start such files count past the checkpoint only up to a mark that its own have too. The rest is hidden, and sent again.
+So they can still stand in for a lost file.
+
+Doubting every unknown writer was rejected: a rewind could then delete the later files of a receiver, which an operator has put back. A bit in the salt would have been set in half of all earlier files.
+
+## Test
+
+`a_senders_dead_branch_that_follows_on_from_the_receivers_log_is_shown_to_no_reader` in `recovery/mixtures.rs`, which failed without the fix. It now also has an open file, and a current folder.
+
+## Cost
+
+36 bytes in each of the sender's segments, which earlier programs pass over. A segment that an earlier version wrote, or whose first entry is damaged, is still taken for the receiver's.
