@@ -21,3 +21,5 @@ The lock is taken directly, and the thread is woken first. Whether such a `send`
 ## Cost
 
 None.
+
+**Attacked.** 6,078 exceptions in `send` and `flush`, while the sender was killed again and again, caused no hang, and no loss or repeat among 361,636 messages. Four more came out as a `RuntimeError` about the lock in place of the handler's own, and the producer went on.

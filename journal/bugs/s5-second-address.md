@@ -21,3 +21,5 @@ Each address has its part of the wait.
 ## Cost
 
 None against c69c06f.
+
+**Attacked.** It held for names with up to eight addresses, of which the first was silent or refused. A name with none alive failed in 5 s. Slow lookups and long lines were not tried.

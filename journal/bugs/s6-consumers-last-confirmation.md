@@ -21,3 +21,5 @@ It confirms at its start too.
 ## Cost
 
 One call at each start.
+
+**Attacked.** An empty stream, a pruned mark and another stream's database all fared rightly. One thing broke at 56f564e: after a kill between SQLite's write and its sync, the start confirms that commit unsynced. With a played power cut after it, the command was pruned and lost to the consumer.

@@ -21,3 +21,5 @@ Requests put it off for 2 s at most.
 ## Cost
 
 A producer whose repeats take over 2 s has the sender read its log, which it was spared before. Not measured.
+
+**Attacked.** At 10,000 messages of 1 KB a second, a standby was told what was saved every 2 s, and of a conflict within 2 s, for about 7% more of the sender's CPU in one run. Slow resends of what the sender had pruned still ended rightly, from Python and from `scree send --resume`.

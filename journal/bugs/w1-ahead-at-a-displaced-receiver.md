@@ -21,3 +21,5 @@ Every read asks. One that may be behind is served without the answer, but is not
 ## Cost
 
 That wait.
+
+**Attacked.** Six followers at a displaced receiver each got just their messages once it was taken back, and one with a forged mark was refused. With a sender, a read beyond the end is refused at once. As before the fix, a named reader that starts beyond the end waits for the sender without a limit, and so does each later read under its name, even one that may be behind.

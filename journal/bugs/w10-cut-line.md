@@ -23,3 +23,5 @@ No such rule exists for a file or a socket, or for a pipe that the kernel refuse
 ## Cost
 
 Writes of 4 KiB in place of 64, except to an empty pipe. Not measured.
+
+**Attacked.** 150 kills cut no line, with messages of up to 64 KiB and pipes that were plain, of one page or non-blocking. A socket had 13 cuts in 50. Messages of 1 KB took 1.7 to 1.9 µs of CPU each, against 1.2 to 1.5 before, and those of 8 KB about twice what they did. A line over 4 KiB waits even at a pipe with room, for 9% of a core, so a parent that reads only after the exit now hangs on 15 KB.

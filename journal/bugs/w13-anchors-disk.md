@@ -21,3 +21,5 @@ The probe tries both, and names the folder that fails.
 ## Cost
 
 One more sync every 2 s.
+
+**Attacked.** It held at both ends: a read-only disk was reported within 6 s and cleared by itself, and one without room or inodes raised no alarm and stopped nothing. An anchor's folder that is unmounted and removed under a running endpoint is not reported. A disk that hangs was not tried.

@@ -21,3 +21,5 @@ The mark is judged first.
 ## Cost
 
 None.
+
+**Attacked.** It held at a restarted and at a displaced receiver: true and forged marks beyond the end were refused, and earlier true ones were served.

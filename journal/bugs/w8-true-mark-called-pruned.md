@@ -21,3 +21,5 @@ The horizon has the mark of the end that it shows.
 ## Cost
 
 None.
+
+**Attacked.** It held with all pruned and the receiver killed at three syncs of a commit in turn: the true mark passed, and forged ones at and after it were refused.

@@ -21,3 +21,5 @@ The place is put back for any exception within `__next__`. The calls are made on
 ## Cost
 
 A thread for each reader, and a hand-over for each response. Not measured.
+
+**Attacked.** One thread lost nothing to 670 exceptions in `next`, also while the receiver was killed. Three things broke at 56f564e. The finalizer closes a reader as its program exits, so a daemon thread or an exit handler sees a false end, and a forked child hangs in it; that is new. An exception in `confirm` can still hang the reader. Two threads that share a reader can lose or repeat messages after one. Messages of 1 KB took 3.6 to 4.3 µs of CPU each, against 3.2 to 3.9 before.
