@@ -325,11 +325,13 @@ These are the changes under `net`, `lab` and `faults` from c69c06f to 9c99fd2. T
 |---|---|---|
 | The drill `intruders` | It reads with `--long` | Since [W10](bugs/w10-one-message-as-two.md) a plain read fails on its random payloads, whatever the rights. The checker found that, and proposed this change |
 | `narrow_links_are_used_both_ways` | Seeds 1 to 5, for seed 1 | Stricter, and still expected to fail. A second reader ran seeds 2 to 7, of which five fail |
-| `an_old_sender_takes_over_from_one_that_has_died_in_a_refill` | It must stop, and go on after `--overrule` | Not yet checked. The old test demanded [the bug](bugs/n17-old-sender-fences-the-only-copy.md): its dead sender cannot be told from a paused one. Another test keeps the takeovers that need no operator |
-| `read_at_a_full_receiver`, and its two tests | No read may succeed at any step while the receiver is short. The three cases that passed go without the sender's note of receipts | Not yet checked. With that note the receiver adopts a checkpoint and is no longer short, so those would not reach the rule that they guard |
-| Two tests of N11 in `histories.rs` | They also, or only, go without that note | Not yet checked. For the same reason |
-| `world_with_last_words`, and two tests of bad sectors in `damage.rs` | The sender first begins a new segment | Not yet checked. They need their messages in one file, and had that by the luck of the dice. No assertion changed, and they pass on the earlier code too |
-| The digest of the format `stream` | New, within version 8 | Not yet checked. A grant has two more fields, and a shorter digest |
+| `an_old_sender_takes_over_from_one_that_has_died_in_a_refill` | It must stop, and go on after `--overrule` | The test was wrong: it demanded [the bug](bugs/n17-old-sender-fences-the-only-copy.md), since its dead sender cannot be told from a paused one. As strict: the stop is demanded exactly, and the overruled sender must run within the old time. Another test keeps the takeovers that need no operator |
+| `read_at_a_full_receiver`, and its two tests | No read may succeed at any step while the receiver is short. The three cases that passed go without the sender's note of receipts | As strict for the three, which demand the same state and now read at every step. But they play a sender of an earlier version. With the note the receiver adopts a checkpoint and is no longer short: a second reader ran them so, and no read succeeded before that. The fourth is **looser**, as it has dropped the demand that the receiver is full and short, which the fix makes false. It still fails without the note |
+| Two tests of N11 in `histories.rs` | They also, or only, go without that note | The old ones were not wrong, but the note would now decide them. As strict: the same cases and assertions. The four cases with a damaged batch no longer run with the note. A second reader ran them so, and they pass |
+| `world_with_last_words`, and two tests of bad sectors in `damage.rs` | The sender first begins a new segment | Right for the two in `damage.rs`, whose messages fell into two files. A **kinder** workload for `a_backup_that_is_restored_over_the_last_file...`, which without it fails on a stop and not on its setup: its last message falls into a third file, so the restore blanks an accepted message and leaves the next. The sender calls that gap damage, which it is, but no test plays that layout now. The other users of that world pass either way |
+| The digest of the format `stream` | New, within version 8. A grant has two more fields, and a shorter digest | As strict: the same check, and the seed has both new fields. Version 8 began after c69c06f, and programs from before this change that call themselves 8 have another grant |
+| `the_history_of_two_machines_that_were_put_back_whole...` | An expected failure that now passes | Stricter: three lengths for one, a damaged batch, and a stop is demanded |
+| `a_senders_dead_branch_that_follows_on...` | An expected failure that now passes | As strict, by reading: the first of its three cases is the old story, with the open files copied too |
 | `the_bulk_lane_gets_a_third...` | It counts the last bulk item that went before, as the queue does. The bounds are the same | It had never passed. A second reader agrees: the queue charges that item, so the old bounds were off centre by its size. They are as narrow as before |
 
 ## The stream's and the clients' tests since c69c06f, checked by a second reader
@@ -357,5 +359,4 @@ None of these had been listed. They were judged by reading, and not run.
 | The drill `old-after-pruning` | It reads the last 10,000 again, chosen after the drain | The drill was wrong: it could choose a place that was rightly pruned by then. The old length varied from about 7,000 up |
 | `test_both_clients_get_through_a_narrow_line` | A second case | The first has the same load and rate |
 | `version_8_is_sealed_as_it_always_was`, `outdated-refill.patch` | They follow a new version and a changed line | As strict |
-| `the_bulk_lane_gets_a_third...` | It counts the last bulk item that went before, as the queue does. The bounds are the same | It had never passed. Not yet checked |
 | `links_of_32_kbit_s_are_used`, which is expected to fail | It expects the long gap, and no longer that the share holds as well | The limits are the same, and it still fails. On seeds 1 to 12 the gap is 33 to 73 s and the share 11 to 48%, so the share had held by luck. **Looser** in that. Not yet checked |

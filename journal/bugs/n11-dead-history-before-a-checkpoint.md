@@ -35,3 +35,5 @@ It no longer does if the receiver's anchor is ahead of it (`an_overruled_sender_
 The anchor's note grows from 60 bytes to 145, and earlier programs still read it.
 
 **Attacked.** With real processes the stop held for abandoned histories of 6 to 600 messages, after further starts of the sender, and for a restore over the folder. The fix brought one false stop. A receiver that is catching up keeps its old generation, so an overruled sender with unsaved messages took itself for the later one, and both stopped for a fork. That case passes since the sequel. So do a sender that is full of its backlog, and current folders that have lost either anchor or both.
+
+**Attacked.** The note of receipts was tried with real processes, after both machines had been put back whole. Abandoned histories of 5, 20 and 100 messages stopped the stream in all 15 runs: also with the checkpoint held back, with the first or the last batch damaged, and after one more start. No reader got one.

@@ -19,3 +19,5 @@ An end reports one copy whenever the last status that it has heard is not of its
 ## Cost
 
 `one_copy` shows a little earlier at a restart of the far end, and now and then while a second sender is heard.
+
+**Attacked.** The tester's four cases pass, and no warning stayed after a second sender or receiver had come and gone (24 times). But at 56f564e a displaced sender that had stopped, and was left running, made the receiver warn of one copy about half of the time for as long as it ran.

@@ -19,3 +19,5 @@ If both folders are old, or the anchor's saved mark lies among them, it names th
 ## Cost
 
 One more field in the status.
+
+**Attacked.** The tester's cases pass. In storms of restores and overrules with real processes, no saved position was called unsaved, and `rolled_back` came only after both folders had gone back. A sender on a new machine names nothing.

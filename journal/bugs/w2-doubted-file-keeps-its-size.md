@@ -19,3 +19,5 @@ Both now truncate it, once its new name is synced.
 ## Cost
 
 One sync of the folder for each such file.
+
+**Attacked.** The tester's case passes. In storms with hundreds of kills the sealed files never exceeded `log_bytes` by three segments. No crash was aimed between the rename and the truncation.

@@ -48,3 +48,5 @@ A backup whose anchor was restored with it passed for current, if it had all tha
 The sender now [notes each receipt](n11-dead-history-before-a-checkpoint.md), and sees that it is old (`a_full_receiver_holds_its_readers_although_its_anchor...`, which failed before). Room must still be made by hand if the anchor's own disk is another and is full, if another program takes the reserve in the moment that it is spent, or if a checkpoint has grown by more than it.
 
 **Attacked.** With real processes on a tmpfs, either disk or both were filled 32 times, with up to three restarts each, some with the anchor on that disk or with few inodes. Reading and confirming cured each. No other program competed for the room.
+
+**Attacked.** With the note of receipts, a disk that also held the anchor was filled 43 times, at either end, with and without restarts. Reading and confirming cured each within 3 s.
