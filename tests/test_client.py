@@ -3,6 +3,7 @@
 import itertools
 import json
 import signal
+import subprocess
 import sys
 import threading
 import traceback
@@ -165,13 +166,14 @@ def test_a_reader_goes_on_after_an_exception_and_does_not_claim_the_end(mesh, st
 
 
 @contextmanager
-def interrupted(function, step):
+def interrupted(function, step, before=lambda: None):
     """Raises at that step within the function, as a signal's handler can: on entering a call or leaving a built-in."""
     steps = itertools.count()
 
     def strike(frame, event, _):
         is_within = any(it.f_code is function.__code__ for it, _ in traceback.walk_stack(frame))
         if is_within and event in ("call", "c_return") and next(steps) == step:
+            before()
             raise KeyboardInterrupt
 
     sys.setprofile(strike)
@@ -192,6 +194,47 @@ def test_a_reader_skips_nothing_wherever_an_exception_strikes(mesh):
                 read.extend(message.payload for message in reader)
             assert reader.position == len(read) + 1
     assert read == payloads
+
+
+def test_threads_that_share_a_reader_get_each_message_once_wherever_an_exception_strikes(mesh):
+    mesh.send(*[b"open 17"] * 200)
+    with scree.Reader(mesh.receiver_api, stop_at_end=True) as reader, ThreadPoolExecutor(1) as other:
+        read = [next(reader).position]
+
+        def let_the_other_read():
+            with suppress(TimeoutError):
+                other.submit(lambda: read.append(next(reader).position)).result(0.1)
+
+        for step in range(20):
+            with interrupted(scree.Reader.__next__, step, before=let_the_other_read):
+                read.extend(message.position for message in itertools.islice(reader, 5))
+        other.shutdown()
+        read.extend(message.position for message in reader)
+    assert sorted(read) == list(range(1, 201))
+
+
+def test_grpc_is_not_called_on_a_thread_that_a_signal_can_interrupt(mesh):
+    mesh.send(b"open 17")
+    files = set()
+    with scree.Reader(mesh.receiver_api) as reader:
+        sys.setprofile(lambda frame, *_: files.add(frame.f_code.co_filename))
+        try:
+            with pytest.raises(scree.Refused):
+                reader.confirm("nobody", next(reader).position)
+        finally:
+            sys.setprofile(None)
+    assert not [file for file in files if "/grpc/" in file]
+
+
+def test_a_reader_goes_on_while_its_program_exits(mesh):
+    mesh.send(b"open 17")
+    program = f"""
+import atexit
+atexit.register(lambda: print(len(list(reader))))
+import scree
+reader = scree.Reader("{mesh.receiver_api}", stop_at_end=True)
+"""
+    assert subprocess.check_output([sys.executable, "-c", program], timeout=PATIENCE_S) == b"1\n"
 
 
 def test_a_producer_goes_on_wherever_an_exception_strikes(mesh):

@@ -12,7 +12,7 @@ The place was put back only for exceptions within the reader's lock, and Python 
 
 ## Fix
 
-The place is put back for any exception within `__next__`. The calls are made on a thread of the reader's own, which no handler runs on.
+The place moves in one step just before the return, where neither a handler nor another thread can come between. The calls are made on threads of the reader's own, which no handler runs on.
 
 ## Test
 
@@ -23,3 +23,6 @@ The place is put back for any exception within `__next__`. The calls are made on
 A thread for each reader, and a hand-over for each response. Not measured.
 
 **Attacked.** One thread lost nothing to 670 exceptions in `next`, also while the receiver was killed. Three things broke at 56f564e. The finalizer closes a reader as its program exits, so a daemon thread or an exit handler sees a false end, and a forked child hangs in it; that is new. An exception in `confirm` can still hang the reader. Two threads that share a reader can lose or repeat messages after one. Messages of 1 KB took 3.6 to 4.3 µs of CPU each, against 3.2 to 3.9 before.
+
+That was a first version, which put the place back after an exception. All three are mended, and each has a test in `tests/test_client.py` that failed before: `..._while_its_program_exits`,
+`test_grpc_is_not_called_on_a_thread...` and `test_threads_that_share_a_reader...`. Each `confirm` now starts a thread.

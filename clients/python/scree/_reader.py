@@ -55,30 +55,29 @@ class Reader:
         self._after, self._last = after, None
         self._batch, self._index = (), 0
         self._turn = threading.Lock()
-        self._connection = Connection(address, tls, sizes_window=True)
         request = ReadRequest(
             from_position=from_position, after=after, stop_at_end=stop_at_end, allow_behind=allow_behind, reader=name
         )
-        self._feed = _Feed(self._connection, request)
-        self._close = weakref.finalize(self, self._feed.close)
+        self._feed = _Feed(Connection(address, tls, sizes_window=True), request)
+        # Not at exit, where it would pass for the end of the stream.
+        weakref.finalize(self, self._feed.close).atexit = False
 
     def __iter__(self) -> Self:
         return self
 
     def __next__(self) -> Message:
-        # A signal's handler can raise after any call, so none may come between this `try` and the caller.
-        place = None
-        try:
-            with self._turn:
-                while self._index == len(self._batch) or self._feed.is_closed:
-                    self._batch, self._index = self._feed.after(self._batch), 0
-                place, message = (self.position, self._last, self._index), self._batch[self._index]
-                self.position, self._last, self._index = message.position + 1, message, self._index + 1
-            return message
-        except BaseException:
-            if place:
-                self.position, self._last, self._index = place
-            raise
+        while True:
+            batch, index = self._batch, self._index
+            if index == len(batch) or self._feed.is_closed:
+                with self._turn:
+                    if batch is self._batch:
+                        self._batch, self._index = self._feed.after(batch), 0
+                continue
+            message = batch[index]
+            # Signals' handlers and other threads run only at calls and loops, so none may come before the `return`.
+            if batch is self._batch and index == self._index:
+                self.position, self._last, self._index = message.position + 1, message, index + 1
+                return message
 
     @property
     def mark(self) -> Mark | None:
@@ -87,23 +86,11 @@ class Reader:
 
     def confirm(self, name: str, position: int) -> None:
         """Lets both endpoints prune through `position`, as far as the reader of this name is concerned."""
-        has_warned = False
-        while not self._feed.is_closed:
-            try:
-                call = self._connection.channel.unary_unary(_CONFIRM, ConfirmRequest.SerializeToString)
-                call(ConfirmRequest(reader=name, position=position, after=self.mark), **CALL_OPTIONS)
-                return
-            except grpc.RpcError as error:
-                raise_unless_transient(error)
-                if not has_warned and not self._feed.is_closed:
-                    has_warned = True
-                    _log.warning("waiting for the receiver: %s", error.details())
-            time.sleep(RETRY_GAP_S)
-        raise Error("the reader is closed")
+        self._feed.confirm(ConfirmRequest(reader=name, position=position, after=self.mark))
 
     def close(self) -> None:
         """Ends the iteration. Another thread may call it."""
-        self._close()
+        self._feed.close()
 
     def __enter__(self) -> Self:
         return self
@@ -113,7 +100,7 @@ class Reader:
 
 
 class _Feed:
-    """Reads on a thread of its own, since gRPC can hang for good after an exception from a signal's handler."""
+    """Makes the calls on threads of its own, since gRPC can hang for good after an exception from a signal's handler."""
 
     def __init__(self, connection: Connection, request: ReadRequest):
         self.is_closed = False
@@ -140,11 +127,39 @@ class _Feed:
             self._asked.put(None)
             self._answered.get()
 
+    def confirm(self, request: ConfirmRequest) -> None:
+        outcome = SimpleQueue()
+
+        def run() -> None:
+            try:
+                outcome.put(self._confirm(request))
+            except Exception as error:  # noqa: BLE001 - it is raised again in the caller's thread.
+                outcome.put(error)
+
+        threading.Thread(target=run, name="scree confirm", daemon=True).start()
+        if error := outcome.get():
+            raise error
+
     def close(self) -> None:
         self.is_closed = True
         self._asked.put(None)
         self._answered.put(None)
         self._connection.close()
+
+    def _confirm(self, request: ConfirmRequest) -> None:
+        has_warned = False
+        while not self.is_closed:
+            try:
+                call = self._connection.channel.unary_unary(_CONFIRM, ConfirmRequest.SerializeToString)
+                call(request, **CALL_OPTIONS)
+                return
+            except grpc.RpcError as error:
+                raise_unless_transient(error)
+                if not has_warned and not self.is_closed:
+                    has_warned = True
+                    _log.warning("waiting for the receiver: %s", error.details())
+            time.sleep(RETRY_GAP_S)
+        raise Error("the reader is closed")
 
     def _run(self) -> None:
         batches = self._follow()

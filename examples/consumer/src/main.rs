@@ -20,7 +20,9 @@ const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS mark (only INTEGER PRIMARY KEY, position INTEGER NOT NULL, digest BLOB NOT NULL);
     CREATE TABLE IF NOT EXISTS setpoints (feeder TEXT PRIMARY KEY, value INTEGER NOT NULL);
     CREATE TABLE IF NOT EXISTS rejected (position INTEGER PRIMARY KEY, payload BLOB NOT NULL);
-    INSERT OR IGNORE INTO applied VALUES (0, 0);";
+    INSERT OR IGNORE INTO applied VALUES (0, 0);
+    -- This always commits, and so syncs what a run that was killed has only written.
+    PRAGMA user_version = 1;";
 
 /// Applies each command of the stream to a SQLite database, exactly once.
 #[derive(Parser)]

@@ -6,10 +6,12 @@ use std::io::{self, Stdout, Write};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::ioctl_fionread;
+use rustix::param::page_size;
 use rustix::pipe::{PIPE_BUF, fcntl_getpipe_size, fcntl_setpipe_size};
 
-/// Nothing wakes a writer when its pipe becomes empty.
-const LOOK_GAP: Timespec = Timespec { tv_sec: 0, tv_nsec: 200_000 };
+/// Nothing wakes a writer when its pipe has room for a given line.
+const LOOK_GAP_NS_MIN: i64 = 100_000;
+const LOOK_GAP_NS_MAX: i64 = 20_000_000;
 
 /// `lines` ends with a newline, or is empty.
 pub fn print(mut lines: &[u8]) -> io::Result<()> {
@@ -29,11 +31,15 @@ fn await_room(output: &Stdout, line_bytes: usize) -> io::Result<usize> {
     if size < line_bytes {
         size = fcntl_setpipe_size(output, line_bytes).unwrap_or(size);
     }
-    while ioctl_fionread(output)? > 0 {
+    let mut gap = Timespec { tv_sec: 0, tv_nsec: LOOK_GAP_NS_MIN };
+    loop {
+        // A pipe counts pages. Any two in a row hold one's worth, but for those at the ends.
+        let held = ioctl_fionread(output)? as usize;
+        let room = if held == 0 { size } else { size.saturating_sub(2 * held + 3 * page_size()).max(PIPE_BUF) };
         // A pipe that nobody reads any more has an error to report, which the write will meet.
-        if line_bytes <= PIPE_BUF || poll(&mut [PollFd::new(output, PollFlags::empty())], Some(&LOOK_GAP)) == Ok(1) {
-            return Ok(PIPE_BUF);
+        if room >= line_bytes.min(size) || poll(&mut [PollFd::new(output, PollFlags::empty())], Some(&gap)) == Ok(1) {
+            return Ok(room);
         }
+        gap.tv_nsec = LOOK_GAP_NS_MAX.min(2 * gap.tv_nsec);
     }
-    Ok(size)
 }

@@ -112,6 +112,14 @@ fn a_read_that_may_be_behind_is_called_ahead_only_on_the_senders_word() {
 }
 
 #[test]
+fn a_few_long_lines_need_not_be_read_before_the_command_ends() {
+    let mesh = Mesh::running();
+    mesh.succeed("send", &("x".repeat(5000) + "\n").repeat(4));
+    let mut read = Process(mesh.command("read").stdout(Stdio::piped()).spawn().unwrap());
+    wait_until("it ends", || read.0.try_wait().unwrap().is_some());
+}
+
+#[test]
 fn a_read_that_is_killed_at_a_full_pipe_leaves_only_whole_lines() {
     let (mesh, mut from) = (Mesh::running(), 1);
     for payload_bytes in [1000, 20_000, 64 << 10] {
