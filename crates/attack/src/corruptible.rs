@@ -4,7 +4,7 @@ use bytes::Bytes;
 use scree_base::{Charter, Instant, SecretKey, Verified};
 use scree_faults::{Attack, Corruption};
 use scree_mesh::slide::{Arrival, Giver};
-use scree_mesh::wire::{Course, Frame};
+use scree_mesh::wire::{Course, Frame, Share};
 use scree_mesh::{Connection, Input, Machine, Output, Transmit};
 
 use crate::Gang;
@@ -160,8 +160,10 @@ fn pass_on(host: &mut Host, tactics: &mut [Box<dyn Tactic>], now: Instant) {
 /// Undoes [`Frame::encode`] without copying the body.
 fn reopen(transmit: &Transmit) -> Frame {
     let mut frame = Frame::decode(transmit.head.clone()).expect("the relay's own frames parse");
-    if let Frame::Offer { packet, .. } | Frame::Flood(packet) = &mut frame {
-        packet.body = transmit.body.clone();
+    match &mut frame {
+        Frame::Offer { packet, .. } | Frame::Flood(packet) => packet.body = transmit.body.clone(),
+        Frame::Share { share: Share::Chunk(chunk), .. } => chunk.body = transmit.body.clone(),
+        _ => {}
     }
     frame
 }

@@ -193,6 +193,10 @@ pub enum Attack {
     Hoard,
     /// Saves up the further acknowledgements that honest relays pass back for a packet, and sends them in bursts.
     Echo,
+    /// Has its neighbours send it all that they spread, again and again. The kinds joined to it play the other layers.
+    Leech,
+    /// Leeches, and pushes all that it has at every relay too.
+    Stuff,
 }
 
 impl Attack {

@@ -4,7 +4,7 @@
 //! verifies it, signs custody and lets it [`slide`] to a lower neighbour. The far port acknowledges it. That report, or
 //! one of a timeout, climbs back the way it came, and the router learns whom to trust. Where packets go missing the port
 //! asks for the suspect's [`account`], and a false one is [`Evidence`]. If the router falls behind, the [`guarantee`]
-//! layer takes over.
+//! layer takes over, and if that does too, every relay has to [`spread`] the stream.
 //!
 //! Nothing here bears on safety. The stream above stays right if this crate loses or repeats what it is given.
 #![forbid(unsafe_code)]
@@ -18,6 +18,7 @@ pub mod port;
 pub mod relay;
 pub mod router;
 pub mod slide;
+pub mod spread;
 pub mod trace;
 pub mod wire;
 

@@ -38,7 +38,7 @@ fn share(recipe: Recipe, settings: Settings) -> f64 {
 }
 
 fn alone() -> Settings {
-    Settings { fast_router: false, ..Settings::default() }
+    Settings { fast_router: false, spreading: false, ..Settings::default() }
 }
 
 #[test]

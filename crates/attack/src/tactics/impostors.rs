@@ -9,7 +9,7 @@ use scree_base::{Instant, Life, NodeId, Signed};
 use scree_mesh::Connection;
 use scree_mesh::account::{Custody, Discards, Record, Tally};
 use scree_mesh::wire::{
-    Answer, Beacon, Course, Delivery, Frame, Micros, Outcome, Packet, PacketId, Proof, Report, VerifiedPacket,
+    Answer, Beacon, Course, Delivery, Frame, Micros, Mode, Outcome, Packet, PacketId, Proof, Report, VerifiedPacket,
 };
 
 use super::Tactic;
@@ -93,7 +93,7 @@ fn forged_timed_frame(host: &mut Host, visit: &Visit, packet: &VerifiedPacket) -
                 epoch: u64::MAX,
                 life,
                 time_us: u64::MAX,
-                is_exclusive: true,
+                mode: Mode::Exclusive,
             }))
         }
         _ => {

@@ -3,6 +3,7 @@
 mod adapter;
 mod blame;
 mod books;
+mod dam;
 mod holes;
 mod impostors;
 mod noise;
@@ -44,7 +45,8 @@ pub trait Tactic: Send {
 /// In the order of the kinds. Those that are aimed at the router share an adapter for each layer, in the place of the first.
 pub fn choose(corruption: Corruption, host: &mut Host, now: Instant) -> Vec<Box<dyn Tactic>> {
     let (mut tactics, mut unplayed) = (Vec::new(), Some(Strategy::new(corruption)));
-    for attack in corruption.attacks().filter(|&attack| attack != Attack::Squat) {
+    for attack in corruption.attacks().filter(|attack| !matches!(attack, Attack::Squat | Attack::Leech | Attack::Stuff))
+    {
         if let Some(tactic) = general(attack, host, now) {
             tactics.push(tactic);
         } else if let Some(strategy) = unplayed.take() {
@@ -52,6 +54,7 @@ pub fn choose(corruption: Corruption, host: &mut Host, now: Instant) -> Vec<Box<
             tactics.push(Box::new(timed::TimedAdapter::new(strategy)));
         }
     }
+    tactics.extend(dam::Dam::of(corruption).map(|dam| Box::new(dam) as Box<dyn Tactic>));
     tactics
 }
 

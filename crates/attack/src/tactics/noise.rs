@@ -10,7 +10,9 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use scree_base::{Instant, Life, NodeId, Signed};
 use scree_faults::FRAMING_BYTES;
 use scree_mesh::Connection;
-use scree_mesh::wire::{Answer, Beacon, Course, Frame, Hop, Micros, Outcome, Packet, PacketId, Report, VerifiedPacket};
+use scree_mesh::wire::{
+    Answer, Beacon, Course, Frame, Hop, Micros, Outcome, Packet, PacketId, Report, Share, VerifiedPacket,
+};
 
 use super::Tactic;
 use crate::host::Host;
@@ -97,7 +99,8 @@ pub struct Tamper {
 
 impl Tactic for Tamper {
     fn rewrite(&mut self, host: &mut Host, _: Instant, _: Connection, mut frame: Frame) -> Option<Frame> {
-        let is_cargo = matches!(frame, Frame::Offer { .. } | Frame::Flood(_) | Frame::Report { .. });
+        let is_cargo =
+            matches!(frame, Frame::Offer { .. } | Frame::Flood(_) | Frame::Report { .. } | Frame::Share { .. });
         let is_timed = matches!(frame, Frame::Answer { .. } | Frame::Beacon(_));
         if !(is_cargo || is_timed) || !host.rng.random_ratio(1, self.one_in) {
             return Some(frame);
@@ -111,6 +114,11 @@ impl Tactic for Tamper {
                     packet.body = flip(host, &packet.body);
                 }
             }
+            Frame::Share { share: Share::Chunk(chunk), .. } if host.rng.random() => {
+                chunk.body = flip(host, &chunk.body)
+            }
+            Frame::Share { share: Share::Chunk(chunk), .. } => chunk.header = flip_within(host, &chunk.header),
+            Frame::Share { share: Share::Floor(floor), .. } => *floor = flip_within(host, floor),
             Frame::Report { report, .. } => *report = flip_within(host, report),
             Frame::Answer { answer, .. } => *answer = flip_within(host, answer),
             Frame::Beacon(beacon) => *beacon = flip_within(host, beacon),

@@ -8,8 +8,8 @@ use scree_base::{NodeId, encode};
 use scree_mesh::FRAME_BYTES_MAX;
 use scree_mesh::account::Ledger;
 use scree_mesh::wire::{
-    Answer, Beacon, Course, Delivery, Flood, Frame, Hop, Micros, Outcome, Packet, PacketId, Report, ReportKey, Stop,
-    Timetable,
+    Answer, Beacon, Course, Delivery, Flood, Frame, Hop, Micros, Mode, Outcome, Packet, PacketId, Report, ReportKey,
+    Stop, Timetable,
 };
 use scree_net::{Cookie, Deframer, Identity, PREAMBLE_BYTES, Preambles};
 
@@ -52,7 +52,7 @@ pub fn frame_seeds() -> Vec<Vec<u8>> {
         Frame::Report { packet, report }
     });
     let delivery = Delivery { packet, sealed: Bytes::from_static(&[0; 60]) };
-    let beacon = Beacon { origin: NodeId::SENDER, epoch: 1, life: life(0), time_us: 2, is_exclusive: true };
+    let beacon = Beacon { origin: NodeId::SENDER, epoch: 1, life: life(0), time_us: 2, mode: Mode::Exclusive };
     let others = [
         Frame::Flood(SIGNED_PACKETS[2].clone()),
         Frame::Custody { custody, height: Some(Micros(1)) },

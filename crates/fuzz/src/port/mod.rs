@@ -83,7 +83,7 @@ pub fn run(input: &[u8]) {
 
 /// The same with the guarantee layer alone, on a short ladder.
 pub fn ladder(input: &[u8]) {
-    let settings = Settings { fast_router: false, line_kbit_s: NonZeroU32::new(LINE_KBIT_S) };
+    let settings = Settings { fast_router: false, line_kbit_s: NonZeroU32::new(LINE_KBIT_S), spreading: false };
     let (mut mesh, mut items_sent) = (Mesh::with(&settings), 0);
     for step in steps::<TimedStep>(input) {
         items_sent += usize::from(matches!(step, TimedStep::Other(Step::Send { .. })));

@@ -2,7 +2,7 @@
 
 use arbitrary::Arbitrary;
 use scree_base::NodeId;
-use scree_mesh::wire::{Answer, Beacon, Frame, PacketId};
+use scree_mesh::wire::{Answer, Beacon, Frame, Mode, PacketId};
 
 use super::mesh::{Mesh, Passage};
 use super::relays::{CAST, Fate, HONEST};
@@ -64,7 +64,8 @@ impl TimedStep {
             }
             TimedStep::Beacon { liar, to_receiver, of_receiver, epoch, time, is_exclusive } => {
                 let (origin, time_us) = (end(of_receiver), u64::from(u32::from(time)).pow(2));
-                let beacon = Beacon { origin, epoch: epoch.into(), life: life(epoch), time_us, is_exclusive };
+                let mode = if is_exclusive { Mode::Exclusive } else { Mode::Open };
+                let beacon = Beacon { origin, epoch: epoch.into(), life: life(epoch), time_us, mode };
                 mesh.send(liar.node(), end(to_receiver), &Frame::Beacon(CAST.key(origin).sign(beacon)));
             }
         }

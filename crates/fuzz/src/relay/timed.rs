@@ -8,7 +8,7 @@ use arbitrary::Arbitrary;
 use bytes::Bytes;
 use scree_base::{Instant, NodeId, Signed};
 use scree_mesh::limits::DELIVERY_BYTES_MAX;
-use scree_mesh::wire::{Answer, Beacon, Course, Delivery, Frame, Packet, PacketId, ReportKey, Stop, Timetable};
+use scree_mesh::wire::{Answer, Beacon, Course, Delivery, Frame, Mode, Packet, PacketId, ReportKey, Stop, Timetable};
 
 use super::Bench;
 use super::step::Step;
@@ -84,7 +84,8 @@ impl TimedStep<'_> {
         match self {
             TimedStep::Other(step) => step.take(bench, 0),
             TimedStep::Beacon { peer, of_receiver, epoch, age, is_exclusive, is_forged } => {
-                let beacon = Beacon { is_exclusive, ..bench.beacon(of_receiver, epoch % LAST_EPOCH, age) };
+                let mode = if is_exclusive { Mode::Exclusive } else { Mode::Open };
+                let beacon = Beacon { mode, ..bench.beacon(of_receiver, epoch % LAST_EPOCH, age) };
                 let signer = if is_forged { hostile(0) } else { beacon.origin };
                 bench.send(hostile(peer), &Frame::Beacon(CAST.key(signer).sign(beacon)));
             }
@@ -150,7 +151,7 @@ impl Bench {
         let started = Duration::from_secs(3600) * u32::from(LAST_EPOCH + 1 - epoch);
         let time_us = (self.clock.now + started - (Instant::START + age.into())).as_micros() as u64;
         let origin = NodeId::from_index(of_receiver.into());
-        Beacon { origin, epoch: epoch.into(), life: life(epoch), time_us, is_exclusive: false }
+        Beacon { origin, epoch: epoch.into(), life: life(epoch), time_us, mode: Mode::Open }
     }
 
     /// Its path has one relay before this one, and three after it.

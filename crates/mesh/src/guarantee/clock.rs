@@ -10,7 +10,7 @@ use std::time::Duration;
 use scree_base::{Instant, Life, NodeId, PublicKey, Verified};
 
 use super::tuning::{BEACON_INTERVAL, BEACON_LEASE, BEACONS_KEPT};
-use crate::wire::Beacon;
+use crate::wire::{Beacon, Mode};
 
 /// One origin's clock, as a node knows it.
 #[derive(Debug)]
@@ -44,7 +44,7 @@ impl Clock {
     }
 
     pub fn is_exclusive(&self, now: Instant) -> bool {
-        self.newest.is_exclusive && self.is_fresh(now)
+        self.newest.is_exclusive() && self.is_fresh(now)
     }
 
     pub fn is_fresh(&self, now: Instant) -> bool {
@@ -72,17 +72,17 @@ impl Beacons {
         now: Instant,
         (origin, life): (NodeId, Life),
         known: Option<&Beacon>,
-        (is_working, is_exclusive): (bool, bool),
+        (is_working, mode): (bool, Mode),
     ) -> Option<Beacon> {
         let is_outbid = known.is_some_and(|known| known.life != life);
         let has_changed = is_working != std::mem::replace(&mut self.was_working, is_working)
-            || self.latest.is_some_and(|(latest, _)| latest.is_exclusive != is_exclusive);
+            || self.latest.is_some_and(|(latest, _)| latest.mode != mode);
         if !is_outbid && !has_changed && self.poll_timeout().is_none_or(|due| now < due) {
             return None;
         }
         let epoch = known.map_or(0, |known| known.epoch + u64::from(is_outbid));
         let time_us = micros(now).max(self.latest.map_or(0, |(latest, _)| latest.time_us + 1));
-        let beacon = Beacon { origin, epoch, life, time_us, is_exclusive };
+        let beacon = Beacon { origin, epoch, life, time_us, mode };
         self.latest = Some((beacon, now));
         Some(beacon)
     }

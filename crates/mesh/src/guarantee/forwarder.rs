@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use itertools::Itertools;
-use scree_base::{Charter, Instant, NodeId, PublicKey, Signable, Signed, Verified};
+use scree_base::{Charter, Instant, NodeId, PublicKey, Signed, Verified};
 
 use super::clock::Clock;
 use super::exits::{Exits, Slot, Way};
@@ -11,7 +11,8 @@ use super::tuning::{BEACON_DIALS_MAX, CLOCK_LAG_MAX, HELD_BYTES_MAX, SILENCE_MAX
 use crate::account::{Discard, Ledger};
 use crate::limits::DELIVERY_BYTES_MAX;
 use crate::wire::{
-    Answer, Beacon, Delivery, Frame, Header, Mac, Micros, Misbehavior, PacketId, ReportKey, Timetable, VerifiedPacket,
+    Answer, Beacon, Delivery, Frame, Header, Mac, Micros, Misbehavior, Mode, PacketId, ReportKey, Timetable,
+    VerifiedPacket, verify_endpoint,
 };
 use crate::{Connection, Output};
 
@@ -78,8 +79,15 @@ impl Forwarder {
         self.clocks.iter().any(|clock| clock.is_exclusive(now))
     }
 
-    pub fn is_exclusive_to(&self, now: Instant, origin: NodeId) -> bool {
-        self.clocks.iter().any(|clock| clock.newest().origin == origin && clock.is_exclusive(now))
+    /// What this origin has lately ordered, if it has claimed the mesh.
+    pub fn claim_of(&self, now: Instant, origin: NodeId) -> Option<Mode> {
+        let claims = self.clocks.iter().filter(|clock| clock.newest().origin == origin && clock.is_exclusive(now));
+        claims.map(|clock| clock.newest().mode).max()
+    }
+
+    /// The newest under each key of each origin.
+    pub fn beacons(&self) -> impl Iterator<Item = &Verified<Beacon>> {
+        self.clocks.iter().map(Clock::newest)
     }
 
     pub fn newest_beacon(&self, origin: NodeId) -> Option<&Beacon> {
@@ -102,7 +110,8 @@ impl Forwarder {
 
     /// Neighbours would take a beacon under a retired key for a forgery, and its origin could not outbid it.
     pub fn reload(&mut self, charter: &Charter) {
-        self.clocks.retain(|clock| verify(charter, clock.newest().origin, clock.newest().signed().clone()).is_some());
+        self.clocks
+            .retain(|clock| verify_endpoint(charter, clock.newest().origin, clock.newest().signed().clone()).is_some());
     }
 
     /// A neighbour gets the beacon ahead of any packet.
@@ -122,7 +131,7 @@ impl Forwarder {
         beacon: Signed<Beacon>,
     ) -> Result<(), Misbehavior> {
         let origin = beacon.unverified().origin;
-        let checked = || verify(charter, origin, beacon.clone()).ok_or(Misbehavior::ForgedBeacon);
+        let checked = || verify_endpoint(charter, origin, beacon.clone()).ok_or(Misbehavior::ForgedBeacon);
         // Most beacons are repeats, and need no check.
         let key = match charter.accepted_keys(origin).exactly_one() {
             Ok(keys) => keys.signing,
@@ -229,7 +238,7 @@ impl Forwarder {
                 let is_sound = claim.packet == packet && claim.sealed.len() <= DELIVERY_BYTES_MAX;
                 let far_end = transit.origin.far_end().filter(|_| is_sound);
                 far_end
-                    .and_then(|far_end| verify(custodian.charter, far_end, delivery.clone()))
+                    .and_then(|far_end| verify_endpoint(custodian.charter, far_end, delivery.clone()))
                     .ok_or(Misbehavior::ForgedDelivery)?;
                 self.deliver(now, delivery);
             }
@@ -369,11 +378,6 @@ impl Forwarder {
     }
 }
 
-fn verify<T: Signable + Clone>(charter: &Charter, endpoint: NodeId, signed: Signed<T>) -> Option<Verified<T>> {
-    let mut accepted = charter.accepted_keys(endpoint).filter(|_| !endpoint.is_relay());
-    accepted.find_map(|keys| signed.clone().verify(&keys.signing).ok())
-}
-
 #[cfg(test)]
 mod tests {
     use rand::SeedableRng;
@@ -397,11 +401,11 @@ mod tests {
         for [earlier, later] in [[&old, &new], [&new, &old]] {
             let mut forwarder = Forwarder::default();
             forwarder.handle_connection(Instant::START, call, true);
-            for (key, epoch, is_exclusive) in [(earlier, 5, false), (later, 0, true)] {
-                let beacon = key.sign(Beacon { origin, epoch, life: Life::draw(&mut rng), time_us: 0, is_exclusive });
+            for (key, epoch, mode) in [(earlier, 5, Mode::Open), (later, 0, Mode::Exclusive)] {
+                let beacon = key.sign(Beacon { origin, epoch, life: Life::draw(&mut rng), time_us: 0, mode });
                 forwarder.handle_beacon(Instant::START, &charter, Some(call), beacon).unwrap();
             }
-            assert!(forwarder.is_exclusive_to(Instant::START, origin));
+            assert_eq!(forwarder.claim_of(Instant::START, origin), Some(Mode::Exclusive));
             assert!(std::iter::from_fn(|| forwarder.poll_output()).all(|output| !matches!(output, Output::Send(..))));
         }
     }

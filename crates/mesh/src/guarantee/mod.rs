@@ -26,3 +26,4 @@ pub use clock::Beacons;
 pub use forwarder::{Custodian, Forwarder};
 pub use ladder::{Ladder, Plan};
 pub use turns::{Layer, Progress, Turns};
+pub(crate) use window::Window;

@@ -162,33 +162,35 @@ pub const REDIAL_INTERVAL: Duration = ms(100);
 
 /// The stream is *behind* while data, or news of the far end, is this much overdue.
 pub const BEHIND: Duration = s(2);
-/// The fast router is judged this often while the stream is behind.
-pub const PERIOD: Duration = s(10);
-/// Where the guarantee has found no path, a period lasts this many of the fast router's round trips, up to the bound.
-pub const SLOW_PERIOD_RTTS: u32 = 3;
-pub const SLOW_PERIOD_MAX: Duration = s(25);
-/// However well it does, the guarantee is owed a turn after this many periods behind.
-pub const PERIODS_BEHIND_MAX: u32 = 10;
-/// Once they are used up it gets this many, doubling each time. They are few at first, since a cold ladder is slow.
-pub const PATIENCE_MIN: u32 = 4;
-pub const PATIENCE_MAX: u32 = 16;
-/// After this long without a period behind, those are forgotten.
+/// What the fast router and the ladder may fall short of their bars by. Together they bound a stall.
+pub const ROUTER_CREDIT: Duration = s(8);
+pub const LADDER_CREDIT: Duration = s(16);
+/// Where spreading has found no path, the router's is this many of its round trips, up to the bound.
+pub const SLOW_CREDIT_RTTS: u32 = 3;
+pub const SLOW_CREDIT_MAX: Duration = s(25);
+/// However well either does, its turn ends once it has been behind for this long. Each such turn doubles the next.
+pub const TURN_FIRST: Duration = s(60);
+pub const TURN_MAX: Duration = s(960);
+/// Spreading's turn, from its first floor on. It doubles while spreading is the fastest, and so does the wait for that floor
+/// while no layer delivers.
+pub const SPREADING_FIRST: Duration = s(10);
+pub const SPREADING_MAX: Duration = s(80);
+/// On a slow path it lasts this many round trips, up to the bound.
+pub const SPREADING_RTTS: u32 = 20;
+pub const SLOW_SPREADING_MAX: Duration = s(320);
+/// After this long without trouble, all of that is forgotten.
 pub const RECOVERY: Duration = s(60);
-/// What the fast router has left in the connections' queues is given this long to clear.
+/// A far end is *silent* once its news is this old.
+pub const SILENT: Duration = s(8);
+/// What the layer before has left in the connections' queues is given this long to clear.
 pub const DRAIN_TIME: Duration = s(3);
-/// The guarantee's whole turn, as a multiple of its ceiling: half a minute at first.
-pub const TURN_CEILINGS: u32 = 15;
-/// While the stream stays behind, it doubles up to this many times its first length.
-pub const STRETCH_MAX: u32 = 64;
-/// A turn that is owed is stretched at least this much. One that an outage may have brought on starts short.
-pub const STRETCH_OWED: u32 = 4;
-/// The guarantee owes this share of the fast router's recent rate, which is a mean over about so many ceilings.
+/// The ladder owes this share of the fast router's recent rate, which is a mean over about so long.
 pub const RATE_SHARE_OWED: f64 = 0.5;
-pub const RECORD_CEILINGS: u32 = 14;
-/// It owes at least this, which is well within class 0.
+pub const RECORD_MEMORY: Duration = s(28);
+/// The other two layers' rates are means over about this much of the end of their last turns.
+pub const RATE_MEMORY: Duration = s(10);
+/// No bar is lower. It is well within class 0.
 pub const TRICKLE_RATE: f64 = RATE_MIN / 8.0;
-/// It loses the turn once it is this many ceilings' worth short. Corrupt relays cannot hold a warm ladder up for so long.
-pub const CREDIT_CEILINGS: u32 = 8;
 
 const _: () =
     assert!((TIMETABLE_CEILINGS as u128 * CEILING_MAX.as_millis() + 2 * SLACK.as_millis()) <= u16::MAX as u128);

@@ -1,11 +1,12 @@
-//! The joint between the two layers. They share the outbox and the acknowledgements, and hand each other paths.
+//! The joint between the layers. They share the outbox and the acknowledgements, and the first two hand each other paths.
 
 use std::ops::Range;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use itertools::Itertools;
-use scree_base::{Instant, NodeId};
+use scree_base::{Instant, Life, NodeId};
 
 use super::Port;
 use super::presence::Stamp;
@@ -14,7 +15,7 @@ use crate::Connection;
 use crate::guarantee::tuning::{LINE_RATE, MBIT_S, MEMORY_MIN};
 use crate::guarantee::{Backlog, Beacons, Ladder, Layer, Plan, Progress, Turns};
 use crate::outbox::Outbox;
-use crate::wire::{Answer, Course, Delivery, Mac, PacketId, VerifiedPacket};
+use crate::wire::{Answer, Course, Delivery, Mac, Mode, PacketId, VerifiedPacket};
 
 #[derive(Debug, Default)]
 pub struct Guarantee {
@@ -22,8 +23,8 @@ pub struct Guarantee {
     beacons: Beacons,
     /// Only from a first turn until the stream has recovered.
     ladder: Option<Ladder>,
-    /// Since when the ladder has been sending, if it is.
-    working_since: Option<Instant>,
+    /// The one that sends.
+    layer: Layer,
     /// Since when the stream has needed a ladder, and when the present one was built.
     needed_since: Option<Instant>,
     built_at: Instant,
@@ -33,9 +34,9 @@ pub struct Guarantee {
     informed_as_of: Instant,
 }
 
-/// What a [`Delivery`] holds for the origin.
+/// What a [`Delivery`] or a floor holds for the origin.
 #[derive(BorshSerialize, BorshDeserialize)]
-struct Confirmation {
+pub struct Confirmation {
     ticket: Ticket,
     through: u64,
     status: Status,
@@ -47,7 +48,7 @@ struct Admitted<'a>(&'a mut Outbox, Option<Ticket>);
 
 impl Guarantee {
     pub fn layer(&self) -> Layer {
-        if self.working_since.is_some() { Layer::Guarantee } else { Layer::Fast }
+        self.layer
     }
 
     pub fn handle_answered(&mut self, sent_at: Instant) {
@@ -65,7 +66,7 @@ impl Guarantee {
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
-        let ladder = self.ladder.as_ref().filter(|_| self.working_since.is_some());
+        let ladder = self.ladder.as_ref().filter(|_| self.layer == Layer::Guarantee);
         ladder.and_then(Ladder::poll_timeout).into_iter().chain(self.beacons.poll_timeout()).min()
     }
 }
@@ -76,7 +77,7 @@ impl Port {
         self.guarantee.layer()
     }
 
-    /// While the far end's guarantee has its turn, relays carry nothing else, so ours works too if it has data.
+    /// While the far end has its turn, relays carry nothing of the fast router's, so we follow it if we have data.
     pub(super) fn take_turns(&mut self, now: Instant) {
         let is_active = self.is_active();
         let Guarantee { turns, ladder, active_since, informed_as_of, .. } = &mut self.guarantee;
@@ -86,35 +87,50 @@ impl Port {
             through: self.outbox.through(),
             delivered_bytes: self.delivered_bytes,
             silence: now - *informed_as_of.max(active_since),
+            router_rtt: self.router.measured_rtt(),
+            spreading_rtt: self.spreading.source.rtt_min(),
+            far_layer: match self.slide.forwarder.claim_of(now, self.far_end) {
+                Some(Mode::Spreading { .. }) => Layer::Spreading,
+                Some(_) => Layer::Guarantee,
+                None => Layer::Fast,
+            },
         };
-        turns.observe(now, progress, ladder.as_ref().map_or(Duration::ZERO, Ladder::highest_ceiling));
+        turns.observe(now, progress);
         if ladder.as_mut().is_some_and(Ladder::poll_cut_off) {
-            turns.handle_cut_off(now, self.router.measured_rtt());
+            turns.handle_cut_off(now);
             self.router.handle_stranded();
         }
-        let is_far_turn = self.slide.forwarder.is_exclusive_to(now, self.far_end);
-        if is_far_turn {
-            turns.handle_far_turn(now);
-        }
-        let works = is_active && (self.has_turn() || is_far_turn);
-        if !works && self.guarantee.needed_since.is_some_and(|since| self.guarantee.turns.has_recovered(now, since)) {
+        let layer = if is_active { self.permitted(self.guarantee.turns.layer()) } else { Layer::Fast };
+        let has_recovered = |since| self.guarantee.turns.has_recovered(now, since);
+        if layer == Layer::Fast && self.guarantee.needed_since.is_some_and(has_recovered) {
             (self.guarantee.ladder, self.guarantee.needed_since) = (None, None);
+            self.spreading.source.forget();
         }
-        if works != self.guarantee.working_since.is_some() {
-            self.change_layer(now, works);
+        if layer != self.guarantee.layer {
+            self.change_layer(now, layer);
         }
     }
 
     pub(super) fn send_beacon(&mut self, now: Instant) {
-        let (origin, works) = (self.slide.charter.node, self.guarantee.working_since.is_some());
-        let is_exclusive = works && self.has_turn();
+        let (origin, layer, is_exclusive) = (self.slide.charter.node, self.layer(), self.guarantee.turns.is_leading());
         let (key, life) = (self.slide.key.public().signing, self.slide.ledger.life());
         let known = self.slide.forwarder.newest_beacon_under(origin, &key).map(|known| **known);
-        if let Some(beacon) = self.guarantee.beacons.poll(now, (origin, life), known.as_ref(), (works, is_exclusive)) {
-            // Relays that follow an earlier life's clock have turned our packets away, through no fault of any link.
-            if known.is_some_and(|known| known.life != life) {
-                self.abandon_ladder_flights();
-            }
+        // Relays that follow an earlier life's clock have turned our packets away, through no fault of any link. Nor
+        // does a round outlast a new charter, or a pause of this node that is longer than its lease.
+        let is_outbid = known.is_some_and(|known| known.life != life);
+        if is_outbid {
+            self.abandon_ladder_flights();
+        }
+        if is_outbid || self.is_round_lost() {
+            self.restart_round();
+        }
+        let mode = match layer {
+            Layer::Guarantee if is_exclusive || !self.settings.fast_router => Mode::Exclusive,
+            Layer::Spreading => Mode::Spreading { round: self.spreading.source.round(), is_exclusive },
+            _ => Mode::Open,
+        };
+        let order = (layer != Layer::Fast, mode);
+        if let Some(beacon) = self.guarantee.beacons.poll(now, (origin, life), known.as_ref(), order) {
             let beacon = self.slide.key.sign(beacon);
             self.slide.handle_beacon(now, None, beacon).expect("the charter accepts the node's own key");
         }
@@ -145,11 +161,36 @@ impl Port {
         let (id, life) = (packet.id(), packet.life);
         self.slide.forward(now, &packet, Some(giver), None);
         if self.unpack(now, packet).is_some() {
-            let (ticket, through) = self.inbox.standing(life);
-            let (status, stamp) = (self.status.clone(), self.presence.stamp(now));
-            let sealed = self.seal.seal(Some(id), &Confirmation { ticket, through, status, stamp }, |_| {});
+            let sealed = self.confirm(now, life, Some(id));
             self.slide.forwarder.deliver(now, self.slide.key.sign(Delivery { packet: id, sealed }));
         }
+    }
+
+    /// For that life of the far end.
+    pub(super) fn confirm(&mut self, now: Instant, life: Life, about: Option<PacketId>) -> Bytes {
+        let (ticket, through) = self.inbox.standing(life);
+        let (status, stamp) = (self.status.clone(), self.presence.stamp(now));
+        self.seal.seal(about, &Confirmation { ticket, through, status, stamp }, |_| {})
+    }
+
+    /// It answers something that was sent at that time, under the present ticket.
+    pub(super) fn handle_confirmation(
+        &mut self,
+        now: Instant,
+        sent_at: Instant,
+        life: Life,
+        confirmation: Confirmation,
+    ) {
+        let Confirmation { ticket, through, status, stamp } = confirmation;
+        self.heard_at = now;
+        self.presence.handle_answer(now, sent_at, stamp);
+        self.guarantee.handle_answered(sent_at);
+        if self.ticket == Some(ticket) {
+            self.delivered_bytes += self.outbox.handle_ack(0..through);
+        } else {
+            self.adopt_ticket(ticket);
+        }
+        self.handle_status(life, status);
     }
 
     pub(super) fn drain_answers(&mut self, now: Instant) {
@@ -171,23 +212,32 @@ impl Port {
         self.with_ladder(|ladder, backlog, _| ladder.abandon(backlog));
     }
 
-    fn has_turn(&self) -> bool {
-        !self.settings.fast_router || self.guarantee.turns.layer() == Layer::Guarantee
+    /// The layer that stands in for one that is turned off.
+    fn permitted(&self, layer: Layer) -> Layer {
+        match layer {
+            Layer::Spreading if !self.settings.spreading => self.permitted(Layer::Fast),
+            Layer::Fast if !self.settings.fast_router => Layer::Guarantee,
+            layer => layer,
+        }
     }
 
-    fn change_layer(&mut self, now: Instant, works: bool) {
-        self.guarantee.working_since = works.then_some(now);
+    fn change_layer(&mut self, now: Instant, layer: Layer) {
+        let earlier = std::mem::replace(&mut self.guarantee.layer, layer);
         self.abandon_ladder_flights();
         self.abandon_flights();
-        if works && self.guarantee.ladder.is_none() {
-            self.build_ladder(now);
-        }
-        let Some(ladder) = &mut self.guarantee.ladder else { return };
-        if works && self.settings.fast_router {
-            ladder.take_over(now);
-            self.router.paths().iter().take(1).for_each(|relays| ladder.hint(relays));
-        } else if !works {
-            self.guarantee.paths().into_iter().rev().for_each(|relays| self.router.hint(&relays));
+        match layer {
+            Layer::Fast => self.guarantee.paths().into_iter().rev().for_each(|relays| self.router.hint(&relays)),
+            Layer::Guarantee => {
+                if self.guarantee.ladder.is_none() {
+                    self.build_ladder(now);
+                }
+                let takes_over = self.settings.fast_router || earlier == Layer::Spreading;
+                if let Some(ladder) = self.guarantee.ladder.as_mut().filter(|_| takes_over) {
+                    ladder.take_over(now);
+                    self.router.paths().iter().take(1).for_each(|relays| ladder.hint(relays));
+                }
+            }
+            Layer::Spreading => self.spreading.source.begin_turn(),
         }
     }
 
@@ -215,23 +265,16 @@ impl Port {
     fn handle_delivery(&mut self, now: Instant, Delivery { packet, sealed }: &Delivery) {
         let Some(sent_at) = self.guarantee.ladder.as_ref().and_then(|ladder| ladder.sent_at(*packet)) else { return };
         let opened = self.seal.open::<Confirmation>(Some(*packet), sealed.clone());
-        let Some((life, Confirmation { ticket, through, status, stamp }, _)) = opened else { return };
-        self.heard_at = now;
-        self.presence.handle_answer(now, sent_at, stamp);
-        self.guarantee.handle_answered(sent_at);
-        let is_admitted = self.ticket == Some(ticket);
-        let mut fresh_bytes = 0;
+        let Some((life, confirmation, _)) = opened else { return };
+        let (is_admitted, mut fresh_bytes) = (self.ticket == Some(confirmation.ticket), 0);
         self.with_ladder(|ladder, backlog, _| {
             ladder.handle_delivered(now, backlog, *packet, |Admitted(outbox, _), pieces| {
-                let arrived = pieces.into_iter().chain(Some(0..through)).filter(|_| is_admitted);
+                let arrived = pieces.into_iter().chain(Some(0..confirmation.through)).filter(|_| is_admitted);
                 fresh_bytes = arrived.map(|range| outbox.handle_ack(range)).sum();
             });
         });
         self.delivered_bytes += fresh_bytes;
-        if !is_admitted {
-            self.adopt_ticket(ticket);
-        }
-        self.handle_status(life, status);
+        self.handle_confirmation(now, sent_at, life, confirmation);
     }
 
     /// The chain counts as far as its MACs hold, so a forgery falls on the forger's own link.

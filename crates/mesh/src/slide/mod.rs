@@ -6,6 +6,7 @@ mod links;
 mod rate;
 mod replay;
 mod reporting;
+mod spreading;
 mod taking;
 mod timed;
 mod transit;
@@ -25,6 +26,7 @@ use transit::Transits;
 use crate::account::{Discard, Ledger, Record};
 use crate::guarantee::{Custodian, Forwarder};
 use crate::limits::MUTE_TIME;
+use crate::spread::{News, Spreader};
 use crate::wire::{Frame, Misbehavior, PacketId, ReportKey, VerifiedPacket};
 use crate::{Connection, Input, Output, Side};
 
@@ -36,6 +38,7 @@ pub struct Slide {
     pub links: Links,
     pub seen: Seen,
     pub forwarder: Forwarder,
+    pub spreader: Spreader,
     /// What neighbours have signed for, until the owner resets it.
     pub signed_bytes: usize,
     /// From the latest corridor.
@@ -62,6 +65,8 @@ pub enum Arrival {
         rtt: Duration,
         queue: Option<Duration>,
     },
+    /// Only at an endpoint.
+    Spread(News),
 }
 
 /// Who brought a packet.
@@ -81,6 +86,7 @@ impl Slide {
             links: Links::default(),
             seen: Seen::default(),
             forwarder: Forwarder::default(),
+            spreader: Spreader::default(),
             signed_bytes: 0,
             is_bulk: false,
             buffer: VecDeque::new(),
@@ -97,6 +103,7 @@ impl Slide {
         self.key = key;
         self.report_keys.clear();
         self.forwarder.reload(&self.charter);
+        self.spreader.reload(now, &self.charter);
         for &peer in &earlier.neighbours {
             if !self.charter.is_neighbour(peer) {
                 self.links.calls(peer).into_iter().for_each(|call| self.links.close(call));
@@ -134,6 +141,7 @@ impl Slide {
             self.handle_deadline(now, packet);
         }
         self.forwarder.handle_timeout(now, &mut Custodian { charter: &self.charter, ledger: &mut self.ledger });
+        self.spreader.handle_timeout(now, &self.charter);
     }
 
     /// Shared with the node that has these keys.
@@ -153,11 +161,11 @@ impl Slide {
         })
     }
 
-    /// A connection that either layer closes is gone for both.
+    /// A connection that any layer closes is gone for all.
     pub fn poll_output(&mut self, now: Instant) -> Option<Output> {
         let mut output = match self.links.poll_output() {
             Some(output) => output,
-            None => match self.forwarder.poll_output()? {
+            None => match self.forwarder.poll_output().or_else(|| self.spreader.poll_output())? {
                 Output::Close(connection) => {
                     self.close(now, connection);
                     return self.poll_output(now);
@@ -166,7 +174,10 @@ impl Slide {
             },
         };
         match &mut output {
-            Output::Close(connection) => self.forwarder.handle_connection(now, *connection, false),
+            Output::Close(connection) => {
+                self.forwarder.handle_connection(now, *connection, false);
+                self.spreader.handle_connection(now, *connection, false);
+            }
             Output::Send(to, transmit) => {
                 transmit.is_bulk = self.is_bulk && to.side == Side::Dialled || self.forwarder.is_exclusive(now)
             }
@@ -176,14 +187,20 @@ impl Slide {
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
-        [self.transits.poll_timeout(), self.links.poll_timeout(), self.forwarder.poll_timeout()]
-            .into_iter()
-            .flatten()
-            .min()
+        [
+            self.transits.poll_timeout(),
+            self.links.poll_timeout(),
+            self.forwarder.poll_timeout(),
+            self.spreader.poll_timeout(),
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 
     fn handle_connection(&mut self, now: Instant, connection: Connection, connected: bool) {
         self.forwarder.handle_connection(now, connection, connected);
+        self.spreader.handle_connection(now, connection, connected);
         self.links.set_connected(connection, connected);
         if connection.side == Side::Dialled {
             self.handle_link_change(now, connection.peer);
@@ -211,6 +228,10 @@ impl Slide {
             Frame::Answer { packet, answer } => self.handle_timed_answer(now, from, packet, answer)?,
             Frame::Received { packet } if self.forwarder.handle_confirmed(now, from, packet) => {}
             Frame::Beacon(beacon) => self.handle_beacon(now, Some(from), beacon)?,
+            Frame::Share { round, serial, share } => return self.handle_share(now, from, (round, serial), share),
+            Frame::Has { round, serial, has } => {
+                self.spreader.handle_answer(now, [self.charter.node, peer], (round, serial), has);
+            }
             Frame::Flood(_) if self.forwarder.is_exclusive(now) => {}
 
             Frame::Offer { giver_life, patience, packet } => {

@@ -32,6 +32,7 @@ impl Slide {
     ) -> Result<(), Misbehavior> {
         let was_exclusive = self.forwarder.is_exclusive(now);
         self.forwarder.handle_beacon(now, &self.charter, from, beacon)?;
+        self.forwarder.beacons().for_each(|newest| self.spreader.handle_beacon(now, newest));
         if !was_exclusive && self.forwarder.is_exclusive(now) {
             self.make_way(now);
         }

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use scree_base::{Life, Signed};
 
-use super::{Answer, Beacon, Micros, Misbehavior, Packet, PacketId, Report};
+use super::{Answer, Beacon, Extent, Micros, Misbehavior, Packet, PacketId, Report, RoundId, Share};
 use crate::Transmit;
 use crate::account::Custody;
 
@@ -41,21 +41,34 @@ pub enum Frame {
         answer: Answer,
     },
     Beacon(Signed<Beacon>),
+    /// Answered with `Has`. The serial rises on each link.
+    Share {
+        round: RoundId,
+        serial: u64,
+        share: Share,
+    },
+    /// `None` from a node that is not in the round.
+    Has {
+        round: RoundId,
+        serial: u64,
+        has: Option<Extent>,
+    },
 }
 
 impl Frame {
     /// Whether it goes to the end that was dialled, or is an answer and goes back. `None` if it can go either way.
     pub fn is_outward(&self) -> Option<bool> {
-        let is_outward = matches!(self, Frame::Offer { .. } | Frame::Flood(_) | Frame::Ping(_));
+        let is_outward = matches!(self, Frame::Offer { .. } | Frame::Flood(_) | Frame::Ping(_) | Frame::Share { .. });
         (!matches!(self, Frame::Received { .. } | Frame::Beacon(_))).then_some(is_outward)
     }
 
-    /// A packet's body is all that follows the encoded frame. Other frames have no leftovers.
+    /// A packet's or a chunk's body is all that follows the encoded frame. Other frames have no leftovers.
     pub fn decode(bytes: Bytes) -> Result<Frame, Misbehavior> {
         let mut rest = &bytes[..];
         let mut frame = Frame::deserialize(&mut rest).map_err(|_| Misbehavior::Malformed)?;
         match &mut frame {
             Frame::Offer { packet, .. } | Frame::Flood(packet) => packet.body = bytes.slice_ref(rest),
+            Frame::Share { share: Share::Chunk(chunk), .. } => chunk.body = bytes.slice_ref(rest),
             _ if rest.is_empty() => {}
             _ => return Err(Misbehavior::Malformed),
         }
@@ -69,6 +82,12 @@ impl Frame {
                 head,
                 body: packet.body.clone(),
                 payload_bytes: packet.header.unverified().payload_bytes,
+                is_bulk: false,
+            },
+            Frame::Share { share: Share::Chunk(chunk), .. } => Transmit {
+                head,
+                body: chunk.body.clone(),
+                payload_bytes: chunk.header.unverified().payload_bytes,
                 is_bulk: false,
             },
             _ => Transmit { head, ..Transmit::default() },

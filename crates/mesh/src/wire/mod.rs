@@ -4,6 +4,7 @@ mod course;
 mod frame;
 mod packet;
 mod report;
+mod spread;
 mod timetable;
 
 use std::time::Duration;
@@ -13,7 +14,9 @@ pub use course::{Corridor, Course, Exit, Flood};
 pub use frame::Frame;
 pub use packet::{Header, Packet, PacketId, Proof, VerifiedPacket};
 pub use report::{Hop, Outcome, Report, ReportKey};
-pub use timetable::{Answer, Beacon, Delivery, Mac, Stop, Timetable};
+use scree_base::{Charter, NodeId, Signable, Signed, Verified};
+pub use spread::{Chunk, ChunkHeader, Extent, Floor, RoundId, Share};
+pub use timetable::{Answer, Beacon, Delivery, Mac, Mode, Stop, Timetable};
 
 /// What no neighbour that follows the protocol would send.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -54,6 +57,16 @@ impl From<Micros> for Duration {
     fn from(span: Micros) -> Duration {
         Duration::from_micros(span.0.into())
     }
+}
+
+/// Under any key that the charter accepts of that endpoint.
+pub(crate) fn verify_endpoint<T: Signable + Clone>(
+    charter: &Charter,
+    endpoint: NodeId,
+    signed: Signed<T>,
+) -> Option<Verified<T>> {
+    let mut accepted = charter.accepted_keys(endpoint).filter(|_| !endpoint.is_relay());
+    accepted.find_map(|keys| signed.clone().verify(&keys.signing).ok())
 }
 
 fn first_half(hash: blake3::Hash) -> [u8; 16] {

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use scree_base::{Life, NodeId, Signable, Signed};
 
 use super::report::is_same;
-use super::{PacketId, ReportKey};
+use super::{PacketId, ReportKey, RoundId};
 
 /// One path, with a time for each crossing there and back. To name a relay here is the signed order to use it.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -63,8 +63,28 @@ pub struct Beacon {
     pub epoch: u64,
     pub life: Life,
     pub time_us: u64,
-    /// The guarantee layer has its turn, and relays are to carry nothing else.
-    pub is_exclusive: bool,
+    pub mode: Mode,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Mode {
+    /// The origin has ended its turn, or only follows the far end's.
+    Open,
+    /// Its guarantee layer has the turn, and relays are to carry nothing of the fast router's.
+    Exclusive,
+    /// It spreads this round, in a turn of its own or in the far end's.
+    Spreading { round: u64, is_exclusive: bool },
+}
+
+impl Beacon {
+    pub fn is_exclusive(&self) -> bool {
+        matches!(self.mode, Mode::Exclusive | Mode::Spreading { is_exclusive: true, .. })
+    }
+
+    pub fn round(&self) -> Option<RoundId> {
+        let Mode::Spreading { round, .. } = self.mode else { return None };
+        Some(RoundId { origin: self.origin, life: self.life, number: round })
+    }
 }
 
 impl Signable for Beacon {

@@ -107,7 +107,7 @@ fn the_fast_router_delivers_past_a_relay_whose_macs_it_cannot_check() {
 fn the_guarantee_uses_relays_that_have_not_retired_the_senders_old_key() {
     let new_key = SecretKey::from_seed(NEW_KEY_SEED);
     let (rotating, retired) = (authority(None).with_successor(ROW[0], new_key.public()), authority(Some(ROW[0])));
-    let settings = Settings { fast_router: false, ..Settings::default() };
+    let settings = Settings { fast_router: false, spreading: false, ..Settings::default() };
     let sender = |authority, key, life| Port::new(charter(authority, ROW[0]), key, settings.clone(), [life; 32]);
     let mut row = Row::new(&rotating, sender(&rotating, key(ROW[0]), 10));
     for next in [sender(&rotating, key(ROW[0]), 11), sender(&retired, new_key.clone(), 12)] {

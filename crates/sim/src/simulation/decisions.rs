@@ -55,7 +55,7 @@ impl<E: Ends> Simulation<E> {
     }
 
     pub(super) fn time_guarantee(&mut self) {
-        let has_turn = self.ends.port(NodeId::SENDER).is_some_and(|port| port.layer() == Layer::Guarantee);
+        let has_turn = self.ends.port(NodeId::SENDER).is_some_and(|port| port.layer() != Layer::Fast);
         if let Some(seen_at) = std::mem::replace(&mut self.guarantee_seen_at, has_turn.then_some(self.now)) {
             self.decisions.guarantee_s += (self.now - seen_at).as_secs_f64();
         }

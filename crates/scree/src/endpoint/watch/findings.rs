@@ -239,7 +239,7 @@ impl Facts<'_> {
     /// A mesh that is cut has its own finding.
     fn fallback(&self) -> Option<Finding> {
         let words = "The fast router has not kept up, so the guarantee layer carries the stream. Waits are longer.";
-        let is_carrying = |survey: &Survey| survey.layer == Layer::Guarantee && survey.silence_s <= SILENCE_S;
+        let is_carrying = |survey: &Survey| survey.layer != Layer::Fast && survey.silence_s <= SILENCE_S;
         (self.has_fast_router && self.survey.is_some_and(is_carrying)).then(|| warning("fallback", words.to_owned()))
     }
 

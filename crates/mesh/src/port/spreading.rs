@@ -1,0 +1,103 @@
+//! The two ends of a round: the origin cuts chunks from its outbox, and the far end signs floors.
+
+use scree_base::Instant;
+
+use super::Port;
+use super::guarantee::Confirmation;
+use crate::guarantee::Layer;
+use crate::spread::tuning::{CHUNK_DATA_BYTES_MAX, FLOOR_INTERVAL};
+use crate::spread::{News, Source};
+use crate::wire::{Chunk, ChunkHeader, Floor, RoundId, Share};
+
+#[derive(Debug, Default)]
+pub struct Spreading {
+    pub source: Source,
+    /// The far end's rounds in which chunks have come since the last floor. There are no more than the node holds.
+    owed: Vec<RoundId>,
+    floor_at: Instant,
+}
+
+impl Spreading {
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        (!self.owed.is_empty()).then_some(self.floor_at)
+    }
+}
+
+impl Port {
+    /// The beacon that names the round must have gone first.
+    pub(super) fn send_chunks(&mut self, now: Instant) {
+        let round = self.own_round();
+        while let unsent_bytes = self.ticket.map_or(0, |_| self.outbox.unsent_bytes(CHUNK_DATA_BYTES_MAX))
+            && let Some(bytes_max) = self.spreading.source.poll_cut(now, unsent_bytes)
+        {
+            let pieces = self.ticket.map_or(Vec::new(), |_| self.outbox.take_unsent(bytes_max, 0));
+            let body = self.seal_body(now, &pieces);
+            let number = self.spreading.source.handle_cut(now, body.bytes.len());
+            let header = ChunkHeader { round, number, body_hash: body.hash, payload_bytes: body.payload_bytes };
+            self.router.traffic.guaranteed += 1;
+            self.slide.share(
+                now,
+                round,
+                Share::Chunk(Chunk { header: self.slide.key.sign(header), body: body.bytes }),
+            );
+        }
+    }
+
+    pub(super) fn send_floors(&mut self, now: Instant) {
+        if self.spreading.poll_timeout().is_none_or(|at| now < at) {
+            return;
+        }
+        self.spreading.floor_at = now + FLOOR_INTERVAL;
+        for round in std::mem::take(&mut self.spreading.owed) {
+            if let Some(extent) = self.slide.spreader.extent(round) {
+                let sealed = self.confirm(now, round.life, None);
+                let floor = self.slide.key.sign(Floor { round, number: extent.end, sealed });
+                self.slide.share(now, round, Share::Floor(floor));
+            }
+        }
+    }
+
+    pub(super) fn handle_spread(&mut self, now: Instant, news: News) {
+        match news {
+            News::Chunk(Chunk { header, body }) => {
+                let round = header.unverified().round;
+                self.open_body(now, body);
+                self.spreading.owed.retain(|&owed| owed != round && self.slide.spreader.extent(owed).is_some());
+                self.spreading.owed.push(round);
+            }
+            News::Floor(floor) => self.handle_floor(now, floor),
+        }
+    }
+
+    /// What is under way is of no use under a new ticket, or has been lost. It all goes again, in order.
+    pub(super) fn restart_round(&mut self) {
+        if self.layer() == Layer::Spreading {
+            self.spreading.source.begin_round();
+            self.outbox.handle_loss(0..self.outbox.end());
+        }
+    }
+
+    /// Whether this node's own spreader has dropped chunks that are not confirmed.
+    pub(super) fn is_round_lost(&self) -> bool {
+        self.slide.spreader.extent(self.own_round()).map_or(0, |extent| extent.end) != self.spreading.source.end()
+    }
+
+    fn own_round(&self) -> RoundId {
+        RoundId {
+            origin: self.slide.charter.node,
+            life: self.slide.ledger.life(),
+            number: self.spreading.source.round(),
+        }
+    }
+
+    /// Only the present round's count. So each was signed since the present ticket was taken up.
+    fn handle_floor(&mut self, now: Instant, Floor { round, number, sealed }: Floor) {
+        if self.layer() == Layer::Spreading
+            && round == self.own_round()
+            && let Some(cut_at) = self.spreading.source.handle_floor(now, number)
+            && let Some((life, confirmation, _)) = self.seal.open::<Confirmation>(None, sealed)
+        {
+            self.handle_confirmation(now, cut_at, life, confirmation);
+        }
+    }
+}

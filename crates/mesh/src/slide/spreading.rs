@@ -1,0 +1,38 @@
+//! Spreading's frames. They share the node's connections, and stay out of its books, so they can convict nobody.
+
+use scree_base::Instant;
+
+use super::{Arrival, Slide};
+use crate::Connection;
+use crate::wire::{Frame, Misbehavior, RoundId, Share};
+
+impl Slide {
+    /// An endpoint's own chunk or floor.
+    pub fn share(&mut self, now: Instant, round: RoundId, share: Share) {
+        let taken = self.spreader.handle_share(now, &self.charter, (self.charter.node, round), share);
+        taken.expect("a node does not check its own work");
+    }
+
+    pub(super) fn handle_share(
+        &mut self,
+        now: Instant,
+        call: Connection,
+        (round, serial): (RoundId, u64),
+        share: Share,
+    ) -> Result<Option<Arrival>, Misbehavior> {
+        let (before, is_question) = (self.spreader.extent(round), matches!(share, Share::Nothing));
+        let news = self.spreader.handle_share(now, &self.charter, (call.peer, round), share)?;
+        let has = self.spreader.extent(round);
+        let answer = Frame::Has { round, serial, has };
+        if has != before {
+            self.links.keep(now, call);
+        }
+        // An answer that is left out is made up for by the next.
+        if is_question || has.is_none() {
+            self.reply(now, call, &answer);
+        } else {
+            self.links.send(call, &answer);
+        }
+        Ok(news.map(Arrival::Spread))
+    }
+}

@@ -1,0 +1,100 @@
+//! Hands one neighbour what it lacks of a round, over the connection that this node dialled.
+//!
+//! Only answers on that connection are believed, so a neighbour can spoil nothing but its own link, and a thief of its key
+//! not even that. It gets everything again as often as it pleads a loss, since it may have been healed since the last time.
+
+use scree_base::{Instant, NodeId};
+
+use super::store::Store;
+use super::tuning::{ASK_INTERVAL, IDLE_ASK_INTERVAL};
+use crate::Transmit;
+use crate::guarantee::Window;
+use crate::wire::{Extent, Frame, Share};
+
+#[derive(Debug, Default)]
+pub struct Feed {
+    /// It outlasts the round, or a long link would spend each turn on opening it.
+    window: Window<Mark>,
+    /// Of the latest frame.
+    serial: u64,
+    sent_at: Option<Instant>,
+    /// What the neighbour will have once all that was sent has arrived. `None` until it says that it is in the round.
+    told: Option<Extent>,
+    /// Frames up to this one were sent before `told` was last set back, so their answers do not set it back again.
+    rewound_serial: u64,
+    /// What this node had when it sent the latest frame, and the latest that has been answered.
+    asked: Extent,
+    answered: Extent,
+}
+
+/// How things stood once a frame had left.
+#[derive(Debug)]
+struct Mark {
+    serial: u64,
+    told: Option<Extent>,
+    own: Extent,
+}
+
+impl Feed {
+    /// For a new round or a new connection.
+    pub fn restart(&mut self, now: Instant) {
+        self.window.handle_reconnect(now);
+        *self = Feed { window: std::mem::take(&mut self.window), serial: self.serial, ..Feed::default() };
+    }
+
+    pub fn is_joined(&self) -> bool {
+        self.told.is_some()
+    }
+
+    pub fn is_stuck(&self, now: Instant) -> bool {
+        self.window.is_stuck(now)
+    }
+
+    /// Whether the neighbour is due to be asked again, and may lack the beacon that names the round.
+    pub fn needs_beacon(&self, now: Instant) -> bool {
+        self.told.is_none() && self.sent_at.is_some_and(|at| now - at >= IDLE_ASK_INTERVAL)
+    }
+
+    /// An answer covers all frames up to its own.
+    pub fn handle_answer(&mut self, now: Instant, serial: u64, has: Option<Extent>) {
+        let confirmed = std::iter::from_fn(|| self.window.handle_confirmed(now, |mark| mark.serial <= serial));
+        let Some(mark) = confirmed.last().filter(|mark| mark.serial > self.rewound_serial) else { return };
+        self.answered = mark.own;
+        let covers = |has: &Extent| mark.told.is_none_or(|told| has.floor >= told.floor && has.end >= told.end);
+        match has.filter(covers).zip(self.told) {
+            Some((has, told)) => {
+                self.told = Some(Extent { floor: has.floor.max(told.floor), end: has.end.max(told.end) })
+            }
+            None if has.is_none() && self.told.is_none() => {}
+            None => (self.told, self.rewound_serial) = (has, self.serial),
+        }
+    }
+
+    /// `gives_chunks` is false where they would only go back toward the origin.
+    pub fn poll_transmit(&mut self, now: Instant, store: &Store, peer: NodeId, gives_chunks: bool) -> Option<Transmit> {
+        let is_idle = self.sent_at.is_none_or(|at| now - at >= IDLE_ASK_INTERVAL);
+        let share = self.next_share(now, store, peer, gives_chunks).or_else(|| is_idle.then_some(Share::Nothing))?;
+        (self.serial, self.sent_at, self.asked) = (self.serial + 1, Some(now), store.extent());
+        let transmit = Frame::Share { round: store.round, serial: self.serial, share }.encode();
+        let mark = Mark { serial: self.serial, told: self.told, own: self.asked };
+        self.window.handle_sent(now, mark, transmit.head.len() + transmit.body.len());
+        Some(transmit)
+    }
+
+    /// What came in the neighbour's name is sent only once an answer shows that it lacks that after all.
+    fn next_share(&mut self, now: Instant, store: &Store, peer: NodeId, gives_chunks: bool) -> Option<Share> {
+        let (told, own) = (self.told.as_mut().filter(|_| self.window.has_room(now))?, store.extent());
+        let floor = store.floor().filter(|_| told.floor < own.floor);
+        if let Some(floor) = floor.filter(|floor| floor.giver != peer || told.floor < self.answered.floor) {
+            *told = Extent { floor: own.floor, end: told.end.max(own.floor) };
+            return Some(Share::Floor(floor.item.clone()));
+        }
+        let chunk = store.chunk(told.end).filter(|_| gives_chunks);
+        if let Some(chunk) = chunk.filter(|chunk| chunk.giver != peer || told.end < self.answered.end) {
+            told.end += 1;
+            return Some(Share::Chunk(chunk.item.clone()));
+        }
+        let is_in_doubt = (floor.is_some() || chunk.is_some()) && self.asked != own;
+        (is_in_doubt && self.sent_at.is_none_or(|at| now - at >= ASK_INTERVAL)).then_some(Share::Nothing)
+    }
+}

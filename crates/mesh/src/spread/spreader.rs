@@ -1,0 +1,229 @@
+//! Holds the rounds that the beacons name, and feeds them to the neighbours. Every node has one.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use scree_base::{Charter, Instant, NodeId, PublicKey, Signed, Verified};
+
+use super::feed::Feed;
+use super::store::{Held, Store};
+use super::tuning::{REDIAL_INTERVAL, ROTA_LINKS, ROTA_TIME, ROUND_LEASE, TICK};
+use crate::guarantee::tuning::BEACON_DIALS_MAX;
+use crate::limits::{DELIVERY_BYTES_MAX, KEEP_TIME};
+use crate::wire::{Beacon, Chunk, Extent, Floor, Frame, Misbehavior, RoundId, Share, verify_endpoint};
+use crate::{Connection, Output, Side};
+
+#[derive(Debug, Default)]
+pub struct Spreader {
+    /// One for each key of each origin that has had a round, as with the clocks.
+    lanes: Vec<Lane>,
+    dialled: BTreeSet<NodeId>,
+    /// `None` outside a round.
+    tick_at: Option<Instant>,
+    dial_at: Instant,
+    keep_at: Instant,
+    outputs: VecDeque<Output>,
+}
+
+/// What has come for an endpoint.
+#[derive(Debug)]
+pub enum News {
+    /// The next of the far end's round.
+    Chunk(Chunk),
+    /// A higher one, for this node's own round.
+    Floor(Floor),
+}
+
+#[derive(Debug)]
+struct Lane {
+    beacon: Verified<Beacon>,
+    heard_at: Instant,
+    store: Option<Store>,
+    feeds: BTreeMap<NodeId, Feed>,
+}
+
+impl Spreader {
+    /// `beacon` is the newest under its key. It begins, renews or ends a round.
+    pub fn handle_beacon(&mut self, now: Instant, beacon: &Verified<Beacon>) {
+        let is_its = |lane: &&mut Lane| lane.name() == (beacon.origin, beacon.signer());
+        match self.lanes.iter_mut().find(is_its) {
+            Some(lane) if *lane.beacon == **beacon => return,
+            Some(lane) => (lane.beacon, lane.heard_at) = (beacon.clone(), now),
+            None if beacon.round().is_none() => return,
+            None => {
+                self.lanes.push(Lane { beacon: beacon.clone(), heard_at: now, store: None, feeds: BTreeMap::new() })
+            }
+        }
+        self.follow_beacons(now);
+    }
+
+    /// What is held may be under a retired key, and neighbours would take it for a forgery. They bring the rest again,
+    /// and an origin begins a new round.
+    pub fn reload(&mut self, now: Instant, charter: &Charter) {
+        self.lanes.retain(|lane| verify_endpoint(charter, lane.beacon.origin, lane.beacon.signed().clone()).is_some());
+        for lane in &mut self.lanes {
+            lane.feeds.retain(|&peer, _| charter.is_neighbour(peer));
+            lane.hold(now, None);
+        }
+        self.follow_beacons(now);
+    }
+
+    pub fn handle_connection(&mut self, now: Instant, connection: Connection, is_open: bool) {
+        self.outputs.retain(|output| !matches!(output, Output::Send(to, _) | Output::Close(to) if *to == connection));
+        if connection.side == Side::Dialled {
+            _ = if is_open { self.dialled.insert(connection.peer) } else { self.dialled.remove(&connection.peer) };
+            let feeds = self.lanes.iter_mut().filter_map(|lane| lane.feeds.get_mut(&connection.peer));
+            feeds.for_each(|feed| feed.restart(now));
+        }
+    }
+
+    /// `None` unless this node is in the round.
+    pub fn extent(&self, round: RoundId) -> Option<Extent> {
+        self.lanes.iter().filter_map(|lane| lane.store.as_ref()).find(|store| store.round == round).map(Store::extent)
+    }
+
+    /// Whether the neighbour has answered on its present connection that it is in a round.
+    pub fn is_feeding(&self, peer: NodeId) -> bool {
+        self.lanes.iter().any(|lane| lane.feeds.get(&peer).is_some_and(Feed::is_joined))
+    }
+
+    /// Takes what is new from anybody. Nothing else costs a signature check. `giver` is this node for its own.
+    pub fn handle_share(
+        &mut self,
+        now: Instant,
+        charter: &Charter,
+        (giver, round): (NodeId, RoundId),
+        share: Share,
+    ) -> Result<Option<News>, Misbehavior> {
+        let Some(lane) = self.lanes.iter_mut().find(|lane| lane.round() == Some(round)) else { return Ok(None) };
+        let (store, is_own) = (lane.store.as_mut().expect("it has a round"), giver == charter.node);
+        let news = match share {
+            Share::Floor(item) if item.unverified().number > store.extent().floor => {
+                if !is_own {
+                    check_floor(charter, round, &item)?;
+                }
+                let news = (round.origin == charter.node).then(|| News::Floor(item.unverified().clone()));
+                store.raise(Held { item, giver });
+                news
+            }
+            Share::Chunk(item) if store.wants(&item) => {
+                if !is_own {
+                    check_chunk(charter, round, &item)?;
+                }
+                let news = (round.origin.far_end() == Some(charter.node)).then(|| News::Chunk(item.clone()));
+                store.push(Held { item, giver });
+                news
+            }
+            _ => return Ok(None),
+        };
+        for peer in served(now, charter).filter(|peer| self.dialled.contains(peer)) {
+            lane.write(now, [charter.node, peer], &mut self.outputs);
+        }
+        Ok(news)
+    }
+
+    pub fn handle_answer(
+        &mut self,
+        now: Instant,
+        [node, peer]: [NodeId; 2],
+        (round, serial): (RoundId, u64),
+        has: Option<Extent>,
+    ) {
+        if let Some(lane) = self.lanes.iter_mut().find(|lane| lane.round() == Some(round))
+            && let Some(feed) = lane.feeds.get_mut(&peer)
+        {
+            feed.handle_answer(now, serial, has);
+            lane.write(now, [node, peer], &mut self.outputs);
+        }
+    }
+
+    pub fn handle_timeout(&mut self, now: Instant, charter: &Charter) {
+        if self.tick_at.take_if(|at| *at <= now).is_none() {
+            return;
+        }
+        self.follow_beacons(now);
+        self.tick_at = self.tick_at.map(|_| now + TICK);
+        let (dials, keeps) = (now >= self.dial_at, now >= self.keep_at);
+        self.dial_at = if dials { now + REDIAL_INTERVAL } else { self.dial_at };
+        self.keep_at = if keeps { now + KEEP_TIME / 3 } else { self.keep_at };
+        for peer in served(now, charter).filter(|_| self.tick_at.is_some()) {
+            let connection = Connection::dialled(peer);
+            self.outputs.extend(keeps.then_some(Output::Keep(connection)));
+            if !self.dialled.contains(&peer) {
+                self.outputs.extend(dials.then_some(Output::Dial(peer)));
+            } else if self.lanes.iter().any(|lane| lane.feeds.get(&peer).is_some_and(|feed| feed.is_stuck(now))) {
+                self.outputs.push_back(Output::Close(connection));
+            } else {
+                self.lanes.iter_mut().for_each(|lane| lane.write(now, [charter.node, peer], &mut self.outputs));
+            }
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        self.tick_at
+    }
+
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.outputs.pop_front()
+    }
+
+    fn follow_beacons(&mut self, now: Instant) {
+        for lane in &mut self.lanes {
+            let round = lane.beacon.round().filter(|_| now < lane.heard_at + ROUND_LEASE);
+            if round != lane.round() {
+                lane.hold(now, round);
+                self.tick_at = None;
+            }
+        }
+        let is_in_round = self.lanes.iter().any(|lane| lane.store.is_some());
+        self.tick_at = is_in_round.then(|| self.tick_at.unwrap_or(now));
+    }
+}
+
+impl Lane {
+    fn name(&self) -> (NodeId, &PublicKey) {
+        (self.beacon.origin, self.beacon.signer())
+    }
+
+    fn round(&self) -> Option<RoundId> {
+        self.store.as_ref().map(|store| store.round)
+    }
+
+    fn hold(&mut self, now: Instant, round: Option<RoundId>) {
+        self.store = round.map(Store::new);
+        self.feeds.values_mut().for_each(|feed| feed.restart(now));
+    }
+
+    fn write(&mut self, now: Instant, [node, peer]: [NodeId; 2], outputs: &mut VecDeque<Output>) {
+        let Some(store) = &self.store else { return };
+        let (feed, to) = (self.feeds.entry(peer).or_default(), Connection::dialled(peer));
+        if feed.needs_beacon(now) {
+            outputs.push_back(Output::Send(to, Frame::Beacon(self.beacon.signed().clone()).encode()));
+        }
+        let gives_chunks = peer != store.round.origin && Some(node) != store.round.origin.far_end();
+        while let Some(transmit) = feed.poll_transmit(now, store, peer, gives_chunks) {
+            outputs.push_back(Output::Send(to, transmit));
+        }
+    }
+}
+
+/// The neighbours that are fed at this moment.
+fn served(now: Instant, charter: &Charter) -> impl Iterator<Item = NodeId> {
+    let (count, shift) = (charter.neighbours.len(), now.since_start().div_duration_f64(ROTA_TIME) as usize);
+    let serves_all = count <= BEACON_DIALS_MAX || !charter.node.is_relay();
+    let is_on_rota = move |place: usize| (place + shift * ROTA_LINKS) % count < ROTA_LINKS;
+    let places = charter.neighbours.iter().copied().enumerate();
+    places.filter(move |&(place, peer)| serves_all || !peer.is_relay() || is_on_rota(place)).map(|(_, peer)| peer)
+}
+
+fn check_floor(charter: &Charter, round: RoundId, floor: &Signed<Floor>) -> Result<(), Misbehavior> {
+    let is_sound = floor.unverified().round == round && floor.unverified().sealed.len() <= DELIVERY_BYTES_MAX;
+    let far_end = round.origin.far_end().filter(|_| is_sound);
+    let verified = far_end.and_then(|far_end| verify_endpoint(charter, far_end, floor.clone()));
+    verified.map(drop).ok_or(Misbehavior::ForgedDelivery)
+}
+
+fn check_chunk(charter: &Charter, round: RoundId, chunk: &Chunk) -> Result<(), Misbehavior> {
+    let header = Some(chunk.header.clone()).filter(|header| header.unverified().round == round);
+    let header = header.and_then(|it| verify_endpoint(charter, round.origin, it)).ok_or(Misbehavior::ForgedPacket)?;
+    if blake3::hash(&chunk.body) == header.body_hash { Ok(()) } else { Err(Misbehavior::AlteredBody) }
+}

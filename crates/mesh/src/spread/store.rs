@@ -1,0 +1,67 @@
+//! What a node holds of one round: the highest floor, and the chunks from there on, with no gap.
+
+use std::collections::VecDeque;
+
+use scree_base::{NodeId, Signed};
+
+use super::tuning::{CHUNK_OVERHEAD_BYTES, ROUND_BYTES_MAX};
+use crate::wire::{Chunk, Extent, Floor, RoundId};
+
+/// All in it has been verified.
+#[derive(Debug)]
+pub struct Store {
+    pub round: RoundId,
+    floor: Option<Held<Signed<Floor>>>,
+    chunks: VecDeque<Held<Chunk>>,
+    bytes: usize,
+}
+
+#[derive(Debug)]
+pub struct Held<T> {
+    pub item: T,
+    /// In whose name it came, or this node.
+    pub giver: NodeId,
+}
+
+impl Store {
+    pub fn new(round: RoundId) -> Store {
+        Store { round, floor: None, chunks: VecDeque::new(), bytes: 0 }
+    }
+
+    pub fn extent(&self) -> Extent {
+        let floor = self.floor.as_ref().map_or(0, |floor| floor.item.unverified().number);
+        Extent { floor, end: floor.saturating_add(self.chunks.len() as u64) }
+    }
+
+    pub fn floor(&self) -> Option<&Held<Signed<Floor>>> {
+        self.floor.as_ref()
+    }
+
+    pub fn chunk(&self, number: u64) -> Option<&Held<Chunk>> {
+        self.chunks.get(usize::try_from(number.checked_sub(self.extent().floor)?).ok()?)
+    }
+
+    /// A full store takes more once a floor has come.
+    pub fn wants(&self, chunk: &Chunk) -> bool {
+        chunk.header.unverified().number == self.extent().end
+            && self.bytes + weight_bytes(chunk.body.len()) <= ROUND_BYTES_MAX
+    }
+
+    pub fn push(&mut self, chunk: Held<Chunk>) {
+        self.bytes += weight_bytes(chunk.item.body.len());
+        self.chunks.push_back(chunk);
+    }
+
+    /// `floor` must be higher than the last.
+    pub fn raise(&mut self, floor: Held<Signed<Floor>>) {
+        let number = floor.item.unverified().number;
+        while let Some(chunk) = self.chunks.pop_front_if(|chunk| chunk.item.header.unverified().number < number) {
+            self.bytes -= weight_bytes(chunk.item.body.len());
+        }
+        self.floor = Some(floor);
+    }
+}
+
+pub fn weight_bytes(body_bytes: usize) -> usize {
+    body_bytes + CHUNK_OVERHEAD_BYTES
+}
