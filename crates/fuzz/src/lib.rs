@@ -16,6 +16,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use decoders::{account, archive, files, link, log, stream};
+use relay::spreading;
 
 pub struct Target {
     pub name: &'static str,
@@ -29,7 +30,7 @@ pub struct Target {
 /// Borsh reserves up to 1 MiB on the word of a length field. No decoder may take much more than that.
 const DECODER_HEAP_BYTES_MAX: usize = (1 << 20) + (256 << 10);
 
-pub const TARGETS: [Target; 18] = [
+pub const TARGETS: [Target; 19] = [
     Target::decoder("frame", link::frame, link::frame_seeds),
     Target::decoder("connection", link::connection, link::connection_seeds),
     Target::decoder("record", account::record, account::record_seeds),
@@ -46,6 +47,7 @@ pub const TARGETS: [Target; 18] = [
     Target { name: "relay", run: relay::skirmish, seeds: Vec::new, heap_bytes_max: relay::HEAP_BYTES_MAX },
     Target { name: "siege", run: relay::siege, seeds: Vec::new, heap_bytes_max: relay::HEAP_BYTES_MAX },
     Target { name: "timed", run: relay::timed, seeds: Vec::new, heap_bytes_max: relay::HEAP_BYTES_MAX },
+    Target { name: "spread", run: spreading::run, seeds: spreading::seeds, heap_bytes_max: spreading::HEAP_BYTES_MAX },
     Target { name: "ladder", run: port::ladder, seeds: Vec::new, heap_bytes_max: port::HEAP_BYTES_MAX },
     Target { name: "port", run: port::run, seeds: Vec::new, heap_bytes_max: port::HEAP_BYTES_MAX },
 ];

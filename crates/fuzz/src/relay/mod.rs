@@ -3,6 +3,7 @@
 //! Whatever they do, it stays within its memory and its caps, never signs anything that convicts it, carries an honest
 //! neighbour's packet at once, and falls silent when they leave it alone.
 
+pub mod spreading;
 mod step;
 mod stock;
 #[cfg(test)]
@@ -211,6 +212,7 @@ impl Bench {
         }
         if !HOSTILE.contains(&to.peer) {
             self.trips.check_for_honest(&frame);
+            spreading::check_for_honest(&frame);
             match &frame {
                 Frame::Answer { packet, .. } => self.unconfirmed.push_back((to, *packet)),
                 Frame::Offer { packet, .. } if packet.header.unverified().timetable().is_some() => {

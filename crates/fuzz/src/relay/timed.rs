@@ -19,7 +19,7 @@ use crate::clock::Magnitude;
 const TIMETABLE_MAX: Duration = Duration::from_millis(u16::MAX as u64);
 const BODY_BYTES_MAX: u32 = 33 << 10;
 /// Of the origin's newest life, which no step can outbid.
-const LAST_EPOCH: u8 = 4;
+pub const LAST_EPOCH: u8 = 4;
 
 #[derive(Clone, Copy, Debug, Arbitrary)]
 pub enum TimedStep<'a> {
@@ -214,6 +214,6 @@ impl Bench {
     }
 }
 
-fn is_signed_by<T: scree_base::Signable + Clone>(signed: &Signed<T>, node: NodeId) -> bool {
+pub fn is_signed_by<T: scree_base::Signable + Clone>(signed: &Signed<T>, node: NodeId) -> bool {
     signed.clone().verify(&CAST.key(node).public().signing).is_ok()
 }

@@ -150,7 +150,8 @@ impl Forwarder {
             None => self.clocks.push(Clock::new(now, checked()?)),
         }
         let frame = Frame::Beacon(beacon).encode();
-        for &peer in charter.neighbours.iter().filter(|_| charter.node.is_relay() || from.is_none()) {
+        // An endpoint passes on the far end's too, so that it is told if that one is a replay.
+        for &peer in charter.neighbours.iter().filter(|_| charter.node != origin || from.is_none()) {
             if self.exits.is_open(Connection::dialled(peer)) {
                 self.exits.send_now(Connection::dialled(peer), frame.clone());
             } else if charter.neighbours.len() <= BEACON_DIALS_MAX {

@@ -97,7 +97,7 @@ impl Port {
         };
         turns.observe(now, progress);
         if ladder.as_mut().is_some_and(Ladder::poll_cut_off) {
-            turns.handle_cut_off(now);
+            turns.handle_cut_off();
             self.router.handle_stranded();
         }
         let layer = if is_active { self.permitted(self.guarantee.turns.layer()) } else { Layer::Fast };

@@ -35,11 +35,7 @@ impl Port {
             let number = self.spreading.source.handle_cut(now, body.bytes.len());
             let header = ChunkHeader { round, number, body_hash: body.hash, payload_bytes: body.payload_bytes };
             self.router.traffic.guaranteed += 1;
-            self.slide.share(
-                now,
-                round,
-                Share::Chunk(Chunk { header: self.slide.key.sign(header), body: body.bytes }),
-            );
+            self.slide.share(now, round, Share::Chunk(Chunk { header: self.slide.key.sign(header), body: body.bytes }));
         }
     }
 

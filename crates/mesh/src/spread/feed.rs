@@ -39,6 +39,7 @@ impl Feed {
     /// For a new round or a new connection.
     pub fn restart(&mut self, now: Instant) {
         self.window.handle_reconnect(now);
+        self.window.forget_round_trip();
         *self = Feed { window: std::mem::take(&mut self.window), serial: self.serial, ..Feed::default() };
     }
 
@@ -66,7 +67,10 @@ impl Feed {
                 self.told = Some(Extent { floor: has.floor.max(told.floor), end: has.end.max(told.end) })
             }
             None if has.is_none() && self.told.is_none() => {}
-            None => (self.told, self.rewound_serial) = (has, self.serial),
+            None => {
+                (self.told, self.rewound_serial) = (has, self.serial);
+                self.window.forget_round_trip();
+            }
         }
     }
 

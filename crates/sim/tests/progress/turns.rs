@@ -74,9 +74,8 @@ fn a_backlog_is_not_written_to_a_narrow_link_at_once() {
     assert!(figures.longest_gap_s <= GAP_S_MAX, "nothing was output for {} s", figures.longest_gap_s);
 }
 
-/// The fast router gets about a third here, so the turns in which the ladder gets nothing take the stream below that.
+/// The fast router gets about a third here, and the ladder nothing.
 #[test]
-#[should_panic(expected = "only a share of")]
 fn a_thin_siege_leaves_a_third_between_the_guarantees_turns() {
     Case::new(4.0, 180.0).siege(5, 9, &[Attack::Sinkhole]).share_from(100.0).assert_holds();
 }

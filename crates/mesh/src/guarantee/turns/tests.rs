@@ -1,0 +1,199 @@
+use Layer::{Fast, Guarantee, Spreading};
+
+use super::*;
+
+/// Each turn's layer and length in seconds, but for the last. `play` moves the progress on by a tenth of a second, in which
+/// 100 KB are offered.
+fn turns_by(seconds: u64, mut play: impl FnMut(&mut Turns, Instant, &mut Progress)) -> Vec<(Layer, u64)> {
+    let (mut turns, mut progress, mut past, mut began) = (Turns::default(), Progress::default(), Vec::new(), 0);
+    for tenth in 1..10 * seconds {
+        let (layer, now) = (turns.layer(), Instant::START + Duration::from_millis(100 * tenth));
+        let delivered_bytes = progress.delivered_bytes;
+        progress.end += 100_000;
+        play(&mut turns, now, &mut progress);
+        let rtt = (progress.delivered_bytes > delivered_bytes).then_some(Duration::ZERO);
+        progress.spreading_rtt = progress.spreading_rtt.or(rtt).filter(|_| layer == Spreading);
+        turns.observe(now, progress);
+        if turns.layer() != layer {
+            past.push((layer, (tenth - std::mem::replace(&mut began, tenth) + 5) / 10));
+        }
+    }
+    past
+}
+
+fn deliver(progress: &mut Progress, rate: u64) {
+    let bytes = (rate / 10).min(progress.end - progress.through);
+    (progress.through, progress.delivered_bytes) = (progress.through + bytes, progress.delivered_bytes + bytes);
+    progress.silence = if bytes > 0 { Duration::ZERO } else { progress.silence + Duration::from_millis(100) };
+}
+
+/// `rates` gives what each layer delivers in order, in that second.
+fn turns(seconds: u64, rates: impl Fn(u64) -> [u64; 3]) -> Vec<(Layer, u64)> {
+    turns_by(seconds, |turns, now, progress| {
+        deliver(progress, rates(now.since_start().as_secs())[turns.layer() as usize])
+    })
+}
+
+fn lengths(turns: &[(Layer, u64)], of: Layer) -> Vec<u64> {
+    turns.iter().filter(|(layer, _)| *layer == of).map(|&(_, length)| length).collect()
+}
+
+#[test]
+fn a_router_that_keeps_up_keeps_the_turn() {
+    assert_eq!(turns(1000, |_| [1_000_000, 0, 0]), []);
+}
+
+#[test]
+fn a_stream_that_the_ladder_keeps_up_with_is_never_spread() {
+    let turns = turns(2000, |_| [0, u64::MAX, u64::MAX]);
+    assert!(turns.len() > 10 && lengths(&turns, Spreading).is_empty(), "{turns:?}");
+}
+
+#[test]
+fn layers_that_deliver_nothing_leave_spreading_ever_more_of_the_time() {
+    let turns = turns(400, |_| [0, 0, 500_000]);
+    assert_eq!(turns[..4], [(Fast, 10), (Guarantee, 16), (Spreading, 10), (Fast, 8)]);
+    assert_eq!(lengths(&turns, Spreading), [10, 20, 40, 80, 80]);
+}
+
+#[test]
+fn the_fastest_layers_turns_double_and_the_others_stay_short() {
+    let router = turns(3200, |_| [500_000, 10_000, 10_000]);
+    assert_eq!(lengths(&router, Fast)[1..], [120, 240, 480, 960, 960]);
+    assert!(lengths(&router, Guarantee).iter().all(|&length| length <= 17));
+    let ladder = turns(3200, |_| [0, 500_000, 100_000]);
+    assert_eq!(lengths(&ladder, Guarantee), [60, 120, 240, 480, 960, 960]);
+    assert_eq!(lengths(&ladder, Fast)[1..], [8; 6]);
+    assert_eq!([lengths(&router, Spreading), lengths(&ladder, Spreading)], [[10; 6]; 2]);
+}
+
+#[test]
+fn a_trickle_is_borne_once() {
+    let turns = turns(300, |_| [10_000, 10_000, 500_000]);
+    assert_eq!(turns[..6], [(Fast, 62), (Guarantee, 60), (Spreading, 10), (Fast, 8), (Guarantee, 16), (Spreading, 20)]);
+}
+
+#[test]
+fn a_router_that_works_off_the_backlog_goes_on() {
+    let rates = |second| if second < 40 { [100_000, 0, 0] } else { [1_300_000, 0, 0] };
+    let turns = turns(600, rates);
+    assert!(lengths(&turns, Guarantee).len() <= 1, "{turns:?}");
+}
+
+#[test]
+fn after_an_outage_the_router_is_tried_at_once_within_the_ladders_credit() {
+    let rates = |router| {
+        move |second| {
+            if second < 60 {
+                [u64::MAX; 3]
+            } else if second < 75 {
+                [0; 3]
+            } else {
+                [router, 10, 10]
+            }
+        }
+    };
+    assert_eq!(turns(300, rates(u64::MAX)), [(Fast, 70), (Guarantee, 5)]);
+    assert_eq!(turns(95, rates(0)), [(Fast, 70), (Guarantee, 5), (Fast, 8), (Spreading, 10)]);
+}
+
+#[test]
+fn the_ladder_is_held_to_the_rate_before_an_outage_however_long() {
+    let rates = |second| match second {
+        ..60 => [u64::MAX; 3],
+        60..1000 => [0; 3],
+        _ => [0, 10_000, 0],
+    };
+    let first_after = lengths(&turns(1000, rates), Guarantee).len();
+    assert!(lengths(&turns(1200, rates), Guarantee)[first_after] < 20);
+}
+
+#[test]
+fn spreading_that_begins_in_an_outage_ends_soon_after_it() {
+    let rates = |second| if second < 500 { [0; 3] } else { [u64::MAX, 0, 1000] };
+    assert!(turns(1000, rates).iter().map(|(_, length)| length).sum::<u64>() <= 511);
+}
+
+#[test]
+fn a_router_that_delivers_all_but_the_oldest_data_has_delivered_nothing() {
+    assert_eq!(turns_by(20, |_, _, progress| progress.delivered_bytes = progress.end - 1), [(Fast, 10)]);
+}
+
+/// Relays hold back one packet of the ladder's until its turn is over.
+#[test]
+fn what_the_ladder_has_carried_buys_the_router_no_time() {
+    let turns = turns_by(60, |turns, _, progress| match turns.layer() {
+        Guarantee => progress.delivered_bytes += 50_000,
+        Spreading => {}
+        Fast => progress.through = progress.delivered_bytes,
+    });
+    assert_eq!(lengths(&turns, Fast), [10, 8]);
+}
+
+#[test]
+fn where_no_layer_finds_a_path_the_router_gets_three_round_trips_and_no_more() {
+    for (rtt_s, length) in [(1, 8), (6, 18), (60, 25)] {
+        let turns = turns_by(65, |_, _, progress| progress.router_rtt = Some(Duration::from_secs(rtt_s)));
+        assert_eq!(turns[3], (Fast, length));
+    }
+}
+
+#[test]
+fn the_router_is_not_judged_during_the_far_ends_turn() {
+    let turns = turns_by(115, |_, now, progress| {
+        progress.far_layer = if now.since_start().as_secs() < 100 { Spreading } else { Fast };
+    });
+    assert_eq!(turns, [(Fast, 0), (Spreading, 100), (Fast, 8)]);
+}
+
+#[test]
+fn a_ladder_that_starves_in_the_far_ends_turn_calls_for_spreading() {
+    let turns = turns_by(30, |turns, _, progress| {
+        progress.far_layer = Guarantee;
+        assert!(turns.layer() != Spreading || turns.is_leading());
+    });
+    assert_eq!(turns, [(Fast, 0), (Guarantee, 18), (Spreading, 10)]);
+}
+
+/// The share of spreading's rate that arrives in order after the warm-up, and the longest time in which nothing does.
+fn share_and_gap_s(mut gang: impl FnMut(Layer, Duration, &mut Progress)) -> (f64, u64) {
+    const RATE: u64 = 500_000;
+    let (mut turn, mut warm_bytes, mut moved, mut gap_s) = ((Fast, Instant::START), 0, (0, Instant::START), 0);
+    turns_by(2300, |turns, now, progress| {
+        turn = if turns.layer() == turn.0 { turn } else { (turns.layer(), now) };
+        match turn.0 {
+            Spreading => deliver(progress, RATE),
+            layer => gang(layer, now - turn.1, progress),
+        }
+        warm_bytes = if now.since_start().as_secs() < 300 { progress.through } else { warm_bytes };
+        moved = if progress.through > moved.0 { (progress.through, now) } else { moved };
+        gap_s = gap_s.max((now - moved.1).as_secs());
+    });
+    ((moved.0 - warm_bytes) as f64 / (2000 * RATE) as f64, gap_s)
+}
+
+/// Relays serve the router all but the oldest data, and of that just over class 0's rate. A warm ladder then needs its
+/// start of 9 s for the holes, and a pause of 15 s for the receipt.
+#[test]
+fn a_gang_that_has_every_turn_of_the_ladder_cut_short_gains_little() {
+    let (share, gap_s) = share_and_gap_s(|layer, length, progress| match layer {
+        Fast => {
+            (progress.delivered_bytes, progress.through) = (progress.delivered_bytes + 50_000, progress.through + 700)
+        }
+        _ if length.as_secs() < 24 => {}
+        _ => deliver(progress, 500_000),
+    });
+    assert!(share > 0.7 && gap_s <= 26, "{share}, {gap_s} s");
+}
+
+/// Each layer gets a burst as its turn begins, and then a steady rate.
+#[test]
+fn no_burst_or_trickle_takes_the_stream_below_half_of_spreadings_rate() {
+    let rates = [0, 10_000, 250_000, 490_000, 510_000, 900_000];
+    for (burst_bytes, router, ladder) in itertools::iproduct!([0, 2_000_000, 16_000_000], rates, rates) {
+        let (share, gap_s) = share_and_gap_s(|layer, length, progress| {
+            deliver(progress, if length.is_zero() { 10 * burst_bytes } else { [router, ladder][layer as usize] });
+        });
+        assert!(share > 0.5 && gap_s <= 26, "{burst_bytes}, {router}, {ladder}: {share}, {gap_s} s");
+    }
+}
