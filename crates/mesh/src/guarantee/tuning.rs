@@ -165,9 +165,8 @@ pub const BEHIND: Duration = s(2);
 /// What the fast router and the ladder may fall short of their bars by. Together they bound a stall.
 pub const ROUTER_CREDIT: Duration = s(8);
 pub const LADDER_CREDIT: Duration = s(16);
-/// Where spreading has found no path, the router's is this many of its round trips, up to the bound.
-pub const SLOW_CREDIT_RTTS: u32 = 3;
-pub const SLOW_CREDIT_MAX: Duration = s(25);
+/// The router's, in a round without the ladder, where the others are of no use.
+pub const LONG_CREDIT: Duration = s(22);
 /// However well either does, its turn ends once it has been behind for this long. Each such turn doubles the next.
 pub const TURN_FIRST: Duration = s(60);
 pub const TURN_MAX: Duration = s(960);
@@ -175,8 +174,10 @@ pub const TURN_MAX: Duration = s(960);
 /// while no layer delivers.
 pub const SPREADING_FIRST: Duration = s(10);
 pub const SPREADING_MAX: Duration = s(80);
-/// On a slow path it lasts this many round trips, up to the bound.
+/// On a slow path it lasts this many round trips, and waits for so many, up to the bound.
+pub const SLOW_ROUND_TRIP: Duration = s(1);
 pub const SPREADING_RTTS: u32 = 20;
+pub const PATIENCE_RTTS: u32 = 4;
 pub const SLOW_SPREADING_MAX: Duration = s(320);
 /// After this long without trouble, all of that is forgotten.
 pub const RECOVERY: Duration = s(60);
@@ -189,6 +190,8 @@ pub const RATE_SHARE_OWED: f64 = 0.5;
 pub const RECORD_MEMORY: Duration = s(28);
 /// The other two layers' rates are means over about this much of the end of their last turns.
 pub const RATE_MEMORY: Duration = s(10);
+/// A layer that carries less than this share of what the router used to is of no use.
+pub const RATE_SHARE_USELESS: f64 = 0.1;
 /// No bar is lower. It is well within class 0.
 pub const TRICKLE_RATE: f64 = RATE_MIN / 8.0;
 

@@ -51,6 +51,10 @@ impl Guarantee {
         self.layer
     }
 
+    pub fn is_ending(&self) -> bool {
+        self.turns.is_ending()
+    }
+
     pub fn handle_answered(&mut self, sent_at: Instant) {
         self.informed_as_of = self.informed_as_of.max(sent_at);
     }
@@ -87,7 +91,8 @@ impl Port {
             through: self.outbox.through(),
             delivered_bytes: self.delivered_bytes,
             silence: now - *informed_as_of.max(active_since),
-            router_rtt: self.router.measured_rtt(),
+            spread_bytes: self.spreading.source.spread_bytes(),
+            is_spread: self.spreading.source.is_confirmed(),
             spreading_rtt: self.spreading.source.rtt_min(),
             far_layer: match self.slide.forwarder.claim_of(now, self.far_end) {
                 Some(Mode::Spreading { .. }) => Layer::Spreading,

@@ -5,6 +5,7 @@ use scree_base::Instant;
 use super::Port;
 use super::guarantee::Confirmation;
 use crate::guarantee::Layer;
+use crate::outbox::length;
 use crate::spread::tuning::{CHUNK_DATA_BYTES_MAX, FLOOR_INTERVAL};
 use crate::spread::{News, Source};
 use crate::wire::{Chunk, ChunkHeader, Floor, RoundId, Share};
@@ -32,7 +33,7 @@ impl Port {
         {
             let pieces = self.ticket.map_or(Vec::new(), |_| self.outbox.take_unsent(bytes_max, 0));
             let body = self.seal_body(now, &pieces);
-            let number = self.spreading.source.handle_cut(now, body.bytes.len());
+            let number = self.spreading.source.handle_cut(now, pieces.iter().map(length).sum(), body.bytes.len());
             let header = ChunkHeader { round, number, body_hash: body.hash, payload_bytes: body.payload_bytes };
             self.router.traffic.guaranteed += 1;
             self.slide.share(now, round, Share::Chunk(Chunk { header: self.slide.key.sign(header), body: body.bytes }));

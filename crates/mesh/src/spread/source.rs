@@ -16,8 +16,8 @@ use super::tuning::{
 pub struct Source {
     round: u64,
     floor: u64,
-    /// When each chunk from the floor on was cut, and its weight.
-    unconfirmed: VecDeque<(Instant, usize)>,
+    /// From the floor on.
+    unconfirmed: VecDeque<Cut>,
     unconfirmed_bytes: usize,
     cut_at: Option<Instant>,
     /// Beyond [`WINDOW_BYTES_FIRST`].
@@ -26,6 +26,14 @@ pub struct Source {
     confirmed_bytes: usize,
     rtt_min: Option<Duration>,
     rtt: Option<Duration>,
+    spread_bytes: u64,
+}
+
+#[derive(Debug)]
+struct Cut {
+    at: Instant,
+    data_bytes: usize,
+    weight_bytes: usize,
 }
 
 impl Source {
@@ -45,12 +53,21 @@ impl Source {
 
     /// The trouble is over, and what was learnt in it may not hold for the next.
     pub fn forget(&mut self) {
-        *self = Source { round: self.round, ..Source::default() };
+        *self = Source { round: self.round, spread_bytes: self.spread_bytes, ..Source::default() };
     }
 
     /// The number of the next chunk.
     pub fn end(&self) -> u64 {
         self.floor + self.unconfirmed.len() as u64
+    }
+
+    /// The data in all chunks that were ever confirmed.
+    pub fn spread_bytes(&self) -> u64 {
+        self.spread_bytes
+    }
+
+    pub fn is_confirmed(&self) -> bool {
+        self.unconfirmed.is_empty()
     }
 
     pub fn round(&self) -> u64 {
@@ -70,8 +87,8 @@ impl Source {
     }
 
     /// Returns the chunk's number.
-    pub fn handle_cut(&mut self, now: Instant, body_bytes: usize) -> u64 {
-        self.unconfirmed.push_back((now, weight_bytes(body_bytes)));
+    pub fn handle_cut(&mut self, now: Instant, data_bytes: usize, body_bytes: usize) -> u64 {
+        self.unconfirmed.push_back(Cut { at: now, data_bytes, weight_bytes: weight_bytes(body_bytes) });
         (self.unconfirmed_bytes, self.cut_at) = (self.unconfirmed_bytes + weight_bytes(body_bytes), Some(now));
         self.end() - 1
     }
@@ -79,9 +96,10 @@ impl Source {
     /// Returns when the last chunk below it was cut, unless the floor is not a new one of this round.
     pub fn handle_floor(&mut self, now: Instant, floor: u64) -> Option<Instant> {
         let count = usize::try_from(floor.checked_sub(self.floor)?).ok()?;
-        let &(cut_at, _) = self.unconfirmed.get(count.checked_sub(1)?)?;
+        let cut_at = self.unconfirmed.get(count.checked_sub(1)?)?.at;
         let was_filled = 2 * self.unconfirmed_bytes >= self.window_bytes();
-        let bytes: usize = self.unconfirmed.drain(..count).map(|(_, bytes)| bytes).sum();
+        self.spread_bytes += self.unconfirmed.range(..count).map(|cut| cut.data_bytes as u64).sum::<u64>();
+        let bytes: usize = self.unconfirmed.drain(..count).map(|cut| cut.weight_bytes).sum();
         (self.floor, self.unconfirmed_bytes) = (floor, self.unconfirmed_bytes - bytes);
         self.confirmed_bytes = self.confirmed_bytes.saturating_add(bytes);
         self.rtt = Some(now - cut_at);

@@ -9,10 +9,11 @@ fn turns_by(seconds: u64, mut play: impl FnMut(&mut Turns, Instant, &mut Progres
     for tenth in 1..10 * seconds {
         let (layer, now) = (turns.layer(), Instant::START + Duration::from_millis(100 * tenth));
         let delivered_bytes = progress.delivered_bytes;
-        progress.end += 100_000;
+        (progress.end, progress.is_spread) = (progress.end + 100_000, true);
         play(&mut turns, now, &mut progress);
         let rtt = (progress.delivered_bytes > delivered_bytes).then_some(Duration::ZERO);
         progress.spreading_rtt = progress.spreading_rtt.or(rtt).filter(|_| layer == Spreading);
+        progress.spread_bytes += if layer == Spreading { progress.delivered_bytes - delivered_bytes } else { 0 };
         turns.observe(now, progress);
         if turns.layer() != layer {
             past.push((layer, (tenth - std::mem::replace(&mut began, tenth) + 5) / 10));
@@ -131,11 +132,34 @@ fn what_the_ladder_has_carried_buys_the_router_no_time() {
 }
 
 #[test]
-fn where_no_layer_finds_a_path_the_router_gets_three_round_trips_and_no_more() {
-    for (rtt_s, length) in [(1, 8), (6, 18), (60, 25)] {
-        let turns = turns_by(65, |_, _, progress| progress.router_rtt = Some(Duration::from_secs(rtt_s)));
-        assert_eq!(turns[3], (Fast, length));
-    }
+fn where_the_others_are_of_no_use_the_router_gets_the_ladders_time_every_second_round() {
+    let crowded = turns(200, |second| if second < 20 { [u64::MAX; 3] } else { [0, 0, 10_000] });
+    assert_eq!(lengths(&crowded, Fast)[1..4], [22, 8, 22]);
+}
+
+#[test]
+fn where_spreading_finds_no_path_it_waits_ever_longer_and_the_others_alternate() {
+    let expected = [(Spreading, 10), (Fast, 16), (Spreading, 20), (Guarantee, 16), (Spreading, 40), (Fast, 16)];
+    assert_eq!(turns(200, |_| [0; 3])[2..8], expected);
+}
+
+#[test]
+fn a_router_that_carries_more_than_was_offered_goes_on_once_although_the_window_stays_full() {
+    let turns = turns_by(200, |turns, now, progress| {
+        let is_calm = now.since_start().as_secs() < 20;
+        progress.end = if is_calm { progress.end } else { progress.through + 10_000_000 };
+        deliver(progress, if turns.layer() == Fast { 1_200_000 } else { 0 });
+    });
+    assert_eq!(turns[0], (Fast, 142));
+}
+
+#[test]
+fn spreading_waits_for_its_last_floor_but_not_for_ever() {
+    let turns = turns_by(60, |turns, _, progress| {
+        deliver(progress, if turns.layer() == Spreading { 500_000 } else { 0 });
+        progress.is_spread = false;
+    });
+    assert_eq!(lengths(&turns, Spreading), [15]);
 }
 
 #[test]
