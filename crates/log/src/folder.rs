@@ -4,6 +4,7 @@ use std::fs::{self, OpenOptions, TryLockError};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::{PoisonError, RwLock, RwLockReadGuard};
 
 use rustix::fs::OFlags;
 
@@ -14,23 +15,39 @@ use crate::{Disk, File};
 pub struct Folder {
     path: PathBuf,
     /// Holds the lock, which the kernel releases however the process ends.
-    handle: fs::File,
+    handle: RwLock<fs::File>,
+    is_made_again: bool,
 }
 
 impl Folder {
     /// Makes the folder if there is none.
     pub fn lock(path: &Path) -> io::Result<Folder> {
-        let named = |error: io::Error| io::Error::new(error.kind(), format!("{}: {error}", path.display()));
-        create_durably(path).map_err(named)?;
-        let handle = fs::File::open(path).map_err(named)?;
-        shut_others_out(&handle).ok();
-        match handle.try_lock() {
-            Ok(()) => Ok(Folder { path: path.to_owned(), handle }),
-            Err(TryLockError::Error(error)) => Err(named(error)),
-            Err(TryLockError::WouldBlock) => {
-                Err(named(io::Error::new(ErrorKind::ResourceBusy, "another process is using this data folder")))
+        Ok(Folder { path: path.to_owned(), handle: take(path)?.into(), is_made_again: false })
+    }
+
+    /// The same, for a user that can put all of its files back. If the folder is removed, the next new file makes it again.
+    pub fn lock_lasting(path: &Path) -> io::Result<Folder> {
+        let mut folder = Folder::lock(path)?;
+        folder.is_made_again = true;
+        Ok(folder)
+    }
+
+    fn handle(&self) -> RwLockReadGuard<'_, fs::File> {
+        self.handle.read().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn make_again_if_removed(&self) -> io::Result<()> {
+        // Not every file system says in the handle's count of links that it has been removed.
+        let is_there = |handle: &fs::File| {
+            handle.metadata().and_then(|held| Ok(held.ino() == fs::metadata(&self.path)?.ino())).unwrap_or(false)
+        };
+        if self.is_made_again && !is_there(&self.handle()) {
+            let mut handle = self.handle.write().unwrap_or_else(PoisonError::into_inner);
+            if !is_there(&handle) {
+                *handle = take(&self.path)?;
             }
         }
+        Ok(())
     }
 
     fn open_file(&self, name: &str, create: bool) -> io::Result<Box<dyn File>> {
@@ -48,7 +65,21 @@ impl Folder {
 /// Closing is not enough while a child that another thread has just forked shares the handle.
 impl Drop for Folder {
     fn drop(&mut self) {
-        self.handle.unlock().ok();
+        self.handle().unlock().ok();
+    }
+}
+
+fn take(path: &Path) -> io::Result<fs::File> {
+    let named = |error: io::Error| io::Error::new(error.kind(), format!("{}: {error}", path.display()));
+    create_durably(path).map_err(named)?;
+    let handle = fs::File::open(path).map_err(named)?;
+    shut_others_out(&handle).ok();
+    match handle.try_lock() {
+        Ok(()) => Ok(handle),
+        Err(TryLockError::Error(error)) => Err(named(error)),
+        Err(TryLockError::WouldBlock) => {
+            Err(named(io::Error::new(ErrorKind::ResourceBusy, "another process is using this data folder")))
+        }
     }
 }
 
@@ -72,6 +103,7 @@ impl Disk for Folder {
     }
 
     fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
+        self.make_again_if_removed()?;
         self.open_file(name, true)
     }
 
@@ -99,7 +131,7 @@ impl Disk for Folder {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.handle.sync_all()
+        self.handle().sync_all()
     }
 
     fn evict(&self, name: &str) {
@@ -201,6 +233,16 @@ mod tests {
             let read = file.read_at(offset as u64, &mut buffer).unwrap();
             assert_eq!(buffer[..read], content[offset.min(10_000)..(offset + bytes).min(10_000)]);
         }
+    }
+
+    #[test]
+    fn a_lasting_folder_is_made_again_and_locked() {
+        let scratch = tempfile::tempdir().unwrap();
+        let path = scratch.path().join("anchor");
+        let folder = Folder::lock_lasting(&path).unwrap();
+        fs::remove_dir(&path).unwrap();
+        folder.create("file").and_then(|_| folder.sync()).unwrap();
+        assert_eq!(Folder::lock(&path).err().unwrap().kind(), ErrorKind::ResourceBusy);
     }
 
     #[test]

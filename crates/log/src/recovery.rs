@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 
-use crate::log::or_if_gone;
 use crate::record::{Scanner, last_slot, trailer_after};
-use crate::segment::{Segment, SegmentId, Writer, aside_name, open_name, salt_of_unsealed_name};
-use crate::{Disk, File, Span, Spans};
+use crate::segment::{Segment, SegmentId, Writer, aside_name, salt_of_unsealed_name, split_version};
+use crate::versions::Contents;
+use crate::{Disk, File, Span, Spans, salvage};
 
 /// The first position of each commit that the next start will keep without knowing that it was ever synced. In a
 /// backup, such a commit may be one that the original went on to lose. Ask before opening the log, which forgets this.
@@ -20,13 +20,13 @@ pub fn unvouched(disk: &dyn Disk) -> io::Result<Vec<u64>> {
     let mut kept = Vec::new();
     for (name, salt) in names.iter().filter_map(|name| Some((name, salt_of_unsealed_name(name)?))) {
         let Scan { traces, bad_until, .. } = scan(disk.open(name)?, salt)?;
-        if bad_until > 0 && *name == aside_name(salt) {
+        if bad_until > 0 && *name == aside_name(salt, split_version(name).0) {
             // The start that set it aside has listed its commits.
             continue;
         }
         let synced = traces.iter().map(|trace| trace.synced_through).max().unwrap_or(0);
         if let Some(Extent { span, .. }) = Extent::of(&traces) {
-            let writer = SegmentId { first: span.first, salt }.writer();
+            let writer = SegmentId::new(span.first, salt).writer();
             vouched.entry(writer).or_default().insert(Span::new(span.first, synced));
             kept.push((writer, span));
         }
@@ -39,18 +39,12 @@ pub fn unvouched(disk: &dyn Disk) -> io::Result<Vec<u64>> {
         .collect())
 }
 
-/// Whether the next start will drop that file because nothing in it was ever synced, and not because it was emptied.
-pub fn is_spare(disk: &dyn Disk, salt: u64) -> io::Result<bool> {
-    let Some(file) = or_if_gone(disk.open(&open_name(salt)).map(Some), None)? else { return Ok(false) };
-    Ok(file.size()? > 0 && Extent::of(&scan(file, salt)?.traces).is_none())
-}
-
-/// The end of the last record in an unsealed file that is known to have been synced.
-pub(crate) fn vouched_bytes(file: Box<dyn File>, salt: u64) -> io::Result<u64> {
-    let Scan { traces, .. } = scan(file, salt)?;
+/// Of a file that is not sealed.
+pub(crate) fn contents(file: Box<dyn File>, salt: u64) -> io::Result<Contents> {
+    let Scan { traces, bad_until, .. } = scan(file, salt)?;
     let synced = traces.iter().map(|trace| trace.synced_through).max().unwrap_or(0);
-    let last = traces.iter().rfind(|trace| !trace.span.is_empty() && trace.span.last <= synced);
-    Ok(last.map_or(0, |trace| trace.end))
+    let claimed = (bad_until == 0).then(|| Extent::of(&traces).map_or(Span::new(1, 0), |extent| extent.span));
+    Ok(Contents { claimed, intact: traces.iter().map(|trace| trace.span).filter(|span| span.last <= synced).collect() })
 }
 
 /// What a start has made of one file.
@@ -58,24 +52,32 @@ pub(crate) struct Recovery {
     pub segment: Option<Segment>,
     /// It runs into a bad sector, with no entry beyond to say how far it went.
     pub has_unreadable_end: bool,
+    pub has_read_errors: bool,
 }
 
 /// Seals the file with all that is known to have been synced, and whatever follows that without a gap.
 ///
 /// A bad record that was synced stays inside the segment's span, so that it shows as damage. Only a tail that no
 /// later entry vouches for is cut. A read error may pass, so a file that has one is only set aside for the next start.
-pub(crate) fn recover(disk: &dyn Disk, name: &str, salt: u64) -> io::Result<Recovery> {
+/// So is one that `is_in_doubt`, given what nothing in it vouches for.
+pub(crate) fn recover(
+    disk: &dyn Disk,
+    name: &str,
+    salt: u64,
+    is_in_doubt: impl Fn(Span) -> bool,
+) -> io::Result<Recovery> {
     let (scan, file) = (scan(disk.open(name)?, salt)?, disk.open(name)?);
-    let (extent, is_aside) = (Extent::of(&scan.traces), scan.bad_until > 0);
+    let (extent, has_read_errors, version) = (Extent::of(&scan.traces), scan.bad_until > 0, split_version(name).0);
     let has_unreadable_end = scan.has_unreadable_end(&*file)?;
     let Some(extent) = extent else {
-        let is_needless = !is_aside || is_blank_at(&*file, 0);
-        if is_needless { disk.remove(name) } else { disk.rename(name, &aside_name(salt)) }?;
-        return Ok(Recovery { segment: None, has_unreadable_end });
+        let is_needless = !has_read_errors || is_blank_at(&*file, 0);
+        if is_needless { disk.remove(name) } else { disk.rename(name, &aside_name(salt, version)) }?;
+        return Ok(Recovery { segment: None, has_unreadable_end, has_read_errors });
     };
+    let is_aside = has_read_errors || is_in_doubt(Span::new(extent.synced + 1, extent.span.last));
     extent.unsynced.into_iter().try_for_each(|range| write_again(&*file, range))?;
     file.sync()?;
-    let id = SegmentId { first: extent.span.first, salt };
+    let id = SegmentId { first: extent.span.first, salt, version };
     let segment = Segment { sealed: true, is_aside, ..Segment::new(id, extent.span.last, extent.bytes) };
     // Renamed first: the truncation may take away the entry that vouches for the last records.
     disk.rename(name, &segment.sealed_name())?;
@@ -83,7 +85,7 @@ pub(crate) fn recover(disk: &dyn Disk, name: &str, salt: u64) -> io::Result<Reco
     if !is_aside {
         file.truncate(extent.bytes)?;
     }
-    Ok(Recovery { segment: Some(segment), has_unreadable_end })
+    Ok(Recovery { segment: Some(segment), has_unreadable_end, has_read_errors })
 }
 
 /// An entry without its body.
@@ -141,6 +143,7 @@ fn scan(file: Box<dyn File>, salt: u64) -> io::Result<Scan> {
 struct Extent {
     span: Span,
     bytes: u64,
+    synced: u64,
     /// Where the records lie that are not known to have been synced.
     unsynced: Vec<Range<u64>>,
 }
@@ -154,7 +157,7 @@ impl Extent {
         }
         let first = traces[0].span.first;
         let span = if synced > 0 { Span::new(first.min(synced), synced) } else { Span::new(first, first - 1) };
-        let (mut extent, mut is_past_synced) = (Extent { span, bytes: 0, unsynced: Vec::new() }, false);
+        let (mut extent, mut is_past_synced) = (Extent { span, bytes: 0, synced, unsynced: Vec::new() }, false);
         for trace in traces {
             if trace.span.first > extent.span.last + 1 {
                 break;
@@ -171,8 +174,15 @@ impl Extent {
 }
 
 /// If the last life's final sync failed, its bytes may be in the page cache alone, and marked as clean.
+///
+/// A record is intact in spite of a bad sector if it had only zeros there. That sector is not cached, and is left alone.
 fn write_again(file: &dyn File, Range { start, end }: Range<u64>) -> io::Result<()> {
     let mut bytes = vec![0; (end - start) as usize];
-    file.read_at(start, &mut bytes)?;
-    file.write_at(start, &bytes)
+    match file.read_at(start, &mut bytes) {
+        Err(error) if salvage::is_damage(&error) => {}
+        read => return read.and_then(|_| file.write_at(start, &bytes)),
+    }
+    let sector_bytes = file.sector_bytes() as u64;
+    let middle = (start.midpoint(end) / sector_bytes).max(start / sector_bytes + 1) * sector_bytes;
+    if middle < end { write_again(file, start..middle).and_then(|()| write_again(file, middle..end)) } else { Ok(()) }
 }

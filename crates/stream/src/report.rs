@@ -41,6 +41,9 @@ pub struct Report {
     /// misses, this has the first span.
     pub lost: Spans,
     pub lost_messages: u64,
+    /// Positions that this machine's sender had written before this start, and that neither log then had. Messages that
+    /// it had accepted there have gone with its data, and their producers must resend them.
+    pub unsaved_lost: Spans,
     /// One end lacks what it should have and the other may, or the far end has not been heard to deny that.
     pub only_one_copy: bool,
     pub refilled_bytes: u64,
@@ -79,7 +82,7 @@ pub enum Stop {
     Fenced,
     #[error("both data folders are empty, so where the stream stood is unknown; restore one of them")]
     BothEmpty,
-    #[error("the two data folders belong to different streams")]
+    #[error("the two data folders belong to different streams, or an empty one has the anchor of another")]
     OtherStream,
     #[error("the two logs hold different histories at or before position {position}")]
     Forked { position: u64 },
@@ -108,6 +111,11 @@ pub enum Stop {
          `scree reinstate --overrule`"
     )]
     Outdated,
+    #[error(
+        "one data folder ends at position {position}, too many starts ago to tell whether it is of this history, \
+         and the other log no longer holds that place; move that folder aside, and start its endpoint on an empty one"
+    )]
+    TooOld { position: u64 },
 }
 
 impl Stop {

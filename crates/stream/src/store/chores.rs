@@ -1,6 +1,7 @@
 //! The jobs of the background worker.
 
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
@@ -13,7 +14,7 @@ use super::scrubber::{Scrubbed, Scrubber};
 use super::{Store, invalid, lock};
 use crate::batch::Batch;
 use crate::job::{Chore, Inventory, Kinship, Tend, Yield};
-use crate::retention::{Floors, Limits};
+use crate::retention::{Floors, Limits, Retention};
 use crate::wire::Refill;
 use crate::{Mark, Settings};
 
@@ -58,6 +59,7 @@ impl Chores {
             checkpoint_position: store.checkpoint_position(),
             prunable_through: self.prunable_through,
             awaited: store.0.awaited.swap(0, Ordering::Relaxed),
+            has_delayed_readers: Arc::strong_count(&store.0.delayed) > 1,
         }
     }
 
@@ -66,19 +68,25 @@ impl Chores {
         if !tend.is_filling {
             self.filler.finish();
         }
-        let checkpointed = tend.checkpoint.as_ref().map_or(Ok(()), |checkpoint| store.keep_checkpoint(checkpoint));
+        let reserve = &store.0.reserve;
+        let checkpointed = reserve.spend_on(|| tend.checkpoint.iter().try_for_each(|it| store.keep_checkpoint(it)));
+        let checkpointed =
+            checkpointed.and_then(|()| tend.checkpoint.iter().try_for_each(|it| store.keep_milestone_if_due(it)));
         // The next start needs all that follows the checkpoint.
         let needless = store.checkpoint_position();
         self.ages.advance(tend.now, needless, self.limits.keep_age().unwrap_or_default());
+        let Retention { floors, confirmations, .. } = &tend.retention;
         let outcomes = [
             checkpointed,
-            self.memory.keep_pruning(tend.retention.floors.at_most(needless), tend.retention.confirmations.clone()),
+            reserve.spend_on(|| self.memory.keep_pruning(floors.at_most(needless), confirmations.clone())),
             self.prune(&tend, needless),
             store.watch_head(),
+            store.watch_anchor(),
             self.ages.keep(),
             self.scrub(store),
-            self.memory.keep_alarms(&self.damaged(), &tend.retention),
+            reserve.spend_on(|| self.memory.keep_alarms(&self.damaged(), &tend.retention)),
         ];
+        reserve.replenish();
         let spare_is_unfinished = self.log.tend()?;
         outcomes.into_iter().collect::<io::Result<()>>().map(|()| Yield::Tended { spare_is_unfinished })
     }
@@ -159,7 +167,7 @@ impl Chores {
             Some(batch) => Some(batch.end),
             None => self.batch_at(mark.position.saturating_add(1))?.map(|batch| batch.before),
         };
-        Ok(if own.is_none_or(|own| own == mark) { Kinship::Compatible } else { Kinship::Forked })
+        Ok(own.map_or(Kinship::Unknown, |own| if own == mark { Kinship::Same } else { Kinship::Forked }))
     }
 
     /// Compares the marks at every seam: between the batches, with the log on either side, and with `saved`.

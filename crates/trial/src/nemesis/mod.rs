@@ -3,6 +3,7 @@
 //! The one rule it keeps is the stated limit: it does lasting harm to one end's disk only while the other's is current.
 
 mod backup;
+mod inspection;
 mod mischief;
 mod operator;
 mod takeovers;
@@ -11,7 +12,7 @@ use std::sync::Arc;
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use scree_log::{Disk, SimDisk};
+use scree_log::{Disk, SimDisk, Spans};
 use scree_stream::reinstate;
 
 use crate::{Weather, World};
@@ -35,6 +36,8 @@ pub struct Nemesis {
     impaired: Option<End>,
     /// Whether a disk has ever rotted or lost a file. Without that, no report of damage is true.
     has_damaged: bool,
+    /// But for these, which a folder lacked when a sender was put on it.
+    restored_gaps: Spans,
     absence: Option<Absence>,
     /// The current machine is back, and the far end may not have heard it yet.
     is_leaving_ambush: bool,
@@ -139,18 +142,24 @@ impl Nemesis {
             return Some("disks emptied");
         };
         let (mut disk, mut event) = (backup.disk.snapshot(), "disks rolled back");
+        let receiver_synced = backup.receiver_synced;
         if world.dice.random_bool(0.3) {
             (disk, event) = (disk_of(world, end, site).snapshot(), "backups restored over a folder");
-            backup.disk.list().ok()?.iter().for_each(|name| drop(copy_file(&backup.disk, &disk, name)));
+            let names = backup.disk.list().ok()?;
+            names.iter().for_each(|name| drop(copy_file(&backup.disk, &disk, name)));
+            // Its spare may now blank the last segment, and only its tag would show that this is no damage.
+            self.has_damaged |= end == End::Sender && !names.iter().any(|name| name.ends_with(".last"));
         }
-        let receiver_synced = backup.receiver_synced;
         // The backup may be of a machine that had just been fenced.
         if reinstate(Arc::new(disk.snapshot())).unwrap_or(false) {
             reinstate(Arc::new(disk.clone())).ok()?;
             world.tally.note("backups reinstated");
         }
         match end {
-            End::Sender => world.replace_sender_disk(site, disk),
+            End::Sender => {
+                self.note_gaps(&disk);
+                world.replace_sender_disk(site, disk)
+            }
             End::Receiver => world.restore_receiver(disk, receiver_synced),
         }
         Some(event)
@@ -186,7 +195,12 @@ impl Nemesis {
         self.impair(End::Sender)?;
         let backup = self.sender_backups.choose(&mut world.dice).filter(|_| world.dice.random());
         world.add_site(backup.map_or(&world.sites[0].host.disk, |backup| &backup.disk).snapshot());
+        self.note_gaps(&world.sites[1].host.disk);
         Some("clones started")
+    }
+
+    fn note_gaps(&mut self, disk: &SimDisk) {
+        inspection::gaps(disk).iter().for_each(|gap| self.restored_gaps.insert(gap));
     }
 }
 

@@ -33,6 +33,7 @@ fn a_receiver_starts_on_a_full_disk() -> Outcome {
     let disk = world.receiver.disk.clone();
     let size = |name| disk.open(name).unwrap().size().unwrap();
     assert_eq!(sender(world).handle_submit("early", 1, &[b"x"]), None);
+    disk.remove("reserve").unwrap();
     disk.set_capacity(Some(disk.used_bytes() + 60));
     world.run_for(A_WHILE)?;
     assert_ne!(size("checkpoint.0"), size("checkpoint.1"));
@@ -164,9 +165,7 @@ fn rot_at_both_ends_stops_the_stream_only_where_it_took_both_copies() -> Outcome
             world.run_for(Duration::from_millis(if seq > 1 && seq == 1 + senders_lead { 1000 } else { 0 }))?;
         }
         let disks = [world.sites[0].host.disk.clone(), world.receiver.disk.clone()];
-        for name in ["checkpoint.0", "checkpoint.1"] {
-            scree_trial::copy_file(early.as_ref().unwrap(), &disks[1], name).unwrap();
-        }
+        hold_checkpoint_back(early.as_ref().unwrap(), &disks[1]);
         for (disk, end) in disks.iter().zip(['s', 'r']) {
             for (text, _) in texts.iter().zip(case.chars()).filter(|(_, harm)| [end, 'b'].contains(harm)) {
                 let (name, offset) = find_text(disk, text.as_bytes());
@@ -226,4 +225,61 @@ pub fn find_text(disk: &SimDisk, text: &[u8]) -> (String, u64) {
         Some((name, bytes.windows(text.len()).position(|window| window == text)? as u64))
     };
     disk.list().unwrap().into_iter().find_map(find_in).unwrap()
+}
+
+/// The file is padded to the sector's end, since some file systems read all of a block in order to change any of it.
+#[test]
+fn a_bad_sector_under_the_anchors_note_fails_no_commit() -> Outcome {
+    let world = &mut world()?;
+    for anchor in [&world.sites[0].host.anchor, &world.receiver.anchor] {
+        let note = anchor.open("reach").unwrap();
+        let end = note.size().unwrap().next_multiple_of(note.sector_bytes() as u64);
+        note.truncate(end).unwrap();
+        anchor.spoil_sector("reach", end - 1);
+        anchor.evict("reach");
+    }
+    offer(world, 20)?;
+    drain(world)
+}
+
+/// Without it, a backup and an empty disk would give saved positions to other messages.
+#[test]
+fn the_anchors_note_is_put_back_if_it_is_removed_or_rots() -> Outcome {
+    for (is_removed, is_idle) in [(true, false), (true, true), (false, true)] {
+        let world = &mut world()?;
+        let (backup, anchor) = (world.sites[0].host.disk.snapshot(), world.sites[0].host.anchor.clone());
+        offer(world, 20)?;
+        drain(world)?;
+        if is_removed {
+            anchor.list().unwrap().iter().for_each(|name| anchor.remove(name).unwrap())
+        } else {
+            anchor.flip_bit("reach", 100)
+        }
+        offer(world, u64::from(!is_idle))?;
+        world.run_for(Duration::from_secs(if is_removed { 1 } else { 40 }))?;
+        restart_receiver_on(world, SimDisk::default());
+        restart_sender_on(world, backup);
+        world.run_for(A_WHILE)?;
+        assert_eq!(sender_report(world).stop, Some(Stop::Outdated), "{is_removed} {is_idle}");
+    }
+    Ok(())
+}
+
+/// Seed 9712144: a bad sector is taken for zeros, so a record that had only zeros there is intact.
+#[test]
+fn a_receiver_starts_with_a_bad_sector_among_the_zeros_of_an_unvouched_commit() -> Outcome {
+    let world = &mut world()?;
+    world.followers.clear();
+    world.receiver.disk.fail_syncs(u32::MAX);
+    assert_eq!(sender(world).handle_submit("early", 1, &[[&b"zeros follow"[..], &[0; 200]].concat()]), None);
+    world.run_for(A_WHILE)?;
+    let backup = world.receiver.disk.snapshot();
+    let find = |name: String| Some((content(&backup, &name).windows(12).position(|it| it == b"zeros follow")?, name));
+    let (offset, name) = backup.list().unwrap().into_iter().find_map(find).unwrap();
+    backup.spoil_sector(&name, offset as u64 + 100);
+    backup.evict(&name);
+    restart_receiver_on(world, backup);
+    drain(world)?;
+    assert_eq!(read(world, world.checker.output() + 1, false).unwrap(), 1);
+    Ok(())
 }
