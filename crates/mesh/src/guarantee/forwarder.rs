@@ -20,6 +20,8 @@ use crate::{Connection, Output};
 pub struct Forwarder {
     /// In place of [`HELD_BYTES_MAX`].
     pub held_bytes_max: Option<usize>,
+    /// What spreading holds comes out of that.
+    lent_bytes: usize,
     /// One for each key of each origin. An origin cannot outbid a beacon under a key that it has retired, so during a
     /// rotation the two keys' beacons are not compared.
     clocks: Vec<Clock>,
@@ -276,6 +278,11 @@ impl Forwarder {
         }
     }
 
+    pub fn lend(&mut self, custodian: &mut Custodian, bytes: usize) {
+        self.lent_bytes = bytes;
+        self.keep_within_budget(custodian);
+    }
+
     pub fn poll_timeout(&self) -> Option<Instant> {
         self.timers.first().map(|&(at, _)| at).into_iter().chain(self.exits.poll_timeout()).min()
     }
@@ -359,7 +366,7 @@ impl Forwarder {
     fn keep_within_budget(&mut self, custodian: &mut Custodian) {
         let bytes_max = self.held_bytes_max.unwrap_or(HELD_BYTES_MAX);
         while custodian.charter.node.is_relay()
-            && self.transits.len() * TRANSIT_BYTES + self.exits.held_bytes() > bytes_max
+            && self.transits.len() * TRANSIT_BYTES + self.exits.held_bytes() + self.lent_bytes > bytes_max
             && let Some(&(_, packet)) = self.by_rank.last()
         {
             self.forget(custodian, packet);

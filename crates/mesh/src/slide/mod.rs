@@ -140,8 +140,10 @@ impl Slide {
         while let Some(packet) = self.transits.poll_due(now) {
             self.handle_deadline(now, packet);
         }
-        self.forwarder.handle_timeout(now, &mut Custodian { charter: &self.charter, ledger: &mut self.ledger });
+        let mut custodian = Custodian { charter: &self.charter, ledger: &mut self.ledger };
+        self.forwarder.handle_timeout(now, &mut custodian);
         self.spreader.handle_timeout(now, &self.charter);
+        self.forwarder.lend(&mut custodian, self.spreader.held_bytes());
     }
 
     /// Shared with the node that has these keys.

@@ -81,6 +81,10 @@ impl Spreader {
         self.lanes.iter().filter_map(|lane| lane.store.as_ref()).find(|store| store.round == round).map(Store::extent)
     }
 
+    pub fn held_bytes(&self) -> usize {
+        self.lanes.iter().filter_map(|lane| lane.store.as_ref()).map(Store::bytes).sum()
+    }
+
     /// Whether the neighbour has answered on its present connection that it is in a round.
     pub fn is_feeding(&self, peer: NodeId) -> bool {
         self.lanes.iter().any(|lane| lane.feeds.get(&peer).is_some_and(Feed::is_joined))

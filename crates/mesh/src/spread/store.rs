@@ -33,6 +33,10 @@ impl Store {
         Extent { floor, end: floor.saturating_add(self.chunks.len() as u64) }
     }
 
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
     pub fn floor(&self) -> Option<&Held<Signed<Floor>>> {
         self.floor.as_ref()
     }
