@@ -59,7 +59,7 @@ fn layers_that_deliver_nothing_leave_spreading_ever_more_of_the_time() {
 
 #[test]
 fn the_fastest_layers_turns_double_and_the_others_stay_short() {
-    let router = turns(3200, |_| [500_000, 10_000, 10_000]);
+    let router = turns(3200, |_| [400_000, 10_000, 10_000]);
     assert_eq!(lengths(&router, Fast)[1..], [120, 240, 480, 960, 960]);
     assert!(lengths(&router, Guarantee).iter().all(|&length| length <= 17));
     let ladder = turns(3200, |_| [0, 500_000, 100_000]);
@@ -125,7 +125,7 @@ fn a_router_that_delivers_all_but_the_oldest_data_has_delivered_nothing() {
 fn what_the_ladder_has_carried_buys_the_router_no_time() {
     let turns = turns_by(60, |turns, _, progress| match turns.layer() {
         Guarantee => progress.delivered_bytes += 50_000,
-        Spreading => {}
+        Spreading => progress.delivered_bytes += 5000,
         Fast => progress.through = progress.delivered_bytes,
     });
     assert_eq!(lengths(&turns, Fast), [10, 8]);
@@ -146,9 +146,9 @@ fn where_spreading_finds_no_path_it_waits_ever_longer_and_the_others_alternate()
 #[test]
 fn a_router_that_carries_more_than_was_offered_goes_on_once_although_the_window_stays_full() {
     let turns = turns_by(200, |turns, now, progress| {
-        let is_calm = now.since_start().as_secs() < 20;
-        progress.end = if is_calm { progress.end } else { progress.through + 10_000_000 };
-        deliver(progress, if turns.layer() == Fast { 1_200_000 } else { 0 });
+        let second = now.since_start().as_secs();
+        progress.end = if second < 25 { progress.end } else { progress.through + 5_000_000 };
+        deliver(progress, if turns.layer() == Fast && !(20..25).contains(&second) { 1_200_000 } else { 0 });
     });
     assert_eq!(turns[0], (Fast, 142));
 }
