@@ -20,8 +20,8 @@ pub struct Feed {
     sent_at: Option<Instant>,
     /// What the neighbour will have once all that was sent has arrived. `None` until it says that it is in the round.
     told: Option<Extent>,
-    /// Frames up to this one were sent before `told` was last set back, so their answers do not set it back again.
-    rewound_serial: u64,
+    /// After a loss the frames up to this one are waited for, since the neighbour can use none of them.
+    lost_serial: u64,
     /// What this node had when it sent the latest frame, and the latest that has been answered.
     asked: Extent,
     answered: Extent,
@@ -39,7 +39,6 @@ impl Feed {
     /// For a new round or a new connection.
     pub fn restart(&mut self, now: Instant) {
         self.window.handle_reconnect(now);
-        self.window.forget_round_trip();
         *self = Feed { window: std::mem::take(&mut self.window), serial: self.serial, ..Feed::default() };
     }
 
@@ -59,18 +58,19 @@ impl Feed {
     /// An answer covers all frames up to its own.
     pub fn handle_answer(&mut self, now: Instant, serial: u64, has: Option<Extent>) {
         let confirmed = std::iter::from_fn(|| self.window.handle_confirmed(now, |mark| mark.serial <= serial));
-        let Some(mark) = confirmed.last().filter(|mark| mark.serial > self.rewound_serial) else { return };
+        let Some(mark) = confirmed.last() else { return };
         self.answered = mark.own;
         let covers = |has: &Extent| mark.told.is_none_or(|told| has.floor >= told.floor && has.end >= told.end);
-        match has.filter(covers).zip(self.told) {
-            Some((has, told)) => {
-                self.told = Some(Extent { floor: has.floor.max(told.floor), end: has.end.max(told.end) })
+        match (self.told, has.filter(covers)) {
+            (Some(told), Some(has)) => {
+                self.told = Some(Extent { floor: has.floor.max(told.floor), end: has.end.max(told.end) });
             }
-            None if has.is_none() && self.told.is_none() => {}
-            None => {
-                (self.told, self.rewound_serial) = (has, self.serial);
-                self.window.forget_round_trip();
-            }
+            (Some(_), None) => (self.told, self.lost_serial) = (None, self.serial),
+            (None, _) => {}
+        }
+        if self.told.is_none() && has.is_some() && mark.serial >= self.lost_serial {
+            self.told = has;
+            self.window.forget_round_trip();
         }
     }
 

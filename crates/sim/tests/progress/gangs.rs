@@ -37,6 +37,6 @@ fn it_is_used_again_after_a_power_cut_at_either_end() {
     let cuts = [(NodeId::SENDER, Disk::Kept), (NodeId::RECEIVER, Disk::Kept), (NodeId::SENDER, Disk::Empty)];
     for (node, disk) in cuts {
         let case = healed_path(480.0, &[Molasses, Ghost]).offer(0.5).restart(110.0, node, disk);
-        case.share_from(330.0).assert_holds_between::<Streams>();
+        case.gaps_from(111.0).share_from(330.0).assert_holds_between::<Streams>();
     }
 }

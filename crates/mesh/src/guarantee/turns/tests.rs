@@ -53,8 +53,8 @@ fn a_stream_that_the_ladder_keeps_up_with_is_never_spread() {
 #[test]
 fn layers_that_deliver_nothing_leave_spreading_ever_more_of_the_time() {
     let turns = turns(400, |_| [0, 0, 500_000]);
-    assert_eq!(turns[..4], [(Fast, 10), (Guarantee, 16), (Spreading, 10), (Fast, 8)]);
-    assert_eq!(lengths(&turns, Spreading), [10, 20, 40, 80, 80]);
+    assert_eq!(turns[..6], [(Fast, 10), (Guarantee, 16), (Spreading, 10), (Fast, 8), (Spreading, 20), (Guarantee, 16)]);
+    assert_eq!(lengths(&turns, Spreading), [10, 20, 40, 80, 80, 80]);
 }
 
 #[test]
@@ -71,7 +71,7 @@ fn the_fastest_layers_turns_double_and_the_others_stay_short() {
 #[test]
 fn a_trickle_is_borne_once() {
     let turns = turns(300, |_| [10_000, 10_000, 500_000]);
-    assert_eq!(turns[..6], [(Fast, 62), (Guarantee, 60), (Spreading, 10), (Fast, 8), (Guarantee, 16), (Spreading, 20)]);
+    assert_eq!(turns[..6], [(Fast, 62), (Guarantee, 60), (Spreading, 10), (Fast, 8), (Spreading, 20), (Guarantee, 16)]);
 }
 
 #[test]
