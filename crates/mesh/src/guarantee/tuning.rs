@@ -198,4 +198,3 @@ pub const TRICKLE_RATE: f64 = RATE_MIN / 8.0;
 const _: () =
     assert!((TIMETABLE_CEILINGS as u128 * CEILING_MAX.as_millis() + 2 * SLACK.as_millis()) <= u16::MAX as u128);
 const _: () = assert!(STRIKES_PER_PARDON > 1);
-pub const LONE_FRAMES: u32 = 4;

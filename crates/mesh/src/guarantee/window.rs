@@ -10,10 +10,9 @@ use std::time::Duration;
 use scree_base::Instant;
 
 use super::tuning::{
-    LONE_FRAMES, RATE_MIN, SILENCE_MAX, STALL_LENGTHS, STALL_MAX, STALL_MEMORY, STALL_ROUND_TRIPS, WINDOW_BYTES_FIRST,
+    RATE_MIN, SILENCE_MAX, STALL_LENGTHS, STALL_MAX, STALL_MEMORY, STALL_ROUND_TRIPS, WINDOW_BYTES_FIRST,
     WINDOW_BYTES_MAX, WINDOW_DELAY, WINDOW_DELAY_MAX, WINDOW_FRAMES_MAX, WINDOW_QUEUE_BYTES, WINDOW_SHRINK,
 };
-use crate::limits::LINK_ROUND_TRIP_MAX;
 
 #[derive(Debug)]
 pub struct Window<T> {
@@ -22,10 +21,6 @@ pub struct Window<T> {
     bytes: usize,
     bytes_max: usize,
     idle_rtt: Option<Duration>,
-    /// How many in a row had the connection to themselves.
-    lone_frames: u32,
-    /// A frame that is alone on its link may still wait for others on a shared line.
-    least_rtt: Option<Duration>,
     confirmed_at: Instant,
     /// Moving averages over time: how much of it was spent in stalls, and how long the stall was at each moment.
     stalled_share: f64,
@@ -49,8 +44,6 @@ impl<T> Default for Window<T> {
             bytes: 0,
             bytes_max: WINDOW_BYTES_FIRST,
             idle_rtt: None,
-            lone_frames: 0,
-            least_rtt: None,
             confirmed_at: Instant::START,
             stalled_share: 0.0,
             mean_stall: Duration::ZERO,
@@ -66,12 +59,6 @@ impl<T> Window<T> {
             self.idle_rtt.map_or(0.0, |idle| self.silence(now, oldest.at, idle).div_duration_f64(self.target(idle)));
         let extra_bytes = (self.bytes_max.saturating_sub(WINDOW_QUEUE_BYTES) as f64 * round_trips) as usize;
         self.bytes <= WINDOW_BYTES_MAX.min(self.bytes_max + extra_bytes) && self.unconfirmed.len() < WINDOW_FRAMES_MAX
-    }
-
-    /// Whether the oldest frame has met a queue, on the link or on a line.
-    pub fn is_queued(&self, now: Instant) -> bool {
-        let target = self.target(self.least_rtt.unwrap_or_default());
-        self.unconfirmed.front().is_some_and(|oldest| now - oldest.at > target)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -93,9 +80,7 @@ impl<T> Window<T> {
     pub fn handle_confirmed(&mut self, now: Instant, is_for: impl FnOnce(&T) -> bool) -> Option<T> {
         let sent = self.unconfirmed.pop_front_if(|sent| is_for(&sent.name))?;
         let rtt = (now - sent.at).max(Duration::from_micros(1));
-        self.lone_frames = if sent.was_alone { self.lone_frames.saturating_add(1) } else { 0 };
-        let idle = self.idle_rtt.filter(|_| self.lone_frames < LONE_FRAMES).map_or(rtt, |idle| idle.min(rtt));
-        self.least_rtt = Some(self.least_rtt.map_or(rtt, |least| least.min(rtt)));
+        let idle = self.idle_rtt.filter(|_| !sent.was_alone).map_or(rtt, |idle| idle.min(rtt));
         self.note_stall(now, &sent, idle);
 
         let headroom = self.target(idle).div_duration_f64(rtt) - 1.0;
@@ -132,8 +117,7 @@ impl<T> Window<T> {
     pub fn is_stuck(&self, now: Instant) -> bool {
         self.unconfirmed.front().is_some_and(|oldest| {
             let crossing = Duration::from_secs_f64(oldest.bytes as f64 / RATE_MIN);
-            let patience = self.idle_rtt.map_or(LINK_ROUND_TRIP_MAX, |idle| SILENCE_MAX.max(2 * idle));
-            now > oldest.at.max(self.confirmed_at) + patience + crossing
+            now > oldest.at.max(self.confirmed_at) + SILENCE_MAX + crossing
         })
     }
 
@@ -183,19 +167,6 @@ mod tests {
             window.handle_confirmed(now, |()| true).unwrap();
         }
         (busy.div_duration_f64(half), wait)
-    }
-
-    #[test]
-    fn its_patience_follows_the_links_round_trip() {
-        let at = |s| Instant::START + Duration::from_secs(s);
-        for (round_trip_s, patience_s) in [(0, 3), (4, 8)] {
-            let mut window = Window::default();
-            window.handle_sent(at(0), (), 0);
-            assert!(!window.is_stuck(at(round_trip_s)));
-            window.handle_confirmed(at(round_trip_s), |()| true).unwrap();
-            window.handle_sent(at(10), (), 0);
-            assert!(!window.is_stuck(at(10 + patience_s)) && window.is_stuck(at(11 + patience_s)));
-        }
     }
 
     #[test]
