@@ -12,8 +12,8 @@ The receiver also waited only as long as the catch-up had taken. That is too sho
 
 ## Fix
 
-The receiver's status says while it holds its pruning, and the sender then holds its own. The hold also lasts until each reader that the catch-up kept waiting has got to the end or hung up,
-but for no more than a minute after readers were let go. An end whose disk fails does not wait.
+Both ends now hold their pruning until each reader that the catch-up kept waiting has got to the end or hung up, but for no more than a minute after readers were let go.
+The receiver's status tells the sender so. An end whose disk fails does not wait.
 
 ## Test
 
@@ -23,5 +23,5 @@ but for no more than a minute after readers were let go. An end whose disk fails
 
 ## Cost
 
-One more byte in the receiver's status, so the endpoints speak version 8. After a catch-up the sender's log can now exceed its limits as the receiver's can, by up to a minute of the stream.
+One more byte in the receiver's status, so the endpoints speak version 8. After a catch-up the sender's log can now exceed its limits as the receiver's can, by up to a minute of the stream, and a refill that pruning would have cut short goes on that long.
 A reader that needs longer than that is overtaken like any slow one, unless it is named.

@@ -82,7 +82,7 @@ impl Frame {
                 head,
                 body: packet.body.clone(),
                 payload_bytes: packet.header.unverified().payload_bytes,
-                is_bulk: false,
+                ..Transmit::default()
             },
             Frame::Share { share: Share::Chunk(chunk), .. } => Transmit {
                 head,
