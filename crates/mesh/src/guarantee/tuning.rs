@@ -18,8 +18,8 @@ pub const MBIT_S: f64 = 125e3;
 pub const RATE_MIN: f64 = 0.048 * MBIT_S;
 /// Each class multiplies the rate of all below it by this. Some class then fits any path to within a quarter.
 pub const RATE_RATIO: f64 = 4.0 / 3.0;
-/// The line that is assumed unless the operator states a narrower one.
-pub const LINE_RATE: f64 = 1000.0 * MBIT_S;
+/// The line that is assumed unless the operator states a narrower one. A class sends only once the one below delivers.
+pub const LINE_RATE: f64 = 10_000.0 * MBIT_S;
 /// The ladder ends at this share of the line, which leaves room for TCP's headers or QUIC's parity.
 pub const LINE_SHARE: f64 = 0.82;
 /// A class sends at this share of the rate that it books, so that bookings seldom wait long for each other.
@@ -91,6 +91,8 @@ pub const REFRESH_PER_LINK: Duration = Duration::from_micros(15);
 pub const STRIKES_PER_PARDON: u32 = 4;
 /// A flow that has delivered this many full packets in a row makes its path a hint for other flows.
 pub const HINT_PACKETS: u32 = 3;
+/// So does a packet of the far end that has more than this, which takes a flow's fourth.
+pub const HINT_BYTES: usize = 4 * DATA_BYTES_FIRST;
 /// At most this share of new flows follow a hint. The others search.
 pub const HINT_SHARE: f64 = 0.75;
 /// Data that has failed once is holding up the stream, and is left to such flows for this long.
@@ -155,8 +157,8 @@ pub const STALL_MEMORY: Duration = s(4);
 pub const STALL_ROUND_TRIPS: f64 = 3.0;
 /// They add no more than this many times their own length, since a busy neighbour also confirms in small bunches.
 pub const STALL_LENGTHS: u32 = 10;
-/// A connection that has answered nothing for this long, beyond what the narrowest path needs for its oldest frame, is
-/// replaced. TCP's back-off would keep it silent long after an outage.
+/// A connection that has answered nothing for this long or two round trips, beyond what the narrowest path needs for its
+/// oldest frame, is replaced. TCP's back-off would keep it silent long after an outage.
 pub const SILENCE_MAX: Duration = s(3);
 pub const REDIAL_INTERVAL: Duration = ms(100);
 
@@ -164,6 +166,12 @@ pub const REDIAL_INTERVAL: Duration = ms(100);
 
 /// The stream is *behind* while data, or news of the far end, is this much overdue.
 pub const BEHIND: Duration = s(2);
+/// A path counts as slower only once no answer has been as quick as before for this long.
+pub const ROUND_TRIP_MEMORY: Duration = s(20);
+/// Until anything has ever been answered, the fast router keeps the turn for this much longer than it has had it before.
+pub const FIRST_ANSWER_WAIT: Duration = s(15);
+/// Where spreading finds no path, the router's credit is at least this many round trips.
+pub const ROUTER_CREDIT_RTTS: u32 = 3;
 /// What the fast router and the ladder may fall short of their bars by. Together they bound a stall.
 pub const ROUTER_CREDIT: Duration = s(8);
 pub const LADDER_CREDIT: Duration = s(16);

@@ -8,12 +8,12 @@ use bytes::Bytes;
 use itertools::Itertools;
 use scree_base::{Instant, Life, NodeId};
 
-use super::Port;
 use super::presence::Stamp;
 use super::seal::{Status, Ticket};
+use super::{Port, TICK};
 use crate::Connection;
-use crate::guarantee::tuning::{LINE_RATE, MBIT_S, MEMORY_MIN};
-use crate::guarantee::{Backlog, Beacons, Ladder, Layer, Plan, Progress, Turns};
+use crate::guarantee::tuning::{HINT_BYTES, LINE_RATE, MBIT_S, MEMORY_MIN};
+use crate::guarantee::{Backlog, Beacons, Ladder, Layer, Plan, Progress, RoundTrip, Turns};
 use crate::outbox::Outbox;
 use crate::wire::{Answer, Course, Delivery, Mac, Mode, PacketId, VerifiedPacket};
 
@@ -32,6 +32,7 @@ pub struct Guarantee {
     active_since: Instant,
     /// When the latest packet that it has answered was sent. Its status is no older, whatever relays have hoarded.
     informed_as_of: Instant,
+    round_trip: RoundTrip,
 }
 
 /// What a [`Delivery`] or a floor holds for the origin.
@@ -55,7 +56,8 @@ impl Guarantee {
         self.turns.is_ending()
     }
 
-    pub fn handle_answered(&mut self, sent_at: Instant) {
+    pub fn handle_answered(&mut self, now: Instant, sent_at: Instant, is_flood: bool) {
+        self.round_trip.handle_answer(now, sent_at, is_flood);
         self.informed_as_of = self.informed_as_of.max(sent_at);
     }
 
@@ -83,14 +85,19 @@ impl Port {
 
     /// While the far end has its turn, relays carry nothing of the fast router's, so we follow it if we have data.
     pub(super) fn take_turns(&mut self, now: Instant) {
+        if self.is_routing() {
+            self.guarantee.round_trip.handle_wait(TICK);
+        }
         let is_active = self.is_active();
-        let Guarantee { turns, ladder, active_since, informed_as_of, .. } = &mut self.guarantee;
+        let Guarantee { turns, ladder, active_since, informed_as_of, round_trip, .. } = &mut self.guarantee;
         *active_since = if is_active { *active_since } else { now };
         let progress = Progress {
             end: self.outbox.end(),
             through: self.outbox.through(),
             delivered_bytes: self.delivered_bytes,
             silence: now - *informed_as_of.max(active_since),
+            round_trip: round_trip.least().unwrap_or_default(),
+            is_awaited: round_trip.is_awaited(),
             spread_bytes: self.spreading.source.spread_bytes(),
             is_spread: self.spreading.source.is_confirmed(),
             spreading_rtt: self.spreading.source.rtt_min(),
@@ -101,8 +108,8 @@ impl Port {
             },
         };
         turns.observe(now, progress);
-        if ladder.as_mut().is_some_and(Ladder::poll_cut_off) {
-            turns.handle_cut_off();
+        if ladder.as_mut().is_some_and(Ladder::poll_cut_off) || self.is_turn_vain(now) {
+            self.guarantee.turns.handle_cut_off();
             self.router.handle_stranded();
         }
         let layer = if is_active { self.permitted(self.guarantee.turns.layer()) } else { Layer::Fast };
@@ -150,13 +157,7 @@ impl Port {
             self.build_ladder(now);
         }
         let silence = self.ticket.map_or(Duration::MAX, |_| now - self.heard_at);
-        while let Some(plan) = self
-            .with_ladder(|ladder, backlog, rng| {
-                ladder.handle_timeout(now, backlog);
-                ladder.poll_plan(now, silence, backlog, rng)
-            })
-            .flatten()
-        {
+        while let Some(plan) = self.poll_plan(now, silence) {
             self.launch_plan(now, plan);
         }
     }
@@ -165,6 +166,13 @@ impl Port {
     pub(super) fn handle_timed_packet(&mut self, now: Instant, giver: Connection, packet: VerifiedPacket) {
         let (id, life) = (packet.id(), packet.life);
         self.slide.forward(now, &packet, Some(giver), None);
+        // Only a path that has worked for the far end gets much data, and it will most likely serve the other way too.
+        if let Some((ladder, timetable)) = self.guarantee.ladder.as_mut().zip(packet.timetable())
+            && packet.packet().body.len() > HINT_BYTES
+        {
+            ladder
+                .hint(&timetable.stops.iter().rev().map(|stop| stop.node).filter(|node| node.is_relay()).collect_vec());
+        }
         if self.unpack(now, packet).is_some() {
             let sealed = self.confirm(now, life, Some(id));
             self.slide.forwarder.deliver(now, self.slide.key.sign(Delivery { packet: id, sealed }));
@@ -189,7 +197,7 @@ impl Port {
         let Confirmation { ticket, through, status, stamp } = confirmation;
         self.heard_at = now;
         self.presence.handle_answer(now, sent_at, stamp);
-        self.guarantee.handle_answered(sent_at);
+        self.guarantee.handle_answered(now, sent_at, false);
         if self.ticket == Some(ticket) {
             self.delivered_bytes += self.outbox.handle_ack(0..through);
         } else {
@@ -214,7 +222,7 @@ impl Port {
     }
 
     pub(super) fn abandon_ladder_flights(&mut self) {
-        self.with_ladder(|ladder, backlog, _| ladder.abandon(backlog));
+        self.with_ladder(|ladder, backlog| ladder.abandon(backlog));
     }
 
     /// The layer that stands in for one that is turned off.
@@ -226,8 +234,22 @@ impl Port {
         }
     }
 
+    /// Whether the ladder is about to take the mesh, though no answer could come back within its timetables.
+    fn is_turn_vain(&mut self, now: Instant) -> bool {
+        let Guarantee { turns, layer, round_trip, .. } = &self.guarantee;
+        if turns.layer() != Layer::Guarantee || !turns.is_leading() || *layer == Layer::Guarantee {
+            return false;
+        }
+        let Some(round_trip) = round_trip.least() else { return round_trip.is_awaited() };
+        if self.guarantee.ladder.is_none() {
+            self.build_ladder(now);
+        }
+        self.guarantee.ladder.as_mut().is_some_and(|ladder| !ladder.admits(now, round_trip))
+    }
+
     fn change_layer(&mut self, now: Instant, layer: Layer) {
         let earlier = std::mem::replace(&mut self.guarantee.layer, layer);
+        self.guarantee.round_trip.handle_abandoned();
         self.abandon_ladder_flights();
         self.abandon_flights();
         match layer {
@@ -258,11 +280,17 @@ impl Port {
         self.guarantee.needed_since.get_or_insert(now);
     }
 
+    fn poll_plan(&mut self, now: Instant, silence: Duration) -> Option<Plan> {
+        let (ladder, backlog) = (self.guarantee.ladder.as_mut()?, &mut Admitted(&mut self.outbox, self.ticket));
+        ladder.handle_timeout(now, backlog);
+        ladder.poll_plan(now, silence, backlog, |peer| self.slide.forwarder.is_busy(now, peer), &mut self.rng)
+    }
+
     fn launch_plan(&mut self, now: Instant, plan: Plan) {
         let body = self.seal_body(now, plan.pieces());
         let packet = self.sign_body(&body, Course::Timed(plan.timetable.clone()));
         self.router.traffic.guaranteed += 1;
-        self.with_ladder(|ladder, _, _| ladder.launch(packet.id(), plan));
+        self.with_ladder(|ladder, _| ladder.launch(packet.id(), plan));
         self.slide.forward(now, &packet, None, None);
     }
 
@@ -272,7 +300,7 @@ impl Port {
         let opened = self.seal.open::<Confirmation>(Some(*packet), sealed.clone());
         let Some((life, confirmation, _)) = opened else { return };
         let (is_admitted, mut fresh_bytes) = (self.ticket == Some(confirmation.ticket), 0);
-        self.with_ladder(|ladder, backlog, _| {
+        self.with_ladder(|ladder, backlog| {
             ladder.handle_delivered(now, backlog, *packet, |Admitted(outbox, _), pieces| {
                 let arrived = pieces.into_iter().chain(Some(0..confirmation.through)).filter(|_| is_admitted);
                 fresh_bytes = arrived.map(|range| outbox.handle_ack(range)).sum();
@@ -287,15 +315,12 @@ impl Port {
         let Some(relays) = self.guarantee.ladder.as_ref().and_then(|ladder| ladder.relays(packet)) else { return };
         let is_witness = |&relay: &NodeId| self.report_key(relay).is_some_and(|key| key.unwrap(packet, &mut chain));
         let witnesses = relays.take_while(is_witness).count();
-        self.with_ladder(|ladder, backlog, _| ladder.handle_failed(backlog, packet, witnesses));
+        self.with_ladder(|ladder, backlog| ladder.handle_failed(backlog, packet, witnesses));
     }
 
-    fn with_ladder<T>(
-        &mut self,
-        work: impl FnOnce(&mut Ladder, &mut Admitted, &mut rand_chacha::ChaCha20Rng) -> T,
-    ) -> Option<T> {
+    fn with_ladder<T>(&mut self, work: impl FnOnce(&mut Ladder, &mut Admitted) -> T) -> Option<T> {
         let ladder = self.guarantee.ladder.as_mut()?;
-        Some(work(ladder, &mut Admitted(&mut self.outbox, self.ticket), &mut self.rng))
+        Some(work(ladder, &mut Admitted(&mut self.outbox, self.ticket)))
     }
 }
 

@@ -21,14 +21,15 @@ impl Slide {
         share: Share,
     ) -> Result<Option<Arrival>, Misbehavior> {
         let (before, is_question) = (self.spreader.extent(round), matches!(share, Share::Nothing));
+        let bytes = if let Share::Chunk(chunk) = &share { chunk.body.len() } else { 0 };
         let news = self.spreader.handle_share(now, &self.charter, (call.peer, round), share)?;
         let has = self.spreader.extent(round);
         let answer = Frame::Has { round, serial, has };
         if has != before {
             self.links.keep(now, call);
-        }
-        // An answer that is left out is made up for by the next.
-        if is_question || has.is_none() {
+            self.links.confirm(call, &answer, bytes);
+        } else if is_question || has.is_none() {
+            // An answer that is left out is made up for by the next.
             self.reply(now, call, &answer);
         } else {
             self.links.send(call, &answer);

@@ -88,7 +88,7 @@ impl Frame {
                 head,
                 body: chunk.body.clone(),
                 payload_bytes: chunk.header.unverified().payload_bytes,
-                is_bulk: false,
+                ..Transmit::default()
             },
             _ => Transmit { head, ..Transmit::default() },
         }
