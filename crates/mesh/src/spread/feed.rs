@@ -6,7 +6,7 @@
 use scree_base::{Instant, NodeId};
 
 use super::store::Store;
-use super::tuning::{ASK_INTERVAL, IDLE_ASK_INTERVAL};
+use super::tuning::IDLE_ASK_INTERVAL;
 use crate::Transmit;
 use crate::guarantee::Window;
 use crate::wire::{Extent, Frame, Share};
@@ -22,8 +22,9 @@ pub struct Feed {
     told: Option<Extent>,
     /// After a loss the frames up to this one are waited for, since the neighbour can use none of them.
     lost_serial: u64,
-    /// What this node had when it sent the latest frame, and the latest that has been answered.
-    asked: Extent,
+    /// The latest floor, and when it was sent, until it is answered. Small frames could crowd out the chunks.
+    open_floor: Option<(u64, Instant)>,
+    /// What this node had when it sent the latest frame that has been answered.
     answered: Extent,
 }
 
@@ -60,6 +61,7 @@ impl Feed {
         let confirmed = std::iter::from_fn(|| self.window.handle_confirmed(now, |mark| mark.serial <= serial));
         let Some(mark) = confirmed.last() else { return };
         self.answered = mark.own;
+        self.open_floor.take_if(|(serial, _)| *serial <= mark.serial);
         let covers = |has: &Extent| mark.told.is_none_or(|told| has.floor >= told.floor && has.end >= told.end);
         match (self.told, has.filter(covers)) {
             (Some(told), Some(has)) => {
@@ -78,9 +80,9 @@ impl Feed {
     pub fn poll_transmit(&mut self, now: Instant, store: &Store, peer: NodeId, gives_chunks: bool) -> Option<Transmit> {
         let is_idle = self.sent_at.is_none_or(|at| now - at >= IDLE_ASK_INTERVAL);
         let share = self.next_share(now, store, peer, gives_chunks).or_else(|| is_idle.then_some(Share::Nothing))?;
-        (self.serial, self.sent_at, self.asked) = (self.serial + 1, Some(now), store.extent());
+        (self.serial, self.sent_at) = (self.serial + 1, Some(now));
         let transmit = Frame::Share { round: store.round, serial: self.serial, share }.encode();
-        let mark = Mark { serial: self.serial, told: self.told, own: self.asked };
+        let mark = Mark { serial: self.serial, told: self.told, own: store.extent() };
         self.window.handle_sent(now, mark, transmit.head.len() + transmit.body.len());
         Some(transmit)
     }
@@ -88,9 +90,12 @@ impl Feed {
     /// What came in the neighbour's name is sent only once an answer shows that it lacks that after all.
     fn next_share(&mut self, now: Instant, store: &Store, peer: NodeId, gives_chunks: bool) -> Option<Share> {
         let (told, own) = (self.told.as_mut().filter(|_| self.window.has_room(now))?, store.extent());
-        let floor = store.floor().filter(|_| told.floor < own.floor);
+        let floor = store
+            .floor()
+            .filter(|_| told.floor < own.floor && self.open_floor.is_none_or(|(_, at)| now - at >= IDLE_ASK_INTERVAL));
         if let Some(floor) = floor.filter(|floor| floor.giver != peer || told.floor < self.answered.floor) {
             *told = Extent { floor: own.floor, end: told.end.max(own.floor) };
+            self.open_floor = Some((self.serial + 1, now));
             return Some(Share::Floor(floor.item.clone()));
         }
         let chunk = store.chunk(told.end).filter(|_| gives_chunks);
@@ -98,7 +103,6 @@ impl Feed {
             told.end += 1;
             return Some(Share::Chunk(chunk.item.clone()));
         }
-        let is_in_doubt = (floor.is_some() || chunk.is_some()) && self.asked != own;
-        (is_in_doubt && self.sent_at.is_none_or(|at| now - at >= ASK_INTERVAL)).then_some(Share::Nothing)
+        ((floor.is_some() || chunk.is_some()) && self.window.is_empty()).then_some(Share::Nothing)
     }
 }

@@ -37,8 +37,6 @@ pub const TICK: Duration = Duration::from_millis(100);
 pub const REDIAL_INTERVAL: Duration = Duration::from_millis(200);
 /// An idle link is asked this often, since its neighbour may have restarted, or have stopped lying.
 pub const IDLE_ASK_INTERVAL: Duration = Duration::from_millis(500);
-/// The least time between two questions about what the neighbour itself seems to have brought.
-pub const ASK_INTERVAL: Duration = Duration::from_millis(10);
 /// A relay with more links than it can keep connected serves so many at a time, for so long, and always the endpoints.
 pub const ROTA_LINKS: usize = 48;
 pub const ROTA_TIME: Duration = Duration::from_secs(3);
