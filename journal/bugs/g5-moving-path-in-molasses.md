@@ -1,8 +1,8 @@
-# G5: neither layer follows a moving path under `molasses` (open)
+# G5: neither layer followed a moving path under `molasses`
 
 ## How it showed
 
-One path among 30 relays is honest at a time, for 6 s. The others serve probes and floods, and carry data as slowly as they may. 2% of the path is saved, with gaps of 25 s (simulated).
+One path among 30 relays is honest at a time, for 6 s. The others serve probes and floods, and carry data as slowly as they may. 2% of the path was saved, with gaps of 25 s (simulated).
 
 ## Cause
 
@@ -10,12 +10,14 @@ The gang's answers keep the fast router from the honest path. The guarantee need
 
 ## Fix
 
-None yet. Judging both layers ([G1](g1-unjudged-guarantee.md)) mended moving paths under `sinkhole` and left this one as it was. It needs the same last resort as [G4](g4-stolen-keys.md).
+The same last resort as for [G4](g4-stolen-keys.md). It searches for nothing. Each link is asked twice a second what it has, so a healed relay is fed at once, whatever it had claimed.
+
+A first version measured a link's round trip anew each time that the neighbour pleaded a loss. A leech's link then grew a long queue, which was still there when it was healed, and 23% was saved. A feed now lets its link drain first.
 
 ## Test
 
-`a_path_that_moves_among_molasses_is_followed` in `sim/tests/progress/gangs.rs` is expected to fail.
+`a_path_that_moves_among_molasses_is_followed` in `sim/tests/progress/gangs.rs` failed without the fix. The next test there has the gang leech too.
 
 ## Cost
 
-None so far.
+As for G4, and shared lines are open in the same way.

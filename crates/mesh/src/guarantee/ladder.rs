@@ -133,12 +133,6 @@ impl Ladder {
         self.classes.iter().filter_map(|class| Some(relays(&class.hint.as_ref()?.path).collect()))
     }
 
-    /// Of the classes that deliver. The others keep doubling theirs.
-    pub fn highest_ceiling(&self) -> Duration {
-        let delivering = self.classes.iter().filter(|class| class.hint.as_ref().is_some_and(|hint| hint.failures == 0));
-        delivering.map(|class| class.strikes.ceiling()).max().unwrap_or_default()
-    }
-
     /// Says so once for each time that class 0 runs out of paths.
     pub fn poll_cut_off(&mut self) -> bool {
         std::mem::take(&mut self.is_cut_off)

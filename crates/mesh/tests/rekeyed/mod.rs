@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use scree_base::{Authority, Charter, Instant, NodeId, SecretKey, Topology, Verified};
 use scree_mesh::guarantee::Layer;
+use scree_mesh::wire::{Beacon, Frame, Mode};
 use scree_mesh::{Connection, Event, Input, Machine, Output, Port, Relay, Settings, Side};
 
 const ROW: [NodeId; 4] = [NodeId::SENDER, NodeId::relay(0), NodeId::relay(1), NodeId::RECEIVER];
@@ -15,13 +17,15 @@ struct Row {
     ports: [Port; 2],
     relays: [Relay; 2],
     under_way: Vec<(NodeId, Input)>,
+    /// The second relay gets no packets, so only spreading delivers.
+    loses_packets: bool,
 }
 
 impl Row {
     fn new(authority: &Authority, sender: Port) -> Row {
         let receiver = Port::new(charter(authority, ROW[3]), key(ROW[3]), Settings::default(), [1; 32]);
         let relays = [ROW[1], ROW[2]].map(|it| Relay::new(charter(authority, it), key(it), [it.index() as u8; 32]));
-        Row { now: Instant::START, ports: [sender, receiver], relays, under_way: Vec::new() }
+        Row { now: Instant::START, ports: [sender, receiver], relays, under_way: Vec::new(), loses_packets: false }
     }
 
     /// Whether an item crosses within so many seconds.
@@ -47,7 +51,11 @@ impl Row {
         self.now += STEP;
         let now = self.now;
         for (node, input) in std::mem::take(&mut self.under_way) {
-            self.machine(node).handle_input(now, input);
+            let is_packet =
+                |bytes: &Bytes| matches!(Frame::decode(bytes.clone()), Ok(Frame::Offer { .. } | Frame::Flood(_)));
+            if !(self.loses_packets && node == ROW[2] && matches!(&input, Input::Frame(_, bytes) if is_packet(bytes))) {
+                self.machine(node).handle_input(now, input);
+            }
         }
         for node in ROW {
             self.machine(node).handle_timeout(now);
@@ -115,4 +123,42 @@ fn the_guarantee_uses_relays_that_have_not_retired_the_senders_old_key() {
         row.restart_sender(next);
     }
     assert!(row.delivers(10));
+}
+
+#[test]
+fn spreading_goes_on_through_each_step_of_either_ends_rotation() {
+    let new_key = SecretKey::from_seed(NEW_KEY_SEED);
+    for end in [ROW[0], ROW[3]] {
+        let sender = Port::new(charter(&authority(None), ROW[0]), key(ROW[0]), Settings::default(), [0; 32]);
+        let mut row = Row { loses_packets: true, ..Row::new(&authority(None), sender) };
+        assert!(row.delivers(30));
+        let rotating = authority(None).with_successor(end, new_key.public());
+        for (authority, end_key) in
+            [(&rotating, key(end)), (&rotating, new_key.clone()), (&authority(Some(end)), new_key.clone())]
+        {
+            let (now, key) = (row.now, |node| if node == end { end_key.clone() } else { key(node) });
+            row.ports
+                .iter_mut()
+                .zip([ROW[0], ROW[3]])
+                .for_each(|(it, node)| it.reload(now, charter(authority, node), key(node)));
+            row.relays
+                .iter_mut()
+                .zip([ROW[1], ROW[2]])
+                .for_each(|(it, node)| it.reload(now, charter(authority, node), key(node)));
+            assert!(row.delivers(2) && row.ports[0].layer() == Layer::Spreading);
+        }
+    }
+}
+
+/// Doled out one by one, such beacons could keep a sender spreading for as long as the receiver's earlier life did.
+#[test]
+fn the_sender_is_told_that_a_beacon_of_the_receivers_is_a_replay() {
+    let sender = Port::new(charter(&authority(None), ROW[0]), key(ROW[0]), Settings::default(), [0; 32]);
+    let mut row = Row::new(&authority(None), sender);
+    assert!(row.delivers(5));
+    let (life, mode) = (scree_base::decode(&[7; 16]).unwrap(), Mode::Spreading { round: 1, is_exclusive: true });
+    let beacon = key(ROW[3]).sign(Beacon { origin: ROW[3], epoch: 0, life, time_us: 0, mode });
+    row.under_way.push((ROW[0], Input::Frame(Connection::dialled(ROW[1]), Frame::Beacon(beacon).encode().head)));
+    (0..500).for_each(|_| row.step());
+    assert_eq!(row.ports[0].layer(), Layer::Fast);
 }
