@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 
 use bytes::Bytes;
-use scree_base::{NodeId, encode};
+use scree_base::{NodeId, PerLane, encode};
 use scree_stream::wire::{
     Ballot, Claim, Echo, Extent, Floors, Generation, Grant, Holdings, Item, Kind, Limits, Loss, Partial,
     ReceiverStatus, Refill, SenderStatus, Session, Standing, Verdict, Want,
@@ -56,7 +56,7 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
         verdict,
         is_anchored: true,
         echo,
-        probed: 15,
+        probed: PerLane([15, 16]),
         holdings,
     });
     let generation = Generation { epoch: 2, turn: 11 };
@@ -76,7 +76,7 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
         holds_pruning: true,
         stop: Some(Stop::Forked { position: 14 }),
         partial: Some(Partial { digest: Mark::origin(STREAM).digest, bytes: 16 }),
-        probed: 17,
+        probed: PerLane([17, 18]),
         holdings,
     };
     let (stream, promised, granted) = (Some(STREAM), Some(ballot), Some(generation));
