@@ -20,6 +20,8 @@ pub const RATE_MIN: f64 = 0.048 * MBIT_S;
 pub const RATE_RATIO: f64 = 4.0 / 3.0;
 /// The line that is assumed unless the operator states a narrower one. A class sends only once the one below delivers.
 pub const LINE_RATE: f64 = 10_000.0 * MBIT_S;
+/// Classes beyond this rate send only data that no other has, or copies alone would earn them a hail of packets.
+pub const COPY_RATE_MAX: f64 = 1000.0 * MBIT_S;
 /// The ladder ends at this share of the line, which leaves room for TCP's headers or QUIC's parity.
 pub const LINE_SHARE: f64 = 0.82;
 /// A class sends at this share of the rate that it books, so that bookings seldom wait long for each other.
@@ -38,6 +40,8 @@ pub const UNEARNED_BONUS_MAX: usize = 8192;
 pub const SEARCH_REST: Duration = s(60);
 /// An acknowledged packet earns its class, and the next, this much sending time for each second that it took itself.
 pub const EARNING: f64 = 1.25;
+/// Beyond the search's rate it earns so many next classes. Each step up takes a round trip, which a gang can make last seconds.
+pub const CLIMB_CLASSES: usize = 2;
 /// With no data, class 0 sends once the far end has been silent for this long, class 1 after twice as long, and so on.
 pub const IDLE_INTERVAL: Duration = ms(300);
 /// It also sends this often whatever it hears, since relays can keep up a trickle of old answers without the receipt.
