@@ -182,14 +182,17 @@ pub const ROUTER_CREDIT_RTTS: u32 = 3;
 /// What the fast router and the ladder may fall short of their bars by. Together they bound a stall.
 pub const ROUTER_CREDIT: Duration = s(8);
 pub const LADDER_CREDIT: Duration = s(16);
+/// The ladder's in its first turn, if the router has carried nothing. After a restart the ends' greetings take time too.
+pub const FIRST_CREDIT: Duration = s(12);
 /// The router's, in a round without the ladder, where the others are of no use.
 pub const LONG_CREDIT: Duration = s(22);
 /// However well either does, its turn ends once it has been behind for this long. Each such turn doubles the next.
 pub const TURN_FIRST: Duration = s(60);
 pub const TURN_MAX: Duration = s(960);
-/// Spreading's turn, from its first floor on. It doubles while spreading is the fastest, and so does the wait for that floor
-/// while no layer delivers.
+/// Spreading's turn, from its first floor on. It doubles while spreading is the fastest.
 pub const SPREADING_FIRST: Duration = s(10);
+/// The wait for that floor, which may be behind all that the ladder has left on a line. It doubles while no layer delivers.
+pub const PATIENCE_FIRST: Duration = s(20);
 pub const SPREADING_MAX: Duration = s(80);
 /// On a slow path it lasts this many round trips, and waits for so many, up to the bound.
 pub const SLOW_ROUND_TRIP: Duration = s(1);

@@ -112,6 +112,7 @@ impl Port {
             self.guarantee.turns.handle_cut_off();
             self.router.handle_stranded();
         }
+        self.router.limit_window(self.guarantee.turns.window_bytes());
         let layer = if is_active { self.permitted(self.guarantee.turns.layer()) } else { Layer::Fast };
         let has_recovered = |since| self.guarantee.turns.has_recovered(now, since);
         if layer == Layer::Fast && self.guarantee.needed_since.is_some_and(has_recovered) {

@@ -18,7 +18,7 @@ pub struct Feed {
     /// Of the latest frame.
     serial: u64,
     sent_at: Option<Instant>,
-    /// What the neighbour will have once all that was sent has arrived. `None` until it says that it is in the round.
+    /// What the neighbour will have once all that was sent has arrived. `None` while it has to say that itself.
     told: Option<Extent>,
     /// After a loss the frames up to this one are waited for, since the neighbour can use none of them.
     lost_serial: u64,
@@ -40,11 +40,12 @@ impl Feed {
     /// For a new round or a new connection.
     pub fn restart(&mut self, now: Instant) {
         self.window.handle_reconnect(now);
+        self.window.forget_round_trip();
         *self = Feed { window: std::mem::take(&mut self.window), serial: self.serial, ..Feed::default() };
     }
 
     pub fn is_joined(&self) -> bool {
-        self.told.is_some()
+        self.told.is_some() && self.window.confirmed_at().is_some()
     }
 
     pub fn is_stuck(&self, now: Instant) -> bool {
@@ -78,6 +79,10 @@ impl Feed {
 
     /// `gives_chunks` is false where they would only go back toward the origin.
     pub fn poll_transmit(&mut self, now: Instant, store: &Store, peer: NodeId, gives_chunks: bool) -> Option<Transmit> {
+        // Asking first would cost each link a round trip, and no neighbour has much before the first floor.
+        if self.sent_at.is_none() && store.floor().is_none() {
+            self.told = Some(Extent::default());
+        }
         let is_idle = self.sent_at.is_none_or(|at| now - at >= IDLE_ASK_INTERVAL);
         let share = self.next_share(now, store, peer, gives_chunks).or_else(|| is_idle.then_some(Share::Nothing))?;
         (self.serial, self.sent_at) = (self.serial + 1, Some(now));

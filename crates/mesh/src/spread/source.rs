@@ -8,7 +8,7 @@ use scree_base::Instant;
 use super::store::weight_bytes;
 use super::tuning::{
     CHUNK_DATA_BYTES_MAX, CHUNK_DATA_BYTES_MIN, CHUNK_TIME, EMPTY_INTERVAL, LATE_GROWTH_ONE_IN, QUEUE_TIME,
-    WINDOW_BYTES_FIRST, WINDOW_BYTES_MAX, WINDOW_CHUNKS,
+    QUEUE_TIME_MAX, WINDOW_BYTES_FIRST, WINDOW_BYTES_MAX, WINDOW_CHUNKS,
 };
 
 /// Links pace themselves, so its window only has to be large enough, and no relay can make it shrink during a turn.
@@ -39,7 +39,7 @@ struct Cut {
 impl Source {
     /// The window starts from the last turn's, as far as that was of use.
     pub fn begin_turn(&mut self) {
-        let grown_bytes = if self.is_late() { self.grown_bytes / 2 } else { self.grown_bytes };
+        let grown_bytes = if self.has_waited(QUEUE_TIME) { self.grown_bytes / 2 } else { self.grown_bytes };
         self.grown_bytes = grown_bytes.min(std::mem::take(&mut self.confirmed_bytes));
         self.rtt_min = None;
         self.begin_round();
@@ -104,8 +104,8 @@ impl Source {
         self.confirmed_bytes = self.confirmed_bytes.saturating_add(bytes);
         self.rtt = Some(now - cut_at);
         self.rtt_min = self.rtt_min.into_iter().chain(self.rtt).min();
-        if was_filled {
-            let growth = if self.is_late() { bytes / LATE_GROWTH_ONE_IN } else { bytes };
+        if was_filled && !self.has_waited(QUEUE_TIME_MAX) {
+            let growth = if self.has_waited(QUEUE_TIME) { bytes / LATE_GROWTH_ONE_IN } else { bytes + bytes / 2 };
             self.grown_bytes = (self.grown_bytes + growth).min(WINDOW_BYTES_MAX - WINDOW_BYTES_FIRST);
         }
         Some(cut_at)
@@ -115,8 +115,8 @@ impl Source {
         WINDOW_BYTES_FIRST + self.grown_bytes
     }
 
-    fn is_late(&self) -> bool {
-        self.rtt.zip(self.rtt_min).is_some_and(|(rtt, least)| rtt > 2 * least + QUEUE_TIME)
+    fn has_waited(&self, time: Duration) -> bool {
+        self.rtt.zip(self.rtt_min).is_some_and(|(rtt, least)| rtt > 2 * least + time)
     }
 
     fn chunk_bytes(&self) -> usize {

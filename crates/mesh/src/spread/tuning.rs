@@ -19,10 +19,13 @@ pub const EMPTY_INTERVAL: Duration = Duration::from_millis(500);
 /// What may be out beyond the floor. It starts small, since all of it crosses every link even if the far end is away.
 pub const WINDOW_BYTES_FIRST: usize = 16 << 10;
 pub const WINDOW_BYTES_MAX: usize = 14 << 20;
-/// The window doubles in each round trip, until chunks wait for this and twice the shortest one.
+/// The window grows a little faster than a link's, which doubles only while it is kept full. It does so until chunks wait
+/// for this and twice the shortest round trip.
 pub const QUEUE_TIME: Duration = Duration::from_secs(1);
-/// It then grows this many times more slowly. It must not stop, since corrupt relays may have lent that short round trip.
+/// It then grows by this part of what is confirmed. It goes on, since corrupt relays may have lent that round trip.
 pub const LATE_GROWTH_ONE_IN: usize = 16;
+/// Beyond this it does stop. The floor for a far older chunk would no longer show that the far end runs.
+pub const QUEUE_TIME_MAX: Duration = Duration::from_secs(3);
 
 // Every node.
 
