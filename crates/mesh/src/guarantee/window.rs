@@ -197,7 +197,7 @@ mod tests {
         let at = |s| Instant::START + Duration::from_secs(s);
         for (round_trip_s, patience_s) in [(0, 3), (4, 8)] {
             let mut window = Window::default();
-            window.handle_sent(at(0), (), 0);
+            window.handle_sent(at(0), (), 1);
             assert!(!window.is_stuck(at(round_trip_s)));
             window.handle_confirmed(at(round_trip_s), |()| true).unwrap();
             window.handle_sent(at(10), (), 0);

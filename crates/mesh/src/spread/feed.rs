@@ -22,6 +22,7 @@ pub struct Feed {
     told: Option<Extent>,
     /// After a loss the frames up to this one are waited for, since the neighbour can use none of them.
     lost_serial: u64,
+    lost_at: Option<Instant>,
     /// The latest floor, and when it was sent, until it is answered. Small frames could crowd out the chunks.
     open_floor: Option<(u64, Instant)>,
     /// What this node had when it sent the latest frame that has been answered.
@@ -68,7 +69,11 @@ impl Feed {
             (Some(told), Some(has)) => {
                 self.told = Some(Extent { floor: has.floor.max(told.floor), end: has.end.max(told.end) });
             }
-            (Some(_), None) => (self.told, self.lost_serial) = (None, self.serial),
+            (Some(_), None) => {
+                // One that pleads losses in a row waits for the next question, or a small answer would buy a window.
+                let is_repeated = self.lost_at.replace(now).is_some_and(|at| now - at < IDLE_ASK_INTERVAL);
+                (self.told, self.lost_serial) = (None, self.serial + u64::from(is_repeated));
+            }
             (None, _) => {}
         }
         if self.told.is_none() && has.is_some() && mark.serial >= self.lost_serial {
@@ -109,5 +114,34 @@ impl Feed {
             return Some(Share::Chunk(chunk.item.clone()));
         }
         ((floor.is_some() || chunk.is_some()) && self.window.is_empty()).then_some(Share::Nothing)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use rand::SeedableRng;
+    use rand_chacha::ChaCha8Rng;
+    use scree_base::{Life, SecretKey};
+
+    use super::*;
+    use crate::spread::store::Held;
+    use crate::wire::{Chunk, ChunkHeader, RoundId};
+
+    #[test]
+    fn a_neighbour_that_pleads_a_loss_in_every_answer_is_fed_again_only_so_often() {
+        let mut rng = ChaCha8Rng::seed_from_u64(1);
+        let round = RoundId { origin: NodeId::SENDER, life: Life::draw(&mut rng), number: 1 };
+        let header =
+            SecretKey::generate(&mut rng).sign(ChunkHeader { round, number: 0, body_hash: [0; 32], payload_bytes: 0 });
+        let (mut store, mut feed, mut chunks) = (Store::new(round), Feed::default(), 0);
+        store.push(Held { item: Chunk { header, body: vec![0; 1000].into() }, giver: NodeId::SENDER });
+        for now in (0..10_000).map(|ms| Instant::START + Duration::from_millis(ms)) {
+            let sent = std::iter::from_fn(|| feed.poll_transmit(now, &store, NodeId::relay(0), true));
+            chunks += sent.filter(|transmit| !transmit.body.is_empty()).count();
+            feed.handle_answer(now, u64::MAX, Some(Extent::default()));
+        }
+        assert!((15..=40).contains(&chunks), "{chunks}");
     }
 }

@@ -60,13 +60,12 @@ fn a_path_of_140_relays_is_used() {
 }
 
 #[test]
-#[should_panic(expected = "only a share of")]
+#[should_panic(expected = "nothing was output for")]
 fn a_path_of_200_relays_is_used() {
     Case::new(0.25, 200.0).chain(200, 2.0).share_from(150.0).assert_holds();
 }
 
 #[test]
-#[should_panic(expected = "nothing was output for")]
 fn links_of_32_kbit_s_are_used() {
     Case::new(0.032, 400.0).message_bytes(256).chain(2, 5.0).share_from(150.0).assert_holds();
 }
@@ -98,7 +97,6 @@ fn a_path_with_a_round_trip_of_half_a_minute_is_used() {
 
 /// The link is up for nine tenths of the time, and a round trip takes 2.4 s.
 #[test]
-#[should_panic(expected = "only a share of")]
 fn a_long_path_with_a_link_that_flaps_is_used() {
     let flap = Flap { up_s: [8.0, 16.0], down_s: [0.5, 2.0], seed: 1 };
     let case = Case::new(10.0, 300.0).message_bytes(4096).chain(2, 400.0).share_from(150.0);

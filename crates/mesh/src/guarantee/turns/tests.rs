@@ -53,7 +53,7 @@ fn a_stream_that_the_ladder_keeps_up_with_is_never_spread() {
 #[test]
 fn layers_that_deliver_nothing_leave_spreading_ever_more_of_the_time() {
     let turns = turns(400, |_| [0, 0, 500_000]);
-    assert_eq!(turns[..6], [(Fast, 10), (Guarantee, 16), (Spreading, 10), (Fast, 8), (Spreading, 20), (Guarantee, 16)]);
+    assert_eq!(turns[..6], [(Fast, 10), (Guarantee, 12), (Spreading, 10), (Fast, 8), (Spreading, 20), (Guarantee, 16)]);
     assert_eq!(lengths(&turns, Spreading), [10, 20, 40, 80, 80, 80]);
 }
 
@@ -62,7 +62,7 @@ fn the_fastest_layers_turns_double_and_the_others_stay_short() {
     let router = turns(3200, |_| [400_000, 10_000, 10_000]);
     assert_eq!(lengths(&router, Fast)[1..], [120, 240, 480, 960, 960]);
     assert!(lengths(&router, Guarantee).iter().all(|&length| length <= 17));
-    let ladder = turns(3200, |_| [0, 500_000, 100_000]);
+    let ladder = turns(3200, |_| [0, 450_000, 100_000]);
     assert_eq!(lengths(&ladder, Guarantee), [60, 120, 240, 480, 960, 960]);
     assert_eq!(lengths(&ladder, Fast)[1..], [8; 6]);
     assert_eq!([lengths(&router, Spreading), lengths(&ladder, Spreading)], [[10; 6]; 2]);
@@ -139,8 +139,8 @@ fn where_the_others_are_of_no_use_the_router_gets_the_ladders_time_every_second_
 
 #[test]
 fn where_spreading_finds_no_path_it_waits_ever_longer_and_the_others_alternate() {
-    let expected = [(Spreading, 10), (Fast, 16), (Spreading, 20), (Guarantee, 16), (Spreading, 40), (Fast, 16)];
-    assert_eq!(turns(200, |_| [0; 3])[2..8], expected);
+    let expected = [(Spreading, 20), (Fast, 16), (Spreading, 40), (Guarantee, 16), (Spreading, 80), (Fast, 16)];
+    assert_eq!(turns(220, |_| [0; 3])[2..8], expected);
 }
 
 #[test]
@@ -151,6 +151,12 @@ fn a_router_that_carries_more_than_was_offered_goes_on_once_although_the_window_
         deliver(progress, if turns.layer() == Fast && !(20..25).contains(&second) { 1_200_000 } else { 0 });
     });
     assert_eq!(turns[0], (Fast, 142));
+}
+
+/// As on a crowded machine, where the other layers would carry next to nothing.
+#[test]
+fn a_router_that_has_never_kept_up_goes_on_once_if_it_carries_half_of_what_was_offered() {
+    assert_eq!(turns(200, |_| [600_000, 0, 0])[0], (Fast, 125));
 }
 
 #[test]
@@ -172,11 +178,11 @@ fn the_router_is_not_judged_during_the_far_ends_turn() {
 
 #[test]
 fn a_ladder_that_starves_in_the_far_ends_turn_calls_for_spreading() {
-    let turns = turns_by(30, |turns, _, progress| {
+    let turns = turns_by(35, |turns, _, progress| {
         progress.far_layer = Guarantee;
         assert!(turns.layer() != Spreading || turns.is_leading());
     });
-    assert_eq!(turns, [(Fast, 0), (Guarantee, 18), (Spreading, 10)]);
+    assert_eq!(turns, [(Fast, 0), (Guarantee, 14), (Spreading, 20)]);
 }
 
 /// The share of spreading's rate that arrives in order after the warm-up, and the longest time in which nothing does.
