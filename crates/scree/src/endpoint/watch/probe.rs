@@ -1,4 +1,4 @@
-//! Tries the data folder's disk, which an idle stream would not, on a thread that nothing waits for.
+//! Tries the disks of the data folder and the anchor, which an idle stream would not, on a thread that nothing waits for.
 
 use std::fs::File;
 use std::io;
@@ -24,10 +24,10 @@ pub struct Reading {
 }
 
 impl Probe {
-    pub fn start(folder: PathBuf) -> io::Result<Probe> {
+    pub fn start(data: PathBuf, anchor: PathBuf) -> io::Result<Probe> {
         let probe = Probe(Arc::new(Mutex::new(Reading { taken_at: Instant::now(), free_bytes: None, failure: None })));
         let own = probe.clone();
-        thread::Builder::new().name("probe".into()).spawn(move || own.run(&folder))?;
+        thread::Builder::new().name("probe".into()).spawn(move || own.run(&data, &anchor))?;
         Ok(probe)
     }
 
@@ -35,12 +35,13 @@ impl Probe {
         self.lock().clone()
     }
 
-    fn run(&self, folder: &Path) {
+    fn run(&self, data: &Path, anchor: &Path) {
         let mut file = None;
         loop {
-            let free_bytes = rustix::fs::statvfs(folder).ok().map(|disk| disk.f_bavail * disk.f_frsize);
+            let free_bytes = rustix::fs::statvfs(data).ok().map(|disk| disk.f_bavail * disk.f_frsize);
             self.lock().free_bytes = free_bytes;
-            let failure = write(folder, &mut file).err().filter(is_fault).map(|error| error.to_string());
+            // A file that is kept open would stop an operator from making the anchor's disk read-only.
+            let failure = fault(data, &mut file).or_else(|| fault(anchor, &mut None));
             *self.lock() = Reading { taken_at: Instant::now(), free_bytes, failure };
             thread::sleep(PROBE_GAP);
         }
@@ -49,6 +50,10 @@ impl Probe {
     fn lock(&self) -> MutexGuard<'_, Reading> {
         self.0.lock().expect("nothing panics under this lock")
     }
+}
+
+fn fault(folder: &Path, kept: &mut Option<File>) -> Option<String> {
+    write(folder, kept).err().filter(is_fault).map(|error| format!("{error} in {}", folder.display()))
 }
 
 /// The file has no name, so no backup sees it. Where there can be no such file, the folder is synced instead.
