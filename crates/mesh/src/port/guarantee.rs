@@ -94,6 +94,7 @@ impl Port {
         let progress = Progress {
             end: self.outbox.end(),
             through: self.outbox.through(),
+            partial_bytes: self.outbox.through().saturating_sub(self.outbox.floor()),
             delivered_bytes: self.delivered_bytes,
             silence: now - *informed_as_of.max(active_since),
             round_trip: round_trip.least().unwrap_or_default(),

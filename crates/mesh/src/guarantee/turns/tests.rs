@@ -75,6 +75,15 @@ fn a_trickle_is_borne_once() {
 }
 
 #[test]
+fn a_trickle_that_completes_no_item_is_not_borne() {
+    let turns = turns_by(30, |_, _, progress| {
+        deliver(progress, 10_000);
+        progress.partial_bytes = progress.through;
+    });
+    assert_eq!(turns, [(Fast, 10), (Guarantee, 12)]);
+}
+
+#[test]
 fn a_router_that_works_off_the_backlog_goes_on() {
     let rates = |second| if second < 40 { [100_000, 0, 0] } else { [1_300_000, 0, 0] };
     let turns = turns(600, rates);
