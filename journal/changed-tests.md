@@ -332,3 +332,12 @@ These are the changes under `net`, `lab` and `faults` from c69c06f to 9c99fd2. T
 | The digest of the format `stream` | New, within version 8 | Not yet checked. A grant has two more fields, and a shorter digest |
 | `the_bulk_lane_gets_a_third...` | It counts the last bulk item that went before, as the queue does. The bounds are the same | It had never passed. Not yet checked |
 | `links_of_32_kbit_s_are_used`, which is expected to fail | It expects the long gap, and no longer that the share holds as well | The limits are the same, and it still fails. On seeds 1 to 12 the gap is 33 to 73 s and the share 11 to 48%, so the share had held by luck. **Looser** in that. Not yet checked |
+
+## With spreading
+
+| test | the change | verdict |
+|---|---|---|
+| The ladder's own, in `guarantee.rs` and `timed_attacks.rs` | They turn spreading off, as well as the fast router | Or it would make up for a fault of the ladder. The limits are the same. Not yet checked |
+| The unit tests of `turns.rs` | Rewritten for three layers | They state the schedule, which has changed. Not yet checked |
+| `a_narrow_line_that_is_not_stated_is_used` and `a_path_of_200_relays_is_used`, which are expected to fail | They expect the long gap, and no longer a small share | Stricter: the share must now hold. Not yet checked |
+| `links_of_32_kbit_s_are_used`, `a_long_path_with_a_link_that_flaps_is_used`, `a_thin_siege...` and two in `gangs.rs` | No longer expected to fail | The limits are the same |

@@ -21,7 +21,7 @@ The far end's data now counts only if it echoes a stamp of the last 8 s. So a ho
 
 ## Test
 
-`a_line_that_corrupt_neighbours_flood_is_used` in `sim/tests/progress/lines.rs` and `a_wide_long_link_is_used` in `links.rs` are expected to fail. `the_far_ends_data_is_no_news_once_it_is_old` in `sim/tests/meddling/turns.rs` shows the second gap, and failed without the fix.
+`a_line_that_corrupt_neighbours_flood_is_used` in `sim/tests/progress/lines.rs` is expected to fail. `the_far_ends_data_is_no_news_once_it_is_old` in `sim/tests/meddling/turns.rs` shows the second gap, and failed without the fix.
 
 ## Cost
 

@@ -23,12 +23,35 @@ An endpoint now also passes on the far end's beacons. It follows them into sprea
 
 Most kinds of attack answer spreading by claiming to have everything, and pass nothing on. Only `leech` and `stuff` load their links, which makes a simulation far slower.
 
+With real processes the 60 relays saved 66% of the path, with a gap of 16 s.
+
+## Found on review
+
+By the author of the merge with [G9](g9-extreme-links.md). Each has a test that failed without its fix.
+
+| what | fix | test |
+|---|---|---|
+| After a restart, a trickle within one large batch paid for the router's turn, and nothing was output for 34 s | until spreading has set a bar only whole items count, and the ladder's first turn has 12 s | `it_is_used_again_after_a_power_cut_at_either_end`, `a_trickle_that_completes_no_item_is_not_borne` |
+| A small answer that pleads a loss bought a whole window, as often as it came | after losses in a row a feed waits for its next question | `a_neighbour_that_pleads_a_loss_in_every_answer...` |
+| On a slow link the two windows held each other back, and each link spent a round trip on asking | the origin's grows faster, and a new round is sent unasked | `a_link_whose_round_trip_grows_to_four_seconds_is_used` |
+| After spreading, the router filled a narrow link for half a minute | its window starts from spreading's rate | `links_of_32_kbit_s_are_used` |
+| On a crowded machine a router that carried most of the stream could lose its turn after a minute | half of what was offered renews it once | `a_router_that_has_never_kept_up_goes_on_once...` |
+
 ## Cost
 
 - **Protocol.** A beacon has a third mode, and there are two new frames. All else is encoded as before, so the links' version stays. An older relay drops the connection on each of them, carries nothing in such a turn, and works as before in the others.
   That follows from its decoder, and was not run. An older far end does the same, so a turn of spreading is lost time.
-- **Bandwidth.** In such a turn every link carries the stream. With 600 real relays on one machine that was 100 to 900 messages a second, of 40,000. A stream that the router or the ladder keeps up with is never spread.
+- **Bandwidth.** In such a turn every link carries the stream. With 600 real relays on one machine that was 100 to 2,000 messages a second, of 40,000. A stream that the router or the ladder keeps up with is never spread.
 - **Availability.** An outage of over 26 s can end in such a turn, and the full rate then comes some 15 s later than it would have.
-- **Memory.** 16 MiB for each origin, out of the guarantee's 48. No real relay was seen above 30 MiB.
+- **Memory.** 16 MiB for each origin, out of the guarantee's 48. No real relay was seen above 50 MiB.
 
-**Still open:** links that share a line each get their part of it. There stolen keys leave progress, but not a third.
+## Still open: shared lines
+
+Links that share a line each get their part of it. Where each relay of the path has eight links on one line, and its corrupt neighbours ask for everything, **8% is saved**, with no gap over 17 s. If they only claim to have it, 56%.
+`lines_of_healed_relays_among_leeches_are_used` in `sim/tests/progress/lines.rs` is expected to fail.
+
+No fix was built, since none was found that could work. A relay would have to favour its true successor. But a corrupt neighbour can take each chunk once, answer truly and bring each floor, as that successor does,
+and with its key it can forge whatever relays further on might say of it. Only a faster floor tells, and that comes only once every relay of the path has guessed right. Such neighbours could also just [flood the line](g10-gaps-in-the-proof.md).
+New keys for healed relays give the path back to the ladder.
+
+On a path with a round trip of over a second, corrupt relays that lend a short one [hold the origin's window back](../../docs/protocol.md#what-spreading-assumes). That is by reading, and no attack plays it.

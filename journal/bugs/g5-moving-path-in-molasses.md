@@ -10,7 +10,7 @@ The gang's answers keep the fast router from the honest path. The guarantee need
 
 ## Fix
 
-The same last resort as for [G4](g4-stolen-keys.md). It searches for nothing. Each link is asked twice a second what it has, so a healed relay is fed at once, whatever it had claimed.
+The same last resort as for [G4](g4-stolen-keys.md). It searches for nothing. Each link is asked twice a second what it has, so a healed relay is fed within a second, whatever it had claimed.
 
 A first version measured a link's round trip anew each time that the neighbour pleaded a loss. A leech's link then grew a long queue, which was still there when it was healed, and 23% was saved. A feed now lets its link drain first.
 

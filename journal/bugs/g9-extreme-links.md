@@ -13,7 +13,19 @@ In the simulator, with no attacker and no fault. [Lossy links](g9-lossy-links.md
 | 200 relays in a row, at 1 Mbit/s | 0 to 8% | 49%, 23 s | `a_path_of_140_relays_is_used` |
 | 4 Gbit/s, with the fast router off | 20%, 0 s | all of the 40% offered | `a_link_of_4_gbit_s_is_used` |
 | 200 relays in a row, at 0.25 Mbit/s | 11%, 32 s | **13%, 75 s** | `a_path_of_200_relays_is_used`, expected to fail |
-| links of 32 kbit/s | 7%, 80 s | **19 to 34%, 34 to 68 s** | `links_of_32_kbit_s_are_used`, expected to fail |
+| links of 32 kbit/s | 7%, 80 s | **19 to 34%, 34 to 68 s** | `links_of_32_kbit_s_are_used` |
+
+That was before [spreading](g4-stolen-keys.md), which now has most of the time on such paths:
+
+| path | share and longest gap with it |
+|---|---|
+| a link with a round trip of 4 s | 84%, 26 s |
+| the same, but quick for the first 20 s | 40% in the first minute and a half, 24 s |
+| ten links with a round trip of 1 s each | 70%, 10 s |
+| 200 relays in a row, at 1 Mbit/s | 51%, 19 s |
+| 200 relays in a row, at 0.25 Mbit/s | 55%, **90 s**, and still expected to fail |
+| links of 32 kbit/s | 55%, 24 s |
+| a path of 2.4 s with a link that flaps | 53%, 17 s |
 
 ## Cause
 
@@ -35,11 +47,9 @@ With real processes the link of 4 s carried 82% in one run. There it turns slow 
 
 **Still open.**
 
-- At 32 kbit/s the fast router alone saves some 40% with a gap of 21 s. But class 0 sends 48 kbit/s, and a full packet of it needs longer than the ceiling, so each turn is lost and leaves queues behind.
-  An empty flood is answered quickly there, so no turn is skipped. Large packets would show the narrowness, but a gang can delay those.
 - On 200 links a header and a report take 3 and 6 KB, and each relay waits for a whole packet. At 0.25 Mbit/s one round trip of data takes over a minute.
-- Once the ceiling admits a slow path, the cold ladder takes turns of 16 s. On the ten slow links that gave two gaps of up to 41 s in 2,000 s.
-- A long path with a link that flaps, and ten slow links that pass only floods (`trickle.rs`), are still expected to fail. Nothing was tried for them.
+  Spreading needs 40 s for its first floor there, and is given only 20 s the first time. The long gap is that start.
+- Ten slow links that pass only floods (`trickle.rs`) are still expected to fail. Their path has a corrupt relay, so the promise does not cover it.
 
 Tried earlier and not kept: a patience that doubles with each close (14%), a first ceiling of 8 or 16 s (gaps of 64 s), and one that follows the path's length (19%).
 
