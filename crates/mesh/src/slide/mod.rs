@@ -53,7 +53,6 @@ pub struct Slide {
     returned: VecDeque<Returned>,
 }
 
-#[expect(clippy::large_enum_variant, reason = "it is only ever returned, and nearly always a packet")]
 pub enum Arrival {
     /// Verified, and new here. Unless it is a flood it is signed for, and must be held or booked as discarded.
     Packet {
