@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use itertools::Itertools;
-use scree_base::{Charter, Instant, NodeId, PublicKey, Signable, Signed, Verified};
+use scree_base::{Charter, Instant, NodeId, PublicKey, Signed, Verified};
 
 use super::clock::Clock;
 use super::exits::{Exits, Slot, Way};
@@ -13,7 +13,8 @@ use super::tuning::{
 use crate::account::{Discard, Ledger};
 use crate::limits::{CONNECTION_BYTES_MAX, DELIVERY_BYTES_MAX, RAISED_CONNECTION_BYTES_MAX};
 use crate::wire::{
-    Answer, Beacon, Delivery, Frame, Header, Mac, Micros, Misbehavior, PacketId, ReportKey, Timetable, VerifiedPacket,
+    Answer, Beacon, Delivery, Frame, Header, Mac, Micros, Misbehavior, Mode, PacketId, ReportKey, Timetable,
+    VerifiedPacket, verify_endpoint,
 };
 use crate::{Connection, Output};
 
@@ -21,6 +22,8 @@ use crate::{Connection, Output};
 pub struct Forwarder {
     /// In place of [`HELD_BYTES_MAX`].
     pub held_bytes_max: Option<usize>,
+    /// What spreading holds comes out of that.
+    lent_bytes: usize,
     /// One for each key of each origin. An origin cannot outbid a beacon under a key that it has retired, so during a
     /// rotation the two keys' beacons are not compared.
     clocks: Vec<Clock>,
@@ -82,8 +85,15 @@ impl Forwarder {
         self.clocks.iter().any(|clock| clock.is_exclusive(now))
     }
 
-    pub fn is_exclusive_to(&self, now: Instant, origin: NodeId) -> bool {
-        self.clocks.iter().any(|clock| clock.newest().origin == origin && clock.is_exclusive(now))
+    /// What this origin has lately ordered, if it has claimed the mesh.
+    pub fn claim_of(&self, now: Instant, origin: NodeId) -> Option<Mode> {
+        let claims = self.clocks.iter().filter(|clock| clock.newest().origin == origin && clock.is_exclusive(now));
+        claims.map(|clock| clock.newest().mode).max()
+    }
+
+    /// The newest under each key of each origin.
+    pub fn beacons(&self) -> impl Iterator<Item = &Verified<Beacon>> {
+        self.clocks.iter().map(Clock::newest)
     }
 
     pub fn newest_beacon(&self, origin: NodeId) -> Option<&Beacon> {
@@ -116,7 +126,8 @@ impl Forwarder {
 
     /// Neighbours would take a beacon under a retired key for a forgery, and its origin could not outbid it.
     pub fn reload(&mut self, charter: &Charter) {
-        self.clocks.retain(|clock| verify(charter, clock.newest().origin, clock.newest().signed().clone()).is_some());
+        self.clocks
+            .retain(|clock| verify_endpoint(charter, clock.newest().origin, clock.newest().signed().clone()).is_some());
     }
 
     /// A neighbour gets the beacon ahead of any packet.
@@ -136,7 +147,7 @@ impl Forwarder {
         beacon: Signed<Beacon>,
     ) -> Result<(), Misbehavior> {
         let origin = beacon.unverified().origin;
-        let checked = || verify(charter, origin, beacon.clone()).ok_or(Misbehavior::ForgedBeacon);
+        let checked = || verify_endpoint(charter, origin, beacon.clone()).ok_or(Misbehavior::ForgedBeacon);
         // Most beacons are repeats, and need no check.
         let key = match charter.accepted_keys(origin).exactly_one() {
             Ok(keys) => keys.signing,
@@ -155,7 +166,8 @@ impl Forwarder {
             None => self.clocks.push(Clock::new(now, checked()?)),
         }
         let frame = Frame::Beacon(beacon).encode();
-        for &peer in charter.neighbours.iter().filter(|_| charter.node.is_relay() || from.is_none()) {
+        // An endpoint passes on the far end's too, so that it is told if that one is a replay.
+        for &peer in charter.neighbours.iter().filter(|_| charter.node != origin || from.is_none()) {
             if self.exits.is_open(Connection::dialled(peer)) {
                 self.exits.send_now(Connection::dialled(peer), frame.clone());
             } else if charter.neighbours.len() <= BEACON_DIALS_MAX {
@@ -245,7 +257,7 @@ impl Forwarder {
                 let is_sound = claim.packet == packet && claim.sealed.len() <= DELIVERY_BYTES_MAX;
                 let far_end = transit.origin.far_end().filter(|_| is_sound);
                 far_end
-                    .and_then(|far_end| verify(custodian.charter, far_end, delivery.clone()))
+                    .and_then(|far_end| verify_endpoint(custodian.charter, far_end, delivery.clone()))
                     .ok_or(Misbehavior::ForgedDelivery)?;
                 self.deliver(now, delivery);
             }
@@ -283,6 +295,11 @@ impl Forwarder {
         if self.transits.is_empty() {
             self.shed = Default::default();
         }
+    }
+
+    pub fn lend(&mut self, custodian: &mut Custodian, bytes: usize) {
+        self.lent_bytes = bytes;
+        self.keep_within_budget(custodian);
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
@@ -369,7 +386,7 @@ impl Forwarder {
     fn keep_within_budget(&mut self, custodian: &mut Custodian) {
         let bytes_max = self.held_bytes_max.unwrap_or(HELD_BYTES_MAX);
         while custodian.charter.node.is_relay()
-            && self.transits.len() * TRANSIT_BYTES + self.exits.held_bytes() > bytes_max
+            && self.transits.len() * TRANSIT_BYTES + self.exits.held_bytes() + self.lent_bytes > bytes_max
             && let Some(&(_, packet)) = self.by_rank.last()
         {
             self.forget(custodian, packet);
@@ -391,11 +408,6 @@ impl Forwarder {
             custodian.ledger.discard(packet, Discard::Expired);
         }
     }
-}
-
-fn verify<T: Signable + Clone>(charter: &Charter, endpoint: NodeId, signed: Signed<T>) -> Option<Verified<T>> {
-    let mut accepted = charter.accepted_keys(endpoint).filter(|_| !endpoint.is_relay());
-    accepted.find_map(|keys| signed.clone().verify(&keys.signing).ok())
 }
 
 #[cfg(test)]
@@ -421,11 +433,11 @@ mod tests {
         for [earlier, later] in [[&old, &new], [&new, &old]] {
             let mut forwarder = Forwarder::default();
             forwarder.handle_connection(Instant::START, call, true);
-            for (key, epoch, is_exclusive) in [(earlier, 5, false), (later, 0, true)] {
-                let beacon = key.sign(Beacon { origin, epoch, life: Life::draw(&mut rng), time_us: 0, is_exclusive });
+            for (key, epoch, mode) in [(earlier, 5, Mode::Open), (later, 0, Mode::Exclusive)] {
+                let beacon = key.sign(Beacon { origin, epoch, life: Life::draw(&mut rng), time_us: 0, mode });
                 forwarder.handle_beacon(Instant::START, &charter, Some(call), beacon).unwrap();
             }
-            assert!(forwarder.is_exclusive_to(Instant::START, origin));
+            assert_eq!(forwarder.claim_of(Instant::START, origin), Some(Mode::Exclusive));
             assert!(std::iter::from_fn(|| forwarder.poll_output()).all(|output| !matches!(output, Output::Send(..))));
         }
     }

@@ -28,3 +28,4 @@ pub use forwarder::{Custodian, Forwarder};
 pub use ladder::{Ladder, Plan};
 pub use round_trip::RoundTrip;
 pub use turns::{Layer, Progress, Turns};
+pub(crate) use window::Window;

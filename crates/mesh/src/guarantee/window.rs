@@ -127,6 +127,11 @@ impl<T> Window<T> {
         self.bytes_max = self.bytes_max.min(WINDOW_BYTES_CARRIED);
     }
 
+    /// The shortest round trip may have been feigned by a neighbour that was corrupt, and would keep the window shut.
+    pub fn forget_round_trip(&mut self) {
+        self.idle_rtt = None;
+    }
+
     pub fn confirmed_at(&self) -> Option<Instant> {
         self.idle_rtt.and(Some(self.confirmed_at))
     }
@@ -188,24 +193,24 @@ mod tests {
     }
 
     #[test]
-    fn a_new_connection_is_not_given_the_whole_window_of_a_wide_long_link() {
-        let mut window = Window::<()> { bytes_max: CONNECTION_BYTES_MAX, ..Window::default() };
-        window.handle_reconnect(Instant::START);
-        window.handle_sent(Instant::START, (), 2 << 20);
-        assert!(!window.has_room(Instant::START));
-    }
-
-    #[test]
     fn its_patience_follows_the_links_round_trip() {
         let at = |s| Instant::START + Duration::from_secs(s);
         for (round_trip_s, patience_s) in [(0, 3), (4, 8)] {
             let mut window = Window::default();
-            window.handle_sent(at(0), (), 0);
+            window.handle_sent(at(0), (), 1);
             assert!(!window.is_stuck(at(round_trip_s)));
             window.handle_confirmed(at(round_trip_s), |()| true).unwrap();
             window.handle_sent(at(10), (), 0);
             assert!(!window.is_stuck(at(10 + patience_s)) && window.is_stuck(at(11 + patience_s)));
         }
+    }
+
+    #[test]
+    fn a_new_connection_is_not_given_the_whole_window_of_a_wide_long_link() {
+        let mut window = Window::<()> { bytes_max: CONNECTION_BYTES_MAX, ..Window::default() };
+        window.handle_reconnect(Instant::START);
+        window.handle_sent(Instant::START, (), 2 << 20);
+        assert!(!window.has_room(Instant::START));
     }
 
     #[test]
