@@ -8,9 +8,11 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from functools import partial
 
+import grpc
 import pytest
 import scree
 from conftest import PATIENCE_S, eventually, issue
+from scree._channel import Connection
 
 ENDPOINTS = ["sender", "receiver"]
 
@@ -89,6 +91,25 @@ def test_both_clients_get_through_a_narrow_line(mesh, stack, payloads, kbit_s):
             producer.send(payload)
         producer.flush(timeout=PATIENCE_S)
         assert output.result(timeout=PATIENCE_S) == payloads
+
+
+def test_a_young_connection_that_is_merely_closed_does_not_lengthen_the_next_wait(mesh, stack):
+    sockets = []
+
+    def carry(source, sink):
+        sockets.append(sink)
+        delay(source, sink)
+
+    with closing(Connection(line(stack, mesh.receiver_api, carry), None, sizes_window=False)) as connection:
+        channel = connection.channel
+        call = channel.unary_stream("/grpc.health.v1.Health/Watch")(b"")
+        with pytest.raises(grpc.RpcError), connection.watch(call):
+            time.sleep(3)
+            for end in sockets:
+                with suppress(OSError):
+                    end.shutdown(socket.SHUT_RDWR)
+            list(call)
+        assert connection.channel is channel
 
 
 def test_a_reader_keeps_a_long_line_busy(mesh, stack):

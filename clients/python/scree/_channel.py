@@ -1,5 +1,6 @@
 """The connection under both clients."""
 
+import re
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -14,6 +15,8 @@ CALL_OPTIONS = {"wait_for_ready": True}
 # The longest message needs the last at 7 kbit/s.
 _ANSWER_WAITS_S = (5, 10, 20, 40, 80)
 _YOUNG_WAITS_MAX = 4
+# Only the words of an error tell silence from a close: those of a ping, of the keepalive and of the kernel.
+_SILENCE = re.compile("timeout|timed out", re.IGNORECASE)
 _OPTIONS = {
     "grpc.keepalive_time_ms": 2000,
     "grpc.http2.max_pings_without_data": 0,
@@ -80,9 +83,10 @@ class Connection:
             call.initial_metadata()
             answered = time.monotonic()
             yield
-        except grpc.RpcError:
-            is_young = 0.5 < (time.monotonic() - answered) / self._wait_s < _YOUNG_WAITS_MAX
-            self._wait_s = min(2 * self._wait_s, _ANSWER_WAITS_S[-1]) if is_young else _ANSWER_WAITS_S[0]
+        except grpc.RpcError as error:
+            is_young = time.monotonic() - answered < _YOUNG_WAITS_MAX * self._wait_s
+            may_be_narrow = is_young and _SILENCE.search(error.details() or "")
+            self._wait_s = min(2 * self._wait_s, _ANSWER_WAITS_S[-1]) if may_be_narrow else _ANSWER_WAITS_S[0]
             raise
         finally:
             call.cancel()
