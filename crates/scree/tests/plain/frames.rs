@@ -2,7 +2,7 @@
 
 use std::io::{self, Read, Write};
 use std::net::TcpStream;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tokio_rustls::rustls::{ClientConnection, StreamOwned};
 
@@ -149,6 +149,22 @@ fn calls_that_are_cancelled_at_once_do_not_cost_the_connection() {
         client.call(&[EMPTY_THE_TABLE, HEALTH].concat()).frame(RESET, 0, 2 * call + 1, &[0, 0, 0, 8]);
     }
     client.sync().unwrap();
+}
+
+/// A certificate may begin 20,000 calls at once, and as many in each second. A slow machine only makes it take longer.
+#[test]
+fn a_certificate_cannot_fill_the_thread_with_cancelled_calls_however_often_it_connects() {
+    let (mesh, _) = running_mesh();
+    let start = Instant::now();
+    for _connection in 0..10 {
+        let mut client = Client::connect(&mesh, "rival").unwrap();
+        client.take_settings();
+        for call in 0..10_000 {
+            client.call(&[EMPTY_THE_TABLE, HEALTH].concat()).frame(RESET, 0, 2 * call + 1, &[0, 0, 0, 8]);
+        }
+        client.sync().unwrap();
+    }
+    assert!(start.elapsed() > Duration::from_millis(3900), "{:?}", start.elapsed());
 }
 
 #[test]

@@ -12,6 +12,7 @@ use tonic::service::Routes;
 
 use super::budget::{Allowance, WINDOW_BYTES_MIN};
 use super::call::Call;
+use super::pace::Pace;
 use super::toll::{CALLS_MAX, HEADERS_BYTES_MAX, Toll};
 use crate::access::{Client, Lease};
 
@@ -30,12 +31,12 @@ const FRAME_BYTES_MIN: u32 = 16 << 10;
 const FRAMES_PER_WINDOW_MIN: u32 = 16;
 
 /// Ends when the client leaves, falls silent or asks for more than its allowance.
-pub async fn serve(client: Client, api: Routes, allowance: Allowance) -> Option<()> {
+pub async fn serve(client: Client, api: Routes, allowance: Allowance, pace: Pace) -> Option<()> {
     let (_seat, window) = (allowance.connection()?, allowance.window());
     let (rights, is_heard) = (client.rights.clone(), client.is_heard.clone());
     let window_bytes = (WINDOW_BYTES_MIN + window.as_ref().map_or(0, Lease::amount)) as u32;
     let (reader, writer) = tokio::io::split(client);
-    let (toll, mut tickets) = Toll::new(reader, allowance.clone());
+    let (toll, mut tickets) = Toll::new(reader, allowance.clone(), pace);
     let handshake = h2::server::Builder::new()
         .initial_connection_window_size(window_bytes)
         .initial_window_size(window_bytes / CALLS_PER_WINDOW)

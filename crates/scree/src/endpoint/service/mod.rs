@@ -3,6 +3,7 @@
 mod budget;
 mod call;
 mod connection;
+mod pace;
 mod requests;
 mod toll;
 
@@ -16,6 +17,7 @@ use tonic::service::Routes;
 
 pub use self::budget::Allowance;
 use self::budget::Budget;
+use self::pace::Paces;
 pub use self::requests::Bypass;
 use crate::access::{Access, Door, Guests};
 use crate::config::bind;
@@ -36,11 +38,12 @@ pub fn start<F: Future<Output: Send> + Send + 'static>(
 }
 
 pub async fn grpc(mut clients: Door, api: Routes) {
-    let (api, budget) = (api.prepare(), Arc::<Budget>::default());
+    let (api, budget, mut paces) = (api.prepare(), Arc::<Budget>::default(), Paces::default());
     loop {
         let client = clients.next().await;
         let allowance =
             Allowance { budget: budget.clone(), holder: client.holder.clone(), parked_bytes: Default::default() };
-        tokio::spawn(connection::serve(client, api.clone(), allowance));
+        let pace = paces.of(&client.holder);
+        tokio::spawn(connection::serve(client, api.clone(), allowance, pace));
     }
 }

@@ -1,15 +1,18 @@
-//! Charges a client for what its frames make HTTP/2 hold, before HTTP/2 reads them.
+//! Charges a client for what its frames make HTTP/2 hold, and for their time, before HTTP/2 reads them.
 
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use bytes::Buf;
 use tokio::io::{AsyncRead, ReadBuf};
 use tokio::sync::mpsc;
+use tokio::time::{Sleep, sleep_until};
 
 use super::budget::Allowance;
+use super::pace::{Pace, TIME_PER_CALL, TIME_PER_FRAME};
 use crate::access::{Holder, Lease, Quota};
 
 /// All producers may share one connection.
@@ -41,6 +44,10 @@ pub type Ticket = Vec<Lease>;
 pub struct Toll<R> {
     client: R,
     allowance: Allowance,
+    pace: Pace,
+    /// For the frames of the read in hand.
+    time: Duration,
+    pause: Option<Pin<Box<Sleep>>>,
     /// Of the next frame, which begins after `skip_bytes`.
     head: Vec<u8>,
     skip_bytes: usize,
@@ -74,11 +81,14 @@ struct Head {
 }
 
 impl<R> Toll<R> {
-    pub fn new(client: R, allowance: Allowance) -> (Toll<R>, mpsc::UnboundedReceiver<Ticket>) {
+    pub fn new(client: R, allowance: Allowance, pace: Pace) -> (Toll<R>, mpsc::UnboundedReceiver<Ticket>) {
         let (tickets, issued) = mpsc::unbounded_channel();
-        let toll = Toll {
+        let mut toll = Toll {
             client,
             allowance,
+            pace,
+            time: Duration::ZERO,
+            pause: None,
             head: Vec::new(),
             skip_bytes: PREFACE_BYTES,
             tickets,
@@ -90,7 +100,12 @@ impl<R> Toll<R> {
             table: Table::Allowed,
             buffers: VecDeque::new(),
         };
+        toll.spend_time();
         (toll, issued)
+    }
+
+    fn spend_time(&mut self) {
+        self.pause = self.pace.spend(std::mem::take(&mut self.time)).map(|end| Box::pin(sleep_until(end)));
     }
 
     /// This and those below give `None` if the client cannot pay.
@@ -109,6 +124,7 @@ impl<R> Toll<R> {
     }
 
     fn charge(&mut self, head: &Head) -> Option<()> {
+        self.time += TIME_PER_FRAME;
         self.longest_bytes = self.longest_bytes.max(head.bytes);
         match (head.kind, self.table) {
             (SETTINGS, Table::Allowed) if head.flags & ACK != 0 => self.table = Table::Forbidden,
@@ -129,6 +145,7 @@ impl<R> Toll<R> {
     }
 
     fn charge_call(&mut self) -> Option<()> {
+        self.time += TIME_PER_CALL;
         let ticket = vec![self.allowance.call()?, self.open_calls.take(&Holder::Anybody, 1)?];
         if self.slots.len() < CALLS_MAX - self.open_calls.free() {
             self.slots.push(self.allowance.extra(SLOT_BYTES)?);
@@ -172,9 +189,13 @@ fn get_call(bytes: &mut &[u8]) -> Option<u32> {
 
 impl<R: AsyncRead + Unpin> AsyncRead for Toll<R> {
     fn poll_read(mut self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        if let Some(pause) = &mut self.pause {
+            ready!(pause.as_mut().poll(context));
+        }
         let before = buffer.filled().len();
         ready!(Pin::new(&mut self.client).poll_read(context, buffer))?;
         let paid = self.scan(&buffer.filled()[before..]);
+        self.spend_time();
         Poll::Ready(paid.ok_or_else(|| {
             buffer.set_filled(before);
             ErrorKind::QuotaExceeded.into()

@@ -1,0 +1,47 @@
+//! Shares the clients' threads. A client that has had more than its share is not read from for a while.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use crate::access::Holder;
+
+/// Each is several times what it takes, so that a client at its limit leaves most of a thread to the others.
+pub const TIME_PER_CALL: Duration = Duration::from_micros(50);
+pub const TIME_PER_FRAME: Duration = Duration::from_micros(2);
+/// Enough to begin and cancel all the calls that a connection may have, at once.
+const BURST: Duration = Duration::from_secs(1);
+
+/// One for each certificate that is connected or in debt, so that connecting anew gains nothing.
+#[derive(Default)]
+pub struct Paces(HashMap<Arc<str>, Pace>);
+
+/// Until when its time is spent.
+#[derive(Clone)]
+pub struct Pace(Arc<Mutex<Instant>>);
+
+impl Paces {
+    /// Without TLS, each connection has its own.
+    pub fn of(&mut self, holder: &Holder) -> Pace {
+        let (Holder::Entitled(certificate) | Holder::Stranger(certificate)) = holder else { return Pace::new() };
+        if !self.0.contains_key(certificate) {
+            self.0.retain(|_, pace| Arc::strong_count(&pace.0) > 1 || pace.spend(Duration::ZERO).is_some());
+        }
+        self.0.entry(certificate.clone()).or_insert_with(Pace::new).clone()
+    }
+}
+
+impl Pace {
+    fn new() -> Pace {
+        Pace(Arc::new(Mutex::new(Instant::now())))
+    }
+
+    /// Returns until when the client has to wait, if at all.
+    pub fn spend(&self, time: Duration) -> Option<Instant> {
+        let (now, mut spent_until) = (Instant::now(), self.0.lock().expect("nothing panics under this lock"));
+        *spent_until = now.max(*spent_until) + time;
+        (*spent_until > now + BURST).then(|| *spent_until - BURST)
+    }
+}
