@@ -96,6 +96,11 @@ impl Turns {
         Some(socket)
     }
 
+    /// The next charge also covers this time, which was taken before the visit.
+    pub fn backdate(&mut self, time: Duration) {
+        self.thread_time = self.thread_time.saturating_sub(time);
+    }
+
     /// For the time since `poll` or the last charge, which has brought these frames.
     pub fn charge(&mut self, socket: SocketId, frames: &[Bytes], is_kept: bool) {
         let before = std::mem::replace(&mut self.thread_time, thread_time());

@@ -2,7 +2,7 @@
 
 use arbitrary::Arbitrary;
 use scree_net::Batch;
-use scree_net::quic::{Arrival, GROUP_BYTES_MAX, HEADER_BYTES, Mender, Protector};
+use scree_net::quic::{Arrival, GROUP_BYTES_MAX, HEADER_BYTES, Mender, Protector, Source};
 
 use super::address;
 use crate::script::steps;
@@ -66,7 +66,7 @@ impl Receiver {
     /// Keeps only the honest neighbour's packets.
     fn take(&mut self, port: u16, batch: Batch, is_known: bool) {
         let mut arrivals = Vec::new();
-        self.mender.take(address(port), batch, || is_known, &mut arrivals);
+        self.mender.take(address(port), batch, if is_known { Source::Paying } else { Source::Stranger }, &mut arrivals);
         assert!(arrivals.iter().all(|arrival| arrival.from == address(port) && !arrival.packet.is_empty()));
         let bytes_out = arrivals.iter().map(|arrival| arrival.packet.len()).sum();
         let credit_bytes = &mut self.credit_bytes[usize::from(port)];

@@ -70,6 +70,16 @@ struct Group {
     data: Option<BytesMut>,
 }
 
+/// What the source of a batch may cost.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Source {
+    /// Nobody pays for its time, so its extra checks are ignored, and nothing is kept from one batch to the next.
+    Stranger,
+    /// Its extra checks are ignored. Mending with those is dear, and may fail, and be tried again.
+    Overdrawn,
+    Paying,
+}
+
 /// A packet for QUIC.
 pub struct Arrival {
     pub from: SocketAddr,
@@ -117,16 +127,19 @@ impl Protector {
 }
 
 impl Mender {
-    /// Nothing is kept from one batch to the next unless its source `is_known`.
-    pub fn take(&mut self, from: SocketAddr, batch: Batch, is_known: impl Fn() -> bool, arrivals: &mut Vec<Arrival>) {
-        let members: Vec<Member> = batch.datagrams().filter_map(Member::parse).collect();
+    pub fn take(&mut self, from: SocketAddr, batch: Batch, source: Source, arrivals: &mut Vec<Arrival>) {
+        let members = batch.datagrams().filter_map(Member::parse);
+        let members: Vec<_> = members.filter(|it| source == Source::Paying || it.place < it.label.places()).collect();
         for run in members.chunk_by(|a, b| a.label == b.label) {
             let open = self.open.iter().position(|group| (group.from, group.label) == (from, run[0].label));
             let mut group = open.map_or_else(|| Group::new(from, run[0].label), |index| self.open.remove(index));
+            let shortfall = group.shortfall();
             run.iter().for_each(|member| group.add(member));
-            group.deliver(arrivals);
+            if group.shortfall() < shortfall {
+                group.deliver(arrivals);
+            }
             let awaits_more = group.data.is_some() || group.next_place < group.label.places();
-            if awaits_more && (open.is_some() || is_known()) {
+            if awaits_more && (open.is_some() || source != Source::Stranger) {
                 self.make_way();
                 self.open.push(group);
             }
@@ -161,6 +174,11 @@ impl Group {
                 self.missing.retain(|&missing| missing != index);
             }
         }
+    }
+
+    /// The pieces and checks that have not come. A repeat leaves it as it was.
+    fn shortfall(&self) -> usize {
+        self.missing.len() + self.checks.iter().filter(|check| check.is_none()).count()
     }
 
     fn deliver(&mut self, arrivals: &mut Vec<Arrival>) {
@@ -250,7 +268,12 @@ mod tests {
         let (mut mender, mut arrivals) = (Mender::default(), Vec::new());
         let kept = protected.datagrams().enumerate().filter(|(number, _)| !lost.contains(number));
         for part in kept.map(|(_, datagram)| datagram).collect::<Vec<_>>().chunks(together) {
-            mender.take(address(1), Batch { bytes: &part.concat(), stride: protected.stride }, || true, &mut arrivals);
+            mender.take(
+                address(1),
+                Batch { bytes: &part.concat(), stride: protected.stride },
+                Source::Paying,
+                &mut arrivals,
+            );
         }
         arrivals
     }
@@ -262,7 +285,7 @@ mod tests {
         let protected_bytes = protector.protect(sent, false).bytes.len();
         let bare = protector.protect(sent, true);
         assert!(bare.bytes.len() < bytes.len() + 100 && protected_bytes > bytes.len() + 1000);
-        Mender::default().take(address(1), bare, || true, &mut arrivals);
+        Mender::default().take(address(1), bare, Source::Paying, &mut arrivals);
         assert!(arrivals.iter().map(|arrival| &arrival.packet[..]).eq(sent.datagrams()));
     }
 
@@ -332,8 +355,38 @@ mod tests {
         let label = Label { number: 0, bytes: GROUP_BYTES_MAX as u16, packet_bytes: 400, is_bare: false };
         let headers: Vec<u8> = (0..GROUP_PIECES_MAX as u8).flat_map(|place| label.header(place)).collect();
         let mut arrivals = Vec::new();
-        Mender::default().take(address(1), Batch { bytes: &headers, stride: HEADER_BYTES }, || false, &mut arrivals);
+        Mender::default().take(
+            address(1),
+            Batch { bytes: &headers, stride: HEADER_BYTES },
+            Source::Stranger,
+            &mut arrivals,
+        );
         assert_eq!(arrivals.len(), 0);
+    }
+
+    #[test]
+    fn only_a_source_that_pays_has_its_extra_checks_used() {
+        let mut protector = Protector::default();
+        let sent = protector.protect_with(Batch { bytes: &[7; 12_000], stride: 12_000 }, false, EXTRA_CHECKS_MAX);
+        let mended = |source, lost_pieces: usize| {
+            let (bytes, mut arrivals) = (&sent.bytes[..sent.bytes.len() - lost_pieces * sent.stride], Vec::new());
+            Mender::default().take(address(1), Batch { bytes, ..sent }, source, &mut arrivals);
+            arrivals.len()
+        };
+        let sources = [Source::Stranger, Source::Overdrawn, Source::Paying];
+        assert_eq!(sources.map(|source| [2, 3].map(|lost| mended(source, lost))), [[1, 0], [1, 0], [1, 1]]);
+    }
+
+    /// The group is made one that its check does mend, so that any further attempt shows.
+    #[test]
+    fn a_repeat_does_not_have_the_equations_solved_again() {
+        let label = Label { number: 0, bytes: 3600, packet_bytes: 3600, is_bare: false };
+        let (mut mender, mut arrivals) = (Mender::default(), Vec::new());
+        let bytes = [&label.header(0)[..], &[1; PIECE_BYTES]].concat();
+        mender.take(address(1), Batch { bytes: &bytes, stride: bytes.len() }, Source::Paying, &mut arrivals);
+        mender.open[0].missing.truncate(1);
+        mender.take(address(1), Batch { bytes: &bytes, stride: bytes.len() }, Source::Paying, &mut arrivals);
+        assert!(arrivals.is_empty());
     }
 
     #[test]
@@ -347,14 +400,14 @@ mod tests {
         let (mut mender, label) =
             (Mender::default(), Label { number: 0, bytes: 6000, packet_bytes: 6000, is_bare: false });
         let first = [&label.header(0)[..], &[1; PIECE_BYTES]].concat();
-        mender.take(address(1), Batch { bytes: &first, stride: first.len() }, || true, &mut Vec::new());
+        mender.take(address(1), Batch { bytes: &first, stride: first.len() }, Source::Paying, &mut Vec::new());
         let size = || *[0, 5, 1200, 1201, 6000, u16::MAX].choose(&mut rand::rng()).unwrap();
         let mut most_open = 0;
         for _ in 0..100_000 {
             let label = Label { number: rand::random_range(0..9), bytes: size(), packet_bytes: size(), is_bare: false };
             let mut bytes = label.header(rand::random_range(0..9)).to_vec();
             bytes.resize(usize::from(size()).min(3000), 1);
-            mender.take(address(2), Batch { bytes: &bytes, stride: size().into() }, || true, &mut Vec::new());
+            mender.take(address(2), Batch { bytes: &bytes, stride: size().into() }, Source::Paying, &mut Vec::new());
             most_open = most_open.max(mender.open.len());
         }
         assert_eq!((most_open, mender.open[0].from), (OPEN_GROUPS_MAX, address(1)));

@@ -149,6 +149,24 @@ fn the_time_that_sending_takes_counts_towards_a_sessions_next_turn() {
     assert!(call.victim.quic.turns.is_over());
 }
 
+/// Each group has only checks, and what they mend is no packet.
+#[test]
+fn the_time_that_mending_takes_is_bounded_and_counts_towards_a_sessions_next_turn() {
+    const GROUPS: usize = 2000;
+    let (mut call, junk) = (Call::new(), Batch { bytes: &[0x55; 8400], stride: 8400 });
+    let Outlet { datagrams, protector, .. } = &mut call.victim.quic.outlet;
+    for _ in 0..GROUPS {
+        let group = protector.protect_with(junk, false, crate::sparing::EXTRA_CHECKS_MAX);
+        datagrams.incoming.extend(group.datagrams().take(7).map(<[u8]>::to_vec));
+    }
+    let mended = call.victim.quic.take_arrivals().len();
+    assert!((1..GROUPS / 2).contains(&mended), "{mended} groups were mended");
+    // More than any turn has, however long the pause before it.
+    *call.victim.quic.mending_times.get_mut(&ADDRESS).unwrap() += Duration::from_millis(60);
+    call.send(&[PING]);
+    assert!(call.victim.quic.turns.is_over() && call.victim.quic.mending_times.is_empty());
+}
+
 /// It turns over twice as fast as the honest link, which has a window under way.
 #[test]
 fn junk_that_turns_over_faster_than_a_long_link_does_not_have_it_cut_off() {
@@ -254,7 +272,7 @@ impl Victim {
         self.quic.flush(&mut self.peers);
         let (mut mender, mut arrivals) = (Mender::default(), Vec::new());
         for bytes in self.quic.outlet.datagrams.outgoing.drain(..) {
-            mender.take(ADDRESS, Batch { bytes: &bytes, stride: bytes.len() }, || true, &mut arrivals);
+            mender.take(ADDRESS, Batch { bytes: &bytes, stride: bytes.len() }, Source::Paying, &mut arrivals);
         }
         arrivals.into_iter().map(|arrival| arrival.packet.into()).collect()
     }
