@@ -53,6 +53,8 @@ struct Bench {
     middle_busy_until: Instant,
     delivered: BTreeSet<u64>,
     by_detour: u64,
+    /// What r0 has told its transport that it took.
+    taken_bytes: usize,
 }
 
 impl Bench {
@@ -74,6 +76,7 @@ impl Bench {
             middle_busy_until: Instant::START,
             delivered: BTreeSet::new(),
             by_detour: 0,
+            taken_bytes: 0,
         }
     }
 
@@ -144,6 +147,7 @@ impl Bench {
                 self.deliver(self.now + DELAY, to, Input::Connected(far_end));
             }
             (Output::Send(_, transmit), middle) => {
+                self.taken_bytes += usize::from(from == R[0]) * transmit.taken_bytes as usize;
                 let (frame, mut leaves_at) = (Bytes::from([transmit.head, transmit.body].concat()), self.now);
                 if let (Middle::Narrow { bytes_per_s }, true) = (middle, from == R[1]) {
                     leaves_at = leaves_at.max(self.middle_busy_until)
@@ -171,6 +175,13 @@ impl Bench {
         self.sent += 1;
         self.under_way.insert((at, self.sent), (node, input));
     }
+}
+
+/// By that the transport tells a busy link from a hoard.
+#[test]
+fn a_relay_tells_its_transport_how_much_it_has_taken() {
+    let bytes_per_packet = Bench::run(Middle::Healthy).taken_bytes / PACKETS as usize;
+    assert!((BODY_BYTES..BODY_BYTES + 1000).contains(&bytes_per_packet), "{bytes_per_packet}");
 }
 
 #[test]

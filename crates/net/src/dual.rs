@@ -248,8 +248,9 @@ impl<W: Wire, D: Datagrams> DualLinks<W, D> {
     }
 
     fn bound_sending(&mut self) {
+        let bytes_max = self.bounds.sending_bytes(self.quic.receiving_bytes(&self.peers));
         while self.tcp.sending_bytes(&self.peers) + self.quic.sending_bytes(&self.peers)
-            > self.bounds.sending_bytes + self.bodies.repeated_bytes()
+            > bytes_max + self.bodies.repeated_bytes()
         {
             let stalest = self.tcp.stalest_sender(&self.peers).max(self.quic.stalest_sender(&self.peers));
             match stalest.expect("something is held") {

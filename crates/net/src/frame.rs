@@ -1,6 +1,6 @@
 //! A frame is its length as four little-endian bytes, then that many bytes.
 
-use std::collections::VecDeque;
+use std::collections::LinkedList;
 
 use bytes::Bytes;
 use scree_mesh::{FRAME_BYTES_MAX, Transmit};
@@ -9,8 +9,6 @@ use scree_mesh::{FRAME_BYTES_MAX, Transmit};
 pub(crate) const OUTBOX_BYTES_MAX: usize = 6 << 20;
 /// What a queued frame costs beyond its bytes, so that the bound also holds for many tiny ones.
 const FRAME_OVERHEAD_BYTES: usize = 256;
-/// An empty outbox keeps room for no more frames than this.
-const IDLE_FRAMES_MAX: usize = 16;
 
 const PREFIX_BYTES: usize = size_of::<u32>();
 
@@ -74,7 +72,8 @@ fn fill(buffer: &mut Vec<u8>, length: usize, source: &mut &[u8]) {
 /// Frames wait here unencrypted, where they still share their bodies with the machine and with other connections.
 #[derive(Default)]
 pub(crate) struct Outbox {
-    frames: VecDeque<Framed>,
+    /// An array would keep the room of its longest queue, which nobody counts.
+    frames: LinkedList<Framed>,
     bytes: usize,
 }
 
@@ -111,9 +110,6 @@ impl Outbox {
         {
             self.bytes -= framed.cost();
             taken.push(framed);
-        }
-        if self.frames.is_empty() {
-            self.frames.shrink_to(IDLE_FRAMES_MAX);
         }
         taken
     }
@@ -157,6 +153,17 @@ mod tests {
     fn an_overlong_frame_is_refused_on_its_prefix() {
         let prefix = (FRAME_BYTES_MAX as u32 + 1).to_le_bytes();
         assert_eq!(Deframer::default().feed(&prefix, &mut drop), Err(FrameError::TooLong(FRAME_BYTES_MAX + 1)));
+    }
+
+    /// A neighbour can ask for many short answers, and then read all but the last.
+    #[test]
+    fn an_outbox_takes_no_more_memory_than_it_counts() {
+        let (mut outbox, answer) = (Outbox::default(), scree_mesh::wire::Frame::Ping(1));
+        let filling = allocation_counter::measure(|| while outbox.push(answer.encode(), OUTBOX_BYTES_MAX).is_ok() {});
+        let full_bytes = outbox.bytes();
+        let draining = allocation_counter::measure(|| drop(outbox.take(full_bytes - 1000)));
+        let heap = [filling.bytes_max as usize, (filling.bytes_current + draining.bytes_current) as usize];
+        assert!(heap[0] <= full_bytes && heap[1] <= outbox.bytes(), "{heap:?}");
     }
 
     #[test]

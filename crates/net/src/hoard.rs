@@ -35,9 +35,10 @@ pub(crate) fn strangers_bytes_max(node: NodeId) -> usize {
 /// On all the others, over both protocols.
 #[derive(Clone, Copy)]
 pub(crate) struct Bounds {
-    pub sending_bytes: usize,
+    sending_bytes: usize,
     /// Of what waits behind gaps. An honest neighbour can have its whole window there.
     pub receiving_bytes: usize,
+    both_bytes: usize,
 }
 
 /// The bytes that have lately passed through one connection, one way. What comes in counts once the machine takes it.
@@ -58,11 +59,17 @@ impl Bounds {
             Bounds {
                 sending_bytes: RELAY_SENDING_WINDOWS * connection_bytes,
                 receiving_bytes: connection_bytes / 4 * 5,
+                both_bytes: connection_bytes / 4 * 11,
             }
         } else {
             let bytes = ENDPOINT_WINDOWS * connection_bytes;
-            Bounds { sending_bytes: bytes, receiving_bytes: bytes }
+            Bounds { sending_bytes: bytes, receiving_bytes: bytes, both_bytes: 2 * bytes }
         }
+    }
+
+    /// While so much waits behind gaps. A relay has no room for the most of both.
+    pub fn sending_bytes(&self, receiving_bytes: usize) -> usize {
+        self.sending_bytes.min(self.both_bytes.saturating_sub(receiving_bytes))
     }
 }
 
@@ -81,6 +88,17 @@ impl Turnover {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// The rest is for the program, its connections and the allocator's slack.
+    #[test]
+    fn a_relays_bounds_leave_an_eighth_of_its_128_mb_and_room_for_all_that_the_fast_router_holds() {
+        let (relay, fast_bytes) = (NodeId::relay(0), BUFFER_STRETCH_MAX as usize * BUFFER_BYTES_MAX);
+        let bounds = Bounds::new(relay, CONNECTION_BYTES_MAX);
+        let sending_bytes = bounds.sending_bytes(bounds.receiving_bytes);
+        let transport_bytes = sending_bytes + bounds.receiving_bytes + strangers_bytes_max(relay);
+        let all_bytes = scree_mesh::guarantee::tuning::HELD_BYTES_MAX + fast_bytes + transport_bytes;
+        assert!(all_bytes <= 128_000_000 / 8 * 7 && sending_bytes >= fast_bytes, "{all_bytes}");
+    }
 
     /// Each neighbour has three connections.
     #[test]

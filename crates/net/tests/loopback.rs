@@ -306,6 +306,20 @@ fn kept_neighbours_share_one_bound_over_both_carriers() {
     assert!(matches!(hub.next(), Input::Disconnected(_)));
 }
 
+/// The hoards fit the bound, and the busy link has the most when it overflows.
+#[test]
+fn among_kept_neighbours_one_whose_bytes_have_stayed_longest_makes_way() {
+    for busy in [1, 2].map(NodeId::relay) {
+        let (hub, _stalled) = stall_kept(4);
+        let send = |to, frames| (0..frames).for_each(|_| hub.send(to, vec![0; FRAME_BYTES_MAX].into()));
+        (1..=4).map(NodeId::relay).filter(|&node| node != busy).for_each(|hoarder| send(hoarder, 40));
+        while !hub.has_sent_all() {}
+        std::thread::sleep(Duration::from_secs(1));
+        send(busy, 240);
+        assert!(matches!(hub.next(), Input::Disconnected(hoarder) if hoarder.peer != busy));
+    }
+}
+
 /// Every other one calls over QUIC.
 fn stall_kept(spokes: u32) -> (Node, Vec<(Node, mpsc::Sender<()>)>) {
     let star = Star::new(1 + spokes);

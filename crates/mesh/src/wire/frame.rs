@@ -63,7 +63,8 @@ impl Frame {
     }
 
     pub fn encode(&self) -> Transmit {
-        let head = scree_base::encode(self).into();
+        // The encoder's buffer has a KiB at least. Whoever keeps the frame counts only its length.
+        let head = Bytes::copy_from_slice(&scree_base::encode(self));
         match self {
             Frame::Offer { packet, .. } | Frame::Flood(packet) => Transmit {
                 head,
