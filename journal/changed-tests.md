@@ -310,8 +310,8 @@ These are the changes under `net`, `lab` and `faults` from c69c06f to 9c99fd2. T
 
 | test | the change | verdict |
 |---|---|---|
-| `junk_that_turns_over_faster...` | An expected failure in `hoard.rs` became a test of two sessions in `hostile.rs` | The old form was wrong: it gave both the same kind of turnover, so no fix could pass it. As strict for what comes in, with the same ratio of two. But the test sets `taken_bytes` itself, no test shows that the machine does, and none covers junk that asks for answers |
-| `parity_mends_nine_full_groups_in_ten...` | An expected failure is now given two extra checks by hand. The seed and the limit are the same | The old form could be passed only by more parity on every link. Alone the new one is **looser**. With `a_link_that_loses_a_tenth_gets_extra_checks` it is as strict, and it also compares the bytes. That second test has no deadline, so it would hang and not fail |
+| `junk_that_turns_over_faster...` | An expected failure in `hoard.rs` became a test of two sessions in `hostile.rs` | The old form was wrong: it gave both the same kind of turnover, so no fix could pass it. As strict for what comes in, with the same ratio of two. The test sets `taken_bytes` itself, and one in `sliding.rs` shows that the machine does. None covers junk that asks for answers |
+| `parity_mends_nine_full_groups_in_ten...` | An expected failure is now given two extra checks by hand. The seed and the limit are the same | The old form could be passed only by more parity on every link. Alone the new one is **looser**. With `a_link_that_loses_a_tenth_gets_extra_checks` it is as strict, and it also compares the bytes. That second test fails after 60 s, by its rig's deadline |
 | `frames_spared` in `sparing.rs` | The new interface | As strict: the same frames, times and limits |
 | `hoarders_that_leave_the_stream_too_little...`; two tests in `frame.rs`; three in `quic/tests` | A bound or a sum has a new name | As strict: the same 6 MiB and the same sums |
 | `SeesLoss` in `loopback.rs` | It notes a reset, and gives a path of 600 ms | As strict. Only the move of a cramped link looks at that path, and that takes a backlog for 5 s |

@@ -24,3 +24,4 @@ A client may now begin and cancel calls without end, as it could already make sh
 **Attacked.** At 9c99fd2, clients under TLS began and cancelled calls as fast as they could, on 1 to 300 connections. No endpoint crashed or went over 140 MiB, and each recovered at once.
 But the receiver has one thread for its clients, and nobody is charged for its time. At several hundred thousand calls a second, also mere health checks, another certificate's reader got little or nothing, and the receiver
 reported `stuck`. It was the same at c69c06f. At under 200,000 a second the reader kept up.
+Each certificate [is now paced](c4-calls-fill-the-thread.md).

@@ -36,3 +36,4 @@ the `mob` tests, which pass unchanged, are of neighbours that no packet names. E
 **That broke the 128 MB.** With the guarantee on a link of 600 ms whose far end paused now and then, 16 such neighbours and three strangers took a relay to 127, 129 and 140 MiB.
 It was 99 without the strangers, 85 with no attack, and 60 at c69c06f. The link that paused was cut off up to three times in a run, and never without the attack.
 A link that did not pause was not cut off, in either direction. Answers to old beacons do count as turnover in sending, so junk could still do that in principle: eight runs that aimed at it failed, four of them before any bound was reached.
+The memory [is mended](c8-relay-over-128-mb.md). `a_relay_tells_its_transport_how_much_it_has_taken` and `among_kept_neighbours_one_whose_bytes_have_stayed_longest_makes_way` have been added since.

@@ -44,3 +44,4 @@ They are datagrams with places beyond their group's, which an older node ignores
 **Attacked.** At 9c99fd2, half a million random datagrams of parity from a session's address did no harm, and a link of 300 ms with 5% loss kept its rate beside hoarders.
 **But a neighbour can choose checks that mend nothing, and have the equations solved anew for each repeat of a datagram of 8 bytes.** Nobody is charged for that. 120,000 a second took a relay to 81 and 93% of a core,
 and the median wait of a stream over TCP from 13 ms to 230 and 268. With one check fewer, or at c69c06f, the wait did not rise.
+That [is mended](c6-parity-that-mends-nothing.md).

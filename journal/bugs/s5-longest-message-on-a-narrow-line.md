@@ -24,3 +24,4 @@ An endpoint that loses power in a connection's first half minute makes the next 
 
 **Attacked.** At 9c99fd2 both clients outlasted an idle half minute, two silences (7 s each) and messages of 65 KB at 48 kbit/s, with each message once. The Rust client never tried a name's second address if the first was silent.
 That was new, and 977db37 has mended it. The Python client also doubles its wait when a young connection is merely closed: after two such ends, a silence took it 21 s, and the Rust client 6.
+That [is mended](s5-python-wait-after-a-close.md) too.

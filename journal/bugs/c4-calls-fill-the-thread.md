@@ -1,0 +1,25 @@
+# C4, sequel: one certificate's cancelled calls starved the other clients
+
+## How it showed
+
+A tester of the API found it. At several hundred thousand cancelled calls a second, another certificate's reader got little or nothing, and the receiver reported `stuck`. It was the same at c69c06f.
+
+## Cause
+
+The receiver has one thread for its clients. They paid for memory, and not for time.
+
+## Fix
+
+The toll charges 50 µs for each call and 2 µs for each frame. A certificate that is over a second ahead of the clock is not read from until it has caught up (`service/pace.rs`).
+Its connections share that, and connecting anew does not shed it. Nobody is cut off, and 12,000 calls may still be begun and cancelled at once. Without TLS each connection counts by itself.
+
+Under the same attacks, on 1, 30 and 300 connections, the reader kept its 2,000 messages a second, with median waits of 9, 12 and 216 ms. One run each.
+
+## Test
+
+`a_certificate_cannot_fill_the_thread_with_cancelled_calls_however_often_it_connects` in `plain/frames.rs`, which failed without the fix.
+
+## Cost
+
+A certificate gets under 20,000 calls and 500,000 frames a second. A producer's requests and a reader's batches are frames of one call.
+A read is paid for afterwards, so many connections can each bring one at once: with 300 the longest gap was 0.8 s. Several certificates can still fill the thread together.
