@@ -18,7 +18,7 @@ A profile of the heap at a peak of 95 MiB showed that it was not the allocator's
 2. An outbox is a linked list.
 3. At a relay, what is queued and what waits behind gaps come to 33 MiB together, where it was 39. Sending gives way, from 24 MiB to 18 at the least. No bound on one link has changed.
 
-The bounds now come to 105 MiB.
+The bounds now come to 105 MiB. The same attack now gave 97 and 99 MiB, and one with longer pauses and more load 91 (a development build). The link that paused was cut off two or three times, as before.
 
 ## Test
 
