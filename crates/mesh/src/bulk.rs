@@ -1,8 +1,8 @@
-//! Lets bulk into the outbox only as it drains.
+//! Holds bulk back from the outbox, once it has kept live items waiting.
 //!
-//! The routers try to send all that they are offered, and what has left once keeps its place ahead of later live items.
-//! So bulk starts slowly, and is never offered at more than twice what they have taken. That reads no clock, so a delay
-//! that varies does not pass for a narrow path.
+//! The routers search and send as hard as they are offered data, so until then they are offered all of it. But what has
+//! left keeps its place ahead of later live items. So bulk that was recalled starts slowly, and is never offered at more
+//! than twice what they have taken. That reads no clock, so a delay that varies does not pass for a narrow path.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -19,10 +19,11 @@ pub struct Bulk {
     /// In the outbox, and the part of that which has begun to leave.
     admitted_bytes: usize,
     placed_bytes: usize,
-    window_bytes: usize,
+    /// From a recall until all bulk has arrived.
+    window_bytes: Option<usize>,
 }
 
-/// Notices a path that has narrowed under bulk. It delivers steadily, which a path that stalls does not, and far too
+/// Notices a path that is too narrow for its bulk. It delivers steadily, which a path that stalls does not, and far too
 /// slowly for what has left.
 #[derive(Debug, Default)]
 pub struct Narrowing {
@@ -32,13 +33,17 @@ pub struct Narrowing {
 }
 
 impl Bulk {
+    pub fn recalled() -> Bulk {
+        Bulk { window_bytes: Some(BULK_WINDOW_BYTES_MIN), ..Bulk::default() }
+    }
+
     pub fn push(&mut self, item: Rope, payload_bytes: u32) {
         self.held_bytes += item.len();
         self.held.push_back((item, payload_bytes));
     }
 
     pub fn poll_admitted(&mut self) -> Option<(Rope, u32)> {
-        let is_open = self.admitted_bytes < self.window_bytes.max(BULK_WINDOW_BYTES_MIN);
+        let is_open = self.window_bytes.is_none_or(|window| self.admitted_bytes < window);
         let (item, payload_bytes) = self.held.pop_front_if(|_| is_open)?;
         (self.held_bytes, self.admitted_bytes) = (self.held_bytes - item.len(), self.admitted_bytes + item.len());
         Some((item, payload_bytes))
@@ -51,7 +56,8 @@ impl Bulk {
     /// All that one acknowledgement has completed.
     pub fn handle_delivered(&mut self, bytes: usize) {
         if bytes > 0 {
-            self.window_bytes = (self.window_bytes.max(BULK_WINDOW_BYTES_MIN) + bytes).min(2 * self.placed_bytes);
+            let next = |window: usize| (window + bytes).min(2 * self.placed_bytes).max(BULK_WINDOW_BYTES_MIN);
+            self.window_bytes = self.window_bytes.filter(|_| self.admitted_bytes + self.held_bytes > bytes).map(next);
             (self.admitted_bytes, self.placed_bytes) = (self.admitted_bytes - bytes, self.placed_bytes - bytes);
         }
     }
@@ -84,17 +90,40 @@ mod tests {
 
     use crate::outbox::Outbox;
 
-    /// What is on offer after each round trip, over a path that takes so much in each.
+    fn push_bulk(outbox: &mut Outbox) {
+        (0..4000).for_each(|_| outbox.push_in(Lane::Bulk, vec![0; 1020].into(), 0));
+    }
+
+    fn offer_kib(outbox: &Outbox) -> u64 {
+        (outbox.end() - outbox.through()) >> 10
+    }
+
+    /// What is on offer in each round trip after a recall, over a path that takes so much in each.
     fn offers(widths: &[usize]) -> Vec<u64> {
         let mut outbox = Outbox::default();
-        (0..4000).for_each(|_| outbox.push_in(Lane::Bulk, vec![0; 1020].into(), 0));
+        push_bulk(&mut outbox);
+        outbox.requeue();
         let round = |&bytes_max: &usize| {
             let range = outbox.take_unsent(bytes_max, 0).remove(0);
             outbox.read(&range, &mut Vec::new());
             outbox.handle_ack(range);
-            (outbox.end() - outbox.through()) >> 10
+            offer_kib(&outbox)
         };
         widths.iter().map(round).collect()
+    }
+
+    #[test]
+    fn all_is_offered_except_from_a_recall_until_all_has_arrived() {
+        let mut outbox = Outbox::default();
+        for _ in 0..2 {
+            push_bulk(&mut outbox);
+            assert_eq!(offer_kib(&outbox), 4000);
+            outbox.requeue();
+            assert_eq!(offer_kib(&outbox), 17);
+            while !outbox.is_empty() {
+                outbox.handle_ack(outbox.through()..outbox.end());
+            }
+        }
     }
 
     #[test]

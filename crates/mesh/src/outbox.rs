@@ -63,6 +63,7 @@ impl Outbox {
     pub fn requeue(&mut self) {
         let (placed, mut unplaced, bulk) = (take(&mut self.items), take(&mut self.unplaced), take(&mut self.bulk));
         self.clear();
+        self.bulk = Bulk::recalled();
         let placed = placed.into_iter().map(|item| (item.lane, (item.bytes, item.payload_bytes)));
         let all =
             placed.chain(std::iter::from_fn(|| unplaced.pop())).chain(bulk.into_held().map(|it| (Lane::Bulk, it)));

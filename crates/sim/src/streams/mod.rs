@@ -40,6 +40,10 @@ impl Streams {
         self.sender.running.as_ref().map_or(0, |sender| sender.item_bytes)
     }
 
+    pub fn sender_report(&self) -> Option<Report> {
+        self.sender.running.as_ref().map(|sender| sender.endpoint.report())
+    }
+
     pub fn receiver_report(&self) -> Option<Report> {
         self.receiver.running.as_ref().map(|receiver| receiver.endpoint.report())
     }
