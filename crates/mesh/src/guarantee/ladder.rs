@@ -15,9 +15,9 @@ use super::graph::{Graph, Hop, Path};
 use super::search::Search;
 use super::strikes::{NoPath, Strikes, allowance};
 use super::tuning::{
-    BEHIND, CATCH_UP, COST_BYTES_MIN, DATA_BYTES_FIRST, DATA_BYTES_MAX, DRAIN_TIME, HINT_SHARE, IDLE_INTERVAL, MBIT_S,
-    PACKETS_PER_S, POLL_INTERVAL, SEARCH_REST, STOP_BYTES, UNEARNED_BONUS_MAX, UNEARNED_GAIN, UNEARNED_MIN,
-    UNEARNED_PER_LINK,
+    BEHIND, CATCH_UP, CEILING_MAX, CLIMB_CLASSES, COPY_RATE_MAX, COST_BYTES_MIN, DATA_BYTES_FIRST, DATA_BYTES_MAX,
+    DRAIN_TIME, HINT_SHARE, IDLE_INTERVAL, MBIT_S, PACKETS_PER_S, POLL_INTERVAL, SEARCH_REST, STOP_BYTES,
+    UNEARNED_BONUS_MAX, UNEARNED_GAIN, UNEARNED_MIN, UNEARNED_PER_LINK,
 };
 use crate::trace::{self, Decision};
 use crate::wire::{PacketId, Stop, Timetable};
@@ -113,6 +113,16 @@ impl Ladder {
         self.classes.iter_mut().for_each(|class| class.strikes.unsettle(now, &links));
     }
 
+    /// Whether a path that takes so long there and back can be open to class 0. If not, that counts as running out of
+    /// paths, but for the strikes.
+    pub fn admits(&mut self, now: Instant, round_trip: Duration) -> bool {
+        let links = self.graph.shortest_path(|_| 1).map_or(0, |path| path.len() as u32);
+        let needed = CEILING_MAX.min((round_trip / 2).max(links * allowance(0)));
+        let low = self.classes.iter_mut().filter(|class| class.strikes.ceiling() < needed);
+        low.for_each(|class| class.strikes.raise_ceiling(now));
+        self.classes[0].strikes.ceiling() >= needed
+    }
+
     /// Suggests the path by these relays. The proof holds for any hints.
     pub fn hint(&mut self, relays: &[NodeId]) {
         self.hint = self.graph.path(relays).map(|path| Hint { path: path.into(), failures: 0 });
@@ -135,11 +145,13 @@ impl Ladder {
     }
 
     /// With no data it only keeps in touch: one class after another joins in as the far end's `silence` grows.
+    /// `is_busy` says whether a packet for that neighbour would have to wait.
     pub fn poll_plan(
         &mut self,
         now: Instant,
         silence: Duration,
         backlog: &mut impl Backlog,
+        is_busy: impl Fn(NodeId) -> bool,
         rng: &mut impl Rng,
     ) -> Option<Plan> {
         loop {
@@ -149,7 +161,10 @@ impl Ladder {
             let is_needed = silence > IDLE_INTERVAL * (index as u32 + 1)
                 || index == 0 && now - self.polled_at >= POLL_INTERVAL
                 || backlog.missing(0..u64::MAX, 1).is_some();
-            if is_needed && let Some(plan) = self.plan(now, index, backlog, rng) {
+            if is_needed
+                && let Some(flow) = self.next_flow(now, index, &is_busy, rng)
+                && let Some(plan) = self.plan(now, index, flow, backlog)
+            {
                 self.polled_at = if index == 0 { now } else { self.polled_at };
                 return Some(plan);
             }
@@ -191,7 +206,8 @@ impl Ladder {
             UNEARNED_BONUS_MAX.min(self.unearned_bonus + UNEARNED_GAIN * usize::from(flight.is_unearned));
         self.carried_at = if flight.flow.is_veteran() { Some(now) } else { self.carried_at };
         let classes = &mut self.classes[flight.class.into()..];
-        classes.iter_mut().take(2).for_each(|class| class.earn(flight.sending_time));
+        let reach = if classes[0].searches_from.is_some() { 1 } else { CLIMB_CLASSES };
+        classes.iter_mut().take(1 + reach).for_each(|class| class.earn(flight.sending_time));
         classes[0].false_alarms += flight.sending_time * flight.is_given_up.into();
         classes[0].handle_delivered(flight.flow, flight.room_bytes);
     }
@@ -272,9 +288,25 @@ impl Ladder {
         });
     }
 
-    fn plan(&mut self, now: Instant, index: usize, backlog: &mut impl Backlog, rng: &mut impl Rng) -> Option<Plan> {
+    /// The search takes only room that the origin's own links have to spare. On a shared line nothing else would put
+    /// the lower classes ahead of it, and a neighbour that feigns a queue keeps it off no link but its own.
+    fn next_flow(
+        &mut self,
+        now: Instant,
+        index: usize,
+        is_busy: impl Fn(NodeId) -> bool,
+        rng: &mut impl Rng,
+    ) -> Option<Flow> {
         let mut flow = self.classes[index].ready_flow().or_else(|| self.new_flow(now, index, rng))?;
         flow.path = self.classes[index].pinned_path().unwrap_or(flow.path);
+        if !self.classes[index].has_credit() && is_busy(flow.path[0].to) {
+            self.classes[index].handle_blocked(flow, Duration::ZERO);
+            return None;
+        }
+        Some(flow)
+    }
+
+    fn plan(&mut self, now: Instant, index: usize, flow: Flow, backlog: &mut impl Backlog) -> Option<Plan> {
         let (class, number) = (index as u8, self.packets);
         self.packets += 1;
 
@@ -287,6 +319,11 @@ impl Ladder {
         if flow.proven_bytes.is_some() {
             pieces = self.claims.claim(now, backlog, (class, number), room_bytes, flow.is_veteran());
             room_bytes = if pieces.is_empty() { DATA_BYTES_FIRST } else { room_bytes };
+        }
+        if pieces.is_empty() && self.classes[index].total_rate > COPY_RATE_MAX {
+            self.claims.release(backlog, (class, number));
+            self.classes[index].handle_blocked(flow, Duration::ZERO);
+            return None;
         }
         if pieces.is_empty() {
             pieces = self.claims.copy(backlog, room_bytes);
@@ -343,7 +380,10 @@ impl Ladder {
                 self.classes[index].searches_from.iter_mut().for_each(|from| *from = now + SEARCH_REST);
             }
         }
-        path.ok().map(Flow::new)
+        // Small packets could show nothing new of a path that is working, and each costs the way back as much as a full one.
+        let path = path.ok()?;
+        let is_working = self.classes[index].has_credit() && self.classes.iter().any(|class| class.delivers_on(&path));
+        Some(Flow { proven_bytes: is_working.then_some(DATA_BYTES_MAX), ..Flow::new(path) })
     }
 
     /// A path that has worked for lower classes only may be too narrow for this one, and is tried only with credit.

@@ -5,7 +5,7 @@
 //! node's [`Forwarder`] keeps to. What does not come back in time is a strike against one link, and that link has a
 //! corrupt end, or needs more time, or is too narrow for the class.
 //!
-//! The origin estimates no rate and no round trip, and no answer holds a figure that a relay could write.
+//! The ladder estimates no rate and no round trip, and no answer holds a figure that a relay could write.
 
 mod calendar;
 mod claims;
@@ -15,6 +15,7 @@ mod exits;
 mod forwarder;
 mod graph;
 mod ladder;
+mod round_trip;
 mod search;
 mod strikes;
 pub mod tuning;
@@ -25,4 +26,5 @@ pub use claims::Backlog;
 pub use clock::Beacons;
 pub use forwarder::{Custodian, Forwarder};
 pub use ladder::{Ladder, Plan};
+pub use round_trip::RoundTrip;
 pub use turns::{Layer, Progress, Turns};

@@ -18,8 +18,10 @@ pub const MBIT_S: f64 = 125e3;
 pub const RATE_MIN: f64 = 0.048 * MBIT_S;
 /// Each class multiplies the rate of all below it by this. Some class then fits any path to within a quarter.
 pub const RATE_RATIO: f64 = 4.0 / 3.0;
-/// The line that is assumed unless the operator states a narrower one.
-pub const LINE_RATE: f64 = 1000.0 * MBIT_S;
+/// The line that is assumed unless the operator states a narrower one. A class sends only once the one below delivers.
+pub const LINE_RATE: f64 = 10_000.0 * MBIT_S;
+/// Classes beyond this rate send only data that no other has, or copies alone would earn them a hail of packets.
+pub const COPY_RATE_MAX: f64 = 1000.0 * MBIT_S;
 /// The ladder ends at this share of the line, which leaves room for TCP's headers or QUIC's parity.
 pub const LINE_SHARE: f64 = 0.82;
 /// A class sends at this share of the rate that it books, so that bookings seldom wait long for each other.
@@ -38,6 +40,8 @@ pub const UNEARNED_BONUS_MAX: usize = 8192;
 pub const SEARCH_REST: Duration = s(60);
 /// An acknowledged packet earns its class, and the next, this much sending time for each second that it took itself.
 pub const EARNING: f64 = 1.25;
+/// Beyond the search's rate it earns so many next classes. Each step up takes a round trip, which a gang can make last seconds.
+pub const CLIMB_CLASSES: usize = 2;
 /// With no data, class 0 sends once the far end has been silent for this long, class 1 after twice as long, and so on.
 pub const IDLE_INTERVAL: Duration = ms(300);
 /// It also sends this often whatever it hears, since relays can keep up a trickle of old answers without the receipt.
@@ -91,6 +95,8 @@ pub const REFRESH_PER_LINK: Duration = Duration::from_micros(15);
 pub const STRIKES_PER_PARDON: u32 = 4;
 /// A flow that has delivered this many full packets in a row makes its path a hint for other flows.
 pub const HINT_PACKETS: u32 = 3;
+/// So does a packet of the far end that has more than this, which takes a flow's fourth.
+pub const HINT_BYTES: usize = 4 * DATA_BYTES_FIRST;
 /// At most this share of new flows follow a hint. The others search.
 pub const HINT_SHARE: f64 = 0.75;
 /// Data that has failed once is holding up the stream, and is left to such flows for this long.
@@ -158,8 +164,8 @@ pub const STALL_MEMORY: Duration = s(4);
 pub const STALL_ROUND_TRIPS: f64 = 3.0;
 /// They add no more than this many times their own length, since a busy neighbour also confirms in small bunches.
 pub const STALL_LENGTHS: u32 = 10;
-/// A connection that has answered nothing for this long, beyond what the narrowest path needs for its oldest frame, is
-/// replaced. TCP's back-off would keep it silent long after an outage.
+/// A connection that has answered nothing for this long or two round trips, beyond what the narrowest path needs for its
+/// oldest frame, is replaced. TCP's back-off would keep it silent long after an outage.
 pub const SILENCE_MAX: Duration = s(3);
 pub const REDIAL_INTERVAL: Duration = ms(100);
 
@@ -172,6 +178,10 @@ pub const PERIOD: Duration = s(10);
 /// Where the guarantee has found no path, a period lasts this many of the fast router's round trips, up to the bound.
 pub const SLOW_PERIOD_RTTS: u32 = 3;
 pub const SLOW_PERIOD_MAX: Duration = s(25);
+/// A path counts as slower only once no answer has been as quick as before for this long.
+pub const ROUND_TRIP_MEMORY: Duration = s(20);
+/// Until anything has ever been answered, the fast router keeps the turn for this much longer than it has had it before.
+pub const FIRST_ANSWER_WAIT: Duration = s(15);
 /// However well it does, the guarantee is owed a turn after this many periods behind.
 pub const PERIODS_BEHIND_MAX: u32 = 10;
 /// Once they are used up it gets this many, doubling each time. They are few at first, since a cold ladder is slow.

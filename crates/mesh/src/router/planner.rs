@@ -33,7 +33,8 @@ pub struct Outline<'a> {
 
 impl Planner {
     /// The cheapest, for a packet whose other copies take the edges in `others`. A further copy takes only spare room.
-    pub fn path(&mut self, map: &Map, others: &[Edge]) -> Option<Vec<Edge>> {
+    /// A resend keeps off the relays where data is late, long before the reports say which of them has lost it.
+    pub fn path(&mut self, map: &Map, others: &[Edge], is_resend: bool) -> Option<Vec<Edge>> {
         let usual = (map.rtt / 2.0).clamp(4.0 * SURVEY_INTERVAL, 8.0 * SURVEY_INTERVAL);
         let is_up = |edge| map.reputation.is_up(edge);
         if map.now - self.surveyed_at > if self.is_stale { SURVEY_INTERVAL } else { usual } {
@@ -41,16 +42,18 @@ impl Planner {
             (self.surveyed_at, self.is_stale) = (map.now, false);
         }
         let is_fit = |edge| is_up(edge) && (others.is_empty() || map.has_spare(edge));
-        let price = |edge| if is_fit(edge) { price(map, others, edge) } else { f64::INFINITY };
+        let late = |edge| if is_resend && map.reputation.is_late(edge) { OVERLAP_PRICE * map.rtt } else { 0.0 };
+        let price = |edge| if is_fit(edge) { price(map, others, edge) + late(edge) } else { f64::INFINITY };
         let path = map.graph.tree(ORIGIN, Some(&self.tree), price).path_to(&map.graph, GOAL);
-        (1..=CORRIDOR_EXITS_MAX / 2).contains(&path.len()).then_some(path)
+        (1..=CORRIDOR_EXITS_MAX).contains(&path.len()).then_some(path)
     }
 
     /// Each detour follows the cheapest way on until it meets the corridor further along.
     pub fn corridor(&self, map: &Map, outline: Outline) -> Corridor {
         let Outline { path, rtt, detour_bytes, is_bulk, .. } = outline;
         let (graph, goal) = (&map.graph, map.graph.head[path[path.len() - 1]]);
-        let detour_bytes = detour_bytes.min(EXIT_BYTES * (CORRIDOR_EXITS_MAX / 4) as f64);
+        let detour_bytes =
+            detour_bytes.min(EXIT_BYTES * ((CORRIDOR_EXITS_MAX - path.len()) / 2).min(CORRIDOR_EXITS_MAX / 4) as f64);
         let mut draft = Draft { map, outline, exits: Vec::new(), prices: vec![(goal, 0.0)], bytes_left: 0.0 };
         for (place, &planned) in path.iter().enumerate().rev() {
             draft.bytes_left += detour_bytes / path.len() as f64;
