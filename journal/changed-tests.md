@@ -315,5 +315,6 @@ Each failure was traced to its cause.
 | Two tests of N11 in `histories.rs` | They also, or only, go without that note | Not yet checked. For the same reason |
 | `world_with_last_words`, and two tests of bad sectors in `damage.rs` | The sender first begins a new segment | Not yet checked. They need their messages in one file, and had that by the luck of the dice. No assertion changed, and they pass on the earlier code too |
 | The digest of the format `stream` | New, within version 8 | Not yet checked. A grant has two more fields, and a shorter digest |
-| `the_bulk_lane_gets_a_third...` | It counts the last bulk item that went before, as the queue does. The bounds are the same | It had never passed. Not yet checked |
+| `the_bulk_lane_gets_a_third...` | It counts the last bulk item that went before, as the queue does. The bounds are the same | It had never passed. A second reader finds it as strict: the band is as wide, the old count was short by the turn that the queue rightly charges for that item, and it fails with a weight of 1 or 3, with turns saved up by either lane, and with items counted for bytes |
+| `live_messages_pass_a_refill_on_a_wide_link_that_narrows` | The link narrows when half of the history is back, for at 22 s. The bounds are the same | Since [refills start at once](bugs/s2-refill-starts-slowly.md), this one was over by then, and the test saw none. Without the recall a message waits 17 s, and it fails. Not yet checked |
 | `links_of_32_kbit_s_are_used`, which is expected to fail | It expects the long gap, and no longer that the share holds as well | The limits are the same, and it still fails. On seeds 1 to 12 the gap is 33 to 73 s and the share 11 to 48%, so the share had held by luck. **Looser** in that. Not yet checked |

@@ -13,11 +13,9 @@ The taker kept 8 MiB of refill under way on any path, and live batches wait in t
 The port has two lanes (`base/lanes.rs`). An item lengthens the outbox at once, but gets its place there only when a packet reaches that far. So live items pass the refill
 that has not left, and the refill gets a third of the path behind a live backlog. Each lane has its own numbers and probes.
 
-The routers send all that they are offered, and what has left keeps its place. So the port offers them 16 KiB of refill at first, more as that arrives, and never more than twice
-what they have taken (`mesh/bulk.rs`). The taker's credit is a plain 8 MiB again.
-
-A wide path that narrows still has megabytes under way. If it then delivers for 3 s at a rate that would keep a live item waiting for as long again, the port gives up all places, and takes each item anew.
-The far end skips what it gets twice.
+The routers send all that they are offered, and what has left keeps its place. If a path delivers for 3 s at a rate that would keep a live item waiting for as long again, the port recalls the refill:
+it gives up all places, and takes each item anew. The far end skips what it gets twice. It then offers the routers 16 KiB of refill, more as that arrives, and never more than twice
+what they have taken (`mesh/bulk.rs`). At first every refill began so, which was [too slow](s2-refill-starts-slowly.md). The taker's credit is a plain 8 MiB again.
 
 A first fix had the receiver size its window by delay. That could not help a path that narrows, got a refill little of the path behind a backlog, and took a varying delay for a narrow path. It is gone.
 
@@ -25,7 +23,7 @@ A first fix had the receiver size its window by delay. That could not help a pat
 
 In `recovery/refills.rs`, `live_messages_do_not_wait_long_behind_a_refill_on_a_narrow_path` failed before any fix. `..._if_the_path_narrows_in_the_midst_of_a_refill` and
 `a_refill_gets_that_share_behind_a_backlog_of_its_own_size` failed with the first. The trial only stands in for the port, so `sim/tests/progress/refills.rs` plays those cases with the real one.
-Where 40 Mbit/s narrow to 1, a live message waited 44 s with the first fix, 23 s with the lanes alone, and now waits 4.5 s. From 400 Mbit/s it waited 41 s until places were given up, and now as little.
+Where 40 Mbit/s narrow to 1, a live message waited 44 s with the first fix, 23 s with the lanes alone, and now waits 5.9 s. From 400 Mbit/s it waited 41 s until places were given up, and now 3.6 s.
 `a_refill_is_not_slowed_by_a_delay_that_varies_by_seconds` failed with the first fix too.
 
 **Open.** With the guarantee layer alone, a link that narrows from 100 to 1 Mbit/s delivers nothing for 10 to 30 s, even with only one batch of refill under way. A live message then waited 17 and 42 s.
@@ -35,5 +33,5 @@ Where 40 Mbit/s narrow to 1, a live message waited 44 s with the first fix, 23 s
 
 ## Cost
 
-The endpoints speak version 8, and each status is 8 bytes longer. A refill takes some round trips to get up to speed. In the simulator, one run each, 130 MB over 80 Mbit/s and 600 ms took 27 s
-against 25 with the first fix, and 53 s against 37 with the guarantee layer alone. A refill now counts as a backlog, so the guarantee gets its turns. In those a live message waited up to 6 s on a link of 1 Mbit/s.
+The endpoints speak version 8, and each status is 8 bytes longer. A refill that was recalled takes some round trips to get up to speed again.
+A refill now counts as a backlog, so the guarantee gets its turns. In those a live message waited up to 6 s on a link of 1 Mbit/s.

@@ -16,16 +16,18 @@ fn refill(live_per_s: f64, widths: &[(f64, f64)]) -> Case {
     let mut case = Case::new(1.0, 120.0).unshaped_chain(2);
     case.workload.load.rate = vec![(0.0, HISTORY_MB * 200.0), (5.0, 20.0), (LOSS_AT_S - 5.0, live_per_s)];
     for &(at, mbit_s) in widths {
-        let shape = Shape { delay_ms: 5.0, mbit_s: Some(mbit_s), ..Shape::default() };
-        case = case.at(at, Fault::Shape { links: middle(), shape });
+        case = case.at(at, narrow(mbit_s));
     }
     case.restart(LOSS_AT_S, NodeId::RECEIVER, Disk::Empty)
 }
 
+fn narrow(mbit_s: f64) -> Fault {
+    Fault::Shape { links: middle(), shape: Shape { delay_ms: 5.0, mbit_s: Some(mbit_s), ..Shape::default() } }
+}
+
 /// The last width is 1 Mbit/s, of which the refill must get half meanwhile.
-fn assert_live_messages_wait_little(case: Case) {
+fn assert_live_messages_wait_little(mut simulation: Simulation<Streams>) {
     const UNTIL_S: f64 = 70.0;
-    let mut simulation = case.simulation();
     let refilled_mbit = refilled_mbit(&mut simulation, 30.0, UNTIL_S);
     let wait_s = (RESUMED_AT_S as usize..UNTIL_S as usize).map(|at| simulation.score().second(at).wait_max_ms / 1e3);
     let (wait_s, unsaved) = (wait_s.fold(0.0, f64::max), simulation.score().unsaved());
@@ -46,18 +48,24 @@ fn refilled_mbit(simulation: &mut Simulation<Streams>, from_s: f64, until_s: f64
 
 #[test]
 fn live_messages_pass_a_refill_on_a_narrow_link_that_they_have_never_filled() {
-    assert_live_messages_wait_little(refill(20.0, &[(8.0, 1.0)]));
+    assert_live_messages_wait_little(refill(20.0, &[(8.0, 1.0)]).simulation());
 }
 
 #[test]
 fn live_messages_pass_a_refill_on_a_link_that_narrows() {
-    assert_live_messages_wait_little(refill(20.0, &[(8.0, 40.0), (RESUMED_AT_S, 1.0)]));
+    assert_live_messages_wait_little(refill(20.0, &[(8.0, 40.0), (RESUMED_AT_S, 1.0)]).simulation());
 }
 
 /// The megabytes that have left would take over half a minute.
 #[test]
 fn live_messages_pass_a_refill_on_a_wide_link_that_narrows() {
-    assert_live_messages_wait_little(refill(20.0, &[(8.0, 400.0), (RESUMED_AT_S - 1.0, 1.0)]));
+    let mut simulation = refill(20.0, &[(8.0, 400.0)]).simulation::<Streams>();
+    while simulation.ends().receiver_report().is_none_or(|report| (report.refilled_bytes as f64) < HISTORY_MB * 5e5) {
+        assert!(simulation.seconds() < RESUMED_AT_S, "the refill is slow");
+        simulation.run_until(simulation.seconds() + 0.01);
+    }
+    simulation.apply(&narrow(1.0));
+    assert_live_messages_wait_little(simulation);
 }
 
 /// The ladder closes the link for a while after a narrowing, however little refill has left.
@@ -66,7 +74,7 @@ fn live_messages_pass_a_refill_on_a_wide_link_that_narrows() {
 fn live_messages_pass_a_refill_on_a_link_that_narrows_under_the_guarantee() {
     let mut case = refill(20.0, &[(8.0, 100.0), (RESUMED_AT_S, 1.0)]);
     case.options.settings.fast_router = false;
-    assert_live_messages_wait_little(case);
+    assert_live_messages_wait_little(case.simulation());
 }
 
 /// They are offered at ten times the link's width.
@@ -74,4 +82,23 @@ fn live_messages_pass_a_refill_on_a_link_that_narrows_under_the_guarantee() {
 fn a_refill_passes_a_backlog_of_live_messages() {
     let refilled_mbit = refilled_mbit(&mut refill(2500.0, &[(8.0, 2.0)]).simulation(), 40.0, 70.0);
     assert!(refilled_mbit > 30.0 * 2.0 / 5.0, "{refilled_mbit}");
+}
+
+/// Until it ends, saved messages are on one disk alone. This one fits the taker's credit, and the path carries it at once.
+#[test]
+fn a_short_refill_takes_few_round_trips() {
+    const ROUND_TRIP_S: f64 = 0.6;
+    for (node, report) in
+        [(NodeId::SENDER, Streams::sender_report as fn(&_) -> _), (NodeId::RECEIVER, Streams::receiver_report)]
+    {
+        let mut case = Case::new(400.0, 30.0).chain(2, ROUND_TRIP_S * 1e3 / 6.0).restart(10.0, node, Disk::Empty);
+        case.workload.load.rate = vec![(0.0, 1000.0), (7.0, 20.0)];
+        let mut simulation = case.simulation();
+        let is_short = |round_trip: &u32| {
+            simulation.run_until(12.0 + f64::from(*round_trip) * ROUND_TRIP_S);
+            report(simulation.ends()).expect("it runs").missing.positions() > 0
+        };
+        let round_trips = (0..30).filter(is_short).count();
+        assert!((1..=7).contains(&round_trips), "the {node} lacked messages for {round_trips} round trips");
+    }
 }

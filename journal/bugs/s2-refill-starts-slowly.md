@@ -1,0 +1,33 @@
+# S2: the refill's lane left saved messages on one disk for longer
+
+It came with [the fix for S2](s2-refill-holds-up-stream.md), and was never released.
+
+## How it showed
+
+The author of spreading found it with the audit's `crash` workload, seed 8200, on a crowded machine. That empties the sender, and the receiver 5.7 s after the sender is back.
+Only 57 of 6,639 messages were refilled in between, and the rest were lost, and reported as lost.
+
+## Cause
+
+Every refill began with a window of 16 KiB, which took nine round trips to open, and longer where each lost packet held up all behind it. The fast router also searches and sends only as hard as it is offered data,
+and the receiver's knows no paths when a refill begins. So on a hostile mesh, window and router waited for each other at about 1 MB/s.
+
+The simulator shows it once nodes wait for a core, 10 ms on average. On eight seeds of that workload, the 7 MB were then back 2.1 to 5.8 s after the start, and without the window after 0.7 to 3.2 s.
+
+## Fix
+
+The routers are offered all of a refill. The window applies only from a recall, which shows that live messages wait, until that refill has arrived.
+
+Two other ways were tried. Letting the window follow the most that was taken changed little. Sizing it by what the path had lately carried helped only beside a busy stream.
+
+## Test
+
+`a_short_refill_takes_few_round_trips` in `sim/tests/progress/refills.rs`, for both ends. It counted 9 and 8 round trips, and now 6 and 2.
+
+With real processes on a crowded machine, the sender's refill in that workload took 3.3 s once the ends had agreed (one run), and now 0.8 to 1.6 s (three seeds).
+Starting and agreeing took another 1 to 2.4 s there. A machine that is crowded enough can still lose that race, and no protocol keeps what both disks have lost.
+
+## Cost
+
+On a narrow path, live messages wait once as a refill begins. On chains of 2 to 30 Mbit/s the longest wait was 0.3 to 5.3 s, for 0.1 to 1.5 s before (simulated, two seeds, both ends).
+The refill's rate and the waits after that are as before.
