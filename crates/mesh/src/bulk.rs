@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use scree_base::{Instant, Rope};
 
-use crate::limits::{BULK_PATIENCE_S, BULK_RECALLED_BYTES_MIN, BULK_WINDOW_BYTES_MIN};
+use crate::limits::{
+    BULK_AHEAD_LOOKS_MAX, BULK_LOOK_MIN, BULK_RECALLED_BYTES_MIN, BULK_SLOW_LOOKS, BULK_WINDOW_BYTES_MIN,
+};
 
 #[derive(Debug, Default)]
 pub struct Bulk {
@@ -29,7 +31,7 @@ pub struct Bulk {
 pub struct Narrowing {
     looks_at: Instant,
     delivered_bytes: u64,
-    seconds: u32,
+    slow_looks: u32,
 }
 
 impl Bulk {
@@ -73,14 +75,21 @@ impl Bulk {
 
 impl Narrowing {
     /// `delivered_bytes` counts from the port's start. `ahead_bytes` gives the bulk that live items wait behind.
-    pub fn poll(&mut self, now: Instant, delivered_bytes: u64, ahead_bytes: impl FnOnce() -> u64) -> bool {
+    pub fn poll(
+        &mut self,
+        now: Instant,
+        rtt: Duration,
+        delivered_bytes: u64,
+        ahead_bytes: impl FnOnce() -> u64,
+    ) -> bool {
         if now < self.looks_at {
             return false;
         }
-        let rate = delivered_bytes - std::mem::replace(&mut self.delivered_bytes, delivered_bytes);
-        let is_slow = rate > 0 && ahead_bytes() > BULK_RECALLED_BYTES_MIN.max(rate * u64::from(BULK_PATIENCE_S));
-        (self.looks_at, self.seconds) = (now + Duration::from_secs(1), if is_slow { self.seconds + 1 } else { 0 });
-        self.seconds >= BULK_PATIENCE_S
+        let bytes = delivered_bytes - std::mem::replace(&mut self.delivered_bytes, delivered_bytes);
+        let is_slow = bytes > 0 && ahead_bytes() > BULK_RECALLED_BYTES_MIN.max(bytes * BULK_AHEAD_LOOKS_MAX);
+        (self.looks_at, self.slow_looks) =
+            (now + rtt.max(BULK_LOOK_MIN), if is_slow { self.slow_looks + 1 } else { 0 });
+        self.slow_looks >= BULK_SLOW_LOOKS
     }
 }
 

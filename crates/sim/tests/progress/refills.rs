@@ -31,7 +31,7 @@ fn assert_live_messages_wait_little(mut simulation: Simulation<Streams>) {
     let refilled_mbit = refilled_mbit(&mut simulation, 30.0, UNTIL_S);
     let wait_s = (RESUMED_AT_S as usize..UNTIL_S as usize).map(|at| simulation.score().second(at).wait_max_ms / 1e3);
     let (wait_s, unsaved) = (wait_s.fold(0.0, f64::max), simulation.score().unsaved());
-    assert!(wait_s < 8.0 && unsaved < 160, "a live message waited {wait_s} s, and {unsaved} still do");
+    assert!(wait_s < 5.0 && unsaved < 160, "a live message waited {wait_s} s, and {unsaved} still do");
     assert!(refilled_mbit > (UNTIL_S - 30.0) / 2.0, "{refilled_mbit}");
 }
 
@@ -81,7 +81,7 @@ fn live_messages_pass_a_refill_on_a_link_that_narrows_under_the_guarantee() {
 #[test]
 fn a_refill_passes_a_backlog_of_live_messages() {
     let refilled_mbit = refilled_mbit(&mut refill(2500.0, &[(8.0, 2.0)]).simulation(), 40.0, 70.0);
-    assert!(refilled_mbit > 30.0 * 2.0 / 5.0, "{refilled_mbit}");
+    assert!(refilled_mbit > 30.0 * 2.0 / 4.0, "{refilled_mbit}");
 }
 
 /// Until it ends, saved messages are on one disk alone. This one fits the taker's credit, and the path carries it at once.
@@ -101,4 +101,13 @@ fn a_short_refill_takes_few_round_trips() {
         let round_trips = (0..30).filter(is_short).count();
         assert!((1..=7).contains(&round_trips), "the {node} lacked messages for {round_trips} round trips");
     }
+}
+
+/// All that is under way takes a round trip, and arrives in bursts. The taker's credit allows 8 MiB in each.
+#[test]
+fn live_messages_do_not_slow_a_refill_on_a_long_path() {
+    let mut case = Case::new(400.0, 170.0).chain(2, 5000.0 / 6.0).restart(100.0, NodeId::RECEIVER, Disk::Empty);
+    case.workload.load.rate = vec![(0.0, 20.0), (30.0, 2000.0), (70.0, 20.0)];
+    let refilled_mb = refilled_mbit(&mut case.simulation(), 130.0, 170.0) / 8.0;
+    assert!(refilled_mb > 32.0, "only {refilled_mb} MB came in eight round trips");
 }
