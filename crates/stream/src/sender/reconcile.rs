@@ -32,6 +32,8 @@ pub struct Far {
     pub is_in_log: bool,
     /// It has forgotten an agreement that the sender remembers.
     pub has_gone_back: bool,
+    /// Its folder is current, and the sender's is seen to be a backup.
+    pub is_newer: bool,
 }
 
 impl Far {
@@ -68,6 +70,11 @@ pub fn reconcile(own: History, far: Far) -> Result<Plan, Stop> {
         Err(Stop::Damaged { first, last }) if plan == Plan::Offer || far.has_gone_back => {
             Err(Stop::OnlyCopyDamaged { first, last })
         }
+        // A backup can miss a file that is being sealed. It is no worse than an empty folder for that.
+        Err(Stop::Damaged { .. }) if far.is_newer => Ok(match plan {
+            Plan::Adopt { cut_after: Some(_) } => plan,
+            _ => Plan::Adopt { cut_after: Some(own.end_from(start)) },
+        }),
         Err(stop @ Stop::Lost { .. })
             if far.receipt.is_some() && (plan == Plan::Offer || own.bridge(far).next().is_some()) =>
         {
@@ -138,7 +145,7 @@ impl<'a> History<'a> {
 
     /// Fails if carrying on from `start` would drop something that either end has synced.
     fn check_whole(&self, start: Mark, far_reach: u64) -> Result<(), Stop> {
-        let end = self.chain(start).last().unwrap_or(start).position;
+        let end = self.end_from(start);
         if far_reach > end {
             return Err(Stop::Lost { first: end + 1, last: far_reach });
         }
@@ -148,6 +155,10 @@ impl<'a> History<'a> {
             (Some(first), Some(last)) => Err(Stop::Damaged { first: first.first, last: last.last }),
             _ => Ok(()),
         }
+    }
+
+    fn end_from(&self, start: Mark) -> u64 {
+        self.chain(start).last().unwrap_or(start).position
     }
 
     fn chain(&self, start: Mark) -> impl Iterator<Item = Mark> {

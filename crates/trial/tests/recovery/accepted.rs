@@ -250,6 +250,29 @@ fn a_backup_without_the_last_file_is_not_taken_for_damage() -> Outcome {
     Ok(())
 }
 
+/// It missed a file of unsaved messages that was being sealed, and has the next. The sender then wrote more.
+#[test]
+fn a_backup_with_a_gap_among_unsaved_messages_is_no_worse_than_an_empty_folder() -> Outcome {
+    for restarts in [false, true] {
+        let (world, disk) = &mut world_with_last_words_in_a_new_file()?;
+        let (backup, saved) = (disk.snapshot(), sender_report(world).saved_through);
+        backup.remove(&find_text(disk, LAST_WORDS).0).unwrap();
+        if restarts {
+            world.start_sender(0).unwrap();
+            world.run_for(A_WHILE)?;
+        } else {
+            assert_eq!(sender(world).handle_submit("last", 4, &[b"x"]), None);
+            run_commits(world);
+        }
+        world.forward.flush();
+        world.replace_sender_disk(0, backup);
+        demand_saved(world, if restarts { 3 } else { 0 })?;
+        assert_eq!(sender_report(world).unsaved_lost.around(saved + 1).is_some(), !restarts);
+        offer(world, 5).and_then(|()| demand_saved(world, if restarts { 3 } else { 0 }))?;
+    }
+    Ok(())
+}
+
 /// Seed 9101226.
 #[test]
 fn a_backup_that_is_restored_over_the_last_file_is_not_taken_for_damage() -> Outcome {

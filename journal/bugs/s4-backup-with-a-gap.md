@@ -1,0 +1,21 @@
+# S4, sequel: a live backup of the sender stopped the stream
+
+## How it showed
+
+A tester of the core copied the sender's folder in an outage. The copy missed a file that was being sealed, and had the next. Restored before the outage ended, it stopped both ends as damaged, where an empty folder would have gone on.
+
+## Cause
+
+Any gap among unsaved batches was taken for damage to the only copy, also when the anchor showed that the folder was a backup.
+
+## Fix
+
+Such a folder, beside a current receiver, is cut at the gap. The sender names the positions as `unsaved_lost`, as on any backup. A folder that knows how far it went, by its last entry or its tag, still stops.
+
+## Test
+
+`a_backup_with_a_gap_among_unsaved_messages_is_no_worse_than_an_empty_folder` in `recovery/accepted.rs`, which failed without the fix.
+
+## Cost
+
+None. A backup with a gap that has the sender's very last commit is just like a damaged folder, and still needs an operator.
