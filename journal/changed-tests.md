@@ -314,5 +314,5 @@ Each failure was traced to its cause.
 | `read_at_a_full_receiver`, and its two tests | No read may succeed at any step while the receiver is short. The three cases that passed go without the sender's note of receipts | Not yet checked. With that note the receiver adopts a checkpoint and is no longer short, so those would not reach the rule that they guard |
 | Two tests of N11 in `histories.rs` | They also, or only, go without that note | Not yet checked. For the same reason |
 | `world_with_last_words`, and two tests of bad sectors in `damage.rs` | The sender first begins a new segment | Not yet checked. They need their messages in one file, and had that by the luck of the dice. No assertion changed, and they pass on the earlier code too |
-| The digest of the format `stream` | New, within version 8 | Not yet checked. A grant has two more fields, and a shorter digest |
+| The digest of the format `stream` | New, within version 8 | Not yet checked. A grant has three more fields, and a shorter digest |
 | `the_bulk_lane_gets_a_third...` | It counts the last bulk item that went before, as the queue does. The bounds are the same | It had never passed. Not yet checked |

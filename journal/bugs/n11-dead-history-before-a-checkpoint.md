@@ -32,4 +32,4 @@ It no longer does if the receiver's anchor is ahead of it (`an_overruled_sender_
 ## Cost
 
 "Saved" comes later by one sync of the anchor, and under load by the rest of one commit and all of the next. No sync is added under load. While the sender's anchor fails or its commits hang, nothing more is called saved.
-The anchor's note grows from 60 bytes to 145, and earlier programs still read it.
+The anchor's note grows from 60 bytes to 189, and earlier programs still read it.

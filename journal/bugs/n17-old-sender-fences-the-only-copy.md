@@ -28,10 +28,13 @@ That covers a restart of either, and any standby.
 
 A tester of the fixes paused either end in the refill, or gave it links on which one batch takes over 5 s. The old sender then took over and fenced the only copy, as before.
 
-No wait tells a pause from a death, so the takeover must not depend on one. The grant now names the first and the last position that the receiver lacks. A sender whose anchor is behind the receiver's, and which lacks any of that,
-stops as one that has missed a part of the stream. The other takes the stream back when it is heard again.
+No wait tells a pause from a death, so the takeover must not depend on one. The grant now names the first and the last position that the receiver lacks. A sender that lacks any of that, and sees that another machine has served since,
+stops and says so. The other takes the stream back when it is heard again.
 
 `an_old_sender_does_not_fence_one_that_is_paused_in_a_refill` failed without that, and the tester's three cases pass.
 
-It costs 17 bytes in a grant. If the newer machine is really gone, and the receiver's holes with it, the live stream now waits for `scree reinstate --overrule`. A standby that can fill the holes needs none,
+**Attacked.** Another tester gave the receiver a new anchor, which hid that another sender had served. Now the receiver's folder shows that too, by its generation or by going further than this machine has written.
+The receiver also took the old sender's stop for its own, which ended readers, and warned of one copy for as long as that sender ran. It now does neither. The same test has these cases, and failed before.
+
+It costs 16 bytes in a grant. If the newer machine is really gone, and the receiver's holes with it, the live stream now waits for `scree reinstate --overrule`. A standby that can fill the holes needs none,
 nor does the machine that served last if it has lost its folder. A copy of that machine's anchor passes for it, and damage that the receiver has yet to find cannot count.

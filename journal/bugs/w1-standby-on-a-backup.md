@@ -11,14 +11,17 @@ Within one generation only an end's own anchor could show its folder to be short
 ## Fix
 
 Each end measures the other's folder by its own note too. The grant carries the receiver's, which is all that it had written. The sender's is [the saved mark](n11-dead-history-before-a-checkpoint.md),
-since a current receiver may lack the rest. A receiver with a new anchor is held to all that the sender had written: the machine before it may have output that.
+since a current receiver may lack the rest. A receiver whose folder has joined its generation on another machine is held to all that the sender had written: that machine may have output it.
+
+**Attacked.** Another tester got past the first form twice. A backlog from an earlier generation did not count, so the sender now notes its log's end anew in each. And only a blank anchor showed a folder to be borrowed, not one from a drill.
+A receiver's anchor is also behind its own folder in each handshake, so its note now says which generation a folder has joined on that machine.
 
 ## Test
 
-`a_standby_on_a_backup_from_the_last_generation_refills_no_empty_or_old_end` and `a_standby_receiver_gives_no_unsaved_positions...` in `recovery/standbys.rs`. Both failed without the fix, and the tester's cases pass.
+`a_standby_on_a_backup_from_the_last_generation_refills_no_empty_or_old_end` and `a_standby_receiver_gives_no_positions_that_were_output...` in `recovery/standbys.rs`. Both failed without the fix, and the tester's cases pass.
 
 ## Cost
 
-8 bytes in a grant, within version 8. To make room, a partly received checkpoint is named by 16 bytes of its digest. The longest status now has all of its 512 bytes.
+One more sync at each end for each session, and 9 bytes in a grant, within version 8. To make room, a partly received checkpoint is named by 16 bytes of its digest. The longest status now has all of its 512 bytes.
 A current receiver that has lost its anchor, beside a sender that has lost unsaved messages with its folder, needs `--overrule`.
 A receiver that is put back with its anchor, beside an emptied sender, is still believed if it lacks only what was output and not yet saved. It is then just like a current one.

@@ -18,4 +18,4 @@ An end reports one copy whenever the last status that it has heard is not of its
 
 ## Cost
 
-`one_copy` shows a little earlier at a restart of the far end, and now and then while a second sender is heard.
+`one_copy` shows a little earlier at a restart of the far end, and on and off while a second sender is heard that has not stopped.

@@ -39,6 +39,11 @@ pub struct Lineage {
 }
 
 impl Lineage {
+    /// The last generation that either of this end's disks has heard of.
+    pub fn latest(self) -> Generation {
+        self.folder.max(self.anchor)
+    }
+
     /// Whether this end's folder has missed something that either end remembers.
     pub fn is_old(self, far: Lineage) -> bool {
         self.is_short || self.folder < self.anchor.max(far.anchor)

@@ -118,6 +118,12 @@ pub enum Stop {
          and the other log no longer holds that place; move that folder aside, and start its endpoint on an empty one"
     )]
     TooOld { position: u64 },
+    #[error(
+        "another sender has served since this one, and may have the only copy of messages that the receiver lacks; \
+         if it is running or can be started, stop this one, and only if it is gone for good, stop this one and run \
+         `scree reinstate --overrule`"
+    )]
+    Stranding,
 }
 
 impl Stop {

@@ -136,8 +136,10 @@ pub struct Grant {
     pub lineage: Lineage,
     /// How far its anchor had seen it write before this start, in the anchor's generation.
     pub anchored_position: u64,
-    /// The first and the last of the saved positions that it lacks, other than those known to be lost.
-    pub holes: Option<(u64, u64)>,
+    /// Its folder has joined its last generation on another machine, as far as the anchor knows.
+    pub is_borrowed: bool,
+    /// The first and the last of the saved positions that it lacks, other than those known to be lost. Or zeros.
+    pub holes: (u64, u64),
     /// It has heard that this session is open, has synced that, and has the newest list of refused readers.
     pub is_open: bool,
     pub echo: Echo,

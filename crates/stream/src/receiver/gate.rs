@@ -59,7 +59,7 @@ impl Gate {
 
     /// Says whether the claim wins. If so, nothing more may be taken from any earlier session.
     pub fn promise(&mut self, now: Instant, claim: Claim) -> bool {
-        if claim.challenge != self.challenge || self.stopped == Some((claim.ballot.life, true)) {
+        if claim.challenge != self.challenge || self.is_barred(claim) {
             return false;
         }
         let wins = Some(claim.ballot) >= self.promised;
@@ -75,6 +75,11 @@ impl Gate {
             self.withdraw_at = self.withdraw_at.or(Some(now + self.patience(holder)));
         }
         wins
+    }
+
+    /// Its sender has stopped, and gets no further promise.
+    pub fn is_barred(&self, claim: Claim) -> bool {
+        self.stopped == Some((claim.ballot.life, true))
     }
 
     /// Whether the claim is current, and would take the stream from another life.

@@ -72,20 +72,30 @@ fn an_old_sender_takes_over_only_once_the_receiver_has_been_refilled() -> Outcom
 /// N17. Nobody can tell that from a death.
 #[test]
 fn an_old_sender_does_not_fence_one_that_is_paused_in_a_refill() -> Outcome {
-    for (restarts_receiver, is_new) in [(false, false), (true, false), (false, true)] {
+    for case in ["paused", "receiver restarted", "receiver's anchor lost", "new sender"] {
         let world = &mut world_in_a_refill(|_| Ok(()))?;
         world.sites[0].host.paused_until = world.now + PATIENCE;
-        if restarts_receiver {
+        if case.contains("anchor") {
+            world.receiver.anchor = SimDisk::default();
+        }
+        if case.contains("receiver") {
             world.start_receiver().unwrap();
         }
-        if is_new {
+        if case == "new sender" {
             world.sites[1].host = Host::new(SimDisk::default());
         }
         world.sites[1].host.paused_until = world.now;
         world.start_sender(1).unwrap();
-        world.run_for(5 * PATIENCE)?;
-        let Report { state, lost, only_one_copy, .. } = sender_report(world);
-        assert!(state == State::Running && lost.is_empty() && !only_one_copy, "the only copy is fenced");
+        let end = world.now + 5 * PATIENCE;
+        world.run_until("the time to pass", |world| {
+            assert_eq!(receiver(world).report().stop, None, "readers are sent away");
+            let is_settled = world.now + A_WHILE > end;
+            let Report { state, lost, only_one_copy, .. } = sender_report(world);
+            let is_well = state == State::Running && lost.is_empty() && !only_one_copy;
+            assert!(!is_settled || is_well, "the only copy is fenced: {case}");
+            assert!(!is_settled || !receiver(world).report().only_one_copy, "the receiver warns for good");
+            world.now >= end
+        })?;
     }
     Ok(())
 }
@@ -97,7 +107,7 @@ fn an_old_sender_takes_over_from_one_that_has_died_in_a_refill_once_it_is_told_t
     world.sites[0].host.paused_until = world.now;
     world.start_sender(0).unwrap();
     world.run_for(PATIENCE / 2)?;
-    assert_eq!(sender_report(world).stop, Some(Stop::Outdated));
+    assert_eq!(sender_report(world).stop, Some(Stop::Stranding));
     let Host { disk, anchor, .. } = &world.sites[0].host;
     overrule(Arc::new(disk.clone()), Arc::new(anchor.clone())).unwrap();
     world.start_sender(0).unwrap();
@@ -265,19 +275,33 @@ fn a_standby_on_a_backup_from_the_last_generation_refills_no_empty_or_old_end() 
     Ok(())
 }
 
-/// The first receiver has output them, and its receipt never arrived.
+/// The first receiver has output a backlog from an earlier generation, and its receipts may never have arrived.
+/// The standby's anchor is new, or from a drill.
 #[test]
-fn a_standby_receiver_gives_no_unsaved_positions_to_an_emptied_sender() -> Outcome {
-    let world = &mut world()?;
-    let standby = Host::new(world.receiver.disk.snapshot());
-    world.back.weather.is_blocked = true;
-    offer(world, 20).and_then(|()| world.run_for(A_WHILE))?;
-    world.followers.clear();
-    world.back.flush();
-    (world.receiver, world.back.weather.is_blocked) = (standby, false);
-    world.start_receiver().unwrap();
-    restart_sender_on(world, SimDisk::default());
-    assert_eq!(await_stop(world)?, Stop::Outdated);
+fn a_standby_receiver_gives_no_positions_that_were_output_to_an_emptied_sender() -> Outcome {
+    for (is_saved, has_served) in [(true, false), (false, false), (false, true)] {
+        let world = &mut world()?;
+        let anchor = if has_served { world.receiver.anchor.snapshot() } else { SimDisk::default() };
+        world.receiver.kill();
+        offer(world, 20).and_then(|()| world.run_for(A_WHILE))?;
+        world.forward.flush();
+        world.start_receiver().unwrap();
+        world.run_until("an agreement", |world| {
+            world.receiver_status().and_then(|it| it.grant).is_some_and(|it| it.is_open)
+        })?;
+        let standby = Host { anchor, ..Host::new(world.receiver.disk.snapshot()) };
+        let output = world.checker.output();
+        world.run_until("the backlog", |world| receiver(world).report().synced_through > output)?;
+        world.back.weather.is_blocked = !is_saved;
+        world.run_for(A_WHILE)?;
+        assert!(world.checker.output() > output && is_saved == (sender_report(world).saved_through > output));
+        world.followers.clear();
+        world.back.flush();
+        (world.receiver, world.back.weather.is_blocked) = (standby, false);
+        world.start_receiver().unwrap();
+        restart_sender_on(world, SimDisk::default());
+        assert_eq!(await_stop(world)?, Stop::Outdated);
+    }
     Ok(())
 }
 
