@@ -376,3 +376,5 @@ None of these had been listed. They were judged by reading, and not run.
 | The unit tests of `turns.rs` | Rewritten for three layers | They state the schedule, which has changed. Not yet checked |
 | `a_narrow_line_that_is_not_stated_is_used` and `a_path_of_200_relays_is_used`, which are expected to fail | They expect the long gap, and no longer a small share | Stricter: the share must now hold. Not yet checked |
 | `links_of_32_kbit_s_are_used`, `a_long_path_with_a_link_that_flaps_is_used`, `a_thin_siege...` and two in `gangs.rs` | No longer expected to fail | The limits are the same |
+| The digest of the format `stream` | New, within version 8 | Not yet checked. A grant has three more fields, and a shorter digest |
+| `the_bulk_lane_gets_a_third...` | It counts the last bulk item that went before, as the queue does. The bounds are the same | It had never passed. Not yet checked |
