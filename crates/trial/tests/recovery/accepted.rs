@@ -193,6 +193,34 @@ fn accepted_messages_that_go_with_a_folder_are_named() -> Outcome {
     Ok(())
 }
 
+/// Known issue. The next test shows why no fix is possible.
+#[test]
+#[should_panic(expected = "an accepted message has gone in silence")]
+fn the_last_file_is_missed_although_its_tag_has_gone_too() {
+    let (world, disk) = &mut world_with_last_words_in_a_new_file().unwrap();
+    remove_the_last_file_and_its_tag(world, disk);
+    demand_damage(world).unwrap();
+}
+
+/// A backup program lists the folder before the new file is made, and misses the tag when that has moved.
+#[test]
+fn a_folder_without_its_last_file_and_its_tag_is_just_a_slow_backup() -> Outcome {
+    let (world, disk) = &mut world_with_last_words()?;
+    world.receiver.kill();
+    // A busy sender has none.
+    disk.remove(&spare_of(disk)).unwrap();
+    assert_eq!(sender(world).handle_submit("last", 2, &[[7; 2000]]), None);
+    run_commits(world);
+    let (listed, backup) = (disk.list().unwrap(), SimDisk::default());
+    assert_eq!(sender(world).handle_submit("last", 3, &[NEXT_WORDS]), None);
+    run_commits(world);
+    listed.iter().for_each(|name| drop(copy_file(disk, &backup, name)));
+    remove_the_last_file_and_its_tag(world, disk);
+    let files = |disk: &SimDisk| Vec::from_iter(disk.list().unwrap().into_iter().map(|it| (content(disk, &it), it)));
+    assert!(files(&backup) == files(disk));
+    Ok(())
+}
+
 #[test]
 fn the_last_file_is_not_missed_if_all_in_it_was_saved() -> Outcome {
     let (world, disk) = &mut world_with_last_words()?;
@@ -218,6 +246,29 @@ fn a_backup_without_the_last_file_is_not_taken_for_damage() -> Outcome {
         listed.iter().filter(|name| !name.ends_with(".open")).for_each(|name| drop(copy_file(disk, &backup, name)));
         world.replace_sender_disk(0, backup);
         demand_saved(world, u64::from(!is_missed))?;
+    }
+    Ok(())
+}
+
+/// It missed a file of unsaved messages that was being sealed, and has the next. The sender then wrote more.
+#[test]
+fn a_backup_with_a_gap_among_unsaved_messages_is_no_worse_than_an_empty_folder() -> Outcome {
+    for restarts in [false, true] {
+        let (world, disk) = &mut world_with_last_words_in_a_new_file()?;
+        let (backup, saved) = (disk.snapshot(), sender_report(world).saved_through);
+        backup.remove(&find_text(disk, LAST_WORDS).0).unwrap();
+        if restarts {
+            world.start_sender(0).unwrap();
+            world.run_for(A_WHILE)?;
+        } else {
+            assert_eq!(sender(world).handle_submit("last", 4, &[b"x"]), None);
+            run_commits(world);
+        }
+        world.forward.flush();
+        world.replace_sender_disk(0, backup);
+        demand_saved(world, if restarts { 3 } else { 0 })?;
+        assert_eq!(sender_report(world).unsaved_lost.around(saved + 1).is_some(), !restarts);
+        offer(world, 5).and_then(|()| demand_saved(world, if restarts { 3 } else { 0 }))?;
     }
     Ok(())
 }
@@ -276,6 +327,12 @@ fn world_with_last_words_in_a_new_file() -> Result<(World, SimDisk), Violation> 
     }
     world.start_receiver().unwrap();
     Ok((world, disk))
+}
+
+fn remove_the_last_file_and_its_tag(world: &mut World, disk: &SimDisk) {
+    world.sites[0].host.kill();
+    disk.remove(&find_text(disk, NEXT_WORDS).0).unwrap();
+    disk.list().unwrap().iter().filter(|name| name.ends_with(".last")).for_each(|name| disk.remove(name).unwrap());
 }
 
 /// At the first start, and at the next.
