@@ -29,5 +29,6 @@ Starting and agreeing took another 1 to 2.4 s there. A machine that is crowded e
 
 ## Cost
 
-On a narrow path, live messages wait once as a refill begins. On chains of 2 to 30 Mbit/s the longest wait was 0.3 to 5.3 s, for 0.1 to 1.5 s before (simulated, two seeds, both ends).
-The refill's rate and the waits after that are as before.
+On a narrow path, live messages wait once as a refill begins. On chains of 2 to 30 Mbit/s the longest wait was 0.1 to 3.8 s, for 0.1 to 1.5 s before (simulated, two seeds, both ends).
+The refill's rate and the waits after that are as before. A refill of the sender over 0.5 Mbit/s had 6 and 13 s for 4, and below that it has tens of seconds either way:
+see the [model of a link](s2-refill-holds-up-stream.md#test).

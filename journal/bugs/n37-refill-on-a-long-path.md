@@ -1,0 +1,23 @@
+# N37: live messages cut a refill on a long path to a tenth
+
+It came with [the fix for S2](s2-refill-holds-up-stream.md), and was never released.
+
+## How it showed
+
+A tester of that fix found it, with real processes and a round trip of 3.2 s. Beside 20 small live messages a second, the refill got 7 to 9 MB in 150 s, against 84 to 101 without them.
+
+## Cause
+
+The port recalled a refill if more was under way than the path delivers in 3 s. On a path that long, that much always is. Each recall sent it all again, and began with 16 KiB.
+
+## Fix
+
+The port counts in round trips where those are longer than its half second (`Narrowing` in `mesh/bulk.rs`).
+
+## Test
+
+`live_messages_do_not_slow_a_refill_on_a_long_path` in `sim/tests/progress/refills.rs`, with a round trip of 5 s. In eight of those it got under 1 MB without the fix, and 38 MB with it.
+
+## Cost
+
+Where a long path does narrow, the recall takes three round trips. Relays that lengthen the round trip can put it off in the same way.
