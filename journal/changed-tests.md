@@ -332,7 +332,8 @@ These are the changes under `net`, `lab` and `faults` from c69c06f to 9c99fd2. T
 | The digest of the format `stream` | New, within version 8. A grant has two more fields, and a shorter digest | As strict: the same check, and the seed has both new fields. Version 8 began after c69c06f, and programs from before this change that call themselves 8 have another grant |
 | `the_history_of_two_machines_that_were_put_back_whole...` | An expected failure that now passes | Stricter: three lengths for one, a damaged batch, and a stop is demanded |
 | `a_senders_dead_branch_that_follows_on...` | An expected failure that now passes | As strict, by reading: the first of its three cases is the old story, with the open files copied too |
-| `the_bulk_lane_gets_a_third...` | It counts the last bulk item that went before, as the queue does. The bounds are the same | It had never passed. A second reader agrees: the queue charges that item, so the old bounds were off centre by its size. They are as narrow as before |
+| `the_bulk_lane_gets_a_third...` | It counts the last bulk item that went before, as the queue does. The bounds are the same | It had never passed. A second reader agrees: the queue charges that item, so the old bounds were off centre by its size. They are as narrow as before. Another saw it fail with a weight of 1 or 3, with turns saved up by either lane, and with items counted for bytes |
+| `live_messages_pass_a_refill_on_a_wide_link_that_narrows` | The link narrows when half of the history is back, for at 22 s | Not yet checked. Since [refills start at once](bugs/s2-refill-starts-slowly.md), this one was over by then, and the test saw none. Without the recall a message waits 17 s, and it fails |
 
 ## The stream's and the clients' tests since c69c06f, checked by a second reader
 
@@ -341,8 +342,8 @@ None of these had been listed. They were judged by reading, and not run.
 | test | the change | verdict |
 |---|---|---|
 | The trial's channel | Items wait in two lanes for a line with a rate, and `Clear` drops those that wait | A **kinder** model. It is a perfect port, with nothing under way when a line narrows. The product changed, so the old one was wrong. The seeds set no rate, and meet no difference |
-| `..._if_the_path_narrows_in_the_midst_of_a_refill`, `..._behind_a_backlog_of_its_own_size` | Expected failures that now pass, with the same limits | They pass on that model, and so say nothing of the port. `sim/tests/progress/refills.rs` has the real one, with **looser** bounds: 8 s for 5, and a fifth of the path for a quarter |
-| The three tests of `keeper/pace.rs` | Removed with that file | Two have successors in `recovery/refills.rs`. The third filled five paths, one with a round trip of 5 s, and has none: **looser**. A real refill [is slow on such a path](bugs/s2-refill-holds-up-stream.md) |
+| `..._if_the_path_narrows_in_the_midst_of_a_refill`, `..._behind_a_backlog_of_its_own_size` | Expected failures that now pass, with the same limits | They pass on that model, and so say nothing of the port. `sim/tests/progress/refills.rs` has the real one, with **looser** bounds: 8 s for 5, and a fifth of the path for a quarter. Those are now 5 s and a quarter, after a change to the port |
+| The three tests of `keeper/pace.rs` | Removed with that file | Two have successors in `recovery/refills.rs`. The third filled five paths, one with a round trip of 5 s, and had none: **looser**. A real refill [was slow on such a path](bugs/n37-refill-on-a-long-path.md), and `live_messages_do_not_slow_a_refill_on_a_long_path` now plays it, with half of the credit demanded in each round trip |
 | The two expected failures of `seams.rs` | One test, that a life is remembered or known to be forgotten | They demanded what no bounded list can give. The two stories `..._after_more_starts_than_are_remembered` demand the outcome |
 | The trial's `restored_gaps` | A sender may stop as damaged at a gap that its backup had | The trial was wrong: that folder has lost accepted messages. The excuse is tied to those positions, and ends with the recovery |
 | The trial's restores over a sender's folder | A backup without a tag counts as damage | Right for that stop, but **looser** than it had to be. `has_damaged` is never cleared, so it also excuses later reports of damage and failed starts at an impaired end, whether or not a segment was blanked |
@@ -359,13 +360,6 @@ None of these had been listed. They were judged by reading, and not run.
 | The drill `old-after-pruning` | It reads the last 10,000 again, chosen after the drain | The drill was wrong: it could choose a place that was rightly pruned by then. The old length varied from about 7,000 up |
 | `test_both_clients_get_through_a_narrow_line` | A second case | The first has the same load and rate |
 | `version_8_is_sealed_as_it_always_was`, `outdated-refill.patch` | They follow a new version and a changed line | As strict |
-| `an_old_sender_takes_over_from_one_that_has_died_in_a_refill` | It must stop, and go on after `--overrule` | Not yet checked. The old test demanded [the bug](bugs/n17-old-sender-fences-the-only-copy.md): its dead sender cannot be told from a paused one. Another test keeps the takeovers that need no operator |
-| `read_at_a_full_receiver`, and its two tests | No read may succeed at any step while the receiver is short. The three cases that passed go without the sender's note of receipts | Not yet checked. With that note the receiver adopts a checkpoint and is no longer short, so those would not reach the rule that they guard |
-| Two tests of N11 in `histories.rs` | They also, or only, go without that note | Not yet checked. For the same reason |
-| `world_with_last_words`, and two tests of bad sectors in `damage.rs` | The sender first begins a new segment | Not yet checked. They need their messages in one file, and had that by the luck of the dice. No assertion changed, and they pass on the earlier code too |
-| The digest of the format `stream` | New, within version 8 | Not yet checked. A grant has two more fields, and a shorter digest |
-| `the_bulk_lane_gets_a_third...` | It counts the last bulk item that went before, as the queue does. The bounds are the same | It had never passed. A second reader finds it as strict: the band is as wide, the old count was short by the turn that the queue rightly charges for that item, and it fails with a weight of 1 or 3, with turns saved up by either lane, and with items counted for bytes |
-| `live_messages_pass_a_refill_on_a_wide_link_that_narrows` | The link narrows when half of the history is back, for at 22 s. The bounds are the same | Since [refills start at once](bugs/s2-refill-starts-slowly.md), this one was over by then, and the test saw none. Without the recall a message waits 17 s, and it fails. Not yet checked |
 | `links_of_32_kbit_s_are_used`, which is expected to fail | It expects the long gap, and no longer that the share holds as well | The limits are the same, and it still fails. On seeds 1 to 12 the gap is 33 to 73 s and the share 11 to 48%, so the share had held by luck. **Looser** in that. Not yet checked |
 | `a_sniper_is_silent...` (b799408) | It compares the medians of twenty seeds, for the sums of ten | The test was wrong, since sums follow the jitter. But the medians were **looser:** a sniper that lets half of its chances pass gave a factor of 3.3 and passed, where the sums gave 1.98 and failed. The second reader added that the median gain must be over 40 strikes. It is 55, and 28 for that sniper |
 | `among_scapegoats` | Seeds 1 to 7, for 1 and 2. Each must keep every bound but that of 40 ms on the wait. The median must keep that, two seeds 25 ms, and all 160 ms | The test was wrong: [one seed in six misses 40 ms](bugs/t3-lucky-router.md#what-is-open), whichever router was tried. Stricter about gaps, crossings and the usual wait, and **looser** about one seed's wait. `among_scapegoats_on_every_seed` keeps that, and is expected to fail. Not yet checked |
