@@ -39,4 +39,4 @@ Those above, and `the_search_comes_back_to_an_honest_link_that_it_has_blamed` wi
 
 ## Cost
 
-Where no key is stolen, the search can take up to twice as long. COST No format changes.
+Where no key is stolen, the search can take up to twice as long. No format changes.
