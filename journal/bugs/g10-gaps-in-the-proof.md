@@ -4,7 +4,7 @@
 
 By reading. One of the three has since been shown in the simulator.
 
-1. **Corrupt neighbours can flood an honest relay's line.** Three that send 1 Mbit/s each to a relay with a line of 2 Mbit/s leave the stream a tenth of it.
+1. **Corrupt neighbours can flood an honest relay's line.** Three that send 1 Mbit/s each to a relay with a line of 2 Mbit/s leave the stream a tenth of it, or a sixth with spreading.
 2. **Relays can put off an end's turn** by doling out the far end's data. Overdue data of its own still starts a turn, so only news is put off. No way to make that a stall was found, and no attack plays it.
 3. **With the default buffers the proof counts 109 Mbit/s at most,** and nothing beyond a round trip of 320 ms on ten links. It is shown to fail only on [wide, long links](g9-extreme-links.md).
    A path of 1 Gbit/s beside `molasses` carried all of the 500 Mbit/s that were offered, in one run.

@@ -31,7 +31,7 @@ Tried and not kept:
 | the search waits only while no link at all is prompt | no gain, and a gap of 30 s on one seed of six |
 
 **Still open.** At 0.25 Mbit/s the fast router's probes and trials have a least rate that is more than that line, and a cold ladder that is held to the line does not find the path within its turns. Under 1% was saved.
-[Spreading](g4-stolen-keys.md) now saves 65%, but the first turns leave the line so full that **the first message takes 34 s**.
+[Spreading](g4-stolen-keys.md) now saves 65%, but the first turns leave the line so full that **the first message takes 37 s**.
 A sender that loses its disk among scapegoats at 1 Mbit/s has under a third from 70 s later on 3 seeds of 12, where it was 6, since the fast router keeps the turn with a trickle.
 
 ## Test

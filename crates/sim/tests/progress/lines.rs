@@ -10,12 +10,15 @@ fn line(node: NodeId, mbit_s: f64) -> Fault {
     Fault::Line { nodes: vec![node], mbit_s: Some(mbit_s) }
 }
 
+fn wide() -> Fault {
+    Fault::Shape { links: Links::All, shape: Shape { delay_ms: 3.0, ..Shape::default() } }
+}
+
 /// The sender has it, among scapegoats.
 fn unstated_line(mbit_s: f64, depth: u32) -> Case {
-    let wide = Fault::Shape { links: Links::All, shape: Shape { delay_ms: 3.0, ..Shape::default() } };
     let mut case = Case::new(mbit_s, 240.0).needle(depth, 8, &[Attack::Scapegoat], &[]).share_from(150.0);
     case.options.settings.line_kbit_s = 1_000_000.try_into().ok();
-    case.at(0.0, wide).at(0.0, line(NodeId::SENDER, mbit_s))
+    case.at(0.0, wide()).at(0.0, line(NodeId::SENDER, mbit_s))
 }
 
 #[test]
@@ -38,12 +41,13 @@ fn a_line_that_corrupt_neighbours_flood_is_used() {
     case.corrupt(0.0, gang, &[Attack::Flood { mbit_s: 1.0 }]).at(0.0, line(NodeId::relay(0), 2.0)).assert_holds();
 }
 
-/// Each relay of the path has eight links on one line. Only spreading finds the path, and it feeds all eight.
+/// Each relay of the path has eight links on one line, and all else is wide. Only spreading finds the path, and it feeds all eight.
 #[test]
 #[should_panic(expected = "no long gap, and only a share of")]
 fn lines_of_healed_relays_among_leeches_are_used() {
     let gang = [Attack::Molasses, Attack::Ghost, Attack::Leech];
     let case = Case::new(1.0, 240.0).needle(6, 4, &gang, &Vec::from_iter(0..6)).gaps_from(15.0).share_from(165.0);
+    let case = case.at(0.0, wide());
     (0..6).fold(case, |case, layer| case.at(0.0, line(NodeId::relay(4 * layer), 1.0))).assert_holds();
 }
 
