@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import os
 import signal
 import subprocess
 import sys
@@ -25,6 +26,10 @@ MESSAGES_PER_CRASH = 5000
 
 def payload(seq):
     return b"%09d " % seq * (seq % 200)
+
+
+def run_python(program, **environment):
+    return subprocess.check_output([sys.executable, "-c", program], env=os.environ | environment, timeout=PATIENCE_S)
 
 
 def read_all(mesh):
@@ -213,7 +218,32 @@ def test_threads_that_share_a_reader_get_each_message_once_wherever_an_exception
     assert sorted(read) == list(range(1, 201))
 
 
-def test_grpc_is_not_called_on_a_thread_that_a_signal_can_interrupt(mesh):
+def test_a_reader_is_safe_among_threads_where_a_field_takes_a_call_to_read(mesh):
+    mesh.send(*[b"open 17"] * 20_000)
+    program = f"""
+import scree, sys, concurrent.futures as futures
+sys.setswitchinterval(1e-5)
+reader = scree.Reader("{mesh.receiver_api}", stop_at_end=True)
+parts = futures.ThreadPoolExecutor(4).map(lambda _: [message.position for message in reader], range(4))
+assert sorted(position for part in parts for position in part) == list(range(1, 20_001))
+"""
+    run_python(program, PROTOCOL_BUFFERS_PYTHON_IMPLEMENTATION="python")
+
+
+def test_a_forked_child_leaves_its_parents_reader_alone(mesh):
+    program = f"""
+import os, scree
+reader = scree.Reader("{mesh.receiver_api}")
+reader._feed._connection.close = lambda: os._exit(1)
+if os.fork() == 0:
+    del reader
+    os._exit(0)
+os._exit(os.wait()[1] != 0)
+"""
+    run_python(program, GRPC_ENABLE_FORK_SUPPORT="0")
+
+
+def test_nothing_that_an_exception_can_break_is_called_on_the_readers_thread(mesh):
     mesh.send(b"open 17")
     files = set()
     with scree.Reader(mesh.receiver_api) as reader:
@@ -223,7 +253,7 @@ def test_grpc_is_not_called_on_a_thread_that_a_signal_can_interrupt(mesh):
                 reader.confirm("nobody", next(reader).position)
         finally:
             sys.setprofile(None)
-    assert not [file for file in files if "/grpc/" in file]
+    assert not [file for file in files if "/grpc/" in file or file == threading.__file__]
 
 
 def test_a_reader_goes_on_while_its_program_exits(mesh):
@@ -234,7 +264,7 @@ atexit.register(lambda: print(len(list(reader))))
 import scree
 reader = scree.Reader("{mesh.receiver_api}", stop_at_end=True)
 """
-    assert subprocess.check_output([sys.executable, "-c", program], timeout=PATIENCE_S) == b"1\n"
+    assert run_python(program) == b"1\n"
 
 
 def test_a_producer_goes_on_wherever_an_exception_strikes(mesh):

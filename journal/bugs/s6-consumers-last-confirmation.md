@@ -16,7 +16,7 @@ It confirms at its start too.
 
 ## Test
 
-`a_start_syncs_and_confirms_what_an_earlier_run_has_applied` in `examples/consumer/tests/crashes.rs` failed without the fix. The full disk itself was not played.
+`a_start_confirms_what_an_earlier_run_has_applied` in `examples/consumer/tests/crashes.rs` failed without the fix. The full disk itself was not played.
 
 ## Cost
 
@@ -24,4 +24,4 @@ One sync and one call at each start.
 
 **Attacked.** An empty stream, a pruned mark and another stream's database all fared rightly. One thing broke at 56f564e: after a kill between SQLite's write and its sync, the start confirms that commit unsynced. With a played power cut after it, the command was pruned and lost to the consumer.
 
-So a start now commits first, which syncs all that was written before. The test demands that commit, and failed without it.
+So a start syncs SQLite's log first. To commit for that failed on a full disk, as a second tester showed. `tests/test_consumer.py` demands a sync and no write, and failed with the commit.

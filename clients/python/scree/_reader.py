@@ -1,6 +1,7 @@
 """Reads the stream in order, and picks up where it was when the receiver restarts."""
 
 import logging
+import os
 import threading
 import time
 import weakref
@@ -73,10 +74,10 @@ class Reader:
                     if batch is self._batch:
                         self._batch, self._index = self._feed.after(batch), 0
                 continue
-            message = batch[index]
+            message, position = batch[index], batch[index].position + 1
             # Signals' handlers and other threads run only at calls and loops, so none may come before the `return`.
             if batch is self._batch and index == self._index:
-                self.position, self._last, self._index = message.position + 1, message, index + 1
+                self.position, self._last, self._index = position, message, index + 1
                 return message
 
     @property
@@ -103,13 +104,15 @@ class _Feed:
     """Makes the calls on threads of its own, since gRPC can hang for good after an exception from a signal's handler."""
 
     def __init__(self, connection: Connection, request: ReadRequest):
-        self.is_closed = False
+        self.is_closed, self._pid = False, os.getpid()
         self._connection, self._request = connection, request
         # A batch or an exception. The thread sets it only while it is `None`, and the reader only while it is not.
         self._outcome: Sequence[Message] | Exception | None = None
         # Only to wake the other side, so a token too many does no harm. These queues are safe against such exceptions.
         self._asked, self._answered = SimpleQueue(), SimpleQueue()
-        threading.Thread(target=self._run, name="scree reader", daemon=True).start()
+        self._confirmations = SimpleQueue()
+        for run in (self._run_reads, self._run_confirmations):
+            threading.Thread(target=run, name="scree reader", daemon=True).start()
 
     def after(self, finished: Sequence[Message]) -> Sequence[Message]:
         """The next batch. It may be asked again after any exception."""
@@ -129,22 +132,25 @@ class _Feed:
 
     def confirm(self, request: ConfirmRequest) -> None:
         outcome = SimpleQueue()
-
-        def run() -> None:
-            try:
-                outcome.put(self._confirm(request))
-            except Exception as error:  # noqa: BLE001 - it is raised again in the caller's thread.
-                outcome.put(error)
-
-        threading.Thread(target=run, name="scree confirm", daemon=True).start()
-        if error := outcome.get():
+        self._confirmations.put((request, outcome))
+        if error := Error("the reader is closed") if self.is_closed else outcome.get():
             raise error
 
     def close(self) -> None:
         self.is_closed = True
+        self._confirmations.put(None)
         self._asked.put(None)
         self._answered.put(None)
-        self._connection.close()
+        # A forked child has none of gRPC's threads, and would wait for them.
+        if os.getpid() == self._pid:
+            self._connection.close()
+
+    def _run_confirmations(self) -> None:
+        for request, outcome in iter(self._confirmations.get, None):
+            try:
+                outcome.put(self._confirm(request))
+            except Exception as error:  # noqa: BLE001 - it is raised again in the caller's thread.
+                outcome.put(error)
 
     def _confirm(self, request: ConfirmRequest) -> None:
         has_warned = False
@@ -161,7 +167,7 @@ class _Feed:
             time.sleep(RETRY_GAP_S)
         raise Error("the reader is closed")
 
-    def _run(self) -> None:
+    def _run_reads(self) -> None:
         batches = self._follow()
         while not self.is_closed:
             self._asked.get()

@@ -5,6 +5,7 @@
 //! each start reads on from the position that the database holds. The message's digest is kept with it, so that a
 //! stream which has other messages at those positions refuses this consumer, and does not let it skip them.
 
+use std::fs::File;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
@@ -20,9 +21,7 @@ const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS mark (only INTEGER PRIMARY KEY, position INTEGER NOT NULL, digest BLOB NOT NULL);
     CREATE TABLE IF NOT EXISTS setpoints (feeder TEXT PRIMARY KEY, value INTEGER NOT NULL);
     CREATE TABLE IF NOT EXISTS rejected (position INTEGER PRIMARY KEY, payload BLOB NOT NULL);
-    INSERT OR IGNORE INTO applied VALUES (0, 0);
-    -- This always commits, and so syncs what a run that was killed has only written.
-    PRAGMA user_version = 1;";
+    INSERT OR IGNORE INTO applied VALUES (0, 0);";
 
 /// Applies each command of the stream to a SQLite database, exactly once.
 #[derive(Parser)]
@@ -44,6 +43,8 @@ async fn main() -> Result<()> {
     database.execute_batch(SCHEMA)?;
     let (mut position, name) = (applied(&database)?, arguments.name.clone().unwrap_or_default());
     let after = mark_at(&database, position)?;
+    // A run that was killed may have written that and not synced it.
+    File::open(format!("{}-wal", database.path().unwrap_or_default()))?.sync_all()?;
     let request = ReadRequest { from_position: position + 1, after, reader: name, ..ReadRequest::default() };
     let mut reader = Reader::new(scree_api::connect(&arguments.at).await?, request);
     loop {

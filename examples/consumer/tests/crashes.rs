@@ -62,16 +62,13 @@ async fn a_database_is_not_carried_on_from_another_stream() {
 }
 
 #[tokio::test]
-async fn a_start_syncs_and_confirms_what_an_earlier_run_has_applied() {
+async fn a_start_confirms_what_an_earlier_run_has_applied() {
     let dir = tempfile::tempdir().unwrap();
     let ([sender, receiver, admin], path) = (start_endpoints(dir.path()), dir.path().join("grid.db"));
     let producer = Producer::start(scree_api::connect(&sender.to_string()).await.unwrap(), "plant".into());
     producer.send("north 1".into()).await.unwrap();
     producer.finish().await.unwrap();
     consume(receiver, &path, 1, Duration::ZERO);
-    let database = rusqlite::Connection::open(&path).unwrap();
-    let commits = || database.query_row("PRAGMA data_version", (), |row| row.get::<_, i64>(0)).unwrap();
-    let before = commits();
     let mut consumer = consumer(receiver, &path).arg("--name=grid").spawn().unwrap();
     let is_confirmed = (0..300).any(|_| {
         std::thread::sleep(Duration::from_millis(100));
@@ -81,7 +78,6 @@ async fn a_start_syncs_and_confirms_what_an_earlier_run_has_applied() {
     });
     consumer.kill().and_then(|()| consumer.wait()).unwrap();
     assert!(is_confirmed);
-    assert_ne!(commits(), before, "only a commit syncs");
 }
 
 fn consumer(receiver: SocketAddr, database: &Path) -> Command {
