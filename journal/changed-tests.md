@@ -333,7 +333,7 @@ These are the changes under `net`, `lab` and `faults` from c69c06f to 9c99fd2. T
 | `the_history_of_two_machines_that_were_put_back_whole...` | An expected failure that now passes | Stricter: three lengths for one, a damaged batch, and a stop is demanded |
 | `a_senders_dead_branch_that_follows_on...` | An expected failure that now passes | As strict, by reading: the first of its three cases is the old story, with the open files copied too |
 | `the_bulk_lane_gets_a_third...` | It counts the last bulk item that went before, as the queue does. The bounds are the same | It had never passed. A second reader agrees: the queue charges that item, so the old bounds were off centre by its size. They are as narrow as before. Another saw it fail with a weight of 1 or 3, with turns saved up by either lane, and with items counted for bytes |
-| `live_messages_pass_a_refill_on_a_wide_link_that_narrows` | The link narrows when half of the history is back, for at 22 s | Not yet checked. Since [refills start at once](bugs/s2-refill-starts-slowly.md), this one was over by then, and the test saw none. Without the recall a message waits 17 s, and it fails |
+| `live_messages_pass_a_refill_on_a_wide_link_that_narrows` | The link narrows when half of the history is back, for at 22 s | Since [refills start at once](bugs/s2-refill-starts-slowly.md), this one was over by then, and the test saw none. Without the recall a message waits 17 s, and it fails. A second reader finds the old one wrong for that reason, and the new one as strict, by reading: half of the history is still to come, and it also fails if the refill is late |
 
 ## The stream's and the clients' tests since c69c06f, checked by a second reader
 
@@ -372,5 +372,19 @@ None of these had been listed. They were judged by reading, and not run.
 | The unit tests of `turns.rs` | Rewritten for three layers | They state the schedule, which has changed. Not yet checked |
 | `a_narrow_line_that_is_not_stated_is_used` and `a_path_of_200_relays_is_used`, which are expected to fail | They expect the long gap, and no longer a small share | Stricter: the share must now hold. Not yet checked |
 | `links_of_32_kbit_s_are_used`, `a_long_path_with_a_link_that_flaps_is_used`, `a_thin_siege...` and two in `gangs.rs` | No longer expected to fail | The limits are the same |
-| The digest of the format `stream` | New, within version 8 | Not yet checked. A grant has three more fields, and a shorter digest |
-| `the_bulk_lane_gets_a_third...` | It counts the last bulk item that went before, as the queue does. The bounds are the same | It had never passed. Not yet checked |
+
+## The stream's, the refill's and the fuzzers' tests since 56f564e, checked by a second reader
+
+The stories of the trial were also run. The rest were judged by reading.
+
+| test | the change | verdict |
+|---|---|---|
+| `a_standby_receiver_gives_no_unsaved_positions...` | Replaced by `..._no_positions_that_were_output...`, with three cases | The old one was not wrong. All three new cases carry a backlog from an earlier generation, so none played messages that were written in the last. That was **looser**, and the old test is back beside the new. It passes |
+| `an_old_sender_does_not_fence_one_that_is_paused_in_a_refill` | A fourth case, and assertions at each step | Stricter: the same three cases and the same time. The old demand holds for the last 3 s, and the receiver may neither stop nor go on warning. No case gives the old sender [a backlog](bugs/n17-old-sender-fences-the-only-copy.md) |
+| `an_old_sender_takes_over_from_one_that_has_died_in_a_refill...` | It demands `Stranding`, for `Outdated` | As strict: that stop has a new name, and is demanded exactly |
+| `the_offer_doubles_while_all_is_taken...` in `bulk.rs` | It begins with a recall | The old one demanded [the slow start](bugs/s2-refill-starts-slowly.md). As strict: the same widths and offers, and a new test covers the time before a recall |
+| The bounds of `sim/tests/progress/refills.rs` | A wait of 5 s for 8, and a quarter of the path for a fifth | Stricter |
+| The digest of the format `stream` | New, within version 8. A grant has `is_borrowed`, and zeros for no holes | As strict: the same check, and the longest status must still fit. Version 8 began after c69c06f |
+| The fuzz target `ladder` | Spreading is off | As strict: it plays the ladder alone, as before |
+| The beacons of the fuzz targets `frame`, `timed` and `ladder` | A mode, for a flag | As strict: the same two values. These steps never make the third |
+| The fuzzer of parity | A source is paying or a stranger, for known or not | As strict: the same two cases and bounds. It never plays one that is overdrawn |

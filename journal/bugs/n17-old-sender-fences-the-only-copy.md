@@ -42,3 +42,8 @@ nor does the machine that served last if it has lost its folder. A copy of that 
 **Attacked.** With real processes it held beside a sender that had stopped, when both started at once, through a restart of either end or the relay, and under a live backlog. The wait of 5 s did not: a pause of 6 s of the receiver or of the newest sender had the only copy fenced, and so had links of 200 kbit/s, on which one batch takes longer. All three pass since the sequel.
 
 **Attacked.** The sequel's three cases pass. But at 56f564e the old sender still fenced the only copy if the receiver's anchor was new: for a round trip after a new machine had adopted the checkpoint, or after a start without the anchor in the refill (3 of 3 each). Its folder has joined the newest generation by then, and only its anchor was compared. Also, while the old sender stops, the receiver says so for 5 s as if it were the stream's stop. That ends its readers, with the advice to overrule (4 of 4).
+
+**Attacked.** At 61662e1 those cases pass. The stop also held through restarts of the old sender or the receiver, and the newest sender took the stream back after a pause or a death.
+But **an old sender with an unsaved backlog still fenced the only copy**, if that backlog reached the end of the receiver's hole (4 of 4, with every anchor in place; backlogs of 0 and 100 stopped).
+By reading, its dead batches pass for what the receiver lacks, and after the adoption has cut them it judges by an inventory from before the cut.
+Also, a sender that has stopped and is left running takes over at the receiver's next restart, once the refill is done. That lost nothing that was saved.

@@ -21,3 +21,6 @@ The port counts in round trips where those are longer than its half second (`Nar
 ## Cost
 
 Where a long path does narrow, the recall takes three round trips. Relays that lengthen the round trip can put it off in the same way.
+
+**Attacked.** The tester's case passes, with 101 MB. But where the round trip grew to 3.2 s while the sender kept running, the refill got under 5 MB in its first 100 s (3 of 3), and only then picked up. Without live messages it had all 101 MB in 80 s.
+By reading, only an answer to a flood raises the round trip that the recall counts in.

@@ -19,3 +19,6 @@ Such a folder, beside a current receiver, is cut at the gap. The sender names th
 ## Cost
 
 None. A backup with a gap that has the sender's very last commit is just like a damaged folder, and still needs an operator.
+
+**Attacked.** The tester's case passes. So did 43 restores of backups with up to two files taken out, in and after outages, some with kills in the recovery: a numbered producer's messages all came out once and in order.
+On a standby with a new anchor such a backup still stops both ends as damaged, where an empty folder goes on (3 of 3). No anchor there shows it to be a backup.

@@ -27,3 +27,5 @@ If the backup is of another stream or history, and over `window_bytes` lie betwe
 Either history may be the true one, so it does not choose (`a_backup_of_another_stream_over_a_long_log_is_not_read_into_memory`, which failed before).
 
 **Attacked.** With real processes, either end started in 24 MB under a backup that was copied over 320 MB. Eight runs under load, with 506 steps, mixed such restores with updated backups, rotted milestones, empty disks and kills, and lost or changed no message.
+
+**Attacked.** With real processes, either end refused a backup of another history over 3 MB of log with a window of 256 KiB, and went on from an empty folder. Backups of its own history from before the first message were not refused.

@@ -24,3 +24,5 @@ Doubting every unknown writer was rejected: a rewind could then delete the later
 36 bytes in each of the sender's segments, which earlier programs pass over. A segment that an earlier version wrote, or whose first entry is damaged, is still taken for the receiver's.
 
 **Attacked.** With real processes, a sender's files with a dead branch of 200 messages were put into the receiver's folder: sealed or open, beside old or current files, in place of those, and as the whole folder. No reader got that branch, and the stream went on. The programs before the fix showed it.
+
+**Attacked.** A second tester played those five cases again. With the opening entry of each of the sender's files zeroed or garbled, all accepted messages were still saved, and no warning stayed. Folders also went back to c69c06f and forward again.

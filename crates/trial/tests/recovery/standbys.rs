@@ -275,6 +275,22 @@ fn a_standby_on_a_backup_from_the_last_generation_refills_no_empty_or_old_end() 
     Ok(())
 }
 
+/// The first receiver has output them, and its receipt never arrived.
+#[test]
+fn a_standby_receiver_gives_no_unsaved_positions_to_an_emptied_sender() -> Outcome {
+    let world = &mut world()?;
+    let standby = Host::new(world.receiver.disk.snapshot());
+    world.back.weather.is_blocked = true;
+    offer(world, 20).and_then(|()| world.run_for(A_WHILE))?;
+    world.followers.clear();
+    world.back.flush();
+    (world.receiver, world.back.weather.is_blocked) = (standby, false);
+    world.start_receiver().unwrap();
+    restart_sender_on(world, SimDisk::default());
+    assert_eq!(await_stop(world)?, Stop::Outdated);
+    Ok(())
+}
+
 /// The first receiver has output a backlog from an earlier generation, and its receipts may never have arrived.
 /// The standby's anchor is new, or from a drill.
 #[test]
