@@ -17,6 +17,7 @@ The port counts in round trips where those are longer than its half second (`Nar
 ## Test
 
 `live_messages_do_not_slow_a_refill_on_a_long_path` in `sim/tests/progress/refills.rs`, with a round trip of 5 s. In eight of those it got under 1 MB without the fix, and 38 MB with it.
+The tester's case now refills all 101 MB in about 70 s.
 
 ## Cost
 

@@ -25,6 +25,10 @@ CI plays five drills. Each passed 13 times of 13 on three overloaded cores, in a
 **Open.** On those cores `twins-on-shared-links` failed once in 13 plays. The twin started 80 ms after the sender, was heard although no relay has its address, and fenced the sender. The judge found no
 breach, and the cause was not traced. No test that is free of timing shows it.
 
+**Open.** `shown-not-saved` still fails on crowded cores, in the refill of the sender, at about 2 MB/s. The simulator gives that rate when nodes wait 10 ms for a core on average. The router's buckets
+keep only two packets' time (`fill_buckets` in `router/budget.rs`), so a node that wakes late loses its pace. Letting them keep up to a sixteenth of the round trip gave about 6 MB/s there, with waits of 10 and of 30 ms.
+The live stream then stalled, probably for the [model of a link](s2-refill-holds-up-stream.md#test). That change is not made, and no test shows this yet.
+
 ## Test
 
 The drills; [the promises](../../docs/promises.md) have their latest results. `a_link_that_becomes_twice_as_long_is_filled_again` in `sim/tests/narrowing.rs`, and
