@@ -18,6 +18,9 @@ The simulator shows it once nodes wait for a core, 10 ms on average. On eight se
 
 The routers are offered all of a refill. The window applies only from a recall, which shows that live messages wait, until that refill has arrived.
 
+A whole refill is a backlog, so after a minute the router lost its turn, however well it did, and `a_slow_refill_ends` missed its time by 2 s. A router that works off a backlog keeps its turn,
+but that was measured from the turn's start, when there was none. It is now measured from when the stream fell behind.
+
 Two other ways were tried. Letting the window follow the most that was taken changed little. Sizing it by what the path had lately carried helped only beside a busy stream.
 
 ## Test
