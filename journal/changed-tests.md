@@ -304,6 +304,21 @@ Each failure was traced to its cause.
 | `pruning_goes_on_after_the_spare_was_deleted` | Fewer than 1,000 of over 3,000 messages may be left | Stricter: a log that stays in one segment now fails |
 | `two_displaced_machines...` | Its end became a helper | The same steps and assertion |
 
+## The bounds' and the parity's tests, checked by a second reader
+
+These are the changes under `net`, `lab` and `faults` from c69c06f to 9c99fd2. They were read, and not run.
+
+| test | the change | verdict |
+|---|---|---|
+| `junk_that_turns_over_faster...` | An expected failure in `hoard.rs` became a test of two sessions in `hostile.rs` | The old form was wrong: it gave both the same kind of turnover, so no fix could pass it. As strict for what comes in, with the same ratio of two. But the test sets `taken_bytes` itself, no test shows that the machine does, and none covers junk that asks for answers |
+| `parity_mends_nine_full_groups_in_ten...` | An expected failure is now given two extra checks by hand. The seed and the limit are the same | The old form could be passed only by more parity on every link. Alone the new one is **looser**. With `a_link_that_loses_a_tenth_gets_extra_checks` it is as strict, and it also compares the bytes. That second test has no deadline, so it would hang and not fail |
+| `frames_spared` in `sparing.rs` | The new interface | As strict: the same frames, times and limits |
+| `hoarders_that_leave_the_stream_too_little...`; two tests in `frame.rs`; three in `quic/tests` | A bound or a sum has a new name | As strict: the same 6 MiB and the same sums |
+| `SeesLoss` in `loopback.rs` | It notes a reset, and gives a path of 600 ms | As strict. Only the move of a cramped link looks at that path, and that takes a backlog for 5 s |
+| `hoarders_cannot_have_a_busy_neighbour_cut_off...`, and the tests of one shared bound | Not changed | They now reach only the strangers' bound. No test shows who makes way among kept connections that send |
+| The simulator's QUIC (`faults/src/quic.rs`) | Extra checks, which also count against a lossy link's capacity | The formula is the product's. **Kinder** in one place: a link that loses 5 or 10% counts as a seventh narrower when the simulator judges whether a class fits it. The share of capacity that the tests demand does not use that figure |
+| The lab's sockets | They hold what fills the link one way, beside the 256 KiB | **Kinder** to long, wide links, and rightly so: a real line holds those bytes. No test's limit changed |
+
 ## After the check of the promises
 
 | test | the change | verdict |
@@ -316,3 +331,38 @@ Each failure was traced to its cause.
 | `world_with_last_words`, and two tests of bad sectors in `damage.rs` | The sender first begins a new segment | Not yet checked. They need their messages in one file, and had that by the luck of the dice. No assertion changed, and they pass on the earlier code too |
 | The digest of the format `stream` | New, within version 8 | Not yet checked. A grant has three more fields, and a shorter digest |
 | `the_bulk_lane_gets_a_third...` | It counts the last bulk item that went before, as the queue does. The bounds are the same | It had never passed. Not yet checked |
+| `an_old_sender_takes_over_from_one_that_has_died_in_a_refill` | It must stop, and go on after `--overrule` | The test was wrong: it demanded [the bug](bugs/n17-old-sender-fences-the-only-copy.md), since its dead sender cannot be told from a paused one. As strict: the stop is demanded exactly, and the overruled sender must run within the old time. Another test keeps the takeovers that need no operator |
+| `read_at_a_full_receiver`, and its two tests | No read may succeed at any step while the receiver is short. The three cases that passed go without the sender's note of receipts | As strict for the three, which demand the same state and now read at every step. But they play a sender of an earlier version. With the note the receiver adopts a checkpoint and is no longer short: a second reader ran them so, and no read succeeded before that. The fourth is **looser**, as it has dropped the demand that the receiver is full and short, which the fix makes false. It still fails without the note |
+| Two tests of N11 in `histories.rs` | They also, or only, go without that note | The old ones were not wrong, but the note would now decide them. As strict: the same cases and assertions. The four cases with a damaged batch no longer run with the note. A second reader ran them so, and they pass |
+| `world_with_last_words`, and two tests of bad sectors in `damage.rs` | The sender first begins a new segment | Right for the two in `damage.rs`, whose messages fell into two files. A **kinder** workload for `a_backup_that_is_restored_over_the_last_file...`, which without it fails on a stop and not on its setup: its last message falls into a third file, so the restore blanks an accepted message and leaves the next. The sender calls that gap damage, which it is, but no test plays that layout now. The other users of that world pass either way |
+| The digest of the format `stream` | New, within version 8. A grant has two more fields, and a shorter digest | As strict: the same check, and the seed has both new fields. Version 8 began after c69c06f, and programs from before this change that call themselves 8 have another grant |
+| `the_history_of_two_machines_that_were_put_back_whole...` | An expected failure that now passes | Stricter: three lengths for one, a damaged batch, and a stop is demanded |
+| `a_senders_dead_branch_that_follows_on...` | An expected failure that now passes | As strict, by reading: the first of its three cases is the old story, with the open files copied too |
+| `the_bulk_lane_gets_a_third...` | It counts the last bulk item that went before, as the queue does. The bounds are the same | It had never passed. A second reader agrees: the queue charges that item, so the old bounds were off centre by its size. They are as narrow as before |
+
+## The stream's and the clients' tests since c69c06f, checked by a second reader
+
+None of these had been listed. They were judged by reading, and not run.
+
+| test | the change | verdict |
+|---|---|---|
+| The trial's channel | Items wait in two lanes for a line with a rate, and `Clear` drops those that wait | A **kinder** model. It is a perfect port, with nothing under way when a line narrows. The product changed, so the old one was wrong. The seeds set no rate, and meet no difference |
+| `..._if_the_path_narrows_in_the_midst_of_a_refill`, `..._behind_a_backlog_of_its_own_size` | Expected failures that now pass, with the same limits | They pass on that model, and so say nothing of the port. `sim/tests/progress/refills.rs` has the real one, with **looser** bounds: 8 s for 5, and a fifth of the path for a quarter |
+| The three tests of `keeper/pace.rs` | Removed with that file | Two have successors in `recovery/refills.rs`. The third filled five paths, one with a round trip of 5 s, and has none: **looser**. A real refill [is slow on such a path](bugs/s2-refill-holds-up-stream.md) |
+| The two expected failures of `seams.rs` | One test, that a life is remembered or known to be forgotten | They demanded what no bounded list can give. The two stories `..._after_more_starts_than_are_remembered` demand the outcome |
+| The trial's `restored_gaps` | A sender may stop as damaged at a gap that its backup had | The trial was wrong: that folder has lost accepted messages. The excuse is tied to those positions, and ends with the recovery |
+| The trial's restores over a sender's folder | A backup without a tag counts as damage | Right for that stop, but **looser** than it had to be. `has_damaged` is never cleared, so it also excuses later reports of damage and failed starts at an impaired end, whether or not a segment was blanked |
+| The trial's slow backups | A vanished milestone or `reserve` excuses no damage | As strict: new files bring no new excuse |
+| The trial's `is_whole` | The batches must form one chain, and the running endpoint must read them all | The trial was wrong, and harmed a second disk beyond the stated limit. Each run must still end whole. A little **kinder**: that read shows the endpoint damage which it would have had to find |
+| Three expected failures of `seeds.rs` | Now among the seeds that must pass | Two pass by the excuse above, and the third by a fix that has its own test |
+| The model of the anchors | It calls `lags`, and says whether two logs are of one moment | It follows the product, with the same properties and bounds. It has no checkpoints, so any prefix counts as one moment |
+| `a_dead_branch_is_in_doubt_also...`, `rot_at_both_ends...`, `a_restored_receiver_keeps_a_saved_tail...` | `hold_checkpoint_back` also removes the milestones | As strict. A milestone would undo the lagging checkpoint that they are about |
+| `a_receiver_starts_on_a_full_disk`, `a_disk_that_an_earlier_version_has_filled...`, `..._has_to_take_a_new_anchor` | The `reserve` is removed first | As strict. With it they would have more room than before |
+| `a_restored_receiver_that_fills...` | It must pass, waits for a piece of the checkpoint and not any item, and has a second case | The first case demands the cure as before. The new one demands only a confirmation |
+| `a_backup_that_is_restored_over_a_long_log...`, `..._that_has_rotted`, `a_full_receiver_serves_its_readers...`, `the_longest_message_gets_through...` | Expected failures that now pass | The same steps and limits. The first also demands a true copy |
+| `the_last_file_is_missed_if_it_is_deleted...`, `two_receivers_that_have_both_lost...` | A shared helper, and one more assertion | Unchanged, and stricter |
+| `a_relay_that_restarts_refuses_an_old_charter` | It must pass, also after a reload and in `scree check` | Stricter |
+| The drill `old-after-pruning` | It reads the last 10,000 again, chosen after the drain | The drill was wrong: it could choose a place that was rightly pruned by then. The old length varied from about 7,000 up |
+| `test_both_clients_get_through_a_narrow_line` | A second case | The first has the same load and rate |
+| `version_8_is_sealed_as_it_always_was`, `outdated-refill.patch` | They follow a new version and a changed line | As strict |
+| `links_of_32_kbit_s_are_used`, which is expected to fail | It expects the long gap, and no longer that the share holds as well | The limits are the same, and it still fails. On seeds 1 to 12 the gap is 33 to 73 s and the share 11 to 48%, so the share had held by luck. **Looser** in that. Not yet checked |

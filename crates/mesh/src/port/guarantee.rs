@@ -7,12 +7,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use itertools::Itertools;
 use scree_base::{Instant, NodeId};
 
-use super::Port;
 use super::presence::Stamp;
 use super::seal::{Status, Ticket};
+use super::{Port, TICK};
 use crate::Connection;
-use crate::guarantee::tuning::{LINE_RATE, MBIT_S, MEMORY_MIN};
-use crate::guarantee::{Backlog, Beacons, Ladder, Layer, Plan, Progress, Turns};
+use crate::guarantee::tuning::{HINT_BYTES, LINE_RATE, MBIT_S, MEMORY_MIN};
+use crate::guarantee::{Backlog, Beacons, Ladder, Layer, Plan, Progress, RoundTrip, Turns};
 use crate::outbox::Outbox;
 use crate::wire::{Answer, Course, Delivery, Mac, PacketId, VerifiedPacket};
 
@@ -31,6 +31,7 @@ pub struct Guarantee {
     active_since: Instant,
     /// When the latest packet that it has answered was sent. Its status is no older, whatever relays have hoarded.
     informed_as_of: Instant,
+    round_trip: RoundTrip,
 }
 
 /// What a [`Delivery`] holds for the origin.
@@ -50,7 +51,8 @@ impl Guarantee {
         if self.working_since.is_some() { Layer::Guarantee } else { Layer::Fast }
     }
 
-    pub fn handle_answered(&mut self, sent_at: Instant) {
+    pub fn handle_answered(&mut self, now: Instant, sent_at: Instant, is_flood: bool) {
+        self.round_trip.handle_answer(now, sent_at, is_flood);
         self.informed_as_of = self.informed_as_of.max(sent_at);
     }
 
@@ -78,17 +80,24 @@ impl Port {
 
     /// While the far end's guarantee has its turn, relays carry nothing else, so ours works too if it has data.
     pub(super) fn take_turns(&mut self, now: Instant) {
+        if self.is_routing() {
+            self.guarantee.round_trip.handle_wait(TICK);
+        }
         let is_active = self.is_active();
-        let Guarantee { turns, ladder, active_since, informed_as_of, .. } = &mut self.guarantee;
+        let Guarantee { turns, ladder, active_since, informed_as_of, round_trip, .. } = &mut self.guarantee;
         *active_since = if is_active { *active_since } else { now };
         let progress = Progress {
             end: self.outbox.end(),
             through: self.outbox.through(),
             delivered_bytes: self.delivered_bytes,
             silence: now - *informed_as_of.max(active_since),
+            round_trip: round_trip.least().unwrap_or_default(),
         };
         turns.observe(now, progress, ladder.as_ref().map_or(Duration::ZERO, Ladder::highest_ceiling));
-        if ladder.as_mut().is_some_and(Ladder::poll_cut_off) {
+        let is_cut_off = ladder.as_mut().is_some_and(Ladder::poll_cut_off);
+        let is_cut_off = is_cut_off || self.is_turn_vain(now);
+        let turns = &mut self.guarantee.turns;
+        if is_cut_off {
             turns.handle_cut_off(now, self.router.measured_rtt());
             self.router.handle_stranded();
         }
@@ -129,13 +138,7 @@ impl Port {
             self.build_ladder(now);
         }
         let silence = self.ticket.map_or(Duration::MAX, |_| now - self.heard_at);
-        while let Some(plan) = self
-            .with_ladder(|ladder, backlog, rng| {
-                ladder.handle_timeout(now, backlog);
-                ladder.poll_plan(now, silence, backlog, rng)
-            })
-            .flatten()
-        {
+        while let Some(plan) = self.poll_plan(now, silence) {
             self.launch_plan(now, plan);
         }
     }
@@ -144,6 +147,13 @@ impl Port {
     pub(super) fn handle_timed_packet(&mut self, now: Instant, giver: Connection, packet: VerifiedPacket) {
         let (id, life) = (packet.id(), packet.life);
         self.slide.forward(now, &packet, Some(giver), None);
+        // Only a path that has worked for the far end gets much data, and it will most likely serve the other way too.
+        if let Some((ladder, timetable)) = self.guarantee.ladder.as_mut().zip(packet.timetable())
+            && packet.packet().body.len() > HINT_BYTES
+        {
+            ladder
+                .hint(&timetable.stops.iter().rev().map(|stop| stop.node).filter(|node| node.is_relay()).collect_vec());
+        }
         if self.unpack(now, packet).is_some() {
             let (ticket, through) = self.inbox.standing(life);
             let (status, stamp) = (self.status.clone(), self.presence.stamp(now));
@@ -168,15 +178,29 @@ impl Port {
     }
 
     pub(super) fn abandon_ladder_flights(&mut self) {
-        self.with_ladder(|ladder, backlog, _| ladder.abandon(backlog));
+        self.with_ladder(|ladder, backlog| ladder.abandon(backlog));
     }
 
     fn has_turn(&self) -> bool {
         !self.settings.fast_router || self.guarantee.turns.layer() == Layer::Guarantee
     }
 
+    /// Whether the ladder is about to take the mesh, though no answer could come back within its timetables.
+    fn is_turn_vain(&mut self, now: Instant) -> bool {
+        let Guarantee { turns, working_since, round_trip, .. } = &self.guarantee;
+        if turns.layer() == Layer::Fast || working_since.is_some() {
+            return false;
+        }
+        let Some(round_trip) = round_trip.least() else { return round_trip.is_awaited() };
+        if self.guarantee.ladder.is_none() {
+            self.build_ladder(now);
+        }
+        self.guarantee.ladder.as_mut().is_some_and(|ladder| !ladder.admits(now, round_trip))
+    }
+
     fn change_layer(&mut self, now: Instant, works: bool) {
         self.guarantee.working_since = works.then_some(now);
+        self.guarantee.round_trip.handle_abandoned();
         self.abandon_ladder_flights();
         self.abandon_flights();
         if works && self.guarantee.ladder.is_none() {
@@ -203,11 +227,17 @@ impl Port {
         self.guarantee.needed_since.get_or_insert(now);
     }
 
+    fn poll_plan(&mut self, now: Instant, silence: Duration) -> Option<Plan> {
+        let (ladder, backlog) = (self.guarantee.ladder.as_mut()?, &mut Admitted(&mut self.outbox, self.ticket));
+        ladder.handle_timeout(now, backlog);
+        ladder.poll_plan(now, silence, backlog, |peer| self.slide.forwarder.is_busy(now, peer), &mut self.rng)
+    }
+
     fn launch_plan(&mut self, now: Instant, plan: Plan) {
         let body = self.seal_body(now, plan.pieces());
         let packet = self.sign_body(&body, Course::Timed(plan.timetable.clone()));
         self.router.traffic.guaranteed += 1;
-        self.with_ladder(|ladder, _, _| ladder.launch(packet.id(), plan));
+        self.with_ladder(|ladder, _| ladder.launch(packet.id(), plan));
         self.slide.forward(now, &packet, None, None);
     }
 
@@ -218,10 +248,10 @@ impl Port {
         let Some((life, Confirmation { ticket, through, status, stamp }, _)) = opened else { return };
         self.heard_at = now;
         self.presence.handle_answer(now, sent_at, stamp);
-        self.guarantee.handle_answered(sent_at);
+        self.guarantee.handle_answered(now, sent_at, false);
         let is_admitted = self.ticket == Some(ticket);
         let mut fresh_bytes = 0;
-        self.with_ladder(|ladder, backlog, _| {
+        self.with_ladder(|ladder, backlog| {
             ladder.handle_delivered(now, backlog, *packet, |Admitted(outbox, _), pieces| {
                 let arrived = pieces.into_iter().chain(Some(0..through)).filter(|_| is_admitted);
                 fresh_bytes = arrived.map(|range| outbox.handle_ack(range)).sum();
@@ -239,15 +269,12 @@ impl Port {
         let Some(relays) = self.guarantee.ladder.as_ref().and_then(|ladder| ladder.relays(packet)) else { return };
         let is_witness = |&relay: &NodeId| self.report_key(relay).is_some_and(|key| key.unwrap(packet, &mut chain));
         let witnesses = relays.take_while(is_witness).count();
-        self.with_ladder(|ladder, backlog, _| ladder.handle_failed(backlog, packet, witnesses));
+        self.with_ladder(|ladder, backlog| ladder.handle_failed(backlog, packet, witnesses));
     }
 
-    fn with_ladder<T>(
-        &mut self,
-        work: impl FnOnce(&mut Ladder, &mut Admitted, &mut rand_chacha::ChaCha20Rng) -> T,
-    ) -> Option<T> {
+    fn with_ladder<T>(&mut self, work: impl FnOnce(&mut Ladder, &mut Admitted) -> T) -> Option<T> {
         let ladder = self.guarantee.ladder.as_mut()?;
-        Some(work(ladder, &mut Admitted(&mut self.outbox, self.ticket), &mut self.rng))
+        Some(work(ladder, &mut Admitted(&mut self.outbox, self.ticket)))
     }
 }
 
