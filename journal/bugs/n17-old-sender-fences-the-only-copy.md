@@ -33,12 +33,11 @@ stops and says so. The other takes the stream back when it is heard again.
 
 `an_old_sender_does_not_fence_one_that_is_paused_in_a_refill` failed without that, and the tester's three cases pass.
 
-**Attacked.** Another tester gave the receiver a new anchor, which hid that another sender had served. Now the receiver's folder shows that too, by its generation or by going further than this machine has written.
-The receiver also took the old sender's stop for its own, which ended readers, and warned of one copy for as long as that sender ran. It now does neither. The same test has these cases, and failed before.
-
 It costs 16 bytes in a grant. If the newer machine is really gone, and the receiver's holes with it, the live stream now waits for `scree reinstate --overrule`. A standby that can fill the holes needs none,
 nor does the machine that served last if it has lost its folder. A copy of that machine's anchor passes for it, and damage that the receiver has yet to find cannot count.
 
 **Attacked.** With real processes it held beside a sender that had stopped, when both started at once, through a restart of either end or the relay, and under a live backlog. The wait of 5 s did not: a pause of 6 s of the receiver or of the newest sender had the only copy fenced, and so had links of 200 kbit/s, on which one batch takes longer. All three pass since the sequel.
 
 **Attacked.** The sequel's three cases pass. But at 56f564e the old sender still fenced the only copy if the receiver's anchor was new: for a round trip after a new machine had adopted the checkpoint, or after a start without the anchor in the refill (3 of 3 each). Its folder has joined the newest generation by then, and only its anchor was compared. Also, while the old sender stops, the receiver says so for 5 s as if it were the stream's stop. That ends its readers, with the advice to overrule (4 of 4).
+Both are mended. The receiver's folder now shows too that another sender has served, by its generation or by going further than this machine has written. That stop has its own words, and the receiver does not share it.
+The same test has these cases, and failed before.

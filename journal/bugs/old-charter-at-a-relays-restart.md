@@ -21,4 +21,5 @@ the charter's, so putting `/etc/scree` back leaves the notes alone. Whoever can 
 
 One empty file and one sync for each charter. A relay with an old charter is down until it gets the new one. Under the earlier unit it cannot write: it warns, and runs as before.
 
-**Attacked.** A real relay refused the old charter at a reload, in `scree check` and at a start from three working folders. Its unit was not run. An endpoint keeps its notes with its data, so on an empty disk it takes an old charter, although its anchor is kept.
+**Attacked.** A real relay refused the old charter at a reload, in `scree check` and at a start from three working folders. Its unit was not run. An endpoint kept its notes only with its data, so on an empty disk it took an old charter.
+It now keeps them in its anchor too (`an_endpoint_that_has_lost_its_data_refuses_an_old_charter`, which failed before).

@@ -13,9 +13,6 @@ Within one generation only an end's own anchor could show its folder to be short
 Each end measures the other's folder by its own note too. The grant carries the receiver's, which is all that it had written. The sender's is [the saved mark](n11-dead-history-before-a-checkpoint.md),
 since a current receiver may lack the rest. A receiver whose folder has joined its generation on another machine is held to all that the sender had written: that machine may have output it.
 
-**Attacked.** Another tester got past the first form twice. A backlog from an earlier generation did not count, so the sender now notes its log's end anew in each. And only a blank anchor showed a folder to be borrowed, not one from a drill.
-A receiver's anchor is also behind its own folder in each handshake, so its note now says which generation a folder has joined on that machine.
-
 ## Test
 
 `a_standby_on_a_backup_from_the_last_generation_refills_no_empty_or_old_end` and `a_standby_receiver_gives_no_positions_that_were_output...` in `recovery/standbys.rs`. Both failed without the fix, and the tester's cases pass.
@@ -27,3 +24,4 @@ A current receiver that has lost its anchor, beside a sender that has lost unsav
 A receiver that is put back with its anchor, beside an emptied sender, is still believed if it lacks only what was output and not yet saved. It is then just like a current one.
 
 **Attacked.** The tester's cases pass, as did some 700 rounds that restored, emptied or replaced either end or both. Two cases still gave positions to other messages at 56f564e, each with a standby receiver and an emptied sender. If the sender had written nothing in the last generation, a new anchor was measured by that older write in place of the saved mark, and saved positions went (3 of 3). And a standby that had once served was held only to the saved mark, so a position that had been read went (4 of 4).
+Both are mended. The sender notes its log's end anew in each generation. And since a receiver's anchor is behind its own folder in each handshake, its note now says which generation a folder has joined on that machine.

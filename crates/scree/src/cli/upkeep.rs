@@ -87,7 +87,7 @@ fn check_node(path: &Path) -> Result<()> {
     let mut expiries = vec![Expiry::of_charter(&identity.charter)];
     if let Some(endpoint) = &config.endpoint {
         endpoint.check_exposure()?;
-        scree::check_data(&endpoint.data, &identity.charter)?;
+        scree::check_data(&config, &identity.charter)?;
         expiries.extend(endpoint.policy()?.into_iter().flat_map(|policy| policy.expiries));
     } else {
         serials::check_relay(&config, &identity.charter)?;

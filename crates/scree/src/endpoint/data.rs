@@ -62,18 +62,19 @@ fn anchor_path(config: &Config) -> Result<(PathBuf, bool)> {
     Ok(chosen.map_or_else(|| (config.path.with_extension("anchor"), false), |path| (path, true)))
 }
 
-/// Whether an endpoint would start on a data folder, which may be in use or may not exist yet.
-pub fn check_data(path: &Path, charter: &Verified<Charter>) -> Result<()> {
-    check(&serials::list(path), charter)
+/// Whether an endpoint would start on its data folder and its anchor, which may be in use or may not exist yet.
+pub fn check_data(config: &Config, charter: &Verified<Charter>) -> Result<()> {
+    check(&[serials::list(&config.endpoint()?.data), serials::list(&anchor_path(config)?.0)].concat(), charter)
 }
 
-/// Checks the folder, and notes the format and the charter in it. A full disk is no reason to refuse either.
-pub fn claim(disk: &dyn Disk, charter: &Verified<Charter>) -> Result<()> {
-    let files = disk.list()?;
-    check(&files, charter)?;
-    for marker in [FORMAT.to_owned(), serials::note(charter)] {
-        if !files.contains(&marker) {
-            disk.create(&marker).and_then(|_| disk.sync()).ok();
+/// Checks the folders, and notes the format in the first and the charter in both. A full disk is no reason to refuse.
+pub fn claim(data: &dyn Disk, anchor: &dyn Disk, charter: &Verified<Charter>) -> Result<()> {
+    let (files, anchored) = (data.list()?, anchor.list().unwrap_or_default());
+    check(&[&files[..], &anchored].concat(), charter)?;
+    let note = serials::note(charter);
+    for (disk, files, marker) in [(data, &files, FORMAT), (data, &files, &note), (anchor, &anchored, &note)] {
+        if !files.iter().any(|name| name == marker) {
+            disk.create(marker).and_then(|_| disk.sync()).ok();
         }
     }
     Ok(())

@@ -50,12 +50,12 @@ pub fn run_endpoint(
     disk: Arc<dyn Disk>,
     on_ready: impl FnOnce(),
 ) -> Result<()> {
-    let papers = Papers::new(config.endpoint()?, identity.charter.clone(), disk.clone())?;
+    let anchor = lock_anchor(config, &disk)?;
+    let papers = Papers::new(config.endpoint()?, identity.charter.clone(), disk.clone(), anchor.clone())?;
     let (endpoint, Identity { charter, key, .. }) = (config.endpoint()?, identity.clone());
     let port = Port::new(charter.clone(), key.clone(), endpoint.mesh.clone(), rand::random());
     let mesh = EventLoop::new(port.with_guarantee_bytes(config.guarantee_bytes), Apart(network), identity);
     let exclusions = Exclusions::start(disk.clone(), mesh.handle())?;
-    let anchor = lock_anchor(config, &disk)?;
     let unreadable = || format!("cannot open the log in {}", endpoint.data.display());
     let (node, settings, seed) = (charter.node, endpoint.stream.clone(), rand::random());
     if node == NodeId::SENDER {

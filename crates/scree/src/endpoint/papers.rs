@@ -21,13 +21,19 @@ pub struct Papers {
     pub access: Option<Arc<Access>>,
     charter: watch::Sender<Arc<Verified<Charter>>>,
     disk: Arc<dyn Disk>,
+    anchor: Arc<dyn Disk>,
 }
 
 impl Papers {
-    pub fn new(config: &EndpointConfig, charter: Verified<Charter>, disk: Arc<dyn Disk>) -> Result<Papers> {
+    pub fn new(
+        config: &EndpointConfig,
+        charter: Verified<Charter>,
+        disk: Arc<dyn Disk>,
+        anchor: Arc<dyn Disk>,
+    ) -> Result<Papers> {
         let access = config.policy()?.map(Access::new).map(Arc::new);
-        data::claim(&*disk, &charter)?;
-        Ok(Papers { access, charter: watch::Sender::new(charter.into()), disk })
+        data::claim(&*disk, &*anchor, &charter)?;
+        Ok(Papers { access, charter: watch::Sender::new(charter.into()), disk, anchor })
     }
 
     pub fn charter(&self) -> Arc<Verified<Charter>> {
@@ -48,7 +54,7 @@ impl Papers {
     ) -> Result<()> {
         ensure!(config.tls.is_some() == self.access.is_some(), "it takes a restart to turn TLS on or off");
         let policy = config.policy()?;
-        data::claim(&*self.disk, &identity.charter)?;
+        data::claim(&*self.disk, &*self.anchor, &identity.charter)?;
         if let Some((access, policy)) = self.access.as_ref().zip(policy) {
             access.reload(policy);
         }

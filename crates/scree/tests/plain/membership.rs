@@ -262,6 +262,19 @@ fn a_change_that_failed_halfway_is_finished_and_reported_by_the_next_run() {
 }
 
 #[test]
+fn an_endpoint_that_has_lost_its_data_refuses_an_old_charter() {
+    let mut mesh = Mesh::init();
+    let old = fs::read(mesh.path("receiver/charter")).unwrap();
+    mesh.succeed("member unlink r0 r1", "");
+    mesh.start("receiver");
+    mesh.kill("receiver");
+    fs::remove_dir_all(mesh.path("receiver/data")).unwrap();
+    fs::write(mesh.path("receiver/charter"), old).unwrap();
+    mesh.fail("check --config receiver/config.toml", "", "does not go back to charter 1");
+    Process::start(&mesh, "receiver --config receiver/config.toml").fail("does not go back to charter 1");
+}
+
+#[test]
 fn a_relay_that_restarts_refuses_an_old_charter() {
     for is_reloaded in [false, true] {
         let mut mesh = Mesh::init();

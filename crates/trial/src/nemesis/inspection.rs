@@ -23,10 +23,18 @@ pub fn is_intact<E: Role>(host: &Host<E>, signed: Mark) -> bool {
 
 /// The positions that no file has, although a later one is there. Files that were copied at different times leave those.
 pub fn gaps(disk: &SimDisk) -> Spans {
+    let log = sifted_log_of(disk);
+    log.held().gaps_in(Span::new(1, log.reach()))
+}
+
+pub fn reach(disk: &SimDisk) -> u64 {
+    sifted_log_of(disk).reach()
+}
+
+fn sifted_log_of(disk: &SimDisk) -> Log {
     let disk = disk.snapshot();
     scree_log::drop_earlier_versions(&disk).expect("bad sectors are taken for zeros");
-    let log = log_of(&disk);
-    log.held().gaps_in(Span::new(1, log.reach()))
+    log_of(&disk)
 }
 
 fn log_of(disk: &SimDisk) -> Log {
