@@ -310,8 +310,8 @@ These are the changes under `net`, `lab` and `faults` from c69c06f to 9c99fd2. T
 
 | test | the change | verdict |
 |---|---|---|
-| `junk_that_turns_over_faster...` | An expected failure in `hoard.rs` became a test of two sessions in `hostile.rs` | The old form was wrong: it gave both the same kind of turnover, so no fix could pass it. As strict for what comes in, with the same ratio of two. But the test sets `taken_bytes` itself, no test shows that the machine does, and none covers junk that asks for answers |
-| `parity_mends_nine_full_groups_in_ten...` | An expected failure is now given two extra checks by hand. The seed and the limit are the same | The old form could be passed only by more parity on every link. Alone the new one is **looser**. With `a_link_that_loses_a_tenth_gets_extra_checks` it is as strict, and it also compares the bytes. That second test has no deadline, so it would hang and not fail |
+| `junk_that_turns_over_faster...` | An expected failure in `hoard.rs` became a test of two sessions in `hostile.rs` | The old form was wrong: it gave both the same kind of turnover, so no fix could pass it. As strict for what comes in, with the same ratio of two. The test sets `taken_bytes` itself, and one in `sliding.rs` shows that the machine does. None covers junk that asks for answers |
+| `parity_mends_nine_full_groups_in_ten...` | An expected failure is now given two extra checks by hand. The seed and the limit are the same | The old form could be passed only by more parity on every link. Alone the new one is **looser**. With `a_link_that_loses_a_tenth_gets_extra_checks` it is as strict, and it also compares the bytes. That second test fails after 60 s, by its rig's deadline |
 | `frames_spared` in `sparing.rs` | The new interface | As strict: the same frames, times and limits |
 | `hoarders_that_leave_the_stream_too_little...`; two tests in `frame.rs`; three in `quic/tests` | A bound or a sum has a new name | As strict: the same 6 MiB and the same sums |
 | `SeesLoss` in `loopback.rs` | It notes a reset, and gives a path of 600 ms | As strict. Only the move of a cramped link looks at that path, and that takes a backlog for 5 s |
@@ -367,3 +367,24 @@ None of these had been listed. They were judged by reading, and not run.
 | `version_8_is_sealed_as_it_always_was`, `outdated-refill.patch` | They follow a new version and a changed line | As strict |
 | `links_of_32_kbit_s_are_used`, which is expected to fail | It expects the long gap, and no longer that the share holds as well | The limits are the same, and it still fails. On seeds 1 to 12 the gap is 33 to 73 s and the share 11 to 48%, so the share had held by luck. **Looser** in that. Not yet checked |
 | The trial's excuse for a backup without a tag | It covers only the positions that the restore has taken, and only until that recovery is complete | Not yet checked. Stricter: it used to excuse any report of damage for the rest of the run |
+| `an_old_sender_takes_over_from_one_that_has_died_in_a_refill` | It must stop, and go on after `--overrule` | Not yet checked. The old test demanded [the bug](bugs/n17-old-sender-fences-the-only-copy.md): its dead sender cannot be told from a paused one. Another test keeps the takeovers that need no operator |
+| `read_at_a_full_receiver`, and its two tests | No read may succeed at any step while the receiver is short. The three cases that passed go without the sender's note of receipts | Not yet checked. With that note the receiver adopts a checkpoint and is no longer short, so those would not reach the rule that they guard |
+| Two tests of N11 in `histories.rs` | They also, or only, go without that note | Not yet checked. For the same reason |
+| `world_with_last_words`, and two tests of bad sectors in `damage.rs` | The sender first begins a new segment | Not yet checked. They need their messages in one file, and had that by the luck of the dice. No assertion changed, and they pass on the earlier code too |
+| The digest of the format `stream` | New, within version 8 | Not yet checked. A grant has two more fields, and a shorter digest |
+| `the_bulk_lane_gets_a_third...` | It counts the last bulk item that went before, as the queue does. The bounds are the same | It had never passed. A second reader finds it as strict: the band is as wide, the old count was short by the turn that the queue rightly charges for that item, and it fails with a weight of 1 or 3, with turns saved up by either lane, and with items counted for bytes |
+| `live_messages_pass_a_refill_on_a_wide_link_that_narrows` | The link narrows when half of the history is back, for at 22 s. The bounds are the same | Since [refills start at once](bugs/s2-refill-starts-slowly.md), this one was over by then, and the test saw none. Without the recall a message waits 17 s, and it fails. Not yet checked |
+| `links_of_32_kbit_s_are_used`, which is expected to fail | It expects the long gap, and no longer that the share holds as well | The limits are the same, and it still fails. On seeds 1 to 12 the gap is 33 to 73 s and the share 11 to 48%, so the share had held by luck. **Looser** in that. Not yet checked |
+
+## With spreading
+
+| test | the change | verdict |
+|---|---|---|
+| The ladder's own, in `guarantee.rs` and `timed_attacks.rs` | They turn spreading off, as well as the fast router | Or it would make up for a fault of the ladder. The limits are the same. Not yet checked |
+| The unit tests of `turns.rs` | Rewritten for three layers | They state the schedule, which has changed. Not yet checked |
+| `a_narrow_line_that_is_not_stated_is_used` and `a_path_of_200_relays_is_used`, which are expected to fail | They expect the long gap, and no longer a small share | Stricter: the share must now hold. Not yet checked |
+| `links_of_32_kbit_s_are_used`, `a_long_path_with_a_link_that_flaps_is_used`, `a_thin_siege...` and two in `gangs.rs` | No longer expected to fail | The limits are the same |
+| The digest of the format `stream` | New, within version 8 | Not yet checked. A grant has three more fields, and a shorter digest |
+| `the_bulk_lane_gets_a_third...` | It counts the last bulk item that went before, as the queue does. The bounds are the same | It had never passed. Not yet checked |
+| `a_backup_that_is_restored_over_the_last_file...` | It has a second case, in which the restore leaves a gap | Not yet checked. That is the layout which the new segment had taken from it. The sender stopped there, and [that is mended](bugs/s4-backup-with-a-gap.md) |
+| `a_full_receiver_holds_its_readers_although_its_anchor...` | It demands a hole, and no room to fill it | Not yet checked. This replaces "full and short", which the fix has made false |

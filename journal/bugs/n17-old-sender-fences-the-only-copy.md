@@ -41,3 +41,6 @@ nor does the machine that served last if it has lost its folder. A copy of that 
 **Attacked.** The sequel's three cases pass. But at 56f564e the old sender still fenced the only copy if the receiver's anchor was new: for a round trip after a new machine had adopted the checkpoint, or after a start without the anchor in the refill (3 of 3 each). Its folder has joined the newest generation by then, and only its anchor was compared. Also, while the old sender stops, the receiver says so for 5 s as if it were the stream's stop. That ends its readers, with the advice to overrule (4 of 4).
 Both are mended. The receiver's folder now shows too that another sender has served, by its generation or by going further than this machine has written. That stop has its own words, and the receiver does not share it.
 The same test has these cases, and failed before.
+
+The same tester named two relatives: a standby that has pruned what the receiver lacks, and one whose backup has holes, beside an empty receiver. Both now stop too
+(`a_standby_sender_that_has_holes_or_has_pruned_fences_no_whole_copy`, which failed before).

@@ -8,7 +8,7 @@ use arbitrary::Arbitrary;
 use bytes::Bytes;
 use scree_base::{Instant, NodeId, Signed};
 use scree_mesh::limits::DELIVERY_BYTES_MAX;
-use scree_mesh::wire::{Answer, Beacon, Course, Delivery, Frame, Packet, PacketId, ReportKey, Stop, Timetable};
+use scree_mesh::wire::{Answer, Beacon, Course, Delivery, Frame, Mode, Packet, PacketId, ReportKey, Stop, Timetable};
 
 use super::Bench;
 use super::step::Step;
@@ -19,7 +19,7 @@ use crate::clock::Magnitude;
 const TIMETABLE_MAX: Duration = Duration::from_millis(u16::MAX as u64);
 const BODY_BYTES_MAX: u32 = 33 << 10;
 /// Of the origin's newest life, which no step can outbid.
-const LAST_EPOCH: u8 = 4;
+pub const LAST_EPOCH: u8 = 4;
 
 #[derive(Clone, Copy, Debug, Arbitrary)]
 pub enum TimedStep<'a> {
@@ -84,7 +84,8 @@ impl TimedStep<'_> {
         match self {
             TimedStep::Other(step) => step.take(bench, 0),
             TimedStep::Beacon { peer, of_receiver, epoch, age, is_exclusive, is_forged } => {
-                let beacon = Beacon { is_exclusive, ..bench.beacon(of_receiver, epoch % LAST_EPOCH, age) };
+                let mode = if is_exclusive { Mode::Exclusive } else { Mode::Open };
+                let beacon = Beacon { mode, ..bench.beacon(of_receiver, epoch % LAST_EPOCH, age) };
                 let signer = if is_forged { hostile(0) } else { beacon.origin };
                 bench.send(hostile(peer), &Frame::Beacon(CAST.key(signer).sign(beacon)));
             }
@@ -150,7 +151,7 @@ impl Bench {
         let started = Duration::from_secs(3600) * u32::from(LAST_EPOCH + 1 - epoch);
         let time_us = (self.clock.now + started - (Instant::START + age.into())).as_micros() as u64;
         let origin = NodeId::from_index(of_receiver.into());
-        Beacon { origin, epoch: epoch.into(), life: life(epoch), time_us, is_exclusive: false }
+        Beacon { origin, epoch: epoch.into(), life: life(epoch), time_us, mode: Mode::Open }
     }
 
     /// Its path has one relay before this one, and three after it.
@@ -213,6 +214,6 @@ impl Bench {
     }
 }
 
-fn is_signed_by<T: scree_base::Signable + Clone>(signed: &Signed<T>, node: NodeId) -> bool {
+pub fn is_signed_by<T: scree_base::Signable + Clone>(signed: &Signed<T>, node: NodeId) -> bool {
     signed.clone().verify(&CAST.key(node).public().signing).is_ok()
 }

@@ -389,8 +389,8 @@ enum Anchor {
 }
 
 /// Both ends restart. The receiver is full and lacks saved messages, which the sender's checkpoint is too early to show.
-/// It must serve no reader until it has got past those. Says whether it is still short of them for lack of room.
-fn read_at_a_full_receiver(is_old: bool, anchor: Anchor) -> Result<bool, Violation> {
+/// It must serve no reader until it has got past those. Gives its report, and whether it is still short of them.
+fn read_at_a_full_receiver(is_old: bool, anchor: Anchor) -> Result<(Report, bool), Violation> {
     let world = &mut World::new(1, Settings { readers: vec!["reader".into()], ..settings() }, 3);
     world.followers.clear();
     offer(world, 200).and_then(|()| world.run_for(A_WHILE))?;
@@ -420,15 +420,17 @@ fn read_at_a_full_receiver(is_old: bool, anchor: Anchor) -> Result<bool, Violati
         assert!(!is_behind || read(world, 1, false).unwrap() == 0, "it has served");
         world.now >= end
     })?;
-    let Report { state, synced_through, .. } = receiver(world).report();
-    Ok(state == State::StorageFailed && synced_through < head)
+    let report = receiver(world).report();
+    let is_short = report.synced_through < head;
+    Ok((report, is_short))
 }
 
 /// Seed 10019424 had the damage.
 #[test]
 fn an_old_or_damaged_receiver_holds_its_readers_although_it_is_full() -> Outcome {
     for (is_old, anchor) in [(true, Anchor::Kept), (true, Anchor::Lost), (false, Anchor::Kept)] {
-        assert!(read_at_a_full_receiver(is_old, anchor)?);
+        let (report, is_short) = read_at_a_full_receiver(is_old, anchor)?;
+        assert!(report.state == State::StorageFailed && is_short);
     }
     Ok(())
 }
@@ -436,7 +438,9 @@ fn an_old_or_damaged_receiver_holds_its_readers_although_it_is_full() -> Outcome
 /// Only the sender's anchor then shows that more was saved.
 #[test]
 fn a_full_receiver_holds_its_readers_although_its_anchor_was_restored_too() -> Outcome {
-    read_at_a_full_receiver(true, Anchor::Restored).map(drop)
+    let (Report { missing, detail, .. }, is_short) = read_at_a_full_receiver(true, Anchor::Restored)?;
+    assert!(!is_short && !missing.is_empty() && detail.is_some(), "it is to have a hole, and no room to fill it");
+    Ok(())
 }
 
 /// The sender dies before it has sent its list of refused readers, and a failed write would bar the next session.

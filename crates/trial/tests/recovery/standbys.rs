@@ -116,6 +116,52 @@ fn an_old_sender_takes_over_from_one_that_has_died_in_a_refill_once_it_is_told_t
     Ok(())
 }
 
+/// Its folder is of the last generation, and goes as far as the stream.
+#[test]
+fn a_standby_sender_that_has_holes_or_has_pruned_fences_no_whole_copy() -> Outcome {
+    for is_pruned in [false, true] {
+        let world = &mut world()?;
+        save_in_bulk(world)?;
+        let (disk, whole) = (world.sites[0].host.disk.clone(), world.sites[0].host.disk.snapshot());
+        if is_pruned {
+            world.settings.keep_bytes = Some(0);
+            world.start_sender(0).unwrap();
+            world.run_until("pruning", |world| sender_report(world).pruned_through > 500)?;
+            world.settings.keep_bytes = None;
+            restart_sender_on(world, whole);
+            world.run_until("two copies", |world| world.is_healthy())?;
+        } else {
+            disk.remove(disk.list().unwrap().iter().find(|name| name.ends_with(".log")).unwrap()).unwrap();
+        }
+        let standby = Host::new(disk.snapshot());
+        world.forward.flush();
+        restart_receiver_on(world, SimDisk::default());
+        if is_pruned {
+            world.forward.bytes_per_s = Some(1_000_000);
+            world.run_until("the refill", |world| receiver(world).report().refilled_bytes > 0)?;
+        }
+        world.sites[0].host = standby;
+        world.start_sender(0).unwrap();
+        world.run_for(PATIENCE)?;
+        assert_eq!(sender_report(world).stop, Some(Stop::Stranding), "pruned: {is_pruned}");
+    }
+    Ok(())
+}
+
+#[test]
+fn overruling_keeps_nothing_of_another_streams_anchor() -> Outcome {
+    let other = world()?;
+    let world = &mut World::new(2, settings(), 0);
+    let host = &mut world.sites[0].host;
+    host.anchor = other.sites[0].host.anchor.clone();
+    overrule(Arc::new(host.disk.clone()), Arc::new(host.anchor.clone())).unwrap();
+    world.start_sender(0).unwrap();
+    world.run_until("two copies", |world| world.is_healthy())?;
+    let Report { unsaved_lost, rolled_back, .. } = sender_report(world);
+    assert!(unsaved_lost.is_empty() && rolled_back.is_empty(), "it misses the other stream's messages");
+    Ok(())
+}
+
 /// The receiver's log is then of the newest generation, and its folder has yet to join that.
 #[test]
 fn an_overruled_sender_drops_its_unsaved_batches_for_a_receiver_that_was_catching_up() -> Outcome {
