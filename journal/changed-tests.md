@@ -338,7 +338,8 @@ These are the changes under `net`, `lab` and `faults` from c69c06f to 9c99fd2. T
 | The digest of the format `stream` | New, within version 8. A grant has two more fields, and a shorter digest | As strict: the same check, and the seed has both new fields. Version 8 began after c69c06f, and programs from before this change that call themselves 8 have another grant |
 | `the_history_of_two_machines_that_were_put_back_whole...` | An expected failure that now passes | Stricter: three lengths for one, a damaged batch, and a stop is demanded |
 | `a_senders_dead_branch_that_follows_on...` | An expected failure that now passes | As strict, by reading: the first of its three cases is the old story, with the open files copied too |
-| `the_bulk_lane_gets_a_third...` | It counts the last bulk item that went before, as the queue does. The bounds are the same | It had never passed. A second reader agrees: the queue charges that item, so the old bounds were off centre by its size. They are as narrow as before |
+| `the_bulk_lane_gets_a_third...` | It counts the last bulk item that went before, as the queue does. The bounds are the same | It had never passed. A second reader agrees: the queue charges that item, so the old bounds were off centre by its size. They are as narrow as before. Another saw it fail with a weight of 1 or 3, with turns saved up by either lane, and with items counted for bytes |
+| `live_messages_pass_a_refill_on_a_wide_link_that_narrows` | The link narrows when half of the history is back, for at 22 s | Not yet checked. Since [refills start at once](bugs/s2-refill-starts-slowly.md), this one was over by then, and the test saw none. Without the recall a message waits 17 s, and it fails |
 
 ## The stream's and the clients' tests since c69c06f, checked by a second reader
 
@@ -347,8 +348,8 @@ None of these had been listed. They were judged by reading, and not run.
 | test | the change | verdict |
 |---|---|---|
 | The trial's channel | Items wait in two lanes for a line with a rate, and `Clear` drops those that wait | A **kinder** model. It is a perfect port, with nothing under way when a line narrows. The product changed, so the old one was wrong. The seeds set no rate, and meet no difference |
-| `..._if_the_path_narrows_in_the_midst_of_a_refill`, `..._behind_a_backlog_of_its_own_size` | Expected failures that now pass, with the same limits | They pass on that model, and so say nothing of the port. `sim/tests/progress/refills.rs` has the real one, with **looser** bounds: 8 s for 5, and a fifth of the path for a quarter |
-| The three tests of `keeper/pace.rs` | Removed with that file | Two have successors in `recovery/refills.rs`. The third filled five paths, one with a round trip of 5 s, and has none: **looser**. A real refill [is slow on such a path](bugs/s2-refill-holds-up-stream.md) |
+| `..._if_the_path_narrows_in_the_midst_of_a_refill`, `..._behind_a_backlog_of_its_own_size` | Expected failures that now pass, with the same limits | They pass on that model, and so say nothing of the port. `sim/tests/progress/refills.rs` has the real one, with **looser** bounds: 8 s for 5, and a fifth of the path for a quarter. Those are now 5 s and a quarter, after a change to the port |
+| The three tests of `keeper/pace.rs` | Removed with that file | Two have successors in `recovery/refills.rs`. The third filled five paths, one with a round trip of 5 s, and had none: **looser**. A real refill [was slow on such a path](bugs/n37-refill-on-a-long-path.md), and `live_messages_do_not_slow_a_refill_on_a_long_path` now plays it, with half of the credit demanded in each round trip |
 | The two expected failures of `seams.rs` | One test, that a life is remembered or known to be forgotten | They demanded what no bounded list can give. The two stories `..._after_more_starts_than_are_remembered` demand the outcome |
 | The trial's `restored_gaps` | A sender may stop as damaged at a gap that its backup had | The trial was wrong: that folder has lost accepted messages. The excuse is tied to those positions, and ends with the recovery |
 | The trial's restores over a sender's folder | A backup without a tag counts as damage | Right for that stop, but **looser** than it had to be. `has_damaged` is never cleared, so it also excuses later reports of damage and failed starts at an impaired end, whether or not a segment was blanked |

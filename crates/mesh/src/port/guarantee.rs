@@ -52,6 +52,10 @@ impl Guarantee {
         self.layer
     }
 
+    pub fn round_trip(&self) -> Duration {
+        self.round_trip.least().unwrap_or_default()
+    }
+
     pub fn is_ending(&self) -> bool {
         self.turns.is_ending()
     }
