@@ -32,7 +32,7 @@ It no longer does if the receiver's anchor is ahead of it (`an_overruled_sender_
 ## Cost
 
 "Saved" comes later by one sync of the anchor, and under load by the rest of one commit and all of the next. No sync is added under load. While the sender's anchor fails or its commits hang, nothing more is called saved.
-The anchor's note grows from 60 bytes to 189, and earlier programs still read it.
+The anchor's note grows from 60 bytes to 189, and earlier programs still read it. The wait was not measured. The two ends alone, joined directly on three shared cores, saved over 100,000 messages a second in both of two runs.
 
 **Attacked.** With real processes the stop held for abandoned histories of 6 to 600 messages, after further starts of the sender, and for a restore over the folder. The fix brought one false stop. A receiver that is catching up keeps its old generation, so an overruled sender with unsaved messages took itself for the later one, and both stopped for a fork. That case passes since the sequel. So do a sender that is full of its backlog, and current folders that have lost either anchor or both.
 
