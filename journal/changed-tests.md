@@ -325,6 +325,12 @@ These are the changes under `net`, `lab` and `faults` from c69c06f to 9c99fd2. T
 |---|---|---|
 | The drill `intruders` | It reads with `--long` | Since [W10](bugs/w10-one-message-as-two.md) a plain read fails on its random payloads, whatever the rights. The checker found that, and proposed this change |
 | `narrow_links_are_used_both_ways` | Seeds 1 to 5, for seed 1 | Stricter, and still expected to fail. A second reader ran seeds 2 to 7, of which five fail |
+| `an_old_sender_takes_over_from_one_that_has_died_in_a_refill` | It must stop, and go on after `--overrule` | Not yet checked. The old test demanded [the bug](bugs/n17-old-sender-fences-the-only-copy.md): its dead sender cannot be told from a paused one. Another test keeps the takeovers that need no operator |
+| `read_at_a_full_receiver`, and its two tests | No read may succeed at any step while the receiver is short. The three cases that passed go without the sender's note of receipts | Not yet checked. With that note the receiver adopts a checkpoint and is no longer short, so those would not reach the rule that they guard |
+| Two tests of N11 in `histories.rs` | They also, or only, go without that note | Not yet checked. For the same reason |
+| `world_with_last_words`, and two tests of bad sectors in `damage.rs` | The sender first begins a new segment | Not yet checked. They need their messages in one file, and had that by the luck of the dice. No assertion changed, and they pass on the earlier code too |
+| The digest of the format `stream` | New, within version 8 | Not yet checked. A grant has three more fields, and a shorter digest |
+| `the_bulk_lane_gets_a_third...` | It counts the last bulk item that went before, as the queue does. The bounds are the same | It had never passed. Not yet checked |
 | `an_old_sender_takes_over_from_one_that_has_died_in_a_refill` | It must stop, and go on after `--overrule` | The test was wrong: it demanded [the bug](bugs/n17-old-sender-fences-the-only-copy.md), since its dead sender cannot be told from a paused one. As strict: the stop is demanded exactly, and the overruled sender must run within the old time. Another test keeps the takeovers that need no operator |
 | `read_at_a_full_receiver`, and its two tests | No read may succeed at any step while the receiver is short. The three cases that passed go without the sender's note of receipts | As strict for the three, which demand the same state and now read at every step. But they play a sender of an earlier version. With the note the receiver adopts a checkpoint and is no longer short: a second reader ran them so, and no read succeeded before that. The fourth is **looser**, as it has dropped the demand that the receiver is full and short, which the fix makes false. It still fails without the note |
 | Two tests of N11 in `histories.rs` | They also, or only, go without that note | The old ones were not wrong, but the note would now decide them. As strict: the same cases and assertions. The four cases with a damaged batch no longer run with the note. A second reader ran them so, and they pass |
@@ -363,6 +369,15 @@ None of these had been listed. They were judged by reading, and not run.
 | `links_of_32_kbit_s_are_used`, which is expected to fail | It expects the long gap, and no longer that the share holds as well | The limits are the same, and it still fails. On seeds 1 to 12 the gap is 33 to 73 s and the share 11 to 48%, so the share had held by luck. **Looser** in that. Not yet checked |
 | `a_sniper_is_silent...` (b799408) | It compares the medians of twenty seeds, for the sums of ten | The test was wrong, since sums follow the jitter. But the medians were **looser:** a sniper that lets half of its chances pass gave a factor of 3.3 and passed, where the sums gave 1.98 and failed. The second reader added that the median gain must be over 40 strikes. It is 55, and 28 for that sniper |
 | `among_scapegoats` | Seeds 1 to 7, for 1 and 2. Each must keep every bound but that of 40 ms on the wait. The median must keep that, two seeds 25 ms, and all 160 ms | The test was wrong: [one seed in six misses 40 ms](bugs/t3-lucky-router.md#what-is-open), whichever router was tried. Stricter about gaps, crossings and the usual wait, and **looser** about one seed's wait. `among_scapegoats_on_every_seed` keeps that, and is expected to fail. Not yet checked |
+| The trial's excuse for a backup without a tag | It covers only the positions that the restore has taken, and only until that recovery is complete | Not yet checked. Stricter: it used to excuse any report of damage for the rest of the run |
+| `an_old_sender_takes_over_from_one_that_has_died_in_a_refill` | It must stop, and go on after `--overrule` | Not yet checked. The old test demanded [the bug](bugs/n17-old-sender-fences-the-only-copy.md): its dead sender cannot be told from a paused one. Another test keeps the takeovers that need no operator |
+| `read_at_a_full_receiver`, and its two tests | No read may succeed at any step while the receiver is short. The three cases that passed go without the sender's note of receipts | Not yet checked. With that note the receiver adopts a checkpoint and is no longer short, so those would not reach the rule that they guard |
+| Two tests of N11 in `histories.rs` | They also, or only, go without that note | Not yet checked. For the same reason |
+| `world_with_last_words`, and two tests of bad sectors in `damage.rs` | The sender first begins a new segment | Not yet checked. They need their messages in one file, and had that by the luck of the dice. No assertion changed, and they pass on the earlier code too |
+| The digest of the format `stream` | New, within version 8 | Not yet checked. A grant has two more fields, and a shorter digest |
+| `the_bulk_lane_gets_a_third...` | It counts the last bulk item that went before, as the queue does. The bounds are the same | It had never passed. A second reader finds it as strict: the band is as wide, the old count was short by the turn that the queue rightly charges for that item, and it fails with a weight of 1 or 3, with turns saved up by either lane, and with items counted for bytes |
+| `live_messages_pass_a_refill_on_a_wide_link_that_narrows` | The link narrows when half of the history is back, for at 22 s. The bounds are the same | Since [refills start at once](bugs/s2-refill-starts-slowly.md), this one was over by then, and the test saw none. Without the recall a message waits 17 s, and it fails. Not yet checked |
+| `links_of_32_kbit_s_are_used`, which is expected to fail | It expects the long gap, and no longer that the share holds as well | The limits are the same, and it still fails. On seeds 1 to 12 the gap is 33 to 73 s and the share 11 to 48%, so the share had held by luck. **Looser** in that. Not yet checked |
 
 ## With spreading
 
@@ -388,3 +403,7 @@ The stories of the trial were also run. The rest were judged by reading.
 | The fuzz target `ladder` | Spreading is off | As strict: it plays the ladder alone, as before |
 | The beacons of the fuzz targets `frame`, `timed` and `ladder` | A mode, for a flag | As strict: the same two values. These steps never make the third |
 | The fuzzer of parity | A source is paying or a stranger, for known or not | As strict: the same two cases and bounds. It never plays one that is overdrawn |
+| The digest of the format `stream` | New, within version 8 | Not yet checked. A grant has three more fields, and a shorter digest |
+| `the_bulk_lane_gets_a_third...` | It counts the last bulk item that went before, as the queue does. The bounds are the same | It had never passed. Not yet checked |
+| `a_backup_that_is_restored_over_the_last_file...` | It has a second case, in which the restore leaves a gap | Not yet checked. That is the layout which the new segment had taken from it. The sender stopped there, and [that is mended](bugs/s4-backup-with-a-gap.md) |
+| `a_full_receiver_holds_its_readers_although_its_anchor...` | It demands a hole, and no room to fill it | Not yet checked. This replaces "full and short", which the fix has made false |

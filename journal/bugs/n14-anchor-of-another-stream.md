@@ -21,3 +21,6 @@ The reason and [the remedy](../../docs/stream.md#when-it-stops) name it.
 None.
 
 **Attacked.** With real processes at either end, the stop named the anchor and the remedy worked.
+
+**Attacked.** `--overrule` took over another stream's anchor along with its note, and the sender then reported that stream's positions as lost. It now clears the note
+(`overruling_keeps_nothing_of_another_streams_anchor`, which failed before).

@@ -11,10 +11,11 @@ Any gap among unsaved batches was taken for damage to the only copy, also when t
 ## Fix
 
 Such a folder, beside a current receiver, is cut at the gap. The sender names the positions as `unsaved_lost`, as on any backup. A folder that knows how far it went, by its last entry or its tag, still stops.
+A backup that is restored over the folder can leave such a gap too, and its second tag shows that it is one.
 
 ## Test
 
-`a_backup_with_a_gap_among_unsaved_messages_is_no_worse_than_an_empty_folder` in `recovery/accepted.rs`, which failed without the fix.
+`a_backup_with_a_gap_among_unsaved_messages_is_no_worse_than_an_empty_folder` in `recovery/accepted.rs`, and the second case of `a_backup_that_is_restored_over_the_last_file...`. Both failed without the fix.
 
 ## Cost
 

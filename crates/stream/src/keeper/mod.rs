@@ -272,9 +272,11 @@ impl Keeper {
         self.holes.without(&self.retention.lost)
     }
 
-    /// Whether this log, which goes up to `end`, has holes within `span` too or ends before that does.
+    /// Whether this log, which goes up to `end`, has pruned a part of `span`, has holes there too or ends before.
     pub fn lacks_part_of(&self, span: Span, end: u64) -> bool {
-        end < span.last || self.holes.at_or_after(span.first).is_some_and(|hole| hole.first <= span.last)
+        let has_pruned = span.first.max(self.retention.floors.receiver + 1) <= span.last.min(self.floor());
+        let has_hole = self.holes.at_or_after(span.first).is_some_and(|hole| hole.first <= span.last);
+        has_pruned || has_hole || end < span.last
     }
 
     /// Stops this process for good.
