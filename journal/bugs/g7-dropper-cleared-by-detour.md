@@ -11,7 +11,7 @@ It takes about three drops to make a suspect, and drops were forgotten within a 
 
 ## Fix
 
-Drops give way to the relay's next 12,000 packets, and by time alone only over five minutes. Only data counts in its favour. A suspect costs half an RTT.
+Drops give way to the relay's next 12,000 packets, and by time alone only over five minutes. Only data counts in its favour. A suspect costs a first copy half an RTT. When further copies paid that too, they shared a relay sooner, and `the_receivers_last_two_neighbours...` failed. The figures below are from that form.
 
 ## Test
 

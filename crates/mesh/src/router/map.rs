@@ -26,8 +26,7 @@ impl Map {
     pub fn price(&self, edge: Edge) -> f64 {
         let excluded = if self.is_excluded(edge) { EXCLUDED_PRICE * self.rtt } else { 0.0 };
         let strikes = STRIKE_PRICE * self.rtt * self.reputation.relay(self.graph.head[edge]).strikes.min(1.0);
-        let is_shunned = self.is_at_ease && self.droppers.is_shunned(&self.graph, edge);
-        let suspect = if is_shunned { SUSPECT_PRICE * self.rtt } else { 0.0 };
+        let suspect = if self.is_shunned(edge) { SUSPECT_PRICE * self.rtt } else { 0.0 };
         self.delays.time(edge) + self.risk_price(self.reputation.risk(edge)) + excluded + strikes + suspect
     }
 
@@ -38,6 +37,10 @@ impl Map {
     /// What a link costs on top of its price as its window fills.
     pub fn crowding(&self, edge: Edge) -> f64 {
         FULL_PRICE * self.rtt * self.delays.fill(edge).min(1.0).powi(6)
+    }
+
+    pub fn is_shunned(&self, edge: Edge) -> bool {
+        self.is_at_ease && self.droppers.is_shunned(&self.graph, edge)
     }
 
     /// Whether it leads to an excluded relay.
