@@ -167,6 +167,23 @@ fn a_certificate_cannot_fill_the_thread_with_cancelled_calls_however_often_it_co
     assert!(start.elapsed() > Duration::from_millis(3900), "{:?}", start.elapsed());
 }
 
+/// HTTP/2 may go through all open calls for each.
+#[test]
+fn settings_cost_more_beside_many_calls_and_a_heap_of_them_is_refused() {
+    let (mesh, _) = running_mesh();
+    let mut client = Client::connect(&mesh, "rival").unwrap();
+    client.take_settings();
+    (0..3000).for_each(|_| _ = client.call(&[EMPTY_THE_TABLE, HEALTH].concat()));
+    let mut send = |count| {
+        (0..count).for_each(|_| client.frame(SETTINGS, 0, 0, &[]));
+        client.sync()
+    };
+    let start = Instant::now();
+    (0..60).try_for_each(|_| send(50)).unwrap();
+    assert!(start.elapsed() > Duration::from_millis(1500), "{:?}", start.elapsed());
+    assert!(send(1000).is_err());
+}
+
 #[test]
 fn a_call_may_have_long_headers() {
     let (mesh, _) = running_mesh();

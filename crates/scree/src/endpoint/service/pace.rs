@@ -11,6 +11,9 @@ use crate::access::Holder;
 /// Each is several times what it takes, so that a client at its limit leaves most of a thread to the others.
 pub const TIME_PER_CALL: Duration = Duration::from_micros(50);
 pub const TIME_PER_FRAME: Duration = Duration::from_micros(2);
+pub const TIME_PER_HEADER_BYTE: Duration = Duration::from_nanos(20);
+/// Some frames have HTTP/2 go through all the calls of their connection.
+pub const TIME_PER_VISIT: Duration = Duration::from_nanos(300);
 /// Enough to begin and cancel all the calls that a connection may have, at once.
 const BURST: Duration = Duration::from_secs(1);
 

@@ -12,7 +12,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Sleep, sleep_until};
 
 use super::budget::Allowance;
-use super::pace::{Pace, TIME_PER_CALL, TIME_PER_FRAME};
+use super::pace::{Pace, TIME_PER_CALL, TIME_PER_FRAME, TIME_PER_HEADER_BYTE, TIME_PER_VISIT};
 use crate::access::{Holder, Lease, Quota};
 
 /// All producers may share one connection.
@@ -27,10 +27,13 @@ const TABLE_PATHS_MAX: usize = 4096 / 38 + 1;
 /// HTTP/2's buffer begins with 8 KiB, and doubles while it has no room for two frames.
 const BUFFER_BYTES_MIN: usize = 8 << 10;
 const BUFFER_FRAMES_MAX: usize = 4;
+/// In one read, which is paid for only afterwards. An honest client has a few such frames under way at most.
+const VISITS_MAX: usize = 25 * CALLS_MAX;
 
 const PREFACE_BYTES: usize = 24;
 const HEADERS: u8 = 1;
 const SETTINGS: u8 = 4;
+const GOAWAY: u8 = 7;
 const CONTINUATION: u8 = 9;
 const ACK: u8 = 0x01;
 const PADDED: u8 = 0x08;
@@ -47,6 +50,7 @@ pub struct Toll<R> {
     pace: Pace,
     /// For the frames of the read in hand.
     time: Duration,
+    visits: usize,
     pause: Option<Pin<Box<Sleep>>>,
     /// Of the next frame, which begins after `skip_bytes`.
     head: Vec<u8>,
@@ -88,6 +92,7 @@ impl<R> Toll<R> {
             allowance,
             pace,
             time: Duration::ZERO,
+            visits: 0,
             pause: None,
             head: Vec::new(),
             skip_bytes: PREFACE_BYTES,
@@ -105,6 +110,7 @@ impl<R> Toll<R> {
     }
 
     fn spend_time(&mut self) {
+        self.time += TIME_PER_VISIT * std::mem::take(&mut self.visits) as u32;
         self.pause = self.pace.spend(std::mem::take(&mut self.time)).map(|end| Box::pin(sleep_until(end)));
     }
 
@@ -138,8 +144,12 @@ impl<R> Toll<R> {
             self.charge_call()?;
         }
         match head.kind {
-            HEADERS => self.charge_block(head.bytes),
-            CONTINUATION => self.charge_block(self.block_bytes + head.bytes),
+            HEADERS => self.charge_block(0, head.bytes),
+            CONTINUATION => self.charge_block(self.block_bytes, head.bytes),
+            SETTINGS | GOAWAY => {
+                self.visits += self.slots.len();
+                (self.visits <= VISITS_MAX).then_some(())
+            }
             _ => Some(()),
         }
     }
@@ -153,7 +163,9 @@ impl<R> Toll<R> {
         self.tickets.send(ticket).ok()
     }
 
-    fn charge_block(&mut self, block_bytes: usize) -> Option<()> {
+    fn charge_block(&mut self, earlier_bytes: usize, bytes: usize) -> Option<()> {
+        let block_bytes = earlier_bytes + bytes;
+        self.time += TIME_PER_HEADER_BYTE * bytes as u32;
         self.block_bytes = Some(block_bytes).filter(|&bytes| bytes <= BLOCK_BYTES_MAX)?;
         self.longest_bytes = self.longest_bytes.max(block_bytes);
         if self.table != Table::Emptied {

@@ -1,0 +1,23 @@
+# C4, sequel: one certificate's settings starved the other clients
+
+**Found by** a tester of [the clients' pace](c4-calls-fill-the-thread.md).
+
+## How it showed
+
+A connection opened 3,000 calls, and changed its window's size again and again. Another certificate's reader got half of its messages or none, and the receiver reported `stuck`.
+
+## Cause
+
+HTTP/2 goes through all open calls for each such frame, which was charged like any other.
+
+## Fix
+
+`SETTINGS` and `GOAWAY` are charged for each call that the connection has had open at once, and headers by the byte. A read with over 300,000 such visits ends its connection, since it would be paid for too late.
+
+## Test
+
+`settings_cost_more_beside_many_calls_and_a_heap_of_them_is_refused` in `plain/frames.rs` failed without the fix. The tester's script passes. The charge for headers has no test.
+
+## Cost
+
+A client with 12,000 calls pays 4 ms for each change of its settings, and is cut off for over 25 at once.
