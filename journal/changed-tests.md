@@ -407,3 +407,13 @@ The stories of the trial were also run. The rest were judged by reading.
 | `the_bulk_lane_gets_a_third...` | It counts the last bulk item that went before, as the queue does. The bounds are the same | It had never passed. Not yet checked |
 | `a_backup_that_is_restored_over_the_last_file...` | It has a second case, in which the restore leaves a gap | Not yet checked. That is the layout which the new segment had taken from it. The sender stopped there, and [that is mended](bugs/s4-backup-with-a-gap.md) |
 | `a_full_receiver_holds_its_readers_although_its_anchor...` | It demands a hole, and no room to fill it | Not yet checked. This replaces "full and short", which the fix has made false |
+
+## With the cost of parity and the clients' last fixes, checked by a second reader
+
+| test | the change | verdict |
+|---|---|---|
+| The tests of `quic/parity.rs`, the victim of `quic/tests/hostile.rs`, and the fuzzed mender | They name a `Source` where they said whether it is known | As strict: they follow the product, and no assertion changed. The fuzzer never plays an overdrawn source, which only two unit tests do |
+| The bench of `sliding.rs`, and `interrupted` in `test_client.py` | A counter and a hook, for new tests | The old tests take the same steps |
+| `a_start_confirms_what_an_earlier_run_has_applied` | It demanded a commit for a while, and is now as it was | That demand was wrong, since a commit fails on a full disk. `test_consumer.py` demands the sync itself, and no write: stricter. The consumer of 56f564e makes no such call |
+| `test_nothing_that_an_exception_can_break...` | Renamed, and it forbids `threading` as well as grpcio | Stricter |
+| `test_a_reader_goes_on_while_its_program_exits` | A shared helper | The same program and assertion |

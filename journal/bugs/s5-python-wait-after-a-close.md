@@ -19,3 +19,5 @@ The error must also speak of a timeout. grpcio tells a silence from a close only
 ## Cost
 
 If a later grpcio changes those words, the wait no longer grows. The test of a narrow line would show that.
+
+**Attacked.** After two plain closes, both clients noticed a silence in about 6 s. On a line that the kernel held to 40 kbit/s, with a short and a long queue, the reader got the longest messages as soon as it did before. One run each, without TLS.

@@ -25,3 +25,5 @@ One sync and one call at each start.
 **Attacked.** An empty stream, a pruned mark and another stream's database all fared rightly. One thing broke at 56f564e: after a kill between SQLite's write and its sync, the start confirms that commit unsynced. With a played power cut after it, the command was pruned and lost to the consumer.
 
 So a start syncs SQLite's log first. To commit for that failed on a full disk, as a second tester showed. `tests/test_consumer.py` demands a sync and no write, and failed with the commit.
+
+**Attacked.** With the sync in place of the commit, a start after a kill before SQLite's sync does sync, and one whose database is on a full disk confirms.

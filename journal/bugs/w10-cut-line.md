@@ -27,3 +27,5 @@ Writes of 4 KiB in place of 64 where the pipe is nearly half full. The figures a
 **Attacked.** 150 kills cut no line, with messages of up to 64 KiB and pipes that were plain, of one page or non-blocking. A socket had 13 cuts in 50. Messages of 1 KB took 1.7 to 1.9 µs of CPU each, against 1.2 to 1.5 before, and those of 8 KB about twice what they did. A line over 4 KiB waits even at a pipe with room, for 9% of a core, so a parent that reads only after the exit now hangs on 15 KB.
 
 That was a first version, which waited for an empty pipe. A long line now waits only for room, and looks for it less and less often (`a_few_long_lines_need_not_be_read_before_the_command_ends`, which failed before).
+
+**Attacked.** At 61662e1, 400 kills cut no line, with lines around each size that matters, and pipes that were plain, of one page, of 1 MiB or non-blocking. A stalled consumer cost under 1% of a core, and 15 KB no longer wait.

@@ -29,3 +29,5 @@ That was a first version, which put the place back after an exception. All three
 
 A second tester broke that in turn. With the pure-Python protobuf a field takes a call to read, at which threads changed places. A `confirm` that starts a thread is not safe against exceptions, and fails at the exit of Python 3.12.1.
 And a forked child hung as it dropped the reader. So the field is read first, the thread starts with the reader, and only the parent closes the connection (`..._where_a_field_takes_a_call_to_read`, `test_a_forked_child...`).
+
+**Attacked.** At 00223f7 all the scripts of both testers pass on Python 3.11, and those for threads, `confirm` and the exit on 3.12.1 too.
