@@ -44,3 +44,8 @@ The same test has these cases, and failed before.
 
 The same tester named two relatives: a standby that has pruned what the receiver lacks, and one whose backup has holes, beside an empty receiver. Both now stop too
 (`a_standby_sender_that_has_holes_or_has_pruned_fences_no_whole_copy`, which failed before).
+
+**Attacked.** At 61662e1 those cases pass. The stop also held through restarts of the old sender or the receiver, and the newest sender took the stream back after a pause or a death.
+But **an old sender with an unsaved backlog still fenced the only copy**, if that backlog reached the end of the receiver's hole (4 of 4, with every anchor in place; backlogs of 0 and 100 stopped).
+By reading, its dead batches pass for what the receiver lacks, and after the adoption has cut them it judges by an inventory from before the cut.
+Also, a sender that has stopped and is left running takes over at the receiver's next restart, once the refill is done. That lost nothing that was saved.
