@@ -49,3 +49,5 @@ The same tester named two relatives: a standby that has pruned what the receiver
 But **an old sender with an unsaved backlog still fenced the only copy**, if that backlog reached the end of the receiver's hole (4 of 4, with every anchor in place; backlogs of 0 and 100 stopped).
 By reading, its dead batches pass for what the receiver lacks, and after the adoption has cut them it judges by an inventory from before the cut.
 Also, a sender that has stopped and is left running takes over at the receiver's next restart, once the refill is done. That lost nothing that was saved.
+The backlog is mended: a sender now counts only what the adoption would keep, and a current folder whose batches are to be cut knows by that alone that it was overtaken. The cut also leaves the keeper's inventory at once
+(`an_old_sender_with_a_backlog_does_not_fence_the_only_copy`, which failed before).

@@ -23,3 +23,6 @@ None. A backup with a gap that has the sender's very last commit is just like a 
 
 **Attacked.** The tester's case passes. So did 43 restores of backups with up to two files taken out, in and after outages, some with kills in the recovery: a numbered producer's messages all came out once and in order.
 On a standby with a new anchor such a backup still stops both ends as damaged, where an empty folder goes on (3 of 3). No anchor there shows it to be a backup.
+
+**Open:** a standby on such a backup stops too, and names the remedy (`a_standby_goes_on_from_a_backup_with_a_gap...` is expected to fail). Its anchor has seen nothing, so its folder is just a kept disk
+that was moved and has lost a file. To go on would delete accepted messages there.

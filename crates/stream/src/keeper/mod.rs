@@ -157,7 +157,8 @@ impl Keeper {
     }
 
     /// The saved position has jumped, and left a hole behind.
-    pub fn note_adopted(&mut self, position: u64) {
+    pub fn note_adopted(&mut self, position: u64, cut_after: Option<u64>) {
+        cut_after.into_iter().for_each(|last| self.inventory.held.remove(Span::new(last + 1, u64::MAX)));
         self.surveyed_through = position;
         self.schedule.hurry();
         self.find_holes();

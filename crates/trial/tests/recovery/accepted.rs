@@ -273,6 +273,18 @@ fn a_backup_with_a_gap_among_unsaved_messages_is_no_worse_than_an_empty_folder()
     Ok(())
 }
 
+/// Known issue. Without the anchor that is just a disk which was moved, and has lost a file of accepted messages.
+#[test]
+#[should_panic(expected = "Damaged")]
+fn a_standby_goes_on_from_a_backup_with_a_gap_among_unsaved_messages() {
+    let (world, disk) = &mut world_with_last_words_in_a_new_file().unwrap();
+    let backup = disk.snapshot();
+    backup.remove(&find_text(disk, LAST_WORDS).0).unwrap();
+    world.forward.flush();
+    world.sites[0].host = Host::new(backup);
+    demand_saved(world, 0).unwrap();
+}
+
 /// Seed 9101226. The spare has since taken the last message, or the one before it, which then leaves a gap.
 #[test]
 fn a_backup_that_is_restored_over_the_last_file_is_not_taken_for_damage() -> Outcome {

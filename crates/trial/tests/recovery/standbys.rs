@@ -116,6 +116,42 @@ fn an_old_sender_takes_over_from_one_that_has_died_in_a_refill_once_it_is_told_t
     Ok(())
 }
 
+/// The backlog reaches beyond the receiver's hole, and is dead. A receiver that has a backlog of its own to take has
+/// not joined the last generation, so without its anchor only its log shows the takeover.
+#[test]
+fn an_old_sender_with_a_backlog_does_not_fence_the_only_copy() -> Outcome {
+    for (has_anchor, backlog) in [(true, 0), (false, 0), (true, 100), (false, 100)] {
+        let world = &mut world()?;
+        world.followers.clear();
+        world.twins.guests = vec!["dead", "bulk"];
+        let standby = Host::new(world.sites[0].host.disk.snapshot());
+        assert_eq!(sender(world).handle_submit("dead", 1, &[b"x"; 900]), None);
+        run_commits(world);
+        let displaced = std::mem::replace(&mut world.sites[0].host, standby);
+        world.start_sender(0).unwrap();
+        world.run_until("two copies", |world| world.is_healthy()).and_then(|()| save_in_bulk(world))?;
+        world.receiver.kill();
+        sender(world).handle_submit("bulk", 401, &vec![[7; PAYLOAD_BYTES_MAX]; backlog]);
+        world.run_for(A_WHILE)?;
+        world.forward.flush();
+        world.forward.bytes_per_s = Some(1_000_000);
+        restart_receiver_on(world, SimDisk::default());
+        world.run_until("a checkpoint", |world| receiver(world).report().synced_through > 0)?;
+        world.run_for(Duration::from_millis(200))?;
+        if !has_anchor {
+            world.receiver.anchor = SimDisk::default();
+        }
+        world.sites[0].host = displaced;
+        world.forward.flush();
+        world.start_sender(0).and(world.start_receiver()).unwrap();
+        world.run_for(PATIENCE)?;
+        let Report { stop, synced_through, saved_through, .. } = sender_report(world);
+        assert!(matches!(stop, Some(Stop::Stranding | Stop::Outdated)), "the only copy is fenced: {stop:?}");
+        assert_eq!(synced_through - saved_through, 900, "it has adopted");
+    }
+    Ok(())
+}
+
 /// Its folder is of the last generation, and goes as far as the stream.
 #[test]
 fn a_standby_sender_that_has_holes_or_has_pruned_fences_no_whole_copy() -> Outcome {
