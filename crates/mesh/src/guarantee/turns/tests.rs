@@ -51,6 +51,24 @@ fn a_stream_that_the_ladder_keeps_up_with_is_never_spread() {
 }
 
 #[test]
+fn only_every_second_turn_of_the_ladder_ends_early() {
+    assert_eq!(lengths(&turns(600, |_| [100_000, u64::MAX, 0]), Guarantee)[..4], [2, 60, 2, 120]);
+}
+
+#[test]
+fn a_ladder_that_finds_no_path_makes_way_and_the_router_gets_three_round_trips() {
+    for (round_trip_s, router_s) in [(1, 16), (10, 30)] {
+        let turns = turns_by(80, |turns, now, progress| {
+            progress.round_trip = Duration::from_secs(round_trip_s);
+            if now == Instant::START + Duration::from_secs(15) {
+                turns.handle_cut_off();
+            }
+        });
+        assert_eq!(turns[..4], [(Fast, 10), (Guarantee, 5), (Spreading, 20), (Fast, router_s)]);
+    }
+}
+
+#[test]
 fn layers_that_deliver_nothing_leave_spreading_ever_more_of_the_time() {
     let turns = turns(400, |_| [0, 0, 500_000]);
     assert_eq!(turns[..6], [(Fast, 10), (Guarantee, 12), (Spreading, 10), (Fast, 8), (Spreading, 20), (Guarantee, 16)]);
