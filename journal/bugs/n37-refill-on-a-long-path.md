@@ -17,7 +17,11 @@ The port counts in round trips where those are longer than its half second (`Nar
 ## Test
 
 `live_messages_do_not_slow_a_refill_on_a_long_path` in `sim/tests/progress/refills.rs`, with a round trip of 5 s. In eight of those it got under 1 MB without the fix, and 38 MB with it.
+The tester's case now refills all 101 MB in about 70 s.
 
 ## Cost
 
 Where a long path does narrow, the recall takes three round trips. Relays that lengthen the round trip can put it off in the same way.
+
+**Attacked.** The tester's case passes, with 101 MB. But where the round trip grew to 3.2 s while the sender kept running, the refill got under 5 MB in its first 100 s (3 of 3), and only then picked up. Without live messages it had all 101 MB in 80 s.
+By reading, only an answer to a flood raises the round trip that the recall counts in.

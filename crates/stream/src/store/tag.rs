@@ -31,11 +31,16 @@ impl Tag {
         let Some((index, landmark)) = self.find(salt) else { return Ok(false) };
         let is_erased = landmark.is_erased(&*self.disk)?;
         // A backup that is restored over the folder can turn the segment into the spare that it once was.
-        if is_erased && self.names.len() > 1 {
+        if is_erased && self.is_double() {
             self.disk.remove(&self.names.remove(index))?;
             return self.disk.sync().map(|()| false);
         }
         Ok(is_erased)
+    }
+
+    /// A backup has been restored over the folder. Ask before [`Tag::is_erased`].
+    pub fn is_double(&self) -> bool {
+        self.names.len() > 1
     }
 
     pub fn is_on(&self, salt: u64) -> bool {

@@ -273,20 +273,26 @@ fn a_backup_with_a_gap_among_unsaved_messages_is_no_worse_than_an_empty_folder()
     Ok(())
 }
 
-/// Seed 9101226.
+/// Seed 9101226. The spare has since taken the last message, or the one before it, which then leaves a gap.
 #[test]
 fn a_backup_that_is_restored_over_the_last_file_is_not_taken_for_damage() -> Outcome {
-    let (world, disk) = &mut world_with_last_words()?;
-    let (backup, spare) = (disk.snapshot(), spare_of(disk));
-    for seq in 2..4 {
-        assert_eq!(sender(world).handle_submit("last", seq, &[vec![7; if seq == 2 { 2000 } else { 1 }]]), None);
-        run_commits(world);
+    for lengths in [&[2000, 1][..], &[2000, 2000, 1]] {
+        let (world, disk) = &mut world_with_last_words()?;
+        let (mut backup, spare) = (disk.snapshot(), spare_of(disk));
+        for (seq, &length) in (2..).zip(lengths) {
+            assert_eq!(sender(world).handle_submit("last", seq, &[vec![7; length]]), None);
+            run_commits(world);
+            if seq == 2 && lengths.len() == 3 {
+                backup = disk.snapshot();
+            }
+        }
+        world.sites[0].host.kill();
+        assert_ne!(content(disk, &spare), content(&backup, &spare));
+        backup.list().unwrap().iter().for_each(|name| copy_file(&backup, disk, name).unwrap());
+        demand_saved(world, lengths.len() as u64 - 1)?;
+        assert_eq!(sender_report(world).unsaved_lost.positions(), 2);
     }
-    world.sites[0].host.kill();
-    assert_ne!(content(disk, &spare), content(&backup, &spare));
-    backup.list().unwrap().iter().for_each(|name| copy_file(&backup, disk, name).unwrap());
-    world.start_sender(0).unwrap();
-    demand_saved(world, 1)
+    Ok(())
 }
 
 #[test]
