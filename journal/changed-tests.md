@@ -366,9 +366,9 @@ None of these had been listed. They were judged by reading, and not run.
 | The drill `old-after-pruning` | It reads the last 10,000 again, chosen after the drain | The drill was wrong: it could choose a place that was rightly pruned by then. The old length varied from about 7,000 up |
 | `test_both_clients_get_through_a_narrow_line` | A second case | The first has the same load and rate |
 | `version_8_is_sealed_as_it_always_was`, `outdated-refill.patch` | They follow a new version and a changed line | As strict |
-| `links_of_32_kbit_s_are_used`, which is expected to fail | It expects the long gap, and no longer that the share holds as well | The limits are the same, and it still fails. On seeds 1 to 12 the gap is 33 to 73 s and the share 11 to 48%, so the share had held by luck. **Looser** in that. Not yet checked |
+| `links_of_32_kbit_s_are_used`, which is expected to fail | It expects the long gap, and no longer that the share holds as well | It was **looser** in that, since the share had held by luck. That no longer matters: it is now a plain test, with both limits |
 | `a_sniper_is_silent...` (b799408) | It compares the medians of twenty seeds, for the sums of ten | The test was wrong, since sums follow the jitter. But the medians were **looser:** a sniper that lets half of its chances pass gave a factor of 3.3 and passed, where the sums gave 1.98 and failed. The second reader added that the median gain must be over 40 strikes. It is 55, and 28 for that sniper |
-| `among_scapegoats` | Seeds 1 to 7, for 1 and 2. Each must keep every bound but that of 40 ms on the wait. The median must keep that, two seeds 25 ms, and all 160 ms | The test was wrong: [one seed in six misses 40 ms](bugs/t3-lucky-router.md#what-is-open), whichever router was tried. Stricter about gaps, crossings and the usual wait, and **looser** about one seed's wait. `among_scapegoats_on_every_seed` keeps that, and is expected to fail. Not yet checked |
+| `among_scapegoats` | Seeds 1 to 7, for 1 and 2. Each must keep every bound but that of 40 ms on the wait. The median must keep that, two seeds 25 ms, and all 160 ms | **Looser,** and a second reader does not agree that the test was wrong. The router misses 40 ms on [one seed in five](bugs/t3-lucky-router.md#what-is-open), and the test said so. Three seeds of seven may now wait four times as long, the two old ones among them, and a router that missed twice as often would mostly pass. It is stricter about gaps, crossings and the usual wait. `among_scapegoats_on_every_seed` keeps the old bound as an expected failure, so this is an open defect and not a mended test. No promise bounds that wait |
 | The trial's excuse for a backup without a tag | It covers only the positions that the restore has taken, and only until that recovery is complete | Not yet checked. Stricter: it used to excuse any report of damage for the rest of the run |
 | `an_old_sender_takes_over_from_one_that_has_died_in_a_refill` | It must stop, and go on after `--overrule` | Not yet checked. The old test demanded [the bug](bugs/n17-old-sender-fences-the-only-copy.md): its dead sender cannot be told from a paused one. Another test keeps the takeovers that need no operator |
 | `read_at_a_full_receiver`, and its two tests | No read may succeed at any step while the receiver is short. The three cases that passed go without the sender's note of receipts | Not yet checked. With that note the receiver adopts a checkpoint and is no longer short, so those would not reach the rule that they guard |
@@ -376,16 +376,16 @@ None of these had been listed. They were judged by reading, and not run.
 | `world_with_last_words`, and two tests of bad sectors in `damage.rs` | The sender first begins a new segment | Not yet checked. They need their messages in one file, and had that by the luck of the dice. No assertion changed, and they pass on the earlier code too |
 | The digest of the format `stream` | New, within version 8 | Not yet checked. A grant has two more fields, and a shorter digest |
 | `the_bulk_lane_gets_a_third...` | It counts the last bulk item that went before, as the queue does. The bounds are the same | It had never passed. A second reader finds it as strict: the band is as wide, the old count was short by the turn that the queue rightly charges for that item, and it fails with a weight of 1 or 3, with turns saved up by either lane, and with items counted for bytes |
-| `live_messages_pass_a_refill_on_a_wide_link_that_narrows` | The link narrows when half of the history is back, for at 22 s. The bounds are the same | Since [refills start at once](bugs/s2-refill-starts-slowly.md), this one was over by then, and the test saw none. Without the recall a message waits 17 s, and it fails. Not yet checked |
-| `links_of_32_kbit_s_are_used`, which is expected to fail | It expects the long gap, and no longer that the share holds as well | The limits are the same, and it still fails. On seeds 1 to 12 the gap is 33 to 73 s and the share 11 to 48%, so the share had held by luck. **Looser** in that. Not yet checked |
+| `live_messages_pass_a_refill_on_a_wide_link_that_narrows` | The link narrows when half of the history is back, for at 22 s. The bounds are the same | The test was wrong: since [refills start at once](bugs/s2-refill-starts-slowly.md), this one was over by then. A second reader finds it stricter: half of the refill must be left, and the wait may be 5 s, for 8. Its author saw 17 s without the recall |
+| `links_of_32_kbit_s_are_used`, which is expected to fail | It expects the long gap, and no longer that the share holds as well | It was **looser** in that, since the share had held by luck. That no longer matters: it is now a plain test, with both limits |
 
 ## With spreading
 
 | test | the change | verdict |
 |---|---|---|
-| The ladder's own, in `guarantee.rs` and `timed_attacks.rs` | They turn spreading off, as well as the fast router | Or it would make up for a fault of the ladder. The limits are the same. Not yet checked |
-| The unit tests of `turns.rs` | Rewritten for three layers | They state the schedule, which has changed. Not yet checked |
-| `a_narrow_line_that_is_not_stated_is_used` and `a_path_of_200_relays_is_used`, which are expected to fail | They expect the long gap, and no longer a small share | Stricter: the share must now hold. Not yet checked |
+| The ladder's own, in `guarantee.rs` and `timed_attacks.rs` | They turn spreading off, as well as the fast router | Right, and as strict: the same limits, and spreading could have made up for a fault of the ladder. Tests that leave the router on, such as `it_takes_over_from_a_fast_router...`, have spreading too, and **no longer show that the ladder is what takes over** |
+| The unit tests of `turns.rs` | Rewritten for three layers | The old ones stated a schedule that is gone. The new ones were **looser:** they passed if every turn of the ladder could end early, if one without a path went on, or if the router was not given three round trips. A second reader added two tests, which fail on those three changes. They still pass if the router's bar ignores the ladder's rate, if the lessons are never forgotten, or if turns stay long after an outage. Their gangs never touch spreading itself |
+| `a_narrow_line_that_is_not_stated_is_used` and `a_path_of_200_relays_is_used`, which are expected to fail | They expect the long gap, and no longer a small share | Stricter, a second reader agrees: the workloads are the same, and the gap is looked at only once the share holds |
 | `links_of_32_kbit_s_are_used`, `a_long_path_with_a_link_that_flaps_is_used`, `a_thin_siege...` and two in `gangs.rs` | No longer expected to fail | The limits are the same |
 
 ## The stream's, the refill's and the fuzzers' tests since 56f564e, checked by a second reader
@@ -417,3 +417,21 @@ The stories of the trial were also run. The rest were judged by reading.
 | `a_start_confirms_what_an_earlier_run_has_applied` | It demanded a commit for a while, and is now as it was | That demand was wrong, since a commit fails on a full disk. `test_consumer.py` demands the sync itself, and no write: stricter. The consumer of 56f564e makes no such call |
 | `test_nothing_that_an_exception_can_break...` | Renamed, and it forbids `threading` as well as grpcio | Stricter |
 | `test_a_reader_goes_on_while_its_program_exits` | A shared helper | The same program and assertion |
+
+## The mesh's and the simulator's tests since c69c06f, checked by a second reader
+
+None of these had been listed. They were judged by reading, and not run.
+
+| test | the change | verdict |
+|---|---|---|
+| `a_hinting_dropper_of_one_in_2000_is_told...`, an expected failure | Replaced by `a_dropper_of_one_in_2000_is_told...whatever_it_pleads` | The old mesh spared no path, so the test may well have been wrong. That was not checked. The factor of two is the same, for four kinds, and they must be used less. But the workload is **kinder:** 12 relays for 36, two light droppers for 24 sinkholes, and 30 s to learn. Despite its name, `alibi`, `cook` and `substitute` are not among the kinds |
+| `the_receivers_last_two_neighbours...` | The copies must be apart at 31 of 50 moments, for at the last one. A third seed | The test was wrong: one moment was a draw. Stricter about a router that is apart by luck. **Looser** than it need be, since 43 is the least that was measured |
+| `a_sniper_doubles_the_strikes_on_other_seeds`, an expected failure | Its seeds are now among those of `a_sniper_is_silent...` | As strict, with the median gain that is demanded there |
+| `a_turn_outlasts_a_pause_that_follows_its_start`, an expected failure | Replaced by `a_gang_that_has_every_turn_of_the_ladder_cut_short_gains_little` | The same gang, and the outcome is demanded. The turns are still cut short, and the model gives spreading its full rate from the first moment. So it is **looser** for shared lines, where only the ladder gets a third |
+| Seven more expected failures in `progress/links.rs`, and `narrow_links_are_used_both_ways` | They must pass | The same workloads and limits |
+| The simulator's bound on a connection's queue | 16 MiB, for 8 | It follows the product's. **Kinder** than that, which is for all connections together. The wide links and the restart with a backlog pass under it, and no simulation shows who is cut off when several fill |
+| `lines_of_healed_relays_among_leeches_are_used`, an expected failure | All links are wide, but for the lines | Harsher, and still expected to fail |
+| Every corrupt relay | Most kinds now pass nothing that is spread | Harsher. None passes a part of it, which [does more harm](bugs/g4-stolen-keys.md) |
+| The storms of `chaos` | They share their code with the aimed ones | The same draws for the same seeds. Spreading can now finish a drain that the other layers could not |
+| `guarantee_s` | It counts spreading too | As strict: three tests demand that it is 0, and the fourth is too short to spread |
+| `the_fast_router_finds_the_path_among_100_relays...`, `assert_keeps_up_when_slower`, a test of two keys' beacons, the rotation in `rekeyed` | Helpers, a new interface, and spreading off with the router | The same cases and limits |

@@ -39,3 +39,6 @@ Now both are held to [spreading](g4-stolen-keys.md), whose rate it cannot lower,
 
 The router now has 8 s of credit, where it had a period of 10 s. With 600 real relays under `scapegoat`, on a machine that other work crowded, it needed more than that after a pause, and a first version then spread for most of a minute at 2% of the rate.
 So the router gets 22 s where the others are of no use, a round drains before it ends, and spreading's rate counts only its own chunks.
+
+**Attacked.** The three layers' turns, with real processes. A gang can [keep the turns long and the bar low](g4-stolen-keys.md#attacks-on-the-fix) with one floor in each round.
+In a model of the turns, one that serves a ninth of a single burst each minute has the ladder's first turn renewed for over eight minutes. Honest relays on shared lines were spread for 13 s after an outage of 30 s, at a fifth of the offered rate, and then left to the router.

@@ -55,3 +55,16 @@ and with its key it can forge whatever relays further on might say of it. Only a
 New keys for healed relays give the path back to the ladder.
 
 On a path with a round trip of over a second, corrupt relays that lend a short one [hold the origin's window back](../../docs/protocol.md#what-spreading-assumes). That is by reading, and no attack plays it.
+
+## Attacks on the fix
+
+**Attacked.** With real processes on crowded cores, at 61662e1, and every relay's key. Only corrupt relays ran changed code. Three attacks worked:
+
+| attack | result | without it |
+|---|---|---|
+| On a path with a round trip of 1.8 or 3.6 s, the gang carries the first chunk of each round and its floor, and nothing else. That sets the turn's least round trip, and so its window and its length | **2% and under 1%,** for six and seven minutes, with gaps of a minute at 3.6 s. At 0.9 s it did no harm | some 70% |
+| It does the same while there is no honest path. The turn then does not count as cut off, so the other layers' turns go on doubling under a bar of 750 bytes a second | a path that was healed at 400 s had **5% for over eight minutes.** A model of the turns allows 32 | over 70% from 100 s after the healing |
+| No relay is corrupt. A link of 100 Mbit/s with a round trip of 200 ms falls to 0.25 Mbit/s during a turn. By reading, beacons wait behind the feed's queue until the round's lease ends | **gaps of 34 to 65 s** in 7 runs of 9 | 7 to 18 s in other turns, and 18 and 22 s at 9c99fd2 |
+
+These did no harm: answers with any extent and serial, floods of old floors and questions, replayed beacons and rounds, and power cuts, old and empty disks and pauses at either end among relays that stuff. No answer was wrong, no node crashed, and no relay passed 56 MiB.
+With relays of c69c06f on every path the stream went on, but an outage of 30 s cost 46, since the turn of spreading was lost.

@@ -21,3 +21,6 @@ A first version measured a link's round trip anew each time that the neighbour p
 ## Cost
 
 As for G4, and shared lines are open in the same way.
+
+**Attacked.** With real processes: a path that moves every 5 s among 12 relays that play `molasses` with `stuff`, `leech` or `replay`, for 300 s, twice, with a fault at an endpoint or a relay every 8 to 40 s. No answer was wrong, and something was saved at least every 25 s.
+The share was not judged. The attacks that worked are [with G4](g4-stolen-keys.md#attacks-on-the-fix).
