@@ -1,9 +1,10 @@
 //! The consumer is killed again and again while it reads from a real receiver.
 
 use std::io::{BufRead, BufReader, Write};
-use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::net::{SocketAddr, TcpStream};
 use std::path::Path;
 use std::process::{Command, Stdio};
+use std::sync::atomic::{AtomicU8, Ordering};
 use std::sync::mpsc;
 use std::time::Duration;
 
@@ -97,7 +98,11 @@ fn consume(receiver: SocketAddr, database: &Path, position: u64, delay: Duration
 
 /// Runs two directly linked endpoints on threads of this process, and returns their APIs and the receiver's admin address.
 fn start_endpoints(dir: &Path) -> [SocketAddr; 3] {
-    let free = [(); 6].map(|()| TcpListener::bind("127.0.0.1:0").unwrap()).map(|port| port.local_addr().unwrap());
+    // On a loopback address of their own, and below the ports that the kernel deals out, so that nobody takes them.
+    static STARTS: AtomicU8 = AtomicU8::new(1);
+    let [.., high, low] = std::process::id().to_be_bytes();
+    let host = [127, STARTS.fetch_add(1, Ordering::Relaxed), high, low];
+    let free = [0, 1, 2, 3, 4, 5].map(|port| SocketAddr::from((host, 9400 + port)));
     let mut plan = Plan {
         topology: Topology { relays: 0, links: vec![(NodeId::SENDER, NodeId::RECEIVER)] },
         addresses: free[..2].to_vec(),
@@ -110,12 +115,12 @@ fn start_endpoints(dir: &Path) -> [SocketAddr; 3] {
     scree::init(dir, &plan).unwrap();
     for node in plan.topology.nodes() {
         let (config, (ready, is_ready)) = (Config::load(&scree::config_path(dir, node)).unwrap(), mpsc::channel());
-        std::thread::spawn(move || {
+        let thread = std::thread::spawn(move || {
             let identity = config.identity()?;
             let (wire, disk) = (Tcp::new(config.listen()?, &identity)?, scree::lock_data(&config.endpoint()?.data)?);
             scree::run_endpoint(&config, identity, wire, disk, || ready.send(()).unwrap())
         });
-        is_ready.recv().unwrap();
+        is_ready.recv().unwrap_or_else(|_| thread.join().unwrap().unwrap());
     }
     [plan.apis[0], plan.apis[1], plan.admins[1]]
 }
