@@ -53,9 +53,9 @@ static WAITS: LazyLock<Vec<f64>> = LazyLock::new(|| (1..8).into_par_iter().map(w
 /// it is some 18 ms on most seeds and 60 on the others.
 #[test]
 fn among_scapegoats() {
-    let mut waits = WAITS.clone();
+    let (mut waits, bound) = (WAITS.clone(), AMONG_SCAPEGOATS.p99_beyond_rtt_ms);
+    assert!([1, 2, 4].iter().all(|seed| waits[seed - 1] <= bound), "{waits:?}");
     waits.sort_by(f64::total_cmp);
-    let bound = AMONG_SCAPEGOATS.p99_beyond_rtt_ms;
     assert!(waits[1] <= 25.0 && waits[3] <= bound && waits[6] <= 4.0 * bound, "{waits:?}");
 }
 
