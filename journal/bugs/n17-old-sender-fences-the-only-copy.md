@@ -52,3 +52,4 @@ Also, a sender that has stopped and is left running takes over at the receiver's
 The backlog is mended: a sender now counts only what the adoption would keep, and a current folder whose batches are to be cut knows by that alone that it was overtaken. The cut also leaves the keeper's inventory at once
 (`an_old_sender_with_a_backlog_does_not_fence_the_only_copy`, which failed before).
 
+
