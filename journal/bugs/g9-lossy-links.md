@@ -29,7 +29,8 @@ Real processes under the audit, from 150 s on, one run each on a crowded machine
 
 The simulator has the extra checks too, and gives 59 and 70% for the two cases on three seeds. It has neither QUIC's window nor the retreat.
 
-**Open.** At 20% the share is under a third. That was not traced. Each new connection has to find its checks anew. No test that is free of timing shows it.
+**Open.** At 20% the share is under a third. That was not traced. Each new connection has to find its checks anew. No test that is free of timing shows that case: the simulator gives it 52 to 57%.
+With a round trip of 600 ms it gives 2 to 46%, and under a third on five seeds of eight. `a_long_link_that_loses_a_fifth_is_used` plays that, and is expected to fail. Its cause may be another.
 
 ## Test
 

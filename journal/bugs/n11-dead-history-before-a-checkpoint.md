@@ -21,6 +21,7 @@ tells anybody, along with its next commit or in a write of its own. A start goes
 The comparisons above remain for a sender that has lost its anchor.
 
 **Left.** A sender whose folder is lost or old too cannot tell such a history from a successor's. Nor can one whose seam is damaged, if the abandoned log has pruned the place. Neither disk is current then.
+The three tests `such_a_history_is_known_...` in `recovery/histories.rs` show these cases, and are expected to fail.
 
 **Attacked.** A tester of the fixes had `reinstate --overrule` end in "different histories". A receiver that is catching up keeps its folder's old generation, so a displaced sender took its own unsaved batches for the later ones.
 It no longer does if the receiver's anchor is ahead of it (`an_overruled_sender_drops_its_unsaved_batches...` in `recovery/standbys.rs`, which failed before).

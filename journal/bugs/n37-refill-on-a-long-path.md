@@ -25,3 +25,5 @@ Where a long path does narrow, the recall takes three round trips. Relays that l
 
 **Attacked.** The tester's case passes, with 101 MB. But where the round trip grew to 3.2 s while the sender kept running, the refill got under 5 MB in its first 100 s (3 of 3), and only then picked up. Without live messages it had all 101 MB in 80 s.
 By reading, only an answer to a flood raises the round trip that the recall counts in.
+
+**Open.** The simulator shows that too: 1.5 MB in the refill's first 40 s, and all 64 MB without live messages. `live_messages_do_not_slow_a_refill_on_a_path_that_has_become_long` is expected to fail.

@@ -32,6 +32,7 @@ Where 40 Mbit/s narrow to 1, a live message waited 44 s with the first fix, 23 s
 **Open, in the model of a link.** A refill of the sender that fills a long link can hold up the live stream, which runs the other way, for as long as it lasts: 9 to 26 s on 80 Mbit/s and 600 ms (simulated).
 The simulator's and the lab's links (`faults/pipe.rs`) give a connection with a backlog the whole wire, and another only one write each time that it is polled. So replies waited 2 s, where all the bytes under way take 0.8 s,
 and the sender gave its link up. With small writes let past the backlog, as a trial, the stream kept up in eight runs of eight. The model is unchanged, and no real link was tried.
+`live_messages_keep_up_beside_a_fast_refill_of_the_sender` is expected to fail.
 
 `a_slow_refill_is_sent_once` demanded that the port get all 4 MB at once. It now counts the bytes that the port gets, with the same deadline.
 

@@ -152,6 +152,43 @@ fn a_careful_dropper_of_one_in_2000_is_routed_round_in_a_calm_mesh() {
     });
 }
 
+/// Known issue. The same three relays. Every 3 s a burst puts the stream behind, and only the calm between counts,
+/// when any one path could carry it several times over. Without the bursts the dropper gets nothing.
+#[test]
+#[should_panic(expected = "the dropper still carries")]
+fn a_suspected_dropper_is_routed_round_although_the_stream_is_often_behind() {
+    const CALM_S: f64 = 1.5;
+    scree_sim::use_cheap_signatures();
+    let shares = |seed| {
+        let links = |relay| vec![(NodeId::SENDER, relay), (relay, NodeId::RECEIVER)];
+        let topology = Topology { relays: 3, links: (0..3).map(NodeId::relay).flat_map(links).collect() };
+        let periods = || (0..120).step_by(3).map(f64::from);
+        let rate = periods().flat_map(|at| [(at, 500.0), (at + 2.9, 8000.0)]).collect();
+        let load = Load { sizes: vec![(64, 1.0)], rate, ..Load::steady(120.0, 0.0) };
+        let mut workload = Workload { topology, faults: Vec::new(), load };
+        for (links, delay_ms) in [(Links::All, 2.0), (Links::Pairs(links(FIRST)), 1.0)] {
+            workload.add(0.0, Fault::Shape { links, shape: Shape { delay_ms, mbit_s: Some(2.0), ..Shape::default() } });
+        }
+        workload.add(0.0, corrupt(&[FIRST], Attack::Alibi { one_in: 2000 }));
+        let mut simulation = Simulation::<Ports>::new(workload, Options::new(seed));
+        let share_if_avoided = |at: f64| {
+            let [before, after] = [at + 1.0, at + 1.0 + CALM_S].map(|seconds| {
+                simulation.run_until(seconds);
+                simulation.traffic(FIRST).payload_bytes as f64
+            });
+            let dropper = simulation.survey().unwrap().relays.into_iter().find(|it| it.relay == FIRST).unwrap();
+            (dropper.standing == Standing::Avoided).then_some((after - before) / (CALM_S * 500.0 * 64.0))
+        };
+        let shares: Vec<_> = periods().skip(20).filter_map(share_if_avoided).collect();
+        assert_eq!(simulation.run(5.0).violations, [""; 0]);
+        shares
+    };
+    let shares: Vec<f64> = (1..4).into_par_iter().flat_map(shares).collect();
+    assert!(!shares.is_empty(), "it was never suspected");
+    let share = shares.iter().sum::<f64>() / shares.len() as f64;
+    assert!(share < 0.5, "the dropper still carries {share:.2} of the stream while it is shown as avoided");
+}
+
 /// What became of a busy relay in the second half of a siege.
 #[derive(Debug)]
 struct Sequel {

@@ -4,3 +4,4 @@ mod growth;
 mod mesh;
 mod survey;
 mod turns;
+mod twins;

@@ -14,6 +14,8 @@ pub struct Mesh {
     pub now: Instant,
     pub ports: Vec<Port>,
     pub corrupt: Vec<NodeId>,
+    /// These can call, but nobody answers at the addresses that their neighbours have for them.
+    pub elsewhere: Vec<NodeId>,
     pub delivered_bytes: usize,
     relays: Vec<Relay>,
     /// What has yet to reach a node, and over which connection.
@@ -46,8 +48,8 @@ impl Mesh {
         let port = |node| Port::new(charter(&topology, node, key), key(node), Settings::default(), seed(node));
         let relay = |node| Relay::new(charter(&topology, node, key), key(node), seed(node));
         let (ports, relays) = (topology.nodes().take(2).map(port), topology.nodes().skip(2).map(relay));
-        let (ports, relays, (agenda, open)) = (ports.collect(), relays.collect(), Default::default());
-        Mesh { now: Instant::START, ports, corrupt, delivered_bytes: 0, relays, agenda, open, count: 0 }
+        let (ports, relays, (elsewhere, agenda, open)) = (ports.collect(), relays.collect(), Default::default());
+        Mesh { now: Instant::START, ports, corrupt, elsewhere, delivered_bytes: 0, relays, agenda, open, count: 0 }
     }
 
     pub fn reload(&mut self, topology: &Topology, node: NodeId, keys: impl Fn(NodeId) -> SecretKey) {
@@ -98,7 +100,7 @@ impl Mesh {
     pub fn dial(&mut self, node: NodeId, peer: NodeId) {
         let (own, number) = (Connection::dialled(peer), self.count);
         let other = Connection { peer: node, side: Side::Accepted(number as u32) };
-        if !self.is_open(node, own) {
+        if !self.is_open(node, own) && !self.elsewhere.contains(&peer) {
             self.open.extend([((node, own), (number, other)), ((peer, other), (number, own))]);
             self.post(node, number, Input::Connected(own));
             self.post(peer, number, Input::Connected(other));

@@ -27,6 +27,18 @@ fn a_wide_link_that_loses_a_twentieth_is_used() {
     lossy_link(100.0, 0.05, 200.0).message_bytes(16 << 10).assert_holds();
 }
 
+/// Known issue. Most seeds miss the share. With a round trip of 100 ms only real QUIC does.
+#[test]
+#[should_panic(expected = "only a share of")]
+fn a_long_link_that_loses_a_fifth_is_used() {
+    let shape = Shape { delay_ms: 300.0, loss: 0.2, mbit_s: Some(10.0), ..Shape::default() };
+    for seed in 1..=10 {
+        let mut case = Case::new(8.0, 240.0).unshaped_chain(2).share_from(150.0);
+        case.options.seed = seed;
+        case.at(0.0, Fault::Shape { links: middle(), shape }).assert_holds();
+    }
+}
+
 #[test]
 fn a_link_with_a_round_trip_of_four_seconds_is_used() {
     slow_link(2.0, 300.0, 2000.0).assert_holds();

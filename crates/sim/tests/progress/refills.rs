@@ -1,10 +1,12 @@
-//! A receiver that has lost its disk is refilled beside live messages. Nobody attacks.
+//! An end that has lost its disk is refilled beside live messages. Nobody attacks.
+
+use std::time::Duration;
 
 use scree_base::NodeId;
-use scree_faults::{Disk, Fault, Shape};
+use scree_faults::{Disk, Fault, Links, Shape};
 use scree_sim::{Simulation, Streams};
 
-use super::{Case, middle};
+use super::{Case, SHARE_MIN, middle};
 
 const HISTORY_MB: f64 = 30.0;
 const LOSS_AT_S: f64 = 20.0;
@@ -110,4 +112,59 @@ fn live_messages_do_not_slow_a_refill_on_a_long_path() {
     case.workload.load.rate = vec![(0.0, 20.0), (30.0, 2000.0), (70.0, 20.0)];
     let refilled_mb = refilled_mbit(&mut case.simulation(), 130.0, 170.0) / 8.0;
     assert!(refilled_mb > 32.0, "only {refilled_mb} MB came in eight round trips");
+}
+
+/// Known issue. Without live messages all 60 MB come in that time.
+#[test]
+#[should_panic(expected = "the refill crawls")]
+fn live_messages_do_not_slow_a_refill_on_a_path_that_has_become_long() {
+    let case = Case::new(400.0, 170.0).chain(2, 0.2).shape(LOSS_AT_S, Links::All, 3200.0 / 6.0);
+    let mut case = case.restart(LOSS_AT_S, NodeId::RECEIVER, Disk::Empty);
+    case.workload.load.rate = vec![(0.0, 6000.0), (10.0, 20.0)];
+    let mut simulation = case.simulation::<Streams>();
+    simulation.run_until(RESUMED_AT_S);
+    while simulation.ends().receiver_report().expect("it runs").refilled_bytes == 0 {
+        assert!(simulation.seconds() < 120.0, "the refill has not begun");
+        simulation.run_until(simulation.seconds() + 1.0);
+    }
+    let from_s = simulation.seconds();
+    let refilled_mb = refilled_mbit(&mut simulation, from_s, from_s + 40.0) / 8.0;
+    assert!(refilled_mb > 20.0, "the refill crawls: {refilled_mb} MB came in twelve round trips");
+}
+
+/// Known issue. It gets three quarters if nodes never wait, and about a fifth here.
+#[test]
+#[should_panic(expected = "the refill has only a share of")]
+fn a_refill_of_the_sender_gets_a_third_of_a_long_path_although_nodes_wait_for_a_core() {
+    let (share, _) = refill_the_sender(20.0, Duration::from_millis(10));
+    assert!(share > SHARE_MIN, "the refill has only a share of {share:.2}");
+}
+
+/// Known issue, perhaps only of the model of a link. They run the other way, and need a sixth of the path.
+#[test]
+#[should_panic(expected = "live messages stall")]
+fn live_messages_keep_up_beside_a_fast_refill_of_the_sender() {
+    let (share, saved_per_s) = refill_the_sender(1500.0, Duration::ZERO);
+    assert!(share > SHARE_MIN, "the refill is not fast: {share:.2}");
+    assert!(saved_per_s > 1500.0 / 2.0, "live messages stall: {saved_per_s} are saved in a second");
+}
+
+/// Over 80 Mbit/s and a round trip of 600 ms. Gives the refill's share of the path, and the live messages saved in each
+/// second, both from the midst of the refill.
+fn refill_the_sender(live_per_s: f64, jitter: Duration) -> (f64, f64) {
+    const MBIT_S: f64 = 80.0;
+    const SECONDS: usize = 5;
+    let mut case = Case::new(MBIT_S, 120.0).chain(2, 100.0).restart(25.0, NodeId::SENDER, Disk::Empty);
+    case.workload.load.rate = vec![(0.0, 1500.0), (5.0, 5000.0), (20.0, live_per_s)];
+    case.options.jitter = jitter;
+    let mut simulation = case.simulation::<Streams>();
+    let mut refilled_mb = |at: usize| {
+        simulation.run_until(at as f64);
+        simulation.ends().sender_report().expect("it runs").refilled_bytes as f64 / 1e6
+    };
+    let (from, before) = (27..100).map(|at| (at, refilled_mb(at))).find(|&(_, mb)| mb > 20.0).expect("it gets going");
+    let share = (refilled_mb(from + SECONDS) - before) * 8.0 / SECONDS as f64 / MBIT_S;
+    assert_eq!(simulation.figures().violations, [""; 0]);
+    let saved: u64 = (from..from + SECONDS).map(|at| simulation.score().second(at).saved).sum();
+    (share, saved as f64 / SECONDS as f64)
 }

@@ -208,3 +208,25 @@ fn a_receiver_in_doubt_starts_with_its_quota_used_up() -> Outcome {
     world.followers.push(Follower::new(1, false));
     drain(world)
 }
+
+/// Known issue. Its receipts never arrived, so the sender's anchor holds it to no more than it has.
+#[test]
+#[should_panic(expected = "a position that was read was given to another message")]
+fn a_receiver_that_is_put_back_with_its_anchor_gives_no_positions_that_were_output_to_an_emptied_sender() {
+    let world = &mut world().unwrap();
+    let receiver = Host { anchor: world.receiver.anchor.snapshot(), ..Host::new(world.receiver.disk.snapshot()) };
+    let saved = world.checker.output();
+    world.back.weather.is_blocked = true;
+    offer(world, 20).and_then(|()| world.run_for(A_WHILE)).unwrap();
+    assert!(world.checker.output() > saved && sender_report(world).saved_through == saved);
+    let emptied = Host { anchor: world.sites[0].host.anchor.snapshot(), ..Host::new(SimDisk::default()) };
+
+    let world = &mut World::new(2, settings(), 0);
+    (world.sites[0].host, world.receiver, world.twins.guests) = (emptied, receiver, vec!["late"]);
+    world.followers.clear();
+    world.start_sender(0).and(world.start_receiver()).unwrap();
+    world.run_until("a verdict", |world| world.is_healthy() || sender_report(world).stop.is_some()).unwrap();
+    sender(world).handle_submit("late", 1, &[b"close 4"]);
+    world.run_for(A_WHILE).unwrap();
+    assert!(sender_report(world).saved_through <= saved, "a position that was read was given to another message");
+}

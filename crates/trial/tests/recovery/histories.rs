@@ -69,6 +69,31 @@ fn the_history_of_two_machines_that_were_put_back_whole_displaces_nothing_either
     Ok(())
 }
 
+/// Known issue, as are the next two. Neither disk is current, and the later generation passes for a successor's.
+#[test]
+#[should_panic(expected = "the abandoned history was taken")]
+fn such_a_history_is_known_to_a_sender_that_has_lost_its_folder() {
+    let (world, _) = &mut world_after_a_rollback(0, 20, None).unwrap();
+    restart_sender_on(world, SimDisk::default());
+    demand_a_stop_beside_a_later_generation(world, None).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "the abandoned history was taken")]
+fn such_a_history_is_known_to_a_sender_on_an_old_folder() {
+    let (world, [backup, _]) = &mut world_after_a_rollback(0, 20, None).unwrap();
+    restart_sender_on(world, backup.snapshot());
+    demand_a_stop_beside_a_later_generation(world, None).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "the abandoned history was taken")]
+fn such_a_history_is_known_after_its_place_was_pruned_although_the_senders_seam_is_damaged() {
+    let (world, _) = &mut world_after_a_rollback(0, 0, None).unwrap();
+    save_with_the_first_batch_damaged(world, 10).unwrap();
+    demand_a_stop_beside_a_later_generation(world, Some(4000)).unwrap();
+}
+
 #[test]
 fn an_abandoned_history_is_adopted_if_the_stream_has_not_gone_on_without_it() -> Outcome {
     let (world, [_, backup]) = &mut world_after_a_rollback(100, 0, None)?;
@@ -231,6 +256,20 @@ fn demand_a_stop_beside(world: &mut World, receivers: &SimDisk) -> Outcome {
     await_stop(world)?;
     super::damage::find_text(&world.sites[0].host.disk, b"the later");
     Ok(())
+}
+
+/// The receiver's folder is from before both machines were put back whole.
+fn demand_a_stop_beside_a_later_generation(world: &mut World, keep_bytes: Option<u64>) -> Outcome {
+    let (abandoned, _) = &mut world_after_a_rollback(0, 0, keep_bytes)?;
+    for _ in 0..3 {
+        abandoned.start_sender(0).and(abandoned.start_receiver()).unwrap();
+        save(abandoned, "dead", 0)?;
+    }
+    save(abandoned, "dead", 300)?;
+    restart_both_with(world, restart_receiver_on, abandoned.receiver.disk.snapshot());
+    world.run_until("a verdict", |world| world.is_healthy() || sender_report(world).stop.is_some())?;
+    assert!(sender_report(world).saved_through < COMMON + 300, "the abandoned history was taken");
+    await_stop(world).map(drop)
 }
 
 fn restart_both_with(world: &mut World, restart: fn(&mut World, SimDisk), disk: SimDisk) {

@@ -48,3 +48,23 @@ impl Pace {
         (*spent_until > now + BURST).then(|| *spent_until - BURST)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Known issue. Each is held to its own share, however many there are.
+    #[test]
+    #[should_panic(expected = "they may fill the thread")]
+    fn many_certificates_together_cannot_fill_the_thread() {
+        const CERTIFICATES: u32 = 100;
+        const CALLS: u32 = 1_000_000;
+        let mut paces = Paces::default();
+        let mut call =
+            |number: u32| paces.of(&Holder::Entitled(number.to_string().into())).spend(CALLS * TIME_PER_CALL);
+        let resumed_at = (0..CERTIFICATES).filter_map(&mut call).max().expect("they have to wait");
+        // Even if a call takes only a tenth of its charge.
+        let (work, wait) = (CERTIFICATES * CALLS * TIME_PER_CALL / 10, resumed_at - Instant::now());
+        assert!(wait >= work, "they may fill the thread: all go on after {wait:?}, and their calls take {work:?}");
+    }
+}
