@@ -28,7 +28,7 @@ breach, and the cause was not traced. No test that is free of timing shows it.
 **Open.** `shown-not-saved` still fails on crowded cores, in the refill of the sender, at about 2 MB/s. The simulator gives that rate when nodes wait 10 ms for a core on average. The router's buckets
 keep only two packets' time (`fill_buckets` in `router/budget.rs`), so a node that wakes late loses its pace. Letting them keep up to a sixteenth of the round trip gave about 6 MB/s there, with waits of 10 and of 30 ms.
 The live stream then stalled, probably for the [model of a link](s2-refill-holds-up-stream.md#test). That change is not made.
-`a_refill_of_the_sender_gets_a_third_of_a_long_path_although_nodes_wait_for_a_core` in `sim/tests/progress/refills.rs` is expected to fail. It passes with that change.
+`a_refill_of_the_sender_gets_a_third_of_a_long_path_although_nodes_wait_for_a_core` in `sim/tests/progress/refills.rs` has waits of 20 ms, and is expected to fail. It passes with that change.
 
 ## Test
 
