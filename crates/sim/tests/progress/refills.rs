@@ -136,27 +136,30 @@ fn live_messages_do_not_slow_a_refill_on_a_path_that_has_become_long() {
 #[test]
 #[should_panic(expected = "the refill has only a share of")]
 fn a_refill_of_the_sender_gets_a_third_of_a_long_path_although_nodes_wait_for_a_core() {
-    let (share, _) = refill_the_sender(20.0, Duration::from_millis(20));
+    let (share, _) = refill_the_sender(20.0, Duration::from_millis(20), 1);
     assert!(share > SHARE_MIN, "the refill has only a share of {share:.2}");
 }
 
 /// Known issue, perhaps only of the model of a link. They run the other way, and need a sixth of the path.
+/// Most seeds show it.
 #[test]
 #[should_panic(expected = "live messages stall")]
 fn live_messages_keep_up_beside_a_fast_refill_of_the_sender() {
-    let (share, saved_per_s) = refill_the_sender(1500.0, Duration::ZERO);
-    assert!(share > SHARE_MIN, "the refill is not fast: {share:.2}");
-    assert!(saved_per_s > 1500.0 / 2.0, "live messages stall: {saved_per_s} are saved in a second");
+    for seed in 1..=6 {
+        let (share, saved_per_s) = refill_the_sender(1500.0, Duration::ZERO, seed);
+        assert!(share > SHARE_MIN, "the refill is not fast: {share:.2}");
+        assert!(saved_per_s > 1500.0 / 2.0, "live messages stall: {saved_per_s} are saved in a second");
+    }
 }
 
 /// Over 80 Mbit/s and a round trip of 600 ms. Gives the refill's share of the path, and the live messages saved in each
 /// second, both from the midst of the refill.
-fn refill_the_sender(live_per_s: f64, jitter: Duration) -> (f64, f64) {
+fn refill_the_sender(live_per_s: f64, jitter: Duration, seed: u64) -> (f64, f64) {
     const MBIT_S: f64 = 80.0;
     const SECONDS: usize = 5;
     let mut case = Case::new(MBIT_S, 120.0).chain(2, 100.0).restart(25.0, NodeId::SENDER, Disk::Empty);
     case.workload.load.rate = vec![(0.0, 1500.0), (5.0, 5000.0), (20.0, live_per_s)];
-    case.options.jitter = jitter;
+    (case.options.jitter, case.options.seed) = (jitter, seed);
     let mut simulation = case.simulation::<Streams>();
     let mut refilled_mb = |at: usize| {
         simulation.run_until(at as f64);
