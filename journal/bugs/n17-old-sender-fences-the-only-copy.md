@@ -35,6 +35,7 @@ stops and says so. The other takes the stream back when it is heard again.
 
 It costs 16 bytes in a grant. If the newer machine is really gone, and the receiver's holes with it, the live stream now waits for `scree reinstate --overrule`. A standby that can fill the holes needs none,
 nor does the machine that served last if it has lost its folder. A copy of that machine's anchor passes for it, and damage that the receiver has yet to find cannot count.
+`a_sender_with_a_copy_of_the_last_ones_anchor_does_not_fence_it_in_a_refill` shows the first, and is expected to fail.
 
 **Attacked.** With real processes it held beside a sender that had stopped, when both started at once, through a restart of either end or the relay, and under a live backlog. The wait of 5 s did not: a pause of 6 s of the receiver or of the newest sender had the only copy fenced, and so had links of 200 kbit/s, on which one batch takes longer. All three pass since the sequel.
 

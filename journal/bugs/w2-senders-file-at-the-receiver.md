@@ -22,6 +22,7 @@ Doubting every unknown writer was rejected: a rewind could then delete the later
 ## Cost
 
 36 bytes in each of the sender's segments, which earlier programs pass over. A segment that an earlier version wrote, or whose first entry is damaged, is still taken for the receiver's.
+`a_senders_dead_branch_is_shown_to_no_reader_although_the_first_entry...` shows that with damage, and is expected to fail.
 
 **Attacked.** With real processes, a sender's files with a dead branch of 200 messages were put into the receiver's folder: sealed or open, beside old or current files, in place of those, and as the whole folder. No reader got that branch, and the stream went on. The programs before the fix showed it.
 

@@ -341,6 +341,47 @@ fn world_and_backup_with_a_dead_branch(seed: u64, messages: usize) -> Result<(Wo
 }
 
 /// Once both ends say that there are two copies, the receiver's may go.
+/// Known issue. Only that entry says whose a segment is, and those of earlier versions have none.
+#[test]
+#[should_panic(expected = "a reader got the sender's dead branch")]
+fn a_senders_dead_branch_is_shown_to_no_reader_although_the_first_entry_of_its_segment_is_damaged() {
+    let world = &mut world().unwrap();
+    let (folder, saved) = (world.receiver.disk.snapshot(), world.checker.output());
+    super::damage::accept_unsent(world, b"dead");
+    world.start_sender(0).unwrap();
+    let senders = world.sites[0].host.disk.snapshot();
+    senders.flip_bit(&super::damage::find_text(&senders, b"dead").0, 0);
+    restart_sender_on(world, SimDisk::default());
+    world.forward.flush();
+    world.run_until("the refill", |world| world.is_healthy()).unwrap();
+    offer(world, 20).and_then(|()| drain(world)).unwrap();
+    copy(&senders, &folder, |name| !is_small(name));
+
+    world.sites[0].host.kill();
+    world.followers.clear();
+    restart_receiver_on(world, folder);
+    world.run_for(A_WHILE).unwrap();
+    assert_eq!(read(world, saved + 1, true).unwrap_or(0), 0, "a reader got the sender's dead branch");
+}
+
+/// Known issue. Only the saved mark in a sender's anchor also says how much of that log was saved, and that is lost.
+#[test]
+#[should_panic(expected = "the whole log is in memory")]
+fn a_backup_over_a_long_log_takes_no_more_memory_although_both_copies_of_the_milestone_are_damaged() {
+    let world = &mut world().unwrap();
+    let (disk, backup) = (world.sites[0].host.disk.clone(), world.sites[0].host.disk.snapshot());
+    offer(world, 2 * settings().window_messages).and_then(|()| drain(world)).unwrap();
+    world.sites[0].host.kill();
+    for name in disk.list().unwrap().iter().filter(|name| name.contains(".milestone")) {
+        (0..content(&disk, name).len() as u64).for_each(|byte| disk.flip_bit(name, 8 * byte));
+    }
+    world.sites[0].host.anchor = SimDisk::default();
+    copy(&backup, &disk, is_small);
+    world.start_sender(0).unwrap();
+    let fill = sender(world).fill();
+    assert!(fill.taken_through - fill.saved_through <= settings().window_messages, "the whole log is in memory");
+}
+
 fn demand_a_true_copy(world: &mut World) -> Outcome {
     world.run_for(A_WHILE)?;
     assert_eq!(sender_report(world).stop, None);

@@ -247,6 +247,20 @@ fn a_sender_needs_no_operator_to_take_over_in_a_refill_if_it_fences_no_better_co
     Ok(())
 }
 
+/// Known issue. It passes for the machine that served last, which may go on after it has lost its folder.
+#[test]
+#[should_panic(expected = "the only copy is fenced")]
+fn a_sender_with_a_copy_of_the_last_ones_anchor_does_not_fence_it_in_a_refill() {
+    let world = &mut world_in_a_refill(|_| Ok(())).unwrap();
+    world.sites[0].host.paused_until = world.now + PATIENCE;
+    world.sites[1].host = Host { anchor: world.sites[0].host.anchor.snapshot(), ..Host::new(SimDisk::default()) };
+    world.start_sender(1).unwrap();
+    world.run_for(5 * PATIENCE).unwrap();
+    let is_fenced = sender_report(world).stop == Some(Stop::Fenced);
+    let Report { missing, lost, .. } = receiver(world).report();
+    assert!(!is_fenced || missing.is_empty() && lost.is_empty(), "the only copy is fenced");
+}
+
 /// The first sender is slowly refilling an empty receiver. The second has an old folder, and is paused after `before`.
 fn world_in_a_refill(before: fn(&mut World) -> Outcome) -> Result<World, Violation> {
     let mut world = world()?;
