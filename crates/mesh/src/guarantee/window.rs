@@ -75,6 +75,11 @@ impl<T> Window<T> {
         self.unconfirmed.front().is_some_and(|oldest| now - oldest.at > target)
     }
 
+    /// How much is unconfirmed, and for how long the oldest has been.
+    pub fn backlog(&self, now: Instant) -> (usize, Duration) {
+        (self.bytes, self.unconfirmed.front().map_or(Duration::ZERO, |oldest| now - oldest.at))
+    }
+
     pub fn is_empty(&self) -> bool {
         self.unconfirmed.is_empty()
     }

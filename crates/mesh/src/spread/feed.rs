@@ -6,7 +6,7 @@
 use scree_base::{Instant, NodeId};
 
 use super::store::Store;
-use super::tuning::IDLE_ASK_INTERVAL;
+use super::tuning::{CLOGGED_BYTES, CLOGGED_TIME, IDLE_ASK_INTERVAL};
 use crate::Transmit;
 use crate::guarantee::Window;
 use crate::wire::{Extent, Frame, Share};
@@ -40,6 +40,9 @@ struct Mark {
 impl Feed {
     /// For a new round or a new connection.
     pub fn restart(&mut self, now: Instant) {
+        if self.is_stuck(now) {
+            self.window = Window::default();
+        }
         self.window.handle_reconnect(now);
         self.window.forget_round_trip();
         *self = Feed { window: std::mem::take(&mut self.window), serial: self.serial, ..Feed::default() };
@@ -50,7 +53,8 @@ impl Feed {
     }
 
     pub fn is_stuck(&self, now: Instant) -> bool {
-        self.window.is_stuck(now)
+        let (bytes, age) = self.window.backlog(now);
+        self.window.is_stuck(now) || bytes > CLOGGED_BYTES && age > CLOGGED_TIME
     }
 
     /// Whether the neighbour is due to be asked again, and may lack the beacon that names the round.

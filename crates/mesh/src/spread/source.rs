@@ -39,7 +39,7 @@ struct Cut {
 impl Source {
     /// The window starts from the last turn's, as far as that was of use.
     pub fn begin_turn(&mut self) {
-        let grown_bytes = if self.has_waited(QUEUE_TIME) { self.grown_bytes / 2 } else { self.grown_bytes };
+        let grown_bytes = if self.has_waited(QUEUE_TIME_MAX) { self.grown_bytes / 2 } else { self.grown_bytes };
         self.grown_bytes = grown_bytes.min(std::mem::take(&mut self.confirmed_bytes));
         self.rtt_min = None;
         self.begin_round();
@@ -123,5 +123,37 @@ impl Source {
         let share = self.rtt.map_or(0.0, |rtt| CHUNK_TIME.div_duration_f64(rtt.max(CHUNK_TIME)));
         let bytes = ((share * self.window_bytes() as f64) as usize).max(self.window_bytes() / WINDOW_CHUNKS);
         bytes.clamp(CHUNK_DATA_BYTES_MIN, CHUNK_DATA_BYTES_MAX)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The window after a minute on a wide path, when corrupt relays have carried the first chunk at once.
+    fn window_after_a_lent_floor(round_trip: Duration) -> usize {
+        let (mut source, mut floors) = (Source::default(), VecDeque::new());
+        for now in (0..6000).map(|tick| Instant::START + Duration::from_millis(10 * tick)) {
+            while let Some((_, floor)) = floors.pop_front_if(|(at, _)| *at <= now) {
+                source.handle_floor(now, floor);
+            }
+            while let Some(bytes) = source.poll_cut(now, usize::MAX) {
+                let number = source.handle_cut(now, bytes, bytes);
+                floors.push_back((if number == 0 { now } else { now + round_trip }, number + 1));
+            }
+        }
+        source.window_bytes()
+    }
+
+    #[test]
+    fn a_lent_floor_does_not_hold_the_window_back() {
+        assert!([1800, 3600].map(Duration::from_millis).map(window_after_a_lent_floor).iter().all(|&it| it > 2 << 20));
+    }
+
+    #[test]
+    #[should_panic(expected = "the window is only")]
+    fn nor_does_it_on_a_path_of_six_seconds() {
+        let bytes = window_after_a_lent_floor(Duration::from_secs(6));
+        assert!(bytes > 256 << 10, "the window is only {bytes}");
     }
 }

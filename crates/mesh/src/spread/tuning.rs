@@ -23,9 +23,9 @@ pub const WINDOW_BYTES_MAX: usize = 14 << 20;
 /// for this and twice the shortest round trip.
 pub const QUEUE_TIME: Duration = Duration::from_secs(1);
 /// It then grows by this part of what is confirmed. It goes on, since corrupt relays may have lent that round trip.
-pub const LATE_GROWTH_ONE_IN: usize = 16;
+pub const LATE_GROWTH_ONE_IN: usize = 2;
 /// Beyond this it does stop. The floor for a far older chunk would no longer show that the far end runs.
-pub const QUEUE_TIME_MAX: Duration = Duration::from_secs(3);
+pub const QUEUE_TIME_MAX: Duration = Duration::from_millis(4500);
 
 // Every node.
 
@@ -38,6 +38,10 @@ pub const FLOOR_INTERVAL: Duration = Duration::from_millis(100);
 /// How often links are looked after during a round.
 pub const TICK: Duration = Duration::from_millis(100);
 pub const REDIAL_INTERVAL: Duration = Duration::from_millis(200);
+/// A connection is replaced if it has more than so much unanswered, and the oldest for this long. Its link has narrowed,
+/// and the beacons that renew the round wait behind all of that.
+pub const CLOGGED_BYTES: usize = 64 << 10;
+pub const CLOGGED_TIME: Duration = Duration::from_secs(8);
 /// An idle link is asked this often, since its neighbour may have restarted, or have stopped lying.
 pub const IDLE_ASK_INTERVAL: Duration = Duration::from_millis(500);
 /// A relay with more links than it can keep connected serves so many at a time, for so long, and always the endpoints.

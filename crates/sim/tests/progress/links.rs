@@ -114,3 +114,15 @@ fn a_sender_that_restarts_with_a_backlog_does_not_cut_off_a_long_link() {
     });
     assert!(made <= usual, "it took {} more connections", made - usual);
 }
+
+/// An outage ends in a turn of spreading, which has megabytes queued on the link when that narrows.
+#[test]
+fn a_link_that_narrows_while_the_stream_is_spread_is_used() {
+    for narrows_at in [38.0, 40.0] {
+        let shape = Shape { delay_ms: 100.0, mbit_s: Some(100.0), ..Shape::default() };
+        let mut case = Case::new(0.25, 160.0).unshaped_chain(2).at(0.0, Fault::Shape { links: middle(), shape });
+        case.workload.load.rate = vec![(0.0, 6000.0), (narrows_at, 40.0)];
+        let case = case.at(2.0, Fault::LinkDown { links: middle() }).at(30.0, Fault::LinkUp { links: middle() });
+        case.shape(narrows_at, middle(), 100.0).gaps_from(30.0).share_from(100.0).assert_holds();
+    }
+}

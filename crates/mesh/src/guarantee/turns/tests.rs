@@ -84,6 +84,12 @@ fn a_trickle_that_completes_no_item_is_not_borne() {
 }
 
 #[test]
+fn a_lent_floor_does_not_lengthen_the_turns_of_a_trickle() {
+    let turns = turns(1000, |_| [10_000, 10_000, 100]);
+    assert!(lengths(&turns, Guarantee).iter().all(|&length| length <= 60), "{turns:?}");
+}
+
+#[test]
 fn a_router_that_works_off_the_backlog_goes_on() {
     let rates = |second| if second < 40 { [100_000, 0, 0] } else { [1_300_000, 0, 0] };
     let turns = turns(600, rates);
