@@ -1,4 +1,4 @@
-# G4: one lent chunk held spreading back on a slow path (fixed up to a round trip of 4.5 s)
+# G4: one lent chunk held spreading back on a slow path (fixed at a round trip of 1.8 s, open at 3.6 s)
 
 ## How it showed
 
@@ -13,7 +13,10 @@ The origin took all that exceeded the turn's shortest round trip for a queue, gr
 
 The window grows by a half in each round trip until chunks wait for 4.5 s, and is halved only beyond that. A turn that carries less than class 0's rate counts as an outage for the lengths of the other turns.
 
-**Still open.** On a path of over 4.5 s the window stays at about 20 KiB. Corrupt relays can mimic any queue, so only a window that always grows would be safe, and on a narrow path that would queue for minutes.
+The tester's case of 1.8 s, run once more, saved 68%.
+
+**Still open.** Where a chunk and its floor take over 4.5 s the window stays shut. **The tester's case of 3.6 s still saves 1%,** probably because the waits at its fifteen links make up the difference. That was not traced.
+Corrupt relays can mimic any queue, so only a window that always grows would be safe, and on a narrow path that would queue for minutes.
 A gang that carries just over class 0's rate while there is no honest path can still have turns of up to 16 minutes stand when one appears.
 
 ## Test

@@ -54,4 +54,4 @@ No fix was built, since none was found that could work. A relay would have to fa
 and with its key it can forge whatever relays further on might say of it. Only a faster floor tells, and that comes only once every relay of the path has guessed right. Such neighbours could also just [flood the line](g10-gaps-in-the-proof.md).
 New keys for healed relays give the path back to the ladder.
 
-A [lent round trip](g4-lent-floor.md) still holds back a path that takes over 4.5 s.
+A [lent round trip](g4-lent-floor.md) still holds back a path with a round trip of 3.6 s.
