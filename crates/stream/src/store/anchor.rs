@@ -58,6 +58,10 @@ impl Anchor {
         Term { ballot: term.ballot.max(self.record.ballot), ..term }
     }
 
+    pub fn ballot(&self) -> Option<Ballot> {
+        self.record.ballot
+    }
+
     pub fn agreed(&self) -> Option<Ballot> {
         self.record.agreed
     }

@@ -57,7 +57,11 @@ impl Tag {
 
     pub fn settle(&mut self) -> io::Result<()> {
         let Some(name) = self.due.map(name_of) else { return Ok(()) };
-        self.disk.create(&name)?;
+        // In one step, so that only a restore gives two.
+        match self.disk.list()?.iter().find(|old| old.ends_with(SUFFIX)) {
+            Some(old) => self.disk.rename(old, &name)?,
+            None => drop(self.disk.create(&name)?),
+        }
         self.remove_all_but(&name)?;
         (self.names, self.due) = (vec![name], None);
         Ok(())

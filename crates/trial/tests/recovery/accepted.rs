@@ -307,6 +307,25 @@ fn a_backup_that_is_restored_over_the_last_file_is_not_taken_for_damage() -> Out
     Ok(())
 }
 
+/// A second tag shows a restore, after which damage is cut off and stops nothing.
+#[test]
+fn no_crash_leaves_a_second_tag() -> Outcome {
+    for changes in 0.. {
+        let (world, disk) = &mut world_with_last_words()?;
+        disk.crash_after(Some(changes));
+        for (seq, length) in [(2, 2000), (3, 1)] {
+            sender(world).handle_submit("last", seq, &[vec![7; length]]);
+            run_commits(world);
+        }
+        if !disk.has_crashed() {
+            break;
+        }
+        disk.crash_after(None);
+        assert_eq!(disk.list().unwrap().iter().filter(|name| name.ends_with(".last")).count(), 1);
+    }
+    Ok(())
+}
+
 #[test]
 fn pruning_goes_on_after_the_spare_was_deleted() -> Outcome {
     let world = &mut world_with(Settings { keep_bytes: Some(4000), ..settings() })?;

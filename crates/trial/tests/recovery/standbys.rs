@@ -184,6 +184,27 @@ fn a_standby_sender_that_has_holes_or_has_pruned_fences_no_whole_copy() -> Outco
     Ok(())
 }
 
+/// The receiver has then joined a generation that the sender's anchor has yet to note.
+#[test]
+fn the_only_sender_is_not_overtaken_by_its_own_life_that_was_killed_in_a_handshake() -> Outcome {
+    let world = &mut world()?;
+    world.settings.keep_bytes = Some(0);
+    world.start_sender(0).unwrap();
+    world.settings.keep_bytes = None;
+    world.run_for(A_WHILE)?;
+    save_in_bulk(world)?;
+    assert!(sender_report(world).pruned_through > 100);
+    world.sites[0].host.kill();
+    restart_receiver_on(world, SimDisk::default());
+    world.start_sender(0).unwrap();
+    let has_joined = |status: ReceiverStatus| status.grant.is_some_and(|grant| grant.lineage.folder.epoch > 0);
+    world.run_until("the joining", |world| world.receiver_status().is_some_and(has_joined))?;
+    world.start_sender(0).unwrap();
+    world.run_for(PATIENCE)?;
+    assert_eq!(sender_report(world).stop, None);
+    Ok(())
+}
+
 #[test]
 fn overruling_keeps_nothing_of_another_streams_anchor() -> Outcome {
     let other = world()?;

@@ -1,0 +1,25 @@
+# N17, sequel: the only sender stopped as if another had overtaken it
+
+**Found by** a tester of [that fix](n17-old-sender-fences-the-only-copy.md), which brought it.
+
+## How it showed
+
+Both ends lacked a range, and had not yet named it lost. The sender was killed as a session began. At its next start it said that another sender had served, and the live stream waited for `--overrule`.
+
+## Cause
+
+The receiver notes a generation before the sender's anchor does. The sender took that generation for another machine's.
+
+## Fix
+
+It is this machine's if the receiver's last agreement is with the very ballot that the sender's anchor holds. A ballot names a life, so no other machine's can be equal to it.
+
+The anchor holds only the last. So the stop remains if the next life is killed too, between its bid and its agreement. That is by reading.
+
+## Test
+
+`the_only_sender_is_not_overtaken_by_its_own_life_that_was_killed_in_a_handshake` in `recovery/standbys.rs` failed without the fix. The tester's script passes.
+
+## Cost
+
+None.
