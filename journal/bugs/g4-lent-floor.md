@@ -13,7 +13,7 @@ The origin took all that exceeded the turn's shortest round trip for a queue, gr
 
 The window grows by a half in each round trip until chunks wait for 4.5 s, and is halved only beyond that. A turn that carries less than class 0's rate counts as an outage for the lengths of the other turns.
 
-The tester's case of 1.8 s, run once more, saved 68%.
+The tester's case of 1.8 s, run once more, saved 68%. The case with no honest path was not run again.
 
 **Still open.** Where a chunk and its floor take over 4.5 s the window stays shut. **The tester's case of 3.6 s still saves 1%,** probably because the waits at its fifteen links make up the difference. That was not traced.
 Corrupt relays can mimic any queue, so only a window that always grows would be safe, and on a narrow path that would queue for minutes.
