@@ -1,5 +1,7 @@
 # C1: a long TLS cookie aborted any node
 
+**Found by** the review of 96a3072.
+
 ## How it showed
 
 A neighbour answered a dial over QUIC with a cookie of 17,000 bytes. The dialler aborted within a second.

@@ -1,5 +1,7 @@
 # C1: a connection that QUIC closed by itself aborted the node
 
+**Found by** the review of 96a3072.
+
 ## How it showed
 
 A callee pinged under the handshake's key 2^23 times. After a call in another name had come and gone, the node aborted.

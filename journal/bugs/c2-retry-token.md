@@ -1,5 +1,7 @@
 # C2: a long retry token hung any node
 
+**Found by** the review of 96a3072.
+
 ## How it showed
 
 A neighbour answered a dial with a retry whose token had 1,100 bytes, and 64 pings. The links' thread spun for 29 s, and again at each dial.

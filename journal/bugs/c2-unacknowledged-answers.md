@@ -1,5 +1,7 @@
 # C2: one acknowledgement stopped an endpoint for 49 s
 
+**Found by** the review of 96a3072.
+
 ## How it showed
 
 A neighbour let 340,000 short answers pile up, and then acknowledged only the last packet.

@@ -1,5 +1,7 @@
 # C3: closed connections kept megabytes each in the kernel
 
+**Found by** somebody who tried to break an earlier fix.
+
 ## How it showed
 
 Neighbours asked a real relay for answers, read none, and called again. Each call that the relay had closed still held 2 MB of its kernel's memory.

@@ -1,5 +1,7 @@
 # C3: invented paths made the sender grow
 
+**Found by** the review of 96a3072.
+
 **How it showed.** A neighbour returned each flood's acknowledgement with 127 hops from itself to itself. Eight of them made an idle sender grow by 1.8 GB a day.
 
 **Cause.** A path that the working set lacked was kept for the next draw of that set. Only a mesh of over 1,024 nodes is ever drawn again.

@@ -1,5 +1,7 @@
 # C3: resends made the receiver hold many times the window
 
+**Found by** the review of 96a3072.
+
 **How it showed.** Relays withheld one early packet and most acknowledgements. In the simulator the receiver then held 221 MB for 4 MB of data.
 
 **Cause.** It kept each resend that began at a new offset. And a piece that it kept held its whole packet in memory, repeats included.

@@ -1,5 +1,7 @@
 # C3: a neighbour made QUIC hold memory without bound
 
+**Found by** the review of 96a3072.
+
 ## How it showed
 
 A caller retired one connection id after another and acknowledged nothing. A relay had 98 to 122 MiB after 30 s.

@@ -1,5 +1,7 @@
 # C3: a trickle of pongs made the receiver grow
 
+**Found by** somebody who tried to break an earlier fix.
+
 **How it showed.** A corrupt neighbour answered each ping, in order, and more slowly than they came. After one simulated minute one link waited
 for 29,348 pongs. With three such neighbours a real receiver's heap went from 7 to 59 MB in 45 minutes, and its mesh thread was nearly saturated.
 

@@ -1,5 +1,7 @@
 # C4, sequel: calls that were cancelled at once cost their connection
 
+**Found by** a developer, while working on a related bug.
+
 ## How it showed
 
 grpcio began 100 calls on one connection and cancelled them. The sender hung up, which also broke a producer's call on that connection. 96a3072 kept the

@@ -1,5 +1,7 @@
 # C4: a client takes all calls, all memory or all file descriptors
 
+**Found by** the review of 96a3072.
+
 ## How it showed
 
 A certificate that could only read took all 10,000 calls of the sender. Unfinished requests took either endpoint past 2 GB, and so did 1,000

@@ -1,5 +1,7 @@
 # C4: frames make an endpoint hold memory that no quota counts
 
+**Found by** somebody who tried to break an earlier fix.
+
 ## How it showed
 
 A connection that had once had 5,000 calls kept 3.5 MB after they had ended, and paid 224 KiB. 600 calls with padded headers took the sender to

@@ -1,5 +1,7 @@
 # C4: honest producers on one connection block each other
 
+**Found by** somebody who tried to break an earlier fix.
+
 ## How it showed
 
 400 calls of grpcio each sent 1 MiB on one connection, which came after 200 others and so had a narrow window. In 30 s one request was taken.

@@ -1,5 +1,7 @@
 # C5: a producer forges lines in the log, and a neighbour floods it
 
+**Found by** the review of 96a3072.
+
 ## How it showed
 
 A producer put a line break and terminal codes in its name, and provoked a conflict. The sender's log got a forged line, and `scree status`

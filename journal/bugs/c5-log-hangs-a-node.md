@@ -1,5 +1,7 @@
 # C5: a log that nobody drains hangs a node
 
+**Found by** the review of 96a3072.
+
 ## How it showed
 
 A node's standard error was a full pipe. A stranger sent 200 bytes to its link port, and the stream stopped. A node that failed could not

@@ -1,5 +1,7 @@
 # C6: a trickle starved the honest links
 
+**Found by** the review of 96a3072.
+
 ## How it showed
 
 8 Mbit/s of one-byte pieces over QUIC left 110 to 220 messages a second. TLS key updates from five neighbours left about 500.

@@ -1,5 +1,7 @@
 # C6: replayed packets cost a relay two signatures each while its budget was full
 
+**Found by** a developer, while working on a related bug.
+
 ## How it showed
 
 It was suspected from reading, and the test below confirmed it.

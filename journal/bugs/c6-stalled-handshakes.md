@@ -1,5 +1,7 @@
 # C6: stalled handshakes kept a long link from connecting
 
+**Found by** the review of 96a3072.
+
 ## How it showed
 
 80 neighbours stalled three handshakes each. An honest link with a round trip of 300 ms took 22 to 167 s to connect, and not 2.

@@ -1,5 +1,7 @@
 # C6: three ways to take time that nobody was charged for
 
+**Found by** somebody who tried to break an earlier fix.
+
 ## How it showed
 
 By attacking [the turns](c6-dear-bytes.md).

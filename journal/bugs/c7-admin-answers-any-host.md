@@ -1,5 +1,7 @@
 # C7: the admin address answers any `Host`
 
+**Found by** the review of 96a3072.
+
 ## How it showed
 
 Without TLS, a web site could point its own name at loopback, and read the routes through the operator's browser.

@@ -1,5 +1,7 @@
 # C7: the data is readable by all
 
+**Found by** the review of 96a3072.
+
 ## How it showed
 
 Outside the systemd unit, any local user could read the stream from its files, whatever `[endpoint.tls]` said.

@@ -1,5 +1,7 @@
 # C7: a refused reader reads on without its name
 
+**Found by** the review of 96a3072.
+
 ## How it showed
 
 A refused reader whose right was `scree:confirm:sca*` could still read, by giving no name.

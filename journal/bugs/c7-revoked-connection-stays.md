@@ -1,5 +1,7 @@
 # C7: a revoked client keeps its connection
 
+**Found by** the review of 96a3072.
+
 ## How it showed
 
 A quiet client whose certificate was revoked kept its calls for up to a minute, and kept a lawful reader out.

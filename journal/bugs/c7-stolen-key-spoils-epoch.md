@@ -1,5 +1,7 @@
 # C7: a stolen key used up the epochs
 
+**Found by** the review of 96a3072.
+
 ## How it showed
 
 A thief of the sender's key bid epoch 2^64 - 1. After `rekey`, `retire` and restarts, the true sender stayed `catching_up`.

@@ -1,5 +1,7 @@
 # C8: an honest backlog of short frames was cut off
 
+**Found by** the review of 96a3072.
+
 ## How it showed
 
 Over TCP, a neighbour whose frames had piled up beyond 4,096 while the node was paused lost its connection.

@@ -1,5 +1,7 @@
 # C8: hoarders could have a long honest link cut off
 
+**Found by** the review of 96a3072.
+
 ## How it showed
 
 It was found by reading, and the tests below confirm who was chosen. It was not played with real processes.

@@ -1,5 +1,7 @@
 # C8: a rush on the API's port keeps new clients out
 
+**Found by** the review of 96a3072.
+
 ## How it showed
 
 It was read in the code, and then tried: 1,100 silent connections ended an honest client's handshake.

@@ -1,5 +1,7 @@
 # C8: a flood of datagrams held up QUIC links
 
+**Found by** the review of 96a3072.
+
 ## How it showed
 
 A stranger's 100,000 first packets a second put off a node's own dials by 4 to 15 s. Two processes that flooded a relay with tiny datagrams

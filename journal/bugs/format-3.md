@@ -1,5 +1,7 @@
 # The earlier program opened folders that it would misread
 
+**Found by** a developer, while working on a related bug.
+
 ## How it showed
 
 After the fixes for W2, W7 and N8 a folder still said `format-2`, and the program of 96a3072 started on it. By reading: it knows no `ties`, so it would serve the dead

@@ -1,5 +1,7 @@
 # G1: the guarantee took the turn from a router that worked, and kept it
 
+**Found by** the review of 96a3072.
+
 ## How it showed
 
 In a siege with flapping links, a pause of the receiver for 20 s stopped the stream for the next two minutes: 0 to 8% was saved. A path that moved every 5 s had gaps of up to two minutes, with no

@@ -1,5 +1,7 @@
 # G10: gaps in the proof of promise 4 (one fixed, two open)
 
+**Found by** the review of 96a3072.
+
 ## How it showed
 
 By reading. One of the three has since been shown in the simulator.

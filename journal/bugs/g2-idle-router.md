@@ -1,5 +1,7 @@
 # G2: a fast router that delivered nothing kept the turn
 
+**Found by** the review of 96a3072.
+
 ## How it showed
 
 After an outage, a link that only the guarantee can use was back, and nothing was output for 72 to 85 s. And once a relay on the only path had a new key that it did not use yet, the router sent no data at all,

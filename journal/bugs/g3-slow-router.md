@@ -1,5 +1,7 @@
 # G3: the fast router stayed slow, and choked narrow links
 
+**Found by** the review of 96a3072.
+
 ## How it showed
 
 1. Links whose delay rose from 0 to 100 ms carried 55 of 1,500 messages a second, until the guarantee took over. Once short of CPU, a calm mesh stayed at a third of its load, in the smallest packets.

@@ -1,5 +1,7 @@
 # G4: a gang with the keys of healed relays held the only honest path at next to nothing
 
+**Found by** the review of 96a3072.
+
 ## How it showed
 
 Among 60 relays, the only honest path came about when its ten relays were healed. The gang had kept their keys. After the warm-up 5% of the path was saved, with a gap of 47 s (simulated).

@@ -1,5 +1,7 @@
 # G5: neither layer followed a moving path under `molasses`
 
+**Found by** the review of 96a3072.
+
 ## How it showed
 
 One path among 30 relays is honest at a time, for 6 s. The others serve probes and floods, and carry data as slowly as they may. 2% of the path was saved, with gaps of 25 s (simulated).

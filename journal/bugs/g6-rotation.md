@@ -1,5 +1,7 @@
 # G6: a key rotation stopped the guarantee
 
+**Found by** the review of 96a3072.
+
 ## How it showed
 
 The sender had retired its old key, and a relay had not yet been reloaded. Nothing was saved in the guarantee's turn, over an honest live path, until the relay was.

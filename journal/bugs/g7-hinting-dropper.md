@@ -1,5 +1,7 @@
 # G7: a dropper that hinted at a stall first was never found
 
+**Found by** the review of 96a3072.
+
 **How it showed.** `churn+volley` lost 1 packet in 2,000 for two minutes. It had no strikes at all, was never named, and stayed on the busiest route.
 
 **Cause.** The hint counted as the link's failure. The loss of the same packet then counted as a repeat of that, and a repeat brings no blame.

@@ -1,5 +1,7 @@
 # G8: a link never went back from QUIC to TCP
 
+**Found by** the review of 96a3072.
+
 ## How it showed
 
 A firewall held UDP to 1 MB/s. Three seconds of loss on TCP moved the links, and the stream stayed at 300 to 600 messages a second for good.

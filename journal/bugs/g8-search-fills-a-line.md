@@ -1,5 +1,7 @@
 # G8: the search fills a narrow line, or the way back (fixed down to 0.5 Mbit/s, one long gap below)
 
+**Found by** the review of 96a3072.
+
 ## How it showed
 
 All simulated. A sender with a line of 0.5 Mbit/s that is not stated, among scapegoats, had gaps of 34 and 45 s. At 0.25 Mbit/s it saves 1%.

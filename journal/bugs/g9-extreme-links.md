@@ -1,5 +1,7 @@
 # G9: honest chains that are slow, narrow, long or wide get under a third (partly fixed)
 
+**Found by** the review of 96a3072.
+
 ## How it showed
 
 In the simulator, with no attacker and no fault. [Lossy links](g9-lossy-links.md) have a file of their own. The tests are in `sim/tests/progress/links.rs`.

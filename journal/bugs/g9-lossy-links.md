@@ -1,5 +1,7 @@
 # G9: a lossy link got under a third (fixed up to a tenth of loss)
 
+**Found by** the review of 96a3072.
+
 ## How it showed
 
 One link of a chain has a round trip of 100 ms. With 10% loss at 10 Mbit/s, 17% of it was used, and with 5% at 100 Mbit/s, 32% (simulated). After a first mend the simulator gave 65%, and real processes still 12%.

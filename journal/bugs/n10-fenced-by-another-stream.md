@@ -1,5 +1,7 @@
 # N10: another stream's receiver fenced the sender
 
+**Found by** the check of the promises.
+
 ## How it showed
 
 The receiver got another stream's folder, with a higher ballot. The sender was fenced, and stayed so after that folder was emptied.

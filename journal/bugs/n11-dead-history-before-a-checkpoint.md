@@ -1,5 +1,7 @@
 # N11: an abandoned history displaced what was saved in the last second
 
+**Found by** the check of the promises.
+
 ## How it showed
 
 Both disks had once been rolled back. The sender was killed just after a receipt, and kept its disk. The receiver came back on a backup of the abandoned history. The sender deleted its saved batches

@@ -1,5 +1,7 @@
 # N13: backups of different ages passed for a matching pair
 
+**Found by** the check of the promises.
+
 ## How it showed
 
 Both ends were restored, from backups that were taken at different times with no restart between them. The guide says that the stream then stops. It went on, and gave saved positions to other messages.

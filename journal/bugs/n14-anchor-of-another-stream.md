@@ -1,5 +1,7 @@
 # N14: another stream's anchor stopped a refill, and the reason named the wrong thing
 
+**Found by** the check of the promises.
+
 ## How it showed
 
 A machine that had served a trial took over an endpoint, with an empty data folder. Both ends stopped with "the two data folders belong to different streams", and emptying the folder again did not help.

@@ -1,5 +1,7 @@
 # N15: a displaced receiver named a false end, once the sender had lost its anchor
 
+**Found by** the check of the promises.
+
 ## How it showed
 
 A standby receiver took over, saved 50 messages and died. The sender restarted on its current folder, without its anchor. The first receiver, which had run on, then ended a read at 10 of 60 messages, with no error.

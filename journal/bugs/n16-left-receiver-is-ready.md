@@ -1,5 +1,7 @@
 # N16: a receiver that the sender had left said that it was ready
 
+**Found by** the check of the promises.
+
 ## How it showed
 
 Two receivers ran while saved messages were lost, so neither was fenced. The one that got nothing more said *running*, and passed `/readyz` and `/healthz`.

@@ -1,5 +1,7 @@
 # N17: a sender with an old folder fenced the only copy
 
+**Found by** the check of the promises.
+
 ## How it showed
 
 A displaced sender had met a receiver that had lost its disk, and both had stopped. The newest sender was started, as the stop asks, and began to refill the receiver. The one that had stopped then outbid it,

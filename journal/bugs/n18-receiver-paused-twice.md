@@ -1,5 +1,7 @@
 # N18: two pauses of the newest receiver made its messages pass for lost
 
+**Found by** the check of the promises.
+
 ## How it showed
 
 An emptied sender was being refilled by the current receiver, while a displaced one still ran. The current one was paused twice for 8 s. The sender then stayed with the other for good,

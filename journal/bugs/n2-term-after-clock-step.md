@@ -1,5 +1,7 @@
 # N2: a term that began under a wrong clock came back at every start
 
+**Found by** the check of the promises.
+
 **How it showed.** A relay was convicted while the sender's clock was ten years ahead. After the clock was put right, each restart of the sender excluded the healed relay
 again, and a new offence got no new term.
 

@@ -1,5 +1,7 @@
 # N3: a quiet stream gave receipts under a retired key
 
+**Found by** the check of the promises.
+
 ## How it showed
 
 After the receiver's key was rotated and retired with nothing new sent, producers still got the old key's receipt, which `scree receipt verify --charter` refuses.

@@ -1,5 +1,7 @@
 # N5, N8: an end that was restored from an abandoned history was believed
 
+**Found by** the check of the promises.
+
 ## How it showed
 
 Both disks had once been rolled back, and the stream had gone on. One end was then restored from a backup of the history before that. If it was the longer, the current end adopted it,

@@ -1,5 +1,7 @@
 # A relay that restarted took an old charter
 
+**Found by** the review of 96a3072.
+
 ## How it showed
 
 It was read in the code, and then tried: with its earlier charter put back, a restarted relay ran under it, and so trusted keys that had been retired since.

@@ -1,5 +1,7 @@
 # S1: on a slow disk the refill never ran
 
+**Found by** the review of 96a3072.
+
 ## How it showed
 
 With syncs of 60 ms at the receiver and a named reader confirming, an emptied sender had got 0 of 10 MB after 45 s. The stream stayed on one copy.

@@ -1,5 +1,7 @@
 # S2: a refill held up the live stream
 
+**Found by** the review of 96a3072.
+
 ## How it showed
 
 A receiver came back empty behind a link of 1 Mbit/s, of which the live stream needed a sixth. Live delivery stood still for 40 to 78 s.

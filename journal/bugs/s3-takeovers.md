@@ -1,5 +1,7 @@
 # S3: a takeover left the stream with no sender
 
+**Found by** the review of 96a3072.
+
 ## How it showed
 
 - A claim that relays had held back, from a clone that was long dead, fenced the only sender.

@@ -1,5 +1,7 @@
 # S4, sequel: a bad sector among a record's zeros kept an endpoint from starting
 
+**Found by** the trial, on new seeds.
+
 ## How it showed
 
 In seed 9712144 a log could not be opened, with an I/O error. Every later start would have failed alike.

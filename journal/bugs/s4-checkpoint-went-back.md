@@ -1,5 +1,7 @@
 # S4, sequel: a start on a full disk let a checkpoint go back
 
+**Found by** the trial, on new seeds.
+
 ## How it showed
 
 Seed 9704064. The receiver had signed for 91 and had pruned. After a start on a full disk and a power cut, its checkpoint had gone from 53 back to 4.

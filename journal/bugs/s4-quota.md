@@ -1,5 +1,7 @@
 # S4, sequel: a start failed when the disk's quota was used up
 
+**Found by** a developer, while working on a related bug.
+
 ## How it showed
 
 A receiver in doubt would not start on a disk whose quota was used up, though it starts on one that is full. So it could not prune either.

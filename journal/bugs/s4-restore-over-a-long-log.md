@@ -1,5 +1,7 @@
 # S4, sequel: a backup that was restored over a long log had it read into memory
 
+**Found by** a developer, while working on a related bug.
+
 ## How it showed
 
 A backup was copied over a folder whose log had since grown. The start read all that followed the backup's checkpoint into memory, however much that was.

@@ -1,5 +1,7 @@
 # S4: rot at both ends, in different places, stopped the stream
 
+**Found by** a developer, while working on a related bug.
+
 ## How it showed
 
 Both ends restarted, each with a rotten message past its checkpoint. If the receiver's was the earlier, they stopped and called a message lost that one of them had.

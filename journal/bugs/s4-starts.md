@@ -1,5 +1,7 @@
 # S4: an endpoint would not start or serve, with nothing lost
 
+**Found by** the review of 96a3072.
+
 ## How it showed
 
 One bad sector in the spare stopped the sender. A receiver did not start if its disk had filled between the two copies of a checkpoint. A backup that was updated without

@@ -1,5 +1,7 @@
 # S5: clients hung
 
+**Found by** the review of 96a3072.
+
 ## How it showed
 
 1. With grpcio 1.66 to 1.76, a Python program with TLS did not come back after a restart of its endpoints.

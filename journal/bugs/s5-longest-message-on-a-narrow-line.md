@@ -1,5 +1,7 @@
 # S5, sequel: a long message never got through a client's narrow line
 
+**Found by** somebody who tried to break an earlier fix.
+
 ## How it showed
 
 A message of 64 KiB never reached a reader, or left a producer, over a line of under 75 kbit/s. The connection broke every 7 s, for ever.

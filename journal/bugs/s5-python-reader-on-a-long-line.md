@@ -1,5 +1,7 @@
 # S5, sequel: a Python reader on a long line fell behind the stream
 
+**Found by** somebody who tried to break an earlier fix.
+
 ## How it showed
 
 Over a round trip of 50 ms, 40,000 messages of 1 KB took 1.8 s to read with grpcio 1.76, and 12.4 s with 1.66. The stream brings as many each second.

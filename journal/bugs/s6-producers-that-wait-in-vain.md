@@ -1,5 +1,7 @@
 # S6: producers waited in vain, or gave up for nothing
 
+**Found by** the review of 96a3072.
+
 ## How it showed
 
 1. Beside a steady producer, a request that needed the whole window was refused for ever.

@@ -1,5 +1,7 @@
 # S7: `read --allow-behind` waited for ever at a hole
 
+**Found by** the review of 96a3072.
+
 ## How it showed
 
 With the sender gone and one bad sector, it printed 200 of 500 messages, and then neither ended nor said anything.

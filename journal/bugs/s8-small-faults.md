@@ -1,5 +1,7 @@
 # S8: small faults in the commands, the units and the guide
 
+**Found by** the review of 96a3072.
+
 ## How it showed
 
 - A command that could not print aborted with 134.

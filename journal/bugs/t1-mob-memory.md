@@ -1,5 +1,7 @@
 # T1: the `mob` tests failed now and then
 
+**Found by** the review of 96a3072.
+
 **How it showed.** A relay among 30 hostile neighbours peaked above its 16 MiB in 2 runs of 25 on free cores, and in 6 of 18 on busy ones. With 597 it passed 32 MiB in 2 of 17.
 
 **Cause.** The peak counts the program's pages, and the tests run the debug program. Those were 10.2 MiB against the release's 7.6, which left no room for the

@@ -1,5 +1,7 @@
 # T2: a sender that restarted with a backlog cut off its own link
 
+**Found by** the drills.
+
 ## How it showed
 
 In the drill `shown-not-saved`, and then in the simulator: on a long path, the first link was cut off a few times after the restart.

@@ -1,5 +1,7 @@
 # T2: drills that failed (partly open)
 
+**Found by** the review of 96a3072.
+
 ## How it showed
 
 Five of the 35 drills failed, and three more on busy cores.

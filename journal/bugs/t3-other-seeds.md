@@ -1,5 +1,7 @@
 # T3: seeded tests that failed on other seeds, and one that was ignored (partly open)
 
+**Found by** the review of 96a3072.
+
 ## How it showed
 
 Four tests of the simulator passed on their own seeds, and failed on one or two of eight others. A fifth was ignored because it failed.

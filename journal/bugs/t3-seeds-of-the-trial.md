@@ -1,5 +1,7 @@
 # Seeds at which the trial was wrong
 
+**Found by** the trial, on new seeds.
+
 ## How it showed
 
 | seed | what happened |

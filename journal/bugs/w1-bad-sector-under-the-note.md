@@ -1,5 +1,7 @@
 # W1, sequel: a bad sector under the anchor's note failed each commit, and a lost note stayed lost
 
+**Found by** a developer, while working on a related bug.
+
 ## How it showed
 
 On the simulated disk, with the note's sector unreadable and not in the page cache, the stream stalled for good.

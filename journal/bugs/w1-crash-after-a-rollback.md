@@ -1,5 +1,7 @@
 # W1, sequel: a crash stopped a matching pair of backups
 
+**Found by** somebody who tried to break an earlier fix.
+
 ## How it showed
 
 Both ends were restored from a matching pair of backups, and restarted during their first handshake. They then stopped as outdated.

@@ -1,5 +1,7 @@
 # W1: a displaced endpoint gave saved positions to other messages
 
+**Found by** the review of 96a3072.
+
 ## How it showed
 
 A standby sender saved `open 18` at position 2. The receiver lost its disk, and the first sender, which had only been cut off, refilled it. Position 2 was then saved and read as `close 4`.

@@ -1,5 +1,7 @@
 # W1, sequel: the anchor noted a commit that the log then dropped
 
+**Found by** the trial, on new seeds.
+
 ## How it showed
 
 Seeds 9213306 and 9217109. The receiver's disk filled and its power failed, while the sender was on an old or empty disk. The stream stopped as outdated, although the receiver had all

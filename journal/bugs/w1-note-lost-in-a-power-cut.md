@@ -1,5 +1,7 @@
 # W1, sequel: after a power cut a recent backup passed for current
 
+**Found by** somebody who tried to break an earlier fix.
+
 ## How it showed
 
 The receiver lost its disk in a power cut, and got a backup from just before. With a displaced sender it then said that it had caught up at 129, after 130 had been read.

@@ -1,5 +1,7 @@
 # W1, sequel: `scree reinstate --overrule` did not work as the guide has it
 
+**Found by** somebody who tried to break an earlier fix.
+
 ## How it showed
 
 Run as root on an empty data folder, it left files there that only root can open, while the unit runs the endpoint as `scree`.

@@ -1,5 +1,7 @@
 # W1, sequel: with saved messages lost, two receivers took turns for ever
 
+**Found by** somebody who tried to break an earlier fix.
+
 ## How it showed
 
 A standby receiver ran beside the first, and both lacked what the sender had pruned. The sender began 300 sessions in 20 s.

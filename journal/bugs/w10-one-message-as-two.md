@@ -1,5 +1,7 @@
 # W10: `scree read` printed one message as two commands
 
+**Found by** the review of 96a3072.
+
 ## How it showed
 
 The payload `note: do not\nopen 17` came out as two lines, with exit code 0.

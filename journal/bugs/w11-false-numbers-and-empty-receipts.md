@@ -1,5 +1,7 @@
 # W11: `CATCHING_UP` carried a false number, and a receipt could be empty
 
+**Found by** the review of 96a3072.
+
 ## How it showed
 
 With three messages saved, a restarted sender refused with `CATCHING_UP` and `next_seq` 1, of which the API says that nothing from there on was accepted.

@@ -1,5 +1,7 @@
 # W11: a crash accepted the front of a request
 
+**Found by** the review of 96a3072.
+
 ## How it showed
 
 After four requests of 1 MiB and a kill, 63 of 64 messages were saved. The API says that a request is accepted whole or refused whole.

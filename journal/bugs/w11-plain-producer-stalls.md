@@ -1,5 +1,7 @@
 # W11, sequel: a plain producer stalled for good after `CATCHING_UP`
 
+**Found by** somebody who tried to break an earlier fix.
+
 ## How it showed
 
 A producer written from scree.proto alone goes on from `next_seq` after any refusal. Once `CATCHING_UP` gave 2^63 - 1, it had nothing to send under that

@@ -1,5 +1,7 @@
 # W12: a signal ended `send` without its name
 
+**Found by** the review of 96a3072.
+
 ## How it showed
 
 SIGTERM or SIGHUP ended `scree send` with a message accepted and nothing printed. The run could not be resumed, and to repeat it doubled messages.

@@ -1,5 +1,7 @@
 # W13: "healthy" with a hung thread, a hung disk or a window of 0
 
+**Found by** the review of 96a3072.
+
 ## How it showed
 
 An idle endpoint whose mesh thread hung said OK. So did a receiver whose disk had hung for 12 s, and a sender whose window of 0 could take

@@ -1,5 +1,7 @@
 # W13: four more ways to be "healthy" while something hangs
 
+**Found by** somebody who tried to break an earlier fix.
+
 ## How it showed
 
 An idle endpoint said OK while its disk hung or failed every sync. A receiver said OK while its readers hung on the disk. gRPC's health stayed

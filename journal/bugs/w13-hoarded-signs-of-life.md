@@ -1,5 +1,7 @@
 # W13: the receiver said "healthy" while the sender was dead
 
+**Found by** the review of 96a3072.
+
 **How it showed.** One corrupt relay kept the probes that it was given, and passed on one a second after the sender had been killed. A minute later `scree status`
 at the receiver still exited 0. Kept acknowledgements did the same for a dead receiver at the sender.
 

@@ -1,5 +1,7 @@
 # W14: an ended exclusion was shown for ever
 
+**Found by** the review of 96a3072.
+
 **How it showed.** Five minutes after a term of 30 s, the receiver still listed the relay as excluded. And a receiver that learnt of a relay's new key before the sender did
 excluded that key for the rest of the old one's term, up to a day.
 

@@ -1,5 +1,7 @@
 # W14: the status blames a sound disk, an honest producer or a router that is turned off
 
+**Found by** the review of 96a3072.
+
 ## How it showed
 
 `receiver_not_saving` ("Its disk may be full") showed for some seconds while a receipt was under way. After a refusal the status blamed the

@@ -1,5 +1,7 @@
 # W14: above 5 MB/s the scrubber never ended a pass
 
+**Found by** the review of 96a3072.
+
 ## How it showed
 
 At 8 MB/s a flipped bit in `term.0` was still there after 80 s, while the status said two copies. With retention, damage to the log was found only as it was pruned.

@@ -1,5 +1,7 @@
 # W15: `scree member`, run again after a failure, leaves the endpoints out
 
+**Found by** the review of 96a3072.
+
 ## How it showed
 
 `member remove r2` failed part of the way. The second run named only `r2`, so an operator who followed it never took the relay out.

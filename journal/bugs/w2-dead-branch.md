@@ -1,5 +1,7 @@
 # W2: a dead branch in a restored folder was output
 
+**Found by** the review of 96a3072.
+
 ## How it showed
 
 A backup of the sender held accepted messages that the stream had gone on without. Copied over the current folder, it left both ends reporting two

@@ -1,5 +1,7 @@
 # W2, sequel: a second restore made a dead write look vouched for
 
+**Found by** somebody who tried to break an earlier fix.
+
 ## How it showed
 
 A backup of the receiver had caught a write that the stream went on without. The receiver was started on it while the sender was down, and then that backup was copied over

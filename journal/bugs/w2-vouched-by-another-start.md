@@ -1,5 +1,7 @@
 # W2, sequel: another start's files vouched for a dead write
 
+**Found by** a developer, while working on a related bug.
+
 ## How it showed
 
 A backup of the receiver had caught a write that was never synced, and that the stream went on without. Copied over the current folder, it stopped the stream

@@ -1,5 +1,7 @@
 # W3: `keep_seconds` deleted messages that were seconds old
 
+**Found by** the review of 96a3072.
+
 ## How it showed
 
 With a limit of a day, a wall clock that was two days ahead for 2 s deleted every sealed segment. A file that went missing counted as expired, and was

@@ -1,5 +1,7 @@
 # W4: another stream's folder had the only copy pruned
 
+**Found by** the review of 96a3072.
+
 ## How it showed
 
 The receiver's disk was lost, and a backup of another stream was restored. The sender stopped, but had pruned all that its own named reader had yet to confirm.

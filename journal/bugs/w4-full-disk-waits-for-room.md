@@ -1,5 +1,7 @@
 # A full disk waited for an agreement that needed room
 
+**Found by** somebody who tried to break an earlier fix.
+
 ## How it showed
 
 Two stalls, both caused by the waits that W4 and W5 added. In each, no confirmation and no limit freed the disk.

@@ -1,5 +1,7 @@
 # W5: a restored receiver answered for named readers
 
+**Found by** the review of 96a3072.
+
 ## How it showed
 
 On an old or empty disk, and before it had heard from the sender, the receiver took a refused reader's confirmation, and both ends pruned on it. A reset ended another

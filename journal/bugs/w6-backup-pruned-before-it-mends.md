@@ -1,5 +1,7 @@
 # A sender pruned the backup that was restored to mend a loss
 
+**Found by** somebody who tried to break an earlier fix.
+
 ## How it showed
 
 The receiver reported positions as lost. The sender, with a lower limit, was restored from a backup that had them, and pruned them before the receiver had asked.

@@ -1,5 +1,7 @@
 # W6: the sender pruned early, and a rewind could delete the last copy
 
+**Found by** the review of 96a3072.
+
 ## How it showed
 
 A drill found a position "no longer kept" at less than half of `keep_bytes` from the end. The rest was found by reading, and then shown by tests:

@@ -1,5 +1,7 @@
 # A start deleted the longer version of a file
 
+**Found by** somebody who tried to break an earlier fix.
+
 ## How it showed
 
 A receiver was restored from a backup, and lacked what the sender had pruned. The operator put that range's file back from a later backup, as the manual says.

@@ -1,5 +1,7 @@
 # A floor from a slow backup passed new messages off as pruned
 
+**Found by** somebody who tried to break an earlier fix.
+
 ## How it showed
 
 Both ends were rolled back to position 101, and the receiver's slow backup held a floor of 290. Message 102 was saved, and the ends reported two copies.

@@ -1,5 +1,7 @@
 # W6, sequel: pruning overtook a reader that had been held for a catch-up
 
+**Found by** the drills.
+
 ## How it showed
 
 On overloaded cores the drills `empty-after-pruning` and `old-after-pruning` each failed once. A reader waited at a restored receiver, and got `OUT_OF_RANGE` at the moment when it was let go.

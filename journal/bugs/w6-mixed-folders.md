@@ -1,5 +1,7 @@
 # A folder from several times made pruning early
 
+**Found by** a developer, while working on a related bug.
+
 ## How it showed
 
 Both were found by reading, and then shown by tests.

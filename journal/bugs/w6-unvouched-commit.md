@@ -1,5 +1,7 @@
 # A rewind deleted the last copy of a saved commit
 
+**Found by** somebody who tried to break an earlier fix.
+
 ## How it showed
 
 A backup of the receiver caught a commit before its second sync. The commit was saved, the sender restarted and pruned it, and the backup was restored.

@@ -1,5 +1,7 @@
 # W7: accepted messages went from a disk that was kept
 
+**Found by** the review of 96a3072.
+
 ## How it showed
 
 Read errors during one start deleted the open segment, and stopped the sender for good. A stray write over the last record and its trailer made `accepted_through` fall,

@@ -1,5 +1,7 @@
 # W7, sequel: the sender could not read a batch that it had synced
 
+**Found by** the trial, on new seeds.
+
 ## How it showed
 
 Seed 9400483. The sender's disk had failing syncs, a kill and a power cut, and no rot. Its next start held 162 and 167, but not 163 to 166, which the receiver had already had.

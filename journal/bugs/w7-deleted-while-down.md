@@ -1,5 +1,7 @@
 # W7: the sender's last segment was deleted while it was down
 
+**Found by** somebody who tried to break an earlier fix.
+
 ## How it showed
 
 The sender had accepted messages that the receiver lacked. It was killed, and its newest segment was deleted or emptied. It started again with no alarm, and

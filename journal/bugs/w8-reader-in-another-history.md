@@ -1,5 +1,7 @@
 # W8: a reader went on in another history
 
+**Found by** the review of 96a3072.
+
 ## How it showed
 
 A named reader had read `first, old 2, old 3`. Both disks were rolled back, and the stream grew past position 3 before the reader came back.

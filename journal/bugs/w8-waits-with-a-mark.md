@@ -1,5 +1,7 @@
 # W8, sequel: three waits of readers that never ended, or gave no reason
 
+**Found by** somebody who tried to break an earlier fix.
+
 ## How it showed
 
 1. At a stopped receiver `scree confirm 1` failed with the reason, but with a mark it hung in silence. Both clients always send the mark.

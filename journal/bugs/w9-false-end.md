@@ -1,5 +1,7 @@
 # W9: after an error, readers claimed the end of the stream
 
+**Found by** the review of 96a3072.
+
 ## How it showed
 
 After an alarm, a caught Ctrl-C or a refusal had passed through it, the Python reader ended normally: with `stop_at_end` it gave 0 of 2 messages.
