@@ -1,5 +1,7 @@
 # T3: the ladder climbed too slowly on a slow path
 
+**Found by** the project's own tests, when a change of the packets' ids had one fail.
+
 ## How it showed
 
 `a_slow_path_leaves_half_of_the_full_stream` demands 20,000 messages a second from 25 s on. A change of the packets' ids alone brought it to 18,573, and four other seeds gave 20,500 to 23,700.
