@@ -363,7 +363,7 @@ None of these had been listed. They were judged by reading, and not run.
 | `links_of_32_kbit_s_are_used`, which is expected to fail | It expects the long gap, and no longer that the share holds as well | It was **looser** in that, since the share had held by luck. That no longer matters: it is now a plain test, with both limits |
 | `a_sniper_is_silent...` (b799408) | It compares the medians of twenty seeds, for the sums of ten | The test was wrong, since sums follow the jitter. But the medians were **looser:** a sniper that lets half of its chances pass gave a factor of 3.3 and passed, where the sums gave 1.98 and failed. The second reader added that the median gain must be over 40 strikes. It is 55, and 28 for that sniper |
 | `among_scapegoats` | Seeds 1 to 7, for 1 and 2. Each must keep every bound but that of 40 ms on the wait. The median must keep that, two seeds 25 ms, and all 160 ms | **Looser,** and a second reader does not agree that the test was wrong. The router misses 40 ms on [one seed in five](bugs/t3-lucky-router.md#what-is-open), and the test said so. Three seeds of seven may now wait four times as long, the two old ones among them, and a router that missed twice as often would mostly pass. It is stricter about gaps, crossings and the usual wait. `among_scapegoats_on_every_seed` keeps the old bound as an expected failure, so this is an open defect and not a mended test. No promise bounds that wait. **So the old demand is back** for seeds 1, 2 and 4, beside the new ones |
-| The trial's excuse for a backup without a tag | It covers only the positions that the restore has taken, and only until that recovery is complete | Not yet checked. Stricter: it used to excuse any report of damage for the rest of the run |
+| The trial's excuse for a backup without a tag | It covers only the positions that the restore has taken, and only until that recovery is complete | Stricter, a second reader agrees by reading: the old excuse was too wide, since it covered any report of damage for the rest of the run, and a failed start too. Both ends of a reported range must now be among positions that a restore took |
 | `the_bulk_lane_gets_a_third...` | It counts the last bulk item that went before, as the queue does. The bounds are the same | It had never passed. A second reader finds it as strict: the band is as wide, the old count was short by the turn that the queue rightly charges for that item, and it fails with a weight of 1 or 3, with turns saved up by either lane, and with items counted for bytes |
 | `live_messages_pass_a_refill_on_a_wide_link_that_narrows` | The link narrows when half of the history is back, for at 22 s. The bounds are the same | The test was wrong: since [refills start at once](bugs/s2-refill-starts-slowly.md), this one was over by then. A second reader finds it stricter: half of the refill must be left, and the wait may be 5 s, for 8. Its author saw 17 s without the recall |
 
@@ -375,8 +375,8 @@ None of these had been listed. They were judged by reading, and not run.
 | The unit tests of `turns.rs` | Rewritten for three layers | The old ones stated a schedule that is gone. The new ones were **looser:** they passed if every turn of the ladder could end early, if one without a path went on, or if the router was not given three round trips. A second reader added two tests, which fail on those three changes. They still pass if the router's bar ignores the ladder's rate, if the lessons are never forgotten, or if turns stay long after an outage. Their gangs never touch spreading itself |
 | `a_narrow_line_that_is_not_stated_is_used` and `a_path_of_200_relays_is_used`, which are expected to fail | They expect the long gap, and no longer a small share | Stricter, a second reader agrees: the workloads are the same, and the gap is looked at only once the share holds |
 | `links_of_32_kbit_s_are_used`, `a_long_path_with_a_link_that_flaps_is_used`, `a_thin_siege...` and two in `gangs.rs` | No longer expected to fail | The limits are the same |
-| `a_backup_that_is_restored_over_the_last_file...` | It has a second case, in which the restore leaves a gap | Not yet checked. That is the layout which the new segment had taken from it. The sender stopped there, and [that is mended](bugs/s4-backup-with-a-gap.md) |
-| `a_full_receiver_holds_its_readers_although_its_anchor...` | It demands a hole, and no room to fill it | Not yet checked. This replaces "full and short", which the fix has made false |
+| `a_backup_that_is_restored_over_the_last_file...` | It has a second case, in which the restore leaves a gap | Stricter, by a second reading: the first case keeps its steps, and both must name two positions as lost. The sender stopped in the second. [The mend for that](bugs/s4-backup-with-a-gap.md) brought [another bug](bugs/w7-crash-passes-for-a-restore.md) |
+| `a_full_receiver_holds_its_readers_although_its_anchor...` | It demands a hole, and no room to fill it | By a second reading, stricter than at 61662e1, where it dropped the result. "Full and short" no longer fits a receiver that takes the checkpoint. The check that it serves nobody while short is the same. But any `detail` passes for lack of room, and that check ends once it has the checkpoint |
 
 ## The stream's, the refill's and the fuzzers' tests since 56f564e, checked by a second reader
 

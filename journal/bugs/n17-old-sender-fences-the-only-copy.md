@@ -55,4 +55,6 @@ Also, a sender that has stopped and is left running takes over at the receiver's
 The backlog is mended: a sender now counts only what the adoption would keep, and a current folder whose batches are to be cut knows by that alone that it was overtaken. The cut also leaves the keeper's inventory at once
 (`an_old_sender_with_a_backlog_does_not_fence_the_only_copy`, which failed before).
 
-
+**Attacked.** At cc0f166 the cases with a backlog pass, and so did 48 drawn ones with real processes. The old sender had a backlog of up to 9,000, on a kept, damaged, restored or empty folder, or without its anchor.
+The receiver was empty, old or short of files, the newest sender was paused or dead, and the other two were restarted meanwhile. The old one stopped each time, every saved message was read, and the stream went on by itself.
+But [the stop could strike the only sender there is](n17-only-sender-overtaken.md).
