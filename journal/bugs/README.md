@@ -5,7 +5,7 @@ who did not write the fix tried to break it. [The promises](../../docs/promises.
 
 ## Open
 
-Worst first. Each test runs, and is expected to fail.
+Worst first. Each test that is named runs, and is expected to fail.
 
 | bug | what is left | test | next |
 |---|---|---|---|
@@ -20,6 +20,8 @@ Worst first. Each test runs, and is expected to fail.
 | [G10](g10-gaps-in-the-proof.md) | a flooded line; the proof's bounds | `a_line_that_corrupt_neighbours_flood_is_used` | no node can order what comes in |
 | [G9](g9-lossy-links.md) | a link that loses 20%, with real processes | `a_long_link_that_loses_a_fifth_is_used`, on a longer link | not traced |
 | [G8](g8-search-fills-a-line.md), [G9](g9-extreme-links.md) | a long first gap on a narrow line, or over 200 relays | `a_narrow_line_that_is_not_stated_is_used`, `a_path_of_200_relays_is_used` | tried, and partly mended |
+| [N40](n40-two-senders-without-the-fast-router.md) | with the fast router off, two live senders stall the stream | **none** | not traced |
+| [N39](n17-only-sender-overtaken.md) | the only sender stops as overtaken, after kills in two handshakes in a row | `nor_is_it_if_the_next_life_is_killed...` | keep the anchor's earlier bids |
 | [T2](t2-drills.md) | a slow refill when nodes wake late, so the drill `shown-not-saved` fails on crowded cores | `..._although_nodes_wait_for_a_core` | larger buckets help, but then the next row bites |
 | [S2](s2-refill-holds-up-stream.md) | live messages beside a fast refill of the sender, or on a link that narrows under the guarantee | `live_messages_keep_up_beside_a_fast_refill...`, `..._narrows_under_the_guarantee` | the first may be the model of a link: try a real one |
 | [N37](n37-refill-on-a-long-path.md) | a slow refill after the path has become long | `..._path_that_has_become_long` | not traced |
@@ -37,26 +39,27 @@ Worst first. Each test runs, and is expected to fail.
 and to the ladder ([its climb](t3-slow-climb.md), [old news](g10-gaps-in-the-proof.md)), and both for [the dropper](g7-hinting-dropper.md). No test plays that dropper in the full `corvane` siege.
 
 **Suspected, and not shown:** half-received frames on dozens of kept TCP connections are not in [a relay's sum](c8-relay-over-128-mb.md). Near 4 million producers' names, a start may replay 1.7 GB into memory.
-A sender that is killed in two handshakes in a row [may stop as overtaken](n17-only-sender-overtaken.md). Two stopped old senders that run at once may keep out the current one. In a model of the turns, a gang can hold the ladder's turn for eight minutes. A gRPC client that never empties its table of headers is charged up to 108 MiB for a connection.
+Two stopped old senders that run at once may keep out the current one. In a model of the turns, a gang can hold the ladder's turn for eight minutes. A gRPC client that never empties its table of headers is charged up to 108 MiB for a connection.
 
 **Seen, and without a test:** `twins-on-shared-links` [failed once in 13](t2-drills.md). On an honest path with a round trip of 2.4 s the first message took 34 s. With the receiver wiped again and again, output once paused for 202 s while saves went on.
 Without a sender, a named reader that starts beyond the end waits even with `allow_behind`. An anchor's folder that is unmounted and removed under a running endpoint is not reported.
+An anchor whose files are removed under a running endpoint comes back without its note of the charter, so an old one is taken if the data then goes too.
 
 ## What the fixes cost
 
 The endpoints speak version 8, and must be upgraded together. Relays must be upgraded for [spreading](g4-stolen-keys.md) to cross them. Data folders become format 3, which the earlier program refuses. Each endpoint needs a folder for its anchor, on another disk that is as quick.
 Without the sender, a read ends only with `--allow-behind`. "Saved" [waits for a sync of the anchor](n11-dead-history-before-a-checkpoint.md), and more restores need `--overrule`. Each file has its own costs.
 
-96a3072 against caa434a, in three alternating runs on a machine of 32 cores. All held the full rate, with no violation. The top rate was not measured.
+96a3072 against ed73ec7, in three alternating runs on a machine of 32 cores. All held the full rate, with no violation. The top rate was not measured.
 
     bench/audit --seed 8101 'calm --seconds 10' 'corvane --seconds 20' 'field --seconds 20'
 
 | | median wait, ms | | p99, ms | | cores | |
 |---|---|---|---|---|---|---|
 | | before | after | before | after | before | after |
-| `calm` | 34 | 36 | 38-39 | 41-42 | 5.5-5.6 | 5.6-5.7 |
-| `corvane` | 42-44 | 45-49 | 51-52 | 55-66 | 8.7-8.8 | 9.1-9.9 |
-| `field` | 72-95 | 86-125 | 184-400 | 321-417 | 10.0-11.1 | 11.2-12.5 |
+| `calm` | 33-34 | 36-37 | 36-37 | 42-43 | 5.1-5.4 | 5.5-5.6 |
+| `corvane` | 42-44 | 47 | 51-53 | 55-60 | 8.8-9.1 | 8.9-9.2 |
+| `field` | 74-87 | 79-105 | 226-366 | 300-370 | 10.6-11.3 | 10.1-11.9 |
 
 ## All files
 
@@ -221,9 +224,10 @@ A bug is fixed unless it is [listed above](#open).
 - [N15: a displaced receiver named a false end, once the sender had lost its anchor](n15-false-end-without-an-anchor.md)
 - [N16: a receiver that the sender had left said that it was ready](n16-left-receiver-is-ready.md)
 - [N17: a sender with an old folder fenced the only copy](n17-old-sender-fences-the-only-copy.md)
-- [N17, sequel: the only sender stopped as if another had overtaken it](n17-only-sender-overtaken.md)
+- [N17, sequel: the only sender stopped as if another had overtaken it (partly open)](n17-only-sender-overtaken.md)
 - [N18: two pauses of the newest receiver made its messages pass for lost](n18-receiver-paused-twice.md)
 - [N37: live messages cut a refill on a long path to a tenth](n37-refill-on-a-long-path.md)
+- [N40: without the fast router, two live senders stall the stream (open)](n40-two-senders-without-the-fast-router.md)
 
 ### Others
 

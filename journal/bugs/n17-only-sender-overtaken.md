@@ -1,4 +1,4 @@
-# N17, sequel: the only sender stopped as if another had overtaken it
+# N17, sequel: the only sender stopped as if another had overtaken it (partly open)
 
 **Found by** a tester of [that fix](n17-old-sender-fences-the-only-copy.md), which brought it.
 
@@ -14,7 +14,8 @@ The receiver notes a generation before the sender's anchor does. The sender took
 
 It is this machine's if the receiver's last agreement is with the very ballot that the sender's anchor holds. A ballot names a life, so no other machine's can be equal to it.
 
-The anchor holds only the last. So the stop remains if the next life is killed too, between its bid and its agreement. That is by reading.
+**Open.** The anchor holds only the last. So the stop remains if the next life is killed too, between its bid and its agreement.
+`nor_is_it_if_the_next_life_is_killed_just_after_its_bid` is expected to fail. Keeping the anchor's earlier bids should mend it, and was not tried.
 
 ## Test
 

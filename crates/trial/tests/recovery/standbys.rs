@@ -187,6 +187,17 @@ fn a_standby_sender_that_has_holes_or_has_pruned_fences_no_whole_copy() -> Outco
 /// The receiver has then joined a generation that the sender's anchor has yet to note.
 #[test]
 fn the_only_sender_is_not_overtaken_by_its_own_life_that_was_killed_in_a_handshake() -> Outcome {
+    kill_in_handshakes(false)
+}
+
+/// Known issue. The anchor holds only the last bid.
+#[test]
+#[should_panic(expected = "Stranding")]
+fn nor_is_it_if_the_next_life_is_killed_just_after_its_bid() {
+    kill_in_handshakes(true).unwrap();
+}
+
+fn kill_in_handshakes(is_twice: bool) -> Outcome {
     let world = &mut world()?;
     world.settings.keep_bytes = Some(0);
     world.start_sender(0).unwrap();
@@ -199,6 +210,11 @@ fn the_only_sender_is_not_overtaken_by_its_own_life_that_was_killed_in_a_handsha
     world.start_sender(0).unwrap();
     let has_joined = |status: ReceiverStatus| status.grant.is_some_and(|grant| grant.lineage.folder.epoch > 0);
     world.run_until("the joining", |world| world.receiver_status().is_some_and(has_joined))?;
+    if is_twice {
+        let promised = world.receiver_status().unwrap().promised;
+        world.start_sender(0).unwrap();
+        world.run_until("the bid", |world| world.receiver_status().is_some_and(|it| it.promised > promised))?;
+    }
     world.start_sender(0).unwrap();
     world.run_for(PATIENCE)?;
     assert_eq!(sender_report(world).stop, None);
