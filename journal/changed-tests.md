@@ -376,9 +376,9 @@ None of these had been listed. They were judged by reading, and not run.
 | `a_narrow_line_that_is_not_stated_is_used` and `a_path_of_200_relays_is_used`, which are expected to fail | They expect the long gap, and no longer a small share | Stricter, a second reader agrees: the workloads are the same, and the gap is looked at only once the share holds |
 | `links_of_32_kbit_s_are_used`, `a_long_path_with_a_link_that_flaps_is_used`, `a_thin_siege...` and two in `gangs.rs` | No longer expected to fail | The limits are the same |
 | `a_backup_that_is_restored_over_the_last_file...` | It has a second case, in which the restore leaves a gap | Stricter, by a second reading: the first case keeps its steps, and both must name two positions as lost. The sender stopped in the second. [The mend for that](bugs/s4-backup-with-a-gap.md) brought [another bug](bugs/w7-crash-passes-for-a-restore.md) |
-| `a_full_receiver_holds_its_readers_although_its_anchor...` | It demands a hole, and no room to fill it | By a second reading, stricter than at 61662e1, where it dropped the result. "Full and short" no longer fits a receiver that takes the checkpoint. The check that it serves nobody while short is the same. But any `detail` passes for lack of room, and that check ends once it has the checkpoint |
+| `a_full_receiver_holds_its_readers_although_its_anchor...` | It demands a hole, and no room to fill it | By a second reading, stricter than at 17df709, where it dropped the result. "Full and short" no longer fits a receiver that takes the checkpoint. The check that it serves nobody while short is the same. But any `detail` passes for lack of room, and that check ends once it has the checkpoint |
 
-## The stream's, the refill's and the fuzzers' tests since 56f564e, checked by a second reader
+## The stream's, the refill's and the fuzzers' tests since c5cdbcb, checked by a second reader
 
 The stories of the trial were also run. The rest were judged by reading.
 
@@ -400,7 +400,7 @@ The stories of the trial were also run. The rest were judged by reading.
 |---|---|---|
 | The tests of `quic/parity.rs`, the victim of `quic/tests/hostile.rs`, and the fuzzed mender | They name a `Source` where they said whether it is known | As strict: they follow the product, and no assertion changed. The fuzzer never plays an overdrawn source, which only two unit tests do |
 | The bench of `sliding.rs`, and `interrupted` in `test_client.py` | A counter and a hook, for new tests | The old tests take the same steps |
-| `a_start_confirms_what_an_earlier_run_has_applied` | It demanded a commit for a while, and is now as it was | That demand was wrong, since a commit fails on a full disk. `test_consumer.py` demands the sync itself, and no write: stricter. The consumer of 56f564e makes no such call |
+| `a_start_confirms_what_an_earlier_run_has_applied` | It demanded a commit for a while, and is now as it was | That demand was wrong, since a commit fails on a full disk. `test_consumer.py` demands the sync itself, and no write: stricter. The consumer of c5cdbcb makes no such call |
 | `test_nothing_that_an_exception_can_break...` | Renamed, and it forbids `threading` as well as grpcio | Stricter |
 | `test_a_reader_goes_on_while_its_program_exits` | A shared helper | The same program and assertion |
 

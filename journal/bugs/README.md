@@ -50,7 +50,7 @@ An anchor whose files are removed under a running endpoint comes back without it
 The endpoints speak version 8, and must be upgraded together. Relays must be upgraded for [spreading](g4-stolen-keys.md) to cross them. Data folders become format 3, which the earlier program refuses. Each endpoint needs a folder for its anchor, on another disk that is as quick.
 Without the sender, a read ends only with `--allow-behind`. "Saved" [waits for a sync of the anchor](n11-dead-history-before-a-checkpoint.md), and more restores need `--overrule`. Each file has its own costs.
 
-96a3072 against ed73ec7, in three alternating runs on a machine of 32 cores. All held the full rate, with no violation. The top rate was not measured.
+96a3072 against 6bd110b, in three alternating runs on a machine of 32 cores. All held the full rate, with no violation. The top rate was not measured.
 
     bench/audit --seed 8101 'calm --seconds 10' 'corvane --seconds 20' 'field --seconds 20'
 

@@ -22,5 +22,5 @@ HTTP/2 goes through all open calls for each such frame, which was charged like a
 
 A client with 12,000 calls pays 4 ms for each change of its settings, and is cut off for over 25 at once.
 
-**Attacked.** It held at cc0f166. Clients with 3,000 or 11,000 calls sent settings in heaps just under the bound, with windows that went between 0 and 1 or 0 and 2^30 over waiting answers, and `GOAWAY`s, one case at the sender.
-Another certificate's reader kept its 2,000 messages a second, with a median wait of 36 ms at most, and the endpoint took up to 61% of a core. At 61662e1 one of those cases took 98%, and the wait was 576 ms. One run each. The charge for headers was not attacked.
+**Attacked.** It held at 3642f34. Clients with 3,000 or 11,000 calls sent settings in heaps just under the bound, with windows that went between 0 and 1 or 0 and 2^30 over waiting answers, and `GOAWAY`s, one case at the sender.
+Another certificate's reader kept its 2,000 messages a second, with a median wait of 36 ms at most, and the endpoint took up to 61% of a core. At 17df709 one of those cases took 98%, and the wait was 576 ms. One run each. The charge for headers was not attacked.

@@ -27,5 +27,5 @@ The same attack now leaves the wait at 25 ms and the relay at 50% of a core, as 
 Two looks at the thread's clock for each batch of datagrams, which was not measured. Whoever can forge a neighbour's address can run up that neighbour's debt of time.
 A flood of datagrams still takes the time to read them.
 
-**Attacked.** At 61662e1 the first attack cost the relay 40% of a core, and its control 43%. A link that loses a tenth carried 2,900 messages a second with the same waits as at 56f564e.
+**Attacked.** At 17df709 the first attack cost the relay 40% of a core, and its control 43%. A link that loses a tenth carried 2,900 messages a second with the same waits as at c5cdbcb.
 Datagrams of 8 bytes that each open a new group still cost 1 to 2 µs each, as before, also while their address is overdrawn. At 480,000 a second the relay took 73% of a core, and a stream of 5,000 messages a second kept its waits. One run each.

@@ -32,4 +32,4 @@ Each frame takes a copy of its head and two small allocations more, which was no
 **Not in the sum:** a frame that has half come, on each TCP connection that a signed packet has named in the last 3 s (136 KiB), and what is encrypted ahead for each kept one that stalls (200 KiB).
 With the stream routed through dozens of a relay's neighbours, and every bound full at once, these could use up the margin. That was reckoned and not tried.
 
-**Attacked.** The same attack took a release build of 61662e1 to 64 and 95 MiB, and one of 56f564e to 146, on two crowded cores. What is not in the sum was not tried.
+**Attacked.** The same attack took a release build of 17df709 to 64 and 95 MiB, and one of c5cdbcb to 146, on two crowded cores. What is not in the sum was not tried.

@@ -60,7 +60,7 @@ A [lent round trip](g4-lent-floor.md) still holds back a path with a round trip 
 
 ## Attacks on the fix
 
-**Attacked.** With real processes on crowded cores, at 61662e1, and every relay's key. Only corrupt relays ran changed code. Three attacks worked:
+**Attacked.** With real processes on crowded cores, at 17df709, and every relay's key. Only corrupt relays ran changed code. Three attacks worked:
 
 | attack | result | without it |
 |---|---|---|

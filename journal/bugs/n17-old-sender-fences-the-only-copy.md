@@ -41,20 +41,20 @@ nor does the machine that served last if it has lost its folder. A copy of that 
 
 **Attacked.** With real processes it held beside a sender that had stopped, when both started at once, through a restart of either end or the relay, and under a live backlog. The wait of 5 s did not: a pause of 6 s of the receiver or of the newest sender had the only copy fenced, and so had links of 200 kbit/s, on which one batch takes longer. All three pass since the sequel.
 
-**Attacked.** The sequel's three cases pass. But at 56f564e the old sender still fenced the only copy if the receiver's anchor was new: for a round trip after a new machine had adopted the checkpoint, or after a start without the anchor in the refill (3 of 3 each). Its folder has joined the newest generation by then, and only its anchor was compared. Also, while the old sender stops, the receiver says so for 5 s as if it were the stream's stop. That ends its readers, with the advice to overrule (4 of 4).
+**Attacked.** The sequel's three cases pass. But at c5cdbcb the old sender still fenced the only copy if the receiver's anchor was new: for a round trip after a new machine had adopted the checkpoint, or after a start without the anchor in the refill (3 of 3 each). Its folder has joined the newest generation by then, and only its anchor was compared. Also, while the old sender stops, the receiver says so for 5 s as if it were the stream's stop. That ends its readers, with the advice to overrule (4 of 4).
 Both are mended. The receiver's folder now shows too that another sender has served, by its generation or by going further than this machine has written. That stop has its own words, and the receiver does not share it.
 The same test has these cases, and failed before.
 
 The same tester named two relatives: a standby that has pruned what the receiver lacks, and one whose backup has holes, beside an empty receiver. Both now stop too
 (`a_standby_sender_that_has_holes_or_has_pruned_fences_no_whole_copy`, which failed before).
 
-**Attacked.** At 61662e1 those cases pass. The stop also held through restarts of the old sender or the receiver, and the newest sender took the stream back after a pause or a death.
+**Attacked.** At 17df709 those cases pass. The stop also held through restarts of the old sender or the receiver, and the newest sender took the stream back after a pause or a death.
 But **an old sender with an unsaved backlog still fenced the only copy**, if that backlog reached the end of the receiver's hole (4 of 4, with every anchor in place; backlogs of 0 and 100 stopped).
 By reading, its dead batches pass for what the receiver lacks, and after the adoption has cut them it judges by an inventory from before the cut.
 Also, a sender that has stopped and is left running takes over at the receiver's next restart, once the refill is done. That lost nothing that was saved.
 The backlog is mended: a sender now counts only what the adoption would keep, and a current folder whose batches are to be cut knows by that alone that it was overtaken. The cut also leaves the keeper's inventory at once
 (`an_old_sender_with_a_backlog_does_not_fence_the_only_copy`, which failed before).
 
-**Attacked.** At cc0f166 the cases with a backlog pass, and so did 48 drawn ones with real processes. The old sender had a backlog of up to 9,000, on a kept, damaged, restored or empty folder, or without its anchor.
+**Attacked.** At 3642f34 the cases with a backlog pass, and so did 48 drawn ones with real processes. The old sender had a backlog of up to 9,000, on a kept, damaged, restored or empty folder, or without its anchor.
 The receiver was empty, old or short of files, the newest sender was paused or dead, and the other two were restarted meanwhile. The old one stopped each time, every saved message was read, and the stream went on by itself.
 But [the stop could strike the only sender there is](n17-only-sender-overtaken.md).

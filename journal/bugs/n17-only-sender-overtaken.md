@@ -25,6 +25,6 @@ It is this machine's if the receiver's last agreement is with the very ballot th
 
 None.
 
-**Attacked.** At 6144a4f the case passed 6 times of 6, where cc0f166 had stopped in 6 of 11. It also passed with a further start and kill that the receiver did not hear.
+**Attacked.** At 617d3c6 the case passed 6 times of 6, where 3642f34 had stopped in 6 of 11. It also passed with a further start and kill that the receiver did not hear.
 **What is left is real:** with the next life killed as the receiver notes its bid, the only sender stopped until an overrule in 4 runs of 6.
 The fix was not seen to let an old sender lose anything, in 14 drawn cases with restarts of it. In one it ran where it was expected to stop, and all was read. Its missing file may have been refilled by then, which was not recorded. It stopped in all 29 replays.

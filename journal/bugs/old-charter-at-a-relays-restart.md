@@ -26,5 +26,5 @@ One empty file and one sync for each charter. A relay with an old charter is dow
 **Attacked.** A real relay refused the old charter at a reload, in `scree check` and at a start from three working folders. Its unit was not run. An endpoint kept its notes only with its data, so on an empty disk it took an old charter.
 It now keeps them in its anchor too (`an_endpoint_that_has_lost_its_data_refuses_an_old_charter`, which failed before).
 
-**Attacked.** At cc0f166 each real endpoint refused the old charter, in `scree check` and at its start, and went on with the new one. That was on an empty folder after a reload, a restart, an overrule or a new anchor, on a backup, and without its anchor.
+**Attacked.** At 3642f34 each real endpoint refused the old charter, in `scree check` and at its start, and went on with the new one. That was on an empty folder after a reload, a restart, an overrule or a new anchor, on a backup, and without its anchor.
 One gap is left: if the anchor's files are removed while the endpoint runs, it writes the anchor anew without this note, and says nothing. If the data goes too before the next start or reload, it takes the old charter (once at each end).

@@ -36,4 +36,4 @@ On a narrow path, live messages wait once as a refill begins. On chains of 2 to 
 The refill's rate and the waits after that are as before. A refill of the sender over 0.5 Mbit/s had 6 and 13 s for 4, and below that it has tens of seconds either way:
 see the [model of a link](s2-refill-holds-up-stream.md#test).
 
-**Attacked.** With real processes, eight refills began on links of 0.3 to 4 Mbit/s, with and without the fast router. A live message waited at most 7 s with it, and 10 s without. Six like runs of 56f564e had at most 7 s. The machine was more crowded for the newer runs.
+**Attacked.** With real processes, eight refills began on links of 0.3 to 4 Mbit/s, with and without the fast router. A live message waited at most 7 s with it, and 10 s without. Six like runs of c5cdbcb had at most 7 s. The machine was more crowded for the newer runs.

@@ -22,7 +22,7 @@ It confirms at its start too.
 
 One sync and one call at each start.
 
-**Attacked.** An empty stream, a pruned mark and another stream's database all fared rightly. One thing broke at 56f564e: after a kill between SQLite's write and its sync, the start confirms that commit unsynced. With a played power cut after it, the command was pruned and lost to the consumer.
+**Attacked.** An empty stream, a pruned mark and another stream's database all fared rightly. One thing broke at c5cdbcb: after a kill between SQLite's write and its sync, the start confirms that commit unsynced. With a played power cut after it, the command was pruned and lost to the consumer.
 
 So a start syncs SQLite's log first. To commit for that failed on a full disk, as a second tester showed. `tests/test_consumer.py` demands a sync and no write, and failed with the commit.
 

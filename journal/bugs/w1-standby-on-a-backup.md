@@ -24,8 +24,8 @@ A current receiver that has lost its anchor, beside a sender that has lost unsav
 A receiver that is put back with its anchor, beside an emptied sender, is still believed if it lacks only what was output and not yet saved. It is then just like a current one.
 `a_receiver_that_is_put_back_with_its_anchor_gives_no_positions_that_were_output...` in `recovery/backups.rs` shows that, and is expected to fail.
 
-**Attacked.** The tester's cases pass, as did some 700 rounds that restored, emptied or replaced either end or both. Two cases still gave positions to other messages at 56f564e, each with a standby receiver and an emptied sender. If the sender had written nothing in the last generation, a new anchor was measured by that older write in place of the saved mark, and saved positions went (3 of 3). And a standby that had once served was held only to the saved mark, so a position that had been read went (4 of 4).
+**Attacked.** The tester's cases pass, as did some 700 rounds that restored, emptied or replaced either end or both. Two cases still gave positions to other messages at c5cdbcb, each with a standby receiver and an emptied sender. If the sender had written nothing in the last generation, a new anchor was measured by that older write in place of the saved mark, and saved positions went (3 of 3). And a standby that had once served was held only to the saved mark, so a position that had been read went (4 of 4).
 Both are mended. The sender notes its log's end anew in each generation. And since a receiver's anchor is behind its own folder in each handshake, its note now says which generation a folder has joined on that machine.
 
-**Attacked.** At 61662e1 both of those cases stop. In 88 rounds that restored, emptied or replaced either end or both, no position went to another message, except in a rollback that had been chosen.
+**Attacked.** At 17df709 both of those cases stop. In 88 rounds that restored, emptied or replaced either end or both, no position went to another message, except in a rollback that had been chosen.
 Three of them stopped beside a current receiver with a new anchor, which is the cost above.

@@ -28,4 +28,4 @@ Writes of 4 KiB in place of 64 where the pipe is nearly half full. The figures a
 
 That was a first version, which waited for an empty pipe. A long line now waits only for room, and looks for it less and less often (`a_few_long_lines_need_not_be_read_before_the_command_ends`, which failed before).
 
-**Attacked.** At 61662e1, 400 kills cut no line, with lines around each size that matters, and pipes that were plain, of one page, of 1 MiB or non-blocking. A stalled consumer cost under 1% of a core, and 15 KB no longer wait.
+**Attacked.** At 17df709, 400 kills cut no line, with lines around each size that matters, and pipes that were plain, of one page, of 1 MiB or non-blocking. A stalled consumer cost under 1% of a core, and 15 KB no longer wait.

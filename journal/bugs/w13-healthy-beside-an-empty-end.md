@@ -20,4 +20,4 @@ An end reports one copy whenever the last status that it has heard is not of its
 
 `one_copy` shows a little earlier at a restart of the far end, and on and off while a second sender is heard that has not stopped.
 
-**Attacked.** The tester's four cases pass, and no warning stayed after a second sender or receiver had come and gone (24 times). But at 56f564e a displaced sender that had stopped, and was left running, made the receiver warn of one copy about half of the time for as long as it ran. [That is mended](n17-old-sender-fences-the-only-copy.md).
+**Attacked.** The tester's four cases pass, and no warning stayed after a second sender or receiver had come and gone (24 times). But at c5cdbcb a displaced sender that had stopped, and was left running, made the receiver warn of one copy about half of the time for as long as it ran. [That is mended](n17-old-sender-fences-the-only-copy.md).

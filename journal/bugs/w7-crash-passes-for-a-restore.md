@@ -22,4 +22,4 @@ The tag is renamed.
 
 None.
 
-**Attacked.** It held at 6144a4f. A real sender was killed at a rename or a sync as it began a segment (3 runs), had its renames fail (1), or was killed later (4). With an accepted message damaged, it stopped each time. Power cuts were not tried.
+**Attacked.** It held at 617d3c6. A real sender was killed at a rename or a sync as it began a segment (3 runs), had its renames fail (1), or was killed later (4). With an accepted message damaged, it stopped each time. Power cuts were not tried.
