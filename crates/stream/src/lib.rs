@@ -38,7 +38,7 @@ pub use producers::{Count, ProducerId};
 pub use reader::{Horizon, Question, ReadError, Reader, Seen};
 pub use receipt::{BadReceipt, Receipt, verify_receipt};
 pub use receiver::{ConfirmError, Receiver};
-pub use report::{Report, State, Stop};
+pub use report::{Fence, Report, State, Stop};
 pub use retention::Overreach;
 pub use sender::{Answer, Bookmark, Fill, Reason, Refusal, Sender, Verification, Verifier};
 pub use settings::Settings;

@@ -14,6 +14,9 @@ pub const DATED_PRODUCERS_MAX: u32 = 1 << 18;
 /// A checkpoint remembers this many starts of a sender, which outlasts a day of crashes. An older backup is compared only by the log,
 /// and refused if that is pruned.
 pub const SEAMS_MAX: usize = 1 << 16;
+/// An anchor remembers this many lives of its sender, which fit one page. If more in a row die between their bid and their
+/// agreement, the last that agreed passes for another machine's.
+pub const OWN_LIVES_MAX: usize = 255;
 /// What one step of a lookup reads of the sender's log, give or take a segment.
 pub const LOOKUP_BYTES: usize = 64 << 20;
 

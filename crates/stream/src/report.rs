@@ -13,6 +13,9 @@ pub struct Report {
     pub state: State,
     #[serde(skip)]
     pub stop: Option<Stop>,
+    /// If another machine has taken its place.
+    #[serde(skip)]
+    pub fence: Option<Fence>,
     /// Why it is not running, or else the latest failure of background work.
     pub detail: Option<String>,
     pub stream: Option<String>,
@@ -126,11 +129,16 @@ pub enum Stop {
     Stranding,
 }
 
-impl Stop {
-    /// Another machine now runs this endpoint.
-    pub fn is_fence(self) -> bool {
-        matches!(self, Stop::Fenced | Stop::Displaced)
-    }
+/// What is to become of a fenced endpoint. It refuses every request in any case.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Fence {
+    /// Its log may yet be needed, so it must go on hearing the far end.
+    #[default]
+    Provisional,
+    /// It is to leave the mesh.
+    Final,
+    /// It has saved messages that the stream lacks. It is to be started again, and will then take the stream back.
+    Lifted,
 }
 
 fn extent_of_damage(first: u64, last: u64) -> String {

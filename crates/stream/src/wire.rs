@@ -138,8 +138,7 @@ pub struct Grant {
     pub anchored_position: u64,
     /// Its folder has joined its last generation on another machine, as far as the anchor knows.
     pub is_borrowed: bool,
-    /// The first and the last of the saved positions that it lacks, other than those known to be lost. Or zeros.
-    pub holes: (u64, u64),
+    pub lack: Lack,
     /// It has heard that this session is open, has synced that, and has the newest list of refused readers.
     pub is_open: bool,
     pub echo: Echo,
@@ -155,12 +154,21 @@ pub struct Grant {
     pub holdings: Holdings,
 }
 
+/// Saved positions that the receiver lacks, or zeros.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Lack {
+    /// One end may yet be refilled. These are the first and the last, other than those known to be lost.
+    Open { first: u64, last: u64 },
+    /// Each end has all that the other can give. This is one span of the rest, and the others follow in turn.
+    Lost { first: u64, last: u64 },
+}
+
 /// The front of a checkpoint, which earlier sessions have brought.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Partial {
     /// Of the whole.
     pub digest: ShortDigest,
-    pub bytes: u64,
+    pub bytes: u32,
 }
 
 /// What either end says about the saved part of its log.

@@ -7,7 +7,7 @@ use rand::{Rng, SeedableRng};
 use scree_base::{Instant, decode};
 use scree_log::SimDisk;
 use scree_stream::wire::{ReceiverStatus, SenderStatus, Session};
-use scree_stream::{OpenError, Reason, Receiver, Report, Sender, Settings, State, found_keeping};
+use scree_stream::{Fence, OpenError, Reason, Receiver, Report, Sender, Settings, State, found_keeping};
 
 use crate::clients::{Checker, Follower, Producers, Server, Twins, Violation, require};
 use crate::{Channel, Dice, Host, Keys, Tally};
@@ -150,6 +150,11 @@ impl World {
         for site in 0..self.sites.len() {
             self.sites[site].host.deliver(&arrivals);
             self.sites[site].host.step(self.now, &mut self.forward, &mut self.dice);
+            if self.sites[site].host.report().is_some_and(|report| report.fence == Some(Fence::Lifted)) {
+                self.sites[site].host.kill();
+                // If that fails it is down, like any other.
+                let _ = self.start_sender(site);
+            }
             self.excuse_if_overtaken(site);
             self.produce(site)?;
         }

@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use bytes::Bytes;
 use scree_base::{NodeId, PerLane, encode};
 use scree_stream::wire::{
-    Ballot, Claim, Echo, Extent, Floors, Generation, Grant, Holdings, Item, Kind, Limits, Loss, Partial,
+    Ballot, Claim, Echo, Extent, Floors, Generation, Grant, Holdings, Item, Kind, Lack, Limits, Loss, Partial,
     ReceiverStatus, Refill, SenderStatus, Session, Standing, Verdict, Want,
 };
 use scree_stream::{Batch, Mark, Receipt, Stop, StreamId, verify_receipt};
@@ -71,7 +71,7 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
         lineage: generation.lineage(),
         anchored_position: 9,
         is_borrowed: false,
-        holes: (3, 4),
+        lack: Lack::Open { first: 3, last: 4 },
         is_open: true,
         echo,
         confirmed: 13,

@@ -46,6 +46,10 @@ pub fn log_to_stderr() {
 /// Says why the process is about to end. A node does not wait long for that, since only its end gets it restarted.
 pub fn last_words(words: &str) {
     write_or_queue(format!("{words}\n").as_bytes(), 2 * WAITING_BYTES_MAX);
+    flush();
+}
+
+pub(super) fn flush() {
     let is_busy = |queue: &mut Option<Queue>| queue.as_ref().is_some_and(|it| it.is_writing || !it.waiting.is_empty());
     drop(CHANGED.wait_timeout_while(lock(), LAST_WORDS_WAIT_MAX, is_busy));
 }

@@ -2,13 +2,16 @@
 
 mod log;
 
+use std::env;
 use std::io::Read;
 use std::os::unix::net::UnixStream;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Error, Result};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGXFSZ};
 
@@ -40,6 +43,13 @@ pub fn prepare() -> Result<()> {
 pub fn raise_file_limit() -> Result<()> {
     let files = getrlimit(Resource::Nofile);
     Ok(setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })?)
+}
+
+/// Ends as by a kill, and runs the same command in the same process. Returns only if that fails.
+pub(crate) fn start_again() -> Error {
+    log::flush();
+    let failure = env::current_exe().map(|program| Command::new(program).args(env::args_os().skip(1)).exec());
+    Error::new(failure.unwrap_or_else(|error| error)).context("cannot start again")
 }
 
 /// Returns whether there has been one since the last call. It may return false early.

@@ -8,6 +8,7 @@ use std::time::SystemTime;
 
 use rustix::process::{Pid, Resource, Rlimit, Signal, geteuid, kill_process, prlimit};
 use scree::Config;
+use scree_base::NodeId;
 
 use crate::mesh::{Mesh, lines, wait_until};
 use crate::status::{checkpoint_position, segments};
@@ -162,6 +163,37 @@ fn a_sender_is_fenced_once_a_copy_of_its_disk_has_taken_over() {
     mesh.start("sender");
     mesh.succeed("send", "third\n");
     assert_eq!(mesh.succeed("read", ""), "first\nsecond\nthird\n");
+}
+
+/// The clone has the anchor and no data, and the receiver has lost a file. Each sender has a route of its own.
+#[test]
+fn a_fenced_sender_with_the_only_copy_starts_again_and_takes_the_stream_back() {
+    let (mut mesh, mut clone) = (Mesh::init(), Mesh::init());
+    let (original, spare, nowhere) = (mesh.config("sender"), clone.config("sender"), clone.config("r0").listen);
+    mesh.configure("r2", |config| config.neighbours = [(NodeId::SENDER, spare.listen)].into());
+    mesh.configure("sender", |config| config.neighbours = [(NodeId::relay(2), nowhere)].into());
+    mesh.start_all();
+    mesh.succeed("send", "first\n");
+    mesh.kill("receiver");
+    mesh.start("receiver");
+    mesh.succeed("send", "second\n");
+    kill_process(Pid::from_child(mesh.process("sender")), Signal::STOP).unwrap();
+    fs::remove_dir_all(clone.path("sender/data")).unwrap();
+    mesh.copy_folder(&mesh.path("sender/config.anchor"), &clone.path("sender"));
+    let (listen, endpoint, neighbours) = (spare.listen, spare.endpoint, [(NodeId::relay(0), nowhere)].into());
+    clone.configure("sender", |config| *config = Config { listen, endpoint, neighbours, ..original });
+    let files = fs::read_dir(mesh.path("receiver/data")).unwrap().map(|file| file.unwrap().path());
+    files.filter(|path| path.extension().is_some_and(|it| it == "log")).for_each(|path| fs::remove_file(path).unwrap());
+    clone.start("sender");
+    clone.succeed("send", "third\n");
+    mesh.fail("read", "", "are lost");
+    clone.kill("sender");
+
+    kill_process(Pid::from_child(mesh.process("sender")), Signal::CONT).unwrap();
+    wait_until("the loss is mended", || mesh.status("receiver")["lost_messages"] == 0);
+    assert!(mesh.log("sender").contains("starts again to take it back"));
+    mesh.succeed("send", "fourth\n");
+    assert_eq!(mesh.succeed("read", ""), "first\nsecond\nthird\nfourth\n");
 }
 
 #[test]

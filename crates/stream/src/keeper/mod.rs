@@ -18,7 +18,7 @@ use crate::checkpoint::{Broken, Checkpoint};
 use crate::job::{Chore, Inventory, Kinship, Task, Tend, Yield};
 use crate::outbox::Outbox;
 use crate::retention::{Consent, Limits, Overreach, Refusals, Retention};
-use crate::wire::{Holdings, Kind, Loss, Refill, Session};
+use crate::wire::{Holdings, Kind, Lack, Loss, Refill, Session};
 use crate::{Job, Mark, Report, Stop};
 
 pub struct Keeper {
@@ -39,6 +39,8 @@ pub struct Keeper {
     holes: Spans,
     has_looked_for_holes: bool,
     far_loss: Option<Loss>,
+    /// The lost span that is being named begins after this. It moves on at each tending.
+    naming_after: u64,
     /// What the far end had in the last session that was open. It outlasts that session, which the list may not.
     due_refusals_version: Option<u32>,
     /// They are as this start found them, and have not been compared with the far end's.
@@ -98,6 +100,7 @@ impl Keeper {
             holes,
             has_looked_for_holes: false,
             far_loss: None,
+            naming_after: 0,
             due_refusals_version: None,
             has_found_refusals: true,
             job: None,
@@ -268,6 +271,25 @@ impl Keeper {
         Holdings { floors: self.retention.floors, has_holes, loss, want, refusals_version }
     }
 
+    pub fn lack(&self) -> Lack {
+        let is_far_whole = self.exchange.as_ref().is_some_and(|exchange| exchange.is_open && !exchange.far_has_holes);
+        if is_far_whole && !self.holdings().has_holes {
+            let Span { first, last } = self.lost_in_turn().unwrap_or(Span::new(0, 0));
+            return Lack::Lost { first, last };
+        }
+        let holes = self.open_holes();
+        Lack::Open {
+            first: holes.iter().next().map_or(0, |it| it.first),
+            last: holes.iter().next_back().map_or(0, |it| it.last),
+        }
+    }
+
+    /// What the log holds up to `position`, once it has been looked at.
+    pub fn held_through(&self, position: u64) -> Option<Spans> {
+        self.has_looked_for_holes
+            .then(|| self.inventory.held.without(&Spans::from_iter([Span::new(position + 1, u64::MAX)])))
+    }
+
     /// What some other folder may have, and this one lacks.
     pub fn open_holes(&self) -> Spans {
         self.holes.without(&self.retention.lost)
@@ -349,6 +371,11 @@ impl Keeper {
         !self.has_looked_for_holes || !self.open_holes().is_empty()
     }
 
+    fn lost_in_turn(&self) -> Option<Span> {
+        let lost = &self.retention.lost;
+        lost.iter().find(|span| span.first > self.naming_after).or_else(|| lost.iter().next())
+    }
+
     fn pull(&self) -> Option<&Pull> {
         self.exchange.as_ref()?.pull.as_ref()
     }
@@ -402,6 +429,7 @@ impl Keeper {
 
     fn tend(&mut self, now: Instant, saved: Option<&Checkpoint>) -> Option<Chore> {
         self.schedule.take_tending(now).then_some(())?;
+        self.naming_after = self.lost_in_turn().map_or(0, |span| span.first);
         self.comparison.iter_mut().for_each(|comparison| comparison.is_asked = false);
         if let Some(exchange) = &mut self.exchange {
             exchange.supply.allow_retry();

@@ -21,6 +21,8 @@ pub struct Candidacy {
     /// The last status heard was not of the current session.
     is_out_of_step: bool,
     is_broken: bool,
+    /// It holds for this life even if it is lifted on disk, since this one has given answers that a successor has undone.
+    is_fenced: bool,
 }
 
 pub enum Heard {
@@ -28,29 +30,41 @@ pub enum Heard {
     NewSession(Grant),
     SameSession(Grant),
     Fenced,
+    /// This life is fenced, and the grant is to a later one.
+    Successors(Grant),
     Nothing,
 }
 
 impl Candidacy {
     pub fn new(life: Life, term: Term) -> Candidacy {
-        Candidacy { life, term, synced: term, turn: 0, challenge: None, is_out_of_step: true, is_broken: false }
+        Candidacy {
+            life,
+            term,
+            synced: term,
+            turn: 0,
+            challenge: None,
+            is_out_of_step: true,
+            is_broken: false,
+            is_fenced: term.fenced,
+        }
     }
 
     /// The ballots of another stream's receiver say nothing of this stream. They are outbid, so that both ends hear why.
-    pub fn hear(&mut self, status: ReceiverStatus, session: Option<Session>, is_other_stream: bool) -> Heard {
-        if self.term.fenced {
-            return Heard::Nothing;
+    pub fn hear(&mut self, status: &ReceiverStatus, session: Option<Session>, is_other_stream: bool) -> Heard {
+        if self.is_fenced {
+            let is_successors = !is_other_stream && self.is_succeeded(status);
+            return status.grant.clone().filter(|_| is_successors).map_or(Heard::Nothing, Heard::Successors);
         }
         (self.challenge, self.is_out_of_step) = (Some(status.challenge), true);
         let (ballot, is_incumbent) = (self.own_ballot(), self.has_served() && !is_other_stream);
-        if is_incumbent && self.is_succeeded(&status) {
-            self.term.fenced = true;
+        if is_incumbent && self.is_succeeded(status) {
+            (self.term.fenced, self.is_fenced) = (true, true);
             return Heard::Fenced;
         }
-        if !is_incumbent && self.is_outbid(&status) {
-            return self.outbid(&status);
+        if !is_incumbent && self.is_outbid(status) {
+            return self.outbid(status);
         }
-        match status.grant.filter(|_| status.promised == ballot) {
+        match status.grant.clone().filter(|_| status.promised == ballot) {
             Some(grant) if Some(grant.session) == session => {
                 self.is_out_of_step = false;
                 Heard::SameSession(grant)
@@ -88,7 +102,7 @@ impl Candidacy {
 
     pub fn claim(&self, folder: Generation) -> Option<Claim> {
         let is_wanted =
-            (self.is_out_of_step || self.is_broken) && !self.term.fenced && self.term.ballot == self.synced.ballot;
+            (self.is_out_of_step || self.is_broken) && !self.is_fenced && self.term.ballot == self.synced.ballot;
         Some(Claim { ballot: self.own_ballot()?, challenge: self.challenge?, turn: self.turn, folder })
             .filter(|_| is_wanted)
     }
@@ -107,7 +121,16 @@ impl Candidacy {
     }
 
     pub fn is_fenced(&self) -> bool {
-        self.term.fenced
+        self.is_fenced
+    }
+
+    /// For the next start.
+    pub fn lift_fence(&mut self) {
+        self.term.fenced = false;
+    }
+
+    pub fn is_fence_lifted(&self) -> bool {
+        self.is_fenced && !self.term.fenced && self.unsynced_term().is_none()
     }
 
     pub fn epoch(&self) -> u64 {

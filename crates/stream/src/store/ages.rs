@@ -3,13 +3,13 @@
 //! Neither the wall clock nor a file's date counts, since one wrong reading would delete for good. Every error here
 //! makes a message seem younger than it is: time spent down, a stamp that was merged, an old or a lost register.
 
-use std::io::{self, ErrorKind};
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use scree_base::Instant;
-use scree_log::{Disk, Register};
+use scree_log::Disk;
 
 use super::kept::Kept;
 use crate::limits::{AGE_STAMPS, AGE_STEP_MAX, AGES_PERIOD_MAX, AGES_UNSYNCED_SHARE};
@@ -42,12 +42,7 @@ struct Stamp {
 impl Ages {
     /// Stamps past `saved` are left from a folder that was overwritten, and those positions may be used again.
     pub fn open(disk: Arc<dyn Disk>, saved: u64) -> io::Result<Ages> {
-        let kept = match Kept::open(disk.clone(), NAME) {
-            Err(error) if error.kind() == ErrorKind::InvalidData => {
-                Register::discard(&*disk, NAME).and_then(|()| Kept::open(disk, NAME))?
-            }
-            opened => opened?,
-        };
+        let kept = Kept::open_or_discard(disk, NAME)?;
         let mut timeline: Timeline = kept.get().cloned().unwrap_or_default();
         timeline.stamps.iter_mut().for_each(|stamp| stamp.position = stamp.position.min(saved));
         Ok(Ages { kept, start_ms: timeline.running_ms, timeline, counted_until: None })

@@ -4,12 +4,14 @@ use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use scree_base::Life;
 use scree_log::Disk;
 
 use super::OpenError;
 use super::kept::Kept;
 use crate::StreamId;
 use crate::job::Term;
+use crate::limits::OWN_LIVES_MAX;
 use crate::lineage::{Generation, Lineage};
 use crate::wire::Ballot;
 
@@ -21,6 +23,8 @@ pub struct Anchor {
     is_foreign: bool,
     /// The data folder's generation, in that folder.
     folder: Kept<Generation>,
+    /// Those of this machine's sender that have bid before the record's, the latest last.
+    lives: Kept<Vec<Life>>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -35,14 +39,15 @@ struct Record {
 impl Anchor {
     /// `stream` is the data folder's.
     pub fn open(data: Arc<dyn Disk>, anchor: Arc<dyn Disk>, stream: Option<StreamId>) -> Result<Anchor, OpenError> {
-        let kept = Kept::<Record>::open(anchor, "anchor").map_err(|error| match error.kind() {
+        let kept = Kept::<Record>::open(anchor.clone(), "anchor").map_err(|error| match error.kind() {
             io::ErrorKind::InvalidData => OpenError::DamagedAnchor(error),
             _ => OpenError::Disk(of_anchor(error)),
         })?;
         let found = kept.get().copied().unwrap_or_default();
         let is_foreign = found.stream.zip(stream).is_some_and(|(anchored, own)| anchored != own);
         let record = if is_foreign { Record::default() } else { found };
-        Ok(Anchor { kept, record, is_foreign, folder: Kept::open(data, "generation")? })
+        let lives = Kept::open_or_discard(anchor, "lives").map_err(of_anchor)?;
+        Ok(Anchor { kept, record, is_foreign, folder: Kept::open(data, "generation")?, lives })
     }
 
     pub fn stream(&self) -> Option<StreamId> {
@@ -58,8 +63,19 @@ impl Anchor {
         Term { ballot: term.ballot.max(self.record.ballot), ..term }
     }
 
-    pub fn ballot(&self) -> Option<Ballot> {
-        self.record.ballot
+    /// Earlier versions noted only the last.
+    pub fn lives(&self) -> Vec<Life> {
+        self.lives.get().into_iter().flatten().copied().chain(self.record.ballot.map(|ballot| ballot.life)).collect()
+    }
+
+    /// Precedes a sender's [`Anchor::keep_term`]. It keeps the life whose bid that is to replace.
+    pub fn keep_last_life(&mut self, term: Term) -> io::Result<()> {
+        if self.record.ballot.zip(term.ballot).is_none_or(|(last, next)| last.life == next.life) {
+            return Ok(());
+        }
+        let mut lives = self.lives();
+        lives.dedup();
+        self.lives.update(lives.split_off(lives.len().saturating_sub(OWN_LIVES_MAX))).map_err(of_anchor)
     }
 
     pub fn agreed(&self) -> Option<Ballot> {
@@ -88,11 +104,11 @@ impl Anchor {
 
     pub fn mend(&mut self) -> io::Result<()> {
         self.folder.mend()?;
-        self.kept.mend().map_err(of_anchor)
+        self.kept.mend().and(self.lives.mend()).map_err(of_anchor)
     }
 
     pub fn put_back_if_removed(&mut self) -> io::Result<()> {
-        self.kept.put_back_if_removed().map_err(of_anchor)
+        self.kept.put_back_if_removed().and(self.lives.put_back_if_removed()).map_err(of_anchor)
     }
 
     fn keep(&mut self) -> io::Result<()> {

@@ -22,6 +22,16 @@ impl<T: BorshSerialize + BorshDeserialize> Kept<T> {
         Ok(Kept { register, value: bytes.as_deref().map(decode).transpose().map_err(invalid)?, is_synced: true })
     }
 
+    /// For a value that can be done without.
+    pub fn open_or_discard(disk: Arc<dyn Disk>, name: &str) -> io::Result<Kept<T>> {
+        match Kept::open(disk.clone(), name) {
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                Register::discard(&*disk, name).and_then(|()| Kept::open(disk, name))
+            }
+            opened => opened,
+        }
+    }
+
     /// The last value that was synced.
     pub fn get(&self) -> Option<&T> {
         self.value.as_ref()

@@ -1,8 +1,8 @@
 //! Machines that take over, and those that come back.
 
 use scree_base::decode;
-use scree_stream::Horizon;
 use scree_stream::wire::{Ballot, ReceiverStatus, SenderStatus};
+use scree_stream::{Fence, Horizon};
 use scree_trial::Site;
 
 use super::losses::world_with_one_copy;
@@ -104,6 +104,7 @@ fn an_old_sender_does_not_fence_one_that_is_paused_in_a_refill() -> Outcome {
 fn an_old_sender_takes_over_from_one_that_has_died_in_a_refill_once_it_is_told_to() -> Outcome {
     let world = &mut world_in_a_refill(|_| Ok(()))?;
     world.sites.remove(0);
+    world.forward.clear();
     world.sites[0].host.paused_until = world.now;
     world.start_sender(0).unwrap();
     world.run_for(PATIENCE / 2)?;
@@ -187,17 +188,15 @@ fn a_standby_sender_that_has_holes_or_has_pruned_fences_no_whole_copy() -> Outco
 /// The receiver has then joined a generation that the sender's anchor has yet to note.
 #[test]
 fn the_only_sender_is_not_overtaken_by_its_own_life_that_was_killed_in_a_handshake() -> Outcome {
-    kill_in_handshakes(false)
+    kill_in_handshakes(0)
 }
 
-/// Known issue. The anchor holds only the last bid.
 #[test]
-#[should_panic(expected = "Stranding")]
-fn nor_is_it_if_the_next_life_is_killed_just_after_its_bid() {
-    kill_in_handshakes(true).unwrap();
+fn nor_is_it_if_the_next_life_is_killed_just_after_its_bid() -> Outcome {
+    [1, 2, 20].into_iter().try_for_each(kill_in_handshakes)
 }
 
-fn kill_in_handshakes(is_twice: bool) -> Outcome {
+fn kill_in_handshakes(further_kills: u32) -> Outcome {
     let world = &mut world()?;
     world.settings.keep_bytes = Some(0);
     world.start_sender(0).unwrap();
@@ -210,7 +209,7 @@ fn kill_in_handshakes(is_twice: bool) -> Outcome {
     world.start_sender(0).unwrap();
     let has_joined = |status: ReceiverStatus| status.grant.is_some_and(|grant| grant.lineage.folder.epoch > 0);
     world.run_until("the joining", |world| world.receiver_status().is_some_and(has_joined))?;
-    if is_twice {
+    for _ in 0..further_kills {
         let promised = world.receiver_status().unwrap().promised;
         world.start_sender(0).unwrap();
         world.run_until("the bid", |world| world.receiver_status().is_some_and(|it| it.promised > promised))?;
@@ -273,6 +272,7 @@ fn a_sender_needs_no_operator_to_take_over_in_a_refill_if_it_fences_no_better_co
     for is_standby in [true, false] {
         let world = &mut world_in_a_refill(|_| Ok(()))?;
         world.sites.truncate(1);
+        world.forward.clear();
         let disk = if is_standby { world.sites[0].host.disk.snapshot() } else { SimDisk::default() };
         if is_standby {
             world.sites[0].host.anchor = SimDisk::default();
@@ -284,9 +284,8 @@ fn a_sender_needs_no_operator_to_take_over_in_a_refill_if_it_fences_no_better_co
     Ok(())
 }
 
-/// Known issue. It passes for the machine that served last, which may go on after it has lost its folder.
+/// It passes for the machine that served last, which may go on after it has lost its folder.
 #[test]
-#[should_panic(expected = "the only copy is fenced")]
 fn a_sender_with_a_copy_of_the_last_ones_anchor_does_not_fence_it_in_a_refill() {
     let world = &mut world_in_a_refill(|_| Ok(())).unwrap();
     world.sites[0].host.paused_until = world.now + PATIENCE;
@@ -296,6 +295,57 @@ fn a_sender_with_a_copy_of_the_last_ones_anchor_does_not_fence_it_in_a_refill() 
     let is_fenced = sender_report(world).stop == Some(Stop::Fenced);
     let Report { missing, lost, .. } = receiver(world).report();
     assert!(!is_fenced || missing.is_empty() && lost.is_empty(), "the only copy is fenced");
+}
+
+/// Nobody knows of that damage until the successor's refill gets there.
+#[test]
+fn a_fenced_sender_takes_the_stream_back_if_the_receivers_copy_turns_out_to_be_damaged() -> Outcome {
+    for restarts in [false, true] {
+        let world = &mut world()?;
+        save_in_bulk(world)?;
+        world.run_for(PATIENCE / 2)?;
+        let disk = &world.receiver.disk;
+        disk.flip_bit(disk.list().unwrap().iter().rfind(|name| name.ends_with(".log")).unwrap(), 8 * 100);
+        world.add_site(SimDisk::default());
+        world.start_sender(1).unwrap();
+        world.run_until("the fence", |world| sender_report(world).stop == Some(Stop::Fenced))?;
+        assert!(receiver(world).report().missing.is_empty());
+        if restarts {
+            world.run_for(Duration::from_millis(50))?;
+            world.start_sender(0).unwrap();
+        }
+        world.run_for(3 * PATIENCE)?;
+        assert_eq!(sender_report(world).state, State::Running, "the only copy is fenced");
+        assert_eq!(world.sites.remove(1).host.report().unwrap().fence, Some(Fence::Final));
+        world.run_until("two copies", |world| world.is_healthy())?;
+        let saved = sender_report(world).saved_through;
+        assert!((1..=saved).all(|position| read(world, position, false).is_ok_and(|it| it > 0)));
+    }
+    Ok(())
+}
+
+/// The oldest positions are gone for good, and the receiver's status has room for only one span.
+#[test]
+fn a_fenced_sender_takes_the_stream_back_for_any_part_of_a_loss_and_for_nothing_else() -> Outcome {
+    for has_a_part in [true, false] {
+        let world = &mut world()?;
+        world.followers.clear();
+        let remove = |disk: &SimDisk, places: &[usize]| {
+            let files = Vec::from_iter(disk.list().unwrap().into_iter().filter(|name| name.ends_with(".log")));
+            places.iter().for_each(|&place| disk.remove(&files[place]).unwrap());
+        };
+        remove(&world.receiver.disk, &[0, 2]);
+        remove(&world.sites[0].host.disk, if has_a_part { &[0] } else { &[0, 1, 2, 3, 4] });
+        world.run_for(if has_a_part { Duration::ZERO } else { A_WHILE })?;
+        world.add_site(SimDisk::default());
+        world.start_sender(1).unwrap();
+        world.run_for(PATIENCE)?;
+        let (served, fenced) = if has_a_part { (0, 1) } else { (1, 0) };
+        let reports = Vec::from_iter(world.reports().into_iter().flatten());
+        assert_eq!((reports[served].state, reports[fenced].fence), (State::Running, Some(Fence::Final)));
+        assert_eq!(reports[2].lost.iter().count(), if has_a_part { 1 } else { 2 });
+    }
+    Ok(())
 }
 
 /// The first sender is slowly refilling an empty receiver. The second has an old folder, and is paused after `before`.
