@@ -4,11 +4,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::{self, ErrorKind};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use crate::record::{HEADER_BYTES, Scanner};
 use crate::recovery::recover;
 use crate::segment::{Index, Segment, SegmentId, open_name, salt_of_unsealed_name};
 use crate::spare::Spares;
-use crate::{Cursor, Disk, Span, Spans, Writer};
+use crate::{Cursor, Disk, Origin, Span, Spans, Writer};
 
 /// A handle to one log, to be cloned freely. No lock that an [`Appender`](crate::Appender) needs is held during IO.
 #[derive(Clone)]
@@ -29,15 +28,17 @@ impl Log {
     /// Reads only the files that were still being written. All that is held afterwards is synced.
     /// `seed` must be fresh at each start.
     pub fn open(disk: Arc<dyn Disk>, segment_bytes: u64, seed: [u8; 32]) -> io::Result<Log> {
-        Log::open_doubting(disk, segment_bytes, seed, |_, _| false)
+        Log::open_doubting(disk, segment_bytes, seed, Origin::Tentative, |_, _| false)
     }
 
     /// The same, but leaves a file unsealed if it `is_in_doubt`, given its salt and the positions that nothing in it
     /// vouches for. A sealed name would vouch for all, in any folder that the file is moved to.
+    /// `origin` is that of the files which this start makes.
     pub fn open_doubting(
         disk: Arc<dyn Disk>,
         segment_bytes: u64,
         seed: [u8; 32],
+        origin: Origin,
         is_in_doubt: impl Fn(u64, Span) -> bool,
     ) -> io::Result<Log> {
         let (mut index, mut has_unreadable_end, mut doubted) = (Index::default(), false, Vec::new());
@@ -60,7 +61,7 @@ impl Log {
             index.insert(segment);
         }
         disk.sync()?;
-        let spares = Spares::new(disk.clone(), segment_bytes, seed);
+        let spares = Spares::new(disk.clone(), segment_bytes, seed, origin);
         Ok(Log(Arc::new(Shared {
             disk,
             index: Mutex::new(index),
@@ -103,15 +104,14 @@ impl Log {
         self.index().iter().any(|segment| segment.id.salt == salt)
     }
 
-    /// Whether one of the writer's files beyond `position` is seen to be of an urgent appender that was not vouching.
-    /// Whoever wrote that took nothing in it for final.
-    pub fn is_tentative(&self, writer: Writer, position: u64) -> bool {
-        let is_asked = |segment: &&Segment| segment.id.writer() == writer && segment.last > position;
-        let segments: Vec<Segment> = self.index().iter().filter(is_asked).cloned().collect();
-        segments.iter().any(|segment| {
-            let scanner = self.disk().open(&segment.sealed_name()).map(|file| Scanner::new(file, segment.id.salt));
-            scanner.and_then(|mut it| it.next(HEADER_BYTES as u64)).is_ok_and(|entry| entry.is_some())
-        })
+    /// By the writer's salts, and by its files that go beyond `position`.
+    pub fn origin(&self, writer: Writer, position: u64) -> Origin {
+        let segments: Vec<Segment> = self.index().iter().filter(|it| it.id.writer() == writer).cloned().collect();
+        let read = |segment| Origin::of_content(self.disk(), segment).ok();
+        match segments.iter().find_map(Origin::of_name).unwrap_or(Origin::Unknown) {
+            Origin::Final => Origin::Final,
+            named => segments.iter().filter(|it| it.last > position).filter_map(read).fold(named, Origin::max),
+        }
     }
 
     /// Of the files that this start makes.

@@ -163,7 +163,9 @@ impl Extent {
                 break;
             }
             extent.span.last = extent.span.last.max(trace.span.last);
-            if !is_past_synced || !trace.span.is_empty() {
+            // A second entry that vouches for the same records shows the file's origin.
+            let is_second_voucher = trace.offset == extent.bytes && trace.synced_through == extent.span.last;
+            if !is_past_synced || !trace.span.is_empty() || is_second_voucher {
                 extent.bytes = trace.end;
             }
             is_past_synced |= trace.synced_through == synced;

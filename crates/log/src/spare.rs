@@ -11,7 +11,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::log::lock;
 use crate::segment::open_name;
-use crate::{Disk, File, Writer, salvage};
+use crate::{Disk, File, Origin, Writer, salvage};
 
 /// Zeros go out in slices, so that a commit never queues behind more than this.
 const SLICE_BYTES: usize = 256 << 10;
@@ -53,13 +53,13 @@ pub(crate) struct Spares {
 }
 
 impl Spares {
-    pub fn new(disk: Arc<dyn Disk>, segment_bytes: u64, seed: [u8; 32]) -> Spares {
-        let (writer, serial) = ChaCha8Rng::from_seed(seed).random();
+    pub fn new(disk: Arc<dyn Disk>, segment_bytes: u64, seed: [u8; 32], origin: Origin) -> Spares {
+        let writer = ChaCha8Rng::from_seed(seed).random();
         Spares {
             disk,
             segment_bytes,
             writer,
-            serial: AtomicU32::new(serial),
+            serial: AtomicU32::new(origin.first_serial(writer)),
             unfinished: Mutex::default(),
             ready: Mutex::default(),
         }

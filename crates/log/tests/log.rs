@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use scree_log::{Appender, Cursor, Disk, Folder, Log, Record, Register, SimDisk, Span, Spans};
+use scree_log::{Appender, Cursor, Disk, Folder, Log, Origin, Record, Register, SimDisk, Span, Spans};
 
 const SEGMENT_BYTES: u64 = 400;
 
@@ -108,7 +108,7 @@ fn a_file_that_was_in_doubt_takes_no_more_room_than_is_counted() {
         let log = Log::open(Arc::new(disk.clone()), 10_000, [0; 32]).unwrap();
         while log.tend().unwrap() {}
         Appender::urgent(&log).vouching().append(&records(1..=3)).unwrap();
-        let log = Log::open_doubting(Arc::new(disk.clone()), 10_000, [1; 32], |_, _| true).unwrap();
+        let log = Log::open_doubting(Arc::new(disk.clone()), 10_000, [1; 32], Origin::Final, |_, _| true).unwrap();
         if is_cut { log.cut_after(2) } else { log.end_doubt() }.unwrap();
         assert_eq!(disk.used_bytes(), log.bytes());
     }

@@ -8,8 +8,10 @@ use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::path::Path;
+use std::sync::Arc;
 
 use scree_base::NodeId;
+use scree_log::{Folder, Log, Origin};
 use scree_net::{Cookie, Preambles};
 
 use crate::mesh::{Mesh, lines, wait_until};
@@ -76,6 +78,30 @@ fn a_folder_of_format_2_is_carried_on_and_marked_so_that_its_version_refuses_it(
     }
     replace_disk(&mut mesh, "receiver");
     assert!(mesh.succeed("read", "") == lines(1..=30));
+}
+
+/// Its eight messages are one commit, so nothing in it says whose it is. The stream may have gone on without them.
+#[test]
+fn an_earlier_senders_file_in_the_receivers_folder_is_output_only_once_a_sender_has_agreed() {
+    let mut mesh = mesh_on_old_folders("format-2");
+    mesh.copy_folder(&mesh.path("sender/data/8b0512ac8eacba70.open"), &mesh.path("receiver/data"));
+    for _ in 0..2 {
+        mesh.start("receiver");
+        wait_until("it has tended its log", || mesh.status("receiver")["log_bytes"] != 0);
+        assert!(mesh.succeed("read --allow-behind", "") == lines(1..=12), "unsaved messages were output");
+        mesh.kill("receiver");
+    }
+    mesh.start_all();
+    assert!(mesh.succeed("read", "") == lines(1..=20));
+}
+
+#[test]
+fn the_files_of_an_earlier_version_show_their_origin_if_they_have_two_commits() {
+    let mesh = mesh_beside_old_files();
+    for (node, origin) in [("sender", Origin::Tentative), ("receiver", Origin::Final)] {
+        let log = Log::open(Arc::new(Folder::lock(&mesh.path("old").join(node)).unwrap()), 0, [0; 32]).unwrap();
+        assert_eq!(Vec::from_iter(log.written().into_keys().map(|writer| log.origin(writer, 0))), [origin; 3]);
+    }
 }
 
 #[test]

@@ -10,7 +10,7 @@ use std::io;
 use std::sync::Arc;
 
 use scree_base::NodeId;
-use scree_log::{Cursor, Disk, Log, Span, Spans, Writer, is_full};
+use scree_log::{Cursor, Disk, Log, Origin, Span, Spans, Writer, is_full};
 
 use super::invalid;
 use super::kept::Kept;
@@ -43,12 +43,13 @@ type Tail = BTreeMap<u64, Batch>;
 
 impl Ties {
     /// Reads all that is loose, which is what follows the checkpoint unless the folder is a backup, and gives the tail.
+    /// At a receiver it also says how far that is known not to be from a sender's files.
     pub fn open(
         node: NodeId,
         disk: Arc<dyn Disk>,
         log: &Log,
         checkpoint: Option<Mark>,
-    ) -> io::Result<(Ties, Vec<Batch>)> {
+    ) -> io::Result<(Ties, Vec<Batch>, u64)> {
         let (kept, written) = (Kept::<Through>::open(disk, NAME)?, log.written());
         let position = checkpoint.map_or(0, |mark| mark.position);
         // Earlier versions kept no ties. A backup may have more of a file than is here, and that may be dead.
@@ -61,13 +62,11 @@ impl Ties {
         let branches = ties.read_loose(&written, position)?;
         ties.note_true(ties.tied_neighbours(&written)?);
         checkpoint.into_iter().for_each(|mark| ties.note_saved(mark));
-        if node == NodeId::RECEIVER {
-            ties.hide_borrowed(position, &branches);
-        }
-        let tail = ties.choose_tail(checkpoint, branches);
+        let unknown = if node == NodeId::RECEIVER { ties.hide_borrowed(position, &branches) } else { BTreeMap::new() };
+        let (tail, own_through) = ties.choose_tail(checkpoint, branches, &unknown);
         // A full disk must not keep an endpoint from starting, and the next checkpoint tries again.
         ties.keep().or_else(|error| if is_full(&error) { Ok(()) } else { Err(error) })?;
-        Ok((ties, tail.into_values().collect()))
+        Ok((ties, tail.into_values().collect(), own_through))
     }
 
     /// The receiver has synced `mark`. Returns once a start would know what that ties.
@@ -188,24 +187,41 @@ impl Ties {
     }
 
     /// A sender's file has messages that were never saved. It counts only as far as the receiver's own tie it.
-    fn hide_borrowed(&mut self, position: u64, branches: &[(Writer, Vec<Batch>)]) {
-        let (borrowed, own): (Vec<_>, Vec<_>) =
-            branches.iter().partition(|(writer, _)| self.log.is_tentative(*writer, position));
-        let marks = own.iter().flat_map(|(_, batches)| batches).flat_map(|batch| [batch.before, batch.end]);
-        let digests: BTreeSet<_> = marks.map(|mark| mark.digest.0).collect();
-        for (writer, batches) in borrowed {
+    ///
+    /// Gives the same bound for each writer that could be either. That is not hidden, since it may be the last copy.
+    fn hide_borrowed(&mut self, position: u64, branches: &[(Writer, Vec<Batch>)]) -> Through {
+        let origin = |writer| self.log.origin(writer, self.through(writer).max(position));
+        let branches = branches.iter().filter(|(_, batches)| !batches.is_empty());
+        let (own, others): (Vec<_>, Vec<_>) = branches
+            .map(|(writer, batches)| (origin(*writer), *writer, batches))
+            .partition(|(origin, ..)| *origin == Origin::Final);
+        let marks = own.iter().flat_map(|(.., batches)| *batches).flat_map(|batch| [batch.before, batch.end]);
+        let (digests, mut unknown): (BTreeSet<_>, _) = (marks.map(|mark| mark.digest.0).collect(), BTreeMap::new());
+        for (origin, writer, batches) in others {
             let tied = batches.iter().rfind(|batch| digests.contains(&batch.end.digest.0));
-            self.hide(*writer, tied.map_or(position, |batch| batch.end.position));
+            let tied = tied.map_or(position, |batch| batch.end.position).max(self.through(writer));
+            match origin {
+                Origin::Tentative => self.hide(writer, tied),
+                _ => drop(unknown.insert(writer, tied)),
+            }
         }
+        unknown
     }
 
-    /// Where branches differ it takes the one that is tied further, or else the longer, and hides the rest. The
-    /// handshake then finds out whether that was the right one.
-    fn choose_tail(&mut self, checkpoint: Option<Mark>, mut branches: Vec<(Writer, Vec<Batch>)>) -> Tail {
+    /// Where branches differ it takes the one that is tied further, or else one of known origin, or else the longer, and
+    /// hides the rest. The handshake then finds out whether that was the right one.
+    fn choose_tail(
+        &mut self,
+        checkpoint: Option<Mark>,
+        mut branches: Vec<(Writer, Vec<Batch>)>,
+        unknown: &Through,
+    ) -> (Tail, u64) {
         let position = checkpoint.map_or(0, |mark| mark.position);
         let last = |batches: &[Batch]| batches.last().map(|batch| batch.end.position);
-        branches.sort_by_key(|(writer, batches)| Reverse((self.through(*writer).max(position), last(batches))));
-        let mut tail = Tail::new();
+        branches.sort_by_key(|(writer, batches)| {
+            Reverse((self.through(*writer).max(position), !unknown.contains_key(writer), last(batches)))
+        });
+        let (mut tail, mut unsure) = (Tail::new(), BTreeMap::new());
         for (writer, batches) in branches {
             let shown_through = self.loose.get(&writer).map_or(u64::MAX, |loose| loose.shown_through);
             for batch in batches.into_iter().take_while(|batch| batch.end.position <= shown_through) {
@@ -213,10 +229,12 @@ impl Ties {
                     self.hide(writer, batch.before.position);
                     break;
                 }
+                let is_sure = unknown.get(&writer).is_none_or(|&tied| batch.end.position <= tied);
+                *unsure.entry(batch.before.position).or_insert(true) &= !is_sure;
                 tail.insert(batch.end.position, batch);
             }
         }
-        tail
+        (tail, unsure.into_iter().find_map(|(before, is_unsure)| is_unsure.then_some(before)).unwrap_or(u64::MAX))
     }
 }
 

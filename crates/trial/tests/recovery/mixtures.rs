@@ -340,10 +340,7 @@ fn world_and_backup_with_a_dead_branch(seed: u64, messages: usize) -> Result<(Wo
     Ok((world, old))
 }
 
-/// Once both ends say that there are two copies, the receiver's may go.
-/// Known issue. Only that entry says whose a segment is, and those of earlier versions have none.
 #[test]
-#[should_panic(expected = "a reader got the sender's dead branch")]
 fn a_senders_dead_branch_is_shown_to_no_reader_although_the_first_entry_of_its_segment_is_damaged() {
     let world = &mut world().unwrap();
     let (folder, saved) = (world.receiver.disk.snapshot(), world.checker.output());
@@ -382,6 +379,7 @@ fn a_backup_over_a_long_log_takes_no_more_memory_although_both_copies_of_the_mil
     assert!(fill.taken_through - fill.saved_through <= settings().window_messages, "the whole log is in memory");
 }
 
+/// Once both ends say that there are two copies, the receiver's may go.
 fn demand_a_true_copy(world: &mut World) -> Outcome {
     world.run_for(A_WHILE)?;
     assert_eq!(sender_report(world).stop, None);
