@@ -22,8 +22,9 @@ If the anchors went back with the disks, the abandoned history can have the high
 tells anybody, along with its next commit or in a write of its own. A start goes on from that mark, as if a checkpoint had been written there. If damage lies before it, the receiver looks for it in its log.
 The comparisons above remain for a sender that has lost its anchor.
 
-**Left.** A sender whose folder is lost or old too cannot tell such a history from a successor's. Nor can one whose seam is damaged, if the abandoned log has pruned the place. Neither disk is current then.
-The three tests `such_a_history_is_known_...` in `recovery/histories.rs` show these cases, and are expected to fail.
+A sender whose folder was lost or old too, or whose seam was damaged where the abandoned log is pruned, still took such a history for a successor's. That had been put down as impossible to mend, wrongly:
+a successor's history has every saved mark, and the anchor has the last. So [a folder that lacks it is now old](w1-backup-without-the-saved-mark.md), whatever its generation.
+The three tests `such_a_history_is_known_...` in `recovery/histories.rs` were expected to fail before.
 
 **Attacked.** A tester of the fixes had `reinstate --overrule` end in "different histories". A receiver that is catching up keeps its folder's old generation, so a displaced sender took its own unsaved batches for the later ones.
 It no longer does if the receiver's anchor is ahead of it (`an_overruled_sender_drops_its_unsaved_batches...` in `recovery/standbys.rs`, which failed before).

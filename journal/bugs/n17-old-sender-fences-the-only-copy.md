@@ -36,8 +36,7 @@ stops and says so. The other takes the stream back when it is heard again.
 `an_old_sender_does_not_fence_one_that_is_paused_in_a_refill` failed without that, and the tester's three cases pass.
 
 It costs 16 bytes in a grant. If the newer machine is really gone, and the receiver's holes with it, the live stream now waits for `scree reinstate --overrule`. A standby that can fill the holes needs none,
-nor does the machine that served last if it has lost its folder. A copy of that machine's anchor passes for it, and damage that the receiver has yet to find cannot count.
-`a_sender_with_a_copy_of_the_last_ones_anchor_does_not_fence_it_in_a_refill` shows the first, and is expected to fail.
+nor does the machine that served last if it has lost its folder. A copy of that machine's anchor passes for it, and damage that the receiver has yet to find cannot count. The last sequel mends both.
 
 **Attacked.** With real processes it held beside a sender that had stopped, when both started at once, through a restart of either end or the relay, and under a live backlog. The wait of 5 s did not: a pause of 6 s of the receiver or of the newest sender had the only copy fenced, and so had links of 200 kbit/s, on which one batch takes longer. All three pass since the sequel.
 
@@ -58,3 +57,22 @@ The backlog is mended: a sender now counts only what the adoption would keep, an
 **Attacked.** At 3642f34 the cases with a backlog pass, and so did 48 drawn ones with real processes. The old sender had a backlog of up to 9,000, on a kept, damaged, restored or empty folder, or without its anchor.
 The receiver was empty, old or short of files, the newest sender was paused or dead, and the other two were restarted meanwhile. The old one stopped each time, every saved message was read, and the stream went on by itself.
 But [the stop could strike the only sender there is](n17-only-sender-overtaken.md).
+
+## Sequel: a fence that is not final
+
+A sender with a copy of the last one's anchor still fenced the only copy. So did any successor, if the receiver's copy had damage that nobody had found.
+
+**Cause.** Each fix so far had the newcomer guess what the other machine holds. It cannot: a clone with that anchor hears and holds just what the machine itself would after losing its folder, and that one must go on.
+Only the fenced sender knows what it has.
+
+**Fix.** So it decides (`sender/vigil.rs`). It refuses every request at once, as before, but stays in the mesh until the receiver's status says that each end has all that the other can give. That status then names the lost spans in turn.
+If it has any of those positions, it lifts its fence, and its process starts again and bids as any other start would. Each such return mends something or finds its own copy damaged, so two machines cannot take turns for ever.
+The stop above stays, since it spares readers a false report of a loss.
+
+**Test.** `a_sender_with_a_copy_of_the_last_ones_anchor...`, which was expected to fail, and the two `a_fenced_sender_takes_the_stream_back...` in `recovery/standbys.rs`.
+`a_fenced_sender_with_the_only_copy_starts_again...` in `plain/storage.rs` has real processes. All failed without the fix.
+
+**Cost.** One byte in a grant, for which a partly received checkpoint's length has 4 bytes in place of 8. The endpoints speak version 9.
+Two senders are in the mesh for as long as the successor's refill lasts, so this needs [the port's handling of twins](n40-two-senders-without-the-fast-router.md). With real processes, 60 MB at 100 Mbit/s took 6.1 s beside the fenced sender and 5.8 s without.
+With the fast router off that was 20 s and 9 s. Without that handling it took 31 s, and with the router off it did not end in 90.
+Readers are told of the loss until the fenced sender is heard, and producers must go back to it. What it had sent and never heard a receipt for does not count.

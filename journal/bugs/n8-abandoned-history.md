@@ -27,7 +27,7 @@ keeps the last 65,536. An end adopts no checkpoint whose seams differ from its o
 
 The sender's status carries its mark while it is behind. A handover waits for the reading of one segment. A seam takes 13 bytes in a batch and 49 in a checkpoint.
 The earlier version would drop seams, so [the folder is now format 3](format-3.md). Histories that parted before the upgrade, or more than 65,536 starts ago, are compared only by the log.
-For the first no fix is possible, since nothing of the fork is left.
+The sequels refuse both where that is pruned.
 
 **Attacked.** With the first bound of 256 seams, a sender that had crashed that often let a reader get the abandoned history (`..._and_many_starts`, which failed then).
 A checkpoint grows only by the starts that there were, to 3 MB at most.
@@ -39,5 +39,11 @@ cannot be checked against a prefix without the seams between. So the end that is
 Nothing is overwritten, and an empty folder is a cure.
 
 `an_abandoned_history_does_not_pass_for_true_after_more_starts_than_are_remembered` failed without this. It writes the seams into the checkpoints, and does not play each start.
-The cost is that a true backup of that age is refused too, and that the statuses have one more kind of stop. Folders from before format 3 are still believed, or no backup from before the upgrade could be restored beside a log that prunes.
-That has an expected failure in `recovery/histories.rs`.
+The cost is that a true backup of that age is refused too, and that the statuses have one more kind of stop.
+
+## Sequel: a fork from before format 3
+
+Such a folder was still believed, so that a backup from before the upgrade could be restored beside a log that prunes. Nothing of the fork is left, so it cannot be told from a true one. But it can be refused:
+the same stop now applies to any mark that has no seam and that the other log does not hold. `scree reinstate --overrule` at the receiver takes the folder all the same.
+
+`an_abandoned_history_from_before_there_were_seams...` was expected to fail before. The cost is that a true backup of that age needs the operator's word (`a_true_backup_from_before_there_were_seams...`).

@@ -27,4 +27,5 @@ One empty file and one sync for each charter. A relay with an old charter is dow
 It now keeps them in its anchor too (`an_endpoint_that_has_lost_its_data_refuses_an_old_charter`, which failed before).
 
 **Attacked.** At 3642f34 each real endpoint refused the old charter, in `scree check` and at its start, and went on with the new one. That was on an empty folder after a reload, a restart, an overrule or a new anchor, on a backup, and without its anchor.
-One gap is left: if the anchor's files are removed while the endpoint runs, it writes the anchor anew without this note, and says nothing. If the data goes too before the next start or reload, it takes the old charter (once at each end).
+One gap was left: if the anchor's files were removed while the endpoint ran, it wrote the anchor anew without this note. If the data went too before the next start or reload, it took the old charter (once at each end).
+The probe of the disks now puts the notes back, within 2 s (`an_anchor_that_is_removed_under_a_running_endpoint...`, which failed before). That lists both folders each time.

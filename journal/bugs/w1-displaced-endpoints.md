@@ -21,7 +21,7 @@ All that an end knew of a takeover was in its data folder, and was lost with it.
 - A receiver names an end, or judges a reader's claim, only after the sender has echoed a number that is newer than the request.
 
 Still not seen, since nothing that the two ends hold can show it: two displaced machines that meet each other, and an anchor that is lost with the data while the far end is a displaced one. In both, the two are
-in just the state of a stream that never had a takeover. Each has a test that is expected to fail. An earlier unit, which lets nothing be written outside the data folder, is a case of the second.
+in just the state of a stream that never had a takeover. Anchors do not change that, since a takeover writes only to the machines that take part in it, and relays can be made to say anything or nothing. Each has a test that is expected to fail. An earlier unit, which lets nothing be written outside the data folder, is a case of the second.
 
 ## Test
 

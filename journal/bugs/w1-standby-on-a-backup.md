@@ -23,6 +23,8 @@ One more sync at each end for each session, and 9 bytes in a grant, within versi
 A current receiver that has lost its anchor, beside a sender that has lost unsaved messages with its folder, needs `--overrule`.
 A receiver that is put back with its anchor, beside an emptied sender, is still believed if it lacks only what was output and not yet saved. It is then just like a current one.
 `a_receiver_that_is_put_back_with_its_anchor_gives_no_positions_that_were_output...` in `recovery/backups.rs` shows that, and is expected to fail.
+No note can mend it. The sender's anchor has seen those positions written, but so it has when a disk is lost with a backlog that never arrived, and that must go on by itself. Only the receiver knew, and all of its memory has gone back.
+What would mend it is another protocol, in which nothing is output before the sender's anchor has noted its receipt. Each command would then cross the mesh three times, and a receiver could no longer show all that is saved without the sender. That was not built.
 
 **Attacked.** The tester's cases pass, as did some 700 rounds that restored, emptied or replaced either end or both. Two cases still gave positions to other messages at c5cdbcb, each with a standby receiver and an emptied sender. If the sender had written nothing in the last generation, a new anchor was measured by that older write in place of the saved mark, and saved positions went (3 of 3). And a standby that had once served was held only to the saved mark, so a position that had been read went (4 of 4).
 Both are mended. The sender notes its log's end anew in each generation. And since a receiver's anchor is behind its own folder in each handshake, its note now says which generation a folder has joined on that machine.

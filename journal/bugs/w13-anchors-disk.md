@@ -22,4 +22,7 @@ The probe tries both, and names the folder that fails.
 
 One more sync every 2 s.
 
-**Attacked.** It held at both ends: a read-only disk was reported within 6 s and cleared by itself, and one without room or inodes raised no alarm and stopped nothing. An anchor's folder that is unmounted and removed under a running endpoint is not reported. A disk that hangs was not tried.
+**Attacked.** It held at both ends: a read-only disk was reported within 6 s and cleared by itself, and one without room or inodes raised no alarm and stopped nothing. An anchor's folder that is unmounted and removed under a running endpoint was not reported. A disk that hangs was not tried.
+
+That folder is made again on the file system beneath, which may be the data's. The probe now sees the change of device, and warns of it as `anchor_moved` until the next start, since the first disk may have missed some notes
+(`an_anchor_that_has_left_its_disk_is_reported` in `plain/storage.rs`, which failed before).

@@ -21,9 +21,21 @@ Doubting every unknown writer was rejected: a rewind could then delete the later
 
 ## Cost
 
-36 bytes in each of the sender's segments, which earlier programs pass over. A segment that an earlier version wrote, or whose first entry is damaged, is still taken for the receiver's.
-`a_senders_dead_branch_is_shown_to_no_reader_although_the_first_entry...` shows that with damage, and is expected to fail.
+36 bytes in each of the sender's segments, which earlier programs pass over.
 
 **Attacked.** With real processes, a sender's files with a dead branch of 200 messages were put into the receiver's folder: sealed or open, beside old or current files, in place of those, and as the whole folder. No reader got that branch, and the stream went on. The programs before the fix showed it.
 
 **Attacked.** A second tester played those five cases again. With the opening entry of each of the sender's files zeroed or garbled, all accepted messages were still saved, and no warning stayed. Folders also went back to c69c06f and forward again.
+
+## Sequel: a damaged first entry, or a file of an earlier version
+
+Both were still taken for the receiver's, since only that entry told. There are now three signs (`log/src/origin.rs`).
+
+- The lower half of a salt counts up from a number that follows from the upper half and the end. It is in the file's name and under every header's checksum, so no damage takes it.
+- In every version the receiver leaves two entries between its commits, and the sender one. The room that they take tells even if they are damaged. A start now keeps both at the end of an open file.
+- An earlier version's file with one commit can be the same at both ends, byte for byte. Unless the receiver's own marks tie it, readers and checkpoints stop before it until a sender has agreed. It is neither hidden from the receipt nor rewound, since it may be the last copy.
+
+`..._although_the_first_entry_of_its_segment_is_damaged` was expected to fail before. `an_earlier_senders_file_in_the_receivers_folder...` in `plain/versions.rs` uses the files of 96a3072, and failed without the fix.
+
+The format is the same. If a file of the third kind is a dead branch, both ends stop for a fork until that folder is emptied. If it is the receiver's own, and was sealed before any checkpoint passed it, `allow_behind` gets it only once a sender is heard.
+One earlier sender's life in 65,536 has salts that pass for a receiver's.

@@ -49,5 +49,7 @@ A segment that loses only what it grew by after its first commit, beyond its spa
 
 **Open, and no fix is possible:** a last segment that is lost together with its tag gives the warning and no stop. `the_last_file_is_missed_although_its_tag_has_gone_too` is expected to fail.
 The test after it makes a slow backup that has the same files, byte for byte, and the sender must start on that. Only unsaved messages can go so.
+The anchor cannot tell either. It knows that the log went further, which is where the warning comes from, but a restore does not touch it. Nor would it help to note the inodes of the folder and its files:
+`rsync --delete` from that backup removes just those two files, and leaves all others as they are.
 
 **Attacked.** With real processes the last segment was deleted, cut and zeroed at three places, and overwritten, both open and sealed. The sender stopped each time but one: with random bytes from the middle of an open file on, it went on and named the positions as `unsaved_lost`. After both disks were rolled back, that also named saved positions as never saved. No power cut was played. These runs came before the sender noted receipts, and the open file gave the same results afterwards.

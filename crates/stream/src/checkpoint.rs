@@ -7,6 +7,7 @@ use crate::batch::Batch;
 use crate::limits::{PIECE_BYTES, SEAMS_MAX};
 use crate::outbox::Outbox;
 use crate::producers::Counts;
+use crate::seams::Saved;
 use crate::wire::{Kind, Partial, Piece, Session};
 use crate::{DATED_PRODUCERS_MAX, Digest, Mark, PRODUCERS_MAX, Receipt, StreamId};
 
@@ -60,6 +61,12 @@ impl Checkpoint {
     pub fn is_before(&self, later: &Checkpoint) -> bool {
         let is_known = self.stream == later.stream && !later.counts.seams.has_forgotten(self.mark.position);
         is_known && self.mark.position < later.mark.position && self.fork_before(later).is_none()
+    }
+
+    /// Whether the seams show that it has passed the position of `saved` in another history.
+    pub(crate) fn contradicts(&self, Saved { mark, seam }: Saved) -> bool {
+        let (seams, is_passed) = (&self.counts.seams, mark.position <= self.mark.position && mark != self.mark);
+        is_passed && seam.is_some() && !seams.has_forgotten(mark.position) && seams.at(mark.position) != seam
     }
 
     pub fn receipt(&self) -> Receipt {

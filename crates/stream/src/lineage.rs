@@ -6,6 +6,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::job::Commit;
+
 /// A session's place among all of the stream's. No two lives of a sender get a session in one epoch.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Generation {
@@ -34,7 +36,7 @@ pub struct Lineage {
     pub anchor: Generation,
     /// The anchor has seen the folder go further than it does, in the last generation.
     pub is_short: bool,
-    /// An operator has said to go on with whatever the folders have. That holds until the next generation.
+    /// An operator has said to go on with whatever the folders have. That holds until either end has a new generation.
     pub is_overruled: bool,
 }
 
@@ -52,7 +54,11 @@ impl Lineage {
     /// Of a folder that goes up to `position`, in the light of what the far end's anchor has `seen`. Its own anchor may
     /// be new, or have gone back with it.
     pub fn measured(self, position: u64, seen: Stage) -> Lineage {
-        Lineage { is_short: self.is_short || Stage { generation: self.folder, position } < seen, ..self }
+        self.short_if(Stage { generation: self.folder, position } < seen)
+    }
+
+    pub fn short_if(self, is_short: bool) -> Lineage {
+        Lineage { is_short: self.is_short || is_short, ..self }
     }
 
     /// Whether a receiver's folder is old. Unless it is, it joins a generation before the sender's does, so that shows
@@ -69,9 +75,11 @@ impl Lineage {
     /// Whether going on could give saved positions to other messages, while a third machine still has those.
     ///
     /// A matching pair of backups, on the machines that ran the stream last, is a rollback that somebody has chosen.
-    /// `is_one_moment` says that the two logs are as they can be at one time.
-    pub fn is_outdated(self, far: Lineage, is_one_moment: bool) -> bool {
-        let is_pair = (self.folder, self.anchor) == (far.folder, far.anchor) && self.folder != Generation::default();
+    /// `is_one_moment` says that the two logs are as they can be at one time. Folders of an earlier version have no
+    /// generation, and match if they `have_agreed` under one ballot.
+    pub fn is_outdated(self, far: Lineage, is_one_moment: bool, have_agreed: bool) -> bool {
+        let has_served = self.folder != Generation::default() || have_agreed;
+        let is_pair = (self.folder, self.anchor) == (far.folder, far.anchor) && has_served;
         let is_chosen = is_pair && is_one_moment || self.is_overruled || far.is_overruled;
         self.is_old(far) && far.is_old(self) && !is_chosen
     }
@@ -81,11 +89,34 @@ impl Lineage {
 pub struct Descent {
     pub wanted: Lineage,
     pub synced: Lineage,
+    /// The far end's anchor when this end last stopped, if it has not served since. An operator overrules no more.
+    stopped_beside: Option<Generation>,
+    synced_stop: Option<Generation>,
 }
 
 impl Descent {
-    pub fn new(found: Lineage) -> Descent {
-        Descent { wanted: found, synced: found }
+    pub fn new(found: Lineage, stopped_beside: Option<Generation>) -> Descent {
+        Descent { wanted: found, synced: found, stopped_beside, synced_stop: stopped_beside }
+    }
+
+    /// A session begins with an end that has this anchor. If the stream has gone on since the stop, an overrule is void.
+    pub fn meet(&mut self, far_anchor: Generation) {
+        if self.stopped_beside.is_some_and(|known| known < far_anchor) {
+            (self.wanted.is_overruled, self.synced.is_overruled) = (false, false);
+        }
+    }
+
+    pub fn note_stop(&mut self, far_anchor: Generation) {
+        self.stopped_beside = self.stopped_beside.max(Some(far_anchor));
+    }
+
+    pub fn unsynced_stop(&self) -> Option<Commit> {
+        let beside = self.stopped_beside.filter(|_| self.stopped_beside > self.synced_stop)?;
+        Some(Commit::Stop { beside, is_overruled: self.wanted.is_overruled })
+    }
+
+    pub fn note_stop_synced(&mut self, far_anchor: Generation) {
+        self.synced_stop = self.stopped_beside.and(Some(far_anchor));
     }
 
     pub fn note_whole(&mut self, generation: Generation) {
@@ -94,6 +125,7 @@ impl Descent {
 
     pub fn anchor(&mut self, generation: Generation) {
         (self.wanted.anchor, self.wanted.is_overruled) = (generation, false);
+        (self.stopped_beside, self.synced_stop) = (None, None);
     }
 
     pub fn unsynced(&self) -> Option<Lineage> {

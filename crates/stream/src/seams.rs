@@ -3,10 +3,19 @@
 use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 
+use crate::Mark;
 use crate::limits::SEAMS_MAX;
 
 /// A random number with which a life opens its first batch.
 pub type Seam = NonZeroU32;
+
+/// A mark that a sender has called saved. Every later history has it, unless an operator has given it up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Saved {
+    pub mark: Mark,
+    /// Of the life that wrote it, if that is known.
+    pub seam: Option<Seam>,
+}
 
 /// The latest seams, by the position before each. They outlast pruning, and tell whether one checkpoint leads to another.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -32,6 +41,11 @@ impl Seams {
     /// Whether the seam of the life that wrote `position` has had to make room.
     pub fn has_forgotten(&self, position: u64) -> bool {
         (1..=self.known_from()).contains(&position)
+    }
+
+    /// Whether they cannot tell which life wrote `position`. It may also be from before there were seams.
+    pub fn are_silent_on(&self, position: u64) -> bool {
+        position > 0 && self.at(position).is_none()
     }
 
     /// Whether the two histories differ up to `position`, as far back as both remember.

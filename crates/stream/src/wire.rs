@@ -38,6 +38,8 @@ pub struct Claim {
     pub turn: u32,
     /// The last generation that the sender's folder has caught up in.
     pub folder: Generation,
+    /// The last that its anchor has noted.
+    pub anchor: Generation,
 }
 
 impl Claim {

@@ -89,7 +89,13 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
     let item = |kind| Item { session, number: 18, kind, body: first_batch().into() }.encode().join().into();
     vec![
         encode(&SenderStatus {
-            claim: Some(Claim { ballot, challenge: session, turn: 11, folder: Generation { epoch: 22, turn: 23 } }),
+            claim: Some(Claim {
+                ballot,
+                challenge: session,
+                turn: 11,
+                folder: Generation { epoch: 22, turn: 23 },
+                anchor: generation,
+            }),
             standing,
             displaced: Some(session),
         }),

@@ -40,6 +40,12 @@ impl Papers {
         self.charter.borrow().clone()
     }
 
+    /// Puts the notes of the charter back, if they have been removed.
+    pub fn note_again(&self) {
+        // It refuses only a charter that a reload is about to replace.
+        data::claim(&*self.disk, &*self.anchor, &self.charter()).ok();
+    }
+
     pub fn first_expiry(&self) -> Expiry {
         let certificates = self.access.iter().flat_map(|access| access.expiries());
         certificates.fold(Expiry::of_charter(&self.charter()), Ord::min)

@@ -275,6 +275,21 @@ fn an_endpoint_that_has_lost_its_data_refuses_an_old_charter() {
 }
 
 #[test]
+fn an_anchor_that_is_removed_under_a_running_endpoint_gets_its_note_of_the_charter_back() {
+    let mut mesh = Mesh::init();
+    let (old, anchor) = (fs::read(mesh.path("receiver/charter")).unwrap(), mesh.path("receiver/config.anchor"));
+    mesh.succeed("member unlink r0 r1", "");
+    mesh.start("receiver");
+    fs::rename(&anchor, mesh.path("removed")).unwrap();
+    let is_note = |file: fs::DirEntry| file.file_name().to_string_lossy().starts_with("charter-");
+    wait_until("the note is back", || fs::read_dir(&anchor).into_iter().flatten().flatten().any(is_note));
+    mesh.kill("receiver");
+    fs::remove_dir_all(mesh.path("receiver/data")).unwrap();
+    fs::write(mesh.path("receiver/charter"), old).unwrap();
+    Process::start(&mesh, "receiver --config receiver/config.toml").fail("does not go back to charter 1");
+}
+
+#[test]
 fn a_relay_that_restarts_refuses_an_old_charter() {
     for is_reloaded in [false, true] {
         let mut mesh = Mesh::init();

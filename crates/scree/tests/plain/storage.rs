@@ -218,6 +218,20 @@ fn an_empty_receiver_is_refilled_from_an_outdated_sender_only_on_purpose() {
     assert_eq!(mesh.succeed("read", ""), "first\nclose 4\n");
 }
 
+/// A link stands in for the mount.
+#[test]
+fn an_anchor_that_has_left_its_disk_is_reported() {
+    let (mut mesh, disk) = (Mesh::init(), tempfile::tempdir_in("/dev/shm").unwrap());
+    if disk.path().metadata().unwrap().dev() == mesh.path("").metadata().unwrap().dev() {
+        return;
+    }
+    std::os::unix::fs::symlink(disk.path(), mesh.path("receiver/config.anchor")).unwrap();
+    mesh.start_all();
+    mesh.await_findings("receiver", &[]);
+    fs::remove_file(mesh.path("receiver/config.anchor")).unwrap();
+    assert_eq!(mesh.await_findings("receiver", &["anchor_moved"]).0, 1);
+}
+
 /// The guide's commands are run as root, and the unit runs the endpoint as a user of its own.
 #[test]
 fn overruling_as_root_leaves_no_file_that_the_endpoints_user_cannot_open() {

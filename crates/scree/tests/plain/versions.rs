@@ -14,7 +14,7 @@ use scree_base::NodeId;
 use scree_log::{Folder, Log, Origin};
 use scree_net::{Cookie, Preambles};
 
-use crate::mesh::{Mesh, lines, wait_until};
+use crate::mesh::{Mesh, NODES, lines, wait_until};
 use crate::storage::replace_disk;
 
 fn mesh_beside_old_files() -> Mesh {
@@ -78,6 +78,21 @@ fn a_folder_of_format_2_is_carried_on_and_marked_so_that_its_version_refuses_it(
     }
     replace_disk(&mut mesh, "receiver");
     assert!(mesh.succeed("read", "") == lines(1..=30));
+}
+
+/// The way back to that version is a pair of backups, and the anchors remember the first attempt.
+#[test]
+fn a_second_upgrade_goes_on_from_the_folders_of_before_the_first() {
+    let mut mesh = mesh_beside("format-2");
+    for _ in 0..2 {
+        for node in ["sender", "receiver"] {
+            fs::remove_dir_all(mesh.path(node).join("data")).unwrap();
+            mesh.copy_folder(&mesh.path("old").join(node), &mesh.path(node).join("data"));
+        }
+        mesh.start_all();
+        mesh.succeed("send --resume old", &lines(1..=30));
+        NODES.into_iter().for_each(|node| mesh.kill(node));
+    }
 }
 
 /// Its eight messages are one commit, so nothing in it says whose it is. The stream may have gone on without them.

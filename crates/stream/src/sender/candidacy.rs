@@ -3,7 +3,7 @@
 use scree_base::Life;
 
 use crate::job::Term;
-use crate::wire::{Ballot, Claim, Generation, Grant, ReceiverStatus, Session};
+use crate::wire::{Ballot, Claim, Generation, Grant, Lineage, ReceiverStatus, Session};
 
 /// A newcomer leaves one epoch free below its bid. A sender that is serving may move up to that one, and so gets past
 /// a withdrawn promise without ever overtaking a successor.
@@ -100,10 +100,10 @@ impl Candidacy {
         self.is_broken = true;
     }
 
-    pub fn claim(&self, folder: Generation) -> Option<Claim> {
+    pub fn claim(&self, Lineage { folder, anchor, .. }: Lineage) -> Option<Claim> {
         let is_wanted =
             (self.is_out_of_step || self.is_broken) && !self.is_fenced && self.term.ballot == self.synced.ballot;
-        Some(Claim { ballot: self.own_ballot()?, challenge: self.challenge?, turn: self.turn, folder })
+        Some(Claim { ballot: self.own_ballot()?, challenge: self.challenge?, turn: self.turn, folder, anchor })
             .filter(|_| is_wanted)
     }
 

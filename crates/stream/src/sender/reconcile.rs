@@ -94,7 +94,8 @@ impl<'a> History<'a> {
     /// The receiver's, if it is too old for the seams to say anything of it.
     pub fn forgotten_mark(self, far: Far) -> Option<Mark> {
         let (saved, seams, Receipt { stream, mark }) = (self.saved?, self.seams?, far.receipt?);
-        (stream == saved.stream && seams.has_forgotten(mark.position)).then_some(mark)
+        let is_behind = stream == saved.stream && mark.position < saved.mark.position;
+        (is_behind && seams.are_silent_on(mark.position)).then_some(mark)
     }
 
     /// Whether the batches that follow on from the saved mark are seen to be of another history than `far`.

@@ -25,6 +25,8 @@ pub struct Anchor {
     folder: Kept<Generation>,
     /// Those of this machine's sender that have bid before the record's, the latest last.
     lives: Kept<Vec<Life>>,
+    /// This anchor's generation and the far one's, when the stream last stopped.
+    stop: Kept<[Generation; 2]>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -46,8 +48,9 @@ impl Anchor {
         let found = kept.get().copied().unwrap_or_default();
         let is_foreign = found.stream.zip(stream).is_some_and(|(anchored, own)| anchored != own);
         let record = if is_foreign { Record::default() } else { found };
-        let lives = Kept::open_or_discard(anchor, "lives").map_err(of_anchor)?;
-        Ok(Anchor { kept, record, is_foreign, folder: Kept::open(data, "generation")?, lives })
+        let lives = Kept::open_or_discard(anchor.clone(), "lives").map_err(of_anchor)?;
+        let stop = Kept::open_or_discard(anchor, "stop").map_err(of_anchor)?;
+        Ok(Anchor { kept, record, is_foreign, folder: Kept::open(data, "generation")?, lives, stop })
     }
 
     pub fn stream(&self) -> Option<StreamId> {
@@ -87,6 +90,17 @@ impl Anchor {
         Lineage { folder: self.folder.get().copied().unwrap_or_default(), anchor, is_short: false, is_overruled }
     }
 
+    pub fn stopped_beside(&self) -> Option<Generation> {
+        self.stop.get().filter(|[own, _]| *own == self.record.generation).map(|&[_, far]| far)
+    }
+
+    /// A void overrule goes first, or a crash would make it cover this stop.
+    pub fn keep_stop(&mut self, beside: Generation, is_overruled: bool) -> io::Result<()> {
+        self.record.is_overruled &= is_overruled;
+        self.keep()?;
+        self.stop.update([self.record.generation, beside]).map_err(of_anchor)
+    }
+
     pub fn keep_term(&mut self, term: Term) -> io::Result<()> {
         let (ballot, agreed) = (term.ballot.max(self.record.ballot), term.agreed.max(self.record.agreed));
         self.record = Record { ballot, agreed, ..self.record };
@@ -104,11 +118,13 @@ impl Anchor {
 
     pub fn mend(&mut self) -> io::Result<()> {
         self.folder.mend()?;
-        self.kept.mend().and(self.lives.mend()).map_err(of_anchor)
+        self.kept.mend().and(self.lives.mend()).and(self.stop.mend()).map_err(of_anchor)
     }
 
     pub fn put_back_if_removed(&mut self) -> io::Result<()> {
-        self.kept.put_back_if_removed().and(self.lives.put_back_if_removed()).map_err(of_anchor)
+        let outcomes =
+            [self.kept.put_back_if_removed(), self.lives.put_back_if_removed(), self.stop.put_back_if_removed()];
+        outcomes.into_iter().collect::<io::Result<()>>().map_err(of_anchor)
     }
 
     fn keep(&mut self) -> io::Result<()> {

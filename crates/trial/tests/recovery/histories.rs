@@ -69,9 +69,8 @@ fn the_history_of_two_machines_that_were_put_back_whole_displaces_nothing_either
     Ok(())
 }
 
-/// Known issue, as are the next two. Neither disk is current, and the later generation passes for a successor's.
+/// Here and in the next three no disk is current, and only the sender's anchor tells that generation from a successor's.
 #[test]
-#[should_panic(expected = "the abandoned history was taken")]
 fn such_a_history_is_known_to_a_sender_that_has_lost_its_folder() {
     let (world, _) = &mut world_after_a_rollback(0, 20, None).unwrap();
     restart_sender_on(world, SimDisk::default());
@@ -79,7 +78,6 @@ fn such_a_history_is_known_to_a_sender_that_has_lost_its_folder() {
 }
 
 #[test]
-#[should_panic(expected = "the abandoned history was taken")]
 fn such_a_history_is_known_to_a_sender_on_an_old_folder() {
     let (world, [backup, _]) = &mut world_after_a_rollback(0, 20, None).unwrap();
     restart_sender_on(world, backup.snapshot());
@@ -87,11 +85,33 @@ fn such_a_history_is_known_to_a_sender_on_an_old_folder() {
 }
 
 #[test]
-#[should_panic(expected = "the abandoned history was taken")]
 fn such_a_history_is_known_after_its_place_was_pruned_although_the_senders_seam_is_damaged() {
     let (world, _) = &mut world_after_a_rollback(0, 0, None).unwrap();
     save_with_the_first_batch_damaged(world, 10).unwrap();
     demand_a_stop_beside_a_later_generation(world, Some(4000)).unwrap();
+}
+
+/// It ends before what was saved. Or it is in the sender's own folder, beside an empty receiver.
+#[test]
+fn such_a_history_is_taken_only_on_purpose_whatever_its_length_and_its_end() -> Outcome {
+    for (end, dead) in [(1, 10), (1, 300), (0, 10), (0, 300)] {
+        let (world, _) = &mut world_after_a_rollback(0, 20, None)?;
+        let abandoned = world_of_a_later_generation(dead, None)?;
+        let mut disks = [abandoned.sites[0].host.disk.snapshot(), abandoned.receiver.disk.snapshot()];
+        disks[1 - end] = SimDisk::default();
+        let [senders, receivers] = disks;
+        restart_sender_on(world, senders);
+        restart_receiver_on(world, receivers);
+        watch_for_dead_messages(world)?;
+        assert_eq!(sender_report(world).stop, Some(Stop::Outdated), "{dead} messages at end {end}");
+
+        overrule_the_receiver(world);
+        world.run_until("the refill", |world| world.is_healthy())?;
+        restart_both_with(world, restart_sender_on, SimDisk::default());
+        world.run_until("a plain refill", |world| world.is_healthy())?;
+        assert_eq!(sender_report(world).saved_through, COMMON + dead);
+    }
+    Ok(())
 }
 
 #[test]
@@ -142,9 +162,8 @@ fn an_abandoned_history_does_not_pass_for_true_after_more_starts_than_are_rememb
     Ok(())
 }
 
-/// Nothing of the fork is left, and a true backup from before the upgrade looks the same.
+/// Nothing of the fork is left, so a true backup from before the upgrade is refused too.
 #[test]
-#[should_panic(expected = "a reader got the abandoned history")]
 fn an_abandoned_history_from_before_there_were_seams_is_known_after_its_place_was_pruned() {
     let (world, [_, backup]) = &mut world_after_a_rollback(20, 300, Some(4000)).unwrap();
     let disks = [&world.sites[0].host.disk, &world.receiver.disk, backup];
@@ -152,6 +171,20 @@ fn an_abandoned_history_from_before_there_were_seams_is_known_after_its_place_wa
     world.settings.keep_bytes = None;
     restart_both_with(world, restart_receiver_on, backup.snapshot());
     watch_for_dead_messages(world).unwrap();
+}
+
+#[test]
+fn a_true_backup_from_before_there_were_seams_is_taken_on_the_operators_word() -> Outcome {
+    for end in 0..2 {
+        let (world, backups) = &mut world_after_a_rollback(0, 300, Some(4000))?;
+        let disks = [&world.sites[0].host.disk, &world.receiver.disk, &backups[end]];
+        edit_checkpoints(disks, |checkpoint| checkpoint.counts.seams = Default::default());
+        restart_both_with(world, [restart_sender_on, restart_receiver_on][end], backups[end].snapshot());
+        assert_eq!(await_stop(world)?, Stop::TooOld { position: COMMON });
+        overrule_the_receiver(world);
+        world.run_until("the refill", |world| world.is_healthy())?;
+    }
+    Ok(())
 }
 
 /// If the sender's log still has the place, that vouches for it. Otherwise nothing does, and it may be the last copy.
@@ -258,14 +291,24 @@ fn demand_a_stop_beside(world: &mut World, receivers: &SimDisk) -> Outcome {
     Ok(())
 }
 
-/// The receiver's folder is from before both machines were put back whole.
-fn demand_a_stop_beside_a_later_generation(world: &mut World, keep_bytes: Option<u64>) -> Outcome {
-    let (abandoned, _) = &mut world_after_a_rollback(0, 0, keep_bytes)?;
+/// From before both machines were put back whole.
+fn world_of_a_later_generation(dead: u64, keep_bytes: Option<u64>) -> Result<World, Violation> {
+    let (mut abandoned, _) = world_after_a_rollback(0, 0, keep_bytes)?;
     for _ in 0..3 {
         abandoned.start_sender(0).and(abandoned.start_receiver()).unwrap();
-        save(abandoned, "dead", 0)?;
+        save(&mut abandoned, "dead", 0)?;
     }
-    save(abandoned, "dead", 300)?;
+    save(&mut abandoned, "dead", dead).map(|()| abandoned)
+}
+
+fn overrule_the_receiver(world: &mut World) {
+    world.receiver.kill();
+    overrule(Arc::new(world.receiver.disk.clone()), Arc::new(world.receiver.anchor.clone())).unwrap();
+    world.start_receiver().unwrap();
+}
+
+fn demand_a_stop_beside_a_later_generation(world: &mut World, keep_bytes: Option<u64>) -> Outcome {
+    let abandoned = world_of_a_later_generation(300, keep_bytes)?;
     restart_both_with(world, restart_receiver_on, abandoned.receiver.disk.snapshot());
     world.run_until("a verdict", |world| world.is_healthy() || sender_report(world).stop.is_some())?;
     assert!(sender_report(world).saved_through < COMMON + 300, "the abandoned history was taken");

@@ -100,6 +100,46 @@ fn a_senders_dead_branch_that_follows_on_from_the_receivers_log_is_shown_to_no_r
     Ok(())
 }
 
+/// It has the last generation, and a dead branch that goes further than the stream.
+#[test]
+fn a_backup_whose_dead_branch_covers_what_is_saved_refills_no_empty_receiver() -> Outcome {
+    let world = &mut world()?;
+    world.followers.clear();
+    assert_eq!(sender(world).handle_submit("dead", 1, &[b"x"; 900]), None);
+    run_commits(world);
+    let backup = world.sites[0].host.disk.snapshot();
+    restart_sender_on(world, SimDisk::default());
+    world.run_until("the refill", |world| world.is_healthy())?;
+    copy(&world.sites[0].host.disk, &backup, |_| true);
+    offer(world, 20).and_then(|()| world.run_for(A_WHILE))?;
+    restart_sender_on(world, backup);
+    restart_receiver_on(world, SimDisk::default());
+    world.run_for(A_WHILE)?;
+    assert_eq!(sender_report(world).stop, Some(Stop::Outdated));
+    Ok(())
+}
+
+/// Its log was copied before the last messages, and its generation after a later session. Either anchor shows that.
+#[test]
+fn a_slow_backup_with_the_last_generation_refills_no_empty_sender() -> Outcome {
+    for loses_senders_anchor in [false, true] {
+        let world = &mut world()?;
+        world.followers.clear();
+        let backup = world.receiver.disk.snapshot();
+        offer(world, 20).and_then(|()| world.run_for(A_WHILE))?;
+        world.start_sender(0).unwrap();
+        world.run_for(A_WHILE)?;
+        copy(&world.receiver.disk, &backup, |name| name.starts_with("generation") || name.starts_with("term"));
+        let lost = if loses_senders_anchor { &mut world.sites[0].host.anchor } else { &mut world.receiver.anchor };
+        *lost = SimDisk::default();
+        restart_sender_on(world, SimDisk::default());
+        restart_receiver_on(world, backup);
+        world.run_for(A_WHILE)?;
+        assert_eq!(sender_report(world).stop, Some(Stop::Outdated));
+    }
+    Ok(())
+}
+
 /// It holds one file under its open name and its sealed one.
 #[test]
 fn a_backup_that_was_updated_without_deleting_can_be_restored() -> Outcome {

@@ -234,6 +234,54 @@ fn overruling_keeps_nothing_of_another_streams_anchor() -> Outcome {
     Ok(())
 }
 
+/// The newest machine turns up before the overruled one is started, and nothing is given up.
+#[test]
+fn an_overrule_covers_only_the_stop_that_the_operator_has_seen() -> Outcome {
+    for is_senders in [true, false] {
+        let world = &mut world()?;
+        let (mut senders, mut receivers) = (None, None);
+        match is_senders {
+            true => senders = Some(displace_sender(world)?.host),
+            false => receivers = Some(displace_receiver(world)?),
+        }
+        world.followers.clear();
+        let mut change_over = |world: &mut World, loses_far_disk: bool| {
+            senders.iter_mut().for_each(|host| std::mem::swap(host, &mut world.sites[0].host));
+            receivers.iter_mut().for_each(|host| std::mem::swap(host, &mut world.receiver));
+            if loses_far_disk {
+                [restart_sender_on, restart_receiver_on][usize::from(is_senders)](world, SimDisk::default());
+            }
+            world.start_sender(0).and(world.start_receiver()).unwrap();
+        };
+        let overrule_it = |world: &World| {
+            let (senders, receivers) = (&world.sites[0].host, &world.receiver);
+            let (disk, anchor) =
+                if is_senders { (&senders.disk, &senders.anchor) } else { (&receivers.disk, &receivers.anchor) };
+            overrule(Arc::new(disk.clone()), Arc::new(anchor.clone())).unwrap();
+        };
+        change_over(world, true);
+        assert_eq!(await_stop(world)?, Stop::Outdated);
+        overrule_it(world);
+        change_over(world, false);
+        world.run_until("the refill", |world| world.is_healthy())?;
+
+        change_over(world, true);
+        for _ in 0..2 {
+            world.run_for(A_WHILE)?;
+            assert_eq!(sender_report(world).stop, Some(Stop::Outdated), "saved messages are given up unasked");
+            world.start_sender(0).and(world.start_receiver()).unwrap();
+        }
+        overrule_it(world);
+        let overruled = &mut World::new(2, settings(), 0);
+        overruled.followers.clear();
+        std::mem::swap(&mut overruled.sites[0].host, &mut world.sites[0].host);
+        std::mem::swap(&mut overruled.receiver, &mut world.receiver);
+        overruled.start_sender(0).and(overruled.start_receiver()).unwrap();
+        overruled.run_until("the refill", |world| world.is_healthy())?;
+    }
+    Ok(())
+}
+
 /// The receiver's log is then of the newest generation, and its folder has yet to join that.
 #[test]
 fn an_overruled_sender_drops_its_unsaved_batches_for_a_receiver_that_was_catching_up() -> Outcome {

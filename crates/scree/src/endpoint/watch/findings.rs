@@ -55,6 +55,7 @@ pub struct Facts<'a> {
     pub survey: Option<&'a Survey>,
     pub ages: Ages,
     pub probe_failure: Option<&'a str>,
+    pub has_anchor_moved: bool,
     /// The thread that the next sample waits for.
     pub awaited: &'a str,
     /// Without it the guarantee layer is no fallback.
@@ -98,6 +99,7 @@ impl Facts<'_> {
             self.loss(),
             self.refused_reader(),
             self.one_copy(),
+            self.moved_anchor(),
             self.fallback(),
             self.expiry(),
             self.names(),
@@ -115,6 +117,12 @@ impl Facts<'_> {
             ));
         }
         Some(warning("upkeep_failed", format!("The stream goes on, but the log's {}.", self.report.detail.as_ref()?)))
+    }
+
+    fn moved_anchor(&self) -> Option<Finding> {
+        let words = "The anchor's folder has left the disk that it was on, and may not outlast the data. \
+                     Mount that disk again, and restart this endpoint.";
+        self.has_anchor_moved.then(|| warning("anchor_moved", words.to_owned()))
     }
 
     fn hung_disk(&self) -> Option<Finding> {
@@ -294,6 +302,7 @@ mod tests {
             survey,
             ages,
             probe_failure: None,
+            has_anchor_moved: false,
             awaited: "mesh",
             has_fast_router: true,
         };

@@ -101,12 +101,13 @@ impl<R: Role> Watch<R> {
             history: VecDeque::new(),
             waits: Waits::default(),
         });
+        let noted = papers.clone();
         Ok(Arc::new(Watch {
             node: papers.charter().node,
             papers,
             driver,
             exclusions,
-            probe: Probe::start(endpoint.data.clone(), anchor)?,
+            probe: Probe::start(endpoint.data.clone(), anchor, move || noted.note_again())?,
             has_fast_router: endpoint.mesh.fast_router,
             samples,
         }))
@@ -161,6 +162,7 @@ impl<R: Role> Watch<R> {
             survey: samples.survey.as_deref(),
             ages: Ages { sample_s, commit_s, chore_s, read_s, probe_s, delivered_s },
             probe_failure: probe.failure.as_deref(),
+            has_anchor_moved: probe.has_anchor_moved,
             awaited: samples.awaited,
             has_fast_router: self.has_fast_router,
         }

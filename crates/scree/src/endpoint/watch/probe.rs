@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread;
@@ -21,13 +21,17 @@ pub struct Reading {
     pub taken_at: Instant,
     pub free_bytes: Option<u64>,
     pub failure: Option<String>,
+    /// The anchor's folder has been on another file system than at the start. Each may then lack some of its notes.
+    pub has_anchor_moved: bool,
 }
 
 impl Probe {
-    pub fn start(data: PathBuf, anchor: PathBuf) -> io::Result<Probe> {
-        let probe = Probe(Arc::new(Mutex::new(Reading { taken_at: Instant::now(), free_bytes: None, failure: None })));
-        let own = probe.clone();
-        thread::Builder::new().name("probe".into()).spawn(move || own.run(&data, &anchor))?;
+    /// `tend` is called after each round, and may block on those disks.
+    pub fn start(data: PathBuf, anchor: PathBuf, tend: impl Fn() + Send + 'static) -> io::Result<Probe> {
+        let reading = Reading { taken_at: Instant::now(), free_bytes: None, failure: None, has_anchor_moved: false };
+        let probe = Probe(Arc::new(Mutex::new(reading)));
+        let (own, home) = (probe.clone(), device(&anchor));
+        thread::Builder::new().name("probe".into()).spawn(move || own.run(&data, &anchor, home, tend))?;
         Ok(probe)
     }
 
@@ -35,14 +39,16 @@ impl Probe {
         self.lock().clone()
     }
 
-    fn run(&self, data: &Path, anchor: &Path) {
-        let mut file = None;
+    fn run(&self, data: &Path, anchor: &Path, home: Option<u64>, tend: impl Fn()) {
+        let (mut file, mut has_anchor_moved) = (None, false);
         loop {
             let free_bytes = rustix::fs::statvfs(data).ok().map(|disk| disk.f_bavail * disk.f_frsize);
             self.lock().free_bytes = free_bytes;
             // A file that is kept open would stop an operator from making the anchor's disk read-only.
             let failure = fault(data, &mut file).or_else(|| fault(anchor, &mut None));
-            *self.lock() = Reading { taken_at: Instant::now(), free_bytes, failure };
+            has_anchor_moved |= home.zip(device(anchor)).is_some_and(|(home, present)| home != present);
+            *self.lock() = Reading { taken_at: Instant::now(), free_bytes, failure, has_anchor_moved };
+            tend();
             thread::sleep(PROBE_GAP);
         }
     }
@@ -50,6 +56,10 @@ impl Probe {
     fn lock(&self) -> MutexGuard<'_, Reading> {
         self.0.lock().expect("nothing panics under this lock")
     }
+}
+
+fn device(folder: &Path) -> Option<u64> {
+    Some(folder.metadata().ok()?.dev())
 }
 
 fn fault(folder: &Path, kept: &mut Option<File>) -> Option<String> {

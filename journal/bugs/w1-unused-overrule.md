@@ -1,0 +1,23 @@
+# W1, sequel: an overrule that was never used gave up saved messages later
+
+**Found by** a tester of the operator's tools.
+
+## How it showed
+
+A displaced machine had stopped as outdated, and was overruled. The newest machine turned up first, and the stream went on. Much later the far end lost its disk, the old machine started, and it refilled that end from its old folder.
+
+## Cause
+
+The overrule was a flag that only that machine's own next generation cleared.
+
+## Fix
+
+An end that stops notes the far anchor's generation in its own anchor. Beside a later one the overrule is void, and the stop that follows removes it. A claim names the sender's anchor for that.
+
+## Test
+
+`an_overrule_covers_only_the_stop_that_the_operator_has_seen` in `recovery/standbys.rs`, at either end. It failed without the fix.
+
+## Cost
+
+12 bytes in a claim, within version 9, and one more register in the anchor. An overrule that is given before any stop has nothing to be measured by, and holds until its machine has stopped or served.
