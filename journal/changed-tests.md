@@ -421,3 +421,4 @@ None of these had been listed. They were judged by reading, and not run.
 | The storms of `chaos` | They share their code with the aimed ones | The same draws for the same seeds. Spreading can now finish a drain that the other layers could not |
 | `guarantee_s` | It counts spreading too | As strict: three tests demand that it is 0, and the fourth is too short to spread |
 | `the_fast_router_finds_the_path_among_100_relays...`, `assert_keeps_up_when_slower`, a test of two keys' beacons, the rotation in `rekeyed` | Helpers, a new interface, and spreading off with the router | The same cases and limits |
+| `a_new_key_ends_the_term...` | Unchanged, but at 96a3072 it was seen to pass only through the guarantee layer | **Kinder** to the fast router than when it was written. It demands nothing of which layer delivers |

@@ -56,5 +56,5 @@ A turn may end early when the stream catches up, or every short outage would cos
 - The proved warm-up is years, and the measured one seconds. The gap is the proof's, which charges every strike a whole timetable.
 - The gang can hold the oldest byte for two timetables, so the proof needs [a large window](guarantee-limits.md#the-68-mbits) for a wide path.
 - Classes are ordered within one connection. Nothing orders the links of a shared line, so [its rate has to be stated](guarantee-limits.md#shared-lines).
-- With the keys of the path's relays, a gang forges their timeouts and gets the path closed. `scapegoat+ghost` then leaves nothing.
+- With the keys of the path's relays, a gang forges their timeouts and gets the path closed. `scapegoat+ghost` then left nothing. With the later router it was `molasses+ghost` that did, until [spreading](bugs/g4-stolen-keys.md).
 - An honest link can still be closed for a while, [at the extremes](guarantee-limits.md#long-lossy-links).

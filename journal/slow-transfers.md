@@ -63,7 +63,7 @@ message after 136 to 250 ms before and 136 to 259 ms after, with medians of 193 
 
 ## What is left
 
-Four tests in `trickle.rs` fail and are marked so: [the cases as they were first written](changed-tests.md#twins-losses-and-slow-transfers).
+Four tests in `trickle.rs` failed at the time, and were marked so ([one still does](bugs/g9-extreme-links.md)): [the cases as they were first written](changed-tests.md#twins-losses-and-slow-transfers).
 
 - **From the receiver to the sender, narrow paths are used badly.** A checkpoint got about a third of 0.5 Mbit/s, and 400 bytes a second of 0.2 Mbit/s.
   It adds up, but slowly. The idle sender sends some 30 scouts and empty packets a second, whose answers share the way. Holding its scouts back

@@ -22,8 +22,14 @@ Under the same attacks, on 1, 30 and 300 connections, the reader kept its 2,000 
 ## Cost
 
 A certificate gets under 20,000 calls and 500,000 frames a second. A producer's requests and a reader's batches are frames of one call.
-A read is paid for afterwards, so many connections can each bring one at once: with 300 the longest gap was 0.8 s. Several certificates can still fill the thread together.
-`many_certificates_together_cannot_fill_the_thread` in `service/pace.rs` is expected to fail. It shows that nothing bounds the sum of their shares.
+A read is paid for afterwards, so many connections can each bring one at once: with 300 the longest gap was 0.8 s.
+
+## Sequel: several certificates
+
+The author of the fix saw that nothing bounded the sum of the shares. All clients together now have two: while more than two are busy, each is charged more in proportion.
+`many_certificates_together_cannot_fill_the_thread` in `service/pace.rs` failed without that. So honest clients get under 40,000 calls and a million frames a second in all.
+
+## Attacks
 
 **Attacked.** At 17df709, cancelled calls on 30 connections left another certificate's reader its rate, with a longest gap of 0.8 s (4 s on crowded cores). One certificate sent and read 15,000 messages a second, and bursts of 3,000 calls did not hold it up.
 **One thing still broke**, as at c5cdbcb: `h2` walks all open calls for each SETTINGS that changes the window, and that costs the client 2 µs. With 3,000 calls on one connection, the reader got 971 and 0 of its 2,000 messages a second,
