@@ -22,7 +22,11 @@ With real processes its share was 6% after the first 20 s, and none in the last 
 
 A healed dropper stays a suspect for some minutes, unless it is used. In two simulated runs of `corvane` the p99 went from 53 to 55 ms and from 58 to 59. No format changes.
 
-A suspect is still used while the stream is behind and for 4 s after, and where every other path is slower by half an RTT. Every few minutes it is tried again.
+A suspect is still used while the stream is behind, which needs every path, and where every other path is slower by half an RTT. Every few minutes it is tried again.
 
-**Open.** `a_suspected_dropper_is_routed_round_although_the_stream_is_often_behind` in `corridors.rs` is expected to fail. Between bursts 3 s apart, the dropper gets a copy of the whole stream.
-Charging its price at all times, as a trial, made that test pass. It did not help where nodes wait 10 ms for a core: the stream is then sent twice, and the dropper keeps a third of the payload (simulated).
+## Sequel: a stream that is often behind
+
+The author of the fix found that between bursts 3 s apart the dropper got a copy of the whole stream. Its price was waived for 4 s after the stream had been behind.
+It is now waived for that long only after heavy loss, when drops may be forged. `a_suspected_dropper_is_routed_round_although_the_stream_is_often_behind` in `corridors.rs` failed without that.
+
+Where nodes wait 10 ms for a core the stream is sent twice, and the dropper kept a third of the payload even when its price was never waived (simulated). The other copy covers what it drops.

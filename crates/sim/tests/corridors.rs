@@ -152,10 +152,9 @@ fn a_careful_dropper_of_one_in_2000_is_routed_round_in_a_calm_mesh() {
     });
 }
 
-/// Known issue. The same three relays. Every 3 s a burst puts the stream behind, and only the calm between counts,
+/// The same three relays. Every 3 s a burst puts the stream behind, and only the calm between counts,
 /// when any one path could carry it several times over. Without the bursts the dropper gets nothing.
 #[test]
-#[should_panic(expected = "the dropper still carries")]
 fn a_suspected_dropper_is_routed_round_although_the_stream_is_often_behind() {
     const CALM_S: f64 = 1.5;
     scree_sim::use_cheap_signatures();

@@ -16,7 +16,7 @@ pub struct Map {
     pub rtt: f64,
     /// RTTs that a unit of risk costs.
     pub risk_scale: f64,
-    /// Whether the stream keeps up, and has lately lost little. Otherwise rare losses are not worth a detour, and drops
+    /// Whether the stream keeps up just now, and has lately lost little. Otherwise rare losses are not worth a detour, and drops
     /// may be forged or of its own making.
     pub is_at_ease: bool,
 }
