@@ -138,8 +138,9 @@ impl Anchors {
         (state.session, state.sessions) = (None, state.sessions + 1);
         let own = sender.log.filter(|&own| receiver.log.is_none_or(|far| far.is_prefix_of(own)));
         let is_one_moment = own.is_some() && receiver.log.is_some();
+        // Agreements are left out, so any two folders may have the same.
         let is_outdated =
-            sender.lineage.is_outdated(receiver.lineage, is_one_moment) && self.flaw != Some(Flaw::NoComparison);
+            sender.lineage.is_outdated(receiver.lineage, is_one_moment, true) && self.flaw != Some(Flaw::NoComparison);
         let Some(log) = own.or(receiver.log).filter(|_| !is_outdated) else {
             return state.has_stopped_needlessly |= ends.iter().any(|&end| state.current[end]);
         };
