@@ -77,9 +77,8 @@ impl Checkpoint {
     pub fn send(&self, key: &SecretKey, session: Session, far: Option<Partial>, outbox: &mut Outbox) {
         let bytes = encode(self);
         let seal = key.sign(Seal { bytes: bytes.len() as u64, digest: Digest::of(&bytes) });
-        let start = far.filter(|far| far.digest == seal.unverified().digest.short()).map_or(0, |far| far.bytes.into());
-        let pieces = (0..).step_by(PIECE_BYTES).zip(bytes.chunks(PIECE_BYTES));
-        for (offset, body) in pieces.skip_while(|&(offset, _)| offset < start) {
+        let start = far.filter(|far| far.digest == seal.unverified().digest.short()).map_or(0, |far| far.pieces);
+        for (offset, body) in (0..).step_by(PIECE_BYTES).zip(bytes.chunks(PIECE_BYTES)).skip(start.into()) {
             outbox.send(session, Kind::Piece(Piece { seal: seal.clone(), offset }), body.to_vec().into(), 0);
         }
     }
@@ -101,7 +100,7 @@ impl Assembly {
     /// For a new session. Says what the far end need not send again.
     pub fn resume(&mut self) -> Option<Partial> {
         self.digest.take_if(|_| self.bytes.is_empty());
-        Some(Partial { digest: self.digest?.short(), bytes: self.received.try_into().ok()? })
+        Some(Partial { digest: self.digest?.short(), pieces: (self.bytes.len() / PIECE_BYTES).try_into().ok()? })
     }
 
     pub fn add(&mut self, piece: Piece, body: &[u8], signers: &[PublicKey]) -> Result<Option<Checkpoint>, Broken> {

@@ -9,7 +9,7 @@ use crate::limits::SEAMS_MAX;
 /// A random number with which a life opens its first batch.
 pub type Seam = NonZeroU32;
 
-/// A mark that a sender has called saved. Every later history has it, unless an operator has given it up.
+/// A mark that a sender has called saved, or a receiver has output. Every later history has it, unless an operator has given it up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Saved {
     pub mark: Mark,

@@ -138,6 +138,8 @@ pub struct Grant {
     pub lineage: Lineage,
     /// How far its anchor had seen it write before this start, in the anchor's generation.
     pub anchored_position: u64,
+    /// Of the life that wrote that position, if the anchor has it.
+    pub anchored_seam: Option<Seam>,
     /// Its folder has joined its last generation on another machine, as far as the anchor knows.
     pub is_borrowed: bool,
     pub lack: Lack,
@@ -170,7 +172,7 @@ pub enum Lack {
 pub struct Partial {
     /// Of the whole.
     pub digest: ShortDigest,
-    pub bytes: u32,
+    pub pieces: u16,
 }
 
 /// What either end says about the saved part of its log.

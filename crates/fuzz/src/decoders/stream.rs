@@ -70,6 +70,7 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
         agreed: Some(ballot),
         lineage: generation.lineage(),
         anchored_position: 9,
+        anchored_seam: 24.try_into().ok(),
         is_borrowed: false,
         lack: Lack::Open { first: 3, last: 4 },
         is_open: true,
@@ -78,7 +79,7 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
         limits: Limits::default(),
         holds_pruning: true,
         stop: Some(Stop::Forked { position: 14 }),
-        partial: Some(Partial { digest: Mark::origin(STREAM).digest.short(), bytes: 16 }),
+        partial: Some(Partial { digest: Mark::origin(STREAM).digest.short(), pieces: 16 }),
         probed: PerLane([17, 18]),
         holdings,
     };

@@ -271,9 +271,10 @@ impl Keeper {
         Holdings { floors: self.retention.floors, has_holes, loss, want, refusals_version }
     }
 
-    pub fn lack(&self) -> Lack {
+    /// A folder that has yet to catch up is still to get more from the far end.
+    pub fn lack(&self, has_caught_up: bool) -> Lack {
         let is_far_whole = self.exchange.as_ref().is_some_and(|exchange| exchange.is_open && !exchange.far_has_holes);
-        if is_far_whole && !self.holdings().has_holes {
+        if has_caught_up && is_far_whole && !self.holdings().has_holes {
             let Span { first, last } = self.lost_in_turn().unwrap_or(Span::new(0, 0));
             return Lack::Lost { first, last };
         }

@@ -91,15 +91,20 @@ fn such_a_history_is_known_after_its_place_was_pruned_although_the_senders_seam_
     demand_a_stop_beside_a_later_generation(world, Some(4000)).unwrap();
 }
 
-/// It ends before what was saved. Or it is in the sender's own folder, beside an empty receiver.
+/// It ends before what was saved. Or it is in the sender's folder, beside an empty receiver, whose anchor is enough.
 #[test]
 fn such_a_history_is_taken_only_on_purpose_whatever_its_length_and_its_end() -> Outcome {
-    for (end, dead) in [(1, 10), (1, 300), (0, 10), (0, 300)] {
+    for (end, dead, is_whole_machine) in
+        [10, 300].into_iter().flat_map(|it| [(1, it, false), (0, it, false), (0, it, true)])
+    {
         let (world, _) = &mut world_after_a_rollback(0, 20, None)?;
         let abandoned = world_of_a_later_generation(dead, None)?;
         let mut disks = [abandoned.sites[0].host.disk.snapshot(), abandoned.receiver.disk.snapshot()];
         disks[1 - end] = SimDisk::default();
         let [senders, receivers] = disks;
+        if is_whole_machine {
+            world.sites[0].host.anchor = abandoned.sites[0].host.anchor.snapshot();
+        }
         restart_sender_on(world, senders);
         restart_receiver_on(world, receivers);
         watch_for_dead_messages(world)?;
@@ -220,8 +225,10 @@ fn outlive_the_seams(world: &mut World) -> Outcome {
     }
     world.run_for(A_WHILE)?;
     edit_checkpoints([&world.sites[0].host.disk, &world.receiver.disk], |checkpoint| {
+        // The anchors know the last.
+        let seam = checkpoint.counts.seams.at(checkpoint.mark.position).unwrap();
         for position in (0..checkpoint.mark.position).rev().take(SEAMS_MAX) {
-            checkpoint.counts.seams.insert(position, 7.try_into().unwrap());
+            checkpoint.counts.seams.insert(position, seam);
         }
     });
     Ok(())
