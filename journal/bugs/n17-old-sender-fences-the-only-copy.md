@@ -71,8 +71,10 @@ The stop above stays, since it spares readers a false report of a loss.
 
 **Test.** `a_sender_with_a_copy_of_the_last_ones_anchor...`, which was expected to fail, and the two `a_fenced_sender_takes_the_stream_back...` in `recovery/standbys.rs`.
 `a_fenced_sender_with_the_only_copy_starts_again...` in `plain/storage.rs` has real processes. All failed without the fix.
+In 1,200 simulated storms of up to three senders, with copied anchors, deleted files and emptied receivers, no two took turns. Five ended in a stop, where the stream had no sender but fenced and outdated or overtaken ones.
+Nine ended with a loss of what a sender had whose fence was final. In the three that were read, it had been final before that loss.
 
-**Cost.** One byte in a grant, for which a partly received checkpoint's length has 4 bytes in place of 8. The endpoints speak version 9.
+**Cost.** One byte in a grant, for which a partly received checkpoint is now counted in pieces. The endpoints speak version 9.
 Two senders are in the mesh for as long as the successor's refill lasts, so this needs [the port's handling of twins](n40-two-senders-without-the-fast-router.md). With real processes, 60 MB at 100 Mbit/s took 6.1 s beside the fenced sender and 5.8 s without.
 With the fast router off that was 20 s and 9 s. Without that handling it took 31 s, and with the router off it did not end in 90.
 Readers are told of the loss until the fenced sender is heard, and producers must go back to it. What it had sent and never heard a receipt for does not count.

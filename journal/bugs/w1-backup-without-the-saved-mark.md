@@ -18,6 +18,7 @@ The saved mark was used only as a position within its generation.
 
 The anchor notes the mark's seam too. A folder is old if it ends before that mark, or if its batches or its seams have other messages there. The receiver's seams are seen in its checkpoint, before that is adopted.
 An overrule or a matching pair gives the mark up, and the anchor forgets it before it notes the new generation. The receiver's anchor now carries its log's end into each generation, as the sender's did.
+It notes the seam there too, and the grant names both. So a sender's folder is held to that even if its own anchor is new, or has gone back with it.
 
 ## Test
 
@@ -25,5 +26,5 @@ An overrule or a matching pair gives the mark up, and the anchor forgets it befo
 
 ## Cost
 
-The anchor's note grows from 189 bytes to 234, and earlier programs still read it. One more sync at the receiver for each session.
+The anchor's note grows from 189 bytes to 234, and earlier programs still read it. One more sync at the receiver for each session, and 5 bytes in a grant, within version 9.
 A machine that has missed a rollback which was chosen elsewhere stops even on an empty folder, until it is overruled or its anchor is emptied.
