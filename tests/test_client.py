@@ -3,6 +3,7 @@
 import itertools
 import json
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -14,7 +15,7 @@ from contextlib import closing, contextmanager, suppress
 import grpc
 import pytest
 import scree
-from conftest import PATIENCE_S, eventually, issue, run_scree
+from conftest import PATIENCE_S, PlainMesh, eventually, fetch, issue, run_scree
 from google.protobuf.descriptor_pb2 import FileDescriptorProto
 from grpc_health.v1.health_pb2 import HealthCheckRequest, HealthCheckResponse
 from grpc_health.v1.health_pb2_grpc import HealthStub
@@ -151,6 +152,35 @@ def test_a_reader_does_not_go_on_in_a_history_that_was_rolled_back(mesh):
         next(reader)
     with scree.Reader(mesh.receiver_api, after=kept) as reader:
         assert next(reader).payload == b"new 2"
+
+
+def test_a_confirmation_that_the_receiver_has_forgotten_is_repeated(stack, folder):
+    mesh = PlainMesh(folder / "mesh")
+    config = mesh.path("receiver", "config.toml")
+    config.write_text(config.read_text().replace("readers = []", 'readers = ["scada"]'))
+    for node in ["r0", "receiver", "sender"]:
+        mesh.start(stack, node)
+
+    def is_well():
+        return run_scree("status", "--at", mesh.sender_admin).returncode == 0
+
+    def is_confirmed():
+        return json.loads(fetch(f"http://{mesh.sender_admin}/status"))["confirmed_through"] == 1
+
+    eventually(is_well)
+    with scree.Producer(mesh.sender_api, "plant") as producer:
+        producer.send(b"open 17")
+    with scree.Reader(mesh.receiver_api, name="scada") as reader:
+        reader.confirm("scada", next(reader).position)
+        eventually(is_confirmed)
+        for node in ["receiver", "sender"]:
+            mesh.processes[node].kill()
+            mesh.processes[node].wait()
+        shutil.rmtree(mesh.path("receiver", "data"))
+        for node in ["receiver", "sender"]:
+            mesh.start(stack, node)
+        eventually(is_well)
+        eventually(is_confirmed)
 
 
 def test_a_reader_goes_on_after_an_exception_and_does_not_claim_the_end(mesh, stack):

@@ -6,7 +6,7 @@ import threading
 import time
 import weakref
 from collections.abc import Iterator, Sequence
-from queue import SimpleQueue
+from queue import Empty, SimpleQueue
 from typing import Self
 
 import grpc
@@ -15,6 +15,8 @@ from ._channel import CALL_OPTIONS, RETRY_GAP_S, Connection, Error, Tls, raise_u
 from .scree_pb2 import ConfirmRequest, Mark, Message, ReadRequest, ReadResponse
 
 _READ, _CONFIRM = "/scree.v1.Receiver/Read", "/scree.v1.Receiver/Confirm"
+# A receiver that crashes or loses its disk can forget a confirmation, so the last is repeated after this long.
+_RECONFIRM_GAP_S = 5
 _log = logging.getLogger("scree")
 
 
@@ -146,19 +148,41 @@ class _Feed:
             self._connection.close()
 
     def _run_confirmations(self) -> None:
-        for request, outcome in iter(self._confirmations.get, None):
+        last = None
+        while True:
+            try:
+                asked = self._confirmations.get(timeout=last and _RECONFIRM_GAP_S)
+            except Empty:
+                last = last if self._remind(last) else None
+                continue
+            if asked is None:
+                return
+            request, outcome = asked
             try:
                 outcome.put(self._confirm(request))
+                last = request
             except Exception as error:  # noqa: BLE001 - it is raised again in the caller's thread.
                 outcome.put(error)
+
+    def _remind(self, request: ConfirmRequest) -> bool:
+        """Says whether to go on. A refusal is left to the read to report."""
+        try:
+            try:
+                self._call_confirm(request)
+            except grpc.RpcError as error:
+                raise_unless_transient(error)
+        except Exception:  # noqa: BLE001 - a closed channel has an exception of its own.
+            return False
+        return True
+
+    def _call_confirm(self, request: ConfirmRequest) -> None:
+        self._connection.channel.unary_unary(_CONFIRM, ConfirmRequest.SerializeToString)(request, **CALL_OPTIONS)
 
     def _confirm(self, request: ConfirmRequest) -> None:
         has_warned = False
         while not self.is_closed:
             try:
-                call = self._connection.channel.unary_unary(_CONFIRM, ConfirmRequest.SerializeToString)
-                call(request, **CALL_OPTIONS)
-                return
+                return self._call_confirm(request)
             except grpc.RpcError as error:
                 raise_unless_transient(error)
                 if not has_warned and not self.is_closed:

@@ -1,5 +1,8 @@
 //! Reads the stream in order, and picks up where it was when the receiver restarts.
 
+use std::time::Duration;
+
+use tokio::task::JoinSet;
 use tonic::transport::Channel;
 use tonic::{Status, Streaming};
 
@@ -7,17 +10,23 @@ use crate::channel::{RETRY_GAP, is_transient};
 use crate::v1::receiver_client::ReceiverClient;
 use crate::v1::{ConfirmRequest, Mark, Message, ReadRequest, ReadResponse};
 
+/// A receiver that crashes or loses its disk can forget a confirmation. A full disk would wait for the next, and the next
+/// for a new message. So the last is repeated after this long without another.
+const RECONFIRM_GAP: Duration = Duration::from_secs(5);
+
 /// It fails rather than read on in a stream that lacks what it has had: see [`ReadRequest::after`].
 pub struct Reader {
     client: ReceiverClient<Channel>,
     /// Its position and its mark move on with each batch.
     request: ReadRequest,
     call: Option<Streaming<ReadResponse>>,
+    /// Repeats the last confirmation.
+    reminder: JoinSet<()>,
 }
 
 impl Reader {
     pub fn new(channel: Channel, request: ReadRequest) -> Reader {
-        Reader { client: ReceiverClient::new(channel), request, call: None }
+        Reader { client: ReceiverClient::new(channel), request, call: None, reminder: JoinSet::new() }
     }
 
     /// Waits out any outage. `None` is the end that `stop_at_end` asks for. Nothing is lost if the future is dropped.
@@ -33,16 +42,20 @@ impl Reader {
     }
 
     /// Lets both endpoints prune through `position`, as far as the reader of this name is concerned. Call it only
-    /// once those messages have had their effect. Waits out any outage.
+    /// once those messages have had their effect. Waits out any outage. The last is repeated while this reader lasts,
+    /// in case the receiver has forgotten it.
     pub async fn confirm(&mut self, name: &str, position: u64) -> Result<(), Status> {
+        let request = ConfirmRequest { reader: name.to_owned(), position, after: self.request.after.clone() };
         let mut warned = false;
-        loop {
-            let request = ConfirmRequest { reader: name.to_owned(), position, after: self.request.after.clone() };
-            match self.client.confirm(request).await {
-                Err(status) if is_transient(&status) => pause(&status, &mut warned).await,
-                result => return result.map(drop),
+        while let Err(status) = self.client.confirm(request.clone()).await {
+            if !is_transient(&status) {
+                return Err(status);
             }
+            pause(&status, &mut warned).await;
         }
+        self.reminder = JoinSet::new();
+        self.reminder.spawn(remind(self.client.clone(), request));
+        Ok(())
     }
 
     async fn receive(&mut self) -> Result<Option<Vec<Message>>, Status> {
@@ -60,6 +73,16 @@ impl Reader {
             }
             None if self.request.stop_at_end => Ok(None),
             None => Err(Status::unavailable("it ended the call")),
+        }
+    }
+}
+
+/// A refusal ends it. The read reports that.
+async fn remind(mut client: ReceiverClient<Channel>, request: ConfirmRequest) {
+    loop {
+        tokio::time::sleep(RECONFIRM_GAP).await;
+        if client.confirm(request.clone()).await.is_err_and(|status| !is_transient(&status)) {
+            return;
         }
     }
 }

@@ -4,7 +4,7 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
 use crate::register::{FRAME_BYTES, decode, encode};
-use crate::{Disk, File, salvage};
+use crate::{Disk, File, is_full, salvage};
 
 /// Keeps values in two equal files, and none in memory. The first file is synced before the second is written, so a
 /// crash can tear only one, and rot in either is mended from the other at the next start.
@@ -48,7 +48,11 @@ impl Archive {
                     archive.copies.renew_bad()?;
                 }
                 // The copy that has it may not be synced, so that one is written again too.
-                archive.write(&encode(value))?;
+                match archive.write(&encode(value)) {
+                    // The next start tries again. This one must go on, or nothing would be pruned.
+                    Err(error) if is_full(&error) => files.iter().flatten().try_for_each(|file| file.sync())?,
+                    written => written?,
+                }
             }
             visit(value, archive.at(archive.end))?;
             archive.end += (FRAME_BYTES + value.len()) as u64;

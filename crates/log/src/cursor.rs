@@ -12,9 +12,14 @@ use crate::{File, Log, Span, Writer, salvage};
 pub struct Cursor {
     log: Log,
     position: u64,
-    place: Option<(SegmentId, Scanner)>,
+    place: Option<(SegmentId, Place)>,
     uses_cache: bool,
     writer: Option<Writer>,
+}
+
+enum Place {
+    Open(Scanner),
+    Closed { offset: u64 },
 }
 
 impl Cursor {
@@ -41,6 +46,13 @@ impl Cursor {
             self.place = None;
         }
         self.position = position;
+    }
+
+    /// Closes its file and keeps its place. An open file takes room on the disk even after it has been pruned.
+    pub fn rest(&mut self) {
+        if let Some((id, Place::Open(scanner))) = &self.place {
+            self.place = Some((*id, Place::Closed { offset: scanner.offset() }));
+        }
     }
 
     /// The record that contains the cursor's position, or `None` if the log does not hold it.
@@ -77,6 +89,13 @@ impl Cursor {
         Ok(())
     }
 
+    /// Reads again where the segment was found damaged. Gives what follows from the first record that is intact now.
+    pub(crate) fn retry(log: &Log, segment: &Segment, damaged: Span) -> io::Result<Option<Span>> {
+        let found = Cursor::uncached(log, damaged.first).scan(segment)?;
+        let rest = found.map(|record| Span::new(record.span.first.max(damaged.first), damaged.last));
+        Ok(rest.filter(|rest| !rest.is_empty()))
+    }
+
     fn next_held(&self) -> Option<u64> {
         let next_in = |segment: &Segment| segment.damaged.gaps_in(segment.shown()).at_or_after(self.position);
         let index = self.log.index();
@@ -99,9 +118,12 @@ impl Cursor {
     fn scan(&mut self, segment: &Segment) -> io::Result<Option<Record>> {
         if self.place.as_ref().is_none_or(|(id, _)| *id != segment.id) {
             self.place.take().into_iter().for_each(|(left, _)| self.log.note_read(left));
-            self.place = self.open(segment.id)?.map(|file| (segment.id, Scanner::new(file, segment.id.salt)));
+            self.place = Some((segment.id, Place::Closed { offset: 0 }));
         }
-        let Some((_, scanner)) = &mut self.place else { return Ok(None) };
+        if let Some((id, Place::Closed { offset })) = self.place {
+            self.place = self.open(id)?.map(|file| (id, Place::Open(Scanner::new(file, id.salt).at(offset))));
+        }
+        let Some((_, Place::Open(scanner))) = &mut self.place else { return Ok(None) };
         while let Some(entry) = scanner.next(segment.bytes)? {
             if !entry.record.span.is_empty() && entry.record.span.last >= self.position {
                 return Ok(Some(entry.record));

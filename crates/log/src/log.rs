@@ -138,6 +138,29 @@ impl Log {
         Ok(())
     }
 
+    /// Looks again at the first damage within `span` that no other segment makes up for, since read errors can pass.
+    /// What is readable is held again. Gives the positions that it has looked at, and whether any of them is.
+    pub fn retry_damage(&self, span: Span) -> io::Result<Option<(Span, bool)>> {
+        let Some(missing) = self.damaged().at_or_after(span.first) else { return Ok(None) };
+        let first = missing.first.max(span.first);
+        let (mut last, mut is_found) = (missing.last.min(span.last), false);
+        if first > last {
+            return Ok(None);
+        }
+        let is_asked = |segment: &&Segment| segment.shown().last >= first && segment.id.first <= last;
+        let segments: Vec<Segment> = self.index().iter().filter(is_asked).cloned().collect();
+        for segment in &segments {
+            last = last.min(if segment.id.first > first { segment.id.first - 1 } else { segment.shown().last });
+        }
+        for segment in segments.iter().filter(|segment| segment.id.first <= first) {
+            if let Some(intact) = Cursor::retry(self, segment, Span::new(first, last))? {
+                self.index().clear_damage(segment.id, intact);
+                is_found = true;
+            }
+        }
+        Ok(Some((Span::new(first, last), is_found)))
+    }
+
     /// Hides what an earlier writer has written after `position`, until the next call or start. No file changes.
     pub fn show_only(&self, writer: Writer, position: u64) {
         self.index().show_only(writer, position);
@@ -196,6 +219,18 @@ impl Log {
             }
         }
         if counted >= bytes { position } else { 0 }
+    }
+
+    /// Removes the segments up to `through` that could not be read at all, and that this start has written anew.
+    pub fn drop_replaced(&self, through: u64) -> io::Result<()> {
+        let is_void = |it: &&Segment| it.sealed && it.last <= through && it.damaged.gaps_in(it.span()).is_empty();
+        let void: Vec<Segment> = self.index().iter().filter(is_void).cloned().collect();
+        if void.is_empty() {
+            return Ok(());
+        }
+        let is_fresh = |segment: &&Segment| segment.id.writer() == self.writer() && segment.damaged.is_empty();
+        let fresh: Spans = self.index().iter().filter(is_fresh).map(Segment::shown).collect();
+        void.into_iter().filter(|old| fresh.gaps_in(old.span()).is_empty()).try_for_each(|old| self.shorten(old, 0))
     }
 
     pub fn drop_oldest(&self) -> io::Result<()> {

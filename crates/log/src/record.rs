@@ -122,6 +122,14 @@ impl Scanner {
         Scanner { file, salt, offset: 0, buffer: Bytes::new(), bad_until: 0, damaged_until: 0 }
     }
 
+    pub fn at(self, offset: u64) -> Scanner {
+        Scanner { offset, ..self }
+    }
+
+    pub fn offset(&self) -> u64 {
+        self.offset
+    }
+
     /// Looks at nothing from offset `end` on, since a writer may be busy there.
     pub fn next(&mut self, end: u64) -> io::Result<Option<Entry>> {
         while self.buffer_at_least(HEADER_BYTES, end)? {

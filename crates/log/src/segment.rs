@@ -173,6 +173,11 @@ impl Index {
         self.recount(span);
     }
 
+    pub fn clear_damage(&mut self, id: SegmentId, span: Span) {
+        self.segments.entry(id).and_modify(|segment| segment.damaged.remove(span));
+        self.recount(span);
+    }
+
     pub fn show_only(&mut self, writer: Writer, through: u64) {
         let mut changed = Spans::default();
         for segment in self.segments.values_mut().filter(|segment| segment.id.writer() == writer) {

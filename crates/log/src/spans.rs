@@ -61,6 +61,10 @@ impl Spans {
         Spans::from_iter([span]).without(self)
     }
 
+    pub fn within(&self, other: &Spans) -> Spans {
+        self.without(&self.without(other))
+    }
+
     pub fn without(&self, other: &Spans) -> Spans {
         let mut rest = self.clone();
         other.iter().for_each(|span| rest.remove(span));

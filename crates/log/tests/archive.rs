@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use scree_log::{Archive, SimDisk};
+use scree_log::{Archive, Disk, SimDisk};
 
 fn open(disk: &SimDisk) -> io::Result<(Archive, Vec<Vec<u8>>)> {
     let mut values = Vec::new();
@@ -68,4 +68,21 @@ fn rot_in_one_copy_is_mended_and_in_both_is_reported() {
     disk.flip_bit("list.0", 0);
     disk.flip_bit("list.1", 0);
     assert_eq!(open(&disk).err().map(|error| error.kind()), Some(io::ErrorKind::InvalidData));
+}
+
+#[test]
+fn a_short_copy_is_mended_only_once_the_disk_has_room() {
+    let (disk, values) = (SimDisk::default(), [vec![1; 100], vec![2; 100]]);
+    open(&disk).unwrap().0.append(&values[..1]).unwrap();
+    let names = disk.list().unwrap();
+    disk.open(&names[1]).unwrap().truncate(10).unwrap();
+    disk.set_capacity(Some(disk.used_bytes()));
+    let (mut archive, found) = open(&disk).unwrap();
+    assert_eq!(found, values[..1]);
+
+    disk.set_capacity(None);
+    archive.append(&values[1..]).unwrap();
+    open(&disk).unwrap();
+    disk.remove(&names[0]).unwrap();
+    assert_eq!(open(&disk).unwrap().1, values);
 }

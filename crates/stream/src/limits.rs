@@ -46,6 +46,10 @@ pub const SCRUB_SMALL_FILES: u32 = 300;
 pub const SCRUB_LISTING: u32 = 20;
 /// Tendings without scrubbing between two passes, or a short log would be read without end.
 pub const SCRUB_REST: u32 = 300;
+/// Tendings between two looks at damage that lasts, at first and at most. One tending takes back this many files.
+pub const RETRY_REST_MIN: u32 = 10;
+pub const RETRY_REST_MAX: u32 = 600;
+pub const RETRY_FILES: u32 = 64;
 /// A start replays the log from the last checkpoint. One is taken after this long, or after this much was appended.
 pub const CHECKPOINT_PERIOD: Duration = Duration::from_secs(1);
 pub const REPLAY_BYTES: u64 = 32 << 20;
@@ -67,10 +71,15 @@ pub const AGES_PERIOD_MAX: Duration = Duration::from_secs(60);
 /// What is set aside for the small files on a full disk, unless a segment is less. They take about 30 pages, and the
 /// rest lets a checkpoint grow by 10,000 producers.
 pub const RESERVE_BYTES_MAX: u64 = 1 << 20;
+/// A receiver with named readers sets aside this much more for refills: enough for one commit and one fill.
+pub const REFILL_ROOM_BYTES_MAX: u64 = 2 * REFILL_BYTES_MAX;
+pub const REFILL_ROOM_SEGMENTS: u64 = 4;
 /// How soon a failed commit is tried again.
 pub const RETRY_PERIOD: Duration = Duration::from_millis(250);
 /// The last item is followed by a probe this often, until the far end has answered one.
 pub const PROBE_PERIOD: Duration = Duration::from_secs(1);
+/// Bookmarks beyond the sender's counts that it is asking about. One that makes way is asked about anew.
+pub const CLAIMS_MAX: usize = 10_000;
 /// How long a sender or a receiver that has taken over may stay silent while the one before it is waiting.
 pub const TAKEOVER_PATIENCE: Duration = Duration::from_secs(5);
 

@@ -124,7 +124,9 @@ impl Reader {
 
     /// Reads whole batches until it has `bytes_max` or more. If it gives nothing, wait for the horizon to change.
     pub fn read(&mut self, horizon: &Horizon, bytes_max: usize) -> Result<Vec<Message>, ReadError> {
-        let messages = self.read_if_allowed(horizon, bytes_max)?;
+        let messages = self.read_if_allowed(horizon, bytes_max);
+        self.cursor.rest();
+        let messages = messages?;
         if self.position() > horizon.through.max(horizon.target) {
             self.delay = None;
         } else if messages.is_empty() && self.position() <= horizon.target {
@@ -140,7 +142,9 @@ impl Reader {
         if !self.may_read(horizon, next)? || position > horizon.through {
             return Ok(false);
         }
-        match self.digest_at(horizon, position)? {
+        let own = self.digest_at(horizon, position);
+        self.cursor.rest();
+        match own? {
             Some(own) if own == digest => Ok(true),
             Some(_) => Err(ReadError::OtherHistory { position }),
             None => self.await_refill(horizon, next.min(horizon.through)).map(|()| false),

@@ -46,6 +46,13 @@ impl Floors {
     }
 }
 
+/// All up to `position` was saved at least this long ago.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Age {
+    pub position: u64,
+    pub ms: u64,
+}
+
 /// One end's settings for pruning. The default keeps everything.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Limits {

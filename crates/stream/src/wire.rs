@@ -219,6 +219,10 @@ pub enum Kind {
     Bridge,
     /// The sender has no more of those. The receiver goes on as far as it can and ends the session, or else stops so.
     Bridged(Stop),
+    /// Has no body. Some of what this end has answered that it lacks has turned out to be intact.
+    Found,
+    /// The body says how long ago positions were saved, for an end that is being refilled with them.
+    Ages,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -241,7 +245,7 @@ impl Kind {
     /// A refill answers a want and depends on no other item, so it need not keep its place among them.
     pub fn lane(&self) -> Lane {
         match self {
-            Kind::Refill(_) => Lane::Bulk,
+            Kind::Refill(_) | Kind::Found | Kind::Ages => Lane::Bulk,
             Kind::Probe(lane) => *lane,
             _ => Lane::Live,
         }

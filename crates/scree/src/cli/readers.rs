@@ -25,18 +25,21 @@ pub struct Confirm {
 }
 
 impl Confirm {
-    /// Nothing else runs meanwhile on this thread, so it may block on standard input.
     pub async fn run(self) -> Result<()> {
         let channel = self.tls.connect(&self.at).await?;
         let confirm = async |Place { position, mark }| {
             let mut client = Reader::new(channel.clone(), ReadRequest { after: mark, ..ReadRequest::default() });
-            client.confirm(&self.reader, position).await.map_err(refused)
+            client.confirm(&self.reader, position).await.map(|()| client).map_err(refused)
         };
         if let Some(place) = self.position.clone() {
-            return confirm(place).await;
+            return confirm(place).await.map(drop);
         }
-        for line in std::io::stdin().lines() {
-            confirm(line?.parse()?).await?;
+        let (lines, mut places) = tokio::sync::mpsc::channel(1);
+        std::thread::spawn(move || std::io::stdin().lines().try_for_each(|line| lines.blocking_send(line)));
+        // It repeats its confirmation while the next line is awaited.
+        let mut _last = None;
+        while let Some(line) = places.recv().await {
+            _last = Some(confirm(line?.parse()?).await?);
         }
         Ok(())
     }

@@ -26,7 +26,8 @@ impl History {
 
     /// Blocks on the disk. `false` if the answer has to wait for a refill.
     pub fn check(&self, name: &str, seen: Seen, horizon: &Horizon) -> Result<bool, ReadError> {
-        let mut place = self.places().remove(name).unwrap_or_else(|| self.store.reader(seen.position, false));
+        // What a reader that may be behind has had can be confirmed too, which may be the only cure for a full disk.
+        let mut place = self.places().remove(name).unwrap_or_else(|| self.store.reader(seen.position, true));
         let outcome = place.check(horizon, seen);
         self.places().insert(name.to_owned(), place);
         outcome

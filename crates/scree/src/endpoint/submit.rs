@@ -184,7 +184,13 @@ impl Call {
 
     fn begin(&mut self, producer: String, after: Option<v1::Bookmark>) -> Result<(), Status> {
         self.rights.require(Right::Submit(&producer))?;
-        self.verifier = after.map(decode_bookmark).transpose()?.map(|after| Verifier::new(&producer, after));
+        let after = after.map(decode_bookmark).transpose()?;
+        if after.is_some_and(|after| self.driver.drive(|sending, _| sending.sender.may_be_behind(&producer, after.seq)))
+        {
+            let why = "this sender knows of fewer messages than the bookmark, and asks whether another has taken over";
+            return Err(Status::unavailable(why));
+        }
+        self.verifier = after.map(|after| Verifier::new(&producer, after));
         self.driver.drive(|sending, _| {
             sending.sender.set_clock(SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs()));
             sending.switchboard.connect(ProducerId::of(&producer), self.mailbox.clone());

@@ -94,6 +94,19 @@ async fn a_restarted_producer_repeats_what_it_is_unsure_of_and_cannot_leave_a_ga
     assert_eq!(mesh.succeed("read --from 2", ""), "a\nb\nc\nd\n");
 }
 
+/// A standby may have saved them meanwhile.
+#[tokio::test]
+async fn a_sender_that_is_cut_off_does_not_tell_a_producer_that_saved_messages_are_gone() {
+    let mut mesh = ready_mesh();
+    mesh.kill("receiver");
+    let producer = Producer::start_after(channel(&mesh, "sender").await, "p".into(), 5);
+    producer.send("f".into()).await.unwrap();
+    let mut progress = producer.progress();
+    progress.wait_for(|it| it.obstacle.as_ref().is_some_and(|why| why.contains("taken over"))).await.unwrap();
+    mesh.start("receiver");
+    assert!(matches!(producer.finish().await, Err(ProducerError::SavedWentBack { .. })));
+}
+
 #[tokio::test]
 async fn long_names_on_short_messages_do_not_overfill_a_response() {
     let mesh = ready_mesh();

@@ -4,6 +4,7 @@ use std::fs;
 use std::os::unix::fs::FileExt;
 use std::process::Stdio;
 
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use scree_api::Reader;
 use scree_api::v1::{Mark, ReadRequest};
 use tonic::Code;
@@ -68,6 +69,34 @@ fn a_stopped_receiver_says_so_to_a_confirmation_with_a_mark() {
     mesh.copy_folder(&other.path("receiver/data"), &mesh.path("receiver/data"));
     mesh.start("receiver");
     Process::start(&mesh, &format!("confirm --as scada {mark}")).fail("the stream has stopped");
+}
+
+/// A full disk would wait for it, and the reader for a new message.
+#[test]
+fn a_confirmation_that_the_receiver_has_forgotten_is_repeated() {
+    let (mut mesh, mark) = marked_mesh();
+    let mut confirm = Process::start(&mesh, "confirm --as scada");
+    confirm.feed(&format!("{mark}\n"));
+    wait_until("it is confirmed", || mesh.status("receiver")["confirmed_through"] == 1);
+    mesh.kill("receiver");
+    fs::remove_dir_all(mesh.path("receiver/data")).unwrap();
+    mesh.start("receiver");
+    wait_until("it is confirmed again", || mesh.status("receiver")["confirmed_through"] == 1);
+    confirm.succeed();
+}
+
+/// The receiver has no room for a new sender's backlog, and only a confirmation could make some.
+#[test]
+fn a_mark_can_be_confirmed_while_readers_are_held() {
+    let (mut mesh, mark) = marked_mesh();
+    mesh.kill("receiver");
+    mesh.fail("send --patience 2", &format!("{}\n", "x".repeat(60_000)), "gave up");
+    mesh.kill("sender");
+    mesh.start("receiver");
+    let limit = Rlimit { current: Some(50_000), maximum: None };
+    prlimit(Some(Pid::from_child(mesh.process("receiver"))), Resource::Fsize, limit).unwrap();
+    mesh.start("sender");
+    Process::start(&mesh, &format!("confirm --as scada {mark}")).succeed();
 }
 
 #[test]

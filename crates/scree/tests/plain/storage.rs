@@ -1,6 +1,7 @@
 //! Disks that are replaced, full, pruned or cloned.
 
 use std::fs;
+use std::io::Read;
 use std::net::TcpStream;
 use std::os::unix::fs::MetadataExt;
 use std::process::{Command, Stdio};
@@ -9,7 +10,7 @@ use std::time::SystemTime;
 use rustix::process::{Pid, Resource, Rlimit, Signal, geteuid, kill_process, prlimit};
 use scree::Config;
 
-use crate::mesh::{Mesh, lines, wait_until};
+use crate::mesh::{Mesh, Process, lines, wait_until};
 use crate::status::{checkpoint_position, segments};
 
 pub fn replace_disk(mesh: &mut Mesh, node: &'static str) {
@@ -77,6 +78,24 @@ fn only_what_a_named_reader_has_confirmed_is_pruned() {
     wait_until("the start is pruned", || !mesh.run("read", "").status.success());
     mesh.fail("read", "", "position 1 is no longer kept");
     assert_eq!(mesh.succeed("read --from 20000", ""), lines(20_000..=20_000));
+}
+
+#[test]
+fn a_reader_that_takes_no_answers_keeps_no_pruned_file_open() {
+    let mut mesh = Mesh::init();
+    mesh.configure_stream(|stream| (stream.segment_bytes, stream.keep_bytes) = (1 << 20, Some(32 << 20)));
+    mesh.start_all();
+    let long_lines = format!("{}\n", "x".repeat(1000)).repeat(30_000);
+    mesh.succeed("send", &long_lines);
+    let mut reader = Process(mesh.command("read --follow").stdout(Stdio::piped()).spawn().unwrap());
+    reader.0.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    (0..2).for_each(|_| drop(mesh.succeed("send", &long_lines)));
+    wait_until("those are pruned", || mesh.status("receiver")["pruned_through"].as_u64() > Some(30_000));
+    let open = format!("/proc/{}/fd", mesh.process("receiver").id());
+    wait_until("none is open", || {
+        let mut files = fs::read_dir(&open).unwrap().filter_map(|it| fs::read_link(it.ok()?.path()).ok());
+        !files.any(|file| file.to_string_lossy().ends_with(".log (deleted)"))
+    });
 }
 
 /// So it looks to an end whose clock is ahead, or was behind when it wrote them.

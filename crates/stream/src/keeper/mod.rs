@@ -17,7 +17,7 @@ use self::supply::Supply;
 use crate::checkpoint::{Broken, Checkpoint};
 use crate::job::{Chore, Inventory, Kinship, Task, Tend, Yield};
 use crate::outbox::Outbox;
-use crate::retention::{Consent, Limits, Overreach, Refusals, Retention};
+use crate::retention::{Age, Consent, Limits, Overreach, Refusals, Retention};
 use crate::wire::{Holdings, Kind, Loss, Refill, Session};
 use crate::{Job, Mark, Report, Stop};
 
@@ -33,6 +33,10 @@ pub struct Keeper {
     pub cleared_through: u64,
     /// The logs were found to agree. That outlasts the session, since a full disk keeps the next from beginning.
     may_prune: bool,
+    /// See [`Tend::lends_room`].
+    pub lends_room: bool,
+    /// For the next tending.
+    far_ages: Option<Vec<Age>>,
     inventory: Inventory,
     /// How far the inventory is to be searched for holes. It knows nothing of what was saved after its job began.
     surveyed_through: u64,
@@ -73,6 +77,7 @@ struct Exchange {
     far_has_holes: bool,
     far_refusals_version: u32,
     sent_refusals_version: u32,
+    has_sent_ages: bool,
     /// What the far end has said that it lacks. The next session asks again, since its disk may have been restored.
     absent: Spans,
     pull: Option<Pull>,
@@ -94,6 +99,8 @@ impl Keeper {
             is_receiver_short: false,
             cleared_through: 0,
             may_prune: false,
+            lends_room: false,
+            far_ages: None,
             surveyed_through: 0,
             holes,
             has_looked_for_holes: false,
@@ -122,6 +129,7 @@ impl Keeper {
             far_has_holes: true,
             far_refusals_version: 0,
             sent_refusals_version: 0,
+            has_sent_ages: false,
             absent,
             pull: None,
             supply,
@@ -178,8 +186,21 @@ impl Keeper {
     pub fn handle_refill(&mut self, refill: Refill, body: Bytes) {
         let Some(Exchange { pull: Some(pull), absent, .. }) = &mut self.exchange else { return };
         self.retention.floors.raise(refill.floors);
+        // The far end has got some of that back, so the rest is a hole like any other until it has answered.
+        if let Some(lost) = self.retention.lost.around(refill.first).filter(|_| !body.is_empty()) {
+            self.retention.lost.remove(Span::new(refill.first, lost.last));
+        }
         pull.handle_refill(refill, body, absent);
         self.find_holes();
+    }
+
+    pub fn handle_found(&mut self) {
+        self.exchange.iter_mut().for_each(|exchange| exchange.absent = Spans::default());
+    }
+
+    pub fn handle_ages(&mut self, body: &Bytes) -> Result<(), Broken> {
+        self.far_ages = Some(decode(body).map_err(|_| Broken)?);
+        Ok(())
     }
 
     pub fn handle_refusals(&mut self, body: &Bytes) -> Result<(), Broken> {
@@ -228,6 +249,10 @@ impl Keeper {
         self.schedule.note_done(now);
         self.retention.floors.raise(inventory.floors);
         self.awaited = if inventory.awaited > 0 { inventory.awaited } else { self.awaited };
+        if let Some(exchange) = self.exchange.as_ref().filter(|it| it.is_open && inventory.finds > self.inventory.finds)
+        {
+            outbox.send(exchange.session, Kind::Found, Bytes::new(), 0);
+        }
         (self.inventory, self.has_looked_for_holes) = (inventory, true);
         self.find_holes();
         self.share_refusals(outbox);
@@ -271,6 +296,23 @@ impl Keeper {
     /// What some other folder may have, and this one lacks.
     pub fn open_holes(&self) -> Spans {
         self.holes.without(&self.retention.lost)
+    }
+
+    /// What no reader need wait for. A far end that has yet to be asked in this session may have been restored.
+    pub fn unobtainable(&self) -> Spans {
+        let open = self.exchange.as_ref().filter(|exchange| exchange.is_open);
+        open.map_or_else(|| self.retention.lost.clone(), |exchange| self.retention.lost.within(&exchange.absent))
+    }
+
+    /// Pruning waits for a named reader that has a hole ahead.
+    pub fn has_unconfirmed_holes(&self) -> bool {
+        let unconfirmed = self.receivers_limits.released(self.confirmed).checked_add(1);
+        unconfirmed.is_some_and(|first| self.open_holes().at_or_after(first).is_some())
+    }
+
+    /// For the refill of those.
+    pub fn lacks_room(&self) -> bool {
+        self.inventory.lacks_room && self.has_unconfirmed_holes()
     }
 
     /// Whether this log, which goes up to `end`, has pruned a part of `span`, has holes there too or ends before.
@@ -372,6 +414,9 @@ impl Keeper {
             }
             Yield::Fetched(found) => {
                 let Some(exchange) = &mut self.exchange else { return };
+                if exchange.is_open && !std::mem::replace(&mut exchange.has_sent_ages, true) {
+                    outbox.send(exchange.session, Kind::Ages, encode(&self.inventory.ages).into(), 0);
+                }
                 exchange.supply.handle_fetched(found, exchange.session, outbox);
             }
             Yield::Filled { bytes } => {
@@ -411,7 +456,9 @@ impl Keeper {
         let checkpoint = moved.filter(|saved| self.schedule.take_checkpoint(now, saved.counts.producers())).cloned();
         let (retention, is_filling) = (self.retention.clone(), self.pull().is_some());
         let (saved_position, consent) = (saved.map_or(0, |saved| saved.mark.position), self.consent());
-        Some(Chore::Tend(Box::new(Tend { checkpoint, retention, now, saved_position, consent, is_filling })))
+        let (far_ages, lends_room) = (self.far_ages.take(), self.lends_room);
+        let tend = Tend { checkpoint, retention, now, saved_position, consent, is_filling, far_ages, lends_room };
+        Some(Chore::Tend(Box::new(tend)))
     }
 
     fn consent(&self) -> Option<Consent> {

@@ -16,12 +16,14 @@ pub struct Pull {
     arrived: Vec<(Refill, Bytes)>,
     /// How many of `arrived` are in the job that is out, or that failed.
     writing: usize,
+    /// Fewer after a failure, since the disk may have room for few.
+    writing_max: usize,
 }
 
 impl Pull {
     pub fn new(id: u64, span: Span) -> Pull {
         let want = Want { id, first: span.first, last: span.last, credit_bytes: REFILL_BYTES_MAX };
-        Pull { want, next: span.first, arrived: Vec::new(), writing: 0 }
+        Pull { want, next: span.first, arrived: Vec::new(), writing: 0, writing_max: usize::MAX }
     }
 
     pub fn want(&self) -> Want {
@@ -51,19 +53,23 @@ impl Pull {
     pub fn poll_fill(&mut self, saved: Mark) -> Option<Chore> {
         let mut runs = self.arrived.chunk_by(|(one, _), (next, _)| one.last.saturating_add(1) == next.first);
         let run = runs.next().filter(|_| self.writing == 0)?;
+        let run = &run[..run.len().min(self.writing_max)];
         self.writing = run.len();
         Some(Chore::Fill { batches: run.iter().map(|(_, body)| body.clone()).collect(), saved })
     }
 
     /// Renews the credit.
     pub fn note_written(&mut self) {
+        self.writing_max = self.writing_max.saturating_mul(2);
         let written = self.arrived.drain(..std::mem::take(&mut self.writing));
         self.want.credit_bytes += written.map(|(_, body)| body.len() as u64).sum::<u64>();
     }
 
     /// Only while no job is out.
     pub fn allow_retry(&mut self) {
-        self.writing = 0;
+        if self.writing > 0 {
+            (self.writing_max, self.writing) = (self.writing.div_ceil(2), 0);
+        }
     }
 
     pub fn is_over(&self) -> bool {

@@ -1,8 +1,9 @@
-//! How long ago each position was saved, by the time that this end has run.
+//! How long ago each position was saved, by the time that this end has run, or the one that has refilled it.
 //!
 //! Neither the wall clock nor a file's date counts, since one wrong reading would delete for good. Every error here
 //! makes a message seem younger than it is: time spent down, a stamp that was merged, an old or a lost register.
 
+use std::cmp::Reverse;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,6 +14,7 @@ use scree_log::{Disk, Register};
 
 use super::kept::Kept;
 use crate::limits::{AGE_STAMPS, AGE_STEP_MAX, AGES_PERIOD_MAX, AGES_UNSYNCED_SHARE};
+use crate::retention::Age;
 
 const NAME: &str = "ages";
 
@@ -61,6 +63,22 @@ impl Ages {
         self.timeline.stamp(saved, millis(keep));
     }
 
+    pub fn list(&self) -> Vec<Age> {
+        let Timeline { running_ms, stamps } = &self.timeline;
+        let age = |stamp: &Stamp| Age { position: stamp.position, ms: running_ms.saturating_sub(stamp.running_ms) };
+        stamps.iter().filter(|stamp| stamp.position > 0).map(age).collect()
+    }
+
+    /// Takes the far end's age of a position wherever that is the greater, or a refill would start them all anew.
+    pub fn merge(&mut self, far: &[Age], saved: u64, keep: Duration) {
+        let mut ages = [&self.list(), far].concat();
+        ages.sort_by_key(|age| Reverse(age.ms));
+        let running_ms = self.timeline.running_ms.max(ages.first().map_or(0, |oldest| oldest.ms));
+        self.start_ms += running_ms - self.timeline.running_ms;
+        self.timeline = Timeline { running_ms, ..Timeline::default() };
+        ages.iter().for_each(|age| self.timeline.stamp_at(running_ms - age.ms, age.position.min(saved), millis(keep)));
+    }
+
     /// All up to this position was saved at least `age` ago.
     pub fn older_than(&self, age: Duration) -> u64 {
         self.timeline.older_than(millis(age))
@@ -80,8 +98,12 @@ impl Ages {
 }
 
 impl Timeline {
-    /// Makes room by dropping the stamp whose positions lose the least share of their age by that.
     fn stamp(&mut self, position: u64, keep_ms: u64) {
+        self.stamp_at(self.running_ms, position, keep_ms);
+    }
+
+    /// Makes room by dropping the stamp whose positions lose the least share of their age by that.
+    fn stamp_at(&mut self, at_ms: u64, position: u64, keep_ms: u64) {
         let Timeline { running_ms, stamps } = self;
         if position <= stamps[AGE_STAMPS - 1].position {
             return;
@@ -93,7 +115,7 @@ impl Timeline {
         };
         let dropped = (1..AGE_STAMPS - 1).min_by(|a, b| loss(a).total_cmp(&loss(b))).expect("there are many");
         stamps.copy_within(dropped + 1.., dropped);
-        stamps[AGE_STAMPS - 1] = Stamp { position, running_ms: *running_ms };
+        stamps[AGE_STAMPS - 1] = Stamp { position, running_ms: at_ms };
     }
 
     fn older_than(&self, age_ms: u64) -> u64 {

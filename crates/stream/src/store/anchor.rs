@@ -86,6 +86,10 @@ impl Anchor {
         self.keep()
     }
 
+    pub fn put_back_generation_if_removed(&mut self) -> io::Result<()> {
+        self.folder.put_back_if_removed()
+    }
+
     pub fn mend(&mut self) -> io::Result<()> {
         self.folder.mend()?;
         self.kept.mend().map_err(of_anchor)

@@ -10,6 +10,7 @@ use scree_log::{Appender, Cursor, Log, Span, Spans};
 
 use super::ages::Ages;
 use super::memory::Memory;
+use super::retries::Retries;
 use super::scrubber::{Scrubbed, Scrubber};
 use super::{Store, invalid, lock};
 use crate::batch::Batch;
@@ -30,6 +31,7 @@ pub struct Chores {
     filled: Option<Mark>,
     fetcher: Cursor,
     scrubber: Scrubber,
+    retries: Retries,
 }
 
 impl Chores {
@@ -37,7 +39,8 @@ impl Chores {
         let (filler, fetcher) = (Appender::background(log), Cursor::new(log, 1));
         let scrubber = Scrubber::new(log, memory.damaged());
         let (log, limits) = (log.clone(), Limits::of(settings));
-        Chores { node, log, limits, memory, ages, prunable_through: 0, filler, filled: None, fetcher, scrubber }
+        let (prunable_through, retries) = (0, Retries::default());
+        Chores { node, log, limits, memory, ages, prunable_through, filler, filled: None, fetcher, scrubber, retries }
     }
 
     pub fn run(&mut self, store: &Store, chore: Chore) -> io::Result<Yield> {
@@ -46,7 +49,10 @@ impl Chores {
             Chore::Prepare => Ok(Yield::Tended { spare_is_unfinished: self.log.tend()? }),
             Chore::Compare(mark) => self.compare(mark).map(|kinship| Yield::Compared(mark, kinship)),
             Chore::Fetch { want, span, bytes } => self.fetch(want, span, bytes).map(Yield::Fetched),
-            Chore::Fill { batches, saved } => self.fill(store, batches, saved).inspect_err(|_| self.filler.finish()),
+            Chore::Fill { batches, saved } => store
+                .0
+                .reserve
+                .spend_room_on(|| self.fill(store, batches.clone(), saved).inspect_err(|_| self.filler.finish())),
         }
     }
 
@@ -54,6 +60,9 @@ impl Chores {
         Inventory {
             held: self.log.held().without(self.scrubber.suspects()),
             bytes: self.log.bytes(),
+            finds: self.retries.finds,
+            ages: self.ages.list(),
+            lacks_room: store.0.reserve.lacks_room(),
             floors: self.memory.floors(),
             refusals: self.memory.refusals(),
             checkpoint_position: store.checkpoint_position(),
@@ -74,19 +83,23 @@ impl Chores {
             checkpointed.and_then(|()| tend.checkpoint.iter().try_for_each(|it| store.keep_milestone_if_due(it)));
         // The next start needs all that follows the checkpoint.
         let needless = store.checkpoint_position();
-        self.ages.advance(tend.now, needless, self.limits.keep_age().unwrap_or_default());
+        let keep_age = self.limits.keep_age().unwrap_or_default();
+        self.ages.advance(tend.now, needless, keep_age);
+        tend.far_ages.iter().for_each(|far| self.ages.merge(far, needless, keep_age));
         let Retention { floors, confirmations, .. } = &tend.retention;
         let outcomes = [
             checkpointed,
             reserve.spend_on(|| self.memory.keep_pruning(floors.at_most(needless), confirmations.clone())),
+            self.retries.tend(&self.log, Span::new(self.memory.floors().receiver + 1, needless)),
             self.prune(&tend, needless),
             store.watch_head(),
             store.watch_anchor(),
+            self.memory.put_back_if_removed().and(store.watch_registers()),
             self.ages.keep(),
             self.scrub(store),
             reserve.spend_on(|| self.memory.keep_alarms(&self.damaged(), &tend.retention)),
         ];
-        reserve.replenish();
+        reserve.replenish(!tend.lends_room);
         let spare_is_unfinished = self.log.tend()?;
         outcomes.into_iter().collect::<io::Result<()>>().map(|()| Yield::Tended { spare_is_unfinished })
     }
@@ -94,9 +107,12 @@ impl Chores {
     fn prune(&mut self, tend: &Tend, needless: u64) -> io::Result<()> {
         self.prunable_through = 0;
         let Some(consent) = tend.consent else { return Ok(()) };
+        self.log.drop_replaced(needless)?;
         let let_go = |limits: Limits| self.expired(limits, tend.saved_position).min(limits.released(consent.confirmed));
         let (own, receivers) = (let_go(self.limits), let_go(consent.receivers_limits));
-        let unwanted = if consent.is_receiver_short { receivers.max(self.memory.floors().receiver) } else { u64::MAX };
+        // The receiver has stopped asking for what could not be read here, and will ask again if that passes.
+        let is_wanted = consent.is_receiver_short || self.node == NodeId::SENDER && self.retries.has_hope();
+        let unwanted = if is_wanted { receivers.max(self.memory.floors().receiver) } else { u64::MAX };
         let due = own.min(unwanted).min(needless);
         while let Some(last) = self.log.oldest().filter(|&last| last <= due) {
             if last > consent.through {
@@ -145,6 +161,7 @@ impl Chores {
             bytes += record.body.len();
             found.push((Refill { want, first, last: record.span.last, floors }, record.body));
         }
+        self.fetcher.rest();
         Ok(found)
     }
 
@@ -155,11 +172,17 @@ impl Chores {
         if let Some(position) = self.find_fork(&batches, saved)? {
             return Ok(Yield::Forked { position });
         }
+        let bytes = batches.iter().map(|batch| batch.bytes.len() as u64).sum();
+        // The damage has passed since they were asked for.
+        let held = self.log.held().without(self.scrubber.suspects());
+        if batches.iter().all(|batch| held.gaps_in(batch.span()).is_empty()) {
+            return Ok(Yield::Filled { bytes });
+        }
         lock(&store.0.ties).cover(batches.last().map_or(0, |batch| batch.end.position), saved)?;
         self.filler.append(&batches.iter().map(Batch::record).collect::<Vec<_>>())?;
         lock(&store.0.ties).note_true(batches.iter().flat_map(|batch| [batch.before, batch.end]).collect());
         self.filled = batches.last().map(|batch| batch.end);
-        Ok(Yield::Filled { bytes: batches.iter().map(|batch| batch.bytes.len() as u64).sum() })
+        Ok(Yield::Filled { bytes })
     }
 
     fn compare(&self, mark: Mark) -> io::Result<Kinship> {

@@ -51,6 +51,10 @@ impl Doubt {
         self.kept.set(NO_DOUBT)
     }
 
+    pub fn put_back_if_removed(&mut self) -> io::Result<()> {
+        self.kept.put_back_if_removed()
+    }
+
     pub fn mend(&mut self) -> io::Result<()> {
         self.kept.mend()
     }

@@ -88,6 +88,12 @@ impl Memory {
         [self.pruning.mend(), self.receivers_floor.mend(), self.alarms.mend()].into_iter().collect()
     }
 
+    pub fn put_back_if_removed(&mut self) -> io::Result<()> {
+        self.receivers_floor.put_back_if_removed()?;
+        self.pruning.put_back_if_removed()?;
+        self.alarms.put_back_if_removed()
+    }
+
     fn keep(&mut self, floors: Floors, confirmations: BTreeMap<String, u64>) -> io::Result<()> {
         self.receivers_floor.update(floors.receiver)?;
         self.pruning.update(Pruning { senders_floor: floors.sender, confirmations })

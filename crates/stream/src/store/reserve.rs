@@ -1,56 +1,86 @@
-//! Room that is set aside for the small files.
+//! Room that is set aside for the small files, and for refills that a named reader waits for.
 //!
 //! Only pruning cures a full disk. That waits for an agreement, a checkpoint and the floors, and each has to be written.
+//! It also waits for named readers, and so for each hole that is ahead of one.
 
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
+use scree_base::NodeId;
 use scree_log::{Disk, is_full};
 
 use super::lock;
-use crate::limits::RESERVE_BYTES_MAX;
+use crate::Settings;
+use crate::limits::{REFILL_ROOM_BYTES_MAX, REFILL_ROOM_SEGMENTS, RESERVE_BYTES_MAX};
 
 const NAME: &str = "reserve";
 
 pub struct Reserve {
     disk: Mutex<Arc<dyn Disk>>,
+    /// For the small files, and beyond that for refills.
     bytes: u64,
+    room_bytes: u64,
+    is_short: AtomicBool,
 }
 
 impl Reserve {
-    pub fn open(disk: Arc<dyn Disk>, segment_bytes: u64) -> Reserve {
-        let reserve = Reserve { disk: disk.into(), bytes: segment_bytes.min(RESERVE_BYTES_MAX) };
-        reserve.replenish();
+    pub fn open(disk: Arc<dyn Disk>, node: NodeId, settings: &Settings) -> Reserve {
+        let waits = node == NodeId::RECEIVER && !settings.readers.is_empty() && !settings.drop_unconfirmed;
+        let room_bytes = settings.segment_bytes.saturating_mul(REFILL_ROOM_SEGMENTS).min(REFILL_ROOM_BYTES_MAX);
+        let (bytes, room_bytes) = (settings.segment_bytes.min(RESERVE_BYTES_MAX), if waits { room_bytes } else { 0 });
+        let reserve = Reserve { disk: disk.into(), bytes, room_bytes, is_short: AtomicBool::new(false) };
+        reserve.replenish(true);
         reserve
     }
 
-    /// Takes what room there is. Nothing depends on the file, so no failure counts.
-    pub fn replenish(&self) {
-        self.fill(&**lock(&self.disk)).ok();
+    /// Takes what room there is, or gives up that for refills. Nothing depends on the file, so no failure counts.
+    pub fn replenish(&self, with_room: bool) {
+        let disk = lock(&self.disk);
+        self.fill(&**disk, self.bytes + if with_room { self.room_bytes } else { 0 });
+    }
+
+    pub fn lacks_room(&self) -> bool {
+        self.room_bytes > 0 && self.is_short.load(Ordering::Relaxed)
     }
 
     /// Tries again with the reserve if the disk is full. What is left is taken back at once, or the log would have it.
-    pub fn spend_on(&self, mut write: impl FnMut() -> io::Result<()>) -> io::Result<()> {
+    pub fn spend_on(&self, write: impl FnMut() -> io::Result<()>) -> io::Result<()> {
+        self.spend(|size| size.saturating_sub(self.bytes), write)
+    }
+
+    /// The same, with the room for refills.
+    pub fn spend_room_on<T>(&self, mut write: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+        if self.room_bytes == 0 { write() } else { self.spend(|size| size.min(self.bytes), write) }
+    }
+
+    fn spend<T>(&self, kept: impl FnOnce(u64) -> u64, mut write: impl FnMut() -> io::Result<T>) -> io::Result<T> {
         write().or_else(|error| {
             let disk = lock(&self.disk);
-            if !is_full(&error) || release(&**disk).is_err() {
-                return Err(error);
-            }
+            let Some(Ok(size)) = is_full(&error).then(|| release(&**disk, kept)) else { return Err(error) };
             let outcome = write();
-            self.fill(&**disk).ok();
+            self.fill(&**disk, size.max(self.bytes));
             outcome
         })
     }
 
-    fn fill(&self, disk: &dyn Disk) -> io::Result<()> {
-        let file = disk.create(NAME)?;
-        let size = file.size()?;
-        if size < self.bytes { file.write_at(size, &vec![0; (self.bytes - size) as usize]) } else { Ok(()) }
+    fn fill(&self, disk: &dyn Disk, bytes: u64) {
+        let resize = || {
+            let file = disk.create(NAME)?;
+            match file.size()? {
+                size if size < bytes => file.write_at(size, &vec![0; (bytes - size) as usize]),
+                size if size > bytes => release(disk, |_| bytes).map(drop),
+                _ => Ok(()),
+            }
+        };
+        let is_short = resize().is_err_and(|error| is_full(&error)) || bytes < self.bytes + self.room_bytes;
+        self.is_short.store(is_short, Ordering::Relaxed);
     }
 }
 
-/// Some file systems give the room back only at the sync.
-fn release(disk: &dyn Disk) -> io::Result<()> {
+/// Gives its size before. Some file systems give the room back only at the sync.
+fn release(disk: &dyn Disk, kept: impl FnOnce(u64) -> u64) -> io::Result<u64> {
     let file = disk.open(NAME)?;
-    file.truncate(0).and_then(|()| file.sync())
+    let size = file.size()?;
+    file.truncate(kept(size)).and_then(|()| file.sync()).map(|()| size)
 }

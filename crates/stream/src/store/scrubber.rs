@@ -73,17 +73,22 @@ impl Scrubber {
 
     /// Gives the position to go on from, unless the log has ended.
     fn read(&mut self, span: Span, bytes_max: usize) -> io::Result<Option<u64>> {
-        let mut bytes = 0;
+        let (mut bytes, damaged) = (0, self.log.damaged());
         self.cursor.seek(span.first);
         while bytes < bytes_max && self.cursor.position() <= span.last {
             if let Some(record) = self.cursor.read()? {
                 bytes += record.body.len();
             } else if let Some(held) = self.log.held().at_or_after(self.cursor.position()) {
                 self.cursor.seek(held.first.max(self.cursor.position()));
+                // While all reads fail, one slice would otherwise take the whole log for damaged.
+                if self.log.damaged() != damaged {
+                    break;
+                }
             } else {
                 return Ok(None);
             }
         }
+        self.cursor.rest();
         Ok(Some(self.cursor.position()))
     }
 }

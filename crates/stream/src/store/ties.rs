@@ -109,6 +109,10 @@ impl Ties {
         self.through.clone()
     }
 
+    pub fn put_back_if_removed(&mut self) -> io::Result<()> {
+        self.kept.put_back_if_removed()
+    }
+
     pub fn mend(&mut self) -> io::Result<()> {
         self.kept.mend()
     }

@@ -54,6 +54,38 @@ fn a_clone_that_never_served_cannot_fence_the_survivor_later() -> Outcome {
     Ok(())
 }
 
+/// A clone has saved a message of `p`, while the first sender is cut off.
+fn world_with_a_sender_that_is_behind() -> Result<World, Violation> {
+    let mut world = world()?;
+    world.followers.clear();
+    world.twins.guests.push("p");
+    world.sites[0].host.paused_until = world.now + 100 * A_WHILE;
+    start_clone(&mut world);
+    let clone = |world: &mut World, payloads: &[&[u8]]| {
+        world.sites[1].host.process.as_mut().unwrap().endpoint.handle_submit("p", 1, payloads)
+    };
+    world.run_until("it to be saved", |world| clone(world, &[b"open 17"]).is_some_and(|it| it.saved.seq == 1))?;
+    Ok(world)
+}
+
+#[test]
+fn a_bookmark_beyond_the_counts_is_refused_only_on_the_receivers_word() -> Outcome {
+    let world = &mut world_with_a_sender_that_is_behind()?;
+    assert!(sender(world).may_be_behind("p", 1) && !sender(world).may_be_behind("p", 0));
+    world.sites.remove(0);
+    assert!(!sender(world).may_be_behind("p", 1) && sender(world).may_be_behind("p", 2));
+    world.run_until("the receiver's word", |world| !sender(world).may_be_behind("p", 2))
+}
+
+/// Known issue. A sender has to answer while it is cut off, and a plain call brings nothing to compare with.
+#[test]
+#[should_panic(expected = "a count has gone back")]
+fn a_displaced_sender_gives_a_plain_producer_no_old_count() {
+    let world = &mut world_with_a_sender_that_is_behind().unwrap();
+    let answer = sender(world).handle_submit("p", 1, &[[]; 0]).unwrap();
+    assert!(answer.refusal.is_some() || answer.saved.seq == 1, "a count has gone back");
+}
+
 /// The first sender has been outbid by its clone, which runs at the second site.
 fn world_with_a_fenced_sender() -> Result<World, Violation> {
     let mut world = world()?;

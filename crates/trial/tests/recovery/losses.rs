@@ -1,6 +1,7 @@
 //! Saved messages that are gone, and the difference between that and pruning.
 
 use super::damage::damaged_copy;
+use super::scrubbing::spoil_segments;
 use super::*;
 
 /// The receiver keeps everything, and the sender next to nothing.
@@ -78,6 +79,54 @@ fn a_senders_backup_is_not_pruned_before_it_has_mended_a_loss() -> Outcome {
     })?;
     assert_eq!(receiver(world).report().lost_messages, 0);
     read_again(world, false)
+}
+
+/// The reader overtakes the refill.
+#[test]
+fn a_loss_is_no_longer_named_once_the_sender_has_got_it_back() -> Outcome {
+    let world = &mut world()?;
+    let backup = world.sites[0].host.disk.snapshot();
+    world.settings.keep_bytes = Some(0);
+    world.start_sender(0).unwrap();
+    world.run_until("pruning", |world| sender_report(world).pruned_through > 100)?;
+    world.settings.keep_bytes = None;
+    restart_receiver_on(world, SimDisk::default());
+    world.run_until("the loss", |world| is_named_as_lost(world, 100) && world.is_healthy())?;
+
+    world.receiver.disk_speed = 0.02;
+    restart_sender_on(world, backup);
+    world.run_until("a want", |world| world.receiver_status().and_then(|it| it.grant?.holdings.want).is_some())?;
+    assert_eq!(read(world, 100, false).unwrap(), 0);
+    read_again(world, false)
+}
+
+/// As when a cable is loose. Only that end has those messages, and the sender would rather prune them.
+#[test]
+fn read_errors_that_pass_are_no_loss() -> Outcome {
+    for (end, are_files_away) in [(0, false), (0, true), (1, false), (1, true)] {
+        let world = &mut if end == 0 { world()? } else { world_with_one_copy()? };
+        let disk = [&world.sites[0].host.disk, &world.receiver.disk][end].clone();
+        if end == 0 {
+            world.receiver.replace_disk(SimDisk::default());
+            world.settings.keep_bytes = Some(0);
+            world.start_sender(0).unwrap();
+            world.settings.keep_bytes = None;
+        }
+        let names = spoil_segments(&disk);
+        names.iter().filter(|_| are_files_away).for_each(|name| disk.rename(name, &format!("{name}~")).unwrap());
+        if end == 0 {
+            world.start_receiver().unwrap();
+        }
+        world.run_until("the loss", |world| is_named_as_lost(world, 1))?;
+        world.run_for(3 * A_WHILE)?;
+
+        disk.heal_sectors();
+        names.iter().filter(|_| are_files_away).for_each(|name| disk.rename(&format!("{name}~"), name).unwrap());
+        world.run_until("its end", |world| world.reports().iter().flatten().all(|report| report.lost.is_empty()))?;
+        drain(world)?;
+        read_again(world, false)?;
+    }
+    Ok(())
 }
 
 #[test]

@@ -64,6 +64,23 @@ fn damaged_ages_only_make_the_log_younger() -> Outcome {
     Ok(())
 }
 
+/// Or the new disk would have to hold twice as much.
+#[test]
+fn a_refill_brings_the_ages_along() -> Outcome {
+    for end in 0..2 {
+        let world = &mut world_with(by_age())?;
+        world.run_for(KEEP / 2)?;
+        [restart_sender_on, restart_receiver_on][end](world, SimDisk::default());
+        let bytes = |world: &World| world.reports()[end].as_ref().unwrap().log_bytes;
+        world.run_for(A_WHILE)?;
+        let refilled = bytes(world);
+        assert!(floors(world) == [0, 0] && refilled > 0);
+        world.run_for(KEEP / 2)?;
+        assert!(bytes(world) < refilled / 2, "{} of {refilled} bytes are left", bytes(world));
+    }
+    Ok(())
+}
+
 #[test]
 fn a_missing_file_is_refilled_and_not_taken_for_expired() -> Outcome {
     for end in 0..2 {
@@ -322,6 +339,38 @@ fn a_full_disk_is_cured_by_a_confirmation_whichever_ends_restart() -> Outcome {
             world.run_for(A_WHILE)?;
         }
         demand_a_cure(world)?;
+    }
+    Ok(())
+}
+
+/// The reader is slow, and live messages would take all the room that its confirmations make.
+#[test]
+fn a_full_receiver_refills_the_hole_that_its_reader_waits_at() -> Outcome {
+    for restarts in ["", "s", "r", "rsrsrsrs"] {
+        let settings =
+            Settings { readers: vec!["reader".into()], keep_bytes: Some(0), window_messages: 200, ..settings() };
+        let world = &mut World::new(1, settings, 3);
+        world.followers.clear();
+        offer(world, 1000)?;
+        world.run_for(A_WHILE)?;
+        let (disk, head) = (SimDisk::default(), receiver(world).report().synced_through);
+        disk.set_capacity(Some(world.receiver.disk.used_bytes() * 3 / 4));
+        restart_receiver_on(world, disk);
+        world.load = 0.5;
+        let (mut next, mut restarts) = (1, restarts.chars());
+        let deadline = world.now + Duration::from_secs(300);
+        while next <= head + 300 {
+            assert!(world.now < deadline, "the reader is stuck at {next}: {:#?}", world.reports());
+            world.run_for(Duration::from_secs(1))?;
+            (0..5).for_each(|_| next += read(world, next, false).unwrap() as u64);
+            receiver(world).handle_confirm("reader", next - 1).ok();
+            match (receiver(world).report().state == State::StorageFailed).then(|| restarts.next()).flatten() {
+                Some('s') => world.start_sender(0).unwrap(),
+                Some(_) => world.start_receiver().unwrap(),
+                None => {}
+            }
+        }
+        assert_eq!(restarts.next(), None);
     }
     Ok(())
 }

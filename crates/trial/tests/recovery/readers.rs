@@ -39,6 +39,22 @@ fn a_confirm_beyond_the_end_refuses_only_that_reader_until_it_is_reset() -> Outc
     Ok(())
 }
 
+/// Known issue. No second disk can be reached, so both ends warn of one copy.
+#[test]
+#[should_panic(expected = "the refusal has gone")]
+fn a_refusal_outlasts_the_receivers_disk_although_the_sender_was_cut_off() {
+    let world = &mut world_with(named()).unwrap();
+    world.back.weather.is_blocked = true;
+    receiver(world).refuse_reader("other", 1).ok();
+    assert!(matches!(confirm(world, 1).unwrap(), Err(ConfirmError::Refused(_))));
+    assert!(receiver(world).report().only_one_copy);
+    restart_receiver_on(world, SimDisk::default());
+    world.back.flush();
+    world.back.weather.is_blocked = false;
+    drain(world).unwrap();
+    assert!(confirm(world, 1).unwrap().is_err(), "the refusal has gone");
+}
+
 #[test]
 fn a_refusal_and_its_reset_outlast_the_receivers_disk() -> Outcome {
     let world = &mut world_with(named())?;

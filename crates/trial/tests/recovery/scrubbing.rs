@@ -26,6 +26,53 @@ fn files_that_are_deleted_or_emptied_under_a_running_end_are_back_within_seconds
     Ok(())
 }
 
+/// The other disk goes as soon as both ends say that it may.
+#[test]
+fn a_folder_that_is_emptied_under_a_running_end_is_whole_once_it_is_called_so() -> Outcome {
+    for end in 0..2 {
+        let world = &mut world()?;
+        let disk = [&world.sites[0].host.disk, &world.receiver.disk][end].clone();
+        disk.list().unwrap().iter().for_each(|name| disk.remove(name).unwrap());
+        world.run_until("a warning", |world| !world.is_healthy())?;
+        world.run_until("two copies", |world| world.is_healthy())?;
+        [restart_receiver_on, restart_sender_on][end](world, SimDisk::default());
+        if end == 0 { world.start_sender(0) } else { world.start_receiver() }.unwrap();
+        drain(world)?;
+        read_again(world, false)?;
+    }
+    Ok(())
+}
+
+/// All is refilled, or turns out to be intact. A disk that is sized for one log has no room for two.
+#[test]
+fn read_errors_everywhere_do_not_double_the_log() -> Outcome {
+    for errors_s in [1, 60] {
+        let world = &mut world()?;
+        offer(world, 2000)?;
+        drain(world)?;
+        let (disk, bytes) = (world.receiver.disk.clone(), receiver(world).report().log_bytes);
+        spoil_segments(&disk);
+        world.run_until("damage", |world| !receiver(world).report().missing.is_empty())?;
+        world.run_for(Duration::from_secs(errors_s))?;
+        disk.heal_sectors();
+        drain(world)?;
+        let after = receiver(world).report().log_bytes;
+        assert!(after < bytes + 4 * settings().segment_bytes, "the log has grown from {bytes} to {after}");
+        read_again(world, false)?;
+    }
+    Ok(())
+}
+
+/// Every sector of the sealed ones, which it names.
+pub fn spoil_segments(disk: &SimDisk) -> Vec<String> {
+    let names: Vec<String> = disk.list().unwrap().into_iter().filter(|name| name.ends_with(".log")).collect();
+    for name in &names {
+        (0..disk.open(name).unwrap().size().unwrap()).step_by(100).for_each(|offset| disk.spoil_sector(name, offset));
+        disk.evict(name);
+    }
+    names
+}
+
 /// The log holds 8 s of the stream. A scrubber that stays at its floor sees the damage only as that is pruned.
 #[test]
 fn rot_is_mended_under_load_long_before_it_is_pruned() -> Outcome {

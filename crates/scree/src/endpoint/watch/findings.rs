@@ -246,8 +246,8 @@ impl Facts<'_> {
     fn one_copy(&self) -> Option<Finding> {
         let words = "Some saved messages may be on one disk alone. Replace neither disk until the refill has ended.";
         let Report { only_one_copy, state, missing, lost, .. } = self.report;
-        // Any other state implies one copy, and is only worth a second finding if there is a known hole.
-        let is_refilling = *only_one_copy && (*state == State::Running || !missing.without(lost).is_empty());
+        // A catch-up implies one copy, and is only worth a second finding if there is a known hole.
+        let is_refilling = *only_one_copy && (*state != State::CatchingUp || !missing.without(lost).is_empty());
         is_refilling.then(|| warning("one_copy", words.to_owned()))
     }
 
@@ -284,9 +284,12 @@ fn critical(reason: &str, words: String) -> Finding {
 mod tests {
     use super::*;
 
+    fn running() -> Report {
+        Report { state: State::Running, ..Report::default() }
+    }
+
     fn reasons(report: Report, window: Option<&Window>, survey: Option<&Survey>, ages: Ages) -> String {
-        let (report, first_expiry) =
-            (&Report { state: State::Running, ..report }, &Expiry { unix_s: u32::MAX.into(), what: String::new() });
+        let (report, first_expiry) = (&report, &Expiry { unix_s: u32::MAX.into(), what: String::new() });
         let facts = Facts {
             report,
             first_expiry,
@@ -302,15 +305,25 @@ mod tests {
 
     #[test]
     fn names_that_are_kept_for_good_raise_a_warning_weeks_before_the_limit() {
-        let reasons = |permanent_producers| {
-            reasons(Report { permanent_producers, ..Report::default() }, None, None, Ages::default())
-        };
+        let reasons =
+            |permanent_producers| reasons(Report { permanent_producers, ..running() }, None, None, Ages::default());
         assert_eq!([reasons(1_000_000), reasons(PRODUCERS_MAX - 35 * 24 * 3600)], ["", "many_names"]);
     }
 
     #[test]
+    fn one_copy_is_still_named_when_its_disk_fills() {
+        let report = Report {
+            state: State::StorageFailed,
+            detail: Some("full".into()),
+            only_one_copy: true,
+            ..Report::default()
+        };
+        assert_eq!(reasons(report, None, None, Ages::default()), "storage_failed one_copy");
+    }
+
+    #[test]
     fn upkeep_that_does_not_end_is_a_warning() {
-        let reasons = |chore_s| reasons(Report::default(), None, None, Ages { chore_s, ..Ages::default() });
+        let reasons = |chore_s| reasons(running(), None, None, Ages { chore_s, ..Ages::default() });
         assert_eq!([reasons(5.0), reasons(60.0)], ["", "upkeep_hangs"]);
     }
 
@@ -320,7 +333,7 @@ mod tests {
         (window.oldest_s, window.stalled_s, window.messages_max, window.bytes_max) = (20.0, 20.0, 10, 10);
         let survey = crate::endpoint::driver::tests::fresh_survey();
         let reasons = |delivered_s| {
-            let report = Report { synced_through: 1, ..Report::default() };
+            let report = Report { synced_through: 1, ..running() };
             reasons(report, Some(&window), Some(&survey), Ages { delivered_s, ..Ages::default() })
         };
         assert_eq!([reasons(1.0), reasons(4.0)], ["awaiting_receipt", "receiver_not_saving"]);

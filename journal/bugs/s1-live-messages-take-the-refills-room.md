@@ -1,0 +1,24 @@
+# S1: live messages took the room that a refill needed, and the stream stood for good
+
+**Found by** a tester of the clients.
+
+## How it showed
+
+A named reader was behind, and the receiver's full disk was replaced by one of the same size. That filled with live messages while the reader stood at the hole. Nothing was read or saved again.
+
+## Cause
+
+Pruning waited for the reader, the reader for the refill, and the refill for room. Live commits took each byte that pruning freed.
+
+## Fix
+
+A receiver with named readers sets room aside that only a refill may use. While one of them has a hole ahead, live batches are written only if that room is whole. A fill that fails is tried again in halves.
+No refill comes without a session, so batches that keep the next from beginning are then dropped, and sent again. A commit that has already failed cannot be dropped, and is lent the room.
+
+## Test
+
+`a_full_receiver_refills_the_hole_that_its_reader_waits_at` in `recovery/pruning.rs`, with restarts of either end. It failed without the fix. The finder's case passes with real processes.
+
+## Cost
+
+16 MiB of such a receiver's disk. On a full one the refill goes 16 MiB at a time, as the reader confirms, and the live stream waits. With segments of under 1 MiB the room is less than one commit may take.

@@ -1,0 +1,23 @@
+# S1: a second of read errors doubled the log, and filled the disk for good
+
+**Found by** the check of the promises.
+
+## How it showed
+
+One end's reads failed for 1 s. Its whole log was refilled beside the intact files, the disk filled, and no restart cured that.
+
+## Cause
+
+The scrubber counted only good bytes, so one slice took the rest of the pass for damaged. Nothing removed a segment that others covered, and pruning counts overlaps once.
+
+## Fix
+
+A slice ends at new damage. What [has turned out to be intact](w14-passing-read-error.md) is not written again. And a segment of which nothing could be read is removed once this start has written all of it anew, and the logs agree.
+
+## Test
+
+`read_errors_everywhere_do_not_double_the_log` in `recovery/scrubbing.rs`, which failed without the fix. In the finder's cases the log goes from 43 to 48 MiB, and the stream goes on.
+
+## Cost
+
+One more thing that deletes. A segment that was damaged only in part stays beside its mend until it is pruned.
