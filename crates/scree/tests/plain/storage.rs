@@ -9,6 +9,7 @@ use std::time::SystemTime;
 
 use rustix::process::{Pid, Resource, Rlimit, Signal, geteuid, kill_process, prlimit};
 use scree::Config;
+use scree_base::NodeId;
 
 use crate::mesh::{Mesh, Process, lines, wait_until};
 use crate::status::{checkpoint_position, segments};
@@ -183,6 +184,37 @@ fn a_sender_is_fenced_once_a_copy_of_its_disk_has_taken_over() {
     assert_eq!(mesh.succeed("read", ""), "first\nsecond\nthird\n");
 }
 
+/// The clone has the anchor and no data, and the receiver has lost a file. Each sender has a route of its own.
+#[test]
+fn a_fenced_sender_with_the_only_copy_starts_again_and_takes_the_stream_back() {
+    let (mut mesh, mut clone) = (Mesh::init(), Mesh::init());
+    let (original, spare, nowhere) = (mesh.config("sender"), clone.config("sender"), clone.config("r0").listen);
+    mesh.configure("r2", |config| config.neighbours = [(NodeId::SENDER, spare.listen)].into());
+    mesh.configure("sender", |config| config.neighbours = [(NodeId::relay(2), nowhere)].into());
+    mesh.start_all();
+    mesh.succeed("send", "first\n");
+    mesh.kill("receiver");
+    mesh.start("receiver");
+    mesh.succeed("send", "second\n");
+    kill_process(Pid::from_child(mesh.process("sender")), Signal::STOP).unwrap();
+    fs::remove_dir_all(clone.path("sender/data")).unwrap();
+    mesh.copy_folder(&mesh.path("sender/config.anchor"), &clone.path("sender"));
+    let (listen, endpoint, neighbours) = (spare.listen, spare.endpoint, [(NodeId::relay(0), nowhere)].into());
+    clone.configure("sender", |config| *config = Config { listen, endpoint, neighbours, ..original });
+    let files = fs::read_dir(mesh.path("receiver/data")).unwrap().map(|file| file.unwrap().path());
+    files.filter(|path| path.extension().is_some_and(|it| it == "log")).for_each(|path| fs::remove_file(path).unwrap());
+    clone.start("sender");
+    clone.succeed("send", "third\n");
+    mesh.fail("read", "", "are lost");
+    clone.kill("sender");
+
+    kill_process(Pid::from_child(mesh.process("sender")), Signal::CONT).unwrap();
+    wait_until("the loss is mended", || mesh.status("receiver")["lost_messages"] == 0);
+    assert!(mesh.log("sender").contains("starts again to take it back"));
+    mesh.succeed("send", "fourth\n");
+    assert_eq!(mesh.succeed("read", ""), "first\nsecond\nthird\nfourth\n");
+}
+
 #[test]
 fn an_empty_receiver_is_refilled_from_an_outdated_sender_only_on_purpose() {
     let mut mesh = Mesh::running();
@@ -203,6 +235,20 @@ fn an_empty_receiver_is_refilled_from_an_outdated_sender_only_on_purpose() {
     mesh.start("sender");
     mesh.succeed("send", "close 4\n");
     assert_eq!(mesh.succeed("read", ""), "first\nclose 4\n");
+}
+
+/// A link stands in for the mount.
+#[test]
+fn an_anchor_that_has_left_its_disk_is_reported() {
+    let (mut mesh, disk) = (Mesh::init(), tempfile::tempdir_in("/dev/shm").unwrap());
+    if disk.path().metadata().unwrap().dev() == mesh.path("").metadata().unwrap().dev() {
+        return;
+    }
+    std::os::unix::fs::symlink(disk.path(), mesh.path("receiver/config.anchor")).unwrap();
+    mesh.start_all();
+    mesh.await_findings("receiver", &[]);
+    fs::remove_file(mesh.path("receiver/config.anchor")).unwrap();
+    assert_eq!(mesh.await_findings("receiver", &["anchor_moved"]).0, 1);
 }
 
 /// The guide's commands are run as root, and the unit runs the endpoint as a user of its own.
