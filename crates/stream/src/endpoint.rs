@@ -36,5 +36,7 @@ pub enum PortCall {
     SendIfIdle(Lane, Rope),
     /// Forget the items that are not yet delivered.
     Clear,
+    /// Items are for the far end that has joined this session too, and not for another machine with its key. 0 is none.
+    Join(u32),
     SetStatus(Bytes),
 }

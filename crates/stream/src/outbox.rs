@@ -38,8 +38,12 @@ impl Outbox {
 
     /// Ends the session.
     pub fn clear(&mut self) {
-        *self =
-            Outbox { calls: [PortCall::Clear].into(), status: std::mem::take(&mut self.status), ..Outbox::default() };
+        let calls = [PortCall::Clear, PortCall::Join(0)].into();
+        *self = Outbox { calls, status: std::mem::take(&mut self.status), ..Outbox::default() };
+    }
+
+    pub fn begin(&mut self, session: Session) {
+        self.calls.push_back(PortCall::Join(session.0 as u32));
     }
 
     pub fn handle_probed(&mut self, items: PerLane<u64>) {

@@ -172,6 +172,7 @@ impl<E: Endpoint> Process<E> {
                     out.send(now, Parcel::Item(item.join()), dice)
                 }
                 PortCall::Clear => out.clear(),
+                PortCall::Join(_) => {}
                 PortCall::SetStatus(status) => {
                     assert!(status.len() <= STATUS_BYTES_MAX);
                     out.send(now, Parcel::Status(self.status.insert(status).clone()), dice);

@@ -130,6 +130,11 @@ pub const BEACONS_KEPT: usize = 4;
 pub const CLOCK_LAG_MAX: Duration = s(5);
 /// A relay with more links passes beacons only over those that are connected.
 pub const BEACON_DIALS_MAX: usize = 64;
+/// An origin with news leaves the relays to a twin for this long or so many round trips, and one with none for so many
+/// times that. The least is under [`BEHIND`].
+pub const YIELD_MIN: Duration = s(1);
+pub const YIELD_RTTS: u32 = 3;
+pub const YIELD_IDLE_TIMES: u32 = 8;
 
 // Relays.
 

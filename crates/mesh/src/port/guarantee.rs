@@ -13,7 +13,7 @@ use super::seal::{Status, Ticket};
 use super::{Port, TICK};
 use crate::Connection;
 use crate::guarantee::tuning::{HINT_BYTES, LINE_RATE, MBIT_S, MEMORY_MIN};
-use crate::guarantee::{Backlog, Beacons, Ladder, Layer, Plan, Progress, RoundTrip, Turns};
+use crate::guarantee::{Backlog, Beacons, Ladder, Layer, Need, Plan, Progress, Rivalry, RoundTrip, Turns};
 use crate::outbox::Outbox;
 use crate::wire::{Answer, Course, Delivery, Mac, Mode, PacketId, VerifiedPacket};
 
@@ -21,6 +21,9 @@ use crate::wire::{Answer, Course, Delivery, Mac, Mode, PacketId, VerifiedPacket}
 pub struct Guarantee {
     turns: Turns,
     beacons: Beacons,
+    rivalry: Rivalry,
+    /// Of the status, when another life was last outbid.
+    bid_version: u64,
     /// Only from a first turn until the stream has recovered.
     ladder: Option<Ladder>,
     /// The one that sends.
@@ -56,6 +59,11 @@ impl Guarantee {
         self.round_trip.least().unwrap_or_default()
     }
 
+    /// Relays follow a twin's clock for now, and would turn our packets away.
+    pub fn is_yielding(&self) -> bool {
+        self.rivalry.is_yielding()
+    }
+
     pub fn is_ending(&self) -> bool {
         self.turns.is_ending()
     }
@@ -77,7 +85,12 @@ impl Guarantee {
 
     pub fn poll_timeout(&self) -> Option<Instant> {
         let ladder = self.ladder.as_ref().filter(|_| self.layer == Layer::Guarantee);
-        ladder.and_then(Ladder::poll_timeout).into_iter().chain(self.beacons.poll_timeout()).min()
+        ladder
+            .and_then(Ladder::poll_timeout)
+            .into_iter()
+            .chain(self.beacons.poll_timeout())
+            .min()
+            .filter(|_| !self.is_yielding())
     }
 }
 
@@ -135,11 +148,17 @@ impl Port {
         let known = self.slide.forwarder.newest_beacon_under(origin, &key).map(|known| **known);
         // Relays that follow an earlier life's clock have turned our packets away, through no fault of any link. Nor
         // does a round outlast a new charter, or a pause of this node that is longer than its lease.
-        let is_outbid = known.is_some_and(|known| known.life != life);
-        if is_outbid {
+        let rival = known.filter(|known| known.life != life);
+        if let Some(rival) = rival {
             self.abandon_ladder_flights();
+            let (need, round_trip) = (self.need(now), self.guarantee.round_trip());
+            if !self.guarantee.rivalry.poll_bid(now, rival.life, need, round_trip) {
+                return;
+            }
+            self.guarantee.bid_version = self.status.version;
         }
-        if is_outbid || self.is_round_lost() {
+        self.guarantee.rivalry.handle_lead();
+        if rival.is_some() || self.is_round_lost() {
             self.restart_round();
         }
         let mode = match layer {
@@ -202,6 +221,9 @@ impl Port {
     ) {
         let Confirmation { ticket, through, status, stamp } = confirmation;
         self.heard_at = now;
+        if self.is_twin(life, sent_at) {
+            return self.handle_status(now, life, status);
+        }
         self.presence.handle_answer(now, sent_at, stamp);
         self.guarantee.handle_answered(now, sent_at, false);
         if self.ticket == Some(ticket) {
@@ -209,7 +231,7 @@ impl Port {
         } else {
             self.adopt_ticket(ticket);
         }
-        self.handle_status(life, status);
+        self.handle_status(now, life, status);
     }
 
     pub(super) fn drain_answers(&mut self, now: Instant) {
@@ -229,6 +251,18 @@ impl Port {
 
     pub(super) fn abandon_ladder_flights(&mut self) {
         self.with_ladder(|ladder, backlog| ladder.abandon(backlog));
+    }
+
+    /// The fast router needs no clock, but a twin's claim keeps it off the relays.
+    fn need(&self, now: Instant) -> Need {
+        let is_claimed = self.slide.forwarder.claim_of(now, self.slide.charter.node).is_some();
+        if !self.is_active() || self.layer() == Layer::Fast && !is_claimed {
+            Need::Nothing
+        } else if self.outbox.is_empty() && self.status.version == self.guarantee.bid_version {
+            Need::Touch
+        } else {
+            Need::News
+        }
     }
 
     /// The layer that stands in for one that is turned off.
@@ -306,7 +340,11 @@ impl Port {
         let opened = self.seal.open::<Confirmation>(Some(*packet), sealed.clone());
         let Some((life, confirmation, _)) = opened else { return };
         let (is_admitted, mut fresh_bytes) = (self.ticket == Some(confirmation.ticket), 0);
+        let is_astray = self.is_twin(life, sent_at) && !self.outbox.is_empty();
         self.with_ladder(|ladder, backlog| {
+            if is_astray {
+                return ladder.handle_failed(backlog, *packet, ladder.relays(*packet).map_or(0, Iterator::count));
+            }
             ladder.handle_delivered(now, backlog, *packet, |Admitted(outbox, _), pieces| {
                 let arrived = pieces.into_iter().chain(Some(0..confirmation.through)).filter(|_| is_admitted);
                 fresh_bytes = arrived.map(|range| outbox.handle_ack(range)).sum();

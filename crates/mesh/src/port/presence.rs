@@ -45,9 +45,10 @@ impl Presence {
         self.handle_sign(now, now - sent_at);
     }
 
-    /// Returns whether the packet is recent.
-    pub fn handle_packet(&mut self, now: Instant, echo: Stamp) -> bool {
-        self.handle_sign(now, Duration::from_millis(self.stamp(now).0.wrapping_sub(echo.0).into()))
+    /// Returns when the stamp was given, if the packet is recent.
+    pub fn handle_packet(&mut self, now: Instant, echo: Stamp) -> Option<Instant> {
+        let age = Duration::from_millis(self.stamp(now).0.wrapping_sub(echo.0).into());
+        self.handle_sign(now, age).then(|| Instant::START + now.since_start().saturating_sub(age))
     }
 
     fn handle_sign(&mut self, now: Instant, age: Duration) -> bool {

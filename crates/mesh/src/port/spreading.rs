@@ -58,7 +58,10 @@ impl Port {
         match news {
             News::Chunk(Chunk { header, body }) => {
                 let round = header.unverified().round;
-                self.open_body(now, body);
+                // Relays would drop what a floor covers, before it has reached the machine that it is for.
+                if self.open_body(now, body).is_some_and(|envelope| self.is_passed_over(&envelope)) {
+                    return;
+                }
                 self.spreading.owed.retain(|&owed| owed != round && self.slide.spreader.extent(owed).is_some());
                 self.spreading.owed.push(round);
             }

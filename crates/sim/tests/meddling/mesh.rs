@@ -17,7 +17,11 @@ pub struct Mesh {
     /// These can call, but nobody answers at the addresses that their neighbours have for them.
     pub elsewhere: Vec<NodeId>,
     pub delivered_bytes: usize,
+    /// What each of `ports` has been given, if there are twins.
+    pub events: Vec<Vec<Event>>,
     relays: Vec<Relay>,
+    /// For each port after the first two: whose key it has, and the only relay that has its address.
+    twins: Vec<(NodeId, NodeId)>,
     /// What has yet to reach a node, and over which connection.
     agenda: BTreeMap<(Instant, u64), (NodeId, u64, Input)>,
     /// Each open end: the connection's number, and the other end.
@@ -43,13 +47,37 @@ fn charter(topology: &Topology, node: NodeId, keys: impl Fn(NodeId) -> SecretKey
 
 impl Mesh {
     pub fn new(topology: Topology, corrupt: Vec<NodeId>) -> Mesh {
+        Mesh::with_twins(topology, corrupt, Settings::default(), Vec::new())
+    }
+
+    pub fn with_twins(
+        topology: Topology,
+        corrupt: Vec<NodeId>,
+        settings: Settings,
+        twins: Vec<(NodeId, NodeId)>,
+    ) -> Mesh {
         scree_sim::use_cheap_signatures();
         let seed = |node: NodeId| [node.index() as u8; 32];
-        let port = |node| Port::new(charter(&topology, node, key), key(node), Settings::default(), seed(node));
+        let port = |(node, seed)| Port::new(charter(&topology, node, key), key(node), settings.clone(), seed);
+        let ends = topology.nodes().take(2).map(|node| (node, seed(node)));
+        let ends = ends.chain(twins.iter().map(|&(end, relay)| (end, seed(relay))));
         let relay = |node| Relay::new(charter(&topology, node, key), key(node), seed(node));
-        let (ports, relays) = (topology.nodes().take(2).map(port), topology.nodes().skip(2).map(relay));
+        let (ports, relays) = (ends.map(port), topology.nodes().skip(2).map(relay));
         let (ports, relays, (elsewhere, agenda, open)) = (ports.collect(), relays.collect(), Default::default());
-        Mesh { now: Instant::START, ports, corrupt, elsewhere, delivered_bytes: 0, relays, agenda, open, count: 0 }
+        let events = vec![Vec::new(); 2 + twins.len()];
+        Mesh {
+            now: Instant::START,
+            ports,
+            corrupt,
+            elsewhere,
+            delivered_bytes: 0,
+            events,
+            relays,
+            twins,
+            agenda,
+            open,
+            count: 0,
+        }
     }
 
     pub fn reload(&mut self, topology: &Topology, node: NodeId, keys: impl Fn(NodeId) -> SecretKey) {
@@ -64,6 +92,10 @@ impl Mesh {
     pub fn heap_bytes(mut self, end: NodeId) -> i64 {
         let port = self.ports.remove(end.index());
         -allocation_counter::measure(|| drop(port)).bytes_current
+    }
+
+    pub fn has_twin_of(&self, end: NodeId) -> bool {
+        self.twins.iter().any(|&(of, _)| of == end)
     }
 
     pub fn is_open(&self, node: NodeId, connection: Connection) -> bool {
@@ -81,11 +113,14 @@ impl Mesh {
         while self.now < end {
             self.now += STEP;
             self.deliver();
-            for node in (0..2 + self.relays.len()).map(NodeId::from_index) {
+            for node in (0..self.ports.len() + self.relays.len()).map(NodeId::from_index) {
                 self.take_turn(node, &mut meddle);
             }
-            for event in self.ports.iter_mut().flat_map(|port| std::iter::from_fn(|| port.poll_event())) {
-                self.delivered_bytes += if let Event::Item(item) = event { item.len() } else { 0 };
+            for (port, events) in self.ports.iter_mut().zip(&mut self.events) {
+                while let Some(event) = port.poll_event() {
+                    self.delivered_bytes += if let Event::Item(item) = &event { item.len() } else { 0 };
+                    events.extend((!self.twins.is_empty()).then_some(event));
+                }
             }
         }
     }
@@ -93,14 +128,16 @@ impl Mesh {
     pub fn send(&mut self, from: NodeId, to: Connection, frame: &Frame) {
         let Transmit { head, body, .. } = frame.encode();
         if let Some(&(number, other)) = self.open.get(&(from, to)) {
-            self.post(to.peer, number, Input::Frame(other, [head, body].concat().into()));
+            self.post(self.address(from, to.peer), number, Input::Frame(other, [head, body].concat().into()));
         }
     }
 
     pub fn dial(&mut self, node: NodeId, peer: NodeId) {
         let (own, number) = (Connection::dialled(peer), self.count);
-        let other = Connection { peer: node, side: Side::Accepted(number as u32) };
-        if !self.is_open(node, own) && !self.elsewhere.contains(&peer) {
+        let other =
+            Connection { peer: self.twin(node).map_or(node, |(end, _)| end), side: Side::Accepted(number as u32) };
+        let peer = self.address(node, peer);
+        if !self.is_open(node, own) && !self.elsewhere.contains(&peer) && self.address(peer, other.peer) == node {
             self.open.extend([((node, own), (number, other)), ((peer, other), (number, own))]);
             self.post(node, number, Input::Connected(own));
             self.post(peer, number, Input::Connected(other));
@@ -142,12 +179,27 @@ impl Mesh {
     }
 
     fn machine(&mut self, node: NodeId) -> &mut dyn Machine {
-        if node.is_relay() { &mut self.relays[node.index() - 2] } else { &mut self.ports[node.index()] }
+        match node.index().checked_sub(2) {
+            None => &mut self.ports[node.index()],
+            Some(index) if index < self.relays.len() => &mut self.relays[index],
+            Some(_) => &mut self.ports[node.index() - self.relays.len()],
+        }
+    }
+
+    /// The twins' machines are numbered after the relays.
+    fn twin(&self, machine: NodeId) -> Option<(NodeId, NodeId)> {
+        self.twins.get(machine.index().checked_sub(2 + self.relays.len())?).copied()
+    }
+
+    /// The machine that `from` reaches under that name.
+    fn address(&self, from: NodeId, name: NodeId) -> NodeId {
+        let twin = self.twins.iter().position(|&twin| twin == (name, from));
+        twin.map_or(name, |twin| NodeId::from_index(2 + self.relays.len() + twin))
     }
 
     fn close(&mut self, node: NodeId, own: Connection) {
         if let Some((number, other)) = self.open.remove(&(node, own)) {
-            self.post(own.peer, number, Input::Disconnected(other));
+            self.post(self.address(node, own.peer), number, Input::Disconnected(other));
         }
     }
 

@@ -1,0 +1,65 @@
+//! The far end's recent lives. Two can run at once, on machines with one key, and each answers whatever reaches it.
+//!
+//! Items are of use only to the *partner*, which is in this end's session. A life that has been seen to run beside the
+//! partner is a *twin*: statuses pass to it and from it, but a path that ends there delivers nothing.
+
+use std::collections::VecDeque;
+
+use scree_base::{Instant, Life};
+
+use super::seal::Status;
+use crate::limits::LIVES_MAX;
+
+/// The one whose status was last given comes first.
+#[derive(Debug, Default)]
+pub struct Lives(VecDeque<Known>);
+
+#[derive(Clone, Copy, Debug)]
+struct Known {
+    life: Life,
+    /// Of its newest status.
+    version: u64,
+    session: u32,
+    /// It ran before the first of these times, and after the second.
+    heard_at: Instant,
+    alive_at: Instant,
+}
+
+impl Lives {
+    /// Says whether to give the status. It is given again after one of another life, which may be a dead life's that
+    /// relays have held back.
+    pub fn handle_status(&mut self, now: Instant, life: Life, status: &Status) -> bool {
+        let Status { version, session, .. } = *status;
+        let first = Known { life, version: 1, session, heard_at: now, alive_at: Instant::START };
+        let known = self.0.iter().copied().find(|known| known.life == life).unwrap_or(first);
+        let was_last = self.0.front().is_some_and(|last| (last.life, last.version) == (life, version));
+        let is_news = version >= known.version && !was_last;
+        if is_news {
+            self.0.retain(|known| known.life != life);
+            self.0.push_front(Known { version, session, ..known });
+            self.0.truncate(LIVES_MAX);
+        }
+        is_news
+    }
+
+    /// It has had something that this end sent at that time.
+    pub fn handle_sign(&mut self, life: Life, at: Instant) {
+        self.0.iter_mut().filter(|known| known.life == life).for_each(|known| known.alive_at = known.alive_at.max(at));
+    }
+
+    pub fn partner(&self, session: u32) -> Option<Life> {
+        self.in_session(session).map(|partner| partner.life)
+    }
+
+    /// The partner's successor is none, so a restart costs no path its standing.
+    pub fn twins(&self, session: u32) -> impl Iterator<Item = Life> {
+        let partner = self.in_session(session);
+        let is_beside = |one: &Known, other: &Known| one.alive_at > other.heard_at && other.alive_at > one.heard_at;
+        let is_twin = move |it: &&Known| it.session != session && partner.is_some_and(|partner| is_beside(it, partner));
+        self.0.iter().filter(is_twin).map(|twin| twin.life)
+    }
+
+    fn in_session(&self, session: u32) -> Option<&Known> {
+        self.0.iter().find(|known| known.session == session && session != 0)
+    }
+}
