@@ -49,6 +49,10 @@ impl<T> Lanes<T> {
         Some((lane, item))
     }
 
+    pub fn clear(&mut self, lane: Lane) {
+        self.queues[lane].clear();
+    }
+
     pub fn has(&self, lane: Lane) -> bool {
         !self.queues[lane].is_empty()
     }

@@ -136,6 +136,19 @@ mod tests {
     }
 
     #[test]
+    fn live_items_outlast_the_bulk_that_is_cleared() {
+        let mut outbox = Outbox::default();
+        outbox.push(vec![1].into(), 0);
+        push_bulk(&mut outbox);
+        outbox.read(&(0..5000), &mut Vec::new());
+        outbox.push(vec![2].into(), 0);
+        outbox.clear_bulk();
+        let mut rest = Vec::new();
+        outbox.read(&(outbox.through()..outbox.end()), &mut rest);
+        assert_eq!(rest, [1, 0, 0, 0, 1, 1, 0, 0, 0, 2]);
+    }
+
+    #[test]
     fn the_offer_doubles_while_all_is_taken_and_follows_a_narrowing() {
         assert_eq!(offers(&[1 << 20; 4]), [34, 68, 136, 272]);
         let narrowed = offers(&[[1 << 20; 4].as_slice(), &[16 << 10; 20]].concat());

@@ -61,13 +61,17 @@ impl Outbox {
 
     /// Gives up the places that the items have, and takes each anew. Those that have arrived unacknowledged come twice.
     pub fn requeue(&mut self) {
-        let (placed, mut unplaced, bulk) = (take(&mut self.items), take(&mut self.unplaced), take(&mut self.bulk));
-        self.clear();
+        let all = self.take_all();
         self.bulk = Bulk::recalled();
-        let placed = placed.into_iter().map(|item| (item.lane, (item.bytes, item.payload_bytes)));
-        let all =
-            placed.chain(std::iter::from_fn(|| unplaced.pop())).chain(bulk.into_held().map(|it| (Lane::Bulk, it)));
         all.for_each(|(lane, (bytes, payload_bytes))| self.push_in(lane, bytes, payload_bytes));
+    }
+
+    /// The live items take their places anew.
+    pub fn clear_bulk(&mut self) {
+        if self.has(Lane::Bulk) {
+            let live = self.take_all().filter(|&(lane, _)| lane == Lane::Live);
+            live.for_each(|(_, (bytes, payload_bytes))| self.push(bytes, payload_bytes));
+        }
     }
 
     /// The unacknowledged bulk that some live item waits behind. The first and the last item are left out, since even
@@ -208,6 +212,13 @@ impl Outbox {
             payload_bytes += u64::from(item.payload_bytes) * overlap(&whole, range) / (whole.end - whole.start);
         }
         payload_bytes as u32
+    }
+
+    fn take_all(&mut self) -> impl Iterator<Item = (Lane, (Rope, u32))> + use<> {
+        let (placed, mut unplaced, bulk) = (take(&mut self.items), take(&mut self.unplaced), take(&mut self.bulk));
+        self.clear();
+        let placed = placed.into_iter().map(|item| (item.lane, (item.bytes, item.payload_bytes)));
+        placed.chain(std::iter::from_fn(move || unplaced.pop())).chain(bulk.into_held().map(|it| (Lane::Bulk, it)))
     }
 
     fn admit_bulk(&mut self) {

@@ -36,6 +36,8 @@ pub enum PortCall {
     SendIfIdle(Lane, Rope),
     /// Forget the items that are not yet delivered.
     Clear,
+    /// Forget those of the bulk lane.
+    ClearBulk,
     /// Items are for the far end that has joined this session too, and not for another machine with its key. 0 is none.
     Join(u32),
     SetStatus(Bytes),

@@ -18,6 +18,7 @@ impl Inbox {
     pub fn admit(&mut self, item: &Item) -> Result<bool, Broken> {
         let lane = item.kind.lane();
         match (item.number.cmp(&self.next[lane]), &item.kind) {
+            (Ordering::Greater, Kind::Withdrawn) => self.next[lane] = item.number.saturating_add(1),
             (Ordering::Greater, _) => return Err(Broken),
             (Ordering::Less, _) => return Ok(false),
             (Ordering::Equal, Kind::Probe(_)) => self.probed[lane] = self.next[lane],

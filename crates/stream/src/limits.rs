@@ -30,6 +30,8 @@ pub const COMMIT_BYTES_MAX: usize = 4 << 20;
 
 /// Refill under way, which each end may hold in memory: 100 MB/s over a round trip of 80 ms.
 pub const REFILL_BYTES_MAX: u64 = 8 << 20;
+/// A reader waits this long behind that, before it is withdrawn.
+pub const READER_PATIENCE: Duration = Duration::from_secs(3);
 /// What one background job reads for the far end, so that the other chores get their turn.
 pub const FETCH_BYTES_MAX: usize = 1 << 20;
 

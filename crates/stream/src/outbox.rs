@@ -36,6 +36,11 @@ impl Outbox {
         self.lanes[lane] = Numbering { sent: number + 1, unconfirmed: Some(session), probe_at: None };
     }
 
+    pub fn withdraw_refills(&mut self, session: Session) {
+        self.calls.push_back(PortCall::ClearBulk);
+        self.send(session, Kind::Withdrawn, Bytes::new(), 0);
+    }
+
     /// Ends the session.
     pub fn clear(&mut self) {
         let calls = [PortCall::Clear, PortCall::Join(0)].into();

@@ -192,6 +192,8 @@ pub struct Want {
     pub last: u64,
     /// How much may be sent for it in all, so far.
     pub credit_bytes: u64,
+    /// A reader waits for it, so what is still to be sent for earlier wants is to be withdrawn.
+    pub is_urgent: bool,
 }
 
 pub struct Item {
@@ -219,6 +221,8 @@ pub enum Kind {
     Bridge,
     /// The sender has no more of those. The receiver goes on as far as it can and ends the session, or else stops so.
     Bridged(Stop),
+    /// Has no body. The refills before it were withdrawn, and need not arrive.
+    Withdrawn,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -241,7 +245,7 @@ impl Kind {
     /// A refill answers a want and depends on no other item, so it need not keep its place among them.
     pub fn lane(&self) -> Lane {
         match self {
-            Kind::Refill(_) => Lane::Bulk,
+            Kind::Refill(_) | Kind::Withdrawn => Lane::Bulk,
             Kind::Probe(lane) => *lane,
             _ => Lane::Live,
         }

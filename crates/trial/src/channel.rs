@@ -122,6 +122,10 @@ impl Channel {
         self.waiting = Lanes::default();
     }
 
+    pub fn clear_bulk(&mut self) {
+        self.waiting.clear(Lane::Bulk);
+    }
+
     /// Loses what is under way. It can still be replayed.
     pub fn flush(&mut self) {
         (self.waiting, self.under_way) = Default::default();

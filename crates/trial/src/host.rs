@@ -172,6 +172,7 @@ impl<E: Endpoint> Process<E> {
                     out.send(now, Parcel::Item(item.join()), dice)
                 }
                 PortCall::Clear => out.clear(),
+                PortCall::ClearBulk => out.clear_bulk(),
                 PortCall::Join(_) => {}
                 PortCall::SetStatus(status) => {
                     assert!(status.len() <= STATUS_BYTES_MAX);

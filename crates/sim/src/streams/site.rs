@@ -107,6 +107,7 @@ impl<E: Endpoint> Running<E> {
                 }
                 PortCall::SendIfIdle(lane, item) => self.port.send_if_idle(lane, item),
                 PortCall::Clear => self.port.clear(),
+                PortCall::ClearBulk => self.port.clear_bulk(),
                 PortCall::Join(session) => self.port.join(session),
                 PortCall::SetStatus(status) => self.port.set_status(status),
             }

@@ -244,7 +244,7 @@ impl Keeper {
         if self.job.is_some() {
             return None;
         }
-        self.choose_pull();
+        self.choose_pull(now);
         let owed =
             self.poll_comparison().or_else(|| self.refill(saved.filter(|_| self.schedule.is_refills_turn(now))?));
         let chore =
@@ -384,7 +384,7 @@ impl Keeper {
     }
 
     /// Refills the oldest hole first, unless a reader is waiting further on.
-    fn choose_pull(&mut self) {
+    fn choose_pull(&mut self, now: Instant) {
         let floor = self.floor();
         let Some(exchange) = self.exchange.as_mut().filter(|exchange| exchange.is_open) else { return };
         let mut holes = self.holes.without(&exchange.absent);
@@ -393,6 +393,10 @@ impl Keeper {
         exchange.pull.take_if(|pull| pull.is_over());
         if let (Some(pull), Some(urgent)) = (&mut exchange.pull, urgent) {
             pull.skip_to(urgent);
+            if pull.poll_overdue(now) {
+                self.wants += 1;
+                pull.hurry(self.wants);
+            }
         }
         if let (None, Some(span)) = (&exchange.pull, urgent.or(holes.iter().next())) {
             self.wants += 1;

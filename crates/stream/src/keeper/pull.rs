@@ -1,11 +1,12 @@
 //! The asking side of a refill.
 
 use bytes::Bytes;
+use scree_base::Instant;
 use scree_log::{Span, Spans};
 
 use crate::Mark;
 use crate::job::Chore;
-use crate::limits::REFILL_BYTES_MAX;
+use crate::limits::{READER_PATIENCE, REFILL_BYTES_MAX};
 use crate::wire::{Refill, Want};
 
 /// One want. It waits for as long as its session lasts, and keeps what arrives until that is written.
@@ -16,12 +17,14 @@ pub struct Pull {
     arrived: Vec<(Refill, Bytes)>,
     /// How many of `arrived` are in the job that is out, or that failed.
     writing: usize,
+    /// Since when a reader has waited beyond `next`.
+    skipped_at: Option<Instant>,
 }
 
 impl Pull {
     pub fn new(id: u64, span: Span) -> Pull {
-        let want = Want { id, first: span.first, last: span.last, credit_bytes: REFILL_BYTES_MAX };
-        Pull { want, next: span.first, arrived: Vec::new(), writing: 0 }
+        let want = Want { id, first: span.first, last: span.last, credit_bytes: REFILL_BYTES_MAX, is_urgent: false };
+        Pull { want, next: span.first, arrived: Vec::new(), writing: 0, skipped_at: None }
     }
 
     pub fn want(&self) -> Want {
@@ -33,6 +36,20 @@ impl Pull {
         if span.first > self.next.max(self.want.first) {
             (self.want.first, self.want.last) = (span.first, span.last.max(self.want.last));
         }
+    }
+
+    /// Whether a reader has waited too long behind what was on its way when the want skipped to it.
+    pub fn poll_overdue(&mut self, now: Instant) -> bool {
+        self.skipped_at = (self.next < self.want.first).then(|| self.skipped_at.unwrap_or(now));
+        self.skipped_at.is_some_and(|at| now - at >= READER_PATIENCE)
+    }
+
+    /// Asks for the rest anew, and gives up what is on its way. On a narrow path that is the work of minutes.
+    pub fn hurry(&mut self, id: u64) {
+        let held_bytes: u64 = self.arrived.iter().map(|(_, body)| body.len() as u64).sum();
+        self.want =
+            Want { id, credit_bytes: REFILL_BYTES_MAX.saturating_sub(held_bytes), is_urgent: true, ..self.want };
+        (self.next, self.skipped_at) = (self.want.first, None);
     }
 
     /// Positions that the far end lacks go into `absent`.

@@ -42,6 +42,9 @@ impl Supply {
         // Otherwise they were fetched for an earlier want or session.
         let Some(want) = self.want.as_mut().filter(|_| self.is_fetching) else { return };
         self.is_fetching = false;
+        if std::mem::take(&mut want.is_urgent) {
+            outbox.withdraw_refills(session);
+        }
         for (refill, body) in found {
             outbox.send(session, Kind::Refill(refill), body.clone(), batch::payload_bytes(&body));
             self.sent_bytes += body.len() as u64;

@@ -116,6 +116,26 @@ fn a_refill_gets_that_share_behind_a_backlog_of_its_own_size() -> Outcome {
     refill_beside_a_full_window(4000)
 }
 
+/// All of the refill fits the taker's credit, and is on its way before the reader is back. It takes over half a minute.
+#[test]
+fn a_reader_does_not_wait_behind_the_refill_that_was_under_way_when_it_came() -> Outcome {
+    let world = &mut world()?;
+    offer(world, 30_000)?;
+    drain(world)?;
+    world.followers.clear();
+    let end = sender_report(world).saved_through;
+    restart_receiver_on(world, SimDisk::default());
+    world.forward.bytes_per_s = Some(125_000);
+    world.run_until("the refill", |world| receiver(world).report().refilled_bytes > 0)?;
+    world.followers.push(Follower::new(end - 100, false));
+    let came_at = world.now;
+    world.run_until("the reader", |world| world.followers[0].position() > end)?;
+    assert!(world.now - came_at < Duration::from_secs(6), "the reader waited {:?}", world.now - came_at);
+    world.run_until("the rest", |world| world.is_healthy())?;
+    assert_eq!(receiver(world).report().sessions, 1);
+    read_again(world, false)
+}
+
 /// A wide path that stands still for 4 s at a time.
 #[test]
 fn a_refill_is_not_slowed_by_a_delay_that_varies_by_seconds() -> Outcome {
