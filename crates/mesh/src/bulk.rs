@@ -12,6 +12,7 @@ use scree_base::{Instant, Rope};
 use crate::limits::{
     BULK_AHEAD_LOOKS_MAX, BULK_LOOK_MIN, BULK_RECALLED_BYTES_MIN, BULK_SLOW_LOOKS, BULK_WINDOW_BYTES_MIN,
 };
+use crate::outbox::Outbox;
 
 #[derive(Debug, Default)]
 pub struct Bulk {
@@ -29,9 +30,13 @@ pub struct Bulk {
 /// slowly for what has left.
 #[derive(Debug, Default)]
 pub struct Narrowing {
-    looks_at: Instant,
+    looked_at: Instant,
     delivered_bytes: u64,
     slow_looks: u32,
+    /// The path's, without the queue of bulk. Only a packet that left before that can show it to have become longer.
+    round_trip: Duration,
+    /// When no bulk was last under way.
+    unloaded_at: Instant,
 }
 
 impl Bulk {
@@ -64,6 +69,10 @@ impl Bulk {
         }
     }
 
+    pub fn has_placed(&self) -> bool {
+        self.placed_bytes > 0
+    }
+
     pub fn held_bytes(&self) -> usize {
         self.held_bytes
     }
@@ -74,21 +83,21 @@ impl Bulk {
 }
 
 impl Narrowing {
-    /// `delivered_bytes` counts from the port's start. `ahead_bytes` gives the bulk that live items wait behind.
-    pub fn poll(
-        &mut self,
-        now: Instant,
-        rtt: Duration,
-        delivered_bytes: u64,
-        ahead_bytes: impl FnOnce() -> u64,
-    ) -> bool {
-        if now < self.looks_at {
+    pub fn handle_answer(&mut self, now: Instant, sent_at: Instant) {
+        self.round_trip = if sent_at <= self.unloaded_at { now - sent_at } else { self.round_trip.min(now - sent_at) };
+    }
+
+    /// Says whether to recall the bulk. `delivered_bytes` counts from the port's start.
+    pub fn poll(&mut self, now: Instant, delivered_bytes: u64, outbox: &Outbox) -> bool {
+        if !outbox.has_placed_bulk() {
+            self.unloaded_at = now;
+        }
+        if now - self.looked_at < self.round_trip.max(BULK_LOOK_MIN) {
             return false;
         }
         let bytes = delivered_bytes - std::mem::replace(&mut self.delivered_bytes, delivered_bytes);
-        let is_slow = bytes > 0 && ahead_bytes() > BULK_RECALLED_BYTES_MIN.max(bytes * BULK_AHEAD_LOOKS_MAX);
-        (self.looks_at, self.slow_looks) =
-            (now + rtt.max(BULK_LOOK_MIN), if is_slow { self.slow_looks + 1 } else { 0 });
+        let is_slow = bytes > 0 && outbox.bulk_ahead_bytes() > BULK_RECALLED_BYTES_MIN.max(bytes * BULK_AHEAD_LOOKS_MAX);
+        (self.looked_at, self.slow_looks) = (now, if is_slow { self.slow_looks + 1 } else { 0 });
         self.slow_looks >= BULK_SLOW_LOOKS
     }
 }

@@ -100,6 +100,10 @@ impl Outbox {
         self.unplaced.has(lane) || self.items.iter().any(|item| item.lane == lane)
     }
 
+    pub fn has_placed_bulk(&self) -> bool {
+        self.bulk.has_placed()
+    }
+
     pub fn floor(&self) -> u64 {
         self.items.front().map_or(self.placed_end, |item| item.start)
     }

@@ -225,6 +225,7 @@ impl Port {
             return self.handle_status(now, life, status);
         }
         self.presence.handle_answer(now, sent_at, stamp);
+        self.narrowing.handle_answer(now, sent_at);
         self.guarantee.handle_answered(now, sent_at, false);
         if self.ticket == Some(ticket) {
             self.delivered_bytes += self.outbox.handle_ack(0..through);
