@@ -94,10 +94,6 @@ impl Mesh {
         -allocation_counter::measure(|| drop(port)).bytes_current
     }
 
-    pub fn has_twin_of(&self, end: NodeId) -> bool {
-        self.twins.iter().any(|&(of, _)| of == end)
-    }
-
     pub fn is_open(&self, node: NodeId, connection: Connection) -> bool {
         self.open.contains_key(&(node, connection))
     }

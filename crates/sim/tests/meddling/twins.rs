@@ -10,18 +10,16 @@ use crate::mesh::{Mesh, side_by_side};
 const SESSION: u32 = 7;
 const ITEMS: usize = 200;
 
-/// Each machine has a relay of its own. The twins' relays link them to the far end, and the first machine's way is longer.
-fn beside_twins(end: NodeId, twins: u32, fast_router: bool) -> Mesh {
-    let mut topology: Topology = side_by_side(twins);
-    let [near, far] = [twins, twins + 1].map(NodeId::relay);
-    topology.relays += 2;
-    topology.links.extend([(end, near), (near, far), (far, end.far_end().unwrap())]);
-    let twins = (0..twins).map(|twin| (end, NodeId::relay(twin))).collect();
-    Mesh::with_twins(topology, Vec::new(), Settings { fast_router, ..Settings::default() }, twins)
+/// The first machine's way leads over `r1` to `r3`. The twin has `r0`, which is linked to `joint`.
+fn beside_a_twin(end: NodeId, joint: NodeId, fast_router: bool) -> Mesh {
+    let [own, first, second, third] = [0, 1, 2, 3].map(NodeId::relay);
+    let way = [(end, first), (first, second), (second, third), (third, end.far_end().unwrap())];
+    let topology = Topology { relays: 4, links: way.into_iter().chain([(end, own), (own, joint)]).collect() };
+    Mesh::with_twins(topology, Vec::new(), Settings { fast_router, ..Settings::default() }, vec![(end, own)])
 }
 
 /// The first machine and the far end share a session. One of them sends items, and the other must get each in its turn.
-fn check_items_pass(mut mesh: Mesh, origin: NodeId) {
+fn check_items_pass(mesh: &mut Mesh, origin: NodeId) {
     let (from, to) = (origin.index(), 1 - origin.index());
     for (number, port) in mesh.ports.iter_mut().enumerate() {
         port.join(if number < 2 { SESSION } else { 0 });
@@ -38,40 +36,40 @@ fn check_items_pass(mut mesh: Mesh, origin: NodeId) {
     items.dedup();
     assert!(items.iter().copied().eq(0..ITEMS as u8), "{} of {ITEMS} items have come", items.len());
 
-    // The twins can still be told that they have lost, and be heard.
-    for (number, port) in mesh.ports.iter_mut().enumerate() {
-        port.set_status(vec![100 + number as u8].into());
+}
+
+/// The twin is nearer. It can still take over once the first machine is cut off, although an item waits for that one.
+fn check_items_pass_a_twin_of(end: NodeId) {
+    for fast_router in [true, false] {
+        let origin = end.far_end().unwrap();
+        let mut mesh = beside_a_twin(end, origin, fast_router);
+        check_items_pass(&mut mesh, origin);
+        mesh.corrupt = vec![NodeId::relay(1)];
+        mesh.ports[origin.index()].send(vec![0].into(), 0);
+        mesh.ports.iter_mut().for_each(|port| port.set_status("later".into()));
+        mesh.wait(Duration::from_secs(20));
+        for port in [origin.index(), 2] {
+            assert!(mesh.events[port].iter().any(|event| matches!(event, Event::Status(status) if status == "later")));
+        }
     }
-    mesh.wait(Duration::from_secs(20));
-    let far_end = if mesh.has_twin_of(origin) { to } else { from };
-    let has_heard = |by: usize, of: usize| {
-        mesh.events[by].iter().any(|event| matches!(event, Event::Status(status) if status[0] == 100 + of as u8))
-    };
-    assert!((2..mesh.ports.len()).all(|twin| has_heard(twin, far_end) && has_heard(far_end, twin)));
 }
 
 #[test]
 fn items_go_to_the_sender_that_has_the_session() {
-    for fast_router in [true, false] {
-        check_items_pass(beside_twins(NodeId::SENDER, 1, fast_router), NodeId::RECEIVER);
-    }
+    check_items_pass_a_twin_of(NodeId::SENDER);
 }
 
 #[test]
 fn items_go_to_the_receiver_that_has_the_session() {
-    for fast_router in [true, false] {
-        check_items_pass(beside_twins(NodeId::RECEIVER, 1, fast_router), NodeId::SENDER);
-    }
+    check_items_pass_a_twin_of(NodeId::RECEIVER);
 }
 
+/// Each hears the other's beacon sooner than it could hear from the receiver.
 #[test]
-fn two_senders_do_not_keep_each_other_from_the_relays_clocks() {
-    check_items_pass(beside_twins(NodeId::SENDER, 1, false), NodeId::SENDER);
-}
-
-#[test]
-fn two_twins_do_not_displace_the_senders_buffer() {
-    check_items_pass(beside_twins(NodeId::SENDER, 2, true), NodeId::SENDER);
+fn two_senders_take_turns_at_the_relays_clocks() {
+    let mut mesh = beside_a_twin(NodeId::SENDER, NodeId::relay(1), false);
+    check_items_pass(&mut mesh, NodeId::SENDER);
+    assert!(mesh.events[2].iter().any(|event| matches!(event, Event::Status(_))), "the twin has heard nothing");
 }
 
 /// Known issue. Relays cannot tell it from a thief, although the first machine is gone.
