@@ -96,7 +96,8 @@ impl Narrowing {
             return false;
         }
         let bytes = delivered_bytes - std::mem::replace(&mut self.delivered_bytes, delivered_bytes);
-        let is_slow = bytes > 0 && outbox.bulk_ahead_bytes() > BULK_RECALLED_BYTES_MIN.max(bytes * BULK_AHEAD_LOOKS_MAX);
+        let is_slow =
+            bytes > 0 && outbox.bulk_ahead_bytes() > BULK_RECALLED_BYTES_MIN.max(bytes * BULK_AHEAD_LOOKS_MAX);
         (self.looked_at, self.slow_looks) = (now, if is_slow { self.slow_looks + 1 } else { 0 });
         self.slow_looks >= BULK_SLOW_LOOKS
     }

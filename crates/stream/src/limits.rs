@@ -75,6 +75,10 @@ pub const RETRY_PERIOD: Duration = Duration::from_millis(250);
 pub const PROBE_PERIOD: Duration = Duration::from_secs(1);
 /// How long a sender or a receiver that has taken over may stay silent while the one before it is waiting.
 pub const TAKEOVER_PATIENCE: Duration = Duration::from_secs(5);
+/// A sender whose promise was withdrawn leaves the stream to the other for so many times as long as it held that up.
+pub const LAGGARD_RESTS: u32 = 3;
+/// Senders that have lost the promise, and are remembered. The earliest is forgotten.
+pub const LOSERS_MAX: usize = 16;
 
 /// An end believes in this many epochs for each serial of its charter. So the charter that retires a stolen key
 /// leaves room above whatever the thief has bid.

@@ -35,7 +35,6 @@ fn check_items_pass(mesh: &mut Mesh, origin: NodeId) {
     let mut items: Vec<_> = mesh.events[to].iter().filter_map(number).collect();
     items.dedup();
     assert!(items.iter().copied().eq(0..ITEMS as u8), "{} of {ITEMS} items have come", items.len());
-
 }
 
 /// The twin is nearer. It can still take over once the first machine is cut off, although an item waits for that one.

@@ -1,14 +1,13 @@
 //! The receiver's half of the handshake: one sender at a time, and only one that is alive.
 
-use std::time::Duration;
-
 use rand::Rng;
 use rand_chacha::ChaCha20Rng;
 use scree_base::{Instant, Life};
 
+use super::losers::Losers;
 use crate::StreamId;
 use crate::job::Term;
-use crate::limits::TAKEOVER_PATIENCE;
+use crate::limits::LAGGARD_RESTS;
 use crate::lineage::Generation;
 use crate::wire::{Ballot, Claim, Grant, ReceiverStatus, Session};
 
@@ -27,10 +26,9 @@ pub struct Gate {
     granted: Option<Generation>,
     /// Another sender is waiting for the holder of the promise to agree, until then.
     withdraw_at: Option<Instant>,
-    /// The last life to lose a promise that way, and how long it gets the next time.
-    laggard: Option<(Life, Duration)>,
-    /// The last life that has found that it cannot go on with this receiver, and whether it has lost the promise since.
-    stopped: Option<(Life, bool)>,
+    pub losers: Losers,
+    /// The last life that has found that it cannot go on with this receiver.
+    stopped: Option<Life>,
     sessions: u64,
     rng: ChaCha20Rng,
 }
@@ -50,7 +48,7 @@ impl Gate {
             waiting: None,
             granted: None,
             withdraw_at: None,
-            laggard: None,
+            losers: Losers::default(),
             stopped: None,
             sessions: 0,
             rng,
@@ -64,22 +62,28 @@ impl Gate {
         }
         let wins = Some(claim.ballot) >= self.promised;
         if wins {
-            self.stopped = self.stopped.map(|(life, is_barred)| (life, is_barred || life != claim.ballot.life));
-            self.withdraw_at.take_if(|_| self.promised.is_some_and(|ballot| ballot.life != claim.ballot.life));
+            let holder = self.promised.map(|ballot| ballot.life);
+            if holder != Some(claim.ballot.life) && self.losers.hold(now, claim) {
+                return false;
+            }
+            if let Some(holder) = holder.filter(|&holder| holder != claim.ballot.life) {
+                self.losers.handle_loss(now, holder, 1, self.stopped == Some(holder));
+                self.withdraw_at = None;
+            }
             self.promised = Some(claim.ballot);
             self.term.ballot = self.term.ballot.max(self.promised);
             (self.challenge, self.waiting) = (Session(self.rng.random()), Some(claim));
         } else if let Some(holder) = self.unagreed().filter(|&holder| holder != claim.ballot.life)
             && Some(claim.ballot) >= self.last_agreed()
         {
-            self.withdraw_at = self.withdraw_at.or(Some(now + self.patience(holder)));
+            self.withdraw_at = self.withdraw_at.or(Some(now + self.losers.patience(holder)));
         }
         wins
     }
 
     /// Its sender has stopped, and gets no further promise.
     pub fn is_barred(&self, claim: Claim) -> bool {
-        self.stopped == Some((claim.ballot.life, true))
+        self.losers.is_barred(claim.ballot.life)
     }
 
     /// Whether the claim is current, and would take the stream from another life.
@@ -98,15 +102,14 @@ impl Gate {
     /// is only slow, it bids again and gets twice as long.
     pub fn handle_timeout(&mut self, now: Instant) -> bool {
         let Some(holder) = self.withdraw_at.take_if(|at| *at <= now).and(self.unagreed()) else { return false };
-        self.laggard = Some((holder, 2 * self.patience(holder)));
-        self.stopped = self.stopped.map(|(life, is_barred)| (life, is_barred || life == holder));
+        self.losers.handle_loss(now, holder, LAGGARD_RESTS, self.stopped == Some(holder));
         (self.promised, self.withdrawn_epoch) = (self.last_agreed(), self.highest_epoch());
         (self.challenge, self.waiting) = (Session(self.rng.random()), None);
         true
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
-        self.withdraw_at
+        self.withdraw_at.into_iter().chain(self.losers.poll_timeout()).min()
     }
 
     /// `None` while a claim waits. The sender would answer the new challenge, and so undo its own claim.
@@ -125,12 +128,12 @@ impl Gate {
     /// The holder of the promise has found that the logs agree. That goes to disk ahead of its first batch.
     pub fn note_agreed(&mut self) {
         (self.term.agreed, self.withdraw_at) = (self.promised, None);
-        self.stopped.take_if(|(life, _)| self.promised.is_some_and(|ballot| ballot.life == *life));
+        self.stopped.take_if(|life| self.promised.is_some_and(|ballot| ballot.life == *life));
     }
 
     /// The holder of the promise has found that they do not. Once it has lost the promise, it gets no other.
     pub fn note_stopped(&mut self) {
-        self.stopped = self.unagreed().map(|holder| (holder, false)).or(self.stopped);
+        self.stopped = self.unagreed().or(self.stopped);
     }
 
     pub fn handle_displaced(&mut self, challenge: Session) {
@@ -172,9 +175,5 @@ impl Gate {
 
     fn unagreed(&self) -> Option<Life> {
         self.promised.filter(|_| self.promised != self.last_agreed()).map(|ballot| ballot.life)
-    }
-
-    fn patience(&self, holder: Life) -> Duration {
-        self.laggard.filter(|&(life, _)| life == holder).map_or(TAKEOVER_PATIENCE, |(_, patience)| patience)
     }
 }

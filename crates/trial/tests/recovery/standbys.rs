@@ -51,6 +51,55 @@ fn a_sender_that_has_stopped_does_not_take_the_stream_from_a_later_start() -> Ou
     Ok(())
 }
 
+/// N40. Each in turn has the mesh for a second, or until its bid has won.
+#[test]
+fn two_new_senders_do_not_outbid_each_other_for_ever() -> Outcome {
+    const TURN: Duration = Duration::from_secs(1);
+    let world = &mut world()?;
+    world.add_site(world.sites[0].host.disk.snapshot());
+    (0..2).for_each(|site| world.start_sender(site).unwrap());
+    let (started, is_running) = (world.now, |site: &Site| site.host.report().unwrap().state == State::Running);
+    for waiting in (0..2).cycle() {
+        if world.sites.iter().any(is_running) {
+            break;
+        }
+        assert!(world.now < started + PATIENCE, "neither has the stream at epoch {}", receiver(world).report().epoch);
+        let (epoch, ends_at) = (receiver(world).report().epoch, world.now + TURN);
+        (world.sites[waiting].host.paused_until, world.sites[1 - waiting].host.paused_until) = (ends_at, world.now);
+        world.run_until("a bid", |world| world.now >= ends_at || receiver(world).report().epoch > epoch)?;
+    }
+    Ok(())
+}
+
+/// Its statuses pass, as those of a machine do that relays have no address for. The checkpoint never reaches it.
+#[test]
+fn a_sender_that_cannot_get_through_its_handshake_leaves_most_of_the_time_to_one_that_works() -> Outcome {
+    let world = &mut world()?;
+    world.followers.clear();
+    world.back.bytes_per_s = Some(1);
+    world.add_site(SimDisk::default());
+    world.start_sender(1).unwrap();
+    let saving_s = seconds_with_a_save(world, 60)?;
+    assert!(saving_s > 30, "messages were saved in {saving_s} seconds of 60");
+    Ok(())
+}
+
+#[test]
+fn two_senders_that_have_stopped_do_not_keep_out_the_current_one() -> Outcome {
+    let world = &mut world()?;
+    let mut old = vec![displace_sender(world)?, displace_sender(world)?];
+    old.iter_mut().for_each(|site| site.host.kill());
+    let current = std::mem::replace(&mut world.sites, old).remove(0);
+    restart_receiver_on(world, SimDisk::default());
+    world.followers.clear();
+    (0..2).for_each(|site| world.start_sender(site).unwrap());
+    world.run_until("both stops", |world| world.sites.iter().all(|site| site.host.report().unwrap().stop.is_some()))?;
+    world.sites.insert(0, current);
+    world.run_for(PATIENCE)?;
+    assert_eq!(seconds_with_a_save(world, 20)?, 20);
+    Ok(())
+}
+
 /// It would fence the only copy. The refill takes far longer than anybody waits for a silent end.
 #[test]
 fn an_old_sender_takes_over_only_once_the_receiver_has_been_refilled() -> Outcome {
@@ -787,6 +836,18 @@ fn demand_that_nothing_is_saved(sender: Host<Sender>, receiver: Host<Receiver>, 
     super::sender(world).handle_submit("late", 1, &[b"close 4"]);
     world.run_for(PATIENCE).unwrap();
     assert_eq!(sender_report(world).saved_through, saved, "a saved position was given to another message");
+}
+
+/// At the first sender, in the next so many.
+fn seconds_with_a_save(world: &mut World, seconds: usize) -> Result<usize, Violation> {
+    let mut saved = vec![sender_report(world).saved_through];
+    world.load = 0.05;
+    for _ in 0..seconds {
+        world.run_for(Duration::from_secs(1))?;
+        saved.push(sender_report(world).saved_through);
+    }
+    saved.dedup();
+    Ok(saved.len() - 1)
 }
 
 /// Gives the first sender, which has heard nothing of the standby or of what that has saved.
