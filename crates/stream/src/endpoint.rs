@@ -39,6 +39,6 @@ pub enum PortCall {
     /// Forget those of the bulk lane.
     ClearBulk,
     /// Items are for the far end that has joined this session too, and not for another machine with its key. 0 is none.
-    Join(u32),
+    Join(u16),
     SetStatus(Bytes),
 }

@@ -48,7 +48,7 @@ impl Outbox {
     }
 
     pub fn begin(&mut self, session: Session) {
-        self.calls.push_back(PortCall::Join(session.0 as u32));
+        self.calls.push_back(PortCall::Join((session.0 as u16).max(1)));
     }
 
     pub fn handle_probed(&mut self, items: PerLane<u64>) {

@@ -186,14 +186,12 @@ pub struct Loss {
 /// Asks for the batches that cover some positions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Want {
-    /// Rises with each new want. Under one id the other fields never fall.
+    /// Rises with each new want, which voids the earlier ones. Under one id the other fields never fall.
     pub id: u64,
     pub first: u64,
     pub last: u64,
     /// How much may be sent for it in all, so far.
     pub credit_bytes: u64,
-    /// A reader waits for it, so what is still to be sent for earlier wants is to be withdrawn.
-    pub is_urgent: bool,
 }
 
 pub struct Item {

@@ -46,7 +46,7 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
         floors,
         has_holes: true,
         loss,
-        want: Some(Want { id: 5, first: 6, last: 7, credit_bytes: 8, is_urgent: true }),
+        want: Some(Want { id: 5, first: 6, last: 7, credit_bytes: 8 }),
         refusals_version: 1,
     };
     let (verdict, echo) = (Verdict::Open(Extent { due: 9, head: 10, is_far_old: true }), Echo::default());

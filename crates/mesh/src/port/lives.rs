@@ -19,7 +19,7 @@ struct Known {
     life: Life,
     /// Of its newest status.
     version: u64,
-    session: u32,
+    session: u16,
     /// It ran before the first of these times, and after the second.
     heard_at: Instant,
     alive_at: Instant,
@@ -47,19 +47,19 @@ impl Lives {
         self.0.iter_mut().filter(|known| known.life == life).for_each(|known| known.alive_at = known.alive_at.max(at));
     }
 
-    pub fn partner(&self, session: u32) -> Option<Life> {
+    pub fn partner(&self, session: u16) -> Option<Life> {
         self.in_session(session).map(|partner| partner.life)
     }
 
     /// The partner's successor is none, so a restart costs no path its standing.
-    pub fn twins(&self, session: u32) -> impl Iterator<Item = Life> {
+    pub fn twins(&self, session: u16) -> impl Iterator<Item = Life> {
         let partner = self.in_session(session);
         let is_beside = |one: &Known, other: &Known| one.alive_at > other.heard_at && other.alive_at > one.heard_at;
         let is_twin = move |it: &&Known| it.session != session && partner.is_some_and(|partner| is_beside(it, partner));
         self.0.iter().filter(is_twin).map(|twin| twin.life)
     }
 
-    fn in_session(&self, session: u32) -> Option<&Known> {
+    fn in_session(&self, session: u16) -> Option<&Known> {
         self.0.iter().find(|known| known.session == session && session != 0)
     }
 }

@@ -7,7 +7,7 @@ use scree_mesh::{Event, Settings};
 
 use crate::mesh::{Mesh, side_by_side};
 
-const SESSION: u32 = 7;
+const SESSION: u16 = 7;
 const ITEMS: usize = 200;
 
 /// The first machine's way leads over `r1` to `r3`. The twin has `r0`, which is linked to `joint`.

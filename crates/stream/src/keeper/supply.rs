@@ -17,6 +17,8 @@ pub struct Supply {
     sent_bytes: u64,
     /// A fetch is out, or has failed.
     is_fetching: bool,
+    /// What was sent for an earlier want may still be waiting in the port.
+    is_superseding: bool,
 }
 
 impl Supply {
@@ -26,7 +28,9 @@ impl Supply {
                 (old.first, old.last) = (old.first.max(new.first), old.last.max(new.last));
                 old.credit_bytes = old.credit_bytes.max(new.credit_bytes);
             }
-            (old, Some(new)) if old.is_none_or(|old| new.id > old.id) => *self = Supply { want, ..Supply::default() },
+            (old, Some(new)) if old.is_none_or(|old| new.id > old.id) => {
+                *self = Supply { want, is_superseding: old.is_some(), ..Supply::default() };
+            }
             _ => {}
         }
     }
@@ -42,7 +46,7 @@ impl Supply {
         // Otherwise they were fetched for an earlier want or session.
         let Some(want) = self.want.as_mut().filter(|_| self.is_fetching) else { return };
         self.is_fetching = false;
-        if std::mem::take(&mut want.is_urgent) {
+        if std::mem::take(&mut self.is_superseding) {
             outbox.withdraw_refills(session);
         }
         for (refill, body) in found {
