@@ -24,6 +24,7 @@ The tester's case now refills all 101 MB in about 70 s.
 Where a long path does narrow, the recall takes three round trips. Relays that lengthen the round trip can put it off in the same way.
 
 **Attacked.** The tester's case passes, with 101 MB. But where the round trip grew to 3.2 s while the sender kept running, the refill got under 5 MB in its first 100 s (3 of 3), and only then picked up. Without live messages it had all 101 MB in 80 s.
-By reading, only an answer to a flood raises the round trip that the recall counts in.
+The round trip that the recall counted in was the turns', which only an answer to a flood raises.
 
-**Open.** The simulator shows that too: 1.5 MB in the refill's first 40 s, and all 64 MB without live messages. `live_messages_do_not_slow_a_refill_on_a_path_that_has_become_long` is expected to fail.
+It now has its own. Any answer lowers that, and one to a packet that left before any bulk was under way sets it. `live_messages_do_not_slow_a_refill_on_a_path_that_has_become_long` got 1.5 MB in the refill's first 40 s without that, and demands 20.
+A path that becomes long in the midst of a refill still costs one recall.
