@@ -33,6 +33,8 @@ pub const COMMIT_BYTES_MAX: usize = 4 << 20;
 
 /// Refill under way, which each end may hold in memory: 100 MB/s over a round trip of 80 ms.
 pub const REFILL_BYTES_MAX: u64 = 8 << 20;
+/// A reader waits this long behind that, before it is withdrawn.
+pub const READER_PATIENCE: Duration = Duration::from_secs(3);
 /// What one background job reads for the far end, so that the other chores get their turn.
 pub const FETCH_BYTES_MAX: usize = 1 << 20;
 
@@ -85,6 +87,10 @@ pub const PROBE_PERIOD: Duration = Duration::from_secs(1);
 pub const CLAIMS_MAX: usize = 10_000;
 /// How long a sender or a receiver that has taken over may stay silent while the one before it is waiting.
 pub const TAKEOVER_PATIENCE: Duration = Duration::from_secs(5);
+/// A sender whose promise was withdrawn leaves the stream to the other for so many times as long as it held that up.
+pub const LAGGARD_RESTS: u32 = 3;
+/// Senders that have lost the promise, and are remembered. The earliest is forgotten.
+pub const LOSERS_MAX: usize = 16;
 
 /// An end believes in this many epochs for each serial of its charter. So the charter that retires a stolen key
 /// leaves room above whatever the thief has bid.

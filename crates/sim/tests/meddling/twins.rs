@@ -1,10 +1,75 @@
-//! A sender that has the first machine's key, and another address.
+//! Endpoints that have the first machine's key, and another address.
 
 use std::time::Duration;
 
-use scree_base::NodeId;
+use scree_base::{NodeId, Topology};
+use scree_mesh::{Event, Settings};
 
 use crate::mesh::{Mesh, side_by_side};
+
+const SESSION: u16 = 7;
+const ITEMS: usize = 200;
+
+/// The first machine's way leads over `r1` to `r3`. The twin has `r0`, which is linked to `joint`.
+fn beside_a_twin(end: NodeId, joint: NodeId, fast_router: bool) -> Mesh {
+    let [own, first, second, third] = [0, 1, 2, 3].map(NodeId::relay);
+    let way = [(end, first), (first, second), (second, third), (third, end.far_end().unwrap())];
+    let topology = Topology { relays: 4, links: way.into_iter().chain([(end, own), (own, joint)]).collect() };
+    Mesh::with_twins(topology, Vec::new(), Settings { fast_router, ..Settings::default() }, vec![(end, own)])
+}
+
+/// The first machine and the far end share a session. One of them sends items, and the other must get each in its turn.
+fn check_items_pass(mesh: &mut Mesh, origin: NodeId) {
+    let (from, to) = (origin.index(), 1 - origin.index());
+    for (number, port) in mesh.ports.iter_mut().enumerate() {
+        port.join(if number < 2 { SESSION } else { 0 });
+        port.set_status(vec![number as u8].into());
+    }
+    mesh.wait(Duration::from_secs(20));
+    for item in 0..ITEMS {
+        mesh.ports[from].send(vec![item as u8; 20_000].into(), 0);
+        mesh.wait(Duration::from_millis(100));
+    }
+    mesh.wait(Duration::from_secs(10));
+    let number = |event: &Event| if let Event::Item(item) = event { Some(item.clone().join()[0]) } else { None };
+    let mut items: Vec<_> = mesh.events[to].iter().filter_map(number).collect();
+    items.dedup();
+    assert!(items.iter().copied().eq(0..ITEMS as u8), "{} of {ITEMS} items have come", items.len());
+}
+
+/// The twin is nearer. It can still take over once the first machine is cut off, although an item waits for that one.
+fn check_items_pass_a_twin_of(end: NodeId) {
+    for fast_router in [true, false] {
+        let origin = end.far_end().unwrap();
+        let mut mesh = beside_a_twin(end, origin, fast_router);
+        check_items_pass(&mut mesh, origin);
+        mesh.corrupt = vec![NodeId::relay(1)];
+        mesh.ports[origin.index()].send(vec![0].into(), 0);
+        mesh.ports.iter_mut().for_each(|port| port.set_status("later".into()));
+        mesh.wait(Duration::from_secs(20));
+        for port in [origin.index(), 2] {
+            assert!(mesh.events[port].iter().any(|event| matches!(event, Event::Status(status) if status == "later")));
+        }
+    }
+}
+
+#[test]
+fn items_go_to_the_sender_that_has_the_session() {
+    check_items_pass_a_twin_of(NodeId::SENDER);
+}
+
+#[test]
+fn items_go_to_the_receiver_that_has_the_session() {
+    check_items_pass_a_twin_of(NodeId::RECEIVER);
+}
+
+/// Each hears the other's beacon sooner than it could hear from the receiver.
+#[test]
+fn two_senders_take_turns_at_the_relays_clocks() {
+    let mut mesh = beside_a_twin(NodeId::SENDER, NodeId::relay(1), false);
+    check_items_pass(&mut mesh, NodeId::SENDER);
+    assert!(mesh.events[2].iter().any(|event| matches!(event, Event::Status(_))), "the twin has heard nothing");
+}
 
 /// Known issue. Relays cannot tell it from a thief, although the first machine is gone.
 #[test]

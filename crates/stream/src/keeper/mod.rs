@@ -82,6 +82,8 @@ struct Exchange {
     has_sent_ages: bool,
     /// What the far end has said that it lacks. The next session asks again, since its disk may have been restored.
     absent: Spans,
+    /// It said so after this many [`Kind::Found`].
+    far_finds: u32,
     pull: Option<Pull>,
     supply: Supply,
 }
@@ -134,6 +136,7 @@ impl Keeper {
             sent_refusals_version: 0,
             has_sent_ages: false,
             absent,
+            far_finds: 0,
             pull: None,
             supply,
         });
@@ -187,18 +190,24 @@ impl Keeper {
     }
 
     pub fn handle_refill(&mut self, refill: Refill, body: Bytes) {
-        let Some(Exchange { pull: Some(pull), absent, .. }) = &mut self.exchange else { return };
+        self.handle_found(refill.finds);
+        let Some(Exchange { pull: Some(pull), absent, far_finds, .. }) = &mut self.exchange else { return };
         self.retention.floors.raise(refill.floors);
         // The far end has got some of that back, so the rest is a hole like any other until it has answered.
         if let Some(lost) = self.retention.lost.around(refill.first).filter(|_| !body.is_empty()) {
             self.retention.lost.remove(Span::new(refill.first, lost.last));
         }
-        pull.handle_refill(refill, body, absent);
+        if body.is_empty() && refill.finds == *far_finds && refill.want == pull.want().id {
+            absent.insert(Span::new(refill.first, refill.last));
+        }
+        pull.handle_refill(refill, body);
         self.find_holes();
     }
 
-    pub fn handle_found(&mut self) {
-        self.exchange.iter_mut().for_each(|exchange| exchange.absent = Spans::default());
+    pub fn handle_found(&mut self, finds: u32) {
+        if let Some(exchange) = self.exchange.as_mut().filter(|exchange| finds > exchange.far_finds) {
+            (exchange.absent, exchange.far_finds) = (Spans::default(), finds);
+        }
     }
 
     pub fn handle_ages(&mut self, body: &Bytes) -> Result<(), Broken> {
@@ -254,7 +263,7 @@ impl Keeper {
         self.awaited = if inventory.awaited > 0 { inventory.awaited } else { self.awaited };
         if let Some(exchange) = self.exchange.as_ref().filter(|it| it.is_open && inventory.finds > self.inventory.finds)
         {
-            outbox.send(exchange.session, Kind::Found, Bytes::new(), 0);
+            outbox.send(exchange.session, Kind::Found(inventory.finds), Bytes::new(), 0);
         }
         (self.inventory, self.has_looked_for_holes) = (inventory, true);
         self.find_holes();
@@ -272,7 +281,7 @@ impl Keeper {
         if self.job.is_some() {
             return None;
         }
-        self.choose_pull();
+        self.choose_pull(now);
         let owed =
             self.poll_comparison().or_else(|| self.refill(saved.filter(|_| self.schedule.is_refills_turn(now))?));
         let chore =
@@ -456,7 +465,7 @@ impl Keeper {
     }
 
     /// Refills the oldest hole first, unless a reader is waiting further on.
-    fn choose_pull(&mut self) {
+    fn choose_pull(&mut self, now: Instant) {
         let floor = self.floor();
         let Some(exchange) = self.exchange.as_mut().filter(|exchange| exchange.is_open) else { return };
         let mut holes = self.holes.without(&exchange.absent);
@@ -465,6 +474,10 @@ impl Keeper {
         exchange.pull.take_if(|pull| pull.is_over());
         if let (Some(pull), Some(urgent)) = (&mut exchange.pull, urgent) {
             pull.skip_to(urgent);
+            if pull.poll_overdue(now) {
+                self.wants += 1;
+                pull.hurry(self.wants);
+            }
         }
         if let (None, Some(span)) = (&exchange.pull, urgent.or(holes.iter().next())) {
             self.wants += 1;

@@ -1,11 +1,12 @@
 //! The asking side of a refill.
 
 use bytes::Bytes;
-use scree_log::{Span, Spans};
+use scree_base::Instant;
+use scree_log::Span;
 
 use crate::Mark;
 use crate::job::Chore;
-use crate::limits::REFILL_BYTES_MAX;
+use crate::limits::{READER_PATIENCE, REFILL_BYTES_MAX};
 use crate::wire::{Refill, Want};
 
 /// One want. It waits for as long as its session lasts, and keeps what arrives until that is written.
@@ -18,12 +19,14 @@ pub struct Pull {
     writing: usize,
     /// Fewer after a failure, since the disk may have room for few.
     writing_max: usize,
+    /// Since when a reader has waited beyond `next`.
+    skipped_at: Option<Instant>,
 }
 
 impl Pull {
     pub fn new(id: u64, span: Span) -> Pull {
         let want = Want { id, first: span.first, last: span.last, credit_bytes: REFILL_BYTES_MAX };
-        Pull { want, next: span.first, arrived: Vec::new(), writing: 0, writing_max: usize::MAX }
+        Pull { want, next: span.first, arrived: Vec::new(), writing: 0, writing_max: usize::MAX, skipped_at: None }
     }
 
     pub fn want(&self) -> Want {
@@ -37,15 +40,25 @@ impl Pull {
         }
     }
 
-    /// Positions that the far end lacks go into `absent`.
-    pub fn handle_refill(&mut self, refill: Refill, body: Bytes, absent: &mut Spans) {
+    /// Whether a reader has waited too long behind what was on its way when the want skipped to it.
+    pub fn poll_overdue(&mut self, now: Instant) -> bool {
+        self.skipped_at = (self.next < self.want.first).then(|| self.skipped_at.unwrap_or(now));
+        self.skipped_at.is_some_and(|at| now - at >= READER_PATIENCE)
+    }
+
+    /// Asks for the rest anew, and gives up what is on its way. On a narrow path that is the work of minutes.
+    pub fn hurry(&mut self, id: u64) {
+        let held_bytes: u64 = self.arrived.iter().map(|(_, body)| body.len() as u64).sum();
+        self.want = Want { id, credit_bytes: REFILL_BYTES_MAX.saturating_sub(held_bytes), ..self.want };
+        (self.next, self.skipped_at) = (self.want.first, None);
+    }
+
+    pub fn handle_refill(&mut self, refill: Refill, body: Bytes) {
         if refill.want != self.want.id {
             return;
         }
         self.next = refill.last.saturating_add(1);
-        if body.is_empty() {
-            absent.insert(Span::new(refill.first, refill.last));
-        } else {
+        if !body.is_empty() {
             self.arrived.push((refill, body));
         }
     }

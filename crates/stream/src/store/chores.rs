@@ -149,17 +149,17 @@ impl Chores {
     }
 
     fn fetch(&mut self, want: u64, span: Span, bytes_wanted: usize) -> io::Result<Vec<(Refill, Bytes)>> {
-        let (mut found, mut bytes, floors) = (Vec::new(), 0, self.memory.floors());
+        let (mut found, mut bytes, floors, finds) = (Vec::new(), 0, self.memory.floors(), self.retries.finds);
         self.fetcher.seek(span.first);
         while bytes < bytes_wanted && span.contains(self.fetcher.position()) {
             let first = self.fetcher.position();
             let Some(record) = self.fetcher.read()? else {
                 let last = self.log.held().at_or_after(first).map_or(span.last, |held| span.last.min(held.first - 1));
-                found.extend((first <= last).then_some((Refill { want, first, last, floors }, Bytes::new())));
+                found.extend((first <= last).then_some((Refill { want, first, last, floors, finds }, Bytes::new())));
                 break;
             };
             bytes += record.body.len();
-            found.push((Refill { want, first, last: record.span.last, floors }, record.body));
+            found.push((Refill { want, first, last: record.span.last, floors, finds }, record.body));
         }
         self.fetcher.rest();
         Ok(found)

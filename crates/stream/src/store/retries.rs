@@ -16,7 +16,7 @@ pub struct Retries {
     rest: u32,
     until_pass: u32,
     /// How often something has turned out to be intact.
-    pub finds: u64,
+    pub finds: u32,
 }
 
 impl Retries {
@@ -38,7 +38,7 @@ impl Retries {
                 break;
             };
             self.next = tried.last + 1;
-            self.finds += u64::from(is_found);
+            self.finds = self.finds.saturating_add(is_found.into());
             if !is_found {
                 break;
             }
