@@ -36,10 +36,19 @@ impl Outbox {
         self.lanes[lane] = Numbering { sent: number + 1, unconfirmed: Some(session), probe_at: None };
     }
 
+    pub fn withdraw_refills(&mut self, session: Session) {
+        self.calls.push_back(PortCall::ClearBulk);
+        self.send(session, Kind::Withdrawn, Bytes::new(), 0);
+    }
+
     /// Ends the session.
     pub fn clear(&mut self) {
-        *self =
-            Outbox { calls: [PortCall::Clear].into(), status: std::mem::take(&mut self.status), ..Outbox::default() };
+        let calls = [PortCall::Clear, PortCall::Join(0)].into();
+        *self = Outbox { calls, status: std::mem::take(&mut self.status), ..Outbox::default() };
+    }
+
+    pub fn begin(&mut self, session: Session) {
+        self.calls.push_back(PortCall::Join((session.0 as u16).max(1)));
     }
 
     pub fn handle_probed(&mut self, items: PerLane<u64>) {

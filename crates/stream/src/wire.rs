@@ -198,7 +198,7 @@ pub struct Loss {
 /// Asks for the batches that cover some positions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Want {
-    /// Rises with each new want. Under one id the other fields never fall.
+    /// Rises with each new want, which voids the earlier ones. Under one id the other fields never fall.
     pub id: u64,
     pub first: u64,
     pub last: u64,
@@ -231,6 +231,12 @@ pub enum Kind {
     Bridge,
     /// The sender has no more of those. The receiver goes on as far as it can and ends the session, or else stops so.
     Bridged(Stop),
+    /// Has no body. Some of what this end has answered that it lacks has turned out to be intact, for this often.
+    Found(u32),
+    /// The body says how long ago positions were saved, for an end that is being refilled with them.
+    Ages,
+    /// Has no body. The refills before it were withdrawn, and need not arrive.
+    Withdrawn,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -247,13 +253,15 @@ pub struct Refill {
     pub last: u64,
     /// The giver's. An item can overtake the status, and what was pruned must not be taken for lost.
     pub floors: Floors,
+    /// As in [`Kind::Found`], which can overtake this item in turn.
+    pub finds: u32,
 }
 
 impl Kind {
     /// A refill answers a want and depends on no other item, so it need not keep its place among them.
     pub fn lane(&self) -> Lane {
         match self {
-            Kind::Refill(_) => Lane::Bulk,
+            Kind::Refill(_) | Kind::Withdrawn => Lane::Bulk,
             Kind::Probe(lane) => *lane,
             _ => Lane::Live,
         }

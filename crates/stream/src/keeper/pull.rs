@@ -1,11 +1,12 @@
 //! The asking side of a refill.
 
 use bytes::Bytes;
-use scree_log::{Span, Spans};
+use scree_base::Instant;
+use scree_log::Span;
 
 use crate::Mark;
 use crate::job::Chore;
-use crate::limits::REFILL_BYTES_MAX;
+use crate::limits::{READER_PATIENCE, REFILL_BYTES_MAX};
 use crate::wire::{Refill, Want};
 
 /// One want. It waits for as long as its session lasts, and keeps what arrives until that is written.
@@ -16,12 +17,16 @@ pub struct Pull {
     arrived: Vec<(Refill, Bytes)>,
     /// How many of `arrived` are in the job that is out, or that failed.
     writing: usize,
+    /// Fewer after a failure, since the disk may have room for few.
+    writing_max: usize,
+    /// Since when a reader has waited beyond `next`.
+    skipped_at: Option<Instant>,
 }
 
 impl Pull {
     pub fn new(id: u64, span: Span) -> Pull {
         let want = Want { id, first: span.first, last: span.last, credit_bytes: REFILL_BYTES_MAX };
-        Pull { want, next: span.first, arrived: Vec::new(), writing: 0 }
+        Pull { want, next: span.first, arrived: Vec::new(), writing: 0, writing_max: usize::MAX, skipped_at: None }
     }
 
     pub fn want(&self) -> Want {
@@ -35,15 +40,25 @@ impl Pull {
         }
     }
 
-    /// Positions that the far end lacks go into `absent`.
-    pub fn handle_refill(&mut self, refill: Refill, body: Bytes, absent: &mut Spans) {
+    /// Whether a reader has waited too long behind what was on its way when the want skipped to it.
+    pub fn poll_overdue(&mut self, now: Instant) -> bool {
+        self.skipped_at = (self.next < self.want.first).then(|| self.skipped_at.unwrap_or(now));
+        self.skipped_at.is_some_and(|at| now - at >= READER_PATIENCE)
+    }
+
+    /// Asks for the rest anew, and gives up what is on its way. On a narrow path that is the work of minutes.
+    pub fn hurry(&mut self, id: u64) {
+        let held_bytes: u64 = self.arrived.iter().map(|(_, body)| body.len() as u64).sum();
+        self.want = Want { id, credit_bytes: REFILL_BYTES_MAX.saturating_sub(held_bytes), ..self.want };
+        (self.next, self.skipped_at) = (self.want.first, None);
+    }
+
+    pub fn handle_refill(&mut self, refill: Refill, body: Bytes) {
         if refill.want != self.want.id {
             return;
         }
         self.next = refill.last.saturating_add(1);
-        if body.is_empty() {
-            absent.insert(Span::new(refill.first, refill.last));
-        } else {
+        if !body.is_empty() {
             self.arrived.push((refill, body));
         }
     }
@@ -51,19 +66,23 @@ impl Pull {
     pub fn poll_fill(&mut self, saved: Mark) -> Option<Chore> {
         let mut runs = self.arrived.chunk_by(|(one, _), (next, _)| one.last.saturating_add(1) == next.first);
         let run = runs.next().filter(|_| self.writing == 0)?;
+        let run = &run[..run.len().min(self.writing_max)];
         self.writing = run.len();
         Some(Chore::Fill { batches: run.iter().map(|(_, body)| body.clone()).collect(), saved })
     }
 
     /// Renews the credit.
     pub fn note_written(&mut self) {
+        self.writing_max = self.writing_max.saturating_mul(2);
         let written = self.arrived.drain(..std::mem::take(&mut self.writing));
         self.want.credit_bytes += written.map(|(_, body)| body.len() as u64).sum::<u64>();
     }
 
     /// Only while no job is out.
     pub fn allow_retry(&mut self) {
-        self.writing = 0;
+        if self.writing > 0 {
+            (self.writing_max, self.writing) = (self.writing.div_ceil(2), 0);
+        }
     }
 
     pub fn is_over(&self) -> bool {
