@@ -85,7 +85,7 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
     let (stream, promised, granted) = (Some(STREAM), Some(ballot), Some(generation));
     let idle =
         ReceiverStatus { stream, promised, agreed: None, withdrawn_epoch: 1, challenge: session, granted, grant: None };
-    let refill = Kind::Refill(Refill { want: 5, first: 1, last: 2, floors });
+    let refill = Kind::Refill(Refill { want: 5, first: 1, last: 2, floors, finds: 3 });
     let item = |kind| Item { session, number: 18, kind, body: first_batch().into() }.encode().join().into();
     vec![
         encode(&SenderStatus {
