@@ -32,3 +32,6 @@ Either history may be the true one, so it does not choose (`a_backup_of_another_
 **Attacked.** With real processes, either end started in 24 MB under a backup that was copied over 320 MB. Eight runs under load, with 506 steps, mixed such restores with updated backups, rotted milestones, empty disks and kills, and lost or changed no message.
 
 **Attacked.** With real processes, either end refused a backup of another history over 3 MB of log with a window of 256 KiB, and went on from an empty folder. Backups of its own history from before the first message were not refused.
+
+A tester of the operator's tools restored a backup over a receiver's short log, beside an empty sender. That left a gap in the only copy, and the stop for it had no way out but a folder of the sender.
+The stop is right, and an overrule should not delete what follows the gap. The guide now has the steps to give that up by hand, and `an_operator_can_give_up_what_follows_a_gap...` follows them.

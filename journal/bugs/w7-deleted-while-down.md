@@ -53,3 +53,8 @@ The anchor cannot tell either. It knows that the log went further, which is wher
 `rsync --delete` from that backup removes just those two files, and leaves all others as they are.
 
 **Attacked.** With real processes the last segment was deleted, cut and zeroed at three places, and overwritten, both open and sealed. The sender stopped each time but one: with random bytes from the middle of an open file on, it went on and named the positions as `unsaved_lost`. After both disks were rolled back, that also named saved positions as never saved. No power cut was played. These runs came before the sender noted receipts, and the open file gave the same results afterwards.
+
+## Sequel: the warning came too late
+
+A tester of the operator's tools read that `unsaved_lost` was named only once the restored backlog was saved. The anchor has forgotten those positions by then, so a restart in between named nothing.
+They are now named as soon as the logs agree (`they_are_named_before_the_backups_own_backlog_is_saved`, which failed before). A sender that is killed within the second before it logs that still says nothing.

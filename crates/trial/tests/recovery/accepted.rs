@@ -193,6 +193,24 @@ fn accepted_messages_that_go_with_a_folder_are_named() -> Outcome {
     Ok(())
 }
 
+/// The anchor has forgotten them by then, so a later start could not name them.
+#[test]
+fn they_are_named_before_the_backups_own_backlog_is_saved() -> Outcome {
+    let (world, disk) = &mut world_with_last_words()?;
+    world.twins.guests.push("bulk");
+    assert_eq!(sender(world).handle_submit("bulk", 1, &vec![[7; PAYLOAD_BYTES_MAX]; 10]), None);
+    run_commits(world);
+    let (backup, head) = (disk.snapshot(), sender_report(world).synced_through);
+    assert_eq!(sender(world).handle_submit("last", 2, &[b"x"]), None);
+    run_commits(world);
+    world.forward.bytes_per_s = Some(10_000);
+    restart_sender_on(world, backup);
+    world.run_for(A_WHILE)?;
+    let Report { state, unsaved_lost, .. } = sender_report(world);
+    assert_eq!((state, unsaved_lost.iter().next()), (State::CatchingUp, Some(Span::new(head + 1, head + 1))));
+    Ok(())
+}
+
 /// Known issue. The next test shows why no fix is possible.
 #[test]
 #[should_panic(expected = "an accepted message has gone in silence")]

@@ -140,6 +140,36 @@ fn a_slow_backup_with_the_last_generation_refills_no_empty_sender() -> Outcome {
     Ok(())
 }
 
+/// A backup is restored over a folder that has lost a file, and the sender's folder is lost. The steps are the guide's.
+#[test]
+fn an_operator_can_give_up_what_follows_a_gap_in_the_receivers_only_copy() -> Outcome {
+    let world = &mut World::new(1, settings(), 0);
+    world.followers.clear();
+    world.twins.guests = vec!["early", "late"];
+    let (disk, mut backup) = (world.receiver.disk.clone(), SimDisk::default());
+    for seq in 1..=3 {
+        world.run_until("health", |world| world.is_healthy())?;
+        assert_eq!(sender(world).handle_submit("early", seq, &[[7; 2000]]), None);
+        world.run_for(A_WHILE)?;
+        backup = if seq == 1 { disk.snapshot() } else { backup };
+    }
+    world.receiver.kill();
+    disk.remove(disk.list().unwrap().iter().find(|name| name.starts_with("00000000000000000002-")).unwrap()).unwrap();
+    copy(&backup, &disk, is_small);
+    world.start_receiver().unwrap();
+    restart_sender_on(world, SimDisk::default());
+    assert_eq!(await_stop(world)?, Stop::Lost { first: 2, last: 3 });
+
+    world.receiver.kill();
+    let is_kept = |name: &str| is_small(name) || name.contains("-00000000000000000001-");
+    disk.list().unwrap().iter().filter(|name| !is_kept(name)).for_each(|name| disk.remove(name).unwrap());
+    overrule(Arc::new(disk), Arc::new(world.receiver.anchor.clone())).unwrap();
+    world.start_receiver().unwrap();
+    world.run_until("two copies", |world| world.is_healthy())?;
+    assert_eq!(Vec::from_iter(sender_report(world).rolled_back.iter()), [Span::new(2, 3)]);
+    Ok(())
+}
+
 /// It holds one file under its open name and its sealed one.
 #[test]
 fn a_backup_that_was_updated_without_deleting_can_be_restored() -> Outcome {
