@@ -23,3 +23,10 @@ Every read asks. One that may be behind is served without the answer, but is not
 That wait.
 
 **Attacked.** Six followers at a displaced receiver each got just their messages once it was taken back, and one with a forged mark was refused. With a sender, a read beyond the end is refused at once. As before the fix, a named reader that starts beyond the end waits for the sender without a limit, and so does each later read under its name, even one that may be behind.
+
+## Sequel: a sender that died in the catch-up
+
+**Found by** the trial, in seed 16003617. A displaced receiver was taken back and caught up, and the sender died before it had anchored that session. The next found the folder current, so the receiver kept the end that it had been told
+before it was displaced. A reader that had been waiting beyond that was then called ahead.
+
+The receiver now takes the new end as soon as a sender finds its folder old. `a_displaced_receiver_names_no_early_end_after_a_sender_has_died_in_its_catch_up` in `recovery/standbys.rs` failed without that. It costs nothing.

@@ -789,6 +789,26 @@ fn a_displaced_receiver_names_no_end_and_refuses_no_reader() -> Outcome {
     Ok(())
 }
 
+/// Seed 16003617. The next session no longer finds its folder old.
+#[test]
+fn a_displaced_receiver_names_no_early_end_after_a_sender_has_died_in_its_catch_up() -> Outcome {
+    let world = &mut world()?;
+    world.receiver = displace_receiver(world)?;
+    world.followers.clear();
+    let (question, seen) = (receiver(world).ask(), world.checker.output());
+    let has_joined = |status: ReceiverStatus| status.grant.is_some_and(|it| it.lineage.folder > it.lineage.anchor);
+    world.start_sender(0).unwrap();
+    world.run_until("a session", |world| receiver(world).report().sessions > 1)?;
+    world.sites[0].host.anchor.fail_syncs(u32::MAX);
+    world.run_until("the joining", |world| world.receiver_status().is_some_and(has_joined))?;
+    world.sites[0].host.anchor.fail_syncs(0);
+    world.sites[0].host.cut_power(&mut world.dice);
+    world.start_sender(0).unwrap();
+    world.run_until("two copies", |world| world.is_healthy())?;
+    assert_eq!(receiver(world).horizon().since(question, seen + 1).through, seen);
+    Ok(())
+}
+
 #[test]
 fn a_displaced_receiver_names_no_early_end_to_a_sender_that_has_lost_its_anchor() -> Outcome {
     let world = &mut world()?;
