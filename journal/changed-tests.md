@@ -421,3 +421,4 @@ None of these had been listed. They were judged by reading, and not run.
 | The storms of `chaos` | They share their code with the aimed ones | The same draws for the same seeds. Spreading can now finish a drain that the other layers could not |
 | `guarantee_s` | It counts spreading too | As strict: three tests demand that it is 0, and the fourth is too short to spread |
 | `the_fast_router_finds_the_path_among_100_relays...`, `assert_keeps_up_when_slower`, a test of two keys' beacons, the rotation in `rekeyed` | Helpers, a new interface, and spreading off with the router | The same cases and limits |
+| `what_waits_behind_the_gaps_of_kept_neighbours_is_bounded` | The loop that it called now serves both carriers. It checks the same two limits on the count, and cuts off the stalest itself. `frames_that_have_half_come...` runs the loop | Not yet checked |

@@ -29,7 +29,6 @@ No test of the suite plays the whole attack.
 
 Each frame takes a copy of its head and two small allocations more, which was not measured. While over 9 MiB wait behind gaps, there is less room for sending.
 
-**Not in the sum:** a frame that has half come, on each TCP connection that a signed packet has named in the last 3 s (136 KiB), and what is encrypted ahead for each kept one that stalls (200 KiB).
-With the stream routed through dozens of a relay's neighbours, and every bound full at once, these could use up the margin. That was reckoned and not tried.
+Two things that TCP connections hold [were left out of the sum](c8-kept-tcp-connections.md) at first.
 
-**Attacked.** The same attack took a release build of 17df709 to 64 and 95 MiB, and one of c5cdbcb to 146, on two crowded cores. What is not in the sum was not tried.
+**Attacked.** The same attack took a release build of 17df709 to 64 and 95 MiB, and one of c5cdbcb to 146, on two crowded cores.

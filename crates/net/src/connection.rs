@@ -44,8 +44,8 @@ pub(crate) struct Connection {
     ciphertext_bytes: usize,
     pub writable: bool,
     pub hoarding_since: Option<Instant>,
-    /// Of its outbox.
-    pub turnover: Turnover,
+    pub sent: Turnover,
+    pub taken: Turnover,
     pub cramp: Cramp,
 }
 
@@ -63,7 +63,8 @@ impl Connection {
             ciphertext_bytes: 0,
             writable,
             hoarding_since: None,
-            turnover: Turnover::default(),
+            sent: Turnover::default(),
+            taken: Turnover::default(),
             cramp: Cramp::default(),
         }
     }
@@ -76,14 +77,18 @@ impl Connection {
         self.outbox.bytes()
     }
 
+    /// With what has been encrypted ahead.
+    pub fn outgoing_bytes(&self) -> usize {
+        self.outbox.bytes() + if self.tls.wants_write() { self.ciphertext_bytes } else { 0 }
+    }
+
     pub fn incoming_bytes(&self) -> usize {
         self.deframer.held_bytes()
     }
 
     /// The memory that the neighbour ties up by sending or reading slowly.
     pub fn held_bytes(&self) -> usize {
-        let unwritten = if self.tls.wants_write() { self.ciphertext_bytes } else { 0 };
-        self.deframer.held_bytes() + self.outbox.bytes() + unwritten
+        self.incoming_bytes() + self.outgoing_bytes()
     }
 
     /// Reads until the socket is dry, or has given many frames or as much as `scratch` holds. Returns whether more may be

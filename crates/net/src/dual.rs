@@ -11,7 +11,7 @@ use scree_base::NodeId;
 use scree_mesh::{Connection, Input, Output, Side, Transmit};
 
 use crate::bodies::Bodies;
-use crate::hoard::Bounds;
+use crate::hoard::{Bounds, Way};
 use crate::links::Links;
 use crate::network::Transport;
 use crate::quic::Quic;
@@ -111,8 +111,9 @@ impl<W: Wire, D: Datagrams> Transport for DualLinks<W, D> {
     fn flush(&mut self) {
         self.tcp.flush(&mut self.peers);
         self.quic.flush(&mut self.peers);
-        self.quic.bound_receiving(&mut self.peers, self.bounds.receiving_bytes);
-        self.bound_sending();
+        self.bound(Way::Receiving, |it| it.bounds.receiving_bytes);
+        let sending_bytes = self.bounds.sending_bytes(self.held_bytes(Way::Receiving));
+        self.bound(Way::Sending, |it| sending_bytes + it.bodies.repeated_bytes());
     }
 
     fn reload(&mut self, identity: Identity) {
@@ -247,12 +248,13 @@ impl<W: Wire, D: Datagrams> DualLinks<W, D> {
         }
     }
 
-    fn bound_sending(&mut self) {
-        let bytes_max = self.bounds.sending_bytes(self.quic.receiving_bytes(&self.peers));
-        while self.tcp.sending_bytes(&self.peers) + self.quic.sending_bytes(&self.peers)
-            > bytes_max + self.bodies.repeated_bytes()
-        {
-            let stalest = self.tcp.stalest_sender(&self.peers).max(self.quic.stalest_sender(&self.peers));
+    fn held_bytes(&self, way: Way) -> usize {
+        self.tcp.held_bytes(&self.peers, way) + self.quic.held_bytes(&self.peers, way)
+    }
+
+    fn bound(&mut self, way: Way, bytes_max: impl Fn(&Self) -> usize) {
+        while self.held_bytes(way) > bytes_max(self) {
+            let stalest = self.tcp.stalest_holder(&self.peers, way).max(self.quic.stalest_holder(&self.peers, way));
             match stalest.expect("something is held") {
                 (_, (Carrier::Tcp, socket)) => self.tcp.cut_off(&mut self.peers, socket),
                 (_, (Carrier::Quic, socket)) => self.quic.cut_off(&mut self.peers, socket),

@@ -36,9 +36,15 @@ pub(crate) fn strangers_bytes_max(node: NodeId) -> usize {
 #[derive(Clone, Copy)]
 pub(crate) struct Bounds {
     sending_bytes: usize,
-    /// Of what waits behind gaps. An honest neighbour can have its whole window there.
+    /// Of what waits behind gaps, or for the rest of its frame. An honest neighbour can have its whole window there.
     pub receiving_bytes: usize,
     both_bytes: usize,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum Way {
+    Sending,
+    Receiving,
 }
 
 /// The bytes that have lately passed through one connection, one way. What comes in counts once the machine takes it.

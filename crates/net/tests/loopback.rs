@@ -320,6 +320,45 @@ fn among_kept_neighbours_one_whose_bytes_have_stayed_longest_makes_way() {
     }
 }
 
+/// Each of 64 neighbours has two calls. All are kept anew at each step, or they would make way as strangers.
+#[test]
+fn frames_that_have_half_come_count_on_kept_connections() {
+    let star = Star::new(65);
+    let (hub, mut calls) = (star.start(HUB), Vec::new());
+    for spoke in (1..65).flat_map(|number| [NodeId::relay(number); 2]) {
+        let (mut socket, mut tls) = star.call_by_hand(spoke);
+        if matches!(hub.next(), Input::Disconnected(_)) {
+            return;
+        }
+        hub.connections.borrow().iter().for_each(|&call| hub.output(Output::Keep(call)));
+        while !hub.has_sent_all() {}
+        tls.writer().write_all(&(FRAME_BYTES_MAX as u32).to_le_bytes()).unwrap();
+        tls.write_tls(&mut socket).unwrap();
+        calls.push(socket);
+    }
+    let deadline = std::time::Instant::now() + PATIENCE;
+    while hub.inputs.recv_timeout(Duration::from_millis(100)).is_err() {
+        assert!(std::time::Instant::now() < deadline, "all are held");
+        hub.connections.borrow().iter().for_each(|&call| hub.output(Output::Keep(call)));
+    }
+}
+
+/// The first frame for each is encrypted at once, and the other eight would fit.
+#[test]
+fn what_is_encrypted_ahead_counts_on_kept_connections() {
+    let star = Star::new(23);
+    let hub = Node::start(SeesLoss::new(star.tcp(&star.identity(HUB))), star.identity(HUB));
+    let _stalled: Vec<_> = (1..23).map(|number| stall((&hub, HUB), star.start(NodeId::relay(number)))).collect();
+    let calls = hub.connections.borrow().clone();
+    hub.handle.call(move |puppet, _| {
+        IS_JAMMED.set(true);
+        puppet.outputs.extend(calls.iter().map(|&call| Output::Keep(call)));
+        let frames = calls.iter().flat_map(|&call| [call; 9]).map(|call| (call, vec![0; FRAME_BYTES_MAX].into()));
+        puppet.outputs.extend(frames.map(|(call, body)| Output::Send(call, whole(body))));
+    });
+    assert!(matches!(hub.next(), Input::Disconnected(_)));
+}
+
 /// Every other one calls over QUIC.
 fn stall_kept(spokes: u32) -> (Node, Vec<(Node, mpsc::Sender<()>)>) {
     let star = Star::new(1 + spokes);
@@ -530,12 +569,17 @@ impl Star {
     }
 
     fn called_by_hand(&self) -> (Node, TcpStream, rustls::Connection) {
-        let (hub, mut socket) = (self.start(HUB), TcpStream::connect(self.address(HUB)).unwrap());
-        socket.write_all(&Preambles::new(self.identity(SPOKE)).write(HUB, Cookie::draw()).unwrap()).unwrap();
-        let mut tls = Tls::new(&key(SPOKE)).client(&[key(HUB).public().signing]).unwrap();
-        tls.complete_io(&mut socket).unwrap();
+        let (hub, (socket, tls)) = (self.start(HUB), self.call_by_hand(SPOKE));
         assert!(matches!(hub.next(), Input::Connected(_)));
         (hub, socket, tls)
+    }
+
+    fn call_by_hand(&self, spoke: NodeId) -> (TcpStream, rustls::Connection) {
+        let mut socket = TcpStream::connect(self.address(HUB)).unwrap();
+        socket.write_all(&Preambles::new(self.identity(spoke)).write(HUB, Cookie::draw()).unwrap()).unwrap();
+        let mut tls = Tls::new(&key(spoke)).client(&[key(HUB).public().signing]).unwrap();
+        tls.complete_io(&mut socket).unwrap();
+        (socket, tls)
     }
 
     fn connected_pair(&self) -> (Node, Node) {
@@ -627,6 +671,11 @@ impl Drop for Node {
 /// Loopback loses nothing, so this one pretends, so many times. It also tells whether it has reset a socket.
 struct SeesLoss(Tcp, Cell<u32>, u32, Arc<AtomicBool>);
 
+thread_local! {
+    /// Its sockets take nothing on this event loop, as if the kernel's buffers were full.
+    static IS_JAMMED: Cell<bool> = const { Cell::new(false) };
+}
+
 impl SeesLoss {
     fn new(tcp: Tcp) -> SeesLoss {
         SeesLoss(tcp, Cell::new(0), u32::MAX, Arc::default())
@@ -653,7 +702,7 @@ impl Wire for SeesLoss {
     }
 
     fn write(&mut self, socket: SocketId, buffers: &[IoSlice]) -> io::Result<usize> {
-        self.0.write(socket, buffers)
+        if IS_JAMMED.get() { Err(io::ErrorKind::WouldBlock.into()) } else { self.0.write(socket, buffers) }
     }
 
     fn close(&mut self, socket: SocketId) {

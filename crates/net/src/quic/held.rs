@@ -7,6 +7,8 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 
+use crate::hoard::Way;
+
 /// What a piece costs beyond its bytes, here and in QUIC's own books, so that the bound also holds for tiny ones.
 const PIECE_OVERHEAD_BYTES: usize = 160;
 
@@ -37,6 +39,13 @@ struct Loan {
 impl Held {
     pub fn bytes(&self) -> usize {
         self.sending_bytes + self.receiving_bytes
+    }
+
+    pub fn of(&self, way: Way) -> usize {
+        match way {
+            Way::Sending => self.sending_bytes,
+            Way::Receiving => self.receiving_bytes,
+        }
     }
 }
 

@@ -178,7 +178,7 @@ fn junk_that_turns_over_faster_than_a_long_link_does_not_have_it_cut_off() {
         }
         let confirmation = Transmit { taken_bytes: if is_taken { 200_000 } else { 0 }, ..Transmit::default() };
         call.victim.quic.send(&mut call.victim.peers, call.connection, confirmation);
-        call.victim.quic.stalest_receiver(&call.victim.peers).0
+        call.victim.quic.stalest_holder(&call.victim.peers, Way::Receiving).unwrap().0
     };
     assert!(staleness(true, 20) < staleness(false, 10), "the honest link makes way");
 }
@@ -188,10 +188,11 @@ fn what_waits_behind_the_gaps_of_kept_neighbours_is_bounded() {
     let mut call = Call::new();
     call.victim.peers.keep(Instant::now(), call.connection);
     (1..=10).for_each(|number| _ = call.send(&stream(10_000 * number, &[0; 10_000])));
-    for (bytes_max, stays) in [(200_000, true), (90_000, false)] {
-        call.victim.quic.bound_receiving(&mut call.victim.peers, bytes_max);
-        assert_eq!(call.victim.is_connected(), stays);
-    }
+    assert!((90_001..=200_000).contains(&call.victim.quic.held_bytes(&call.victim.peers, Way::Receiving)));
+    let (_, (_, id)) = call.victim.quic.stalest_holder(&call.victim.peers, Way::Receiving).unwrap();
+    assert!(call.victim.is_connected());
+    call.victim.quic.cut_off(&mut call.victim.peers, id);
+    assert!(!call.victim.is_connected());
 }
 
 /// QUIC keeps a piece that comes early as a slice of its packet, and nobody counts the rest of that buffer.
