@@ -52,3 +52,5 @@ It replaces an expected failure whose mesh had no honest path, so that its "hone
 ### Cost
 
 32 bytes for each link and direction, at the endpoints only. No format changes.
+
+**Attacked.** In a small siege with real processes an even dropper was shown as avoided for over 90% of the time. One that reports its losses on an accomplice's idle link was mostly not shown, and one that drops only an idle link's first packet hid in two runs of four.

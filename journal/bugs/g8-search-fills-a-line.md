@@ -44,3 +44,5 @@ The second failed without 2 or 3, and the third without 4 or 5. `a_narrow_line_t
 ## Cost
 
 Among 60 scapegoats at 4 Mbit/s, a cold ladder took 20 to 42 s to get going on eight seeds, and before 21 to 32 s. A backlog takes some ten round trips to reach the full rate. No format changes.
+
+**Attacked.** Unstated lines of 0.5 and 1 Mbit/s at either end kept 58 to 74% under three gangs, with gaps of 13 s at most (simulated). A first link that lengthened to 600 ms kept 65%.
