@@ -421,13 +421,10 @@ None of these had been listed. They were judged by reading, and not run.
 | The storms of `chaos` | They share their code with the aimed ones | The same draws for the same seeds. Spreading can now finish a drain that the other layers could not |
 | `guarantee_s` | It counts spreading too | As strict: three tests demand that it is 0, and the fourth is too short to spread |
 | `the_fast_router_finds_the_path_among_100_relays...`, `assert_keeps_up_when_slower`, a test of two keys' beacons, the rotation in `rekeyed` | Helpers, a new interface, and spreading off with the router | The same cases and limits |
-<<<<<<< HEAD
 | `an_old_sender_takes_over_from_one_that_has_died_in_a_refill...`, `a_sender_needs_no_operator_to_take_over_in_a_refill...` | What the dead sender's port had yet to send is dropped | The tests were wrong: a dead process went on refilling for as long as the dice had filled its queue, 6 s after a change to the statuses. That and the wait of 5 s had to fit their 10. The same limits and verdicts. Not yet checked by another |
 | Seven expected failures: the clone's anchor, the killed bid, the damaged first entry, three `such_a_history_is_known...`, the fork from before seams | They must pass | The same cases. The killed bid also has 2 and 20 kills. Not yet checked by another |
 | The digests of the format `stream` and of the seal | New, for version 9 | The same checks. Not yet checked by another |
 | `a_new_key_ends_the_term...` | Unchanged, but at 96a3072 it was seen to pass only through the guarantee layer | **Kinder** to the fast router than when it was written. It demands nothing of which layer delivers |
 | `outlive_the_seams`, a helper of two tests | The seams that it writes have the last life's number, for 7 | It forged a history that the anchors now see through. As many seams, and the same verdicts. Not yet checked by another |
 | The anchors' model | It passes on that any two folders have one agreement | The harshest value of a new argument. Not yet checked by another |
-=======
 | `what_waits_behind_the_gaps_of_kept_neighbours_is_bounded` | The loop that it called now serves both carriers. It checks the same two limits on the count, and cuts off the stalest itself. `frames_that_have_half_come...` runs the loop | Not yet checked |
->>>>>>> links
