@@ -6,6 +6,9 @@ use std::sync::Arc;
 use crate::register::{FRAME_BYTES, decode, encode};
 use crate::{Disk, File, is_full, salvage};
 
+/// No value begins so, and none that is worth keeping is shorter.
+const FILLER: &[u8] = b"deleted from the archive";
+
 /// Keeps values in two equal files, and none in memory. The first file is synced before the second is written, so a
 /// crash can tear only one, and rot in either is mended from the other at the next start.
 pub struct Archive {
@@ -48,13 +51,15 @@ impl Archive {
                     archive.copies.renew_bad()?;
                 }
                 // The copy that has it may not be synced, so that one is written again too.
-                match archive.write(&encode(value)) {
+                match archive.write_at(archive.end, &encode(value)) {
                     // The next start tries again. This one must go on, or nothing would be pruned.
                     Err(error) if is_full(&error) => files.iter().flatten().try_for_each(|file| file.sync())?,
                     written => written?,
                 }
             }
-            visit(value, archive.at(archive.end))?;
+            if !is_filler(value) {
+                visit(value, archive.at(archive.end))?;
+            }
             archive.end += (FRAME_BYTES + value.len()) as u64;
         }
         let [first_size, second_size] = files.map(|file| file.map_or(Ok(0), |file| file.size()));
@@ -67,6 +72,7 @@ impl Archive {
     /// Returns once the values are safe. After an error, the next start may find some of them, unless an append has
     /// succeeded since.
     pub fn append(&mut self, values: &[Vec<u8>]) -> io::Result<Vec<Archived>> {
+        self.fill_if_deleted()?;
         if std::mem::replace(&mut self.has_remains, true) {
             self.cut_remains()?;
         }
@@ -75,9 +81,22 @@ impl Archive {
             places.push(self.at(self.end + bytes.len() as u64));
             bytes.extend(encode(value));
         }
-        self.write(&bytes)?;
+        self.write_at(self.end, &bytes)?;
         (self.end, self.has_remains) = (self.end + bytes.len() as u64, false);
         Ok(places)
+    }
+
+    /// Places are never used twice, so one value takes those of all that has gone.
+    fn fill_if_deleted(&mut self) -> io::Result<()> {
+        let sizes =
+            self.copies.open()?.into_iter().flatten().map(|file| file.size()).collect::<io::Result<Vec<_>>>()?;
+        if self.end > 0 && sizes.iter().all(|&size| size == 0) {
+            let mut filler = FILLER.to_vec();
+            filler.resize(self.end as usize - FRAME_BYTES, 0);
+            self.names_synced = false;
+            self.write_at(0, &encode(&filler))?;
+        }
+        Ok(())
     }
 
     /// The second copy goes first, since it must never hold what the first does not.
@@ -89,9 +108,9 @@ impl Archive {
         Ok(())
     }
 
-    fn write(&mut self, bytes: &[u8]) -> io::Result<()> {
+    fn write_at(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         for name in self.copies.names.iter() {
-            salvage::overwrite(&*self.copies.disk, name, self.end, bytes)?;
+            salvage::overwrite(&*self.copies.disk, name, offset, bytes)?;
             if !self.names_synced {
                 self.copies.disk.sync()?;
             }
@@ -109,7 +128,7 @@ impl Archived {
     pub fn read(&self) -> io::Result<Vec<u8>> {
         let files = self.copies.open()?;
         let found = files.iter().find_map(|file| read(file.as_deref(), self.offset).ok()?);
-        found.ok_or_else(|| self.copies.damaged())
+        found.filter(|value| !is_filler(value)).ok_or_else(|| self.copies.damaged())
     }
 }
 
@@ -129,6 +148,10 @@ impl Copies {
     fn damaged(&self) -> io::Error {
         io::Error::new(ErrorKind::InvalidData, format!("{} are damaged in the same value", self.names.join(" and ")))
     }
+}
+
+fn is_filler(value: &[u8]) -> bool {
+    value.starts_with(FILLER)
 }
 
 /// `None` unless an intact value lies there.

@@ -86,3 +86,14 @@ fn a_short_copy_is_mended_only_once_the_disk_has_room() {
     disk.remove(&names[0]).unwrap();
     assert_eq!(open(&disk).unwrap().1, values);
 }
+
+#[test]
+fn what_is_added_after_the_files_were_deleted_is_found() {
+    let (disk, values) = (SimDisk::default(), [vec![1; 100], vec![2; 100]]);
+    let mut archive = open(&disk).unwrap().0;
+    let deleted = archive.append(&values[..1]).unwrap();
+    disk.list().unwrap().iter().for_each(|name| disk.remove(name).unwrap());
+    archive.append(&values[1..]).unwrap();
+    assert!(deleted[0].read().is_err());
+    assert_eq!(open(&disk).unwrap().1, values[1..]);
+}

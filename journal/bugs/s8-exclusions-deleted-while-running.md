@@ -1,0 +1,23 @@
+# S8: exclusions that were deleted under a running endpoint kept it from starting again
+
+**Found by** the check of the promises, as a lead. It was shown only on a simulated disk.
+
+## How it showed
+
+Both files were deleted, and a relay was then convicted. The next start called the files damaged, and refused.
+
+## Cause
+
+The new value was written at its old offset, behind a gap in both copies.
+
+## Fix
+
+An append that finds both gone first fills their place with a value that is never shown.
+
+## Test
+
+`what_is_added_after_the_files_were_deleted_is_found` in `log/tests/archive.rs`, which failed without the fix.
+
+## Cost
+
+An earlier program cannot read such a file. The deleted evidence stays lost.
