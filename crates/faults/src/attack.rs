@@ -197,6 +197,12 @@ pub enum Attack {
     Leech,
     /// Leeches, and pushes all that it has at every relay too.
     Stuff,
+    /// Saves up its share of losses, and then loses so many `packets` in a row.
+    Spree { one_in: u32, packets: u32 },
+    /// Loses only packets whose next link has been idle, and says that the link was down.
+    Prowl { one_in: u32 },
+    /// Says that it gave each lost packet to a corrupt relay on a detour, which says that its own next link was down.
+    Sidestep { one_in: u32 },
 }
 
 impl Attack {
@@ -242,7 +248,7 @@ impl Attack {
         [Attack::Volley { one_in }, Attack::Turncoat, Attack::Dawdle { ms: 10 }, Attack::Smear]
     }
 
-    /// Every other kind that is aimed at either layer, and needs no real connections. Some do nothing unless joined.
+    /// Every other kind that is aimed at either layer's speed, and needs no real connections. Some do nothing unless joined.
     pub const fn aimed() -> [Attack; 31] {
         use Attack::*;
         let (late, never, nursery, leak) =
@@ -276,6 +282,9 @@ impl Attack {
             | Attack::Frame { one_in }
             | Attack::Delay { one_in, .. }
             | Attack::Volley { one_in }
+            | Attack::Spree { one_in, .. }
+            | Attack::Prowl { one_in }
+            | Attack::Sidestep { one_in }
             | Attack::Tamper { one_in } => Some(one_in),
             _ => None,
         }
@@ -285,6 +294,7 @@ impl Attack {
         match *self {
             Attack::Throttle { mbit_s } | Attack::Flood { mbit_s } if mbit_s <= 0.0 => Err("mbit_s must be above 0"),
             Attack::Leak { share } if !(0.0..=1.0).contains(&share) => Err("share must be from 0 to 1"),
+            Attack::Spree { packets: 0, .. } => Err("packets must be at least 1"),
             _ if self.one_in() == Some(0) => Err("one_in must be at least 1"),
             _ => Ok(()),
         }

@@ -128,28 +128,36 @@ fn a_dropper_of_one_in_2000_is_avoided_although_it_hints_at_a_stall_before_each_
     });
 }
 
-/// The first of three relays side by side has an excuse for each loss. Its round trip is half the others'.
-#[test]
-fn a_careful_dropper_of_one_in_2000_is_routed_round_in_a_calm_mesh() {
+/// The first of three relays side by side plays the attack. Its round trip is half the others'.
+fn assert_routed_round_in_a_calm_mesh(attack: Attack, seed: u64) {
     const HALF_S: u32 = 60;
     scree_sim::use_cheap_signatures();
-    (1..3).into_par_iter().for_each(|seed| {
-        let links = |relay| vec![(NodeId::SENDER, relay), (relay, NodeId::RECEIVER)];
-        let topology = Topology { relays: 3, links: (0..3).map(NodeId::relay).flat_map(links).collect() };
-        let load = Load { sizes: vec![(64, 1.0)], ..Load::steady((2 * HALF_S).into(), 500.0) };
-        let mut workload = Workload { topology, faults: Vec::new(), load };
-        workload.add(0.0, delay(Links::All, 2.0));
-        workload.add(0.0, delay(Links::Pairs(links(FIRST)), 1.0));
-        workload.add(0.0, corrupt(&[FIRST], Attack::Alibi { one_in: 2000 }));
-        let mut simulation = Simulation::<Ports>::new(workload, Options::new(seed));
-        let [before, after] = [HALF_S, 2 * HALF_S].map(|second| {
-            simulation.run_until(second.into());
-            [FIRST, FAST, SLOW].map(|relay| simulation.traffic(relay).payload_bytes as f64)
-        });
-        let share = (after[0] - before[0]) / (after.iter().sum::<f64>() - before.iter().sum::<f64>());
-        assert!(share < 0.1, "seed {seed}: it still has a share of {share:.2}");
-        assert_eq!(simulation.run(5.0).violations, [""; 0]);
+    let links = |relay| vec![(NodeId::SENDER, relay), (relay, NodeId::RECEIVER)];
+    let topology = Topology { relays: 3, links: (0..3).map(NodeId::relay).flat_map(links).collect() };
+    let load = Load { sizes: vec![(64, 1.0)], ..Load::steady((2 * HALF_S).into(), 500.0) };
+    let mut workload = Workload { topology, faults: Vec::new(), load };
+    workload.add(0.0, delay(Links::All, 2.0));
+    workload.add(0.0, delay(Links::Pairs(links(FIRST)), 1.0));
+    workload.add(0.0, corrupt(&[FIRST], attack));
+    let mut simulation = Simulation::<Ports>::new(workload, Options::new(seed));
+    let [before, after] = [HALF_S, 2 * HALF_S].map(|second| {
+        simulation.run_until(second.into());
+        [FIRST, FAST, SLOW].map(|relay| simulation.traffic(relay).payload_bytes as f64)
     });
+    let share = (after[0] - before[0]) / (after.iter().sum::<f64>() - before.iter().sum::<f64>());
+    assert!(share < 0.1, "{attack:?}, seed {seed}: it still has a share of {share:.2}");
+    assert_eq!(simulation.run(5.0).violations, [""; 0]);
+}
+
+#[test]
+fn a_careful_dropper_of_one_in_2000_is_routed_round_in_a_calm_mesh() {
+    (1..3).into_par_iter().for_each(|seed| assert_routed_round_in_a_calm_mesh(Attack::Alibi { one_in: 2000 }, seed));
+}
+
+#[test]
+fn a_dropper_that_loses_its_share_in_runs_is_routed_round_in_a_calm_mesh() {
+    let play = |packets| assert_routed_round_in_a_calm_mesh(Attack::Spree { one_in: 2000, packets }, 1);
+    [4, 10].into_par_iter().for_each(play);
 }
 
 /// The same three relays. Every 3 s a burst puts the stream behind, and only the calm between counts,
@@ -247,4 +255,33 @@ fn a_dropper_of_one_in_2000_is_told_from_an_honest_relay_in_a_siege_whatever_it_
     let (honest, droppers) = sequels.split_first().unwrap();
     assert!(droppers.iter().all(|it| it.named_s > 2 * honest.named_s), "named as an honest relay is: {sequels:?}");
     assert!(droppers.iter().map(|it| it.packets).sum::<u64>() < 3 * honest.packets, "used as much: {sequels:?}");
+}
+
+fn assert_named_in_a_siege(attack: Attack, seed: u64) {
+    scree_sim::use_cheap_signatures();
+    let named_s = besieged(&[attack], seed).named_s;
+    assert!(named_s >= 10, "it hides on seed {seed}: named for {named_s} s of 30");
+}
+
+/// Its first run comes only in the half that counts, and may meet an outage. An honest relay is named for some 20 s.
+#[test]
+fn a_dropper_that_loses_its_share_in_runs_is_named_in_a_siege() {
+    scree_sim::use_cheap_signatures();
+    let named_s = |seed| besieged(&[Attack::Spree { one_in: 2000, packets: 4 }], seed).named_s;
+    let named_s: usize = (1..7).into_par_iter().map(named_s).sum();
+    assert!(named_s > 45, "named for {named_s} s of 180");
+}
+
+/// Known issue. An honest relay loses just these packets when an idle link is down. The first seed that fails ends the test.
+#[test]
+#[should_panic(expected = "it hides")]
+fn a_dropper_that_picks_packets_for_idle_links_is_named_in_a_siege() {
+    (1..9).for_each(|seed| assert_named_in_a_siege(Attack::Prowl { one_in: 2000 }, seed));
+}
+
+/// Known issue. Honest relays too leave a link that works, for a detour that then fails.
+#[test]
+#[should_panic(expected = "it hides")]
+fn a_dropper_that_pleads_a_detour_to_an_accomplice_is_named_in_a_siege() {
+    (1..9).for_each(|seed| assert_named_in_a_siege(Attack::Sidestep { one_in: 2000 }, seed));
 }

@@ -3,12 +3,14 @@
 mod adapter;
 mod blame;
 mod books;
+mod chooser;
 mod dam;
 mod holes;
 mod impostors;
 mod noise;
 mod timed;
 
+use chooser::{Choice, Chooser};
 use scree_base::{Instant, NodeId};
 use scree_faults::{Attack, Corruption};
 use scree_mesh::Connection;
@@ -72,6 +74,9 @@ fn general(attack: Attack, host: &mut Host, now: Instant) -> Option<Box<dyn Tact
         Attack::Alibi { one_in } => Box::new(blame::Alibi::new(one_in)),
         Attack::Collude { one_in } => Box::new(blame::Collude::new(one_in)),
         Attack::Frame { one_in } => Box::new(blame::Framer::new(one_in)),
+        Attack::Spree { one_in, packets } => Box::new(Chooser::new(one_in, Choice::InRuns { packets, left: 0 })),
+        Attack::Prowl { one_in } => Box::new(Chooser::new(one_in, Choice::ForIdleLinks)),
+        Attack::Sidestep { one_in } => Box::new(Chooser::new(one_in, Choice::WithAccomplice)),
         Attack::Delay { ms, one_in } => Box::new(blame::Delay::new(ms, one_in)),
         Attack::Forge => Box::new(impostors::Forge::default()),
         Attack::Ghost => Box::new(impostors::Ghost::default()),

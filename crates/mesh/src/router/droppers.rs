@@ -25,7 +25,7 @@ struct Link {
     /// The first and the latest of the acknowledgements that have come over it without a long silence.
     steady_since: f64,
     delivered_at: f64,
-    /// Lately. A burst counts once.
+    /// Lately, and when the last was reported.
     drops: f64,
     dropped_at: f64,
 }
@@ -84,10 +84,12 @@ impl Droppers {
     }
 
     /// A packet was reported lost on this edge at `lost_at`, and has not turned up in the [`OUTAGE_MIN`] since.
-    pub fn handle_missing(&mut self, edge: Edge, sent_at: f64, lost_at: f64) {
+    /// A dropper can save up its share, so each packet of a burst counts. One that is excused counts once.
+    pub fn handle_missing(&mut self, edge: Edge, sent_at: f64, lost_at: f64, is_burst_excused: bool) {
         let link = &mut self.links[edge];
-        if link.steady_since < sent_at && link.delivered_at > lost_at && sent_at > link.dropped_at {
-            (link.drops, link.dropped_at) = (link.drops + 1.0, lost_at);
+        let is_repeat = is_burst_excused && sent_at <= link.dropped_at;
+        if link.steady_since < sent_at && link.delivered_at > lost_at && !is_repeat {
+            (link.drops, link.dropped_at) = ((link.drops + 1.0).min(DROPS_MAX), lost_at);
         }
     }
 
@@ -138,7 +140,7 @@ impl Droppers {
 fn unexplained(drops: f64, other: Belief) -> Belief {
     let other = chances(other);
     DROP_RATES.map(|own| {
-        let odds = |rate: f64| (1.0 + (own + rate) / ACCIDENT_RATE).powf(drops.min(DROPS_MAX));
+        let odds = |rate: f64| (1.0 + (own + rate) / ACCIDENT_RATE).powf(drops);
         DROP_RATES.into_iter().zip(other).map(|(rate, chance)| chance * odds(rate)).sum::<f64>().ln()
     })
 }
@@ -189,7 +191,7 @@ mod tests {
             let sent_at = self.now;
             self.now += silence;
             self.deliver(spoke, 100);
-            self.droppers.handle_missing(self.path(spoke)[place], sent_at, sent_at + 50.0);
+            self.droppers.handle_missing(self.path(spoke)[place], sent_at, sent_at + 50.0, false);
             self.deliver(spoke, 900);
         }
 

@@ -29,7 +29,8 @@ pub type Pieces = Vec<Range<u64>>;
 #[derive(Debug)]
 pub struct Flight {
     pub purpose: Purpose,
-    pub is_first_copy: bool,
+    /// The serials of all copies, its own among them.
+    pub copies: Range<u64>,
     pub bytes: f64,
     pub pieces: Pieces,
     /// Shared by all copies that are counted on. When the last is not, the pieces are sent again.
@@ -46,11 +47,21 @@ pub struct Flight {
     pub stalled: Option<[NodeId; 2]>,
     /// A failure that came early. It is believed only if no acknowledgement follows in time.
     pub failure: Option<Feedback>,
-    /// The link on which it was reported lost and when, until it is known whether that link had an outage.
-    pub missing: Option<([NodeId; 2], f64)>,
+    /// Until it is known whether the link had an outage.
+    pub missing: Option<Missing>,
     /// It has missed its time.
     pub is_late: bool,
     pub fate: Option<Fate>,
+}
+
+/// A report of a loss.
+#[derive(Debug)]
+pub struct Missing {
+    /// The planned exit of the relay that gave it last.
+    pub link: [NodeId; 2],
+    /// That relay says that it took another.
+    pub is_detour: bool,
+    pub lost_at: f64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
