@@ -131,18 +131,15 @@ fn live_messages_do_not_slow_a_refill_on_a_path_that_has_become_long() {
     assert!(refilled_mb > 20.0, "the refill crawls: {refilled_mb} MB came in twelve round trips");
 }
 
-/// Known issue. It gets three quarters if nodes never wait, a fifth with waits of 10 ms, and less here.
+/// It gets three quarters if nodes never wait.
 #[test]
-#[should_panic(expected = "the refill has only a share of")]
 fn a_refill_of_the_sender_gets_a_third_of_a_long_path_although_nodes_wait_for_a_core() {
     let (share, _) = refill_the_sender(20.0, Duration::from_millis(20), 1);
     assert!(share > SHARE_MIN, "the refill has only a share of {share:.2}");
 }
 
-/// Known issue, perhaps only of the model of a link. They run the other way, and need a sixth of the path.
-/// Most seeds show it.
+/// They run the other way, and need a sixth of the path.
 #[test]
-#[should_panic(expected = "live messages stall")]
 fn live_messages_keep_up_beside_a_fast_refill_of_the_sender() {
     for seed in 1..=6 {
         let (share, saved_per_s) = refill_the_sender(1500.0, Duration::ZERO, seed);
