@@ -172,6 +172,12 @@ pub const STALL_LENGTHS: u32 = 10;
 /// A connection that has answered nothing for this long or two round trips, beyond what the narrowest path needs for its
 /// oldest frame, is replaced. TCP's back-off would keep it silent long after an outage.
 pub const SILENCE_MAX: Duration = s(3);
+/// So is one that has confirmed late for this long or so many round trips, and has this many times as much still to go.
+pub const CLOG_TIME: Duration = ms(500);
+pub const CLOG_RTTS: u32 = 8;
+pub const CLOG_RATIO: usize = 3;
+/// A narrow link or a crowded line has less unconfirmed, and is left alone.
+pub const CLOG_BYTES_MIN: usize = 128 << 10;
 pub const REDIAL_INTERVAL: Duration = ms(100);
 
 // Turns.

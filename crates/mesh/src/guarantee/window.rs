@@ -10,8 +10,9 @@ use std::time::Duration;
 use scree_base::Instant;
 
 use super::tuning::{
-    RATE_MIN, SILENCE_MAX, STALL_LENGTHS, STALL_MAX, STALL_MEMORY, STALL_ROUND_TRIPS, WINDOW_BYTES_CARRIED,
-    WINDOW_BYTES_FIRST, WINDOW_DELAY, WINDOW_DELAY_MAX, WINDOW_FRAME_BYTES_MIN, WINDOW_QUEUE_BYTES, WINDOW_SHRINK,
+    CLOG_BYTES_MIN, CLOG_RATIO, CLOG_RTTS, CLOG_TIME, RATE_MIN, SILENCE_MAX, STALL_LENGTHS, STALL_MAX, STALL_MEMORY,
+    STALL_ROUND_TRIPS, WINDOW_BYTES_CARRIED, WINDOW_BYTES_FIRST, WINDOW_DELAY, WINDOW_DELAY_MAX,
+    WINDOW_FRAME_BYTES_MIN, WINDOW_QUEUE_BYTES, WINDOW_SHRINK,
 };
 use crate::limits::{CONNECTION_BYTES_MAX, LINK_ROUND_TRIP_MAX};
 
@@ -30,6 +31,8 @@ pub struct Window<T> {
     /// Moving averages over time: how much of it was spent in stalls, and how long the stall was at each moment.
     stalled_share: f64,
     mean_stall: Duration,
+    /// Since when all confirmations have been later than a stall explains, and the bytes that they were for.
+    late: Option<(Instant, usize)>,
 }
 
 #[derive(Debug)]
@@ -54,6 +57,7 @@ impl<T> Default for Window<T> {
             confirmed_at: Instant::START,
             stalled_share: 0.0,
             mean_stall: Duration::ZERO,
+            late: None,
         }
     }
 }
@@ -108,6 +112,8 @@ impl<T> Window<T> {
         let idle = self.idle_rtt.filter(|_| !sent.was_alone).map_or(rtt, |idle| idle.min(rtt));
         self.least_rtt = Some(self.least_rtt.map_or(rtt, |least| least.min(rtt)));
         self.note_stall(now, &sent, idle);
+        let (late_since, late_bytes) = self.late.unwrap_or((now, 0));
+        self.late = (rtt > self.target(idle) + STALL_MAX).then_some((late_since, late_bytes + sent.bytes));
 
         let headroom = self.target(idle).div_duration_f64(rtt) - 1.0;
         if -headroom * self.bytes as f64 > WINDOW_QUEUE_BYTES as f64 {
@@ -128,7 +134,7 @@ impl<T> Window<T> {
         if self.is_stuck(now) {
             *self = Window { limit_bytes: self.limit_bytes, ..Window::default() };
         }
-        (self.unconfirmed, self.bytes) = (VecDeque::new(), 0);
+        (self.unconfirmed, self.bytes, self.late) = (VecDeque::new(), 0, None);
         self.bytes_max = self.bytes_max.min(WINDOW_BYTES_CARRIED);
     }
 
@@ -142,10 +148,19 @@ impl<T> Window<T> {
     }
 
     pub fn is_stuck(&self, now: Instant) -> bool {
-        self.unconfirmed.front().is_some_and(|oldest| {
-            let crossing = Duration::from_secs_f64(oldest.bytes as f64 / RATE_MIN);
-            let patience = self.idle_rtt.map_or(LINK_ROUND_TRIP_MAX, |idle| SILENCE_MAX.max(2 * idle));
-            now > oldest.at.max(self.confirmed_at) + patience + crossing
+        self.is_clogged()
+            || self.unconfirmed.front().is_some_and(|oldest| {
+                let crossing = Duration::from_secs_f64(oldest.bytes as f64 / RATE_MIN);
+                let patience = self.idle_rtt.map_or(LINK_ROUND_TRIP_MAX, |idle| SILENCE_MAX.max(2 * idle));
+                now > oldest.at.max(self.confirmed_at) + patience + crossing
+            })
+    }
+
+    /// The link has narrowed. It confirms steadily, and so slowly that the lowest class would wait for many seconds.
+    fn is_clogged(&self) -> bool {
+        self.late.zip(self.idle_rtt).is_some_and(|((since, bytes), idle)| {
+            self.confirmed_at - since > CLOG_TIME.max(CLOG_RTTS * idle)
+                && self.bytes > CLOG_BYTES_MIN.max(CLOG_RATIO * bytes)
         })
     }
 

@@ -70,7 +70,18 @@ fn live_messages_pass_a_refill_on_a_wide_link_that_narrows() {
     assert_live_messages_wait_little(simulation);
 }
 
-/// The ladder closes the link for a while after a narrowing, however little refill has left.
+/// What the link's connection holds would take over 20 s.
+#[test]
+fn a_link_that_narrows_under_the_guarantee_is_soon_used_again() {
+    let mut case = refill(20.0, &[(8.0, 100.0), (RESUMED_AT_S, 1.0)]);
+    case.options.settings.fast_router = false;
+    let mut simulation = case.simulation::<Streams>();
+    simulation.run_until(RESUMED_AT_S + 10.0);
+    let saved: u64 = (1..10).map(|second| simulation.score().second(RESUMED_AT_S as usize + second).saved).sum();
+    assert!(saved > 100, "{saved} of 180 were saved");
+}
+
+/// Known issue. Classes that are too fast for the link go on claiming data, and fail only after seconds.
 #[test]
 #[should_panic(expected = "a live message waited")]
 fn live_messages_pass_a_refill_on_a_link_that_narrows_under_the_guarantee() {
