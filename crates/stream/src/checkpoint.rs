@@ -7,6 +7,7 @@ use crate::batch::Batch;
 use crate::limits::{PIECE_BYTES, SEAMS_MAX};
 use crate::outbox::Outbox;
 use crate::producers::Counts;
+use crate::seams::Saved;
 use crate::wire::{Kind, Partial, Piece, Session};
 use crate::{DATED_PRODUCERS_MAX, Digest, Mark, PRODUCERS_MAX, Receipt, StreamId};
 
@@ -62,6 +63,12 @@ impl Checkpoint {
         is_known && self.mark.position < later.mark.position && self.fork_before(later).is_none()
     }
 
+    /// Whether the seams show that it has passed the position of `saved` in another history.
+    pub(crate) fn contradicts(&self, Saved { mark, seam }: Saved) -> bool {
+        let (seams, is_passed) = (&self.counts.seams, mark.position <= self.mark.position && mark != self.mark);
+        is_passed && seam.is_some() && !seams.has_forgotten(mark.position) && seams.at(mark.position) != seam
+    }
+
     pub fn receipt(&self) -> Receipt {
         Receipt { stream: self.stream, mark: self.mark }
     }
@@ -70,7 +77,7 @@ impl Checkpoint {
     pub fn send(&self, key: &SecretKey, session: Session, far: Option<Partial>, outbox: &mut Outbox) {
         let bytes = encode(self);
         let seal = key.sign(Seal { bytes: bytes.len() as u64, digest: Digest::of(&bytes) });
-        let start = far.filter(|far| far.digest == seal.unverified().digest.short()).map_or(0, |far| far.bytes);
+        let start = far.filter(|far| far.digest == seal.unverified().digest.short()).map_or(0, |far| far.bytes.into());
         let pieces = (0..).step_by(PIECE_BYTES).zip(bytes.chunks(PIECE_BYTES));
         for (offset, body) in pieces.skip_while(|&(offset, _)| offset < start) {
             outbox.send(session, Kind::Piece(Piece { seal: seal.clone(), offset }), body.to_vec().into(), 0);
@@ -94,7 +101,7 @@ impl Assembly {
     /// For a new session. Says what the far end need not send again.
     pub fn resume(&mut self) -> Option<Partial> {
         self.digest.take_if(|_| self.bytes.is_empty());
-        Some(Partial { digest: self.digest?.short(), bytes: self.received })
+        Some(Partial { digest: self.digest?.short(), bytes: self.received.try_into().ok()? })
     }
 
     pub fn add(&mut self, piece: Piece, body: &[u8], signers: &[PublicKey]) -> Result<Option<Checkpoint>, Broken> {

@@ -38,6 +38,8 @@ pub struct Claim {
     pub turn: u32,
     /// The last generation that the sender's folder has caught up in.
     pub folder: Generation,
+    /// The last that its anchor has noted.
+    pub anchor: Generation,
 }
 
 impl Claim {
@@ -138,8 +140,7 @@ pub struct Grant {
     pub anchored_position: u64,
     /// Its folder has joined its last generation on another machine, as far as the anchor knows.
     pub is_borrowed: bool,
-    /// The first and the last of the saved positions that it lacks, other than those known to be lost. Or zeros.
-    pub holes: (u64, u64),
+    pub lack: Lack,
     /// It has heard that this session is open, has synced that, and has the newest list of refused readers.
     pub is_open: bool,
     pub echo: Echo,
@@ -155,12 +156,21 @@ pub struct Grant {
     pub holdings: Holdings,
 }
 
+/// Saved positions that the receiver lacks, or zeros.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Lack {
+    /// One end may yet be refilled. These are the first and the last, other than those known to be lost.
+    Open { first: u64, last: u64 },
+    /// Each end has all that the other can give. This is one span of the rest, and the others follow in turn.
+    Lost { first: u64, last: u64 },
+}
+
 /// The front of a checkpoint, which earlier sessions have brought.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Partial {
     /// Of the whole.
     pub digest: ShortDigest,
-    pub bytes: u64,
+    pub bytes: u32,
 }
 
 /// What either end says about the saved part of its log.
@@ -219,6 +229,10 @@ pub enum Kind {
     Bridge,
     /// The sender has no more of those. The receiver goes on as far as it can and ends the session, or else stops so.
     Bridged(Stop),
+    /// Has no body. Some of what this end has answered that it lacks has turned out to be intact, for this often.
+    Found(u32),
+    /// The body says how long ago positions were saved, for an end that is being refilled with them.
+    Ages,
     /// Has no body. The refills before it were withdrawn, and need not arrive.
     Withdrawn,
 }
@@ -237,6 +251,8 @@ pub struct Refill {
     pub last: u64,
     /// The giver's. An item can overtake the status, and what was pruned must not be taken for lost.
     pub floors: Floors,
+    /// As in [`Kind::Found`], which can overtake this item in turn.
+    pub finds: u32,
 }
 
 impl Kind {

@@ -1,6 +1,7 @@
 //! Disks that are replaced, full, pruned or cloned.
 
 use std::fs;
+use std::io::Read;
 use std::net::TcpStream;
 use std::os::unix::fs::MetadataExt;
 use std::process::{Command, Stdio};
@@ -8,8 +9,9 @@ use std::time::SystemTime;
 
 use rustix::process::{Pid, Resource, Rlimit, Signal, geteuid, kill_process, prlimit};
 use scree::Config;
+use scree_base::NodeId;
 
-use crate::mesh::{Mesh, lines, wait_until};
+use crate::mesh::{Mesh, Process, lines, wait_until};
 use crate::status::{checkpoint_position, segments};
 
 pub fn replace_disk(mesh: &mut Mesh, node: &'static str) {
@@ -77,6 +79,24 @@ fn only_what_a_named_reader_has_confirmed_is_pruned() {
     wait_until("the start is pruned", || !mesh.run("read", "").status.success());
     mesh.fail("read", "", "position 1 is no longer kept");
     assert_eq!(mesh.succeed("read --from 20000", ""), lines(20_000..=20_000));
+}
+
+#[test]
+fn a_reader_that_takes_no_answers_keeps_no_pruned_file_open() {
+    let mut mesh = Mesh::init();
+    mesh.configure_stream(|stream| (stream.segment_bytes, stream.keep_bytes) = (1 << 20, Some(32 << 20)));
+    mesh.start_all();
+    let long_lines = format!("{}\n", "x".repeat(1000)).repeat(30_000);
+    mesh.succeed("send", &long_lines);
+    let mut reader = Process(mesh.command("read --follow").stdout(Stdio::piped()).spawn().unwrap());
+    reader.0.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    (0..2).for_each(|_| drop(mesh.succeed("send", &long_lines)));
+    wait_until("those are pruned", || mesh.status("receiver")["pruned_through"].as_u64() > Some(30_000));
+    let open = format!("/proc/{}/fd", mesh.process("receiver").id());
+    wait_until("none is open", || {
+        let mut files = fs::read_dir(&open).unwrap().filter_map(|it| fs::read_link(it.ok()?.path()).ok());
+        !files.any(|file| file.to_string_lossy().ends_with(".log (deleted)"))
+    });
 }
 
 /// So it looks to an end whose clock is ahead, or was behind when it wrote them.
@@ -164,6 +184,37 @@ fn a_sender_is_fenced_once_a_copy_of_its_disk_has_taken_over() {
     assert_eq!(mesh.succeed("read", ""), "first\nsecond\nthird\n");
 }
 
+/// The clone has the anchor and no data, and the receiver has lost a file. Each sender has a route of its own.
+#[test]
+fn a_fenced_sender_with_the_only_copy_starts_again_and_takes_the_stream_back() {
+    let (mut mesh, mut clone) = (Mesh::init(), Mesh::init());
+    let (original, spare, nowhere) = (mesh.config("sender"), clone.config("sender"), clone.config("r0").listen);
+    mesh.configure("r2", |config| config.neighbours = [(NodeId::SENDER, spare.listen)].into());
+    mesh.configure("sender", |config| config.neighbours = [(NodeId::relay(2), nowhere)].into());
+    mesh.start_all();
+    mesh.succeed("send", "first\n");
+    mesh.kill("receiver");
+    mesh.start("receiver");
+    mesh.succeed("send", "second\n");
+    kill_process(Pid::from_child(mesh.process("sender")), Signal::STOP).unwrap();
+    fs::remove_dir_all(clone.path("sender/data")).unwrap();
+    mesh.copy_folder(&mesh.path("sender/config.anchor"), &clone.path("sender"));
+    let (listen, endpoint, neighbours) = (spare.listen, spare.endpoint, [(NodeId::relay(0), nowhere)].into());
+    clone.configure("sender", |config| *config = Config { listen, endpoint, neighbours, ..original });
+    let files = fs::read_dir(mesh.path("receiver/data")).unwrap().map(|file| file.unwrap().path());
+    files.filter(|path| path.extension().is_some_and(|it| it == "log")).for_each(|path| fs::remove_file(path).unwrap());
+    clone.start("sender");
+    clone.succeed("send", "third\n");
+    mesh.fail("read", "", "are lost");
+    clone.kill("sender");
+
+    kill_process(Pid::from_child(mesh.process("sender")), Signal::CONT).unwrap();
+    wait_until("the loss is mended", || mesh.status("receiver")["lost_messages"] == 0);
+    assert!(mesh.log("sender").contains("starts again to take it back"));
+    mesh.succeed("send", "fourth\n");
+    assert_eq!(mesh.succeed("read", ""), "first\nsecond\nthird\nfourth\n");
+}
+
 #[test]
 fn an_empty_receiver_is_refilled_from_an_outdated_sender_only_on_purpose() {
     let mut mesh = Mesh::running();
@@ -184,6 +235,20 @@ fn an_empty_receiver_is_refilled_from_an_outdated_sender_only_on_purpose() {
     mesh.start("sender");
     mesh.succeed("send", "close 4\n");
     assert_eq!(mesh.succeed("read", ""), "first\nclose 4\n");
+}
+
+/// A link stands in for the mount.
+#[test]
+fn an_anchor_that_has_left_its_disk_is_reported() {
+    let (mut mesh, disk) = (Mesh::init(), tempfile::tempdir_in("/dev/shm").unwrap());
+    if disk.path().metadata().unwrap().dev() == mesh.path("").metadata().unwrap().dev() {
+        return;
+    }
+    std::os::unix::fs::symlink(disk.path(), mesh.path("receiver/config.anchor")).unwrap();
+    mesh.start_all();
+    mesh.await_findings("receiver", &[]);
+    fs::remove_file(mesh.path("receiver/config.anchor")).unwrap();
+    assert_eq!(mesh.await_findings("receiver", &["anchor_moved"]).0, 1);
 }
 
 /// The guide's commands are run as root, and the unit runs the endpoint as a user of its own.

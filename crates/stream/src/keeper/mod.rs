@@ -17,8 +17,8 @@ use self::supply::Supply;
 use crate::checkpoint::{Broken, Checkpoint};
 use crate::job::{Chore, Inventory, Kinship, Task, Tend, Yield};
 use crate::outbox::Outbox;
-use crate::retention::{Consent, Limits, Overreach, Refusals, Retention};
-use crate::wire::{Holdings, Kind, Loss, Refill, Session};
+use crate::retention::{Age, Consent, Limits, Overreach, Refusals, Retention};
+use crate::wire::{Holdings, Kind, Lack, Loss, Refill, Session};
 use crate::{Job, Mark, Report, Stop};
 
 pub struct Keeper {
@@ -33,12 +33,18 @@ pub struct Keeper {
     pub cleared_through: u64,
     /// The logs were found to agree. That outlasts the session, since a full disk keeps the next from beginning.
     may_prune: bool,
+    /// See [`Tend::lends_room`].
+    pub lends_room: bool,
+    /// For the next tending.
+    far_ages: Option<Vec<Age>>,
     inventory: Inventory,
     /// How far the inventory is to be searched for holes. It knows nothing of what was saved after its job began.
     surveyed_through: u64,
     holes: Spans,
     has_looked_for_holes: bool,
     far_loss: Option<Loss>,
+    /// The lost span that is being named begins after this. It moves on at each tending.
+    naming_after: u64,
     /// What the far end had in the last session that was open. It outlasts that session, which the list may not.
     due_refusals_version: Option<u32>,
     /// They are as this start found them, and have not been compared with the far end's.
@@ -73,8 +79,11 @@ struct Exchange {
     far_has_holes: bool,
     far_refusals_version: u32,
     sent_refusals_version: u32,
+    has_sent_ages: bool,
     /// What the far end has said that it lacks. The next session asks again, since its disk may have been restored.
     absent: Spans,
+    /// It said so after this many [`Kind::Found`].
+    far_finds: u32,
     pull: Option<Pull>,
     supply: Supply,
 }
@@ -94,10 +103,13 @@ impl Keeper {
             is_receiver_short: false,
             cleared_through: 0,
             may_prune: false,
+            lends_room: false,
+            far_ages: None,
             surveyed_through: 0,
             holes,
             has_looked_for_holes: false,
             far_loss: None,
+            naming_after: 0,
             due_refusals_version: None,
             has_found_refusals: true,
             job: None,
@@ -122,7 +134,9 @@ impl Keeper {
             far_has_holes: true,
             far_refusals_version: 0,
             sent_refusals_version: 0,
+            has_sent_ages: false,
             absent,
+            far_finds: 0,
             pull: None,
             supply,
         });
@@ -176,10 +190,29 @@ impl Keeper {
     }
 
     pub fn handle_refill(&mut self, refill: Refill, body: Bytes) {
-        let Some(Exchange { pull: Some(pull), absent, .. }) = &mut self.exchange else { return };
+        self.handle_found(refill.finds);
+        let Some(Exchange { pull: Some(pull), absent, far_finds, .. }) = &mut self.exchange else { return };
         self.retention.floors.raise(refill.floors);
-        pull.handle_refill(refill, body, absent);
+        // The far end has got some of that back, so the rest is a hole like any other until it has answered.
+        if let Some(lost) = self.retention.lost.around(refill.first).filter(|_| !body.is_empty()) {
+            self.retention.lost.remove(Span::new(refill.first, lost.last));
+        }
+        if body.is_empty() && refill.finds == *far_finds && refill.want == pull.want().id {
+            absent.insert(Span::new(refill.first, refill.last));
+        }
+        pull.handle_refill(refill, body);
         self.find_holes();
+    }
+
+    pub fn handle_found(&mut self, finds: u32) {
+        if let Some(exchange) = self.exchange.as_mut().filter(|exchange| finds > exchange.far_finds) {
+            (exchange.absent, exchange.far_finds) = (Spans::default(), finds);
+        }
+    }
+
+    pub fn handle_ages(&mut self, body: &Bytes) -> Result<(), Broken> {
+        self.far_ages = Some(decode(body).map_err(|_| Broken)?);
+        Ok(())
     }
 
     pub fn handle_refusals(&mut self, body: &Bytes) -> Result<(), Broken> {
@@ -228,6 +261,10 @@ impl Keeper {
         self.schedule.note_done(now);
         self.retention.floors.raise(inventory.floors);
         self.awaited = if inventory.awaited > 0 { inventory.awaited } else { self.awaited };
+        if let Some(exchange) = self.exchange.as_ref().filter(|it| it.is_open && inventory.finds > self.inventory.finds)
+        {
+            outbox.send(exchange.session, Kind::Found(inventory.finds), Bytes::new(), 0);
+        }
         (self.inventory, self.has_looked_for_holes) = (inventory, true);
         self.find_holes();
         self.share_refusals(outbox);
@@ -268,9 +305,45 @@ impl Keeper {
         Holdings { floors: self.retention.floors, has_holes, loss, want, refusals_version }
     }
 
+    pub fn lack(&self) -> Lack {
+        let is_far_whole = self.exchange.as_ref().is_some_and(|exchange| exchange.is_open && !exchange.far_has_holes);
+        if is_far_whole && !self.holdings().has_holes {
+            let Span { first, last } = self.lost_in_turn().unwrap_or(Span::new(0, 0));
+            return Lack::Lost { first, last };
+        }
+        let holes = self.open_holes();
+        Lack::Open {
+            first: holes.iter().next().map_or(0, |it| it.first),
+            last: holes.iter().next_back().map_or(0, |it| it.last),
+        }
+    }
+
+    /// What the log holds up to `position`, once it has been looked at.
+    pub fn held_through(&self, position: u64) -> Option<Spans> {
+        self.has_looked_for_holes
+            .then(|| self.inventory.held.without(&Spans::from_iter([Span::new(position + 1, u64::MAX)])))
+    }
+
     /// What some other folder may have, and this one lacks.
     pub fn open_holes(&self) -> Spans {
         self.holes.without(&self.retention.lost)
+    }
+
+    /// What no reader need wait for. A far end that has yet to be asked in this session may have been restored.
+    pub fn unobtainable(&self) -> Spans {
+        let open = self.exchange.as_ref().filter(|exchange| exchange.is_open);
+        open.map_or_else(|| self.retention.lost.clone(), |exchange| self.retention.lost.within(&exchange.absent))
+    }
+
+    /// Pruning waits for a named reader that has a hole ahead.
+    pub fn has_unconfirmed_holes(&self) -> bool {
+        let unconfirmed = self.receivers_limits.released(self.confirmed).checked_add(1);
+        unconfirmed.is_some_and(|first| self.open_holes().at_or_after(first).is_some())
+    }
+
+    /// For the refill of those.
+    pub fn lacks_room(&self) -> bool {
+        self.inventory.lacks_room && self.has_unconfirmed_holes()
     }
 
     /// Whether this log, which goes up to `end`, has pruned a part of `span`, has holes there too or ends before.
@@ -349,6 +422,11 @@ impl Keeper {
         !self.has_looked_for_holes || !self.open_holes().is_empty()
     }
 
+    fn lost_in_turn(&self) -> Option<Span> {
+        let lost = &self.retention.lost;
+        lost.iter().find(|span| span.first > self.naming_after).or_else(|| lost.iter().next())
+    }
+
     fn pull(&self) -> Option<&Pull> {
         self.exchange.as_ref()?.pull.as_ref()
     }
@@ -372,6 +450,9 @@ impl Keeper {
             }
             Yield::Fetched(found) => {
                 let Some(exchange) = &mut self.exchange else { return };
+                if exchange.is_open && !std::mem::replace(&mut exchange.has_sent_ages, true) {
+                    outbox.send(exchange.session, Kind::Ages, encode(&self.inventory.ages).into(), 0);
+                }
                 exchange.supply.handle_fetched(found, exchange.session, outbox);
             }
             Yield::Filled { bytes } => {
@@ -406,6 +487,7 @@ impl Keeper {
 
     fn tend(&mut self, now: Instant, saved: Option<&Checkpoint>) -> Option<Chore> {
         self.schedule.take_tending(now).then_some(())?;
+        self.naming_after = self.lost_in_turn().map_or(0, |span| span.first);
         self.comparison.iter_mut().for_each(|comparison| comparison.is_asked = false);
         if let Some(exchange) = &mut self.exchange {
             exchange.supply.allow_retry();
@@ -415,7 +497,9 @@ impl Keeper {
         let checkpoint = moved.filter(|saved| self.schedule.take_checkpoint(now, saved.counts.producers())).cloned();
         let (retention, is_filling) = (self.retention.clone(), self.pull().is_some());
         let (saved_position, consent) = (saved.map_or(0, |saved| saved.mark.position), self.consent());
-        Some(Chore::Tend(Box::new(Tend { checkpoint, retention, now, saved_position, consent, is_filling })))
+        let (far_ages, lends_room) = (self.far_ages.take(), self.lends_room);
+        let tend = Tend { checkpoint, retention, now, saved_position, consent, is_filling, far_ages, lends_room };
+        Some(Chore::Tend(Box::new(tend)))
     }
 
     fn consent(&self) -> Option<Consent> {

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use scree_base::Instant;
-use scree_log::{Span, Spans};
+use scree_log::Span;
 
 use crate::Mark;
 use crate::job::Chore;
@@ -17,6 +17,8 @@ pub struct Pull {
     arrived: Vec<(Refill, Bytes)>,
     /// How many of `arrived` are in the job that is out, or that failed.
     writing: usize,
+    /// Fewer after a failure, since the disk may have room for few.
+    writing_max: usize,
     /// Since when a reader has waited beyond `next`.
     skipped_at: Option<Instant>,
 }
@@ -24,7 +26,7 @@ pub struct Pull {
 impl Pull {
     pub fn new(id: u64, span: Span) -> Pull {
         let want = Want { id, first: span.first, last: span.last, credit_bytes: REFILL_BYTES_MAX };
-        Pull { want, next: span.first, arrived: Vec::new(), writing: 0, skipped_at: None }
+        Pull { want, next: span.first, arrived: Vec::new(), writing: 0, writing_max: usize::MAX, skipped_at: None }
     }
 
     pub fn want(&self) -> Want {
@@ -51,15 +53,12 @@ impl Pull {
         (self.next, self.skipped_at) = (self.want.first, None);
     }
 
-    /// Positions that the far end lacks go into `absent`.
-    pub fn handle_refill(&mut self, refill: Refill, body: Bytes, absent: &mut Spans) {
+    pub fn handle_refill(&mut self, refill: Refill, body: Bytes) {
         if refill.want != self.want.id {
             return;
         }
         self.next = refill.last.saturating_add(1);
-        if body.is_empty() {
-            absent.insert(Span::new(refill.first, refill.last));
-        } else {
+        if !body.is_empty() {
             self.arrived.push((refill, body));
         }
     }
@@ -67,19 +66,23 @@ impl Pull {
     pub fn poll_fill(&mut self, saved: Mark) -> Option<Chore> {
         let mut runs = self.arrived.chunk_by(|(one, _), (next, _)| one.last.saturating_add(1) == next.first);
         let run = runs.next().filter(|_| self.writing == 0)?;
+        let run = &run[..run.len().min(self.writing_max)];
         self.writing = run.len();
         Some(Chore::Fill { batches: run.iter().map(|(_, body)| body.clone()).collect(), saved })
     }
 
     /// Renews the credit.
     pub fn note_written(&mut self) {
+        self.writing_max = self.writing_max.saturating_mul(2);
         let written = self.arrived.drain(..std::mem::take(&mut self.writing));
         self.want.credit_bytes += written.map(|(_, body)| body.len() as u64).sum::<u64>();
     }
 
     /// Only while no job is out.
     pub fn allow_retry(&mut self) {
-        self.writing = 0;
+        if self.writing > 0 {
+            (self.writing_max, self.writing) = (self.writing.div_ceil(2), 0);
+        }
     }
 
     pub fn is_over(&self) -> bool {
