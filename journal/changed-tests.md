@@ -425,3 +425,11 @@ None of these had been listed. They were judged by reading, and not run.
 | Seven expected failures: the clone's anchor, the killed bid, the damaged first entry, three `such_a_history_is_known...`, the fork from before seams | They must pass | The same cases. The killed bid also has 2 and 20 kills. Not yet checked by another |
 | The digests of the format `stream` and of the seal | New, for version 9 | The same checks. Not yet checked by another |
 | `a_new_key_ends_the_term...` | Unchanged, but at 96a3072 it was seen to pass only through the guarantee layer | **Kinder** to the fast router than when it was written. It demands nothing of which layer delivers |
+
+## With the fixes for twins and refills
+
+| test | change | verdict |
+|---|---|---|
+| The model of a link (`faults/src/pipe.rs`) | On a long, wide link, 16 KiB of a connection's writes pass another's backlog once they have waited as long as the link's queue | Not yet checked. **Kinder** to replies beside a backlog, as [a real link is](bugs/s2-refill-holds-up-stream.md#test). No test's limit changed |
+| The drill `twins-on-shared-links` | The receiver is paused until the twin has been found out | Not yet checked. The drill was wrong: a twin that is first at a relay may take over. Its demands are the same, and that race is no longer played |
+| `a_twin_at_another_address_hears_from_the_receiver` | Its message says "gets no items", for "never gets in" | Not yet checked. The same case and assertion |

@@ -1,4 +1,4 @@
-# T2: drills that failed (partly open)
+# T2: drills that failed
 
 **Found by** the review of 96a3072.
 
@@ -24,13 +24,12 @@ The stale drills were [changed](../changed-tests.md), and those three bugs mende
 
 CI plays five drills. Each passed 13 times of 13 on three overloaded cores, in at most 47 s in all, where any one wait may take 90.
 
-**Open.** On those cores `twins-on-shared-links` failed once in 13 plays. The twin started 80 ms after the sender, was heard although no relay has its address, and fenced the sender. The judge found no
-breach, and the cause was not traced. No test that is free of timing shows it.
+On those cores `twins-on-shared-links` failed once in 13 plays. The check of the promises traced it, and the drill's premise was wrong. A relay hears any call until it has a second in that name and has asked at the charter's address.
+The twin started before the sender had called each relay, got in at one, and rightly took over. The drill now keeps the receiver paused until the twin has been found out ([changed tests](../changed-tests.md)).
 
-**Open.** `shown-not-saved` still fails on crowded cores, in the refill of the sender, at about 2 MB/s. The simulator gives that rate when nodes wait 10 ms for a core on average. The router's buckets
-keep only two packets' time (`fill_buckets` in `router/budget.rs`), so a node that wakes late loses its pace. Letting them keep up to a sixteenth of the round trip gave about 6 MB/s there, with waits of 10 and of 30 ms.
-The live stream then stalled, probably for the [model of a link](s2-refill-holds-up-stream.md#test). That change is not made.
-`a_refill_of_the_sender_gets_a_third_of_a_long_path_although_nodes_wait_for_a_core` in `sim/tests/progress/refills.rs` has waits of 20 ms, and is expected to fail. It passes with that change.
+`shown-not-saved` also failed on crowded cores, in the refill of the sender, at about 2 MB/s. The router's buckets kept only two packets' time, so a node that woke late lost its pace.
+While data waits they now keep what it has overslept, up to a sixteenth of the round trip (`router/budget.rs`).
+`a_refill_of_the_sender_gets_a_third_of_a_long_path_although_nodes_wait_for_a_core` in `sim/tests/progress/refills.rs` has waits of 20 ms, and failed without that.
 
 ## Test
 

@@ -71,9 +71,9 @@ fn two_senders_take_turns_at_the_relays_clocks() {
     assert!(mesh.events[2].iter().any(|event| matches!(event, Event::Status(_))), "the twin has heard nothing");
 }
 
-/// Known issue. Relays cannot tell it from a thief, although the first machine is gone.
+/// Known issue. Relays hear its calls, but bring packets only to the address in the charter.
 #[test]
-#[should_panic(expected = "the twin never gets in")]
+#[should_panic(expected = "the twin gets no items")]
 fn a_twin_at_another_address_hears_from_the_receiver() {
     let [at_home, elsewhere] = [vec![], vec![NodeId::SENDER]].map(|elsewhere| {
         let mut mesh = Mesh::new(side_by_side(2), Vec::new());
@@ -83,5 +83,5 @@ fn a_twin_at_another_address_hears_from_the_receiver() {
         mesh.delivered_bytes
     });
     assert_eq!(at_home, 100);
-    assert_eq!(elsewhere, 100, "the twin never gets in");
+    assert_eq!(elsewhere, 100, "the twin gets no items");
 }
