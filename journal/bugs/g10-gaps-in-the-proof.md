@@ -28,3 +28,5 @@ The far end's data now counts only if it echoes a stamp of the last 8 s. So a ho
 ## Cost
 
 On a path with a round trip of over 8 s, the far end's data no longer spares an end its own turns.
+
+**Attacked.** A sender that lost its disk among gangs that hoard, warp or replay kept 37 to 60% in six simulated cases, and one gap was 38 s, on a path with a round trip of 4.8 s. No gang was written that doles out the far end's data, and the two open gaps were not played.

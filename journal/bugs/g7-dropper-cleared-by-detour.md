@@ -30,3 +30,5 @@ The author of the fix found that between bursts 3 s apart the dropper got a copy
 It is now waived for that long only after heavy loss, when drops may be forged. `a_suspected_dropper_is_routed_round_although_the_stream_is_often_behind` in `corridors.rs` failed without that.
 
 Where nodes wait 10 ms for a core the stream is sent twice, and the dropper kept a third of the payload even when its price was never waived (simulated). The other copy covers what it drops.
+
+**Attacked.** With real processes an even dropper was held to 1% of the stream. One that loses four in a row of every 8,000 kept 34 to 96% in five runs.

@@ -40,3 +40,5 @@ Those above, and `the_search_comes_back_to_an_honest_link_that_it_has_blamed` wi
 ## Cost
 
 Where no key is stolen, the search can take up to twice as long. No format changes.
+
+**Attacked.** Six joined gangs, four of them with stolen keys, left at least 83% and gaps of 16 s at most (simulated, one seed, with all three layers on). The open p99 was not examined.

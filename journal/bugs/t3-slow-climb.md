@@ -21,3 +21,5 @@ The one above, unchanged.
 ## Cost
 
 The ladder overshoots a wide path by up to 78%, not 33%, until those classes have run out of credit. Lower classes go first on each link, but not on a line that is not stated. That was not measured. No format changes.
+
+**Attacked.** With the fast router off, unstated lines of 25 and 45 Mbit/s were used to 76 to 78% under three gangs (simulated). No harm from the overshoot showed, and wider lines were not tried.
