@@ -433,7 +433,7 @@ None of these had been listed. They were judged by reading, and not run.
 | The model of a link (`faults/src/pipe.rs`) | On a long, wide link, 16 KiB of a connection's writes pass another's backlog once they have waited as long as the link's queue | Not yet checked. **Kinder** to replies beside a backlog, as [a real link is](bugs/s2-refill-holds-up-stream.md#test). No test's limit changed |
 | The drill `twins-on-shared-links` | The receiver is paused until the twin has been found out | Not yet checked. The drill was wrong: a twin that is first at a relay may take over. Its demands are the same, and that race is no longer played |
 | `a_twin_at_another_address_hears_from_the_receiver` | Its message says "gets no items", for "never gets in" | Not yet checked. The same case and assertion |
+| `lines_of_healed_relays_among_leeches_are_used`, which is expected to fail | It plays seeds 1 to 4, where it played 1 | Not yet checked. Stricter. Seeds 1 and 2 now hold by luck, with 0.45, and 3 and 4 get under 0.1 |
 | `outlive_the_seams`, a helper of two tests | The seams that it writes have the last life's number, for 7 | It forged a history that the anchors now see through. As many seams, and the same verdicts. Not yet checked by another |
 | The anchors' model | It passes on that any two folders have one agreement | The harshest value of a new argument. Not yet checked by another |
 | `what_waits_behind_the_gaps_of_kept_neighbours_is_bounded` | The loop that it called now serves both carriers. It checks the same two limits on the count, and cuts off the stalest itself. `frames_that_have_half_come...` runs the loop | Not yet checked |
-| `lines_of_healed_relays_among_leeches_are_used`, which is expected to fail | It plays seeds 1 to 4, where it played 1 | Not yet checked. Stricter. Seeds 1 and 2 now hold by luck, with 0.45, and 3 and 4 get under 0.1 |

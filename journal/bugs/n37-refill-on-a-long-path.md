@@ -27,4 +27,5 @@ Where a long path does narrow, the recall takes three round trips. Relays that l
 The round trip that the recall counted in was the turns', which only an answer to a flood raises.
 
 It now has its own. Any answer lowers that, and one to a packet that left before any bulk was under way sets it. `live_messages_do_not_slow_a_refill_on_a_path_that_has_become_long` got 1.5 MB in the refill's first 40 s without that, and demands 20.
+The tester's second case now has all 101 MB after 90 s.
 A path that becomes long in the midst of a refill still costs one recall.

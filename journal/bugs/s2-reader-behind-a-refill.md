@@ -1,10 +1,10 @@
-# S2, sequel: a reader waited for minutes behind the refill of older messages
+# S2, sequel: a reader waited behind the refill of older messages
 
-**Found by** a tester of spreading, once. The author of this fix traced it by reading, and reproduced it in the trial.
+**Found by** the author of this fix, by reading, in search of the cause of [another pause](#the-pause-of-202-s).
 
 ## How it showed
 
-On a mesh that carried some 50 KB/s, the receiver lost its disk again and again. Saves went on, but nothing was output for 202 s.
+In the trial, a receiver came back empty on a path of 1 Mbit/s. A reader that lacked the last hundred messages waited 38 s for them. On a slower path that is minutes.
 
 ## Cause
 
@@ -21,3 +21,9 @@ If the refill has not reached the reader in 3 s, the taker makes a new want that
 ## Cost
 
 What was on its way is sent again later, and the live items in the port at once. On a path with a round trip of over 3 s that happens once for each such reader, and needlessly.
+
+## The pause of 202 s
+
+A tester of spreading restored or wiped the receiver six times under attack, on a mesh that carried less than was offered. Saves went on, but nothing was output from the first restore to the end of the load.
+That case gives the same 202 s with this fix. By its counts the receiver never got as far as the sender's backlog, of 11 MB and more, before it was wiped again. And [P21](../../docs/promises.md) has a receiver on an old or empty disk
+hold its readers until then. `a_receiver_that_is_seen_to_have_gone_back_holds_readers_until_it_has_the_backlog_too` demands that, so it is left as it is.
