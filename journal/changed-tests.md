@@ -425,6 +425,9 @@ None of these had been listed. They were judged by reading, and not run.
 | Seven expected failures: the clone's anchor, the killed bid, the damaged first entry, three `such_a_history_is_known...`, the fork from before seams | They must pass | The same cases. The killed bid also has 2 and 20 kills. Not yet checked by another |
 | The digests of the format `stream` and of the seal | New, for version 9 | The same checks. Not yet checked by another |
 | `a_new_key_ends_the_term...` | Unchanged, but at 96a3072 it was seen to pass only through the guarantee layer | **Kinder** to the fast router than when it was written. It demands nothing of which layer delivers |
+| `outlive_the_seams`, a helper of two tests | The seams that it writes have the last life's number, for 7 | It forged a history that the anchors now see through. As many seams, and the same verdicts. Not yet checked by another |
+| The anchors' model | It passes on that any two folders have one agreement | The harshest value of a new argument. Not yet checked by another |
+| `what_waits_behind_the_gaps_of_kept_neighbours_is_bounded` | The loop that it called now serves both carriers. It checks the same two limits on the count, and cuts off the stalest itself. `frames_that_have_half_come...` runs the loop | Not yet checked |
 
 ## With the fixes for twins and refills
 
@@ -434,6 +437,3 @@ None of these had been listed. They were judged by reading, and not run.
 | The drill `twins-on-shared-links` | The receiver is paused until the twin has been found out | Not yet checked. The drill was wrong: a twin that is first at a relay may take over. Its demands are the same, and that race is no longer played |
 | `a_twin_at_another_address_hears_from_the_receiver` | Its message says "gets no items", for "never gets in" | Not yet checked. The same case and assertion |
 | `lines_of_healed_relays_among_leeches_are_used`, which is expected to fail | It plays seeds 1 to 4, where it played 1 | Not yet checked. Stricter. Seeds 1 and 2 now hold by luck, with 0.45, and 3 and 4 get under 0.1 |
-| `outlive_the_seams`, a helper of two tests | The seams that it writes have the last life's number, for 7 | It forged a history that the anchors now see through. As many seams, and the same verdicts. Not yet checked by another |
-| The anchors' model | It passes on that any two folders have one agreement | The harshest value of a new argument. Not yet checked by another |
-| `what_waits_behind_the_gaps_of_kept_neighbours_is_bounded` | The loop that it called now serves both carriers. It checks the same two limits on the count, and cuts off the stalest itself. `frames_that_have_half_come...` runs the loop | Not yet checked |
