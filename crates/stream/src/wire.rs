@@ -199,7 +199,7 @@ pub struct Loss {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Want {
     /// Rises with each new want, which voids the earlier ones. Under one id the other fields never fall.
-    pub id: u64,
+    pub id: u32,
     pub first: u64,
     pub last: u64,
     /// How much may be sent for it in all, so far.
@@ -248,7 +248,7 @@ pub struct Piece {
 /// Answers for the positions from `first` to `last` of one want.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Refill {
-    pub want: u64,
+    pub want: u32,
     pub first: u64,
     pub last: u64,
     /// The giver's. An item can overtake the status, and what was pruned must not be taken for lost.

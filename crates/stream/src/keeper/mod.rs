@@ -56,7 +56,7 @@ pub struct Keeper {
     exchange: Option<Exchange>,
     /// Where a reader is waiting.
     awaited: u64,
-    wants: u64,
+    wants: u32,
     refilled_bytes: u64,
     failure: Option<String>,
     fork: Option<u64>,

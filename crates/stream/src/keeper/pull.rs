@@ -24,7 +24,7 @@ pub struct Pull {
 }
 
 impl Pull {
-    pub fn new(id: u64, span: Span) -> Pull {
+    pub fn new(id: u32, span: Span) -> Pull {
         let want = Want { id, first: span.first, last: span.last, credit_bytes: REFILL_BYTES_MAX };
         Pull { want, next: span.first, arrived: Vec::new(), writing: 0, writing_max: usize::MAX, skipped_at: None }
     }
@@ -47,7 +47,7 @@ impl Pull {
     }
 
     /// Asks for the rest anew, and gives up what is on its way. On a narrow path that is the work of minutes.
-    pub fn hurry(&mut self, id: u64) {
+    pub fn hurry(&mut self, id: u32) {
         let held_bytes: u64 = self.arrived.iter().map(|(_, body)| body.len() as u64).sum();
         self.want = Want { id, credit_bytes: REFILL_BYTES_MAX.saturating_sub(held_bytes), ..self.want };
         (self.next, self.skipped_at) = (self.want.first, None);

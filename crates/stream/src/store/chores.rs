@@ -148,7 +148,7 @@ impl Chores {
         damaged
     }
 
-    fn fetch(&mut self, want: u64, span: Span, bytes_wanted: usize) -> io::Result<Vec<(Refill, Bytes)>> {
+    fn fetch(&mut self, want: u32, span: Span, bytes_wanted: usize) -> io::Result<Vec<(Refill, Bytes)>> {
         let (mut found, mut bytes, floors, finds) = (Vec::new(), 0, self.memory.floors(), self.retries.finds);
         self.fetcher.seek(span.first);
         while bytes < bytes_wanted && span.contains(self.fetcher.position()) {
