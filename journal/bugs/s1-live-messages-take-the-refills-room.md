@@ -22,3 +22,8 @@ No refill comes without a session, so batches that keep the next from beginning 
 ## Cost
 
 16 MiB of such a receiver's disk. On a full one the refill goes 16 MiB at a time, as the reader confirms, and the live stream waits. With segments of under 1 MiB the room is less than one commit may take.
+
+## Sequel
+
+A tester of the fix added a second reader, further on in the hole. The refill turned to that one, and spent the room on what freed nothing. Now only the slowest named reader's hole may have the room,
+and once the disk has been full the refill keeps to that hole. The same test has that reader, and failed without this. Other readers in the hole wait meanwhile.

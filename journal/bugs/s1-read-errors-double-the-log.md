@@ -21,3 +21,8 @@ A slice ends at new damage. What [has turned out to be intact](w14-passing-read-
 ## Cost
 
 One more thing that deletes. A segment that was damaged only in part stays beside its mend until it is pruned.
+
+## Sequel
+
+A tester of the fix moved the files away until they were refilled, and put them back. The log had forgotten them, so they were never pruned. A segment whose file is not there to remove now keeps its place.
+`mended_damage_neither_holds_pruning_up_nor_escapes_it` failed without that.

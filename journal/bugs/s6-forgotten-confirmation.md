@@ -21,3 +21,7 @@ Both clients, and `scree confirm` on standard input, repeat their last confirmat
 ## Cost
 
 One call in 5 s for each idle reader. A program that calls gRPC itself has to repeat it too.
+
+## Sequel
+
+A tester of the fix killed the receiver and the guide's pipeline together. Started again, that had nothing to repeat. The guide's pipeline now begins with its last position, as the example consumer does. No test plays that line.

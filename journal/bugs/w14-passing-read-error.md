@@ -13,7 +13,7 @@ Damage was noted for the rest of the process's life, and the far end's word that
 ## Fix
 
 Damage to saved messages that nothing has mended is read again, after 1 s and then at doubling gaps of up to a minute (`store/retries.rs`). From the first intact record on, the file counts again. A new item tells the far end to ask anew.
-The receiver stops asking meanwhile, so for the first two minutes the sender prunes no more than it would for a receiver with holes.
+The receiver stops asking meanwhile, so for the first minute the sender prunes no more than it would for a receiver with holes.
 
 ## Test
 
@@ -21,4 +21,10 @@ The receiver stops asking meanwhile, so for the first two minutes the sender pru
 
 ## Cost
 
-A new kind of item, in version 9. Lasting damage costs a scan of its segment once a minute. While the errors last, the positions are still called lost, and after two minutes of them a sender with smaller limits than the receiver's prunes them.
+A new kind of item, in version 9. Lasting damage costs a scan of its segment once a minute. While the errors last, the positions are still called lost, and after a minute of them a sender with smaller limits than the receiver's prunes them.
+
+## Sequels
+
+A tester of the fix found two. **The sender pruned the only copy just after it had found it intact,** if the news was still on its way, since statuses overtake items (3 plays of 12).
+It now keeps whatever it has denied and holds again, until it has given that. And damage that had long been mended passed for new when its segment was pruned, which held pruning up for a minute. Only segments that exist now count.
+`a_sender_keeps_what_it_has_found_intact...` in `recovery/losses.rs` and `mended_damage_neither_holds_pruning_up...` in `recovery/scrubbing.rs` failed without those.

@@ -87,6 +87,12 @@ impl Log {
         self.index().damaged()
     }
 
+    /// Those of them whose segments have not been removed.
+    pub fn unreadable(&self) -> Spans {
+        let index = self.index();
+        index.iter().flat_map(|segment| segment.damaged.iter()).collect::<Spans>().without(index.held())
+    }
+
     /// The positions around this one that one segment holds, which a cursor can read without a search.
     pub fn segment_around(&self, position: u64) -> Option<Span> {
         let index = self.index();
@@ -141,7 +147,7 @@ impl Log {
     /// Looks again at the first damage within `span` that no other segment makes up for, since read errors can pass.
     /// What is readable is held again. Gives the positions that it has looked at, and whether any of them is.
     pub fn retry_damage(&self, span: Span) -> io::Result<Option<(Span, bool)>> {
-        let Some(missing) = self.damaged().at_or_after(span.first) else { return Ok(None) };
+        let Some(missing) = self.unreadable().at_or_after(span.first) else { return Ok(None) };
         let first = missing.first.max(span.first);
         let (mut last, mut is_found) = (missing.last.min(span.last), false);
         if first > last {
@@ -224,13 +230,19 @@ impl Log {
     /// Removes the segments up to `through` that could not be read at all, and that this start has written anew.
     pub fn drop_replaced(&self, through: u64) -> io::Result<()> {
         let is_void = |it: &&Segment| it.sealed && it.last <= through && it.damaged.gaps_in(it.span()).is_empty();
-        let void: Vec<Segment> = self.index().iter().filter(is_void).cloned().collect();
+        let void: Vec<Segment> = self.index().iter().filter(is_void).filter(|it| !it.is_away).cloned().collect();
         if void.is_empty() {
             return Ok(());
         }
         let is_fresh = |segment: &&Segment| segment.id.writer() == self.writer() && segment.damaged.is_empty();
         let fresh: Spans = self.index().iter().filter(is_fresh).map(Segment::shown).collect();
-        void.into_iter().filter(|old| fresh.gaps_in(old.span()).is_empty()).try_for_each(|old| self.shorten(old, 0))
+        for old in void.into_iter().filter(|old| fresh.gaps_in(old.span()).is_empty()) {
+            match self.disk().remove(&old.sealed_name()) {
+                Err(error) if error.kind() == ErrorKind::NotFound => self.index().note_away(old.id),
+                removed => removed.map(|()| self.index().remove(old.id))?,
+            }
+        }
+        Ok(())
     }
 
     pub fn drop_oldest(&self) -> io::Result<()> {

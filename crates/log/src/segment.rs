@@ -37,6 +37,8 @@ pub(crate) struct Segment {
     pub sealed: bool,
     /// The start could not read all of the file, or was in doubt about it, and left it as it was.
     pub is_aside: bool,
+    /// Its file has gone, and may be put back. So it keeps its place, and is pruned by name.
+    pub is_away: bool,
     /// Found by readers in this life of the process.
     pub damaged: Spans,
     /// What follows is not held, and yet no damage.
@@ -45,7 +47,16 @@ pub(crate) struct Segment {
 
 impl Segment {
     pub fn new(id: SegmentId, last: u64, bytes: u64) -> Segment {
-        Segment { id, last, bytes, sealed: false, is_aside: false, damaged: Spans::default(), shown_through: u64::MAX }
+        Segment {
+            id,
+            last,
+            bytes,
+            sealed: false,
+            is_aside: false,
+            is_away: false,
+            damaged: Spans::default(),
+            shown_through: u64::MAX,
+        }
     }
 
     pub fn span(&self) -> Span {
@@ -165,6 +176,10 @@ impl Index {
 
     pub fn note_sealed(&mut self, id: SegmentId) {
         self.segments.entry(id).and_modify(|segment| (segment.sealed, segment.is_aside) = (true, false));
+    }
+
+    pub fn note_away(&mut self, id: SegmentId) {
+        self.segments.entry(id).and_modify(|segment| segment.is_away = true);
     }
 
     pub fn note_damage(&mut self, id: SegmentId, span: Span) {

@@ -9,7 +9,7 @@ use std::io;
 
 use bytes::Bytes;
 use scree_base::{Instant, NodeId, decode, encode};
-use scree_log::{Span, Spans};
+use scree_log::{Span, Spans, is_full};
 
 use self::pull::Pull;
 use self::schedule::Schedule;
@@ -35,6 +35,8 @@ pub struct Keeper {
     may_prune: bool,
     /// See [`Tend::lends_room`].
     pub lends_room: bool,
+    /// The disk has been full while a named reader has had a hole ahead. Only that refill can make room.
+    is_cramped: bool,
     /// For the next tending.
     far_ages: Option<Vec<Age>>,
     inventory: Inventory,
@@ -85,6 +87,8 @@ struct Exchange {
     /// It said so after this many [`Kind::Found`].
     far_finds: u32,
     pull: Option<Pull>,
+    /// What this end has said that it lacks, and has not given since.
+    denied: Spans,
     supply: Supply,
 }
 
@@ -104,6 +108,7 @@ impl Keeper {
             cleared_through: 0,
             may_prune: false,
             lends_room: false,
+            is_cramped: false,
             far_ages: None,
             surveyed_through: 0,
             holes,
@@ -138,6 +143,7 @@ impl Keeper {
             absent,
             far_finds: 0,
             pull: None,
+            denied: Spans::default(),
             supply,
         });
     }
@@ -268,12 +274,18 @@ impl Keeper {
         (self.inventory, self.has_looked_for_holes) = (inventory, true);
         self.find_holes();
         self.share_refusals(outbox);
+        let is_full = self.inventory.lacks_room || result.as_ref().is_err_and(is_full);
+        let was_cramped = self.is_cramped;
+        self.is_cramped = (was_cramped || is_full) && self.has_unconfirmed_holes();
         match result {
             Ok(outcome) => self.handle_yield(outcome, outbox),
             Err(error) => {
                 self.failure = Some(format!("background work failed: {error}"));
                 self.spare_is_unfinished = false;
             }
+        }
+        if self.is_cramped && !was_cramped {
+            self.exchange.iter_mut().for_each(|exchange| exchange.pull = None);
         }
     }
 
@@ -338,8 +350,7 @@ impl Keeper {
 
     /// Pruning waits for a named reader that has a hole ahead.
     pub fn has_unconfirmed_holes(&self) -> bool {
-        let unconfirmed = self.receivers_limits.released(self.confirmed).checked_add(1);
-        unconfirmed.is_some_and(|first| self.open_holes().at_or_after(first).is_some())
+        self.first_unconfirmed_hole().is_some()
     }
 
     /// For the refill of those.
@@ -428,6 +439,11 @@ impl Keeper {
         lost.iter().find(|span| span.first > self.naming_after).or_else(|| lost.iter().next())
     }
 
+    fn first_unconfirmed_hole(&self) -> Option<u64> {
+        let first = self.receivers_limits.released(self.confirmed).checked_add(1)?;
+        self.open_holes().at_or_after(first).map(|hole| hole.first.max(first))
+    }
+
     fn pull(&self) -> Option<&Pull> {
         self.exchange.as_ref()?.pull.as_ref()
     }
@@ -454,6 +470,10 @@ impl Keeper {
                 if exchange.is_open && !std::mem::replace(&mut exchange.has_sent_ages, true) {
                     outbox.send(exchange.session, Kind::Ages, encode(&self.inventory.ages).into(), 0);
                 }
+                for (Refill { first, last, .. }, body) in &found {
+                    let note = if body.is_empty() { Spans::insert } else { Spans::remove };
+                    note(&mut exchange.denied, Span::new(*first, *last));
+                }
                 exchange.supply.handle_fetched(found, exchange.session, outbox);
             }
             Yield::Filled { bytes } => {
@@ -468,10 +488,11 @@ impl Keeper {
     /// Refills the oldest hole first, unless a reader is waiting further on.
     fn choose_pull(&mut self, now: Instant) {
         let floor = self.floor();
+        let awaited = self.first_unconfirmed_hole().filter(|_| self.is_cramped).unwrap_or(self.awaited);
         let Some(exchange) = self.exchange.as_mut().filter(|exchange| exchange.is_open) else { return };
         let mut holes = self.holes.without(&exchange.absent);
         holes.remove(Span::new(1, floor));
-        let urgent = holes.around(self.awaited).map(|hole| Span::new(self.awaited, hole.last));
+        let urgent = holes.around(awaited).map(|hole| Span::new(awaited, hole.last));
         exchange.pull.take_if(|pull| pull.is_over());
         if let (Some(pull), Some(urgent)) = (&mut exchange.pull, urgent) {
             pull.skip_to(urgent);
@@ -499,7 +520,18 @@ impl Keeper {
         let (retention, is_filling) = (self.retention.clone(), self.pull().is_some());
         let (saved_position, consent) = (saved.map_or(0, |saved| saved.mark.position), self.consent());
         let (far_ages, lends_room) = (self.far_ages.take(), self.lends_room);
-        let tend = Tend { checkpoint, retention, now, saved_position, consent, is_filling, far_ages, lends_room };
+        let denied = self.exchange.as_ref().filter(|_| self.far_loss.is_some()).map(|exchange| exchange.denied.clone());
+        let tend = Tend {
+            checkpoint,
+            retention,
+            now,
+            saved_position,
+            consent,
+            is_filling,
+            far_ages,
+            lends_room,
+            denied: denied.unwrap_or_default(),
+        };
         Some(Chore::Tend(Box::new(tend)))
     }
 
@@ -515,8 +547,9 @@ impl Keeper {
     }
 
     fn refill(&mut self, saved: &Checkpoint) -> Option<Chore> {
+        let needed = self.first_unconfirmed_hole();
         let exchange = self.exchange.as_mut().filter(|exchange| exchange.is_open)?;
-        let fill = exchange.pull.as_mut().and_then(|pull| pull.poll_fill(saved.mark));
+        let fill = exchange.pull.as_mut().and_then(|pull| pull.poll_fill(saved.mark, needed));
         fill.or_else(|| exchange.supply.poll_fetch())
     }
 

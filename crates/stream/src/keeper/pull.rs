@@ -63,12 +63,15 @@ impl Pull {
         }
     }
 
-    pub fn poll_fill(&mut self, saved: Mark) -> Option<Chore> {
+    /// Pruning waits for the position that is `needed`.
+    pub fn poll_fill(&mut self, saved: Mark, needed: Option<u64>) -> Option<Chore> {
         let mut runs = self.arrived.chunk_by(|(one, _), (next, _)| one.last.saturating_add(1) == next.first);
         let run = runs.next().filter(|_| self.writing == 0)?;
         let run = &run[..run.len().min(self.writing_max)];
         self.writing = run.len();
-        Some(Chore::Fill { batches: run.iter().map(|(_, body)| body.clone()).collect(), saved })
+        let makes_room =
+            run.iter().any(|(refill, _)| needed.is_some_and(|it| (refill.first..=refill.last).contains(&it)));
+        Some(Chore::Fill { batches: run.iter().map(|(_, body)| body.clone()).collect(), saved, makes_room })
     }
 
     /// Renews the credit.

@@ -49,10 +49,10 @@ impl Chores {
             Chore::Prepare => Ok(Yield::Tended { spare_is_unfinished: self.log.tend()? }),
             Chore::Compare(mark) => self.compare(mark).map(|kinship| Yield::Compared(mark, kinship)),
             Chore::Fetch { want, span, bytes } => self.fetch(want, span, bytes).map(Yield::Fetched),
-            Chore::Fill { batches, saved } => store
-                .0
-                .reserve
-                .spend_room_on(|| self.fill(store, batches.clone(), saved).inspect_err(|_| self.filler.finish())),
+            Chore::Fill { batches, saved, makes_room } => {
+                let mut fill = || self.fill(store, batches.clone(), saved).inspect_err(|_| self.filler.finish());
+                if makes_room { store.0.reserve.spend_room_on(fill) } else { fill() }
+            }
         }
     }
 
@@ -111,7 +111,8 @@ impl Chores {
         let let_go = |limits: Limits| self.expired(limits, tend.saved_position).min(limits.released(consent.confirmed));
         let (own, receivers) = (let_go(self.limits), let_go(consent.receivers_limits));
         // The receiver has stopped asking for what could not be read here, and will ask again if that passes.
-        let is_wanted = consent.is_receiver_short || self.node == NodeId::SENDER && self.retries.has_hope();
+        let is_owed = self.retries.has_hope() || !tend.denied.within(&self.log.held()).is_empty();
+        let is_wanted = consent.is_receiver_short || self.node == NodeId::SENDER && is_owed;
         let unwanted = if is_wanted { receivers.max(self.memory.floors().receiver) } else { u64::MAX };
         let due = own.min(unwanted).min(needless);
         while let Some(last) = self.log.oldest().filter(|&last| last <= due) {

@@ -22,7 +22,7 @@ pub struct Retries {
 impl Retries {
     /// Does one tending's share. Only `saved` positions count, since the stream may have gone on without others.
     pub fn tend(&mut self, log: &Log, saved: Span) -> io::Result<()> {
-        let damaged = log.damaged().within(&Spans::from_iter([saved]));
+        let damaged = log.unreadable().within(&Spans::from_iter([saved]));
         if !damaged.without(&self.known).is_empty() && self.rest != RETRY_REST_MIN {
             (self.rest, self.until_pass) = (RETRY_REST_MIN, RETRY_REST_MIN);
         }

@@ -129,6 +129,26 @@ fn read_errors_that_pass_are_no_loss() -> Outcome {
     Ok(())
 }
 
+/// Statuses pass, and say that the receiver wants nothing.
+#[test]
+fn a_sender_keeps_what_it_has_found_intact_until_the_receiver_has_heard() -> Outcome {
+    let world = &mut world()?;
+    world.receiver.replace_disk(SimDisk::default());
+    world.settings.keep_bytes = Some(0);
+    world.start_sender(0).unwrap();
+    world.settings.keep_bytes = None;
+    spoil_segments(&world.sites[0].host.disk);
+    world.start_receiver().unwrap();
+    world.run_until("the loss", |world| is_named_as_lost(world, 1) && world.is_healthy())?;
+    world.forward.bytes_per_s = Some(10);
+    offer(world, 10)?;
+    world.sites[0].host.disk.heal_sectors();
+    world.run_for(10 * A_WHILE)?;
+    world.forward.bytes_per_s = None;
+    world.run_until("its end", |world| receiver(world).report().lost.is_empty())?;
+    read_again(world, false)
+}
+
 #[test]
 fn an_empty_sender_is_not_refilled_with_what_it_had_pruned() -> Outcome {
     let world = &mut world_with_one_copy()?;

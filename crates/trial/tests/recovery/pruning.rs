@@ -346,7 +346,9 @@ fn a_full_disk_is_cured_by_a_confirmation_whichever_ends_restart() -> Outcome {
 /// The reader is slow, and live messages would take all the room that its confirmations make.
 #[test]
 fn a_full_receiver_refills_the_hole_that_its_reader_waits_at() -> Outcome {
-    for restarts in ["", "s", "r", "rsrsrsrs"] {
+    for (restarts, has_monitor) in
+        [("", false), ("s", false), ("r", false), ("rsrsrsrs", false), ("", true), ("rr", true)]
+    {
         let settings =
             Settings { readers: vec!["reader".into()], keep_bytes: Some(0), window_messages: 200, ..settings() };
         let world = &mut World::new(1, settings, 3);
@@ -359,9 +361,14 @@ fn a_full_receiver_refills_the_hole_that_its_reader_waits_at() -> Outcome {
         world.load = 0.5;
         let (mut next, mut restarts) = (1, restarts.chars());
         let deadline = world.now + Duration::from_secs(300);
+        let mut monitor = head / 4;
         while next <= head + 300 {
             assert!(world.now < deadline, "the reader is stuck at {next}: {:#?}", world.reports());
-            world.run_for(Duration::from_secs(1))?;
+            let second = world.now + Duration::from_secs(1);
+            world.run_until("a second", |world| {
+                monitor += if has_monitor { read(world, monitor, true).unwrap_or(0) as u64 } else { 0 };
+                world.now >= second
+            })?;
             (0..5).for_each(|_| next += read(world, next, false).unwrap() as u64);
             receiver(world).handle_confirm("reader", next - 1).ok();
             match (receiver(world).report().state == State::StorageFailed).then(|| restarts.next()).flatten() {

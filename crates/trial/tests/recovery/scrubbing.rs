@@ -63,6 +63,24 @@ fn read_errors_everywhere_do_not_double_the_log() -> Outcome {
     Ok(())
 }
 
+/// The files are away until they have been refilled. The sender keeps less than the receiver.
+#[test]
+fn mended_damage_neither_holds_pruning_up_nor_escapes_it() -> Outcome {
+    let world = &mut world()?;
+    let (disk, first) = (world.sites[0].host.disk.clone(), sender_report(world).saved_through);
+    world.settings.keep_bytes = Some(2 * sender_report(world).log_bytes);
+    world.start_sender(0).unwrap();
+    let names: Vec<String> = disk.list().unwrap().into_iter().filter(|name| name.ends_with(".log")).collect();
+    names.iter().for_each(|name| disk.rename(name, &format!("{name}~")).unwrap());
+    drain(world)?;
+    names.iter().for_each(|name| disk.rename(&format!("{name}~"), name).unwrap());
+    offer(world, 2000)?;
+    world.run_for(A_WHILE)?;
+    assert!(sender_report(world).pruned_through > first + 1000, "pruning waits");
+    assert!(!disk.list().unwrap().iter().any(|name| names.contains(name)), "they are never pruned");
+    Ok(())
+}
+
 /// Every sector of the sealed ones, which it names.
 pub fn spoil_segments(disk: &SimDisk) -> Vec<String> {
     let names: Vec<String> = disk.list().unwrap().into_iter().filter(|name| name.ends_with(".log")).collect();
