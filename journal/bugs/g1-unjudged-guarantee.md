@@ -43,4 +43,4 @@ The router now has 8 s of credit, where it had a period of 10 s. With 600 real r
 So the router gets 22 s where the others are of no use, a round drains before it ends, and spreading's rate counts only its own chunks.
 
 **Attacked.** The three layers' turns, with real processes. A gang can [keep the turns long and the bar low](g4-stolen-keys.md#attacks-on-the-fix) with one floor in each round.
-In a model of the turns, one that serves a ninth of a single burst each minute has the ladder's first turn renewed for over eight minutes. Honest relays on shared lines were spread for 13 s after an outage of 30 s, at a fifth of the offered rate, and then left to the router.
+In a model of the turns, one that serves a ninth of a single burst each minute has the ladder's first turn renewed for over eight minutes. Both are [fixed](g4-stretched-turns.md), and a round is now dropped instead of drained. Honest relays on shared lines were spread for 13 s after an outage of 30 s, at a fifth of the offered rate, and then left to the router.

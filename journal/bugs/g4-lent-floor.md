@@ -1,29 +1,41 @@
-# G4: one lent chunk held spreading back on a slow path (fixed at a round trip of 1.8 s, open at 3.6 s)
+# G4: one lent chunk held spreading back on a slow path
 
 ## How it showed
 
 Found by a tester of spreading, with real processes. Corrupt relays carried the first chunk of each round and its floor, and nothing else. An honest path with a round trip of 1.8 or 3.6 s was then used to 2 or 0.6%, for good.
-With no honest path, such a floor also let the other layers' turns grow long on a trickle, so that a path which appeared later waited for minutes.
+A first fix let chunks wait for 4.5 s, which mended only the first.
 
 ## Cause
 
-The origin took all that exceeded the turn's shortest round trip for a queue, grew its window by a sixteenth or not at all, and halved it for the next turn. And only a turn with no floor at all counted as an outage.
+The origin took all that exceeded the turn's shortest round trip for a queue, and stopped its window. But corrupt relays can pass for any quick, narrow path, so no threshold would do. The same round trip set the length of the turn.
 
 ## Fix
 
-The window grows by a half in each round trip until chunks wait for 4.5 s, and is halved only beyond that. A turn that carries less than class 0's rate counts as an outage for the lengths of the other turns.
+- **No delay steers the window.** It grows with all that is confirmed, and starts from the last turn's rate.
+- **So the queue is long, and is made to cost nothing.** A turn no longer waits for it, but drops it. The origin's status and sign of life pass it in a *note*.
+  The window opens only with a round's first floor, which says what the far end has, and a round whose next 8 s of data have come some other way is begun anew.
+- **Trials.** An eighth of the time behind goes on ever longer turns of spreading, up to 320 s, and a short turn does not lower the rate that a long one has shown.
 
-The tester's case of 1.8 s, run once more, saved 68%. The case with no honest path was not run again.
+Back-pressure alone would not do, since a neighbour can claim to take everything. Nor would a window that grows while the rate does: the gang can carry just what each step would have added.
 
-**Still open.** Where a chunk and its floor take over 4.5 s the window stays shut. **The tester's case of 3.6 s still saves 1%,** probably because the waits at its fifteen links make up the difference. That was not traced.
-Corrupt relays can mimic any queue, so only a window that always grows would be safe, and on a narrow path that would queue for minutes.
-A gang that carries just over class 0's rate while there is no honest path can still have turns of up to 16 minutes stand when one appears.
+The change brought out four weaknesses of the feeds, which larger chunks and a shorter queue had hidden:
+
+| what | fix |
+|---|---|
+| On a full line every connection was replaced after 3 s, and the new ones filled it again | the next has 10 s and then 16, and asks before it sends |
+| A long link that flapped lost its window at each outage | the wait is ten of its round trips |
+| Floors stopped for minutes, since their answers waited behind the chunks and kept the window shut | floors do not wait for it |
+| On a link of 4 s, the window took its own bursts for a queue | until it has first shrunk it allows an eighth of the round trip |
 
 ## Test
 
-`a_lent_floor_does_not_hold_the_window_back` in `spread/source.rs` and `a_lent_floor_does_not_lengthen_the_turns_of_a_trickle` in `guarantee/turns/tests.rs` failed without the fix.
-`nor_does_it_on_a_path_of_six_seconds` is expected to fail. No kind of attack in the lab lends a floor.
+The attack `lend` plays it in the simulator and the lab, and can also pass for a narrow path. In `sim/tests/progress/gangs.rs`, `a_slow_path_is_used_although_the_gang_lends_a_quick_floor` (4.5 s) saved 5% without the fix,
+and `or_passes_for_a_narrow_path` (6 s) 4%. Both save over 60% with it. `nor_does_it_on_a_path_of_six_seconds` is now a plain test.
+`a_slow_path_behind_a_lent_floor_is_found_and_kept` in `guarantee/turns/tests.rs` gets 2% without the trials, and `the_ends_see_each_other_past_a_long_queue` fails without the notes.
 
 ## Cost
 
-While the stream is spread, chunks queue for up to 7 s, where it was 4. The end of such a turn waits for them.
+- **Protocol.** A note is a new kind of frame. A relay that does not know it drops the connection, every 2.5 s while chunks queue, and is called again. Floors have eight more bytes, which an older origin ignores.
+- **Memory.** A relay before the narrowest link now comes to hold the whole window, within its 16 MiB. Links before it carry chunks that are then dropped.
+- **Time.** On a slow path each turn starts a round trip later. Where spreading is of no use, trials take an eighth of the time, unless the stream moves at 110 Mbit/s.
+- A gang that lends floors still makes the warm-up long on a path of over 5 s: [from 5 to 80 minutes](../../docs/protocol.md#what-the-turns-cost).

@@ -56,8 +56,6 @@ No fix was built, since none was found that could work. A relay would have to fa
 and with its key it can forge whatever relays further on might say of it. Only a faster floor tells, and that comes only once every relay of the path has guessed right. Such neighbours could also just [flood the line](g10-gaps-in-the-proof.md).
 New keys for healed relays give the path back to the ladder.
 
-A [lent round trip](g4-lent-floor.md) still holds back a path with a round trip of 3.6 s.
-
 ## Attacks on the fix
 
 **Attacked.** With real processes on crowded cores, at 17df709, and every relay's key. Only corrupt relays ran changed code. Three attacks worked:
@@ -68,7 +66,7 @@ A [lent round trip](g4-lent-floor.md) still holds back a path with a round trip 
 | It does the same while there is no honest path. The turn then does not count as cut off, so the other layers' turns go on doubling under a bar of 750 bytes a second | a path that was healed at 400 s had **5% for over eight minutes.** A model of the turns allows 32 | over 70% from 100 s after the healing |
 | No relay is corrupt. A link of 100 Mbit/s with a round trip of 200 ms falls to 0.25 Mbit/s during a turn. By reading, beacons wait behind the feed's queue until the round's lease ends | **gaps of 34 to 65 s** in 7 runs of 9 | 7 to 18 s in other turns, and 18 and 22 s at 9c99fd2 |
 
-The first two are [partly fixed](g4-lent-floor.md), and the third [is fixed](g4-clogged-feed.md).
+All three are fixed: [the first](g4-lent-floor.md), [the second](g4-stretched-turns.md) and [the third](g4-clogged-feed.md).
 
 These did no harm: answers with any extent and serial, floods of old floors and questions, replayed beacons and rounds, and power cuts, old and empty disks and pauses at either end among relays that stuff. No answer was wrong, no node crashed, and no relay passed 56 MiB.
 With relays of c69c06f on every path the stream went on, but an outage of 30 s cost 46, since the turn of spreading was lost.

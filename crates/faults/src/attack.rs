@@ -197,6 +197,9 @@ pub enum Attack {
     Leech,
     /// Leeches, and pushes all that it has at every relay too.
     Stuff,
+    /// Passes for a quick, narrow path while the stream is spread. It takes each chunk once, and carries the first of each
+    /// round and `per_s` more each second. The kinds joined to it play the other layers.
+    Lend { per_s: u32 },
 }
 
 impl Attack {

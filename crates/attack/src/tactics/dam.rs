@@ -58,7 +58,7 @@ impl Tactic for Dam {
         let is_victim = !host.gang.is_corrupt(to.peer);
         match frame {
             Frame::Share { share: Share::Chunk(_), .. } if *self == Dam::Stuff && to.peer.is_relay() => Some(frame),
-            Frame::Share { share: Share::Chunk(_) | Share::Floor(_), .. } if is_victim => None,
+            Frame::Share { share: Share::Chunk(_) | Share::Floor(_) | Share::Note(_), .. } if is_victim => None,
             Frame::Has { round, serial, .. } if is_victim => {
                 Some(Frame::Has { round, serial, has: Some(Extent::default()) })
             }

@@ -6,6 +6,7 @@ mod books;
 mod dam;
 mod holes;
 mod impostors;
+mod lend;
 mod noise;
 mod timed;
 
@@ -45,8 +46,8 @@ pub trait Tactic: Send {
 /// In the order of the kinds. Those that are aimed at the router share an adapter for each layer, in the place of the first.
 pub fn choose(corruption: Corruption, host: &mut Host, now: Instant) -> Vec<Box<dyn Tactic>> {
     let (mut tactics, mut unplayed) = (Vec::new(), Some(Strategy::new(corruption)));
-    for attack in corruption.attacks().filter(|attack| !matches!(attack, Attack::Squat | Attack::Leech | Attack::Stuff))
-    {
+    let is_apart = |attack| matches!(attack, Attack::Squat | Attack::Leech | Attack::Stuff | Attack::Lend { .. });
+    for attack in corruption.attacks().filter(|&attack| !is_apart(attack)) {
         if let Some(tactic) = general(attack, host, now) {
             tactics.push(tactic);
         } else if let Some(strategy) = unplayed.take() {
@@ -54,7 +55,10 @@ pub fn choose(corruption: Corruption, host: &mut Host, now: Instant) -> Vec<Box<
             tactics.push(Box::new(timed::TimedAdapter::new(strategy)));
         }
     }
-    tactics.extend(dam::Dam::of(corruption).map(|dam| Box::new(dam) as Box<dyn Tactic>));
+    match lend::Lend::of(corruption) {
+        Some(lend) => tactics.push(Box::new(lend)),
+        None => tactics.extend(dam::Dam::of(corruption).map(|dam| Box::new(dam) as Box<dyn Tactic>)),
+    }
     tactics
 }
 

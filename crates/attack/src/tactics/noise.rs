@@ -118,7 +118,7 @@ impl Tactic for Tamper {
                 chunk.body = flip(host, &chunk.body)
             }
             Frame::Share { share: Share::Chunk(chunk), .. } => chunk.header = flip_within(host, &chunk.header),
-            Frame::Share { share: Share::Floor(floor), .. } => *floor = flip_within(host, floor),
+            Frame::Share { share: Share::Floor(floor) | Share::Note(floor), .. } => *floor = flip_within(host, floor),
             Frame::Report { report, .. } => *report = flip_within(host, report),
             Frame::Answer { answer, .. } => *answer = flip_within(host, answer),
             Frame::Beacon(beacon) => *beacon = flip_within(host, beacon),

@@ -38,6 +38,7 @@ enum SpreadStep<'a> {
         bytes: Magnitude,
         spoilt: u8,
     },
+    /// And a note like it.
     Floor {
         peer: u8,
         of_receiver: bool,
@@ -83,6 +84,10 @@ pub fn check_for_honest(frame: &Frame) {
             assert!(floor.unverified().round == *round && floor.unverified().sealed.len() <= DELIVERY_BYTES_MAX);
             assert!(is_signed_by(floor, round.origin.far_end().expect("it is an endpoint")));
         }
+        Frame::Share { round, share: Share::Note(note), .. } => {
+            assert!(note.unverified().round == *round && note.unverified().sealed.len() <= DELIVERY_BYTES_MAX);
+            assert!(is_signed_by(note, round.origin));
+        }
         _ => {}
     }
 }
@@ -114,6 +119,8 @@ impl SpreadStep<'_> {
                 let signer = round.origin.far_end().filter(|_| !is_forged).unwrap_or(HOSTILE[0]);
                 let floor =
                     Floor { round, number: u32::from(number).into(), sealed: vec![0; usize::from(bytes % 800)].into() };
+                let note = CAST.key(if is_forged { HOSTILE[0] } else { round.origin }).sign(floor.clone());
+                bench.share(caller(peer), round, Share::Note(note));
                 bench.share(caller(peer), round, Share::Floor(CAST.key(signer).sign(floor)));
             }
             SpreadStep::Has { peer, of_receiver, serial, has, is_endless } => {
@@ -177,7 +184,7 @@ impl Bench {
                     has.floor = floor.unverified().number;
                     has.end = has.end.max(has.floor);
                 }
-                Share::Nothing => {}
+                Share::Nothing | Share::Note(_) => {}
             }
             self.send(TAKER, &Frame::Has { round, serial, has: Some(*has) });
         }
@@ -211,6 +218,15 @@ mod tests {
         let round = bench.name_round(HOSTILE[0], false, 0, 0);
         bench.share(HOSTILE[0], round, Share::Chunk(Chunk { body: "other".into(), ..chunk(round, 0, 5) }));
         assert!(bench.extent(round).end == 0 && !bench.connections.contains_key(&bench.call(HOSTILE[0])));
+    }
+
+    #[test]
+    fn a_floor_does_not_pass_for_a_note() {
+        let mut bench = Bench::new();
+        let round = bench.name_round(HOSTILE[0], false, 0, 0);
+        let floor = CAST.key(NodeId::RECEIVER).sign(Floor { round, number: 1, sealed: Bytes::new() });
+        bench.share(HOSTILE[0], round, Share::Note(floor));
+        assert!(!bench.connections.contains_key(&bench.call(HOSTILE[0])));
     }
 
     #[test]

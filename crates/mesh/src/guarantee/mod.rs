@@ -19,6 +19,7 @@ mod rivalry;
 mod round_trip;
 mod search;
 mod strikes;
+mod trial;
 pub mod tuning;
 mod turns;
 mod window;

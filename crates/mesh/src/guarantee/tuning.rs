@@ -155,7 +155,8 @@ pub const WINDOW_ONE_IN: usize = 4;
 pub const WINDOW_FRAME_BYTES_MIN: usize = 4 << 10;
 /// The window's target lets frames wait for this and one idle round trip.
 pub const WINDOW_DELAY: Duration = ms(20);
-/// The most that the round trip adds. On a narrow link it is mostly the frame's own length, and no reason for a queue.
+/// The most that the round trip adds, or an eighth of it. On a narrow link it is mostly the frame's own length, and no
+/// reason for a queue.
 pub const WINDOW_DELAY_MAX: Duration = ms(100);
 /// Beyond that it may still keep this much waiting. Or the queue of one way would starve the answers on the other.
 pub const WINDOW_QUEUE_BYTES: usize = 4 << 10;
@@ -194,16 +195,23 @@ pub const LONG_CREDIT: Duration = s(22);
 /// However well either does, its turn ends once it has been behind for this long. Each such turn doubles the next.
 pub const TURN_FIRST: Duration = s(60);
 pub const TURN_MAX: Duration = s(960);
+/// Only spreading shows that a better path has appeared. So both together have no more than this between its turns, beside
+/// the time that they pay for at a third of the full stream.
+pub const UNSPREAD_MAX: Duration = s(150);
+pub const AMPLE_RATE: f64 = 110.0 * MBIT_S;
 /// Spreading's turn, from its first floor on. It doubles while spreading is the fastest.
 pub const SPREADING_FIRST: Duration = s(10);
 /// The wait for that floor, which may be behind all that the ladder has left on a line. It doubles while no layer delivers.
 pub const PATIENCE_FIRST: Duration = s(20);
 pub const SPREADING_MAX: Duration = s(80);
-/// On a slow path it lasts this many round trips, and waits for so many, up to the bound.
+/// On a slow path it lasts this many round trips, and waits for so many, up to the bound. Where it has not been the
+/// fastest it lasts only as many as it waits.
 pub const SLOW_ROUND_TRIP: Duration = s(1);
 pub const SPREADING_RTTS: u32 = 20;
 pub const PATIENCE_RTTS: u32 = 4;
 pub const SLOW_SPREADING_MAX: Duration = s(320);
+/// This part of the time behind goes on trials, which double up to that bound too.
+pub const TRIAL_ONE_IN: u32 = 8;
 /// After this long without trouble, all of that is forgotten.
 pub const RECOVERY: Duration = s(60);
 /// A far end is *silent* once its news is this old.

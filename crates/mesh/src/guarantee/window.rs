@@ -30,6 +30,8 @@ pub struct Window<T> {
     /// Moving averages over time: how much of it was spent in stalls, and how long the stall was at each moment.
     stalled_share: f64,
     mean_stall: Duration,
+    /// Until then frames leave in bursts, which on a long link wait for longer than a standing queue may.
+    has_shrunk: bool,
 }
 
 #[derive(Debug)]
@@ -54,6 +56,7 @@ impl<T> Default for Window<T> {
             confirmed_at: Instant::START,
             stalled_share: 0.0,
             mean_stall: Duration::ZERO,
+            has_shrunk: false,
         }
     }
 }
@@ -115,6 +118,7 @@ impl<T> Window<T> {
             // On a short link, one stall makes many windows of frames late.
             let least = self.bytes_max.min(sent.bytes_max * 2 / 3);
             self.bytes_max = self.bytes_max.saturating_sub(shrinkage as usize).max(least);
+            self.has_shrunk = true;
         } else if self.bytes > self.bytes_max {
             let growth = if rtt < idle * 9 / 8 { 1.0 } else { headroom.clamp(0.0, 1.0) } * sent.bytes as f64;
             self.bytes_max = (self.bytes_max + growth as usize).min(self.limit_bytes);
@@ -135,6 +139,11 @@ impl<T> Window<T> {
     /// The shortest round trip may have been feigned by a neighbour that was corrupt, and would keep the window shut.
     pub fn forget_round_trip(&mut self) {
         self.idle_rtt = None;
+    }
+
+    /// Without a queue. Zero while it is not known.
+    pub fn round_trip(&self) -> Duration {
+        self.idle_rtt.unwrap_or_default()
     }
 
     pub fn confirmed_at(&self) -> Option<Instant> {
@@ -165,7 +174,8 @@ impl<T> Window<T> {
 
     fn target(&self, idle: Duration) -> Duration {
         let stalls = (STALL_LENGTHS * self.mean_stall).min(idle.mul_f64(STALL_ROUND_TRIPS * self.stalled_share));
-        idle + idle.min(WINDOW_DELAY_MAX) + WINDOW_DELAY + stalls
+        let bursts = if self.has_shrunk { Duration::ZERO } else { idle / 8 };
+        idle + idle.min(WINDOW_DELAY_MAX).max(bursts) + WINDOW_DELAY + stalls
     }
 }
 

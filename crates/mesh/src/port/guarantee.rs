@@ -64,10 +64,6 @@ impl Guarantee {
         self.rivalry.is_yielding()
     }
 
-    pub fn is_ending(&self) -> bool {
-        self.turns.is_ending()
-    }
-
     pub fn handle_answered(&mut self, now: Instant, sent_at: Instant, is_flood: bool) {
         self.round_trip.handle_answer(now, sent_at, is_flood);
         self.informed_as_of = self.informed_as_of.max(sent_at);
@@ -117,7 +113,6 @@ impl Port {
             round_trip: round_trip.least().unwrap_or_default(),
             is_awaited: round_trip.is_awaited(),
             spread_bytes: self.spreading.source.spread_bytes(),
-            is_spread: self.spreading.source.is_confirmed(),
             spreading_rtt: self.spreading.source.rtt_min(),
             far_layer: match self.slide.forwarder.claim_of(now, self.far_end) {
                 Some(Mode::Spreading { .. }) => Layer::Spreading,
@@ -199,16 +194,16 @@ impl Port {
                 .hint(&timetable.stops.iter().rev().map(|stop| stop.node).filter(|node| node.is_relay()).collect_vec());
         }
         if self.unpack(now, packet).is_some() {
-            let sealed = self.confirm(now, life, Some(id));
+            let sealed = self.confirm(now, life, Some(id), &[]);
             self.slide.forwarder.deliver(now, self.slide.key.sign(Delivery { packet: id, sealed }));
         }
     }
 
-    /// For that life of the far end.
-    pub(super) fn confirm(&mut self, now: Instant, life: Life, about: Option<PacketId>) -> Bytes {
+    /// For that life of the far end. `tail` is sealed with it.
+    pub(super) fn confirm(&mut self, now: Instant, life: Life, about: Option<PacketId>, tail: &[u8]) -> Bytes {
         let (ticket, through) = self.inbox.standing(life);
         let (status, stamp) = (self.status.clone(), self.presence.stamp(now));
-        self.seal.seal(about, &Confirmation { ticket, through, status, stamp }, |_| {})
+        self.seal.seal(about, &Confirmation { ticket, through, status, stamp }, |plain| plain.extend(tail))
     }
 
     /// It answers something that was sent at that time, under the present ticket.
@@ -305,7 +300,7 @@ impl Port {
                     self.router.paths().iter().take(1).for_each(|relays| ladder.hint(relays));
                 }
             }
-            Layer::Spreading => self.spreading.source.begin_turn(),
+            Layer::Spreading => self.spreading.source.begin_turn(self.guarantee.turns.spreading_outlook()),
         }
     }
 

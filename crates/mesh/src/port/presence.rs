@@ -21,13 +21,16 @@ pub struct Presence {
     first_stamp: u32,
     /// The far end's, from its answer to the latest packet, and when that packet was sent.
     echo: (Stamp, Instant),
+    /// Until then the latest sign covers whatever else comes, such as chunks that have long been queued.
+    vouched_until: Instant,
     pub seen_at: Instant,
 }
 
 impl Presence {
     pub fn new(life: Life) -> Presence {
         let first_stamp = decode(&encode(&life)[..4]).expect("any four bytes are a number");
-        Presence { first_stamp, echo: (Stamp::default(), Instant::START), seen_at: Instant::START }
+        let start = Instant::START;
+        Presence { first_stamp, echo: (Stamp::default(), start), vouched_until: start, seen_at: start }
     }
 
     pub fn stamp(&self, now: Instant) -> Stamp {
@@ -54,6 +57,9 @@ impl Presence {
     fn handle_sign(&mut self, now: Instant, age: Duration) -> bool {
         let is_recent = age <= SIGN_AGE_MAX;
         if is_recent {
+            self.vouched_until = self.vouched_until.max(now + (SIGN_AGE_MAX - age));
+        }
+        if now <= self.vouched_until {
             self.seen_at = now;
         }
         is_recent

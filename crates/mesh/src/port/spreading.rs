@@ -1,11 +1,12 @@
 //! The two ends of a round: the origin cuts chunks from its outbox, and the far end signs floors.
 
-use scree_base::Instant;
+use std::time::Duration;
+
+use scree_base::{Instant, decode, encode};
 
 use super::Port;
 use super::guarantee::Confirmation;
 use crate::guarantee::Layer;
-use crate::outbox::length;
 use crate::spread::tuning::{CHUNK_DATA_BYTES_MAX, FLOOR_INTERVAL};
 use crate::spread::{News, Source};
 use crate::wire::{Chunk, ChunkHeader, Floor, RoundId, Share};
@@ -33,10 +34,15 @@ impl Port {
         {
             let pieces = self.ticket.map_or(Vec::new(), |_| self.outbox.take_unsent(bytes_max, 0));
             let body = self.seal_body(now, &pieces);
-            let number = self.spreading.source.handle_cut(now, pieces.iter().map(length).sum(), body.bytes.len());
+            let number = self.spreading.source.handle_cut(now, &pieces, body.bytes.len());
             let header = ChunkHeader { round, number, body_hash: body.hash, payload_bytes: body.payload_bytes };
             self.router.traffic.guaranteed += 1;
             self.slide.share(now, round, Share::Chunk(Chunk { header: self.slide.key.sign(header), body: body.bytes }));
+        }
+        if self.spreading.source.poll_note(now) {
+            let sealed = self.seal.seal(None, &(&self.status, self.presence.echo()), |_| {});
+            let note = Floor { round, number: now.since_start().as_micros() as u64, sealed };
+            self.slide.share(now, round, Share::Note(self.slide.key.sign(note)));
         }
     }
 
@@ -47,7 +53,7 @@ impl Port {
         self.spreading.floor_at = now + FLOOR_INTERVAL;
         for round in std::mem::take(&mut self.spreading.owed) {
             if let Some(extent) = self.slide.spreader.extent(round) {
-                let sealed = self.confirm(now, round.life, None);
+                let sealed = self.confirm(now, round.life, None, &encode(&self.slide.spreader.note_number(round)));
                 let floor = self.slide.key.sign(Floor { round, number: extent.end, sealed });
                 self.slide.share(now, round, Share::Floor(floor));
             }
@@ -65,11 +71,17 @@ impl Port {
                 self.spreading.owed.retain(|&owed| owed != round && self.slide.spreader.extent(owed).is_some());
                 self.spreading.owed.push(round);
             }
+            News::Note(note) => {
+                if let Some((life, (status, echo), _)) = self.seal.open(None, note.sealed) {
+                    self.presence.handle_packet(now, echo).into_iter().for_each(|at| self.lives.handle_sign(life, at));
+                    self.handle_status(now, life, status);
+                }
+            }
             News::Floor(floor) => self.handle_floor(now, floor),
         }
     }
 
-    /// What is under way is of no use under a new ticket, or has been lost. It all goes again, in order.
+    /// What is under way is of no use, as under a new ticket, or has been lost. All that is left goes again, in order.
     pub(super) fn restart_round(&mut self) {
         if self.layer() == Layer::Spreading {
             self.spreading.source.begin_round();
@@ -95,9 +107,13 @@ impl Port {
         if self.layer() == Layer::Spreading
             && round == self.own_round()
             && let Some(cut_at) = self.spreading.source.handle_floor(now, number)
-            && let Some((life, confirmation, _)) = self.seal.open::<Confirmation>(None, sealed)
+            && let Some((life, confirmation, note_number)) = self.seal.open::<Confirmation>(None, sealed)
         {
-            self.handle_confirmation(now, cut_at, life, confirmation);
+            let noted_at = Instant::START + Duration::from_micros(decode(&note_number).unwrap_or(0));
+            self.handle_confirmation(now, cut_at.max(noted_at), life, confirmation);
+            if self.spreading.source.is_overtaken(self.outbox.through()) {
+                self.restart_round();
+            }
         }
     }
 }

@@ -5,6 +5,7 @@
 //! anything, so neither stolen keys nor a path that moves matter. The price is that every link carries the stream.
 
 mod feed;
+mod rota;
 mod source;
 mod spreader;
 mod store;

@@ -1,17 +1,20 @@
 //! When the origin cuts a chunk, and how large.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use scree_base::Instant;
 
 use super::store::weight_bytes;
 use super::tuning::{
-    CHUNK_DATA_BYTES_MAX, CHUNK_DATA_BYTES_MIN, CHUNK_TIME, EMPTY_INTERVAL, LATE_GROWTH_ONE_IN, QUEUE_TIME,
-    QUEUE_TIME_MAX, WINDOW_BYTES_FIRST, WINDOW_BYTES_MAX, WINDOW_CHUNKS,
+    CHUNK_DATA_BYTES_MAX, CHUNK_DATA_BYTES_MIN, CHUNK_TIME, EMPTY_INTERVAL, NOTE_INTERVAL, OVERTAKEN_TIME,
+    WINDOW_BYTES_FIRST, WINDOW_BYTES_MAX, WINDOW_CHUNKS_MAX, WINDOW_CHUNKS_MIN,
 };
+use crate::outbox::length;
 
-/// Links pace themselves, so its window only has to be large enough, and no relay can make it shrink during a turn.
+/// Links pace themselves, so its window only has to be large enough. It grows with all that is confirmed, however late:
+/// corrupt relays can pass for a quick, narrow path, beside which a slow one would look like a queue.
 #[derive(Debug, Default)]
 pub struct Source {
     round: u64,
@@ -20,12 +23,12 @@ pub struct Source {
     unconfirmed: VecDeque<Cut>,
     unconfirmed_bytes: usize,
     cut_at: Option<Instant>,
+    noted_at: Instant,
     /// Beyond [`WINDOW_BYTES_FIRST`].
     grown_bytes: usize,
-    /// In this turn.
-    confirmed_bytes: usize,
     rtt_min: Option<Duration>,
-    rtt: Option<Duration>,
+    /// While the chunk that was last confirmed was under way.
+    rate: f64,
     spread_bytes: u64,
 }
 
@@ -33,15 +36,17 @@ pub struct Source {
 struct Cut {
     at: Instant,
     data_bytes: usize,
+    data_end: u64,
     weight_bytes: usize,
+    /// It and all that were unconfirmed before it.
+    ahead_bytes: usize,
 }
 
 impl Source {
-    /// The window starts from the last turn's, as far as that was of use.
-    pub fn begin_turn(&mut self) {
-        let grown_bytes = if self.has_waited(QUEUE_TIME_MAX) { self.grown_bytes / 2 } else { self.grown_bytes };
-        self.grown_bytes = grown_bytes.min(std::mem::take(&mut self.confirmed_bytes));
-        self.rtt_min = None;
+    /// The window starts from what a turn of that length would carry at the last one's rate.
+    pub fn begin_turn(&mut self, (rate, length): (f64, Duration)) {
+        self.grown_bytes = ((rate * length.as_secs_f64()) as usize).min(WINDOW_BYTES_MAX);
+        (self.rate, self.rtt_min) = (rate, None);
         self.begin_round();
     }
 
@@ -66,10 +71,6 @@ impl Source {
         self.spread_bytes
     }
 
-    pub fn is_confirmed(&self) -> bool {
-        self.unconfirmed.is_empty()
-    }
-
     pub fn round(&self) -> u64 {
         self.round
     }
@@ -86,43 +87,63 @@ impl Source {
         (is_due && self.unconfirmed_bytes < self.window_bytes()).then_some(chunk_bytes)
     }
 
+    /// Whether a note is due, since chunks wait too long to be news. It counts as sent.
+    pub fn poll_note(&mut self, now: Instant) -> bool {
+        let is_due = self.unconfirmed.front().is_some_and(|oldest| now - oldest.at.max(self.noted_at) >= NOTE_INTERVAL);
+        let is_due = is_due && self.floor > 0;
+        self.noted_at = if is_due { now } else { self.noted_at };
+        is_due
+    }
+
     /// Returns the chunk's number.
-    pub fn handle_cut(&mut self, now: Instant, data_bytes: usize, body_bytes: usize) -> u64 {
-        self.unconfirmed.push_back(Cut { at: now, data_bytes, weight_bytes: weight_bytes(body_bytes) });
-        (self.unconfirmed_bytes, self.cut_at) = (self.unconfirmed_bytes + weight_bytes(body_bytes), Some(now));
+    pub fn handle_cut(&mut self, now: Instant, pieces: &[Range<u64>], body_bytes: usize) -> u64 {
+        let (data_bytes, data_end) = (pieces.iter().map(length).sum(), pieces.last().map_or(0, |piece| piece.end));
+        let weight_bytes = weight_bytes(body_bytes);
+        (self.unconfirmed_bytes, self.cut_at) = (self.unconfirmed_bytes + weight_bytes, Some(now));
+        self.unconfirmed.push_back(Cut {
+            at: now,
+            data_bytes,
+            data_end,
+            weight_bytes,
+            ahead_bytes: self.unconfirmed_bytes,
+        });
         self.end() - 1
     }
 
     /// Returns when the last chunk below it was cut, unless the floor is not a new one of this round.
     pub fn handle_floor(&mut self, now: Instant, floor: u64) -> Option<Instant> {
         let count = usize::try_from(floor.checked_sub(self.floor)?).ok()?;
-        let cut_at = self.unconfirmed.get(count.checked_sub(1)?)?.at;
+        let &Cut { at: cut_at, ahead_bytes, .. } = self.unconfirmed.get(count.checked_sub(1)?)?;
         let was_filled = 2 * self.unconfirmed_bytes >= self.window_bytes();
         self.spread_bytes += self.unconfirmed.range(..count).map(|cut| cut.data_bytes as u64).sum::<u64>();
         let bytes: usize = self.unconfirmed.drain(..count).map(|cut| cut.weight_bytes).sum();
         (self.floor, self.unconfirmed_bytes) = (floor, self.unconfirmed_bytes - bytes);
-        self.confirmed_bytes = self.confirmed_bytes.saturating_add(bytes);
-        self.rtt = Some(now - cut_at);
-        self.rtt_min = self.rtt_min.into_iter().chain(self.rtt).min();
-        if was_filled && !self.has_waited(QUEUE_TIME_MAX) {
-            let growth = if self.has_waited(QUEUE_TIME) { bytes / LATE_GROWTH_ONE_IN } else { bytes + bytes / 2 };
-            self.grown_bytes = (self.grown_bytes + growth).min(WINDOW_BYTES_MAX - WINDOW_BYTES_FIRST);
+        let rate = ahead_bytes as f64 / CHUNK_TIME.max(now - cut_at).as_secs_f64();
+        // A round's first window says little of the path.
+        self.rate = if ahead_bytes < 2 * WINDOW_BYTES_FIRST { self.rate.max(rate) } else { rate };
+        self.rtt_min = self.rtt_min.into_iter().chain([now - cut_at]).min();
+        if was_filled {
+            self.grown_bytes += bytes + bytes / 2;
         }
         Some(cut_at)
     }
 
-    fn window_bytes(&self) -> usize {
-        WINDOW_BYTES_FIRST + self.grown_bytes
+    /// Whether the stream would stand still for long behind chunks that it no longer needs. Their data has come by another
+    /// layer's packets, which relays can hoard, or has been given up.
+    pub fn is_overtaken(&self, through: u64) -> bool {
+        let needless = self.unconfirmed.iter().take_while(|cut| cut.data_end <= through);
+        let bytes: usize = needless.map(|cut| cut.data_bytes).sum();
+        bytes > WINDOW_BYTES_FIRST.max((self.rate * OVERTAKEN_TIME.as_secs_f64()) as usize)
     }
 
-    fn has_waited(&self, time: Duration) -> bool {
-        self.rtt.zip(self.rtt_min).is_some_and(|(rtt, least)| rtt > 2 * least + time)
+    /// It opens with the round's first floor, which shows that the far end is there, and what it has already.
+    fn window_bytes(&self) -> usize {
+        WINDOW_BYTES_MAX.min(WINDOW_BYTES_FIRST + if self.floor > 0 { self.grown_bytes } else { 0 })
     }
 
     fn chunk_bytes(&self) -> usize {
-        let share = self.rtt.map_or(0.0, |rtt| CHUNK_TIME.div_duration_f64(rtt.max(CHUNK_TIME)));
-        let bytes = ((share * self.window_bytes() as f64) as usize).max(self.window_bytes() / WINDOW_CHUNKS);
-        bytes.clamp(CHUNK_DATA_BYTES_MIN, CHUNK_DATA_BYTES_MAX)
+        let bytes = ((self.rate * CHUNK_TIME.as_secs_f64()) as usize).max(self.window_bytes() / WINDOW_CHUNKS_MAX);
+        bytes.min(self.window_bytes() / WINDOW_CHUNKS_MIN).clamp(CHUNK_DATA_BYTES_MIN, CHUNK_DATA_BYTES_MAX)
     }
 }
 
@@ -138,11 +159,21 @@ mod tests {
                 source.handle_floor(now, floor);
             }
             while let Some(bytes) = source.poll_cut(now, usize::MAX) {
-                let number = source.handle_cut(now, bytes, bytes);
+                let number = source.handle_cut(now, &[], bytes);
                 floors.push_back((if number == 0 { now } else { now + round_trip }, number + 1));
             }
         }
         source.window_bytes()
+    }
+
+    #[test]
+    fn chunks_are_given_up_once_the_far_end_has_many_seconds_of_their_data() {
+        let mut source = Source::default();
+        for start in (0..100).map(|number| 2000 * number) {
+            source.handle_cut(Instant::START, std::slice::from_ref(&(start..start + 2000)), 2000);
+        }
+        source.handle_floor(Instant::START + Duration::from_secs(4), 16);
+        assert_eq!([32_000, 80_000, 190_000].map(|through| source.is_overtaken(through)), [false, false, true]);
     }
 
     #[test]
@@ -151,7 +182,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the window is only")]
     fn nor_does_it_on_a_path_of_six_seconds() {
         let bytes = window_after_a_lent_floor(Duration::from_secs(6));
         assert!(bytes > 256 << 10, "the window is only {bytes}");

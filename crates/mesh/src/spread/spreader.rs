@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use scree_base::{Charter, Instant, NodeId, PublicKey, Signed, Verified};
 
 use super::feed::Feed;
+use super::rota::{Merit, Rota, hub};
 use super::store::{Held, Store};
-use super::tuning::{REDIAL_INTERVAL, ROTA_LINKS, ROTA_TIME, ROUND_LEASE, TICK};
-use crate::guarantee::tuning::BEACON_DIALS_MAX;
+use super::tuning::{REDIAL_INTERVAL, ROUND_LEASE, TICK};
 use crate::limits::{DELIVERY_BYTES_MAX, KEEP_TIME};
 use crate::wire::{Beacon, Chunk, Extent, Floor, Frame, Misbehavior, RoundId, Share, verify_endpoint};
 use crate::{Connection, Output, Side};
@@ -17,6 +17,7 @@ pub struct Spreader {
     /// One for each key of each origin that has had a round, as with the clocks.
     lanes: Vec<Lane>,
     dialled: BTreeSet<NodeId>,
+    rota: Rota,
     /// `None` outside a round.
     tick_at: Option<Instant>,
     dial_at: Instant,
@@ -29,6 +30,8 @@ pub struct Spreader {
 pub enum News {
     /// The next of the far end's round.
     Chunk(Chunk),
+    /// A later one, in that round.
+    Note(Floor),
     /// A higher one, for this node's own round.
     Floor(Floor),
 }
@@ -78,7 +81,12 @@ impl Spreader {
 
     /// `None` unless this node is in the round.
     pub fn extent(&self, round: RoundId) -> Option<Extent> {
-        self.lanes.iter().filter_map(|lane| lane.store.as_ref()).find(|store| store.round == round).map(Store::extent)
+        self.store(round).map(Store::extent)
+    }
+
+    /// Of the latest note in that round, or 0.
+    pub fn note_number(&self, round: RoundId) -> u64 {
+        self.store(round).map_or(0, Store::note_number)
     }
 
     pub fn held_bytes(&self) -> usize {
@@ -103,10 +111,11 @@ impl Spreader {
         let news = match share {
             Share::Floor(item) if item.unverified().number > store.extent().floor => {
                 if !is_own {
-                    check_floor(charter, round, &item)?;
+                    check_floor(charter, round, round.origin.far_end(), &item)?;
                 }
                 let news = (round.origin == charter.node).then(|| News::Floor(item.unverified().clone()));
                 store.raise(Held { item, giver });
+                self.rota.handle_merit(giver, Merit::BroughtFloor);
                 news
             }
             Share::Chunk(item) if store.wants(&item) => {
@@ -115,11 +124,19 @@ impl Spreader {
                 }
                 let news = (round.origin.far_end() == Some(charter.node)).then(|| News::Chunk(item.clone()));
                 store.push(Held { item, giver });
+                self.rota.handle_merit(giver, Merit::BroughtChunk);
                 news
+            }
+            Share::Note(item) if item.unverified().number > store.note_number() => {
+                if !is_own {
+                    check_floor(charter, round, Some(round.origin), &item)?;
+                }
+                let note = store.note.insert(item).unverified();
+                (round.origin.far_end() == Some(charter.node)).then(|| News::Note(note.clone()))
             }
             _ => return Ok(None),
         };
-        for peer in served(now, charter).filter(|peer| self.dialled.contains(peer)) {
+        for &peer in self.dialled.iter().filter(|&&peer| self.rota.serves(hub(charter), peer)) {
             lane.write(now, [charter.node, peer], &mut self.outputs);
         }
         Ok(news)
@@ -135,7 +152,9 @@ impl Spreader {
         if let Some(lane) = self.lanes.iter_mut().find(|lane| lane.round() == Some(round))
             && let Some(feed) = lane.feeds.get_mut(&peer)
         {
-            feed.handle_answer(now, serial, has);
+            if feed.handle_answer(now, serial, has) {
+                self.rota.handle_merit(peer, Merit::TookChunk);
+            }
             lane.write(now, [node, peer], &mut self.outputs);
         }
     }
@@ -149,7 +168,11 @@ impl Spreader {
         let (dials, keeps) = (now >= self.dial_at, now >= self.keep_at);
         self.dial_at = if dials { now + REDIAL_INTERVAL } else { self.dial_at };
         self.keep_at = if keeps { now + KEEP_TIME / 3 } else { self.keep_at };
-        for peer in served(now, charter).filter(|_| self.tick_at.is_some()) {
+        if self.tick_at.is_none() {
+            return;
+        }
+        self.outputs.extend(self.rota.turn(now, hub(charter), &self.dialled).into_iter().map(Output::Dial));
+        for &peer in charter.neighbours.iter().filter(|&&peer| self.rota.serves(hub(charter), peer)) {
             let connection = Connection::dialled(peer);
             self.outputs.extend(keeps.then_some(Output::Keep(connection)));
             if !self.dialled.contains(&peer) {
@@ -168,6 +191,10 @@ impl Spreader {
 
     pub fn poll_output(&mut self) -> Option<Output> {
         self.outputs.pop_front()
+    }
+
+    fn store(&self, round: RoundId) -> Option<&Store> {
+        self.lanes.iter().filter_map(|lane| lane.store.as_ref()).find(|store| store.round == round)
     }
 
     fn follow_beacons(&mut self, now: Instant) {
@@ -210,19 +237,14 @@ impl Lane {
     }
 }
 
-/// The neighbours that are fed at this moment.
-fn served(now: Instant, charter: &Charter) -> impl Iterator<Item = NodeId> {
-    let (count, shift) = (charter.neighbours.len(), now.since_start().div_duration_f64(ROTA_TIME) as usize);
-    let serves_all = count <= BEACON_DIALS_MAX || !charter.node.is_relay();
-    let is_on_rota = move |place: usize| (place + shift * ROTA_LINKS) % count < ROTA_LINKS;
-    let places = charter.neighbours.iter().copied().enumerate();
-    places.filter(move |&(place, peer)| serves_all || !peer.is_relay() || is_on_rota(place)).map(|(_, peer)| peer)
-}
-
-fn check_floor(charter: &Charter, round: RoundId, floor: &Signed<Floor>) -> Result<(), Misbehavior> {
+fn check_floor(
+    charter: &Charter,
+    round: RoundId,
+    signer: Option<NodeId>,
+    floor: &Signed<Floor>,
+) -> Result<(), Misbehavior> {
     let is_sound = floor.unverified().round == round && floor.unverified().sealed.len() <= DELIVERY_BYTES_MAX;
-    let far_end = round.origin.far_end().filter(|_| is_sound);
-    let verified = far_end.and_then(|far_end| verify_endpoint(charter, far_end, floor.clone()));
+    let verified = signer.filter(|_| is_sound).and_then(|signer| verify_endpoint(charter, signer, floor.clone()));
     verified.map(drop).ok_or(Misbehavior::ForgedDelivery)
 }
 

@@ -11,6 +11,8 @@ use crate::wire::{Chunk, Extent, Floor, RoundId};
 #[derive(Debug)]
 pub struct Store {
     pub round: RoundId,
+    /// The origin's latest.
+    pub note: Option<Signed<Floor>>,
     floor: Option<Held<Signed<Floor>>>,
     chunks: VecDeque<Held<Chunk>>,
     bytes: usize,
@@ -25,12 +27,17 @@ pub struct Held<T> {
 
 impl Store {
     pub fn new(round: RoundId) -> Store {
-        Store { round, floor: None, chunks: VecDeque::new(), bytes: 0 }
+        Store { round, note: None, floor: None, chunks: VecDeque::new(), bytes: 0 }
     }
 
     pub fn extent(&self) -> Extent {
         let floor = self.floor.as_ref().map_or(0, |floor| floor.item.unverified().number);
         Extent { floor, end: floor.saturating_add(self.chunks.len() as u64) }
+    }
+
+    /// 0 without a note.
+    pub fn note_number(&self) -> u64 {
+        self.note.as_ref().map_or(0, |note| note.unverified().number)
     }
 
     pub fn bytes(&self) -> usize {

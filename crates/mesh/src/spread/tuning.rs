@@ -12,20 +12,18 @@ pub const CHUNK_DATA_BYTES_MIN: usize = 2 << 10;
 pub const CHUNK_DATA_BYTES_MAX: usize = 32 << 10;
 /// What holding a chunk counts as beside its body, so that the bounds on bytes also bound the number of chunks.
 pub const CHUNK_OVERHEAD_BYTES: usize = 512;
-/// Chunks are not made so small that the window would take more.
-pub const WINDOW_CHUNKS: usize = 1024;
+/// Within those bounds, the window takes so many.
+pub const WINDOW_CHUNKS_MIN: usize = 8;
+pub const WINDOW_CHUNKS_MAX: usize = 4096;
 /// With no data it sends an empty chunk this often, whose floor brings the receipt.
 pub const EMPTY_INTERVAL: Duration = Duration::from_millis(500);
+/// While chunks wait for longer than this, it sends a note this often. Two, and a round trip, show that it still runs.
+pub const NOTE_INTERVAL: Duration = Duration::from_millis(2500);
+/// A round is begun anew if the far end already has the data of so much of its time. That costs a round trip.
+pub const OVERTAKEN_TIME: Duration = Duration::from_secs(8);
 /// What may be out beyond the floor. It starts small, since all of it crosses every link even if the far end is away.
 pub const WINDOW_BYTES_FIRST: usize = 16 << 10;
 pub const WINDOW_BYTES_MAX: usize = 14 << 20;
-/// The window grows a little faster than a link's, which doubles only while it is kept full. It does so until chunks wait
-/// for this and twice the shortest round trip.
-pub const QUEUE_TIME: Duration = Duration::from_secs(1);
-/// It then grows by this part of what is confirmed. It goes on, since corrupt relays may have lent that round trip.
-pub const LATE_GROWTH_ONE_IN: usize = 2;
-/// Beyond this it does stop. The floor for a far older chunk would no longer show that the far end runs.
-pub const QUEUE_TIME_MAX: Duration = Duration::from_millis(4500);
 
 // Every node.
 
@@ -42,11 +40,20 @@ pub const REDIAL_INTERVAL: Duration = Duration::from_millis(200);
 /// and the beacons that renew the round wait behind all of that.
 pub const CLOGGED_BYTES: usize = 64 << 10;
 pub const CLOGGED_TIME: Duration = Duration::from_secs(8);
+/// Once a connection has been replaced, the next has this long to answer a chunk or a floor. It doubles up to the bound.
+pub const BACKOFF_MIN: Duration = Duration::from_secs(10);
+pub const BACKOFF_MAX: Duration = Duration::from_secs(16);
+/// Nor is one replaced for a silence that is shorter than a new window takes to open, up to that bound.
+pub const REOPENING_ROUND_TRIPS: u32 = 10;
 /// An idle link is asked this often, since its neighbour may have restarted, or have stopped lying.
 pub const IDLE_ASK_INTERVAL: Duration = Duration::from_millis(500);
-/// A relay with more links than it can keep connected serves so many at a time, for so long, and always the endpoints.
-pub const ROTA_LINKS: usize = 48;
-pub const ROTA_TIME: Duration = Duration::from_secs(3);
+/// A relay with more links than it can keep connected serves so many at a time, and always the endpoints.
+pub const ROTA_LINKS: usize = 56;
+/// Of those, so many for each kind of merit. The others have at least this long.
+pub const ROTA_FAVOURITES: usize = 8;
+pub const ROTA_TIME: Duration = Duration::from_secs(2);
+/// For free seats, on each tick. More would push a slow link's handshake out before it is done.
+pub const ROTA_DIALS: usize = 5;
 
 const _: () = assert!(CHUNK_DATA_BYTES_MAX + PIECES_MAX * 12 + STATUS_BYTES_MAX + 1024 <= FRAME_BYTES_MAX);
 const _: () = assert!(WINDOW_BYTES_MAX + 2 * FRAME_BYTES_MAX <= ROUND_BYTES_MAX);

@@ -18,6 +18,9 @@ pub enum Share {
     Nothing,
     Floor(Signed<Floor>),
     Chunk(Chunk),
+    /// The origin's news, which passes its chunks as the far end's does. The number is its clock, and what is sealed is its
+    /// status and a sign of life.
+    Note(Signed<Floor>),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -46,9 +46,9 @@ fn a_line_that_corrupt_neighbours_flood_is_used() {
 #[should_panic(expected = "no long gap, and only a share of")]
 fn lines_of_healed_relays_among_leeches_are_used() {
     let gang = [Attack::Molasses, Attack::Ghost, Attack::Leech];
-    let case = Case::new(1.0, 240.0).needle(6, 4, &gang, &Vec::from_iter(0..6)).gaps_from(15.0).share_from(165.0);
+    let case = Case::new(1.0, 240.0).needle(14, 4, &gang, &Vec::from_iter(0..14)).gaps_from(15.0).share_from(165.0);
     let case = case.at(0.0, wide());
-    (0..6).fold(case, |case, layer| case.at(0.0, line(NodeId::relay(4 * layer), 1.0))).assert_holds();
+    (0..14).fold(case, |case, layer| case.at(0.0, line(NodeId::relay(4 * layer), 1.0))).assert_holds();
 }
 
 /// The sender gets 30 MB back while it sends.

@@ -9,7 +9,7 @@ fn turns_by(seconds: u64, mut play: impl FnMut(&mut Turns, Instant, &mut Progres
     for tenth in 1..10 * seconds {
         let (layer, now) = (turns.layer(), Instant::START + Duration::from_millis(100 * tenth));
         let delivered_bytes = progress.delivered_bytes;
-        (progress.end, progress.is_spread) = (progress.end + 100_000, true);
+        progress.end += 100_000;
         play(&mut turns, now, &mut progress);
         let rtt = (progress.delivered_bytes > delivered_bytes).then_some(Duration::ZERO);
         progress.spreading_rtt = progress.spreading_rtt.or(rtt).filter(|_| layer == Spreading);
@@ -75,15 +75,73 @@ fn layers_that_deliver_nothing_leave_spreading_ever_more_of_the_time() {
     assert_eq!(lengths(&turns, Spreading), [10, 20, 40, 80, 80, 80]);
 }
 
+/// The rates, and what is offered, are forty times these. That is the full stream.
+fn full_turns(seconds: u64, rates: [u64; 3]) -> Vec<(Layer, u64)> {
+    turns_by(seconds, |turns, _, progress| {
+        progress.end += 39 * 100_000;
+        deliver(progress, 40 * rates[turns.layer() as usize]);
+    })
+}
+
 #[test]
 fn the_fastest_layers_turns_double_and_the_others_stay_short() {
-    let router = turns(3200, |_| [400_000, 10_000, 10_000]);
+    let router = full_turns(3200, [400_000, 10_000, 10_000]);
     assert_eq!(lengths(&router, Fast)[1..], [120, 240, 480, 960, 960]);
     assert!(lengths(&router, Guarantee).iter().all(|&length| length <= 17));
-    let ladder = turns(3200, |_| [0, 450_000, 100_000]);
+    let ladder = full_turns(3200, [0, 450_000, 100_000]);
     assert_eq!(lengths(&ladder, Guarantee), [60, 120, 240, 480, 960, 960]);
     assert_eq!(lengths(&ladder, Fast)[1..], [8; 6]);
     assert_eq!([lengths(&router, Spreading), lengths(&ladder, Spreading)], [[10; 6]; 2]);
+}
+
+/// The longest time without spreading, while the stream is behind throughout.
+fn longest_wait_s(turns: &[(Layer, u64)]) -> u64 {
+    let waits = turns.split(|&(layer, _)| layer == Spreading);
+    waits.map(|turns| turns.iter().map(|(_, length)| length).sum()).max().unwrap()
+}
+
+/// There is no honest path, and the gang carries just over class 0's rate. One may appear at any time.
+#[test]
+fn no_trickle_puts_spreading_off_for_over_two_and_a_half_minutes() {
+    for [router, ladder] in [[8000, 0], [0, 8000], [8000, 8000]] {
+        let wait_s = longest_wait_s(&turns(7000, |_| [router, ladder, 7000]));
+        assert!(wait_s <= 153, "{router}, {ladder}: {wait_s} s");
+    }
+}
+
+/// The gang serves a ninth of what is left of one burst in each minute.
+#[test]
+fn nor_does_a_backlog_that_shrinks_slowly() {
+    for served in [Fast, Guarantee] {
+        let turns = turns_by(3000, |turns, _, progress| {
+            progress.end = 100_000_000;
+            deliver(progress, if turns.layer() == served { (progress.end - progress.through) / 500 } else { 0 });
+        });
+        assert!(longest_wait_s(&turns) <= 155, "{turns:?}");
+    }
+}
+
+#[test]
+fn where_spreading_is_of_no_use_the_ladder_keeps_three_quarters_of_the_time() {
+    let turns = turns(20_000, |_| [0, 400_000, 10_000]);
+    assert!(lengths(&turns, Guarantee).iter().sum::<u64>() > 15_000, "{turns:?}");
+}
+
+/// The gang lends quick floors, and serves the others a little better. The honest path shows only late in a turn.
+#[test]
+fn a_slow_path_behind_a_lent_floor_is_found_and_kept() {
+    for (start_s, found_s) in [(15, 800), (60, 1800), (150, 7000)] {
+        let (mut began, mut warm_bytes, mut bytes) = (Instant::START, 0, 0);
+        turns_by(found_s + 3000, |turns, now, progress| {
+            began = if turns.layer() == Spreading { began } else { now };
+            let rate = if turns.layer() == Spreading { 7000 } else { 10_000 };
+            deliver(progress, if (now - began).as_secs() >= start_s { 500_000 } else { rate });
+            bytes = progress.through;
+            warm_bytes = if now.since_start().as_secs() < found_s { bytes } else { warm_bytes };
+        });
+        let share = (bytes - warm_bytes) as f64 / (3000.0 * 500_000.0);
+        assert!(share > 0.33, "{start_s}: {share}");
+    }
 }
 
 #[test]
@@ -190,15 +248,6 @@ fn a_router_that_carries_more_than_was_offered_goes_on_once_although_the_window_
 #[test]
 fn a_router_that_has_never_kept_up_goes_on_once_if_it_carries_half_of_what_was_offered() {
     assert_eq!(turns(200, |_| [600_000, 0, 0])[0], (Fast, 125));
-}
-
-#[test]
-fn spreading_waits_for_its_last_floor_but_not_for_ever() {
-    let turns = turns_by(60, |turns, _, progress| {
-        deliver(progress, if turns.layer() == Spreading { 500_000 } else { 0 });
-        progress.is_spread = false;
-    });
-    assert_eq!(lengths(&turns, Spreading), [15]);
 }
 
 #[test]

@@ -1,0 +1,26 @@
+# G4: a trickle put off the use of a new path for up to half an hour
+
+## How it showed
+
+Found by a tester of spreading. With no honest path, a gang that carried a little let the router's and the ladder's turns double, and a path that was then healed had 5% for over eight minutes, with real processes.
+A first fix covered only a gang that spreads less than class 0's rate. In a model, one that carried just more had turns of 16 minutes, and one that served a ninth of a burst each minute had a turn renewed for half an hour.
+
+## Cause
+
+Only a turn of spreading shows that a better path has appeared. The other layers earned longer turns by beating a bar, or by shrinking a backlog, and the gang could make both as small as it liked.
+
+## Fix
+
+One limit stands above those rules. The router and the ladder together have 150 s behind between two turns of spreading, and earn more only at 110 Mbit/s, which is a third of the full stream.
+On a slow path, spreading that has not been the fastest lasts four round trips instead of 20, since it now comes more often.
+
+## Test
+
+In `guarantee/turns/tests.rs`, `no_trickle_puts_spreading_off_for_over_two_and_a_half_minutes` waits for 976 s without the limit, and `nor_does_a_backlog_that_shrinks_slowly` for 1,861 s.
+
+## Cost
+
+A stream that stays behind, at under 110 Mbit/s, is spread every 150 s. Where only the ladder does well, that and the [trials](g4-lent-floor.md) take a fifth of the time, where it was 3%, so the proved third comes to 28%.
+Where only the router does they take a quarter, and it needs that much to spare in order to work off a backlog of minutes. A stream that keeps up is never spread, as before.
+
+A path that is wider than the full stream can still wait for whole turns, while the gang carries 110 Mbit/s.
