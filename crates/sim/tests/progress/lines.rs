@@ -48,7 +48,7 @@ fn a_line_that_corrupt_neighbours_flood_is_used() {
 fn lines_of_healed_relays_among_leeches_are_used() {
     let gang = [Attack::Molasses, Attack::Ghost, Attack::Leech];
     for (layers, seed) in [14, 6].into_iter().flat_map(|layers| (1..=4).map(move |seed| (layers, seed))) {
-        let case = Case::new(1.0, 240.0).needle(layers, 4, &gang, &Vec::from_iter(0..layers));
+        let case = Case::new(1.0, 240.0).needle(layers, 4, &gang, &Vec::from_iter(0..layers as usize));
         let mut case = case.gaps_from(15.0).share_from(165.0).at(0.0, wide());
         case.options.seed = seed;
         (0..layers).fold(case, |case, layer| case.at(0.0, line(NodeId::relay(4 * layer), 1.0))).assert_holds();
