@@ -34,3 +34,5 @@ The author of the fix saw that nothing bounded the sum of the shares. All client
 **Attacked.** At 17df709, cancelled calls on 30 connections left another certificate's reader its rate, with a longest gap of 0.8 s (4 s on crowded cores). One certificate sent and read 15,000 messages a second, and bursts of 3,000 calls did not hold it up.
 **One thing still broke**, as at c5cdbcb: `h2` walks all open calls for each SETTINGS that changes the window, and that costs the client 2 µs. With 3,000 calls on one connection, the reader got 971 and 0 of its 2,000 messages a second,
 and the receiver reported `stuck`. The same frames with an unchanged window did no harm. Calls with 9 KB of coded headers also took a whole core, with a longest gap of 0.7 s.
+
+**Attacked.** Without TLS, 40 s of short connections with cancelled calls left debts that still cut an honest producer to under a tenth 30 s later. A debt now goes with its connection (`a_connection_that_has_gone_slows_nobody`, which failed before). Several certificates under TLS were not tried.

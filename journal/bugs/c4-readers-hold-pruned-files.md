@@ -21,3 +21,5 @@ A cursor closes its file after each piece of work, and keeps the offset.
 ## Cost
 
 One `open` for each batch that a reader takes. That was not measured by itself.
+
+**Attacked.** The finder's case passed. Eight stalled readers held no pruned segment open, got the right messages, and were then told that the next was pruned.

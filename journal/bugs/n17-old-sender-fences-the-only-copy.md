@@ -78,3 +78,5 @@ Nine ended with a loss of what a sender had whose fence was final. In the three 
 Two senders are in the mesh for as long as the successor's refill lasts, so this needs [the port's handling of twins](n40-two-senders-without-the-fast-router.md). With real processes, 60 MB at 100 Mbit/s took 6.1 s beside the fenced sender and 5.8 s without.
 With the fast router off that was 20 s and 9 s. Without that handling it took 31 s, and with the router off it did not end in 90.
 Readers are told of the loss until the fenced sender is heard, and producers must go back to it. What it had sent and never heard a receipt for does not count.
+
+**Attacked.** The fenced sender mended the loss after unfound damage, a cloned anchor, many lost spans, a pruned successor, and two machines that each had a part. Nine storms of three senders, with 82 returns, lost nothing. But a sender of a given-up history lifted its fence in vain and ended readers, and the restart failed if the program's file had been replaced.

@@ -29,3 +29,5 @@ Two syncs of the anchor and two of its folder at each start of a sender, and up 
 **Attacked.** At 617d3c6 the case passed 6 times of 6, where 3642f34 had stopped in 6 of 11. It also passed with a further start and kill that the receiver did not hear.
 What was left was real: with the next life killed as the receiver notes its bid, the only sender stopped until an overrule in 4 runs of 6.
 The fix was not seen to let an old sender lose anything, in 14 drawn cases with restarts of it. In one it ran where it was expected to stop, and all was read. Its missing file may have been refilled by then, which was not recorded. It stopped in all 29 replays.
+
+**Attacked.** The finder's two scripts passed once each. Longer runs of kills were not aimed at with real processes.

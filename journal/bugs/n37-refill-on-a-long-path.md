@@ -29,3 +29,5 @@ The round trip that the recall counted in was the turns', which only an answer t
 It now has its own. Any answer lowers that, and one to a packet that left before any bulk was under way sets it. `live_messages_do_not_slow_a_refill_on_a_path_that_has_become_long` got 1.5 MB in the refill's first 40 s without that, and demands 20.
 The tester's second case now has all 101 MB after 90 s.
 A path that becomes long in the midst of a refill still costs one recall.
+
+**Attacked.** The finder's script passed once. It had 4 MB after 40 s, 24 MB after 50 s and all 101 MB after about 100 s.

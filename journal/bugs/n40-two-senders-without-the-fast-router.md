@@ -36,3 +36,5 @@ In `trial/tests/recovery/standbys.rs`, `two_new_senders_do_not_outbid_each_other
 What the endpoints say to each other changes, but no packet is longer unless there are twins. Once in 65,535 sessions a twin's looks the same, and is not told apart until the next.
 While a twin stays in the mesh, the ladder and spreading pause for a second in nine, or for half of the time while both have data.
 A newcomer that can never finish still takes a quarter of the time, in pauses that double, until it is stopped. A takeover whose handshake needs over 5 s comes later, while the older sender goes on.
+
+**Attacked.** Seed 9427 passed 4 of 4, and three other seeds passed. With the router off, three senders paused the stream for up to 26 s and never for good. But at bb3db6a the doubling patience had no bound, and the 62nd start of a standby that cannot go on aborted the receiver.

@@ -47,3 +47,5 @@ Such a folder was still believed, so that a backup from before the upgrade could
 the same stop now applies to any mark that has no seam and that the other log does not hold. `scree reinstate --overrule` at the receiver takes the folder all the same.
 
 `an_abandoned_history_from_before_there_were_seams...` was expected to fail before. The cost is that a true backup of that age needs the operator's word (`a_true_backup_from_before_there_were_seams...`).
+
+**Attacked.** A true backup of 96a3072 beside a pruned log stopped at either end, and went on after an overrule at the receiver. A real fork of that age was not played.

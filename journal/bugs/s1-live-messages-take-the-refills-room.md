@@ -27,3 +27,8 @@ No refill comes without a session, so batches that keep the next from beginning 
 
 A tester of the fix added a second reader, further on in the hole. The refill turned to that one, and spent the room on what freed nothing. Now only the slowest named reader's hole may have the room,
 and once the disk has been full the refill keeps to that hole. The same test has that reader, and failed without this. Other readers in the hole wait meanwhile.
+
+The same tester gave the sender a backlog of three quarters of that disk. Readers were held for it, and the refill took its room. Where a named reader has a hole ahead, the refill now begins only after that backlog,
+unless a reader waits or the disk is full already. So saved messages stay on one disk for that much longer. `a_refill_does_not_take_the_room_of_the_backlog` failed without this.
+
+**Attacked.** Before the sequels, the finder's cases passed with an empty disk, a backup and rot, and with default segments the hole was refilled and the stream kept moving. A consumer that confirms less often than every 16 MiB was not tried.

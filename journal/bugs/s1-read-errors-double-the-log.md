@@ -26,3 +26,5 @@ One more thing that deletes. A segment that was damaged only in part stays besid
 
 A tester of the fix moved the files away until they were refilled, and put them back. The log had forgotten them, so they were never pruned. A segment whose file is not there to remove now keeps its place.
 `mended_damage_neither_holds_pruning_up_nor_escapes_it` failed without that.
+
+**Attacked.** Before the sequel, the finder's cases passed at both ends, and after two storms of read errors, removed files and kills, one disk alone gave every message. Power cuts were not tried.

@@ -21,3 +21,5 @@ Folders without a generation match if they have the same last agreement. The gui
 ## Cost
 
 None.
+
+**Attacked.** The finder's case and 12 variants ran, with a backlog or without, and with less or more saved than in the first attempt. Each variant then survived the loss of either disk.

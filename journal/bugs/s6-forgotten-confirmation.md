@@ -25,3 +25,5 @@ One call in 5 s for each idle reader. A program that calls gRPC itself has to re
 ## Sequel
 
 A tester of the fix killed the receiver and the guide's pipeline together. Started again, that had nothing to repeat. The guide's pipeline now begins with its last position, as the example consumer does. No test plays that line.
+
+**Attacked.** Both of the finder's cases passed.

@@ -21,3 +21,5 @@ It is checked against what the receiver has, as for a read that may be behind. A
 ## Cost
 
 None.
+
+**Attacked.** The finder's case passed. A receiver on an old backup confirmed nothing while the sender was away, and afterwards took true marks and refused a false one.

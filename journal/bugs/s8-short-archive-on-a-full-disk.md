@@ -21,3 +21,5 @@ It goes on from the whole one, and a later start mends the other.
 ## Cost
 
 Until then those exclusions have one copy.
+
+**Attacked.** With either copy short or missing, the sender started on a full disk. A later start made both whole again.

@@ -28,3 +28,5 @@ It notes the seam there too, and the grant names both. So a sender's folder is h
 
 The anchor's note grows from 189 bytes to 234, and earlier programs still read it. One more sync at the receiver for each session, and 5 bytes in a grant, within version 9.
 A machine that has missed a rollback which was chosen elsewhere stops even on an empty folder, until it is overruled or its anchor is emptied.
+
+**Attacked.** Both of the finder's cases now stop. Six storms of 1,207 steps with restores, overrules and changes of version gave no silent wrong answer. The stated cost showed, and emptying the anchor cured it. N11's own cases were not aimed at.

@@ -21,3 +21,5 @@ An end that stops notes the far anchor's generation in its own anchor. Beside a 
 ## Cost
 
 12 bytes in a claim, within version 9, and one more register in the anchor. An overrule that is given before any stop has nothing to be measured by, and holds until its machine has stopped or served.
+
+**Attacked.** The finder's case stops at either end. At bb3db6a an overrule given to a fenced sender still stayed armed, and later gave a saved position to another message (2 of 2).

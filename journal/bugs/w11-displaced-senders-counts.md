@@ -26,3 +26,5 @@ Nor can the standby help: it is asked for the count, and sees no payload. A fix 
 ## Cost
 
 A producer whose messages are really gone hears so a round trip later, and not during an outage.
+
+**Attacked.** Both clients sent to the displaced sender for 20 s and then went on, with all 23 messages in the stream. The plain call still gets the old count.

@@ -26,3 +26,5 @@ One more sync every 2 s.
 
 That folder is made again on the file system beneath, which may be the data's. The probe now sees the change of device, and warns of it as `anchor_moved` until the next start, since the first disk may have missed some notes
 (`an_anchor_that_has_left_its_disk_is_reported` in `plain/storage.rs`, which failed before).
+
+**Attacked.** At both ends the charter's note was back within 6 s after the anchor's files or folder were removed or its disk was unmounted, and the old charter was refused. The unmount raised `anchor_moved`.

@@ -21,3 +21,5 @@ Each tending puts back any of the data folder's registers that lacks a copy.
 ## Cost
 
 Sixteen more files are opened in each tending.
+
+**Attacked.** Four of the finder's cases passed. At either end, after pruning and with a named reader, a folder that was emptied, or removed and made anew, carried the stream alone once it was called whole.

@@ -21,3 +21,5 @@ A failed disk no longer hides it. An end that is catching up or has stopped cann
 ## Cost
 
 None.
+
+**Attacked.** The finder's cases passed at both ends. Nothing else was tried.

@@ -21,3 +21,5 @@ While a session is open, only its own answer ends a read. Otherwise the reader w
 ## Cost
 
 After each new session, a reader at a real loss waits until the sender has been asked.
+
+**Attacked.** The finder's case passed. Two real losses beneath passing read errors were named at once and stayed the same, also after a restart of either end.

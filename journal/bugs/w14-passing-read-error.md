@@ -28,3 +28,5 @@ A new kind of item, in version 9. Lasting damage costs a scan of its segment onc
 A tester of the fix found two. **The sender pruned the only copy just after it had found it intact,** if the news was still on its way, since statuses overtake items (3 plays of 12).
 It now keeps whatever it has denied and holds again, until it has given that. And damage that had long been mended passed for new when its segment was pruned, which held pruning up for a minute. Only segments that exist now count.
 `a_sender_keeps_what_it_has_found_intact...` in `recovery/losses.rs` and `mended_damage_neither_holds_pruning_up...` in `recovery/scrubbing.rs` failed without those.
+
+**Attacked.** Before the sequels, the finder's three cases passed, as did 100 s of read errors and four storms with 80 faults and 85,679 checked messages.

@@ -39,3 +39,5 @@ Both were still taken for the receiver's, since only that entry told. There are 
 
 The format is the same. If a file of the third kind is a dead branch, both ends stop for a fork until that folder is emptied. If it is the receiver's own, and was sealed before any checkpoint passed it, `allow_behind` gets it only once a sender is heard.
 One earlier sender's life in 65,536 has salts that pass for a receiver's.
+
+**Attacked.** In 64 cases over four versions, the receiver's own last commits were never lost or withheld. In one, at bb3db6a, a dead one-commit file of 96a3072 replaced a saved message that the sender's checkpoint had yet to cover (5 of 5 replays).

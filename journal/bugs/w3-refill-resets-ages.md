@@ -21,3 +21,5 @@ An end that gives a refill sends its ages first, once in a session. The other ta
 ## Cost
 
 A new kind of item in version 9, of up to 4 KB.
+
+**Attacked.** The finder's cases passed at both ends. In two storms with 48 faults, including new and old disks, nothing was pruned less than 25.4 s after it was sent, with `keep_seconds` at 25.

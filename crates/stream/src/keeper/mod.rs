@@ -35,6 +35,8 @@ pub struct Keeper {
     may_prune: bool,
     /// See [`Tend::lends_room`].
     pub lends_room: bool,
+    /// Readers are held for a backlog. A refill could take the room for that, which only they could make again.
+    pub is_backlog_first: bool,
     /// The disk has been full while a named reader has had a hole ahead. Only that refill can make room.
     is_cramped: bool,
     /// For the next tending.
@@ -108,6 +110,7 @@ impl Keeper {
             cleared_through: 0,
             may_prune: false,
             lends_room: false,
+            is_backlog_first: false,
             is_cramped: false,
             far_ages: None,
             surveyed_through: 0,
@@ -488,6 +491,7 @@ impl Keeper {
     /// Refills the oldest hole first, unless a reader is waiting further on.
     fn choose_pull(&mut self, now: Instant) {
         let floor = self.floor();
+        let waits = self.is_backlog_first && self.has_unconfirmed_holes();
         let awaited = self.first_unconfirmed_hole().filter(|_| self.is_cramped).unwrap_or(self.awaited);
         let Some(exchange) = self.exchange.as_mut().filter(|exchange| exchange.is_open) else { return };
         let mut holes = self.holes.without(&exchange.absent);
@@ -501,7 +505,7 @@ impl Keeper {
                 pull.hurry(self.wants);
             }
         }
-        if let (None, Some(span)) = (&exchange.pull, urgent.or(holes.iter().next())) {
+        if let (None, Some(span)) = (&exchange.pull, urgent.or(holes.iter().next().filter(|_| !waits))) {
             self.wants += 1;
             exchange.pull = Some(Pull::new(self.wants, span));
         }

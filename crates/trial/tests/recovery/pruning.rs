@@ -382,6 +382,22 @@ fn a_full_receiver_refills_the_hole_that_its_reader_waits_at() -> Outcome {
     Ok(())
 }
 
+/// Readers are held for the backlog, and only they could make room.
+#[test]
+fn a_refill_does_not_take_the_room_of_the_backlog() -> Outcome {
+    let world = &mut World::new(1, Settings { readers: vec!["reader".into()], keep_bytes: Some(0), ..settings() }, 3);
+    world.followers.clear();
+    offer(world, 1000)?;
+    world.run_for(A_WHILE)?;
+    world.receiver.kill();
+    offer(world, 900)?;
+    let disk = SimDisk::default();
+    disk.set_capacity(Some(world.receiver.disk.used_bytes() * 9 / 8));
+    world.forward.bytes_per_s = Some(20_000);
+    restart_receiver_on(world, disk);
+    world.run_until("a first read", |world| read(world, 1, false).is_ok_and(|messages| messages > 0))
+}
+
 /// Only the status lets it prune, and a write that fails keeps the next session from beginning.
 #[test]
 fn a_full_receiver_is_cured_although_it_got_a_dead_senders_batches_and_not_its_status() -> Outcome {

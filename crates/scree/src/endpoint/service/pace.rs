@@ -52,6 +52,15 @@ impl Paces {
     }
 }
 
+/// Only that of a certificate outlasts its connections.
+impl Drop for Pace {
+    fn drop(&mut self) {
+        if let (Some(spent_until), Ok(mut debts)) = (Arc::get_mut(&mut self.spent_until), self.debts.lock()) {
+            spent_until.get_mut().into_iter().for_each(|until| _ = debts.remove(&(*until, self.number)));
+        }
+    }
+}
+
 impl Pace {
     /// Returns until when the client has to wait, if at all.
     pub fn spend(&self, time: Duration) -> Option<Instant> {
@@ -70,6 +79,13 @@ impl Pace {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_connection_that_has_gone_slows_nobody() {
+        let mut paces = Paces::default();
+        (0..100).for_each(|_| _ = paces.of(&Holder::Anybody).spend(100 * BURST));
+        assert_eq!(paces.of(&Holder::Anybody).spend(BURST / 2), None);
+    }
 
     #[test]
     fn many_certificates_together_cannot_fill_the_thread() {
