@@ -12,8 +12,8 @@ Damage was noted for the rest of the process's life, and the far end's word that
 
 ## Fix
 
-Damage to saved messages that nothing has mended is read again, after 1 s and then at doubling gaps of up to a minute (`store/retries.rs`). From the first intact record on, the file counts again. A new item tells the far end to ask anew.
-The receiver stops asking meanwhile, so for the first minute the sender prunes no more than it would for a receiver with holes.
+Damage to saved messages that nothing has mended is read again, after 1 s and then at doubling gaps of up to two minutes (`store/retries.rs`). From the first intact record on, the file counts again. A new item tells the far end to ask anew.
+The receiver stops asking meanwhile, so for the first two minutes the sender prunes no more than it would for a receiver with holes.
 
 ## Test
 
@@ -21,7 +21,7 @@ The receiver stops asking meanwhile, so for the first minute the sender prunes n
 
 ## Cost
 
-A new kind of item, in version 9. Lasting damage costs a scan of its segment once a minute. While the errors last, the positions are still called lost, and after a minute of them a sender with smaller limits than the receiver's prunes them.
+A new kind of item, in version 9. Lasting damage costs a scan of its segment every two minutes. While the errors last, the positions are still called lost, and after two minutes of them a sender with smaller limits than the receiver's prunes them.
 
 ## Sequels
 

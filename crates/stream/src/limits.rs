@@ -53,7 +53,7 @@ pub const SCRUB_LISTING: u32 = 20;
 pub const SCRUB_REST: u32 = 300;
 /// Tendings between two looks at damage that lasts, at first and at most. One tending takes back this many files.
 pub const RETRY_REST_MIN: u32 = 10;
-pub const RETRY_REST_MAX: u32 = 600;
+pub const RETRY_REST_MAX: u32 = 1200;
 pub const RETRY_FILES: u32 = 64;
 /// A start replays the log from the last checkpoint. One is taken after this long, or after this much was appended.
 pub const CHECKPOINT_PERIOD: Duration = Duration::from_secs(1);
