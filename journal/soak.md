@@ -3,7 +3,7 @@
 **In short.** Does anything grow or slow down with the age of a stream? In thirty minutes under the main attack, memory,
 disk and descriptors levelled off, and only the list of exclusions grew. This first run could not answer for waits,
 because other work shared its cores. It was repeated on cores of its own, which
-[testing.md](../docs/testing.md#thirty-minutes-with-retention-on) reports.
+[earlier-checks.md](earlier-checks.md#thirty-minutes-with-retention-on) reports.
 
 **Since then.** The list of exclusions is [kept in volumes on disk](exclusion-archive.md).
 

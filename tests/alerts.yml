@@ -9,6 +9,8 @@ tests:
       - {series: 'scree_health{instance="well"}', values: 0x4 2 0x55}
       - {series: 'scree_finding{instance="well", reason="one_copy"}', values: 1x3 stale}
       - {series: 'scree_lost_messages{instance="well"}', values: 0x60}
+      - {series: 'scree_rolled_back_messages{instance="well"}', values: 0x60}
+      - {series: 'scree_unsaved_lost_messages{instance="well"}', values: 0x60}
       - {series: 'scree_refused_readers{instance="well"}', values: 0x60}
       - {series: 'scree_window_used_ratio{instance="well"}', values: 0.01x60}
       - {series: 'scree_wait_seconds_bucket{instance="well", le="0.1"}', values: 0+999x60}
@@ -21,6 +23,8 @@ tests:
       - {series: 'scree_health{instance="ill"}', values: 0x9 2x50}
       - {series: 'scree_finding{instance="ill", reason="one_copy"}', values: _x10 1x50}
       - {series: 'scree_lost_messages{instance="ill"}', values: 0x9 7x50}
+      - {series: 'scree_rolled_back_messages{instance="ill"}', values: 0x9 2x50}
+      - {series: 'scree_unsaved_lost_messages{instance="ill"}', values: 0x9 2x50}
       - {series: 'scree_refused_readers{instance="ill"}', values: 0x9 1x50}
       - {series: 'scree_window_used_ratio{instance="ill"}', values: 0x9 0.8x50}
       - {series: 'scree_wait_seconds_bucket{instance="ill", le="0.1"}', values: 0x9 0+900x50}
@@ -38,6 +42,8 @@ tests:
           - {labels: '{alertname="ScreeStalledOrRefusing", instance="ill"}', value: 1}
           - {labels: '{alertname="ScreeWarning", instance="ill"}', value: 1}
           - {labels: '{alertname="ScreeDataLost", instance="ill"}', value: 1}
+          - {labels: '{alertname="ScreeRolledBack", instance="ill"}', value: 1}
+          - {labels: '{alertname="ScreeUnsavedLost", instance="ill"}', value: 1}
           - {labels: '{alertname="ScreeReaderRefused", instance="ill"}', value: 1}
           - {labels: '{alertname="ScreeWindowFilling", instance="ill"}', value: 1}
           - {labels: '{alertname="ScreeSlow", instance="ill"}', value: 1}

@@ -30,11 +30,24 @@ groups:
         annotations:
           summary: "{{ $value }} saved messages are on neither disk. `scree status` at {{ $labels.instance }} says which."
 
+      # These two hold until the sender restarts. Neither is a finding, since nothing is left to mend in Scree.
+      - alert: ScreeRolledBack
+        expr: scree_rolled_back_messages > 0
+        labels: {severity: page}
+        annotations:
+          summary: "Both data folders went back. {{ $value }} positions that may have been read go to other messages."
+
+      - alert: ScreeUnsavedLost
+        expr: scree_unsaved_lost_messages > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} unsaved messages went with the sender's data folder. See that producers resent them."
+
       - alert: ScreeReaderRefused
         expr: scree_refused_readers > 0
         labels: {severity: page}
         annotations:
-          summary: "A reader claimed a position beyond the end. It has a bug, or both disks were rolled back."
+          summary: "A reader claimed a message that the stream lacks. It has a bug, or both disks were rolled back."
 
       - alert: ScreeWindowFilling
         expr: scree_window_used_ratio > 0.5

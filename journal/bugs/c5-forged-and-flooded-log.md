@@ -19,7 +19,7 @@ Every line of the log and every finding has its control characters spelt out, wh
 ## Test
 
 `logs::a_producers_name_forges_no_line_and_steers_no_terminal` in `crates/scree/tests/plain`. The flood is tested with the hostile QUIC
-calls: `wrong_tokens_do_not_fill_the_senders_log`.
+calls: `wrong_tokens_do_not_fill_the_log` in `plain/links.rs`.
 
 ## Cost
 

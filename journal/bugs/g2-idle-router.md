@@ -25,7 +25,7 @@ An acknowledgement that opens counts as a flood's answer, whatever its MACs. The
 
 A path whose round trip is over 25 s now carries nothing, where the router's floods had 100 s to cross it. Past a MAC that it cannot check, the router still has only floods, until the guarantee takes over.
 
-**Attacked.** Chains of 0.1 Mbit/s with round trips from 14 to 40 s carry nothing, and those that were run on 96a3072, up to 30 s, carried nothing there either. `a_path_with_a_round_trip_of_half_a_minute_is_used` is expected to fail.
-So is `a_long_path_with_a_link_that_flaps_is_used`: a path of 2.4 s, with a link that is up nine tenths of the time, gets 6%, and got 8% in a like run of 96a3072.
+**Attacked.** Chains of 0.1 Mbit/s with round trips from 14 to 40 s carry nothing, and those that were run on 96a3072, up to 30 s, carried nothing there either. `a_path_with_a_round_trip_of_half_a_minute_is_used` was expected to fail.
+So was `a_long_path_with_a_link_that_flaps_is_used`: a path of 2.4 s, with a link that is up nine tenths of the time, gets 6%, and got 8% in a like run of 96a3072.
 
 **Since then** [spreading](g4-stolen-keys.md) carries both of those paths, and the router's longer wait applies only where spreading finds no path.

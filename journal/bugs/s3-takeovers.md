@@ -23,7 +23,7 @@ A holder that has stopped gets no further promise. In the guide a standby at ano
 `the_claim_of_a_dead_clone_fences_nobody` and `the_receiver_of_another_stream_fences_nobody` in `crates/trial/tests/recovery/standbys.rs`. In the model a dead clone's claim now outlives it.
 The drill `site-lost` follows the guide at both ends, and the three `twins` drills run again.
 
-**Open.** A twin with the same key at another address still never gets in, since packets go only to the address in a charter. `a_twin_at_another_address_hears_from_the_receiver` in `sim/tests/meddling/twins.rs` is expected to fail.
+**Open.** A twin with the same key at another address still gets no items, since packets go only to the address in a charter. It can take over, for statuses come back in answers to its own calls (N44), but it cannot be refilled. `a_twin_at_another_address_hears_from_the_receiver` in `sim/tests/meddling/twins.rs` is expected to fail.
 
 ## Cost
 

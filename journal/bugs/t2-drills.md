@@ -25,7 +25,7 @@ The stale drills were [changed](../changed-tests.md), and those three bugs mende
 CI plays five drills. Each passed 13 times of 13 on three overloaded cores, in at most 47 s in all, where any one wait may take 90.
 
 **Open.** On those cores `twins-on-shared-links` failed once in 13 plays. The twin started 80 ms after the sender, was heard although no relay has its address, and fenced the sender. The judge found no
-breach, and the cause was not traced. No test that is free of timing shows it.
+breach. A twin that calls a relay before the sender has hears the receiver in that relay's answers (N44). No test that is free of timing shows it.
 
 **Open.** `shown-not-saved` still fails on crowded cores, in the refill of the sender, at about 2 MB/s. The simulator gives that rate when nodes wait 10 ms for a core on average. The router's buckets
 keep only two packets' time (`fill_buckets` in `router/budget.rs`), so a node that wakes late loses its pace. Letting them keep up to a sixteenth of the round trip gave about 6 MB/s there, with waits of 10 and of 30 ms.

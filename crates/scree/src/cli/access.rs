@@ -39,7 +39,7 @@ pub struct Issue {
     #[arg(long, value_name = "READER")]
     confirm: Vec<String>,
     // Off by default, as `read` is and for its reason.
-    /// May use the admin address
+    /// May use the admin address, and reset a refused reader
     #[arg(long)]
     admin: bool,
     #[arg(long, default_value_t = VALID_DAYS, value_parser = clap::value_parser!(u32).range(..=36_500))]

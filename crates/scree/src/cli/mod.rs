@@ -53,7 +53,7 @@ pub enum Command {
     Receiver(node::Node),
     /// Run a relay
     Relay(node::Node),
-    /// Let a fenced endpoint take the stream back at its next start, keeping its log
+    /// Let a fenced endpoint take the stream back at its next start, or overrule a stop. It keeps its log
     Reinstate(reinstate::Reinstate),
     /// Submit messages from standard input, and wait until all are saved
     Send(send::Send),
@@ -61,7 +61,7 @@ pub enum Command {
     Read(read::Read),
     /// Say how far a named reader has processed the stream, which lets the endpoints prune it
     Confirm(readers::Confirm),
-    /// End the refusal of a named reader that claimed a position beyond the end
+    /// End the refusal of a named reader that claimed a message that the stream lacks
     ResetReader(readers::ResetReader),
     /// Say whether the stream is healthy, and if not, why
     Status(status::Status),

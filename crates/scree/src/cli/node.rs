@@ -31,6 +31,7 @@ enum Links {
     // It gains the time that `auto` takes to notice loss, which was not measured. It is off because QUIC took 20 to 25%
     // more CPU on clean links, and saved 26,226 a second of 40,000 where tunnels cost by the packet. Choose it where
     // all links are known to be lossy. See journal/tcp-or-quic.md and journal/weight-of-a-loss.md.
+    /// QUIC alone. Calls over TCP are still answered
     Quic,
 }
 

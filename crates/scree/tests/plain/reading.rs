@@ -40,6 +40,7 @@ async fn a_reader_does_not_go_on_in_a_history_that_was_rolled_back() {
 
     copy_disks(&mut mesh, "backup", "data");
     mesh.succeed("send", "new 2\nnew 3\nnew 4\n");
+    assert!(mesh.get("sender", "/metrics").1.contains("\nscree_rolled_back_messages 2\n"));
     assert_eq!(reader.next_batch().await.unwrap_err().code(), Code::FailedPrecondition);
     assert_eq!(reader.confirm("archive", 2).await.unwrap_err().code(), Code::FailedPrecondition);
     assert_eq!(mesh.succeed(&format!("read --after {}", marks[0]), ""), "new 2\nnew 3\nnew 4\n");

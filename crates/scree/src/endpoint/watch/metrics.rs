@@ -43,7 +43,7 @@ impl Families {
         }
         self.one(
             "refused_readers",
-            "Named readers that claimed a position beyond the end.",
+            "Named readers that claimed a message that the stream lacks.",
             report.refused_readers.into(),
         );
         self.one("missing_messages", "Saved, and damaged or absent on this disk.", report.missing.positions() as f64);
@@ -52,6 +52,11 @@ impl Families {
             "unsaved_lost_messages",
             "Written before this start and never saved, and gone from the sender's folder.",
             report.unsaved_lost.positions() as f64,
+        );
+        self.one(
+            "rolled_back_messages",
+            "Written before this start, and gone since both folders went back. They may have been saved and read.",
+            report.rolled_back.positions() as f64,
         );
         self.one("charter_serial", "Of the charter in force.", summary.charter_serial as f64);
         self.one(
