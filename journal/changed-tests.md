@@ -440,5 +440,4 @@ None of these had been listed. They were judged by reading, and not run.
 | The drill `twins-on-shared-links` | The receiver is paused until the twin has been found out | Not yet checked. The drill was wrong: a twin that is first at a relay may take over. Its demands are the same, and that race is no longer played |
 | `a_twin_at_another_address_hears_from_the_receiver` | Its message says "gets no items", for "never gets in" | Not yet checked. The same case and assertion |
 | `lines_of_healed_relays_among_leeches_are_used`, which is expected to fail | It plays seeds 1 to 4, where it played 1 | Not yet checked. Stricter. Seeds 1 and 2 now hold by luck, with 0.45, and 3 and 4 get under 0.1 |
->>>>>>> links
 | `lines_of_healed_relays_among_leeches_are_used`, an expected failure | The path has 14 relays instead of 6 | Harsher. The ladder could hit on the shorter path by luck, and then the test showed nothing |
