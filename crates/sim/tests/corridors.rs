@@ -75,6 +75,16 @@ fn copies_come_with_losses_and_go_after_them() {
     assert_shares(&mut simulation, 14.0, [1.0, 0.0]);
 }
 
+/// Both relays lose packets, so each goes by both. The slow path takes over twice as long.
+#[test]
+fn data_whose_first_copy_is_late_does_not_wait_for_a_far_slower_one() {
+    let faults = [(0.0, delay(link_to(SLOW), 10.0)), (0.0, corrupt(&[FAST, SLOW], Attack::Alibi { one_in: 10 }))];
+    let mut simulation = two_paths(20.0, faults);
+    simulation.run_until(20.0);
+    let wait_ms = (5..20).map(|second| simulation.score().second(second).wait_p99_ms).sum::<f64>() / 15.0;
+    assert!(wait_ms < 47.0, "the 99th percentile of a second is {wait_ms:.0} ms on average");
+}
+
 #[test]
 fn an_excluded_relay_is_used_only_while_the_stream_needs_it() {
     let faults = [

@@ -47,28 +47,30 @@ cases! {
 
 const AMONG_SCAPEGOATS: Bounds = Bounds { p99_beyond_rtt_ms: 40.0, gap_s: 0.4, crossings: 26.0 };
 /// Of seeds 1 to 7.
-static WAITS: LazyLock<Vec<f64>> = LazyLock::new(|| (1..8).into_par_iter().map(wait_among_scapegoats).collect());
+static WAITS: LazyLock<Vec<[f64; 2]>> = LazyLock::new(|| (1..8).into_par_iter().map(wait_among_scapegoats).collect());
 
-/// Now and then all copies are lost together. The 99th percentile of six seconds tells whether that happened twice, so
-/// it is some 18 ms on most seeds and 60 on the others.
+/// Now and then all copies are lost together. The 99th percentile of six seconds tells whether that went on for long, so
+/// it is some 18 ms on most seeds and 60 on a few.
 #[test]
 fn among_scapegoats() {
-    let (mut waits, bound) = (WAITS.clone(), AMONG_SCAPEGOATS.p99_beyond_rtt_ms);
+    let (mut waits, bound) =
+        (WAITS.iter().map(|[p99, _]| *p99).collect::<Vec<_>>(), AMONG_SCAPEGOATS.p99_beyond_rtt_ms);
     assert!([1, 2, 4].iter().all(|seed| waits[seed - 1] <= bound), "{waits:?}");
     waits.sort_by(f64::total_cmp);
     assert!(waits[1] <= 25.0 && waits[3] <= bound && waits[6] <= 4.0 * bound, "{waits:?}");
 }
 
-/// About one seed in six fails, and the first that does ends the test.
+/// Too few seeds miss the bound by their 99th percentile to be found here, but one in five does by its 99.9th. The first
+/// ends the test.
 #[test]
 #[should_panic(expected = "waits too long")]
 fn among_scapegoats_on_every_seed() {
-    for (wait, seed) in WAITS.iter().copied().chain((8..48).map(wait_among_scapegoats)).zip(1..) {
+    for ([_, wait], seed) in WAITS.iter().copied().chain((8..48).map(wait_among_scapegoats)).zip(1..) {
         assert!(wait <= AMONG_SCAPEGOATS.p99_beyond_rtt_ms, "seed {seed} waits too long");
     }
 }
 
-fn wait_among_scapegoats(seed: u64) -> f64 {
+fn wait_among_scapegoats(seed: u64) -> [f64; 2] {
     play(|mesh| scapegoats(mesh).build(), seed, &Bounds { p99_beyond_rtt_ms: f64::INFINITY, ..AMONG_SCAPEGOATS })
 }
 
@@ -102,8 +104,8 @@ fn check(mesh: fn(Recipe) -> Workload, bounds: Bounds) {
     SEEDS.into_par_iter().for_each(|seed| _ = play(mesh, seed, &bounds));
 }
 
-/// Returns the figure that `p99_beyond_rtt_ms` bounds.
-fn play(mesh: fn(Recipe) -> Workload, seed: u64, bounds: &Bounds) -> f64 {
+/// Returns the figure that `p99_beyond_rtt_ms` bounds, and the same for the 99.9th percentile.
+fn play(mesh: fn(Recipe) -> Workload, seed: u64, bounds: &Bounds) -> [f64; 2] {
     scree_sim::use_cheap_signatures();
     let load = Load { warmup_s: WARMUP_S, ..Load::steady(SECONDS, RATE) };
     let workload = mesh(Recipe::new(seed, Layout::Layered, RELAYS, load));
@@ -115,5 +117,5 @@ fn play(mesh: fn(Recipe) -> Workload, seed: u64, bounds: &Bounds) -> f64 {
         && figures.longest_gap_s <= bounds.gap_s
         && figures.link_payload_per_delivered_byte <= bounds.crossings;
     assert!(holds, "seed {seed}: {figures:?}");
-    wait_ms
+    [wait_ms, figures.wait_p999_ms - figures.honest_rtt_ms.unwrap()]
 }
