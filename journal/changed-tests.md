@@ -441,3 +441,10 @@ None of these had been listed. They were judged by reading, and not run.
 | `a_twin_at_another_address_hears_from_the_receiver` | Its message says "gets no items", for "never gets in" | Not yet checked. The same case and assertion |
 | `lines_of_healed_relays_among_leeches_are_used`, which is expected to fail | It plays seeds 1 to 4, where it played 1 | Not yet checked. Stricter. Seeds 1 and 2 now hold by luck, with 0.45, and 3 and 4 get under 0.1 |
 | `lines_of_healed_relays_among_leeches_are_used`, an expected failure | The path has 14 relays instead of 6 | Harsher. The ladder could hit on the shorter path by luck, and then the test showed nothing |
+
+## With the fixes for resends and for the choosing dropper
+
+| test | change | verdict |
+|---|---|---|
+| `among_scapegoats_on_every_seed`, an expected failure | It bounds the 99.9th percentile, where it bounded the 99th | Not yet checked. Stricter. None of its 47 seeds missed the old bound any more, though other seeds do. `among_scapegoats` is as it was |
+| `a_careful_dropper_of_one_in_2000_is_routed_round_in_a_calm_mesh` | Its body is now a function, which another test shares | Not yet checked. The same case, seeds and bound |

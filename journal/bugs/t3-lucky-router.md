@@ -27,15 +27,33 @@ A change of the endpoints' version label changed every packet's id, and so every
 
 Sending less while nearly all data is lost was tried in three forms, and made no difference.
 
+## Sequel: resends waited for the slowest copy
+
+CI found it, when another change of the label made seed 2 of `among_scapegoats` fail. Data was sent again only when its last copy was late. The third and fourth take long, unproven paths, so that was 60 ms after it left instead of 40.
+Now, when a copy is late or has stalled, data waits only if the copies that are due within 0.3 RTT are 95% sure to bring it. One that has stalled counts as half lost.
+
+| form | seeds that miss 40 ms | payload on links for each byte |
+|---|---|---|
+| before | 9 of seeds 1 to 72, and 2 of 101 to 124 | 17.8 |
+| **this fix** | 2 of 125 to 188, and none of 1 to 47 | 18.0 |
+| a floor under each copy's chance of loss, alone | 8 of 72 | |
+| the fix without regard to stalls or to slow copies, and 99% sure | 3 of 24 | 18.0 |
+| the fix, and a target of 1 in 2,000, and 99% sure | none of 24 | 22.9, and 26.3 on one seed |
+| the fix, a target of 1 in 1,000, and three times the price of risk for resends | 1 of 64 | 20.2 |
+| the fix, and three times the price of risk for resends and second copies | 1 of 88 | 17.8 |
+
+The last may be better, but so few misses do not show it. The fix was tuned on seeds 101 to 124.
+`data_whose_first_copy_is_late_does_not_wait_for_a_far_slower_one` in `corridors.rs` tests it: its wait is 41 ms, and 53 without. Some data is now sent again that a slow copy would have brought.
+
 ## What is open
 
-The third fix mends what the trace of one seed showed, but no fewer seeds fail. Now and then all copies of a round trip's packets are lost together, as a target of 1 in 400 allows, and each time some 40 ms of messages wait.
-A p99 of six seconds only tells whether that happened twice. Keeping new data off late relays too left 3 of 24, and so did a target of 1 in 1,000 on top of that. No promise bounds this wait.
+The third fix mended what the trace of one seed showed, but no fewer seeds failed. After the sequel a few still do. Now and then all copies of a round trip's packets are lost together, as a target of 1 in 400 allows, and each time some 40 ms of messages wait.
+A p99 of six seconds only tells whether that went on for long, or the resends failed too. Keeping new data off late relays too left 3 of 24, and so did a target of 1 in 1,000 on top of that. No promise bounds this wait.
 
 ## Test
 
 Those above, and `the_search_comes_back_to_an_honest_link_that_it_has_blamed` with three more seeds that failed before. `among_scapegoats` now judges the wait over seven seeds ([changed tests](../changed-tests.md)), and so does not show the third fix.
-`among_scapegoats_on_every_seed` is expected to fail.
+`among_scapegoats_on_every_seed` is expected to fail, now by the 99.9th percentile, which one seed in five misses.
 
 ## Cost
 
