@@ -441,3 +441,5 @@ None of these had been listed. They were judged by reading, and not run.
 | `a_twin_at_another_address_hears_from_the_receiver` | Its message says "gets no items", for "never gets in" | Not yet checked. The same case and assertion |
 | `lines_of_healed_relays_among_leeches_are_used`, which is expected to fail | It plays seeds 1 to 4, where it played 1 | Not yet checked. Stricter. Seeds 1 and 2 now hold by luck, with 0.45, and 3 and 4 get under 0.1 |
 | `lines_of_healed_relays_among_leeches_are_used`, an expected failure | The path has 14 relays instead of 6 | Harsher. The ladder could hit on the shorter path by luck, and then the test showed nothing |
+| `an_overruled_sender_drops_its_unsaved_batches...` | The sender stops once before it is overruled | It relied on [an overrule without a bound](bugs/w1-unused-overrule.md). The same verdict. Not yet checked by another |
+| `a_sender_with_a_copy_of_the_last_ones_anchor...`, and the seal's digest | No loss, whoever is fenced. The sample has a session and a twin | Stricter, as a tester of the fixes asked |

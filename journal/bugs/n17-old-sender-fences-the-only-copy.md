@@ -80,3 +80,8 @@ With the fast router off that was 20 s and 9 s. Without that handling it took 31
 Readers are told of the loss until the fenced sender is heard, and producers must go back to it. What it had sent and never heard a receipt for does not count.
 
 **Attacked.** The fenced sender mended the loss after unfound damage, a cloned anchor, many lost spans, a pruned successor, and two machines that each had a part. Nine storms of three senders, with 82 returns, lost nothing. But a sender of a given-up history lifted its fence in vain and ended readers, and the restart failed if the program's file had been replaced.
+
+**Attacked.** A tester of the fixes had a fenced machine of an abandoned history lift its fence, since it compares only positions. Its handshake stops, but the receiver passed that on and ended its readers.
+A receiver that has been serving now keeps a newcomer's stop to itself for 2 s, and for as long as its last sender is waiting (`a_stray_sender_of_an_abandoned_history_ends_no_reads...`, which failed before).
+On a path with a longer round trip that can be too short. Such a machine still holds the stream up for 5 s at each of its starts, as any stray one does.
+A sender whose program had been replaced could not start again, and now runs the one that it has. No test shows that.

@@ -20,6 +20,9 @@ An end that stops notes the far anchor's generation in its own anchor. Beside a 
 
 ## Cost
 
-12 bytes in a claim, within version 9, and one more register in the anchor. An overrule that is given before any stop has nothing to be measured by, and holds until its machine has stopped or served.
+12 bytes in a claim, within version 9, and one more register in the anchor. A machine that has missed a generation must have stopped once before it can be overruled.
+
+**Attacked.** A tester of the fixes gave the overrule to a fenced sender, which has no session and so notes no stop. It stayed armed. Without a stop it now covers only the machine's own generation
+(`an_overrule_without_a_stop_gives_up_no_later_generation`, which failed before).
 
 **Attacked.** The finder's case stops at either end. At bb3db6a an overrule given to a fenced sender still stayed armed, and later gave a saved position to another message (2 of 2).

@@ -41,3 +41,6 @@ The format is the same. If a file of the third kind is a dead branch, both ends 
 One earlier sender's life in 65,536 has salts that pass for a receiver's.
 
 **Attacked.** In 64 cases over four versions, the receiver's own last commits were never lost or withheld. In one, at bb3db6a, a dead one-commit file of 96a3072 replaced a saved message that the sender's checkpoint had yet to cover (5 of 5 replays).
+
+**Attacked.** A tester of the fixes put such a file of 96a3072 beside a sender that had saved another message there since its checkpoint. With no anchors and no generations, the sender took its own batch for the replaced one, and adopted the dead branch.
+It now compares marks first whenever the receiver has forgotten an agreement, and both stop (`..._although_there_are_no_generations_and_no_anchors` in `recovery/histories.rs`, which failed before).

@@ -92,6 +92,9 @@ pub const LAGGARD_RESTS: u32 = 3;
 /// Senders that have lost the promise, and are remembered. The earliest is forgotten.
 pub const LOSERS_MAX: usize = 16;
 
+/// A receiver that has been serving waits this long for its last sender, before it takes a newcomer's stop for its own.
+pub const STOP_PATIENCE: Duration = Duration::from_secs(2);
+
 /// An end believes in this many epochs for each serial of its charter. So the charter that retires a stolen key
 /// leaves room above whatever the thief has bid.
 pub const EPOCHS_PER_SERIAL: u64 = 1 << 40;

@@ -99,9 +99,9 @@ impl Descent {
         Descent { wanted: found, synced: found, stopped_beside, synced_stop: stopped_beside }
     }
 
-    /// A session begins with an end that has this anchor. If the stream has gone on since the stop, an overrule is void.
+    /// A session begins with an end that has this anchor. If the stream has gone on unknown to this end, an overrule is void.
     pub fn meet(&mut self, far_anchor: Generation) {
-        if self.stopped_beside.is_some_and(|known| known < far_anchor) {
+        if self.stopped_beside.unwrap_or_default().max(self.wanted.anchor) < far_anchor {
             (self.wanted.is_overruled, self.synced.is_overruled) = (false, false);
         }
     }

@@ -48,8 +48,9 @@ pub fn raise_file_limit() -> Result<()> {
 /// Ends as by a kill, and runs the same command in the same process. Returns only if that fails.
 pub(crate) fn start_again() -> Error {
     log::flush();
-    let failure = env::current_exe().map(|program| Command::new(program).args(env::args_os().skip(1)).exec());
-    Error::new(failure.unwrap_or_else(|error| error)).context("cannot start again")
+    // A program whose file has been replaced has only that name left.
+    let program = env::current_exe().ok().filter(|path| path.exists()).unwrap_or_else(|| "/proc/self/exe".into());
+    Error::new(Command::new(program).args(env::args_os().skip(1)).exec()).context("cannot start again")
 }
 
 /// Returns whether there has been one since the last call. It may return false early.

@@ -140,6 +140,11 @@ impl Gate {
         self.term.fenced |= challenge == self.challenge;
     }
 
+    /// A sender that has served is waiting for the promise to be withdrawn.
+    pub fn is_contested(&self) -> bool {
+        self.withdraw_at.is_some()
+    }
+
     pub fn is_fenced(&self) -> bool {
         self.term.fenced
     }

@@ -24,6 +24,40 @@ fn an_end_with_an_abandoned_history_stops_both_and_spoils_nothing() -> Outcome {
     Ok(())
 }
 
+/// Such as one that has lifted its own fence. Alone, it stops the receiver too.
+#[test]
+fn a_stray_sender_of_an_abandoned_history_ends_no_reads_beside_the_current_one() -> Outcome {
+    let (world, [backup, _]) = &mut world_after_a_rollback(20, 100, None)?;
+    world.add_site(backup.snapshot());
+    world.start_sender(1).unwrap();
+    let end = world.now + 5 * A_WHILE;
+    world.run_until("the time to pass", |world| {
+        assert_eq!(receiver(world).report().stop, None, "readers are sent away");
+        world.now >= end
+    })?;
+    world.sites.remove(0);
+    world.start_sender(0).unwrap();
+    world.run_until("a stop", |world| receiver(world).report().stop.is_some())
+}
+
+/// Only the last agreement shows which folder is the later, as with those of an earlier version.
+#[test]
+fn an_abandoned_history_displaces_nothing_although_there_are_no_generations_and_no_anchors() -> Outcome {
+    for dead in [10, 20, 100] {
+        let (world, [_, backup]) = &mut world_after_a_rollback(dead, 0, None)?;
+        assert_eq!(sender(world).handle_submit("live", 1, &[[7; 100]; 20]), None);
+        world.run_until("the receipt", |world| sender_report(world).saved_through == COMMON + 20)?;
+        for disk in [&world.sites[0].host.disk, &*backup] {
+            Register::discard(disk, "generation").unwrap();
+        }
+        (world.sites[0].host.anchor, world.receiver.anchor) = Default::default();
+        restart_both_with(world, restart_receiver_on, backup.snapshot());
+        watch_for_dead_messages(world)?;
+        await_stop(world)?;
+    }
+    Ok(())
+}
+
 /// The sender's disk does not yet know that those messages are saved, so they look like ones that were replaced.
 #[test]
 fn an_abandoned_history_does_not_displace_what_was_saved_since_the_last_checkpoint() -> Outcome {

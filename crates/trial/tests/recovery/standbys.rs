@@ -331,6 +331,21 @@ fn an_overrule_covers_only_the_stop_that_the_operator_has_seen() -> Outcome {
     Ok(())
 }
 
+/// So it is with a fenced sender, which has no session to stop in.
+#[test]
+fn an_overrule_without_a_stop_gives_up_no_later_generation() -> Outcome {
+    let world = &mut world()?;
+    let displaced = displace_sender(world)?;
+    overrule(Arc::new(displaced.host.disk.clone()), Arc::new(displaced.host.anchor.clone())).unwrap();
+    world.followers.clear();
+    world.sites[0] = displaced;
+    restart_receiver_on(world, SimDisk::default());
+    world.start_sender(0).unwrap();
+    world.run_for(A_WHILE)?;
+    assert_eq!(sender_report(world).stop, Some(Stop::Outdated));
+    Ok(())
+}
+
 /// The receiver's log is then of the newest generation, and its folder has yet to join that.
 #[test]
 fn an_overruled_sender_drops_its_unsaved_batches_for_a_receiver_that_was_catching_up() -> Outcome {
@@ -352,11 +367,14 @@ fn an_overruled_sender_drops_its_unsaved_batches_for_a_receiver_that_was_catchin
     world.run_for(Duration::from_millis(100))?;
 
     displaced.kill();
-    overrule(Arc::new(displaced.disk.clone()), Arc::new(displaced.anchor.clone())).unwrap();
     let receivers = [world.receiver.disk.clone(), world.receiver.anchor.clone()];
     let world = &mut World::new(1, settings(), 0);
     world.followers.clear();
     (world.sites[0].host, [world.receiver.disk, world.receiver.anchor]) = (displaced, receivers);
+    world.start_sender(0).and(world.start_receiver()).unwrap();
+    await_stop(world)?;
+    let Host { disk, anchor, .. } = &world.sites[0].host;
+    overrule(Arc::new(disk.clone()), Arc::new(anchor.clone())).unwrap();
     world.start_sender(0).and(world.start_receiver()).unwrap();
     world.run_for(PATIENCE)?;
     assert_eq!((sender_report(world).stop, sender_report(world).state), (None, State::Running));
@@ -389,9 +407,8 @@ fn a_sender_with_a_copy_of_the_last_ones_anchor_does_not_fence_it_in_a_refill() 
     world.sites[1].host = Host { anchor: world.sites[0].host.anchor.snapshot(), ..Host::new(SimDisk::default()) };
     world.start_sender(1).unwrap();
     world.run_for(5 * PATIENCE).unwrap();
-    let is_fenced = sender_report(world).stop == Some(Stop::Fenced);
     let Report { missing, lost, .. } = receiver(world).report();
-    assert!(!is_fenced || missing.is_empty() && lost.is_empty(), "the only copy is fenced");
+    assert!(missing.is_empty() && lost.is_empty(), "the only copy is fenced");
 }
 
 /// Nobody knows of that damage until the successor's refill gets there.
