@@ -7,7 +7,6 @@ use scree_base::{Instant, Life};
 use super::losers::Losers;
 use crate::StreamId;
 use crate::job::Term;
-use crate::limits::LAGGARD_RESTS;
 use crate::lineage::Generation;
 use crate::wire::{Ballot, Claim, Grant, ReceiverStatus, Session};
 
@@ -67,7 +66,7 @@ impl Gate {
                 return false;
             }
             if let Some(holder) = holder.filter(|&holder| holder != claim.ballot.life) {
-                self.losers.handle_loss(now, holder, 1, self.stopped == Some(holder));
+                self.losers.handle_takeover(now, [claim.ballot.life, holder], self.stopped == Some(holder));
                 self.withdraw_at = None;
             }
             self.promised = Some(claim.ballot);
@@ -102,7 +101,7 @@ impl Gate {
     /// is only slow, it bids again and gets twice as long.
     pub fn handle_timeout(&mut self, now: Instant) -> bool {
         let Some(holder) = self.withdraw_at.take_if(|at| *at <= now).and(self.unagreed()) else { return false };
-        self.losers.handle_loss(now, holder, LAGGARD_RESTS, self.stopped == Some(holder));
+        self.losers.handle_withdrawal(now, holder, self.stopped == Some(holder));
         (self.promised, self.withdrawn_epoch) = (self.last_agreed(), self.highest_epoch());
         (self.challenge, self.waiting) = (Session(self.rng.random()), None);
         true

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use scree_base::{Instant, Life};
 
-use crate::limits::{LOSERS_MAX, TAKEOVER_PATIENCE};
+use crate::limits::{LAGGARD_RESTS, LOSERS_MAX, TAKEOVER_PATIENCE};
 use crate::wire::Claim;
 
 #[derive(Default)]
@@ -17,22 +17,30 @@ pub struct Losers {
     held: Option<(Claim, Instant)>,
 }
 
+/// Each time doubles only once it has been spent, so neither can outgrow the time that the receiver has run.
 struct Loser {
     life: Life,
-    /// How long it may keep another waiting the next time.
+    /// How long it may keep another waiting.
     patience: Duration,
+    /// How long it rests when it is outbid.
+    rest: Duration,
     rests_until: Instant,
+    /// It had stopped, and gets no further promise.
     is_barred: bool,
 }
 
 impl Losers {
-    /// It rests for so many times its patience, which then doubles. If it had stopped, it gets no further promise.
-    pub fn handle_loss(&mut self, now: Instant, life: Life, rests: u32, has_stopped: bool) {
-        let patience = self.patience(life);
-        self.losers.retain(|loser| loser.life != life);
-        let rests_until = now + rests * patience;
-        self.losers.push_front(Loser { life, patience: 2 * patience, rests_until, is_barred: has_stopped });
-        self.losers.truncate(LOSERS_MAX);
+    /// The winner has had its rest, if it had lost before.
+    pub fn handle_takeover(&mut self, now: Instant, [winner, loser]: [Life; 2], has_stopped: bool) {
+        self.losers.iter_mut().filter(|it| it.life == winner).for_each(|it| it.rest *= 2);
+        let loser = self.note(loser, has_stopped);
+        loser.rests_until = now + loser.rest;
+    }
+
+    /// It has used up its patience.
+    pub fn handle_withdrawal(&mut self, now: Instant, life: Life, has_stopped: bool) {
+        let loser = self.note(life, has_stopped);
+        (loser.rests_until, loser.patience) = (now + LAGGARD_RESTS * loser.patience, 2 * loser.patience);
     }
 
     /// Says whether the claim has to wait. If so, [`Losers::poll_rested`] gives it back.
@@ -56,6 +64,15 @@ impl Losers {
 
     pub fn patience(&self, life: Life) -> Duration {
         self.get(life).map_or(TAKEOVER_PATIENCE, |loser| loser.patience)
+    }
+
+    fn note(&mut self, life: Life, has_stopped: bool) -> &mut Loser {
+        let known = self.losers.iter().position(|loser| loser.life == life).and_then(|index| self.losers.remove(index));
+        let (patience, rest) = (TAKEOVER_PATIENCE, TAKEOVER_PATIENCE);
+        let loser = known.unwrap_or(Loser { life, patience, rest, rests_until: Instant::START, is_barred: false });
+        self.losers.push_front(Loser { is_barred: has_stopped, ..loser });
+        self.losers.truncate(LOSERS_MAX);
+        &mut self.losers[0]
     }
 
     fn get(&self, life: Life) -> Option<&Loser> {

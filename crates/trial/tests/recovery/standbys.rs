@@ -84,6 +84,24 @@ fn a_sender_that_cannot_get_through_its_handshake_leaves_most_of_the_time_to_one
     Ok(())
 }
 
+/// Each start wins the promise from the sender that works, which gets it back by the withdrawal.
+#[test]
+fn a_sender_outlasts_any_number_of_starts_that_cannot_go_on() -> Outcome {
+    let world = &mut world()?;
+    world.followers.clear();
+    world.back.bytes_per_s = Some(1);
+    world.add_site(SimDisk::default());
+    for _ in 0..70 {
+        let epoch = receiver(world).report().epoch;
+        world.start_sender(1).unwrap();
+        world.run_until("its promise", |world| receiver(world).report().epoch > epoch)?;
+        world.sites[1].host.kill();
+        world.run_for(2 * A_WHILE)?;
+    }
+    assert_eq!(seconds_with_a_save(world, 3)?, 3);
+    Ok(())
+}
+
 #[test]
 fn two_senders_that_have_stopped_do_not_keep_out_the_current_one() -> Outcome {
     let world = &mut world()?;
