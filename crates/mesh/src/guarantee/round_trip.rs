@@ -1,7 +1,8 @@
 //! How quickly the far end can answer at best. It says whether a turn of the ladder could deliver anything.
 //!
-//! Any answer can lower it, and only one to a flood can raise it. A flood takes the quickest way there is, so corrupt
-//! relays cannot make it longer than that of an honest path which is up.
+//! Any answer can lower it, and only one to a flood can raise it. A flood takes the quickest way there is, but corrupt
+//! relays that are quicker can spoil its answer. So it is never above spreading's, which they cannot make longer than
+//! that of an honest path which is up.
 
 use std::time::Duration;
 
@@ -14,6 +15,7 @@ use crate::limits::PATH_ROUND_TRIP_MAX;
 pub struct RoundTrip {
     /// `None` until anything has been answered.
     least: Option<Duration>,
+    spreading: Option<Duration>,
     /// When an answer was last about as quick.
     seen_at: Instant,
     /// Until then: for how long floods have had the mesh in this turn, and in earlier ones.
@@ -22,7 +24,12 @@ pub struct RoundTrip {
 
 impl RoundTrip {
     pub fn least(&self) -> Option<Duration> {
-        self.least
+        self.least.map(|least| self.spreading.map_or(least, |spreading| least.min(spreading)))
+    }
+
+    /// The shortest in its latest turn.
+    pub fn set_spreading(&mut self, round_trip: Option<Duration>) {
+        self.spreading = round_trip;
     }
 
     /// Whether no answer has ever come, and the first may still be on its way. The wait doubles with each that was vain.
@@ -62,5 +69,14 @@ mod tests {
         };
         assert_eq!([answer(0, 1, false), answer(5, 9, true), answer(100, 9, false)], [1; 3]);
         assert_eq!([answer(110, 8, true), answer(110, 50, true), answer(170, 1, false)], [8, 8, 1]);
+    }
+
+    #[test]
+    fn a_late_answer_to_a_flood_does_not_lift_it_above_spreadings() {
+        let (mut round_trip, at) = (RoundTrip::default(), |s| Instant::START + Duration::from_secs(s));
+        round_trip.handle_answer(at(1), at(0), false);
+        round_trip.set_spreading(Some(Duration::from_secs(1)));
+        round_trip.handle_answer(at(60), at(30), true);
+        assert_eq!(round_trip.least(), Some(Duration::from_secs(1)));
     }
 }

@@ -104,6 +104,7 @@ impl Port {
         let is_active = self.is_active();
         let Guarantee { turns, ladder, active_since, informed_as_of, round_trip, .. } = &mut self.guarantee;
         *active_since = if is_active { *active_since } else { now };
+        round_trip.set_spreading(self.spreading.source.rtt_min());
         let progress = Progress {
             end: self.outbox.end(),
             through: self.outbox.through(),

@@ -267,6 +267,16 @@ fn a_ladder_that_starves_in_the_far_ends_turn_calls_for_spreading() {
     assert_eq!(turns, [(Fast, 0), (Guarantee, 14), (Spreading, 20)]);
 }
 
+/// Relays serve the far end's ladder, which has data on and off, and nothing of this end's.
+#[test]
+fn the_far_ends_short_turns_do_not_renew_the_credit_for_ever() {
+    let turns = turns_by(200, |_, now, progress| {
+        progress.far_layer = if now.since_start().as_secs() % 10 < 5 { Guarantee } else { Fast };
+    });
+    let wait_s: u64 = turns.iter().take_while(|(layer, _)| *layer != Spreading).map(|(_, length)| length).sum();
+    assert!(wait_s <= 26, "{turns:?}");
+}
+
 /// The share of spreading's rate that arrives in order after the warm-up, and the longest time in which nothing does.
 fn share_and_gap_s(mut gang: impl FnMut(Layer, Duration, &mut Progress)) -> (f64, u64) {
     const RATE: u64 = 500_000;
