@@ -129,10 +129,9 @@ impl Machine for Corruptible {
                 tactics.try_fold(frame, |frame, tactic| tactic.rewrite(&mut self.host, now, *to, frame))
             {
                 // The count is the rig's, and must not follow a header that has been tampered with.
-                return Some(Output::Send(
-                    *to,
-                    Transmit { payload_bytes: transmit.payload_bytes, is_bulk: transmit.is_bulk, ..frame.encode() },
-                ));
+                let sent = frame.encode();
+                let payload_bytes = if sent.body.is_empty() { 0 } else { transmit.payload_bytes };
+                return Some(Output::Send(*to, Transmit { payload_bytes, is_bulk: transmit.is_bulk, ..sent }));
             }
         }
         self.host.poll_injected(now)
