@@ -8,7 +8,7 @@ use scree_mesh::wire::{Extent, Frame, Share};
 use super::Tactic;
 use crate::host::Host;
 
-const EVERYTHING: Extent = Extent { floor: u64::MAX, end: u64::MAX };
+pub const EVERYTHING: Extent = Extent { floor: u64::MAX, end: u64::MAX };
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Dam {

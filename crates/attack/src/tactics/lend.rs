@@ -8,6 +8,7 @@ use scree_mesh::Connection;
 use scree_mesh::wire::{Frame, RoundId, Share};
 
 use super::Tactic;
+use super::dam::EVERYTHING;
 use crate::host::Host;
 
 /// It takes and answers as an honest relay does. Honest relays get nothing from it, and the endpoints their ration.
@@ -34,6 +35,18 @@ impl Lend {
 }
 
 impl Tactic for Lend {
+    /// Or it would offer an honest relay the same chunks again and again, and load its link with the refusals.
+    fn admits(&mut self, host: &mut Host, now: Instant, peer: NodeId, frame: &Frame) -> bool {
+        match *frame {
+            Frame::Has { round, serial, .. } if peer.is_relay() && !host.gang.is_corrupt(peer) => {
+                let link = [host.name(), peer];
+                host.slide().spreader.handle_answer(now, link, (round, serial), Some(EVERYTHING));
+                false
+            }
+            _ => true,
+        }
+    }
+
     fn rewrite(&mut self, host: &mut Host, now: Instant, to: Connection, frame: Frame) -> Option<Frame> {
         let Frame::Share { round, serial, ref share } = frame else { return Some(frame) };
         let ration = if to.peer.is_relay() { 0 } else { self.ration(now, round) };
