@@ -19,7 +19,10 @@ By reading. One of the three has since been shown in the simulator.
 
 ## Fix
 
-The far end's data now counts only if it echoes a stamp of the last 8 s. So a hoard, also one of a life that is over, puts a turn off by less than a period. The first cannot be mended in the node: it takes a link of its own for each neighbour, or a limit for each in the network.
+The far end's data now counts only if it echoes a stamp of the last 8 s. So a hoard, also one of a life that is over, puts a turn off by less than a period. The first cannot be mended in the node.
+The line's queue lies before the node, and drops packets whoever sent them. A relay can hang up or stop reading, but that binds only a neighbour which keeps to the transport, and a corrupt one can send bare packets to its address.
+Against a flood of `F` on a line of `C`, a neighbour that sends at `x` gets `C x / (x + F)` through. Its own line bounds `x`, and nothing but the gang's size bounds `F`, so no protocol keeps a fixed fraction.
+The share does fall that way: 24, 21, 14 and 7% where each of the three sends 0.2, 0.4, 1 and 4 Mbit/s of small frames (simulated, one seed). It takes a link of its own for each neighbour, or a limit for each in the network.
 
 ## Test
 

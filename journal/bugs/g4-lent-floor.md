@@ -33,6 +33,8 @@ The attack `lend` plays it in the simulator and the lab, and can also pass for a
 and `or_passes_for_a_narrow_path` (6 s) 4%. Both save over 60% with it. `nor_does_it_on_a_path_of_six_seconds` is now a plain test.
 `a_slow_path_behind_a_lent_floor_is_found_and_kept` in `guarantee/turns/tests.rs` gets 2% without the trials, and `the_ends_see_each_other_past_a_long_queue` fails without the notes.
 
+With real processes, the tester's case of 3.6 s saved 66%, with a gap of 18 s. The gang was `lend`.
+
 ## Cost
 
 - **Protocol.** A note is a new kind of frame. A relay that does not know it drops the connection, every 2.5 s while chunks queue, and is called again. Floors have eight more bytes, which an older origin ignores.

@@ -52,9 +52,17 @@ By the author of the merge with [G9](g9-extreme-links.md). Each has a test that 
 Links that share a line each get their part of it. Where each relay of the path has eight links on one line, and its corrupt neighbours ask for everything, **8% is saved**, with no gap over 17 s. If they only claim to have it, 56%.
 `lines_of_healed_relays_among_leeches_are_used` in `sim/tests/progress/lines.rs` is expected to fail.
 
-No fix was built, since none was found that could work. A relay would have to favour its true successor. But a corrupt neighbour can take each chunk once, answer truly and bring each floor, as that successor does,
-and with its key it can forge whatever relays further on might say of it. Only a faster floor tells, and that comes only once every relay of the path has guessed right. Such neighbours could also just [flood the line](g10-gaps-in-the-proof.md).
-New keys for healed relays give the path back to the ladder.
+With a path of 14 such relays it is 5%.
+
+**The attempt.** Each relay of the path fed only three neighbours: the last to bring it a new chunk, the last to bring a new floor, and one more in turn. That is [a hub's rota](g4-hubs.md) with three seats. Among leeches it raised the 5% to 13 and 17%.
+But corrupt neighbours that were merely quicker with the floors then held a path whose links shared *no* line to 2%, where it has 69% (all simulated, on one or two seeds). So it breaks the promise where that is kept, and was not taken.
+
+**Why no choice of neighbours can work.** Let each of the path's `k` relays have a line of `C`, and `d` neighbours further on. The gang carries just under a third of `C` by its own links, whatever happens. Its relays take what they are given and answer as the true successor would,
+bring each word of the far end at least as soon, and with the stolen keys say the same in the names of those further on. Then nothing that a relay or the origin hears depends on which neighbour is the true one, until the path carries more than the gang does.
+For that every relay must give a third of its line to the right neighbour at once, and it can give that much to three. So a try succeeds with a chance of (3/`d`)^(`k`-1) at most, and one that fails rules out only itself.
+For ten relays with twelve neighbours further on that is a quarter of a million tries, each of at least a round trip, and the gang can move the path meanwhile. What can be had without such a search is one part in `d`, which spreading approaches.
+
+This holds for any protocol whose relays send only what the origin has signed. A relay could test its neighbours by itself with cover traffic that they cannot tell from data, but that is another system. New keys for healed relays give the path back to the ladder.
 
 ## Attacks on the fix
 
