@@ -425,6 +425,7 @@ None of these had been listed. They were judged by reading, and not run.
 | Seven expected failures: the clone's anchor, the killed bid, the damaged first entry, three `such_a_history_is_known...`, the fork from before seams | They must pass | The same cases. The killed bid also has 2 and 20 kills. Not yet checked by another |
 | The digests of the format `stream` and of the seal | New, for version 9 | The same checks. Not yet checked by another |
 | `a_new_key_ends_the_term...` | Unchanged, but at 96a3072 it was seen to pass only through the guarantee layer | **Kinder** to the fast router than when it was written. It demands nothing of which layer delivers |
+| `a_long_link_that_loses_a_fifth_is_used` | No longer expected to fail. The model of QUIC counts lost packets as the product now does | The same case and limits. Not yet checked |
 | `outlive_the_seams`, a helper of two tests | The seams that it writes have the last life's number, for 7 | It forged a history that the anchors now see through. As many seams, and the same verdicts. Not yet checked by another |
 | The anchors' model | It passes on that any two folders have one agreement | The harshest value of a new argument. Not yet checked by another |
 | `what_waits_behind_the_gaps_of_kept_neighbours_is_bounded` | The loop that it called now serves both carriers. It checks the same two limits on the count, and cuts off the stalest itself. `frames_that_have_half_come...` runs the loop | Not yet checked |

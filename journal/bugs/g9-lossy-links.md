@@ -1,4 +1,4 @@
-# G9: a lossy link got under a third (fixed up to a tenth of loss)
+# G9: a lossy link got under a third
 
 **Found by** the review of 96a3072.
 
@@ -31,8 +31,7 @@ Real processes under the audit, from 150 s on, one run each on a crowded machine
 
 The simulator has the extra checks too, and gives 59 and 70% for the two cases on three seeds. It has neither QUIC's window nor the retreat.
 
-**Open.** At 20% the share is under a third. That was not traced. Each new connection has to find its checks anew. No test that is free of timing shows that case: the simulator gives it 52 to 57%.
-With a round trip of 600 ms it gives 2 to 46%, and under a third on five seeds of eight. `a_long_link_that_loses_a_fifth_is_used` plays that, and is expected to fail. Its cause may be another.
+That left a loss of a fifth under a third, which [was mended next](g9-a-fifth-lost.md).
 
 ## Test
 

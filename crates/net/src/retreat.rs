@@ -23,6 +23,10 @@ const MEMORY: Duration = Duration::from_secs(600);
 pub(crate) struct Tally {
     pub sent_bytes: u64,
     pub lost_bytes: u64,
+    /// More parity may yet mend what it loses.
+    pub is_adapting: bool,
+    /// The link loses so much with no queue that TCP would carry next to nothing. Its queue is then no reason to try.
+    pub has_extra_checks: bool,
     pub highest_acknowledged: u64,
     /// By how much its round trip now exceeds its shortest.
     pub queue: Duration,
@@ -55,7 +59,7 @@ impl Retreat {
         let is_lossy = lost_bytes * HEAVY_LOSS_ONE_IN > after.sent_bytes.saturating_sub(before.sent_bytes);
         let is_heard = after.highest_acknowledged > before.highest_acknowledged;
         let is_queued = is_heard && self.note_queue(after.queue);
-        if is_lossy || is_queued {
+        if is_lossy && !after.is_adapting || is_queued && !after.has_extra_checks {
             return self.strike(now, 1);
         }
         self.strikes = self.strikes.saturating_sub(is_heard.into());
@@ -102,7 +106,7 @@ mod tests {
         let (start, mut retreat, mut tally) = (Instant::now(), Retreat::default(), Tally::default());
         retreat.handle_connected(start);
         let is_retreat = |&second: &u32| {
-            let Tally { sent_bytes, lost_bytes, highest_acknowledged, queue } = &mut tally;
+            let Tally { sent_bytes, lost_bytes, highest_acknowledged, queue, .. } = &mut tally;
             *queue = Duration::from_millis(queue_ms(second));
             (*sent_bytes, *highest_acknowledged) = (*sent_bytes + 100, second.into());
             *lost_bytes += lost_percent(second);
@@ -126,6 +130,22 @@ mod tests {
         assert_eq!(retreats_with_queue(|_| 0, |_| 60), [14, 32, 58, 100, 174]);
         assert_eq!(retreats_with_queue(|_| 0, |_| 10), [124, 252]);
         assert_eq!(retreats_with_queue(|_| 0, |second| if second % 20 < 10 { 500 } else { 4 }), []);
+    }
+
+    #[test]
+    fn a_lossy_link_stays_while_its_parity_rises_and_for_its_queue() {
+        let retreats = |lost_bytes: u64, queue_ms, is_adapting, has_extra_checks| {
+            let (start, mut retreat, queue) = (Instant::now(), Retreat::default(), Duration::from_millis(queue_ms));
+            retreat.handle_connected(start);
+            (1..60).any(|second: u64| {
+                let (sent_bytes, lost_bytes, highest_acknowledged) = (100 * second, lost_bytes * second, second);
+                let tally =
+                    Tally { sent_bytes, lost_bytes, is_adapting, has_extra_checks, highest_acknowledged, queue };
+                retreat.look(start + second as u32 * LOOK_GAP, || tally)
+            })
+        };
+        assert_eq!([retreats(30, 0, true, true), retreats(30, 0, false, true)], [false, true]);
+        assert_eq!([retreats(2, 60, false, true), retreats(2, 60, false, false)], [false, true]);
     }
 
     #[test]

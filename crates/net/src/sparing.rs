@@ -10,6 +10,12 @@ use crate::retreat::HEAVY_LOSS_ONE_IN;
 pub(crate) const EXTRA_CHECKS_MAX: usize = 8;
 /// Of bytes that have parity. Those without may lose the heavy share, since their parity would cost a third.
 const LOSS_ONE_IN: u64 = 50;
+/// A lost answer holds up the link as long as lost data does. So in each of the two counts a packet is at least this
+/// much. With parity light loss takes next to none, and four are telling.
+pub(crate) const COUNTED_BYTES_MIN: [u64; 2] = [4 << 10, 16 << 10];
+/// A loss holds up the link for a round trip. On a longer one than this, those shares are less in proportion.
+const ROUND_TRIP: Duration = Duration::from_millis(100);
+const STRICTNESS_MAX: f64 = 10.0;
 /// Lost beyond those shares. It is eight frames or so, which light loss does not reach by chance.
 const EXCESS_BYTES_MAX: u64 = 48 << 10;
 /// What proves lost this soon after a rise was mostly sent before it. So an outage brings only one.
@@ -21,6 +27,8 @@ const EXTRA_CHECK_TIME: Duration = Duration::from_secs(15);
 /// Of one direction of a connection over QUIC.
 #[derive(Default)]
 pub struct Sparing {
+    /// The link's shortest.
+    pub round_trip: Duration,
     counts: [Losses; 2],
     excess_bytes: u64,
     /// At 0 bulk may go without parity, and at 1 it may not. Each further level is an extra check.
@@ -43,15 +51,27 @@ impl Sparing {
         let which = usize::from(!self.spares_bulk());
         let (before, losses) = (std::mem::replace(&mut self.counts, counts)[which], counts[which]);
         let one_in = if is_small_bulk && self.spares_bulk() { HEAVY_LOSS_ONE_IN } else { LOSS_ONE_IN };
+        let one_in = (one_in as f64 * self.round_trip.div_duration_f64(ROUND_TRIP).clamp(1.0, STRICTNESS_MAX)) as u64;
         let allowed = (losses.sent_bytes / one_in).saturating_sub(before.sent_bytes / one_in);
         let lost = if now < self.settled_at { 0 } else { losses.lost_bytes.saturating_sub(before.lost_bytes) };
         self.excess_bytes = (self.excess_bytes + lost).saturating_sub(allowed);
         if self.excess_bytes > EXCESS_BYTES_MAX {
             (self.excess_bytes, self.settled_at) = (0, now + SETTLING_TIME);
             self.set_level(now, 1 + self.level.min(EXTRA_CHECKS_MAX));
-        } else if now >= self.falls_at {
-            self.set_level(now, self.level.saturating_sub(1));
         }
+        while self.level > 0 && now >= self.falls_at {
+            self.set_level(self.falls_at, self.level - 1);
+        }
+    }
+
+    /// For the link's next connection. One that had to find its checks anew would be given up before it had.
+    pub fn successor(&self) -> Sparing {
+        Sparing { counts: Default::default(), ..*self }
+    }
+
+    /// Whether it is on its way to more parity, so that its losses say nothing yet of what QUIC can carry.
+    pub(crate) fn is_rising(&self, now: Duration) -> bool {
+        self.level <= EXTRA_CHECKS_MAX && (self.excess_bytes > 0 || now < self.settled_at)
     }
 
     pub fn spares_bulk(&self) -> bool {
@@ -95,6 +115,16 @@ mod tests {
     fn bulk_has_parity_only_under_heavy_loss_and_is_tried_without_it_again() {
         assert_eq!(frames_spared(20), 10_000);
         assert!((100..150).contains(&frames_spared(4)), "{}", frames_spared(4));
+    }
+
+    #[test]
+    fn a_long_link_bears_less_loss() {
+        let spares_bulk = |round_trip_ms| {
+            let mut sparing = Sparing { round_trip: Duration::from_millis(round_trip_ms), ..Sparing::default() };
+            sparing.update(Duration::ZERO, [Losses { sent_bytes: 20 << 20, lost_bytes: 1 << 20 }; 2], true);
+            sparing.spares_bulk()
+        };
+        assert_eq!([5, 100, 600].map(spares_bulk), [true, true, false]);
     }
 
     #[test]

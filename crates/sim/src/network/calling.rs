@@ -6,7 +6,7 @@ use scree_base::NodeId;
 use scree_faults::Dial;
 use scree_mesh::limits::DIAL_PRECEDENCE;
 use scree_mesh::{Input, Side};
-use scree_net::{Carrier, RELAY_NEIGHBOURS_MAX};
+use scree_net::{Carrier, RELAY_NEIGHBOURS_MAX, Sparing};
 
 use super::connection::{Connection, ConnectionId, Parcel};
 use super::{Entry, Network};
@@ -52,7 +52,12 @@ impl Network {
         }
         let id = ConnectionId(self.connections_made);
         self.connections_made += 1;
-        self.connections.insert(id, Connection::new(now, dialler, callee, carrier));
+        let mut connection = Connection::new(now, dialler, callee, carrier);
+        for (side, (node, peer)) in [(dialler, callee), (callee, dialler)].into_iter().enumerate() {
+            let earlier = self.hosts[node.index()].sparings.get(&(peer, side));
+            connection.ends[side].sparing = earlier.map(Sparing::successor).unwrap_or_default();
+        }
+        self.connections.insert(id, connection);
         self.push(now, id, dialler, Parcel::Open, HANDSHAKE_BYTES);
         self.close(now, dialler, dialled);
         self.adopt(now, id, dialler);

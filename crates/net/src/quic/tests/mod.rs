@@ -109,6 +109,27 @@ fn a_link_that_loses_a_tenth_gets_extra_checks() {
     }
 }
 
+/// They are short, as answers are. Counted by their bytes, all that are lost would come to a tenth of what brings a check.
+#[test]
+fn lost_answers_bring_extra_checks_and_the_next_connection_has_them_too() {
+    let (mut pair, mut rng) = (Pair::connected(), StdRng::seed_from_u64(1));
+    let extra_checks = |pair: &Pair| pair.near.sessions.values().map(|it| it.sparing.extra_checks()).max();
+    for sent in 0.. {
+        if extra_checks(&pair) > Some(0) {
+            break;
+        }
+        assert!(sent < 800, "it still has no extra check");
+        pair.send(vec![0; 10].into());
+        while !pair.near.held.is_empty() || !pair.near.unflushed.is_empty() {
+            pair.turn(|datagrams| datagrams.retain(|_| !rng.random_bool(0.35)));
+        }
+    }
+    pair.peers[0].hang_up(scree_mesh::Connection::dialled(FAR));
+    pair.turn(|_| {});
+    pair.near.dial(&mut pair.peers[0], Instant::now(), FAR);
+    assert!(pair.near.sessions.len() == 1 && extra_checks(&pair) > Some(0), "it starts without");
+}
+
 /// A corrupt relay further on can make an honest one pass back this many reports at once.
 #[test]
 fn a_backlog_of_frames_arrives_whole_and_over_several_turns() {

@@ -1,0 +1,41 @@
+# G9, sequel: a link that loses a fifth got under a third
+
+**Found by** the author of [the fix for lossy links](g9-lossy-links.md).
+
+## How it showed
+
+One link of a chain carries 10 Mbit/s and loses 20% each way, so its capacity counts as 8. Share from 150 s on (the real runs before: 120 s), and longest gap:
+
+| round trip | | before | now |
+|---|---|---|---|
+| 100 ms | real processes | 26% and 21 s, 34% and 6 s | 45%, 4 s |
+| 600 ms | real processes | 5%, 37 s | 44, 42 and **31%**; 21, 12 and 25 s |
+| 600 ms | simulated, eight and ten seeds | 0 to 36%, up to 29 s | 38 to 54%, up to 13 s |
+
+Parity leaves 70% of such a link at best.
+
+## Cause
+
+A trace of the real link showed a new connection every 3 to 20 s, and few that ever had the parity that they needed.
+
+1. Each connection began without parity, and added one check for each 48 KB lost. Its stalls had the machine give it up before that, and the next began anew.
+2. Losses were counted in bytes. So the answers, and a stream that the stalls had made thin, hardly ever earned a check, though each lost packet holds up the link for a round trip.
+3. The losses of a connection whose parity was still rising brought a [retreat to TCP](g8-back-to-tcp.md), as did the queue of any full link. At 600 ms that is 6 s without QUIC.
+4. A long link was let lose as much as a short one: a tenth without parity, and 2% with it. At 600 ms it was then always stalled, and spreading's window opened so slowly that its turn showed half of its rate.
+   So the router kept the turn with a third, also where only 5% was lost.
+
+## Fix
+
+1. A link's next connection starts with the last one's parity. That still falls by a check every 15 s, also while there is no connection. Calls have a level of their own, so a thief of the neighbour's key cannot raise that of the link's packets.
+2. A packet counts as at least 4 KiB, and as 16 once bulk has parity.
+3. Loss is no reason for a retreat while parity is still rising, and a queue is none on a link that needs extra checks. Connections that end one after another still are.
+4. Beyond a round trip of 100 ms both shares fall in proportion, down to a tenth.
+
+## Test
+
+`a_long_link_that_loses_a_fifth_is_used` in `sim/tests/progress/links.rs`, which was expected to fail, and the same for a twentieth. In `net`: `a_long_link_bears_less_loss`, `lost_answers_bring_extra_checks_and_the_next_connection_has_them_too`, which fails without 1 or 2,
+and `a_lossy_link_stays_while_its_parity_rises_and_for_its_queue`.
+
+## Cost
+
+After a lossy spell, or a corrupt neighbour that feigned one, a link keeps some parity for up to three minutes, however often it reconnects. A firewall that drops most of UDP is given up only after eight rises of parity. A long link has parity at lighter loss. No format changes.
