@@ -64,4 +64,4 @@ Those above, and `the_fast_router_gets_going_between_turns_on_a_path_of_ten_seco
 A link that fails before its first reply keeps its connection for up to 6 s. Until anything has been answered, the ladder's first turn comes 10 s later. An operator should now state any shared line under 10 Gbit/s.
 Relays pass on a flood's report over 256 links, not 128. No format changes.
 
-**Attacked.** Only in part, with real processes on crowded cores. Four honest links with a round trip of 600 ms each carried over 70% of their 8 Mbit/s, but the first message took 34 s. A slow path [beside a quick gang](g4-stolen-keys.md#attacks-on-the-fix) gets 2% or less.
+**Attacked.** Only in part, with real processes on crowded cores. Four honest links with a round trip of 600 ms each carried over 70% of their 8 Mbit/s, but the first message took 34 s, which [is mended](g9-slow-first-message.md). A slow path [beside a quick gang](g4-stolen-keys.md#attacks-on-the-fix) gets 2% or less.

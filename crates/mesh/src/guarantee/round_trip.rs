@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use scree_base::Instant;
 
-use super::tuning::{FIRST_ANSWER_WAIT, ROUND_TRIP_MEMORY};
+use super::tuning::{FIRST_ANSWER_WAIT, RECENT_ANSWERS, ROUND_TRIP_MEMORY};
 use crate::limits::PATH_ROUND_TRIP_MAX;
 
 #[derive(Debug, Default)]
@@ -16,6 +16,8 @@ pub struct RoundTrip {
     least: Option<Duration>,
     /// When an answer was last about as quick.
     seen_at: Instant,
+    /// The quickest of late, and when it came.
+    recent: Option<(Duration, Instant)>,
     /// Until then: for how long floods have had the mesh in this turn, and in earlier ones.
     awaited: (Duration, Duration),
 }
@@ -23,6 +25,11 @@ pub struct RoundTrip {
 impl RoundTrip {
     pub fn least(&self) -> Option<Duration> {
         self.least
+    }
+
+    /// Unlike the least, relays can make this as long as they like.
+    pub fn recent(&self, now: Instant) -> Option<Duration> {
+        self.recent.filter(|&(_, at)| now - at < RECENT_ANSWERS).map(|(took, _)| took)
     }
 
     /// Whether no answer has ever come, and the first may still be on its way. The wait doubles with each that was vain.
@@ -44,6 +51,9 @@ impl RoundTrip {
         let (took, is_stale) = (now - sent_at, sent_at > self.seen_at + ROUND_TRIP_MEMORY);
         let least = self.least.filter(|_| !(is_flood && is_stale)).map_or(took, |least| least.min(took));
         self.least = Some(least);
+        if self.recent(now).is_none_or(|recent| took <= recent) {
+            self.recent = Some((took, now));
+        }
         self.seen_at = if took <= 2 * least { now } else { self.seen_at };
     }
 }
@@ -51,6 +61,16 @@ impl RoundTrip {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_path_that_has_become_slow_shows_within_the_routers_credit() {
+        let (mut round_trip, at) = (RoundTrip::default(), |s| Instant::START + Duration::from_secs(s));
+        let recent = [(0, 0), (1, 4), (5, 8), (7, 9)].map(|(sent_s, came_s)| {
+            round_trip.handle_answer(at(came_s), at(sent_s), false);
+            round_trip.recent(at(came_s)).unwrap().as_secs()
+        });
+        assert_eq!((recent, round_trip.recent(at(20))), ([0, 0, 3, 2], None));
+    }
 
     #[test]
     fn only_a_flood_raises_it_and_only_after_quick_answers_have_ceased() {

@@ -180,6 +180,8 @@ pub const REDIAL_INTERVAL: Duration = ms(100);
 pub const BEHIND: Duration = s(2);
 /// A path counts as slower only once no answer has been as quick as before for this long.
 pub const ROUND_TRIP_MEMORY: Duration = s(20);
+/// Answers that are no older say how quick the path is now. It is well within the router's credit.
+pub const RECENT_ANSWERS: Duration = s(6);
 /// Until anything has ever been answered, the fast router keeps the turn for this much longer than it has had it before.
 pub const FIRST_ANSWER_WAIT: Duration = s(15);
 /// Where spreading finds no path, the router's credit is at least this many round trips.

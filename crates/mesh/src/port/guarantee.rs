@@ -116,6 +116,7 @@ impl Port {
             silence: now - *informed_as_of.max(active_since),
             round_trip: round_trip.least().unwrap_or_default(),
             is_awaited: round_trip.is_awaited(),
+            recent_round_trip: round_trip.recent(now).unwrap_or_default(),
             spread_bytes: self.spreading.source.spread_bytes(),
             is_spread: self.spreading.source.is_confirmed(),
             spreading_rtt: self.spreading.source.rtt_min(),

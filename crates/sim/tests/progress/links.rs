@@ -27,9 +27,7 @@ fn a_wide_link_that_loses_a_twentieth_is_used() {
     lossy_link(100.0, 0.05, 200.0).message_bytes(16 << 10).assert_holds();
 }
 
-/// Known issue. Most seeds miss the share. With a round trip of 100 ms only real QUIC does.
 #[test]
-#[should_panic(expected = "only a share of")]
 fn a_long_link_that_loses_a_fifth_is_used() {
     let shape = Shape { delay_ms: 300.0, loss: 0.2, mbit_s: Some(10.0), ..Shape::default() };
     for seed in 1..=10 {
@@ -37,6 +35,29 @@ fn a_long_link_that_loses_a_fifth_is_used() {
         case.options.seed = seed;
         case.at(0.0, Fault::Shape { links: middle(), shape }).assert_holds();
     }
+}
+
+#[test]
+fn a_long_link_that_loses_a_twentieth_is_used() {
+    let shape = Shape { delay_ms: 300.0, loss: 0.05, mbit_s: Some(10.0), ..Shape::default() };
+    for seed in 1..=4 {
+        let mut case = Case::new(9.5, 240.0).unshaped_chain(2).share_from(150.0);
+        case.options.seed = seed;
+        case.at(0.0, Fault::Shape { links: middle(), shape }).assert_holds();
+    }
+}
+
+/// Nothing is output until all of the first batch has come, which has what was offered during the ends' greetings.
+#[test]
+fn the_first_message_crosses_four_links_of_600_ms_in_time() {
+    Case::new(8.0, 50.0).chain(3, 300.0).share_from(40.0).assert_holds_between::<Streams>();
+}
+
+/// Known issue. The dials, the greetings and a window as wide as the first batch take three round trips each.
+#[test]
+#[should_panic(expected = "nothing was output for")]
+fn the_first_message_crosses_four_links_of_900_ms_in_time() {
+    Case::new(8.0, 60.0).chain(3, 450.0).share_from(50.0).assert_holds_between::<Streams>();
 }
 
 #[test]
