@@ -50,7 +50,7 @@ With real processes the link of 4 s carried 82% in one run. There it turns slow 
 **Still open.**
 
 - On 200 links a header and a report take 3 and 6 KB, and each relay waits for a whole packet. At 0.25 Mbit/s one round trip of data takes over a minute.
-  Spreading needs 40 s for its first floor there, and is given only 20 s the first time. The long gap is that start.
+  The gap of 90 s [has been cut to 37](g9-train-of-trials.md).
 - Ten slow links that pass only floods (`trickle.rs`) are still expected to fail. Their path has a corrupt relay, so the promise does not cover it.
 
 Tried earlier and not kept: a patience that doubles with each close (14%), a first ceiling of 8 or 16 s (gaps of 64 s), and one that follows the path's length (19%).

@@ -98,6 +98,14 @@ fn a_path_of_200_relays_is_used() {
     Case::new(0.25, 200.0).chain(200, 2.0).share_from(150.0).assert_holds();
 }
 
+/// A chunk alone needs 16 s for that path. Before the router's trials had a bound, spreading waited behind a hundred.
+#[test]
+fn trials_do_not_queue_before_the_first_message_on_a_path_of_200_relays() {
+    let mut simulation = Case::new(0.25, 40.0).chain(200, 2.0).simulation::<scree_sim::Ports>();
+    simulation.run(0.0);
+    assert!((0..40).any(|second| simulation.score().second(second).saved > 0), "nothing was saved in 40 s");
+}
+
 #[test]
 fn links_of_32_kbit_s_are_used() {
     Case::new(0.032, 400.0).message_bytes(256).chain(2, 5.0).share_from(150.0).assert_holds();

@@ -1,0 +1,26 @@
+# G9, sequel: the router's trials held up the first message over 200 relays for 90 s (now 30)
+
+**Found by** the author of [the fix for extreme links](g9-extreme-links.md).
+
+## How it showed
+
+Over 200 honest relays in a row, at 0.25 Mbit/s, nothing was output for the first 86 to 90 s (simulated).
+
+## Cause
+
+The search may have a trial under way for every other link of the mesh. Here that put a hundred on the one path, each with a header of 3.5 KB. That train needed 23 s to cross, and spreading's beacon went behind it.
+So spreading's first turn ended with no floor, and the router sent the next train.
+
+## Fix
+
+A path that has two trials under way on every link gets no new one (`router/search.rs`). The first message now takes 30.1 s: the router's 8 s, 5 s for the ticket, and 17 s for one chunk, for which each relay waits in turn.
+
+**Still open.** That is just over the 30 s that the tests allow. And each later turn of the router costs this path a gap of 37 s, its credit of 16 s and one crossing. The share is 42%.
+
+## Test
+
+`trials_do_not_queue_before_the_first_message_on_a_path_of_200_relays` in `sim/tests/progress/links.rs`. `a_path_of_200_relays_is_used` is still expected to fail.
+
+## Cost
+
+None was seen in the cases of promise 4. No format changes.
