@@ -70,7 +70,18 @@ fn live_messages_pass_a_refill_on_a_wide_link_that_narrows() {
     assert_live_messages_wait_little(simulation);
 }
 
-/// The ladder closes the link for a while after a narrowing, however little refill has left.
+/// What the link's connection holds would take over 20 s.
+#[test]
+fn a_link_that_narrows_under_the_guarantee_is_soon_used_again() {
+    let mut case = refill(20.0, &[(8.0, 100.0), (RESUMED_AT_S, 1.0)]);
+    case.options.settings.fast_router = false;
+    let mut simulation = case.simulation::<Streams>();
+    simulation.run_until(RESUMED_AT_S + 10.0);
+    let saved: u64 = (1..10).map(|second| simulation.score().second(RESUMED_AT_S as usize + second).saved).sum();
+    assert!(saved > 100, "{saved} of 180 were saved");
+}
+
+/// Known issue. Classes that are too fast for the link go on claiming data, and fail only after seconds.
 #[test]
 #[should_panic(expected = "a live message waited")]
 fn live_messages_pass_a_refill_on_a_link_that_narrows_under_the_guarantee() {
@@ -131,18 +142,15 @@ fn live_messages_do_not_slow_a_refill_on_a_path_that_has_become_long() {
     assert!(refilled_mb > 20.0, "the refill crawls: {refilled_mb} MB came in twelve round trips");
 }
 
-/// Known issue. It gets three quarters if nodes never wait, a fifth with waits of 10 ms, and less here.
+/// It gets three quarters if nodes never wait.
 #[test]
-#[should_panic(expected = "the refill has only a share of")]
 fn a_refill_of_the_sender_gets_a_third_of_a_long_path_although_nodes_wait_for_a_core() {
     let (share, _) = refill_the_sender(20.0, Duration::from_millis(20), 1);
     assert!(share > SHARE_MIN, "the refill has only a share of {share:.2}");
 }
 
-/// Known issue, perhaps only of the model of a link. They run the other way, and need a sixth of the path.
-/// Most seeds show it.
+/// They run the other way, and need a sixth of the path.
 #[test]
-#[should_panic(expected = "live messages stall")]
 fn live_messages_keep_up_beside_a_fast_refill_of_the_sender() {
     for seed in 1..=6 {
         let (share, saved_per_s) = refill_the_sender(1500.0, Duration::ZERO, seed);
