@@ -50,7 +50,7 @@ With real processes the link of 4 s carried 82% in one run. There it turns slow 
 **Still open.**
 
 - On 200 links a header and a report take 3 and 6 KB, and each relay waits for a whole packet. At 0.25 Mbit/s one round trip of data takes over a minute.
-  Spreading needs 40 s for its first floor there, and is given only 20 s the first time. The long gap is that start.
+  The gap of 90 s [has been cut to 37](g9-train-of-trials.md).
 - Ten slow links that pass only floods (`trickle.rs`) are still expected to fail. Their path has a corrupt relay, so the promise does not cover it.
 
 Tried earlier and not kept: a patience that doubles with each close (14%), a first ceiling of 8 or 16 s (gaps of 64 s), and one that follows the path's length (19%).
@@ -64,4 +64,4 @@ Those above, and `the_fast_router_gets_going_between_turns_on_a_path_of_ten_seco
 A link that fails before its first reply keeps its connection for up to 6 s. Until anything has been answered, the ladder's first turn comes 10 s later. An operator should now state any shared line under 10 Gbit/s.
 Relays pass on a flood's report over 256 links, not 128. No format changes.
 
-**Attacked.** Only in part, with real processes on crowded cores. Four honest links with a round trip of 600 ms each carried over 70% of their 8 Mbit/s, but the first message took 34 s. A slow path [beside a quick gang](g4-stolen-keys.md#attacks-on-the-fix) gets 2% or less.
+**Attacked.** Only in part, with real processes on crowded cores. Four honest links with a round trip of 600 ms each carried over 70% of their 8 Mbit/s, but the first message took 34 s, which [is mended](g9-slow-first-message.md). A slow path [beside a quick gang](g4-stolen-keys.md#attacks-on-the-fix) gets 2% or less.

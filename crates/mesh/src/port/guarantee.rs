@@ -113,6 +113,7 @@ impl Port {
             silence: now - *informed_as_of.max(active_since),
             round_trip: round_trip.least().unwrap_or_default(),
             is_awaited: round_trip.is_awaited(),
+            recent_round_trip: round_trip.recent(now).unwrap_or_default(),
             spread_bytes: self.spreading.source.spread_bytes(),
             spreading_rtt: self.spreading.source.rtt_min(),
             far_layer: match self.slide.forwarder.claim_of(now, self.far_end) {
