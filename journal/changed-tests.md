@@ -425,6 +425,7 @@ None of these had been listed. They were judged by reading, and not run.
 | Seven expected failures: the clone's anchor, the killed bid, the damaged first entry, three `such_a_history_is_known...`, the fork from before seams | They must pass | The same cases. The killed bid also has 2 and 20 kills. Not yet checked by another |
 | The digests of the format `stream` and of the seal | New, for version 9 | The same checks. Not yet checked by another |
 | `a_new_key_ends_the_term...` | Unchanged, but at 96a3072 it was seen to pass only through the guarantee layer | **Kinder** to the fast router than when it was written. It demands nothing of which layer delivers |
+| `a_long_link_that_loses_a_fifth_is_used` | No longer expected to fail. The model of QUIC counts lost packets as the product now does | The same case and limits. Not yet checked |
 | `nor_does_it_on_a_path_of_six_seconds` | No longer expected to fail | Stricter |
 | `the_fastest_layers_turns_double_and_the_others_stay_short` | Its rates and its offer are forty times as high | The same lengths. At the old rates it demanded turns of 16 minutes, which [was the bug](bugs/g4-stretched-turns.md). Three new tests cover those rates |
 | `spreading_waits_for_its_last_floor_but_not_for_ever` | Removed | A turn now drops its queue and waits for nothing. Every other test of the turns has it end on time |
@@ -448,3 +449,5 @@ None of these had been listed. They were judged by reading, and not run.
 |---|---|---|
 | `among_scapegoats_on_every_seed`, an expected failure | It bounds the 99.9th percentile, where it bounded the 99th | Not yet checked. Stricter. None of its 47 seeds missed the old bound any more, though other seeds do. `among_scapegoats` is as it was |
 | `a_careful_dropper_of_one_in_2000_is_routed_round_in_a_calm_mesh` | Its body is now a function, which another test shares | Not yet checked. The same case, seeds and bound |
+| `an_overruled_sender_drops_its_unsaved_batches...` | The sender stops once before it is overruled | It relied on [an overrule without a bound](bugs/w1-unused-overrule.md). The same verdict. Not yet checked by another |
+| `a_sender_with_a_copy_of_the_last_ones_anchor...`, and the seal's digest | No loss, whoever is fenced. The sample has a session and a twin | Stricter, as a tester of the fixes asked |
