@@ -19,7 +19,10 @@ A burst of drops counted once, and faded before the next one came. So `spree` ne
 
 ## Fix
 
-Each packet of a burst counts, up to 50 on a link. The bursts of honest relays in a siege turned out to be on detours, which are charged to the planned exit. So those still count once, unless the mesh is calm.
+Each packet of a burst counts, up to a thousandth of what either end has lately delivered. Without that limit the bursts of plain attackers were held against healed relays,
+and `a_sweep_through_all_relays...` failed on 23 of 32 seeds, for 16.
+
+The bursts of honest relays in a siege turned out to be on detours, which are charged to the planned exit. So those still count once, unless the mesh is calm.
 So do all while the stream is behind or losing much, when they may be of its own making. Counting two or four of every burst had named an honest relay three times as often.
 
 ## What is open
@@ -38,5 +41,5 @@ Where links flap:
 
 ## Cost
 
-One burst that an honest relay loses on a link that keeps working can now have it avoided, for a quarter of an hour if it is the largest. A corrupt neighbour can bring that about sooner than before. It excludes nobody.
-In the small siege an honest relay was named for 13% of the time, against 14% (16 seeds). With real processes it was 2% there, and never in the calm mesh. The full `corvane` was not run. No format changes.
+One burst that an honest relay loses on a link that keeps working can now have it avoided, for up to some ten minutes. A corrupt neighbour can bring that about sooner than before. It excludes nobody.
+In the small siege an honest relay was named for 13% of the time, against 14% (16 seeds). With real processes it was 2% there, and never in the calm mesh. These figures and the table's are from before the limit. The full `corvane` was not run. No format changes.

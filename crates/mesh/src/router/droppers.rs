@@ -84,12 +84,14 @@ impl Droppers {
     }
 
     /// A packet was reported lost on this edge at `lost_at`, and has not turned up in the [`OUTAGE_MIN`] since.
-    /// A dropper can save up its share, so each packet of a burst counts. One that is excused counts once.
-    pub fn handle_missing(&mut self, edge: Edge, sent_at: f64, lost_at: f64, is_burst_excused: bool) {
+    /// A dropper can save up its share, so a burst counts for as many as either end can have saved, unless it is excused.
+    pub fn handle_missing(&mut self, graph: &Graph, edge: Edge, [sent_at, lost_at]: [f64; 2], is_burst_excused: bool) {
+        let relays = [graph.tail(edge), graph.head[edge]].into_iter().filter(|&end| end > GOAL);
+        let saved = relays.map(|end| SAVED_SHARE * self.relays[end].delivered).fold(0.0, f64::max);
         let link = &mut self.links[edge];
-        let is_repeat = is_burst_excused && sent_at <= link.dropped_at;
+        let is_repeat = sent_at <= link.dropped_at && (is_burst_excused || link.drops + 1.0 > saved);
         if link.steady_since < sent_at && link.delivered_at > lost_at && !is_repeat {
-            (link.drops, link.dropped_at) = ((link.drops + 1.0).min(DROPS_MAX), lost_at);
+            (link.drops, link.dropped_at) = (link.drops + 1.0, lost_at);
         }
     }
 
@@ -140,7 +142,7 @@ impl Droppers {
 fn unexplained(drops: f64, other: Belief) -> Belief {
     let other = chances(other);
     DROP_RATES.map(|own| {
-        let odds = |rate: f64| (1.0 + (own + rate) / ACCIDENT_RATE).powf(drops);
+        let odds = |rate: f64| (1.0 + (own + rate) / ACCIDENT_RATE).powf(drops.min(DROPS_MAX));
         DROP_RATES.into_iter().zip(other).map(|(rate, chance)| chance * odds(rate)).sum::<f64>().ln()
     })
 }
@@ -191,7 +193,7 @@ mod tests {
             let sent_at = self.now;
             self.now += silence;
             self.deliver(spoke, 100);
-            self.droppers.handle_missing(self.path(spoke)[place], sent_at, sent_at + 50.0, false);
+            self.droppers.handle_missing(&self.graph, self.path(spoke)[place], [sent_at, sent_at + 50.0], false);
             self.deliver(spoke, 900);
         }
 
