@@ -32,3 +32,8 @@ The same tester gave the sender a backlog of three quarters of that disk. Reader
 unless a reader waits or the disk is full already. So saved messages stay on one disk for that much longer. `a_refill_does_not_take_the_room_of_the_backlog` failed without this.
 
 **Attacked.** Before the sequels, the finder's cases passed with an empty disk, a backup and rot, and with default segments the hole was refilled and the stream kept moving. A consumer that confirms less often than every 16 MiB was not tried.
+
+A second tester let an early segment rot while the refill was stuck further on. A refill that is not at the slowest reader's hole is now always given up, and the room is spent only once a reader has got to the hole (`a_full_receiver_mends_rot_behind_its_refill`, which failed before).
+
+**Open.** The room comes back only with a confirmation. A reader that resumes beyond what it has confirmed, or that confirms less often than the room lasts, waits until it confirms what it has. The clients' guide now asks for that.
+A fix would have to delete what a named reader has not confirmed, trusting the sender's copy. That was not tried. `a_reader_that_has_confirmed_less_than_it_has_had...` is expected to fail.

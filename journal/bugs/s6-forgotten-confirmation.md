@@ -27,3 +27,6 @@ One call in 5 s for each idle reader. A program that calls gRPC itself has to re
 A tester of the fix killed the receiver and the guide's pipeline together. Started again, that had nothing to repeat. The guide's pipeline now begins with its last position, as the example consumer does. No test plays that line.
 
 **Attacked.** Both of the finder's cases passed.
+
+A second tester left `scree confirm` idle across a rollback. It repeated a bare position into the new history, and **messages that nobody had read were pruned.** Only a confirmation that a mark covers is now repeated.
+The test in `plain/reading.rs` has that case, and failed without this. A bare one can be forgotten, as before.

@@ -160,7 +160,8 @@ class _Feed:
             request, outcome = asked
             try:
                 outcome.put(self._confirm(request))
-                last = request
+                # Only a mark shows that the positions are still of the history that was read.
+                last = request if request.after.position >= max(request.position, 1) else None
             except Exception as error:  # noqa: BLE001 - it is raised again in the caller's thread.
                 outcome.put(error)
 

@@ -54,7 +54,10 @@ impl Reader {
             pause(&status, &mut warned).await;
         }
         self.reminder = JoinSet::new();
-        self.reminder.spawn(remind(self.client.clone(), request));
+        // Only a mark shows that the positions are still of the history that was read.
+        if request.after.as_ref().is_some_and(|mark| mark.position >= position) {
+            self.reminder.spawn(remind(self.client.clone(), request));
+        }
         Ok(())
     }
 

@@ -76,12 +76,19 @@ fn a_stopped_receiver_says_so_to_a_confirmation_with_a_mark() {
 #[test]
 fn a_confirmation_that_the_receiver_has_forgotten_is_repeated() {
     let (mut mesh, mark) = marked_mesh();
+    // A bare position could by then be of another history, which nobody has read.
+    mesh.succeed("send", "close 17\n");
+    let mut bare = Process::start(&mesh, "confirm --as scada");
+    bare.feed("2\n");
+    wait_until("that is confirmed", || mesh.status("receiver")["confirmed_through"] == 2);
+    crate::storage::replace_disk(&mut mesh, "receiver");
+    std::thread::sleep(std::time::Duration::from_secs(7));
+    assert_eq!(mesh.status("receiver")["confirmed_through"], 0);
+
     let mut confirm = Process::start(&mesh, "confirm --as scada");
     confirm.feed(&format!("{mark}\n"));
     wait_until("it is confirmed", || mesh.status("receiver")["confirmed_through"] == 1);
-    mesh.kill("receiver");
-    fs::remove_dir_all(mesh.path("receiver/data")).unwrap();
-    mesh.start("receiver");
+    crate::storage::replace_disk(&mut mesh, "receiver");
     wait_until("it is confirmed again", || mesh.status("receiver")["confirmed_through"] == 1);
     confirm.succeed();
 }

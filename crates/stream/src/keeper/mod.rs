@@ -58,8 +58,9 @@ pub struct Keeper {
     schedule: Schedule,
     spare_is_unfinished: bool,
     exchange: Option<Exchange>,
-    /// Where a reader is waiting.
+    /// Where the foremost reader is waiting, and the hindmost.
     awaited: u64,
+    least_awaited: u64,
     wants: u32,
     refilled_bytes: u64,
     failure: Option<String>,
@@ -125,6 +126,7 @@ impl Keeper {
             spare_is_unfinished: false,
             exchange: None,
             awaited: 0,
+            least_awaited: 0,
             wants: 0,
             refilled_bytes: 0,
             failure: None,
@@ -269,7 +271,12 @@ impl Keeper {
         self.surveyed_through = self.surveyed_through.max(self.job.take().expect("a chore was out"));
         self.schedule.note_done(now);
         self.retention.floors.raise(inventory.floors);
-        self.awaited = if inventory.awaited > 0 { inventory.awaited } else { self.awaited };
+        if inventory.awaited > 0 {
+            self.awaited = inventory.awaited;
+        }
+        if inventory.least_awaited < u64::MAX {
+            self.least_awaited = inventory.least_awaited;
+        }
         if let Some(exchange) = self.exchange.as_ref().filter(|it| it.is_open && inventory.finds > self.inventory.finds)
         {
             outbox.send(exchange.session, Kind::Found(inventory.finds), Bytes::new(), 0);
@@ -278,17 +285,13 @@ impl Keeper {
         self.find_holes();
         self.share_refusals(outbox);
         let is_full = self.inventory.lacks_room || result.as_ref().is_err_and(is_full);
-        let was_cramped = self.is_cramped;
-        self.is_cramped = (was_cramped || is_full) && self.has_unconfirmed_holes();
+        self.is_cramped = (self.is_cramped || is_full) && self.has_unconfirmed_holes();
         match result {
             Ok(outcome) => self.handle_yield(outcome, outbox),
             Err(error) => {
                 self.failure = Some(format!("background work failed: {error}"));
                 self.spare_is_unfinished = false;
             }
-        }
-        if self.is_cramped && !was_cramped {
-            self.exchange.iter_mut().for_each(|exchange| exchange.pull = None);
         }
     }
 
@@ -497,7 +500,7 @@ impl Keeper {
         let mut holes = self.holes.without(&exchange.absent);
         holes.remove(Span::new(1, floor));
         let urgent = holes.around(awaited).map(|hole| Span::new(awaited, hole.last));
-        exchange.pull.take_if(|pull| pull.is_over());
+        exchange.pull.take_if(|pull| pull.is_over() || self.is_cramped && urgent.is_some() && !pull.is_at(awaited));
         if let (Some(pull), Some(urgent)) = (&mut exchange.pull, urgent) {
             pull.skip_to(urgent);
             if pull.poll_overdue(now) {
@@ -551,7 +554,9 @@ impl Keeper {
     }
 
     fn refill(&mut self, saved: &Checkpoint) -> Option<Chore> {
-        let needed = self.first_unconfirmed_hole();
+        // Until a reader has got there, a hole may yet turn up before it.
+        let is_reached = |&first: &u64| first == self.least_awaited || first - 1 == self.confirmed;
+        let needed = self.first_unconfirmed_hole().filter(is_reached);
         let exchange = self.exchange.as_mut().filter(|exchange| exchange.is_open)?;
         let fill = exchange.pull.as_mut().and_then(|pull| pull.poll_fill(saved.mark, needed));
         fill.or_else(|| exchange.supply.poll_fetch())

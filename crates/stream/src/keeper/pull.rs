@@ -17,8 +17,9 @@ pub struct Pull {
     arrived: Vec<(Refill, Bytes)>,
     /// How many of `arrived` are in the job that is out, or that failed.
     writing: usize,
-    /// Fewer after a failure, since the disk may have room for few.
+    /// Fewer after a failure of those that `make_room`, since the room that is kept for them may hold few.
     writing_max: usize,
+    makes_room: bool,
     /// Since when a reader has waited beyond `next`.
     skipped_at: Option<Instant>,
 }
@@ -26,7 +27,15 @@ pub struct Pull {
 impl Pull {
     pub fn new(id: u32, span: Span) -> Pull {
         let want = Want { id, first: span.first, last: span.last, credit_bytes: REFILL_BYTES_MAX };
-        Pull { want, next: span.first, arrived: Vec::new(), writing: 0, writing_max: usize::MAX, skipped_at: None }
+        Pull {
+            want,
+            next: span.first,
+            arrived: Vec::new(),
+            writing: 0,
+            writing_max: usize::MAX,
+            makes_room: false,
+            skipped_at: None,
+        }
     }
 
     pub fn want(&self) -> Want {
@@ -71,6 +80,7 @@ impl Pull {
         self.writing = run.len();
         let makes_room =
             run.iter().any(|(refill, _)| needed.is_some_and(|it| (refill.first..=refill.last).contains(&it)));
+        self.makes_room = makes_room;
         Some(Chore::Fill { batches: run.iter().map(|(_, body)| body.clone()).collect(), saved, makes_room })
     }
 
@@ -83,9 +93,15 @@ impl Pull {
 
     /// Only while no job is out.
     pub fn allow_retry(&mut self) {
-        if self.writing > 0 {
-            (self.writing_max, self.writing) = (self.writing.div_ceil(2), 0);
+        if self.writing > 0 && self.makes_room {
+            self.writing_max = self.writing.div_ceil(2);
         }
+        self.writing = 0;
+    }
+
+    /// Whether `position` is the next that it would write.
+    pub fn is_at(&self, position: u64) -> bool {
+        self.arrived.first().map_or(self.next == position, |(first, _)| (first.first..=first.last).contains(&position))
     }
 
     pub fn is_over(&self) -> bool {

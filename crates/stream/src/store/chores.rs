@@ -68,6 +68,7 @@ impl Chores {
             checkpoint_position: store.checkpoint_position(),
             prunable_through: self.prunable_through,
             awaited: store.0.awaited.swap(0, Ordering::Relaxed),
+            least_awaited: store.0.least_awaited.swap(u64::MAX, Ordering::Relaxed),
             has_delayed_readers: Arc::strong_count(&store.0.delayed) > 1,
         }
     }

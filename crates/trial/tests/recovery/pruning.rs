@@ -343,21 +343,48 @@ fn a_full_disk_is_cured_by_a_confirmation_whichever_ends_restart() -> Outcome {
     Ok(())
 }
 
+/// And how far the stream went, none of which is confirmed.
+fn world_with_too_small_a_new_disk() -> Result<(World, u64), Violation> {
+    let settings = Settings { readers: vec!["reader".into()], keep_bytes: Some(0), window_messages: 200, ..settings() };
+    let mut world = World::new(1, settings, 3);
+    world.followers.clear();
+    offer(&mut world, 1000)?;
+    world.run_for(A_WHILE)?;
+    let (disk, head) = (SimDisk::default(), receiver(&mut world).report().synced_through);
+    disk.set_capacity(Some(world.receiver.disk.used_bytes() * 3 / 4));
+    restart_receiver_on(&mut world, disk);
+    Ok((world, head))
+}
+
+/// The refill has no room for what it holds.
+#[test]
+fn a_full_receiver_mends_rot_behind_its_refill() -> Outcome {
+    let (world, _) = &mut world_with_too_small_a_new_disk()?;
+    world.run_for(A_WHILE)?;
+    let disk = world.receiver.disk.clone();
+    disk.flip_bit(segments(&disk).iter().min().unwrap(), 8 * 40);
+    assert_eq!(read(world, 1, false).unwrap(), 0);
+    world.run_until("its refill", |world| read(world, 1, false).is_ok_and(|messages| messages > 0))
+}
+
+/// Known issue. Reading confirms nothing, so the room stays with messages that it will never ask for.
+#[test]
+#[should_panic(expected = "the reader waits")]
+fn a_reader_that_has_confirmed_less_than_it_has_had_goes_on_at_a_full_receiver() {
+    let (world, head) = &mut world_with_too_small_a_new_disk().unwrap();
+    world.run_for(A_WHILE).unwrap();
+    let outcome = world.run_until("a read", |world| read(world, *head - 10, false).is_ok_and(|messages| messages > 0));
+    assert!(outcome.is_ok(), "the reader waits");
+}
+
 /// The reader is slow, and live messages would take all the room that its confirmations make.
 #[test]
 fn a_full_receiver_refills_the_hole_that_its_reader_waits_at() -> Outcome {
     for (restarts, has_monitor) in
         [("", false), ("s", false), ("r", false), ("rsrsrsrs", false), ("", true), ("rr", true)]
     {
-        let settings =
-            Settings { readers: vec!["reader".into()], keep_bytes: Some(0), window_messages: 200, ..settings() };
-        let world = &mut World::new(1, settings, 3);
-        world.followers.clear();
-        offer(world, 1000)?;
-        world.run_for(A_WHILE)?;
-        let (disk, head) = (SimDisk::default(), receiver(world).report().synced_through);
-        disk.set_capacity(Some(world.receiver.disk.used_bytes() * 3 / 4));
-        restart_receiver_on(world, disk);
+        let (world, head) = &mut world_with_too_small_a_new_disk()?;
+        let head = *head;
         world.load = 0.5;
         let (mut next, mut restarts) = (1, restarts.chars());
         let deadline = world.now + Duration::from_secs(300);
