@@ -34,7 +34,7 @@ Now, when a copy is late or has stalled, data waits only if the copies that are 
 
 | form | seeds that miss 40 ms | payload on links for each byte |
 |---|---|---|
-| before | 9 of seeds 1 to 72, and 2 of 101 to 124 | 17.8 |
+| before | 9 of seeds 1 to 72, 2 of 101 to 124, and 5 of 125 to 188 | 17.5 |
 | **this fix** | 2 of 125 to 188, and none of 1 to 47 | 18.0 |
 | a floor under each copy's chance of loss, alone | 8 of 72 | |
 | the fix without regard to stalls or to slow copies, and 99% sure | 3 of 24 | 18.0 |
