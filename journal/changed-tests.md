@@ -425,7 +425,7 @@ None of these had been listed. They were judged by reading, and not run.
 | Seven expected failures: the clone's anchor, the killed bid, the damaged first entry, three `such_a_history_is_known...`, the fork from before seams | They must pass | The same cases. The killed bid also has 2 and 20 kills. Not yet checked by another |
 | The digests of the format `stream` and of the seal | New, for version 9 | The same checks. Not yet checked by another |
 | `a_new_key_ends_the_term...` | Unchanged, but at 96a3072 it was seen to pass only through the guarantee layer | **Kinder** to the fast router than when it was written. It demands nothing of which layer delivers |
-| `a_long_link_that_loses_a_fifth_is_used` | No longer expected to fail. The model of QUIC counts lost packets as the product now does | The same case and limits. Not yet checked |
+| `a_long_link_that_loses_a_fifth_is_used` | Still expected to fail. It has 40 seeds where it had 10, since few now fail, and allows no long gap. The model of QUIC counts lost packets as the product now does | The same case and limits. Not yet checked |
 | `nor_does_it_on_a_path_of_six_seconds` | No longer expected to fail | Stricter |
 | `the_fastest_layers_turns_double_and_the_others_stay_short` | Its rates and its offer are forty times as high | The same lengths. At the old rates it demanded turns of 16 minutes, which [was the bug](bugs/g4-stretched-turns.md). Three new tests cover those rates |
 | `spreading_waits_for_its_last_floor_but_not_for_ever` | Removed | A turn now drops its queue and waits for nothing. Every other test of the turns has it end on time |

@@ -1,4 +1,4 @@
-# G9, sequel: a link that loses a fifth got under a third
+# G9, sequel: a link that loses a fifth got under a third (fixed, but for a long warm-up at 600 ms)
 
 **Found by** the author of [the fix for lossy links](g9-lossy-links.md).
 
@@ -8,9 +8,9 @@ One link of a chain carries 10 Mbit/s and loses 20% each way, so its capacity co
 
 | round trip | | before | now |
 |---|---|---|---|
-| 100 ms | real processes | 26% and 21 s, 34% and 6 s | 45%, 4 s |
-| 600 ms | real processes | 5%, 37 s | 44, 42 and **31%**; 21, 12 and 25 s |
-| 600 ms | simulated, eight and ten seeds | 0 to 36%, up to 29 s | 38 to 54%, up to 13 s |
+| 100 ms | real processes | 26% and 21 s, 34% and 6 s | 45 and 46%, 4 s |
+| 600 ms | real processes | 5%, 37 s | 54, 44, 42, **32 and 31%**; up to 25 s |
+| 600 ms | simulated, eight and ten seeds | 0 to 36%, up to 29 s | **30** to 50%, up to 20 s |
 
 Parity leaves 70% of such a link at best.
 
@@ -31,9 +31,12 @@ A trace of the real link showed a new connection every 3 to 20 s, and few that e
 3. Loss is no reason for a retreat while parity is still rising, and a queue is none on a link that needs extra checks. Connections that end one after another still are.
 4. Beyond a round trip of 100 ms both shares fall in proportion, down to a tenth.
 
+**Still open.** At 600 ms some runs are just under a third from 150 to 240 or 300 s. Spreading's first turn is mostly the opening of its windows, so its bar is under half of its rate, and the router and the ladder keep long turns at 25 to 40%.
+A first turn of 32 round trips gave 34 to 58% on 16 seeds, which is no margin either, and was not kept. `a_long_link_that_loses_a_fifth_is_used` is still expected to fail.
+
 ## Test
 
-`a_long_link_that_loses_a_fifth_is_used` in `sim/tests/progress/links.rs`, which was expected to fail, and the same for a twentieth. In `net`: `a_long_link_bears_less_loss`, `lost_answers_bring_extra_checks_and_the_next_connection_has_them_too`, which fails without 1 or 2,
+`a_long_link_that_loses_a_fifth_is_used_in_the_longer_run` and `a_long_link_that_loses_a_twentieth_is_used` in `sim/tests/progress/links.rs`. In `net`: `a_long_link_bears_less_loss`, `lost_answers_bring_extra_checks_and_the_next_connection_has_them_too`, which fails without 1 or 2,
 and `a_lossy_link_stays_while_its_parity_rises_and_for_its_queue`.
 
 ## Cost

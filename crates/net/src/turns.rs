@@ -42,12 +42,14 @@ pub(crate) struct Turns {
     unpaid_time_left: Duration,
     /// As of the last charge.
     thread_time: Duration,
+    /// What the next charge covers beside the time since then. It may be more than a young thread has had in all.
+    backdated: Duration,
 }
 
 impl Turns {
     pub fn new() -> Turns {
-        let (debts, arrears, waiting, queue, unpaid_time_left, thread_time) = Default::default();
-        Turns { debts, arrears, waiting, queue, began: Instant::now(), unpaid_time_left, thread_time }
+        let (debts, arrears, waiting, queue, unpaid_time_left, thread_time, backdated) = Default::default();
+        Turns { debts, arrears, waiting, queue, began: Instant::now(), unpaid_time_left, thread_time, backdated }
     }
 
     pub fn add(&mut self, now: Instant, socket: SocketId) {
@@ -92,20 +94,21 @@ impl Turns {
         }
         let socket = self.queue.pop()?;
         let owed = TIME_PER_VISIT + self.arrears.remove(&socket).unwrap_or_default();
-        self.thread_time = thread_time().saturating_sub(owed);
+        (self.thread_time, self.backdated) = (thread_time(), owed);
         Some(socket)
     }
 
     /// The next charge also covers this time, which was taken before the visit.
     pub fn backdate(&mut self, time: Duration) {
-        self.thread_time = self.thread_time.saturating_sub(time);
+        self.backdated += time;
     }
 
     /// For the time since `poll` or the last charge, which has brought these frames.
     pub fn charge(&mut self, socket: SocketId, frames: &[Bytes], is_kept: bool) {
         let before = std::mem::replace(&mut self.thread_time, thread_time());
         let bytes = frames.iter().map(Bytes::len).sum();
-        self.book(socket, self.thread_time - before + TIME_PER_FRAME * frames.len() as u32, bytes, is_kept);
+        let time = self.thread_time - before + std::mem::take(&mut self.backdated);
+        self.book(socket, time + TIME_PER_FRAME * frames.len() as u32, bytes, is_kept);
     }
 
     /// For sending, outside the turn. The bytes pay as those of a frame do.
@@ -195,5 +198,17 @@ mod tests {
         std::thread::sleep(2 * CATCH_UP_MAX);
         turns.charge(STREAM, &[], false);
         assert!(!turns.is_over());
+    }
+
+    #[test]
+    fn time_from_before_a_visit_is_charged_although_the_thread_has_had_less() {
+        let (mut turns, socket) = (Turns::new(), SocketId(0));
+        turns.add(Instant::now(), socket);
+        turns.wake(socket);
+        turns.begin(Instant::now() + Duration::from_secs(1));
+        assert_eq!(turns.poll(), Some(socket));
+        turns.backdate(2 * CATCH_UP_MAX);
+        turns.charge(socket, &[], true);
+        assert!(turns.is_over());
     }
 }
