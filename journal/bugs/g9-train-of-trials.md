@@ -13,7 +13,8 @@ So spreading's first turn ended with no floor, and the router sent the next trai
 
 ## Fix
 
-A path that has two trials under way on every link gets no new one (`router/search.rs`). The first message now takes 30.1 s: the router's 8 s, 5 s for the ticket, and 17 s for one chunk, for which each relay waits in turn.
+The trials under way on one path come to 400 hand-overs at most, which is two on this one (`router/search.rs`). A bound of two on any path slowed the search among throttles in `busy.rs`.
+The first message now takes 30.1 s: the router's 8 s, 5 s for the ticket, and 17 s for one chunk, for which each relay waits in turn.
 
 **Still open.** That is just over the 30 s that the tests allow. And each later turn of the router costs this path a gap of 37 s, its credit of 16 s and one crossing. The share is 42%.
 

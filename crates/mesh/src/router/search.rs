@@ -70,8 +70,10 @@ impl Search {
             self.tree = downhill_tree(map, |edge| self.cost(map, edge));
         }
         self.draws += 1;
-        let is_telling = |edge: &Edge| self.records[edge & !1].trials < REPEATED_TRIALS;
-        let is_open = |path: &Vec<Edge>| path.iter().all(|&edge| is_clear(map, edge)) && path.iter().any(is_telling);
+        let has_room = |path: &[Edge]| {
+            path.iter().any(|edge| self.records[edge & !1].trials * (path.len() as f64) < PATH_TRIAL_FRAMES_MAX)
+        };
+        let is_open = |path: &Vec<Edge>| path.iter().all(|&edge| is_clear(map, edge)) && has_room(path);
         // With stolen keys a gang can lead the weights where it likes, but not these.
         if self.draws.is_multiple_of(2)
             && map.now - self.served_at > BLIND_AFTER_RTTS * map.rtt
