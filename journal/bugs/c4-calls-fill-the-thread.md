@@ -36,3 +36,5 @@ The author of the fix saw that nothing bounded the sum of the shares. All client
 and the receiver reported `stuck`. The same frames with an unchanged window did no harm. Calls with 9 KB of coded headers also took a whole core, with a longest gap of 0.7 s.
 
 **Attacked.** Without TLS, 40 s of short connections with cancelled calls left debts that still cut an honest producer to under a tenth 30 s later. A debt now goes with its connection (`a_connection_that_has_gone_slows_nobody`, which failed before). Several certificates under TLS were not tried.
+
+**Attacked.** Under TLS, 30 and 300 certificates sent bursts of cancelled calls. An honest producer kept about 40% or more of its round trips, never waited a second, and recovered within about 10 s of the end.

@@ -41,3 +41,8 @@ With real processes, the tester's case of 3.6 s saved 66%, with a gap of 18 s. T
 - **Memory.** A relay before the narrowest link now comes to hold the whole window, within its 16 MiB. Links before it carry chunks that are then dropped.
 - **Time.** On a slow path each turn starts a round trip later. Where spreading is of no use, trials take an eighth of the time, unless the stream moves at 110 Mbit/s.
 - A gang that lends floors still makes the warm-up long on a path of over 5 s: [from 5 to 80 minutes](../../docs/protocol.md#what-the-turns-cost).
+
+## Sequel: relays of an earlier version
+
+A tester of the fix put relays of 6990b8f between new endpoints. Each new connection got the last note first, and was dropped again, so such a link carried nothing for the rest of the round: a gap of 34 s with no attacker.
+A note is no longer repeated after a reconnection. `a_new_connection_gets_no_note_that_the_last_has_had` shows only that rule. Upgrade the relays first, as the guide says.

@@ -32,3 +32,5 @@ It is now waived for that long only after heavy loss, when drops may be forged. 
 Where nodes wait 10 ms for a core the stream is sent twice, and the dropper kept a third of the payload even when its price was never waived (simulated). The other copy covers what it drops.
 
 **Attacked.** With real processes an even dropper was held to 1% of the stream. One that loses four in a row of every 8,000 kept 34 to 96% in five runs.
+
+**Attacked.** With real processes on shared cores and a burst every 3 s, the suspected dropper carried about half of the calm stream, against about three quarters before the sequel (one run each). The stream was being sent about twice.

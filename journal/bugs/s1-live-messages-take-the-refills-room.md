@@ -37,3 +37,5 @@ A second tester let an early segment rot while the refill was stuck further on. 
 
 **Open.** The room comes back only with a confirmation. A reader that resumes beyond what it has confirmed, or that confirms less often than the room lasts, waits until it confirms what it has. The clients' guide now asks for that.
 A fix would have to delete what a named reader has not confirmed, trusting the sender's copy. That was not tried. `a_reader_that_has_confirmed_less_than_it_has_had...` is expected to fail.
+
+**Attacked.** At 68a8419 the cases of a second reader and of the long backlog passed, as did a confirmation every 3 MB with default segments. While a backlog went first, an empty standby sender once stopped after 5 s, where it would have waited for the refill.

@@ -30,3 +30,5 @@ A tester of the fix killed the receiver and the guide's pipeline together. Start
 
 A second tester left `scree confirm` idle across a rollback. It repeated a bare position into the new history, and **messages that nobody had read were pruned.** Only a confirmation that a mark covers is now repeated.
 The test in `plain/reading.rs` has that case, and failed without this. A bare one can be forgotten, as before.
+
+**Attacked.** After a rollback, a repeated confirmation that had a mark was refused.

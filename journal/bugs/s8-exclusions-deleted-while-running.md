@@ -21,3 +21,9 @@ An append that finds both gone first fills their place with a value that is neve
 ## Cost
 
 An earlier program cannot read such a file. The deleted evidence stays lost.
+
+## Sequel
+
+A tester of the fix deleted one copy and then the other, with a conviction after each. An append now makes a missing copy from the other (`the_copies_can_be_deleted_one_after_the_other`, which failed before).
+
+**Attacked.** With real processes, both files were deleted twice between convictions and the sender started again, which it did not before the fix.

@@ -30,3 +30,5 @@ That wait.
 before it was displaced. A reader that had been waiting beyond that was then called ahead.
 
 The receiver now takes the new end as soon as a sender finds its folder old. `a_displaced_receiver_names_no_early_end_after_a_sender_has_died_in_its_catch_up` in `recovery/standbys.rs` failed without that. It costs nothing.
+
+**Attacked.** At 68a8419, two storms with 77 steps of backups, restores, takeovers and kills refused no reader and gave no wrong answer. The last sequel's exact moment was not aimed at.

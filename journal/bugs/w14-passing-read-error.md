@@ -30,3 +30,5 @@ It now keeps whatever it has denied and holds again, until it has given that. An
 `a_sender_keeps_what_it_has_found_intact...` in `recovery/losses.rs` and `mended_damage_neither_holds_pruning_up...` in `recovery/scrubbing.rs` failed without those.
 
 **Attacked.** Before the sequels, the finder's three cases passed, as did 100 s of read errors and four storms with 80 faults and 85,679 checked messages.
+
+**Attacked.** After the sequels, the finder's case passed 6 of 6, and also with either or both ends restarted, with 110 s of errors and with the relay down for 135 s. Three storms with 85 faults gave no loss or wrong answer.

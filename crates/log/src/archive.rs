@@ -86,10 +86,16 @@ impl Archive {
         Ok(places)
     }
 
-    /// Places are never used twice, so one value takes those of all that has gone.
+    /// A copy that has gone is made from the other. Places are never used twice, so if both have, one value takes them all.
     fn fill_if_deleted(&mut self) -> io::Result<()> {
-        let sizes =
-            self.copies.open()?.into_iter().flatten().map(|file| file.size()).collect::<io::Result<Vec<_>>>()?;
+        let files = self.copies.open()?;
+        let [first, second] = files.each_ref().map(|file| file.as_ref().map_or(Ok(0), |file| file.size()));
+        let sizes = [first?, second?];
+        if let Some(gone) = sizes.iter().position(|&size| size == 0).filter(|_| self.end > 0)
+            && let Some(whole) = files[1 - gone].as_deref().filter(|_| sizes[1 - gone] > 0)
+        {
+            return salvage::copy_to(whole, &*self.copies.disk, &self.copies.names[gone]);
+        }
         if self.end > 0 && sizes.iter().all(|&size| size == 0) {
             let mut filler = FILLER.to_vec();
             filler.resize(self.end as usize - FRAME_BYTES, 0);

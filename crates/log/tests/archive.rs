@@ -97,3 +97,15 @@ fn what_is_added_after_the_files_were_deleted_is_found() {
     assert!(deleted[0].read().is_err());
     assert_eq!(open(&disk).unwrap().1, values[1..]);
 }
+
+#[test]
+fn the_copies_can_be_deleted_one_after_the_other() {
+    let (disk, values) = (SimDisk::default(), [vec![1; 100], vec![2; 100], vec![3; 100]]);
+    let mut archive = open(&disk).unwrap().0;
+    archive.append(&values[..1]).unwrap();
+    for (name, value) in disk.list().unwrap().iter().zip(values[1..].chunks(1)) {
+        disk.remove(name).unwrap();
+        archive.append(value).unwrap();
+    }
+    assert_eq!(open(&disk).unwrap().1, values);
+}

@@ -35,6 +35,9 @@ pub const COMMIT_BYTES_MAX: usize = 4 << 20;
 pub const REFILL_BYTES_MAX: u64 = 8 << 20;
 /// A reader waits this long behind that, before it is withdrawn.
 pub const READER_PATIENCE: Duration = Duration::from_secs(3);
+/// Between refills of one position.
+pub const REPEAT_REST_MIN: Duration = Duration::from_secs(4);
+pub const REPEAT_REST_MAX: Duration = Duration::from_secs(64);
 /// What one background job reads for the far end, so that the other chores get their turn.
 pub const FETCH_BYTES_MAX: usize = 1 << 20;
 

@@ -58,6 +58,13 @@ impl Feed {
         *self = Feed { window, serial, patience, ..Feed::default() };
     }
 
+    /// Within a round. A relay of an earlier version drops the connection at each note, so none is sent twice.
+    pub fn reconnect(&mut self, now: Instant) {
+        let note_number = self.note_number;
+        self.restart(now);
+        self.note_number = note_number;
+    }
+
     pub fn is_joined(&self) -> bool {
         self.told.is_some() && self.window.confirmed_at().is_some()
     }
@@ -163,6 +170,13 @@ mod tests {
         let mut store = Store::new(round);
         store.push(Held { item: Chunk { header, body: vec![0; 1000].into() }, giver: NodeId::SENDER });
         store
+    }
+
+    #[test]
+    fn a_new_connection_gets_no_note_that_the_last_has_had() {
+        let mut feed = Feed { note_number: 7, ..Feed::default() };
+        feed.reconnect(Instant::START);
+        assert_eq!(feed.note_number, 7);
     }
 
     #[test]

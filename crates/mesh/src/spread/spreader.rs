@@ -75,7 +75,7 @@ impl Spreader {
         if connection.side == Side::Dialled {
             _ = if is_open { self.dialled.insert(connection.peer) } else { self.dialled.remove(&connection.peer) };
             let feeds = self.lanes.iter_mut().filter_map(|lane| lane.feeds.get_mut(&connection.peer));
-            feeds.for_each(|feed| feed.restart(now));
+            feeds.for_each(|feed| feed.reconnect(now));
         }
     }
 

@@ -2,6 +2,7 @@
 //! this end's holes from the far end, and serves the far end's.
 
 mod pull;
+mod repeats;
 mod schedule;
 mod supply;
 
@@ -12,6 +13,7 @@ use scree_base::{Instant, NodeId, decode, encode};
 use scree_log::{Span, Spans, is_full};
 
 use self::pull::Pull;
+use self::repeats::Repeats;
 use self::schedule::Schedule;
 use self::supply::Supply;
 use crate::checkpoint::{Broken, Checkpoint};
@@ -62,6 +64,7 @@ pub struct Keeper {
     awaited: u64,
     least_awaited: u64,
     wants: u32,
+    repeats: Repeats,
     refilled_bytes: u64,
     failure: Option<String>,
     fork: Option<u64>,
@@ -128,6 +131,7 @@ impl Keeper {
             awaited: 0,
             least_awaited: 0,
             wants: 0,
+            repeats: Repeats::default(),
             refilled_bytes: 0,
             failure: None,
             fork: None,
@@ -484,7 +488,8 @@ impl Keeper {
             }
             Yield::Filled { bytes } => {
                 self.refilled_bytes += bytes;
-                self.exchange.iter_mut().flat_map(|exchange| &mut exchange.pull).for_each(Pull::note_written);
+                let pull = self.exchange.as_mut().and_then(|exchange| exchange.pull.as_mut());
+                pull.and_then(Pull::note_written).into_iter().for_each(|span| self.repeats.note_written(span));
             }
             Yield::Malformed => self.exchange.iter_mut().for_each(|exchange| exchange.pull = None),
             Yield::Forked { position } => self.note_fork(position),
@@ -497,7 +502,7 @@ impl Keeper {
         let waits = self.is_backlog_first && self.has_unconfirmed_holes();
         let awaited = self.first_unconfirmed_hole().filter(|_| self.is_cramped).unwrap_or(self.awaited);
         let Some(exchange) = self.exchange.as_mut().filter(|exchange| exchange.is_open) else { return };
-        let mut holes = self.holes.without(&exchange.absent);
+        let mut holes = self.repeats.due(now, self.holes.without(&exchange.absent));
         holes.remove(Span::new(1, floor));
         let urgent = holes.around(awaited).map(|hole| Span::new(awaited, hole.last));
         exchange.pull.take_if(|pull| pull.is_over() || self.is_cramped && urgent.is_some() && !pull.is_at(awaited));
@@ -510,6 +515,7 @@ impl Keeper {
         }
         if let (None, Some(span)) = (&exchange.pull, urgent.or(holes.iter().next().filter(|_| !waits))) {
             self.wants += 1;
+            self.repeats.note_asked(now, span);
             exchange.pull = Some(Pull::new(self.wants, span));
         }
     }

@@ -84,11 +84,13 @@ impl Pull {
         Some(Chore::Fill { batches: run.iter().map(|(_, body)| body.clone()).collect(), saved, makes_room })
     }
 
-    /// Renews the credit.
-    pub fn note_written(&mut self) {
+    /// Renews the credit, and gives their positions.
+    pub fn note_written(&mut self) -> Option<Span> {
+        let span = Span::new(self.arrived.first()?.0.first, self.arrived[..self.writing].last()?.0.last);
         self.writing_max = self.writing_max.saturating_mul(2);
         let written = self.arrived.drain(..std::mem::take(&mut self.writing));
         self.want.credit_bytes += written.map(|(_, body)| body.len() as u64).sum::<u64>();
+        Some(span)
     }
 
     /// Only while no job is out.

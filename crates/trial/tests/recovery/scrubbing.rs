@@ -63,6 +63,26 @@ fn read_errors_everywhere_do_not_double_the_log() -> Outcome {
     Ok(())
 }
 
+/// Its writes work, and a reader tries each new copy at once.
+#[test]
+fn a_disk_whose_reads_fail_is_not_refilled_again_and_again() -> Outcome {
+    let world = &mut world()?;
+    let (disk, end) = (world.receiver.disk.clone(), world.now + Duration::from_secs(20));
+    world.run_until("the time to pass", |world| {
+        for name in disk.list().unwrap().iter().filter(|name| name.ends_with(".log") || name.ends_with(".open")) {
+            disk.spoil_sector(name, 0);
+            disk.evict(name);
+        }
+        read(world, 1, true).ok();
+        world.now >= end
+    })?;
+    let Report { refilled_bytes, log_bytes, .. } = receiver(world).report();
+    assert!(refilled_bytes < sender_report(world).log_bytes, "{refilled_bytes} were refilled, and it has {log_bytes}");
+    disk.heal_sectors();
+    drain(world)?;
+    read_again(world, false)
+}
+
 /// The files are away until they have been refilled. The sender keeps less than the receiver.
 #[test]
 fn mended_damage_neither_holds_pruning_up_nor_escapes_it() -> Outcome {
