@@ -10,44 +10,42 @@ Worst first. Each test that is named runs, and is expected to fail.
 | bug | what is left | test | next |
 |---|---|---|---|
 | [W1](w1-displaced-endpoints.md) | two displaced machines, or one and a far end that has lost its anchor, reuse saved positions | `two_displaced_machines...`, `a_displaced_sender_refills_no_receiver...` | no fix is possible at the two ends |
-| [W1](w1-standby-on-a-backup.md), [N11](n11-dead-history-before-a-checkpoint.md) | a receiver that is put back with its anchor, beside a sender whose folder is lost or old | `a_receiver_that_is_put_back_with_its_anchor...`, and three `such_a_history_is_known...` | the two ends then hold just what current ones would |
-| [N17](n17-old-sender-fences-the-only-copy.md) | a sender with a copy of the last one's anchor fences it in a refill | `a_sender_with_a_copy_of_the_last_ones_anchor...` | not tried |
-| [W2](w2-senders-file-at-the-receiver.md) | a sender's file in the receiver's folder, if it is of an earlier version or its first entry is damaged | `..._first_entry_of_its_segment_is_damaged` | for damage, mark each entry; not tried |
-| [N8](n8-abandoned-history.md) | a fork from before format 3, whose place is pruned | `an_abandoned_history_from_before_there_were_seams...` | no fix is possible |
+| [W11](w11-displaced-senders-counts.md) | a displaced sender that is cut off gives a plain call old counts | `a_displaced_sender_gives_a_plain_producer...` | only by refusing new plain calls in every outage; not built |
+| [W1](w1-standby-on-a-backup.md) | a receiver that is put back with its anchor, beside an emptied sender, reuses positions that were read and not saved | `a_receiver_that_is_put_back_with_its_anchor...` | only by three crossings of the mesh for each output; not built |
 | [W7](w7-deleted-while-down.md) | a last segment that goes with its tag gives only a warning | `the_last_file_is_missed_although_its_tag_has_gone_too` | no fix is possible |
-| [G4](g4-stolen-keys.md) | stolen keys and leeches, on shared lines | `lines_of_healed_relays_among_leeches_are_used` | none was found that could work, and none was built |
-| [G4](g4-lent-floor.md) | a lent floor holds back a path of 3.6 s; a trickle in an outage leaves turns of 16 minutes | `nor_does_it_on_a_path_of_six_seconds`, for the first | mended to 1.8 s; the rest was not traced |
+| [W8](w8-refusal-on-one-disk.md) | a reader's refusal goes with the receiver's disk while the sender is cut off | `a_refusal_outlasts_the_receivers_disk_although...` | no fix is possible |
+| [G4](g4-stolen-keys.md) | stolen keys and leeches, on shared lines | `lines_of_healed_relays_among_leeches_are_used` | tried: 13 to 17%, and worse elsewhere |
 | [G10](g10-gaps-in-the-proof.md) | a flooded line; the proof's bounds | `a_line_that_corrupt_neighbours_flood_is_used` | no node can order what comes in |
-| [G9](g9-lossy-links.md) | a link that loses 20%, with real processes | `a_long_link_that_loses_a_fifth_is_used`, on a longer link | not traced |
-| [G8](g8-search-fills-a-line.md), [G9](g9-extreme-links.md) | a long first gap on a narrow line, or over 200 relays | `a_narrow_line_that_is_not_stated_is_used`, `a_path_of_200_relays_is_used` | tried, and partly mended |
-| [N40](n40-two-senders-without-the-fast-router.md) | with the fast router off, two live senders stall the stream | **none** | not traced |
-| [N39](n17-only-sender-overtaken.md) | the only sender stops as overtaken, after kills in two handshakes in a row | `nor_is_it_if_the_next_life_is_killed...` | keep the anchor's earlier bids |
-| [T2](t2-drills.md) | a slow refill when nodes wake late, so the drill `shown-not-saved` fails on crowded cores | `..._although_nodes_wait_for_a_core` | larger buckets help, but then the next row bites |
-| [S2](s2-refill-holds-up-stream.md) | live messages beside a fast refill of the sender, or on a link that narrows under the guarantee | `live_messages_keep_up_beside_a_fast_refill...`, `..._narrows_under_the_guarantee` | the first may be the model of a link: try a real one |
-| [N37](n37-refill-on-a-long-path.md) | a slow refill after the path has become long | `..._path_that_has_become_long` | not traced |
-| [G7](g7-dropper-cleared-by-detour.md) | a suspect is used while the stream is behind | `..._stream_is_often_behind` | not tried |
-| [C4](c4-calls-fill-the-thread.md) | several certificates fill the clients' thread | `many_certificates_together...` | a pace for all together |
+| [G4](g4-hubs.md) | over 56 live neighbours that race a hub's successor | `a_successor_keeps_its_seat...` | |
+| [G4](g4-lent-floor.md), [G4](g4-stretched-turns.md) | long warm-ups: a lent floor beside a path of over 5 s, or a gang that carries 110 Mbit/s beside a wider path | **none** | |
+| [G9](g9-a-fifth-lost.md) | a link of 600 ms that loses 20% is just under a third for minutes | `a_long_link_that_loses_a_fifth_is_used` | tried, and mostly mended |
+| [G8](g8-search-fills-a-line.md), [G9](g9-slow-first-message.md), [G9](g9-extreme-links.md) | gaps of 33 to 37 s on a narrow line, a slow path or 200 relays. Behind a real queue that line got under a third, which has no test | `a_narrow_line_that_is_not_stated_is_used`, `the_first_message_crosses_four_links...`, `a_path_of_200_relays_is_used` | tried, and partly mended |
+| [G7](g7-choosing-dropper.md) | a dropper that picks idle links, or pleads a detour | `a_dropper_that_picks_packets...`, `a_dropper_that_pleads_a_detour...` | one try named honest relays |
+| [S1](s1-live-messages-take-the-refills-room.md) | a full disk in a refill waits for a reader that has not confirmed all that it has | `a_reader_that_has_confirmed_less...` | not tried |
+| [S2](s2-refill-holds-up-stream.md) | live messages wait 7 s beside a refill, on a link that narrows under the guarantee | `..._narrows_under_the_guarantee` | mended from 24 s |
 | [W6](w6-early-pruning.md) | a damaged sender stays stopped beside an old or empty receiver | `a_damaged_sender_goes_on...` | going on could reuse positions that were read |
 | [S4](s4-backup-with-a-gap.md) | a standby on a backup with a gap stops as damaged | `a_standby_goes_on_from_a_backup_with_a_gap...` | it is just like a damaged disk that was moved |
 | [S4](s4-restore-over-a-long-log.md) | with no sound milestone, a restore over a long log has it read into memory | `..._both_copies_of_the_milestone_are_damaged` | not tried |
-| [S3](s3-takeovers.md) | a twin with the same key at another address never gets in | `a_twin_at_another_address...` | relays cannot tell it from a thief |
-| [T3](t3-lucky-router.md) | the p99 among scapegoats, which no promise bounds | `among_scapegoats_on_every_seed` | three tries failed |
+| [S3](s3-takeovers.md) | a twin with the same key at another address gets no items | `a_twin_at_another_address...` | relays cannot tell it from a thief |
+| [T3](t3-lucky-router.md) | the wait among scapegoats, which no promise bounds | `among_scapegoats_on_every_seed` | tried, and partly mended |
 | [G9](g9-extreme-links.md) | ten slow links that pass only floods, which the promise does not cover | one in `trickle.rs` | |
-| T4 | statements and figures in the documents that are of earlier code | none | not begun, but for what the fixes changed |
 
-**Not yet attacked by anybody but their authors:** the last fixes to spreading ([a clogged feed](g4-clogged-feed.md), [a lent floor](g4-lent-floor.md)), to the fast router ([its search](t3-lucky-router.md), [a narrow line](g8-search-fills-a-line.md))
-and to the ladder ([its climb](t3-slow-climb.md), [old news](g10-gaps-in-the-proof.md)), and both for [the dropper](g7-hinting-dropper.md). No test plays that dropper in the full `corvane` siege.
+**Not yet attacked by anybody but their authors:** the last sequels to [the refill's room](s1-live-messages-take-the-refills-room.md), [repeated refills](s1-read-errors-double-the-log.md), [confirmations](s6-forgotten-confirmation.md),
+[the overrule](w1-unused-overrule.md) and [two senders](n40-two-senders-without-the-fast-router.md); the fixes for [lossy links](g9-a-fifth-lost.md), [a slow start](g9-slow-first-message.md) and [trials](g9-train-of-trials.md);
+and those for [resends](t3-lucky-router.md) and [runs of drops](g7-choosing-dropper.md). No test plays a dropper in the full `corvane` siege.
 
-**Suspected, and not shown:** half-received frames on dozens of kept TCP connections are not in [a relay's sum](c8-relay-over-128-mb.md). Near 4 million producers' names, a start may replay 1.7 GB into memory.
-Two stopped old senders that run at once may keep out the current one. In a model of the turns, a gang can hold the ladder's turn for eight minutes. A gRPC client that never empties its table of headers is charged up to 108 MiB for a connection.
+**Tests that hold by a thin margin:** a change to the mesh draws their runs anew. `among_scapegoats` and `calm_on_a_real_network` miss on some seeds, `a_path_with_a_round_trip_of_half_a_minute_is_used` did on 6 of 12, and `a_slow_refill_ends` has about a second to spare.
 
-**Seen, and without a test:** `twins-on-shared-links` [failed once in 13](t2-drills.md). On an honest path with a round trip of 2.4 s the first message took 34 s. With the receiver wiped again and again, output once paused for 202 s while saves went on.
-Without a sender, a named reader that starts beyond the end waits even with `allow_behind`. An anchor's folder that is unmounted and removed under a running endpoint is not reported.
-An anchor whose files are removed under a running endpoint comes back without its note of the charter, so an old one is taken if the data then goes too.
+**Suspected, and not shown:** near 4 million producers' names, a start may replay 1.7 GB into memory. A gang that holds the round trip just under 2 s may keep a refill to 4 MB/s.
+A gRPC client that never empties its table of headers is charged up to 108 MiB for a connection.
+
+**Seen, and without a test:** a receiver that is wiped again and again holds its readers for as long, since it never has the sender's backlog. Without a sender, a named reader that starts beyond the end waits even with `allow_behind`, and `scree reset-reader` fails although it has taken effect.
+A Python producer that resumes from a wrong bookmark, with nothing to send, returns from `flush`. After an overruled rollback in which the sender's anchor was old too, `rolled_back` is empty.
+Under the ladder a displaced receiver was once not fenced after 40 s. One simulated line with 200 ms of jitter started slowly.
 
 ## What the fixes cost
 
-The endpoints speak version 8, and must be upgraded together. Relays must be upgraded for [spreading](g4-stolen-keys.md) to cross them. Data folders become format 3, which the earlier program refuses. Each endpoint needs a folder for its anchor, on another disk that is as quick.
+The endpoints speak version 9, and must be upgraded together. Relays must be upgraded for [spreading](g4-stolen-keys.md) to cross them. Data folders become format 3, which the earlier program refuses. Each endpoint needs a folder for its anchor, on another disk that is as quick.
 Without the sender, a read ends only with `--allow-behind`. "Saved" [waits for a sync of the anchor](n11-dead-history-before-a-checkpoint.md), and more restores need `--overrule`. Each file has its own costs.
 
 96a3072 against 6bd110b, in three alternating runs on a machine of 32 cores. All held the full rate, with no violation. The top rate was not measured.
@@ -68,6 +66,7 @@ A bug is fixed unless it is [listed above](#open).
 ### W: lost data and wrong answers
 
 - [W1, sequel: a displaced receiver told a reader that both ends had lost messages](w1-ahead-at-a-displaced-receiver.md)
+- [W1, sequel: a folder passed for current although it lacked the anchor's saved mark](w1-backup-without-the-saved-mark.md)
 - [W1, sequel: a bad sector under the anchor's note failed each commit, and a lost note stayed lost](w1-bad-sector-under-the-note.md)
 - [W1, sequel: a crash stopped a matching pair of backups](w1-crash-after-a-rollback.md)
 - [W1: a displaced endpoint gave saved positions to other messages](w1-displaced-endpoints.md)
@@ -76,12 +75,14 @@ A bug is fixed unless it is [listed above](#open).
 - [W1, sequel: `scree reinstate --overrule` did not work as the guide has it](w1-overruling-as-root.md)
 - [W1, sequel: a standby on a backup gave saved positions to other messages](w1-standby-on-a-backup.md)
 - [W1, sequel: with saved messages lost, two receivers took turns for ever](w1-two-receivers-with-a-loss.md)
+- [W1, sequel: an overrule that was never used gave up saved messages later](w1-unused-overrule.md)
 - [W2: a dead branch in a restored folder was output](w2-dead-branch.md)
 - [W2, sequel: crashes filled the receiver's disk](w2-doubted-file-keeps-its-size.md)
 - [W2, sequel: a second restore made a dead write look vouched for](w2-restored-twice.md)
 - [W2, sequel: a sender's dead branch was output from the receiver's folder](w2-senders-file-at-the-receiver.md)
 - [W2, sequel: another start's files vouched for a dead write](w2-vouched-by-another-start.md)
 - [W3: `keep_seconds` deleted messages that were seconds old](w3-clock-step.md)
+- [W3, sequel: under `keep_seconds` a replaced disk filled, and the stream stopped](w3-refill-resets-ages.md)
 - [W4: another stream's folder had the only copy pruned](w4-foreign-folder.md)
 - [A full disk waited for an agreement that needed room](w4-full-disk-waits-for-room.md)
 - [W5: a restored receiver answered for named readers](w5-readers-before-catch-up.md)
@@ -98,23 +99,29 @@ A bug is fixed unless it is [listed above](#open).
 - [W7: the sender's last segment was deleted while it was down](w7-deleted-while-down.md)
 - [W8, sequel: a read that may be behind passed any mark beyond its end](w8-later-mark-while-behind.md)
 - [W8: a reader went on in another history](w8-reader-in-another-history.md)
+- [W8: a reader's refusal went with the receiver's disk while the sender was cut off (open)](w8-refusal-on-one-disk.md)
 - [W8, sequel: a true mark was called pruned after a crash in mid-commit](w8-true-mark-called-pruned.md)
 - [W8, sequel: three waits of readers that never ended, or gave no reason](w8-waits-with-a-mark.md)
 - [W9: after an error, readers claimed the end of the stream](w9-false-end.md)
 - [W9, sequel: the Python reader skipped a message when a signal's handler raised](w9-reader-skips-on-a-signal.md)
 - [W10, sequel: a `scree read` that was stopped left half a command in its pipe](w10-cut-line.md)
 - [W10: `scree read` printed one message as two commands](w10-one-message-as-two.md)
+- [W11: a displaced sender that was cut off gave old counts (open for plain calls)](w11-displaced-senders-counts.md)
 - [W11: `CATCHING_UP` carried a false number, and a receipt could be empty](w11-false-numbers-and-empty-receipts.md)
 - [W11: a crash accepted the front of a request](w11-front-of-a-request.md)
 - [W11, sequel: a plain producer stalled for good after `CATCHING_UP`](w11-plain-producer-stalls.md)
 - [W12: a signal ended `send` without its name](w12-send-without-its-name.md)
 - [W13, sequel: an idle endpoint was "healthy" while its anchor's disk took no writes](w13-anchors-disk.md)
+- [W13, sequel: a folder that was emptied under a running end was called a whole copy while it had no checkpoint](w13-emptied-folder-without-a-checkpoint.md)
 - [W13: "healthy", with two copies, beside an empty end that could not write](w13-healthy-beside-an-empty-end.md)
 - [W13: "healthy" with a hung thread, a hung disk or a window of 0](w13-healthy-while-hung.md)
 - [W13: four more ways to be "healthy" while something hangs](w13-healthy-while-idle.md)
 - [W13: the receiver said "healthy" while the sender was dead](w13-hoarded-signs-of-life.md)
+- [W13, sequel: the end with the only copy withdrew its warning when its disk filled](w13-one-copy-hidden-by-a-full-disk.md)
 - [W14: an ended exclusion was shown for ever](w14-ended-terms.md)
 - [W14: the status blames a sound disk, an honest producer or a router that is turned off](w14-false-blame.md)
+- [W14: readers were told of a loss that was being refilled](w14-loss-during-its-refill.md)
+- [W14: a read error that passed made intact messages "lost" until a restart](w14-passing-read-error.md)
 - [W14: after a rollback, saved messages were called "never saved"](w14-saved-called-unsaved.md)
 - [W14: above 5 MB/s the scrubber never ended a pass](w14-scrubber-under-load.md)
 - [W15: `scree member`, run again after a failure, leaves the endpoints out](w15-member-run-again.md)
@@ -133,11 +140,13 @@ A bug is fixed unless it is [listed above](#open).
 - [C4, sequel: one certificate's cancelled calls starved the other clients](c4-calls-fill-the-thread.md)
 - [C4, sequel: calls that were cancelled at once cost their connection](c4-cancelled-calls.md)
 - [C4: a client takes all calls, all memory or all file descriptors](c4-clients-exhaust-an-endpoint.md)
+- [C4, sequel: readers that took no answers kept pruned files open, and filled the disk](c4-readers-hold-pruned-files.md)
 - [C4, sequel: one certificate's settings starved the other clients](c4-settings-fill-the-thread.md)
 - [C4: frames make an endpoint hold memory that no quota counts](c4-unpaid-frames.md)
 - [C4: honest producers on one connection block each other](c4-waiting-requests-block-their-connection.md)
 - [C5: a producer forges lines in the log, and a neighbour floods it](c5-forged-and-flooded-log.md)
 - [C5: a log that nobody drains hangs a node](c5-log-hangs-a-node.md)
+- [C6, sequel: a test of the time for parity failed now and then](c6-backdated-time.md)
 - [C6: a trickle starved the honest links](c6-dear-bytes.md)
 - [C6, sequel: parity that mends nothing filled a relay's thread](c6-parity-that-mends-nothing.md)
 - [C6: replayed packets cost a relay two signatures each while its budget was full](c6-replayed-timed-packets.md)
@@ -150,6 +159,7 @@ A bug is fixed unless it is [listed above](#open).
 - [C7: a stolen key used up the epochs](c7-stolen-key-spoils-epoch.md)
 - [C8: an honest backlog of short frames was cut off](c8-backlog-of-frames.md)
 - [C8: hoarders could have a long honest link cut off](c8-common-bound.md)
+- [C8, sequel: no bound had what kept TCP connections hold beside their queues](c8-kept-tcp-connections.md)
 - [C8, sequel: neighbours took a relay over its 128 MB](c8-relay-over-128-mb.md)
 - [C8: a rush on the API's port keeps new clients out](c8-rush-on-the-api.md)
 - [C8: a flood of datagrams held up QUIC links](c8-udp-flood.md)
@@ -160,21 +170,29 @@ A bug is fixed unless it is [listed above](#open).
 - [G2: a fast router that delivered nothing kept the turn](g2-idle-router.md)
 - [G3: the fast router stayed slow, and choked narrow links](g3-slow-router.md)
 - [G4: a link that narrowed while the stream was spread stopped it for up to a minute](g4-clogged-feed.md)
-- [G4: one lent chunk held spreading back on a slow path (fixed at a round trip of 1.8 s, open at 3.6 s)](g4-lent-floor.md)
+- [G4: two relays with many links on the honest path left spreading 1 to 5% of it (open against neighbours that race)](g4-hubs.md)
+- [G4: one lent chunk held spreading back on a slow path](g4-lent-floor.md)
 - [G4: a gang with the keys of healed relays held the only honest path at next to nothing](g4-stolen-keys.md)
+- [G4: a trickle put off the use of a new path for up to half an hour](g4-stretched-turns.md)
 - [G5: neither layer followed a moving path under `molasses`](g5-moving-path-in-molasses.md)
 - [G6: a key rotation stopped the guarantee](g6-rotation.md)
 - [G7: a careful dropper was cleared for having been routed round](g7-dropper-cleared-by-detour.md)
 - [G7: a dropper that hinted at a stall first was never found](g7-hinting-dropper.md)
 - [G8: a link never went back from QUIC to TCP](g8-back-to-tcp.md)
 - [G8: the search fills a narrow line, or the way back (fixed down to 0.5 Mbit/s, one long gap below)](g8-search-fills-a-line.md)
+- [G9, sequel: a link that loses a fifth got under a third (fixed, but for a long warm-up at 600 ms)](g9-a-fifth-lost.md)
 - [G9: honest chains that are slow, narrow, long or wide get under a third (partly fixed)](g9-extreme-links.md)
-- [G9: a lossy link got under a third (fixed up to a tenth of loss)](g9-lossy-links.md)
+- [G9: a lossy link got under a third](g9-lossy-links.md)
+- [G9, sequel: the first message took 34 s on an honest path of 2.4 s (fixed up to some 3 s)](g9-slow-first-message.md)
+- [G9, sequel: the router's trials held up the first message over 200 relays for 90 s (now 30)](g9-train-of-trials.md)
 - [G10: gaps in the proof of promise 4 (one fixed, two open)](g10-gaps-in-the-proof.md)
 
 ### S: stoppages
 
+- [S1: live messages took the room that a refill needed, and the stream stood for good](s1-live-messages-take-the-refills-room.md)
+- [S1: a second of read errors doubled the log, and filled the disk for good](s1-read-errors-double-the-log.md)
 - [S1: on a slow disk the refill never ran](s1-refill-starved.md)
+- [S2, sequel: a reader waited behind the refill of older messages](s2-reader-behind-a-refill.md)
 - [S2: a refill held up the live stream](s2-refill-holds-up-stream.md)
 - [S2: the refill's lane left saved messages on one disk for longer](s2-refill-starts-slowly.md)
 - [S3: a takeover left the stream with no sender](s3-takeovers.md)
@@ -184,6 +202,7 @@ A bug is fixed unless it is [listed above](#open).
 - [S4, sequel: a start failed when the disk's quota was used up](s4-quota.md)
 - [S4, sequel: a backup that was restored over a long log had it read into memory](s4-restore-over-a-long-log.md)
 - [S4: rot at both ends, in different places, stopped the stream](s4-rot-at-both-ends.md)
+- [S4, sequel: a second upgrade from 96a3072 stopped the stream](s4-second-upgrade.md)
 - [S4: an endpoint would not start or serve, with nothing lost](s4-starts.md)
 - [S5: clients hung](s5-clients-that-hang.md)
 - [S5, sequel: a long message never got through a client's narrow line](s5-longest-message-on-a-narrow-line.md)
@@ -192,9 +211,13 @@ A bug is fixed unless it is [listed above](#open).
 - [S5, sequel: the Python client waited longer after a plain close](s5-python-wait-after-a-close.md)
 - [S5, sequel: the Rust client never tried a name's second address](s5-second-address.md)
 - [S6, sequel: the example consumer did not repeat a lost confirmation](s6-consumers-last-confirmation.md)
+- [S6, sequel: a confirmation was forgotten, and a full disk waited for it for ever](s6-forgotten-confirmation.md)
 - [S6, sequel: a standby producer was told neither "saved" nor "conflict"](s6-lagging-standby.md)
+- [S6, sequel: a confirmation with a mark waited for ever at a full receiver that held its readers](s6-mark-at-a-held-receiver.md)
 - [S6: producers waited in vain, or gave up for nothing](s6-producers-that-wait-in-vain.md)
 - [S7: `read --allow-behind` waited for ever at a hole](s7-allow-behind-at-a-hole.md)
+- [S8: exclusions that were deleted under a running endpoint kept it from starting again](s8-exclusions-deleted-while-running.md)
+- [S8: on a full disk a short copy of the exclusions kept the sender from starting](s8-short-archive-on-a-full-disk.md)
 - [S8: small faults in the commands, the units and the guide](s8-small-faults.md)
 
 ### T: tests
@@ -204,11 +227,12 @@ A bug is fixed unless it is [listed above](#open).
 - [T1: the `mob` tests failed now and then](t1-mob-memory.md)
 - [T1: a test of the lab's disk failed once in 55 runs](t1-unseeded-power-cuts.md)
 - [T2: a sender that restarted with a backlog cut off its own link](t2-backlog-cuts-a-link.md)
-- [T2: drills that failed (partly open)](t2-drills.md)
+- [T2: drills that failed](t2-drills.md)
 - [T3: three tests of the fast router held by luck (partly open)](t3-lucky-router.md)
 - [T3: seeded tests that failed on other seeds, and one that was ignored (partly open)](t3-other-seeds.md)
 - [Seeds at which the trial was wrong](t3-seeds-of-the-trial.md)
 - [T3: the ladder climbed too slowly on a slow path](t3-slow-climb.md)
+- [T4: statements in the documents that were false](t4-documents.md)
 
 ### N: found by the check of the promises
 
@@ -224,10 +248,10 @@ A bug is fixed unless it is [listed above](#open).
 - [N15: a displaced receiver named a false end, once the sender had lost its anchor](n15-false-end-without-an-anchor.md)
 - [N16: a receiver that the sender had left said that it was ready](n16-left-receiver-is-ready.md)
 - [N17: a sender with an old folder fenced the only copy](n17-old-sender-fences-the-only-copy.md)
-- [N17, sequel: the only sender stopped as if another had overtaken it (partly open)](n17-only-sender-overtaken.md)
+- [N17, sequel: the only sender stopped as if another had overtaken it](n17-only-sender-overtaken.md)
 - [N18: two pauses of the newest receiver made its messages pass for lost](n18-receiver-paused-twice.md)
 - [N37: live messages cut a refill on a long path to a tenth](n37-refill-on-a-long-path.md)
-- [N40: without the fast router, two live senders stall the stream (open)](n40-two-senders-without-the-fast-router.md)
+- [N40: two live machines with one key stalled the stream](n40-two-senders-without-the-fast-router.md)
 
 ### Others
 
