@@ -31,11 +31,12 @@ Sending less while nearly all data is lost was tried in three forms, and made no
 
 CI found it, when another change of the label made seed 2 of `among_scapegoats` fail. Data was sent again only when its last copy was late. The third and fourth take long, unproven paths, so that was 60 ms after it left instead of 40.
 Now, when a copy is late or has stalled, data waits only if the copies that are due within 0.3 RTT are 95% sure to bring it. One that has stalled counts as half lost.
+That holds only while 6% of data is lost. Without this condition the mean p99 of `calm_on_a_real_network` rose from 68 to 97 ms (eight seeds), and a condition on the line's room did not help. The table is from before it.
 
 | form | seeds that miss 40 ms | payload on links for each byte |
 |---|---|---|
 | before | 9 of seeds 1 to 72, 2 of 101 to 124, and 5 of 125 to 188 | 17.5 |
-| **this fix** | 2 of 125 to 188, and none of 1 to 47 | 18.0 |
+| **this fix** | 2 of 125 to 188, and none of 1 to 47. After later changes to the search seed 1 misses | 18.0 |
 | a floor under each copy's chance of loss, alone | 8 of 72 | |
 | the fix without regard to stalls or to slow copies, and 99% sure | 3 of 24 | 18.0 |
 | the fix, and a target of 1 in 2,000, and 99% sure | none of 24 | 22.9, and 26.3 on one seed |
