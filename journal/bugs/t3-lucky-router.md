@@ -32,6 +32,7 @@ Sending less while nearly all data is lost was tried in three forms, and made no
 CI found it, when another change of the label made seed 2 of `among_scapegoats` fail. Data was sent again only when its last copy was late. The third and fourth take long, unproven paths, so that was 60 ms after it left instead of 40.
 Now, when a copy is late or has stalled, data waits only if the copies that are due within 0.3 RTT are 95% sure to bring it. One that has stalled counts as half lost.
 That holds only while 6% of data is lost. Without this condition the mean p99 of `calm_on_a_real_network` rose from 68 to 97 ms (eight seeds), and a condition on the line's room did not help. The table is from before it.
+**With it, 3 of seeds 401 to 448 miss,** against 16 of 160 before the fix. That is too few to prove a gain. Seed 1 misses, with 51 ms, so `among_scapegoats` still fails.
 
 | form | seeds that miss 40 ms | payload on links for each byte |
 |---|---|---|
