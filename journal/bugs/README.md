@@ -19,10 +19,10 @@ Worst first. Each test that is named runs, and is expected to fail.
 | [G4](g4-hubs.md) | over 56 live neighbours that race a hub's successor | `a_successor_keeps_its_seat...` | |
 | [G4](g4-lent-floor.md), [G4](g4-stretched-turns.md) | long warm-ups: a lent floor beside a path of over 5 s, or a gang that carries 110 Mbit/s beside a wider path | **none** | |
 | [G9](g9-a-fifth-lost.md) | a link of 600 ms that loses 20% is just under a third for minutes | `a_long_link_that_loses_a_fifth_is_used` | tried, and mostly mended |
-| [G8](g8-search-fills-a-line.md), [G9](g9-slow-first-message.md), [G9](g9-extreme-links.md) | gaps of 33 to 37 s on a narrow line, a slow path or 200 relays. Behind a real queue that line got under a third, which has no test | `a_narrow_line_that_is_not_stated_is_used`, `the_first_message_crosses_four_links...`, `a_path_of_200_relays_is_used` | tried, and partly mended |
+| [G8](g8-search-fills-a-line.md), [G9](g9-slow-first-message.md), [G9](g9-extreme-links.md) | gaps of 33 to 37 s on a narrow line, a slow path or 200 relays, and of 57 s where a round trip takes 30. Behind a real queue that line got under a third, which has no test | `a_narrow_line_that_is_not_stated_is_used`, `the_first_message_crosses_four_links...`, `a_path_of_200_relays_is_used`, `such_a_path_has_no_long_gap...` | tried, and partly mended |
 | [G7](g7-choosing-dropper.md) | a dropper that picks idle links, or pleads a detour | `a_dropper_that_picks_packets...`, `a_dropper_that_pleads_a_detour...` | one try named honest relays |
 | [S1](s1-live-messages-take-the-refills-room.md) | a full disk in a refill waits for a reader that has not confirmed all that it has | `a_reader_that_has_confirmed_less...` | not tried |
-| [S2](s2-refill-holds-up-stream.md) | live messages wait 7 s beside a refill, on a link that narrows under the guarantee | `..._narrows_under_the_guarantee` | mended from 24 s |
+| [S2](s2-refill-holds-up-stream.md) | live messages wait 7 s beside a refill, on a link that narrows under the guarantee | `..._narrows_under_the_guarantee` | mended from 24 s in the simulator, but not over the kernel's TCP |
 | [W6](w6-early-pruning.md) | a damaged sender stays stopped beside an old or empty receiver | `a_damaged_sender_goes_on...` | going on could reuse positions that were read |
 | [S4](s4-backup-with-a-gap.md) | a standby on a backup with a gap stops as damaged | `a_standby_goes_on_from_a_backup_with_a_gap...` | it is just like a damaged disk that was moved |
 | [S4](s4-restore-over-a-long-log.md) | with no sound milestone, a restore over a long log has it read into memory | `..._both_copies_of_the_milestone_are_damaged` | not tried |
@@ -34,7 +34,7 @@ Worst first. Each test that is named runs, and is expected to fail.
 [the overrule](w1-unused-overrule.md) and [two senders](n40-two-senders-without-the-fast-router.md); the fixes for [lossy links](g9-a-fifth-lost.md), [a slow start](g9-slow-first-message.md) and [trials](g9-train-of-trials.md);
 and those for [resends](t3-lucky-router.md) and [runs of drops](g7-choosing-dropper.md). No test plays a dropper in the full `corvane` siege.
 
-**Tests that hold by a thin margin:** a change to the mesh draws their runs anew. `among_scapegoats` and `calm_on_a_real_network` miss on some seeds, `a_path_with_a_round_trip_of_half_a_minute_is_used` did on 6 of 12, and `a_slow_refill_ends` has about a second to spare.
+**Tests that hold by a thin margin:** a change to the mesh draws their runs anew. `among_scapegoats` and `calm_on_a_real_network` miss on some seeds, `a_path_with_a_round_trip_of_half_a_minute_is_used` did on 6 of 12, `a_sweep_through_all_relays...` on 16 of 32, and `a_slow_refill_ends` has about a second to spare.
 
 **Suspected, and not shown:** near 4 million producers' names, a start may replay 1.7 GB into memory. A gang that holds the round trip just under 2 s may keep a refill to 4 MB/s.
 A gRPC client that never empties its table of headers is charged up to 108 MiB for a connection.
@@ -176,6 +176,7 @@ A bug is fixed unless it is [listed above](#open).
 - [G4: a trickle put off the use of a new path for up to half an hour](g4-stretched-turns.md)
 - [G5: neither layer followed a moving path under `molasses`](g5-moving-path-in-molasses.md)
 - [G6: a key rotation stopped the guarantee](g6-rotation.md)
+- [G7: a dropper that chooses its packets hid (partly open)](g7-choosing-dropper.md)
 - [G7: a careful dropper was cleared for having been routed round](g7-dropper-cleared-by-detour.md)
 - [G7: a dropper that hinted at a stall first was never found](g7-hinting-dropper.md)
 - [G8: a link never went back from QUIC to TCP](g8-back-to-tcp.md)

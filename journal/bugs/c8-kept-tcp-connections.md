@@ -22,3 +22,5 @@ Each of the two bounds now has all that kept connections hold in its direction, 
 ## Cost
 
 The bounds fill a little sooner. Half a frame from each of 64 honest neighbours takes 8.5 of the 15 MiB for receiving at the worst. No format changes.
+
+**Attacked.** With 24 neighbours set to hold half frames beside the earlier hoarders, a relay peaked at 99 and 102 MiB, against 110 at 6990b8f. Its paused honest successor was cut off three times a run, against five.

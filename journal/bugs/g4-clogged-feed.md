@@ -21,3 +21,5 @@ A connection with over 64 KiB unanswered, the oldest for 8 s, is replaced, and i
 A redial, and the chunks that were queued. No format changes.
 
 **Attacked.** With real processes a link fell from 60 Mbit/s to 0.25 and to 0.1 after an outage, with gaps of 12 and 20 s, and twelve simulated cases had 15 s at most. Under the ladder alone a like fall gave 29 to 33 s (simulated).
+
+**Attacked.** At c48094c the first case had a gap of 6 s.

@@ -25,3 +25,5 @@ With real processes the tester's case saved 51%, with a gap of 18 s, on crowded 
 ## Cost
 
 In a turn of spreading, a hub with free seats dials 50 names a second. No format changes.
+
+**Attacked.** Two hubs with 400 dead neighbours gave 50% with a gap of 18 s. With 150 live corrupt neighbours they gave 46% with one gap of 31 s on crowded cores, and one hub before a 500 ms link gave 39%. Neighbours that race were not played.

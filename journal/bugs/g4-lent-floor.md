@@ -46,3 +46,5 @@ With real processes, the tester's case of 3.6 s saved 66%, with a gap of 18 s. T
 
 A tester of the fix put relays of 6990b8f between new endpoints. Each new connection got the last note first, and was dropped again, so such a link carried nothing for the rest of the round: a gap of 34 s with no attacker.
 A note is no longer repeated after a reconnection. `a_new_connection_gets_no_note_that_the_last_has_had` shows only that rule. Upgrade the relays first, as the guide says.
+
+**Attacked.** At c48094c, with real processes, the 3.6 s case saved 72%, and a gang that hurried a round's first chunks to enlarge the rest left narrow paths 55 and 62%. Replayed and swapped notes and floors, with wild answers and restarts of both ends, brought no wrong answer or crash, and late notes hid a dead sender for under 7 s. Since the sequel, the finder's healed path of older relays saves 42%, where it saved 2%.

@@ -35,3 +35,5 @@ A stream that stays behind, at under 110 Mbit/s, is spread every 150 s. Where on
 Where only the router does they take a quarter, and it needs that much to spare in order to work off a backlog of minutes. A stream that keeps up is never spread, as before.
 
 A path that is wider than the full stream can still wait for whole turns, while the gang carries 110 Mbit/s.
+
+**Attacked.** Beside a gang that lent a floor in each round, a path healed at 400 s was in use within about 40 s, and had 56% from 640 s on. A trickle just over the bar was not played.

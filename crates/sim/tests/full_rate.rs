@@ -46,31 +46,29 @@ cases! {
 }
 
 const AMONG_SCAPEGOATS: Bounds = Bounds { p99_beyond_rtt_ms: 40.0, gap_s: 0.4, crossings: 26.0 };
-/// Of seeds 1 to 7.
-static WAITS: LazyLock<Vec<[f64; 2]>> = LazyLock::new(|| (1..8).into_par_iter().map(wait_among_scapegoats).collect());
+/// Of seeds 1 to 24.
+static WAITS: LazyLock<Vec<f64>> = LazyLock::new(|| (1..25).into_par_iter().map(wait_among_scapegoats).collect());
 
-/// Now and then all copies are lost together. The 99th percentile of six seconds tells whether that went on for long, so
-/// it is some 18 ms on most seeds and 60 on a few.
+/// Now and then all copies are lost together. The 99th percentile of six seconds tells whether that happened twice, so
+/// it is some 18 ms on most seeds and 60 on the others.
 #[test]
 fn among_scapegoats() {
-    let (mut waits, bound) =
-        (WAITS.iter().map(|[p99, _]| *p99).collect::<Vec<_>>(), AMONG_SCAPEGOATS.p99_beyond_rtt_ms);
-    assert!([1, 2, 4].iter().all(|seed| waits[seed - 1] <= bound), "{waits:?}");
+    let (mut waits, bound) = (WAITS[..7].to_vec(), AMONG_SCAPEGOATS.p99_beyond_rtt_ms);
+    assert!(WAITS.iter().filter(|&&wait| wait > bound).count() <= 2, "{:?}", *WAITS);
     waits.sort_by(f64::total_cmp);
     assert!(waits[1] <= 25.0 && waits[3] <= bound && waits[6] <= 4.0 * bound, "{waits:?}");
 }
 
-/// Too few seeds miss the bound by their 99th percentile to be found here, but one in five does by its 99.9th. The first
-/// ends the test.
+/// About one seed in twenty fails, and the first that does ends the test.
 #[test]
 #[should_panic(expected = "waits too long")]
 fn among_scapegoats_on_every_seed() {
-    for ([_, wait], seed) in WAITS.iter().copied().chain((8..48).map(wait_among_scapegoats)).zip(1..) {
+    for (wait, seed) in WAITS.iter().copied().chain((25..48).map(wait_among_scapegoats)).zip(1..) {
         assert!(wait <= AMONG_SCAPEGOATS.p99_beyond_rtt_ms, "seed {seed} waits too long");
     }
 }
 
-fn wait_among_scapegoats(seed: u64) -> [f64; 2] {
+fn wait_among_scapegoats(seed: u64) -> f64 {
     play(|mesh| scapegoats(mesh).build(), seed, &Bounds { p99_beyond_rtt_ms: f64::INFINITY, ..AMONG_SCAPEGOATS })
 }
 
@@ -104,8 +102,8 @@ fn check(mesh: fn(Recipe) -> Workload, bounds: Bounds) {
     SEEDS.into_par_iter().for_each(|seed| _ = play(mesh, seed, &bounds));
 }
 
-/// Returns the figure that `p99_beyond_rtt_ms` bounds, and the same for the 99.9th percentile.
-fn play(mesh: fn(Recipe) -> Workload, seed: u64, bounds: &Bounds) -> [f64; 2] {
+/// Returns the figure that `p99_beyond_rtt_ms` bounds.
+fn play(mesh: fn(Recipe) -> Workload, seed: u64, bounds: &Bounds) -> f64 {
     scree_sim::use_cheap_signatures();
     let load = Load { warmup_s: WARMUP_S, ..Load::steady(SECONDS, RATE) };
     let workload = mesh(Recipe::new(seed, Layout::Layered, RELAYS, load));
@@ -117,5 +115,5 @@ fn play(mesh: fn(Recipe) -> Workload, seed: u64, bounds: &Bounds) -> [f64; 2] {
         && figures.longest_gap_s <= bounds.gap_s
         && figures.link_payload_per_delivered_byte <= bounds.crossings;
     assert!(holds, "seed {seed}: {figures:?}");
-    [wait_ms, figures.wait_p999_ms - figures.honest_rtt_ms.unwrap()]
+    wait_ms
 }

@@ -147,6 +147,13 @@ fn a_path_with_a_round_trip_of_half_a_minute_is_used() {
     Case::new(0.1, 600.0).chain(9, 1500.0).gaps_from(300.0).share_from(300.0).assert_holds();
 }
 
+/// Known issue. The test above ends before spreading's first turn does.
+#[test]
+#[should_panic(expected = "gap")]
+fn such_a_path_has_no_long_gap_between_the_turns() {
+    Case::new(0.1, 1500.0).chain(9, 1500.0).gaps_from(300.0).share_from(300.0).assert_holds();
+}
+
 /// The link is up for nine tenths of the time, and a round trip takes 2.4 s.
 #[test]
 fn a_long_path_with_a_link_that_flaps_is_used() {
