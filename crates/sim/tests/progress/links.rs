@@ -149,7 +149,7 @@ fn a_path_with_a_round_trip_of_half_a_minute_is_used() {
 
 /// Known issue. The test above ends before spreading's first turn does.
 #[test]
-#[should_panic(expected = "gap")]
+#[should_panic(expected = "nothing was output for")]
 fn such_a_path_has_no_long_gap_between_the_turns() {
     Case::new(0.1, 1500.0).chain(9, 1500.0).gaps_from(300.0).share_from(300.0).assert_holds();
 }
