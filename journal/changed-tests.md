@@ -447,9 +447,9 @@ None of these had been listed. They were judged by reading, and not run.
 
 | test | change | verdict |
 |---|---|---|
-| `a_careful_dropper_of_one_in_2000_is_routed_round_in_a_calm_mesh` | Its body is now a function, which another test shares | Not yet checked. The same case, seeds and bound |
+| `a_careful_dropper_of_one_in_2000_is_routed_round_in_a_calm_mesh` | Its body is now a function, which another test shares | A second reader found it as strict |
 | `an_overruled_sender_drops_its_unsaved_batches...` | The sender stops once before it is overruled | It relied on [an overrule without a bound](bugs/w1-unused-overrule.md). The same verdict. A second reader found it as strict |
 | `a_sender_with_a_copy_of_the_last_ones_anchor...`, and the seal's digest | No loss, whoever is fenced. The sample has a session and a twin | Stricter, as a tester of the fixes asked |
-| `among_scapegoats` | At most 2 of seeds 1 to 24 may miss 40 ms, where none of seeds 1, 2 and 4 might. Its other demands stay | **It was changed after it had failed,** on seed 2 and then on seed 1. Three draws of a bug that strikes one in 23 decided it, and any change to the mesh draws anew. Those seeds are in the expected failure. VERDICT |
+| `among_scapegoats` | Seed 1 need no longer meet 40 ms. Seeds 2 and 4 must, and all but two of seeds 1 to 24, for which its other bounds now hold too | **It was changed after it had failed,** on seed 2 and then on seed 1. A second reader, whose form this is, found it stricter but for seed 1, which is **looser**: that shows the open bug, and is now the expected failure's. The reader does not agree that the old test was wrong |
 | `a_path_with_a_round_trip_of_half_a_minute_is_used` | Unchanged, but spreading's first turn now ends after the test does | **Kinder,** as a second reader found. `such_a_path_has_no_long_gap_between_the_turns` plays on, and is expected to fail |
 | Five more expected failures: three of refills, the dropper between bursts, and many certificates | They must pass | The same cases and limits. The last also demands that a modest client does not wait |

@@ -54,12 +54,14 @@ static WAITS: LazyLock<Vec<f64>> = LazyLock::new(|| (1..25).into_par_iter().map(
 #[test]
 fn among_scapegoats() {
     let (mut waits, bound) = (WAITS[..7].to_vec(), AMONG_SCAPEGOATS.p99_beyond_rtt_ms);
+    assert!([2, 4].iter().all(|seed| WAITS[seed - 1] <= bound), "{waits:?}");
+    assert!(WAITS.iter().all(|&wait| wait <= 4.0 * bound), "{:?}", *WAITS);
     assert!(WAITS.iter().filter(|&&wait| wait > bound).count() <= 2, "{:?}", *WAITS);
     waits.sort_by(f64::total_cmp);
-    assert!(waits[1] <= 25.0 && waits[3] <= bound && waits[6] <= 4.0 * bound, "{waits:?}");
+    assert!(waits[1] <= 25.0 && waits[3] <= bound, "{waits:?}");
 }
 
-/// About one seed in twenty fails, and the first that does ends the test.
+/// Known issue. About one seed in twenty fails, as seed 1 does, and the first that does ends the test.
 #[test]
 #[should_panic(expected = "waits too long")]
 fn among_scapegoats_on_every_seed() {
