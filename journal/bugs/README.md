@@ -22,6 +22,7 @@ Worst first. Each test that is named runs, and is expected to fail.
 | [G8](g8-search-fills-a-line.md), [G9](g9-slow-first-message.md), [G9](g9-extreme-links.md) | gaps of 33 to 37 s on a narrow line, a slow path or 200 relays, and of 48 to 57 s where a round trip takes 30. Behind a real queue that line got under a third, which has no test | `a_narrow_line_that_is_not_stated_is_used`, `the_first_message_crosses_four_links...`, `a_path_of_200_relays_is_used`, `such_a_path_has_no_long_gap...` | tried, and partly mended |
 | [G7](g7-choosing-dropper.md) | a dropper that picks idle links, or pleads a detour | `a_dropper_that_picks_packets...`, `a_dropper_that_pleads_a_detour...` | one try named honest relays |
 | [S1](s1-live-messages-take-the-refills-room.md) | a full disk in a refill waits for a reader that has not confirmed all that it has | `a_reader_that_has_confirmed_less...` | not tried |
+| [N17](n17-old-sender-fences-the-only-copy.md) | a stray sender's stop ends readers, if the current one takes over 2 s to be heard | `nor_does_it_beside_one_that_is_slow_to_claim` | wait longer; not tried |
 | [S2](s2-refill-holds-up-stream.md) | live messages wait 7 s beside a refill, on a link that narrows under the guarantee | `..._narrows_under_the_guarantee` | mended from 24 s in the simulator, but not over the kernel's TCP |
 | [W6](w6-early-pruning.md) | a damaged sender stays stopped beside an old or empty receiver | `a_damaged_sender_goes_on...` | going on could reuse positions that were read |
 | [S4](s4-backup-with-a-gap.md) | a standby on a backup with a gap stops as damaged | `a_standby_goes_on_from_a_backup_with_a_gap...` | it is just like a damaged disk that was moved |

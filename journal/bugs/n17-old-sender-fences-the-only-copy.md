@@ -83,5 +83,5 @@ Readers are told of the loss until the fenced sender is heard, and producers mus
 
 **Attacked.** A tester of the fixes had a fenced machine of an abandoned history lift its fence, since it compares only positions. Its handshake stops, but the receiver passed that on and ended its readers.
 A receiver that has been serving now keeps a newcomer's stop to itself for 2 s, and for as long as its last sender is waiting (`a_stray_sender_of_an_abandoned_history_ends_no_reads...`, which failed before).
-On a path with a longer round trip that can be too short. Such a machine still holds the stream up for 5 s at each of its starts, as any stray one does.
+**Open:** on a path with a longer round trip that is too short, and a second tester showed it without the fast router (4 of 4). `nor_does_it_beside_one_that_is_slow_to_claim` is expected to fail. Such a machine still holds the stream up for 5 s at each of its starts, as any stray one does.
 A sender whose program had been replaced could not start again, and now runs the one that it has. No test shows that.

@@ -40,6 +40,18 @@ fn a_stray_sender_of_an_abandoned_history_ends_no_reads_beside_the_current_one()
     world.run_until("a stop", |world| receiver(world).report().stop.is_some())
 }
 
+/// Known issue. The current sender is slow to be heard again, as it is without the fast router.
+#[test]
+#[should_panic(expected = "readers are sent away")]
+fn nor_does_it_beside_one_that_is_slow_to_claim() {
+    let (world, [backup, _]) = &mut world_after_a_rollback(20, 100, None).unwrap();
+    world.add_site(backup.snapshot());
+    world.start_sender(1).unwrap();
+    world.sites[0].host.paused_until = world.now + 2 * A_WHILE;
+    world.run_for(A_WHILE).unwrap();
+    assert_eq!(receiver(world).report().stop, None, "readers are sent away");
+}
+
 /// Only the last agreement shows which folder is the later, as with those of an earlier version.
 #[test]
 fn an_abandoned_history_displaces_nothing_although_there_are_no_generations_and_no_anchors() -> Outcome {
