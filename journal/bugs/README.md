@@ -20,6 +20,7 @@ Worst first. Each test that is named runs, and is expected to fail.
 | [G4](g4-lent-floor.md), [G4](g4-stretched-turns.md) | long warm-ups: a lent floor beside a path of over 5 s, or a gang that carries 110 Mbit/s beside a wider path | **none** | |
 | [G9](g9-a-fifth-lost.md) | a link of 600 ms that loses 20% is just under a third for minutes | `a_long_link_that_loses_a_fifth_is_used` | tried, and mostly mended |
 | [G8](g8-search-fills-a-line.md), [G9](g9-slow-first-message.md), [G9](g9-extreme-links.md) | gaps of 33 to 37 s on a narrow line, a slow path or 200 relays, and of 48 to 57 s where a round trip takes 30. Behind a real queue that line got under a third, which has no test | `a_narrow_line_that_is_not_stated_is_used`, `the_first_message_crosses_four_links...`, `a_path_of_200_relays_is_used`, `such_a_path_has_no_long_gap...` | tried, and partly mended |
+| [T3](t3-lucky-router.md) | relays that delay a third of their packets hold a narrow line to 29 to 33%, with real processes only | **none** | not traced; try it without early resends |
 | [G7](g7-choosing-dropper.md) | a dropper that picks idle links, or pleads a detour | `a_dropper_that_picks_packets...`, `a_dropper_that_pleads_a_detour...` | one try named honest relays |
 | [S1](s1-live-messages-take-the-refills-room.md) | a full disk in a refill waits for a reader that has not confirmed all that it has | `a_reader_that_has_confirmed_less...` | not tried |
 | [N17](n17-old-sender-fences-the-only-copy.md) | a stray sender's stop ends readers, if the current one takes over 2 s to be heard | `nor_does_it_beside_one_that_is_slow_to_claim` | wait longer; not tried |
@@ -31,11 +32,9 @@ Worst first. Each test that is named runs, and is expected to fail.
 | [T3](t3-lucky-router.md) | the wait among scapegoats, which no promise bounds | `among_scapegoats_on_every_seed` | tried, and partly mended |
 | [G9](g9-extreme-links.md) | ten slow links that pass only floods, which the promise does not cover | one in `trickle.rs` | |
 
-**Not yet attacked by anybody but their authors:** the last sequels to [the refill's room](s1-live-messages-take-the-refills-room.md), [repeated refills](s1-read-errors-double-the-log.md), [confirmations](s6-forgotten-confirmation.md),
-[the overrule](w1-unused-overrule.md) and [two senders](n40-two-senders-without-the-fast-router.md); the fixes for [lossy links](g9-a-fifth-lost.md), [a slow start](g9-slow-first-message.md) and [trials](g9-train-of-trials.md);
-and those for [resends](t3-lucky-router.md) and [runs of drops](g7-choosing-dropper.md). No test plays a dropper in the full `corvane` siege.
+**Not yet attacked by anybody but their authors:** [the note that is not repeated](g4-lent-floor.md), and the two rules against [short turns and spoilt floods](g4-stretched-turns.md). No test plays a dropper in the full `corvane` siege.
 
-**Tests that hold by a thin margin:** a change to the mesh draws their runs anew. `among_scapegoats` and `calm_on_a_real_network` miss on some seeds, `a_path_with_a_round_trip_of_half_a_minute_is_used` did on 6 of 12, `a_sweep_through_all_relays...` on 16 of 32, and `a_slow_refill_ends` has about a second to spare.
+**Tests that hold by a thin margin:** a change to the mesh draws their runs anew. `among_scapegoats` and `calm_on_a_real_network` miss on some seeds, `a_path_with_a_round_trip_of_half_a_minute_is_used` did on 6 of 12, `a_sweep_through_all_relays...` on 16 of 32, and `a_slow_refill_ends` has about a second to spare. After one such change in eight, `among_scapegoats_on_every_seed` will find no seed that fails.
 
 **Suspected, and not shown:** near 4 million producers' names, a start may replay 1.7 GB into memory. A gang that holds the round trip just under 2 s may keep a refill to 4 MB/s.
 A gRPC client that never empties its table of headers is charged up to 108 MiB for a connection.

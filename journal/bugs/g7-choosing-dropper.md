@@ -43,3 +43,5 @@ Where links flap:
 
 One burst that an honest relay loses on a link that keeps working can now have it avoided, for up to some ten minutes. A corrupt neighbour can bring that about sooner than before. It excludes nobody.
 In the small siege an honest relay was named for 13% of the time, against 14% (16 seeds). With real processes it was 2% there, and never in the calm mesh. These figures and the table's are from before the limit. The full `corvane` was not run. No format changes.
+
+**Attacked.** In one run, relays on both sides of an honest one played `frame+spree` for 100 s, and both were avoided. Honest relays were too at times, but when they were the only path they carried the whole stream.

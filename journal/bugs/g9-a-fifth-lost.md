@@ -42,3 +42,5 @@ and `a_lossy_link_stays_while_its_parity_rises_and_for_its_queue`.
 ## Cost
 
 After a lossy spell, or a corrupt neighbour that feigned one, a link keeps some parity for up to three minutes, however often it reconnects. A firewall that drops most of UDP is given up only after eight rises of parity. A long link has parity at lighter loss. No format changes.
+
+**Attacked.** A 600 ms link that lost 2% carried 39 and 50% from 150 s on (40% before the fix), and a 300 ms link that lost 30% for a minute came back to 80%. On that one the first message took 32 s (one run).

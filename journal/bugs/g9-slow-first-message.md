@@ -29,3 +29,5 @@ The first message now takes 23.7 and 24.5 s with real processes, and 22 s simula
 ## Cost
 
 Where all answers take over a second, as they can on a crowded machine, a stream that cannot get started is spread before the ladder has been tried. No format changes.
+
+**Attacked.** Four links of 600 ms at 2 Mbit/s gave the first message after 25 s. A gang that held acknowledgements back for 1.5 s from a cold start caused no gap of 2 s (one run each).

@@ -25,3 +25,5 @@ The first message now takes 30.1 s: the router's 8 s, 5 s for the ticket, and 17
 ## Cost
 
 None was seen in the cases of promise 4. No format changes.
+
+**Attacked.** On 40 relays in a row at 0.5 Mbit/s, one of them a black hole for 40 s, saving began 24, 25 and 47 s after it was healed (35 s before the fix). It later paused for 20 s or more, and on starved cores for over 30 s, as before the fix.

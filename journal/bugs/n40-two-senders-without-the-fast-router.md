@@ -41,3 +41,5 @@ While a twin stays in the mesh, the ladder and spreading pause for a second in n
 A newcomer that can never finish still takes a quarter of the time, in pauses that double, until it is stopped. A takeover whose handshake needs over 5 s comes later, while the older sender goes on.
 
 **Attacked.** Seed 9427 passed 4 of 4, and three other seeds passed. With the router off, three senders paused the stream for up to 26 s and never for good. But at bb3db6a the doubling patience had no bound, and the 62nd start of a standby that cannot go on aborted the receiver.
+
+**Attacked.** Since that was mended, the receiver outlasted 70 starts of a standby that cannot go on, and the last still cost only 5 s.

@@ -39,3 +39,5 @@ A second tester let an early segment rot while the refill was stuck further on. 
 A fix would have to delete what a named reader has not confirmed, trusting the sender's copy. That was not tried. `a_reader_that_has_confirmed_less_than_it_has_had...` is expected to fail.
 
 **Attacked.** At 68a8419 the cases of a second reader and of the long backlog passed, as did a confirmation every 3 MB with default segments. While a backlog went first, an empty standby sender once stopped after 5 s, where it would have waited for the refill.
+
+**Attacked.** Since the last sequel, in four random runs of full disks, rot, read errors, kills and new disks, a named reader got all 131,000 messages right and the stream recovered.

@@ -33,3 +33,5 @@ A second tester let the reads fail for 20 s while a reader followed. Each refill
 `a_disk_whose_reads_fail_is_not_refilled_again_and_again` failed without that. A few copies still stay until they are pruned, and files that have gone count in `log_bytes` until then.
 
 **Attacked.** At 68a8419, in 140 emulated power cuts at either end, 138 of them at the deletion of a segment, nothing was lost, also when that disk then stood alone. Files that were put back are pruned.
+
+**Attacked.** Since the last sequel, the stream went on after 20 to 90 s of read errors, though up to 1,700 small files appeared meanwhile. With default segments the log reached 84 MiB for 37, against 346 at 6990b8f.

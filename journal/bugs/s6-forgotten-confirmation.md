@@ -32,3 +32,5 @@ A second tester left `scree confirm` idle across a rollback. It repeated a bare 
 The test in `plain/reading.rs` has that case, and failed without this. A bare one can be forgotten, as before.
 
 **Attacked.** After a rollback, a repeated confirmation that had a mark was refused.
+
+**Attacked.** Since the last sequel, the command and the Python reader stayed idle across a rollback, with bare positions and with marks. Nothing was pruned.

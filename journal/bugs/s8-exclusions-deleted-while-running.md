@@ -27,3 +27,5 @@ An earlier program cannot read such a file. The deleted evidence stays lost.
 A tester of the fix deleted one copy and then the other, with a conviction after each. An append now makes a missing copy from the other (`the_copies_can_be_deleted_one_after_the_other`, which failed before).
 
 **Attacked.** With real processes, both files were deleted twice between convictions and the sender started again, which it did not before the fix.
+
+**Attacked.** With the copies deleted one after the other, the sender now started again and listed all three exclusions (one run).

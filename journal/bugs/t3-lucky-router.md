@@ -63,3 +63,5 @@ Those above, and `the_search_comes_back_to_an_honest_link_that_it_has_blamed` wi
 Where no key is stolen, the search can take up to twice as long. No format changes.
 
 **Attacked.** Six joined gangs, four of them with stolen keys, left at least 83% and gaps of 16 s at most (simulated, one seed, with all three layers on). The open p99 was not examined.
+
+**Attacked.** With real processes on crowded cores, nine of twelve relays that delayed a third of their packets held a 4 Mbit/s line to 33, 33 and 29% (54, 30 and 50% before early resends), with spells of 3 to 19 bytes sent for each one saved. That early resends add to it is neither shown nor ruled out, and the simulator does not show it.

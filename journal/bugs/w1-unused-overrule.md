@@ -26,3 +26,5 @@ An end that stops notes the far anchor's generation in its own anchor. Beside a 
 (`an_overrule_without_a_stop_gives_up_no_later_generation`, which failed before).
 
 **Attacked.** The finder's case stops at either end. At bb3db6a an overrule given to a fenced sender still stayed armed, and later gave a saved position to another message (2 of 2).
+
+**Attacked.** That case now stops. In eight more, at either end, a stale overrule gave up nothing across restarts, and a second overrule or the newest machine then brought the stream back.

@@ -44,3 +44,5 @@ One earlier sender's life in 65,536 has salts that pass for a receiver's.
 
 **Attacked.** A tester of the fixes put such a file of 96a3072 beside a sender that had saved another message there since its checkpoint. With no anchors and no generations, the sender took its own batch for the replaced one, and adopted the dead branch.
 It now compares marks first whenever the receiver has forgotten an agreement, and both stop (`..._although_there_are_no_generations_and_no_anchors` in `recovery/histories.rs`, which failed before).
+
+**Attacked.** That case now stops for a fork, as do dead branches that are shorter than the true one, as long, or longer. No dead message was read.
