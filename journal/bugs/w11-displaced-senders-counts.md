@@ -1,4 +1,4 @@
-# W11: a displaced sender that was cut off gave old counts (open for plain calls)
+# W11: a displaced sender that was cut off gave old counts (open for plain calls that only ask)
 
 **Found by** a tester of the clients.
 
@@ -15,16 +15,41 @@ A sender answers from its own counts for as long as it lives.
 
 A call whose bookmark lies beyond the sender's counts ends with `UNAVAILABLE`, until the receiver has echoed a number that was drawn after that (`sender/claims.rs`). Our clients, and any that follow their rules, then lose nothing.
 
-**Open for plain calls.** A displaced sender that is cut off knows just what a current one knows, and that one has to take messages until its window is full. So it has to say where a producer stands.
-Nor can the standby help: it is asked for the count, and sees no payload. A fix would have to refuse every new plain call during each outage. It was not built.
-
 ## Test
 
 `a_bookmark_beyond_the_counts_is_refused_only_on_the_receivers_word` in `recovery/clones.rs`, and `a_sender_that_is_cut_off_does_not_tell...` in `plain/clients.rs`, which failed without the fix. In the finder's case both clients now go on.
-`a_displaced_sender_gives_a_plain_producer_no_old_count` is expected to fail.
 
 ## Cost
 
 A producer whose messages are really gone hears so a round trip later, and not during an outage.
 
 **Attacked.** Both clients sent to the displaced sender for 20 s and then went on, with all 23 messages in the stream. The plain call still gets the old count.
+
+## Sequel: a plain resend is compared
+
+**Cause.** The standby skipped a plain call's repeats by their numbers, although the finder's program had sent it the payload.
+
+**Fix.** Until a plain call has been given the counts, its repeats are compared with the backlog, and the saved ones with the log (`sender/resend.rs`). Nothing of the request is taken meanwhile, and the call gets no answer.
+A difference ends it with `ALREADY_EXISTS`. A request from message 1 that covers all that is saved needs only the checksum.
+
+**Test.** `a_plain_call_that_begins_with_other_messages...` in `plain/twins.rs` failed without the fix. `recovery/clones.rs` has the standby, and a sender that is cut off. In the finder's case the new message is now refused.
+With real processes, under kills of both ends and the relay, 1,726 spoilt resends were all refused, and none of 2,753 other requests.
+
+**Cost.** A plain call that begins by repeating saved messages waits while the log is read, from the name's last message back to the first repeat. With segments of 64 MiB one took 70 ms, and 1,000 at once took 11.5 s on four cores.
+A long request that waits needs room, and may get `UNAVAILABLE`. Calls that ask first, and our clients, are as before, but the clients' own lookups share the two turns at the disk. A plain program that counted on having *other* payloads skipped now gets an error.
+
+## Open
+
+The displaced sender still gives the old count: `a_displaced_sender_gives_a_plain_producer_no_old_count` is expected to fail. A plain program that numbers a message from it still loses that, if the standby gives it counts before it has seen the message:
+in answer to a question or to an earlier request, or after `CATCHING_UP`. So it does if the standby's log has pruned the message under that number, or has yet to be refilled with it.
+
+**Tried:** a plain call gets `CATCHING_UP` until the receiver has echoed a number that was drawn after the call began. With real processes the displaced sender then gave no count.
+But so did the only sender of a stream, once its relay was killed. In 15 s it took 0 messages of a new plain producer, where it takes 100 and says `WINDOW_FULL`. That breaks P13 in every outage, and was not kept.
+
+**No fix keeps both.** Take a sender that is cut off at some moment, and has no message of a name.
+
+1. If nothing else happens, it must tell a new plain call 0, since that program sends nothing before it knows its number.
+2. If a standby saves message 1 of that name meanwhile, the sender hears nothing of it, so it says 0 too, and takes a new message as 1.
+3. The program then asks the standby. That request is a name and nothing else, just what the writer of the first message would send, who must be told that 1 is saved. The first sender may stay cut off for ever, so no protocol between the nodes can tell the standby more.
+
+Only the call can tell the two apart, and a bookmark is how it does.

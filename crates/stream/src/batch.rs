@@ -111,6 +111,16 @@ pub fn unpack(bytes: &Bytes, first: u64, out: &mut Vec<Message>) -> Result<(), M
     walk(bytes, keep).map(drop)
 }
 
+/// Shows the seq and the payload of each of that producer's messages in a batch.
+pub fn payloads_of(bytes: &[u8], producer: &str, mut visit: impl FnMut(u64, &[u8])) -> Result<(), Malformed> {
+    let filter = |seen: Seen| {
+        if seen.producer == producer {
+            visit(seen.seq, seen.payload);
+        }
+    };
+    walk(bytes, filter).map(drop)
+}
+
 /// How much of `bytes` is client payload, if they are a batch.
 pub fn payload_bytes(bytes: &[u8]) -> u32 {
     let mut sum = 0;

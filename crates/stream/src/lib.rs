@@ -40,6 +40,6 @@ pub use receipt::{BadReceipt, Receipt, verify_receipt};
 pub use receiver::{ConfirmError, Receiver};
 pub use report::{Fence, Report, State, Stop};
 pub use retention::Overreach;
-pub use sender::{Answer, Bookmark, Fill, Reason, Refusal, Sender, Verification, Verifier};
+pub use sender::{Answer, Bookmark, Fill, Reason, Refusal, Resend, Sender, Verification, Verifier};
 pub use settings::Settings;
 pub use store::{OpenError, Store, found, found_keeping, holds_anchor, overrule, reinstate};

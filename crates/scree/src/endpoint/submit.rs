@@ -1,5 +1,6 @@
 //! The sender's gRPC service.
 
+use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
@@ -9,7 +10,9 @@ use futures_util::stream::BoxStream;
 use scree_api::v1::sender_server::{self, SenderServer};
 use scree_api::v1::{self, SubmitRequest, SubmitResponse};
 use scree_base::Instant;
-use scree_stream::{Answer, Bookmark, Endpoint, ProducerId, Reason, Refusal, Sender, Settings, Store, Verifier};
+use scree_stream::{
+    Answer, Bookmark, Endpoint, ProducerId, Reason, Refusal, Resend, Sender, Settings, Store, Verifier,
+};
 use tokio::sync::Semaphore;
 use tokio::time::{Sleep, sleep};
 use tokio_stream::Stream;
@@ -17,10 +20,10 @@ use tonic::service::Routes;
 use tonic::{Request, Response, Status, Streaming};
 
 use super::driver::{Driver, Role};
-use super::service::Bypass;
+use super::service::{Allowance, Bypass};
 use super::switchboard::{Mailbox, Switchboard};
 use super::watch::Gauge;
-use crate::access::{Right, Rights};
+use crate::access::{Lease, Right, Rights};
 
 /// A call keeps no more of a name. That is still too long, so it is refused all the same.
 const NAME_BYTES_KEPT: usize = 1024;
@@ -42,6 +45,14 @@ pub struct Sending {
 impl Sending {
     pub fn new(sender: Sender, settings: &Settings) -> Sending {
         Sending { sender, switchboard: Switchboard::default(), gauge: Gauge::new(settings) }
+    }
+
+    /// Gives the refusal, if the answer is one.
+    fn pass_on(&mut self, now: Instant, answer: Option<Answer>, to: &Mailbox, is_behind: bool) -> Option<Refusal> {
+        let answer = answer?;
+        let refusal = answer.refusal.clone().inspect(|refusal| self.gauge.handle_refusal(now, refusal, is_behind));
+        to.put(answer);
+        refusal
     }
 }
 
@@ -83,10 +94,13 @@ impl sender_server::Sender for Service {
             driver: self.driver.clone(),
             store: self.store.clone(),
             rights: Rights::of(&request),
+            allowance: request.extensions().get::<Allowance>().cloned().expect("each call is given one"),
             requests: Some(Bypass::decode(&request)),
             mailbox: Arc::default(),
             producer: None,
             verifier: None,
+            held: None,
+            has_had_counts: false,
             lookup_gap: None,
             needs_lookup_since: None,
             correction_gap: None,
@@ -103,12 +117,16 @@ struct Call {
     driver: Arc<Driver<Sending>>,
     store: Store,
     rights: Rights,
+    allowance: Allowance,
     /// `None` once the client has closed its side.
     requests: Option<BoxStream<'static, Result<SubmitRequest, Status>>>,
     mailbox: Arc<Mailbox>,
     /// Set by the first request.
     producer: Option<String>,
     verifier: Option<Verifier>,
+    held: Option<Held>,
+    /// A producer without a bookmark takes them for its own, so from then on it is too late to compare its repeats.
+    has_had_counts: bool,
     lookup_gap: Option<Pin<Box<Sleep>>>,
     needs_lookup_since: Option<std::time::Instant>,
     /// The call was given [`Refusal::UNKNOWN_SEQ`]. A producer that goes on from there would never send again.
@@ -121,11 +139,21 @@ struct Call {
     saved_through: u64,
 }
 
+/// A request that waits for a lookup. Its call gets no answer meanwhile.
+struct Held {
+    resend: Resend,
+    last_seq: u64,
+    _room: Option<Lease>,
+}
+
 impl Stream for Call {
     type Item = Result<SubmitResponse, Status>;
 
     fn poll_next(mut self: Pin<&mut Call>, context: &mut Context) -> Poll<Option<Self::Item>> {
         loop {
+            while self.held.is_some() {
+                ready!(self.poll_lookup(context))?;
+            }
             if let Poll::Ready(answer) = self.mailbox.poll_take(context) {
                 return Poll::Ready(Some(self.respond(answer)));
             }
@@ -172,14 +200,21 @@ impl Call {
         // The answer to a question does not tell that earlier payloads are to be sent again.
         self.correction_gap.take_if(|_| !payloads.is_empty() || !self.has_sent_payloads);
         self.has_sent_payloads |= !payloads.is_empty();
-        if self.submit(first_seq, &payloads)
-            && let Some(last_seq) = last_seq
-        {
-            self.is_behind_refusal = false;
-            self.taken_through = self.taken_through.max(last_seq);
-            self.lookup_gap.take_if(|_| self.needs_lookup_since.is_none_or(|since| since.elapsed() < LOOKUP_DELAY_MAX));
+        if let Some(last_seq) = last_seq.filter(|_| self.verifier.is_none() && !self.has_had_counts) {
+            let mut resend = Resend::new(self.producer.as_deref().expect("the call has begun"), first_seq, &payloads);
+            if self.resend(&mut resend, last_seq)?.is_pending() {
+                self.held = Some(Held { _room: self.allowance.hold(resend.bytes())?, resend, last_seq });
+            }
+        } else if self.submit(first_seq, &payloads) {
+            last_seq.into_iter().for_each(|last_seq| self.note_passed(last_seq));
         }
         Ok(())
+    }
+
+    fn note_passed(&mut self, last_seq: u64) {
+        self.is_behind_refusal = false;
+        self.taken_through = self.taken_through.max(last_seq);
+        self.lookup_gap.take_if(|_| self.needs_lookup_since.is_none_or(|since| since.elapsed() < LOOKUP_DELAY_MAX));
     }
 
     fn begin(&mut self, producer: String, after: Option<v1::Bookmark>) -> Result<(), Status> {
@@ -207,19 +242,36 @@ impl Call {
                 Some(verifier) => sending.sender.handle_verified_submit(verifier, first_seq, payloads),
                 None => sending.sender.handle_submit(producer, first_seq, payloads),
             };
-            let refusal = answer.as_ref().and_then(|answer| answer.refusal.as_ref());
-            let refused = refusal.inspect(|it| sending.gauge.handle_refusal(now, it, self.is_behind_refusal)).is_some();
-            answer.into_iter().for_each(|answer| self.mailbox.put(answer));
-            !refused
+            sending.pass_on(now, answer, &self.mailbox, self.is_behind_refusal).is_none()
         })
+    }
+
+    /// A conflict ends the call ahead of the counts that wait in its mailbox.
+    fn resend(&mut self, resend: &mut Resend, last_seq: u64) -> Result<Poll<()>, Status> {
+        let refusal = self.driver.drive(|sending, now| {
+            let answer = sending.sender.handle_resend(resend);
+            answer.map(|answer| sending.pass_on(now, answer, &self.mailbox, self.is_behind_refusal))
+        });
+        match refusal {
+            Poll::Pending => return Ok(Poll::Pending),
+            Poll::Ready(Some(Refusal { reason: Reason::Conflict, detail, .. })) => {
+                return Err(Status::already_exists(detail));
+            }
+            Poll::Ready(Some(_)) => {}
+            Poll::Ready(None) => self.note_passed(last_seq),
+        }
+        Ok(Poll::Ready(()))
     }
 
     fn poll_lookup(&mut self, context: &mut Context) -> Poll<Result<(), Status>> {
         ready!(self.lookup_gap.get_or_insert_with(|| Box::pin(sleep(LOOKUP_GAP))).as_mut().poll(context));
         self.lookup_gap = None;
-        if let (Some(verifier), Ok(_turn)) = (&mut self.verifier, LOOKUPS.try_acquire()) {
-            let outcome = tokio::task::block_in_place(|| self.driver.time_read(|| verifier.look_up(&self.store)));
-            outcome.map_err(|error| Status::unavailable(format!("the log cannot be read: {error}")))?;
+        let Ok(_turn) = LOOKUPS.try_acquire() else { return Poll::Ready(Ok(())) };
+        if let Some(mut held) = self.held.take() {
+            read_log(&self.driver, || held.resend.look_up(&self.store))?;
+            self.held = self.resend(&mut held.resend, held.last_seq)?.is_pending().then_some(held);
+        } else if let Some(verifier) = &mut self.verifier {
+            read_log(&self.driver, || verifier.look_up(&self.store))?;
             self.submit(1, &[[]; 0]);
         }
         Poll::Ready(Ok(()))
@@ -246,7 +298,9 @@ impl Call {
     }
 
     fn respond(&mut self, mut answer: Answer) -> Result<SubmitResponse, Status> {
-        if self.verifier.is_none() && answer.refusal.as_ref().is_some_and(|it| it.next_seq == Refusal::UNKNOWN_SEQ) {
+        let has_counts = answer.refusal.as_ref().is_none_or(|it| it.next_seq != Refusal::UNKNOWN_SEQ);
+        self.has_had_counts |= has_counts;
+        if self.verifier.is_none() && !has_counts {
             self.correction_gap = Some(Box::pin(sleep(CORRECTION_GAP)));
         }
         self.is_behind_refusal |= answer.refusal.as_ref().is_some_and(|it| it.reason != Reason::OutOfSequence);
@@ -270,6 +324,11 @@ impl Drop for Call {
             self.driver.drive(|sending, _| sending.switchboard.disconnect(ProducerId::of(producer), &self.mailbox));
         }
     }
+}
+
+fn read_log(driver: &Driver<Sending>, read: impl FnOnce() -> io::Result<()>) -> Result<(), Status> {
+    let outcome = tokio::task::block_in_place(|| driver.time_read(read));
+    outcome.map_err(|error| Status::unavailable(format!("the log cannot be read: {error}")))
 }
 
 fn decode_bookmark(v1::Bookmark { seq, checksum }: v1::Bookmark) -> Result<Bookmark, Status> {

@@ -4,6 +4,7 @@ use std::fs;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use scree_api::v1::sender_client::SenderClient;
 use scree_api::v1::{Bookmark, SubmitRequest};
 use scree_api::{Producer, ProducerError, Progress};
 use scree_log::{Disk, Folder};
@@ -114,6 +115,47 @@ async fn a_resend_is_told_from_a_twin_after_a_lost_disk_and_after_pruning() {
     assert!(matches!(run(&mesh, bookmark.clone(), "xde").await, Err(ProducerError::Conflict(_))));
     assert_eq!(run(&mesh, bookmark, "cde").await.unwrap().saved_through, 5);
     assert_eq!(run(&mesh, without_checksum(5), "f").await.unwrap().saved_through, 6);
+}
+
+/// One message for each letter. Gives the last count of saved ones, or the code that ends the call before any answer.
+async fn run_plain(mesh: &Mesh, first_seq: u64, letters: &str) -> Result<u64, Code> {
+    let payloads = letters.bytes().map(|letter| vec![letter].into()).collect();
+    let requests = tokio_stream::once(SubmitRequest { payloads, ..request("p", first_seq, 0, 0) });
+    let mut client = SenderClient::new(channel(mesh, "sender").await);
+    let mut call = client.submit(requests).await.unwrap().into_inner();
+    let mut saved = call.message().await.map_err(|status| status.code())?.unwrap().saved_through;
+    while let Some(answer) = call.message().await.unwrap() {
+        saved = answer.saved_through;
+    }
+    Ok(saved)
+}
+
+/// Its producer may have numbered them by a displaced sender's counts.
+#[tokio::test]
+async fn a_plain_call_that_begins_with_other_messages_under_used_numbers_is_not_told_that_they_are_saved() {
+    let mut mesh = Mesh::init();
+    mesh.configure_stream(|stream| stream.segment_bytes = 1 << 14);
+    mesh.start_all();
+    for (seq, letter) in (1..).zip(["a", "b", "c"]) {
+        mesh.succeed("send", &lines(1..=300));
+        assert_eq!(run_plain(&mesh, seq, letter).await, Ok(seq));
+    }
+    for (first_seq, other) in [(1, "x"), (1, "axc"), (2, "x"), (2, "xcd"), (2, "bxd"), (3, "xd")] {
+        assert_eq!(run_plain(&mesh, first_seq, other).await, Err(Code::AlreadyExists), "{other}");
+    }
+    for (first_seq, same, saved) in [(1, "a", 3), (1, "abc", 3), (2, "b", 3), (2, "bcd", 4)] {
+        assert_eq!(run_plain(&mesh, first_seq, same).await, Ok(saved), "{same}");
+    }
+
+    mesh.kill("sender");
+    mesh.configure_stream(|stream| stream.keep_bytes = Some(0));
+    mesh.start("sender");
+    wait_until("it has pruned", || {
+        mesh.succeed("send", &lines(1..=30));
+        mesh.status("sender")["pruned_through"].as_u64() > Some(904)
+    });
+    assert_eq!(run_plain(&mesh, 1, "abxd").await, Err(Code::AlreadyExists));
+    assert_eq!(run_plain(&mesh, 3, "cde").await, Ok(5));
 }
 
 #[tokio::test]

@@ -1,5 +1,9 @@
 //! Two senders on one stream.
 
+use std::task::Poll;
+
+use scree_stream::Resend;
+
 use super::*;
 
 #[test]
@@ -75,6 +79,49 @@ fn a_bookmark_beyond_the_counts_is_refused_only_on_the_receivers_word() -> Outco
     world.sites.remove(0);
     assert!(!sender(world).may_be_behind("p", 1) && sender(world).may_be_behind("p", 2));
     world.run_until("the receiver's word", |world| !sender(world).may_be_behind("p", 2))
+}
+
+/// What the first site's sender says to a plain call's first request.
+fn resend(world: &mut World, first_seq: u64, payloads: &[&str]) -> Option<Answer> {
+    let Process { endpoint, store, .. } = world.sites[0].host.process.as_mut().unwrap();
+    let mut resend = Resend::new("p", first_seq, payloads);
+    loop {
+        match endpoint.handle_resend(&mut resend) {
+            Poll::Ready(answer) => return answer,
+            Poll::Pending => resend.look_up(store).unwrap(),
+        }
+    }
+}
+
+#[test]
+fn a_message_that_a_displaced_sender_has_numbered_is_refused_by_the_standby() -> Outcome {
+    let world = &mut world_with_a_sender_that_is_behind()?;
+    assert_eq!(resend(world, 1, &["close 4"]), None);
+    world.sites.remove(0);
+    assert_eq!(reason(resend(world, 1, &["close 4"])), Some(Reason::Conflict));
+    assert_eq!(resend(world, 1, &["open 17"]).map(|it| (it.saved.seq, it.refusal)), Some((1, None)));
+    Ok(())
+}
+
+#[test]
+fn a_sender_that_is_cut_off_compares_and_takes_what_a_plain_call_resends() -> Outcome {
+    let world = &mut world()?;
+    world.followers.clear();
+    world.twins.guests.push("p");
+    assert_eq!(resend(world, 1, &["a", "b"]), None);
+    world.run_for(A_WHILE)?;
+    world.receiver.kill();
+    assert_eq!(resend(world, 1, &[]).map(|it| (it.saved.seq, it.refusal)), Some((2, None)));
+    assert_eq!(resend(world, 3, &["c"]), None);
+    world.run_for(A_WHILE)?;
+    // Now b is saved, c is accepted, and d is not even synced.
+    assert_eq!(resend(world, 4, &["d"]), None);
+    for other in [["x", "c", "d", "e"], ["b", "x", "d", "e"], ["b", "c", "x", "e"]] {
+        assert_eq!(reason(resend(world, 2, &other)), Some(Reason::Conflict), "{other:?}");
+    }
+    assert_eq!(resend(world, 2, &["b", "c", "d", "e"]), None);
+    world.start_receiver().unwrap();
+    world.run_until("all to be saved", |world| resend(world, 1, &[]).is_some_and(|it| it.saved.seq == 5))
 }
 
 /// Known issue. A sender has to answer while it is cut off, and a plain call brings nothing to compare with.

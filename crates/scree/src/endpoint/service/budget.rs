@@ -90,6 +90,11 @@ impl Allowance {
         self.budget.bulk.take(&self.holder, bytes).ok_or_else(busy)
     }
 
+    /// For a request that is kept after it has come in.
+    pub fn hold(&self, bytes: usize) -> Result<Option<Lease>, Status> {
+        (bytes > SHORT_REQUEST_BYTES_MAX).then(|| self.bulk(bytes)).transpose()
+    }
+
     pub fn park(&self, bytes: usize) -> Result<Parked, Status> {
         let lease = self.budget.parked.take(&self.holder, bytes).ok_or_else(busy)?;
         self.parked_bytes.send_modify(|sum| *sum += bytes);

@@ -1,0 +1,99 @@
+//! Finds out whether what a call without a bookmark repeats is what the stream has.
+//!
+//! Its producer may have taken its numbers from a displaced sender, and would take the name's counts for its own.
+
+use std::io;
+
+use scree_log::{Cursor, Span};
+
+use super::backlog::Backlog;
+use crate::batch::payloads_of;
+use crate::limits::LOOKUP_BYTES;
+use crate::producers::{Count, Lifetime, checksum_after};
+use crate::store::invalid;
+use crate::{ProducerId, Store};
+
+/// One request. Alternate [`Sender::handle_resend`](crate::Sender::handle_resend) with [`Resend::look_up`].
+///
+/// Repeats that the sender's log does not hold are skipped by their numbers alone, since they must not be doubled.
+pub struct Resend {
+    pub(super) producer: String,
+    pub(super) first_seq: u64,
+    /// Copies, since a slice would keep whatever else came in its buffer.
+    pub(super) payloads: Vec<Vec<u8>>,
+    /// The stream's messages up to this seq are compared, or left to the log.
+    seen: u64,
+    /// The first seq that only the log can tell, and the position from which to look back.
+    unread: Option<(u64, u64)>,
+    pub(super) differs: bool,
+}
+
+impl Resend {
+    pub fn new(producer: &str, first_seq: u64, payloads: &[impl AsRef<[u8]>]) -> Resend {
+        let payloads = payloads.iter().map(|payload| payload.as_ref().to_vec()).collect();
+        // A request from 0 is refused whole.
+        let seen = first_seq.wrapping_sub(1);
+        Resend { producer: producer.to_owned(), first_seq, payloads, seen, unread: None, differs: false }
+    }
+
+    /// What it holds in memory.
+    pub fn bytes(&self) -> usize {
+        self.payloads.iter().map(|payload| size_of_val(payload) + payload.len()).sum()
+    }
+
+    /// Blocks while it reads about [`LOOKUP_BYTES`] of the sender's log, from the producer's last message back.
+    pub fn look_up(&mut self, store: &Store) -> io::Result<()> {
+        let mut bytes = 0;
+        while let Some((goal, last)) = self.unread.filter(|_| !self.differs && bytes < LOOKUP_BYTES) {
+            let Some(Span { first, .. }) = store.log().segment_around(last) else {
+                self.unread = None;
+                break;
+            };
+            let mut lowest = u64::MAX;
+            Cursor::new(store.log(), first).survey(Span::new(first, last), |record| {
+                bytes += record.body.len();
+                lowest = lowest.min(self.compare(&record.body)?);
+                Ok(())
+            })?;
+            self.unread = (goal < lowest).then_some((goal, first - 1));
+        }
+        Ok(())
+    }
+
+    pub(super) fn needs_lookup(&self) -> bool {
+        self.unread.is_some() && !self.differs
+    }
+
+    pub(super) fn seqs(&self) -> Span {
+        Span::new(self.first_seq, self.first_seq.saturating_add(self.payloads.len() as u64).saturating_sub(1))
+    }
+
+    /// Compares all that takes no disk. The backlog must have all up to `taken`.
+    pub(super) fn compare_in_memory(&mut self, backlog: &Backlog, saved: Count, taken: Count) {
+        let seqs = Span::new(self.seen.saturating_add(1), taken.seq.min(self.seqs().last));
+        if seqs.is_empty() || self.unread.is_some() {
+            return;
+        }
+        self.seen = seqs.last;
+        for batch in backlog.batches_of(ProducerId::of(&self.producer), seqs) {
+            self.compare(&batch.bytes).expect("this sender has packed it");
+        }
+        let from_first = self.payloads.get(..saved.seq as usize).filter(|_| self.first_seq == 1);
+        match from_first.filter(|_| saved.lifetime != Lifetime::Format1) {
+            Some(all) => self.differs |= all.iter().fold(0, |sum, it| checksum_after(sum, it)) != saved.checksum,
+            None => self.unread = (seqs.first <= saved.seq).then_some((seqs.first, saved.position)),
+        }
+    }
+
+    /// Gives the producer's lowest seq in the batch.
+    fn compare(&mut self, batch: &[u8]) -> io::Result<u64> {
+        let mut lowest = u64::MAX;
+        let visit = |seq: u64, payload: &[u8]| {
+            let sent = seq.checked_sub(self.first_seq).and_then(|index| self.payloads.get(index as usize));
+            self.differs |= sent.is_some_and(|sent| sent != payload);
+            lowest = lowest.min(seq);
+        };
+        payloads_of(batch, &self.producer, visit).map_err(invalid)?;
+        Ok(lowest)
+    }
+}
