@@ -275,15 +275,20 @@ os._exit(os.wait()[1] != 0)
 
 def test_nothing_that_an_exception_can_break_is_called_on_the_readers_thread(mesh):
     mesh.send(b"open 17")
-    files = set()
-    with scree.Reader(mesh.receiver_api) as reader:
-        sys.setprofile(lambda frame, *_: files.add(frame.f_code.co_filename))
-        try:
-            with pytest.raises(scree.Refused):
-                reader.confirm("nobody", next(reader).position)
-        finally:
-            sys.setprofile(None)
-    assert not [file for file in files if "/grpc/" in file or file == threading.__file__]
+    # In a process of its own, since a collection would also finalize here the calls that the rig and other tests made.
+    program = f"""
+import gc, scree, sys, threading
+files = set()
+with scree.Reader("{mesh.receiver_api}") as reader:
+    sys.setprofile(lambda frame, *_: files.add(frame.f_code.co_filename))
+    try:
+        reader.confirm("nobody", next(reader).position)
+    except scree.Refused:
+        gc.collect()
+        sys.setprofile(None)
+        print([file for file in files if "/grpc/" in file or file == threading.__file__])
+"""
+    assert run_python(program) == b"[]\n"
 
 
 def test_a_reader_goes_on_while_its_program_exits(mesh):
