@@ -109,6 +109,18 @@ impl<'a> History<'a> {
         seams.differ(&far.counts.seams, end.min(far.mark.position))
     }
 
+    /// How far those batches are seen to be of the history that leads to `far`. A life writes one chain, so it is enough
+    /// that the same one wrote a position in both.
+    pub fn last_shared_with(&self, far: &Checkpoint) -> Option<Mark> {
+        let start = self.saved?.mark;
+        let mut seam = self.seams?.at(start.position);
+        let is_shared = |batch: &&Batch| {
+            seam = batch.seam.or(seam);
+            batch.end.position <= far.mark.position && seam.is_some() && seam == far.counts.seams.at(batch.end.position)
+        };
+        chain(self.batches, start).filter(is_shared).last().map(|batch| batch.end)
+    }
+
     /// The end of the last batch that begins at or before the mark at `position`.
     pub fn mark_near(self, position: u64) -> Option<Mark> {
         self.batches.iter().rfind(|batch| batch.before.position <= position).map(|batch| batch.end)

@@ -480,6 +480,52 @@ fn a_fenced_sender_takes_the_stream_back_for_any_part_of_a_loss_and_for_nothing_
     Ok(())
 }
 
+/// It never had a receipt for its last batches, which a standby has since called saved. A dead branch may follow them.
+#[test]
+fn a_sender_that_comes_back_keeps_the_last_copy_of_what_its_successor_has_saved() -> Outcome {
+    for has_dead_branch in [false, true] {
+        let world = &mut World::new(1, settings(), 0);
+        world.followers.clear();
+        world.twins.guests = vec!["p"];
+        let submit = |world: &mut World, seq: u64, fill: u8| {
+            assert_eq!(sender(world).handle_submit("p", seq, &[[fill; 700]]), None);
+            world.run_for(A_WHILE)
+        };
+        world.run_until("two copies", |world| world.is_healthy())?;
+        world.back.weather.is_blocked = true;
+        (1..=4).try_for_each(|seq| submit(world, seq, 1))?;
+        world.forward.weather.is_blocked = true;
+        (5..=6).filter(|_| has_dead_branch).try_for_each(|seq| submit(world, seq, 2))?;
+        world.add_site(SimDisk::default());
+        let first = world.sites.remove(0);
+        for channel in [&mut world.forward, &mut world.back] {
+            channel.flush();
+            channel.weather.is_blocked = false;
+        }
+
+        world.start_sender(0).unwrap();
+        world.run_until("two copies", |world| world.is_healthy())?;
+        submit(world, 5, 3)?;
+        for disk in [&world.sites[0].host.disk, &world.receiver.disk] {
+            let is_segment = |name: &&String| name.ends_with(".log") || name.ends_with(".open");
+            disk.list().unwrap().iter().filter(is_segment).for_each(|name| disk.remove(name).unwrap());
+        }
+        world.start_sender(0).and(world.start_receiver()).unwrap();
+        world.run_until("the loss", |world| receiver(world).report().lost_messages == 5)?;
+        (6..=7).try_for_each(|seq| submit(world, seq, 3))?;
+
+        world.sites[0] = first;
+        for _ in 0..2 {
+            world.start_sender(0).unwrap();
+            world.run_for(2 * PATIENCE)?;
+            assert_eq!(Vec::from_iter(receiver(world).report().lost.iter()), [Span::new(5, 5)]);
+            assert_eq!(Vec::from_iter(sender_report(world).missing.iter()), [Span::new(5, 5)]);
+        }
+        assert!((1..=4).all(|position| read(world, position, false).is_ok_and(|it| it > 0)));
+    }
+    Ok(())
+}
+
 /// The first sender is slowly refilling an empty receiver. The second has an old folder, and is paused after `before`.
 fn world_in_a_refill(before: fn(&mut World) -> Outcome) -> Result<World, Violation> {
     let mut world = world()?;

@@ -1,0 +1,25 @@
+# W6: going back to the first sender deleted the last copy of saved messages
+
+**Found by** a tester of operations.
+
+## How it showed
+
+A sender was killed under load. A standby on an empty folder took over, and so called the first one's last batches saved. The receiver's disk went before the standby was refilled.
+The operator went back to the first machine, as the guide says. It refilled most of the loss, and deleted its own tail: 15,196 saved messages were then on no disk.
+So it went with a sender that had started once without its data disk.
+
+## Cause
+
+A sender that adopts the receiver's checkpoint cut all after its own saved mark, unless that led to the receiver's. It counted on the receiver to give those positions back.
+
+## Fix
+
+The checkpoint's seams say which life wrote each position, and a life writes one chain. So the sender keeps its batches as far as the same life wrote them in both, and ties them (`History::last_shared_with`).
+
+## Test
+
+`a_sender_that_comes_back_keeps_the_last_copy_of_what_its_successor_has_saved` in `recovery/standbys.rs` failed without the fix. It also has a dead branch behind those batches, which must go. The finder's two cases pass.
+
+## Cost
+
+None. Less has to be refilled.
