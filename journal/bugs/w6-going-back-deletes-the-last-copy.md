@@ -15,11 +15,13 @@ A sender that adopts the receiver's checkpoint cut all after its own saved mark,
 ## Fix
 
 The checkpoint's seams say which life wrote each position, and a life writes one chain. So the sender keeps its batches as far as the same life wrote them in both, and ties them (`History::last_shared_with`).
+Beyond damage in its own log it cannot tell whose they are. Those stay on the disk, hidden, until a refill of the batch after them ties them. The receiver asks for them again in the next session.
 
 ## Test
 
-`a_sender_that_comes_back_keeps_the_last_copy_of_what_its_successor_has_saved` in `recovery/standbys.rs` failed without the fix. It also has a dead branch behind those batches, which must go. The finder's two cases pass.
+`a_sender_that_comes_back_keeps_the_last_copy_of_what_its_successor_has_saved` in `recovery/standbys.rs` failed without the fix. It also has a dead branch behind those batches, which must go.
+`so_it_does_beyond_damage_in_its_own_log` failed with only the first part. The finder's two cases pass.
 
 ## Cost
 
-None. Less has to be refilled.
+Dead batches beyond damage take room until they are pruned. True ones there stay hidden, and count as lost, if the successor's first batch is lost too.

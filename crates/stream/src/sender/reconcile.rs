@@ -121,6 +121,13 @@ impl<'a> History<'a> {
         chain(self.batches, start).filter(is_shared).last().map(|batch| batch.end)
     }
 
+    /// The end of the last batch that lies beyond damage, and not beyond `far`. The damage may have taken a seam, so
+    /// only the marks of a refill can tell whose those batches are.
+    pub fn last_unjudged(&self, far: Mark) -> Option<Mark> {
+        let chained = self.end_from(self.saved?.mark);
+        self.batches.iter().map(|batch| batch.end).rfind(|end| (chained + 1..=far.position).contains(&end.position))
+    }
+
     /// The end of the last batch that begins at or before the mark at `position`.
     pub fn mark_near(self, position: u64) -> Option<Mark> {
         self.batches.iter().rfind(|batch| batch.before.position <= position).map(|batch| batch.end)

@@ -480,50 +480,78 @@ fn a_fenced_sender_takes_the_stream_back_for_any_part_of_a_loss_and_for_nothing_
     Ok(())
 }
 
-/// It never had a receipt for its last batches, which a standby has since called saved. A dead branch may follow them.
 #[test]
 fn a_sender_that_comes_back_keeps_the_last_copy_of_what_its_successor_has_saved() -> Outcome {
-    for has_dead_branch in [false, true] {
-        let world = &mut World::new(1, settings(), 0);
-        world.followers.clear();
-        world.twins.guests = vec!["p"];
-        let submit = |world: &mut World, seq: u64, fill: u8| {
-            assert_eq!(sender(world).handle_submit("p", seq, &[[fill; 700]]), None);
-            world.run_for(A_WHILE)
-        };
-        world.run_until("two copies", |world| world.is_healthy())?;
-        world.back.weather.is_blocked = true;
-        (1..=4).try_for_each(|seq| submit(world, seq, 1))?;
-        world.forward.weather.is_blocked = true;
-        (5..=6).filter(|_| has_dead_branch).try_for_each(|seq| submit(world, seq, 2))?;
-        world.add_site(SimDisk::default());
-        let first = world.sites.remove(0);
-        for channel in [&mut world.forward, &mut world.back] {
-            channel.flush();
-            channel.weather.is_blocked = false;
-        }
-
-        world.start_sender(0).unwrap();
-        world.run_until("two copies", |world| world.is_healthy())?;
-        submit(world, 5, 3)?;
-        for disk in [&world.sites[0].host.disk, &world.receiver.disk] {
-            let is_segment = |name: &&String| name.ends_with(".log") || name.ends_with(".open");
-            disk.list().unwrap().iter().filter(is_segment).for_each(|name| disk.remove(name).unwrap());
-        }
-        world.start_sender(0).and(world.start_receiver()).unwrap();
-        world.run_until("the loss", |world| receiver(world).report().lost_messages == 5)?;
-        (6..=7).try_for_each(|seq| submit(world, seq, 3))?;
-
-        world.sites[0] = first;
+    for dead in [0, 2] {
+        let (world, first) = &mut world_with_a_loss_that_a_dead_sender_can_mend(dead, 5)?;
+        std::mem::swap(&mut world.sites[0], first);
         for _ in 0..2 {
             world.start_sender(0).unwrap();
             world.run_for(2 * PATIENCE)?;
-            assert_eq!(Vec::from_iter(receiver(world).report().lost.iter()), [Span::new(5, 5)]);
-            assert_eq!(Vec::from_iter(sender_report(world).missing.iter()), [Span::new(5, 5)]);
+            assert_lost_only(world, 5);
         }
-        assert!((1..=4).all(|position| read(world, position, false).is_ok_and(|it| it > 0)));
     }
     Ok(())
+}
+
+/// They are tied once its successor's first batch has been refilled, and the next session asks for them again.
+#[test]
+fn so_it_does_beyond_damage_in_its_own_log() -> Outcome {
+    for dead in [0, 2] {
+        let (world, first) = &mut world_with_a_loss_that_a_dead_sender_can_mend(dead, 4)?;
+        let (name, offset) = super::damage::find_text(&first.host.disk, b"first 2");
+        first.host.disk.flip_bit(&name, 8 * offset);
+        std::mem::swap(&mut world.sites[0], first);
+        for _ in 0..2 {
+            world.start_sender(0).unwrap();
+            world.run_for(2 * PATIENCE)?;
+        }
+        assert_lost_only(world, 2);
+    }
+    Ok(())
+}
+
+/// That sender had no receipt for its four messages, and wrote `dead` more that never arrived. A standby has called the
+/// four saved and added three, and both ends have lost the first `lost`.
+fn world_with_a_loss_that_a_dead_sender_can_mend(dead: u64, lost: u64) -> Result<(World, Site), Violation> {
+    let mut world = World::new(1, settings(), 0);
+    world.followers.clear();
+    world.twins.guests = vec!["p"];
+    let submit = |world: &mut World, word: &str, seq: u64| {
+        assert_eq!(sender(world).handle_submit("p", seq, &[format!("{word} {seq:<700}")]), None);
+        world.run_for(A_WHILE)
+    };
+    world.run_until("two copies", |world| world.is_healthy())?;
+    world.back.weather.is_blocked = true;
+    (1..=4).try_for_each(|seq| submit(&mut world, "first", seq))?;
+    world.forward.weather.is_blocked = true;
+    (5..5 + dead).try_for_each(|seq| submit(&mut world, "dead", seq))?;
+    world.add_site(SimDisk::default());
+    let first = world.sites.remove(0);
+    for channel in [&mut world.forward, &mut world.back] {
+        channel.flush();
+        channel.weather.is_blocked = false;
+    }
+
+    world.start_sender(0).unwrap();
+    world.run_until("two copies", |world| world.is_healthy())?;
+    (5..=lost).try_for_each(|seq| submit(&mut world, "later", seq))?;
+    world.run_for(A_WHILE)?;
+    for disk in [&world.sites[0].host.disk, &world.receiver.disk] {
+        let is_segment = |name: &&String| name.ends_with(".log") || name.ends_with(".open");
+        disk.list().unwrap().iter().filter(is_segment).for_each(|name| disk.remove(name).unwrap());
+    }
+    world.start_sender(0).and(world.start_receiver()).unwrap();
+    world.run_until("the loss", |world| receiver(world).report().lost_messages == lost)?;
+    (lost + 1..=7).try_for_each(|seq| submit(&mut world, "later", seq))?;
+    Ok((world, first))
+}
+
+#[track_caller]
+fn assert_lost_only(world: &mut World, lost: u64) {
+    assert_eq!(Vec::from_iter(receiver(world).report().lost.iter()), [Span::new(lost, lost)]);
+    assert_eq!(Vec::from_iter(sender_report(world).missing.iter()), [Span::new(lost, lost)]);
+    assert!((1..=7).filter(|&it| it != lost).all(|position| read(world, position, false).is_ok_and(|it| it > 0)));
 }
 
 /// The first sender is slowly refilling an empty receiver. The second has an old folder, and is paused after `before`.
