@@ -459,3 +459,4 @@ None of these had been listed. They were judged by reading, and not run.
 | test | change | verdict |
 |---|---|---|
 | `test_nothing_that_an_exception_can_break...` | It runs in a process of its own, and forces a collection | It was [wrong](bugs/t1-collected-calls.md), and was changed after it had failed. The same calls and the same demand |
+| `nor_does_it_beside_one_that_is_slow_to_claim` | It was expected to fail, and looked at the status after a pause of 6 s. It now reads and confirms through a pause of a minute | The readers are [mended](bugs/n17-old-sender-fences-the-only-copy.md). Its demand on the status is kept, and still expected to fail, as `nor_does_the_receivers_status_show_its_stop` |

@@ -83,5 +83,18 @@ Readers are told of the loss until the fenced sender is heard, and producers mus
 
 **Attacked.** A tester of the fixes had a fenced machine of an abandoned history lift its fence, since it compares only positions. Its handshake stops, but the receiver passed that on and ended its readers.
 A receiver that has been serving now keeps a newcomer's stop to itself for 2 s, and for as long as its last sender is waiting (`a_stray_sender_of_an_abandoned_history_ends_no_reads...`, which failed before).
-**Open:** on a path with a longer round trip that is too short, and a second tester showed it without the fast router (4 of 4). `nor_does_it_beside_one_that_is_slow_to_claim` is expected to fail. Such a machine still holds the stream up for 5 s at each of its starts, as any stray one does.
+On a path with a longer round trip that was too short, and a second tester showed it without the fast router (4 of 4). Such a machine still holds the stream up for 5 s at each of its starts, as any stray one does.
 A sender whose program had been replaced could not start again, and now runs the one that it has. No test shows that.
+
+## Sequel: readers are never told of a stray's stop
+
+**Cause.** The receiver went by time alone. But a claim has the generation of its machine's anchor, and that shows whether another machine has served since.
+
+**Fix.** If one has served this life of the receiver, its readers go on for as long as the stray holds the session, as in any outage of the sender. A stop of the machine that served last ends them as before.
+
+**Test.** `nor_does_it_beside_one_that_is_slow_to_claim` in `recovery/histories.rs`, now with a pause of a minute, failed without the fix. In the tester's case the reader goes on.
+
+**Cost.** If the last sender is dead, and its successor has a new or old anchor and stops, the running receiver's readers wait and get no error. Both statuses and the producers are told.
+
+**Open.** The receiver's status still says *stopped* after 2 s, until the current sender is heard (10 s in that case): `nor_does_the_receivers_status_show_its_stop` is expected to fail.
+No wait can mend that, since a slow sender is like a dead one, and beside a dead one the status must show the stop (P30). A stray with a copy of the current anchor, or with another stream's folder, still ends readers after the 2 s.

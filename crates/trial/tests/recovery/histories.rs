@@ -40,16 +40,41 @@ fn a_stray_sender_of_an_abandoned_history_ends_no_reads_beside_the_current_one()
     world.run_until("a stop", |world| receiver(world).report().stop.is_some())
 }
 
-/// Known issue. The current sender is slow to be heard again, as it is without the fast router.
+/// As the current sender is without the fast router.
 #[test]
-#[should_panic(expected = "readers are sent away")]
-fn nor_does_it_beside_one_that_is_slow_to_claim() {
-    let (world, [backup, _]) = &mut world_after_a_rollback(20, 100, None).unwrap();
-    world.add_site(backup.snapshot());
-    world.start_sender(1).unwrap();
-    world.sites[0].host.paused_until = world.now + 2 * A_WHILE;
+fn nor_does_it_beside_one_that_is_slow_to_claim() -> Outcome {
+    let world = &mut world_with_a_stray_beside_a_slow_sender()?;
+    let end = world.now + 30 * A_WHILE;
+    world.run_until("the time to pass", |world| {
+        assert!(read(world, 1, false).is_ok() && receiver(world).check_running().is_ok(), "readers are sent away");
+        world.now >= end
+    })?;
+    assert_eq!((sender_report(world).state, receiver(world).report().state), (State::Running, State::Running));
+    Ok(())
+}
+
+/// Known issue. Until the current sender is heard, it is just like one that is dead, and then the stop must be shown.
+#[test]
+#[should_panic(expected = "the status shows a stop")]
+fn nor_does_the_receivers_status_show_its_stop() {
+    let world = &mut world_with_a_stray_beside_a_slow_sender().unwrap();
     world.run_for(A_WHILE).unwrap();
-    assert_eq!(receiver(world).report().stop, None, "readers are sent away");
+    assert_eq!(receiver(world).report().stop, None, "the status shows a stop");
+}
+
+#[test]
+fn the_stop_of_the_machine_that_served_last_does_end_reads() -> Outcome {
+    let (world, [backup, _]) = &mut world_after_a_rollback(20, 100, None)?;
+    restart_sender_on(world, backup.snapshot());
+    world.run_until("a stop", |world| matches!(read(world, 1, false), Err(ReadError::Stopped(_))))
+}
+
+fn world_with_a_stray_beside_a_slow_sender() -> Result<World, Violation> {
+    let (mut world, [backup, _]) = world_after_a_rollback(20, 100, None)?;
+    world.add_site(backup);
+    world.start_sender(1).unwrap();
+    world.sites[0].host.paused_until = world.now + 20 * A_WHILE;
+    Ok(world)
 }
 
 /// Only the last agreement shows which folder is the later, as with those of an earlier version.
