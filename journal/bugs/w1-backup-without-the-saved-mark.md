@@ -31,4 +31,4 @@ A machine that has missed a rollback which was chosen elsewhere stops even on an
 
 **Attacked.** Both of the finder's cases now stop. Six storms of 1,207 steps with restores, overrules and changes of version gave no silent wrong answer. The stated cost showed, and emptying the anchor cured it. N11's own cases were not aimed at.
 
-**Attacked.** In 95 rounds the sender's folder went back, with its anchor old or gone and with or without a dead branch, beside an old or empty receiver whose anchor was intact. The stream stopped each time, and went on after an overrule or the return of the receiver's folder. After such an overrule `rolled_back` was empty.
+**Attacked.** In 95 rounds the sender's folder went back, with its anchor old or gone and with or without a dead branch, beside an old or empty receiver whose anchor was intact. The stream stopped each time, and went on after an overrule or the return of the receiver's folder. After such an overrule `rolled_back` was empty, which is [mended](w14-saved-called-unsaved.md#sequel-a-rollback-that-only-the-receivers-anchor-knows-of).

@@ -21,3 +21,13 @@ If both folders are old, or the anchor's saved mark lies among them, it names th
 One more field in the status.
 
 **Attacked.** The tester's cases pass. In storms of restores and overrules with real processes, no saved position was called unsaved, and `rolled_back` came only after both folders had gone back. A sender on a new machine names nothing.
+
+## Sequel: a rollback that only the receiver's anchor knows of
+
+**Found by** a tester of [another fix](w1-backup-without-the-saved-mark.md). If the sender's anchor had gone back with its folder, or was new, `rolled_back` was empty, and no alert was raised.
+
+**Cause.** The sender named only what its own anchor had seen written.
+
+**Fix.** In a rollback it also names what the receiver's anchor has seen output, if that is the later.
+
+**Test.** `they_are_named_also_if_the_senders_anchor_has_gone_back_or_is_new` in `recovery/standbys.rs` failed without the fix. It costs nothing.

@@ -209,6 +209,31 @@ fn a_receiver_in_doubt_starts_with_its_quota_used_up() -> Outcome {
     drain(world)
 }
 
+/// Why the next is open. If the sender's folder had been lost just before the receiver wrote, the three disks that are left
+/// would be the very same, and the stream would have to go on by itself.
+#[test]
+fn output_without_a_receipt_leaves_no_trace_in_the_senders_anchor() -> Outcome {
+    let world = &mut world()?;
+    let files = |disk: &SimDisk| Vec::from_iter(disk.list().unwrap().into_iter().map(|it| (content(disk, &it), it)));
+    let saved = world.checker.output();
+    (world.forward.weather.is_blocked, world.back.weather.is_blocked) = (true, true);
+    offer(world, 20)?;
+    world.run_for(A_WHILE)?;
+    let before = files(&world.sites[0].host.anchor);
+    let receiver = Host { anchor: world.receiver.anchor.snapshot(), ..Host::new(world.receiver.disk.snapshot()) };
+    assert_eq!(world.checker.output(), saved);
+    world.forward.weather.is_blocked = false;
+    world.run_for(A_WHILE)?;
+    assert!(world.checker.output() > saved && files(&world.sites[0].host.anchor) == before);
+
+    let emptied = Host { anchor: world.sites[0].host.anchor.snapshot(), ..Host::new(SimDisk::default()) };
+    let world = &mut World::new(2, settings(), 0);
+    (world.sites[0].host, world.receiver) = (emptied, receiver);
+    world.followers.clear();
+    world.start_sender(0).and(world.start_receiver()).unwrap();
+    world.run_until("two copies", |world| world.is_healthy())
+}
+
 /// Known issue. Its receipts never arrived, so the sender's anchor holds it to no more than it has.
 #[test]
 #[should_panic(expected = "a position that was read was given to another message")]

@@ -790,6 +790,38 @@ fn saved_messages_that_go_in_a_rollback_are_not_called_unsaved() -> Outcome {
     Ok(())
 }
 
+/// Only the receiver's anchor knows of them.
+#[test]
+fn they_are_named_also_if_the_senders_anchor_has_gone_back_or_is_new() -> Outcome {
+    for (has_anchor, is_receiver_empty) in [(true, true), (true, false), (false, true), (false, false)] {
+        let world = &mut world()?;
+        let (host, first) = (&world.sites[0].host, world.checker.output() + 1);
+        let anchor = if has_anchor { host.anchor.snapshot() } else { SimDisk::default() };
+        let senders = Host { anchor, ..Host::new(host.disk.snapshot()) };
+        let disk = if is_receiver_empty { SimDisk::default() } else { world.receiver.disk.snapshot() };
+        save_unheard(world)?;
+        let (receivers, last) =
+            (Host { anchor: world.receiver.anchor.clone(), ..Host::new(disk) }, world.checker.output());
+
+        let world = &mut World::new(2, settings(), 0);
+        world.followers.clear();
+        (world.sites[0].host, world.receiver) = (senders, receivers);
+        world.start_sender(0).and(world.start_receiver()).unwrap();
+        // Otherwise they are a matching pair.
+        if is_receiver_empty || !has_anchor {
+            assert_eq!(await_stop(world)?, Stop::Outdated);
+            let Host { disk, anchor, .. } = &world.sites[0].host;
+            overrule(Arc::new(disk.clone()), Arc::new(anchor.clone())).unwrap();
+            world.start_sender(0).unwrap();
+        }
+        world.run_until("two copies", |world| world.is_healthy())?;
+        let Report { unsaved_lost, rolled_back, .. } = sender_report(world);
+        assert!(unsaved_lost.is_empty(), "they were saved");
+        assert_eq!(Vec::from_iter(rolled_back.iter()), [Span::new(first, last)]);
+    }
+    Ok(())
+}
+
 /// Neither is fenced, since each may have what the other lacks.
 #[test]
 fn two_receivers_that_have_both_lost_messages_do_not_take_turns_for_ever() -> Outcome {
