@@ -3,6 +3,7 @@
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
+use crate::log::or_if_gone;
 use crate::register::{FRAME_BYTES, decode, encode};
 use crate::{Disk, File, is_full, salvage};
 
@@ -48,7 +49,7 @@ impl Archive {
             let Some(value) = first.as_ref().or(second.as_ref()) else { break };
             if first != second {
                 if !std::mem::replace(&mut is_renewed, true) {
-                    archive.copies.renew_bad()?;
+                    archive.copies.renew_bad(&files)?;
                 }
                 // The copy that has it may not be synced, so that one is written again too.
                 match archive.write_at(archive.end, &encode(value)) {
@@ -115,8 +116,8 @@ impl Archive {
     }
 
     fn write_at(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        for name in self.copies.names.iter() {
-            salvage::overwrite(&*self.copies.disk, name, offset, bytes)?;
+        for (copy, name) in self.copies.names.iter().enumerate() {
+            salvage::overwrite(&*self.copies.disk, name, offset, bytes, || self.copies.renew(copy))?;
             if !self.names_synced {
                 self.copies.disk.sync()?;
             }
@@ -147,8 +148,29 @@ impl Copies {
         Ok([first?, second?])
     }
 
-    fn renew_bad(&self) -> io::Result<()> {
-        self.names.iter().try_for_each(|name| salvage::renew_if_bad(&*self.disk, name))
+    /// `files` are as the start has opened them. It writes all of one that it could not.
+    fn renew_bad(&self, files: &[Option<Box<dyn File>>; 2]) -> io::Result<()> {
+        for (copy, name) in self.names.iter().enumerate() {
+            if salvage::is_bad(&*self.disk, name)? {
+                if files[copy].is_some() { self.renew(copy) } else { self.disk.remove(name) }?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes each sector that cannot be read from the other copy. It fails if that cannot be read there either.
+    fn renew(&self, copy: usize) -> io::Result<()> {
+        let old = self.disk.open(&self.names[copy])?;
+        let read_other = |offset, sector: &mut [u8]| {
+            or_if_gone(self.disk.open(&self.names[1 - copy]).and_then(|other| other.read_at(offset, sector)), 0)
+        };
+        salvage::replace(&*self.disk, &self.names[copy], |new| {
+            let mut sector = vec![0; old.sector_bytes()];
+            (0..old.size()?).step_by(sector.len()).try_for_each(|offset| {
+                let bytes = old.read_at(offset, &mut sector).or_else(|_| read_other(offset, &mut sector))?;
+                new.write_at(offset, &sector[..bytes])
+            })
+        })
     }
 
     fn damaged(&self) -> io::Error {

@@ -36,14 +36,18 @@ impl Folder {
         self.handle.read().unwrap_or_else(PoisonError::into_inner)
     }
 
-    fn make_again_if_removed(&self) -> io::Result<()> {
+    /// Files are opened by path, so the lock and the syncs must follow whatever folder is there now.
+    fn follow_path(&self) -> io::Result<()> {
         // Not every file system says in the handle's count of links that it has been removed.
-        let is_there = |handle: &fs::File| {
-            handle.metadata().and_then(|held| Ok(held.ino() == fs::metadata(&self.path)?.ino())).unwrap_or(false)
+        let identity = |folder: fs::Metadata| (folder.dev(), folder.ino());
+        let is_stale = |handle: &fs::File| match (handle.metadata(), fs::metadata(&self.path)) {
+            (Ok(held), Ok(present)) => identity(held) != identity(present),
+            (Err(_), Ok(_)) => true,
+            (_, Err(_)) => self.is_made_again,
         };
-        if self.is_made_again && !is_there(&self.handle()) {
+        if is_stale(&self.handle()) {
             let mut handle = self.handle.write().unwrap_or_else(PoisonError::into_inner);
-            if !is_there(&handle) {
+            if is_stale(&handle) {
                 *handle = take(&self.path)?;
             }
         }
@@ -103,7 +107,7 @@ impl Disk for Folder {
     }
 
     fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
-        self.make_again_if_removed()?;
+        self.follow_path()?;
         self.open_file(name, true)
     }
 
@@ -131,6 +135,7 @@ impl Disk for Folder {
     }
 
     fn sync(&self) -> io::Result<()> {
+        self.follow_path()?;
         self.handle().sync_all()
     }
 
@@ -243,6 +248,16 @@ mod tests {
         fs::remove_dir(&path).unwrap();
         folder.create("file").and_then(|_| folder.sync()).unwrap();
         assert_eq!(Folder::lock(&path).err().unwrap().kind(), ErrorKind::ResourceBusy);
+    }
+
+    #[test]
+    fn a_folder_that_takes_the_place_of_ours_is_locked_before_it_is_synced() {
+        let scratch = tempfile::tempdir().unwrap();
+        let path = scratch.path().join("data");
+        let folder = Folder::lock(&path).unwrap();
+        fs::rename(&path, scratch.path().join("hidden")).and_then(|()| fs::create_dir(&path)).unwrap();
+        folder.sync().unwrap();
+        assert_eq!(Folder::lock(&path).err().map(|error| error.kind()), Some(ErrorKind::ResourceBusy));
     }
 
     #[test]

@@ -19,6 +19,8 @@ pub struct Register {
     /// The copy to write first: the one that may not be safely on disk.
     first: usize,
     names_synced: bool,
+    /// Where the last value that was stored whole has its checksum, and what that is.
+    last_checksum: Option<(u64, [u8; 4])>,
 }
 
 enum Found {
@@ -38,10 +40,10 @@ impl Register {
             [_, Found::Absent] => (0, None),
             _ => return Err(io::Error::new(ErrorKind::InvalidData, format!("both copies of {name} are damaged"))),
         };
-        let mut register = Register { disk, copies, first, names_synced: false };
+        let mut register = Register { disk, copies, first, names_synced: false, last_checksum: None };
         if let Some(value) = &value {
             // What was read may be unsynced, and the other copy may be damaged or old.
-            register.renew_bad_copies()?;
+            register.renew_bad_copies(value)?;
             match register.store(value) {
                 // The copy that was read is synced, and the next store begins with the other. That one must stay torn,
                 // or a power cut could bring its old value back.
@@ -70,19 +72,18 @@ impl Register {
             self.first = 1 - self.first;
         }
         self.names_synced = true;
+        self.last_checksum = bytes.split_last_chunk().map(|(before, &checksum)| (before.len() as u64, checksum));
         Ok(())
     }
 
     /// Stores `value`, the last one, again if a copy is damaged or gone.
     pub fn mend(&mut self, value: &[u8]) -> io::Result<()> {
-        for copy in 0..2 {
-            if !matches!(read(self.disk.open_uncached(&self.copies[copy]))?, Found::Intact(_)) {
-                (self.first, self.names_synced) = (copy, false);
-                self.renew_bad_copies()?;
-                return self.store(value);
-            }
-        }
-        Ok(())
+        self.find_damaged()?.map_or(Ok(()), |copy| self.store_again(copy, value))
+    }
+
+    /// Stores `value`, the last one, again whatever the copies hold.
+    pub fn put_back(&mut self, value: &[u8]) -> io::Result<()> {
+        self.store_again(self.find_damaged()?.unwrap_or(0), value)
     }
 
     /// Far cheaper than [`Register::mend`].
@@ -90,8 +91,41 @@ impl Register {
         self.copies.iter().any(|name| self.disk.open(name).is_err_and(|error| error.kind() == ErrorKind::NotFound))
     }
 
-    fn renew_bad_copies(&self) -> io::Result<()> {
-        self.copies.iter().try_for_each(|name| salvage::renew_if_bad(&*self.disk, name))
+    /// Whether a copy is not of the last store. It reads only the checksums.
+    pub fn is_replaced(&self) -> bool {
+        let Some((offset, checksum)) = self.last_checksum else { return false };
+        self.copies.iter().any(|name| {
+            let mut found = [0; 4];
+            self.disk.open(name).and_then(|file| file.read_at(offset, &mut found)).is_ok() && found != checksum
+        })
+    }
+
+    fn find_damaged(&self) -> io::Result<Option<usize>> {
+        for (copy, name) in self.copies.iter().enumerate() {
+            if !matches!(read(self.disk.open_uncached(name))?, Found::Intact(_)) {
+                return Ok(Some(copy));
+            }
+        }
+        Ok(None)
+    }
+
+    fn store_again(&mut self, first: usize, value: &[u8]) -> io::Result<()> {
+        (self.first, self.names_synced) = (first, false);
+        self.renew_bad_copies(value)?;
+        self.store(value)
+    }
+
+    fn renew_bad_copies(&self, value: &[u8]) -> io::Result<()> {
+        for name in &self.copies {
+            if salvage::is_bad(&*self.disk, name)? {
+                self.renew(name, &encode(value))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn renew(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        salvage::replace(&*self.disk, name, |new| new.write_at(0, bytes))
     }
 
     /// A backup can catch each copy in a write of its own. So the second is put in place whole, if it is new, or if there is
@@ -100,7 +134,7 @@ impl Register {
         if self.disk.open(&self.copies[1]).is_ok_and(|file| bytes.len() <= file.sector_bytes()) {
             return Ok(false);
         }
-        match salvage::replace(&*self.disk, &self.copies[1], |new| new.write_at(0, bytes)) {
+        match self.renew(&self.copies[1], bytes) {
             // Only a copy that exists takes less room in place. A torn new one would say that a value had been stored.
             Err(error) if is_full(&error) && self.disk.open(&self.copies[1]).is_ok() => Ok(false),
             replaced => replaced.map(|()| true),
@@ -108,7 +142,7 @@ impl Register {
     }
 
     fn write(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
-        salvage::overwrite(&*self.disk, name, 0, bytes)?;
+        salvage::overwrite(&*self.disk, name, 0, bytes, || self.renew(name, bytes))?;
         // No checksum would cover the rest of a longer value.
         let file = self.disk.open(name)?;
         if file.size()? > bytes.len() as u64 {

@@ -52,31 +52,33 @@ pub(crate) fn read(file: &dyn File, offset: u64, buffer: &mut [u8]) -> io::Resul
     Ok(Salvaged { bytes: (end - offset) as usize, bad_until })
 }
 
-/// Moves a file that has a bad sector onto good ones. A write cannot mend it in place, since the kernel has to read
-/// a page in order to change part of it. Call this only once the content is known from elsewhere: the fault may pass.
-pub(crate) fn renew_if_bad(disk: &dyn Disk, name: &str) -> io::Result<()> {
+/// Whether the device fails to read some of it. A write cannot mend that in place, since the kernel has to read a page
+/// in order to change part of it. The fault may pass, so such a file is replaced only by what is known from elsewhere.
+pub(crate) fn is_bad(disk: &dyn Disk, name: &str) -> io::Result<bool> {
     let file = match disk.open_uncached(name) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
-        Err(error) if is_damage(&error) => return disk.remove(name),
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(false),
+        Err(error) if is_damage(&error) => return Ok(true),
         opened => opened?,
     };
     let mut buffer = vec![0; file.size()?.min(COPY_BYTES as u64) as usize];
     for offset in (0..file.size()?).step_by(COPY_BYTES) {
         if read(&*file, offset, &mut buffer)?.bad_until.is_some() {
-            return renew(disk, name);
+            return Ok(true);
         }
     }
-    Ok(())
+    Ok(false)
 }
 
-/// Writes and syncs, in a new file if the old one is damaged there.
-pub(crate) fn overwrite(disk: &dyn Disk, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+/// Writes and syncs. If the file is damaged there, `renew` puts another in its place first.
+pub(crate) fn overwrite(
+    disk: &dyn Disk,
+    name: &str,
+    offset: u64,
+    bytes: &[u8],
+    renew: impl FnOnce() -> io::Result<()>,
+) -> io::Result<()> {
     let write = || disk.create(name).and_then(|file| file.write_at(offset, bytes).and_then(|()| file.sync()));
-    write().or_else(|error| if is_damage(&error) { renew(disk, name).and_then(|()| write()) } else { Err(error) })
-}
-
-fn renew(disk: &dyn Disk, name: &str) -> io::Result<()> {
-    copy_to(&*disk.open(name)?, disk, name)
+    write().or_else(|error| if is_damage(&error) { renew().and_then(|()| write()) } else { Err(error) })
 }
 
 pub(crate) fn copy_to(old: &dyn File, disk: &dyn Disk, name: &str) -> io::Result<()> {

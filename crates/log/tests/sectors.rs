@@ -92,6 +92,42 @@ fn a_register_that_cannot_be_read_at_all_is_left_as_it_is() {
 }
 
 #[test]
+fn read_errors_that_pass_and_a_kill_at_any_step_of_the_mending_leave_a_register() {
+    for steps in 0..30 {
+        let disk = SimDisk::default();
+        let open = || Register::open(Arc::new(disk.clone()), "value").unwrap();
+        let mut register = open().0;
+        register.store(b"x").unwrap();
+        ["value.0", "value.1"].into_iter().for_each(|copy| spoil(&disk, copy, 0));
+        disk.crash_after(Some(steps));
+        register.mend(b"x").ok();
+        disk.crash_after(None);
+        disk.heal_sectors();
+        assert_eq!(open().1.unwrap(), b"x");
+    }
+}
+
+#[test]
+fn read_errors_that_pass_during_a_start_leave_an_archive() {
+    let disk = SimDisk::default();
+    let count = || {
+        let mut count = 0;
+        Archive::open(Arc::new(disk.clone()), "list", |_, _| {
+            count += 1;
+            Ok(())
+        })
+        .map(|archive| (archive, count))
+    };
+    count().unwrap().0.append(&vec![vec![7; 50]; 5]).unwrap();
+    for (copy, offset) in [("list.0", 0), ("list.0", 200), ("list.1", 200)] {
+        spoil(&disk, copy, offset);
+    }
+    assert!(count().is_err());
+    disk.heal_sectors();
+    assert_eq!(count().unwrap().1, 5);
+}
+
+#[test]
 fn an_archive_is_mended_from_its_other_copy() {
     let disk = SimDisk::default();
     let open = || {

@@ -116,8 +116,8 @@ impl Anchor {
         self.keep()
     }
 
-    pub fn put_back_generation_if_removed(&mut self) -> io::Result<()> {
-        self.folder.put_back_if_removed()
+    pub fn watch_generation(&mut self, has_agreed: bool) -> io::Result<()> {
+        self.folder.watch(has_agreed)
     }
 
     pub fn mend(&mut self) -> io::Result<()> {

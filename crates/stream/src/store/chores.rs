@@ -88,6 +88,7 @@ impl Chores {
         self.ages.advance(tend.now, needless, keep_age);
         tend.far_ages.iter().for_each(|far| self.ages.merge(far, needless, keep_age));
         let Retention { floors, confirmations, .. } = &tend.retention;
+        let has_agreed = tend.consent.is_some();
         let outcomes = [
             checkpointed,
             reserve.spend_on(|| self.memory.keep_pruning(floors.at_most(needless), confirmations.clone())),
@@ -95,7 +96,7 @@ impl Chores {
             self.prune(&tend, needless),
             store.watch_head(),
             store.watch_anchor(),
-            self.memory.put_back_if_removed().and(store.watch_registers()),
+            self.memory.watch(has_agreed).and(store.watch_registers(has_agreed)),
             self.ages.keep(),
             self.scrub(store),
             reserve.spend_on(|| self.memory.keep_alarms(&self.damaged(), &tend.retention)),

@@ -49,6 +49,16 @@ impl<T: BorshSerialize + BorshDeserialize> Kept<T> {
         if self.register.lacks_a_copy() { self.mend() } else { Ok(()) }
     }
 
+    /// Only an end that has agreed with the other knows better than whoever has put another value there.
+    pub fn watch(&mut self, has_agreed: bool) -> io::Result<()> {
+        match &self.value {
+            Some(value) if has_agreed && self.is_synced && self.register.is_replaced() => {
+                self.register.put_back(&encode(value))
+            }
+            _ => self.put_back_if_removed(),
+        }
+    }
+
     /// Writes only a change.
     pub fn update(&mut self, value: T) -> io::Result<()>
     where

@@ -88,10 +88,10 @@ impl Memory {
         [self.pruning.mend(), self.receivers_floor.mend(), self.alarms.mend()].into_iter().collect()
     }
 
-    pub fn put_back_if_removed(&mut self) -> io::Result<()> {
-        self.receivers_floor.put_back_if_removed()?;
-        self.pruning.put_back_if_removed()?;
-        self.alarms.put_back_if_removed()
+    pub fn watch(&mut self, has_agreed: bool) -> io::Result<()> {
+        self.receivers_floor.watch(has_agreed)?;
+        self.pruning.watch(has_agreed)?;
+        self.alarms.watch(has_agreed)
     }
 
     fn keep(&mut self, floors: Floors, confirmations: BTreeMap<String, u64>) -> io::Result<()> {

@@ -108,8 +108,8 @@ impl Ties {
         self.through.clone()
     }
 
-    pub fn put_back_if_removed(&mut self) -> io::Result<()> {
-        self.kept.put_back_if_removed()
+    pub fn watch(&mut self, has_agreed: bool) -> io::Result<()> {
+        self.kept.watch(has_agreed)
     }
 
     pub fn mend(&mut self) -> io::Result<()> {

@@ -43,6 +43,49 @@ fn a_folder_that_is_emptied_under_a_running_end_is_whole_once_it_is_called_so() 
     Ok(())
 }
 
+fn put_back(backup: &SimDisk, disk: &SimDisk) {
+    backup.list().unwrap().iter().for_each(|name| scree_trial::copy_file(backup, disk, name).unwrap());
+}
+
+#[test]
+fn a_folder_that_goes_back_under_a_running_end_is_whole_once_it_is_called_so() -> Outcome {
+    for end in 0..2 {
+        let world = &mut world()?;
+        let disk = [&world.sites[0].host.disk, &world.receiver.disk][end].clone();
+        let backup = disk.snapshot();
+        let lose_other_disk =
+            |world: &mut World| [restart_receiver_on, restart_sender_on][end](world, SimDisk::default());
+        lose_other_disk(world);
+        offer(world, 200)?;
+        drain(world)?;
+        put_back(&backup, &disk);
+        drain(world)?;
+        lose_other_disk(world);
+        if end == 0 { world.start_sender(0) } else { world.start_receiver() }.unwrap();
+        drain(world)?;
+        read_again(world, false)?;
+    }
+    Ok(())
+}
+
+/// An end that waits or has stopped knows no better than the operator.
+#[test]
+fn a_later_folder_that_is_copied_under_a_stopped_end_is_left_as_it_is() -> Outcome {
+    let world = &mut world()?;
+    let old = world.sites[0].host.disk.snapshot();
+    restart_receiver_on(world, SimDisk::default());
+    offer(world, 200)?;
+    drain(world)?;
+    let current = world.sites[0].host.disk.snapshot();
+    restart_receiver_on(world, SimDisk::default());
+    restart_sender_on(world, old.clone());
+    await_stop(world)?;
+    put_back(&current, &old);
+    world.run_for(A_WHILE)?;
+    assert_eq!(content(&old, "checkpoint.0"), content(&current, "checkpoint.0"));
+    Ok(())
+}
+
 /// All is refilled, or turns out to be intact. A disk that is sized for one log has no room for two.
 #[test]
 fn read_errors_everywhere_do_not_double_the_log() -> Outcome {

@@ -1,0 +1,23 @@
+# S4, sequel: read errors that passed, and a kill, left both copies of a small file zeroed
+
+**Found by** the check of the promises.
+
+## How it showed
+
+One end's reads failed for a while, and it was killed. It then never started, for "both copies of checkpoint are damaged", although no byte of its disk was bad. The remedy that it named would have lost messages that only this disk had.
+
+## Cause
+
+A file with a bad sector was moved onto good ones by a copy, with zeros for what could not be read. Both copies of a register were moved before either was written again. The list of exclusions had the same fault, without a kill.
+
+## Fix
+
+A register's copy is replaced by its known value, in one step. A copy of the exclusions takes each bad sector from the other, and is left as it is if that cannot be read either.
+
+## Test
+
+`read_errors_that_pass_and_a_kill_at_any_step...` and `read_errors_that_pass_during_a_start_leave_an_archive` in `crates/log/tests/sectors.rs`. Both failed without the fix.
+
+## Cost
+
+None.
