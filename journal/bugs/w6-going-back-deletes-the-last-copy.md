@@ -24,4 +24,4 @@ Beyond damage in its own log it cannot tell whose they are. Those stay on the di
 
 ## Cost
 
-Dead batches beyond damage take room until they are pruned. True ones there stay hidden, and count as lost, if the successor's first batch is lost too.
+The second part counted on the ties, and so brought [their bug](w2-late-ties.md) to the sender, which is mended. Dead batches beyond damage take room until they are pruned. True ones there stay hidden, and count as lost, if the successor's first batch is lost too.

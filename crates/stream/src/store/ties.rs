@@ -1,8 +1,8 @@
 //! Which of the log's records are known to lead to a mark that the receiver has signed.
 //!
 //! A folder that is put together from the files of several times can hold a dead branch: batches that the stream went
-//! on without. Each start writes one chain, so a single position says how far its files are of the stream. That stays
-//! true in any copy of them. All else has to be tied by its marks before the checkpoint passes it, or is hidden.
+//! on without. Each start writes one chain, so a single position says how far its files are of the stream. Up to the
+//! checkpoint that is true in any copy. All else has to be tied by its marks before the checkpoint passes it, or is hidden.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -56,8 +56,9 @@ impl Ties {
         let as_found =
             |(&writer, spans): (&Writer, &Spans)| Some((writer, spans.iter().next_back()?.last.min(position)));
         let through = kept.get().cloned().unwrap_or_else(|| written.iter().filter_map(as_found).collect());
-        // Only a checkpoint says which stream they are to.
-        let through = if checkpoint.is_some() { through } else { BTreeMap::new() };
+        // Only a checkpoint says which stream they are to, and which history: a rollback may have gone on from there.
+        let through = through.into_iter().filter_map(|(writer, last)| Some((writer, last.min(checkpoint?.position))));
+        let through = through.collect();
         let mut ties = Ties { log: log.clone(), kept, through, loose: BTreeMap::new() };
         let branches = ties.read_loose(&written, position)?;
         ties.note_true(ties.tied_neighbours(&written)?);

@@ -35,14 +35,68 @@ fn a_backup_that_is_copied_over_a_refilled_folder_changes_no_position() -> Outco
 
 #[test]
 fn a_confirmation_beyond_a_rollback_releases_no_new_message() -> Outcome {
-    let (world, end) = &mut world_after_a_rollback(|name| name.starts_with("retention"))?;
+    let (world, end, _) = &mut world_after_a_rollback(|name| name.starts_with("retention"))?;
     assert_eq!(receiver(world).report().confirmed_through, Some(*end));
     Ok(())
 }
 
 #[test]
+fn nor_does_it_if_that_backup_is_restored_again() -> Outcome {
+    let (world, end, backup) = &mut world_after_a_rollback(|name| name.starts_with("retention"))?;
+    world.twins.guests = vec!["new"];
+    assert_eq!(sender(world).handle_submit("new", 1, &[b"x"; 400]), None);
+    world.run_for(A_WHILE)?;
+    restart_receiver_on(world, backup.snapshot());
+    world.run_until("the refill", |world| world.is_healthy())?;
+    assert_eq!(receiver(world).report().confirmed_through, Some(*end));
+    Ok(())
+}
+
+/// The backup has its checkpoint from before a rollback's end, and its ties and a file beyond a gap from after that.
+#[test]
+fn late_ties_vouch_for_no_file_of_an_abandoned_history() -> Outcome {
+    let save = |world: &mut World, word: &str, seqs: std::ops::Range<u64>| {
+        seqs.into_iter().try_for_each(|seq| {
+            assert_eq!(sender(world).handle_submit("p", seq, &[format!("{word} {seq:<2000}")]), None);
+            world.run_for(A_WHILE)
+        })
+    };
+    let new_world = |seed| {
+        let mut world = World::new(seed, settings(), 0);
+        (world.followers, world.twins.guests) = (Vec::new(), vec!["p"]);
+        world
+    };
+    for is_senders in [false, true] {
+        let world = &mut new_world(1);
+        world.run_until("two copies", |world| world.is_healthy())?;
+        save(world, "both", 1..3)?;
+        let [senders, receivers] = [&world.sites[0].host.disk, &world.receiver.disk].map(SimDisk::snapshot);
+        save(world, "dead", 3..7)?;
+        let (disk, backup) = match is_senders {
+            true => (&world.sites[0].host.disk, senders.snapshot()),
+            false => (&world.receiver.disk, receivers.snapshot()),
+        };
+        copy(disk, &backup, |name| name.starts_with("ties") || name.starts_with("00000000000000000005-"));
+
+        let world = &mut new_world(2);
+        restart_sender_on(world, senders);
+        restart_receiver_on(world, receivers);
+        world.run_until("the rollback", |world| world.is_healthy())?;
+        save(world, "true", 3..9)?;
+        [restart_receiver_on, restart_sender_on][usize::from(is_senders)](world, backup);
+        world.run_for(3 * A_WHILE)?;
+        let Process { store, endpoint, .. } = world.receiver.process.as_ref().unwrap();
+        let messages = store.reader(5, true).read(&endpoint.horizon(), 1).unwrap();
+        assert!(messages[0].payload.starts_with(b"true"), "a dead message is read");
+        assert!(world.is_healthy(), "it has stopped");
+    }
+    Ok(())
+}
+
+#[test]
 fn a_floor_beyond_a_rollback_hides_no_new_message() -> Outcome {
-    let (world, end) = &mut world_after_a_rollback(|name| name.starts_with("retention") || name.starts_with("floor"))?;
+    let (world, end, _) =
+        &mut world_after_a_rollback(|name| name.starts_with("retention") || name.starts_with("floor"))?;
     world.twins.guests = vec!["new"];
     assert_eq!(sender(world).handle_submit("new", 1, &[b"x"]), None);
     world.run_for(A_WHILE)?;
@@ -372,7 +426,7 @@ fn a_longer_version_of_a_file_from_before_the_upgrade_changes_no_position() -> O
 
 /// Both ends are rolled back, and the receiver's backup was slow: some of its files are from after its log. Gives the
 /// stream's end too.
-fn world_after_a_rollback(is_late: fn(&str) -> bool) -> Result<(World, u64), Violation> {
+fn world_after_a_rollback(is_late: fn(&str) -> bool) -> Result<(World, u64, SimDisk), Violation> {
     let world = &mut World::new(1, Settings { readers: vec!["reader".into()], keep_bytes: Some(0), ..settings() }, 3);
     world.followers.clear();
     offer(world, 100)?;
@@ -390,9 +444,9 @@ fn world_after_a_rollback(is_late: fn(&str) -> bool) -> Result<(World, u64), Vio
     let mut world = World::new(1, world.settings.clone(), 0);
     world.followers.clear();
     restart_sender_on(&mut world, sender_disk);
-    restart_receiver_on(&mut world, receiver_disk);
+    restart_receiver_on(&mut world, receiver_disk.snapshot());
     world.run_until("service", |world| world.is_healthy())?;
-    Ok((world, end))
+    Ok((world, end, receiver_disk))
 }
 
 /// The backup has messages that were accepted and never sent. The disk is lost, and others take their positions.

@@ -1,0 +1,24 @@
+# W2, sequel: a slow backup's ties vouched for an abandoned history
+
+**Found by** a tester of operations, who also showed that [a new fix](w6-going-back-deletes-the-last-copy.md) had brought it to the sender.
+
+## How it showed
+
+A slow backup had its checkpoint and one segment from before a rollback's end, and a later segment and `ties` from after it. It was restored once the stream had gone on.
+Readers got the dead messages at saved positions, or both ends stopped as forked.
+
+## Cause
+
+A start believed the ties also beyond its checkpoint. There they may be of a history that was given up, and the next adoption passed that file unchecked.
+
+## Fix
+
+A start cuts the ties to the checkpoint, at both ends. All beyond is read anyway, and counts once its marks tie it.
+
+## Test
+
+`late_ties_vouch_for_no_file_of_an_abandoned_history` in `recovery/mixtures.rs` failed without the fix. The finder's four cases pass.
+
+## Cost
+
+True files beyond a gap in such a backup are refilled like the gap. Of two branches beyond the checkpoint, a start now tries the longer first.
