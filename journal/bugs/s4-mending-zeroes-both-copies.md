@@ -21,3 +21,6 @@ A register's copy is replaced by its known value, in one step. A copy of the exc
 ## Cost
 
 None.
+
+**Attacked.** The first case passes at either end. So did 400 killed starts with failing reads and opens on the only copy, and three storms with such errors. No register was spoilt, though a start whose reads fail still advises to empty the folder.
+If one copy of the exclusions is gone, reads that fail in a start still cut the other for good: what the missing copy cannot give is taken for the file's end.

@@ -28,3 +28,4 @@ Nor can the standby help: it is asked for the count, and sees no payload. A fix 
 A producer whose messages are really gone hears so a round trip later, and not during an outage.
 
 **Attacked.** Both clients sent to the displaced sender for 20 s and then went on, with all 23 messages in the stream. The plain call still gets the old count.
+If the displaced sender holds a namesake's unsaved message under the bookmark's number, it ends the rightful producer's call with a false `ALREADY_EXISTS`.

@@ -22,3 +22,10 @@ The lock and the syncs follow the path.
 ## Cost
 
 Sixteen small reads in each tending, and two `stat` calls for each new file and each sync of the folder.
+
+**Attacked.** The first cases pass, the lock follows a mount, and six storms with 50 mounts and copies under a running end held. Four ways were found, of which the first two come with this fix:
+
+- A receiver's disk is mounted late, after the sender has pruned what came meanwhile. Its `ties` are replaced, so its intact messages are called lost, until the files under the mount point are put back too. Before, that took a live stream.
+- A displaced end that is cut off still counts as agreed, and puts its old registers over a later folder. Beside an empty far end the stream then stops. If that log is pruned past its milestone, an overrule does not help.
+- A slow copy can write an old, shorter value over the front of one that was put back. The checksum at the end stays, so it is never noticed.
+- Exclusions that go back are appended to behind a gap, and the next start refuses them.
