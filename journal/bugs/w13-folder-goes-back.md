@@ -13,7 +13,8 @@ The small files were put back if they were gone or damaged, but not if they were
 ## Fix
 
 Each tending compares the checksum of each copy with that of the last store, and stores the value again if they differ. That is done only once the ends have agreed: under one that waits or has stopped, an operator may be restoring a better folder.
-The lock and the syncs follow the path.
+Nor is it done if the folder's generation is later than this end's.
+If another folder has come to the path, the endpoint writes nothing there and starts again on it, unless it is empty. Then the lock and the syncs follow.
 
 ## Test
 
@@ -21,7 +22,7 @@ The lock and the syncs follow the path.
 
 ## Cost
 
-Sixteen small reads in each tending, and two `stat` calls for each new file and each sync of the folder.
+Sixteen small reads in each tending, and two `stat` calls for each change of a name and each sync of the folder. A late mount is a restart on another disk: what was only accepted is resent, and what the far end has pruned meanwhile is only in the files under the mount.
 
 **Attacked.** The first cases pass, the lock follows a mount, and six storms with 50 mounts and copies under a running end held. Four ways were found, of which the first two come with this fix:
 
@@ -29,3 +30,6 @@ Sixteen small reads in each tending, and two `stat` calls for each new file and 
 - A displaced end that is cut off still counts as agreed, and puts its old registers over a later folder. Beside an empty far end the stream then stops. If that log is pruned past its milestone, an overrule does not help.
 - A slow copy can write an old, shorter value over the front of one that was put back. The checksum at the end stays, so it is never noticed.
 - Exclusions that go back are appended to behind a gap, and the next start refuses them.
+
+That was a first version, which also carried on in a folder that had been mounted. All four are mended, and the tester's scripts pass. Each has a test that failed before: `an_endpoint_starts_again_on_a_disk_that_is_mounted_late` in `plain/storage.rs`,
+`nor_is_one_that_is_copied_under_an_end_that_was_displaced_unawares`, `a_shorter_value_that_is_written_over_the_front...` and `what_is_added_after_both_copies_went_back_is_found`.

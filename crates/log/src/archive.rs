@@ -3,7 +3,6 @@
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
-use crate::log::or_if_gone;
 use crate::register::{FRAME_BYTES, decode, encode};
 use crate::{Disk, File, is_full, salvage};
 
@@ -87,21 +86,21 @@ impl Archive {
         Ok(places)
     }
 
-    /// A copy that has gone is made from the other. Places are never used twice, so if both have, one value takes them all.
+    /// A copy that has gone, or gone back, is made from the other. Places are never used twice, so one value takes all that
+    /// both have lost.
     fn fill_if_deleted(&mut self) -> io::Result<()> {
         let files = self.copies.open()?;
         let [first, second] = files.each_ref().map(|file| file.as_ref().map_or(Ok(0), |file| file.size()));
-        let sizes = [first?, second?];
-        if let Some(gone) = sizes.iter().position(|&size| size == 0).filter(|_| self.end > 0)
-            && let Some(whole) = files[1 - gone].as_deref().filter(|_| sizes[1 - gone] > 0)
-        {
-            return salvage::copy_to(whole, &*self.copies.disk, &self.copies.names[gone]);
+        let sizes = [first?.min(self.end), second?.min(self.end)];
+        let longer = usize::from(sizes[1] > sizes[0]);
+        if let Some(file) = files[longer].as_deref().filter(|_| sizes[0] != sizes[1]) {
+            salvage::copy_to(file, &*self.copies.disk, &self.copies.names[1 - longer])?;
         }
-        if self.end > 0 && sizes.iter().all(|&size| size == 0) {
+        if let Some(bytes) = (self.end - sizes[longer]).checked_sub(FRAME_BYTES as u64) {
             let mut filler = FILLER.to_vec();
-            filler.resize(self.end as usize - FRAME_BYTES, 0);
+            filler.resize(bytes as usize, 0);
             self.names_synced = false;
-            self.write_at(0, &encode(&filler))?;
+            self.write_at(sizes[longer], &encode(&filler))?;
         }
         Ok(())
     }
@@ -158,11 +157,12 @@ impl Copies {
         Ok(())
     }
 
-    /// Takes each sector that cannot be read from the other copy. It fails if that cannot be read there either.
+    /// Takes each sector that cannot be read from the other copy. It fails if that has nothing there either.
     fn renew(&self, copy: usize) -> io::Result<()> {
         let old = self.disk.open(&self.names[copy])?;
         let read_other = |offset, sector: &mut [u8]| {
-            or_if_gone(self.disk.open(&self.names[1 - copy]).and_then(|other| other.read_at(offset, sector)), 0)
+            let bytes = self.disk.open(&self.names[1 - copy]).and_then(|other| other.read_at(offset, sector));
+            bytes.ok().filter(|&bytes| bytes > 0).ok_or_else(|| self.damaged())
         };
         salvage::replace(&*self.disk, &self.names[copy], |new| {
             let mut sector = vec![0; old.sector_bytes()];

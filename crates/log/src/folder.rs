@@ -17,12 +17,13 @@ pub struct Folder {
     /// Holds the lock, which the kernel releases however the process ends.
     handle: RwLock<fs::File>,
     is_made_again: bool,
+    admit: fn(&Path) -> io::Result<()>,
 }
 
 impl Folder {
     /// Makes the folder if there is none.
     pub fn lock(path: &Path) -> io::Result<Folder> {
-        Ok(Folder { path: path.to_owned(), handle: take(path)?.into(), is_made_again: false })
+        Ok(Folder { path: path.to_owned(), handle: take(path)?.into(), is_made_again: false, admit: |_| Ok(()) })
     }
 
     /// The same, for a user that can put all of its files back. If the folder is removed, the next new file makes it again.
@@ -30,6 +31,12 @@ impl Folder {
         let mut folder = Folder::lock(path)?;
         folder.is_made_again = true;
         Ok(folder)
+    }
+
+    /// `admit` is asked before anything is written to another folder that has come to the path, as by a mount.
+    pub fn admitting(mut self, admit: fn(&Path) -> io::Result<()>) -> Folder {
+        self.admit = admit;
+        self
     }
 
     fn handle(&self) -> RwLockReadGuard<'_, fs::File> {
@@ -48,6 +55,7 @@ impl Folder {
         if is_stale(&self.handle()) {
             let mut handle = self.handle.write().unwrap_or_else(PoisonError::into_inner);
             if is_stale(&handle) {
+                (self.admit)(&self.path)?;
                 *handle = take(&self.path)?;
             }
         }
@@ -127,10 +135,12 @@ impl Disk for Folder {
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.follow_path()?;
         fs::rename(self.path.join(from), self.path.join(to))
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
+        self.follow_path()?;
         fs::remove_file(self.path.join(name))
     }
 

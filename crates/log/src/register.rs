@@ -19,8 +19,8 @@ pub struct Register {
     /// The copy to write first: the one that may not be safely on disk.
     first: usize,
     names_synced: bool,
-    /// Where the last value that was stored whole has its checksum, and what that is.
-    last_checksum: Option<(u64, [u8; 4])>,
+    /// The length and the checksum of the last value that was stored whole.
+    last_frame: Option<(u64, [u8; 4])>,
 }
 
 enum Found {
@@ -40,7 +40,7 @@ impl Register {
             [_, Found::Absent] => (0, None),
             _ => return Err(io::Error::new(ErrorKind::InvalidData, format!("both copies of {name} are damaged"))),
         };
-        let mut register = Register { disk, copies, first, names_synced: false, last_checksum: None };
+        let mut register = Register { disk, copies, first, names_synced: false, last_frame: None };
         if let Some(value) = &value {
             // What was read may be unsynced, and the other copy may be damaged or old.
             register.renew_bad_copies(value)?;
@@ -72,7 +72,7 @@ impl Register {
             self.first = 1 - self.first;
         }
         self.names_synced = true;
-        self.last_checksum = bytes.split_last_chunk().map(|(before, &checksum)| (before.len() as u64, checksum));
+        self.last_frame = bytes.last_chunk().map(|&checksum| (value.len() as u64, checksum));
         Ok(())
     }
 
@@ -91,12 +91,22 @@ impl Register {
         self.copies.iter().any(|name| self.disk.open(name).is_err_and(|error| error.kind() == ErrorKind::NotFound))
     }
 
-    /// Whether a copy is not of the last store. It reads only the checksums.
+    /// Whether a copy is not of the last store. It reads only the lengths and the checksums.
     pub fn is_replaced(&self) -> bool {
-        let Some((offset, checksum)) = self.last_checksum else { return false };
-        self.copies.iter().any(|name| {
-            let mut found = [0; 4];
-            self.disk.open(name).and_then(|file| file.read_at(offset, &mut found)).is_ok() && found != checksum
+        let Some((length, checksum)) = self.last_frame else { return false };
+        let read_frame = |name: &String| {
+            let (file, mut frame) = (self.disk.open(name)?, ([0; 8], [0; 4]));
+            file.read_at(0, &mut frame.0)?;
+            file.read_at(8 + length, &mut frame.1).map(|_| frame)
+        };
+        self.copies.iter().flat_map(read_frame).any(|frame| frame != (length.to_le_bytes(), checksum))
+    }
+
+    /// What the copies hold now, whoever has put it there.
+    pub fn found(&self) -> impl Iterator<Item = Vec<u8>> {
+        self.copies.iter().filter_map(|name| match read(self.disk.open(name)) {
+            Ok(Found::Intact(value)) => Some(value),
+            _ => None,
         })
     }
 

@@ -109,3 +109,14 @@ fn the_copies_can_be_deleted_one_after_the_other() {
     }
     assert_eq!(open(&disk).unwrap().1, values);
 }
+
+#[test]
+fn what_is_added_after_both_copies_went_back_is_found() {
+    let (disk, values) = (SimDisk::default(), [vec![1; 100], vec![2; 100], vec![3; 100]]);
+    let mut archive = open(&disk).unwrap().0;
+    archive.append(&values[..2]).unwrap();
+    let files = disk.list().unwrap().into_iter().map(|name| disk.open(&name).unwrap());
+    files.for_each(|file| file.truncate(file.size().unwrap() / 2).unwrap());
+    archive.append(&values[2..]).unwrap();
+    assert_eq!(open(&disk).unwrap().1, [values[0].clone(), values[2].clone()]);
+}

@@ -109,22 +109,39 @@ fn read_errors_that_pass_and_a_kill_at_any_step_of_the_mending_leave_a_register(
 
 #[test]
 fn read_errors_that_pass_during_a_start_leave_an_archive() {
-    let disk = SimDisk::default();
-    let count = || {
-        let mut count = 0;
-        Archive::open(Arc::new(disk.clone()), "list", |_, _| {
-            count += 1;
-            Ok(())
-        })
-        .map(|archive| (archive, count))
-    };
-    count().unwrap().0.append(&vec![vec![7; 50]; 5]).unwrap();
-    for (copy, offset) in [("list.0", 0), ("list.0", 200), ("list.1", 200)] {
-        spoil(&disk, copy, offset);
+    for has_second_copy in [true, false] {
+        let disk = SimDisk::default();
+        let count = || {
+            let mut count = 0;
+            let archive = Archive::open(Arc::new(disk.clone()), "list", |_, _| {
+                count += 1;
+                Ok(())
+            });
+            archive.map(|archive| (archive, count))
+        };
+        count().unwrap().0.append(&vec![vec![7; 50]; 5]).unwrap();
+        ["list.0", "list.1"].into_iter().for_each(|copy| spoil(&disk, copy, 200));
+        if has_second_copy {
+            spoil(&disk, "list.1", 0)
+        } else {
+            disk.remove("list.1").unwrap()
+        }
+        assert!(count().is_err());
+        disk.heal_sectors();
+        assert_eq!(count().unwrap().1, 5);
     }
-    assert!(count().is_err());
-    disk.heal_sectors();
-    assert_eq!(count().unwrap().1, 5);
+}
+
+#[test]
+fn a_shorter_value_that_is_written_over_the_front_of_a_register_is_noticed() {
+    let (disk, mut shorter) = (SimDisk::default(), [0; 13]);
+    let mut register = Register::open(Arc::new(disk.clone()), "value").unwrap().0;
+    register.store(b"x").unwrap();
+    disk.open("value.0").unwrap().read_at(0, &mut shorter).unwrap();
+    register.store(&[7; 70]).unwrap();
+    assert!(!register.is_replaced());
+    disk.open("value.0").unwrap().write_at(0, &shorter).unwrap();
+    assert!(register.is_replaced());
 }
 
 #[test]

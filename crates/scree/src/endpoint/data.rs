@@ -2,7 +2,8 @@
 //!
 //! Each fact is the name of an empty file, which can neither rot nor be torn.
 
-use std::io::ErrorKind;
+use std::fs;
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -11,8 +12,8 @@ use rustix::fs::Access;
 use scree_base::{Charter, Verified};
 use scree_log::{Disk, Folder};
 
-use crate::Config;
 use crate::membership::serials;
+use crate::{Config, process};
 
 const FORMAT_PREFIX: &str = "format-";
 /// Without it, the files of a later version would be taken for damage, and be replaced.
@@ -22,7 +23,16 @@ const EARLIER_FORMATS: [&str; 2] = ["format-1", "format-2"];
 
 /// Opens a data folder for this process alone.
 pub fn lock_data(path: &Path) -> Result<Arc<dyn Disk>> {
-    Ok(Arc::new(Folder::lock(path).context("cannot use the data folder")?))
+    Ok(Arc::new(Folder::lock(path).context("cannot use the data folder")?.admitting(admit_if_empty)))
+}
+
+/// An empty one is filled again. Only a start can tell what another's files are worth.
+fn admit_if_empty(path: &Path) -> io::Result<()> {
+    if !fs::read_dir(path)?.flatten().any(|entry| entry.file_type().is_ok_and(|kind| !kind.is_dir())) {
+        return Ok(());
+    }
+    tracing::warn!("another data folder has come to {}, and this endpoint starts again on it", path.display());
+    Err(io::Error::other(process::start_again()))
 }
 
 /// Opens the endpoint's anchor: where the config says, where the unit has made a folder, or else beside the config.

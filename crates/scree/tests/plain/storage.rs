@@ -37,6 +37,31 @@ fn each_endpoint_refills_the_empty_disk_of_the_other() {
     assert!(mesh.succeed("read", "") == lines(1..=4000));
 }
 
+/// A link stands in for the mount. Only that disk has the first message, and only its ties can vouch for that.
+#[test]
+fn an_endpoint_starts_again_on_a_disk_that_is_mounted_late() {
+    let mut mesh = Mesh::init();
+    mesh.configure_stream(|stream| stream.segment_bytes = 1 << 16);
+    mesh.configure("sender", |config| config.endpoint.as_mut().unwrap().stream.keep_bytes = Some(1 << 16));
+    mesh.start_all();
+    mesh.succeed("send", "first\n");
+    mesh.kill("receiver");
+    let [data, disk, mount_point, link] = ["data", "disk", "point", "link"].map(|it| mesh.path("receiver").join(it));
+    let mount = |folder| std::os::unix::fs::symlink(folder, &link).and_then(|()| fs::rename(&link, &data)).unwrap();
+    fs::rename(&data, &disk).and_then(|()| fs::create_dir(&mount_point)).unwrap();
+    mount(&mount_point);
+    mesh.start("receiver");
+    wait_until("the sender has pruned", || {
+        mesh.succeed("send", &lines(1..=500));
+        mesh.status("sender")["pruned_through"].as_u64() > Some(1)
+    });
+    mount(&disk);
+    let last = mesh.status("sender")["saved_through"].as_u64().unwrap();
+    mesh.succeed("send", "last\n");
+    assert_eq!(mesh.succeed(&format!("read --from {}", last + 1), ""), "last\n");
+    assert_eq!(mesh.run("read", "").stdout, b"first\n");
+}
+
 #[test]
 fn two_empty_disks_do_not_start_the_stream_again() {
     let mut mesh = Mesh::running();

@@ -116,8 +116,12 @@ impl Anchor {
         self.keep()
     }
 
-    pub fn watch_generation(&mut self, has_agreed: bool) -> io::Result<()> {
-        self.folder.watch(has_agreed)
+    pub fn is_folder_overtaken(&self) -> bool {
+        self.folder.is_overtaken()
+    }
+
+    pub fn watch_generation(&mut self, is_current: bool) -> io::Result<()> {
+        self.folder.watch(is_current)
     }
 
     pub fn mend(&mut self) -> io::Result<()> {

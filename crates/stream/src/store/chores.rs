@@ -88,7 +88,8 @@ impl Chores {
         self.ages.advance(tend.now, needless, keep_age);
         tend.far_ages.iter().for_each(|far| self.ages.merge(far, needless, keep_age));
         let Retention { floors, confirmations, .. } = &tend.retention;
-        let has_agreed = tend.consent.is_some();
+        // One that was displaced while it was cut off still counts as agreed.
+        let is_current = tend.consent.is_some() && !lock(&store.0.anchor).is_folder_overtaken();
         let outcomes = [
             checkpointed,
             reserve.spend_on(|| self.memory.keep_pruning(floors.at_most(needless), confirmations.clone())),
@@ -96,7 +97,7 @@ impl Chores {
             self.prune(&tend, needless),
             store.watch_head(),
             store.watch_anchor(),
-            self.memory.watch(has_agreed).and(store.watch_registers(has_agreed)),
+            self.memory.watch(is_current).and(store.watch_registers(is_current)),
             self.ages.keep(),
             self.scrub(store),
             reserve.spend_on(|| self.memory.keep_alarms(&self.damaged(), &tend.retention)),

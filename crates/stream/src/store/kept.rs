@@ -49,10 +49,18 @@ impl<T: BorshSerialize + BorshDeserialize> Kept<T> {
         if self.register.lacks_a_copy() { self.mend() } else { Ok(()) }
     }
 
-    /// Only an end that has agreed with the other knows better than whoever has put another value there.
-    pub fn watch(&mut self, has_agreed: bool) -> io::Result<()> {
+    /// Whether somebody has put a greater value there.
+    pub fn is_overtaken(&self) -> bool
+    where
+        T: Ord,
+    {
+        self.register.found().any(|bytes| decode(&bytes).ok() > self.value)
+    }
+
+    /// Only an end that `is_current` knows better than whoever has put another value there.
+    pub fn watch(&mut self, is_current: bool) -> io::Result<()> {
         match &self.value {
-            Some(value) if has_agreed && self.is_synced && self.register.is_replaced() => {
+            Some(value) if is_current && self.is_synced && self.register.is_replaced() => {
                 self.register.put_back(&encode(value))
             }
             _ => self.put_back_if_removed(),

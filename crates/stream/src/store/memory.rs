@@ -88,10 +88,10 @@ impl Memory {
         [self.pruning.mend(), self.receivers_floor.mend(), self.alarms.mend()].into_iter().collect()
     }
 
-    pub fn watch(&mut self, has_agreed: bool) -> io::Result<()> {
-        self.receivers_floor.watch(has_agreed)?;
-        self.pruning.watch(has_agreed)?;
-        self.alarms.watch(has_agreed)
+    pub fn watch(&mut self, is_current: bool) -> io::Result<()> {
+        self.receivers_floor.watch(is_current)?;
+        self.pruning.watch(is_current)?;
+        self.alarms.watch(is_current)
     }
 
     fn keep(&mut self, floors: Floors, confirmations: BTreeMap<String, u64>) -> io::Result<()> {

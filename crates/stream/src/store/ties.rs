@@ -108,8 +108,8 @@ impl Ties {
         self.through.clone()
     }
 
-    pub fn watch(&mut self, has_agreed: bool) -> io::Result<()> {
-        self.kept.watch(has_agreed)
+    pub fn watch(&mut self, is_current: bool) -> io::Result<()> {
+        self.kept.watch(is_current)
     }
 
     pub fn mend(&mut self) -> io::Result<()> {

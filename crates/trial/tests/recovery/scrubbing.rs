@@ -86,6 +86,19 @@ fn a_later_folder_that_is_copied_under_a_stopped_end_is_left_as_it_is() -> Outco
     Ok(())
 }
 
+#[test]
+fn nor_is_one_that_is_copied_under_an_end_that_was_displaced_unawares() -> Outcome {
+    let world = &mut world()?;
+    let (disk, mut standby) = (world.receiver.disk.clone(), self::world()?);
+    restart_receiver_on(&mut standby, disk.snapshot());
+    offer(&mut standby, 200)?;
+    drain(&mut standby)?;
+    put_back(&standby.receiver.disk, &disk);
+    world.run_for(A_WHILE)?;
+    assert_eq!(content(&disk, "checkpoint.0"), content(&standby.receiver.disk, "checkpoint.0"));
+    Ok(())
+}
+
 /// All is refilled, or turns out to be intact. A disk that is sized for one log has no room for two.
 #[test]
 fn read_errors_everywhere_do_not_double_the_log() -> Outcome {
