@@ -48,3 +48,7 @@ A tester of the fix put relays of 6990b8f between new endpoints. Each new connec
 A note is no longer repeated after a reconnection. `a_new_connection_gets_no_note_that_the_last_has_had` shows only that rule. Upgrade the relays first, as the guide says.
 
 **Attacked.** At c48094c, with real processes, the 3.6 s case saved 72%, and a gang that hurried a round's first chunks to enlarge the rest left narrow paths 55 and 62%. Replayed and swapped notes and floors, with wild answers and restarts of both ends, brought no wrong answer or crash, and late notes hid a dead sender for under 7 s. Since the sequel, the finder's healed path of older relays saves 42%, where it saved 2%.
+
+**Attacked.** The note that is not repeated, at 0645954, with real processes on crowded cores. While the stream was spread over eight healed relays, one was killed every 6 or 11 s, or a link was cut for 4.5 s in every 20.
+They saved 34 to 42% with gaps of 17 s at most, as without those faults (39%), and the ends lost sight of each other no more often. Nothing was found. Older relays were not played again.
+By reading, one of those still carries nothing if a new connection takes longer than the 2.5 s between notes.

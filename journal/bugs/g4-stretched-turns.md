@@ -37,3 +37,16 @@ Where only the router does they take a quarter, and it needs that much to spare 
 A path that is wider than the full stream can still wait for whole turns, while the gang carries 110 Mbit/s.
 
 **Attacked.** Beside a gang that lent a floor in each round, a path healed at 400 s was in use within about 40 s, and had 56% from 640 s on. A trickle just over the bar was not played.
+
+**Attacked.** The two relatives, at 0645954, with real processes on crowded cores, for 280 s each. Neither rule broke, but the runs do not show that either had to act: no gang serves just one direction, or spoils just floods.
+
+| case | share of the path | longest gap |
+|---|---|---|
+| an emptied sender is refilled while it sends, under `molasses+ghost`, `scapegoat` and `lift+scapegoat` | 41 to 47% | 10 s |
+| it is emptied again every 50 or 70 s, under `ration` and `molasses+ghost` | 36 and 41%; 19% on starved cores | 16 s; 26 s |
+| a refill on shared lines, among leeches, over TCP | 20%, beside the refill | 19 s |
+| quicker leeches garble answers or hold them for 9 s, beside shared lines, over TCP. The ladder had all its turns | 51 and 44% | 6 s |
+| a path becomes slow, 4 or 8 s there and back, after a quick turn of spreading | 55 and 61% | 17 s |
+| the same with 6 s, beside a gang that lends floors, which is [open](g4-lent-floor.md#cost) | 26% | 23 s |
+
+With the links left to choose their protocol, the shared lines of 2 Mbit/s got 2 to 7%. That is a bug of the links, which move to QUIC behind a short queue, and needs no attacker.
