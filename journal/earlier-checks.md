@@ -106,3 +106,20 @@ All is level, but for the sum of the nodes' memory, which rose 4%, and the list 
 minute on a whole machine; the disk was shared, and by the end 551 relays had served a term.
 
 [An earlier run on shared cores](soak.md) kept every promise too, but its waits followed the load of the machine.
+
+## Targets that the first router missed
+
+- **600 relays on three small shared machines had a p99 of 1.4 to 2.3 s** in five runs of six, and 24 s once when a machine was contended. The cause
+  was not found. Across four sites with loss, only 37,000 messages a second were saved ([scale](../docs/scale.md#many-machines)).
+- 59,400 relays on 297 machines held the full rate with a p99 of 104 ms, or 298 ms with 2 to 5 ms added to each link. 200,000 relays crowded onto the same
+  machines saved 34,800 a second. **1,000 machines were not run** ([scale](../docs/scale.md#many-machines)).
+- Each of these [targets](../docs/benchmarks.md#the-targets) was missed on one seed of three: the main attack took 10.1 cores against 10; at 400,000 messages a second
+  p99 was 182 ms against 100; and a receiver on an old disk took 1.07 s to deliver again, against 1 s.
+- Behind a backlog an honest relay took up to 23 MiB, against 16 ([scale](../docs/scale.md#by-size)).
+- As an attack begins, waits peak at 110 to 180 ms. They stay at several round trips where links are narrower than the stream or the mesh is very long, and when corrupt relays
+  all drop the same packets ([benchmarks](../docs/benchmarks.md#unlike-meshes)).
+- If every link drops abruptly to 0.2 Mbit/s, nothing is saved for 5 to 28 s ([journal](narrowing.md#result)).
+- Two drawn lone paths were used to only 49% ([benchmarks](../docs/benchmarks.md#the-guarantee)).
+
+On the meshes that it was tuned on, it was [quicker than its successor](corridors.md): by 1 to 8 ms under the main attack, and it saved 410,000 messages a second against 290,000.
+From a fresh clone on two cores, the demo of that time took 6 minutes with its build, and the tests 15.
