@@ -250,7 +250,8 @@ pub fn wait_until(what: &str, mut holds: impl FnMut() -> bool) {
 /// Below the range that the kernel deals out, so that the ports stay free while a node is down.
 fn free_ports() -> u16 {
     static TAKEN: AtomicU16 = AtomicU16::new(0);
-    let own_range = 10_000 + (std::process::id() % 20) as u16 * 90 * (PORTS + 1);
+    // A run takes some 200 ranges, and the last start leaves room for 900.
+    let own_range = 10_000 + (std::process::id() % 12) as u16 * 90 * (PORTS + 1);
     let mut candidates = std::iter::repeat_with(|| own_range + TAKEN.fetch_add(PORTS + 1, Ordering::Relaxed));
     // Not by binding, since a child of another test could inherit that socket and hold the port a moment longer.
     let is_free = |port| TcpStream::connect(("127.0.0.1", port)).is_err();

@@ -73,13 +73,14 @@ fn a_stopped_receiver_says_so_to_a_confirmation_with_a_mark() {
 }
 
 /// A full disk would wait for it, and the reader for a new message.
-#[test]
-fn a_confirmation_that_the_receiver_has_forgotten_is_repeated() {
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_confirmation_that_the_receiver_has_forgotten_is_repeated() {
     let (mut mesh, mark) = marked_mesh();
     // A bare position could by then be of another history, which nobody has read.
     mesh.succeed("send", "close 17\n");
-    let mut bare = Process::start(&mesh, "confirm --as scada");
-    bare.feed("2\n");
+    // Not by the command, which does not show when it has its answer. Until then it rightly asks again.
+    let mut bare = Reader::new(channel(&mesh, "receiver").await, ReadRequest::default());
+    bare.confirm("scada", 2).await.unwrap();
     wait_until("that is confirmed", || mesh.status("receiver")["confirmed_through"] == 2);
     crate::storage::replace_disk(&mut mesh, "receiver");
     std::thread::sleep(std::time::Duration::from_secs(7));
