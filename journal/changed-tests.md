@@ -464,3 +464,5 @@ None of these had been listed. They were judged by reading, and not run.
 | `called_by_hand` and `SeesLoss`, helpers of `loopback.rs` | The call is a function of its own. The wire can be jammed, for one new test | A second reader found them as strict: the same steps in the same order, and the jam is off on every other thread |
 | `reasons`, a helper of the tests of `watch/findings.rs` | Its callers set the state, which it had forced to `Running` | A second reader found it as strict: all three pass `Running`, with the same facts and demands |
 | `a_file_that_was_in_doubt_takes_no_more_room...` | It passes a new argument, `Origin::Final` | A second reader found it as strict: that only picks the salts of new files |
+| `test_nothing_that_an_exception_can_break...` | It runs in a process of its own, and forces a collection | It was [wrong](bugs/t1-collected-calls.md), and was changed after it had failed. The same calls and the same demand |
+| `nor_does_it_beside_one_that_is_slow_to_claim` | It was expected to fail, and looked at the status after a pause of 6 s. It now reads and confirms through a pause of a minute | The readers are [mended](bugs/n17-old-sender-fences-the-only-copy.md). Its demand on the status is kept, and still expected to fail, as `nor_does_the_receivers_status_show_its_stop` |

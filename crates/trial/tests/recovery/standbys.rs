@@ -480,6 +480,80 @@ fn a_fenced_sender_takes_the_stream_back_for_any_part_of_a_loss_and_for_nothing_
     Ok(())
 }
 
+#[test]
+fn a_sender_that_comes_back_keeps_the_last_copy_of_what_its_successor_has_saved() -> Outcome {
+    for dead in [0, 2] {
+        let (world, first) = &mut world_with_a_loss_that_a_dead_sender_can_mend(dead, 5)?;
+        std::mem::swap(&mut world.sites[0], first);
+        for _ in 0..2 {
+            world.start_sender(0).unwrap();
+            world.run_for(2 * PATIENCE)?;
+            assert_lost_only(world, 5);
+        }
+    }
+    Ok(())
+}
+
+/// They are tied once its successor's first batch has been refilled, and the next session asks for them again.
+#[test]
+fn so_it_does_beyond_damage_in_its_own_log() -> Outcome {
+    for dead in [0, 2] {
+        let (world, first) = &mut world_with_a_loss_that_a_dead_sender_can_mend(dead, 4)?;
+        let (name, offset) = super::damage::find_text(&first.host.disk, b"first 2");
+        first.host.disk.flip_bit(&name, 8 * offset);
+        std::mem::swap(&mut world.sites[0], first);
+        for _ in 0..2 {
+            world.start_sender(0).unwrap();
+            world.run_for(2 * PATIENCE)?;
+        }
+        assert_lost_only(world, 2);
+    }
+    Ok(())
+}
+
+/// That sender had no receipt for its four messages, and wrote `dead` more that never arrived. A standby has called the
+/// four saved and added three, and both ends have lost the first `lost`.
+fn world_with_a_loss_that_a_dead_sender_can_mend(dead: u64, lost: u64) -> Result<(World, Site), Violation> {
+    let mut world = World::new(1, settings(), 0);
+    world.followers.clear();
+    world.twins.guests = vec!["p"];
+    let submit = |world: &mut World, word: &str, seq: u64| {
+        assert_eq!(sender(world).handle_submit("p", seq, &[format!("{word} {seq:<700}")]), None);
+        world.run_for(A_WHILE)
+    };
+    world.run_until("two copies", |world| world.is_healthy())?;
+    world.back.weather.is_blocked = true;
+    (1..=4).try_for_each(|seq| submit(&mut world, "first", seq))?;
+    world.forward.weather.is_blocked = true;
+    (5..5 + dead).try_for_each(|seq| submit(&mut world, "dead", seq))?;
+    world.add_site(SimDisk::default());
+    let first = world.sites.remove(0);
+    for channel in [&mut world.forward, &mut world.back] {
+        channel.flush();
+        channel.weather.is_blocked = false;
+    }
+
+    world.start_sender(0).unwrap();
+    world.run_until("two copies", |world| world.is_healthy())?;
+    (5..=lost).try_for_each(|seq| submit(&mut world, "later", seq))?;
+    world.run_for(A_WHILE)?;
+    for disk in [&world.sites[0].host.disk, &world.receiver.disk] {
+        let is_segment = |name: &&String| name.ends_with(".log") || name.ends_with(".open");
+        disk.list().unwrap().iter().filter(is_segment).for_each(|name| disk.remove(name).unwrap());
+    }
+    world.start_sender(0).and(world.start_receiver()).unwrap();
+    world.run_until("the loss", |world| receiver(world).report().lost_messages == lost)?;
+    (lost + 1..=7).try_for_each(|seq| submit(&mut world, "later", seq))?;
+    Ok((world, first))
+}
+
+#[track_caller]
+fn assert_lost_only(world: &mut World, lost: u64) {
+    assert_eq!(Vec::from_iter(receiver(world).report().lost.iter()), [Span::new(lost, lost)]);
+    assert_eq!(Vec::from_iter(sender_report(world).missing.iter()), [Span::new(lost, lost)]);
+    assert!((1..=7).filter(|&it| it != lost).all(|position| read(world, position, false).is_ok_and(|it| it > 0)));
+}
+
 /// The first sender is slowly refilling an empty receiver. The second has an old folder, and is paused after `before`.
 fn world_in_a_refill(before: fn(&mut World) -> Outcome) -> Result<World, Violation> {
     let mut world = world()?;
@@ -713,6 +787,38 @@ fn saved_messages_that_go_in_a_rollback_are_not_called_unsaved() -> Outcome {
     let Report { unsaved_lost, rolled_back, .. } = sender_report(world);
     assert!(unsaved_lost.is_empty(), "they were saved");
     assert_eq!(Vec::from_iter(rolled_back.iter()), [Span::new(first, last)]);
+    Ok(())
+}
+
+/// Only the receiver's anchor knows of them.
+#[test]
+fn they_are_named_also_if_the_senders_anchor_has_gone_back_or_is_new() -> Outcome {
+    for (has_anchor, is_receiver_empty) in [(true, true), (true, false), (false, true), (false, false)] {
+        let world = &mut world()?;
+        let (host, first) = (&world.sites[0].host, world.checker.output() + 1);
+        let anchor = if has_anchor { host.anchor.snapshot() } else { SimDisk::default() };
+        let senders = Host { anchor, ..Host::new(host.disk.snapshot()) };
+        let disk = if is_receiver_empty { SimDisk::default() } else { world.receiver.disk.snapshot() };
+        save_unheard(world)?;
+        let (receivers, last) =
+            (Host { anchor: world.receiver.anchor.clone(), ..Host::new(disk) }, world.checker.output());
+
+        let world = &mut World::new(2, settings(), 0);
+        world.followers.clear();
+        (world.sites[0].host, world.receiver) = (senders, receivers);
+        world.start_sender(0).and(world.start_receiver()).unwrap();
+        // Otherwise they are a matching pair.
+        if is_receiver_empty || !has_anchor {
+            assert_eq!(await_stop(world)?, Stop::Outdated);
+            let Host { disk, anchor, .. } = &world.sites[0].host;
+            overrule(Arc::new(disk.clone()), Arc::new(anchor.clone())).unwrap();
+            world.start_sender(0).unwrap();
+        }
+        world.run_until("two copies", |world| world.is_healthy())?;
+        let Report { unsaved_lost, rolled_back, .. } = sender_report(world);
+        assert!(unsaved_lost.is_empty(), "they were saved");
+        assert_eq!(Vec::from_iter(rolled_back.iter()), [Span::new(first, last)]);
+    }
     Ok(())
 }
 
