@@ -314,6 +314,20 @@ def test_a_resumed_producer_with_nothing_to_send_has_a_receipt(mesh):
     assert second.receipt == first.receipt
 
 
+def test_a_producer_with_nothing_to_send_is_told_that_its_bookmark_is_wrong(mesh):
+    def resume(name, bookmark=None, payload=None):
+        with scree.Producer(mesh.sender_api, name, after=bookmark) as producer:
+            if payload:
+                producer.send(payload)
+        return producer.bookmark
+
+    true, other = resume("plant", payload=b"open 17"), resume("other", payload=b"open 18")
+    resume("plant", true, b"close 4")
+    assert resume("plant", true) == true
+    with pytest.raises(scree.Refused, match="ALREADY_EXISTS"):
+        resume("plant", other)
+
+
 def test_a_request_that_needs_the_whole_window_is_sent_in_parts(make_mesh):
     mesh = make_mesh(window=100)
     mesh.inject("link_down", links="all")

@@ -96,7 +96,7 @@ class Producer:
         with self._lock:
             goal = self._backlog.last_seq if seq is None else seq
             self._wait(lambda: self._has_proof_of(goal) or self._is_stuck(), timeout)
-            if self.saved_through < goal:
+            if not self._has_proof_of(goal):
                 raise Refused("UNVERIFIABLE", self._unverifiable.detail)
 
     def close(self) -> None:
@@ -200,9 +200,11 @@ class Producer:
         if answer.HasField("bookmark") and answer.bookmark.seq >= self._start.seq:
             self._start = answer.bookmark
             self._backlog.release_through(self._start.seq)
+        # A number alone claims only that so many are saved. A checksum also says which.
+        proven_through = answer.verified_through if self.bookmark.checksum else answer.saved_through
         if answer.verified_through > self.saved_through:
             self.saved_through, self.receipt, self.obstacle = answer.verified_through, answer.receipt, None
-        elif not self.receipt and answer.saved_through >= self.saved_through:
+        elif not self.receipt and proven_through >= self.saved_through:
             self.receipt = answer.receipt
         if self._start.seq <= self.saved_through:
             self.bookmark = self._start

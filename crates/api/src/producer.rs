@@ -314,9 +314,11 @@ impl Submitter {
         self.report.send_modify(|progress| {
             progress.skipped.get_or_insert(accepted);
             progress.passed_through = self.bookmark.seq;
+            // A number alone claims only that so many are saved. A checksum also says which.
+            let proven = if progress.bookmark.checksum.is_empty() { answer.saved_through } else { verified };
             if verified > progress.saved_through {
                 (progress.saved_through, progress.receipt, progress.obstacle) = (verified, answer.receipt, None);
-            } else if progress.receipt.is_empty() && answer.saved_through >= progress.saved_through {
+            } else if progress.receipt.is_empty() && proven >= progress.saved_through {
                 progress.receipt = answer.receipt;
             }
             if self.bookmark.seq <= progress.saved_through {

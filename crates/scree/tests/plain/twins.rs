@@ -51,6 +51,18 @@ async fn of_two_that_race_under_one_name_the_loser_is_told() {
 }
 
 #[tokio::test]
+async fn a_producer_with_nothing_to_send_is_told_that_its_bookmark_is_wrong() {
+    let mesh = ready_mesh();
+    let other = Producer::start(channel(&mesh, "sender").await, "other".into());
+    other.send("x".into()).await.unwrap();
+    let (wrong, right) = (other.finish().await.unwrap(), run(&mesh, Bookmark::default(), "a").await.unwrap());
+    run(&mesh, right.bookmark.clone(), "b").await.unwrap();
+    assert_eq!(run(&mesh, right.bookmark, "").await.unwrap().saved_through, 1);
+    let outcome = run(&mesh, wrong.bookmark, "").await;
+    assert!(matches!(outcome, Err(ProducerError::Conflict(_))), "{outcome:?}");
+}
+
+#[tokio::test]
 async fn a_standby_that_keeps_sending_behind_the_first_is_told_what_is_saved() {
     const COUNT: usize = 20_000;
     let mesh = ready_mesh();
@@ -110,6 +122,8 @@ async fn a_resend_is_told_from_a_twin_after_a_lost_disk_and_after_pruning() {
         mesh.status("sender")["pruned_through"].as_u64() > Some(4)
     });
     assert!(matches!(run(&mesh, without_checksum(2), "cd").await, Err(ProducerError::Unverifiable(_))));
+    assert!(matches!(run(&mesh, bookmark.clone(), "").await, Err(ProducerError::Unverifiable(_))));
+    assert_eq!(run(&mesh, without_checksum(2), "").await.unwrap().saved_through, 2);
     assert!(matches!(run(&mesh, bookmark.clone(), "c").await, Err(ProducerError::Unverifiable(_))));
     assert!(matches!(run(&mesh, bookmark.clone(), "xde").await, Err(ProducerError::Conflict(_))));
     assert_eq!(run(&mesh, bookmark, "cde").await.unwrap().saved_through, 5);
