@@ -142,6 +142,10 @@ impl receiver_server::Receiver for Service {
             match self.once_past(&[ConfirmError::Unsynced], check).await {
                 // The read waits for that, and ends if the reader turns out to be ahead.
                 Err(ConfirmError::CatchingUp) => {}
+                Err(error @ ConfirmError::Unsynced) if request.allow_behind => {
+                    let advice = "if it has begun beyond the end, and the sender is gone, run `scree reset-reader`";
+                    return Err(Status::failed_precondition(format!("{error}; {advice}")));
+                }
                 checked => checked.map_err(encode_refusal)?,
             }
         }
@@ -180,8 +184,19 @@ impl receiver_server::Receiver for Service {
         Rights::of(&request).require(Right::Admin)?;
         let reader = request.into_inner().reader;
         let passing = [ConfirmError::Unsynced, ConfirmError::CatchingUp];
-        self.once_past(&passing, |receiver| receiver.reset_reader(&reader)).await.map_err(encode_refusal)?;
+        let outcome = self.once_past(&passing, |receiver| receiver.reset_reader(&reader)).await;
+        let is_unshared = outcome == Err(ConfirmError::Unsynced)
+            && self.driver.drive(|receiving, _| receiving.receiver.check_reader(&reader, 0).is_ok());
+        if !is_unshared {
+            outcome.map_err(encode_refusal)?;
+        }
         tracing::info!(reader, "an operator has reset a reader");
+        if is_unshared {
+            return Err(Status::unavailable(
+                "the reset is in effect, but the sender has yet to take it; until then, the refusal would come back \
+                 with the loss of the receiver's disk",
+            ));
+        }
         Ok(Response::new(ResetReaderResponse {}))
     }
 }

@@ -149,6 +149,25 @@ fn a_read_that_may_be_behind_is_called_ahead_only_on_the_senders_word() {
 }
 
 #[test]
+fn a_named_read_that_may_be_behind_does_not_wait_for_the_senders_word() {
+    let (mut mesh, _) = marked_mesh();
+    mesh.kill("sender");
+    Process::start(&mesh, "read --as scada --allow-behind --from 61").fail("reset-reader");
+    mesh.succeed("reset-reader scada", "");
+    assert_eq!(mesh.succeed("read --as scada --allow-behind", ""), "open 17\n");
+}
+
+#[test]
+fn a_reset_that_no_sender_has_taken_says_that_it_is_in_effect() {
+    let (mut mesh, _) = marked_mesh();
+    Process::start(&mesh, "confirm --as scada 61").fail("reset-reader");
+    mesh.kill("sender");
+    // A slow disk may not have it at the first try.
+    wait_until("it says so", || Process::start(&mesh, "reset-reader scada").end().1.contains("is in effect"));
+    mesh.succeed("confirm --as scada 1", "");
+}
+
+#[test]
 fn a_few_long_lines_need_not_be_read_before_the_command_ends() {
     let mesh = Mesh::running();
     mesh.succeed("send", &("x".repeat(5000) + "\n").repeat(4));
