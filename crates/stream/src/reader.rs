@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use scree_log::{Cursor, Span, Spans};
+use scree_log::{Cursor, Record, Span, Spans};
 
 use crate::batch::{Batch, unpack};
+use crate::keeper::Unwritten;
 use crate::store::invalid;
 use crate::{Mark, Message, Overreach, ShortDigest, Stop, Store};
 
@@ -34,6 +35,7 @@ pub struct Horizon {
     pub(crate) floor: u64,
     pub(crate) lost: Spans,
     pub refilled_bytes: u64,
+    pub(crate) unwritten: Unwritten,
 }
 
 /// Asks the sender whether this is still its receiver. One that has been displaced cannot tell by itself.
@@ -164,7 +166,7 @@ impl Reader {
             }
             self.unchecked = None;
         }
-        let messages = self.read_through(horizon.through, bytes_max).inspect_err(|_| self.cursor.seek(start))?;
+        let messages = self.read_through(horizon, bytes_max).inspect_err(|_| self.cursor.seek(start))?;
         if messages.is_empty() && start <= horizon.through {
             self.await_refill(horizon, start)?;
         }
@@ -179,7 +181,7 @@ impl Reader {
         }
         for place in position..=horizon.through.min(position + 1) {
             self.cursor.seek(place);
-            if let Some(record) = self.cursor.read()? {
+            if let Some(record) = self.next_record(horizon)? {
                 let batch = Batch::parse(record.body).map_err(invalid)?;
                 self.checked = Some((batch.span(), batch.end.digest.short()));
                 let mark = if batch.before.position == position { batch.before } else { batch.end };
@@ -198,15 +200,23 @@ impl Reader {
         }
     }
 
-    fn read_through(&mut self, last: u64, bytes_max: usize) -> io::Result<Vec<Message>> {
+    fn read_through(&mut self, horizon: &Horizon, bytes_max: usize) -> io::Result<Vec<Message>> {
         let (mut messages, mut bytes) = (Vec::new(), 0);
-        while self.position() <= last && (bytes < bytes_max || messages.is_empty()) {
+        while self.position() <= horizon.through && (bytes < bytes_max || messages.is_empty()) {
             let first = self.position();
-            let Some(record) = self.cursor.read()? else { break };
+            let Some(record) = self.next_record(horizon)? else { break };
             unpack(&record.body, first, &mut messages).map_err(invalid)?;
             bytes += record.body.len();
         }
         Ok(messages)
+    }
+
+    fn next_record(&mut self, horizon: &Horizon) -> io::Result<Option<Record>> {
+        Ok(self.cursor.read()?.or_else(|| {
+            let batch = horizon.unwritten.at(self.position())?;
+            self.cursor.seek(batch.end.position + 1);
+            Some(batch.record())
+        }))
     }
 
     /// Fails if no refill will come.

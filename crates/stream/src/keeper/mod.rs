@@ -1,6 +1,7 @@
 //! Looks after the saved part of a log, in the same way at both ends: it schedules the background worker, refills
 //! this end's holes from the far end, and serves the far end's.
 
+mod bypass;
 mod pull;
 mod repeats;
 mod schedule;
@@ -12,6 +13,8 @@ use bytes::Bytes;
 use scree_base::{Instant, NodeId, decode, encode};
 use scree_log::{Span, Spans, is_full};
 
+use self::bypass::Bypass;
+pub use self::bypass::Unwritten;
 use self::pull::Pull;
 use self::repeats::Repeats;
 use self::schedule::Schedule;
@@ -41,6 +44,7 @@ pub struct Keeper {
     pub is_backlog_first: bool,
     /// The disk has been full while a named reader has had a hole ahead. Only that refill can make room.
     is_cramped: bool,
+    bypass: Bypass,
     /// For the next tending.
     far_ages: Option<Vec<Age>>,
     inventory: Inventory,
@@ -116,6 +120,7 @@ impl Keeper {
             lends_room: false,
             is_backlog_first: false,
             is_cramped: false,
+            bypass: Bypass::default(),
             far_ages: None,
             surveyed_through: 0,
             holes,
@@ -288,8 +293,13 @@ impl Keeper {
         (self.inventory, self.has_looked_for_holes) = (inventory, true);
         self.find_holes();
         self.share_refusals(outbox);
-        let is_full = self.inventory.lacks_room || result.as_ref().is_err_and(is_full);
-        self.is_cramped = (self.is_cramped || is_full) && self.has_unconfirmed_holes();
+        let is_full = result.as_ref().is_err_and(is_full);
+        self.is_cramped = (self.is_cramped || self.inventory.lacks_room || is_full) && self.has_unconfirmed_holes();
+        self.bypass.handle_done(
+            self.first_unconfirmed_hole().filter(|_| self.is_cramped).map(|first| (first, self.floor())),
+            is_full && self.pull().is_some_and(Pull::is_writing),
+            Some(self.inventory.least_awaited).filter(|&position| position < u64::MAX),
+        );
         match result {
             Ok(outcome) => self.handle_yield(outcome, outbox),
             Err(error) => {
@@ -406,6 +416,10 @@ impl Keeper {
         self.refilled_bytes
     }
 
+    pub fn unwritten(&self) -> Unwritten {
+        self.bypass.unwritten.clone()
+    }
+
     pub fn report(&self) -> Report {
         let far_lost = self.far_loss.map(|loss| Span::new(loss.first, loss.last));
         let lost: Spans = self.retention.lost.iter().chain(far_lost).collect();
@@ -491,6 +505,7 @@ impl Keeper {
                 let pull = self.exchange.as_mut().and_then(|exchange| exchange.pull.as_mut());
                 pull.and_then(Pull::note_written).into_iter().for_each(|span| self.repeats.note_written(span));
             }
+            Yield::Checked(batches) => self.bypass.show(batches),
             Yield::Malformed => self.exchange.iter_mut().for_each(|exchange| exchange.pull = None),
             Yield::Forked { position } => self.note_fork(position),
         }
@@ -504,6 +519,9 @@ impl Keeper {
         let Some(exchange) = self.exchange.as_mut().filter(|exchange| exchange.is_open) else { return };
         let mut holes = self.repeats.due(now, self.holes.without(&exchange.absent));
         holes.remove(Span::new(1, floor));
+        let bypassed = self.bypass.choose(&holes);
+        exchange.pull.iter_mut().zip(bypassed).for_each(|(pull, position)| pull.discard_before(position));
+        let awaited = bypassed.unwrap_or(awaited);
         let urgent = holes.around(awaited).map(|hole| Span::new(awaited, hole.last));
         exchange.pull.take_if(|pull| pull.is_over() || self.is_cramped && urgent.is_some() && !pull.is_at(awaited));
         if let (Some(pull), Some(urgent)) = (&mut exchange.pull, urgent) {
@@ -563,8 +581,11 @@ impl Keeper {
         // Until a reader has got there, a hole may yet turn up before it.
         let is_reached = |&first: &u64| first == self.least_awaited || first - 1 == self.confirmed;
         let needed = self.first_unconfirmed_hole().filter(is_reached);
+        // What pruning does not wait for is written only while the room is whole, as live batches are.
+        let must_wait = self.lacks_room() && self.bypass.position().is_some_and(|position| Some(position) != needed);
         let exchange = self.exchange.as_mut().filter(|exchange| exchange.is_open)?;
-        let fill = exchange.pull.as_mut().and_then(|pull| pull.poll_fill(saved.mark, needed));
+        let check = self.bypass.poll_due(|position| exchange.pull.as_ref()?.check_from(position, saved.mark));
+        let fill = check.or_else(|| exchange.pull.as_mut().filter(|_| !must_wait)?.poll_fill(saved.mark, needed));
         fill.or_else(|| exchange.supply.poll_fetch())
     }
 

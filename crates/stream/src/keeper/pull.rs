@@ -74,8 +74,7 @@ impl Pull {
 
     /// Pruning waits for the position that is `needed`.
     pub fn poll_fill(&mut self, saved: Mark, needed: Option<u64>) -> Option<Chore> {
-        let mut runs = self.arrived.chunk_by(|(one, _), (next, _)| one.last.saturating_add(1) == next.first);
-        let run = runs.next().filter(|_| self.writing == 0)?;
+        let run = first_run(&self.arrived).filter(|_| self.writing == 0)?;
         let run = &run[..run.len().min(self.writing_max)];
         self.writing = run.len();
         let makes_room =
@@ -84,12 +83,26 @@ impl Pull {
         Some(Chore::Fill { batches: run.iter().map(|(_, body)| body.clone()).collect(), saved, makes_room })
     }
 
+    pub fn is_writing(&self) -> bool {
+        self.writing > 0
+    }
+
+    /// For a reader that waits at `position`, once that has arrived.
+    pub fn check_from(&self, position: u64, saved: Mark) -> Option<Chore> {
+        let run = first_run(&self.arrived).filter(|_| self.is_at(position))?;
+        Some(Chore::Check { batches: run.iter().map(|(_, body)| body.clone()).collect(), saved })
+    }
+
+    /// They stay a hole. Only while no job is out.
+    pub fn discard_before(&mut self, position: u64) {
+        self.release(self.arrived.partition_point(|(refill, _)| refill.last < position));
+    }
+
     /// Renews the credit, and gives their positions.
     pub fn note_written(&mut self) -> Option<Span> {
         let span = Span::new(self.arrived.first()?.0.first, self.arrived[..self.writing].last()?.0.last);
         self.writing_max = self.writing_max.saturating_mul(2);
-        let written = self.arrived.drain(..std::mem::take(&mut self.writing));
-        self.want.credit_bytes += written.map(|(_, body)| body.len() as u64).sum::<u64>();
+        self.release(self.writing);
         Some(span)
     }
 
@@ -109,4 +122,13 @@ impl Pull {
     pub fn is_over(&self) -> bool {
         self.next > self.want.last && self.arrived.is_empty()
     }
+
+    fn release(&mut self, count: usize) {
+        self.writing = self.writing.saturating_sub(count);
+        self.want.credit_bytes += self.arrived.drain(..count).map(|(_, body)| body.len() as u64).sum::<u64>();
+    }
+}
+
+fn first_run(arrived: &[(Refill, Bytes)]) -> Option<&[(Refill, Bytes)]> {
+    arrived.chunk_by(|(one, _), (next, _)| one.last.saturating_add(1) == next.first).next()
 }

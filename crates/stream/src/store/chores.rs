@@ -29,6 +29,8 @@ pub struct Chores {
     filler: Appender,
     /// Spares reading back the batch that was last filled in.
     filled: Option<Mark>,
+    /// The end of what readers were last given from memory.
+    bypassed: Option<Mark>,
     fetcher: Cursor,
     scrubber: Scrubber,
     retries: Retries,
@@ -39,8 +41,21 @@ impl Chores {
         let (filler, fetcher) = (Appender::background(log), Cursor::new(log, 1));
         let scrubber = Scrubber::new(log, memory.damaged());
         let (log, limits) = (log.clone(), Limits::of(settings));
-        let (prunable_through, retries) = (0, Retries::default());
-        Chores { node, log, limits, memory, ages, prunable_through, filler, filled: None, fetcher, scrubber, retries }
+        let (prunable_through, filled, bypassed, retries) = (0, None, None, Retries::default());
+        Chores {
+            node,
+            log,
+            limits,
+            memory,
+            ages,
+            prunable_through,
+            filler,
+            filled,
+            bypassed,
+            fetcher,
+            scrubber,
+            retries,
+        }
     }
 
     pub fn run(&mut self, store: &Store, chore: Chore) -> io::Result<Yield> {
@@ -52,6 +67,13 @@ impl Chores {
             Chore::Fill { batches, saved, makes_room } => {
                 let mut fill = || self.fill(store, batches.clone(), saved).inspect_err(|_| self.filler.finish());
                 if makes_room { store.0.reserve.spend_room_on(fill) } else { fill() }
+            }
+            Chore::Check { batches, saved } => {
+                let outcome = self.check(batches, saved)?;
+                if let Yield::Checked(batches) = &outcome {
+                    self.bypassed = batches.last().map(|batch| batch.end);
+                }
+                Ok(outcome)
             }
         }
     }
@@ -167,13 +189,18 @@ impl Chores {
         Ok(found)
     }
 
-    fn fill(&mut self, store: &Store, bodies: Vec<Bytes>, saved: Mark) -> io::Result<Yield> {
+    fn check(&self, bodies: Vec<Bytes>, saved: Mark) -> io::Result<Yield> {
         let Ok(batches) = bodies.into_iter().map(Batch::parse).collect::<Result<Vec<_>, _>>() else {
             return Ok(Yield::Malformed);
         };
-        if let Some(position) = self.find_fork(&batches, saved)? {
-            return Ok(Yield::Forked { position });
-        }
+        Ok(self.find_fork(&batches, saved)?.map_or(Yield::Checked(batches), |position| Yield::Forked { position }))
+    }
+
+    fn fill(&mut self, store: &Store, bodies: Vec<Bytes>, saved: Mark) -> io::Result<Yield> {
+        let batches = match self.check(bodies, saved)? {
+            Yield::Checked(batches) => batches,
+            unfit => return Ok(unfit),
+        };
         let bytes = batches.iter().map(|batch| batch.bytes.len() as u64).sum();
         // The damage has passed since they were asked for.
         let held = self.log.held().without(self.scrubber.suspects());
@@ -209,7 +236,9 @@ impl Chores {
         // A batch of another history can begin at a common mark, well below the hole.
         let within = self.batch_at(first.span().first)?.map(|batch| batch.end);
         let inner = batches.windows(2).map(|pair| (Some(pair[0].end), pair[1].before));
-        let mut seams = inner.chain([(below, first.before), (within, first.end), (above, last.end)]);
+        let given = self.bypassed.filter(|mark| mark.position == first.before.position);
+        let mut seams =
+            inner.chain([(below, first.before), (given, first.before), (within, first.end), (above, last.end)]);
         Ok(seams.find(|(known, claimed)| known.is_some_and(|known| known != *claimed)).map(|(_, mark)| mark.position))
     }
 

@@ -3,6 +3,8 @@
 use scree_stream::wire::{Item, Kind};
 
 use super::damage::damaged_copy;
+use scree_stream::Seen;
+
 use super::*;
 
 const KEEP: Duration = Duration::from_secs(20);
@@ -367,14 +369,65 @@ fn a_full_receiver_mends_rot_behind_its_refill() -> Outcome {
     world.run_until("its refill", |world| read(world, 1, false).is_ok_and(|messages| messages > 0))
 }
 
-/// Known issue. Reading confirms nothing, so the room stays with messages that it will never ask for.
+/// Reading confirms nothing, so the room stays with messages that it will never ask for.
 #[test]
-#[should_panic(expected = "the reader waits")]
 fn a_reader_that_has_confirmed_less_than_it_has_had_goes_on_at_a_full_receiver() {
     let (world, head) = &mut world_with_too_small_a_new_disk().unwrap();
     world.run_for(A_WHILE).unwrap();
     let outcome = world.run_until("a read", |world| read(world, *head - 10, false).is_ok_and(|messages| messages > 0));
     assert!(outcome.is_ok(), "the reader waits");
+}
+
+/// Each read is a new call, whose mark may be of a message that never was on this disk.
+#[test]
+fn a_reader_that_seldom_confirms_gets_through_a_hole_that_there_is_no_room_for() -> Outcome {
+    for (restarts, has_monitor) in [("", false), ("srsr", false), ("", true)] {
+        let (world, head) = &mut world_with_too_small_a_new_disk()?;
+        let (mut seen, mut restarts, mut monitor) = (None::<Seen>, restarts.chars(), *head / 2);
+        let deadline = world.now + Duration::from_secs(300);
+        world.load = 0.5;
+        while let next = seen.map_or(1, |seen| seen.position + 1)
+            && next <= *head + 300
+        {
+            assert!(world.now < deadline, "the reader is stuck at {next}: {:#?}", world.reports());
+            world.run_for(Duration::from_millis(250))?;
+            monitor += if has_monitor { read(world, monitor, true).unwrap_or(0) as u64 } else { 0 };
+            let Process { endpoint, store, .. } = world.receiver.process.as_ref().unwrap();
+            let messages = store.reader(next, false).after(seen).read(&endpoint.horizon(), 3000).unwrap();
+            for (position, message) in (next..).zip(messages) {
+                assert_eq!(message.position, position);
+                world.checker.check_message(&message)?;
+                seen = Some(Seen { position, digest: message.digest });
+                match (position % 250 == 0).then(|| restarts.next()).flatten() {
+                    Some('s') => world.start_sender(0).unwrap(),
+                    Some(_) => world.start_receiver().unwrap(),
+                    None => {}
+                }
+            }
+            let done = if next > *head { next - 1 } else { 0 };
+            assert!(done > 0 || floors(world) == [0, 0], "what is not confirmed was pruned");
+            receiver(world).handle_confirm("reader", done).ok();
+        }
+    }
+    Ok(())
+}
+
+/// What a reader got from memory is still missing.
+#[test]
+fn a_hole_that_a_reader_has_bypassed_is_refilled_once_there_is_room() -> Outcome {
+    let (world, head) = &mut world_with_too_small_a_new_disk()?;
+    let mut next = 1;
+    world.run_until("a read of all", |world| {
+        next += read(world, next, false).unwrap() as u64;
+        next > *head
+    })?;
+    world.run_for(A_WHILE)?;
+    assert!(!receiver(world).report().missing.is_empty());
+    assert!(world.reports().into_iter().flatten().all(|report| report.only_one_copy));
+    world.receiver.disk.set_capacity(None);
+    world.run_until("the refill", |world| world.is_healthy())?;
+    restart_sender_on(world, SimDisk::default());
+    read_again(world, false)
 }
 
 /// The reader is slow, and live messages would take all the room that its confirmations make.
