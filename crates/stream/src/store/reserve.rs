@@ -49,9 +49,10 @@ impl Reserve {
         self.spend(|size| size.saturating_sub(self.bytes), write)
     }
 
-    /// The same, with the room for refills.
+    /// The same, with half of the room for refills. The rest may have to be lent to a commit.
     pub fn spend_room_on<T>(&self, mut write: impl FnMut() -> io::Result<T>) -> io::Result<T> {
-        if self.room_bytes == 0 { write() } else { self.spend(|size| size.min(self.bytes), write) }
+        let kept = |size: u64| size.min(self.bytes + self.room_bytes / 2);
+        if self.room_bytes == 0 { write() } else { self.spend(kept, write) }
     }
 
     fn spend<T>(&self, kept: impl FnOnce(u64) -> u64, mut write: impl FnMut() -> io::Result<T>) -> io::Result<T> {

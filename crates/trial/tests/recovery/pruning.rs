@@ -412,15 +412,41 @@ fn a_reader_that_seldom_confirms_gets_through_a_hole_that_there_is_no_room_for()
     Ok(())
 }
 
+fn read_unconfirmed(world: &mut World, last: u64) -> Outcome {
+    let mut next = 1;
+    world.run_until("a read of all", |world| {
+        next += read(world, next, false).unwrap() as u64;
+        next > last
+    })
+}
+
+/// No session begins until that commit is written, and without one the reader gets nothing more to confirm.
+#[test]
+fn a_refill_leaves_room_for_a_commit_that_has_failed() -> Outcome {
+    let world = &mut World::new(1, Settings { readers: vec!["reader".into()], ..settings() }, 3);
+    world.followers.clear();
+    offer(world, 300).and_then(|()| begin_segment(world))?;
+    let disk = world.receiver.disk.clone();
+    disk.set_capacity(Some(disk.used_bytes()));
+    assert_eq!(sender(world).handle_submit("filler", 3, &[[7; 5000]]), None);
+    world.run_until("a full disk", |world| receiver(world).report().state == State::StorageFailed)?;
+    for name in segments(&disk) {
+        (400..content(&disk, &name).len() as u64).for_each(|byte| disk.flip_bit(&name, 8 * byte));
+    }
+    read_unconfirmed(world, 300).and_then(|()| world.run_for(A_WHILE))?;
+    let sessions = receiver(world).report().sessions;
+    world.forward.weather.loss = 1.0;
+    assert_eq!(sender(world).handle_submit("filler", 4, &[[7]]), None);
+    world.run_for(A_WHILE)?;
+    world.forward.weather.loss = 0.0;
+    world.run_until("a new session", |world| receiver(world).report().sessions > sessions)
+}
+
 /// What a reader got from memory is still missing.
 #[test]
 fn a_hole_that_a_reader_has_bypassed_is_refilled_once_there_is_room() -> Outcome {
     let (world, head) = &mut world_with_too_small_a_new_disk()?;
-    let mut next = 1;
-    world.run_until("a read of all", |world| {
-        next += read(world, next, false).unwrap() as u64;
-        next > *head
-    })?;
+    read_unconfirmed(world, *head)?;
     world.run_for(A_WHILE)?;
     assert!(!receiver(world).report().missing.is_empty());
     assert!(world.reports().into_iter().flatten().all(|report| report.only_one_copy));
