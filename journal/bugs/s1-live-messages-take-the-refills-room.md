@@ -21,12 +21,12 @@ No refill comes without a session, so batches that keep the next from beginning 
 
 ## Cost
 
-16 MiB of such a receiver's disk. On a full one the refill goes 16 MiB at a time, as the reader confirms, and the live stream waits. With segments of under 1 MiB the room is less than one commit may take.
+16 MiB of such a receiver's disk. On a full one the refill is written 8 MiB at a time, as the reader confirms, and the live stream waits. With segments of under 2 MiB what is left of the room can be less than one commit may take.
 
 ## Sequel
 
 A tester of the fix added a second reader, further on in the hole. The refill turned to that one, and spent the room on what freed nothing. Now only the slowest named reader's hole may have the room,
-and once the disk has been full the refill keeps to that hole. The same test has that reader, and failed without this. Other readers in the hole wait meanwhile.
+and once the disk has been full the refill keeps to that hole. The same test has that reader, and failed without this. Other readers in the hole waited meanwhile.
 
 The same tester gave the sender a backlog of three quarters of that disk. Readers were held for it, and the refill took its room. Where a named reader has a hole ahead, the refill now begins only after that backlog,
 unless a reader waits or the disk is full already. So saved messages stay on one disk for that much longer. `a_refill_does_not_take_the_room_of_the_backlog` failed without this.
@@ -35,8 +35,7 @@ unless a reader waits or the disk is full already. So saved messages stay on one
 
 A second tester let an early segment rot while the refill was stuck further on. A refill that is not at the slowest reader's hole is now always given up, and the room is spent only once a reader has got to the hole (`a_full_receiver_mends_rot_behind_its_refill`, which failed before).
 
-**Open.** The room comes back only with a confirmation. A reader that resumes beyond what it has confirmed, or that confirms less often than the room lasts, waits until it confirms what it has. The clients' guide now asks for that.
-A fix would have to delete what a named reader has not confirmed, trusting the sender's copy. That was not tried. `a_reader_that_has_confirmed_less_than_it_has_had...` is expected to fail.
+The room came back only with a confirmation, so [a reader that confirmed seldom still waited](s1-reader-that-seldom-confirms.md).
 
 **Attacked.** At 68a8419 the cases of a second reader and of the long backlog passed, as did a confirmation every 3 MB with default segments. While a backlog went first, an empty standby sender once stopped after 5 s, where it would have waited for the refill.
 

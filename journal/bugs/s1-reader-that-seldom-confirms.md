@@ -1,0 +1,28 @@
+# S1, sequel: a full disk in a refill waited for a reader that had not confirmed all that it had
+
+**Found by** a tester of [the refill's room](s1-live-messages-take-the-refills-room.md).
+
+## How it showed
+
+A receiver's new disk filled while it was refilled. A consumer that confirmed every thousandth message, or that resumed beyond what it had confirmed, stood at the hole for good. Nothing more was saved.
+
+## Cause
+
+The reader waited for the refill, the refill for room, and room for the reader's next confirmation.
+
+## Fix
+
+Once a fill has found no room, the refill turns to the hindmost reader that waits, and readers get its batches from memory (`keeper/bypass.rs`). They are saved messages, and pass the same checks as a fill.
+Nothing is deleted for this. Those positions still count as a hole, so the sender keeps them and both ends report one copy. With the next confirmation or pruning, the refill goes back to the slowest reader's hole.
+
+The author of the fix found a relative. A refill could spend all the room while a failed commit was waiting. If the session then broke, there was none to lend to that commit, and no new session began. A refill now spends only half.
+
+## Test
+
+`a_reader_that_has_confirmed_less...`, which was expected to fail, `a_reader_that_seldom_confirms...`, `a_hole_that_a_reader_has_bypassed...` and `a_refill_leaves_room_for_a_commit...` in `recovery/pruning.rs`. Each failed without its fix.
+The finder's two cases pass with real processes. So did 210 simulated runs with one or two such readers that give marks, a monitor, restarts, rot and slow links.
+
+## Cost
+
+Up to 8 MiB of memory. What a reader got from memory crosses the mesh again, unless it is pruned first. While such a disk is full, waiting readers are woken ten times a second.
+A disk that cannot hold all that a reader has between two confirmations still stops the stream, as it would without a hole.
