@@ -84,12 +84,13 @@ fn apply_batch(database: &mut Connection, messages: &[Message]) -> Result<u64> {
     Ok(position)
 }
 
-/// A command that makes no sense is set aside, or it would block the stream at every start.
+/// A command that makes no sense is set aside, or it would block the stream at every start. After a rollback, its
+/// position may have been used before.
 fn apply(transaction: &Transaction, message: &Message) -> Result<()> {
     const MOVE: &str = "INSERT INTO setpoints VALUES (?1, ?2) ON CONFLICT DO UPDATE SET value = value + ?2";
     match parse(&message.payload) {
         Some(command) => transaction.prepare_cached(MOVE)?.execute(command)?,
-        None => transaction.execute("INSERT INTO rejected VALUES (?, ?)", (message.position, &message.payload[..]))?,
+        None => transaction.execute("REPLACE INTO rejected VALUES (?, ?)", (message.position, &message.payload[..]))?,
     };
     Ok(())
 }

@@ -81,6 +81,19 @@ async fn a_start_confirms_what_an_earlier_run_has_applied() {
     assert!(is_confirmed);
 }
 
+/// As an operator does after a rollback.
+#[tokio::test]
+async fn a_position_that_was_moved_back_gets_past_what_was_set_aside() {
+    let dir = tempfile::tempdir().unwrap();
+    let ([sender, receiver, _], path) = (start_endpoints(dir.path()), dir.path().join("grid.db"));
+    let producer = Producer::start(scree_api::connect(&sender.to_string()).await.unwrap(), "plant".into());
+    producer.send("nonsense".into()).await.unwrap();
+    producer.finish().await.unwrap();
+    consume(receiver, &path, 1, Duration::ZERO);
+    rusqlite::Connection::open(&path).unwrap().execute("UPDATE applied SET position = 0", ()).unwrap();
+    consume(receiver, &path, 1, Duration::ZERO);
+}
+
 fn consumer(receiver: SocketAddr, database: &Path) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_scree-consumer"));
     command.arg(format!("--at={receiver}")).arg("--database").arg(database).stdout(Stdio::piped());
