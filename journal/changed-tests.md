@@ -453,6 +453,7 @@ None of these had been listed. They were judged by reading, and not run.
 | `among_scapegoats` | Seed 1 need no longer meet 40 ms. Seeds 2 and 4 must, and all but two of seeds 1 to 24, for which its other bounds now hold too | **It was changed after it had failed,** on seed 2 and then on seed 1. A second reader, whose form this is, found it stricter but for seed 1, which is **looser**: that shows the open bug, and is now the expected failure's. The reader does not agree that the old test was wrong |
 | `a_path_with_a_round_trip_of_half_a_minute_is_used` | Unchanged, but spreading's first turn now ends after the test does | **Kinder,** as a second reader found. `such_a_path_has_no_long_gap_between_the_turns` plays on, and is expected to fail |
 | `a_reader_that_has_confirmed_less_than_it_has_had...` | It must pass | The same case and limits |
+| `test_a_confirmation_that_the_receiver_has_forgotten...` | It has a second case, with two names | The first case is as it was |
 | Five more expected failures: three of refills, the dropper between bursts, and many certificates | They must pass | The same cases and limits. The last also demands that a modest client does not wait |
 
 ## With the last fixes

@@ -154,10 +154,12 @@ def test_a_reader_does_not_go_on_in_a_history_that_was_rolled_back(mesh):
         assert next(reader).payload == b"new 2"
 
 
-def test_a_confirmation_that_the_receiver_has_forgotten_is_repeated(stack, folder):
+@pytest.mark.parametrize("confirmations", [[("scada", 1)], [("scada", 1), ("archive", 1), ("archive", 0)]])
+def test_a_confirmation_that_the_receiver_has_forgotten_is_repeated(stack, folder, confirmations):
     mesh = PlainMesh(folder / "mesh")
     config = mesh.path("receiver", "config.toml")
-    config.write_text(config.read_text().replace("readers = []", 'readers = ["scada"]'))
+    names = json.dumps(sorted({name for name, _ in confirmations}))
+    config.write_text(config.read_text().replace("readers = []", f"readers = {names}"))
     for node in ["r0", "receiver", "sender"]:
         mesh.start(stack, node)
 
@@ -171,7 +173,9 @@ def test_a_confirmation_that_the_receiver_has_forgotten_is_repeated(stack, folde
     with scree.Producer(mesh.sender_api, "plant") as producer:
         producer.send(b"open 17")
     with scree.Reader(mesh.receiver_api, name="scada") as reader:
-        reader.confirm("scada", next(reader).position)
+        next(reader)
+        for name, position in confirmations:
+            reader.confirm(name, position)
         eventually(is_confirmed)
         for node in ["receiver", "sender"]:
             mesh.processes[node].kill()

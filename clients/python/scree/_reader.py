@@ -15,7 +15,7 @@ from ._channel import CALL_OPTIONS, RETRY_GAP_S, Connection, Error, Tls, raise_u
 from .scree_pb2 import ConfirmRequest, Mark, Message, ReadRequest, ReadResponse
 
 _READ, _CONFIRM = "/scree.v1.Receiver/Read", "/scree.v1.Receiver/Confirm"
-# A receiver that crashes or loses its disk can forget a confirmation, so the last is repeated after this long.
+# A receiver that crashes or loses its disk can forget a confirmation, so each name's highest is repeated this often.
 _RECONFIRM_GAP_S = 5
 _log = logging.getLogger("scree")
 
@@ -148,12 +148,16 @@ class _Feed:
             self._connection.close()
 
     def _run_confirmations(self) -> None:
-        last = None
+        # The receiver takes only the names in its config.
+        highest: dict[str, ConfirmRequest] = {}
+        reminded_at = time.monotonic()
         while True:
+            if time.monotonic() - reminded_at >= _RECONFIRM_GAP_S:
+                highest = {name: request for name, request in highest.items() if self._remind(request)}
+                reminded_at = time.monotonic()
             try:
-                asked = self._confirmations.get(timeout=last and _RECONFIRM_GAP_S)
+                asked = self._confirmations.get(timeout=max(0, reminded_at + _RECONFIRM_GAP_S - time.monotonic()))
             except Empty:
-                last = last if self._remind(last) else None
                 continue
             if asked is None:
                 return
@@ -161,7 +165,9 @@ class _Feed:
             try:
                 outcome.put(self._confirm(request))
                 # Only a mark shows that the positions are still of the history that was read.
-                last = request if request.after.position >= max(request.position, 1) else None
+                is_covered = request.after.position >= max(request.position, 1)
+                if is_covered and request.position >= highest.get(request.reader, request).position:
+                    highest[request.reader] = request
             except Exception as error:  # noqa: BLE001 - it is raised again in the caller's thread.
                 outcome.put(error)
 

@@ -1,5 +1,6 @@
 //! Reads the stream in order, and picks up where it was when the receiver restarts.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tokio::task::JoinSet;
@@ -11,7 +12,7 @@ use crate::v1::receiver_client::ReceiverClient;
 use crate::v1::{ConfirmRequest, Mark, Message, ReadRequest, ReadResponse};
 
 /// A receiver that crashes or loses its disk can forget a confirmation. A full disk would wait for the next, and the next
-/// for a new message. So the last is repeated after this long without another.
+/// for a new message. So each name's highest is repeated after this long without another.
 const RECONFIRM_GAP: Duration = Duration::from_secs(5);
 
 /// It fails rather than read on in a stream that lacks what it has had: see [`ReadRequest::after`].
@@ -20,13 +21,13 @@ pub struct Reader {
     /// Its position and its mark move on with each batch.
     request: ReadRequest,
     call: Option<Streaming<ReadResponse>>,
-    /// Repeats the last confirmation.
-    reminder: JoinSet<()>,
+    /// What is repeated for each name. The receiver takes only the names in its config.
+    reminders: BTreeMap<String, (u64, JoinSet<()>)>,
 }
 
 impl Reader {
     pub fn new(channel: Channel, request: ReadRequest) -> Reader {
-        Reader { client: ReceiverClient::new(channel), request, call: None, reminder: JoinSet::new() }
+        Reader { client: ReceiverClient::new(channel), request, call: None, reminders: BTreeMap::new() }
     }
 
     /// Waits out any outage. `None` is the end that `stop_at_end` asks for. Nothing is lost if the future is dropped.
@@ -42,8 +43,8 @@ impl Reader {
     }
 
     /// Lets both endpoints prune through `position`, as far as the reader of this name is concerned. Call it only
-    /// once those messages have had their effect. Waits out any outage. The last is repeated while this reader lasts,
-    /// in case the receiver has forgotten it.
+    /// once those messages have had their effect. Waits out any outage. Each name's highest is repeated while this
+    /// reader lasts, in case the receiver has forgotten it.
     pub async fn confirm(&mut self, name: &str, position: u64) -> Result<(), Status> {
         let request = ConfirmRequest { reader: name.to_owned(), position, after: self.request.after.clone() };
         let mut warned = false;
@@ -53,10 +54,11 @@ impl Reader {
             }
             pause(&status, &mut warned).await;
         }
-        self.reminder = JoinSet::new();
         // Only a mark shows that the positions are still of the history that was read.
         if request.after.as_ref().is_some_and(|mark| mark.position >= position) {
-            self.reminder.spawn(remind(self.client.clone(), request));
+            let (highest, reminder) = self.reminders.entry(name.to_owned()).or_default();
+            (*highest, *reminder) = (position.max(*highest), JoinSet::new());
+            reminder.spawn(remind(self.client.clone(), ConfirmRequest { position: *highest, ..request }));
         }
         Ok(())
     }

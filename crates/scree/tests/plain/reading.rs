@@ -93,6 +93,22 @@ fn a_confirmation_that_the_receiver_has_forgotten_is_repeated() {
     confirm.succeed();
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn the_highest_confirmation_of_each_name_is_repeated() {
+    let mut mesh = Mesh::init();
+    mesh.configure_stream(|stream| stream.readers = ["scada", "archive"].map(String::from).into());
+    mesh.start_all();
+    mesh.succeed("send", "open 17\nclose 4\n");
+    let request = ReadRequest { from_position: 1, ..ReadRequest::default() };
+    let mut reader = Reader::new(channel(&mesh, "receiver").await, request);
+    while reader.next_batch().await.unwrap().unwrap().last().unwrap().position < 2 {}
+    for (name, position) in [("scada", 2), ("archive", 2), ("archive", 1)] {
+        reader.confirm(name, position).await.unwrap();
+    }
+    crate::storage::replace_disk(&mut mesh, "receiver");
+    wait_until("both are confirmed again", || mesh.status("receiver")["confirmed_through"] == 2);
+}
+
 /// The receiver has no room for a new sender's backlog, and only a confirmation could make some.
 #[test]
 fn a_mark_can_be_confirmed_while_readers_are_held() {
