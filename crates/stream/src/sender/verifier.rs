@@ -118,22 +118,26 @@ impl Verifier {
     ) -> Result<(), Objection> {
         self.saved = saved;
         self.compare_saved()?;
-        let Bookmark { seq, checksum: sum } = &mut self.sent;
-        if *seq > taken.seq {
+        let Bookmark { seq, checksum } = self.sent;
+        if seq > taken.seq {
             return Err((Reason::OutOfSequence, format!("the sender has {} messages, not {seq}", taken.seq)));
         }
         if !payloads.is_empty() {
-            let sum = sum.as_mut().ok_or((Reason::CatchingUp, format!("message {seq} has yet to be looked up")))?;
-            if first_seq != *seq + 1 {
-                return Err((Reason::OutOfSequence, format!("this call's next is {}, not {first_seq}", *seq + 1)));
+            let mut sum = checksum.ok_or((Reason::CatchingUp, format!("message {seq} has yet to be looked up")))?;
+            if first_seq != seq + 1 {
+                return Err((Reason::OutOfSequence, format!("this call's next is {}, not {first_seq}", seq + 1)));
             }
             for (repeat, payload) in (first_seq..=taken.seq).zip(payloads) {
-                (*seq, *sum) = (repeat, checksum_after(*sum, payload.as_ref()));
+                sum = checksum_after(sum, payload.as_ref());
+                self.sent = Bookmark { seq: repeat, checksum: Some(sum) };
+                self.compare(saved)?;
             }
         }
         self.compare_saved()?;
-        if self.sent.checksum.is_some() {
-            self.compare(taken)?;
+        // What is only taken may never be in the stream, and is not if another sender has taken over.
+        if self.sent.checksum.is_some() && self.compare(taken).is_err() {
+            let detail = "another program's messages under this name and these numbers are waiting to be saved";
+            return Err((Reason::CatchingUp, detail.to_owned()));
         }
         if self.has_given_up() {
             return Err((Reason::Unverifiable, self.advice(taken.seq)));

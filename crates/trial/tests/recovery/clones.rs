@@ -1,5 +1,7 @@
 //! Two senders on one stream.
 
+use scree_stream::{Bookmark, Verifier};
+
 use super::*;
 
 #[test]
@@ -75,6 +77,38 @@ fn a_bookmark_beyond_the_counts_is_refused_only_on_the_receivers_word() -> Outco
     world.sites.remove(0);
     assert!(!sender(world).may_be_behind("p", 1) && sender(world).may_be_behind("p", 2));
     world.run_until("the receiver's word", |world| !sender(world).may_be_behind("p", 2))
+}
+
+/// The one that is cut off has taken a namesake's message, which will never be saved.
+#[test]
+fn a_displaced_sender_tells_no_producer_that_the_stream_has_other_messages() -> Outcome {
+    let world = &mut world_with_a_sender_that_is_behind()?;
+    assert_eq!(sender(world).handle_submit("p", 1, &[b"a namesake's"]), None);
+    run_commits(world);
+    let saved = world.sites[1].host.process.as_mut().unwrap().endpoint.handle_submit("p", 1, &[[]; 0]).unwrap().saved;
+    let resumed = &mut Verifier::new("p", Bookmark { seq: 1, checksum: Some(saved.checksum) });
+    assert_eq!(reason(sender(world).handle_verified_submit(resumed, 2, &[b"next"])), Some(Reason::CatchingUp));
+    let repeated = &mut Verifier::new("p", Bookmark::default());
+    assert_eq!(reason(sender(world).handle_verified_submit(repeated, 1, &[b"x", b"y"])), Some(Reason::CatchingUp));
+    Ok(())
+}
+
+/// The other program may always have something unsaved.
+#[test]
+fn a_conflict_is_told_as_soon_as_the_other_message_is_saved() -> Outcome {
+    let world = &mut world()?;
+    world.followers.clear();
+    world.twins.guests.push("p");
+    let resend = |world: &mut World| {
+        let verifier = &mut Verifier::new("p", Bookmark::default());
+        reason(sender(world).handle_verified_submit(verifier, 1, &[b"x", b"y", b"z"]))
+    };
+    assert_eq!(sender(world).handle_submit("p", 1, &[b"a"]), None);
+    assert_eq!(resend(world), Some(Reason::CatchingUp));
+    world.run_for(A_WHILE)?;
+    assert_eq!(sender(world).handle_submit("p", 2, &[b"b"]), None);
+    assert_eq!(resend(world), Some(Reason::Conflict));
+    Ok(())
 }
 
 /// Known issue. A sender has to answer while it is cut off, and a plain call brings nothing to compare with.
