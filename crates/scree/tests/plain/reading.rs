@@ -94,6 +94,22 @@ async fn a_confirmation_that_the_receiver_has_forgotten_is_repeated() {
     confirm.succeed();
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn the_highest_confirmation_of_each_name_is_repeated() {
+    let mut mesh = Mesh::init();
+    mesh.configure_stream(|stream| stream.readers = ["scada", "archive"].map(String::from).into());
+    mesh.start_all();
+    mesh.succeed("send", "open 17\nclose 4\n");
+    let request = ReadRequest { from_position: 1, ..ReadRequest::default() };
+    let mut reader = Reader::new(channel(&mesh, "receiver").await, request);
+    while reader.next_batch().await.unwrap().unwrap().last().unwrap().position < 2 {}
+    for (name, position) in [("scada", 2), ("archive", 2), ("archive", 1)] {
+        reader.confirm(name, position).await.unwrap();
+    }
+    crate::storage::replace_disk(&mut mesh, "receiver");
+    wait_until("both are confirmed again", || mesh.status("receiver")["confirmed_through"] == 2);
+}
+
 /// The receiver has no room for a new sender's backlog, and only a confirmation could make some.
 #[test]
 fn a_mark_can_be_confirmed_while_readers_are_held() {
@@ -147,6 +163,25 @@ fn a_read_that_may_be_behind_is_called_ahead_only_on_the_senders_word() {
     mesh.fail("read --allow-behind --from 61", "", "the stream ends at 1");
     mesh.kill("sender");
     assert_eq!(mesh.succeed("read --allow-behind --from 61", ""), "");
+}
+
+#[test]
+fn a_named_read_that_may_be_behind_does_not_wait_for_the_senders_word() {
+    let (mut mesh, _) = marked_mesh();
+    mesh.kill("sender");
+    Process::start(&mesh, "read --as scada --allow-behind --from 61").fail("reset-reader");
+    mesh.succeed("reset-reader scada", "");
+    assert_eq!(mesh.succeed("read --as scada --allow-behind", ""), "open 17\n");
+}
+
+#[test]
+fn a_reset_that_no_sender_has_taken_says_that_it_is_in_effect() {
+    let (mut mesh, _) = marked_mesh();
+    Process::start(&mesh, "confirm --as scada 61").fail("reset-reader");
+    mesh.kill("sender");
+    // A slow disk may not have it at the first try.
+    wait_until("it says so", || Process::start(&mesh, "reset-reader scada").end().1.contains("is in effect"));
+    mesh.succeed("confirm --as scada 1", "");
 }
 
 #[test]
