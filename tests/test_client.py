@@ -154,10 +154,12 @@ def test_a_reader_does_not_go_on_in_a_history_that_was_rolled_back(mesh):
         assert next(reader).payload == b"new 2"
 
 
-def test_a_confirmation_that_the_receiver_has_forgotten_is_repeated(stack, folder):
+@pytest.mark.parametrize("confirmations", [[("scada", 1)], [("scada", 1), ("archive", 1), ("archive", 0)]])
+def test_a_confirmation_that_the_receiver_has_forgotten_is_repeated(stack, folder, confirmations):
     mesh = PlainMesh(folder / "mesh")
     config = mesh.path("receiver", "config.toml")
-    config.write_text(config.read_text().replace("readers = []", 'readers = ["scada"]'))
+    names = json.dumps(sorted({name for name, _ in confirmations}))
+    config.write_text(config.read_text().replace("readers = []", f"readers = {names}"))
     for node in ["r0", "receiver", "sender"]:
         mesh.start(stack, node)
 
@@ -171,7 +173,9 @@ def test_a_confirmation_that_the_receiver_has_forgotten_is_repeated(stack, folde
     with scree.Producer(mesh.sender_api, "plant") as producer:
         producer.send(b"open 17")
     with scree.Reader(mesh.receiver_api, name="scada") as reader:
-        reader.confirm("scada", next(reader).position)
+        next(reader)
+        for name, position in confirmations:
+            reader.confirm(name, position)
         eventually(is_confirmed)
         for node in ["receiver", "sender"]:
             mesh.processes[node].kill()
@@ -317,6 +321,20 @@ def test_a_resumed_producer_with_nothing_to_send_has_a_receipt(mesh):
     with scree.Producer(mesh.sender_api, "plant", after=first.bookmark) as second:
         pass
     assert second.receipt == first.receipt
+
+
+def test_a_producer_with_nothing_to_send_is_told_that_its_bookmark_is_wrong(mesh):
+    def resume(name, bookmark=None, payload=None):
+        with scree.Producer(mesh.sender_api, name, after=bookmark) as producer:
+            if payload:
+                producer.send(payload)
+        return producer.bookmark
+
+    true, other = resume("plant", payload=b"open 17"), resume("other", payload=b"open 18")
+    resume("plant", true, b"close 4")
+    assert resume("plant", true) == true
+    with pytest.raises(scree.Refused, match="ALREADY_EXISTS"):
+        resume("plant", other)
 
 
 def test_a_request_that_needs_the_whole_window_is_sent_in_parts(make_mesh):

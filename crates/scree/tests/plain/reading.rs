@@ -73,13 +73,14 @@ fn a_stopped_receiver_says_so_to_a_confirmation_with_a_mark() {
 }
 
 /// A full disk would wait for it, and the reader for a new message.
-#[test]
-fn a_confirmation_that_the_receiver_has_forgotten_is_repeated() {
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_confirmation_that_the_receiver_has_forgotten_is_repeated() {
     let (mut mesh, mark) = marked_mesh();
     // A bare position could by then be of another history, which nobody has read.
     mesh.succeed("send", "close 17\n");
-    let mut bare = Process::start(&mesh, "confirm --as scada");
-    bare.feed("2\n");
+    // Not by the command, which does not show when it has its answer. Until then it rightly asks again.
+    let mut bare = Reader::new(channel(&mesh, "receiver").await, ReadRequest::default());
+    bare.confirm("scada", 2).await.unwrap();
     wait_until("that is confirmed", || mesh.status("receiver")["confirmed_through"] == 2);
     crate::storage::replace_disk(&mut mesh, "receiver");
     std::thread::sleep(std::time::Duration::from_secs(7));
@@ -91,6 +92,22 @@ fn a_confirmation_that_the_receiver_has_forgotten_is_repeated() {
     crate::storage::replace_disk(&mut mesh, "receiver");
     wait_until("it is confirmed again", || mesh.status("receiver")["confirmed_through"] == 1);
     confirm.succeed();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn the_highest_confirmation_of_each_name_is_repeated() {
+    let mut mesh = Mesh::init();
+    mesh.configure_stream(|stream| stream.readers = ["scada", "archive"].map(String::from).into());
+    mesh.start_all();
+    mesh.succeed("send", "open 17\nclose 4\n");
+    let request = ReadRequest { from_position: 1, ..ReadRequest::default() };
+    let mut reader = Reader::new(channel(&mesh, "receiver").await, request);
+    while reader.next_batch().await.unwrap().unwrap().last().unwrap().position < 2 {}
+    for (name, position) in [("scada", 2), ("archive", 2), ("archive", 1)] {
+        reader.confirm(name, position).await.unwrap();
+    }
+    crate::storage::replace_disk(&mut mesh, "receiver");
+    wait_until("both are confirmed again", || mesh.status("receiver")["confirmed_through"] == 2);
 }
 
 /// The receiver has no room for a new sender's backlog, and only a confirmation could make some.
@@ -146,6 +163,25 @@ fn a_read_that_may_be_behind_is_called_ahead_only_on_the_senders_word() {
     mesh.fail("read --allow-behind --from 61", "", "the stream ends at 1");
     mesh.kill("sender");
     assert_eq!(mesh.succeed("read --allow-behind --from 61", ""), "");
+}
+
+#[test]
+fn a_named_read_that_may_be_behind_does_not_wait_for_the_senders_word() {
+    let (mut mesh, _) = marked_mesh();
+    mesh.kill("sender");
+    Process::start(&mesh, "read --as scada --allow-behind --from 61").fail("reset-reader");
+    mesh.succeed("reset-reader scada", "");
+    assert_eq!(mesh.succeed("read --as scada --allow-behind", ""), "open 17\n");
+}
+
+#[test]
+fn a_reset_that_no_sender_has_taken_says_that_it_is_in_effect() {
+    let (mut mesh, _) = marked_mesh();
+    Process::start(&mesh, "confirm --as scada 61").fail("reset-reader");
+    mesh.kill("sender");
+    // A slow disk may not have it at the first try.
+    wait_until("it says so", || Process::start(&mesh, "reset-reader scada").end().1.contains("is in effect"));
+    mesh.succeed("confirm --as scada 1", "");
 }
 
 #[test]

@@ -29,6 +29,8 @@ pub struct Chores {
     filler: Appender,
     /// Spares reading back the batch that was last filled in.
     filled: Option<Mark>,
+    /// The end of what readers were last given from memory.
+    bypassed: Option<Mark>,
     fetcher: Cursor,
     scrubber: Scrubber,
     retries: Retries,
@@ -39,8 +41,21 @@ impl Chores {
         let (filler, fetcher) = (Appender::background(log), Cursor::new(log, 1));
         let scrubber = Scrubber::new(log, memory.damaged());
         let (log, limits) = (log.clone(), Limits::of(settings));
-        let (prunable_through, retries) = (0, Retries::default());
-        Chores { node, log, limits, memory, ages, prunable_through, filler, filled: None, fetcher, scrubber, retries }
+        let (prunable_through, filled, bypassed, retries) = (0, None, None, Retries::default());
+        Chores {
+            node,
+            log,
+            limits,
+            memory,
+            ages,
+            prunable_through,
+            filler,
+            filled,
+            bypassed,
+            fetcher,
+            scrubber,
+            retries,
+        }
     }
 
     pub fn run(&mut self, store: &Store, chore: Chore) -> io::Result<Yield> {
@@ -52,6 +67,13 @@ impl Chores {
             Chore::Fill { batches, saved, makes_room } => {
                 let mut fill = || self.fill(store, batches.clone(), saved).inspect_err(|_| self.filler.finish());
                 if makes_room { store.0.reserve.spend_room_on(fill) } else { fill() }
+            }
+            Chore::Check { batches, saved } => {
+                let outcome = self.check(batches, saved)?;
+                if let Yield::Checked(batches) = &outcome {
+                    self.bypassed = batches.last().map(|batch| batch.end);
+                }
+                Ok(outcome)
             }
         }
     }
@@ -88,7 +110,8 @@ impl Chores {
         self.ages.advance(tend.now, needless, keep_age);
         tend.far_ages.iter().for_each(|far| self.ages.merge(far, needless, keep_age));
         let Retention { floors, confirmations, .. } = &tend.retention;
-        let has_agreed = tend.consent.is_some();
+        // One that was displaced while it was cut off still counts as agreed.
+        let is_current = tend.consent.is_some() && !lock(&store.0.anchor).is_folder_overtaken();
         let outcomes = [
             checkpointed,
             reserve.spend_on(|| self.memory.keep_pruning(floors.at_most(needless), confirmations.clone())),
@@ -96,7 +119,7 @@ impl Chores {
             self.prune(&tend, needless),
             store.watch_head(),
             store.watch_anchor(),
-            self.memory.watch(has_agreed).and(store.watch_registers(has_agreed)),
+            self.memory.watch(is_current).and(store.watch_registers(is_current)),
             self.ages.keep(),
             self.scrub(store),
             reserve.spend_on(|| self.memory.keep_alarms(&self.damaged(), &tend.retention)),
@@ -168,13 +191,18 @@ impl Chores {
         Ok(found)
     }
 
-    fn fill(&mut self, store: &Store, bodies: Vec<Bytes>, saved: Mark) -> io::Result<Yield> {
+    fn check(&self, bodies: Vec<Bytes>, saved: Mark) -> io::Result<Yield> {
         let Ok(batches) = bodies.into_iter().map(Batch::parse).collect::<Result<Vec<_>, _>>() else {
             return Ok(Yield::Malformed);
         };
-        if let Some(position) = self.find_fork(&batches, saved)? {
-            return Ok(Yield::Forked { position });
-        }
+        Ok(self.find_fork(&batches, saved)?.map_or(Yield::Checked(batches), |position| Yield::Forked { position }))
+    }
+
+    fn fill(&mut self, store: &Store, bodies: Vec<Bytes>, saved: Mark) -> io::Result<Yield> {
+        let batches = match self.check(bodies, saved)? {
+            Yield::Checked(batches) => batches,
+            unfit => return Ok(unfit),
+        };
         let bytes = batches.iter().map(|batch| batch.bytes.len() as u64).sum();
         // The damage has passed since they were asked for.
         let held = self.log.held().without(self.scrubber.suspects());
@@ -210,7 +238,9 @@ impl Chores {
         // A batch of another history can begin at a common mark, well below the hole.
         let within = self.batch_at(first.span().first)?.map(|batch| batch.end);
         let inner = batches.windows(2).map(|pair| (Some(pair[0].end), pair[1].before));
-        let mut seams = inner.chain([(below, first.before), (within, first.end), (above, last.end)]);
+        let given = self.bypassed.filter(|mark| mark.position == first.before.position);
+        let mut seams =
+            inner.chain([(below, first.before), (given, first.before), (within, first.end), (above, last.end)]);
         Ok(seams.find(|(known, claimed)| known.is_some_and(|known| known != *claimed)).map(|(_, mark)| mark.position))
     }
 

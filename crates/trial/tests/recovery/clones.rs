@@ -2,7 +2,7 @@
 
 use std::task::Poll;
 
-use scree_stream::Resend;
+use scree_stream::{Bookmark, Resend, Verifier};
 
 use super::*;
 
@@ -122,6 +122,38 @@ fn a_sender_that_is_cut_off_compares_and_takes_what_a_plain_call_resends() -> Ou
     assert_eq!(resend(world, 2, &["b", "c", "d", "e"]), None);
     world.start_receiver().unwrap();
     world.run_until("all to be saved", |world| resend(world, 1, &[]).is_some_and(|it| it.saved.seq == 5))
+}
+
+/// The one that is cut off has taken a namesake's message, which will never be saved.
+#[test]
+fn a_displaced_sender_tells_no_producer_that_the_stream_has_other_messages() -> Outcome {
+    let world = &mut world_with_a_sender_that_is_behind()?;
+    assert_eq!(sender(world).handle_submit("p", 1, &[b"a namesake's"]), None);
+    run_commits(world);
+    let saved = world.sites[1].host.process.as_mut().unwrap().endpoint.handle_submit("p", 1, &[[]; 0]).unwrap().saved;
+    let resumed = &mut Verifier::new("p", Bookmark { seq: 1, checksum: Some(saved.checksum) });
+    assert_eq!(reason(sender(world).handle_verified_submit(resumed, 2, &[b"next"])), Some(Reason::CatchingUp));
+    let repeated = &mut Verifier::new("p", Bookmark::default());
+    assert_eq!(reason(sender(world).handle_verified_submit(repeated, 1, &[b"x", b"y"])), Some(Reason::CatchingUp));
+    Ok(())
+}
+
+/// The other program may always have something unsaved.
+#[test]
+fn a_conflict_is_told_as_soon_as_the_other_message_is_saved() -> Outcome {
+    let world = &mut world()?;
+    world.followers.clear();
+    world.twins.guests.push("p");
+    let resend = |world: &mut World| {
+        let verifier = &mut Verifier::new("p", Bookmark::default());
+        reason(sender(world).handle_verified_submit(verifier, 1, &[b"x", b"y", b"z"]))
+    };
+    assert_eq!(sender(world).handle_submit("p", 1, &[b"a"]), None);
+    assert_eq!(resend(world), Some(Reason::CatchingUp));
+    world.run_for(A_WHILE)?;
+    assert_eq!(sender(world).handle_submit("p", 2, &[b"b"]), None);
+    assert_eq!(resend(world), Some(Reason::Conflict));
+    Ok(())
 }
 
 /// Known issue. A sender has to answer while it is cut off, and a plain call brings nothing to compare with.
