@@ -453,7 +453,7 @@ None of these had been listed. They were judged by reading, and not run.
 | `among_scapegoats` | Seed 1 need no longer meet 40 ms. Seeds 2 and 4 must, and all but two of seeds 1 to 24, for which its other bounds now hold too | **It was changed after it had failed,** on seed 2 and then on seed 1. A second reader, whose form this is, found it stricter but for seed 1, which is **looser**: that shows the open bug, and is now the expected failure's. The reader does not agree that the old test was wrong |
 | `a_path_with_a_round_trip_of_half_a_minute_is_used` | Unchanged, but spreading's first turn now ends after the test does | **Kinder,** as a second reader found. `such_a_path_has_no_long_gap_between_the_turns` plays on, and is expected to fail |
 | `a_reader_that_has_confirmed_less_than_it_has_had...` | It must pass | The same case and limits |
-| `test_a_confirmation_that_the_receiver_has_forgotten...` | It has a second case, with two names | The first case is as it was |
+| `test_a_confirmation_that_the_receiver_has_forgotten...` | It has a second case, with two names | The first case is as it was. A second reader found it as strict: the same confirmation, faults and waits, and the second case only adds |
 | Five more expected failures: three of refills, the dropper between bursts, and many certificates | They must pass | The same cases and limits. The last also demands that a modest client does not wait |
 
 ## With the last fixes
@@ -461,10 +461,10 @@ None of these had been listed. They were judged by reading, and not run.
 | test | change | verdict |
 |---|---|---|
 | `test_nothing_that_an_exception_can_break...` | It runs in a process of its own, and forces a collection | It was [wrong](bugs/t1-collected-calls.md), and was changed after it had failed. The same calls and the same demand. A second reader found it as strict: it still needs the refusal, and now sees the reader's own garbage every time |
-| `a_confirmation_that_the_receiver_has_forgotten_is_repeated`, of `crates/scree` | The bare position goes through the `Reader`, where it went through `scree confirm` | It was [wrong](bugs/t1-unanswered-confirmation.md), and was changed after it had failed. The same faults, waits and demands |
+| `a_confirmation_that_the_receiver_has_forgotten_is_repeated`, of `crates/scree` | The bare position goes through the `Reader`, where it went through `scree confirm` | It was [wrong](bugs/t1-unanswered-confirmation.md), and was changed after it had failed. The same faults, waits and demands. A second reader agrees that it was wrong, and found it as strict: the command makes that very `Reader` for a bare line, and a repeat would still come within the 7 s. Only the command's passing on of that line is no longer covered here, and by hand it was not repeated |
 | `free_ports`, a helper of those tests | It starts [lower](bugs/t1-ports-near-the-kernels.md) | No test's demands change |
 | `called_by_hand` and `SeesLoss`, helpers of `loopback.rs` | The call is a function of its own. The wire can be jammed, for one new test | A second reader found them as strict: the same steps in the same order, and the jam is off on every other thread |
 | `reasons`, a helper of the tests of `watch/findings.rs` | Its callers set the state, which it had forced to `Running` | A second reader found it as strict: all three pass `Running`, with the same facts and demands |
 | `a_file_that_was_in_doubt_takes_no_more_room...` | It passes a new argument, `Origin::Final` | A second reader found it as strict: that only picks the salts of new files |
 | `test_nothing_that_an_exception_can_break...` | It runs in a process of its own, and forces a collection | It was [wrong](bugs/t1-collected-calls.md), and was changed after it had failed. The same calls and the same demand |
-| `nor_does_it_beside_one_that_is_slow_to_claim` | It was expected to fail, and looked at the status after a pause of 6 s. It now reads and confirms through a pause of a minute | The readers are [mended](bugs/n17-old-sender-fences-the-only-copy.md). Its demand on the status is kept, and still expected to fail, as `nor_does_the_receivers_status_show_its_stop` |
+| `nor_does_it_beside_one_that_is_slow_to_claim` | It was expected to fail, and looked at the status after a pause of 6 s. It now reads and confirms through a pause of a minute | The readers are [mended](bugs/n17-old-sender-fences-the-only-copy.md). Its demand on the status is kept, and still expected to fail, as `nor_does_the_receivers_status_show_its_stop`. A second reader found the pair as strict: the status is looked at after the same 3 s, and readers now at every step of 90 s. It asks `check_running`, and makes no whole confirmation |

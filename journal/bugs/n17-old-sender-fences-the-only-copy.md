@@ -98,3 +98,6 @@ A sender whose program had been replaced could not start again, and now runs the
 
 **Open.** The receiver's status still says *stopped* after 2 s, until the current sender is heard (10 s in that case): `nor_does_the_receivers_status_show_its_stop` is expected to fail.
 No wait can mend that, since a slow sender is like a dead one, and beside a dead one the status must show the stop (P30). A stray with a copy of the current anchor, or with another stream's folder, still ends readers after the 2 s.
+
+**Attacked.** A tester of the last sequel ran the stray without the fast router, beside a live and a dead sender. Readers went on, got no dead message, and a read to the end waited.
+But a restart of the receiver beside a stray that was left up still ended readers with its stop, also with the fast router (4 of 4 runs, within four restarts). A new life has served nobody, and so takes the first claimant's word.

@@ -21,3 +21,6 @@ They repeat the highest of each name that a mark covers. Only confirmations that
 ## Cost
 
 One call in 5 s for each name. The Python reader now makes it while it is busy, too.
+
+**Attacked.** A tester of the fixes had a busy Python reader confirm for three names, out of order, and emptied the receiver's disk twice. The highest came back each time. After a rollback the repeats were refused and confirmed nothing, and they did not undo a reset.
+The Rust client was only read. It repeats the highest position with the latest mark, which need not cover it if the reader began before its own `after`. That was not tried.

@@ -22,3 +22,5 @@ A reset that is in effect at the receiver alone says just that, and is logged. I
 ## Cost
 
 A named `allow_behind` read also fails if the receiver's disk takes over 5 s to write a change of that reader's refusal.
+
+**Attacked.** A tester of the fixes reset a reader with the sender dead, and then restarted the receiver, filled its disk, or emptied it once the sender was back. A reset that was called in effect stayed so. A read from beyond the end beside a paused sender failed, held up no other name, and was refused once the stream had grown past it. Nothing was found.

@@ -21,3 +21,5 @@ The new command replaces the old one there.
 ## Cost
 
 The table no longer has that command of the abandoned history.
+
+**Attacked.** A tester of the fixes ran the finder's case, and then three passes over 480 senseless and 16 good commands, with the position moved back and 20 kills in each. The setpoints were right each time. Nothing was found.

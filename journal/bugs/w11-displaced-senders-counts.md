@@ -54,3 +54,7 @@ But so did the only sender of a stream, once its relay was killed. In 15 s it to
 3. The program then asks the standby. That request is a name and nothing else, just what the writer of the first message would send, who must be told that 1 is saved. The first sender may stay cut off for ever, so no protocol between the nodes can tell the standby more.
 
 Only the call can tell the two apart, and a bookmark is how it does.
+
+**Attacked.** A tester of the fixes sent plain resends under kills, pauses and 18 changes of the sender's machine: 9,742 true ones passed, none got a conflict, and 3,880 spoilt ones got one. Odd numbers and names, and 2 million messages in one request, did no harm. Two bugs were found in the sequel's fix:
+The lookup ended at the first hole, so another message was called saved although the log had the true one further back (2 of 2 with one rotten byte). Two spoilt resends passed under that load, at least one of them in this way, during a refill.
+And a displaced sender that held another unsaved message gave a true plain resend a false `ALREADY_EXISTS` (2 of 2).

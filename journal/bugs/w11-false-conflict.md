@@ -22,3 +22,6 @@ A difference from unsaved messages gives `CATCHING_UP`, and nothing is taken. On
 ## Cost
 
 Of two programs that race under one name, the loser hears of it one call later. In an outage it waits, and sends again, until the other's messages are saved.
+
+**Attacked.** A tester of the fixes raced three Python producers under shared names, through kills, pauses and changes of the sender's machine. The stream bore out all 534 successes and 293 conflicts.
+A call without `after` still got the false conflict (2 of 2), from [its own comparison](w11-displaced-senders-counts.md).

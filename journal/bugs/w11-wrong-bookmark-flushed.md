@@ -21,3 +21,5 @@ If the bookmark has a checksum, both clients take a receipt only once `verified_
 ## Cost
 
 If the name has saved more than the bookmark, a `flush` with nothing to send waits for that lookup. If the sender has pruned those messages, it fails as `UNVERIFIABLE`, also with a true bookmark.
+
+**Attacked.** A tester of the fixes resumed the Python producer from 8 true and 8 wrong bookmarks: in health, cut off, after the loss of the sender's disk, and after pruning. No wrong one was flushed. True ones failed only after pruning, as above. The Rust client was only read.
