@@ -25,3 +25,5 @@ reports the earlier one.
 One more file in the office's folder, while a command is unfinished.
 
 **Attacked.** The script passes. By the code, a second `add` or `rekey` is refused for its key, and then finishes the first.
+
+**Sequel,** found by a tester of operations: that second `add` printed the next free name before it was refused. The name is now printed only once the charters are issued. The test that adds a relay does so twice, and failed without that.

@@ -63,11 +63,11 @@ impl Member {
     pub fn run(self) -> Result<()> {
         let mut office = Office::open(&self.dir)?;
         let is_unfinished = office.is_unfinished();
-        let outcome = self.change.apply(&mut office.roster).and_then(move |()| issue(office));
+        let outcome = self.change.apply(&mut office.roster).and_then(move |added| issue(office, added));
         match outcome {
             // The same command, run again, may well be refused for what the first run did.
             Err(error) if is_unfinished => {
-                issue(Office::open(&self.dir)?)?;
+                issue(Office::open(&self.dir)?, None)?;
                 Err(error.context("an earlier command had failed and is now finished, but this one is refused"))
             }
             outcome => outcome,
@@ -75,11 +75,12 @@ impl Member {
     }
 }
 
-fn issue(mut office: Office) -> Result<()> {
+fn issue(mut office: Office, added: Option<NodeId>) -> Result<()> {
     office.roster.topology.check()?;
     let paths = Paths::find(&office.roster.topology);
     ensure!(paths.disjoint > 0, "that would leave no path from the sender to the receiver");
     let changed = office.issue()?;
+    added.into_iter().try_for_each(|relay| outln!("name: {relay}"))?;
     let all = changed.len() == office.roster.members.len();
     let nodes = if all { "all nodes".to_owned() } else { changed.iter().join(" ") };
     outln!("{paths}\nserial: {}\nnew charters to install: {nodes}", office.roster.serial)?;
@@ -87,12 +88,13 @@ fn issue(mut office: Office) -> Result<()> {
 }
 
 impl Change {
-    fn apply(self, roster: &mut Roster) -> Result<()> {
+    /// Gives the relay that it has added.
+    fn apply(self, roster: &mut Roster) -> Result<Option<NodeId>> {
         match self {
             Change::Add { key, address, links } => {
                 let relay = roster.add(address, read_node_key(&key)?);
                 links.into_iter().for_each(|peer| roster.link(relay, peer));
-                outln!("name: {relay}")?;
+                return Ok(Some(relay));
             }
             Change::Remove { relays } => relays.into_iter().try_for_each(|relay| roster.remove(relay))?,
             Change::Link { node, peer } => roster.link(node, peer),
@@ -102,6 +104,6 @@ impl Change {
             Change::Retire { endpoint } => roster.retire(endpoint)?,
             Change::Renew { days } => roster.expires_unix_s = expiry::in_days(days).as_secs(),
         }
-        Ok(())
+        Ok(None)
     }
 }

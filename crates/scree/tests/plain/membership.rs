@@ -69,6 +69,8 @@ fn a_new_relay_takes_over_from_all_that_are_removed() {
     keygen(&mesh, "r4");
     let add = format!("add --key r4.pub --address 127.0.0.1:{} --links sender,r1", mesh.first_port + 10);
     assert_eq!(member(&mesh, &add), "sender receiver r1 r4");
+    let again = mesh.run(&format!("member --dir office {add}"), "");
+    assert!(!again.status.success() && again.stdout.is_empty(), "{again:?}");
     update(&mesh, &load, "sender r1");
     deploy(&mesh, "r4");
     mesh.start("r4");
