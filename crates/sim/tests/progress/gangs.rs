@@ -49,6 +49,18 @@ fn or_passes_for_a_narrow_path() {
     slow_healed_path(300.0, 6.0, &[Molasses, Ghost, Lend { per_s: 2 }]).share_from(165.0).assert_holds();
 }
 
+#[test]
+fn a_path_of_twelve_seconds_is_used_while_no_floor_is_lent() {
+    slow_healed_path(300.0, 12.0, &[Molasses, Ghost]).share_from(165.0).assert_holds();
+}
+
+/// Known issue. The lent floor keeps spreading's turns too short for this path, until a long trial finds it.
+#[test]
+#[should_panic(expected = "only a share of")]
+fn a_path_of_twelve_seconds_is_soon_used_behind_a_lent_floor() {
+    slow_healed_path(300.0, 12.0, &[Molasses, Ghost, Lend { per_s: 0 }]).share_from(165.0).assert_holds();
+}
+
 /// Two relays of the path have 400 more neighbours, which come first in their charters.
 fn hubs(fault: impl Fn(Vec<NodeId>) -> Fault) -> Case {
     let mut case = Case::new(1.0, 260.0).gaps_from(60.0).share_from(165.0);

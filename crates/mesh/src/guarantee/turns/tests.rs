@@ -121,6 +121,28 @@ fn nor_does_a_backlog_that_shrinks_slowly() {
     }
 }
 
+/// Known issue. The gang serves the router 120 Mbit/s and the others less, until a path of 1 Gbit/s is healed that only
+/// spreading finds. The same path beside a gang of 20 Mbit/s shows that nothing else is amiss.
+#[test]
+#[should_panic(expected = "beside 120 Mbit/s, only a share of")]
+fn a_wide_path_is_soon_used_although_the_gang_carries_a_third_of_the_full_stream() {
+    const MBIT_S: u64 = 125_000;
+    const HEALED_S: u64 = 1200;
+    for gang_mbit_s in [20, 120] {
+        let (mut warm_bytes, mut bytes) = (0, 0);
+        turns_by(HEALED_S + 600, |turns, now, progress| {
+            let second = now.since_start().as_secs();
+            let spreading_mbit_s = if second < HEALED_S { 10 } else { 1000 };
+            progress.end += 100 * MBIT_S;
+            deliver(progress, [gang_mbit_s, 10, spreading_mbit_s][turns.layer() as usize] * MBIT_S);
+            bytes = progress.through;
+            warm_bytes = if second < HEALED_S + 150 { bytes } else { warm_bytes };
+        });
+        let share = (bytes - warm_bytes) as f64 / (450 * 1000 * MBIT_S) as f64;
+        assert!(share > 0.33, "beside {gang_mbit_s} Mbit/s, only a share of {share:.2} was saved");
+    }
+}
+
 #[test]
 fn where_spreading_is_of_no_use_the_ladder_keeps_three_quarters_of_the_time() {
     let turns = turns(20_000, |_| [0, 400_000, 10_000]);
