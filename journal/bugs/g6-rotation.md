@@ -22,4 +22,4 @@ A node keeps one clock for each accepted key of an origin, and compares only bea
 
 During a rotation a beacon that is no exact repeat costs up to four signature checks, where a stale one cost none. No format changes.
 
-**Attacked.** By reading only: beacons under two keys, repeats and a reload. Nothing was found.
+**Attacked.** By reading only: beacons under two keys, repeats and a reload. Nothing was found. With real processes, that cost [stopped the stream](g6-old-beacons.md).

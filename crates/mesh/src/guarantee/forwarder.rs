@@ -138,13 +138,15 @@ impl Forwarder {
         }
     }
 
-    /// Passes a newer beacon on to every neighbour, and answers an older one with the newest.
+    /// Passes a newer beacon on to every neighbour, and answers an older one with the newest. During a rotation only a check
+    /// tells which key's it is to be compared with, so one that may be old is dropped unless `may_check` allows for that.
     pub fn handle_beacon(
         &mut self,
         now: Instant,
         charter: &Charter,
         from: Option<Connection>,
         beacon: Signed<Beacon>,
+        may_check: impl FnOnce() -> bool,
     ) -> Result<(), Misbehavior> {
         let origin = beacon.unverified().origin;
         let checked = || verify_endpoint(charter, origin, beacon.clone()).ok_or(Misbehavior::ForgedBeacon);
@@ -152,6 +154,7 @@ impl Forwarder {
         let key = match charter.accepted_keys(origin).exactly_one() {
             Ok(keys) => keys.signing,
             Err(_) if self.clocks.iter().any(|clock| *clock.newest().signed() == beacon) => return Ok(()),
+            Err(_) if self.newest_beacon(origin) >= Some(beacon.unverified()) && !may_check() => return Ok(()),
             Err(_) => *checked()?.signer(),
         };
         if let Some(newest) = self.newest_beacon_under(origin, &key).filter(|&newest| **newest >= *beacon.unverified())
@@ -417,17 +420,45 @@ mod tests {
     use scree_base::{Authority, Life, SecretKey, Topology};
 
     use super::*;
-    use crate::Side;
+    use crate::{Input, Machine, Relay, Side};
 
-    /// The sender may have retired the first of the two keys, and would take an answer under it for a forgery.
-    #[test]
-    fn a_beacon_under_one_key_of_a_rotation_does_not_outrank_the_other_keys() {
-        let [root, old, new] = [1, 2, 3].map(|seed| SecretKey::from_seed([seed; 32]));
+    /// A relay's, while the sender has the keys of seeds 2 and 3.
+    fn charter_in_a_rotation() -> Verified<Charter> {
+        let [root, new] = [1, 3].map(|seed| SecretKey::from_seed([seed; 32]));
         let (origin, relay, root_key) = (NodeId::SENDER, NodeId::relay(0), root.public().signing);
         let topology = Topology { relays: 1, links: vec![(origin, relay), (relay, NodeId::RECEIVER)] };
         let key = |node: NodeId| SecretKey::from_seed([2 + 2 * node.index() as u8; 32]).public();
         let authority = Authority::new(root, topology, key).unwrap().with_successor(origin, new.public());
-        let charter = authority.charter(relay).verify(&root_key).unwrap();
+        authority.charter(relay).verify(&root_key).unwrap()
+    }
+
+    /// Each answer to an old beacon has taken a check.
+    #[test]
+    fn during_a_rotation_old_beacons_get_few_checks_and_keep_out_no_news() {
+        let [old, new, own] = [2, 3, 6].map(|seed| SecretKey::from_seed([seed; 32]));
+        let (origin, life) = (NodeId::SENDER, Life::draw(&mut ChaCha8Rng::seed_from_u64(0)));
+        let [replayer, honest] = [0, 1].map(|call| Connection { peer: NodeId::RECEIVER, side: Side::Accepted(call) });
+        let mut relay = Relay::new(charter_in_a_rotation(), own, [0; 32]);
+        [replayer, honest].into_iter().for_each(|call| relay.handle_input(Instant::START, Input::Connected(call)));
+        let mut hear = |from, key: &SecretKey, time_us| {
+            let beacon = key.sign(Beacon { origin, epoch: 0, life, time_us, mode: Mode::Open });
+            relay.handle_input(Instant::START, Input::Frame(from, Frame::Beacon(beacon).encode().head));
+            let outputs = std::iter::from_fn(|| relay.poll_output(Instant::START));
+            let answers = outputs.filter(|output| matches!(output, Output::Send(to, _) if *to == from)).count();
+            (answers, relay.slide_mut().forwarder.beacons().map(|beacon| beacon.time_us).collect_vec())
+        };
+        hear(honest, &old, 1000);
+        let answers: usize = (0..200).map(|time_us| hear(replayer, &old, time_us).0).sum();
+        assert!((1..10).contains(&answers), "{answers} were checked");
+        assert_eq!(hear(replayer, &old, 1001).1, [1001]);
+        assert_eq!(hear(honest, &new, 5).1, [1001, 5]);
+    }
+
+    /// The sender may have retired the first of the two keys, and would take an answer under it for a forgery.
+    #[test]
+    fn a_beacon_under_one_key_of_a_rotation_does_not_outrank_the_other_keys() {
+        let [old, new] = [2, 3].map(|seed| SecretKey::from_seed([seed; 32]));
+        let (origin, charter) = (NodeId::SENDER, charter_in_a_rotation());
         let (call, mut rng) = (Connection { peer: origin, side: Side::Accepted(0) }, ChaCha8Rng::seed_from_u64(0));
 
         for [earlier, later] in [[&old, &new], [&new, &old]] {
@@ -435,7 +466,7 @@ mod tests {
             forwarder.handle_connection(Instant::START, call, true);
             for (key, epoch, mode) in [(earlier, 5, Mode::Open), (later, 0, Mode::Exclusive)] {
                 let beacon = key.sign(Beacon { origin, epoch, life: Life::draw(&mut rng), time_us: 0, mode });
-                forwarder.handle_beacon(Instant::START, &charter, Some(call), beacon).unwrap();
+                forwarder.handle_beacon(Instant::START, &charter, Some(call), beacon, || true).unwrap();
             }
             assert_eq!(forwarder.claim_of(Instant::START, origin), Some(Mode::Exclusive));
             assert!(std::iter::from_fn(|| forwarder.poll_output()).all(|output| !matches!(output, Output::Send(..))));

@@ -7,7 +7,10 @@ use scree_base::{Instant, NodeId};
 
 use super::RateCap;
 use super::link::{Leeway, Link, Reply, Subject};
-use crate::limits::{ANSWERS_PER_S_MAX, CHATTER_PER_S_MAX, CONTROL_BYTES_PER_S_MAX, FLOODS_PER_S_MAX, KEEP_TIME};
+use crate::limits::{
+    ANSWERS_PER_S_MAX, CHATTER_PER_S_MAX, CONTROL_BYTES_PER_S_MAX, DOUBTFUL_BEACONS_PER_S_MAX, FLOODS_PER_S_MAX,
+    KEEP_TIME,
+};
 use crate::router::tuning::LAG_MAX;
 use crate::wire::Frame;
 use crate::{Connection, Output, Side, Transmit};
@@ -28,6 +31,7 @@ pub struct Links {
 #[derive(Debug)]
 pub struct Allowance {
     pub floods: RateCap,
+    pub beacons: RateCap,
     pub answers: RateCap,
     pub chatter: RateCap,
     control: RateCap,
@@ -180,6 +184,7 @@ impl Allowance {
     fn new() -> Allowance {
         Allowance {
             floods: RateCap::new(FLOODS_PER_S_MAX),
+            beacons: RateCap::new(DOUBTFUL_BEACONS_PER_S_MAX),
             answers: RateCap::new(ANSWERS_PER_S_MAX),
             chatter: RateCap::new(CHATTER_PER_S_MAX),
             control: RateCap::new(CONTROL_BYTES_PER_S_MAX),

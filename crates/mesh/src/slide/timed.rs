@@ -31,7 +31,9 @@ impl Slide {
         beacon: Signed<Beacon>,
     ) -> Result<(), Misbehavior> {
         let was_exclusive = self.forwarder.is_exclusive(now);
-        self.forwarder.handle_beacon(now, &self.charter, from, beacon)?;
+        let may_check =
+            || from.is_none_or(|from| self.links.allowance(from).is_some_and(|it| it.beacons.allow(now, 1)));
+        self.forwarder.handle_beacon(now, &self.charter, from, beacon, may_check)?;
         self.forwarder.beacons().for_each(|newest| self.spreader.handle_beacon(now, newest));
         if !was_exclusive && self.forwarder.is_exclusive(now) {
             self.make_way(now);
