@@ -35,5 +35,7 @@ A stream that stays behind, at under 110 Mbit/s, is spread every 150 s. Where on
 Where only the router does they take a quarter, and it needs that much to spare in order to work off a backlog of minutes. A stream that keeps up is never spread, as before.
 
 A path that is wider than the full stream can still wait for whole turns, while the gang carries 110 Mbit/s.
+`a_wide_path_is_soon_used_although_the_gang_carries_a_third_of_the_full_stream` is expected to fail: in the model a path of 1 Gbit/s has 12% from 150 to 600 s after it is healed, beside a gang of 120 Mbit/s.
+The limit gives way by degrees, so beside one of 100 Mbit/s it has 10%. Beside one of 20 it passes.
 
 **Attacked.** Beside a gang that lent a floor in each round, a path healed at 400 s was in use within about 40 s, and had 56% from 640 s on. A trickle just over the bar was not played.

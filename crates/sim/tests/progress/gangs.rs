@@ -56,7 +56,7 @@ fn a_path_of_twelve_seconds_is_used_while_no_floor_is_lent() {
 
 /// Known issue. The lent floor keeps spreading's turns too short for this path, until a long trial finds it.
 #[test]
-#[should_panic(expected = "only a share of")]
+#[should_panic(expected = "no long gap, and only a share of")]
 fn a_path_of_twelve_seconds_is_soon_used_behind_a_lent_floor() {
     slow_healed_path(300.0, 12.0, &[Molasses, Ghost, Lend { per_s: 0 }]).share_from(165.0).assert_holds();
 }

@@ -1,7 +1,7 @@
 //! Honest chains whose links are lossy, slow, narrow, long or wide. Nobody attacks.
 
 use scree_base::NodeId;
-use scree_faults::{Disk, Fault, Flap, Shape};
+use scree_faults::{Disk, Fault, Flap, Links, Shape};
 use scree_sim::Streams;
 
 use super::{Case, middle};
@@ -183,5 +183,18 @@ fn a_link_that_narrows_while_the_stream_is_spread_is_used() {
         case.workload.load.rate = vec![(0.0, 6000.0), (narrows_at, 40.0)];
         let case = case.at(2.0, Fault::LinkDown { links: middle() }).at(30.0, Fault::LinkUp { links: middle() });
         case.shape(narrows_at, middle(), 100.0).gaps_from(30.0).share_from(100.0).assert_holds();
+    }
+}
+
+/// Known issue. Each write on each link takes up to 200 ms longer. Spreading's first turn shows far less than its rate, so
+/// the fast router keeps the turn with a fifth. About a third of the seeds show it.
+#[test]
+#[should_panic(expected = "no long gap, and only a share of")]
+fn a_path_with_much_jitter_is_soon_used() {
+    for seed in 1..=16 {
+        let shape = Shape { delay_ms: 1.0, jitter_ms: 200.0, mbit_s: Some(8.0), ..Shape::default() };
+        let mut case = Case::new(8.0, 270.0).unshaped_chain(3).share_from(150.0);
+        case.options.seed = seed;
+        case.at(0.0, Fault::Shape { links: Links::All, shape }).assert_holds();
     }
 }
