@@ -48,7 +48,7 @@ impl Archive {
             let Some(value) = first.as_ref().or(second.as_ref()) else { break };
             if first != second {
                 if !std::mem::replace(&mut is_renewed, true) {
-                    archive.copies.renew_bad()?;
+                    archive.copies.renew_bad(&files)?;
                 }
                 // The copy that has it may not be synced, so that one is written again too.
                 match archive.write_at(archive.end, &encode(value)) {
@@ -86,21 +86,21 @@ impl Archive {
         Ok(places)
     }
 
-    /// A copy that has gone is made from the other. Places are never used twice, so if both have, one value takes them all.
+    /// A copy that has gone, or gone back, is made from the other. Places are never used twice, so one value takes all that
+    /// both have lost.
     fn fill_if_deleted(&mut self) -> io::Result<()> {
         let files = self.copies.open()?;
         let [first, second] = files.each_ref().map(|file| file.as_ref().map_or(Ok(0), |file| file.size()));
-        let sizes = [first?, second?];
-        if let Some(gone) = sizes.iter().position(|&size| size == 0).filter(|_| self.end > 0)
-            && let Some(whole) = files[1 - gone].as_deref().filter(|_| sizes[1 - gone] > 0)
-        {
-            return salvage::copy_to(whole, &*self.copies.disk, &self.copies.names[gone]);
+        let sizes = [first?.min(self.end), second?.min(self.end)];
+        let longer = usize::from(sizes[1] > sizes[0]);
+        if let Some(file) = files[longer].as_deref().filter(|_| sizes[0] != sizes[1]) {
+            salvage::copy_to(file, &*self.copies.disk, &self.copies.names[1 - longer])?;
         }
-        if self.end > 0 && sizes.iter().all(|&size| size == 0) {
+        if let Some(bytes) = (self.end - sizes[longer]).checked_sub(FRAME_BYTES as u64) {
             let mut filler = FILLER.to_vec();
-            filler.resize(self.end as usize - FRAME_BYTES, 0);
+            filler.resize(bytes as usize, 0);
             self.names_synced = false;
-            self.write_at(0, &encode(&filler))?;
+            self.write_at(sizes[longer], &encode(&filler))?;
         }
         Ok(())
     }
@@ -115,8 +115,8 @@ impl Archive {
     }
 
     fn write_at(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        for name in self.copies.names.iter() {
-            salvage::overwrite(&*self.copies.disk, name, offset, bytes)?;
+        for (copy, name) in self.copies.names.iter().enumerate() {
+            salvage::overwrite(&*self.copies.disk, name, offset, bytes, || self.copies.renew(copy))?;
             if !self.names_synced {
                 self.copies.disk.sync()?;
             }
@@ -147,8 +147,30 @@ impl Copies {
         Ok([first?, second?])
     }
 
-    fn renew_bad(&self) -> io::Result<()> {
-        self.names.iter().try_for_each(|name| salvage::renew_if_bad(&*self.disk, name))
+    /// `files` are as the start has opened them. It writes all of one that it could not.
+    fn renew_bad(&self, files: &[Option<Box<dyn File>>; 2]) -> io::Result<()> {
+        for (copy, name) in self.names.iter().enumerate() {
+            if salvage::is_bad(&*self.disk, name)? {
+                if files[copy].is_some() { self.renew(copy) } else { self.disk.remove(name) }?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes each sector that cannot be read from the other copy. It fails if that has nothing there either.
+    fn renew(&self, copy: usize) -> io::Result<()> {
+        let old = self.disk.open(&self.names[copy])?;
+        let read_other = |offset, sector: &mut [u8]| {
+            let bytes = self.disk.open(&self.names[1 - copy]).and_then(|other| other.read_at(offset, sector));
+            bytes.ok().filter(|&bytes| bytes > 0).ok_or_else(|| self.damaged())
+        };
+        salvage::replace(&*self.disk, &self.names[copy], |new| {
+            let mut sector = vec![0; old.sector_bytes()];
+            (0..old.size()?).step_by(sector.len()).try_for_each(|offset| {
+                let bytes = old.read_at(offset, &mut sector).or_else(|_| read_other(offset, &mut sector))?;
+                new.write_at(offset, &sector[..bytes])
+            })
+        })
     }
 
     fn damaged(&self) -> io::Error {

@@ -92,6 +92,59 @@ fn a_register_that_cannot_be_read_at_all_is_left_as_it_is() {
 }
 
 #[test]
+fn read_errors_that_pass_and_a_kill_at_any_step_of_the_mending_leave_a_register() {
+    for steps in 0..30 {
+        let disk = SimDisk::default();
+        let open = || Register::open(Arc::new(disk.clone()), "value").unwrap();
+        let mut register = open().0;
+        register.store(b"x").unwrap();
+        ["value.0", "value.1"].into_iter().for_each(|copy| spoil(&disk, copy, 0));
+        disk.crash_after(Some(steps));
+        register.mend(b"x").ok();
+        disk.crash_after(None);
+        disk.heal_sectors();
+        assert_eq!(open().1.unwrap(), b"x");
+    }
+}
+
+#[test]
+fn read_errors_that_pass_during_a_start_leave_an_archive() {
+    for has_second_copy in [true, false] {
+        let disk = SimDisk::default();
+        let count = || {
+            let mut count = 0;
+            let archive = Archive::open(Arc::new(disk.clone()), "list", |_, _| {
+                count += 1;
+                Ok(())
+            });
+            archive.map(|archive| (archive, count))
+        };
+        count().unwrap().0.append(&vec![vec![7; 50]; 5]).unwrap();
+        ["list.0", "list.1"].into_iter().for_each(|copy| spoil(&disk, copy, 200));
+        if has_second_copy {
+            spoil(&disk, "list.1", 0)
+        } else {
+            disk.remove("list.1").unwrap()
+        }
+        assert!(count().is_err());
+        disk.heal_sectors();
+        assert_eq!(count().unwrap().1, 5);
+    }
+}
+
+#[test]
+fn a_shorter_value_that_is_written_over_the_front_of_a_register_is_noticed() {
+    let (disk, mut shorter) = (SimDisk::default(), [0; 13]);
+    let mut register = Register::open(Arc::new(disk.clone()), "value").unwrap().0;
+    register.store(b"x").unwrap();
+    disk.open("value.0").unwrap().read_at(0, &mut shorter).unwrap();
+    register.store(&[7; 70]).unwrap();
+    assert!(!register.is_replaced());
+    disk.open("value.0").unwrap().write_at(0, &shorter).unwrap();
+    assert!(register.is_replaced());
+}
+
+#[test]
 fn an_archive_is_mended_from_its_other_copy() {
     let disk = SimDisk::default();
     let open = || {

@@ -116,8 +116,12 @@ impl Anchor {
         self.keep()
     }
 
-    pub fn put_back_generation_if_removed(&mut self) -> io::Result<()> {
-        self.folder.put_back_if_removed()
+    pub fn is_folder_overtaken(&self) -> bool {
+        self.folder.is_overtaken()
+    }
+
+    pub fn watch_generation(&mut self, is_current: bool) -> io::Result<()> {
+        self.folder.watch(is_current)
     }
 
     pub fn mend(&mut self) -> io::Result<()> {

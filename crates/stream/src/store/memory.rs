@@ -88,10 +88,10 @@ impl Memory {
         [self.pruning.mend(), self.receivers_floor.mend(), self.alarms.mend()].into_iter().collect()
     }
 
-    pub fn put_back_if_removed(&mut self) -> io::Result<()> {
-        self.receivers_floor.put_back_if_removed()?;
-        self.pruning.put_back_if_removed()?;
-        self.alarms.put_back_if_removed()
+    pub fn watch(&mut self, is_current: bool) -> io::Result<()> {
+        self.receivers_floor.watch(is_current)?;
+        self.pruning.watch(is_current)?;
+        self.alarms.watch(is_current)
     }
 
     fn keep(&mut self, floors: Floors, confirmations: BTreeMap<String, u64>) -> io::Result<()> {
