@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
+use rustix::process::{Pid, Signal, kill_process};
 use scree_base::{Instant, NodeId};
 use scree_mesh::wire::Frame;
 use scree_mesh::{Input, Machine, Output, Transmit};
@@ -41,10 +42,15 @@ fn carry_past_thieves(links: &'static str) {
         std::thread::spawn(move || steal(identity, number, loot));
     }
     for node in NODES {
+        // Once the sender and its relay have vouched for themselves, no name is left in which a thief gets in.
+        if node == "sender" {
+            kill_process(Pid::from_child(mesh.process("r0")), Signal::STOP).unwrap();
+        }
         let calls = loot.calls.load(Relaxed);
         mesh.start(node);
         wait_until("a thief has got in", || loot.calls.load(Relaxed) > calls);
     }
+    kill_process(Pid::from_child(mesh.process("r0")), Signal::CONT).unwrap();
     let sent = lines(1..=100_000);
     mesh.succeed("send", &sent);
     loot.is_over.store(true, Relaxed);
