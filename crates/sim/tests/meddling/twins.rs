@@ -71,6 +71,22 @@ fn two_senders_take_turns_at_the_relays_clocks() {
     assert!(mesh.events[2].iter().any(|event| matches!(event, Event::Status(_))), "the twin has heard nothing");
 }
 
+/// Known issue. A receiver only answers, and the ladder keeps to a path that works. So the sender cannot fence that twin.
+#[test]
+#[should_panic(expected = "it is not heard with fast_router = false")]
+fn a_second_receiver_off_the_senders_path_is_heard() {
+    for fast_router in [true, false] {
+        let mut mesh = beside_a_twin(NodeId::RECEIVER, NodeId::SENDER, fast_router);
+        mesh.corrupt = vec![NodeId::relay(0)];
+        check_items_pass(&mut mesh, NodeId::SENDER);
+        mesh.corrupt.clear();
+        mesh.ports[2].set_status("later".into());
+        mesh.wait(Duration::from_secs(60));
+        let is_heard = mesh.events[0].iter().any(|event| matches!(event, Event::Status(status) if status == "later"));
+        assert!(is_heard, "it is not heard with fast_router = {fast_router}");
+    }
+}
+
 /// Known issue. Relays hear its calls, but bring packets only to the address in the charter.
 #[test]
 #[should_panic(expected = "the twin gets no items")]
