@@ -31,3 +31,6 @@ One more field in the status.
 **Fix.** In a rollback it also names what the receiver's anchor has seen output, if that is the later.
 
 **Test.** `they_are_named_also_if_the_senders_anchor_has_gone_back_or_is_new` in `recovery/standbys.rs` failed without the fix. It costs nothing.
+
+**Attacked.** At 0c11043, with real processes, the positions were named with an old or new anchor, and with a backup or an empty folder at either end. Two cases still named nothing, or too little (3 of 3 each).
+If the receiver restarts before the sender's backlog is saved, the second session erases the span. And saved positions that a dead backlog in the sender's backup replaces are not named, even if its anchor is intact.

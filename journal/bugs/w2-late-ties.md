@@ -22,3 +22,8 @@ A start cuts the ties to the checkpoint, at both ends. All beyond is read anyway
 ## Cost
 
 True files beyond a gap in such a backup are refilled like the gap. Of two branches beyond the checkpoint, a start now tries the longer first.
+
+**Attacked.** At 0c11043, with real processes, the finder's four cases pass. Two things were found:
+
+- The converse was left, and is older: *early* ties beside a later checkpoint. An `rsync` without `--delete` updates a backup after a rollback, and is cut short between those two. Restored, that gave readers dead messages at saved positions, with both ends healthy (5 of 6).
+- The fix has a further cost. If the sender has pruned that place, a true file beyond the gap is called lost, where it was served before (3 of 3). It stays on the disk.

@@ -22,3 +22,5 @@ A start cuts it to what readers can have had of this folder.
 ## Cost
 
 After such a restore, or damage beyond the checkpoint, pruning waits until the reader has confirmed again.
+
+**Attacked.** At 0c11043, with real processes, the finder's case passes. If the backup is copied *over* the folder the second time, the start goes on from the later log and cuts nothing. Both ends then pruned the unread messages, as before the fix (3 of 3).

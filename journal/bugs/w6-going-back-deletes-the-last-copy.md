@@ -25,3 +25,6 @@ Beyond damage in its own log it cannot tell whose they are. Those stay on the di
 ## Cost
 
 The second part counted on the ties, and so brought [their bug](w2-late-ties.md) to the sender, which is mended. Dead batches beyond damage take room until they are pruned. True ones there stay hidden, and count as lost, if the successor's first batch is lost too.
+
+**Attacked.** At 0c11043, with real processes, the finder's cases pass. In 37 plays the first sender came back with a dead branch, a damaged batch, kills around the adoption or a small `keep_bytes`. No dead message was read, and an undamaged folder gave back all that it had.
+Both stated costs showed: beyond damage, readers got `DATA_LOSS` until the next session, though those batches were not pruned meanwhile. Three storms of 238 steps with backups and standbys held.
