@@ -65,6 +65,8 @@ pub const REPLAY_BYTES: u64 = 32 << 20;
 pub const MILESTONE_SEGMENTS: u64 = 4;
 /// Each further this much in a checkpoint puts off the next by one more period, or one more `REPLAY_BYTES`.
 pub const CHECKPOINT_STEP_BYTES: usize = 4 << 20;
+/// But by no more bytes than this, since a start holds them in memory beside the names.
+pub const REPLAY_BYTES_MAX: u64 = 512 << 20;
 
 /// The longest that pruning waits for readers after a catch-up has held them.
 pub const GRACE_MAX: Duration = Duration::from_secs(60);

@@ -2,7 +2,9 @@
 
 use scree_base::Instant;
 
-use crate::limits::{CHECKPOINT_PERIOD, CHECKPOINT_STEP_BYTES, REPLAY_BYTES, TEND_BYTES, TEND_PERIOD};
+use crate::limits::{
+    CHECKPOINT_PERIOD, CHECKPOINT_STEP_BYTES, REPLAY_BYTES, REPLAY_BYTES_MAX, TEND_BYTES, TEND_PERIOD,
+};
 use crate::producers::Counts;
 
 #[derive(Default)]
@@ -64,8 +66,8 @@ impl Schedule {
 
     pub fn take_checkpoint(&mut self, now: Instant, producers: usize) -> bool {
         let steps = 1 + (producers * Counts::ENTRY_BYTES / CHECKPOINT_STEP_BYTES) as u32;
-        let next =
-            Due { at: now + CHECKPOINT_PERIOD * steps, bytes: self.appended_bytes + REPLAY_BYTES * u64::from(steps) };
+        let bytes = REPLAY_BYTES_MAX.min(REPLAY_BYTES * u64::from(steps));
+        let next = Due { at: now + CHECKPOINT_PERIOD * steps, bytes: self.appended_bytes + bytes };
         self.checkpoint.take(now, self.appended_bytes, next)
     }
 }
@@ -85,6 +87,15 @@ mod tests {
     use std::time::Duration;
 
     use super::*;
+
+    /// A start holds all that follows the checkpoint in memory, beside the names, and has 2 GB.
+    #[test]
+    fn the_most_names_leave_a_start_no_more_than_600_mb_to_replay() {
+        let mut schedule = Schedule::default();
+        assert!(schedule.take_checkpoint(Instant::START, crate::PRODUCERS_MAX));
+        schedule.note_appended(600_000_000);
+        assert!(schedule.take_checkpoint(Instant::START, crate::PRODUCERS_MAX));
+    }
 
     #[test]
     fn a_torrent_begins_well_above_the_rated_load_and_ends_with_it() {
