@@ -420,23 +420,52 @@ fn read_unconfirmed(world: &mut World, last: u64) -> Outcome {
     })
 }
 
-/// No session begins until that commit is written, and without one the reader gets nothing more to confirm.
-#[test]
-fn a_refill_leaves_room_for_a_commit_that_has_failed() -> Outcome {
-    let world = &mut World::new(1, Settings { readers: vec!["reader".into()], ..settings() }, 3);
+/// A commit has failed after its first batch, and a refill has spent its room. Gives the sender's folder from before.
+fn fail_a_commit_beside_a_refill(world: &mut World) -> Result<SimDisk, Violation> {
     world.followers.clear();
     offer(world, 300).and_then(|()| begin_segment(world))?;
-    let disk = world.receiver.disk.clone();
+    let (disk, backup) = (world.receiver.disk.clone(), world.sites[0].host.disk.snapshot());
     disk.set_capacity(Some(disk.used_bytes()));
-    assert_eq!(sender(world).handle_submit("filler", 3, &[[7; 5000]]), None);
+    world.forward.weather.is_blocked = true;
+    for (seq, bytes) in [(3, 1), (4, 5000)] {
+        assert_eq!(sender(world).handle_submit("filler", seq, &[vec![7; bytes]]), None);
+        world.run_for(Duration::from_millis(200))?;
+    }
+    world.receiver.paused_until = world.now + Duration::from_millis(200);
+    world.forward.weather.is_blocked = false;
     world.run_until("a full disk", |world| receiver(world).report().state == State::StorageFailed)?;
     for name in segments(&disk) {
         (400..content(&disk, &name).len() as u64).for_each(|byte| disk.flip_bit(&name, 8 * byte));
     }
     read_unconfirmed(world, 300).and_then(|()| world.run_for(A_WHILE))?;
+    Ok(backup)
+}
+
+/// What that commit has left on the disk turns up at the receiver's next start.
+#[test]
+fn a_commit_that_has_failed_is_written_before_another_sender_gets_its_positions() -> Outcome {
+    let world = &mut World::new(1, Settings { readers: vec!["reader".into()], ..settings() }, 3);
+    let backup = fail_a_commit_beside_a_refill(world)?;
+    restart_sender_on(world, backup);
+    world.twins.guests.push("late");
+    let accepted = |world: &mut World| sender(world).handle_submit("late", 1, &[[]; 0]).unwrap().accepted_through;
+    world.run_until("it is taken", |world| sender(world).handle_submit("late", 1, &[b"open 17"]).is_none())?;
+    world.run_until("it is accepted", |world| accepted(world) == 1)?;
+    world.receiver.disk.set_capacity(None);
+    world.start_receiver().unwrap();
+    world.run_for(A_WHILE)?;
+    assert_eq!((sender_report(world).stop, accepted(world)), (None, 1));
+    Ok(())
+}
+
+/// No session begins until that commit is written, and without one the reader gets nothing more to confirm.
+#[test]
+fn a_refill_leaves_room_for_a_commit_that_has_failed() -> Outcome {
+    let world = &mut World::new(1, Settings { readers: vec!["reader".into()], ..settings() }, 3);
+    fail_a_commit_beside_a_refill(world)?;
     let sessions = receiver(world).report().sessions;
     world.forward.weather.loss = 1.0;
-    assert_eq!(sender(world).handle_submit("filler", 4, &[[7]]), None);
+    assert_eq!(sender(world).handle_submit("filler", 5, &[[7]]), None);
     world.run_for(A_WHILE)?;
     world.forward.weather.loss = 0.0;
     world.run_until("a new session", |world| receiver(world).report().sessions > sessions)
