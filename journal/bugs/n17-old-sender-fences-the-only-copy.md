@@ -101,3 +101,5 @@ No wait can mend that, since a slow sender is like a dead one, and beside a dead
 
 **Attacked.** A tester of the last sequel ran the stray without the fast router, beside a live and a dead sender. Readers went on, got no dead message, and a read to the end waited.
 But a restart of the receiver beside a stray that was left up still ended readers with its stop, also with the fast router (4 of 4 runs, within four restarts). A new life has served nobody, and so takes the first claimant's word.
+That is mended: a restarted receiver goes by its anchor, if its own folder is current (`nor_does_it_if_it_is_the_first_to_reach_a_restarted_receiver`, which failed before). The tester's case passes. The cost above now holds for it too.
+On an old or empty folder it tells its readers after the 2 s, since that stop may well be its own.

@@ -58,3 +58,5 @@ Only the call can tell the two apart, and a bookmark is how it does.
 **Attacked.** A tester of the fixes sent plain resends under kills, pauses and 18 changes of the sender's machine: 9,742 true ones passed, none got a conflict, and 3,880 spoilt ones got one. Odd numbers and names, and 2 million messages in one request, did no harm. Two bugs were found in the sequel's fix:
 The lookup ended at the first hole, so another message was called saved although the log had the true one further back (2 of 2 with one rotten byte). Two spoilt resends passed under that load, at least one of them in this way, during a refill.
 And a displaced sender that held another unsaved message gave a true plain resend a false `ALREADY_EXISTS` (2 of 2).
+Both are mended, and the tester's two cases pass. The lookup steps over holes, and so may read all that the log holds before them (`a_plain_resend_is_compared_across_a_hole`). A difference from a message that is not yet saved ends the call with `UNAVAILABLE`
+(`a_sender_that_is_cut_off_compares...`). Both tests failed before.

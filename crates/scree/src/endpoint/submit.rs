@@ -246,7 +246,7 @@ impl Call {
         })
     }
 
-    /// A conflict ends the call ahead of the counts that wait in its mailbox.
+    /// A difference ends the call ahead of the counts that wait in its mailbox.
     fn resend(&mut self, resend: &mut Resend, last_seq: u64) -> Result<Poll<()>, Status> {
         let refusal = self.driver.drive(|sending, now| {
             let answer = sending.sender.handle_resend(resend);
@@ -254,8 +254,8 @@ impl Call {
         });
         match refusal {
             Poll::Pending => return Ok(Poll::Pending),
-            Poll::Ready(Some(Refusal { reason: Reason::Conflict, detail, .. })) => {
-                return Err(Status::already_exists(detail));
+            Poll::Ready(Some(refusal)) if resend.differs() => {
+                return Err(Status::unavailable(encode_refusal(refusal)?.detail));
             }
             Poll::Ready(Some(_)) => {}
             Poll::Ready(None) => self.note_passed(last_seq),

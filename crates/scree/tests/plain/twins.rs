@@ -170,6 +170,12 @@ async fn a_plain_call_that_begins_with_other_messages_under_used_numbers_is_not_
     });
     assert_eq!(run_plain(&mesh, 1, "abxd").await, Err(Code::AlreadyExists));
     assert_eq!(run_plain(&mesh, 3, "cde").await, Ok(5));
+
+    mesh.kill("receiver");
+    let mut client = SenderClient::new(channel(&mesh, "sender").await);
+    let mut unsaved = client.submit(tokio_stream::once(request("p", 6, 1, 1))).await.unwrap().into_inner();
+    assert_eq!(unsaved.message().await.unwrap().unwrap().accepted_through, 6);
+    assert_eq!(run_plain(&mesh, 6, "f").await, Err(Code::Unavailable));
 }
 
 #[tokio::test]

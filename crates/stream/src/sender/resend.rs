@@ -25,7 +25,8 @@ pub struct Resend {
     seen: u64,
     /// The first seq that only the log can tell, and the position from which to look back.
     unread: Option<(u64, u64)>,
-    pub(super) differs: bool,
+    /// The stream is known to have another message at this seq or before.
+    pub(super) difference: Option<u64>,
 }
 
 impl Resend {
@@ -33,7 +34,7 @@ impl Resend {
         let payloads = payloads.iter().map(|payload| payload.as_ref().to_vec()).collect();
         // A request from 0 is refused whole.
         let seen = first_seq.wrapping_sub(1);
-        Resend { producer: producer.to_owned(), first_seq, payloads, seen, unread: None, differs: false }
+        Resend { producer: producer.to_owned(), first_seq, payloads, seen, unread: None, difference: None }
     }
 
     /// What it holds in memory.
@@ -41,14 +42,20 @@ impl Resend {
         self.payloads.iter().map(|payload| size_of_val(payload) + payload.len()).sum()
     }
 
+    pub fn differs(&self) -> bool {
+        self.difference.is_some()
+    }
+
     /// Blocks while it reads about [`LOOKUP_BYTES`] of the sender's log, from the producer's last message back.
     pub fn look_up(&mut self, store: &Store) -> io::Result<()> {
         let mut bytes = 0;
-        while let Some((goal, last)) = self.unread.filter(|_| !self.differs && bytes < LOOKUP_BYTES) {
-            let Some(Span { first, .. }) = store.log().segment_around(last) else {
+        while let Some((goal, last)) = self.unread.filter(|_| !self.differs() && bytes < LOOKUP_BYTES) {
+            let held = store.log().held().iter().rfind(|span| span.first <= last).map(|span| span.last.min(last));
+            let Some(last) = held else {
                 self.unread = None;
                 break;
             };
+            let first = store.log().segment_around(last).map_or(last, |segment| segment.first);
             let mut lowest = u64::MAX;
             Cursor::new(store.log(), first).survey(Span::new(first, last), |record| {
                 bytes += record.body.len();
@@ -61,7 +68,7 @@ impl Resend {
     }
 
     pub(super) fn needs_lookup(&self) -> bool {
-        self.unread.is_some() && !self.differs
+        self.unread.is_some() && !self.differs()
     }
 
     pub(super) fn seqs(&self) -> Span {
@@ -80,7 +87,8 @@ impl Resend {
         }
         let from_first = self.payloads.get(..saved.seq as usize).filter(|_| self.first_seq == 1);
         match from_first.filter(|_| saved.lifetime != Lifetime::Format1) {
-            Some(all) => self.differs |= all.iter().fold(0, |sum, it| checksum_after(sum, it)) != saved.checksum,
+            Some(all) if all.iter().fold(0, |sum, it| checksum_after(sum, it)) == saved.checksum => {}
+            Some(_) => self.difference = Some(saved.seq),
             None => self.unread = (seqs.first <= saved.seq).then_some((seqs.first, saved.position)),
         }
     }
@@ -90,7 +98,7 @@ impl Resend {
         let mut lowest = u64::MAX;
         let visit = |seq: u64, payload: &[u8]| {
             let sent = seq.checked_sub(self.first_seq).and_then(|index| self.payloads.get(index as usize));
-            self.differs |= sent.is_some_and(|sent| sent != payload);
+            self.difference = self.difference.or(sent.filter(|&sent| sent != payload).map(|_| seq));
             lowest = lowest.min(seq);
         };
         payloads_of(batch, &self.producer, visit).map_err(invalid)?;

@@ -116,8 +116,10 @@ fn a_sender_that_is_cut_off_compares_and_takes_what_a_plain_call_resends() -> Ou
     world.run_for(A_WHILE)?;
     // Now b is saved, c is accepted, and d is not even synced.
     assert_eq!(resend(world, 4, &["d"]), None);
-    for other in [["x", "c", "d", "e"], ["b", "x", "d", "e"], ["b", "c", "x", "e"]] {
-        assert_eq!(reason(resend(world, 2, &other)), Some(Reason::Conflict), "{other:?}");
+    assert_eq!(reason(resend(world, 2, &["x", "c", "d", "e"])), Some(Reason::Conflict));
+    // A standby may have saved these.
+    for other in [["b", "x", "d", "e"], ["b", "c", "x", "e"]] {
+        assert_eq!(reason(resend(world, 2, &other)), Some(Reason::CatchingUp), "{other:?}");
     }
     assert_eq!(resend(world, 2, &["b", "c", "d", "e"]), None);
     world.start_receiver().unwrap();
@@ -153,6 +155,22 @@ fn a_conflict_is_told_as_soon_as_the_other_message_is_saved() -> Outcome {
     world.run_for(A_WHILE)?;
     assert_eq!(sender(world).handle_submit("p", 2, &[b"b"]), None);
     assert_eq!(resend(world), Some(Reason::Conflict));
+    Ok(())
+}
+
+#[test]
+fn a_plain_resend_is_compared_across_a_hole() -> Outcome {
+    let world = &mut world()?;
+    world.followers.clear();
+    world.twins.guests.push("p");
+    for (seq, word) in (1..).zip(["first", "second", "third", "fourth"]) {
+        assert_eq!(resend(world, seq, &[&format!("{word:<2000}")]), None);
+        world.run_for(A_WHILE)?;
+    }
+    let (name, offset) = super::damage::find_text(&world.sites[0].host.disk, b"third");
+    world.sites[0].host.disk.flip_bit(&name, 8 * offset);
+    // The first lookup finds the damage, and the second knows of it.
+    (0..2).for_each(|_| assert_eq!(reason(resend(world, 2, &["other"])), Some(Reason::Conflict)));
     Ok(())
 }
 

@@ -53,6 +53,17 @@ fn nor_does_it_beside_one_that_is_slow_to_claim() -> Outcome {
     Ok(())
 }
 
+#[test]
+fn nor_does_it_if_it_is_the_first_to_reach_a_restarted_receiver() -> Outcome {
+    let world = &mut world_with_a_stray_beside_a_slow_sender()?;
+    world.run_for(A_WHILE)?;
+    world.start_receiver().unwrap();
+    world.run_until("the current sender", |world| {
+        assert!(read(world, 1, false).is_ok(), "readers are sent away");
+        receiver(world).report().state == State::Running
+    })
+}
+
 /// Known issue. Until the current sender is heard, it is just like one that is dead, and then the stop must be shown.
 #[test]
 #[should_panic(expected = "the status shows a stop")]
