@@ -1,9 +1,9 @@
-//! An end that has lost its disk is refilled beside live messages. Nobody attacks.
+//! An end that has lost its disk is refilled beside live messages. Nobody attacks, unless a test says so.
 
 use std::time::Duration;
 
 use scree_base::NodeId;
-use scree_faults::{Disk, Fault, Links, Shape};
+use scree_faults::{Attack, Disk, Fault, Links, Shape};
 use scree_sim::{Simulation, Streams};
 
 use super::{Case, SHARE_MIN, middle};
@@ -140,6 +140,30 @@ fn live_messages_do_not_slow_a_refill_on_a_path_that_has_become_long() {
     let from_s = simulation.seconds();
     let refilled_mb = refilled_mbit(&mut simulation, from_s, from_s + 40.0) / 8.0;
     assert!(refilled_mb > 20.0, "the refill crawls: {refilled_mb} MB came in twelve round trips");
+}
+
+/// The gang has the keys of a path of 400 Mbit/s, which was healed 150 s before. A third of that brings 80 MB of the
+/// history in 5 s, and the restart has 7 s more.
+fn assert_a_refill_is_quick_beside(attack: Attack, seed: u64) {
+    let case = Case::new(400.0, 180.0).message_bytes(16 << 10).needle(3, 3, &[Attack::Ghost, attack], &[0, 1, 2]);
+    let mut case = case.restart(165.0, NodeId::RECEIVER, Disk::Empty);
+    (case.workload.load.rate, case.options.seed) = (vec![(0.0, 40.0), (160.0, 2.0)], seed);
+    let mut simulation = case.simulation::<Streams>();
+    simulation.run_until(178.0);
+    let refilled_mb = simulation.ends().receiver_report().expect("it runs").refilled_bytes / 1_000_000;
+    assert!(refilled_mb >= 80, "the refill is slow: {refilled_mb} MB");
+}
+
+#[test]
+fn a_refill_is_quick_beside_a_silent_gang() {
+    assert_a_refill_is_quick_beside(Attack::Silent, 1);
+}
+
+/// Known issue. The refill gets about 4 MB/s, and the fast router keeps the turn. Most seeds show it.
+#[test]
+#[should_panic(expected = "the refill is slow")]
+fn a_refill_is_quick_beside_a_gang_that_delays_it() {
+    (2..=5).for_each(|seed| assert_a_refill_is_quick_beside(Attack::Delay { ms: 450, one_in: 1 }, seed));
 }
 
 /// It gets three quarters if nodes never wait.
