@@ -1,6 +1,6 @@
 # G8: links move to QUIC on a full, narrow line, and then overrun it
 
-**Found by** a tester of [early resends](t3-lucky-router.md), and by the author of [the fix for narrow lines](g8-search-fills-a-line.md). A tester of spreading met it at 2 Mbit/s. It is older than those fixes.
+**Found by** a tester of [early resends](t3-lucky-router.md), and by the author of [the fix for narrow lines](g8-search-fills-a-line.md). A tester of spreading [met it at 2 Mbit/s](g8-narrow-lines-collapse-on-quic.md). It is older than those fixes.
 
 ## How it showed
 
