@@ -26,3 +26,6 @@ The finder's two cases pass with real processes. So did 210 simulated runs with 
 
 Up to 8 MiB of memory. What a reader got from memory crosses the mesh again, unless it is pruned first. While such a disk is full, waiting readers are woken ten times a second.
 A disk that cannot hold all that a reader has between two confirmations still stops the stream, as it would without a hole.
+
+**Attacked.** The first cases pass, and so do four earlier ones of the refill's room. Of 14 storms with readers that give marks and seldom confirm, monitors, replaced disks, rot, kills and pauses, none gave a wrong message, and one stalled.
+That is left: the room is four segments, but a failed commit may have 4 MiB. With segments of 256 or 512 KiB, a restart of the sender at a full receiver with a hole leaves no session, until the receiver is restarted too. It was so before this fix. Segments of 1, 2, 4 and 64 MiB passed.

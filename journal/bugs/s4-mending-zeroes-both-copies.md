@@ -25,3 +25,5 @@ None.
 **Attacked.** The first case passes at either end. So did 400 killed starts with failing reads and opens on the only copy, and three storms with such errors. No register was spoilt, though a start whose reads fail still advises to empty the folder.
 If one copy of the exclusions is gone, reads that fail in a start still cut the other for good: what the missing copy cannot give is taken for the file's end.
 That is mended: the start now fails and changes nothing, which the second test demands too. The advice now names failing reads first.
+
+**Attacked.** After that change, the first case passes again, and so do those of the last copy of the exclusions and of exclusions that go back. The change was read, and no new fault was tried on it.
