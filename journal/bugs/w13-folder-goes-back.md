@@ -34,7 +34,7 @@ Sixteen small reads in each tending, and two `stat` calls for each change of a n
 That was a first version, which also carried on in a folder that had been mounted. All four are mended, and the tester's scripts pass. Each has a test that failed before: `an_endpoint_starts_again_on_a_disk_that_is_mounted_late` in `plain/storage.rs`,
 `nor_is_one_that_is_copied_under_an_end_that_was_displaced_unawares`, `a_shorter_value_that_is_written_over_the_front...` and `what_is_added_after_both_copies_went_back_is_found`.
 
-**Attacked.** The second version passes the first cases, and 16 of late mounts: at both ends, beside an empty far end, of the anchors too, over unsaved messages, and with 55 starts on folders that came and went under load. Two ways are left, and both take a copy over a running end:
+**Attacked.** The second version passes the first cases, and 18 of late mounts: at both ends, beside an empty far end, of the anchors too, over unsaved messages, and with 55 starts on folders that came and went under load. Two ways are left, and both take a copy over a running end:
 
 - A displaced end that is cut off still puts back each small file that a slow copy brings before the generation. With a pruned log and an empty far end, the stream then stopped in 5 of 13 runs, and in four an overrule did not help.
 - Another stream's backup with a later generation is not undone, and both ends report two copies. After the loss of the other disk the stream stops. It did so before this fix too.
