@@ -29,3 +29,5 @@ A disk that cannot hold all that a reader has between two confirmations still st
 
 **Attacked.** The first cases pass, and so do four earlier ones of the refill's room. Of 14 storms with readers that give marks and seldom confirm, monitors, replaced disks, rot, kills and pauses, none gave a wrong message, and one stalled.
 That is left: the room is four segments, but a failed commit may have 4 MiB. With segments of 256 or 512 KiB, a restart of the sender at a full receiver with a hole leaves no session, until the receiver is restarted too. It was so before this fix. Segments of 1, 2, 4 and 64 MiB passed.
+
+**Open:** that stall with small segments. `so_it_does_for_one_of_many_segments` in `recovery/pruning.rs` is expected to fail. No fix was built: a smaller commit would not help with one long request, and more room would no longer follow the segments' size.

@@ -38,3 +38,7 @@ That was a first version, which also carried on in a folder that had been mounte
 
 - A displaced end that is cut off still puts back each small file that a slow copy brings before the generation. With a pruned log and an empty far end, the stream then stopped in 5 of 13 runs, and in four an overrule did not help.
 - Another stream's backup with a later generation is not undone, and both ends report two copies. After the loss of the other disk the stream stops. It did so before this fix too.
+
+Both are narrowed. A checkpoint beyond this end's now counts like a later generation, and an end that finds either warns of one copy until it is restarted. `nor_is_one_that_is_copied_under...` now copies file by file, and failed before.
+The slow copy then passed 6 of 6. Under the other stream's backup the status now warns; that script empties the other disk all the same, and so still stops.
+A small file that a slow copy brings before both of those is still put back. So stop an endpoint before its folder is restored.

@@ -434,7 +434,9 @@ impl Keeper {
             missing: self.holes.clone(),
             lost_messages: lost.positions().max(self.far_loss.map_or(0, |loss| loss.messages)),
             lost,
-            only_one_copy: self.may_have_holes() || !self.exchange.as_ref().is_some_and(is_shared),
+            only_one_copy: self.may_have_holes()
+                || self.inventory.is_overtaken
+                || !self.exchange.as_ref().is_some_and(is_shared),
             refilled_bytes: self.refilled_bytes,
             ..Report::default()
         }

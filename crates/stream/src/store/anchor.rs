@@ -117,7 +117,7 @@ impl Anchor {
     }
 
     pub fn is_folder_overtaken(&self) -> bool {
-        self.folder.is_overtaken()
+        self.folder.is_overtaken(|&generation| generation)
     }
 
     pub fn watch_generation(&mut self, is_current: bool) -> io::Result<()> {

@@ -34,6 +34,7 @@ pub struct Chores {
     fetcher: Cursor,
     scrubber: Scrubber,
     retries: Retries,
+    is_overtaken: bool,
 }
 
 impl Chores {
@@ -55,6 +56,7 @@ impl Chores {
             fetcher,
             scrubber,
             retries,
+            is_overtaken: false,
         }
     }
 
@@ -84,6 +86,7 @@ impl Chores {
             bytes: self.log.bytes(),
             finds: self.retries.finds,
             ages: self.ages.list(),
+            is_overtaken: self.is_overtaken,
             lacks_room: store.0.reserve.lacks_room(),
             floors: self.memory.floors(),
             refusals: self.memory.refusals(),
@@ -111,7 +114,8 @@ impl Chores {
         tend.far_ages.iter().for_each(|far| self.ages.merge(far, needless, keep_age));
         let Retention { floors, confirmations, .. } = &tend.retention;
         // One that was displaced while it was cut off still counts as agreed.
-        let is_current = tend.consent.is_some() && !lock(&store.0.anchor).is_folder_overtaken();
+        self.is_overtaken = store.is_overtaken();
+        let is_current = tend.consent.is_some() && !self.is_overtaken;
         let outcomes = [
             checkpointed,
             reserve.spend_on(|| self.memory.keep_pruning(floors.at_most(needless), confirmations.clone())),

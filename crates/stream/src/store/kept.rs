@@ -50,11 +50,9 @@ impl<T: BorshSerialize + BorshDeserialize> Kept<T> {
     }
 
     /// Whether somebody has put a greater value there.
-    pub fn is_overtaken(&self) -> bool
-    where
-        T: Ord,
-    {
-        self.register.found().any(|bytes| decode(&bytes).ok() > self.value)
+    pub fn is_overtaken<K: Ord>(&self, key: impl Fn(&T) -> K) -> bool {
+        let is_greater = |bytes: Vec<u8>| decode(&bytes).ok().as_ref().map(&key) > self.get().map(&key);
+        self.is_synced && self.register.is_replaced() && self.register.found().any(is_greater)
     }
 
     /// Only an end that `is_current` knows better than whoever has put another value there.

@@ -421,13 +421,13 @@ fn read_unconfirmed(world: &mut World, last: u64) -> Outcome {
 }
 
 /// A commit has failed after its first batch, and a refill has spent its room. Gives the sender's folder from before.
-fn fail_a_commit_beside_a_refill(world: &mut World) -> Result<SimDisk, Violation> {
+fn fail_a_commit_beside_a_refill(world: &mut World, last_bytes: usize) -> Result<SimDisk, Violation> {
     world.followers.clear();
     offer(world, 300).and_then(|()| begin_segment(world))?;
     let (disk, backup) = (world.receiver.disk.clone(), world.sites[0].host.disk.snapshot());
     disk.set_capacity(Some(disk.used_bytes()));
     world.forward.weather.is_blocked = true;
-    for (seq, bytes) in [(3, 1), (4, 5000)] {
+    for (seq, bytes) in [(3, 1), (4, last_bytes)] {
         assert_eq!(sender(world).handle_submit("filler", seq, &[vec![7; bytes]]), None);
         world.run_for(Duration::from_millis(200))?;
     }
@@ -445,7 +445,7 @@ fn fail_a_commit_beside_a_refill(world: &mut World) -> Result<SimDisk, Violation
 #[test]
 fn a_commit_that_has_failed_is_written_before_another_sender_gets_its_positions() -> Outcome {
     let world = &mut World::new(1, Settings { readers: vec!["reader".into()], ..settings() }, 3);
-    let backup = fail_a_commit_beside_a_refill(world)?;
+    let backup = fail_a_commit_beside_a_refill(world, 5000)?;
     restart_sender_on(world, backup);
     world.twins.guests.push("late");
     let accepted = |world: &mut World| sender(world).handle_submit("late", 1, &[[]; 0]).unwrap().accepted_through;
@@ -461,8 +461,19 @@ fn a_commit_that_has_failed_is_written_before_another_sender_gets_its_positions(
 /// No session begins until that commit is written, and without one the reader gets nothing more to confirm.
 #[test]
 fn a_refill_leaves_room_for_a_commit_that_has_failed() -> Outcome {
+    begin_a_session_after_a_failed_commit(5000)
+}
+
+/// Known issue. The room is four segments, which a commit outgrows only if they are far smaller than the default.
+#[test]
+#[should_panic(expected = "waiting for a new session")]
+fn so_it_does_for_one_of_many_segments() {
+    begin_a_session_after_a_failed_commit(20_000).unwrap();
+}
+
+fn begin_a_session_after_a_failed_commit(bytes: usize) -> Outcome {
     let world = &mut World::new(1, Settings { readers: vec!["reader".into()], ..settings() }, 3);
-    fail_a_commit_beside_a_refill(world)?;
+    fail_a_commit_beside_a_refill(world, bytes)?;
     let sessions = receiver(world).report().sessions;
     world.forward.weather.loss = 1.0;
     assert_eq!(sender(world).handle_submit("filler", 5, &[[7]]), None);

@@ -93,6 +93,12 @@ fn nor_is_one_that_is_copied_under_an_end_that_was_displaced_unawares() -> Outco
     restart_receiver_on(&mut standby, disk.snapshot());
     offer(&mut standby, 200)?;
     drain(&mut standby)?;
+    for name in ["checkpoint.0", "checkpoint.1", "generation.0", "generation.1"] {
+        scree_trial::copy_file(&standby.receiver.disk, &disk, name).unwrap();
+        world.run_for(A_WHILE)?;
+        assert_eq!(content(&disk, name), content(&standby.receiver.disk, name));
+        assert!(receiver(world).report().only_one_copy);
+    }
     put_back(&standby.receiver.disk, &disk);
     world.run_for(A_WHILE)?;
     assert_eq!(content(&disk, "checkpoint.0"), content(&standby.receiver.disk, "checkpoint.0"));
