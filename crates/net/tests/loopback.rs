@@ -401,19 +401,22 @@ fn a_restarted_neighbour_replaces_its_old_connection() {
 
 #[test]
 fn thieves_neither_keep_a_neighbour_out_nor_end_its_connections_over_tcp() {
-    let star = Star::new(2);
-    check_thieves(&star, |node| Node::start_dual(&star, star.identity(node), Some(Carrier::Tcp), |tcp| tcp));
+    check_thieves(Carrier::Tcp);
 }
 
 #[test]
 fn thieves_neither_keep_a_neighbour_out_nor_end_its_connections_over_quic() {
-    let star = Star::new(2);
-    check_thieves(&star, |node| Node::start_quic(&star, star.identity(node)));
+    check_thieves(Carrier::Quic);
 }
 
 /// Each end's key is used against the other, over both carriers, from before the two have met.
-fn check_thieves(star: &Star, start: impl Fn(NodeId) -> Node) {
-    let (hub, spoke, calls, is_over) = (start(HUB), start(SPOKE), AtomicUsize::new(0), AtomicBool::new(false));
+fn check_thieves(carrier: Carrier) {
+    let (star, has_voucher) = (Star::new(2), Arc::<AtomicBool>::default());
+    let hub = Node::start_dual(&star, star.identity(HUB), Some(carrier), |tcp| {
+        Inquirer(tcp, Vec::new(), has_voucher.clone())
+    });
+    let spoke = Node::start_dual(&star, star.identity(SPOKE), Some(carrier), |tcp| tcp);
+    let (calls, is_over) = (AtomicUsize::new(0), AtomicBool::new(false));
     let deadline = std::time::Instant::now() + PATIENCE;
     let await_calls = |count| {
         let until = calls.load(Relaxed) + count;
@@ -438,6 +441,10 @@ fn check_thieves(star: &Star, start: impl Fn(NodeId) -> Node) {
         }
         for _reconnection in 0..3 {
             await_calls(200);
+            // An earlier call is one among the thieves'. It can be dropped unseen, and a puppet would not dial again.
+            while !has_voucher.load(Relaxed) {
+                await_calls(1);
+            }
             let dialled = Connection::dialled(HUB);
             while !spoke.inputs.try_iter().any(|input| matches!(input, Input::Connected(it) if it == dialled)) {
                 spoke.output(Output::Dial(HUB));
@@ -614,7 +621,7 @@ impl Node {
         Node::start_dual(star, identity, Some(Carrier::Quic), |tcp| tcp)
     }
 
-    fn start_dual<W>(star: &Star, identity: Identity, only: Option<Carrier>, wrap: fn(Tcp) -> W) -> Node
+    fn start_dual<W>(star: &Star, identity: Identity, only: Option<Carrier>, wrap: impl FnOnce(Tcp) -> W) -> Node
     where
         W: Wire + Send + 'static,
     {
@@ -712,6 +719,55 @@ impl Wire for SeesLoss {
     fn reset(&mut self, socket: SocketId) {
         self.3.store(true, Relaxed);
         self.0.reset(socket);
+    }
+
+    fn wait(&mut self, deadline: Option<std::time::Instant>, ready: &mut Vec<Ready>) -> io::Result<()> {
+        self.0.wait(deadline, ready)
+    }
+
+    fn waker(&self) -> std::task::Waker {
+        self.0.waker()
+    }
+
+    fn reload(&mut self, identity: &Identity) {
+        self.0.reload(identity);
+    }
+}
+
+/// For a node that dials only to inquire. It has those sockets, and tells whether one has brought a voucher.
+struct Inquirer(Tcp, Vec<SocketId>, Arc<AtomicBool>);
+
+impl Wire for Inquirer {
+    fn dial(&mut self, peer: NodeId, address: SocketAddr, cookie: Cookie) -> io::Result<SocketId> {
+        self.0.dial(peer, address, cookie).inspect(|&socket| self.1.push(socket))
+    }
+
+    fn read(&mut self, socket: SocketId, buffer: &mut [u8]) -> io::Result<usize> {
+        let count = self.0.read(socket, buffer)?;
+        self.2.fetch_or(count == buffer.len() && self.1.contains(&socket), Relaxed);
+        Ok(count)
+    }
+
+    fn write(&mut self, socket: SocketId, buffers: &[IoSlice]) -> io::Result<usize> {
+        self.0.write(socket, buffers)
+    }
+
+    fn disorder(&self, socket: SocketId) -> Option<Disorder> {
+        self.0.disorder(socket)
+    }
+
+    fn close(&mut self, socket: SocketId) {
+        self.1.retain(|&open| open != socket);
+        self.0.close(socket);
+    }
+
+    fn reset(&mut self, socket: SocketId) {
+        self.1.retain(|&open| open != socket);
+        self.0.reset(socket);
+    }
+
+    fn take_reset(&mut self, socket: SocketId) -> bool {
+        self.0.take_reset(socket)
     }
 
     fn wait(&mut self, deadline: Option<std::time::Instant>, ready: &mut Vec<Ready>) -> io::Result<()> {
