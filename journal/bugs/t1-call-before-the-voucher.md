@@ -9,6 +9,6 @@ after its dialler had finished the handshake. QUIC says no goodbye to an attempt
 
 **Fix.** The neighbour dials only once the hub has read the voucher. The test over TCP had the same race.
 
-**Test.** The same two.
+**Test.** The same two. With the voucher held back for 4 s, 12 runs of 12 failed without the wait, and none of 24 with it.
 
 **Cost.** A call that comes before the voucher, which only a slow run played, is now never played by these tests.
