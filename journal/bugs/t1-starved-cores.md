@@ -2,7 +2,7 @@
 
 **Open.** **Found by** repeated runs of the tests on busy cores.
 
-**How it showed.** With `--test-threads 32` on five to seven cores that had other work, 5 of 9 runs of the `plain` tests of `crates/scree` failed. With one test for each core, which is cargo's way, none did.
+**How it showed.** With `--test-threads 32` on five to seven cores that had other work, 4 of 9 runs of the `plain` tests of `crates/scree` failed in these ways. With one test for each core, which is cargo's way, none did.
 
 - Most were the tests that keep a `Load` going, which "gave up waiting until the stream flows".
 - The `mob` tests waited in vain three times. Once the relay among 30 peaked at 17.1 MiB, where 16 are allowed and 13 to 14 are usual.
