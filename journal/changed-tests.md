@@ -471,3 +471,5 @@ None of these had been listed. They were judged by reading, and not run.
 | `nor_does_it_beside_one_that_is_slow_to_claim` | It was expected to fail, and looked at the status after a pause of 6 s. It now reads and confirms through a pause of a minute | The readers are [mended](bugs/n17-old-sender-fences-the-only-copy.md). Its demand on the status is kept, and still expected to fail, as `nor_does_the_receivers_status_show_its_stop`. A second reader found the pair as strict: the status is looked at after the same 3 s, and readers now at every step of 90 s. It asks `check_running`, and makes no whole confirmation |
 | `world_after_a_rollback`, a helper of `recovery/mixtures.rs` | It starts the receiver on a copy of the backup, and gives the backup too | A second reader found it as strict: the same files, steps and demands |
 | `a_sender_that_comes_back_keeps_the_last_copy...` | Its steps have become a helper, which a second test shares | A second reader found it as strict: the same faults and waits but for one more pause, and it now reads all six messages after each start |
+| `world_after_a_rollback` again | The reader confirms the stream's end before the backup | Its two tests of confirmations demanded that a dead one counts up to the checkpoint, which is [unsound](bugs/w2-history-of-the-ties.md). The demands are unchanged. Yet to be checked by a second reader |
+| `a_longer_version_of_a_file_from_before_the_upgrade...`, and the trial's list of registers | The first removes `ties.history` along with `ties`, and the second has it too | An earlier version's folder has neither. Yet to be checked by a second reader |

@@ -34,3 +34,15 @@ One more field in the status.
 
 **Attacked.** At 0c11043, with real processes, the positions were named with an old or new anchor, and with a backup or an empty folder at either end. Two cases still named nothing, or too little (3 of 3 each).
 If the receiver restarts before the sender's backlog is saved, the second session erases the span. And saved positions that a dead backlog in the sender's backup replaces are not named, even if its anchor is intact.
+
+## Sequel: a second session, and a dead backlog
+
+**Found by** a tester of the last fix, as just told.
+
+**Cause.** Each session worked the span out anew, although the first had made the receiver's anchor forget. And it began after the backlog, whoever had written that.
+
+**Fix.** In a rollback the span only grows. It begins after the backup's saved mark if an anchor's saved position was written by another life than the backlog.
+
+**Test.** `a_rollback_names_what_a_dead_backlog_replaces_and_all_beyond_it_in_any_session` in `recovery/mixtures.rs` failed without the fix. The finder's three cases pass.
+
+**Cost.** Seams do not tell where within the backlog the histories part, so a backlog that was saved as it is may be named too. If the backup's saved mark is itself of an abandoned history, the span may begin too late.

@@ -27,3 +27,5 @@ True files beyond a gap in such a backup are refilled like the gap. Of two branc
 
 - The converse was left, and is older: *early* ties beside a later checkpoint. An `rsync` without `--delete` updates a backup after a rollback, and is cut short between those two. Restored, that gave readers dead messages at saved positions, with both ends healthy (5 of 6).
 - The fix has a further cost. If the sender has pruned that place, a true file beyond the gap is called lost, where it was served before (3 of 3). It stays on the disk.
+
+Both are [mended](w2-history-of-the-ties.md).

@@ -24,3 +24,4 @@ A start cuts it to what readers can have had of this folder.
 After such a restore, or damage beyond the checkpoint, pruning waits until the reader has confirmed again.
 
 **Attacked.** At 0c11043, with real processes, the finder's case passes. If the backup is copied *over* the folder the second time, the start goes on from the later log and cuts nothing. Both ends then pruned the unread messages, as before the fix (3 of 3).
+That is [mended](w2-history-of-the-ties.md), by a fix that replaces this one.

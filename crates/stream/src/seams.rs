@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 
+use borsh::{BorshDeserialize, BorshSerialize};
+
 use crate::Mark;
 use crate::limits::SEAMS_MAX;
 
@@ -18,7 +20,7 @@ pub struct Saved {
 }
 
 /// The latest seams, by the position before each. They outlast pruning, and tell whether one checkpoint leads to another.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Seams(BTreeMap<u64, Seam>);
 
 impl Seams {
@@ -54,6 +56,14 @@ impl Seams {
         !self.0.range(known.clone()).eq(other.0.range(known))
     }
 
+    /// How far the two histories are known to be one, up to `end`. A life writes one chain, so it is enough that the same
+    /// one wrote a position in both.
+    pub fn last_shared(&self, other: &Seams, end: u64) -> u64 {
+        let is_shared = |&at: &u64| self.at(at) == other.at(at) && !self.has_forgotten(at) && !other.has_forgotten(at);
+        let seams = self.0.range(..end).chain(other.0.range(..end)).map(|(&position, _)| position);
+        seams.chain([end]).filter(is_shared).max().unwrap_or(0)
+    }
+
     fn known_from(&self) -> u64 {
         self.0.keys().next().copied().filter(|_| self.0.len() == SEAMS_MAX).unwrap_or(0)
     }
@@ -76,6 +86,15 @@ mod tests {
         let long = seams(0..END);
         assert!([0, 10, END - 200, END].into_iter().all(|position| !seams(0..position).differ(&long, position)));
         assert!(seams(0..END - 101).differ(&long, END - 100));
+    }
+
+    #[test]
+    fn histories_are_shared_up_to_a_seam_that_one_lacks_and_not_where_they_are_forgotten() {
+        let (one, other) = (seams(0..1), Seams([(0, Seam::MIN), (40, Seam::MAX)].into()));
+        assert_eq!([30, 40, 90].map(|end| one.last_shared(&other, end)), [30, 40, 40]);
+        assert_eq!(other.last_shared(&one, 90), 40);
+        assert_eq!(Seams::default().last_shared(&seams(50..51), 90), 50);
+        assert_eq!(Seams::default().last_shared(&seams(0..END), 10), 0);
     }
 
     #[test]

@@ -12,6 +12,7 @@ use super::ages::Ages;
 use super::memory::Memory;
 use super::retries::Retries;
 use super::scrubber::{Scrubbed, Scrubber};
+use super::stamps::Released;
 use super::{Store, invalid, lock};
 use crate::batch::Batch;
 use crate::job::{Chore, Inventory, Kinship, Tend, Yield};
@@ -101,6 +102,8 @@ impl Chores {
             self.filler.finish();
         }
         let reserve = &store.0.reserve;
+        let confirmations = tend.retention.confirmations.clone();
+        lock(&store.0.ties).note_released(Released { confirmations, floors: self.memory.floors() });
         let checkpointed = reserve.spend_on(|| tend.checkpoint.iter().try_for_each(|it| store.keep_checkpoint(it)));
         let checkpointed =
             checkpointed.and_then(|()| tend.checkpoint.iter().try_for_each(|it| store.keep_milestone_if_due(it)));
@@ -114,6 +117,7 @@ impl Chores {
         let is_current = tend.consent.is_some() && !lock(&store.0.anchor).is_folder_overtaken();
         let outcomes = [
             checkpointed,
+            reserve.spend_on(|| lock(&store.0.ties).keep_released()),
             reserve.spend_on(|| self.memory.keep_pruning(floors.at_most(needless), confirmations.clone())),
             self.retries.tend(&self.log, Span::new(self.memory.floors().receiver + 1, needless)),
             self.prune(&tend, needless),

@@ -71,10 +71,11 @@ impl Memory {
         self.keep(floors, confirmations)
     }
 
-    /// No floor is written beyond the checkpoint, but a slow backup can hold one from later. After a rollback, it would
-    /// pass new messages off as pruned.
-    pub fn cut_floors(&mut self, checkpoint_position: u64) -> io::Result<()> {
-        let floors = self.floors().at_most(checkpoint_position);
+    /// No floor is written beyond the checkpoint, but a slow backup can hold one from another time. After a rollback, it
+    /// would pass new messages off as pruned.
+    pub fn cut_floors(&mut self, highest: Floors) -> io::Result<()> {
+        let Floors { sender, receiver } = self.floors();
+        let floors = Floors { sender: sender.min(highest.sender), receiver: receiver.min(highest.receiver) };
         if floors == self.floors() { Ok(()) } else { self.keep(floors, self.confirmations()) }
     }
 

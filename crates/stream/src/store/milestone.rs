@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use scree_log::{Disk, Register, is_full};
 
 use super::kept::Kept;
-use super::ties::{self, Through};
+use super::stamps::{Released, Stamp, Stamps, Through};
 use crate::checkpoint::Checkpoint;
 
 const SUFFIX: &str = ".milestone";
@@ -32,7 +32,7 @@ pub struct Milestones {
 
 impl Milestones {
     /// Moves the checkpoint on to the latest one that it is known to lead to. One that cannot be read is done without.
-    pub fn open(disk: Arc<dyn Disk>, checkpoint: &mut Kept<Checkpoint>) -> io::Result<Milestones> {
+    pub fn open(disk: Arc<dyn Disk>, checkpoint: &mut Kept<Checkpoint>, stamps: &mut Stamps) -> io::Result<Milestones> {
         let position_of = |kept: &Kept<Checkpoint>| kept.get().map_or(0, |it| it.mark.position);
         let (positions, start) = (positions(&*disk)?, position_of(checkpoint));
         let read = |&position: &u64| Kept::<Milestone>::open(disk.clone(), &name_of(position)).ok()?.into_value();
@@ -41,7 +41,8 @@ impl Milestones {
             positions.iter().filter(|&&it| it > start).filter_map(read).partition(follows);
         let foreign_position = foreign.last().map_or(0, |it| it.checkpoint.mark.position);
         if let Some(later) = own.into_iter().next_back() {
-            let moved = ties::merge(disk.clone(), later.ties, start).and_then(|()| checkpoint.set(later.checkpoint));
+            let stamp = Stamp::new(&later.checkpoint, later.ties, Some(Released::default()));
+            let moved = stamps.add(stamp).and_then(|()| checkpoint.set(later.checkpoint));
             // A full disk must not keep an endpoint from starting.
             moved.or_else(|error| if is_full(&error) { Ok(()) } else { Err(error) })?;
         }

@@ -1,30 +1,31 @@
 //! Which of the log's records are known to lead to a mark that the receiver has signed.
 //!
 //! A folder that is put together from the files of several times can hold a dead branch: batches that the stream went
-//! on without. Each start writes one chain, so a single position says how far its files are of the stream. Up to the
-//! checkpoint that is true in any copy. All else has to be tied by its marks before the checkpoint passes it, or is hidden.
+//! on without. Each start writes one chain, so a single position says how far its files are of the stream. That holds
+//! in any copy, as far as the checkpoint shares the history that it is stamped with. All else has to be tied by its marks
+//! before the checkpoint passes it, or is hidden.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
-use std::sync::Arc;
 
 use scree_base::NodeId;
-use scree_log::{Cursor, Disk, Log, Origin, Span, Spans, Writer, is_full};
+use scree_log::{Cursor, Log, Origin, Span, Spans, Writer, is_full};
 
 use super::invalid;
-use super::kept::Kept;
+use super::stamps::{Released, Stamp, Stamps, Through};
 use crate::Mark;
 use crate::batch::{Batch, whole_requests};
-
-const NAME: &str = "ties";
-
-/// All that a writer has written up to here is tied.
-pub type Through = BTreeMap<Writer, u64>;
+use crate::checkpoint::Checkpoint;
 
 pub struct Ties {
     log: Log,
-    kept: Kept<Through>,
+    stamps: Stamps,
+    /// Of the last checkpoint, and otherwise empty.
+    history: Option<Stamp>,
+    /// What a slow backup has from after its checkpoint. A later checkpoint shows how much of it is true.
+    ahead: Option<Stamp>,
+    released: Released,
     through: Through,
     /// What earlier starts have written beyond that.
     loose: BTreeMap<Writer, Loose>,
@@ -46,27 +47,30 @@ impl Ties {
     /// At a receiver it also says how far that is known not to be from a sender's files.
     pub fn open(
         node: NodeId,
-        disk: Arc<dyn Disk>,
+        stamps: Stamps,
         log: &Log,
-        checkpoint: Option<Mark>,
+        start: Option<&Checkpoint>,
+        released: Released,
     ) -> io::Result<(Ties, Vec<Batch>, u64)> {
-        let (kept, written) = (Kept::<Through>::open(disk, NAME)?, log.written());
+        let (checkpoint, written) = (start.map(|start| start.mark), log.written());
         let position = checkpoint.map_or(0, |mark| mark.position);
         // Earlier versions kept no ties. A backup may have more of a file than is here, and that may be dead.
         let as_found =
             |(&writer, spans): (&Writer, &Spans)| Some((writer, spans.iter().next_back()?.last.min(position)));
-        let through = kept.get().cloned().unwrap_or_else(|| written.iter().filter_map(as_found).collect());
-        // Only a checkpoint says which stream they are to, and which history: a rollback may have gone on from there.
-        let through = through.into_iter().filter_map(|(writer, last)| Some((writer, last.min(checkpoint?.position))));
-        let through = through.collect();
-        let mut ties = Ties { log: log.clone(), kept, through, loose: BTreeMap::new() };
+        let found = |start| stamps.ties_in(start).unwrap_or_else(|| written.iter().filter_map(as_found).collect());
+        let (through, ahead) = (start.map(found).unwrap_or_default(), stamps.ahead_of(position));
+        let (history, loose) = (start.map(|start| Stamp::new(start, Through::new(), None)), BTreeMap::new());
+        let mut ties = Ties { log: log.clone(), stamps, history, ahead, released, through, loose };
         let branches = ties.read_loose(&written, position)?;
         ties.note_true(ties.tied_neighbours(&written)?);
         checkpoint.into_iter().for_each(|mark| ties.note_saved(mark));
         let unknown = if node == NodeId::RECEIVER { ties.hide_borrowed(position, &branches) } else { BTreeMap::new() };
         let (tail, own_through) = ties.choose_tail(checkpoint, branches, &unknown);
+        // This start has no file yet, and the reserve may need the room.
+        let mut stamp = ties.stamp();
+        stamp.iter_mut().for_each(|stamp| stamp.through.retain(|writer, _| written.contains_key(writer)));
         // A full disk must not keep an endpoint from starting, and the next checkpoint tries again.
-        ties.keep().or_else(|error| if is_full(&error) { Ok(()) } else { Err(error) })?;
+        ties.keep_with(stamp).or_else(|error| if is_full(&error) { Ok(()) } else { Err(error) })?;
         Ok((ties, tail.into_values().collect(), own_through))
     }
 
@@ -76,10 +80,30 @@ impl Ties {
         self.keep()
     }
 
+    /// Precedes the writing of `checkpoint`.
+    pub fn keep_checkpoint(&mut self, checkpoint: &Checkpoint) -> io::Result<()> {
+        let last_mark = |(writer, last)| self.loose.get(&writer)?.marks.iter().rfind(|it| it.position <= last).copied();
+        let proven = self.ahead.iter().flat_map(|ahead| ahead.ties_in(checkpoint)).filter_map(last_mark).collect();
+        self.note_true(proven);
+        self.ahead.take_if(|ahead| ahead.position <= checkpoint.mark.position);
+        self.history = Some(Stamp::new(checkpoint, Through::new(), None));
+        self.keep_saved(checkpoint.mark)
+    }
+
+    /// That is written along with the next checkpoint, or by [`Ties::keep_released`].
+    pub fn note_released(&mut self, released: Released) {
+        self.released = released;
+    }
+
+    pub fn keep_released(&mut self) -> io::Result<()> {
+        let released = self.history.as_ref().map(|history| self.released.at_most(history.position));
+        let is_kept = released.is_none_or(|it| it == Released::default() || Some(&it) == self.stamps.kept_released());
+        if is_kept { Ok(()) } else { self.keep() }
+    }
+
     /// Precedes the writing of a refill, which lies at or before `saved`.
     pub fn cover(&mut self, last: u64, saved: Mark) -> io::Result<()> {
-        let covered = self.kept.get().and_then(|through| through.get(&self.log.writer()));
-        if covered.is_some_and(|&through| last <= through) { Ok(()) } else { self.keep_saved(saved) }
+        if last <= self.stamps.kept_through(self.log.writer()) { Ok(()) } else { self.keep_saved(saved) }
     }
 
     /// These are marks of the stream, and so is all that leads to them.
@@ -110,11 +134,11 @@ impl Ties {
     }
 
     pub fn watch(&mut self, is_current: bool) -> io::Result<()> {
-        self.kept.watch(is_current)
+        self.stamps.watch(is_current)
     }
 
     pub fn mend(&mut self) -> io::Result<()> {
-        self.kept.mend()
+        self.stamps.mend()
     }
 
     fn note_saved(&mut self, mark: Mark) {
@@ -139,9 +163,24 @@ impl Ties {
     }
 
     fn keep(&mut self) -> io::Result<()> {
-        let written = self.log.written();
-        self.through.retain(|writer, _| written.contains_key(writer) || *writer == self.log.writer());
-        self.kept.update(self.through.clone())
+        self.keep_with(self.stamp())
+    }
+
+    fn keep_with(&mut self, stamp: Option<Stamp>) -> io::Result<()> {
+        self.through = self.in_use();
+        self.stamps.keep(stamp.into_iter().chain(self.ahead.clone()).collect(), self.through.clone())
+    }
+
+    fn in_use(&self) -> Through {
+        let (written, mut through) = (self.log.written(), self.through.clone());
+        through.retain(|writer, _| written.contains_key(writer) || *writer == self.log.writer());
+        through
+    }
+
+    fn stamp(&self) -> Option<Stamp> {
+        let mut stamp = self.history.clone()?;
+        (stamp.through, stamp.released) = (self.in_use(), Some(self.released.at_most(stamp.position)));
+        Some(stamp)
     }
 
     /// Gives each writer's batches after `position`.
@@ -241,16 +280,6 @@ impl Ties {
         }
         (tail, unsure.into_iter().find_map(|(before, is_unsure)| is_unsure.then_some(before)).unwrap_or(u64::MAX))
     }
-}
-
-/// Adds the ties of a later checkpoint. The register's own may be of another history beyond `common`.
-pub fn merge(disk: Arc<dyn Disk>, mut later: Through, common: u64) -> io::Result<()> {
-    let mut kept = Kept::<Through>::open(disk, NAME)?;
-    for (&writer, &position) in kept.get().into_iter().flatten() {
-        let known = later.entry(writer).or_default();
-        *known = position.min(common).max(*known);
-    }
-    kept.set(later)
 }
 
 fn fits(tail: &Tail, checkpoint: Option<Mark>, batch: &Batch) -> bool {

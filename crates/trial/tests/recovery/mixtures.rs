@@ -93,6 +93,128 @@ fn late_ties_vouch_for_no_file_of_an_abandoned_history() -> Outcome {
     Ok(())
 }
 
+/// An update of the backup after a rollback broke off before the ties. Either history may be the longer.
+#[test]
+fn nor_do_early_ones() -> Outcome {
+    let mut cases = (0..2).flat_map(|end| [(end, 6, true), (end, 12, true), (end, 6, false)]);
+    cases.try_for_each(|(end, last_dead, is_stamped)| restore_early_ties(end, last_dead, is_stamped))
+}
+
+/// Known issue. Nothing in such a folder tells them from the late ties of the true history.
+#[test]
+#[should_panic(expected = "a dead message is read")]
+fn nor_do_those_of_an_earlier_version_that_go_beyond_the_checkpoint() {
+    restore_early_ties(1, 12, false).unwrap();
+}
+
+fn restore_early_ties(end: usize, last_dead: u64, is_stamped: bool) -> Outcome {
+    let world = &mut quiet_world(1, settings());
+    save_each(world, "both", 1..=2)?;
+    let pair = snapshots(world);
+    save_each(world, "dead", 3..=last_dead)?;
+    let backup = snapshots(world)[end].clone();
+    if !is_stamped {
+        scree_log::Register::discard(&backup, "ties.history").unwrap();
+    }
+
+    let world = &mut roll_back(pair, settings());
+    save_each(world, "true", 3..=8)?;
+    copy(&snapshots(world)[end], &backup, |name| !name.starts_with("ties"));
+    // Otherwise chance would decide which of two files is read.
+    let names = snapshots(world)[end].list().unwrap();
+    backup.remove(names.iter().find(|name| name.starts_with("00000000000000000005-")).unwrap()).unwrap();
+    [restart_sender_on, restart_receiver_on][end](world, backup);
+    world.run_for(3 * A_WHILE)?;
+    if end == 0 {
+        restart_receiver_on(world, SimDisk::default());
+        world.run_for(3 * A_WHILE)?;
+    }
+    assert!((3..=8).all(|position| !begins_with(world, position, "dead")), "a dead message is read");
+    assert!((3..=8).all(|position| begins_with(world, position, "true")) && world.is_healthy());
+    Ok(())
+}
+
+/// There was no rollback, and the sender no longer has that place. The receiver restarts before they meet.
+#[test]
+fn late_ties_of_the_true_history_vouch_for_a_last_copy_beyond_a_gap() -> Outcome {
+    let world = &mut quiet_world(1, settings());
+    save_each(world, "true", 1..=2)?;
+    let backup = world.receiver.disk.snapshot();
+    save_each(world, "true", 3..=6)?;
+    copy(&world.receiver.disk, &backup, |name| name.starts_with("ties") || name.starts_with("00000000000000000005-"));
+    save_each(world, "true", 7..=8)?;
+    world.sites[0].host.kill();
+    let senders = world.sites[0].host.disk.clone();
+    senders.list().unwrap().iter().filter(|name| name.ends_with(".log")).for_each(|name| senders.remove(name).unwrap());
+    restart_receiver_on(world, backup);
+    world.start_receiver().and(world.start_sender(0)).unwrap();
+    world.run_for(3 * A_WHILE)?;
+    assert!(begins_with(world, 5, "true"), "the last copy is hidden");
+    Ok(())
+}
+
+/// Each of the small files in turn, and then all but the checkpoint, is of a history in which the reader had confirmed
+/// and both ends had pruned. The log is the true one, with the true checkpoint or that from before the rollback.
+#[test]
+fn no_small_file_of_an_abandoned_history_takes_a_message_from_a_named_reader() -> Outcome {
+    let settings = Settings { readers: vec!["reader".into()], keep_bytes: Some(0), ..settings() };
+    let world = &mut quiet_world(1, settings.clone());
+    save_each(world, "both", 1..=2)?;
+    let pair = snapshots(world);
+    save_each(world, "dead", 3..=7)?;
+    receiver(world).handle_confirm("reader", 6).unwrap();
+    world.run_for(A_WHILE)?;
+    let dead = world.receiver.disk.snapshot();
+
+    let choices =
+        ["retention", "floor", "ties", "doubt", "alarms", "ages", "milestone", "retention floor ties milestone"];
+    for (choice, is_overlaid) in choices.into_iter().flat_map(|choice| [(choice, false), (choice, true)]) {
+        let world = &mut roll_back([pair[0].snapshot(), pair[1].snapshot()], settings.clone());
+        save_each(world, "true", 3..=14)?;
+        let folder = world.receiver.disk.snapshot();
+        if is_overlaid {
+            copy(&pair[1], &folder, |_| true);
+        }
+        let is_chosen = |name: &&String| choice.split(' ').any(|part| name.contains(part));
+        dead.list().unwrap().iter().filter(is_chosen).for_each(|name| copy_file(&dead, &folder, name).unwrap());
+        restart_receiver_on(world, folder);
+        world.run_for(3 * A_WHILE)?;
+        assert!((3..=14).all(|position| begins_with(world, position, "true")), "lost by {choice}, {is_overlaid}");
+    }
+    Ok(())
+}
+
+/// The receiver's anchor has forgotten them by the second session.
+#[test]
+fn a_rollback_names_what_a_dead_backlog_replaces_and_all_beyond_it_in_any_session() -> Outcome {
+    for (backlog, has_anchor) in [3, 9].into_iter().flat_map(|backlog| [(backlog, false), (backlog, true)]) {
+        let world = &mut quiet_world(1, settings());
+        save_each(world, "both", 1..=2)?;
+        assert_eq!(sender(world).handle_submit("p", 3, &vec![b"dead"; backlog]), None);
+        run_commits(world);
+        let backup = world.sites[0].host.disk.snapshot();
+        restart_sender_on(world, SimDisk::default());
+        world.forward.flush();
+        save_each(world, "true", 3..=8)?;
+        let anchor = if has_anchor { world.sites[0].host.anchor.clone() } else { SimDisk::default() };
+        let receivers = Host { anchor: world.receiver.anchor.clone(), ..Host::new(SimDisk::default()) };
+
+        let world = &mut quiet_world(2, settings());
+        (world.sites[0].host, world.receiver) =
+            (Host { anchor: anchor.clone(), ..Host::new(backup.clone()) }, receivers);
+        world.start_sender(0).and(world.start_receiver()).unwrap();
+        assert_eq!(await_stop(world)?, Stop::Outdated);
+        overrule(Arc::new(backup), Arc::new(anchor)).unwrap();
+        world.start_sender(0).unwrap();
+        world.run_until("the backlog", |world| world.reports()[1].as_ref().unwrap().synced_through > 2)?;
+        world.back.flush();
+        world.start_receiver().unwrap();
+        world.run_until("two copies", |world| world.is_healthy())?;
+        assert_eq!(Vec::from_iter(sender_report(world).rolled_back.iter()), [Span::new(3, 8)]);
+    }
+    Ok(())
+}
+
 #[test]
 fn a_floor_beyond_a_rollback_hides_no_new_message() -> Outcome {
     let (world, end, _) =
@@ -416,12 +538,45 @@ fn a_longer_version_of_a_file_from_before_the_upgrade_changes_no_position() -> O
     offer(world, 50)?;
     drain(world)?;
     world.sites[0].host.kill();
-    scree_log::Register::discard(&folder, "ties").unwrap();
+    ["ties", "ties.history"].iter().for_each(|name| scree_log::Register::discard(&folder, name).unwrap());
     world.start_sender(0).unwrap();
     world.sites[0].host.kill();
     copy(&later, &folder, |name| !is_small(name));
     restart_sender_on(world, folder);
     demand_a_true_copy(world)
+}
+
+/// It has no clients, and the checker would not accept a rollback in the same one.
+fn quiet_world(seed: u64, settings: Settings) -> World {
+    let mut world = World::new(seed, settings, 0);
+    (world.followers, world.twins.guests) = (Vec::new(), vec!["p"]);
+    world
+}
+
+fn roll_back([senders, receivers]: [SimDisk; 2], settings: Settings) -> World {
+    let mut world = quiet_world(2, settings);
+    restart_sender_on(&mut world, senders);
+    restart_receiver_on(&mut world, receivers);
+    world
+}
+
+/// Each has a file of its own.
+fn save_each(world: &mut World, word: &str, seqs: std::ops::RangeInclusive<u64>) -> Outcome {
+    world.run_until("two copies", |world| world.is_healthy())?;
+    seqs.into_iter().try_for_each(|seq| {
+        assert_eq!(sender(world).handle_submit("p", seq, &[format!("{word} {seq:<2000}")]), None);
+        world.run_for(A_WHILE)
+    })
+}
+
+fn snapshots(world: &World) -> [SimDisk; 2] {
+    [&world.sites[0].host.disk, &world.receiver.disk].map(SimDisk::snapshot)
+}
+
+fn begins_with(world: &World, position: u64, word: &str) -> bool {
+    let Process { store, endpoint, .. } = world.receiver.process.as_ref().unwrap();
+    let messages = store.reader(position, true).read(&endpoint.horizon(), 1).unwrap_or_default();
+    messages.first().is_some_and(|message| message.payload.starts_with(word.as_bytes()))
 }
 
 /// Both ends are rolled back, and the receiver's backup was slow: some of its files are from after its log. Gives the
@@ -431,8 +586,10 @@ fn world_after_a_rollback(is_late: fn(&str) -> bool) -> Result<(World, u64, SimD
     world.followers.clear();
     offer(world, 100)?;
     world.run_for(A_WHILE)?;
-    let (end, backups) = (sender_report(world).saved_through, [&world.sites[0].host.disk, &world.receiver.disk]);
-    let [sender_disk, receiver_disk] = backups.map(SimDisk::snapshot);
+    let end = sender_report(world).saved_through;
+    receiver(world).handle_confirm("reader", end).unwrap();
+    world.run_for(A_WHILE)?;
+    let [sender_disk, receiver_disk] = [&world.sites[0].host.disk, &world.receiver.disk].map(SimDisk::snapshot);
     offer(world, 200)?;
     world.run_for(A_WHILE)?;
     receiver(world).handle_confirm("reader", 300).unwrap();

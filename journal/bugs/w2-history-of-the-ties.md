@@ -1,0 +1,38 @@
+# W2 and W5, sequel: nothing said which history the ties and confirmations were of
+
+**Found by** a tester of the fixes for [late ties](w2-late-ties.md) and [a dead confirmation](w5-dead-confirmation.md). The early confirmation and floor were found by the author of this fix.
+
+## How it showed
+
+- An `rsync` without `--delete` updated a backup after a rollback, and broke off between the checkpoint and the ties. Restored, that gave readers dead messages at saved positions, with both ends healthy.
+- A backup with a dead confirmation was copied over the folder. Both ends pruned what the named reader had never had. A dead confirmation or floor beside a later checkpoint did the same.
+- The cut of the ties to the checkpoint had a true file beyond a gap called lost, although it was the last copy.
+
+## Cause
+
+Ties, confirmations and floors are bare positions, and a rollback gives positions to other messages. The earlier fixes cut them to a position, which says nothing about the history below it.
+
+## Fix
+
+A new register, `ties.history` (`store/stamps.rs`), holds all three together with the seams of the checkpoint that they were written for.
+A start believes them up to the last position that the same life wrote in both histories. A floor is stamped a moment after it rises, so it also stands as far as files are gone, unless the histories have parted. A milestone's ties are judged in the same way.
+Ties from beyond the checkpoint are kept, also through restarts, and count once a later checkpoint shares their history.
+
+## Test
+
+In `recovery/mixtures.rs`, these failed without the fix: `nor_do_early_ones`, `late_ties_of_the_true_history_vouch_for_a_last_copy_beyond_a_gap` and
+`no_small_file_of_an_abandoned_history_takes_a_message_from_a_named_reader`. The finder's cases pass with real processes, and so do those of the two earlier fixes.
+
+## Cost
+
+- **A new file in the data folder**, with 12 bytes for each seam and tie, and each reader's name. Earlier versions ignore it, and `ties` is still written for them.
+- Two more small syncs for each checkpoint, before a start's first commit or refill, after pruning, and when a reader confirms below the checkpoint.
+- A restart forgets what was confirmed beyond the checkpoint, which is about a second's worth. Pruning waits for the next confirmation.
+- After a time under an earlier version, the first start reads all that was written meanwhile. What precedes a hole there is refilled, or called lost if the far end lacks it. Confirmations of that time are forgotten.
+
+## What is left
+
+A folder without the new file has nothing that names the history. If none of its ties reaches the checkpoint, they are older than that, and are believed only up to the stream's second life.
+Otherwise they are believed up to the checkpoint, as before. So an earlier version's backup still shows the bug if the dead history was the longer, or was rolled back to position 0:
+`nor_do_those_of_an_earlier_version_that_go_beyond_the_checkpoint` is expected to fail. Believing no such ties would have each upgrade read the whole log, and hide all that precedes a hole.
+By reading, its confirmations and floors are believed in the same way, and a dead floor beside a true stamp stands if the backup also lacks the files below it.
