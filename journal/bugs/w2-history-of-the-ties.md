@@ -15,13 +15,16 @@ Ties, confirmations and floors are bare positions, and a rollback gives position
 ## Fix
 
 A new register, `ties.history` (`store/stamps.rs`), holds all three together with the seams of the checkpoint that they were written for.
-A start believes them up to the last position that the same life wrote in both histories. A floor is stamped a moment after it rises, so it also stands as far as files are gone, unless the histories have parted. A milestone's ties are judged in the same way.
+A start believes them up to the last position that the same life wrote in both histories. Pruning raises a floor a moment before it is stamped, so it also stands as far as files are gone, unless the histories have parted. A milestone's ties are judged in the same way.
 Ties from beyond the checkpoint are kept, also through restarts, and count once a later checkpoint shares their history.
 
 ## Test
 
 In `recovery/mixtures.rs`, these failed without the fix: `nor_do_early_ones`, `late_ties_of_the_true_history_vouch_for_a_last_copy_beyond_a_gap` and
 `no_small_file_of_an_abandoned_history_takes_a_message_from_a_named_reader`. The finder's cases pass with real processes, and so do those of the two earlier fixes.
+
+The trial's seed 19200337 broke the first draft, which stamped a floor that was learnt from the far end only after it was written. A crash between the two turned pruned positions into a hole.
+`a_floor_that_was_learnt_from_the_sender_outlasts_a_crash` failed on that draft.
 
 ## Cost
 

@@ -102,8 +102,11 @@ impl Chores {
             self.filler.finish();
         }
         let reserve = &store.0.reserve;
-        let confirmations = tend.retention.confirmations.clone();
-        lock(&store.0.ties).note_released(Released { confirmations, floors: self.memory.floors() });
+        let mut released =
+            Released { confirmations: tend.retention.confirmations.clone(), floors: self.memory.floors() };
+        // The far end's floors are stamped before they are written, since this folder may still have files below them.
+        released.floors.raise(tend.retention.floors);
+        lock(&store.0.ties).note_released(released);
         let checkpointed = reserve.spend_on(|| tend.checkpoint.iter().try_for_each(|it| store.keep_checkpoint(it)));
         let checkpointed =
             checkpointed.and_then(|()| tend.checkpoint.iter().try_for_each(|it| store.keep_milestone_if_due(it)));

@@ -115,8 +115,8 @@ impl Stamps {
         self.found.iter().map(confirmed).max().unwrap_or(checkpoint.mark.position)
     }
 
-    /// How high the floors can be in the history of `checkpoint`. They are stamped a moment after they rise, so they
-    /// stand as far as files are `gone`, unless the stamp is of another history.
+    /// How high the floors can be in the history of `checkpoint`. Pruning raises them a moment before they are
+    /// stamped, so they stand as far as files are `gone`, unless the stamp is of another history.
     pub fn floors_in(&self, checkpoint: &Checkpoint, gone: u64) -> Floors {
         let both = |position| Floors { sender: position, receiver: position };
         let Some(own) = self.found.first() else { return both(checkpoint.mark.position) };

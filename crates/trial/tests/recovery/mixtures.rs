@@ -215,6 +215,22 @@ fn a_rollback_names_what_a_dead_backlog_replaces_and_all_beyond_it_in_any_sessio
     Ok(())
 }
 
+/// Like seed 19200337. The backup has a file far below the floor that it learns, and the receiver dies once that is written.
+#[test]
+fn a_floor_that_was_learnt_from_the_sender_outlasts_a_crash() -> Outcome {
+    let world = &mut quiet_world(1, Settings { keep_bytes: Some(5000), ..settings() });
+    save_each(world, "true", 1..=1)?;
+    let backup = world.receiver.disk.snapshot();
+    save_each(world, "true", 2..=9)?;
+    let (floor, old) = (receiver(world).report().pruned_through, content(&backup, "floor.0"));
+    world.settings.keep_bytes = None;
+    restart_receiver_on(world, backup.clone());
+    world.run_until("the floor", |_| content(&backup, "floor.0") != old)?;
+    world.start_receiver().unwrap();
+    assert_eq!(receiver(world).report().pruned_through, floor);
+    Ok(())
+}
+
 #[test]
 fn a_floor_beyond_a_rollback_hides_no_new_message() -> Outcome {
     let (world, end, _) =
