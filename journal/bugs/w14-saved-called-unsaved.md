@@ -41,8 +41,8 @@ If the receiver restarts before the sender's backlog is saved, the second sessio
 
 **Cause.** Each session worked the span out anew, although the first had made the receiver's anchor forget. And it began after the backlog, whoever had written that.
 
-**Fix.** In a rollback the span only grows. It begins after the backup's saved mark if an anchor's saved position was written by another life than the backlog.
+**Fix.** In a rollback the span only grows. It begins after the backup's saved mark, and after what the receiver's folder has, if an anchor's saved position was written by another life than the backlog.
 
-**Test.** `a_rollback_names_what_a_dead_backlog_replaces_and_all_beyond_it_in_any_session` in `recovery/mixtures.rs` failed without the fix. The finder's three cases pass.
+**Test.** `a_rollback_names_what_a_dead_backlog_replaces_and_all_beyond_it_in_any_session` in `recovery/mixtures.rs` failed without the fix. The finder's three cases pass. A first draft also named what the receiver's backup held, which `a_reader_does_not_go_on_in_a_history_that_was_rolled_back` showed.
 
 **Cost.** Seams do not tell where within the backlog the histories part, so a backlog that was saved as it is may be named too. If the backup's saved mark is itself of an abandoned history, the span may begin too late.
