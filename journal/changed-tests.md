@@ -473,3 +473,5 @@ None of these had been listed. They were judged by reading, and not run.
 | `world_after_a_rollback`, a helper of `recovery/mixtures.rs` | It starts the receiver on a copy of the backup, and gives the backup too | A second reader found it as strict: the same files, steps and demands |
 | `a_sender_that_comes_back_keeps_the_last_copy...` | Its steps have become a helper, which a second test shares | A second reader found it as strict: the same faults and waits but for one more pause, and it now reads all six messages after each start |
 | `a_refill_leaves_room_for_a_commit_that_has_failed`, and its helper | The last message's length is an argument, which a new expected failure shares | The same 5,000 bytes and demands |
+| `world_after_a_rollback` again | The reader confirms the stream's end before the backup | Its two tests of confirmations demanded that a dead one counts up to the checkpoint, which is [unsound](bugs/w2-history-of-the-ties.md). The demands are unchanged. Yet to be checked by a second reader |
+| `a_longer_version_of_a_file_from_before_the_upgrade...`, and the trial's list of registers | The first removes `ties.history` along with `ties`, and the second has it too | An earlier version's folder has neither. Yet to be checked by a second reader |

@@ -12,6 +12,7 @@ use super::ages::Ages;
 use super::memory::Memory;
 use super::retries::Retries;
 use super::scrubber::{Scrubbed, Scrubber};
+use super::stamps::Released;
 use super::{Store, invalid, lock};
 use crate::batch::Batch;
 use crate::job::{Chore, Inventory, Kinship, Tend, Yield};
@@ -104,6 +105,11 @@ impl Chores {
             self.filler.finish();
         }
         let reserve = &store.0.reserve;
+        let mut released =
+            Released { confirmations: tend.retention.confirmations.clone(), floors: self.memory.floors() };
+        // The far end's floors are stamped before they are written, since this folder may still have files below them.
+        released.floors.raise(tend.retention.floors);
+        lock(&store.0.ties).note_released(released);
         let checkpointed = reserve.spend_on(|| tend.checkpoint.iter().try_for_each(|it| store.keep_checkpoint(it)));
         let checkpointed =
             checkpointed.and_then(|()| tend.checkpoint.iter().try_for_each(|it| store.keep_milestone_if_due(it)));
@@ -118,6 +124,7 @@ impl Chores {
         let is_current = tend.consent.is_some() && !self.is_overtaken;
         let outcomes = [
             checkpointed,
+            reserve.spend_on(|| lock(&store.0.ties).keep_released()),
             reserve.spend_on(|| self.memory.keep_pruning(floors.at_most(needless), confirmations.clone())),
             self.retries.tend(&self.log, Span::new(self.memory.floors().receiver + 1, needless)),
             self.prune(&tend, needless),
