@@ -26,6 +26,7 @@ CI plays five drills. Each passed 13 times of 13 on three overloaded cores, in a
 
 On those cores `twins-on-shared-links` failed once in 13 plays. The check of the promises traced it, and the drill's premise was wrong. A relay hears any call until it has a second in that name and has asked at the charter's address.
 The twin started before the sender had called each relay, got in at one, and rightly took over. The drill now keeps the receiver paused until the twin has been found out ([changed tests](../changed-tests.md)).
+It then still failed now and then, by [a bug in the relays](n44-dropped-inquiry.md).
 
 `shown-not-saved` also failed on crowded cores, in the refill of the sender, at about 2 MB/s. The router's buckets kept only two packets' time, so a node that woke late lost its pace.
 While data waits they now keep what it has overslept, up to a sixteenth of the round trip (`router/budget.rs`).

@@ -46,7 +46,8 @@ pub struct Peers {
     /// While any name is guarded, every call that is not vouched for is inquired about. It is heard meanwhile.
     wary_until: Option<Instant>,
     unwanted: Vec<Socket>,
-    inquiries: BTreeSet<NodeId>,
+    /// By when each may be made.
+    inquiries: BTreeSet<(Instant, NodeId)>,
     inputs: VecDeque<Input>,
 }
 
@@ -77,7 +78,8 @@ impl Peers {
 
     pub(crate) fn next_at(&self) -> Option<Instant> {
         let has_work = !self.inputs.is_empty() || !self.unwanted.is_empty();
-        has_work.then(Instant::now).or((!self.attempts.is_empty()).then_some(self.sweep_at))
+        let timers = [(!self.attempts.is_empty()).then_some(self.sweep_at), self.inquiries.first().map(|&(at, _)| at)];
+        has_work.then(Instant::now).or(timers.into_iter().flatten().min())
     }
 
     /// Ends the attempts that have taken too long.
@@ -93,9 +95,12 @@ impl Peers {
         self.unwanted.extract_if(.., |socket| socket.0 == carrier).next().map(|(_, id)| id)
     }
 
-    /// A neighbour whose voucher is wanted.
-    pub(crate) fn poll_inquiry(&mut self) -> Option<NodeId> {
-        self.inquiries.pop_first()
+    /// A neighbour whose voucher is wanted. Each comes half as often as it may call, which is as often as an honest one dials.
+    pub(crate) fn poll_inquiry(&mut self, now: Instant) -> Option<NodeId> {
+        let &(at, node) = self.inquiries.first().filter(|&&(at, _)| at <= now)?;
+        self.inquiries.remove(&(at, node));
+        self.peer(now, node).inquire_again_at = now + 2 * self.take_turn(now, node);
+        Some(node)
     }
 
     pub(crate) fn socket(&self, Connection { peer, side }: Connection) -> Option<Socket> {
@@ -165,6 +170,7 @@ impl Peers {
     pub(crate) fn handle_voucher(&mut self, now: Instant, node: NodeId, voucher: Voucher) {
         self.peer(now, node).handle_voucher(now, voucher).into_iter().for_each(|socket| self.close(socket));
         self.wary_until = self.wary_until.max(self.peers[&node].guarded_until);
+        self.inquiries.remove(&(self.peers[&node].inquire_again_at, node));
     }
 
     pub(crate) fn begin(&mut self, now: Instant, node: NodeId, socket: Socket, purpose: Purpose) {
@@ -229,12 +235,10 @@ impl Peers {
         self.unwanted.push(socket);
     }
 
-    /// Half as often as the neighbour may call, which is as often as an honest one dials.
+    /// One that is too early waits: the call that it is about may be let in, and be the last.
     fn inquire(&mut self, now: Instant, node: NodeId) {
-        if now >= self.peer(now, node).inquire_again_at {
-            self.peer(now, node).inquire_again_at = now + 2 * self.take_turn(now, node);
-            self.inquiries.insert(node);
-        }
+        let at = self.peer(now, node).inquire_again_at;
+        self.inquiries.insert((at, node));
     }
 
     /// Returns the time until the stranger's next turn.
@@ -325,7 +329,7 @@ mod tests {
     /// Calls once, and answers the inquiry with the voucher of the `own` cookie.
     fn call(peers: &mut Peers, now: Instant, node: NodeId, cookie: Cookie, own: Cookie) -> bool {
         let is_admitted = peers.admit_call(now, node, Tcp, cookie);
-        if let Some(node) = peers.poll_inquiry() {
+        if let Some(node) = peers.poll_inquiry(now) {
             peers.handle_voucher(now, node, own.voucher());
         }
         is_admitted
@@ -352,6 +356,26 @@ mod tests {
         assert_eq!([0, 100, 200].map(|ms| call(&mut peers, at(ms), NEIGHBOUR, thief, old)), [true, true, false]);
         assert!(call(&mut peers, at(200), NEIGHBOUR, old, old));
         assert_eq!([9000, 9100].map(|ms| call(&mut peers, at(ms), NEIGHBOUR, new, new)), [false, true]);
+    }
+
+    #[test]
+    fn a_thief_that_calls_just_after_an_inquiry_is_found_out_by_the_next() {
+        let (start, mut peers) = (Instant::now(), Peers::new(NodeId::relay(600)));
+        let [own, thief] = [(); 2].map(|()| Cookie::draw());
+        for (number, cookie) in [thief, own, thief].into_iter().enumerate() {
+            let (now, socket) = (start + number as u32 * Duration::from_millis(10), (Tcp, SocketId(number)));
+            assert!(peers.admit_call(now, NEIGHBOUR, Tcp, cookie));
+            peers.begin(now, NEIGHBOUR, socket, Purpose::Call(cookie));
+            peers.adopt(now, socket);
+            peers.poll_inquiry(now).into_iter().for_each(|node| peers.handle_voucher(now, node, own.voucher()));
+        }
+        while peers.poll_input().is_some() || peers.poll_unwanted(Tcp).is_some() {}
+        assert_eq!(peers.connections.len(), 2);
+        let due = peers.next_at().expect("an inquiry waits");
+        assert_eq!((due - start, peers.poll_inquiry(due)), (Duration::from_millis(110), Some(NEIGHBOUR)));
+        peers.handle_voucher(due, NEIGHBOUR, own.voucher());
+        assert_eq!(Vec::from_iter(peers.connections.keys()), [&(Tcp, SocketId(1))]);
+        assert!(!peers.admit_call(due, NEIGHBOUR, Tcp, thief));
     }
 
     #[test]
