@@ -27,3 +27,6 @@ One more file in the office's folder, while a command is unfinished.
 **Attacked.** The script passes. By the code, a second `add` or `rekey` is refused for its key, and then finishes the first.
 
 **Sequel,** found by a tester of operations: that second `add` printed the next free name before it was refused. The name is now printed only once the charters are issued. The test that adds a relay does so twice, and failed without that.
+
+**Attacked.** An `add` was run twice, with a bad link, with a folder that could not be written, and with an output that was full. None printed a false `name:`, and each second run finished the first.
+But the refusal still spoke of the key "of" the next free name. It now gives only the key, and the same test failed without that. After an `add` that failed halfway, the new name shows only among the charters to install.

@@ -94,9 +94,9 @@ impl Roster {
 
     fn check_keys(&self) -> Result<()> {
         let mut taken: BTreeSet<_> = self.retired_keys.iter().map(|NodeKey(keys)| keys.signing.0).collect();
-        for (node, member) in &self.members {
+        for member in self.members.values() {
             for NodeKey(PublicKeys { signing, .. }) in [member.key].into_iter().chain(member.next_key) {
-                ensure!(taken.insert(signing.0), "the key {signing} of {node} has been enrolled before");
+                ensure!(taken.insert(signing.0), "the key {signing} has been enrolled before");
             }
         }
         Ok(())

@@ -71,6 +71,7 @@ fn a_new_relay_takes_over_from_all_that_are_removed() {
     assert_eq!(member(&mesh, &add), "sender receiver r1 r4");
     let again = mesh.run(&format!("member --dir office {add}"), "");
     assert!(!again.status.success() && again.stdout.is_empty(), "{again:?}");
+    assert!(!String::from_utf8_lossy(&again.stderr).contains("r5"), "{again:?}");
     update(&mesh, &load, "sender r1");
     deploy(&mesh, "r4");
     mesh.start("r4");
