@@ -23,3 +23,7 @@ The tester's case now saves 9,991 a second. With a replayer that waits for no an
 ## Cost
 
 During a rotation, a neighbour that sends over five such beacons at once may have a true one dropped. The next comes within 2 s. No format changes.
+
+**Attacked.** The tester's script saves 10,003 a second under replays. In nine plays with real processes, five without the fast router, a relay replayed every beacon that it had seen to four neighbours, at up to 20,000 a second each,
+and hung up every 3 s for new allowances. Meanwhile both endpoints rotated their keys, nodes restarted, and endpoints came back on empty disks. The output was right, and no batch of 3,000 messages took over 8 s during a rotation.
+Before the fix one took 113 s, on overloaded cores. A standby that takes over beside a running endpoint was not played.
