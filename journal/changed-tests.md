@@ -464,7 +464,6 @@ None of these had been listed. They were judged by reading, and not run.
 | `a_confirmation_that_the_receiver_has_forgotten_is_repeated`, of `crates/scree` | The bare position goes through the `Reader`, where it went through `scree confirm` | It was [wrong](bugs/t1-unanswered-confirmation.md), and was changed after it had failed. The same faults, waits and demands. A second reader agrees that it was wrong, and found it as strict: the command makes that very `Reader` for a bare line, and a repeat would still come within the 7 s. Only the command's passing on of that line is no longer covered here, and by hand it was not repeated |
 | `free_ports`, a helper of those tests | It starts [lower](bugs/t1-ports-near-the-kernels.md) | No test's demands change |
 | The two `thieves_get_no_packet...` | The relay next to the sender is paused from before the sender starts until a thief has got in | They were [wrong](bugs/t1-thieves-shut-out.md), and were changed after they had failed. The same thieves, load and demands. A second reader found them as strict: the pause ends before the load, the thieves call throughout, and the sender's call and its relay's must still get in past them |
-| The two `thieves_get_no_packet...` | The relay next to the sender is paused from before the sender starts until a thief has got in | They were [wrong](bugs/t1-thieves-shut-out.md), and were changed after they had failed. The same thieves, load and demands |
 | The two `thieves_neither_keep_a_neighbour_out...` | The first dial also waits until the hub has the voucher | They were [wrong](bugs/t1-call-before-the-voucher.md), and were changed after one had failed. The same thieves, deadline and demands. **Kinder** only on a slow run, where the dial could come first |
 | `called_by_hand` and `SeesLoss`, helpers of `loopback.rs` | The call is a function of its own. The wire can be jammed, for one new test | A second reader found them as strict: the same steps in the same order, and the jam is off on every other thread |
 | `reasons`, a helper of the tests of `watch/findings.rs` | Its callers set the state, which it had forced to `Running` | A second reader found it as strict: all three pass `Running`, with the same facts and demands |
