@@ -60,3 +60,6 @@ The lookup ended at the first hole, so another message was called saved although
 And a displaced sender that held another unsaved message gave a true plain resend a false `ALREADY_EXISTS` (2 of 2).
 Both are mended, and the tester's two cases pass. The lookup steps over holes, and so may read all that the log holds before them (`a_plain_resend_is_compared_across_a_hole`). A difference from a message that is not yet saved ends the call with `UNAVAILABLE`
 (`a_sender_that_is_cut_off_compares...`). Both tests failed before.
+
+A second tester found what that cost: after a restore of the sender, each true resend from the hole waited for a read of the whole old log, which was 15 GB for 16 producers. The lookup now gives up 32 MiB below a hole, give or take a segment,
+and what lies further back is skipped by its number, like the hole itself. That case then took 0.4 s where it took 7, and `a_plain_resend_from_a_hole_does_not_wait...` failed before.

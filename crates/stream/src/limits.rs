@@ -19,6 +19,8 @@ pub const SEAMS_MAX: usize = 1 << 16;
 pub const OWN_LIVES_MAX: usize = 255;
 /// What one step of a lookup reads of the sender's log, give or take a segment.
 pub const LOOKUP_BYTES: usize = 64 << 20;
+/// A plain resend's lookup gives up so far below a hole. What it seeks may be in that, and it would read the whole log.
+pub const BELOW_HOLE_BYTES_MAX: usize = 32 << 20;
 
 /// The most that a port takes as one item.
 pub const ITEM_BYTES_MAX: usize = 1 << 20;

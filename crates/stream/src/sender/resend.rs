@@ -8,7 +8,7 @@ use scree_log::{Cursor, Span};
 
 use super::backlog::Backlog;
 use crate::batch::payloads_of;
-use crate::limits::LOOKUP_BYTES;
+use crate::limits::{BELOW_HOLE_BYTES_MAX, LOOKUP_BYTES};
 use crate::producers::{Count, Lifetime, checksum_after};
 use crate::store::invalid;
 use crate::{ProducerId, Store};
@@ -25,6 +25,8 @@ pub struct Resend {
     seen: u64,
     /// The first seq that only the log can tell, and the position from which to look back.
     unread: Option<(u64, u64)>,
+    /// Read since the first hole.
+    below_hole_bytes: Option<usize>,
     /// The stream is known to have another message at this seq or before.
     pub(super) difference: Option<u64>,
 }
@@ -34,7 +36,8 @@ impl Resend {
         let payloads = payloads.iter().map(|payload| payload.as_ref().to_vec()).collect();
         // A request from 0 is refused whole.
         let seen = first_seq.wrapping_sub(1);
-        Resend { producer: producer.to_owned(), first_seq, payloads, seen, unread: None, difference: None }
+        let producer = producer.to_owned();
+        Resend { producer, first_seq, payloads, seen, unread: None, below_hole_bytes: None, difference: None }
     }
 
     /// What it holds in memory.
@@ -51,7 +54,8 @@ impl Resend {
         let mut bytes = 0;
         while let Some((goal, last)) = self.unread.filter(|_| !self.differs() && bytes < LOOKUP_BYTES) {
             let held = store.log().held().iter().rfind(|span| span.first <= last).map(|span| span.last.min(last));
-            let Some(last) = held else {
+            self.below_hole_bytes = self.below_hole_bytes.or((held != Some(last)).then_some(0));
+            let Some(last) = held.filter(|_| self.below_hole_bytes < Some(BELOW_HOLE_BYTES_MAX)) else {
                 self.unread = None;
                 break;
             };
@@ -59,6 +63,7 @@ impl Resend {
             let mut lowest = u64::MAX;
             Cursor::new(store.log(), first).survey(Span::new(first, last), |record| {
                 bytes += record.body.len();
+                self.below_hole_bytes = self.below_hole_bytes.map(|sum| sum + record.body.len());
                 lowest = lowest.min(self.compare(&record.body)?);
                 Ok(())
             })?;

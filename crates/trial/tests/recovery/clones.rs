@@ -174,6 +174,30 @@ fn a_plain_resend_is_compared_across_a_hole() -> Outcome {
     Ok(())
 }
 
+/// The name has no earlier message at which the lookup could end.
+#[test]
+fn a_plain_resend_from_a_hole_does_not_wait_for_a_read_of_all_before_it() -> Outcome {
+    let world = &mut world_with(Settings { segment_bytes: 1 << 20, window_messages: 2000, ..settings() })?;
+    world.followers.clear();
+    world.twins.guests.extend(["p", "filler"]);
+    for first_seq in (1..1400).step_by(50) {
+        assert_eq!(sender(world).handle_submit("filler", first_seq, &vec![[7; 50_000]; 50]), None);
+        world.run_for(Duration::from_millis(100))?;
+    }
+    assert_eq!(resend(world, 1, &["first", "second"]), None);
+    world.run_for(A_WHILE)?;
+    let (name, offset) = super::damage::find_text(&world.sites[0].host.disk, b"second");
+    world.sites[0].host.disk.flip_bit(&name, 8 * offset);
+    let Process { endpoint, store, .. } = world.sites[0].host.process.as_mut().unwrap();
+    for steps in [usize::MAX, 1] {
+        let mut resend = Resend::new("p", 2, &["second"]);
+        let mut step = || endpoint.handle_resend(&mut resend).is_pending().then(|| resend.look_up(store).unwrap());
+        // The first lookup finds the damage, and the second knows of it.
+        assert!(std::iter::from_fn(&mut step).count() <= steps);
+    }
+    Ok(())
+}
+
 /// Known issue. A sender has to answer while it is cut off, and a plain call brings nothing to compare with.
 #[test]
 #[should_panic(expected = "a count has gone back")]
