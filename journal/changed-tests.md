@@ -452,7 +452,7 @@ None of these had been listed. They were judged by reading, and not run.
 | `a_sender_with_a_copy_of_the_last_ones_anchor...`, and the seal's digest | No loss, whoever is fenced. The sample has a session and a twin | Stricter, as a tester of the fixes asked |
 | `among_scapegoats` | Seed 1 need no longer meet 40 ms. Seeds 2 and 4 must, and all but two of seeds 1 to 24, for which its other bounds now hold too | **It was changed after it had failed,** on seed 2 and then on seed 1. A second reader, whose form this is, found it stricter but for seed 1, which is **looser**: that shows the open bug, and is now the expected failure's. The reader does not agree that the old test was wrong |
 | `a_path_with_a_round_trip_of_half_a_minute_is_used` | Unchanged, but spreading's first turn now ends after the test does | **Kinder,** as a second reader found. `such_a_path_has_no_long_gap_between_the_turns` plays on, and is expected to fail |
-| `a_reader_that_has_confirmed_less_than_it_has_had...` | It must pass | The same case and limits |
+| `a_reader_that_has_confirmed_less_than_it_has_had...` | It must pass | The same case and limits. A second reader found it stricter: only the expected failure has gone |
 | `test_a_confirmation_that_the_receiver_has_forgotten...` | It has a second case, with two names | The first case is as it was. A second reader found it as strict: the same confirmation, faults and waits, and the second case only adds |
 | Five more expected failures: three of refills, the dropper between bursts, and many certificates | They must pass | The same cases and limits. The last also demands that a modest client does not wait |
 
@@ -462,16 +462,21 @@ None of these had been listed. They were judged by reading, and not run.
 |---|---|---|
 | `test_nothing_that_an_exception_can_break...` | It runs in a process of its own, and forces a collection | It was [wrong](bugs/t1-collected-calls.md), and was changed after it had failed. The same calls and the same demand. A second reader found it as strict: it still needs the refusal, and now sees the reader's own garbage every time |
 | `a_confirmation_that_the_receiver_has_forgotten_is_repeated`, of `crates/scree` | The bare position goes through the `Reader`, where it went through `scree confirm` | It was [wrong](bugs/t1-unanswered-confirmation.md), and was changed after it had failed. The same faults, waits and demands. A second reader agrees that it was wrong, and found it as strict: the command makes that very `Reader` for a bare line, and a repeat would still come within the 7 s. Only the command's passing on of that line is no longer covered here, and by hand it was not repeated |
-| `free_ports`, a helper of those tests | It starts [lower](bugs/t1-ports-near-the-kernels.md) | No test's demands change |
+| `free_ports`, a helper of those tests | It starts [lower](bugs/t1-ports-near-the-kernels.md) | No test's demands change. A second reader agrees: the same width of range, and the same check that it is free |
 | The two `thieves_get_no_packet...` | The relay next to the sender is paused from before the sender starts until a thief has got in | They were [wrong](bugs/t1-thieves-shut-out.md), and were changed after they had failed. The same thieves, load and demands. A second reader found them as strict: the pause ends before the load, the thieves call throughout, and the sender's call and its relay's must still get in past them |
-| The two `thieves_neither_keep_a_neighbour_out...` | The first dial also waits until the hub has the voucher | They were [wrong](bugs/t1-call-before-the-voucher.md), and were changed after one had failed. The same thieves, deadline and demands. **Kinder** only on a slow run, where the dial could come first |
+| The two `thieves_neither_keep_a_neighbour_out...` | The first dial also waits until the hub has the voucher | They were [wrong](bugs/t1-call-before-the-voucher.md), and were changed after one had failed. The same thieves, deadline and demands. **Kinder** only on a slow run, where the dial could come first. A second reader agrees with both: the puppet does not dial again as a node would, the wait counts against the same deadline, and no test here now plays a call before the voucher |
 | `called_by_hand` and `SeesLoss`, helpers of `loopback.rs` | The call is a function of its own. The wire can be jammed, for one new test | A second reader found them as strict: the same steps in the same order, and the jam is off on every other thread |
 | `reasons`, a helper of the tests of `watch/findings.rs` | Its callers set the state, which it had forced to `Running` | A second reader found it as strict: all three pass `Running`, with the same facts and demands |
 | `a_file_that_was_in_doubt_takes_no_more_room...` | It passes a new argument, `Origin::Final` | A second reader found it as strict: that only picks the salts of new files |
-| `test_nothing_that_an_exception_can_break...` | It runs in a process of its own, and forces a collection | It was [wrong](bugs/t1-collected-calls.md), and was changed after it had failed. The same calls and the same demand |
 | `nor_does_it_beside_one_that_is_slow_to_claim` | It was expected to fail, and looked at the status after a pause of 6 s. It now reads and confirms through a pause of a minute | The readers are [mended](bugs/n17-old-sender-fences-the-only-copy.md). Its demand on the status is kept, and still expected to fail, as `nor_does_the_receivers_status_show_its_stop`. A second reader found the pair as strict: the status is looked at after the same 3 s, and readers now at every step of 90 s. It asks `check_running`, and makes no whole confirmation |
 | `world_after_a_rollback`, a helper of `recovery/mixtures.rs` | It starts the receiver on a copy of the backup, and gives the backup too | A second reader found it as strict: the same files, steps and demands |
 | `a_sender_that_comes_back_keeps_the_last_copy...` | Its steps have become a helper, which a second test shares | A second reader found it as strict: the same faults and waits but for one more pause, and it now reads all six messages after each start |
-| `a_refill_leaves_room_for_a_commit_that_has_failed`, and its helper | The last message's length is an argument, which a new expected failure shares | The same 5,000 bytes and demands |
-| `world_after_a_rollback` again | The reader confirms the stream's end before the backup | Its two tests of confirmations demanded that a dead one counts up to the checkpoint, which is [unsound](bugs/w2-history-of-the-ties.md). The demands are unchanged. Yet to be checked by a second reader |
-| `a_longer_version_of_a_file_from_before_the_upgrade...`, and the trial's list of registers | The first removes `ties.history` along with `ties`, and the second has it too | An earlier version's folder has neither. Yet to be checked by a second reader |
+| `a_refill_leaves_room_for_a_commit_that_has_failed`, and its helper | The last message's length is an argument, which a new expected failure shares | The same 5,000 bytes and demands. Before that, its failed commit had gained a first batch of one byte. A second reader found both changes as strict: the same rot, outage and demand, for a slightly larger commit |
+| `world_after_a_rollback` again | The reader confirms the stream's end before the backup | Its two tests of confirmations demanded that a dead one counts up to the checkpoint, which is [unsound](bugs/w2-history-of-the-ties.md). The demands are unchanged. A second reader agrees, and found them as strict on what matters: the dead confirmation is still in the backup, and must count for nothing beyond the end. They cannot tell whether it counts up to there, which `no_small_file_of_an_abandoned_history...` shows |
+| `a_longer_version_of_a_file_from_before_the_upgrade...`, and the trial's list of registers | The first removes `ties.history` along with `ties`, and the second has it too | An earlier version's folder has neither. A second reader found the first as strict, with the same steps and demand, and the list stricter |
+| `a_sender_that_is_cut_off_compares...` | A difference from an unsaved message must give `CatchingUp`, where it had to give `Conflict` | It demanded a [wrong answer](bugs/w11-displaced-senders-counts.md). A second reader found it as strict: the same three requests, each with one exact refusal, and the true one must still be taken |
+| `a_new_relay_takes_over...`, `a_resend_is_told_from_a_twin...` and `a_plain_call_that_begins_with_other_messages...` | Each has more steps | A second reader found them stricter: all earlier steps and demands are there, and the new ones add no message before them |
+| `a_beacon_under_one_key_of_a_rotation...` | Its charter comes from a helper, and it passes a new argument that allows each check | A second reader found it as strict: the same keys, beacons and demands |
+| `a_path_of_twelve_seconds_is_soon_used_behind_a_lent_floor` | The expected failure must also say that there was no long gap | A second reader found it stricter |
+| `read_errors_that_pass_during_a_start_leave_an_archive` | The unreadable head is the second copy's, where it was the first's. A new case has no second copy | A second reader found the same demands. But the first case is the mirror of the old one, which is **no longer played** |
+| `nor_is_one_that_is_copied_under_an_end_that_was_displaced_unawares` | Four files come one by one before the whole folder, and each must be left alone | A second reader found more demands, and the old one kept. But the whole folder now comes to an end that has seen a part of it, so its coming all at once is **no longer played** here |

@@ -21,3 +21,6 @@ A checkpoint is due after 512 MiB at most. The same case then took up to 1,160 M
 ## Cost
 
 With over 1.2 million names a busy stream writes its checkpoint more often. At the limit and the full rate that is 410 MB every 13 s, where it was every 44 (reckoned).
+
+**Attacked.** A tester made 1.9 million names on real processes, sent 2.4 GB more, and killed both ends twice. Checkpoints kept coming, the starts took up to 8 s and 754 MiB, and the count of messages and a sample of the names' counts were right. Nothing was found.
+The limit of names, the full rate and a slow disk were not tried.

@@ -103,3 +103,6 @@ No wait can mend that, since a slow sender is like a dead one, and beside a dead
 But a restart of the receiver beside a stray that was left up still ended readers with its stop, also with the fast router (4 of 4 runs, within four restarts). A new life has served nobody, and so takes the first claimant's word.
 That is mended: a restarted receiver goes by its anchor, if its own folder is current (`nor_does_it_if_it_is_the_first_to_reach_a_restarted_receiver`, which failed before). The tester's case passes. The cost above now holds for it too.
 On an old or empty folder it tells its readers after the 2 s, since that stop may well be its own.
+
+**Attacked.** The case of the restart passes on real processes: a reader went on through ten restarts, with the fast router and without. With the current sender dead, a receiver that restarted beside the stray kept its readers waiting, and went on when that sender was back.
+On an empty folder, or one of the abandoned history, it ended them with a stop, as said above. No reader got a dead message. Nothing new was found.

@@ -21,3 +21,7 @@ The receiver keeps all batches that it has tried to write, until they are writte
 ## Cost
 
 The new session waits until that commit has been lent room. With segments of under 2 MiB that can be too little, and it then waits for a confirmation or a restart of the receiver.
+
+**Attacked.** A tester played it on real processes, with segments of 2 MiB and a full tmpfs. Before the fix both ends stopped as forked in 3 runs of 6. With it none of 8 did: the failed commit was written first, and the restored sender's message came after it.
+Four of those 8 did not end whole, through the tester's setup: in two the rot also hit messages that the backup lacked, and in two the disk had no room to mend it all.
+The stall with small segments also shows at 1 MiB, in 2 runs of 5, and in 3 of 5 before this fix. At 2 and 64 MiB it did not.

@@ -60,3 +60,6 @@ The lookup ended at the first hole, so another message was called saved although
 And a displaced sender that held another unsaved message gave a true plain resend a false `ALREADY_EXISTS` (2 of 2).
 Both are mended, and the tester's two cases pass. The lookup steps over holes, and so may read all that the log holds before them (`a_plain_resend_is_compared_across_a_hole`). A difference from a message that is not yet saved ends the call with `UNAVAILABLE`
 (`a_sender_that_is_cut_off_compares...`). Both tests failed before.
+
+**Attacked.** Both cases pass on real processes. Eight plain producers resent their unsaved tails through 27 kills of either end or both, on current, empty and old disks. All went on within 1.1 s (0.6 s at 0645954, and in 26 of the 27), none was refused for good, and the 2.2 million messages were right.
+But the step over a hole is slow if the name has no message before it. After a restore of the sender from a backup of 1 GB, 16 true resends into the hole made it read 15 GB, and waited up to 8 s, although the refill took 3 (2 of 2; 0.2 s at 0645954). That grows with the log, and is not mended.
