@@ -10,43 +10,52 @@ Worst first. Each test that is named runs, and is expected to fail.
 | bug | what is left | test | next |
 |---|---|---|---|
 | [W1](w1-displaced-endpoints.md) | two displaced machines, or one and a far end that has lost its anchor, reuse saved positions | `two_displaced_machines...`, `a_displaced_sender_refills_no_receiver...` | no fix is possible at the two ends |
-| [W11](w11-displaced-senders-counts.md) | a displaced sender that is cut off gives a plain call old counts | `a_displaced_sender_gives_a_plain_producer...` | only by refusing new plain calls in every outage; not built |
-| [W1](w1-standby-on-a-backup.md) | a receiver that is put back with its anchor, beside an emptied sender, reuses positions that were read and not saved | `a_receiver_that_is_put_back_with_its_anchor...` | only by three crossings of the mesh for each output; not built |
+| [W11](w11-displaced-senders-counts.md) | a displaced sender that is cut off gives a plain call old counts. A message that is numbered from them is refused by the standby only if a call begins with it | `a_displaced_sender_gives_a_plain_producer...` | tried; no fix keeps P13 |
+| [W1](w1-standby-on-a-backup.md) | a receiver that is put back with its anchor, beside an emptied sender, reuses positions that were read and not saved | `a_receiver_that_is_put_back_with_its_anchor...` | tried twice; no rule can do better within this protocol |
+| [W2](w2-history-of-the-ties.md) | an earlier version's backup that mixes files from both sides of a rollback can show abandoned messages | `nor_do_those_of_an_earlier_version...` | mended for present folders; nothing in the earlier ones names the history |
 | [W7](w7-deleted-while-down.md) | a last segment that goes with its tag gives only a warning | `the_last_file_is_missed_although_its_tag_has_gone_too` | no fix is possible |
 | [W8](w8-refusal-on-one-disk.md) | a reader's refusal goes with the receiver's disk while the sender is cut off | `a_refusal_outlasts_the_receivers_disk_although...` | no fix is possible |
+| [G8](g8-quic-overruns-a-line.md) | a full, narrow line moves to QUIC, which overruns it | three `..._is_not_overrun` in `quic/window.rs` | tried; each way made another case worse |
 | [G4](g4-stolen-keys.md) | stolen keys and leeches, on shared lines | `lines_of_healed_relays_among_leeches_are_used` | tried: 13 to 17%, and worse elsewhere |
 | [G10](g10-gaps-in-the-proof.md) | a flooded line; the proof's bounds | `a_line_that_corrupt_neighbours_flood_is_used` | no node can order what comes in |
 | [G4](g4-hubs.md) | over 56 live neighbours that race a hub's successor | `a_successor_keeps_its_seat...` | |
-| [G4](g4-lent-floor.md), [G4](g4-stretched-turns.md) | long warm-ups: a lent floor beside a path of over 5 s, or a gang that carries 110 Mbit/s beside a wider path | **none** | |
+| [G4](g4-lent-floor.md), [G4](g4-stretched-turns.md) | long warm-ups: a lent floor beside a path of over 5 s, or a gang that carries 100 Mbit/s beside a wider path | `a_path_of_twelve_seconds_is_soon_used...`, `a_wide_path_is_soon_used...` | tried, and partly mended |
 | [G9](g9-a-fifth-lost.md) | a link of 600 ms that loses 20% is just under a third for minutes | `a_long_link_that_loses_a_fifth_is_used` | tried, and mostly mended |
-| [G8](g8-search-fills-a-line.md), [G9](g9-slow-first-message.md), [G9](g9-extreme-links.md) | gaps of 33 to 37 s on a narrow line, a slow path or 200 relays, and of 48 to 57 s where a round trip takes 30. Behind a real queue that line got under a third, which has no test | `a_narrow_line_that_is_not_stated_is_used`, `the_first_message_crosses_four_links...`, `a_path_of_200_relays_is_used`, `such_a_path_has_no_long_gap...` | tried, and partly mended |
-| [T3](t3-lucky-router.md) | relays that delay a third of their packets hold a narrow line to 29 to 33%, with real processes only | **none** | not traced; try it without early resends |
+| [G8](g8-search-fills-a-line.md), [G9](g9-slow-first-message.md), [G9](g9-extreme-links.md) | gaps of 33 to 37 s on a narrow line, a slow path or 200 relays, and of 48 to 57 s where a round trip takes 30. | `a_narrow_line_that_is_not_stated_is_used`, `the_first_message_crosses_four_links...`, `a_path_of_200_relays_is_used`, `such_a_path_has_no_long_gap...` | tried, and partly mended |
+| [G9](g9-jitter.md) | 200 ms of jitter can hold a path under a third for minutes | `a_path_with_much_jitter_is_soon_used` | not tried |
 | [G7](g7-choosing-dropper.md) | a dropper that picks idle links, or pleads a detour | `a_dropper_that_picks_packets...`, `a_dropper_that_pleads_a_detour...` | one try named honest relays |
-| [S1](s1-live-messages-take-the-refills-room.md) | a full disk in a refill waits for a reader that has not confirmed all that it has | `a_reader_that_has_confirmed_less...` | not tried |
-| [N17](n17-old-sender-fences-the-only-copy.md) | a stray sender's stop ends readers, if the current one takes over 2 s to be heard | `nor_does_it_beside_one_that_is_slow_to_claim` | wait longer; not tried |
+| [S1](s1-reader-that-seldom-confirms.md) | with small segments, a failed commit outgrows the room that a full receiver can lend it | `so_it_does_for_one_of_many_segments` | not tried |
+| [N17](n17-old-sender-fences-the-only-copy.md) | a stray sender's stop shows in the receiver's status until the current one is heard, and in three cases ends readers | `nor_does_the_receivers_status_show_its_stop` | mended for the other readers; a slow sender is like a dead one |
+| [N40](n40-receiver-off-the-ladder.md) | without the fast router a second receiver is not heard | `a_second_receiver_off_the_senders_path_is_heard` | not tried |
+| [S2](s2-gang-slows-a-refill.md) | a gang that delays packets holds a refill to 4 MB/s | `a_refill_is_quick_beside_a_gang_that_delays_it` | not tried |
 | [S2](s2-refill-holds-up-stream.md) | live messages wait 7 s beside a refill, on a link that narrows under the guarantee | `..._narrows_under_the_guarantee` | mended from 24 s in the simulator, but not over the kernel's TCP |
 | [W6](w6-early-pruning.md) | a damaged sender stays stopped beside an old or empty receiver | `a_damaged_sender_goes_on...` | going on could reuse positions that were read |
 | [S4](s4-backup-with-a-gap.md) | a standby on a backup with a gap stops as damaged | `a_standby_goes_on_from_a_backup_with_a_gap...` | it is just like a damaged disk that was moved |
-| [S4](s4-restore-over-a-long-log.md) | with no sound milestone, a restore over a long log has it read into memory | `..._both_copies_of_the_milestone_are_damaged` | not tried |
+| [S4](s4-restore-over-a-long-log.md) | with no sound milestone, a restore over a long log has it read into memory | `..._both_copies_of_the_milestone_are_damaged` | four ways were weighed, and none was sound |
 | [S3](s3-takeovers.md) | a twin with the same key at another address gets no items | `a_twin_at_another_address...` | relays cannot tell it from a thief |
 | [T3](t3-lucky-router.md) | the wait among scapegoats, which no promise bounds | `among_scapegoats_on_every_seed` | tried, and partly mended |
 | [G9](g9-extreme-links.md) | ten slow links that pass only floods, which the promise does not cover | one in `trickle.rs` | |
+| [T1](t1-starved-cores.md) | some tests fail when many more run at once than there are cores | **none**: it depends on the machine | |
 
-**Not yet attacked by anybody but their authors:** [the note that is not repeated](g4-lent-floor.md), and the two rules against [short turns and spoilt floods](g4-stretched-turns.md). No test plays a dropper in the full `corvane` siege.
+No test plays a dropper in the full `corvane` siege. Paths that [carry nothing](../../docs/protocol.md#where-the-promise-is-not-proved), such as a link of 20 kbit/s, have no test.
 
 **Tests that hold by a thin margin:** a change to the mesh draws their runs anew. `among_scapegoats` and `calm_on_a_real_network` miss on some seeds, `a_path_with_a_round_trip_of_half_a_minute_is_used` did on 6 of 12, `a_sweep_through_all_relays...` on 16 of 32, and `a_slow_refill_ends` has about a second to spare. After one such change in eight, `among_scapegoats_on_every_seed` will find no seed that fails.
 
-**Suspected, and not shown:** near 4 million producers' names, a start may replay 1.7 GB into memory. A gang that holds the round trip just under 2 s may keep a refill to 4 MB/s.
-A gRPC client that never empties its table of headers is charged up to 108 MiB for a connection.
+**Suspected, and not shown,** so without a test:
 
-**Seen, and without a test:** a receiver that is wiped again and again holds its readers for as long, since it never has the sender's backlog. Without a sender, a named reader that starts beyond the end waits even with `allow_behind`, and `scree reset-reader` fails although it has taken effect.
-A Python producer that resumes from a wrong bookmark, with nothing to send, returns from `flush`. After an overruled rollback in which the sender's anchor was old too, `rolled_back` is empty.
-Under the ladder a displaced receiver was once not fenced after 40 s. One simulated line with 200 ms of jitter started slowly.
+- A read error at a start passes for an anchor without its note, which could let a backup pass for current.
+- A sender's folder from 96a3072 has no seams, so going back to it can still [cut its unsaved tail](w6-going-back-deletes-the-last-copy.md).
+- Restored segments that the endpoint can read but not write may look healthy. A sparse restore leaves `reserve` without its room.
+- The Rust reader may repeat a confirmation with a mark that does not cover it, if it began before its own `after`.
+- A real link of 8 Mbit/s and 100 ms that lost 1% got 27% from 40 to 80 s, which may have been its warm-up.
+
+**Seen, and without a test:** a slow copy over a running, displaced end can have [a small file put back](w13-folder-goes-back.md). A start whose reads all fail names the files as damaged.
 
 ## What the fixes cost
 
 The endpoints speak version 9, and must be upgraded together. Relays must be upgraded for [spreading](g4-stolen-keys.md) to cross them. Data folders become format 3, which the earlier program refuses. Each endpoint needs a folder for its anchor, on another disk that is as quick.
-Without the sender, a read ends only with `--allow-behind`. "Saved" [waits for a sync of the anchor](n11-dead-history-before-a-checkpoint.md), and more restores need `--overrule`. Each file has its own costs.
+Without the sender, a read ends only with `--allow-behind`. "Saved" [waits for a sync of the anchor](n11-dead-history-before-a-checkpoint.md), and more restores need `--overrule`. A data folder has [one more register](w2-history-of-the-ties.md).
+A plain call that begins by resending *other* messages [is refused](w11-displaced-senders-counts.md), where they were skipped. Each file has its own costs.
 
 96a3072 against 6bd110b, in three alternating runs on a machine of 32 cores. All held the full rate, with no violation. The top rate was not measured.
 

@@ -61,7 +61,7 @@ And a displaced sender that held another unsaved message gave a true plain resen
 Both are mended, and the tester's two cases pass. The lookup steps over holes, and so may read all that the log holds before them (`a_plain_resend_is_compared_across_a_hole`). A difference from a message that is not yet saved ends the call with `UNAVAILABLE`
 (`a_sender_that_is_cut_off_compares...`). Both tests failed before.
 
-A second tester found what that cost: after a restore of the sender, each true resend from the hole waited for a read of the whole old log, which was 15 GB for 16 producers. The lookup now gives up 32 MiB below a hole, give or take a segment,
-and what lies further back is skipped by its number, like the hole itself. That case then took 0.4 s where it took 7, and `a_plain_resend_from_a_hole_does_not_wait...` failed before.
 **Attacked.** Both cases pass on real processes. Eight plain producers resent their unsaved tails through 27 kills of either end or both, on current, empty and old disks. All went on within 1.1 s (0.6 s at 0645954, and in 26 of the 27), none was refused for good, and the 2.2 million messages were right.
-But the step over a hole is slow if the name has no message before it. After a restore of the sender from a backup of 1 GB, 16 true resends into the hole made it read 15 GB, and waited up to 8 s, although the refill took 3 (2 of 2; 0.2 s at 0645954). That grows with the log, and is not mended.
+But the step over a hole is slow if the name has no message before it. After a restore of the sender from a backup of 1 GB, 16 true resends into the hole made it read 15 GB, and waited up to 8 s, although the refill took 3 (2 of 2; 0.2 s at 0645954). That grew with the log.
+The lookup now gives up 32 MiB below a hole, give or take a segment, and what lies further back is skipped by its number, like the hole itself.
+That case then took 0.4 s, and `a_plain_resend_from_a_hole_does_not_wait...` failed before.
