@@ -449,7 +449,7 @@ None of these had been listed. They were judged by reading, and not run.
 |---|---|---|
 | `a_careful_dropper_of_one_in_2000_is_routed_round_in_a_calm_mesh` | Its body is now a function, which another test shares | A second reader found it as strict |
 | `an_overruled_sender_drops_its_unsaved_batches...` | The sender stops once before it is overruled | It relied on [an overrule without a bound](bugs/w1-unused-overrule.md). The same verdict. A second reader found it as strict |
-| `a_sender_with_a_copy_of_the_last_ones_anchor...`, and the seal's digest | No loss, whoever is fenced. The sample has a session and a twin | Stricter, as a tester of the fixes asked |
+| `a_sender_with_a_copy_of_the_last_ones_anchor...`, and the seal's digest | No loss, whoever is fenced. The sample has a session and a twin | Stricter, as a tester of the fixes asked. A second reader agrees on the first, which drops an exception. The seal's sample covers more fields, but an address with a ticket alone is **no longer pinned** by it |
 | `among_scapegoats` | Seed 1 need no longer meet 40 ms. Seeds 2 and 4 must, and all but two of seeds 1 to 24, for which its other bounds now hold too | **It was changed after it had failed,** on seed 2 and then on seed 1. A second reader, whose form this is, found it stricter but for seed 1, which is **looser**: that shows the open bug, and is now the expected failure's. The reader does not agree that the old test was wrong |
 | `a_path_with_a_round_trip_of_half_a_minute_is_used` | Unchanged, but spreading's first turn now ends after the test does | **Kinder,** as a second reader found. `such_a_path_has_no_long_gap_between_the_turns` plays on, and is expected to fail |
 | `a_reader_that_has_confirmed_less_than_it_has_had...` | It must pass | The same case and limits. A second reader found it stricter: only the expected failure has gone |

@@ -24,3 +24,6 @@ So did 68 more. On starved cores the twin starts too late for the bug, and anoth
 ## Cost
 
 At most one more inquiry after a burst of calls. Their rate has the same bound. An inquiry that gets no answer is still not repeated until the next call.
+
+**Attacked.** Twice, a relay got thousands of calls in bursts, with the sender's pass and random cookies, through over 120 reloads and 32 restarts of the ends. Sends took 0.3 s at most, and all were read. The relay used up to 5% of a core, grew by 1.3 MB, and kept no more files open afterwards.
+A neighbour that never answered got 57 inquiries in 6 s, and none from 0.5 s after the last call. A dead one, or a wrong address, caused no busy loop. Calls over QUIC, a crowd of names, and a reload that removes the neighbour were not played.

@@ -65,3 +65,6 @@ A second tester found what that cost: after a restore of the sender, each true r
 and what lies further back is skipped by its number, like the hole itself. That case then took 0.4 s where it took 7, and `a_plain_resend_from_a_hole_does_not_wait...` failed before.
 **Attacked.** Both cases pass on real processes. Eight plain producers resent their unsaved tails through 27 kills of either end or both, on current, empty and old disks. All went on within 1.1 s (0.6 s at 0645954, and in 26 of the 27), none was refused for good, and the 2.2 million messages were right.
 But the step over a hole is slow if the name has no message before it. After a restore of the sender from a backup of 1 GB, 16 true resends into the hole made it read 15 GB, and waited up to 8 s, although the refill took 3 (2 of 2; 0.2 s at 0645954). That grows with the log, and is not mended.
+
+**Attacked.** The bound of 32 MiB brings the wrong answer back. With the default segments and two or more of them between a name's message and a hole, another message under that number was called saved, although the sender's log had the true one.
+The hole was that of a restored sender that was cut off in its refill (2 of 2), or one rotten byte in a segment's last batch (2 of 2). Without a hole, and before the bound, both cases got `ALREADY_EXISTS`.
