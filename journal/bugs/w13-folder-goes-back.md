@@ -43,6 +43,6 @@ Both are narrowed. A checkpoint beyond this end's now counts like a later genera
 The slow copy then passed 6 of 6. Under the other stream's backup the status now warns; that script empties the other disk all the same, and so still stops.
 A small file that a slow copy brings before both of those is still put back. So stop an endpoint before its folder is restored.
 
-**Attacked.** No false warning stayed after 119 faults between loads (kills, full disks, backups, and empty or old folders, also under a running end), 24 takeovers and 4 rollbacks.
+**Attacked.** No false warning stayed after 109 faults between loads (kills, full disks, backups, and empty or old folders, also under a running end), 24 takeovers and 4 rollbacks.
 But a checkpoint that is only further on now counts as later. So a longer backup of an abandoned history, or of another stream, is no longer undone when it is copied over a healthy idle end. That end warns. If it is then restarted, or the other disk is lost,
 the stream stops (7 of 7; the version before passed 6 of 6). The next saved message mends the folder and ends the warning, and a shorter backup is still undone.
