@@ -63,5 +63,9 @@ Both are mended, and the tester's two cases pass. The lookup steps over holes, a
 
 **Attacked.** Both cases pass on real processes. Eight plain producers resent their unsaved tails through 27 kills of either end or both, on current, empty and old disks. All went on within 1.1 s (0.6 s at 0645954, and in 26 of the 27), none was refused for good, and the 2.2 million messages were right.
 But the step over a hole is slow if the name has no message before it. After a restore of the sender from a backup of 1 GB, 16 true resends into the hole made it read 15 GB, and waited up to 8 s, although the refill took 3 (2 of 2; 0.2 s at 0645954). That grew with the log.
-The lookup now gives up 32 MiB below a hole, give or take a segment, and what lies further back is skipped by its number, like the hole itself.
-That case then took 0.4 s, and `a_plain_resend_from_a_hole_does_not_wait...` failed before.
+A first fix gave up 32 MiB below a hole.
+
+**Attacked.** The bound of 32 MiB brings the wrong answer back. With the default segments and two or more of them between a name's message and a hole, another message under that number was called saved, although the sender's log had the true one.
+The hole was that of a restored sender that was cut off in its refill (2 of 2), or one rotten byte in a segment's last batch (2 of 2). Without a hole, and before the bound, both cases got `ALREADY_EXISTS`.
+So the bound is gone. The lookup goes on below a hole, and turns back to it once it is refilled. Such a call waits for the refill or for a read of the older log, whichever is shorter: 3.6 s in the slow case, which is the **cost**.
+Both of the tester's cases are refused again. `a_lookup_goes_on_below_a_hole_until_that_is_refilled_and_no_longer` fails with the bound, and without the turning back.

@@ -8,7 +8,7 @@ use scree_log::{Cursor, Span};
 
 use super::backlog::Backlog;
 use crate::batch::payloads_of;
-use crate::limits::{BELOW_HOLE_BYTES_MAX, LOOKUP_BYTES};
+use crate::limits::LOOKUP_BYTES;
 use crate::producers::{Count, Lifetime, checksum_after};
 use crate::store::invalid;
 use crate::{ProducerId, Store};
@@ -25,8 +25,8 @@ pub struct Resend {
     seen: u64,
     /// The first seq that only the log can tell, and the position from which to look back.
     unread: Option<(u64, u64)>,
-    /// Read since the first hole.
-    below_hole_bytes: Option<usize>,
+    /// The end of the first hole that was stepped over. What is sought may be in it, so it is read once it is refilled.
+    hole: Option<u64>,
     /// The stream is known to have another message at this seq or before.
     pub(super) difference: Option<u64>,
 }
@@ -36,8 +36,7 @@ impl Resend {
         let payloads = payloads.iter().map(|payload| payload.as_ref().to_vec()).collect();
         // A request from 0 is refused whole.
         let seen = first_seq.wrapping_sub(1);
-        let producer = producer.to_owned();
-        Resend { producer, first_seq, payloads, seen, unread: None, below_hole_bytes: None, difference: None }
+        Resend { producer: producer.to_owned(), first_seq, payloads, seen, unread: None, hole: None, difference: None }
     }
 
     /// What it holds in memory.
@@ -51,11 +50,14 @@ impl Resend {
 
     /// Blocks while it reads about [`LOOKUP_BYTES`] of the sender's log, from the producer's last message back.
     pub fn look_up(&mut self, store: &Store) -> io::Result<()> {
+        if let Some(end) = self.hole.take_if(|&mut end| store.log().held().around(end).is_some()) {
+            self.unread = self.unread.map(|(goal, _)| (goal, end));
+        }
         let mut bytes = 0;
         while let Some((goal, last)) = self.unread.filter(|_| !self.differs() && bytes < LOOKUP_BYTES) {
             let held = store.log().held().iter().rfind(|span| span.first <= last).map(|span| span.last.min(last));
-            self.below_hole_bytes = self.below_hole_bytes.or((held != Some(last)).then_some(0));
-            let Some(last) = held.filter(|_| self.below_hole_bytes < Some(BELOW_HOLE_BYTES_MAX)) else {
+            self.hole = self.hole.or((held != Some(last)).then_some(last));
+            let Some(last) = held else {
                 self.unread = None;
                 break;
             };
@@ -63,7 +65,6 @@ impl Resend {
             let mut lowest = u64::MAX;
             Cursor::new(store.log(), first).survey(Span::new(first, last), |record| {
                 bytes += record.body.len();
-                self.below_hole_bytes = self.below_hole_bytes.map(|sum| sum + record.body.len());
                 lowest = lowest.min(self.compare(&record.body)?);
                 Ok(())
             })?;

@@ -117,7 +117,7 @@ impl Anchor {
     }
 
     pub fn is_folder_overtaken(&self) -> bool {
-        self.folder.is_overtaken(|&generation| generation)
+        self.folder.is_overtaken(Generation::lt)
     }
 
     pub fn watch_generation(&mut self, is_current: bool) -> io::Result<()> {

@@ -49,10 +49,11 @@ impl<T: BorshSerialize + BorshDeserialize> Kept<T> {
         if self.register.lacks_a_copy() { self.mend() } else { Ok(()) }
     }
 
-    /// Whether somebody has put a greater value there.
-    pub fn is_overtaken<K: Ord>(&self, key: impl Fn(&T) -> K) -> bool {
-        let is_greater = |bytes: Vec<u8>| decode(&bytes).ok().as_ref().map(&key) > self.get().map(&key);
-        self.is_synced && self.register.is_replaced() && self.register.found().any(is_greater)
+    /// Whether somebody has put a later value there.
+    pub fn is_overtaken(&self, is_before: impl Fn(&T, &T) -> bool) -> bool {
+        let is_later =
+            |bytes: Vec<u8>| self.get().zip(decode(&bytes).ok()).is_some_and(|(own, it)| is_before(own, &it));
+        self.is_synced && self.register.is_replaced() && self.register.found().any(is_later)
     }
 
     /// Only an end that `is_current` knows better than whoever has put another value there.

@@ -174,27 +174,39 @@ fn a_plain_resend_is_compared_across_a_hole() -> Outcome {
     Ok(())
 }
 
-/// The name has no earlier message at which the lookup could end.
-#[test]
-fn a_plain_resend_from_a_hole_does_not_wait_for_a_read_of_all_before_it() -> Outcome {
-    let world = &mut world_with(Settings { segment_bytes: 1 << 20, window_messages: 2000, ..settings() })?;
+/// Message 2 has rotted, and message 1 is several steps of a lookup further back.
+fn world_with_a_hole_far_from_the_message_before() -> Result<World, Violation> {
+    let mut world = world_with(Settings { segment_bytes: 1 << 20, window_messages: 2000, ..settings() })?;
     world.followers.clear();
     world.twins.guests.extend(["p", "filler"]);
-    for first_seq in (1..1400).step_by(50) {
-        assert_eq!(sender(world).handle_submit("filler", first_seq, &vec![[7; 50_000]; 50]), None);
+    assert_eq!(resend(&mut world, 1, &["first"]), None);
+    for first_seq in (1..3000).step_by(50) {
+        assert_eq!(sender(&mut world).handle_submit("filler", first_seq, &vec![[7; 50_000]; 50]), None);
         world.run_for(Duration::from_millis(100))?;
     }
-    assert_eq!(resend(world, 1, &["first", "second"]), None);
+    assert_eq!(resend(&mut world, 2, &["second"]), None);
     world.run_for(A_WHILE)?;
     let (name, offset) = super::damage::find_text(&world.sites[0].host.disk, b"second");
     world.sites[0].host.disk.flip_bit(&name, 8 * offset);
-    let Process { endpoint, store, .. } = world.sites[0].host.process.as_mut().unwrap();
-    for steps in [usize::MAX, 1] {
-        let mut resend = Resend::new("p", 2, &["second"]);
-        let mut step = || endpoint.handle_resend(&mut resend).is_pending().then(|| resend.look_up(store).unwrap());
-        // The first lookup finds the damage, and the second knows of it.
-        assert!(std::iter::from_fn(&mut step).count() <= steps);
-    }
+    Ok(world)
+}
+
+#[test]
+fn a_lookup_goes_on_below_a_hole_until_that_is_refilled_and_no_longer() -> Outcome {
+    let world = &mut world_with_a_hole_far_from_the_message_before()?;
+    // The first lookup finds the damage, and the others know of it.
+    assert_eq!(resend(world, 2, &["second"]).unwrap().refusal, None);
+    let mut other = Resend::new("p", 1, &["other"]);
+    let step = |world: &mut World, resend: &mut Resend| {
+        let Process { endpoint, store, .. } = world.sites[0].host.process.as_mut().unwrap();
+        endpoint.handle_resend(resend).is_pending() && resend.look_up(store).is_ok()
+    };
+    while step(world, &mut other) {}
+    assert!(other.differs());
+    let repeat = &mut Resend::new("p", 2, &["second"]);
+    assert!(step(world, repeat));
+    world.run_for(A_WHILE)?;
+    assert!(step(world, repeat) && !step(world, repeat), "it reads on");
     Ok(())
 }
 

@@ -68,6 +68,17 @@ fn a_folder_that_goes_back_under_a_running_end_is_whole_once_it_is_called_so() -
     Ok(())
 }
 
+#[test]
+fn so_is_one_that_gets_a_longer_backup_of_another_history() -> Outcome {
+    let (world, other) = (&mut world()?, &mut World::new(2, settings(), 3));
+    offer(other, 400).and_then(|()| drain(other))?;
+    let own = content(&world.receiver.disk, "checkpoint.0");
+    hold_checkpoint_back(&other.receiver.disk, &world.receiver.disk);
+    drain(world)?;
+    assert_eq!(content(&world.receiver.disk, "checkpoint.0"), own);
+    Ok(())
+}
+
 /// An end that waits or has stopped knows no better than the operator.
 #[test]
 fn a_later_folder_that_is_copied_under_a_stopped_end_is_left_as_it_is() -> Outcome {
