@@ -101,6 +101,9 @@ impl<W: Wire, D: Datagrams> Transport for DualLinks<W, D> {
                 tracing::debug!("gave up a connection to {}", connection.peer);
                 if let Some((Carrier::Tcp, socket)) = self.peers.socket(connection) {
                     self.tcp.reset(socket);
+                    if connection.side == Side::Dialled && self.is_held_to_tcp(now, connection.peer) {
+                        self.retreats.entry(connection.peer).or_default().overrun.handle_tcp_stall(now);
+                    }
                 }
                 self.peers.hang_up(connection);
                 self.handle_end(now, connection);
@@ -172,8 +175,10 @@ impl<W: Wire, D: Datagrams> DualLinks<W, D> {
             self.look_for_loss(now, connection);
         }
         for node in mem::take(&mut self.requests).into_iter().filter(|_| self.only.is_none()) {
-            self.choice.handle_request(now - self.start, node);
-            self.quic.dial(&mut self.peers, now, node);
+            if !self.is_held_to_tcp(now, node) {
+                self.choice.handle_request(now - self.start, node);
+                self.quic.dial(&mut self.peers, now, node);
+            }
         }
     }
 
@@ -190,7 +195,7 @@ impl<W: Wire, D: Datagrams> DualLinks<W, D> {
             self.choice.handle_tcp_loss(now - self.start, connection.peer, path);
         }
         *look = Look { early_segments, next_at: now + LOOK_GAP };
-        if self.choice.start_move(now - self.start, connection) {
+        if !self.is_held_to_tcp(now, connection.peer) && self.choice.start_move(now - self.start, connection) {
             let request = Transmit { head: MOVE_REQUEST.into(), ..Transmit::default() };
             match connection.side {
                 Side::Dialled => self.quic.dial(&mut self.peers, now, connection.peer),
@@ -215,8 +220,16 @@ impl<W: Wire, D: Datagrams> DualLinks<W, D> {
     }
 
     fn retreat(&mut self, now: Instant, peer: NodeId) {
-        tracing::debug!("QUIC carries little to {peer}, so TCP is tried again");
+        if self.is_held_to_tcp(now, peer) {
+            tracing::info!("QUIC overruns the line to {peer}, so that link is held to TCP");
+        } else {
+            tracing::debug!("QUIC carries little to {peer}, so TCP is tried again");
+        }
         self.choice.handle_retreat(now - self.start, peer);
+    }
+
+    fn is_held_to_tcp(&self, now: Instant, peer: NodeId) -> bool {
+        self.retreats.get(&peer).is_some_and(|retreat| retreat.overrun.holds(now))
     }
 
     /// Ahead of all other frames, since the first of those could bring a request.
@@ -266,11 +279,86 @@ impl<W: Wire, D: Datagrams> DualLinks<W, D> {
         if self.peers.socket(Connection::dialled(node)).is_some() {
             return;
         }
-        for carrier in self.only.as_ref().map_or(self.choice.dial(now - self.start, node), std::slice::from_ref) {
+        let only = if self.is_held_to_tcp(now, node) { Some(Carrier::Tcp) } else { self.only };
+        for carrier in only.as_ref().map_or(self.choice.dial(now - self.start, node), std::slice::from_ref) {
             match carrier {
                 Carrier::Tcp => self.tcp.dial(&mut self.peers, now, node),
                 Carrier::Quic => self.quic.dial(&mut self.peers, now, node),
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::{SocketAddr, TcpListener};
+    use std::sync::mpsc;
+
+    use scree_base::{Authority, SecretKey, Topology};
+    use scree_mesh::limits::CONNECTION_BYTES_MAX;
+
+    use super::*;
+    use crate::retreat::Tally;
+    use crate::{Batch, Path, Tcp};
+
+    const NEAR: NodeId = NodeId::SENDER;
+    const FAR: NodeId = NodeId::RECEIVER;
+    const SECOND: Duration = Duration::from_secs(1);
+
+    /// Tells of each batch, and delivers none.
+    struct Watched(mpsc::Sender<()>);
+
+    impl Datagrams for Watched {
+        fn send(&mut self, _: SocketAddr, _: Batch) {
+            self.0.send(()).unwrap();
+        }
+
+        fn receive(&mut self, _: impl FnMut(SocketAddr, Batch)) {}
+
+        fn next_at(&self) -> Option<Instant> {
+            None
+        }
+    }
+
+    /// QUIC loses this share until the link retreats. Then TCP loses segments, and the neighbour asks
+    /// for a move.
+    fn is_quic_dialled_again(lost_percent: u64, after: Duration) -> bool {
+        let key = |node: NodeId| SecretKey::from_seed([node.index() as u8; 32]);
+        let (root, topology) = (SecretKey::from_seed([255; 32]), Topology { relays: 0, links: vec![(NEAR, FAR)] });
+        let authority = Authority::new(root.clone(), topology, |node| key(node).public()).unwrap();
+        let charter = authority.charter(NEAR).verify(&root.public().signing).unwrap();
+        let [near, far] = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+        let identity = Identity { charter, key: key(NEAR), addresses: [(FAR, far.local_addr().unwrap())].into() };
+        let (wire, (watcher, batches)) = (Tcp::new(near, &identity).unwrap(), mpsc::channel());
+        let mut links =
+            Dual { wire, datagrams: Watched(watcher), only: None }.into_links(identity, CONNECTION_BYTES_MAX);
+
+        let (mut now, mut tally) = (links.start, Tally::default());
+        let retreat = links.retreats.entry(FAR).or_default();
+        retreat.handle_connected(now);
+        while !retreat.look(now, || tally) {
+            now += SECOND;
+            tally.sent_bytes += 300_000;
+            tally.lost_bytes += 3000 * lost_percent;
+        }
+        links.retreat(now, FAR);
+
+        now += after;
+        for _ in 0..10 {
+            now += SECOND / 10;
+            links.choice.handle_tcp_loss(now - links.start, FAR, Path::over_ethernet(SECOND / 20));
+        }
+        links.handle_output(now, Output::Dial(FAR));
+        links.requests.insert(FAR);
+        links.receive(now, drop);
+        links.flush();
+        batches.try_recv().is_ok()
+    }
+
+    #[test]
+    fn a_link_that_quic_has_overrun_stays_on_tcp_for_a_time_and_a_lossy_one_does_not() {
+        assert!(!is_quic_dialled_again(80, 300 * SECOND), "the line is overrun again");
+        assert!(is_quic_dialled_again(80, 600 * SECOND));
+        assert!(is_quic_dialled_again(20, SECOND));
     }
 }

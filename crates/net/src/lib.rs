@@ -19,6 +19,7 @@ mod identity;
 mod links;
 mod loss;
 mod network;
+mod overrun;
 mod peer;
 mod peers;
 mod preamble;

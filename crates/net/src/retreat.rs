@@ -3,7 +3,10 @@
 //! Only a try shows whether TCP does better. If it does not, its losses soon move the link again, so each try waits
 //! twice as long as the last.
 
+use std::mem;
 use std::time::{Duration, Instant};
+
+use crate::overrun::Overrun;
 
 const LOOK_GAP: Duration = Duration::from_secs(1);
 /// Of the bytes sent, after parity has mended what it can. Bulk that goes without it stays below this at 1% loss.
@@ -43,6 +46,7 @@ pub(crate) struct Retreat {
     last_retreat: Option<Instant>,
     /// The neighbour has yet to be told, and would ask for QUIC again.
     pub is_untold: bool,
+    pub overrun: Overrun,
 }
 
 impl Retreat {
@@ -56,7 +60,12 @@ impl Retreat {
         let Some((_, before)) = self.last_look.filter(|&(at, _)| now >= at + LOOK_GAP) else { return false };
         let (_, after) = *self.last_look.insert((now, tally()));
         let lost_bytes = after.lost_bytes.saturating_sub(before.lost_bytes);
-        let is_lossy = lost_bytes * HEAVY_LOSS_ONE_IN > after.sent_bytes.saturating_sub(before.sent_bytes);
+        let sent_bytes = after.sent_bytes.saturating_sub(before.sent_bytes);
+        if self.overrun.look(now, sent_bytes, lost_bytes) {
+            (self.last_look, self.strikes, self.is_untold) = (None, 0, true);
+            return true;
+        }
+        let is_lossy = lost_bytes * HEAVY_LOSS_ONE_IN > sent_bytes;
         let is_heard = after.highest_acknowledged > before.highest_acknowledged;
         let is_queued = is_heard && self.note_queue(after.queue);
         if is_lossy && !after.is_adapting || is_queued && !after.has_extra_checks {
@@ -87,7 +96,8 @@ impl Retreat {
         let is_due = self.strikes >= STRIKES_MIN << doublings;
         if is_due {
             let doublings = DOUBLINGS_MAX.min(doublings + 1);
-            *self = Retreat { doublings, last_retreat: Some(now), is_untold: true, ..Retreat::default() };
+            let overrun = mem::take(&mut self.overrun);
+            *self = Retreat { doublings, last_retreat: Some(now), is_untold: true, overrun, ..Retreat::default() };
         }
         is_due
     }
