@@ -12,6 +12,7 @@ use super::ages::Ages;
 use super::memory::Memory;
 use super::retries::Retries;
 use super::scrubber::{Scrubbed, Scrubber};
+use super::stamps::Released;
 use super::{Store, invalid, lock};
 use crate::batch::Batch;
 use crate::job::{Chore, Inventory, Kinship, Tend, Yield};
@@ -34,6 +35,7 @@ pub struct Chores {
     fetcher: Cursor,
     scrubber: Scrubber,
     retries: Retries,
+    is_overtaken: bool,
 }
 
 impl Chores {
@@ -55,6 +57,7 @@ impl Chores {
             fetcher,
             scrubber,
             retries,
+            is_overtaken: false,
         }
     }
 
@@ -84,6 +87,7 @@ impl Chores {
             bytes: self.log.bytes(),
             finds: self.retries.finds,
             ages: self.ages.list(),
+            is_overtaken: self.is_overtaken,
             lacks_room: store.0.reserve.lacks_room(),
             floors: self.memory.floors(),
             refusals: self.memory.refusals(),
@@ -101,6 +105,11 @@ impl Chores {
             self.filler.finish();
         }
         let reserve = &store.0.reserve;
+        let mut released =
+            Released { confirmations: tend.retention.confirmations.clone(), floors: self.memory.floors() };
+        // The far end's floors are stamped before they are written, since this folder may still have files below them.
+        released.floors.raise(tend.retention.floors);
+        lock(&store.0.ties).note_released(released);
         let checkpointed = reserve.spend_on(|| tend.checkpoint.iter().try_for_each(|it| store.keep_checkpoint(it)));
         let checkpointed =
             checkpointed.and_then(|()| tend.checkpoint.iter().try_for_each(|it| store.keep_milestone_if_due(it)));
@@ -111,9 +120,11 @@ impl Chores {
         tend.far_ages.iter().for_each(|far| self.ages.merge(far, needless, keep_age));
         let Retention { floors, confirmations, .. } = &tend.retention;
         // One that was displaced while it was cut off still counts as agreed.
-        let is_current = tend.consent.is_some() && !lock(&store.0.anchor).is_folder_overtaken();
+        self.is_overtaken = store.is_overtaken();
+        let is_current = tend.consent.is_some() && !self.is_overtaken;
         let outcomes = [
             checkpointed,
+            reserve.spend_on(|| lock(&store.0.ties).keep_released()),
             reserve.spend_on(|| self.memory.keep_pruning(floors.at_most(needless), confirmations.clone())),
             self.retries.tend(&self.log, Span::new(self.memory.floors().receiver + 1, needless)),
             self.prune(&tend, needless),
