@@ -34,7 +34,7 @@ Real processes side by side on crowded cores, one run each of 300 s. The share o
 | the lab, 100 ms: 1 Mbit/s at 10% loss | 47 | 49 |
 | the same, 10 Mbit/s at 20% loss | 39 | 26 |
 
-LABNOTE
+The last run had no hold, but a development build against a release build, beside a compiler. Repeated without the compiler for 200 s, it gave 44 and 45%, against 45 and 44% for a like build that never holds, and 40% for the release build.
 
 ## Cost
 

@@ -5,7 +5,7 @@
 
 use std::time::{Duration, Instant};
 
-/// Of the bytes sent. A narrow line that also loses a fifth of its datagrams mostly stays under this, and still needs QUIC.
+/// Of the bytes sent. A narrow line that is also lossy needs QUIC, and mostly stays under this.
 const LOST_PERCENT: u64 = 40;
 /// Lost beyond that share.
 const EXCESS_BYTES_MAX: u64 = 192 << 10;
