@@ -9,7 +9,7 @@ use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use scree_log::{Disk, Writer};
+use scree_log::{Disk, Spans, Writer};
 
 use super::kept::Kept;
 use crate::StreamId;
@@ -56,13 +56,24 @@ impl Stamp {
         self.through.iter().map(move |(&writer, &last)| (writer, last.min(shared)))
     }
 
-    /// Bare ties are taken to be of the history of the checkpoint that lies beside them. But they are written first, so
-    /// if none reaches it they are older, and any of its later lives may have begun with a rollback.
-    fn assume(checkpoint: &Checkpoint, bare: &Through) -> Stamp {
-        let is_older = bare.values().all(|&last| last < checkpoint.mark.position);
-        let seam = checkpoint.counts.seams.iter().map(|(position, _)| position).find(|&position| position > 0);
-        let end = seam.filter(|_| is_older).unwrap_or(u64::MAX);
-        Stamp::new(checkpoint, bare.iter().map(|(&writer, &last)| (writer, last.min(end))).collect(), None)
+    /// Whether an earlier version has written `bare` in this history: since this stamp, or into a backup that was
+    /// copied over it.
+    fn has_missed(&self, bare: &Through, checkpoint: &Checkpoint) -> bool {
+        let position = checkpoint.mark.position;
+        let is_later = self.position.max(highest(&self.through)) < highest(bare).min(position);
+        let is_earlier = position < self.position && bare.keys().any(|writer| !self.through.contains_key(writer));
+        (is_later || is_earlier) && self.shared_with(checkpoint) == self.position.min(position)
+    }
+
+    /// Bare ties are written first, so if none reaches the checkpoint beside them they are older. If a start that they
+    /// do not know has also written their positions, any later life of the stream may have begun with a rollback.
+    fn cut_if_rewritten(&mut self, written: &BTreeMap<Writer, Spans>) {
+        let last = highest(&self.through);
+        let mut unknown = written.iter().filter(|(writer, _)| !self.through.contains_key(writer));
+        if last < self.position && unknown.any(|(_, spans)| spans.at_or_after(0).is_some_and(|it| it.first <= last)) {
+            let end = self.seams.iter().map(|(position, _)| position).find(|&position| position > 0);
+            self.through.values_mut().for_each(|last| *last = end.unwrap_or(u64::MAX).min(*last));
+        }
     }
 
     fn shared_with(&self, checkpoint: &Checkpoint) -> u64 {
@@ -84,8 +95,19 @@ impl Stamps {
     pub fn open(disk: Arc<dyn Disk>, checkpoint: Option<&Checkpoint>) -> io::Result<Stamps> {
         let bare = Kept::<Through>::open(disk.clone(), "ties")?;
         let kept = Kept::<Vec<Stamp>>::open_or_discard(disk, "ties.history")?;
-        let assumed = || Vec::from_iter(checkpoint.zip(bare.get()).map(|(it, ties)| Stamp::assume(it, ties)));
-        Ok(Stamps { found: kept.get().cloned().unwrap_or_else(assumed), kept, bare })
+        let mut found = kept.get().cloned().unwrap_or_default();
+        // An earlier version's are taken to be of the checkpoint that lies beside them.
+        if let Some((checkpoint, ties)) = checkpoint.zip(bare.get())
+            && found.first().is_none_or(|own| own.has_missed(ties, checkpoint))
+        {
+            found.push(Stamp::new(checkpoint, ties.clone(), None));
+        }
+        Ok(Stamps { found, kept, bare })
+    }
+
+    /// Precedes [`Stamps::ties_in`].
+    pub fn judge_bare_ties(&mut self, written: &BTreeMap<Writer, Spans>) {
+        self.found.iter_mut().filter(|stamp| stamp.released.is_none()).for_each(|it| it.cut_if_rewritten(written));
     }
 
     /// Precedes a move of the checkpoint to a milestone.
@@ -158,4 +180,8 @@ impl Stamps {
     fn own(&self) -> Option<&Stamp> {
         self.kept.get()?.first()
     }
+}
+
+fn highest(through: &Through) -> u64 {
+    through.values().copied().max().unwrap_or(0)
 }

@@ -47,13 +47,14 @@ impl Ties {
     /// At a receiver it also says how far that is known not to be from a sender's files.
     pub fn open(
         node: NodeId,
-        stamps: Stamps,
+        mut stamps: Stamps,
         log: &Log,
         start: Option<&Checkpoint>,
         released: Released,
     ) -> io::Result<(Ties, Vec<Batch>, u64)> {
         let (checkpoint, written) = (start.map(|start| start.mark), log.written());
         let position = checkpoint.map_or(0, |mark| mark.position);
+        stamps.judge_bare_ties(&written);
         // Earlier versions kept no ties. A backup may have more of a file than is here, and that may be dead.
         let as_found =
             |(&writer, spans): (&Writer, &Spans)| Some((writer, spans.iter().next_back()?.last.min(position)));

@@ -143,6 +143,57 @@ fn late_ties_of_the_true_history_vouch_for_a_last_copy_beyond_a_gap() -> Outcome
     save_each(world, "true", 3..=6)?;
     copy(&world.receiver.disk, &backup, |name| name.starts_with("ties") || name.starts_with("00000000000000000005-"));
     save_each(world, "true", 7..=8)?;
+    demand_the_last_copy_of_5(world, backup)
+}
+
+/// A backup of a running earlier version, whose checkpoint was copied a moment after the rest.
+#[test]
+fn so_do_early_ones_of_an_earlier_version() -> Outcome {
+    let world = &mut quiet_world(1, settings());
+    save_each(world, "true", 1..=2)?;
+    world.start_sender(0).unwrap();
+    save_each(world, "true", 3..=5)?;
+    let backup = world.receiver.disk.snapshot();
+    scree_log::Register::discard(&backup, "ties.history").unwrap();
+    save_each(world, "true", 6..=6)?;
+    copy(&world.receiver.disk, &backup, |name| name.starts_with("checkpoint"));
+    save_each(world, "true", 7..=8)?;
+    demand_the_last_copy_of_5(world, backup)
+}
+
+/// An earlier version has run in between, and the file at the end of its life is gone.
+#[test]
+fn so_do_those_that_an_earlier_version_has_written_beside_an_old_history() -> Outcome {
+    let world = &mut quiet_world(1, settings());
+    save_each(world, "true", 1..=2)?;
+    let before = world.receiver.disk.snapshot();
+    world.start_receiver().unwrap();
+    save_each(world, "true", 3..=6)?;
+    world.start_receiver().unwrap();
+    save_each(world, "true", 7..=8)?;
+    let folder = world.receiver.disk.snapshot();
+    copy(&before, &folder, |name| name.starts_with("ties.history"));
+    let is_gone = |name: &&String| name.starts_with("00000000000000000006-") || name.contains("milestone");
+    folder.list().unwrap().iter().filter(is_gone).for_each(|name| folder.remove(name).unwrap());
+    demand_the_last_copy_of_5(world, folder)
+}
+
+/// The folder's history of the ties knows nothing of that backup's files.
+#[test]
+fn so_do_those_of_an_earlier_versions_backup_that_is_copied_over_a_folder() -> Outcome {
+    let world = &mut quiet_world(1, settings());
+    save_each(world, "true", 1..=5)?;
+    let backup = world.receiver.disk.snapshot();
+    save_each(world, "true", 6..=7)?;
+    restart_receiver_on(world, SimDisk::default());
+    save_each(world, "true", 8..=14)?;
+    let folder = SimDisk::default();
+    copy(&world.receiver.disk, &folder, |name| is_small(name) || name.starts_with("0000000000000000001"));
+    copy(&backup, &folder, |name| !name.starts_with("ties.history") && !name.contains("milestone"));
+    demand_the_last_copy_of_5(world, folder)
+}
+
+fn demand_the_last_copy_of_5(world: &mut World, backup: SimDisk) -> Outcome {
     world.sites[0].host.kill();
     let senders = world.sites[0].host.disk.clone();
     senders.list().unwrap().iter().filter(|name| name.ends_with(".log")).for_each(|name| senders.remove(name).unwrap());
