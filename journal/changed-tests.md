@@ -472,8 +472,8 @@ None of these had been listed. They were judged by reading, and not run.
 | `world_after_a_rollback`, a helper of `recovery/mixtures.rs` | It starts the receiver on a copy of the backup, and gives the backup too | A second reader found it as strict: the same files, steps and demands |
 | `a_sender_that_comes_back_keeps_the_last_copy...` | Its steps have become a helper, which a second test shares | A second reader found it as strict: the same faults and waits but for one more pause, and it now reads all six messages after each start |
 | `a_refill_leaves_room_for_a_commit_that_has_failed`, and its helper | The last message's length is an argument, which a new expected failure shares | The same 5,000 bytes and demands. Before that, its failed commit had gained a first batch of one byte. A second reader found both changes as strict: the same rot, outage and demand, for a slightly larger commit |
-| `world_after_a_rollback` again | The reader confirms the stream's end before the backup | Its two tests of confirmations demanded that a dead one counts up to the checkpoint, which is [unsound](bugs/w2-history-of-the-ties.md). The demands are unchanged. A second reader agrees, and found them as strict on what matters: the dead confirmation is still in the backup, and must count for nothing beyond the end. They cannot tell whether it counts up to there, which `no_small_file_of_an_abandoned_history...` shows |
-| `a_longer_version_of_a_file_from_before_the_upgrade...`, and the trial's list of registers | The first removes `ties.history` along with `ties`, and the second has it too | An earlier version's folder has neither. A second reader found the first as strict, with the same steps and demand, and the list stricter |
+| `world_after_a_rollback` again | The reader confirms the stream's end before the backup | Its two tests of confirmations demanded that a dead one counts up to the checkpoint, which is [unsound](bugs/w2-history-of-the-ties.md). The demands are unchanged. A second reader agrees, and found them as strict on what matters: the dead confirmation is still in the backup, and must count for nothing beyond the end. They cannot tell whether it counts up to there, which `no_small_file_of_an_abandoned_history...` shows. Another reader agrees, also for the test of a floor that shares the helper |
+| `a_longer_version_of_a_file_from_before_the_upgrade...`, and the trial's list of registers | The first removes `ties.history` along with `ties`, and the second has it too | An earlier version's folder has neither. A second reader found the first as strict, with the same steps and demand, and the list stricter. Another agrees |
 | `a_sender_that_is_cut_off_compares...` | A difference from an unsaved message must give `CatchingUp`, where it had to give `Conflict` | It demanded a [wrong answer](bugs/w11-displaced-senders-counts.md). A second reader found it as strict: the same three requests, each with one exact refusal, and the true one must still be taken |
 | `a_new_relay_takes_over...`, `a_resend_is_told_from_a_twin...` and `a_plain_call_that_begins_with_other_messages...` | Each has more steps | A second reader found them stricter: all earlier steps and demands are there, and the new ones add no message before them |
 | `a_beacon_under_one_key_of_a_rotation...` | Its charter comes from a helper, and it passes a new argument that allows each check | A second reader found it as strict: the same keys, beacons and demands |

@@ -46,3 +46,6 @@ If the receiver restarts before the sender's backlog is saved, the second sessio
 **Test.** `a_rollback_names_what_a_dead_backlog_replaces_and_all_beyond_it_in_any_session` in `recovery/mixtures.rs` failed without the fix. The finder's three cases pass. A first draft also named what the receiver's backup held, which `a_reader_does_not_go_on_in_a_history_that_was_rolled_back` showed.
 
 **Cost.** Seams do not tell where within the backlog the histories part, so a backlog that was saved as it is may be named too. If the backup's saved mark is itself of an abandoned history, the span may begin too late.
+
+**Attacked.** At fc115b6, with real processes, the finder's case passes. In 15 mixtures of kept, old and new anchors, backups, empty folders and dead backlogs, the log named every replaced position.
+One named unsaved ones too, which an old anchor had seen. In one the sender was restarted after it had named them, and then only the log had them: the status and the metric last for one life.

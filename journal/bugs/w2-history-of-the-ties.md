@@ -39,3 +39,11 @@ A folder without the new file has nothing that names the history. If none of its
 Otherwise they are believed up to the checkpoint, as before. So an earlier version's backup still shows the bug if the dead history was the longer, or was rolled back to position 0:
 `nor_do_those_of_an_earlier_version_that_go_beyond_the_checkpoint` is expected to fail. Believing no such ties would have each upgrade read the whole log, and hide all that precedes a hole.
 By reading, its confirmations and floors are believed in the same way, and a dead floor beside a true stamp stands if the backup also lacks the files below it.
+
+**Attacked.** At fc115b6, with real processes. The finders' cases pass. So did storms of kills, failing writes, full disks, slow backups and changes of version under pruning with a named reader,
+an upgrade on a full disk, and restores across 1,200 lives. Power cuts, and more lives than the seams remember, were not tried. Three cases call intact messages lost that the program before gave (3 of 3 each).
+Each needs an earlier version, and a gap that the far end cannot fill:
+
+- A hot backup from before the upgrade has `ties` a moment before its checkpoint, and lacks the newest files. All but the stream's first life is hidden, although there was no rollback.
+- After a time under an earlier version, one bad byte at the end of a life hides all that was written from the downgrade to there. The start also overwrites the `ties` that vouched for it.
+- A backup from before the upgrade is copied over a folder that has `ties.history`. Its `ties` are ignored, so it does not bring back what the folder has lost.
