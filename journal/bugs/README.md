@@ -15,7 +15,7 @@ Worst first. Each test that is named runs, and is expected to fail.
 | [W2](w2-history-of-the-ties.md) | an earlier version's backup that mixes files from both sides of a rollback can show abandoned messages | `nor_do_those_of_an_earlier_version...` | mended for present folders; nothing in the earlier ones names the history |
 | [W7](w7-deleted-while-down.md) | a last segment that goes with its tag gives only a warning | `the_last_file_is_missed_although_its_tag_has_gone_too` | no fix is possible |
 | [W8](w8-refusal-on-one-disk.md) | a reader's refusal goes with the receiver's disk while the sender is cut off | `a_refusal_outlasts_the_receivers_disk_although...` | no fix is possible |
-| [G8](g8-quic-overruns-a-line.md) | a full, narrow line moves to QUIC, which overruns it | three `..._is_not_overrun` in `quic/window.rs` | tried; each way made another case worse |
+| [G8](g8-quic-overruns-a-line.md) | QUIC overruns a narrow line, so one that is lossy too stays under a third | three `..._is_not_overrun` in `quic/window.rs` | others now go back to TCP; each change to the window made another case worse |
 | [G4](g4-stolen-keys.md) | stolen keys and leeches, on shared lines | `lines_of_healed_relays_among_leeches_are_used` | tried: 13 to 17%, and worse elsewhere |
 | [G10](g10-gaps-in-the-proof.md) | a flooded line; the proof's bounds | `a_line_that_corrupt_neighbours_flood_is_used` | no node can order what comes in |
 | [G4](g4-hubs.md) | over 56 live neighbours that race a hub's successor | `a_successor_keeps_its_seat...` | |
@@ -37,7 +37,7 @@ Worst first. Each test that is named runs, and is expected to fail.
 | [G9](g9-extreme-links.md) | ten slow links that pass only floods, which the promise does not cover | one in `trickle.rs` | |
 | [T1](t1-starved-cores.md) | some tests fail when many more run at once than there are cores | **none**: it depends on the machine | |
 
-No test plays a dropper in the full `corvane` siege. Paths that [carry nothing](../../docs/protocol.md#where-the-promise-is-not-proved), such as a link of 20 kbit/s, have no test.
+No test plays a dropper in the full `corvane` siege. Paths that [carry nothing](../../docs/protocol.md#known-weaknesses), such as a link of 20 kbit/s, have no test.
 
 **Tests that hold by a thin margin:** a change to the mesh draws their runs anew. `among_scapegoats` and `calm_on_a_real_network` miss on some seeds, `a_path_with_a_round_trip_of_half_a_minute_is_used` did on 6 of 12, `a_sweep_through_all_relays...` on 16 of 32, and `a_slow_refill_ends` has about a second to spare. After one such change in eight, `among_scapegoats_on_every_seed` will find no seed that fails.
 
@@ -87,6 +87,8 @@ A bug is fixed unless it is [listed above](#open).
 - [W1, sequel: an overrule that was never used gave up saved messages later](w1-unused-overrule.md)
 - [W2: a dead branch in a restored folder was output](w2-dead-branch.md)
 - [W2, sequel: crashes filled the receiver's disk](w2-doubted-file-keeps-its-size.md)
+- [W2 and W5, sequel: nothing said which history the ties and confirmations were of](w2-history-of-the-ties.md)
+- [W2, sequel: a slow backup's ties vouched for an abandoned history](w2-late-ties.md)
 - [W2, sequel: a second restore made a dead write look vouched for](w2-restored-twice.md)
 - [W2, sequel: a sender's dead branch was output from the receiver's folder](w2-senders-file-at-the-receiver.md)
 - [W2, sequel: another start's files vouched for a dead write](w2-vouched-by-another-start.md)
@@ -94,11 +96,13 @@ A bug is fixed unless it is [listed above](#open).
 - [W3, sequel: under `keep_seconds` a replaced disk filled, and the stream stopped](w3-refill-resets-ages.md)
 - [W4: another stream's folder had the only copy pruned](w4-foreign-folder.md)
 - [A full disk waited for an agreement that needed room](w4-full-disk-waits-for-room.md)
+- [W5, sequel: a confirmation of an abandoned history had unread messages pruned](w5-dead-confirmation.md)
 - [W5: a restored receiver answered for named readers](w5-readers-before-catch-up.md)
 - [A sender pruned the backup that was restored to mend a loss](w6-backup-pruned-before-it-mends.md)
 - [W6: the sender pruned early, and a rewind could delete the last copy](w6-early-pruning.md)
 - [A start deleted the longer version of a file](w6-file-put-back.md)
 - [A floor from a slow backup passed new messages off as pruned](w6-floor-beyond-a-rollback.md)
+- [W6: going back to the first sender deleted the last copy of saved messages](w6-going-back-deletes-the-last-copy.md)
 - [W6, sequel: pruning overtook a reader that had been held for a catch-up](w6-held-reader-overtaken.md)
 - [A folder from several times made pruning early](w6-mixed-folders.md)
 - [A rewind deleted the last copy of a saved commit](w6-unvouched-commit.md)
@@ -115,13 +119,16 @@ A bug is fixed unless it is [listed above](#open).
 - [W9, sequel: the Python reader skipped a message when a signal's handler raised](w9-reader-skips-on-a-signal.md)
 - [W10, sequel: a `scree read` that was stopped left half a command in its pipe](w10-cut-line.md)
 - [W10: `scree read` printed one message as two commands](w10-one-message-as-two.md)
-- [W11: a displaced sender that was cut off gave old counts (open for plain calls)](w11-displaced-senders-counts.md)
+- [W11: a displaced sender that was cut off gave old counts (open for plain calls that only ask)](w11-displaced-senders-counts.md)
+- [W11, sequel: a displaced sender ended the rightful producer with a false conflict](w11-false-conflict.md)
 - [W11: `CATCHING_UP` carried a false number, and a receipt could be empty](w11-false-numbers-and-empty-receipts.md)
 - [W11: a crash accepted the front of a request](w11-front-of-a-request.md)
 - [W11, sequel: a plain producer stalled for good after `CATCHING_UP`](w11-plain-producer-stalls.md)
+- [W11, sequel: a producer with nothing to send was told that a wrong bookmark was saved](w11-wrong-bookmark-flushed.md)
 - [W12: a signal ended `send` without its name](w12-send-without-its-name.md)
 - [W13, sequel: an idle endpoint was "healthy" while its anchor's disk took no writes](w13-anchors-disk.md)
 - [W13, sequel: a folder that was emptied under a running end was called a whole copy while it had no checkpoint](w13-emptied-folder-without-a-checkpoint.md)
+- [W13, sequel: a folder that went back under a running end was called a whole copy](w13-folder-goes-back.md)
 - [W13: "healthy", with two copies, beside an empty end that could not write](w13-healthy-beside-an-empty-end.md)
 - [W13: "healthy" with a hung thread, a hung disk or a window of 0](w13-healthy-while-hung.md)
 - [W13: four more ways to be "healthy" while something hangs](w13-healthy-while-idle.md)
@@ -170,6 +177,7 @@ A bug is fixed unless it is [listed above](#open).
 - [C8: hoarders could have a long honest link cut off](c8-common-bound.md)
 - [C8, sequel: no bound had what kept TCP connections hold beside their queues](c8-kept-tcp-connections.md)
 - [C8, sequel: neighbours took a relay over its 128 MB](c8-relay-over-128-mb.md)
+- [C8, sequel: beside four million names a start took over 2 GB](c8-replay-beside-millions-of-names.md)
 - [C8: a rush on the API's port keeps new clients out](c8-rush-on-the-api.md)
 - [C8: a flood of datagrams held up QUIC links](c8-udp-flood.md)
 
@@ -184,14 +192,17 @@ A bug is fixed unless it is [listed above](#open).
 - [G4: a gang with the keys of healed relays held the only honest path at next to nothing](g4-stolen-keys.md)
 - [G4: a trickle put off the use of a new path for up to half an hour](g4-stretched-turns.md)
 - [G5: neither layer followed a moving path under `molasses`](g5-moving-path-in-molasses.md)
+- [G6, sequel: during a rotation, an old beacon that was replayed all but stopped the stream](g6-old-beacons.md)
 - [G6: a key rotation stopped the guarantee](g6-rotation.md)
 - [G7: a dropper that chooses its packets hid (partly open)](g7-choosing-dropper.md)
 - [G7: a careful dropper was cleared for having been routed round](g7-dropper-cleared-by-detour.md)
 - [G7: a dropper that hinted at a stall first was never found](g7-hinting-dropper.md)
 - [G8: a link never went back from QUIC to TCP](g8-back-to-tcp.md)
+- [G8: links move to QUIC on a full, narrow line, and then overrun it (mended in part)](g8-quic-overruns-a-line.md)
 - [G8: the search fills a narrow line, or the way back (fixed down to 0.5 Mbit/s, one long gap below)](g8-search-fills-a-line.md)
 - [G9, sequel: a link that loses a fifth got under a third (fixed, but for a long warm-up at 600 ms)](g9-a-fifth-lost.md)
 - [G9: honest chains that are slow, narrow, long or wide get under a third (partly fixed)](g9-extreme-links.md)
+- [G9: a path with 200 ms of jitter has under a third for minutes (open)](g9-jitter.md)
 - [G9: a lossy link got under a third](g9-lossy-links.md)
 - [G9, sequel: the first message took 34 s on an honest path of 2.4 s (fixed up to some 3 s)](g9-slow-first-message.md)
 - [G9, sequel: the router's trials held up the first message over 200 relays for 90 s (now 30)](g9-train-of-trials.md)
@@ -199,9 +210,12 @@ A bug is fixed unless it is [listed above](#open).
 
 ### S: stoppages
 
+- [S1, sequel: a failed commit was dropped, and came back as a fork](s1-failed-commit-dropped.md)
 - [S1: live messages took the room that a refill needed, and the stream stood for good](s1-live-messages-take-the-refills-room.md)
 - [S1: a second of read errors doubled the log, and filled the disk for good](s1-read-errors-double-the-log.md)
+- [S1, sequel: a full disk in a refill waited for a reader that had not confirmed all that it had](s1-reader-that-seldom-confirms.md)
 - [S1: on a slow disk the refill never ran](s1-refill-starved.md)
+- [S2: a gang that delays packets holds a refill to about 4 MB/s (open)](s2-gang-slows-a-refill.md)
 - [S2, sequel: a reader waited behind the refill of older messages](s2-reader-behind-a-refill.md)
 - [S2: a refill held up the live stream](s2-refill-holds-up-stream.md)
 - [S2: the refill's lane left saved messages on one disk for longer](s2-refill-starts-slowly.md)
@@ -209,6 +223,7 @@ A bug is fixed unless it is [listed above](#open).
 - [S4, sequel: a live backup of the sender stopped the stream](s4-backup-with-a-gap.md)
 - [S4, sequel: a bad sector among a record's zeros kept an endpoint from starting](s4-bad-sector-among-zeros.md)
 - [S4, sequel: a start on a full disk let a checkpoint go back](s4-checkpoint-went-back.md)
+- [S4, sequel: read errors that passed, and a kill, left both copies of a small file zeroed](s4-mending-zeroes-both-copies.md)
 - [S4, sequel: a start failed when the disk's quota was used up](s4-quota.md)
 - [S4, sequel: a backup that was restored over a long log had it read into memory](s4-restore-over-a-long-log.md)
 - [S4: rot at both ends, in different places, stopped the stream](s4-rot-at-both-ends.md)
@@ -224,17 +239,26 @@ A bug is fixed unless it is [listed above](#open).
 - [S6, sequel: a confirmation was forgotten, and a full disk waited for it for ever](s6-forgotten-confirmation.md)
 - [S6, sequel: a standby producer was told neither "saved" nor "conflict"](s6-lagging-standby.md)
 - [S6, sequel: a confirmation with a mark waited for ever at a full receiver that held its readers](s6-mark-at-a-held-receiver.md)
+- [S6, sequel: a reader that confirmed for two names repeated only one](s6-only-the-last-name-is-repeated.md)
 - [S6: producers waited in vain, or gave up for nothing](s6-producers-that-wait-in-vain.md)
 - [S7: `read --allow-behind` waited for ever at a hole](s7-allow-behind-at-a-hole.md)
+- [S7, sequel: without a sender a named read hung, and a reset hid that it had worked](s7-named-readers-without-a-sender.md)
+- [S8, sequel: after a rollback the example consumer died at every start](s8-consumer-after-a-rollback.md)
 - [S8: exclusions that were deleted under a running endpoint kept it from starting again](s8-exclusions-deleted-while-running.md)
 - [S8: on a full disk a short copy of the exclusions kept the sender from starting](s8-short-archive-on-a-full-disk.md)
 - [S8: small faults in the commands, the units and the guide](s8-small-faults.md)
 
 ### T: tests
 
+- [T1: a test of thieves lost its first frame once in 40 runs](t1-call-before-the-voucher.md)
+- [T1: a test of the Python reader failed whenever garbage was collected](t1-collected-calls.md)
 - [T1: a test of the example consumer failed now and then](t1-consumers-ports.md)
 - [T1: the test of an expired charter failed on busy cores](t1-first-finding.md)
 - [T1: the `mob` tests failed now and then](t1-mob-memory.md)
+- [T1: three more meshes would have made the tests' ports unsafe](t1-ports-near-the-kernels.md)
+- [T1: some tests fail when many more run at once than there are cores](t1-starved-cores.md)
+- [T1: the tests of thieves could wait for ever for one to get in](t1-thieves-shut-out.md)
+- [T1: the test of a forgotten confirmation failed once in 30 runs](t1-unanswered-confirmation.md)
 - [T1: a test of the lab's disk failed once in 55 runs](t1-unseeded-power-cuts.md)
 - [T2: a sender that restarted with a backlog cut off its own link](t2-backlog-cuts-a-link.md)
 - [T2: drills that failed](t2-drills.md)
@@ -261,7 +285,9 @@ A bug is fixed unless it is [listed above](#open).
 - [N17, sequel: the only sender stopped as if another had overtaken it](n17-only-sender-overtaken.md)
 - [N18: two pauses of the newest receiver made its messages pass for lost](n18-receiver-paused-twice.md)
 - [N37: live messages cut a refill on a long path to a tenth](n37-refill-on-a-long-path.md)
+- [N40, sequel: without the fast router a second receiver is not heard (open)](n40-receiver-off-the-ladder.md)
 - [N40: two live machines with one key stalled the stream](n40-two-senders-without-the-fast-router.md)
+- [N44: a thief that called just after an inquiry was never found out](n44-dropped-inquiry.md)
 
 ### Others
 

@@ -31,11 +31,10 @@ The trial's seed 19200337 broke the first draft, which stamped a floor that was 
 - **A new file in the data folder**, with 12 bytes for each seam and tie, and each reader's name. Earlier versions ignore it, and `ties` is still written for them.
 - Two more small syncs for each checkpoint, before a start's first commit or refill, after pruning, and when a reader confirms below the checkpoint.
 - A restart forgets what was confirmed beyond the checkpoint, which is about a second's worth. Pruning waits for the next confirmation.
-- After a time under an earlier version, the first start reads all that was written meanwhile. What precedes a hole there is refilled, or called lost if the far end lacks it. Confirmations of that time are forgotten.
 
 ## What is left
 
-A folder without the new file has nothing that names the history. If none of its ties reaches the checkpoint, they are older than that, and are believed only up to the stream's second life.
+A folder without the new file has nothing that names the history. If none of its ties reaches the checkpoint, and a start that they do not know has written their positions too, they are believed only up to the stream's second life.
 Otherwise they are believed up to the checkpoint, as before. So an earlier version's backup still shows the bug if the dead history was the longer, or was rolled back to position 0:
 `nor_do_those_of_an_earlier_version_that_go_beyond_the_checkpoint` is expected to fail. Believing no such ties would have each upgrade read the whole log, and hide all that precedes a hole.
 By reading, its confirmations and floors are believed in the same way, and a dead floor beside a true stamp stands if the backup also lacks the files below it.
@@ -47,3 +46,6 @@ Each needs an earlier version, and a gap that the far end cannot fill:
 - A hot backup from before the upgrade has `ties` a moment before its checkpoint, and lacks the newest files. All but the stream's first life is hidden, although there was no rollback.
 - After a time under an earlier version, one bad byte at the end of a life hides all that was written from the downgrade to there. The start also overwrites the `ties` that vouched for it.
 - A backup from before the upgrade is copied over a folder that has `ties.history`. Its `ties` are ignored, so it does not bring back what the folder has lost.
+
+All three are mended. Older ties are cut only if their positions were written again, and an earlier version's ties count beside a history that has missed them. The tester's scripts pass, and so do the first cases.
+The three `so_do_...` tests in `recovery/mixtures.rs` failed before.
