@@ -454,7 +454,7 @@ None of these had been listed. They were judged by reading, and not run.
 | `a_path_with_a_round_trip_of_half_a_minute_is_used` | Unchanged, but spreading's first turn now ends after the test does | **Kinder,** as a second reader found. `such_a_path_has_no_long_gap_between_the_turns` plays on, and is expected to fail |
 | `a_reader_that_has_confirmed_less_than_it_has_had...` | It must pass | The same case and limits. A second reader found it stricter: only the expected failure has gone |
 | `test_a_confirmation_that_the_receiver_has_forgotten...` | It has a second case, with two names | The first case is as it was. A second reader found it as strict: the same confirmation, faults and waits, and the second case only adds |
-| Five more expected failures: three of refills, the dropper between bursts, and many certificates | They must pass | The same cases and limits. The last also demands that a modest client does not wait |
+| Five more expected failures: three of refills, the dropper between bursts, and many certificates | They must pass | The same cases and limits. The last also demands that a modest client does not wait. A second reader found each test stricter: it lost only its expected failure. But `live_messages_keep_up_beside_a_fast_refill...` lost that in the commit that made the model of a link **kinder** (see above) |
 
 ## With the last fixes
 
@@ -480,3 +480,5 @@ None of these had been listed. They were judged by reading, and not run.
 | `a_path_of_twelve_seconds_is_soon_used_behind_a_lent_floor` | The expected failure must also say that there was no long gap | A second reader found it stricter |
 | `read_errors_that_pass_during_a_start_leave_an_archive` | The unreadable head is the second copy's, where it was the first's. A new case has no second copy | A second reader found the same demands. But the first case is the mirror of the old one, which is **no longer played** |
 | `nor_is_one_that_is_copied_under_an_end_that_was_displaced_unawares` | Four files come one by one before the whole folder, and each must be left alone | A second reader found more demands, and the old one kept. But the whole folder now comes to an end that has seen a part of it, so its coming all at once is **no longer played** here |
+| `a_plain_resend_from_a_hole_does_not_wait_for_a_read_of_all_before_it` | Replaced by `a_lookup_goes_on_below_a_hole_until_that_is_refilled_and_no_longer` | It demanded a bound that gave a [wrong answer](bugs/w11-displaced-senders-counts.md). A second reader agrees that it was wrong. The new one is stricter on answers, and demands one step after the refill. It is **looser** on the wait before that, and a name with no message before the hole is **no longer played** |
+| `late_ties_of_the_true_history_vouch_for_a_last_copy_beyond_a_gap` | Its last steps have become a helper, which three new tests share | A second reader found it as strict: the same steps, wait and demand |

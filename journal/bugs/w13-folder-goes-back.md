@@ -47,3 +47,6 @@ A small file that a slow copy brings before both of those is still put back. So 
 But a checkpoint that is only further on now counts as later. So a longer backup of an abandoned history, or of another stream, is no longer undone when it is copied over a healthy idle end. That end warns. If it is then restarted, or the other disk is lost,
 the stream stops (7 of 7; the version before passed 6 of 6). The next saved message mends the folder and ends the warning, and a shorter backup is still undone.
 That is mended: a checkpoint counts as later only if this end's own leads to it (`so_is_one_that_gets_a_longer_backup_of_another_history`, which failed before).
+
+**Attacked.** The longer backup of an abandoned history is undone at either end, and another stream's at the receiver. Four earlier cases of a folder that changes under a running end pass.
+After a rollback, the disk of the longer history was mounted under either running end. Its checkpoint was left alone, and all its messages were read after an overrule. Nothing was found.

@@ -49,3 +49,7 @@ Each needs an earlier version, and a gap that the far end cannot fill:
 
 All three are mended. Older ties are cut only if their positions were written again, and an earlier version's ties count beside a history that has missed them. The tester's scripts pass, and so do the first cases.
 The three `so_do_...` tests in `recovery/mixtures.rs` failed before.
+
+**Attacked.** At 86f1ed8, with real processes. The three cases pass, and so do eight earlier ones and two storms of 50 s. But the narrower cut lets the first bug back in for an earlier version's backup, also if the dead history was the shorter:
+the file that wrote the positions again must be in the backup. Where the receiver had pruned it, and was restored with a larger `keep_bytes`, readers got dead messages with both ends healthy (2 of 2). Where only the checkpoint was new, both ends stopped (2 of 2).
+The program just before refused the pruned positions in the first case, and gave the true messages in the second. The one before the stamps fails both alike.
