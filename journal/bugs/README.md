@@ -57,16 +57,16 @@ The endpoints speak version 9, and must be upgraded together. Relays must be upg
 Without the sender, a read ends only with `--allow-behind`. "Saved" [waits for a sync of the anchor](n11-dead-history-before-a-checkpoint.md), and more restores need `--overrule`. A data folder has [one more register](w2-history-of-the-ties.md).
 A plain call that begins by resending *other* messages [is refused](w11-displaced-senders-counts.md), where they were skipped. Each file has its own costs.
 
-96a3072 against 6bd110b, in three alternating runs on a machine of 32 cores. All held the full rate, with no violation. The top rate was not measured.
+96a3072 against 0e458c7, in three alternating runs on a machine of 32 cores. All held the full rate, with no violation. The top rate was not measured.
 
-    bench/audit --seed 8101 'calm --seconds 10' 'corvane --seconds 20' 'field --seconds 20'
+    bench/audit --seed 10101 'calm --seconds 10' 'corvane --seconds 20' 'field --seconds 20'
 
 | | median wait, ms | | p99, ms | | cores | |
 |---|---|---|---|---|---|---|
 | | before | after | before | after | before | after |
-| `calm` | 33-34 | 36-37 | 36-37 | 42-43 | 5.1-5.4 | 5.5-5.6 |
-| `corvane` | 42-44 | 47 | 51-53 | 55-60 | 8.8-9.1 | 8.9-9.2 |
-| `field` | 74-87 | 79-105 | 226-366 | 300-370 | 10.6-11.3 | 10.1-11.9 |
+| `calm` | 33-35 | 37 | 37-41 | 42 | 5.2-5.6 | 5.6 |
+| `corvane` | 41-42 | 46-48 | 50-52 | 57-60 | 8.6-9.4 | 9.0-9.5 |
+| `field` | 72-83 | 78-105 | 238-585 | 285-708 | 10.4-11.7 | 10.7-11.4 |
 
 ## All files
 

@@ -35,7 +35,7 @@ The trial's seed 19200337 broke the first draft, which stamped a floor that was 
 ## What is left
 
 A folder without the new file has nothing that names the history. If none of its ties reaches the checkpoint, and a start that they do not know has written their positions too, they are believed only up to the stream's second life.
-Otherwise they are believed up to the checkpoint, as before. So an earlier version's backup still shows the bug if the dead history was the longer, or was rolled back to position 0:
+Otherwise they are believed up to the checkpoint, as before. So an earlier version's backup still shows the bug if the dead history was the longer, or was rolled back to position 0, or the backup lacks the true files of those positions:
 `nor_do_those_of_an_earlier_version_that_go_beyond_the_checkpoint` is expected to fail. Believing no such ties would have each upgrade read the whole log, and hide all that precedes a hole.
 By reading, its confirmations and floors are believed in the same way, and a dead floor beside a true stamp stands if the backup also lacks the files below it.
 

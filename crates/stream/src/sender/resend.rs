@@ -87,7 +87,7 @@ impl Resend {
         if seqs.is_empty() || self.unread.is_some() {
             return;
         }
-        self.seen = seqs.last;
+        (self.seen, self.hole) = (seqs.last, None);
         for batch in backlog.batches_of(ProducerId::of(&self.producer), seqs) {
             self.compare(&batch.bytes).expect("this sender has packed it");
         }

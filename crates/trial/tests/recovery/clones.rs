@@ -210,6 +210,23 @@ fn a_lookup_goes_on_below_a_hole_until_that_is_refilled_and_no_longer() -> Outco
     Ok(())
 }
 
+#[test]
+fn what_is_saved_during_a_lookup_across_a_hole_is_compared_too() -> Outcome {
+    let world = &mut world_with_a_hole_far_from_the_message_before()?;
+    assert_eq!(resend(world, 2, &["second"]).unwrap().refusal, None);
+    let mut late = Resend::new("p", 2, &["second", "third"]);
+    let store = world.sites[0].host.process.as_ref().unwrap().store.clone();
+    assert!(sender(world).handle_resend(&mut late).is_pending());
+    (0..5).for_each(|_| late.look_up(&store).unwrap());
+    assert_eq!(resend(world, 3, &["another"]), None);
+    world.run_for(A_WHILE)?;
+    while sender(world).handle_resend(&mut late).is_pending() {
+        late.look_up(&store).unwrap();
+    }
+    assert!(late.differs());
+    Ok(())
+}
+
 /// Known issue. A sender has to answer while it is cut off, and a plain call brings nothing to compare with.
 #[test]
 #[should_panic(expected = "a count has gone back")]
