@@ -90,6 +90,15 @@ mod tests {
         assert_eq!(holds(|second| if second % 300 == 1 { (5000, 5) } else { (300, 70) }), []);
     }
 
+    /// Known issue. A TCP that is slow on a lossy link, but never stalls, does not shorten the hold.
+    #[test]
+    #[should_panic(expected = "it is still held")]
+    fn a_hold_ends_soon_after_a_spell_of_heavy_loss() {
+        let (start, mut overrun) = (Instant::now(), Overrun::default());
+        (0..45).any(|second| overrun.look(start + second * SECOND, 600_000, 330_000));
+        assert!(!overrun.holds(start + 195 * SECOND), "it is still held");
+    }
+
     #[test]
     fn a_hold_is_soon_over_if_tcp_keeps_stalling() {
         let (start, mut overrun) = (Instant::now(), Overrun::default());
