@@ -16,6 +16,7 @@ Worst first. Each test that is named runs, and is expected to fail.
 | [W7](w7-deleted-while-down.md) | a last segment that goes with its tag gives only a warning | `the_last_file_is_missed_although_its_tag_has_gone_too` | no fix is possible |
 | [W8](w8-refusal-on-one-disk.md) | a reader's refusal goes with the receiver's disk while the sender is cut off | `a_refusal_outlasts_the_receivers_disk_although...` | no fix is possible |
 | [G8](g8-quic-overruns-a-line.md) | QUIC overruns a narrow line, so one that is lossy too stays under a third | three `..._is_not_overrun` in `quic/window.rs` | others now go back to TCP; each change to the window made another case worse |
+| [G8](g8-quic-overruns-a-line.md) | that retreat to TCP can outlast a spell of heavy loss on a lossy link | `a_hold_ends_soon_after_a_spell_of_heavy_loss` | it came with that fix, and is the lesser bug |
 | [G4](g4-stolen-keys.md) | stolen keys and leeches, on shared lines | `lines_of_healed_relays_among_leeches_are_used` | tried: 13 to 17%, and worse elsewhere |
 | [G10](g10-gaps-in-the-proof.md) | a flooded line; the proof's bounds | `a_line_that_corrupt_neighbours_flood_is_used` | no node can order what comes in |
 | [G4](g4-hubs.md) | over 56 live neighbours that race a hub's successor | `a_successor_keeps_its_seat...` | |

@@ -63,3 +63,5 @@ a first try with a quarter, and with no regard for TCP's stalls, took the case o
 For `--links quic`, three tests named `..._is_not_overrun` in `net/src/quic/window.rs` are expected to fail. They run the real window and the real choice of parity against a model of the queue, and show the first two causes, not the stream's share.
 
 **Attacked.** The first case is mended (14% before, 61% after), and flaps, pauses, a restart and `--links quic` showed no difference. **But a hold outlasts its cause on a lossy link, which is new and open.** After 45 s of 45% loss and a shorter delay on a link of 10 Mbit/s, it carried about half to a quarter of the earlier rate at 5% loss (still so 220 s later), and under a tenth at 10 and 20% loss and 100 ms, for 50 to 100 s. With the delay unchanged, two runs had no hold. A real line that fell from 8 to 2 Mbit/s for 40 s brought holds too: 10 to 25% afterwards, against 28 to 40%, at 10 and 20% loss. Nothing wrong was seen.
+
+That is **open**: `a_hold_ends_soon_after_a_spell_of_heavy_loss` is expected to fail. The fix is kept, since the old bug took no fault and never ended.
