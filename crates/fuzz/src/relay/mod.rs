@@ -11,7 +11,7 @@ mod tests;
 mod timed;
 mod watch;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use scree_base::{Life, NodeId};
@@ -82,6 +82,8 @@ struct Bench {
     connections: BTreeMap<Connection, VecDeque<Question>>,
     /// The number of each neighbour's latest call.
     calls: BTreeMap<NodeId, u32>,
+    /// Those that the relay has dialled since they were last connected.
+    dials: BTreeSet<NodeId>,
     ledgers: BTreeMap<NodeId, Ledger>,
     /// The latest that the relay has sent to its honest neighbours.
     to_honest: Vec<(NodeId, Frame)>,
@@ -108,6 +110,7 @@ impl Bench {
             watch: Watch::default(),
             connections: BTreeMap::new(),
             calls: BTreeMap::new(),
+            dials: BTreeSet::new(),
             ledgers: BTreeMap::new(),
             to_honest: Vec::new(),
             latest_flood: PacketId(0),
@@ -123,6 +126,7 @@ impl Bench {
     /// The neighbour calls, and answers a dial.
     fn connect(&mut self, peer: NodeId) {
         self.end(self.call(peer));
+        self.dials.remove(&peer);
         self.unconfirmed.retain(|(to, _)| to.peer != peer);
         *self.calls.entry(peer).or_default() += 1;
         for connection in [Connection::dialled(peer), self.call(peer)] {
@@ -187,7 +191,8 @@ impl Bench {
         while let Some(output) = self.relay.poll_output(self.clock.now) {
             match output {
                 Output::Dial(peer) | Output::Keep(Connection { peer, .. }) => {
-                    assert!(CAST.charter(RELAY).is_neighbour(peer))
+                    assert!(CAST.charter(RELAY).is_neighbour(peer));
+                    self.dials.extend(matches!(output, Output::Dial(_)).then_some(peer));
                 }
                 Output::Close(connection) => _ = self.connections.remove(&connection),
                 Output::Send(to, transmit) => {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use arbitrary::Arbitrary;
 use bytes::Bytes;
 use scree_base::NodeId;
+use scree_mesh::Connection;
 use scree_mesh::limits::DELIVERY_BYTES_MAX;
 use scree_mesh::spread::tuning::{CHUNK_DATA_BYTES_MAX, IDLE_ASK_INTERVAL, ROUND_BYTES_MAX, TICK};
 use scree_mesh::wire::{Beacon, Chunk, ChunkHeader, Extent, Floor, Frame, Mode, RoundId, Share};
@@ -166,6 +167,10 @@ impl Bench {
             let mut has = Extent::default();
             for _ in 0..2 * IDLE_ASK_INTERVAL.as_millis() / TICK.as_millis() {
                 self.wait(TICK);
+                // The relay makes way for the round by closing a connection that has the fast router's packets under way.
+                if self.dials.contains(&TAKER) && !self.connections.contains_key(&Connection::dialled(TAKER)) {
+                    self.connect(TAKER);
+                }
                 self.answer_as_taker(round, &mut has);
             }
             assert_eq!(has, Extent { floor: 1, end: 3 }, "an honest neighbour is not fed");
