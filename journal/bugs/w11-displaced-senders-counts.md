@@ -73,3 +73,6 @@ Both of the tester's cases are refused again. `a_lookup_goes_on_below_a_hole_unt
 **Attacked.** Both cases are refused on real processes, and the slow one took 1.3 s. But the turning back gives a new wrong answer. During a restored sender's refill, a plain call repeats message 2 from the hole and adds a 3, while another call saves another 3.
 Both are told that 3 is saved (7 and 5 of 240 names in two runs; none without a hole, and none in either of two earlier programs). By reading, the first lookup's hole outlives it, and sends the second lookup back past the other message.
 That is mended: each lookup begins without a hole (`what_is_saved_during_a_lookup_across_a_hole_is_compared_too`, which failed before).
+
+**Attacked.** At d33223a, with real processes. The finder's case passes (2 of 2). During a restored sender's refill, each of 160 names had one plain call for messages 2 to 6, while another saved 3 to 6 one by one, and the two parted at a drawn number or never.
+In five runs, three of them with restarts of the relay, the stream bore out every *saved* and every conflict in 3,942 calls. A sixth was void, by the script's own fault. A program from before the fix gave 7 wrong answers in one run.
