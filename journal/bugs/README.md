@@ -31,7 +31,7 @@ Worst first. Each test that is named runs, and is expected to fail.
 | [S2](s2-gang-slows-a-refill.md) | a gang that delays packets holds a refill to 4 MB/s | `a_refill_is_quick_beside_a_gang_that_delays_it` | not tried |
 | [S2](s2-refill-holds-up-stream.md) | live messages wait 7 s beside a refill, on a link that narrows under the guarantee | `..._narrows_under_the_guarantee` | mended from 24 s in the simulator, but not over the kernel's TCP |
 | [W6](w6-early-pruning.md) | a damaged sender stays stopped beside an old or empty receiver | `a_damaged_sender_goes_on...` | going on could reuse positions that were read |
-| [S4](s4-backup-with-a-gap.md) | a standby on a backup with a gap stops as damaged | `a_standby_goes_on_from_a_backup_with_a_gap...` | it is just like a damaged disk that was moved |
+| [S4](s4-backup-with-a-gap.md) | a standby, or a sender that has lost its anchor, on a backup with a gap stops as damaged | `a_standby_goes_on_from_a_backup_with_a_gap...` | it is just like a damaged disk that was moved |
 | [S4](s4-restore-over-a-long-log.md) | with no sound milestone, a restore over a long log has it read into memory | `..._both_copies_of_the_milestone_are_damaged` | four ways were weighed, and none was sound |
 | [S3](s3-takeovers.md) | a twin with the same key at another address gets no items | `a_twin_at_another_address...` | relays cannot tell it from a thief |
 | [T3](t3-lucky-router.md) | the wait among scapegoats, which no promise bounds | `among_scapegoats_on_every_seed` | tried, and partly mended |
@@ -260,6 +260,7 @@ A bug is fixed unless it is [listed above](#open).
 - [T1: some tests fail when many more run at once than there are cores](t1-starved-cores.md)
 - [T1: the tests of thieves could wait for ever for one to get in](t1-thieves-shut-out.md)
 - [T1: the test of a forgotten confirmation failed once in 30 runs](t1-unanswered-confirmation.md)
+- [T1: the fuzz target `spread` never answered a dial](t1-unanswered-dial.md)
 - [T1: a test of the lab's disk failed once in 55 runs](t1-unseeded-power-cuts.md)
 - [T2: a sender that restarted with a backlog cut off its own link](t2-backlog-cuts-a-link.md)
 - [T2: drills that failed](t2-drills.md)

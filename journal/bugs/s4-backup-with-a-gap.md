@@ -27,3 +27,4 @@ On a standby with a new anchor such a backup still stops both ends as damaged, w
 **Open:** a standby on such a backup stops too, and names the remedy (`a_standby_goes_on_from_a_backup_with_a_gap...` is expected to fail). Its anchor has seen nothing, so its folder is just a kept disk
 that was moved and has lost a file. To go on would delete accepted messages there, and no anchor could name them.
 The receiver cannot tell either, since it has seen none of them. A tag that is not on the last segment would show many slow backups, but not this one, and also a kept folder that has lost it. That was not built.
+By its files, a storm met the same stop in a sender that had lost its anchor.
