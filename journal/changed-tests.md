@@ -482,4 +482,4 @@ None of these had been listed. They were judged by reading, and not run.
 | `nor_is_one_that_is_copied_under_an_end_that_was_displaced_unawares` | Four files come one by one before the whole folder, and each must be left alone | A second reader found more demands, and the old one kept. But the whole folder now comes to an end that has seen a part of it, so its coming all at once is **no longer played** here |
 | `a_plain_resend_from_a_hole_does_not_wait_for_a_read_of_all_before_it` | Replaced by `a_lookup_goes_on_below_a_hole_until_that_is_refilled_and_no_longer` | It demanded a bound that gave a [wrong answer](bugs/w11-displaced-senders-counts.md). A second reader agrees that it was wrong. The new one is stricter on answers, and demands one step after the refill. It is **looser** on the wait before that, and a name with no message before the hole is **no longer played** |
 | `late_ties_of_the_true_history_vouch_for_a_last_copy_beyond_a_gap` | Its last steps have become a helper, which three new tests share | A second reader found it as strict: the same steps, wait and demand |
-| Fuzz `spread` | Its honest neighbour answers when the relay dials it again | It was [wrong](bugs/t1-unanswered-dial.md), and was changed after it had failed. The same demand and deadline |
+| Fuzz `spread` | Its honest neighbour answers one dial, if the relay has closed that connection as the round began | It was [wrong](bugs/t1-unanswered-dial.md), and was changed after it had failed. The same demand and deadline. A second reader agreed, but found a first form kinder: that answered any redial, and ended the thief's call. This form does neither, and was not read again |

@@ -6,7 +6,7 @@
 
 **Cause.** The bench was wrong. A flood was under way to that neighbour as the round began, so the relay closed the connection to make way, as it should. It then dialled every 200 ms, and the bench never answered.
 
-**Fix.** The honest neighbour answers a dial. It must be fed within the same time.
+**Fix.** The honest neighbour answers that one dial. It must be fed within the same time.
 
 **Test.** The input is in the corpus, and failed before.
 

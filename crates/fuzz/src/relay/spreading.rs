@@ -1,15 +1,16 @@
 //! What a hostile neighbour can do with spreading's frames. It has any beacon, chunk or floor that an endpoint could have
 //! signed, and can call in an honest neighbour's name.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use arbitrary::Arbitrary;
 use bytes::Bytes;
 use scree_base::NodeId;
-use scree_mesh::Connection;
 use scree_mesh::limits::DELIVERY_BYTES_MAX;
 use scree_mesh::spread::tuning::{CHUNK_DATA_BYTES_MAX, IDLE_ASK_INTERVAL, ROUND_BYTES_MAX, TICK};
 use scree_mesh::wire::{Beacon, Chunk, ChunkHeader, Extent, Floor, Frame, Mode, RoundId, Share};
+use scree_mesh::{Connection, Input};
 
 use super::Bench;
 use super::stock::{CAST, GIVER, HOSTILE, TAKER};
@@ -159,6 +160,8 @@ impl Bench {
     fn check_round(&mut self) {
         [GIVER, TAKER].into_iter().for_each(|peer| self.connect(peer));
         let round = self.name_round(GIVER, false, LAST_EPOCH, 0);
+        // The relay makes way for the round by closing a connection that has the fast router's packets under way.
+        let mut closed = Some(Connection::dialled(TAKER)).filter(|dialled| !self.connections.contains_key(dialled));
         (0..3).for_each(|number| self.share(TAKER, round, Share::Chunk(chunk(round, number, 100))));
         let floor = CAST.key(NodeId::RECEIVER).sign(Floor { round, number: 1, sealed: Bytes::new() });
         self.share(TAKER, round, Share::Floor(floor));
@@ -167,9 +170,9 @@ impl Bench {
             let mut has = Extent::default();
             for _ in 0..2 * IDLE_ASK_INTERVAL.as_millis() / TICK.as_millis() {
                 self.wait(TICK);
-                // The relay makes way for the round by closing a connection that has the fast router's packets under way.
-                if self.dials.contains(&TAKER) && !self.connections.contains_key(&Connection::dialled(TAKER)) {
-                    self.connect(TAKER);
+                if let Some(dialled) = closed.take_if(|_| self.dials.contains(&TAKER)) {
+                    self.connections.insert(dialled, VecDeque::new());
+                    self.input(Input::Connected(dialled));
                 }
                 self.answer_as_taker(round, &mut has);
             }
