@@ -2,7 +2,7 @@
 
 **In short.** No attack knew the layer's frames, so its first results proved nothing. Every kind now plays them, ten kinds
 are aimed at it, and every simulation checks that it closes no link that fits. That showed several faults in the first
-versions of the layer. [attack.rs](../crates/faults/src/attack.rs) describes each kind.
+versions of the layer. [attack.rs](../testing/faults/src/attack.rs) describes each kind.
 
 ## Choices
 

@@ -2,7 +2,7 @@
 
 **In short.** The corrupt relays of the tests have to do real harm, or the results mean nothing. Each kind was therefore
 checked where nothing can route round it, and against bugs planted in the product. That showed four flaws in the
-attackers. Four more kinds were then written against our own design. [attack.rs](../crates/faults/src/attack.rs)
+attackers. Four more kinds were then written against our own design. [attack.rs](../testing/faults/src/attack.rs)
 describes every kind.
 
 A *lane* is a route that the stream depends on, and a *scout* a spare copy that tries another. A *life* is one run of a

@@ -13,7 +13,7 @@ No run lost, repeated, reordered or altered a message, or excluded an honest rel
 | `scree-witness refill`, seed 93001 | to the receiver and to the sender: 182 and 179 MB/s on `calm`, 140 and 112 on `corvane` |
 | `bench/audit --seed 93001 corvane hunter crash dense calm needle ceiling`, and `crash` on 93002 and 93003 | no violation, one at a time and at full length |
 | `scree-trial --seeds 20000 --from 950000` | none failed |
-| `crates/trial/planted/check.sh` | all 7 bugs were caught |
+| `testing/trial/planted/check.sh` | all 7 bugs were caught |
 | `scree-sim chaos --whole --seeds 2000 --first-seed 940000` | none failed: 129,171 faults, 1,976 exclusions verified. The slowest finished in 12.7 s |
 | `scree-sim droppers --seed 9401` | each of 8 kinds was avoided after 1 or 2 losses, and cost 0.8 to 1.6 packets a minute. cf70999 gives 0.9 to 1.3 on that seed |
 | fuzzing, five and a half minutes each | nothing in `stream` (25 M inputs), `frame` (24 M), `relay` (0.65 M) or `port` (34,000) |

@@ -3,7 +3,7 @@
 **In short.** Two rare faults were left in [recovery](stream-recovery.md). A sender that had died long ago could still
 stop the only live one for good. And a message could be reported saved while a restarted receiver would hide it from
 readers. Both had been found by reading, and written down as limits. Each was first reproduced as a hand-written
-scenario in `crates/trial/tests/recovery`, where both failed as predicted, and then fixed.
+scenario in `testing/trial/tests/recovery`, where both failed as predicted, and then fixed.
 
 A *clone* is a second sender, started from a copy of the first one's disk. Senders bid *ballots*, which are ordered by
 their *epoch*. The receiver *promises* the stream to the highest and *grants* it a session, the two then *agree* on the

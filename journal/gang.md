@@ -10,8 +10,8 @@ where a packet is to seem lost stop the stream. The frames are about to be repla
 
 ## What a kind is after, and how it is played
 
-[`strategy`](../crates/attack/src/strategy/mod.rs) takes a view of a packet: path, size, identity, whether it is a probe, and which links can be blamed.
-It answers serve, swallow or fail on a link, with delays. The [adapter](../crates/attack/src/tactics/adapter.rs) alone knows offers and reports.
+[`strategy`](../testing/attack/src/strategy/mod.rs) takes a view of a packet: path, size, identity, whether it is a probe, and which links can be blamed.
+It answers serve, swallow or fail on a link, with delays. The [adapter](../testing/attack/src/tactics/adapter.rs) alone knows offers and reports.
 `volley`, `turncoat`, `dawdle` and `smear` moved there too. The strategy's tests use a fixed path and no router, so a better router leaves them true.
 
 For joined kinds the first decides. Taken for the whole verdict, that would make `bait+jam` plain `bait`. So it holds for each part: `bait` says

@@ -45,7 +45,7 @@ derived from the two ends' keys. It costs one X25519 for each link in use.
 
 When both ends of a link dial at once, one of the two connections has to go. Letting one end announce which socket won
 is the simplest to argue, and adds half a round trip or a whole one to a cold link. By the rule in
-[`peer.rs`](../crates/net/src/peer.rs) each end decides for itself, and nothing is sent. Its price is that a badly
+[`peer.rs`](../crates/net/src/peer/sockets.rs) each end decides for itself, and nothing is sent. Its price is that a badly
 reordered pair of handshakes can close both sockets, and the link then waits for the next dial.
 
 ## After an outage

@@ -55,7 +55,7 @@ nothing at all. On 60 real machines with 12,000 relays and no loss set (at a com
 segment moved all of a node's links, and one gap in a group of QUIC's then did the same to each neighbour. The CPU
 doubled, and the rate was 24,457 a second against 38,215 with TCP alone.
 
-Now [each link has a credit](../crates/net/src/loss.rs) of losses. A burst of losses costs one, and it takes both 3,000
+Now [each link has a credit](../crates/net/src/select/loss.rs) of losses. A burst of losses costs one, and it takes both 3,000
 segments and a second of time to earn one back. The time is there because 0.01% is not always stray: lost one by one on
 a link at full rate, it is three losses a second, at which TCP carries about half of the stream. A link moves when its
 credit runs out, and two such links move all of the node's links.

@@ -34,7 +34,7 @@ before each sync, and end the acknowledgement's wait for the receipt.
 
 ## Results
 
-Simulated, one seed each, on a lone path. Times are the longest wait of a message. All but the first are in `crates/sim/tests/trickle.rs`.
+Simulated, one seed each, on a lone path. Times are the longest wait of a message. All but the first are in `testing/sim/tests/trickle.rs`.
 
 | case | the bytes alone need | before | after |
 |---|---|---|---|

@@ -35,7 +35,7 @@ built.
 
 A finished segment's name gives its positions and size, so a start only lists the folder. A reader finds its place by
 scanning one segment. With 20 GB kept, the first answer came after 122, 69 and 103 ms (the last with the files dropped
-from the page cache), at a load of 56 to 90, with the ends joined directly (`crates/trial/examples/back_to_back.rs`).
+from the page cache), at a load of 56 to 90, with the ends joined directly (`testing/trial/examples/back_to_back.rs`).
 
 The first version took a checkpoint once a second. After a run at 320 MB/s that left so much to replay that a start took
 850 ms with only 2 GB kept. Now 32 MiB of appends force one too.

@@ -3,7 +3,7 @@
 **In short.** An endpoint cannot tell a current disk from a backup, relays replay whatever they have seen, and somebody
 may start a second sender from a copy of the first. So no start trusts its own disk: each begins with the same
 handshake, in which the two ends compare logs. The choices below were made by argument, and the losing options were not
-built. They were then attacked with the fault simulation in `crates/trial`, which found the five mistakes at the end.
+built. They were then attacked with the fault simulation in `testing/trial`, which found the five mistakes at the end.
 [Two more gaps](fencing-and-doubt.md) were closed later.
 
 In the handshake a sender bids a *ballot*: an *epoch*, which is a counter, and its *life*, a random number for this run

@@ -3,7 +3,7 @@
 use std::env;
 
 fn main() {
-    let script = env::var("CARGO_MANIFEST_DIR").expect("cargo sets it") + "/../scree/services.ld";
+    let script = env::var("CARGO_MANIFEST_DIR").expect("cargo sets it") + "/../../crates/scree/services.ld";
     println!("cargo::rerun-if-changed={script}");
     // The default linkers know `INSERT`. Some others do not, and the program works without it.
     let flags = env::var("CARGO_ENCODED_RUSTFLAGS").unwrap_or_default();

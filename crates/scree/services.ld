@@ -9,11 +9,11 @@ SECTIONS {
     *(.text.*clap_complete* .text.*gimli* .text.*addr2line* .text.*miniz* .text.*rustc_demangle* .text.*backtrace*)
     *(.text.*scree_api* .text.*scree_stream* .text.*scree_log* .text.*scree*endpoint* .text.*scree_mesh*4port*)
     *(.text.*scree_mesh*6router* .text.*scree_mesh*6ladder* .text.*petgraph* .text.*future*)
-    *(.text.*5scree*6access* .text.*5scree*10membership* .text.*toml..ser* .text.*toml3ser*)
+    *(.text.*scree_node*10membership* .text.*toml..ser* .text.*toml3ser*)
     *(.text.*scree_lab*3run* .text.*scree_lab*injector* .text.*scree_lab*hosts*)
     *libtokio*(.text.*) *libtonic*(.text.*) *libhyper*(.text.*) *libaxum*(.text.*) *libh2-*(.text.*) *libhttp*(.text.*)
     *libureq*(.text.*) *librcgen*(.text.*) *libx509*(.text.*) *libclap_complete*(.text.*)
-    *libscree_api*(.text.*) *libscree_stream*(.text.*) *libscree_log*(.text.*)
+    *libscree_api*(.text.*) *libscree_endpoint*(.text.*) *libscree_stream*(.text.*) *libscree_log*(.text.*)
   }
 } INSERT AFTER .text;
 
@@ -21,6 +21,6 @@ SECTIONS {
   .rodata.services : {
     *libtokio*(.rodata.*) *libtonic*(.rodata.*) *libhyper*(.rodata.*) *libaxum*(.rodata.*) *libh2-*(.rodata.*)
     *libhttp*(.rodata.*) *libureq*(.rodata.*) *librcgen*(.rodata.*) *libx509*(.rodata.*) *libclap_complete*(.rodata.*)
-    *libscree_api*(.rodata.*) *libscree_stream*(.rodata.*) *libscree_log*(.rodata.*)
+    *libscree_api*(.rodata.*) *libscree_endpoint*(.rodata.*) *libscree_stream*(.rodata.*) *libscree_log*(.rodata.*)
   }
 } INSERT AFTER .eh_frame;

@@ -8,7 +8,7 @@
 
 **Fix.** Such a path is kept only in a mesh that is drawn again, only if the topology has each of its links, and only among 256. The guarantee layer's hints go the same way.
 
-**Test.** `growth::invented_paths_do_not_make_the_sender_grow`, in `crates/sim/tests/meddling`.
+**Test.** `growth::invented_paths_do_not_make_the_sender_grow`, in `testing/sim/tests/meddling`.
 
 **Cost.** In a very large mesh a gang can fill the 256 places with true paths of its own until the next draw. That delays only the fast router.
 

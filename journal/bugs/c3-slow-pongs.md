@@ -9,7 +9,7 @@ for 29,348 pongs. With three such neighbours a real receiver's heap went from 7 
 
 **Fix.** A link with 1,024 open questions gets no further ping. Packets were already bounded by their weight.
 
-**Test.** `growth::a_trickle_of_pongs_does_not_make_the_receiver_grow`, in `crates/sim/tests/meddling`.
+**Test.** `growth::a_trickle_of_pongs_does_not_make_the_receiver_grow`, in `testing/sim/tests/meddling`.
 
 **Cost.** None known. On a link that long, pings are paced by the pongs.
 

@@ -17,7 +17,7 @@ never run. A bound on each leap alone would have shut that standby out. The 256 
 
 ## Test
 
-`a_thief_of_either_key_cannot_use_up_the_epochs` in `crates/trial/tests/recovery/standbys.rs`.
+`a_thief_of_either_key_cannot_use_up_the_epochs` in `testing/trial/tests/recovery/standbys.rs`.
 
 ## Cost
 

@@ -16,7 +16,7 @@ The receiver's status names its stream. The sender outbids another stream's ball
 
 ## Test
 
-`the_receiver_of_another_stream_fences_nobody` in `crates/trial/tests/recovery/standbys.rs`.
+`the_receiver_of_another_stream_fences_nobody` in `testing/trial/tests/recovery/standbys.rs`.
 
 ## Cost
 

@@ -20,7 +20,7 @@ A holder that has stopped gets no further promise. In the guide a standby at ano
 
 ## Test
 
-`the_claim_of_a_dead_clone_fences_nobody` and `the_receiver_of_another_stream_fences_nobody` in `crates/trial/tests/recovery/standbys.rs`. In the model a dead clone's claim now outlives it.
+`the_claim_of_a_dead_clone_fences_nobody` and `the_receiver_of_another_stream_fences_nobody` in `testing/trial/tests/recovery/standbys.rs`. In the model a dead clone's claim now outlives it.
 The drill `site-lost` follows the guide at both ends, and the three `twins` drills run again.
 
 **Open.** A twin with the same key at another address gets no items, since packets go only to the address in a charter. With a current folder it takes over and serves, but it can neither catch up nor be refilled.

@@ -16,7 +16,7 @@ The start syncs the torn copy.
 
 ## Test
 
-The seed, in `crates/trial/tests/seeds.rs`, which failed without the fix. So did its story, `a_register_does_not_go_back_after_a_start_on_a_full_disk` in `crates/log/tests/log.rs`.
+The seed, in `testing/trial/tests/seeds.rs`, which failed without the fix. So did its story, `a_register_does_not_go_back_after_a_start_on_a_full_disk` in `crates/log/tests/log.rs`.
 
 ## Cost
 

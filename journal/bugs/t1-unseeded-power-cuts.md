@@ -9,6 +9,6 @@ was not found. Nothing else in it depends on time or on other tests.
 
 **Fix.** A cut takes all its draws from the generator that it is given, and the tests seed that. They make as many cuts and demand the same states.
 
-**Test.** The four tests in `crates/lab/src/disk/mod.rs`. If one fails again, chance is ruled out.
+**Test.** The four tests in `testing/lab/src/disk/mod.rs`. If one fails again, chance is ruled out.
 
 **Cost.** None.

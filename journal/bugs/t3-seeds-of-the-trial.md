@@ -27,7 +27,7 @@ It takes a disk for whole only if its batches also form one chain up to the rece
 
 ## Test
 
-The first three are among those that must pass, in `crates/trial/tests/seeds.rs`. Each failed before the mend and passed after it, on the same course.
+The first three are among those that must pass, in `testing/trial/tests/seeds.rs`. Each failed before the mend and passed after it, on the same course.
 11006697 is among them too, but has taken another course since becb248. There it fails, and passes with nothing but the mend of the trial, 3c73833.
 
 ## Cost

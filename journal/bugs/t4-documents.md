@@ -21,7 +21,7 @@ The pages are mended, and the old runs are [in the journal](../earlier-checks.md
 ## Test
 
 `a_reader_does_not_go_on_in_a_history_that_was_rolled_back` in `plain/reading.rs` now asks for the metric, and `tests/alerts.yml` for the alerts. Both failed without the fix.
-`crates/trial/planted/check.sh` caught all twelve bugs. Links, anchors and the names of tests were checked once, by a script that was not kept.
+`testing/trial/planted/check.sh` caught all twelve bugs. Links, anchors and the names of tests were checked once, by a script that was not kept.
 
 ## Cost
 

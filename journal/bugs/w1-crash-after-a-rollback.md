@@ -16,7 +16,7 @@ The note is lowered to the log's end just before a folder joins.
 
 ## Test
 
-`a_pair_of_backups_goes_on_after_a_crash_in_their_first_agreement` in `crates/trial/tests/recovery/standbys.rs`, which failed without the fix.
+`a_pair_of_backups_goes_on_after_a_crash_in_their_first_agreement` in `testing/trial/tests/recovery/standbys.rs`, which failed without the fix.
 
 ## Cost
 

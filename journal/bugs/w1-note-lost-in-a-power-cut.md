@@ -17,7 +17,7 @@ A note that could not be written let such a backup pass too. So the note now com
 
 ## Test
 
-`a_power_cut_lets_no_recent_backup_pass_for_current` in `crates/trial/tests/recovery/standbys.rs`, and `nothing_is_saved_that_an_anchor_has_failed_to_note`. Both failed without their fixes.
+`a_power_cut_lets_no_recent_backup_pass_for_current` in `testing/trial/tests/recovery/standbys.rs`, and `nothing_is_saved_that_an_anchor_has_failed_to_note`. Both failed without their fixes.
 
 ## Cost
 

@@ -16,7 +16,7 @@ A loss is a reason to change over only once, and the receiver of each new sessio
 
 ## Test
 
-`two_receivers_that_have_both_lost_messages_do_not_take_turns_for_ever` in `crates/trial/tests/recovery/standbys.rs`, which failed without the fix. The test after it shows that a receiver which has the lost part still wins.
+`two_receivers_that_have_both_lost_messages_do_not_take_turns_for_ever` in `testing/trial/tests/recovery/standbys.rs`, which failed without the fix. The test after it shows that a receiver which has the lost part still wins.
 
 ## Cost
 

@@ -9,7 +9,7 @@ excluded that key for the rest of the old one's term, up to a day.
 
 **Fix.** The survey is given the time. The receiver keeps a term for 60 s after the sender last repeated it, and takes none from a packet that [was kept back](w13-hoarded-signs-of-life.md).
 
-**Test.** `survey::a_term_ends_at_both_endpoints` and `a_new_key_ends_a_term_at_a_receiver_that_learns_of_it_first`, in `crates/sim/tests/meddling`.
+**Test.** `survey::a_term_ends_at_both_endpoints` and `a_new_key_ends_a_term_at_a_receiver_that_learns_of_it_first`, in `testing/sim/tests/meddling`.
 
 **Cost.** A receiver that has not heard of a term for 60 s may plan a refill through that relay.
 

@@ -3,23 +3,25 @@
 //! A packet's way: a [`Port`] cuts it from its outbox, has the [`router`] plan a corridor, and signs both. Each [`Relay`]
 //! verifies it, signs custody and lets it [`slide`] to a lower neighbour. The far port acknowledges it. That report, or
 //! one of a timeout, climbs back the way it came, and the router learns whom to trust. Where packets go missing the port
-//! asks for the suspect's [`account`], and a false one is [`Evidence`]. If the router falls behind, the [`guarantee`]
-//! layer takes over, and if that does too, every relay has to [`spread`] the stream.
+//! asks for the suspect's [`account`], and a false one is [`Evidence`]. If the router falls behind, the [`scheduled`]
+//! layer takes over, and if that does too, every relay has to [`flood`] the stream.
 //!
 //! Nothing here bears on safety. The stream above stays right if this crate loses or repeats what it is given.
 #![forbid(unsafe_code)]
 
 pub mod account;
 mod bulk;
-pub mod guarantee;
+pub mod flood;
 pub mod limits;
+pub mod link_tuning;
 mod machine;
+pub mod mode;
 mod outbox;
 pub mod port;
 pub mod relay;
 pub mod router;
+pub mod scheduled;
 pub mod slide;
-pub mod spread;
 pub mod trace;
 pub mod wire;
 

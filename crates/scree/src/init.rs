@@ -7,11 +7,12 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use scree_base::{Authority, NodeId, PublicKey, PublicKeys, SecretKey};
+use scree_node::expiry::{self, VALID_DAYS};
+use scree_node::layout::{DATA, ROOT_SECRET, data_path, key_path, root_key_path, write_public_files};
+use scree_node::membership::{Member, Office, Roster};
+use scree_node::{Config, EndpointConfig, key_file};
 
-use crate::expiry::{self, VALID_DAYS};
-use crate::layout::{DATA, ROOT_SECRET, data_path, key_path, root_key_path, write_public_files};
-use crate::membership::{Member, Office, Roster};
-use crate::{Config, EndpointConfig, Plan, key_file};
+use crate::Plan;
 
 /// Makes every node's key here, which is for trials. See [`enrol`].
 pub fn init(dir: &Path, plan: &Plan) -> Result<()> {
@@ -73,7 +74,7 @@ pub fn init_share(dir: &Path, plan: &Plan, secrets: Secrets, nodes: &BTreeSet<No
 
 /// Only here does a stream begin. Two endpoints that later find both their disks empty stop instead.
 fn found_stream(dir: &Path, seed: [u8; 32]) -> Result<()> {
-    let disk = |node| crate::lock_data(&data_path(dir, node));
+    let disk = |node| scree_endpoint::lock_data(&data_path(dir, node));
     scree_stream::found([disk(NodeId::SENDER)?, disk(NodeId::RECEIVER)?], seed).context("cannot start the stream")
 }
 
@@ -120,7 +121,7 @@ mod tests {
     use scree_base::Topology;
 
     use super::*;
-    use crate::config_path;
+    use scree_node::config_path;
 
     fn chain(relays: u32) -> Topology {
         let relays_in_order = (0..relays).map(NodeId::relay);

@@ -11,7 +11,7 @@ fn main() -> ExitCode {
     match cli::Command::parse().run() {
         Ok(code) => code,
         Err(error) => {
-            scree::process::last_words(&format!("scree: {error:#}"));
+            scree_node::process::last_words(&format!("scree: {error:#}"));
             ExitCode::FAILURE
         }
     }

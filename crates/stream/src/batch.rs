@@ -9,7 +9,7 @@ use scree_log::{Record, Span};
 
 use crate::limits::{BATCH_BYTES_MAX, BATCH_BYTES_TARGET, COMMIT_BYTES_MAX};
 use crate::producers::{Count, Lifetime, checksum_after};
-use crate::seams::Seam;
+use crate::recovery::seams::Seam;
 use crate::{Digest, Mark, ProducerId, ShortDigest};
 
 const MARK_BYTES: usize = 8 + 32;

@@ -7,7 +7,7 @@ use crate::batch::Batch;
 use crate::limits::{PIECE_BYTES, SEAMS_MAX};
 use crate::outbox::Outbox;
 use crate::producers::Counts;
-use crate::seams::Saved;
+use crate::recovery::seams::Saved;
 use crate::wire::{Kind, Partial, Piece, Session};
 use crate::{DATED_PRODUCERS_MAX, Digest, Mark, PRODUCERS_MAX, Receipt, StreamId};
 

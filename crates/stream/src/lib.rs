@@ -5,24 +5,23 @@
 //! answer, batch or receipt out until the job behind it is [`Done`]. `docs/stream.md` has the formats and the argument.
 #![forbid(unsafe_code)]
 
+mod backfill;
 mod batch;
 mod checkpoint;
 mod endpoint;
 mod identity;
 mod inbox;
 mod job;
-mod keeper;
 mod limits;
-mod lineage;
 mod mark;
 mod outbox;
 mod producers;
 mod reader;
 mod receipt;
 mod receiver;
+mod recovery;
 mod report;
 mod retention;
-mod seams;
 mod sender;
 mod settings;
 mod store;

@@ -8,7 +8,7 @@ use aes::{Aes256Dec, Aes256Enc};
 use borsh::{BorshDeserialize, BorshSerialize};
 use ring::digest::{SHA256, digest};
 
-use crate::seams::{Seam, Seams};
+use crate::recovery::seams::{Seam, Seams};
 
 /// A name that is dated further ahead of the sender's clock is kept for good. Forgetting it would bar all names until
 /// that date.

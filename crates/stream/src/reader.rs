@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use scree_log::{Cursor, Record, Span, Spans};
 
+use crate::backfill::Unwritten;
 use crate::batch::{Batch, unpack};
-use crate::keeper::Unwritten;
 use crate::store::invalid;
 use crate::{Mark, Message, Overreach, ShortDigest, Stop, Store};
 

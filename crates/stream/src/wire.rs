@@ -5,9 +5,9 @@ use bytes::Bytes;
 use scree_base::{Lane, Life, Malformed, PerLane, Rope, Signed};
 
 use crate::checkpoint::Seal;
-pub use crate::lineage::{Generation, Lineage};
+pub use crate::recovery::lineage::{Generation, Lineage};
+use crate::recovery::seams::Seam;
 pub use crate::retention::{Floors, Limits};
-use crate::seams::Seam;
 use crate::{Digest, Mark, Receipt, ShortDigest, Stop, StreamId};
 
 /// A sender's bid for the stream. The receiver serves only the highest that it has seen.

@@ -8,10 +8,11 @@ use std::sync::atomic::{AtomicU8, Ordering};
 use std::sync::mpsc;
 use std::time::Duration;
 
-use scree::{Config, Plan};
+use scree::Plan;
 use scree_api::Producer;
 use scree_base::{NodeId, Topology};
 use scree_net::Tcp;
+use scree_node::Config;
 
 const ROUNDS: u64 = 40;
 const COMMANDS_PER_ROUND: u64 = 2000;
@@ -127,11 +128,12 @@ fn start_endpoints(dir: &Path) -> [SocketAddr; 3] {
     plan.stream.readers = vec!["grid".into()];
     scree::init(dir, &plan).unwrap();
     for node in plan.topology.nodes() {
-        let (config, (ready, is_ready)) = (Config::load(&scree::config_path(dir, node)).unwrap(), mpsc::channel());
+        let (config, (ready, is_ready)) = (Config::load(&scree_node::config_path(dir, node)).unwrap(), mpsc::channel());
         let thread = std::thread::spawn(move || {
             let identity = config.identity()?;
-            let (wire, disk) = (Tcp::new(config.listen()?, &identity)?, scree::lock_data(&config.endpoint()?.data)?);
-            scree::run_endpoint(&config, identity, wire, disk, || ready.send(()).unwrap())
+            let (wire, disk) =
+                (Tcp::new(config.listen()?, &identity)?, scree_endpoint::lock_data(&config.endpoint()?.data)?);
+            scree_endpoint::run_endpoint(&config, identity, wire, disk, || ready.send(()).unwrap())
         });
         is_ready.recv().unwrap_or_else(|_| thread.join().unwrap().unwrap());
     }

@@ -12,9 +12,10 @@ use super::presence::Stamp;
 use super::seal::{Status, Ticket};
 use super::{Port, TICK};
 use crate::Connection;
-use crate::guarantee::tuning::{HINT_BYTES, LINE_RATE, MBIT_S, MEMORY_MIN};
-use crate::guarantee::{Backlog, Beacons, Ladder, Layer, Need, Plan, Progress, Rivalry, RoundTrip, Turns};
+use crate::mode::{Layer, Need, Progress, Rivalry, RoundTrip, Turns};
 use crate::outbox::Outbox;
+use crate::scheduled::tuning::{HINT_BYTES, LINE_RATE, MBIT_S, MEMORY_MIN};
+use crate::scheduled::{Backlog, Beacons, Ladder, Plan};
 use crate::wire::{Answer, Course, Delivery, Mac, Mode, PacketId, VerifiedPacket};
 
 #[derive(Debug, Default)]

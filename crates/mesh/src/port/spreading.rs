@@ -6,9 +6,9 @@ use scree_base::{Instant, decode, encode};
 
 use super::Port;
 use super::guarantee::Confirmation;
-use crate::guarantee::Layer;
-use crate::spread::tuning::{CHUNK_DATA_BYTES_MAX, FLOOR_INTERVAL};
-use crate::spread::{News, Source};
+use crate::flood::tuning::{CHUNK_DATA_BYTES_MAX, FLOOR_INTERVAL};
+use crate::flood::{News, Source};
+use crate::mode::Layer;
 use crate::wire::{Chunk, ChunkHeader, Floor, RoundId, Share};
 
 #[derive(Debug, Default)]

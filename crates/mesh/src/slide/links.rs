@@ -11,7 +11,7 @@ use crate::limits::{
     ANSWERS_PER_S_MAX, CHATTER_PER_S_MAX, CONTROL_BYTES_PER_S_MAX, DOUBTFUL_BEACONS_PER_S_MAX, FLOODS_PER_S_MAX,
     KEEP_TIME,
 };
-use crate::router::tuning::LAG_MAX;
+use crate::link_tuning::LAG_MAX;
 use crate::wire::Frame;
 use crate::{Connection, Output, Side, Transmit};
 

@@ -24,9 +24,9 @@ use scree_base::{Charter, Instant, Life, NodeId, PublicKeys, SecretKey, Signed, 
 use transit::Transits;
 
 use crate::account::{Discard, Ledger, Record};
-use crate::guarantee::{Custodian, Forwarder};
+use crate::flood::{News, Spreader};
 use crate::limits::MUTE_TIME;
-use crate::spread::{News, Spreader};
+use crate::scheduled::{Custodian, Forwarder};
 use crate::wire::{Frame, Misbehavior, PacketId, ReportKey, VerifiedPacket};
 use crate::{Connection, Input, Output, Side};
 

@@ -7,11 +7,11 @@ use scree_base::{Instant, Life, Signed};
 use super::{Arrival, Giver, Slide};
 use crate::Connection;
 use crate::account::Custody;
-use crate::guarantee::Custodian;
+use crate::scheduled::Custodian;
 use crate::wire::{Answer, Beacon, Frame, Misbehavior, Packet, PacketId, ReportKey, VerifiedPacket};
 
 impl Slide {
-    /// Takes charge of a packet with a timetable. See [`Forwarder::forward`](crate::guarantee::Forwarder::forward).
+    /// Takes charge of a packet with a timetable. See [`Forwarder::forward`](crate::scheduled::Forwarder::forward).
     pub fn forward(
         &mut self,
         now: Instant,

@@ -9,8 +9,8 @@ use crate::account::Custody;
 use crate::limits::{
     ACK_BYTES_MAX, ACKS_PER_PACKET_MAX, FLOOD_HOPS_MAX, KEPT_REPORT_BYTES_MAX, RECORD_LINKS_MAX, STALLS_PER_PACKET_MAX,
 };
-use crate::router::ms;
-use crate::router::tuning::FLOOD_INTERVAL;
+use crate::link_tuning::FLOOD_INTERVAL;
+use crate::wire::ms;
 use crate::wire::{Hop, Misbehavior, Outcome, PacketId, Report, ReportKey, VerifiedPacket};
 
 /// Only a packet that an endpoint signed has a transit, and each pays for a few reports. So control traffic is bounded

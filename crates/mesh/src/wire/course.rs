@@ -7,7 +7,7 @@ use itertools::Itertools;
 use scree_base::NodeId;
 
 use super::{Micros, Timetable};
-use crate::router::tuning::REPAIR_RTTS;
+use crate::link_tuning::REPAIR_RTTS;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Course {

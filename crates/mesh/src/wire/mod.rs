@@ -59,6 +59,10 @@ impl From<Micros> for Duration {
     }
 }
 
+pub fn ms(span: Micros) -> f64 {
+    f64::from(span.0) / 1e3
+}
+
 /// Under any key that the charter accepts of that endpoint.
 pub(crate) fn verify_endpoint<T: Signable + Clone>(
     charter: &Charter,

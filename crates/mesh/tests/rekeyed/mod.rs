@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use scree_base::{Authority, Charter, Instant, NodeId, SecretKey, Topology, Verified};
-use scree_mesh::guarantee::Layer;
+use scree_mesh::mode::Layer;
 use scree_mesh::wire::{Beacon, Frame, Mode};
 use scree_mesh::{Connection, Event, Input, Machine, Output, Port, Relay, Settings, Side};
 

@@ -12,7 +12,7 @@ use bytes::BytesMut;
 
 use super::checks::{check, mend};
 use crate::Batch;
-use crate::sparing::EXTRA_CHECKS_MAX;
+use crate::quic::sparing::EXTRA_CHECKS_MAX;
 
 pub const HEADER_BYTES: usize = 7;
 /// With all headers it fits the 1,280 bytes that every IPv6 path carries, and nearly every other. It is also the size

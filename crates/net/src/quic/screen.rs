@@ -3,7 +3,7 @@
 //! QUIC has many parts that links never use, and several let a peer buy much work or memory with a few bytes. By the
 //! time that the library reports such a packet the harm is done, so each is read here first, as soon as it is decrypted.
 
-use crate::connection::HANDSHAKE_BYTES_MAX;
+use crate::tcp::connection::HANDSHAKE_BYTES_MAX;
 
 /// QUIC's work grows with the square of their number. An honest packet has a frame for each lost run that it repeats.
 const FRAMES_MAX: usize = 256;

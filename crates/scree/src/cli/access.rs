@@ -3,8 +3,8 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use scree::access::{Right, mint};
-use scree::expiry::VALID_DAYS;
+use scree_endpoint::access::{Right, mint};
+use scree_node::expiry::VALID_DAYS;
 
 #[derive(clap::Subcommand)]
 pub enum Access {

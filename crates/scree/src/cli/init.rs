@@ -5,8 +5,9 @@ use std::net::{IpAddr, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use scree::{Plan, key_file};
+use scree::Plan;
 use scree_base::{NodeId, Topology};
+use scree_node::key_file;
 
 #[derive(clap::Args)]
 pub struct Init {
@@ -45,7 +46,7 @@ impl Init {
         // The endpoints, and one relay as an example.
         for node in plan.topology.nodes().take_while(|&node| node <= NodeId::relay(0)) {
             let command = if node.is_relay() { "relay".to_owned() } else { node.to_string() };
-            outln!("  scree {command} --config {}", scree::config_path(&self.dir, node).display())?;
+            outln!("  scree {command} --config {}", scree_node::config_path(&self.dir, node).display())?;
         }
         if self.keys.is_some() {
             outln!("Put each node's secret into its folder as node.key, on its own machine.")?;

@@ -5,10 +5,10 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use itertools::Itertools;
-use scree::expiry::{self, VALID_DAYS};
-use scree::key_file::read_node_key;
-use scree::membership::{Office, Paths, Roster};
 use scree_base::NodeId;
+use scree_node::expiry::{self, VALID_DAYS};
+use scree_node::key_file::read_node_key;
+use scree_node::membership::{Office, Paths, Roster};
 
 #[derive(clap::Args)]
 pub struct Member {

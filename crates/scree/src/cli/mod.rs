@@ -119,7 +119,7 @@ fn say(words: &str) {
 }
 
 fn run_client(client: impl Future<Output = Result<()>>) -> Result<()> {
-    scree::process::log_to_stderr();
+    scree_node::process::log_to_stderr();
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
     let outcome = runtime.block_on(client);
     // A read of standard input cannot be cancelled, and must not hold up the exit.

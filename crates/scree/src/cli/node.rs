@@ -3,11 +3,11 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use scree::Config;
-use scree::membership::serials;
 use scree_base::NodeId;
 use scree_mesh::Relay;
 use scree_net::{Carrier, Dual, EventLoop, Identity, Network, Tcp, Udp};
+use scree_node::Config;
+use scree_node::membership::serials;
 
 #[derive(clap::Args)]
 pub struct Node {
@@ -41,8 +41,8 @@ impl Node {
         let identity = config.identity()?;
         config.endpoint()?.check_exposure()?;
         // Before any port, so that a second process on the same folder is told just that.
-        let disk = scree::lock_data(&config.endpoint()?.data)?;
-        scree::run_endpoint(&config, identity.clone(), self.network(&config, &identity)?, disk, || {})
+        let disk = scree_endpoint::lock_data(&config.endpoint()?.data)?;
+        scree_endpoint::run_endpoint(&config, identity.clone(), self.network(&config, &identity)?, disk, || {})
     }
 
     pub fn run_relay(self) -> Result<()> {
@@ -65,7 +65,7 @@ impl Node {
     }
 
     fn prepare(&self, fits: impl Fn(NodeId) -> bool) -> Result<Config> {
-        scree::process::prepare()?;
+        scree_node::process::prepare()?;
         let config = Config::load(&self.config)?;
         ensure!(
             fits(config.node),
@@ -84,7 +84,7 @@ fn serve_relay(config: &Config, network: impl Network, identity: Identity) -> Re
     relay.slide_mut().forwarder.held_bytes_max = config.guarantee_bytes;
     let (charter, mesh) = (identity.charter.clone(), EventLoop::new(relay, network, identity));
     let handle = mesh.handle();
-    scree::reload::on_hangup(config, charter, move |config, identity| {
+    scree_node::reload::on_hangup(config, charter, move |config, identity| {
         serials::claim_for_relay(config, &identity.charter)?;
         handle.reload(identity, Relay::reload);
         Ok(())

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Gid, Uid, geteuid};
 use rustix::thread::{set_thread_gid, set_thread_uid};
-use scree::Config;
+use scree_node::Config;
 
 #[derive(clap::Args)]
 pub struct Reinstate {
@@ -27,9 +27,9 @@ impl Reinstate {
         let config = Config::load(&self.config)?;
         let data = &config.endpoint()?.data;
         become_owner_of(data).with_context(|| format!("cannot act as the owner of {}", data.display()))?;
-        let (disk, node) = (scree::lock_data(data)?, config.node);
+        let (disk, node) = (scree_endpoint::lock_data(data)?, config.node);
         if self.overrule {
-            scree_stream::overrule(disk.clone(), scree::lock_used_anchor(&config, &disk)?)?;
+            scree_stream::overrule(disk.clone(), scree_endpoint::lock_used_anchor(&config, &disk)?)?;
         }
         let was_fenced = scree_stream::reinstate(disk)?;
         ensure!(was_fenced || self.overrule, "{} is not the folder of a fenced {node}", data.display());

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use itertools::Itertools;
-use scree::{Health, Summary};
 use scree_api::Tls;
+use scree_endpoint::{Health, Summary};
 use serde::Deserialize;
 use serde_json::json;
 use tokio_rustls::rustls::crypto::ring;

@@ -26,7 +26,7 @@ impl TlsOptions {
 
     pub fn load(&self) -> Result<Option<Tls>> {
         let (Some(ca), Some(certificate), Some(key)) = (&self.ca, &self.cert, &self.key) else { return Ok(None) };
-        Ok(Some(Tls { ca: read(ca)?, certificate: read(certificate)?, key: scree::key_file::read_private(key)? }))
+        Ok(Some(Tls { ca: read(ca)?, certificate: read(certificate)?, key: scree_node::key_file::read_private(key)? }))
     }
 }
 

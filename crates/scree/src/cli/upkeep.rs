@@ -4,11 +4,11 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use scree::Config;
-use scree::expiry::Expiry;
-use scree::key_file::{self, NodeKey};
-use scree::membership::{Paths, charter_file, replace_file, serials};
 use scree_base::{SecretKey, Topology};
+use scree_node::Config;
+use scree_node::expiry::Expiry;
+use scree_node::key_file::{self, NodeKey};
+use scree_node::membership::{Paths, charter_file, replace_file, serials};
 
 use super::init::read_topology;
 
@@ -87,8 +87,8 @@ fn check_node(path: &Path) -> Result<()> {
     let mut expiries = vec![Expiry::of_charter(&identity.charter)];
     if let Some(endpoint) = &config.endpoint {
         endpoint.check_exposure()?;
-        scree::check_data(&config, &identity.charter)?;
-        expiries.extend(endpoint.policy()?.into_iter().flat_map(|policy| policy.expiries));
+        scree_endpoint::check_data(&config, &identity.charter)?;
+        expiries.extend(scree_endpoint::access::Policy::of(endpoint)?.into_iter().flat_map(|policy| policy.expiries));
     } else {
         serials::check_relay(&config, &identity.charter)?;
     }

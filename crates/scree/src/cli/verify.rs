@@ -4,9 +4,9 @@ use std::io::Write;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use scree::membership::charter_file;
 use scree_base::{NodeId, PublicKey};
 use scree_mesh::Evidence;
+use scree_node::membership::charter_file;
 
 #[derive(clap::Args)]
 pub struct Verify {
@@ -53,7 +53,7 @@ impl Verify {
 
     fn read(&self) -> Result<(Vec<u8>, PublicKey)> {
         let bytes = std::fs::read(&self.file).with_context(|| format!("cannot read {}", self.file.display()))?;
-        Ok((bytes, scree::key_file::read_public(&self.root_key)?))
+        Ok((bytes, scree_node::key_file::read_public(&self.root_key)?))
     }
 
     fn is_no(&self, kind: &str) -> String {

@@ -195,7 +195,7 @@ fn connections_leave_descriptors_for_the_log_and_for_a_reload() {
 
 #[test]
 fn a_rush_of_silent_callers_does_not_displace_a_handshake() {
-    scree::process::raise_file_limit().unwrap();
+    scree_node::process::raise_file_limit().unwrap();
     let (mesh, _) = running_mesh();
     let mut honest = greet(&mesh, "sender", "plant");
     honest.sock.peek(&mut [0]).unwrap();

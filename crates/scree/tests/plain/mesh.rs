@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
-use scree::Config;
+use scree_node::Config;
 use tempfile::TempDir;
 
 /// Two routes of two relays each.

@@ -8,8 +8,8 @@ use std::process::{Command, Stdio};
 use std::time::SystemTime;
 
 use rustix::process::{Pid, Resource, Rlimit, Signal, geteuid, kill_process, prlimit};
-use scree::Config;
 use scree_base::NodeId;
+use scree_node::Config;
 
 use crate::mesh::{Mesh, Process, lines, wait_until};
 use crate::status::{checkpoint_position, segments};

@@ -7,7 +7,7 @@ use scree_base::{Instant, Life};
 use super::losers::Losers;
 use crate::StreamId;
 use crate::job::Term;
-use crate::lineage::Generation;
+use crate::recovery::lineage::Generation;
 use crate::wire::{Ballot, Claim, Grant, ReceiverStatus, Session};
 
 pub struct Gate {

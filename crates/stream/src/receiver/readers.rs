@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use crate::Question;
-use crate::keeper::Keeper;
+use crate::backfill::Keeper;
 use crate::retention::Overreach;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

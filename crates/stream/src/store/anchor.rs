@@ -12,7 +12,7 @@ use super::kept::Kept;
 use crate::StreamId;
 use crate::job::Term;
 use crate::limits::OWN_LIVES_MAX;
-use crate::lineage::{Generation, Lineage};
+use crate::recovery::lineage::{Generation, Lineage};
 use crate::wire::Ballot;
 
 pub struct Anchor {

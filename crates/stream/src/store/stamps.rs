@@ -14,8 +14,8 @@ use scree_log::{Disk, Spans, Writer};
 use super::kept::Kept;
 use crate::StreamId;
 use crate::checkpoint::Checkpoint;
+use crate::recovery::seams::Seams;
 use crate::retention::Floors;
-use crate::seams::Seams;
 
 /// All that a writer has written up to here is tied.
 pub type Through = BTreeMap<Writer, u64>;

@@ -156,7 +156,7 @@ fn the_time_that_mending_takes_is_bounded_and_counts_towards_a_sessions_next_tur
     let (mut call, junk) = (Call::new(), Batch { bytes: &[0x55; 8400], stride: 8400 });
     let Outlet { datagrams, protector, .. } = &mut call.victim.quic.outlet;
     for _ in 0..GROUPS {
-        let group = protector.protect_with(junk, false, crate::sparing::EXTRA_CHECKS_MAX);
+        let group = protector.protect_with(junk, false, crate::quic::sparing::EXTRA_CHECKS_MAX);
         datagrams.incoming.extend(group.datagrams().take(7).map(<[u8]>::to_vec));
     }
     let mended = call.victim.quic.take_arrivals().len();

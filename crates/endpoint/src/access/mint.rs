@@ -1,0 +1,65 @@
+//! A small certificate authority, for operators who have none. Its keys are P-256, which browsers and gRPC all take.
+
+use std::fs;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
+use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose, SanType};
+use scree_node::{expiry, key_file};
+
+use super::Right;
+
+const AUTHORITY: &str = "ca";
+const AUTHORITY_DAYS: u32 = 20 * 365;
+
+/// Writes `ca.crt` and `ca.key`.
+pub fn found(dir: &Path) -> Result<()> {
+    let (mut params, key) = (params("Scree access", Vec::new(), AUTHORITY_DAYS)?, KeyPair::generate()?);
+    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+    fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
+    write(dir, AUTHORITY, &key, &params.self_signed(&key)?.pem())
+}
+
+/// Writes `NAME.crt` and `NAME.key`, for an endpoint at `hosts` or a client with `rights`. Returns the serial number.
+pub fn issue(dir: &Path, name: &str, hosts: &[String], rights: &[Right], days: u32) -> Result<String> {
+    ensure!(hosts.is_empty() != rights.is_empty(), "give an endpoint its hosts, or a client its rights");
+    let mut params = params(name, hosts.to_vec(), days)?;
+    for right in rights {
+        let uri = right.to_string().try_into().with_context(|| format!("{right} is not all ASCII"))?;
+        params.subject_alt_names.push(SanType::URI(uri));
+    }
+    params.extended_key_usages = vec![if hosts.is_empty() { ClientAuth } else { ServerAuth }];
+    params.use_authority_key_identifier_extension = true;
+    let serial = rand::random::<[u8; 16]>();
+    params.serial_number = Some(serial.to_vec().into());
+    let key = KeyPair::generate()?;
+    write(dir, name, &key, &params.signed_by(&key, &authority(dir)?)?.pem())?;
+    Ok(hex::encode(serial))
+}
+
+/// Valid from long ago, so that a clock that is behind locks nobody out.
+fn params(name: &str, hosts: Vec<String>, days: u32) -> Result<CertificateParams> {
+    let mut params = CertificateParams::new(hosts)?;
+    params.distinguished_name.push(DnType::CommonName, name);
+    params.not_after = rcgen::date_time_ymd(1970, 1, 1) + expiry::in_days(days);
+    Ok(params)
+}
+
+fn authority(dir: &Path) -> Result<Issuer<'static, KeyPair>> {
+    let [key_path, path] = ["key", "crt"].map(|extension| dir.join(AUTHORITY).with_extension(extension));
+    // The parser's own error is left out, since it can quote the file.
+    let key = String::from_utf8(key_file::read_private(&key_path)?).ok().and_then(|pem| KeyPair::from_pem(&pem).ok());
+    let key = key.with_context(|| format!("{} holds no private key in PEM form", key_path.display()))?;
+    let certificate = fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))?;
+    Ok(Issuer::from_ca_cert_pem(&certificate, key)?)
+}
+
+fn write(dir: &Path, name: &str, key: &KeyPair, certificate: &str) -> Result<()> {
+    let path = dir.join(format!("{name}.crt"));
+    // Its key may well have been taken away. A client's certificate is then renewed, but all of them rest on this one.
+    ensure!(name != AUTHORITY || !path.exists(), "{} is already an authority", path.display());
+    key_file::create_private(&dir.join(format!("{name}.key")), &key.serialize_pem())?;
+    fs::write(&path, certificate).with_context(|| format!("cannot write {}", path.display()))
+}

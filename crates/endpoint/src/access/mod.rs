@@ -1,0 +1,87 @@
+//! Who may use an endpoint's API and admin address: mutual TLS, with the rights written in the client's certificate.
+
+mod door;
+mod lobby;
+pub mod mint;
+mod policy;
+mod quota;
+mod rights;
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
+
+use anyhow::Result;
+pub(crate) use door::{Client, Door, Guests, for_admins};
+use futures_util::task::AtomicWaker;
+pub use policy::Policy;
+pub(crate) use quota::{Holder, Lease, Quota};
+pub use rights::Right;
+pub(crate) use rights::Rights;
+use scree_node::expiry::Expiry;
+use tokio::net::TcpStream;
+use tokio_rustls::LazyConfigAcceptor;
+use tokio_rustls::rustls::server::Acceptor;
+use tokio_rustls::server::TlsStream;
+
+use self::policy::Credential;
+
+/// The policy in force, and the clients that are connected under it.
+pub(crate) struct Access(Mutex<State>);
+
+struct State {
+    policy: Policy,
+    passes: Vec<Weak<Pass>>,
+}
+
+/// Lasts as long as one client's connection.
+pub(crate) struct Pass {
+    credential: Credential,
+    withdrawn: AtomicBool,
+    /// The connection's task, which must find out even if the client is quiet.
+    task: AtomicWaker,
+}
+
+impl Access {
+    pub fn new(policy: Policy) -> Access {
+        Access(Mutex::new(State { policy, passes: Vec::new() }))
+    }
+
+    /// Connections stay, but for those of clients that the new policy would have turned away.
+    pub fn reload(&self, policy: Policy) {
+        let mut state = self.lock();
+        for pass in state.passes.iter().filter_map(Weak::upgrade) {
+            if let Err(why) = policy.check(&pass.credential) {
+                tracing::warn!("cut off the client {}: {why}", pass.credential.name);
+                pass.withdrawn.store(true, Ordering::Relaxed);
+                pass.task.wake();
+            }
+        }
+        state.policy = policy;
+    }
+
+    /// Includes those of connected clients, who would otherwise find out at their next reconnection.
+    pub fn expiries(&self) -> Vec<Expiry> {
+        let state = self.lock();
+        let clients = state.passes.iter().filter_map(Weak::upgrade).map(|pass| pass.credential.expiry.clone());
+        clients.chain(state.policy.expiries.iter().cloned()).collect()
+    }
+
+    async fn admit(&self, stream: TcpStream, has_greeted: &AtomicBool) -> Result<(TlsStream<TcpStream>, Arc<Pass>)> {
+        let greeting = LazyConfigAcceptor::new(Acceptor::default(), stream).await?;
+        has_greeted.store(true, Ordering::Relaxed);
+        let handshake = greeting.into_stream(self.lock().policy.acceptor.config().clone());
+        let stream = handshake.await?;
+        let credential = Credential::new(stream.get_ref().1.peer_certificates().unwrap_or_default())?;
+        // The policy may have changed during the handshake.
+        let mut state = self.lock();
+        state.policy.check(&credential)?;
+        let pass = Arc::new(Pass { credential, withdrawn: AtomicBool::new(false), task: AtomicWaker::new() });
+        state.passes.retain(|pass| pass.strong_count() > 0);
+        state.passes.push(Arc::downgrade(&pass));
+        Ok((stream, pass))
+    }
+
+    fn lock(&self) -> MutexGuard<'_, State> {
+        self.0.lock().expect("nothing panics under this lock")
+    }
+}

@@ -1,0 +1,116 @@
+//! An endpoint's TLS files, and what it reads from a client's certificate.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use scree_node::expiry::Expiry;
+use scree_node::key_file;
+use scree_node::{EndpointConfig, TlsConfig};
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::rustls::crypto::ring;
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
+use tokio_rustls::rustls::server::danger::ClientCertVerifier;
+use tokio_rustls::rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
+use tokio_rustls::rustls::version::TLS13;
+use tokio_rustls::rustls::{RootCertStore, ServerConfig};
+use x509_parser::prelude::{GeneralName, X509Certificate};
+
+pub struct Policy {
+    /// Of the endpoint's own certificate and of the clients' authorities.
+    pub expiries: Vec<Expiry>,
+    pub(super) acceptor: TlsAcceptor,
+    verifier: Arc<dyn ClientCertVerifier>,
+    revoked: Vec<String>,
+}
+
+/// What a client has shown.
+pub(super) struct Credential {
+    pub name: String,
+    pub uris: Vec<String>,
+    pub expiry: Expiry,
+    pub serial: String,
+    chain: Vec<CertificateDer<'static>>,
+    shown_at: UnixTime,
+}
+
+impl Policy {
+    /// None where the endpoint has no TLS.
+    pub fn of(config: &EndpointConfig) -> Result<Option<Policy>> {
+        config.tls.as_ref().map(Policy::load).transpose()
+    }
+
+    pub fn load(config: &TlsConfig) -> Result<Policy> {
+        let (chain, authorities) = (read_certificates(&config.certificate)?, read_certificates(&config.client_ca)?);
+        let expiries = chain.iter().chain(&authorities).map(|der| Ok(expiry(&parse(der)?))).collect::<Result<_>>()?;
+
+        #[allow(deprecated, reason = "a post-quantum exchange would need a second library of ciphers")]
+        let (provider, mut roots) = (Arc::new(ring::default_provider()), RootCertStore::empty());
+        authorities.into_iter().try_for_each(|authority| roots.add(authority))?;
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots.into(), provider.clone()).build()?;
+        let mut server = ServerConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&TLS13])?
+            .with_client_cert_verifier(verifier.clone())
+            .with_single_cert(chain, read_key(&config.key)?)
+            .with_context(|| format!("{} is not the key of {}", config.key.display(), config.certificate.display()))?;
+        server.session_storage = Arc::new(NoServerSessionStorage {});
+        // gRPC offers only the second. The admin address speaks only the first.
+        server.alpn_protocols = vec![b"http/1.1".into(), b"h2".into()];
+
+        let revoked = config.revoked.iter().map(|serial| plain_serial(serial)).collect::<Result<_>>()?;
+        Ok(Policy { expiries, acceptor: Arc::new(server).into(), verifier, revoked })
+    }
+
+    /// Judges by the time that the credential was shown, so that no clock ever ends a connection.
+    pub(super) fn check(&self, Credential { serial, chain, shown_at, .. }: &Credential) -> Result<()> {
+        ensure!(!self.revoked.contains(serial), "its certificate {serial} is revoked");
+        self.verifier.verify_client_cert(&chain[0], &chain[1..], *shown_at)?;
+        Ok(())
+    }
+}
+
+impl Credential {
+    pub fn new(chain: &[CertificateDer<'static>]) -> Result<Credential> {
+        let certificate = parse(chain.first().context("it has no certificate")?)?;
+        let names = certificate.subject_alternative_name()?.map_or(&[][..], |names| &names.value.general_names);
+        let uri = |name: &GeneralName| if let GeneralName::URI(uri) = *name { Some(uri.to_owned()) } else { None };
+        Ok(Credential {
+            name: certificate.subject().to_string(),
+            uris: names.iter().filter_map(uri).collect(),
+            expiry: expiry(&certificate),
+            serial: plain_serial(&certificate.raw_serial_as_string())?,
+            chain: chain.to_vec(),
+            shown_at: UnixTime::now(),
+        })
+    }
+}
+
+fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
+    let certificates = CertificateDer::pem_file_iter(path).and_then(Iterator::collect::<Result<Vec<_>, _>>);
+    let certificates = certificates.with_context(|| format!("cannot read the certificate {}", path.display()))?;
+    ensure!(!certificates.is_empty(), "{} holds no certificate in PEM form", path.display());
+    Ok(certificates)
+}
+
+/// The parser's own error is left out, since it can quote the file.
+fn read_key(path: &Path) -> Result<PrivateKeyDer<'static>> {
+    let pem = key_file::read_private(path)?;
+    PrivateKeyDer::from_pem_slice(&pem).map_err(|_| anyhow!("{} holds no private key in PEM form", path.display()))
+}
+
+fn parse<'a>(der: &'a CertificateDer) -> Result<X509Certificate<'a>> {
+    Ok(x509_parser::parse_x509_certificate(der).context("a certificate is malformed")?.1)
+}
+
+fn expiry(certificate: &X509Certificate) -> Expiry {
+    let unix_s = certificate.validity().not_after.timestamp().try_into().unwrap_or(0);
+    Expiry { unix_s, what: format!("the TLS certificate {}", certificate.subject()) }
+}
+
+/// Tools differ in case, colons and leading zeros.
+fn plain_serial(serial: &str) -> Result<String> {
+    let digits = serial.replace(':', "").to_ascii_lowercase();
+    ensure!(digits.bytes().all(|digit| digit.is_ascii_hexdigit()), "{serial:?} is not a serial number in hexadecimal");
+    Ok(digits.trim_start_matches('0').to_owned())
+}

@@ -1,0 +1,124 @@
+//! The relays: all at a glance, where they lie, and one in full.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::{Path, State};
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use scree_base::{NodeId, Topology};
+use scree_mesh::{Exclusion, RelaySurvey, Standing};
+use serde::Serialize;
+
+use super::{Admin, Entry, Failure};
+use crate::driver::Role;
+
+/// Each takes a read from disk and some signature checks. `/exclusions` has them all.
+const OFFENCES_SHOWN_MAX: usize = 5;
+
+/// By node: how many more links it is from the sender than from the receiver. `None` if it is cut off from either.
+pub struct Places(Vec<Option<i32>>);
+
+#[derive(Serialize)]
+pub struct Layout {
+    relays: usize,
+    /// Of the relays in `/relays`, which are not all in a huge mesh.
+    places: BTreeMap<NodeId, Option<i32>>,
+}
+
+#[derive(Serialize)]
+pub struct Dossier {
+    /// Absent for a relay outside the part of a huge mesh that is in use.
+    #[serde(flatten)]
+    survey: Option<RelaySurvey>,
+    reason: &'static str,
+    exclusions: usize,
+    /// The newest first.
+    offences: Vec<Offence>,
+}
+
+#[derive(Serialize)]
+struct Offence {
+    #[serde(flatten)]
+    entry: Entry,
+    words: String,
+}
+
+impl<R: Role> Admin<R> {
+    pub(super) async fn relays(State(admin): State<Arc<Self>>) -> Result<Response, Failure> {
+        Ok(Json(&*admin.survey()?).into_response())
+    }
+
+    pub(super) async fn layout(State(admin): State<Arc<Self>>) -> Result<Json<Layout>, Failure> {
+        let (charter, mut known) = (admin.papers.charter(), admin.places.lock().await);
+        known.take_if(|(serial, _)| *serial != charter.edition.serial);
+        let find = || Places::find(charter.topology.as_ref().expect("an endpoint's charter has the topology"));
+        let (_, Places(places)) =
+            known.get_or_insert_with(|| (charter.edition.serial, tokio::task::block_in_place(find)));
+        let place = |&RelaySurvey { relay, .. }: &RelaySurvey| (relay, places.get(relay.index()).copied().flatten());
+        Ok(Json(Layout { relays: places.len() - 2, places: admin.survey()?.relays.iter().map(place).collect() }))
+    }
+
+    pub(super) async fn relay(
+        State(admin): State<Arc<Self>>,
+        Path(name): Path<NodeId>,
+    ) -> Result<Json<Dossier>, Failure> {
+        let survey = admin.survey()?.relays.iter().find(|survey| survey.relay == name).cloned();
+        let key = admin.papers.charter().keys(name).map(|keys| keys.signing);
+        let exclusions: Vec<_> = admin.exclusions.recent().into_iter().filter(|entry| Some(entry.key) == key).collect();
+        if survey.is_none() && exclusions.is_empty() {
+            return Err((StatusCode::NOT_FOUND, format!("nothing is known of {name}\n")));
+        }
+        let mut offences = Vec::new();
+        for exclusion in exclusions.iter().rev().take(OFFENCES_SHOWN_MAX) {
+            offences.push(admin.offence(exclusion).await?);
+        }
+        let reason = survey.as_ref().map_or("It lies outside the part of the mesh that routes are planned in.", reason);
+        Ok(Json(Dossier { reason, survey, exclusions: exclusions.len(), offences }))
+    }
+
+    /// The words come from the evidence itself, checked once more.
+    async fn offence(&self, exclusion: &Exclusion) -> Result<Offence, Failure> {
+        let words = match self.read_evidence(&exclusion.id()).await?.verify(self.papers.charter().signer()) {
+            Ok(verdict) => format!("Its key signed {}", verdict.offence),
+            Err(error) => format!("The evidence does not hold: {error}."),
+        };
+        Ok(Offence { entry: exclusion.into(), words })
+    }
+}
+
+impl Places {
+    fn find(topology: &Topology) -> Places {
+        let neighbours = topology.neighbours();
+        let [from_sender, from_receiver] = [NodeId::SENDER, NodeId::RECEIVER].map(|end| hops_from(end, &neighbours));
+        Places(from_sender.into_iter().zip(from_receiver).map(|(one, other)| Some(one? - other?)).collect())
+    }
+}
+
+fn hops_from(end: NodeId, neighbours: &[Vec<NodeId>]) -> Vec<Option<i32>> {
+    let (mut hops, mut queue) = (vec![None; neighbours.len()], VecDeque::from([(end, 0)]));
+    while let Some((node, distance)) = queue.pop_front() {
+        for &peer in &neighbours[node.index()] {
+            if peer.is_relay() && hops[peer.index()].is_none() {
+                hops[peer.index()] = Some(distance + 1);
+                queue.push_back((peer, distance + 1));
+            }
+        }
+    }
+    hops
+}
+
+fn reason(survey: &RelaySurvey) -> &'static str {
+    match survey.standing {
+        Standing::Trusted => "It delivered what it was last given, and no recent loss points to it.",
+        Standing::Untried if survey.counts.delivered == 0 => "It has not delivered a packet since the sender started.",
+        Standing::Untried => "It has delivered packets, but too long ago or too few to be trusted.",
+        Standing::Avoided if survey.counts.lost > 0 => {
+            "It was handed packets of which no more was heard. That proves nothing, and fades by itself."
+        }
+        Standing::Avoided => "Packets were lost or held up next to it. That proves nothing, and fades by itself.",
+        Standing::Excluded => "Its key signed what no honest relay would. It is tried only if the stream needs it.",
+        Standing::OnParole => "It is excluded, but the stream needs it and it delivers.",
+    }
+}

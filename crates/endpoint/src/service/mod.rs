@@ -1,0 +1,49 @@
+//! Runs the API or the admin address behind its door.
+
+mod budget;
+mod call;
+mod connection;
+mod pace;
+mod requests;
+mod toll;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use anyhow::Result;
+use scree_node::config::bind;
+use tokio::net::TcpListener;
+use tokio::runtime::{Builder, Runtime};
+use tonic::service::Routes;
+
+pub use self::budget::Allowance;
+use self::budget::Budget;
+use self::pace::Paces;
+pub use self::requests::Bypass;
+use crate::access::{Access, Door, Guests};
+
+/// Serves on threads of its own.
+pub fn start<F: Future<Output: Send> + Send + 'static>(
+    address: SocketAddr,
+    (callers, threads): (&str, usize),
+    (access, guests): (Option<Arc<Access>>, Guests),
+    serve: impl FnOnce(Door) -> F,
+) -> Result<Runtime> {
+    let runtime = Builder::new_multi_thread().worker_threads(threads).thread_name(callers).enable_all().build()?;
+    let _context = runtime.enter();
+    let listener = bind(address, callers)?;
+    listener.set_nonblocking(true)?;
+    runtime.spawn(serve(Door::open(TcpListener::from_std(listener)?, access, guests)?));
+    Ok(runtime)
+}
+
+pub async fn grpc(mut clients: Door, api: Routes) {
+    let (api, budget, mut paces) = (api.prepare(), Arc::<Budget>::default(), Paces::default());
+    loop {
+        let client = clients.next().await;
+        let allowance =
+            Allowance { budget: budget.clone(), holder: client.holder.clone(), parked_bytes: Default::default() };
+        let pace = paces.of(&client.holder);
+        tokio::spawn(connection::serve(client, api.clone(), allowance, pace));
+    }
+}

@@ -1,0 +1,350 @@
+//! Says in words what is wrong. `docs/watching.md` lists the reasons.
+
+use itertools::Itertools;
+use scree_mesh::Survey;
+use scree_mesh::mode::Layer;
+use scree_node::expiry::Expiry;
+use scree_node::process::printable;
+use scree_stream::{Overreach, PRODUCERS_MAX, Reason, Report, State};
+use serde::{Deserialize, Serialize};
+
+use super::gauge::Window;
+
+/// Longer than the mesh takes to find its way round a failure.
+const SILENCE_S: f32 = 1.5;
+/// Exceeds the silence by more than a survey's age, so that a stall is never put down to slowness for want of news.
+const STALL_S: f64 = 3.0;
+/// Work in the background yields to the stream, so on a slow disk it takes far longer than a commit.
+const CHORE_S_MAX: f64 = 30.0;
+/// One read for a client may search a whole segment.
+const READ_S_MAX: f64 = 10.0;
+/// Since the last probe of the disk ended. That is the gap between two, and more than a commit may take.
+const PROBE_S_MAX: f64 = 7.0;
+/// A mesh that will take longer over what it has been handed is choked, however evenly it delivers.
+const DELIVERY_S_MAX: f64 = 60.0;
+/// Of the spans that were lost. The rest are in the report.
+const SPANS_SHOWN_MAX: usize = 3;
+/// At one new name a second, this leaves five weeks.
+const PRODUCERS_WARNING: usize = PRODUCERS_MAX / 4;
+
+/// The values are the exit codes that monitoring systems expect of a check.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Health {
+    Ok = 0,
+    /// The stream moves, but somebody should look.
+    Warning = 1,
+    /// Messages cannot be saved, or are being refused.
+    Critical = 2,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Finding {
+    /// For programs. It stays the same while the words change.
+    pub reason: String,
+    pub health: Health,
+    pub words: String,
+}
+
+pub struct Facts<'a> {
+    pub report: &'a Report,
+    pub first_expiry: &'a Expiry,
+    /// The sender's.
+    pub window: Option<&'a Window>,
+    /// Absent while the mesh loop does not run.
+    pub survey: Option<&'a Survey>,
+    pub ages: Ages,
+    pub probe_failure: Option<&'a str>,
+    pub has_anchor_moved: bool,
+    /// The thread that the next sample waits for.
+    pub awaited: &'a str,
+    /// Without it the guarantee layer is no fallback.
+    pub has_fast_router: bool,
+}
+
+/// Each grows by the clock alone, so a thread that hangs cannot leave good news standing.
+#[derive(Clone, Copy, Default)]
+pub struct Ages {
+    pub sample_s: f64,
+    /// Of the write that is under way, if any.
+    pub commit_s: f64,
+    pub chore_s: f64,
+    /// Of the oldest read that is under way for a client.
+    pub read_s: f64,
+    pub probe_s: f64,
+    /// How long [`is_all_delivered`] has held.
+    pub delivered_s: f64,
+}
+
+pub fn is_all_delivered(survey: &Survey) -> bool {
+    survey.undelivered_bytes == 0 && survey.silence_s <= SILENCE_S
+}
+
+impl Facts<'_> {
+    /// The gravest first, and among those a cause before its effect.
+    pub fn findings(&self) -> Vec<Finding> {
+        if self.report.state == State::Stopped {
+            let words = format!("The stream has stopped, and needs an operator: {}.", self.detail());
+            return [Some(critical("stopped", words)), self.loss(), self.refused_reader()]
+                .into_iter()
+                .flatten()
+                .collect();
+        }
+        let hold_up = self.stuck().or_else(|| self.silence()).or_else(|| self.catching_up()).or_else(|| self.stall());
+        let all = [
+            self.storage(),
+            self.hung_disk(),
+            hold_up,
+            self.refusal(),
+            self.loss(),
+            self.refused_reader(),
+            self.one_copy(),
+            self.moved_anchor(),
+            self.fallback(),
+            self.expiry(),
+            self.names(),
+        ];
+        all.into_iter().flatten().sorted_by_key(|finding| std::cmp::Reverse(finding.health)).collect()
+    }
+
+    fn storage(&self) -> Option<Finding> {
+        let failure = self.report.detail.as_deref().filter(|_| self.report.state == State::StorageFailed);
+        if let Some(detail) = failure.or(self.probe_failure) {
+            let advice = "Make room or mend it, and the stream resumes by itself.";
+            return Some(critical(
+                "storage_failed",
+                format!("This endpoint's disk takes no writes: {detail}. {advice}"),
+            ));
+        }
+        Some(warning("upkeep_failed", format!("The stream goes on, but the log's {}.", self.report.detail.as_ref()?)))
+    }
+
+    fn moved_anchor(&self) -> Option<Finding> {
+        let words = "The anchor's folder has left the disk that it was on, and may not outlast the data. \
+                     Mount that disk again, and restart this endpoint.";
+        self.has_anchor_moved.then(|| warning("anchor_moved", words.to_owned()))
+    }
+
+    fn hung_disk(&self) -> Option<Finding> {
+        let Ages { commit_s, chore_s, read_s, probe_s, .. } = self.ages;
+        let end = if self.is_sender() { "sender" } else { "receiver" };
+        if commit_s > STALL_S {
+            let cause = format!("the {end}'s disk has yet to finish a write");
+            return Some(critical("disk_hangs", format!("Nothing new can be saved: after {commit_s:.0} s, {cause}.")));
+        }
+        if probe_s > PROBE_S_MAX {
+            return Some(critical(
+                "disk_hangs",
+                format!("The {end}'s disk has not answered a probe for {probe_s:.0} s."),
+            ));
+        }
+        if read_s > READ_S_MAX {
+            let cause = format!("the {end}'s disk has yet to finish a read");
+            return Some(critical("disk_hangs", format!("A client is held up: after {read_s:.0} s, {cause}.")));
+        }
+        let words = format!("One step of the log's upkeep has taken {chore_s:.0} s. Check the {end}'s disk.");
+        (chore_s > CHORE_S_MAX).then(|| warning("upkeep_hangs", words))
+    }
+
+    /// The survey is then too old to go by.
+    fn stuck(&self) -> Option<Finding> {
+        let sample_s = Some(self.ages.sample_s).filter(|&sample_s| sample_s > STALL_S)?;
+        let silence = format!("This endpoint's thread for the {} has not answered for {sample_s:.0} s", self.awaited);
+        Some(critical("stuck", format!("{silence}. Check the machine's load, and restart the endpoint if this lasts.")))
+    }
+
+    fn silence(&self) -> Option<Finding> {
+        let Survey { silence_s, misheard, neighbours_up, .. } =
+            *self.survey.filter(|survey| survey.silence_s > SILENCE_S)?;
+        let far_end = if self.is_sender() { "receiver" } else { "sender" };
+        let silence = format!("The {far_end} has not been heard for {silence_s:.0} s");
+        if misheard {
+            let cause = "It runs another version, or its charter lacks this endpoint's key.";
+            let words = format!("The {far_end}'s packets arrive, and do not open. {cause}");
+            return Some(critical("not_understood", words));
+        }
+        // The receiver does not test its own links.
+        Some(if neighbours_up == 0 && self.is_sender() {
+            let advice = "Check this site's network.";
+            critical("no_neighbours", format!("{silence}, and no neighbouring relay answers. {advice}"))
+        } else {
+            let cause = "Either it is down, or no path of honest relays and live links is left.";
+            critical("no_path", format!("{silence}. {cause}"))
+        })
+    }
+
+    fn catching_up(&self) -> Option<Finding> {
+        let meanwhile = if self.is_sender() { "refuses messages" } else { "may hold its readers" };
+        (self.report.state == State::CatchingUp).then(|| {
+            let words = format!("This endpoint {meanwhile} until it has caught up with the other.");
+            critical("catching_up", format!("{words} If this lasts, see the other's status."))
+        })
+    }
+
+    /// Goes by how far the oldest message has got: to this disk, across the mesh, to the far disk.
+    fn stall(&self) -> Option<Finding> {
+        let is_working = self.report.state == State::Running && self.ages.commit_s <= STALL_S;
+        let window = self.window.filter(|window| window.oldest_s > STALL_S && is_working)?;
+        let stall = format!("Nothing has been saved for {:.0} s", window.stalled_s);
+        let trickle = "the receiver answers, but hardly any data gets through the mesh";
+        Some(if window.stalled_s <= STALL_S {
+            match self.delivery_s().filter(|&delivery_s| delivery_s > DELIVERY_S_MAX) {
+                Some(delivery_s) => critical("trickle", format!("What waits will take {delivery_s:.0} s: {trickle}.")),
+                None => {
+                    let lag = format!("The stream is {:.0} s behind", window.oldest_s);
+                    warning("behind", format!("{lag}: the mesh or a disk takes less than the producers offer."))
+                }
+            }
+        } else if self.report.synced_through == self.report.saved_through {
+            critical("disk_hangs", format!("{stall}: the sender's disk has yet to finish a write."))
+        } else if self.survey?.undelivered_bytes > 0 {
+            critical("trickle", format!("{stall}: {trickle}."))
+        } else if self.ages.delivered_s >= STALL_S {
+            let cause = "the receiver has the messages, but signs no receipt. Its disk may be full; see its status";
+            critical("receiver_not_saving", format!("{stall}: {cause}."))
+        } else {
+            critical("awaiting_receipt", format!("{stall}, and the messages have only just reached the receiver."))
+        })
+    }
+
+    fn delivery_s(&self) -> Option<f64> {
+        Some(self.survey?.undelivered_bytes as f64 / self.window?.saved_bytes_per_s?)
+    }
+
+    fn refusal(&self) -> Option<Finding> {
+        let window = self.window?;
+        if window.refusal(Reason::WindowFull).is_some() || window.share() >= 1.0 {
+            let fill = format!("{} wait to be saved", window.messages);
+            return Some(critical("window_full", format!("Messages are refused because the window is full: {fill}.")));
+        }
+        if let Some(detail) = window.refusal(Reason::TooLarge) {
+            return Some(warning("too_large", format!("A producer was refused for sending too much: {detail}.")));
+        }
+        if let Some(detail) = window.refusal(Reason::Conflict) {
+            return Some(warning("conflict", format!("A producer was refused: {detail}.")));
+        }
+        let detail = window.refusal(Reason::OutOfSequence)?;
+        Some(warning("out_of_sequence", format!("A producer was refused for skipping a number: {detail}.")))
+    }
+
+    fn loss(&self) -> Option<Finding> {
+        let spans = self.report.lost.iter().map(|span| format!("{} to {}", span.first, span.last));
+        let spans = Some(spans.take(SPANS_SHOWN_MAX).join(", ")).filter(|spans| !spans.is_empty())?;
+        let count = self.report.lost_messages;
+        Some(warning(
+            "data_lost",
+            format!("{count} saved messages are lost, and on neither disk, among them positions {spans}."),
+        ))
+    }
+
+    fn refused_reader(&self) -> Option<Finding> {
+        let describe = |(name, overreach): (&String, &Overreach)| format!("Reader {name:?} {overreach}.");
+        let claims = Some(self.report.refusals.iter().map(describe).join(" ")).filter(|claims| !claims.is_empty())?;
+        let advice = "Either it has a bug, or both disks were rolled back. It is refused until `scree reset-reader`.";
+        Some(warning("reader_refused", format!("{claims} {advice}")))
+    }
+
+    /// A mesh that is cut has its own finding.
+    fn fallback(&self) -> Option<Finding> {
+        let words = "The fast router has not kept up, so the guarantee layer carries the stream. Waits are longer.";
+        let is_carrying = |survey: &Survey| survey.layer != Layer::Fast && survey.silence_s <= SILENCE_S;
+        (self.has_fast_router && self.survey.is_some_and(is_carrying)).then(|| warning("fallback", words.to_owned()))
+    }
+
+    fn one_copy(&self) -> Option<Finding> {
+        let words = "Some saved messages may be on one disk alone. Replace neither disk until the refill has ended.";
+        let Report { only_one_copy, state, missing, lost, .. } = self.report;
+        // A catch-up implies one copy, and is only worth a second finding if there is a known hole.
+        let is_refilling = *only_one_copy && (*state != State::CatchingUp || !missing.without(lost).is_empty());
+        is_refilling.then(|| warning("one_copy", words.to_owned()))
+    }
+
+    fn expiry(&self) -> Option<Finding> {
+        self.first_expiry.is_near().then(|| warning("expiring", format!("Renewal is due: {}.", self.first_expiry)))
+    }
+
+    fn names(&self) -> Option<Finding> {
+        let names = Some(self.report.permanent_producers).filter(|&names| names >= PRODUCERS_WARNING)?;
+        let fill =
+            format!("The stream keeps {names} producers' names for good, and refuses new ones at {PRODUCERS_MAX}.");
+        Some(warning("many_names", format!("{fill} Have programs reuse or date their names, and check the clocks.")))
+    }
+
+    fn is_sender(&self) -> bool {
+        self.window.is_some()
+    }
+
+    fn detail(&self) -> &str {
+        self.report.detail.as_deref().unwrap_or_default()
+    }
+}
+
+/// The words may quote a client, and end up on a terminal.
+fn warning(reason: &str, words: String) -> Finding {
+    Finding { reason: reason.to_owned(), health: Health::Warning, words: printable(&words) }
+}
+
+fn critical(reason: &str, words: String) -> Finding {
+    Finding { health: Health::Critical, ..warning(reason, words) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn running() -> Report {
+        Report { state: State::Running, ..Report::default() }
+    }
+
+    fn reasons(report: Report, window: Option<&Window>, survey: Option<&Survey>, ages: Ages) -> String {
+        let (report, first_expiry) = (&report, &Expiry { unix_s: u32::MAX.into(), what: String::new() });
+        let facts = Facts {
+            report,
+            first_expiry,
+            window,
+            survey,
+            ages,
+            probe_failure: None,
+            has_anchor_moved: false,
+            awaited: "mesh",
+            has_fast_router: true,
+        };
+        facts.findings().into_iter().map(|finding| finding.reason).join(" ")
+    }
+
+    #[test]
+    fn names_that_are_kept_for_good_raise_a_warning_weeks_before_the_limit() {
+        let reasons =
+            |permanent_producers| reasons(Report { permanent_producers, ..running() }, None, None, Ages::default());
+        assert_eq!([reasons(1_000_000), reasons(PRODUCERS_MAX - 35 * 24 * 3600)], ["", "many_names"]);
+    }
+
+    #[test]
+    fn one_copy_is_still_named_when_its_disk_fills() {
+        let report = Report {
+            state: State::StorageFailed,
+            detail: Some("full".into()),
+            only_one_copy: true,
+            ..Report::default()
+        };
+        assert_eq!(reasons(report, None, None, Ages::default()), "storage_failed one_copy");
+    }
+
+    #[test]
+    fn upkeep_that_does_not_end_is_a_warning() {
+        let reasons = |chore_s| reasons(running(), None, None, Ages { chore_s, ..Ages::default() });
+        assert_eq!([reasons(5.0), reasons(60.0)], ["", "upkeep_hangs"]);
+    }
+
+    #[test]
+    fn the_receivers_disk_is_not_blamed_while_a_receipt_may_be_under_way() {
+        let mut window = Window::default();
+        (window.oldest_s, window.stalled_s, window.messages_max, window.bytes_max) = (20.0, 20.0, 10, 10);
+        let survey = crate::driver::tests::fresh_survey();
+        let reasons = |delivered_s| {
+            let report = Report { synced_through: 1, ..running() };
+            reasons(report, Some(&window), Some(&survey), Ages { delivered_s, ..Ages::default() })
+        };
+        assert_eq!([reasons(1.0), reasons(4.0)], ["awaiting_receipt", "receiver_not_saving"]);
+    }
+}

@@ -1,0 +1,313 @@
+//! Keeps an eye on an endpoint.
+//!
+//! One task surveys the mesh once a second, and every viewer is served from that. So the mesh loop does the same work
+//! for no viewer as for a hundred.
+
+mod findings;
+mod gauge;
+mod health;
+mod metrics;
+mod probe;
+mod summary;
+mod workers;
+
+use std::collections::VecDeque;
+use std::pin::pin;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use scree_api::v1::{DESCRIPTORS, receiver_server, sender_server};
+use scree_base::NodeId;
+use scree_mesh::{Port, Survey};
+use scree_net::Handle;
+use scree_node::Config;
+use scree_node::expiry::unix_s;
+use scree_stream::{Endpoint, Report, State};
+use serde::Serialize;
+use tokio::runtime;
+use tokio::sync::oneshot;
+use tokio::time::{MissedTickBehavior, timeout};
+use tonic::service::Routes;
+use tonic_health::pb::health_server::HealthServer;
+
+use self::findings::{Ages, Facts};
+pub use self::findings::{Finding, Health};
+pub use self::gauge::Gauge;
+use self::gauge::{Waits, Window};
+use self::probe::Probe;
+use self::summary::Routing;
+pub use self::summary::{Second, Summary};
+use self::workers::Workers;
+use super::data::anchor_in_use;
+use super::driver::{Driver, Role};
+use super::exclusions::Exclusions;
+use super::papers::Papers;
+
+/// One point of the history.
+const SAMPLE_GAP: Duration = Duration::from_secs(1);
+/// Five minutes. The longer past is for Prometheus to keep.
+const HISTORY_SECONDS_MAX: usize = 300;
+/// A sample needs an answer from each thread that moves messages, so without one for this long the process is stuck.
+const SAMPLE_AGE_MAX: Duration = Duration::from_secs(10);
+
+pub struct Watch<R> {
+    node: NodeId,
+    papers: Papers,
+    driver: Arc<Driver<R>>,
+    exclusions: Exclusions,
+    probe: Probe,
+    has_fast_router: bool,
+    samples: Mutex<Samples>,
+}
+
+struct Samples {
+    taken_at: Instant,
+    /// The thread that was last asked for a sign of life.
+    awaited: &'static str,
+    /// Since when every survey has found the far end in touch, and in possession of all that was sent.
+    delivered_since: Option<Instant>,
+    report: Report,
+    survey: Option<Arc<Survey>>,
+    routing: Option<Routing>,
+    history: VecDeque<Second>,
+    /// Since the start.
+    waits: Waits,
+}
+
+#[derive(Serialize)]
+pub struct Status {
+    #[serde(flatten)]
+    pub summary: Summary,
+    #[serde(flatten)]
+    pub report: Report,
+}
+
+impl<R: Role> Watch<R> {
+    pub fn new(
+        papers: Papers,
+        driver: Arc<Driver<R>>,
+        exclusions: Exclusions,
+        config: &Config,
+    ) -> Result<Arc<Watch<R>>> {
+        let (endpoint, anchor) = (config.endpoint()?, anchor_in_use(config)?);
+        let samples = Mutex::new(Samples {
+            taken_at: Instant::now(),
+            awaited: "watch",
+            delivered_since: None,
+            report: Report::default(),
+            survey: None,
+            routing: None,
+            history: VecDeque::new(),
+            waits: Waits::default(),
+        });
+        let noted = papers.clone();
+        Ok(Arc::new(Watch {
+            node: papers.charter().node,
+            papers,
+            driver,
+            exclusions,
+            probe: Probe::start(endpoint.data.clone(), anchor, move || noted.note_again())?,
+            has_fast_router: endpoint.mesh.fast_router,
+            samples,
+        }))
+    }
+
+    /// Adds health, and reflection in both the versions that clients ask for.
+    pub fn add_grpc_services(self: &Arc<Self>, api: Routes) -> Result<Routes> {
+        let reflection = || {
+            tonic_reflection::server::Builder::configure()
+                .register_encoded_file_descriptor_set(DESCRIPTORS)
+                .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
+                .with_service_name(self.grpc_service())
+                .with_service_name(tonic_health::pb::health_server::SERVICE_NAME)
+        };
+        let health = HealthServer::new(health::Service(self.clone()));
+        Ok(api.add_service(health).add_service(reflection().build_v1()?).add_service(reflection().build_v1alpha()?))
+    }
+
+    pub async fn run(self: Arc<Self>, port: Handle<Port>, clients: runtime::Handle) {
+        let mut ticks = tokio::time::interval(SAMPLE_GAP);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let (mut findings, mut workers) = (Vec::new(), Workers::new(clients.metrics()));
+        let mut has_told_loss = false;
+        let mut announce = || {
+            let Status { summary, report } = self.status();
+            let before = std::mem::replace(&mut findings, summary.findings);
+            log_changes(&before, &findings);
+            has_told_loss = has_told_loss || log_unsaved_loss(&report);
+        };
+        loop {
+            ticks.tick().await;
+            let mut round = pin!(self.go_round(&port, &clients, &mut workers));
+            while timeout(SAMPLE_GAP, &mut round).await.is_err() {
+                announce();
+            }
+            announce();
+        }
+    }
+
+    /// The stream's part is read afresh, which takes its lock for about as long as one submission does.
+    pub fn status(&self) -> Status {
+        let (report, window) = self.read_stream();
+        let [commit_s, chore_s, read_s] = self.driver.job_ages().map(|age| age.as_secs_f64());
+        let probe = self.probe.read();
+        let [sample_s, probe_s] = [self.samples().taken_at, probe.taken_at].map(|at| at.elapsed().as_secs_f64());
+        let (first_expiry, samples) = (self.papers.first_expiry(), self.samples());
+        let delivered_s = samples.delivered_since.map_or(0.0, |since| (samples.taken_at - since).as_secs_f64());
+        let findings = Facts {
+            report: &report,
+            first_expiry: &first_expiry,
+            window: window.as_ref(),
+            survey: samples.survey.as_deref(),
+            ages: Ages { sample_s, commit_s, chore_s, read_s, probe_s, delivered_s },
+            probe_failure: probe.failure.as_deref(),
+            has_anchor_moved: probe.has_anchor_moved,
+            awaited: samples.awaited,
+            has_fast_router: self.has_fast_router,
+        }
+        .findings();
+        let summary = Summary {
+            node: self.node,
+            health: findings.first().map_or(Health::Ok, |finding| finding.health),
+            findings,
+            last_second: samples.history.back().copied().unwrap_or_default(),
+            window,
+            routing: samples.routing.clone(),
+            disk_free_bytes: probe.free_bytes,
+            charter_serial: self.papers.charter().edition.serial,
+            first_expiry,
+        };
+        Status { summary, report }
+    }
+
+    /// In Prometheus's text format.
+    pub fn metrics(&self) -> String {
+        let (status, samples) = (self.status(), self.samples());
+        metrics::encode(&status, samples.survey.as_deref(), &samples.waits, self.exclusions.count())
+    }
+
+    pub fn survey(&self) -> Option<Arc<Survey>> {
+        self.samples().survey.clone()
+    }
+
+    /// Oldest first.
+    pub fn history(&self) -> Vec<Second> {
+        self.samples().history.iter().copied().collect()
+    }
+
+    pub fn is_live(&self) -> bool {
+        self.samples().taken_at.elapsed() < SAMPLE_AGE_MAX
+    }
+
+    /// It serves clients. A sender does so during a stall too, until its window is full.
+    pub fn is_ready(&self) -> bool {
+        self.driver.report().state == State::Running && self.is_live()
+    }
+
+    /// Takes a sample once each thread has answered, so that the sample's age tells of any that hangs.
+    async fn go_round(&self, port: &Handle<Port>, clients: &runtime::Handle, workers: &mut Workers) {
+        self.samples().awaited = "stream";
+        self.driver.echo().await;
+        self.samples().awaited = "clients";
+        clients.spawn(async {}).await.ok();
+        while workers.is_any_hung(Instant::now()) {
+            tokio::time::sleep(SAMPLE_GAP).await;
+        }
+        self.samples().awaited = "mesh";
+        let (reply, survey) = oneshot::channel();
+        port.call(|port, now| drop(reply.send(port.survey(now))));
+        let survey = survey.await.ok();
+        self.samples().awaited = "watch";
+        self.sample(survey);
+    }
+
+    fn sample(&self, survey: Option<Survey>) {
+        let mut waits = Waits::default();
+        self.driver.inspect(|role, _| role.gauge().map(|gauge| gauge.swap_waits(&mut waits)));
+        let (report, window) = self.read_stream();
+        let mut samples = self.samples();
+        let is_delivered = survey.as_ref().is_some_and(findings::is_all_delivered);
+        samples.delivered_since = is_delivered.then(|| samples.delivered_since.unwrap_or_else(Instant::now));
+        samples.routing = survey.as_ref().map(Routing::from);
+        samples.survey = survey.map(Arc::new);
+        samples.add_second(report, window.as_ref(), &waits);
+    }
+
+    fn read_stream(&self) -> (Report, Option<Window>) {
+        self.driver.inspect(|role, now| {
+            let report = role.machine().report();
+            (report, role.gauge().map(|gauge| gauge.read(now)))
+        })
+    }
+
+    fn grpc_service(&self) -> &'static str {
+        if self.node == NodeId::SENDER { sender_server::SERVICE_NAME } else { receiver_server::SERVICE_NAME }
+    }
+
+    fn samples(&self) -> MutexGuard<'_, Samples> {
+        self.samples.lock().expect("nothing panics under this lock")
+    }
+}
+
+impl Samples {
+    fn add_second(&mut self, report: Report, window: Option<&Window>, waits: &Waits) {
+        let span_s = std::mem::replace(&mut self.taken_at, Instant::now()).elapsed().as_secs_f64();
+        // While an endpoint catches up, its positions leap to where the stream already was.
+        let rate = |position: fn(&Report) -> u64| match self.report.state {
+            State::CatchingUp => 0.0,
+            _ => (position(&report).saturating_sub(position(&self.report)) as f64 / span_s).round(),
+        };
+        let second = Second {
+            unix_s: unix_s(),
+            accepted_per_s: rate(|report| report.synced_through),
+            saved_per_s: rate(|report| report.saved_through),
+            wait_p50_ms: waits.quantile_ms(0.5),
+            wait_p99_ms: waits.quantile_ms(0.99),
+            oldest_s: window.map_or(0.0, |window| window.oldest_s),
+            window_share: window.map_or(0.0, Window::share),
+        };
+        if self.history.len() == HISTORY_SECONDS_MAX {
+            self.history.pop_front();
+        }
+        self.history.push_back(second);
+        self.waits.0 += &waits.0;
+        self.report = report;
+    }
+}
+
+/// Says whether there is one. It is no finding, since nothing is left for an operator to mend.
+fn log_unsaved_loss(report: &Report) -> bool {
+    if let Some(span) = report.rolled_back.iter().next() {
+        tracing::warn!(
+            reason = "rolled_back",
+            "Both data folders have gone back, and positions {} to {} will go to other messages. \
+             What they held may have been saved and read.",
+            span.first,
+            span.last
+        );
+        return true;
+    }
+    let Some(span) = report.unsaved_lost.iter().next() else { return false };
+    tracing::warn!(
+        reason = "unsaved_lost",
+        "Positions {} to {} were written here and never saved, and the data folder no longer has them. \
+         Producers must resend what was accepted there.",
+        span.first,
+        span.last
+    );
+    true
+}
+
+fn log_changes(before: &[Finding], after: &[Finding]) {
+    let lacks = |list: &[Finding], finding: &Finding| list.iter().all(|other| other.reason != finding.reason);
+    for Finding { reason, .. } in before.iter().filter(|finding| lacks(after, finding)) {
+        tracing::info!(reason, "resolved");
+    }
+    for Finding { reason, health, words } in after.iter().filter(|finding| lacks(before, finding)) {
+        match health {
+            Health::Critical => tracing::error!(reason, "{words}"),
+            Health::Warning | Health::Ok => tracing::warn!(reason, "{words}"),
+        }
+    }
+}

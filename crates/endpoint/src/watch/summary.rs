@@ -1,0 +1,65 @@
+//! What `/status` adds to the stream's own report.
+
+use scree_base::NodeId;
+use scree_mesh::{Standing, Survey};
+use scree_node::expiry::Expiry;
+use serde::{Deserialize, Serialize};
+
+use super::findings::{Finding, Health};
+use super::gauge::Window;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Summary {
+    pub node: NodeId,
+    /// That of the first finding.
+    pub health: Health,
+    pub findings: Vec<Finding>,
+    pub last_second: Second,
+    /// The sender's.
+    pub window: Option<Window>,
+    /// As of the last second. Absent while the mesh loop does not run.
+    pub routing: Option<Routing>,
+    pub disk_free_bytes: Option<u64>,
+    pub charter_serial: u64,
+    /// Of the charter, the endpoint's TLS certificates and those of the clients that are connected.
+    pub first_expiry: Expiry,
+}
+
+/// One point of the history. Only the sender knows the waits, and only if something was saved.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Second {
+    pub unix_s: u64,
+    pub accepted_per_s: f64,
+    pub saved_per_s: f64,
+    pub wait_p50_ms: Option<f64>,
+    pub wait_p99_ms: Option<f64>,
+    pub oldest_s: f64,
+    pub window_share: f64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Routing {
+    pub rtt_ms: f32,
+    pub copies: usize,
+    /// The relays that carry the stream, lane by lane.
+    pub lanes: Vec<Vec<NodeId>>,
+    pub trusted: usize,
+    pub avoided: usize,
+    pub excluded: usize,
+    pub on_parole: usize,
+}
+
+impl From<&Survey> for Routing {
+    fn from(survey: &Survey) -> Routing {
+        let count = |standing| survey.relays.iter().filter(|relay| relay.standing == standing).count();
+        Routing {
+            rtt_ms: survey.rtt_ms,
+            copies: survey.copies,
+            lanes: survey.lanes.clone(),
+            trusted: count(Standing::Trusted),
+            avoided: count(Standing::Avoided),
+            excluded: count(Standing::Excluded),
+            on_parole: count(Standing::OnParole),
+        }
+    }
+}

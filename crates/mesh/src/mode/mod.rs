@@ -1,0 +1,10 @@
+//! Chooses which layer sends: the fast router, the scheduled mode or reliable flooding.
+
+mod rivalry;
+mod round_trip;
+mod trial;
+mod turns;
+
+pub use rivalry::{Need, Rivalry};
+pub use round_trip::RoundTrip;
+pub use turns::{Layer, Progress, Turns};

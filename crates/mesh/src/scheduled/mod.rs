@@ -1,0 +1,27 @@
+//! The layer that keeps promise 4. `docs/protocol.md` has its theorem and the proof.
+//!
+//! It sleeps while the fast router keeps up, and [`crate::mode::Turns`] says when it takes over. The origin's [`Ladder`] then sends
+//! at fixed rates, in classes of falling priority. Each packet follows one signed path and timetable, which every
+//! node's [`Forwarder`] keeps to. What does not come back in time is a strike against one link, and that link has a
+//! corrupt end, or needs more time, or is too narrow for the class.
+//!
+//! The ladder estimates no rate and no round trip, and no answer holds a figure that a relay could write.
+
+mod calendar;
+mod claims;
+mod class;
+mod clock;
+mod exits;
+mod forwarder;
+mod graph;
+mod ladder;
+mod search;
+mod strikes;
+pub mod tuning;
+mod window;
+
+pub use claims::Backlog;
+pub use clock::Beacons;
+pub use forwarder::{Custodian, Forwarder};
+pub use ladder::{Ladder, Plan};
+pub(crate) use window::Window;

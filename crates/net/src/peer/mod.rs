@@ -1,0 +1,12 @@
+//! Who a neighbour is, and what it may take of this node, over any transport.
+
+pub mod bodies;
+pub mod cookie;
+pub mod hoard;
+pub mod identity;
+pub mod peers;
+pub mod preamble;
+pub mod rate;
+pub mod sockets;
+pub mod tls;
+pub mod turns;

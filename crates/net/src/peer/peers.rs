@@ -1,0 +1,389 @@
+//! Which sockets a node keeps, over both carriers, and who makes way when more neighbours call than there is room for.
+//!
+//! Traffic earns no place, since a corrupt neighbour can send any amount. Only a place in a packet does, and only an
+//! endpoint can bring that about. The others, *strangers*, take turns: the newest come first, and calls are spaced so
+//! that each stays long enough to hand over a packet.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use scree_base::NodeId;
+use scree_mesh::limits::KEEP_TIME;
+use scree_mesh::{Connection, Input, Side};
+
+use crate::peer::cookie::Voucher;
+use crate::peer::sockets::{CALLS_MAX, Class, HANDSHAKE_GAP, Peer, Purpose, Socket};
+use crate::{Carrier, Cookie, SocketId};
+
+/// Keeps a relay's memory apart from its degree. Each of them may have a dialled connection, and calls beside it.
+pub const RELAY_NEIGHBOURS_MAX: usize = 64;
+pub(crate) const RELAY_CONNECTIONS_MAX: usize = RELAY_NEIGHBOURS_MAX * (1 + CALLS_MAX);
+/// An endpoint keeps many routes warm, and stays within the usual limit of 1,024 open files.
+pub(crate) const CONNECTIONS_MAX: usize = 640;
+/// Of all neighbours together, on each carrier.
+const HANDSHAKES_MAX: usize = 192;
+/// Between the calls of all strangers together. They can claim a quarter of a core, however many they are.
+const STRANGER_CALL_GAP: Duration = Duration::from_micros(2500);
+/// A neighbour is part of the crowd for this long after it came.
+const CROWD_MEMORY: Duration = Duration::from_secs(5);
+/// How often stuck handshakes are looked for, while there are any.
+const SWEEP_GAP: Duration = Duration::from_secs(1);
+
+fn neighbours_max(node: NodeId) -> usize {
+    if node.is_relay() { RELAY_NEIGHBOURS_MAX } else { CONNECTIONS_MAX }
+}
+
+/// It does no IO. A carrier tells it of each socket, and closes those that it no longer wants.
+pub struct Peers {
+    node: NodeId,
+    peers: BTreeMap<NodeId, Peer>,
+    attempts: BTreeMap<Socket, NodeId>,
+    connections: BTreeMap<Socket, Connection>,
+    next_number: u32,
+    sweep_at: Instant,
+    /// While any name is guarded, every call that is not vouched for is inquired about. It is heard meanwhile.
+    wary_until: Option<Instant>,
+    unwanted: Vec<Socket>,
+    /// By when each may be made.
+    inquiries: BTreeSet<(Instant, NodeId)>,
+    inputs: VecDeque<Input>,
+}
+
+impl Peers {
+    pub fn new(node: NodeId) -> Peers {
+        let (peers, attempts, connections, unwanted, inquiries, inputs) = Default::default();
+        let (next_number, sweep_at, wary_until) = (0, Instant::now(), None);
+        Peers { node, peers, attempts, connections, next_number, sweep_at, wary_until, unwanted, inquiries, inputs }
+    }
+
+    pub fn poll_input(&mut self) -> Option<Input> {
+        self.inputs.pop_front()
+    }
+
+    /// On either side.
+    pub fn is_connected(&self, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|peer| !peer.connections.is_empty())
+    }
+
+    /// Ends a connection without telling the machine, and with a dialled one the dials that are under way.
+    pub fn hang_up(&mut self, connection: Connection) {
+        let dialler = self.peers.get(&connection.peer).filter(|_| connection.side == Side::Dialled);
+        let dials = dialler.into_iter().flat_map(|peer| &peer.attempts).filter(|it| it.purpose == Purpose::Dial);
+        let sockets: Vec<_> = dials.map(|dial| dial.socket).chain(self.socket(connection)).collect();
+        sockets.into_iter().for_each(|socket| self.close(socket));
+        self.inputs.retain(|input| !matches!(input, Input::Disconnected(lost) if *lost == connection));
+    }
+
+    pub(crate) fn next_at(&self) -> Option<Instant> {
+        let has_work = !self.inputs.is_empty() || !self.unwanted.is_empty();
+        let timers = [(!self.attempts.is_empty()).then_some(self.sweep_at), self.inquiries.first().map(|&(at, _)| at)];
+        has_work.then(Instant::now).or(timers.into_iter().flatten().min())
+    }
+
+    /// Ends the attempts that have taken too long.
+    pub fn sweep(&mut self, now: Instant) {
+        if now >= self.sweep_at && !self.attempts.is_empty() {
+            self.sweep_at = now + SWEEP_GAP;
+            let expired: Vec<_> = self.peers.values().flat_map(|peer| peer.expired(now)).collect();
+            expired.into_iter().for_each(|socket| self.close(socket));
+        }
+    }
+
+    pub(crate) fn poll_unwanted(&mut self, carrier: Carrier) -> Option<SocketId> {
+        self.unwanted.extract_if(.., |socket| socket.0 == carrier).next().map(|(_, id)| id)
+    }
+
+    /// A neighbour whose voucher is wanted. Each comes half as often as it may call, which is as often as an honest one dials.
+    pub(crate) fn poll_inquiry(&mut self, now: Instant) -> Option<NodeId> {
+        let &(at, node) = self.inquiries.first().filter(|&&(at, _)| at <= now)?;
+        self.inquiries.remove(&(at, node));
+        self.peer(now, node).inquire_again_at = now + 2 * self.take_turn(now, node);
+        Some(node)
+    }
+
+    pub(crate) fn socket(&self, Connection { peer, side }: Connection) -> Option<Socket> {
+        self.peers.get(&peer)?.connection(side).map(|open| open.socket)
+    }
+
+    pub(crate) fn keep(&mut self, now: Instant, connection: Connection) {
+        let (peer, until) = (self.peer(now, connection.peer), now + KEEP_TIME);
+        (peer.rank, peer.kept_until) = (until, until);
+        peer.connections
+            .iter_mut()
+            .filter(|open| open.side == connection.side)
+            .for_each(|open| (open.kept_until, open.was_kept) = (until, true));
+    }
+
+    /// A call does not share in what its name has earned.
+    pub(crate) fn is_kept(&self, now: Instant, socket: Socket) -> bool {
+        self.connections.get(&socket).is_some_and(|&Connection { peer, side }| match side {
+            Side::Dialled => now < self.peers[&peer].kept_until,
+            Side::Accepted(_) => self.peers[&peer].connection(side).is_some_and(|call| now < call.kept_until),
+        })
+    }
+
+    /// At any time. What it was given then can take longer to drain than it is kept for.
+    pub(crate) fn was_kept(&self, socket: Socket) -> bool {
+        let open = self.connections.get(&socket).and_then(|it| self.peers[&it.peer].connection(it.side));
+        open.is_some_and(|open| open.was_kept)
+    }
+
+    /// The cookie to dial with, if a dial is due.
+    pub(crate) fn admit_dial(&mut self, now: Instant, node: NodeId, carrier: Carrier) -> Option<Cookie> {
+        let peer = self.peer(now, node);
+        peer.may_dial(now, carrier).then(|| peer.cookie(now))
+    }
+
+    /// Whether a call gets a handshake. Each stranger has an equal share of them, so one that has kept quiet gets in at
+    /// its first try. Calls that the neighbour has vouched for have a share to themselves.
+    pub(crate) fn admit_call(&mut self, now: Instant, node: NodeId, carrier: Carrier, cookie: Cookie) -> bool {
+        let peer = self.peer(now, node);
+        let (is_vouched, is_contested) = (peer.is_vouched(cookie), peer.rivals(cookie).next().is_some());
+        let (is_hasty, is_guarded) = (peer.note_call(now, cookie), Some(now) < peer.guarded_until);
+        let is_admitted = (is_vouched || !is_guarded) && peer.allowance(carrier, is_vouched).is_due(now);
+        if is_admitted {
+            let gap = if is_vouched && now < peer.kept_until { HANDSHAKE_GAP } else { self.take_turn(now, node) };
+            self.peer(now, node).allowance(carrier, is_vouched).spend(now, gap);
+        }
+        if is_contested || !is_vouched && (!is_admitted || is_hasty || Some(now) < self.wary_until) {
+            self.inquire(now, node);
+        }
+        is_admitted
+    }
+
+    /// As `admit_call`, while a flood leaves no room for calls that nobody has vouched for.
+    pub(crate) fn admit_vouched(&mut self, now: Instant, node: NodeId, carrier: Carrier, cookie: Cookie) -> bool {
+        if !self.peer(now, node).is_vouched(cookie) {
+            self.inquire(now, node);
+            return false;
+        }
+        self.admit_call(now, node, carrier, cookie)
+    }
+
+    /// Our answer to an inquiry in this neighbour's name.
+    pub(crate) fn voucher(&mut self, now: Instant, node: NodeId) -> Voucher {
+        self.peer(now, node).cookie(now).voucher()
+    }
+
+    pub(crate) fn handle_voucher(&mut self, now: Instant, node: NodeId, voucher: Voucher) {
+        self.peer(now, node).handle_voucher(now, voucher).into_iter().for_each(|socket| self.close(socket));
+        self.wary_until = self.wary_until.max(self.peers[&node].guarded_until);
+        self.inquiries.remove(&(self.peers[&node].inquire_again_at, node));
+    }
+
+    pub(crate) fn begin(&mut self, now: Instant, node: NodeId, socket: Socket, purpose: Purpose) {
+        self.attempts.insert(socket, node);
+        let is_crowded = self.attempts.keys().filter(|other| other.0 == socket.0).count() > HANDSHAKES_MAX;
+        let surplus = self.peer(now, node).begin(now, socket, purpose);
+        if let Some(weakest) = surplus.or_else(|| is_crowded.then(|| self.weakest_attempt(now, socket.0))?) {
+            self.close(weakest);
+        }
+    }
+
+    pub(crate) fn note_writable(&mut self, now: Instant, socket: Socket) {
+        if let Some(&node) = self.attempts.get(&socket) {
+            self.peer(now, node).note_writable(now, socket);
+        }
+    }
+
+    /// For a socket whose handshake is done. Nothing happens unless it is still an attempt.
+    pub(crate) fn adopt(&mut self, now: Instant, socket: Socket) {
+        let Some(&node) = self.attempts.get(&socket) else { return };
+        let number = self.next_number;
+        self.next_number = number.wrapping_add(1);
+        let losers = self.peer(now, node).adopt(now, socket, number);
+        losers.into_iter().for_each(|loser| self.close(loser));
+        let Some(open) = self.peers[&node].connections.last().filter(|open| open.socket == socket) else { return };
+        let connection = Connection { peer: node, side: open.side };
+        tracing::debug!("connected to {node}: {:?} over {:?}", connection.side, socket.0);
+        // A dialled connection replaces the last by itself.
+        self.inputs.retain(|input| !matches!(input, Input::Disconnected(lost) if *lost == connection));
+        self.inputs.push_back(Input::Connected(connection));
+        self.attempts.remove(&socket);
+        self.connections.insert(socket, connection);
+        self.make_room(node);
+    }
+
+    /// They are dropped unless the socket is a connection.
+    pub(crate) fn handle_frames(&mut self, socket: Socket, frames: Vec<Bytes>) {
+        if let Some(&connection) = self.connections.get(&socket) {
+            self.inputs.extend(frames.into_iter().map(|frame| Input::Frame(connection, frame)));
+        }
+    }
+
+    /// For a socket that its carrier has closed.
+    pub(crate) fn forget(&mut self, socket: Socket) {
+        self.unwanted.retain(|&unwanted| unwanted != socket);
+        let lost = self.connections.remove(&socket);
+        if let Some(node) = self.attempts.remove(&socket).or(lost.map(|lost| lost.peer)) {
+            self.peers.entry(node).and_modify(|peer| peer.forget(socket));
+        }
+        self.inputs.extend(lost.map(Input::Disconnected));
+    }
+
+    /// Ends the connections and attempts of these neighbours.
+    pub(crate) fn close_all(&mut self, is_ended: impl Fn(NodeId) -> bool) {
+        let connections = self.connections.iter().map(|(socket, connection)| (socket, &connection.peer));
+        let sockets = connections.chain(&self.attempts).filter(|&(_, &node)| is_ended(node));
+        sockets.map(|(&socket, _)| socket).collect::<Vec<_>>().into_iter().for_each(|socket| self.close(socket));
+    }
+
+    pub(crate) fn close(&mut self, socket: Socket) {
+        self.forget(socket);
+        self.unwanted.push(socket);
+    }
+
+    /// One that is too early waits: the call that it is about may be let in, and be the last.
+    fn inquire(&mut self, now: Instant, node: NodeId) {
+        let at = self.peer(now, node).inquire_again_at;
+        self.inquiries.insert((at, node));
+    }
+
+    /// Returns the time until the stranger's next turn.
+    fn take_turn(&mut self, now: Instant, node: NodeId) -> Duration {
+        let crowd = self.peers.values().filter(|peer| now < peer.rank + CROWD_MEMORY).count() as u32;
+        let peer = self.peer(now, node);
+        peer.rank = peer.rank.max(now);
+        HANDSHAKE_GAP.max(STRANGER_CALL_GAP * crowd)
+    }
+
+    fn make_room(&mut self, newcomer: NodeId) {
+        let connected = self.peers.iter().filter(|(_, peer)| !peer.connections.is_empty());
+        if connected.clone().count() > neighbours_max(self.node) || self.connections.len() > CONNECTIONS_MAX {
+            let weakest = connected.filter(|&(&node, _)| node != newcomer).min_by_key(|(_, peer)| peer.rank);
+            let sockets = weakest.into_iter().flat_map(|(_, peer)| &peer.connections).map(|open| open.socket);
+            sockets.collect::<Vec<_>>().into_iter().for_each(|socket| self.close(socket));
+        }
+    }
+
+    /// Of the neighbour and class with the most, so that one which stalls many loses its own first. It is the newest
+    /// of them, since the oldest may be the one that its dialler has just kept.
+    fn weakest_attempt(&self, now: Instant, carrier: Carrier) -> Option<Socket> {
+        let attempts = self.peers.values().flat_map(|peer| peer.attempts.iter().map(move |attempt| (peer, attempt)));
+        let weakest =
+            attempts.rev().filter(|(_, attempt)| attempt.socket.0 == carrier).min_by_key(|(peer, attempt)| {
+                let is_kept = now < peer.kept_until && attempt.class != Class::Call { is_vouched: false };
+                (is_kept, Reverse(peer.alike(carrier, attempt.class).count()), peer.rank)
+            });
+        weakest.map(|(_, attempt)| attempt.socket)
+    }
+
+    fn peer(&mut self, now: Instant, node: NodeId) -> &mut Peer {
+        self.peers.entry(node).or_insert_with(|| Peer::new(now))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Carrier::Tcp;
+    use super::*;
+
+    const NEIGHBOUR: NodeId = NodeId::relay(599);
+
+    #[test]
+    fn a_crowd_shares_one_rate_and_does_not_keep_a_quiet_neighbour_out() {
+        let (start, mut peers, cookie) = (Instant::now(), Peers::new(NodeId::relay(600)), Cookie::draw());
+        (0..600).for_each(|number| _ = peers.peer(start, NodeId::relay(number)));
+        let mut admitted = 0;
+        for now in (0..1000).map(|tick| start + tick * Duration::from_millis(10)) {
+            admitted += (0..599).filter(|&number| peers.admit_call(now, NodeId::relay(number), Tcp, cookie)).count();
+        }
+        assert!((4000..5000).contains(&admitted), "{admitted} calls in 10 s");
+        assert!(peers.admit_call(start + Duration::from_secs(10), NEIGHBOUR, Tcp, cookie));
+    }
+
+    #[test]
+    fn thieves_that_stall_handshakes_in_every_name_take_nothing_from_a_call_that_is_vouched_for() {
+        let (start, mut peers, cookie) = (Instant::now(), Peers::new(NodeId::relay(600)), Cookie::draw());
+        peers.handle_voucher(start, NEIGHBOUR, cookie.voucher());
+        let (now, mut sockets) = (start + CROWD_MEMORY, (0..).map(|number| (Tcp, SocketId(number))));
+        let mut call = |node, cookie| {
+            let socket = sockets.next().filter(|_| peers.admit_call(now, node, Tcp, cookie))?;
+            peers.begin(now, node, socket, Purpose::Call(cookie));
+            Some(socket)
+        };
+        let mut honest = None;
+        for round in 0..100 {
+            (536..600).rev().for_each(|number| _ = call(NodeId::relay(number), Cookie::draw()));
+            honest = honest.or_else(|| (round == 1).then(|| call(NEIGHBOUR, cookie))?);
+        }
+        assert!(call(NEIGHBOUR, Cookie::draw()).is_none() && call(NEIGHBOUR, cookie).is_some());
+        assert_eq!(peers.attempts.len(), HANDSHAKES_MAX);
+        assert!(peers.attempts.contains_key(&honest.unwrap()));
+    }
+
+    /// Its dialler tries again before the first answer is back, so it has more calls of one class than any staller.
+    #[test]
+    fn stalled_handshakes_do_not_end_the_call_that_a_long_link_is_about_to_keep() {
+        let (now, mut peers, cookie) = (Instant::now(), Peers::new(NodeId::relay(600)), Cookie::draw());
+        for number in 1..HANDSHAKES_MAX {
+            peers.begin(now, NodeId::relay(number as u32), (Tcp, SocketId(number)), Purpose::Call(Cookie::draw()));
+        }
+        let calls = [1000, 1001].map(|number| (Tcp, SocketId(number)));
+        calls.into_iter().for_each(|socket| peers.begin(now, NEIGHBOUR, socket, Purpose::Call(cookie)));
+        assert_eq!(calls.map(|socket| peers.attempts.contains_key(&socket)), [true, false]);
+    }
+
+    /// Calls once, and answers the inquiry with the voucher of the `own` cookie.
+    fn call(peers: &mut Peers, now: Instant, node: NodeId, cookie: Cookie, own: Cookie) -> bool {
+        let is_admitted = peers.admit_call(now, node, Tcp, cookie);
+        if let Some(node) = peers.poll_inquiry(now) {
+            peers.handle_voucher(now, node, own.voucher());
+        }
+        is_admitted
+    }
+
+    #[test]
+    fn a_thief_that_pauses_between_bursts_gets_no_more_handshakes() {
+        let (start, mut peers, own) = (Instant::now(), Peers::new(NodeId::relay(600)), Cookie::draw());
+        let mut admitted = 0;
+        for tenths in (0..3000).filter(|tenths| tenths % 100 < 20) {
+            let now = start + tenths * Duration::from_millis(100);
+            admitted += (0..10).filter(|&name| call(&mut peers, now, NodeId::relay(name), Cookie::draw(), own)).count();
+        }
+        assert_eq!(admitted, 20);
+        let (now, new_name) = (start + Duration::from_secs(300), NodeId::relay(10));
+        let tries = [0, 2].map(|s| call(&mut peers, now + Duration::from_secs(s), new_name, Cookie::draw(), own));
+        assert_eq!(tries, [true, false]);
+    }
+
+    #[test]
+    fn in_a_guarded_name_a_new_cookie_waits_for_one_inquiry() {
+        let (start, mut peers) = (Instant::now(), Peers::new(NodeId::relay(600)));
+        let (at, [old, new, thief]) = (|ms| start + Duration::from_millis(ms), [(); 3].map(|()| Cookie::draw()));
+        assert_eq!([0, 100, 200].map(|ms| call(&mut peers, at(ms), NEIGHBOUR, thief, old)), [true, true, false]);
+        assert!(call(&mut peers, at(200), NEIGHBOUR, old, old));
+        assert_eq!([9000, 9100].map(|ms| call(&mut peers, at(ms), NEIGHBOUR, new, new)), [false, true]);
+    }
+
+    #[test]
+    fn a_thief_that_calls_just_after_an_inquiry_is_found_out_by_the_next() {
+        let (start, mut peers) = (Instant::now(), Peers::new(NodeId::relay(600)));
+        let [own, thief] = [(); 2].map(|()| Cookie::draw());
+        for (number, cookie) in [thief, own, thief].into_iter().enumerate() {
+            let (now, socket) = (start + number as u32 * Duration::from_millis(10), (Tcp, SocketId(number)));
+            assert!(peers.admit_call(now, NEIGHBOUR, Tcp, cookie));
+            peers.begin(now, NEIGHBOUR, socket, Purpose::Call(cookie));
+            peers.adopt(now, socket);
+            peers.poll_inquiry(now).into_iter().for_each(|node| peers.handle_voucher(now, node, own.voucher()));
+        }
+        while peers.poll_input().is_some() || peers.poll_unwanted(Tcp).is_some() {}
+        assert_eq!(peers.connections.len(), 2);
+        let due = peers.next_at().expect("an inquiry waits");
+        assert_eq!((due - start, peers.poll_inquiry(due)), (Duration::from_millis(110), Some(NEIGHBOUR)));
+        peers.handle_voucher(due, NEIGHBOUR, own.voucher());
+        assert_eq!(Vec::from_iter(peers.connections.keys()), [&(Tcp, SocketId(1))]);
+        assert!(!peers.admit_call(due, NEIGHBOUR, Tcp, thief));
+    }
+
+    #[test]
+    fn a_call_that_a_restart_left_behind_raises_no_guard() {
+        let (now, mut peers) = (Instant::now(), Peers::new(NodeId::relay(600)));
+        for (number, cookie) in (0..3).map(|number| (number, Cookie::draw())) {
+            assert!(call(&mut peers, now + number as u32 * Duration::from_millis(500), NEIGHBOUR, cookie, cookie));
+            peers.begin(now, NEIGHBOUR, (Tcp, SocketId(number)), Purpose::Call(cookie));
+        }
+    }
+}

@@ -1,0 +1,6 @@
+//! The threads and timers that drive a machine.
+
+pub mod alarm;
+pub mod apart;
+pub mod event_loop;
+pub mod network;

@@ -1,0 +1,42 @@
+//! What the event loop needs of a node's connections, whichever protocol carries them.
+
+use std::io;
+use std::task::Waker;
+use std::time::Instant;
+
+use scree_mesh::{Input, Output};
+
+use crate::select::dual::DualLinks;
+use crate::{Carrier, Dual, Identity, Wire};
+
+/// Any [`Wire`], with TLS on top, or a [`Dual`] that has QUIC as well.
+pub trait Network {
+    type Links: Transport;
+
+    /// With room for what [the machine](scree_mesh::Machine::connection_bytes_max) has unconfirmed.
+    fn into_links(self, identity: Identity, connection_bytes: usize) -> Self::Links;
+}
+
+pub trait Transport: Send + 'static {
+    fn waker(&self) -> Waker;
+
+    /// Sleeps until there is work or the deadline has come. Returns the time of waking.
+    fn wait(&mut self, deadline: Option<Instant>) -> io::Result<Instant>;
+
+    fn receive(&mut self, now: Instant, deliver: impl FnMut(Input));
+
+    fn handle_output(&mut self, now: Instant, output: Output);
+
+    fn flush(&mut self);
+
+    /// Ends the connections that a link or a key of the earlier identity was needed for, and keeps the others.
+    fn reload(&mut self, identity: Identity);
+}
+
+impl<W: Wire> Network for W {
+    type Links = DualLinks<W, ()>;
+
+    fn into_links(self, identity: Identity, connection_bytes: usize) -> DualLinks<W, ()> {
+        Dual { wire: self, datagrams: (), only: Some(Carrier::Tcp) }.into_links(identity, connection_bytes)
+    }
+}

@@ -1,0 +1,8 @@
+//! Links over TCP and TLS.
+
+pub mod connection;
+pub mod info;
+pub mod links;
+pub mod records;
+pub mod socket;
+pub mod wire;

@@ -1,0 +1,295 @@
+//! The wire that the product uses.
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind, IoSlice, Read, Write};
+use std::net::SocketAddr;
+use std::os::fd::{AsFd, AsRawFd};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::{Wake, Waker};
+use std::time::{Duration, Instant};
+
+use mio::net::{TcpListener, TcpStream};
+use mio::unix::SourceFd;
+use mio::{Events, Interest, Poll, Token};
+use scree_base::NodeId;
+
+use crate::peer::preamble::{PREAMBLE_BYTES, Preambles};
+use crate::peer::rate::Warnings;
+use crate::runtime::alarm::Alarm;
+use crate::tcp::info::{disorder, unsent_bytes};
+use crate::{Cookie, Disorder, Identity, Ready, SocketId, Wire};
+
+/// Callers that have not said who they are. The oldest makes way; a neighbour says so in its first packet.
+const CALLERS_MAX: usize = 128;
+/// So that a flood of calls leaves time for the connections that exist.
+const ACCEPTS_PER_WAIT_MAX: usize = 16;
+/// Room for all the neighbours of a dense mesh to call at once.
+const BACKLOG: i32 = 1024;
+const EVENTS_PER_WAIT_MAX: usize = 512;
+/// A socket that is closed with more unsent is reset. The kernel would keep that for minutes, and a neighbour that does
+/// not read could leave megabytes there with each call.
+const LINGERING_BYTES_MAX: u32 = 1 << 10;
+
+const LISTENER: Token = Token(0);
+const WAKER: Token = Token(1);
+const ALARM: Token = Token(2);
+const DATAGRAMS: Token = Token(3);
+const FIRST_SOCKET: SocketId = SocketId(4);
+
+/// TCP without Nagle's delay. A call starts with a preamble, which the layers above never see.
+pub struct Tcp {
+    poll: Poll,
+    events: Events,
+    waker: Waker,
+    alarm: Alarm,
+    listener: TcpListener,
+    calls_waiting: bool,
+    datagrams_waiting: Arc<AtomicBool>,
+    preambles: Preambles,
+    callers: BTreeMap<SocketId, Caller>,
+    sockets: BTreeMap<SocketId, Socket>,
+    next_socket: SocketId,
+    warnings: Warnings,
+}
+
+struct Caller {
+    socket: Socket,
+    address: SocketAddr,
+    preamble: Vec<u8>,
+}
+
+struct Socket {
+    stream: TcpStream,
+    /// Goes out with the first write.
+    unsent_preamble: Vec<u8>,
+    /// The last read came up short, so asking the kernel again before its next event would waste a system call.
+    drained: bool,
+    hung_up: bool,
+}
+
+impl Tcp {
+    pub fn new(listener: std::net::TcpListener, identity: &Identity) -> io::Result<Tcp> {
+        listener.set_nonblocking(true)?;
+        rustix::net::listen(&listener, BACKLOG)?;
+        // Accepted sockets inherit it.
+        rustix::net::sockopt::set_tcp_nodelay(&listener, true)?;
+        avoid_bbr(&listener);
+        let (poll, mut listener) = (Poll::new()?, TcpListener::from_std(listener));
+        poll.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
+        Ok(Tcp {
+            events: Events::with_capacity(EVENTS_PER_WAIT_MAX),
+            waker: Arc::new(PollWaker(mio::Waker::new(poll.registry(), WAKER)?)).into(),
+            alarm: Alarm::new(poll.registry(), ALARM)?,
+            poll,
+            listener,
+            calls_waiting: false,
+            datagrams_waiting: Arc::default(),
+            preambles: Preambles::new(identity.clone()),
+            callers: BTreeMap::new(),
+            sockets: BTreeMap::new(),
+            next_socket: FIRST_SOCKET,
+            warnings: Warnings::new(),
+        })
+    }
+
+    /// Also ends a `wait` each time that `doorbell` is written to. The caller keeps it open.
+    pub fn wake_on(&self, doorbell: &impl AsRawFd) -> io::Result<()> {
+        self.poll.registry().register(&mut SourceFd(&doorbell.as_raw_fd()), WAKER, Interest::READABLE)
+    }
+
+    /// Ends a `wait` when `socket` has datagrams, and sets the flag that it returns.
+    pub(crate) fn watch_datagrams(&self, socket: &impl AsRawFd) -> io::Result<Arc<AtomicBool>> {
+        self.poll.registry().register(&mut SourceFd(&socket.as_raw_fd()), DATAGRAMS, Interest::READABLE)?;
+        Ok(self.datagrams_waiting.clone())
+    }
+
+    pub(crate) fn address(&self) -> io::Result<SocketAddr> {
+        self.listener.local_addr()
+    }
+
+    fn register(&mut self, mut stream: TcpStream, unsent_preamble: Vec<u8>) -> io::Result<(SocketId, Socket)> {
+        let id = self.next_socket;
+        self.next_socket.0 += 1;
+        self.poll.registry().register(&mut stream, Token(id.0), Interest::READABLE | Interest::WRITABLE)?;
+        Ok((id, Socket { stream, unsent_preamble, drained: false, hung_up: false }))
+    }
+
+    fn socket(&mut self, id: SocketId) -> io::Result<&mut Socket> {
+        self.sockets.get_mut(&id).ok_or(ErrorKind::NotConnected.into())
+    }
+
+    /// A process that is stopped and continued is interrupted here. It looks again, to find what arrived meanwhile.
+    fn sleep(&mut self, deadline: Option<Instant>) -> io::Result<()> {
+        loop {
+            let now = Instant::now();
+            let busy = self.calls_waiting || deadline.is_some_and(|deadline| deadline <= now);
+            if let Some(deadline) = deadline.filter(|_| !busy) {
+                self.alarm.ring_by(now, deadline)?;
+            }
+            match self.poll.poll(&mut self.events, busy.then_some(Duration::ZERO)) {
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                result => return result,
+            }
+        }
+    }
+
+    fn accept_calls(&mut self) {
+        for _ in 0..ACCEPTS_PER_WAIT_MAX {
+            if let Err(error) = self.accept_call() {
+                if error.kind() != ErrorKind::WouldBlock {
+                    self.warnings.warn(format_args!("cannot accept a connection: {error}"));
+                }
+                self.calls_waiting = error.kind() == ErrorKind::ConnectionAborted;
+                return;
+            }
+        }
+    }
+
+    fn accept_call(&mut self) -> io::Result<()> {
+        let (stream, address) = self.listener.accept()?;
+        let (id, socket) = self.register(stream, Vec::new())?;
+        if self.callers.len() == CALLERS_MAX {
+            self.callers.pop_first();
+        }
+        self.callers.insert(id, Caller { socket, address, preamble: Vec::new() });
+        Ok(())
+    }
+
+    fn hear_caller(&mut self, id: SocketId) -> Option<Ready> {
+        let mut caller = self.callers.remove(&id)?;
+        let missing = (PREAMBLE_BYTES - caller.preamble.len()) as u64;
+        match (&caller.socket.stream).take(missing).read_to_end(&mut caller.preamble) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                self.callers.insert(id, caller);
+                None
+            }
+            // Neighbours hang up on their spare attempts, which is not worth a warning.
+            _ if caller.preamble.is_empty() => None,
+            _ => self.admit(id, caller),
+        }
+    }
+
+    fn admit(&mut self, id: SocketId, caller: Caller) -> Option<Ready> {
+        match self.preambles.check(&caller.preamble) {
+            Ok((peer, cookie)) => {
+                self.sockets.insert(id, caller.socket);
+                Some(Ready::Accepted(id, peer, cookie))
+            }
+            Err(stranger) => {
+                self.warnings.warn(format_args!("refused a connection from {}: {stranger}", caller.address));
+                None
+            }
+        }
+    }
+}
+
+impl Wire for Tcp {
+    fn dial(&mut self, peer: NodeId, address: SocketAddr, cookie: Cookie) -> io::Result<SocketId> {
+        let preamble = self.preambles.write(peer, cookie).map_err(io::Error::other)?;
+        let stream = TcpStream::connect(address)?;
+        stream.set_nodelay(true)?;
+        avoid_bbr(&stream);
+        let (id, socket) = self.register(stream, preamble)?;
+        self.sockets.insert(id, socket);
+        Ok(id)
+    }
+
+    fn read(&mut self, socket: SocketId, buffer: &mut [u8]) -> io::Result<usize> {
+        let socket = self.socket(socket)?;
+        if socket.drained && !socket.hung_up {
+            return Err(ErrorKind::WouldBlock.into());
+        }
+        let count = socket.stream.read(buffer)?;
+        socket.drained = count < buffer.len();
+        Ok(count)
+    }
+
+    fn write(&mut self, socket: SocketId, buffers: &[IoSlice]) -> io::Result<usize> {
+        let Socket { stream, unsent_preamble, .. } = self.socket(socket)?;
+        while !unsent_preamble.is_empty() {
+            let count = stream.write_vectored(&[&[IoSlice::new(unsent_preamble)], buffers].concat())?;
+            let of_preamble = unsent_preamble.drain(..count.min(unsent_preamble.len())).len();
+            if count > of_preamble {
+                return Ok(count - of_preamble);
+            }
+        }
+        stream.write_vectored(buffers)
+    }
+
+    fn disorder(&self, socket: SocketId) -> Option<Disorder> {
+        self.sockets.get(&socket).map(|socket| disorder(&socket.stream))
+    }
+
+    fn close(&mut self, socket: SocketId) {
+        if self.sockets.get(&socket).is_some_and(|socket| unsent_bytes(&socket.stream) > LINGERING_BYTES_MAX) {
+            self.reset(socket);
+        }
+        self.sockets.remove(&socket);
+    }
+
+    fn reset(&mut self, socket: SocketId) {
+        if let Some(socket) = self.sockets.remove(&socket) {
+            rustix::net::sockopt::set_socket_linger(&socket.stream, Some(Duration::ZERO)).ok();
+        }
+    }
+
+    fn take_reset(&mut self, socket: SocketId) -> bool {
+        let socket = self.sockets.get(&socket).filter(|socket| socket.hung_up);
+        let error = socket.and_then(|socket| socket.stream.take_error().ok()?);
+        error.is_some_and(|error| error.kind() == ErrorKind::ConnectionReset)
+    }
+
+    fn wait(&mut self, deadline: Option<Instant>, ready: &mut Vec<Ready>) -> io::Result<()> {
+        self.sleep(deadline)?;
+        let mut speaking = Vec::new();
+        for event in &self.events {
+            let id = SocketId(event.token().0);
+            let hung_up = event.is_read_closed() || event.is_error();
+            self.calls_waiting |= event.token() == LISTENER;
+            if event.token() == DATAGRAMS {
+                self.datagrams_waiting.store(true, Relaxed);
+            }
+            if let Some(socket) = self.sockets.get_mut(&id) {
+                socket.hung_up |= hung_up;
+                if event.is_readable() || hung_up {
+                    socket.drained = false;
+                    ready.push(Ready::Readable(id));
+                }
+                ready.extend(event.is_writable().then_some(Ready::Writable(id)));
+            } else if let Some(caller) = self.callers.get_mut(&id) {
+                caller.socket.hung_up |= hung_up;
+                speaking.push(id);
+            }
+        }
+        ready.extend(speaking.into_iter().filter_map(|id| self.hear_caller(id)));
+        if self.calls_waiting {
+            self.accept_calls();
+        }
+        Ok(())
+    }
+
+    fn waker(&self) -> Waker {
+        self.waker.clone()
+    }
+
+    fn reload(&mut self, identity: &Identity) {
+        self.preambles = Preambles::new(identity.clone());
+    }
+}
+
+/// Where BBR is the system's default, it stalls a busy link for 200 ms now and then to time the round trip. Its
+/// strength is on lossy links, and those move to QUIC. Only Reno is sure to be allowed without privileges.
+fn avoid_bbr(socket: &impl AsFd) {
+    use rustix::net::sockopt::set_tcp_congestion;
+    set_tcp_congestion(socket, "cubic").or_else(|_| set_tcp_congestion(socket, "reno")).ok();
+}
+
+struct PollWaker(mio::Waker);
+
+impl Wake for PollWaker {
+    fn wake(self: Arc<Self>) {
+        self.0.wake().expect("an open eventfd can be written");
+    }
+}

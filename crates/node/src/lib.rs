@@ -1,0 +1,13 @@
+//! What every node has, relay or endpoint: its config, its keys and charter, and the handling of its process.
+#![forbid(unsafe_code)]
+
+pub mod config;
+pub mod expiry;
+pub mod key_file;
+pub mod layout;
+pub mod membership;
+pub mod process;
+pub mod reload;
+
+pub use config::{Config, EndpointConfig, TlsConfig};
+pub use layout::{config_path, data_path, key_path, root_key_path};

@@ -1,0 +1,59 @@
+//! The charters that a node has run under, so that no restart takes an older one.
+//!
+//! Each is noted as the name of an empty file, which can neither rot nor be torn.
+
+use std::env;
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use scree_base::{Charter, Verified};
+
+use crate::Config;
+
+/// Whether a relay would start under this charter.
+pub fn check_relay(config: &Config, charter: &Verified<Charter>) -> Result<()> {
+    check(&list(&relay_folder(config)), charter)
+}
+
+/// Checks the charter, and notes it. A relay needs no disk to work, so it goes on if it cannot write.
+pub fn claim_for_relay(config: &Config, charter: &Verified<Charter>) -> Result<()> {
+    check_relay(config, charter)?;
+    let folder = relay_folder(config);
+    let note = folder.join(note(charter));
+    if !note.exists()
+        && let Err(error) = File::create(note).and_then(|_| File::open(&folder)?.sync_all())
+    {
+        tracing::warn!(%error, ?folder, "cannot note the charter, so a restart could take an older one");
+    }
+    Ok(())
+}
+
+pub fn check(files: &[String], charter: &Verified<Charter>) -> Result<()> {
+    let (prefix, serial) = (prefix(charter), charter.edition.serial);
+    let newest = files.iter().filter_map(|name| name.strip_prefix(&prefix)?.parse().ok()).max().unwrap_or(serial);
+    ensure!(serial >= newest, "this node has had charter {newest}, and does not go back to charter {serial}");
+    Ok(())
+}
+
+pub fn note(charter: &Verified<Charter>) -> String {
+    format!("{}{}", prefix(charter), charter.edition.serial)
+}
+
+/// The names in a folder, which may not exist yet.
+pub fn list(folder: &Path) -> Vec<String> {
+    let entries = fs::read_dir(folder).into_iter().flatten().flatten();
+    entries.map(|entry| entry.file_name().to_string_lossy().into_owned()).collect()
+}
+
+/// Each root key has its own serials. So has each relay, and several may share a folder.
+fn prefix(charter: &Verified<Charter>) -> String {
+    let relay = if charter.node.is_relay() { format!("{}-", charter.node) } else { String::new() };
+    format!("charter-{}-{relay}", charter.signer())
+}
+
+/// The one that its unit has made, or else that of its config.
+fn relay_folder(config: &Config) -> PathBuf {
+    let made = env::var_os("STATE_DIRECTORY").and_then(|folders| env::split_paths(&folders).next());
+    made.unwrap_or_else(|| config.path.with_file_name("."))
+}

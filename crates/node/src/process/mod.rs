@@ -1,0 +1,60 @@
+//! What every node does to its own process before it starts.
+
+mod log;
+
+use std::env;
+use std::io::Read;
+use std::os::unix::net::UnixStream;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use anyhow::{Error, Result};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGXFSZ};
+
+pub use self::log::{last_words, log_to_stderr, printable};
+
+/// Gets a byte for each SIGHUP from the very start, so that none is lost while a node is still reading its files.
+static HANGUPS: OnceLock<UnixStream> = OnceLock::new();
+
+/// Sets up logging, limits and signals. Call it once.
+///
+/// SIGTERM and SIGINT end the process at once with status 0. There is nothing to flush: a node promises only what it
+/// has already synced, and one way of stopping means one way of recovering.
+pub fn prepare() -> Result<()> {
+    log::write_in_background()?;
+    log_to_stderr();
+    raise_file_limit()?;
+    for signal in [SIGTERM, SIGINT] {
+        signal_hook::flag::register_conditional_shutdown(signal, 0, Arc::new(AtomicBool::new(true)))?;
+    }
+    // A limit on file size then fails the write, like a full disk, instead of killing the node.
+    signal_hook::flag::register(SIGXFSZ, Arc::default())?;
+    let (hangups, handler) = UnixStream::pair()?;
+    signal_hook::low_level::pipe::register(SIGHUP, handler)?;
+    HANGUPS.get_or_init(|| hangups);
+    Ok(())
+}
+
+/// As far as the system allows. The usual 1,024 are soon taken by connections.
+pub fn raise_file_limit() -> Result<()> {
+    let files = getrlimit(Resource::Nofile);
+    Ok(setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })?)
+}
+
+/// Ends as by a kill, and runs the same command in the same process. Returns only if that fails.
+pub fn start_again() -> Error {
+    log::flush();
+    // A program whose file has been replaced has only that name left.
+    let program = env::current_exe().ok().filter(|path| path.exists()).unwrap_or_else(|| "/proc/self/exe".into());
+    Error::new(Command::new(program).args(env::args_os().skip(1)).exec()).context("cannot start again")
+}
+
+/// Returns whether there has been one since the last call. It may return false early.
+pub fn wait_for_hangup(patience: Duration) -> bool {
+    let mut hangups = HANGUPS.get().expect("a node prepares its process first");
+    hangups.set_read_timeout(Some(patience)).and_then(|()| hangups.read(&mut [0; 64])).is_ok()
+}

@@ -1,0 +1,5 @@
+//! How the two ends find out, after a start, whose log is the stream's.
+
+pub mod lineage;
+pub mod reconcile;
+pub mod seams;

@@ -1,0 +1,187 @@
+//! What to do about the difference between the two logs. Neither end can tell on its own that its disk is old.
+
+use scree_log::{Span, Spans};
+
+use crate::batch::{Batch, chain};
+use crate::checkpoint::Checkpoint;
+use crate::recovery::seams::{Seam, Seams};
+use crate::{Mark, Receipt, Stop};
+
+/// The sender's log, from its saved mark on.
+#[derive(Clone, Copy)]
+pub struct History<'a> {
+    /// `None` on an empty disk.
+    pub saved: Option<Receipt>,
+    pub seams: Option<&'a Seams>,
+    /// Synced and in order, with gaps where the start found damage.
+    pub batches: &'a [Batch],
+    /// The highest position that the start found to have been synced, or `u64::MAX` if bad sectors hide that.
+    pub reach: u64,
+}
+
+/// The receiver's log, as its grant describes it.
+#[derive(Clone, Copy, Default)]
+pub struct Far {
+    pub receipt: Option<Receipt>,
+    /// The highest position that it knows itself to have had.
+    pub reach: u64,
+    pub has_doubtful_tail: bool,
+    /// Of the life that wrote the receipt's position.
+    pub seam: Option<Seam>,
+    /// The sender has looked for the receipt's mark in its own log, and found it.
+    pub is_in_log: bool,
+    /// It has forgotten an agreement that the sender remembers.
+    pub has_gone_back: bool,
+    /// Its folder is current, and the sender's is seen to be a backup.
+    pub is_newer: bool,
+}
+
+impl Far {
+    pub fn mark(self) -> Option<Mark> {
+        self.receipt.map(|receipt| receipt.mark)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Plan {
+    /// Have the receiver drop its doubtful tail, and compare again.
+    Rewind,
+    /// The receiver stands within the unsaved batches. Send it the rest.
+    Resume,
+    /// The receiver has lost saved data. Send it the checkpoint, then the unsaved batches.
+    Offer,
+    /// The sender cannot work out the counts at the receiver's mark. Take its checkpoint.
+    Adopt { cut_after: Option<u64> },
+    /// Both logs are damaged. Send the receiver what it may lack, and compare again unless it stops.
+    Bridge { is_offered: bool, stop: Stop },
+}
+
+pub fn reconcile(own: History, far: Far) -> Result<Plan, Stop> {
+    let (start, plan) = match (own.saved, far.receipt) {
+        (None, None) => return Err(Stop::BothEmpty),
+        (None, Some(receipt)) => (receipt.mark, Plan::Adopt { cut_after: None }),
+        (Some(saved), None) => (saved.mark, Plan::Offer),
+        (Some(saved), Some(receipt)) if saved.stream != receipt.stream => return Err(Stop::OtherStream),
+        _ if far.has_doubtful_tail && far.has_gone_back && !own.covers(far) => return Ok(Plan::Rewind),
+        (Some(saved), Some(receipt)) if receipt.mark.position < saved.mark.position => (saved.mark, Plan::Offer),
+        (Some(saved), Some(receipt)) => (receipt.mark, own.plan_to_reach(saved.mark, receipt.mark)?),
+    };
+    match own.check_whole(start, far.reach) {
+        Err(Stop::Damaged { first, last }) if plan == Plan::Offer || far.has_gone_back => {
+            Err(Stop::OnlyCopyDamaged { first, last })
+        }
+        // A backup can miss a file that is being sealed. It is no worse than an empty folder for that.
+        Err(Stop::Damaged { .. }) if far.is_newer => Ok(match plan {
+            Plan::Adopt { cut_after: Some(_) } => plan,
+            _ => Plan::Adopt { cut_after: Some(own.end_from(start)) },
+        }),
+        Err(stop @ Stop::Lost { .. })
+            if far.receipt.is_some() && (plan == Plan::Offer || own.bridge(far).next().is_some()) =>
+        {
+            Ok(Plan::Bridge { is_offered: plan == Plan::Offer, stop })
+        }
+        checked => checked.map(|()| plan),
+    }
+}
+
+impl<'a> History<'a> {
+    /// The batches between the receiver's mark and its reach.
+    pub fn bridge(self, far: Far) -> impl Iterator<Item = &'a Batch> {
+        let lacked = Span::new(far.receipt.map_or(0, |receipt| receipt.mark.position) + 1, far.reach);
+        self.batches.iter().filter(move |batch| lacked.contains(batch.end.position))
+    }
+
+    /// The receiver's, if it is too old for the seams to say anything of it.
+    pub fn forgotten_mark(self, far: Far) -> Option<Mark> {
+        let (saved, seams, Receipt { stream, mark }) = (self.saved?, self.seams?, far.receipt?);
+        let is_behind = stream == saved.stream && mark.position < saved.mark.position;
+        (is_behind && seams.are_silent_on(mark.position)).then_some(mark)
+    }
+
+    /// Whether the batches that follow on from the saved mark are seen to be of another history than `far`.
+    pub fn parts_from(&self, far: &Checkpoint) -> bool {
+        let (Some(saved), Some(mut seams)) = (self.saved, self.seams.cloned()) else { return false };
+        let mut end = saved.mark.position;
+        for batch in chain(self.batches, saved.mark) {
+            batch.seam.into_iter().for_each(|seam| seams.insert(end, seam));
+            end = batch.end.position;
+        }
+        seams.differ(&far.counts.seams, end.min(far.mark.position))
+    }
+
+    /// How far those batches are seen to be of the history that leads to `far`. A life writes one chain, so it is enough
+    /// that the same one wrote a position in both.
+    pub fn last_shared_with(&self, far: &Checkpoint) -> Option<Mark> {
+        let start = self.saved?.mark;
+        let mut seam = self.seams?.at(start.position);
+        let is_shared = |batch: &&Batch| {
+            seam = batch.seam.or(seam);
+            batch.end.position <= far.mark.position && seam.is_some() && seam == far.counts.seams.at(batch.end.position)
+        };
+        chain(self.batches, start).filter(is_shared).last().map(|batch| batch.end)
+    }
+
+    /// The end of the last batch that lies beyond damage, and not beyond `far`. The damage may have taken a seam, so
+    /// only the marks of a refill can tell whose those batches are.
+    pub fn last_unjudged(&self, far: Mark) -> Option<Mark> {
+        let chained = self.end_from(self.saved?.mark);
+        self.batches.iter().map(|batch| batch.end).rfind(|end| (chained + 1..=far.position).contains(&end.position))
+    }
+
+    /// The end of the last batch that begins at or before the mark at `position`.
+    pub fn mark_near(self, position: u64) -> Option<Mark> {
+        self.batches.iter().rfind(|batch| batch.before.position <= position).map(|batch| batch.end)
+    }
+
+    /// Whether the start found the log to go as far as `mark`, which is saved, and yet does not count it so.
+    pub fn hides(self, mark: Mark) -> bool {
+        self.saved.is_some_and(|saved| saved.mark.position < mark.position) && mark.position <= self.reach
+    }
+
+    /// All that the receiver holds is known to be of this history.
+    fn covers(&self, far: Far) -> bool {
+        let (Some(saved), Some(Receipt { mark, .. })) = (self.saved, far.receipt) else { return false };
+        // A life writes one chain. So its seam vouches for a saved position, even if that has been pruned.
+        let seam = self.seams.filter(|_| mark.position < saved.mark.position).and_then(|seams| seams.at(mark.position));
+        let is_known = far.is_in_log || self.leads_to(saved.mark, mark) || seam.is_some() && seam == far.seam;
+        far.reach <= mark.position && is_known
+    }
+
+    fn leads_to(&self, saved: Mark, far: Mark) -> bool {
+        far == saved || self.chain(saved).any(|mark| mark == far)
+    }
+
+    fn plan_to_reach(&self, saved: Mark, far: Mark) -> Result<Plan, Stop> {
+        if self.leads_to(saved, far) {
+            return Ok(Plan::Resume);
+        }
+        if far.position == saved.position {
+            return Err(Stop::Forked { position: far.position });
+        }
+        // Unless they lead to the receiver's mark, the unsaved batches may be ones that a later life has replaced.
+        let is_same_history = self.batches.iter().any(|batch| batch.before == far || batch.end == far);
+        Ok(Plan::Adopt { cut_after: (!is_same_history).then_some(saved.position) })
+    }
+
+    /// Fails if carrying on from `start` would drop something that either end has synced.
+    fn check_whole(&self, start: Mark, far_reach: u64) -> Result<(), Stop> {
+        let end = self.end_from(start);
+        if far_reach > end {
+            return Err(Stop::Lost { first: end + 1, last: far_reach });
+        }
+        let held: Spans = self.batches.iter().map(Batch::span).collect();
+        let damage = held.gaps_in(Span::new(start.position + 1, self.reach));
+        match (damage.iter().next(), damage.iter().next_back()) {
+            (Some(first), Some(last)) => Err(Stop::Damaged { first: first.first, last: last.last }),
+            _ => Ok(()),
+        }
+    }
+
+    fn end_from(&self, start: Mark) -> u64 {
+        self.chain(start).last().unwrap_or(start).position
+    }
+
+    fn chain(&self, start: Mark) -> impl Iterator<Item = Mark> {
+        chain(self.batches, start).map(|batch| batch.end)
+    }
+}

@@ -1,0 +1,215 @@
+//! The nodes on this machine, and what each event does to them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use rustix::process::{Signal, WaitId, WaitIdOptions, waitid};
+use scree_attack::{Gang, Informer};
+use scree_base::{NodeId, Topology};
+use scree_faults::{Corruption, Disk, Fault, Lines, LinkChange, Links, Unsynced};
+
+use super::order::{Boards, Failure, Order};
+use super::process::Process;
+use super::storage::Storage;
+use crate::Interrupt;
+use crate::board::{Condition, Memory};
+
+/// How stale the pid of a node that died by itself can be.
+const REAP_GAP: Duration = Duration::from_millis(100);
+/// The injector is not told the load, so the gang reckons with that of the main job, or what the links leave of it.
+const OFFERED_MBIT_S: f64 = 40_000.0 * 1024.0 * 8e-6;
+
+pub struct Fleet {
+    dir: PathBuf,
+    /// By [`NodeId::index`].
+    neighbours: Vec<Vec<NodeId>>,
+    processes: BTreeMap<NodeId, Process>,
+    lines: Lines,
+    informer: Informer,
+}
+
+/// What a node will be like once the events so far have been applied.
+struct Prospect {
+    alive: bool,
+    has_snapshot: bool,
+}
+
+impl Fleet {
+    /// `topology` need only have the links of `nodes`. Events may also name their neighbours on other hosts.
+    pub fn start(dir: &Path, topology: &Topology, nodes: &BTreeSet<NodeId>) -> Result<Fleet> {
+        let neighbours = topology.neighbours();
+        let lines = Memory::create(Lines::words(neighbours.len()))?;
+        let gang = Memory::create(Gang::words(neighbours.len()))?;
+        let process = |&node: &NodeId| {
+            Ok((node, Process::new(dir, node, neighbours[node.index()].len(), lines.path(), gang.path())?))
+        };
+        let processes = nodes.iter().map(process).collect::<Result<_>>()?;
+        let informer = Informer::new(Gang::new(Arc::new(gang)), neighbours.clone(), OFFERED_MBIT_S);
+        let mut fleet = Fleet { dir: dir.to_owned(), processes, neighbours, lines: Lines::in_memory(lines), informer };
+        for (node, peer) in fleet.own_links().filter(|(_, peer)| !nodes.contains(peer)) {
+            fleet.update_link(node, peer, |condition| condition.peer_abroad = true);
+        }
+        // The endpoints come last, so that their first dials find someone.
+        let (relays, endpoints): (Vec<NodeId>, Vec<NodeId>) = nodes.iter().partition(|node| node.is_relay());
+        fleet.revive(&relays, Disk::Kept)?;
+        fleet.revive(&endpoints, Disk::Kept)?;
+        Ok(fleet)
+    }
+
+    pub fn boards(&self) -> Boards {
+        Boards(self.processes.iter().map(|(&node, process)| (node, process.board.clone())).collect())
+    }
+
+    /// Applies one list of events at a time. Call it on the thread that started the nodes, to which they are tied.
+    pub fn obey(mut self, orders: &Receiver<Order>, interrupt: &Interrupt) -> Result<()> {
+        while !interrupt.is_raised() {
+            match orders.recv_timeout(REAP_GAP) {
+                Ok(order) => order.answer(|faults, at| self.inject(faults, at)),
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => bail!("nothing listens for events any more"),
+            }
+            self.reap();
+        }
+        Ok(())
+    }
+
+    fn inject(&mut self, faults: &[Fault], at: Duration) -> Result<(), Failure> {
+        let mut prospects = BTreeMap::new();
+        for (number, fault) in (1..).zip(faults) {
+            self.check(fault, &mut prospects).with_context(|| format!("event {number}")).map_err(Failure::Refused)?;
+        }
+        let key_of = |relay| scree_node::key_file::read_secret(&scree_node::key_path(&self.dir, relay)).ok();
+        faults.iter().for_each(|fault| self.informer.handle_fault(fault, key_of));
+        self.informer.flush();
+        faults.iter().try_for_each(|fault| self.apply(fault, at)).map_err(Failure::Broken)
+    }
+
+    /// Reports the nodes that have died by themselves. They stay down.
+    fn reap(&mut self) {
+        let peek = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+        if let Ok(Some(_)) = waitid(WaitId::All, peek) {
+            self.processes.values_mut().filter_map(Process::reap).for_each(|obituary| eprintln!("{obituary}"));
+        }
+    }
+
+    fn check(&self, fault: &Fault, prospects: &mut BTreeMap<NodeId, Prospect>) -> Result<()> {
+        fault.check(&self.neighbours)?;
+        for (node, process) in self.own(fault.nodes()) {
+            let prospect = prospects.entry(node).or_insert_with(|| Prospect {
+                alive: process.is_alive(),
+                has_snapshot: self.storage(node).has_snapshot(),
+            });
+            match *fault {
+                Fault::Kill { .. } => prospect.alive = false,
+                Fault::Snapshot { .. } => prospect.has_snapshot = true,
+                Fault::Start { disk, .. } => {
+                    ensure!(!prospect.alive || disk == Disk::Kept, "{node} must be killed before its disk is replaced");
+                    ensure!(prospect.has_snapshot || disk != Disk::Snapshot, "there is no snapshot of {node}");
+                    prospect.alive = true;
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn apply(&mut self, fault: &Fault, at: Duration) -> Result<()> {
+        match fault {
+            Fault::Corrupt { relays, corruption } => self.change_sides(relays, Some(*corruption))?,
+            Fault::Heal { relays } => self.change_sides(relays, None)?,
+            Fault::LinkDown { links } => self.change_links(links, LinkChange::Down, at),
+            Fault::LinkUp { links } => self.change_links(links, LinkChange::Up, at),
+            Fault::Flap { links, flap } => self.change_links(links, LinkChange::Flap(*flap), at),
+            Fault::Shape { links, shape } => self.change_links(links, LinkChange::Shape(*shape), at),
+            Fault::Line { nodes, mbit_s } => nodes.iter().for_each(|&node| self.lines.set(node, *mbit_s)),
+            Fault::Kill { nodes, unsynced } => self.kill(nodes, *unsynced)?,
+            Fault::Pause { nodes } => {
+                self.signal(nodes, Signal::STOP)?;
+                self.own(nodes).try_for_each(|(_, process)| process.await_stop())?;
+            }
+            Fault::Resume { nodes } => self.signal(nodes, Signal::CONT)?,
+            Fault::Snapshot { nodes } => {
+                self.own(nodes).try_for_each(|(node, _)| self.storage(node).take_snapshot())?
+            }
+            Fault::Start { nodes, disk } => self.revive(nodes, *disk)?,
+        }
+        Ok(())
+    }
+
+    fn change_sides(&self, relays: &[NodeId], orders: Option<Corruption>) -> Result<()> {
+        for (_, process) in self.own(relays) {
+            if orders.is_some() || process.board.orders().get().is_some() {
+                process.board.orders().update(|old| *old = orders);
+                process.ring()?;
+            }
+        }
+        Ok(())
+    }
+
+    fn change_links(&self, links: &Links, change: LinkChange, at: Duration) {
+        let apply = |ends: (_, _)| self.update_link(ends.0, ends.1, |condition| condition.change(ends, at, change));
+        match links {
+            Links::Pairs(pairs) => pairs.iter().flat_map(|&(a, b)| [(a, b), (b, a)]).for_each(apply),
+            Links::All => self.own_links().for_each(apply),
+        }
+    }
+
+    /// The links fall silent first, so that no neighbour hears of a power cut.
+    fn kill(&mut self, nodes: &[NodeId], unsynced: Unsynced) -> Result<()> {
+        let unpowered = if unsynced == Unsynced::Lost { nodes } else { &[] };
+        unpowered.iter().for_each(|&node| self.update_links_to(node, |condition| condition.peer_unpowered = true));
+        self.signal(nodes, Signal::KILL)?;
+        self.await_each(nodes, Process::await_end)?;
+        Ok(self.own(unpowered).try_for_each(|(node, _)| self.storage(node).cut_power())?)
+    }
+
+    fn revive(&mut self, nodes: &[NodeId], disk: Disk) -> Result<()> {
+        for &node in nodes {
+            self.update_links_to(node, |condition| condition.peer_unpowered = false);
+            let storage = self.storage(node);
+            if let Some(process) = self.processes.get_mut(&node).filter(|process| !process.is_alive()) {
+                storage.install(disk).with_context(|| format!("cannot replace the disk of {node}"))?;
+                process.spawn()?;
+            }
+        }
+        self.await_each(nodes, Process::await_start)
+    }
+
+    fn signal(&self, nodes: &[NodeId], signal: Signal) -> Result<()> {
+        self.own(nodes).try_for_each(|(_, process)| process.signal(signal))
+    }
+
+    fn await_each(&mut self, nodes: &[NodeId], wait: fn(&mut Process) -> Result<()>) -> Result<()> {
+        nodes.iter().try_for_each(|node| self.processes.get_mut(node).map_or(Ok(()), wait))
+    }
+
+    /// Changes what each neighbour's board says of `peer`.
+    fn update_links_to(&self, peer: NodeId, change: impl Fn(&mut Condition)) {
+        self.neighbours[peer.index()].iter().for_each(|&node| self.update_link(node, peer, &change));
+    }
+
+    fn update_link(&self, node: NodeId, peer: NodeId, change: impl FnOnce(&mut Condition)) {
+        if let Some(process) = self.processes.get(&node) {
+            let rank = self.neighbours[node.index()].binary_search(&peer).expect("the link was checked");
+            process.board.link(rank).update(change);
+        }
+    }
+
+    /// Those of `nodes` that run here.
+    fn own<'a>(&'a self, nodes: &'a [NodeId]) -> impl Iterator<Item = (NodeId, &'a Process)> {
+        nodes.iter().filter_map(|node| Some((*node, self.processes.get(node)?)))
+    }
+
+    /// Each node that runs here, with each of its neighbours.
+    fn own_links(&self) -> impl Iterator<Item = (NodeId, NodeId)> {
+        self.processes.keys().flat_map(|&node| self.neighbours[node.index()].iter().map(move |&peer| (node, peer)))
+    }
+
+    fn storage(&self, node: NodeId) -> Storage {
+        Storage::of(&self.dir, node)
+    }
+}

@@ -1,0 +1,67 @@
+//! What can happen to a node's data folder.
+
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use scree_base::NodeId;
+use scree_faults::Disk;
+
+use crate::disk::{Undo, if_present};
+
+/// The log never writes to a sealed segment again, so a second name is as good as a copy. Copying gigabytes would slow
+/// the syncs of every node on the disk, which a backup to another disk does not.
+const SEALED_EXTENSION: &str = "log";
+
+/// A relay has no data, so for it all of this comes to nothing.
+pub struct Storage {
+    data: PathBuf,
+    snapshot: PathBuf,
+}
+
+impl Storage {
+    pub fn of(mesh_dir: &Path, node: NodeId) -> Storage {
+        let data = scree_node::data_path(mesh_dir, node);
+        Storage { snapshot: data.with_extension("snapshot"), data }
+    }
+
+    pub fn has_snapshot(&self) -> bool {
+        self.snapshot.exists()
+    }
+
+    /// The node runs on meanwhile, so the files are not all from the same instant.
+    pub fn take_snapshot(&self) -> io::Result<()> {
+        copy_folder(&self.data, &self.snapshot)
+    }
+
+    pub fn cut_power(&self) -> io::Result<()> {
+        Undo::beside(&self.data).cut_power(&mut rand::rng())
+    }
+
+    pub fn install(&self, disk: Disk) -> io::Result<()> {
+        match disk {
+            Disk::Kept => return Ok(()),
+            Disk::Empty => make_empty(&self.data)?,
+            Disk::Snapshot => copy_folder(&self.snapshot, &self.data)?,
+        }
+        Undo::beside(&self.data).forget()
+    }
+}
+
+fn make_empty(folder: &Path) -> io::Result<()> {
+    if_present(fs::remove_dir_all(folder))?;
+    fs::create_dir(folder)
+}
+
+/// Skips files that vanish while it works.
+fn copy_folder(from: &Path, to: &Path) -> io::Result<()> {
+    make_empty(to)?;
+    if !from.exists() {
+        return Ok(());
+    }
+    for entry in fs::read_dir(from)?.collect::<io::Result<Vec<_>>>()? {
+        let (source, target) = (entry.path(), to.join(entry.file_name()));
+        let sealed = source.extension().is_some_and(|extension| extension == SEALED_EXTENSION);
+        if_present(if sealed { fs::hard_link(source, target) } else { fs::copy(source, target).map(drop) })?;
+    }
+    Ok(())
+}

@@ -1,0 +1,165 @@
+//! Founds a mesh on free ports, starts it and ends it.
+
+use std::fs;
+use std::io::{BufRead, BufReader, ErrorKind};
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+use std::os::fd::OwnedFd;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Stdio};
+
+use anyhow::{Context, Result, bail};
+use rustix::io::Errno;
+use rustix::net::{self, AddressFamily, SocketFlags, SocketType};
+use rustix::process::{self, Pid, Signal, WaitOptions};
+use scree_base::Topology;
+use scree_faults::{Load, TOPOLOGY_FILE};
+use scree_mesh::Settings;
+use serde::{Deserialize, Serialize};
+
+use crate::tether::Tether;
+
+/// A running mesh. It ends when this is dropped, or when the thread that started it ends.
+pub struct Mesh {
+    pub addresses: Addresses,
+    family: Family,
+    _ports: Ports,
+}
+
+/// The content of `mesh.json`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Addresses {
+    pub sender_api: SocketAddr,
+    pub receiver_api: SocketAddr,
+    pub sender_admin: String,
+    pub receiver_admin: String,
+    pub injector: String,
+    pub root_key: PathBuf,
+}
+
+/// How much of the stream the endpoints hold.
+#[derive(clap::Args)]
+pub struct Retention {
+    /// How many messages may be accepted and not yet saved.
+    #[arg(long, value_name = "MESSAGES", default_value_t = Load::WINDOW_DEFAULT)]
+    #[arg(value_parser = clap::value_parser!(u64).range(1..))]
+    pub window: u64,
+    /// Each endpoint prunes its log beyond this size. Without it, all is kept.
+    #[arg(long, value_name = "BYTES")]
+    pub keep_bytes: Option<u64>,
+}
+
+/// The injector, which leads a process group that holds all nodes.
+struct Family(Child);
+
+/// Sockets that are bound and do not listen. The kernel gives their ports to nobody who asks for a free one and to no
+/// outgoing connection, yet lets a node bind them by number. While the node is down, a call is refused as it should be.
+#[derive(Default)]
+struct Ports(Vec<OwnedFd>);
+
+impl Mesh {
+    /// `program` is the `scree-lab` binary. Returns once every node listens.
+    pub fn start(
+        program: &Path,
+        topology: &Topology,
+        dir: &Path,
+        retention: &Retention,
+        mesh: Settings,
+    ) -> Result<Mesh> {
+        // The launcher and the injector hold a few files for each node.
+        scree_node::process::raise_file_limit()?;
+        let (dir, mut ports) = (std::path::absolute(dir)?, Ports::default());
+        let addresses = topology.nodes().map(|_| ports.reserve()).collect::<Result<_>>()?;
+        let (apis, admins) = ([ports.reserve()?, ports.reserve()?], [ports.reserve()?, ports.reserve()?]);
+        let plan = scree::Plan { mesh, ..retention.plan(topology, addresses, apis, admins) };
+        scree::init(&dir, &plan)?;
+        fs::write(dir.join(TOPOLOGY_FILE), serde_json::to_vec(topology)?)?;
+
+        let mut family = Family::start(program, &dir)?;
+        let addresses = Addresses {
+            sender_api: plan.apis[0],
+            receiver_api: plan.apis[1],
+            sender_admin: format!("http://{}", plan.admins[0]),
+            receiver_admin: format!("http://{}", plan.admins[1]),
+            injector: format!("http://{}", family.injector_address()?),
+            root_key: scree_node::root_key_path(&dir),
+        };
+        addresses.publish(&dir)?;
+        Ok(Mesh { addresses, family, _ports: ports })
+    }
+
+    /// Fails once the injector has ended, which takes the nodes with it.
+    pub fn check(&mut self) -> Result<()> {
+        match self.family.0.try_wait()? {
+            Some(status) => bail!("the injector ended ({status})"),
+            None => Ok(()),
+        }
+    }
+}
+
+impl Addresses {
+    pub const FILE: &str = "mesh.json";
+
+    /// The file appears whole, since its appearance tells others that the mesh is up.
+    fn publish(&self, dir: &Path) -> Result<()> {
+        let path = dir.join(Addresses::FILE);
+        let draft = path.with_extension("draft");
+        fs::write(&draft, serde_json::to_string_pretty(self)? + "\n")?;
+        Ok(fs::rename(draft, path)?)
+    }
+}
+
+impl Retention {
+    pub(crate) fn plan(
+        &self,
+        topology: &Topology,
+        addresses: Vec<SocketAddr>,
+        apis: [SocketAddr; 2],
+        admins: [SocketAddr; 2],
+    ) -> scree::Plan {
+        let Retention { window: window_messages, keep_bytes } = *self;
+        let stream = scree_stream::Settings { window_messages, keep_bytes, ..Default::default() };
+        scree::Plan { topology: topology.clone(), addresses, apis, admins, stream, mesh: Default::default() }
+    }
+}
+
+impl Family {
+    fn start(program: &Path, dir: &Path) -> Result<Family> {
+        // Orphaned nodes become our children, so that we can wait for their end.
+        process::set_child_subreaper(Some(process::getpid()))?;
+        let mut command = Tether::command(program, "injector");
+        command.arg("--dir").arg(dir).stdin(Stdio::null()).stdout(Stdio::piped()).process_group(0);
+        Ok(Family(command.spawn().context("cannot start the injector")?))
+    }
+
+    /// The injector prints it once all nodes are up.
+    fn injector_address(&mut self) -> Result<SocketAddr> {
+        let mut line = String::new();
+        BufReader::new(self.0.stdout.take().expect("it is piped")).read_line(&mut line)?;
+        line.trim().parse().ok().context("the mesh did not come up")
+    }
+}
+
+impl Drop for Family {
+    fn drop(&mut self) {
+        let group = Pid::from_child(&self.0);
+        process::kill_process_group(group, Signal::KILL).ok();
+        while let Ok(_) | Err(Errno::INTR) = process::waitpgid(group, WaitOptions::empty()) {}
+    }
+}
+
+impl Ports {
+    fn reserve(&mut self) -> Result<SocketAddr> {
+        let socket = net::socket_with(AddressFamily::INET, SocketType::STREAM, SocketFlags::CLOEXEC, None)?;
+        net::bind(&socket, &SocketAddr::from((Ipv4Addr::LOCALHOST, 0))).context("cannot find a free port")?;
+        // Set only after the bind, so that no kernel can take it as leave to pick a port that is already shared.
+        net::sockopt::set_socket_reuseaddr(&socket, true)?;
+        let address = net::getsockname(&socket)?.try_into()?;
+        self.0.push(socket);
+        // A node takes the same number for UDP, where another program may have it.
+        if UdpSocket::bind(address).is_err_and(|error| error.kind() == ErrorKind::AddrInUse) {
+            return self.reserve();
+        }
+        Ok(address)
+    }
+}
