@@ -26,8 +26,8 @@ use scree_base::{NodeId, Verified};
 use scree_log::Disk;
 use scree_mesh::{Event, Port};
 use scree_net::{Apart, EventLoop, Handle, Identity, Network};
-use scree_node::{Config, process, reload};
-use scree_stream::{Fence, Receiver, Sender};
+use scree_node::{Config, reload};
+use scree_stream::{Receiver, Sender, Stop};
 use tonic::service::Routes;
 
 use self::admin::Admin;
@@ -100,10 +100,6 @@ fn serve<R: Role>(
     tracing::info!(api = %config.api, admin = %format_args!("{scheme}://{}", config.admin), "serving");
     on_ready();
     run_mesh(mesh, &driver, &exclusions)?;
-    if driver.report().fence == Some(Fence::Lifted) {
-        tracing::warn!("this sender has saved messages that the stream has lost, and starts again to take it back");
-        return Err(process::start_again());
-    }
     // Only a fenced endpoint gets here. It stays to tell its clients and its operator why.
     loop {
         std::thread::park();
@@ -129,7 +125,7 @@ fn run_mesh(mesh: EventLoop<Port, impl Network>, driver: &Driver<impl Role>, exc
 
 /// Relays cannot tell a fenced endpoint from its successor, whose links and packets it would otherwise go on taking.
 async fn leave_mesh_once_fenced<R: Role>(driver: Arc<Driver<R>>, mesh: Handle<Port>) {
-    while driver.report().fence.is_none_or(|fence| fence == Fence::Provisional) {
+    while !driver.report().stop.is_some_and(Stop::is_dismissal) {
         tokio::time::sleep(STATE_CHECK_GAP).await;
     }
     mesh.stop();

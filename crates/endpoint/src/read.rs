@@ -169,10 +169,11 @@ impl receiver_server::Receiver for Service {
     async fn confirm(&self, request: Request<ConfirmRequest>) -> Result<Response<ConfirmResponse>, Status> {
         Rights::of(&request).require(Right::Confirm(&request.get_ref().reader))?;
         let ConfirmRequest { reader, position, after } = request.into_inner();
-        if let Some(after) = after {
-            self.check_confirm(&reader, position, decode_mark(after)?).await?;
+        let seen = after.map(decode_mark).transpose()?;
+        if let Some(seen) = seen {
+            self.check_confirm(&reader, position, seen).await?;
         }
-        let confirm = |receiver: &mut Receiver| receiver.handle_confirm(&reader, position);
+        let confirm = |receiver: &mut Receiver| receiver.handle_confirm_after(&reader, position, seen);
         self.once_past(&[ConfirmError::Unsynced], confirm).await.map_err(encode_refusal)?;
         Ok(Response::new(ConfirmResponse {}))
     }
@@ -355,7 +356,9 @@ fn encode_error(error: ReadError) -> Status {
     match error {
         ReadError::Pruned { .. } | ReadError::Ahead { .. } => Status::out_of_range(message),
         ReadError::Lost { .. } => Status::data_loss(message),
-        ReadError::Stopped(..) | ReadError::OtherHistory { .. } => Status::failed_precondition(message),
+        ReadError::Stopped(..) | ReadError::OtherHistory { .. } | ReadError::NeedsMark(_) => {
+            Status::failed_precondition(message)
+        }
         ReadError::Disk(..) => Status::unavailable(message),
     }
 }
@@ -365,6 +368,8 @@ fn encode_refusal(error: ConfirmError) -> Status {
     match error {
         ConfirmError::UnknownReader(_) => Status::not_found(message),
         ConfirmError::CatchingUp | ConfirmError::Unsynced => Status::unavailable(message),
-        ConfirmError::Refused(_) | ConfirmError::Stopped(_) => Status::failed_precondition(message),
+        ConfirmError::Refused(_) | ConfirmError::Stopped(_) | ConfirmError::NeedsMark(_) => {
+            Status::failed_precondition(message)
+        }
     }
 }

@@ -350,7 +350,7 @@ fn encode_refusal(Refusal { reason, next_seq, detail }: Refusal) -> Result<v1::R
         Reason::Unverifiable => v1::refusal::Reason::Unverifiable,
         Reason::Conflict => return Err(Status::already_exists(detail)),
         Reason::Forgotten => return Err(Status::not_found(detail)),
-        Reason::Stopped => return Err(Status::failed_precondition(detail)),
+        Reason::Stopped | Reason::NeedsBookmark => return Err(Status::failed_precondition(detail)),
     };
     Ok(v1::Refusal { reason: reason.into(), next_seq, detail })
 }

@@ -14,9 +14,6 @@ pub const DATED_PRODUCERS_MAX: u32 = 1 << 18;
 /// A checkpoint remembers this many starts of a sender, which outlasts a day of crashes. An older backup is compared only by the log,
 /// and refused if that is pruned.
 pub const SEAMS_MAX: usize = 1 << 16;
-/// An anchor remembers this many lives of its sender, which fit one page. If more in a row die between their bid and their
-/// agreement, the last that agreed passes for another machine's.
-pub const OWN_LIVES_MAX: usize = 255;
 /// What one step of a lookup reads of the sender's log, give or take a segment.
 pub const LOOKUP_BYTES: usize = 64 << 20;
 
@@ -90,15 +87,11 @@ pub const RETRY_PERIOD: Duration = Duration::from_millis(250);
 pub const PROBE_PERIOD: Duration = Duration::from_secs(1);
 /// Bookmarks beyond the sender's counts that it is asking about. One that makes way is asked about anew.
 pub const CLAIMS_MAX: usize = 10_000;
-/// How long a sender or a receiver that has taken over may stay silent while the one before it is waiting.
+/// A sender that has had a session leaves one that outbids it this long to finish its handshake.
 pub const TAKEOVER_PATIENCE: Duration = Duration::from_secs(5);
-/// A sender whose promise was withdrawn leaves the stream to the other for so many times as long as it held that up.
-pub const LAGGARD_RESTS: u32 = 3;
-/// Senders that have lost the promise, and are remembered. The earliest is forgotten.
-pub const LOSERS_MAX: usize = 16;
-
-/// A receiver that has been serving waits this long for its last sender, before it takes a newcomer's stop for its own.
-pub const STOP_PATIENCE: Duration = Duration::from_secs(2);
+/// The shortest and the longest wait of a sender that has been outbid.
+pub const BID_BACKOFF_MIN: Duration = Duration::from_millis(100);
+pub const BID_BACKOFF_MAX: Duration = Duration::from_secs(80);
 
 /// An end believes in this many epochs for each serial of its charter. So the charter that retires a stolen key
 /// leaves room above whatever the thief has bid.

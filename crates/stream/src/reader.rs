@@ -9,6 +9,7 @@ use scree_log::{Cursor, Record, Span, Spans};
 use crate::backfill::Unwritten;
 use crate::batch::{Batch, unpack};
 use crate::store::invalid;
+use crate::wire::Reused;
 use crate::{Mark, Message, Overreach, ShortDigest, Stop, Store};
 
 /// How far readers may go. It comes from [`Receiver::horizon`](crate::Receiver::horizon), and changes whenever a
@@ -32,6 +33,7 @@ pub struct Horizon {
     /// The mark at `through`, which is known even if the batch before it is not held.
     pub(crate) head: Option<Mark>,
     pub(crate) stop: Option<Stop>,
+    pub(crate) reused: Option<Reused>,
     pub(crate) floor: u64,
     pub(crate) lost: Spans,
     pub refilled_bytes: u64,
@@ -54,6 +56,18 @@ impl Horizon {
         let through = if position.saturating_sub(1) > end { self.through.min(end) } else { self.through };
         Horizon { through, caught_up: self.caught_up && self.answered >= question.number, ..self }
     }
+
+    /// A reader has had all up to `position`. If that has gone to another message, only a mark shows which one it had.
+    pub(crate) fn check_unambiguous(&self, position: u64, seen: Option<Seen>) -> Result<(), NeedsMark> {
+        match self.reused {
+            Some(Reused { first, last })
+                if (first..=last).contains(&position) && seen.is_none_or(|seen| seen.position < position) =>
+            {
+                Err(NeedsMark { position, first })
+            }
+            _ => Ok(()),
+        }
+    }
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -69,12 +83,25 @@ pub enum ReadError {
          stream, or both disks were rolled back"
     )]
     OtherHistory { position: u64 },
+    #[error(transparent)]
+    NeedsMark(#[from] NeedsMark),
     #[error("positions {span} were saved, and are lost: neither end has them intact any more")]
     Lost { span: Span },
     #[error("the stream has stopped: {0}")]
     Stopped(Stop),
     #[error("the log cannot be read: {0}")]
     Disk(#[from] io::Error),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "the stream was rolled back, so position {position} may have gone to another message; give the mark of the \
+         message that was read there (`after`), or read from position {first}; once no reader is left from before, \
+         an operator may stop the receiver and run `scree reinstate --allow-plain-clients`"
+)]
+pub struct NeedsMark {
+    pub position: u64,
+    pub first: u64,
 }
 
 /// The last message that a reader has had, from whichever receiver.
@@ -88,6 +115,8 @@ pub struct Reader {
     store: Store,
     cursor: Cursor,
     allow_behind: bool,
+    /// The position before its first, and the mark that it came with.
+    resumed: (u64, Option<Seen>),
     unchecked: Option<Seen>,
     /// The positions whose digest [`Reader::check`] found last, since a log is slow to go back in.
     checked: Option<(Span, ShortDigest)>,
@@ -98,12 +127,20 @@ pub struct Reader {
 impl Reader {
     pub(crate) fn new(store: Store, position: u64, allow_behind: bool) -> Reader {
         let cursor = Cursor::new(store.log(), position);
-        Reader { cursor, store, allow_behind, unchecked: None, checked: None, delay: None }
+        Reader {
+            cursor,
+            store,
+            allow_behind,
+            resumed: (position - 1, None),
+            unchecked: None,
+            checked: None,
+            delay: None,
+        }
     }
 
     /// It then gives nothing until the stream is known to have that message.
     pub fn after(self, seen: Option<Seen>) -> Reader {
-        Reader { unchecked: seen, ..self }
+        Reader { resumed: (self.resumed.0, seen), unchecked: seen, ..self }
     }
 
     /// The next position to be read.
@@ -165,6 +202,10 @@ impl Reader {
                 return Ok(Vec::new());
             }
             self.unchecked = None;
+        }
+        // One that may be beyond the end is left to hear that.
+        if start - 1 <= horizon.through {
+            horizon.check_unambiguous(self.resumed.0, self.resumed.1)?;
         }
         let messages = self.read_through(horizon, bytes_max).inspect_err(|_| self.cursor.seek(start))?;
         if messages.is_empty() && start <= horizon.through {

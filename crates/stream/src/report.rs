@@ -13,9 +13,6 @@ pub struct Report {
     pub state: State,
     #[serde(skip)]
     pub stop: Option<Stop>,
-    /// If another machine has taken its place.
-    #[serde(skip)]
-    pub fence: Option<Fence>,
     /// Why it is not running, or else the latest failure of background work.
     pub detail: Option<String>,
     pub stream: Option<String>,
@@ -44,13 +41,16 @@ pub struct Report {
     /// misses, this has the first span.
     pub lost: Spans,
     pub lost_messages: u64,
-    /// Positions that this machine's sender had written before this start, and that neither log then had. Messages that
-    /// it had accepted there have gone with its data, and their producers must resend them.
+    /// Positions at which this machine had accepted messages that an operator has given up. Producers must resend them.
     pub unsaved_lost: Spans,
     /// The same if both folders had gone back. Those messages may have been saved and read.
     pub rolled_back: Spans,
     /// One end lacks what it should have and the other may, or the far end has not been heard to deny that.
     pub only_one_copy: bool,
+    /// The last that was heard of the far end came from a machine that has its key, and not its anchor.
+    pub has_refused_far_end: bool,
+    /// A sender demands bookmarks, or a receiver demands marks at positions that were rolled back.
+    pub refuses_plain_clients: bool,
     pub refilled_bytes: u64,
 }
 
@@ -82,7 +82,8 @@ pub enum State {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
 pub enum Stop {
     #[error(
-        "another sender has taken over this stream; to make this one take it back, stop it and run `scree reinstate`"
+        "another sender has taken over this stream; to make this one take it back, stop both, run \
+         `scree reinstate --overrule` here, and start it"
     )]
     Fenced,
     #[error("both data folders are empty, so where the stream stood is unknown; restore one of them")]
@@ -107,12 +108,13 @@ pub enum Stop {
     )]
     OnlyCopyDamaged { first: u64, last: u64 },
     #[error(
-        "another receiver has taken over this stream; to make this one take it back, stop it and run `scree reinstate`"
+        "another receiver has taken over this stream; to make this one take it back, stop both, run \
+         `scree reinstate --overrule` here, and start it"
     )]
     Displaced,
     #[error(
-        "both data folders have missed a part of the stream, so saved positions could go to other messages; start \
-         the endpoint that has the newest folder, or to give up what only that one holds, stop either end and run \
+        "both data folders have missed a part of the stream, so saved positions could go to other messages; restore \
+         the newest folder of either end, or to give up what only that one holds, stop either end and run \
          `scree reinstate --overrule`"
     )]
     Outdated,
@@ -123,23 +125,30 @@ pub enum Stop {
     )]
     TooOld { position: u64 },
     #[error(
-        "another sender has served since this one, and may have the only copy of messages that the receiver lacks; \
-         if it is running or can be started, stop this one, and only if it is gone for good, stop this one and run \
-         `scree reinstate --overrule`"
+        "this endpoint's key has served with another anchor, which was lost or is on another machine; start the \
+         machine that has that anchor, or give this one a new key with `scree member replace` and start it again; \
+         if no other machine can ever run with this key, stop this one and run `scree reinstate --overrule` instead"
     )]
-    Stranding,
+    OtherAnchor,
+    #[error(
+        "one end's anchor is new or was put back, and the other end has restarted too, so neither can tell that the \
+         stream went no further; bring back the newest anchor, or to go on from what the two ends have, stop either \
+         and run `scree reinstate --overrule`"
+    )]
+    Unvouched,
+    #[error(
+        "the sender has accepted messages within positions {first} to {last} that neither log nor its anchor has any \
+         more, or that another sender has replaced; restore its newest folder, or to give them up, so that \
+         producers must resend them, stop it and run `scree reinstate --overrule`"
+    )]
+    AcceptedMissing { first: u64, last: u64 },
 }
 
-/// What is to become of a fenced endpoint. It refuses every request in any case.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Fence {
-    /// Its log may yet be needed, so it must go on hearing the far end.
-    #[default]
-    Provisional,
-    /// It is to leave the mesh.
-    Final,
-    /// It has saved messages that the stream lacks. It is to be started again, and will then take the stream back.
-    Lifted,
+impl Stop {
+    /// Another machine has this end. Relays cannot tell two holders of one key apart, so this one is to leave the mesh.
+    pub fn is_dismissal(self) -> bool {
+        matches!(self, Stop::Fenced | Stop::Displaced | Stop::OtherAnchor)
+    }
 }
 
 fn extent_of_damage(first: u64, last: u64) -> String {

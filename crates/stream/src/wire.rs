@@ -5,6 +5,8 @@ use bytes::Bytes;
 use scree_base::{Lane, Life, Malformed, PerLane, Rope, Signed};
 
 use crate::checkpoint::Seal;
+pub use crate::recovery::admission::{Reused, Testimony, Tip};
+pub use crate::recovery::anchored::Holder;
 pub use crate::recovery::lineage::{Generation, Lineage};
 use crate::recovery::seams::Seam;
 pub use crate::retention::{Floors, Limits};
@@ -21,12 +23,29 @@ pub struct Ballot {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Session(pub u128);
 
+/// Who has written a status.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Speaker {
+    /// Its data folder's, or else its anchor's.
+    pub stream: Option<StreamId>,
+    pub holder: Holder,
+    /// An operator has told it to take its end, whichever machine had that.
+    pub is_overruled: bool,
+}
+
+impl Speaker {
+    pub fn is_of_other_stream(self, other: Speaker) -> bool {
+        self.stream.zip(other.stream).is_some_and(|(own, other)| own != other)
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SenderStatus {
+    pub speaker: Speaker,
     pub claim: Option<Claim>,
     pub standing: Option<Standing>,
-    /// Fences the receiver whose challenge this is.
-    pub displaced: Option<Session>,
+    /// Stops the receiver whose challenge this is, since another machine has its place.
+    pub dismissed: Option<Session>,
 }
 
 /// Asks for a new session.
@@ -36,9 +55,7 @@ pub struct Claim {
     pub challenge: Session,
     /// How many sessions this life has had. With the ballot's life it is the sender's nonce.
     pub turn: u32,
-    /// The last generation that the sender's folder has caught up in.
-    pub folder: Generation,
-    /// The last that its anchor has noted.
+    /// The last generation that the sender's anchor has noted.
     pub anchor: Generation,
 }
 
@@ -93,17 +110,21 @@ pub struct Extent {
     pub head: u64,
     /// The receiver's folder is seen to be old. It joins this generation only once it has all up to `head`.
     pub is_far_old: bool,
+    /// The receiver's anchor is seen to be new or old.
+    pub has_far_forgotten: bool,
+    /// For the receiver's anchor to remember.
+    pub output: Tip,
+    pub reused: Option<Reused>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ReceiverStatus {
-    /// Its data folder's, or else its anchor's.
-    pub stream: Option<StreamId>,
+    pub speaker: Speaker,
     pub promised: Option<Ballot>,
     /// The last ballot under which it has agreed with a sender. Only this fences another.
     pub agreed: Option<Ballot>,
-    /// Of the highest promise that it has withdrawn, or 0. No sender serves at or below it.
-    pub withdrawn_epoch: u64,
+    /// Stops this life of a sender, whose key has served with another anchor.
+    pub dismissed: Option<Life>,
     pub challenge: Session,
     /// The last session of this life.
     pub granted: Option<Generation>,
@@ -113,7 +134,7 @@ pub struct ReceiverStatus {
 
 impl ReceiverStatus {
     pub fn highest_epoch(&self) -> u64 {
-        self.promised.max(self.agreed).map_or(0, |ballot| ballot.epoch).max(self.withdrawn_epoch)
+        self.promised.max(self.agreed).map_or(0, |ballot| ballot.epoch)
     }
 }
 
@@ -132,17 +153,10 @@ pub struct Grant {
     pub seam: Option<Seam>,
     /// A start would hide part of what the receipt covers from readers, so it does not count as saved yet.
     pub is_hiding: bool,
-    /// The last sender that its data folder is known to have agreed with.
-    pub agreed: Option<Ballot>,
-    /// As its disks have it.
-    pub lineage: Lineage,
-    /// How far its anchor had seen it write before this start, in the anchor's generation.
-    pub anchored_position: u64,
-    /// Of the life that wrote that position, if the anchor has it.
-    pub anchored_seam: Option<Seam>,
-    /// Its folder has joined its last generation on another machine, as far as the anchor knows.
-    pub is_borrowed: bool,
-    pub lack: Lack,
+    /// Of the last sender that its data folder is known to have agreed with.
+    pub agreed_epoch: u64,
+    /// With the lineage as its disks have it.
+    pub testimony: Testimony,
     /// It has heard that this session is open, has synced that, and has the newest list of refused readers.
     pub is_open: bool,
     pub echo: Echo,
@@ -156,15 +170,6 @@ pub struct Grant {
     /// How many of the sender's items had arrived by each lane's last probe.
     pub probed: PerLane<u64>,
     pub holdings: Holdings,
-}
-
-/// Saved positions that the receiver lacks, or zeros.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Lack {
-    /// One end may yet be refilled. These are the first and the last, other than those known to be lost.
-    Open { first: u64, last: u64 },
-    /// Each end has all that the other can give. This is one span of the rest, and the others follow in turn.
-    Lost { first: u64, last: u64 },
 }
 
 /// The front of a checkpoint, which earlier sessions have brought.

@@ -130,4 +130,10 @@ impl Channel {
     pub fn flush(&mut self) {
         (self.waiting, self.under_way) = Default::default();
     }
+
+    /// Nothing that was sent so far arrives, even as a replay.
+    pub fn forget(&mut self) {
+        self.flush();
+        self.history.clear();
+    }
 }

@@ -7,7 +7,10 @@ use bytes::Bytes;
 use rand::Rng;
 use scree_base::{Instant, NodeId};
 use scree_log::SimDisk;
-use scree_stream::{Done, Endpoint, Job, OpenError, PortCall, Receiver, Report, Sender, Settings, Store, Worker};
+use scree_stream::{
+    Done, Endpoint, Job, OpenError, PortCall, Receiver, Report, Sender, Settings, Store, Worker, allow_plain_clients,
+    overrule,
+};
 
 use crate::clients::Asker;
 use crate::{Channel, Dice, Keys, Parcel};
@@ -39,6 +42,8 @@ pub struct Host<E> {
     pub disk: SimDisk,
     /// The machine's other disk, which outlasts the first.
     pub anchor: SimDisk,
+    /// Set for a machine that gets no new charters.
+    pub own_keys: Option<Keys>,
     pub process: Option<Process<E>>,
     pub paused_until: Instant,
     /// The chance, in each step, that a job moves on.
@@ -72,7 +77,14 @@ enum Stage {
 
 impl<E: Role> Host<E> {
     pub fn new(disk: SimDisk) -> Host<E> {
-        Host { disk, anchor: SimDisk::default(), process: None, paused_until: Instant::START, disk_speed: 0.8 }
+        Host {
+            disk,
+            anchor: SimDisk::default(),
+            own_keys: None,
+            process: None,
+            paused_until: Instant::START,
+            disk_speed: 0.8,
+        }
     }
 
     /// Ends the process, and keeps the anchor.
@@ -83,7 +95,8 @@ impl<E: Role> Host<E> {
 
     pub fn start(&mut self, keys: &Keys, settings: &Settings, dice: &mut Dice) -> Result<(), OpenError> {
         self.anchor.crash_after(None);
-        let (endpoint, store) = E::start(self, keys, settings.clone(), dice.random())?;
+        let (endpoint, store) =
+            E::start(self, self.own_keys.as_ref().unwrap_or(keys), settings.clone(), dice.random())?;
         let workers = [(Worker::Commit, Stage::Idle), (Worker::Background, Stage::Idle)];
         let (inbox, asker, repeat_at) = (Vec::new(), Asker::default(), Instant::START);
         self.process =
@@ -95,6 +108,25 @@ impl<E: Role> Host<E> {
     pub fn standby(&self, dice: &mut Dice) -> Host<E> {
         let mut copy = |disk: &SimDisk| if dice.random() { disk.snapshot() } else { SimDisk::default() };
         Host { anchor: copy(&self.anchor), ..Host::new(copy(&self.disk)) }
+    }
+
+    /// What an operator does who knows that no other machine serves clients. It is not started again.
+    pub fn overrule(&mut self) -> Result<(), OpenError> {
+        self.allow_plain_clients()?;
+        overrule(Arc::new(self.disk.clone()), Arc::new(self.anchor.clone()))
+    }
+
+    pub fn allow_plain_clients(&mut self) -> Result<(), OpenError> {
+        self.kill();
+        allow_plain_clients(Arc::new(self.disk.clone()), Arc::new(self.anchor.clone()))
+    }
+
+    pub(crate) fn reload(&mut self, keys: &Keys, end: NodeId) {
+        let (charter, key) = self.own_keys.as_ref().unwrap_or(keys).of(end);
+        if let Some(process) = &mut self.process {
+            process.endpoint.reload(charter, key);
+            process.inbox.clear();
+        }
     }
 
     /// Like SIGKILL: the page cache survives.

@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
-use scree_base::{Instant, decode};
+use scree_base::{Instant, NodeId, decode};
 use scree_log::SimDisk;
 use scree_stream::wire::{ReceiverStatus, SenderStatus, Session};
-use scree_stream::{Fence, OpenError, Reason, Receiver, Report, Sender, Settings, State, found_keeping};
+use scree_stream::{OpenError, Reason, Receiver, Report, Sender, Settings, State, found_keeping};
 
 use crate::clients::{Checker, Follower, Producers, Server, Twins, Violation, require};
 use crate::{Channel, Dice, Host, Keys, Tally};
@@ -131,6 +131,15 @@ impl World {
         self.receiver_synced = synced;
     }
 
+    /// Running ends take the new charters, and hear nothing more that was sent under the old.
+    pub fn replace_key(&mut self, end: NodeId) {
+        self.keys.replace(end);
+        self.sites.iter_mut().for_each(|site| site.host.reload(&self.keys, NodeId::SENDER));
+        self.standby.iter_mut().chain([&mut self.receiver]).for_each(|host| host.reload(&self.keys, NodeId::RECEIVER));
+        self.forward.forget();
+        self.back.forget();
+    }
+
     pub fn start_sender(&mut self, site: usize) -> Result<(), OpenError> {
         let site = &mut self.sites[site];
         self.sender_starts += 1;
@@ -148,12 +157,13 @@ impl World {
         self.now += STEP;
         let arrivals = self.back.take_arrivals(self.now, &mut self.dice);
         for site in 0..self.sites.len() {
-            self.sites[site].host.deliver(&arrivals);
-            self.sites[site].host.step(self.now, &mut self.forward, &mut self.dice);
-            if self.sites[site].host.report().is_some_and(|report| report.fence == Some(Fence::Lifted)) {
-                self.sites[site].host.kill();
-                // If that fails it is down, like any other.
-                let _ = self.start_sender(site);
+            let host = &mut self.sites[site].host;
+            let [own, far] = [&host.own_keys, &self.receiver.own_keys].map(|keys| keys.as_ref().unwrap_or(&self.keys));
+            if own.fit(far) {
+                host.deliver(&arrivals);
+                host.step(self.now, &mut self.forward, &mut self.dice);
+            } else {
+                host.step(self.now, &mut Channel::default(), &mut self.dice);
             }
             self.excuse_if_overtaken(site);
             self.produce(site)?;
@@ -298,6 +308,7 @@ fn refusal_event(reason: Reason) -> &'static str {
         Reason::CatchingUp => "refused: catching up",
         Reason::StorageFailed => "refused: storage failed",
         Reason::Stopped => "refused: stopped",
+        Reason::NeedsBookmark => "refused: needs a bookmark",
         _ => "refused: bad request",
     }
 }

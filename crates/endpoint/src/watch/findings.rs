@@ -94,6 +94,7 @@ impl Facts<'_> {
         let all = [
             self.storage(),
             self.hung_disk(),
+            self.refused_far_end(),
             hold_up,
             self.refusal(),
             self.loss(),
@@ -117,6 +118,12 @@ impl Facts<'_> {
             ));
         }
         Some(warning("upkeep_failed", format!("The stream goes on, but the log's {}.", self.report.detail.as_ref()?)))
+    }
+
+    fn refused_far_end(&self) -> Option<Finding> {
+        let far_end = if self.is_sender() { "receiver" } else { "sender" };
+        let words = format!("A {far_end} was refused, since its key has served with another anchor. See its status.");
+        self.report.has_refused_far_end.then(|| critical("far_end_refused", words))
     }
 
     fn moved_anchor(&self) -> Option<Finding> {

@@ -52,6 +52,16 @@ enum Change {
     },
     /// Withdraw an endpoint's old key, once it has changed over to its second
     Retire { endpoint: NodeId },
+    /// Give an endpoint's place to a new machine, and withdraw the old one's key at once
+    Replace {
+        endpoint: NodeId,
+        /// What `scree keygen` printed on the new machine
+        #[arg(long)]
+        key: PathBuf,
+        /// Where it listens, unless that is where the old one did
+        #[arg(long)]
+        address: Option<SocketAddr>,
+    },
     /// Put off the expiry of all charters
     Renew {
         #[arg(long, default_value_t = VALID_DAYS)]
@@ -102,6 +112,12 @@ impl Change {
             Change::Move { node, address } => roster.member(node)?.address = address,
             Change::Rekey { node, key } => roster.rekey(node, read_node_key(&key)?)?,
             Change::Retire { endpoint } => roster.retire(endpoint)?,
+            Change::Replace { endpoint, key, address } => {
+                ensure!(!endpoint.is_relay(), "a relay is replaced by `rekey` and `move`");
+                roster.rekey(endpoint, read_node_key(&key)?)?;
+                roster.retire(endpoint)?;
+                return address.map_or(Ok(None), |address| Change::Move { node: endpoint, address }.apply(roster));
+            }
             Change::Renew { days } => roster.expires_unix_s = expiry::in_days(days).as_secs(),
         }
         Ok(None)

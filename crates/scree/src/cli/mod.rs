@@ -53,7 +53,7 @@ pub enum Command {
     Receiver(node::Node),
     /// Run a relay
     Relay(node::Node),
-    /// Let a fenced endpoint take the stream back at its next start, or overrule a stop. It keeps its log
+    /// Overrule a stop at an endpoint's next start, or let it take plain clients again. It keeps its log
     Reinstate(reinstate::Reinstate),
     /// Submit messages from standard input, and wait until all are saved
     Send(send::Send),

@@ -23,7 +23,7 @@ use crate::checkpoint::{Broken, Checkpoint};
 use crate::job::{Chore, Inventory, Kinship, Task, Tend, Yield};
 use crate::outbox::Outbox;
 use crate::retention::{Age, Consent, Limits, Overreach, Refusals, Retention};
-use crate::wire::{Holdings, Kind, Lack, Loss, Refill, Session};
+use crate::wire::{Holdings, Kind, Loss, Refill, Session};
 use crate::{Job, Mark, Report, Stop};
 
 pub struct Keeper {
@@ -53,8 +53,6 @@ pub struct Keeper {
     holes: Spans,
     has_looked_for_holes: bool,
     far_loss: Option<Loss>,
-    /// The lost span that is being named begins after this. It moves on at each tending.
-    naming_after: u64,
     /// What the far end had in the last session that was open. It outlasts that session, which the list may not.
     due_refusals_version: Option<u32>,
     /// They are as this start found them, and have not been compared with the far end's.
@@ -126,7 +124,6 @@ impl Keeper {
             holes,
             has_looked_for_holes: false,
             far_loss: None,
-            naming_after: 0,
             due_refusals_version: None,
             has_found_refusals: true,
             job: None,
@@ -337,28 +334,8 @@ impl Keeper {
         Holdings { floors: self.retention.floors, has_holes, loss, want, refusals_version }
     }
 
-    /// A folder that has yet to catch up is still to get more from the far end.
-    pub fn lack(&self, has_caught_up: bool) -> Lack {
-        let is_far_whole = self.exchange.as_ref().is_some_and(|exchange| exchange.is_open && !exchange.far_has_holes);
-        if has_caught_up && is_far_whole && !self.holdings().has_holes {
-            let Span { first, last } = self.lost_in_turn().unwrap_or(Span::new(0, 0));
-            return Lack::Lost { first, last };
-        }
-        let holes = self.open_holes();
-        Lack::Open {
-            first: holes.iter().next().map_or(0, |it| it.first),
-            last: holes.iter().next_back().map_or(0, |it| it.last),
-        }
-    }
-
-    /// What the log holds up to `position`, once it has been looked at.
-    pub fn held_through(&self, position: u64) -> Option<Spans> {
-        self.has_looked_for_holes
-            .then(|| self.inventory.held.without(&Spans::from_iter([Span::new(position + 1, u64::MAX)])))
-    }
-
     /// What some other folder may have, and this one lacks.
-    pub fn open_holes(&self) -> Spans {
+    fn open_holes(&self) -> Spans {
         self.holes.without(&self.retention.lost)
     }
 
@@ -376,13 +353,6 @@ impl Keeper {
     /// For the refill of those.
     pub fn lacks_room(&self) -> bool {
         self.inventory.lacks_room && self.has_unconfirmed_holes()
-    }
-
-    /// Whether this log, which goes up to `end`, has pruned a part of `span`, has holes there too or ends before.
-    pub fn lacks_part_of(&self, span: Span, end: u64) -> bool {
-        let has_pruned = span.first.max(self.retention.floors.receiver + 1) <= span.last.min(self.floor());
-        let has_hole = self.holes.at_or_after(span.first).is_some_and(|hole| hole.first <= span.last);
-        has_pruned || has_hole || end < span.last
     }
 
     /// Stops this process for good.
@@ -458,11 +428,6 @@ impl Keeper {
 
     fn may_have_holes(&self) -> bool {
         !self.has_looked_for_holes || !self.open_holes().is_empty()
-    }
-
-    fn lost_in_turn(&self) -> Option<Span> {
-        let lost = &self.retention.lost;
-        lost.iter().find(|span| span.first > self.naming_after).or_else(|| lost.iter().next())
     }
 
     fn first_unconfirmed_hole(&self) -> Option<u64> {
@@ -542,7 +507,6 @@ impl Keeper {
 
     fn tend(&mut self, now: Instant, saved: Option<&Checkpoint>) -> Option<Chore> {
         self.schedule.take_tending(now).then_some(())?;
-        self.naming_after = self.lost_in_turn().map_or(0, |span| span.first);
         self.comparison.iter_mut().for_each(|comparison| comparison.is_asked = false);
         if let Some(exchange) = &mut self.exchange {
             exchange.supply.allow_retry();

@@ -23,6 +23,8 @@ pub enum ConfirmError {
     Refused(Overreach),
     #[error("the stream has stopped: {0}")]
     Stopped(crate::Stop),
+    #[error(transparent)]
+    NeedsMark(#[from] crate::NeedsMark),
 }
 
 /// A reader that claims more than the stream has is refused from then on. The positions that it claims will be given

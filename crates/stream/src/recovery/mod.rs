@@ -1,5 +1,7 @@
 //! How the two ends find out, after a start, whose log is the stream's.
 
+pub mod admission;
+pub mod anchored;
 pub mod lineage;
 pub mod reconcile;
 pub mod seams;

@@ -4,6 +4,8 @@ use scree_log::{Span, Spans};
 
 use crate::batch::{Batch, chain};
 use crate::checkpoint::Checkpoint;
+use crate::job::Kinship;
+use crate::recovery::admission::{Meeting, Outline};
 use crate::recovery::seams::{Seam, Seams};
 use crate::{Mark, Receipt, Stop};
 
@@ -28,8 +30,8 @@ pub struct Far {
     pub has_doubtful_tail: bool,
     /// Of the life that wrote the receipt's position.
     pub seam: Option<Seam>,
-    /// The sender has looked for the receipt's mark in its own log, and found it.
-    pub is_in_log: bool,
+    /// What the sender's log says of the receipt's mark, if that lies before its saved one.
+    pub kinship: Option<Kinship>,
     /// It has forgotten an agreement that the sender remembers.
     pub has_gone_back: bool,
     /// Its folder is current, and the sender's is seen to be a backup.
@@ -39,6 +41,15 @@ pub struct Far {
 impl Far {
     pub fn mark(self) -> Option<Mark> {
         self.receipt.map(|receipt| receipt.mark)
+    }
+
+    pub fn position(self) -> u64 {
+        self.mark().map_or(0, |mark| mark.position)
+    }
+
+    /// Damage aside.
+    pub fn end(self) -> u64 {
+        self.position().max(self.reach)
     }
 }
 
@@ -56,7 +67,46 @@ pub enum Plan {
     Bridge { is_offered: bool, stop: Stop },
 }
 
-pub fn reconcile(own: History, far: Far) -> Result<Plan, Stop> {
+/// The next step of a handshake. No log is touched unless the two together go as far as the anchors demand. Whether
+/// they have the same *messages* is for [`Meeting::admit`] to say, once the log to go on from is known.
+pub fn plan(own: History, far: Far, meeting: &Meeting) -> Result<Plan, Stop> {
+    let (plan, position) = (reconcile(own, far), far.position());
+    if let Err(Stop::BothEmpty | Stop::OtherStream) = plan {
+        return plan;
+    }
+    let is_forgotten = own.seams.is_some_and(|seams| seams.are_silent_on(position));
+    if far.kinship == Some(Kinship::Unknown) && is_forgotten && !meeting.is_overruled() {
+        return Err(Stop::TooOld { position });
+    }
+    // What was only accepted may follow on from the receiver's log, in the anchor's ring.
+    let end = own.end().max(far.end());
+    let is_short = end < meeting.sender.output.position;
+    let end = if is_short { end } else { end.max(meeting.accepted.position) };
+    meeting.check(|tip| (tip.position > end).then(|| end + 1))?;
+    match (plan?, far.kinship) {
+        (Plan::Rewind, _) => Ok(Plan::Rewind),
+        (_, Some(Kinship::Forked)) if far.has_doubtful_tail => Ok(Plan::Rewind),
+        (_, Some(Kinship::Forked)) => Err(Stop::Forked { position }),
+        (plan, _) => Ok(plan),
+    }
+}
+
+/// Of the log that has `checkpoint`, and those of `batches` that follow on from it.
+pub fn outline(checkpoint: &Checkpoint, batches: &[Batch], far: Far) -> Outline {
+    let (seams, head) = extend(checkpoint.counts.seams.clone(), checkpoint.mark, batches);
+    Outline { seams, shared_through: checkpoint.mark.position.max(far.position()).min(head), head }
+}
+
+fn extend(mut seams: Seams, start: Mark, batches: &[Batch]) -> (Seams, u64) {
+    let mut end = start.position;
+    for batch in chain(batches, start) {
+        batch.seam.into_iter().for_each(|seam| seams.insert(end, seam));
+        end = batch.end.position;
+    }
+    (seams, end)
+}
+
+fn reconcile(own: History, far: Far) -> Result<Plan, Stop> {
     let (start, plan) = match (own.saved, far.receipt) {
         (None, None) => return Err(Stop::BothEmpty),
         (None, Some(receipt)) => (receipt.mark, Plan::Adopt { cut_after: None }),
@@ -87,25 +137,26 @@ pub fn reconcile(own: History, far: Far) -> Result<Plan, Stop> {
 impl<'a> History<'a> {
     /// The batches between the receiver's mark and its reach.
     pub fn bridge(self, far: Far) -> impl Iterator<Item = &'a Batch> {
-        let lacked = Span::new(far.receipt.map_or(0, |receipt| receipt.mark.position) + 1, far.reach);
+        let lacked = Span::new(far.position() + 1, far.reach);
         self.batches.iter().filter(move |batch| lacked.contains(batch.end.position))
     }
 
-    /// The receiver's, if it is too old for the seams to say anything of it.
-    pub fn forgotten_mark(self, far: Far) -> Option<Mark> {
-        let (saved, seams, Receipt { stream, mark }) = (self.saved?, self.seams?, far.receipt?);
-        let is_behind = stream == saved.stream && mark.position < saved.mark.position;
-        (is_behind && seams.are_silent_on(mark.position)).then_some(mark)
+    /// The receiver's, if it lies in the saved part of this log.
+    pub fn passed_mark(self, far: Far) -> Option<Mark> {
+        let (saved, Receipt { stream, mark }) = (self.saved?, far.receipt?);
+        (stream == saved.stream && mark.position < saved.mark.position).then_some(mark)
+    }
+
+    /// Damage aside.
+    pub fn end(self) -> u64 {
+        let last = self.batches.last().map(|batch| batch.end).or(self.saved.map(|saved| saved.mark));
+        last.map_or(0, |mark| mark.position).max(self.reach)
     }
 
     /// Whether the batches that follow on from the saved mark are seen to be of another history than `far`.
     pub fn parts_from(&self, far: &Checkpoint) -> bool {
-        let (Some(saved), Some(mut seams)) = (self.saved, self.seams.cloned()) else { return false };
-        let mut end = saved.mark.position;
-        for batch in chain(self.batches, saved.mark) {
-            batch.seam.into_iter().for_each(|seam| seams.insert(end, seam));
-            end = batch.end.position;
-        }
+        let (Some(saved), Some(seams)) = (self.saved, self.seams.cloned()) else { return false };
+        let (seams, end) = extend(seams, saved.mark, self.batches);
         seams.differ(&far.counts.seams, end.min(far.mark.position))
     }
 
@@ -143,7 +194,8 @@ impl<'a> History<'a> {
         let (Some(saved), Some(Receipt { mark, .. })) = (self.saved, far.receipt) else { return false };
         // A life writes one chain. So its seam vouches for a saved position, even if that has been pruned.
         let seam = self.seams.filter(|_| mark.position < saved.mark.position).and_then(|seams| seams.at(mark.position));
-        let is_known = far.is_in_log || self.leads_to(saved.mark, mark) || seam.is_some() && seam == far.seam;
+        let is_known =
+            far.kinship == Some(Kinship::Same) || self.leads_to(saved.mark, mark) || seam.is_some() && seam == far.seam;
         far.reach <= mark.position && is_known
     }
 

@@ -40,6 +40,12 @@ impl Seams {
         self.0.range(..position).next_back().map(|(_, &seam)| seam)
     }
 
+    /// The last position that this life wrote, in a log that goes up to `end`.
+    pub fn last_written_by(&self, seam: Seam, end: u64) -> Option<u64> {
+        let mut rest = self.iter().skip_while(|&(_, it)| it != seam);
+        rest.next().map(|_| rest.next().map_or(end, |(position, _)| position))
+    }
+
     /// Whether the seam of the life that wrote `position` has had to make room.
     pub fn has_forgotten(&self, position: u64) -> bool {
         (1..=self.known_from()).contains(&position)

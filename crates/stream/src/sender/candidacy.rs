@@ -1,13 +1,13 @@
 //! The sender's half of the handshake: winning the stream, keeping it, and losing it for good.
 
-use scree_base::Life;
+use std::time::Duration;
 
+use scree_base::{Instant, Life};
+
+use crate::Stop;
 use crate::job::Term;
-use crate::wire::{Ballot, Claim, Generation, Grant, Lineage, ReceiverStatus, Session};
-
-/// A newcomer leaves one epoch free below its bid. A sender that is serving may move up to that one, and so gets past
-/// a withdrawn promise without ever overtaking a successor.
-const NEWCOMER_STEP: u64 = 2;
+use crate::limits::{BID_BACKOFF_MAX, BID_BACKOFF_MIN, TAKEOVER_PATIENCE};
+use crate::wire::{Ballot, Claim, Generation, Grant, ReceiverStatus, Session};
 
 pub struct Candidacy {
     life: Life,
@@ -21,17 +21,20 @@ pub struct Candidacy {
     /// The last status heard was not of the current session.
     is_out_of_step: bool,
     is_broken: bool,
-    /// It holds for this life even if it is lifted on disk, since this one has given answers that a successor has undone.
-    is_fenced: bool,
+    /// The highest that has been promised to another life. No claim is made at or below it.
+    rival_epoch: u64,
+    /// When that is outbid. The waits grow, so that two copies of one machine cannot outbid each other for ever.
+    bid_at: Option<Instant>,
+    backoff: Duration,
+    /// This life bids no more.
+    stop: Option<Stop>,
 }
 
 pub enum Heard {
     /// It answers this very claim, so it was written after this life began and after all others were shut out.
     NewSession(Grant),
     SameSession(Grant),
-    Fenced,
-    /// This life is fenced, and the grant is to a later one.
-    Successors(Grant),
+    Dismissed,
     Nothing,
 }
 
@@ -45,35 +48,68 @@ impl Candidacy {
             challenge: None,
             is_out_of_step: true,
             is_broken: false,
-            is_fenced: term.fenced,
+            rival_epoch: 0,
+            bid_at: None,
+            backoff: BID_BACKOFF_MIN,
+            stop: None,
         }
     }
 
     /// The ballots of another stream's receiver say nothing of this stream. They are outbid, so that both ends hear why.
-    pub fn hear(&mut self, status: &ReceiverStatus, session: Option<Session>, is_other_stream: bool) -> Heard {
-        if self.is_fenced {
-            let is_successors = !is_other_stream && self.is_succeeded(status);
-            return status.grant.clone().filter(|_| is_successors).map_or(Heard::Nothing, Heard::Successors);
+    pub fn hear(
+        &mut self,
+        now: Instant,
+        status: &ReceiverStatus,
+        session: Option<Session>,
+        is_other_stream: bool,
+    ) -> Heard {
+        if self.stop.is_some() {
+            return Heard::Nothing;
         }
         (self.challenge, self.is_out_of_step) = (Some(status.challenge), true);
-        let (ballot, is_incumbent) = (self.own_ballot(), self.has_served() && !is_other_stream);
-        if is_incumbent && self.is_succeeded(status) {
-            (self.term.fenced, self.is_fenced) = (true, true);
-            return Heard::Fenced;
+        let rival = status.promised.filter(|promised| promised.life != self.life);
+        self.rival_epoch = self.rival_epoch.max(rival.map_or(0, |rival| rival.epoch));
+        if status.dismissed == Some(self.life) || self.has_served() && !is_other_stream && self.is_succeeded(status) {
+            self.stop = Some(if self.has_served() { Stop::Fenced } else { Stop::OtherAnchor });
+            // That may be a replay from before both anchors were lost. If so, it must not stop the next life too.
+            self.bid();
+            return Heard::Dismissed;
         }
-        if !is_incumbent && self.is_outbid(status) {
-            return self.outbid(status);
+        if self.own_ballot().is_none() {
+            self.bid();
+        } else if self.is_outbid() && self.bid_at.is_none() {
+            let is_overtaken = self.turn > 0 && status.granted.is_some();
+            let wait = if is_overtaken { self.backoff.max(TAKEOVER_PATIENCE) } else { self.backoff };
+            (self.bid_at, self.backoff) = (Some(now + wait), BID_BACKOFF_MAX.min(4 * wait));
         }
-        match status.grant.clone().filter(|_| status.promised == ballot) {
+        match status.grant.clone().filter(|_| status.promised == self.own_ballot()) {
             Some(grant) if Some(grant.session) == session => {
                 self.is_out_of_step = false;
                 Heard::SameSession(grant)
             }
-            Some(_) if status.granted != Some(self.generation()) => Heard::Nothing,
-            Some(_) if self.epoch() <= status.withdrawn_epoch => self.rise_above(status.withdrawn_epoch),
-            Some(grant) => Heard::NewSession(grant),
-            None => Heard::Nothing,
+            Some(grant) if status.granted == Some(self.generation()) => Heard::NewSession(grant),
+            _ => Heard::Nothing,
         }
+    }
+
+    /// What was heard last is not to be claimed.
+    pub fn stand_back(&mut self) {
+        (self.challenge, self.is_out_of_step) = (None, true);
+    }
+
+    /// Whether the receiver is in session with another life.
+    pub fn is_taken(&self, status: &ReceiverStatus) -> bool {
+        status.grant.is_some() && status.promised.is_some_and(|promised| promised.life != self.life)
+    }
+
+    pub fn handle_timeout(&mut self, now: Instant) {
+        if self.bid_at.is_some_and(|at| at <= now) {
+            self.bid();
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        self.bid_at
     }
 
     /// Gives the new session's generation.
@@ -84,14 +120,14 @@ impl Candidacy {
         generation
     }
 
-    pub fn agreed(&self) -> Option<Ballot> {
-        self.term.agreed
+    pub fn agreed_epoch(&self) -> u64 {
+        self.term.agreed.map_or(0, |ballot| ballot.epoch)
     }
 
     /// That goes to disk ahead of the first new batch.
-    pub fn note_agreed(&mut self, far_agreed: Option<Ballot>) {
-        if far_agreed == self.own_ballot() {
-            self.term.agreed = far_agreed;
+    pub fn note_agreed(&mut self, far_agreed_epoch: u64) {
+        if far_agreed_epoch == self.epoch() {
+            (self.term.agreed, self.backoff) = (self.own_ballot(), BID_BACKOFF_MIN);
         }
     }
 
@@ -100,11 +136,10 @@ impl Candidacy {
         self.is_broken = true;
     }
 
-    pub fn claim(&self, Lineage { folder, anchor, .. }: Lineage) -> Option<Claim> {
-        let is_wanted =
-            (self.is_out_of_step || self.is_broken) && !self.is_fenced && self.term.ballot == self.synced.ballot;
-        Some(Claim { ballot: self.own_ballot()?, challenge: self.challenge?, turn: self.turn, folder, anchor })
-            .filter(|_| is_wanted)
+    pub fn claim(&self, anchor: Generation) -> Option<Claim> {
+        let may_claim = self.stop.is_none() && !self.is_outbid() && self.term.ballot == self.synced.ballot;
+        Some(Claim { ballot: self.own_ballot()?, challenge: self.challenge?, turn: self.turn, anchor })
+            .filter(|_| may_claim && (self.is_out_of_step || self.is_broken))
     }
 
     pub fn unsynced_term(&self) -> Option<Term> {
@@ -120,17 +155,8 @@ impl Candidacy {
         self.is_out_of_step
     }
 
-    pub fn is_fenced(&self) -> bool {
-        self.is_fenced
-    }
-
-    /// For the next start.
-    pub fn lift_fence(&mut self) {
-        self.term.fenced = false;
-    }
-
-    pub fn is_fence_lifted(&self) -> bool {
-        self.is_fenced && !self.term.fenced && self.unsynced_term().is_none()
+    pub fn stop(&self) -> Option<Stop> {
+        self.stop
     }
 
     pub fn epoch(&self) -> u64 {
@@ -150,34 +176,22 @@ impl Candidacy {
         self.term.ballot.filter(|ballot| ballot.life == self.life)
     }
 
-    /// Until then this life has given no answer, and may raise its bid like any newcomer.
+    /// Until then this life has given no answer.
     fn has_served(&self) -> bool {
         self.term.agreed.is_some_and(|ballot| ballot.life == self.life)
     }
 
-    /// A mere promise is not enough, since its holder may be dead. The sender goes on claiming until it is withdrawn.
+    /// A mere promise is not enough, since its holder may be dead.
     fn is_succeeded(&self, status: &ReceiverStatus) -> bool {
         status.agreed.filter(|ballot| ballot.life != self.life) > self.term.agreed
     }
 
-    fn is_outbid(&self, status: &ReceiverStatus) -> bool {
-        let is_rival = |promised: Ballot| promised.life != self.life && promised.epoch >= self.epoch();
-        self.own_ballot().is_none()
-            || status.promised.is_some_and(is_rival)
-            || self.epoch() < status.withdrawn_epoch.saturating_add(NEWCOMER_STEP)
+    fn is_outbid(&self) -> bool {
+        self.rival_epoch >= self.epoch()
     }
 
-    fn outbid(&mut self, status: &ReceiverStatus) -> Heard {
-        let highest = status.highest_epoch().max(self.epoch());
-        self.term.ballot = Some(Ballot { epoch: highest.saturating_add(NEWCOMER_STEP), life: self.life });
-        Heard::Nothing
-    }
-
-    /// Declines the session, and claims again. The withdrawn promise may live on in a backup of the receiver or in a
-    /// delayed status, and must not fence this sender once it has saved more.
-    fn rise_above(&mut self, withdrawn_epoch: u64) -> Heard {
-        self.term.ballot = Some(Ballot { epoch: withdrawn_epoch.saturating_add(1), life: self.life });
-        self.turn += 1;
-        Heard::Nothing
+    fn bid(&mut self) {
+        let epoch = self.rival_epoch.max(self.epoch()).saturating_add(1);
+        (self.term.ballot, self.bid_at) = (Some(Ballot { epoch, life: self.life }), None);
     }
 }

@@ -4,14 +4,14 @@ use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use scree_base::Life;
 use scree_log::Disk;
 
 use super::OpenError;
 use super::kept::Kept;
 use crate::StreamId;
 use crate::job::Term;
-use crate::limits::OWN_LIVES_MAX;
+use crate::recovery::admission::Tip;
+use crate::recovery::anchored::{AnchorState, Bookmarks};
 use crate::recovery::lineage::{Generation, Lineage};
 use crate::wire::Ballot;
 
@@ -23,10 +23,9 @@ pub struct Anchor {
     is_foreign: bool,
     /// The data folder's generation, in that folder.
     folder: Kept<Generation>,
-    /// Those of this machine's sender that have bid before the record's, the latest last.
-    lives: Kept<Vec<Life>>,
-    /// This anchor's generation and the far one's, when the stream last stopped.
-    stop: Kept<[Generation; 2]>,
+    kept_state: Kept<AnchorState>,
+    /// Like `record`. It is `None` until an endpoint or an operator has written it.
+    state: Option<AnchorState>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -35,22 +34,63 @@ struct Record {
     ballot: Option<Ballot>,
     agreed: Option<Ballot>,
     generation: Generation,
-    is_overruled: bool,
+    /// Stored, and without meaning.
+    reserved: bool,
 }
 
 impl Anchor {
     /// `stream` is the data folder's.
     pub fn open(data: Arc<dyn Disk>, anchor: Arc<dyn Disk>, stream: Option<StreamId>) -> Result<Anchor, OpenError> {
-        let kept = Kept::<Record>::open(anchor.clone(), "anchor").map_err(|error| match error.kind() {
+        let refuse = |error: io::Error| match error.kind() {
             io::ErrorKind::InvalidData => OpenError::DamagedAnchor(error),
             _ => OpenError::Disk(of_anchor(error)),
-        })?;
+        };
+        let kept = Kept::<Record>::open(anchor.clone(), "anchor").map_err(refuse)?;
         let found = kept.get().copied().unwrap_or_default();
         let is_foreign = found.stream.zip(stream).is_some_and(|(anchored, own)| anchored != own);
         let record = if is_foreign { Record::default() } else { found };
-        let lives = Kept::open_or_discard(anchor.clone(), "lives").map_err(of_anchor)?;
-        let stop = Kept::open_or_discard(anchor, "stop").map_err(of_anchor)?;
-        Ok(Anchor { kept, record, is_foreign, folder: Kept::open(data, "generation")?, lives, stop })
+        let kept_state = Kept::<AnchorState>::open(anchor, "session").map_err(refuse)?;
+        let state = kept_state
+            .get()
+            .map(|&it| if is_foreign { AnchorState { id: it.id, ..AnchorState::default() } } else { it });
+        Ok(Anchor { kept, record, is_foreign, folder: Kept::open(data, "generation")?, kept_state, state })
+    }
+
+    /// As a start finds it. What commits have noted counts, unless a later session has settled that.
+    pub fn state(&self, new_id: u64, [output, accepted]: [(Generation, Tip); 2]) -> AnchorState {
+        let kept = self.state.unwrap_or_default();
+        let counts = |generation| self.record.stream.is_some() && generation >= kept.generation;
+        let noted = |(generation, tip)| if counts(generation) { tip } else { Tip::default() };
+        let known_epoch = self.record.ballot.map_or(0, |ballot| ballot.epoch).max(self.record.generation.epoch);
+        AnchorState {
+            id: if kept.id == 0 { new_id } else { kept.id },
+            generation: kept.generation.max(self.record.generation),
+            output: kept.output.max(noted(output)),
+            accepted: kept.accepted.max(noted(accepted)),
+            has_missed_sessions: kept.has_missed_sessions || self.lineage().folder.epoch > known_epoch,
+            ..kept
+        }
+    }
+
+    pub fn keep_state(&mut self, state: AnchorState) -> io::Result<()> {
+        self.state = Some(state);
+        self.keep()
+    }
+
+    pub fn is_overruled(&self) -> bool {
+        self.state.is_some_and(|state| state.overrule.is_some())
+    }
+
+    /// It covers what this machine has known of, or has stopped for. `stream` is the data folder's.
+    pub fn overrule(&mut self, stream: Option<StreamId>) -> io::Result<()> {
+        let state = self.state.unwrap_or_default();
+        let through = state.generation.max(self.record.generation).max(state.stopped_beside);
+        (self.is_foreign, self.record.stream) = (false, stream.or(self.record.stream));
+        self.keep_state(AnchorState { overrule: Some(through), ..state })
+    }
+
+    pub fn allow_plain_clients(&mut self) -> io::Result<()> {
+        self.keep_state(AnchorState { bookmarks: Bookmarks::Waived, reused: None, ..self.state.unwrap_or_default() })
     }
 
     pub fn stream(&self) -> Option<StreamId> {
@@ -66,39 +106,16 @@ impl Anchor {
         Term { ballot: term.ballot.max(self.record.ballot), ..term }
     }
 
-    /// Earlier versions noted only the last.
-    pub fn lives(&self) -> Vec<Life> {
-        self.lives.get().into_iter().flatten().copied().chain(self.record.ballot.map(|ballot| ballot.life)).collect()
-    }
-
-    /// Precedes a sender's [`Anchor::keep_term`]. It keeps the life whose bid that is to replace.
-    pub fn keep_last_life(&mut self, term: Term) -> io::Result<()> {
-        if self.record.ballot.zip(term.ballot).is_none_or(|(last, next)| last.life == next.life) {
-            return Ok(());
-        }
-        let mut lives = self.lives();
-        lives.dedup();
-        self.lives.update(lives.split_off(lives.len().saturating_sub(OWN_LIVES_MAX))).map_err(of_anchor)
-    }
-
     pub fn agreed(&self) -> Option<Ballot> {
         self.record.agreed
     }
 
     pub fn lineage(&self) -> Lineage {
-        let Record { generation: anchor, is_overruled, .. } = self.record;
-        Lineage { folder: self.folder.get().copied().unwrap_or_default(), anchor, is_short: false, is_overruled }
-    }
-
-    pub fn stopped_beside(&self) -> Option<Generation> {
-        self.stop.get().filter(|[own, _]| *own == self.record.generation).map(|&[_, far]| far)
-    }
-
-    /// A void overrule goes first, or a crash would make it cover this stop.
-    pub fn keep_stop(&mut self, beside: Generation, is_overruled: bool) -> io::Result<()> {
-        self.record.is_overruled &= is_overruled;
-        self.keep()?;
-        self.stop.update([self.record.generation, beside]).map_err(of_anchor)
+        Lineage {
+            folder: self.folder.get().copied().unwrap_or_default(),
+            anchor: self.record.generation,
+            is_short: false,
+        }
     }
 
     pub fn keep_term(&mut self, term: Term) -> io::Result<()> {
@@ -110,9 +127,9 @@ impl Anchor {
     /// The folder goes first, or a crash could make a current one look old.
     pub fn keep_lineage(&mut self, lineage: Lineage, stream: Option<StreamId>) -> io::Result<()> {
         self.folder.update(lineage.folder)?;
-        let Lineage { anchor: generation, is_overruled, .. } = lineage;
-        self.is_foreign &= generation == self.record.generation && !is_overruled;
-        self.record = Record { stream: stream.or(self.record.stream), generation, is_overruled, ..self.record };
+        let generation = lineage.anchor;
+        self.is_foreign &= generation == self.record.generation;
+        self.record = Record { stream: stream.or(self.record.stream), generation, ..self.record };
         self.keep()
     }
 
@@ -126,17 +143,19 @@ impl Anchor {
 
     pub fn mend(&mut self) -> io::Result<()> {
         self.folder.mend()?;
-        self.kept.mend().and(self.lives.mend()).and(self.stop.mend()).map_err(of_anchor)
+        self.kept.mend().and(self.kept_state.mend()).map_err(of_anchor)
     }
 
     pub fn put_back_if_removed(&mut self) -> io::Result<()> {
-        let outcomes =
-            [self.kept.put_back_if_removed(), self.lives.put_back_if_removed(), self.stop.put_back_if_removed()];
-        outcomes.into_iter().collect::<io::Result<()>>().map_err(of_anchor)
+        self.kept.put_back_if_removed().and(self.kept_state.put_back_if_removed()).map_err(of_anchor)
     }
 
     fn keep(&mut self) -> io::Result<()> {
-        if self.is_foreign { Ok(()) } else { self.kept.update(self.record).map_err(of_anchor) }
+        if self.is_foreign {
+            return Ok(());
+        }
+        let state = self.state.map_or(Ok(()), |state| self.kept_state.update(state));
+        state.and_then(|()| self.kept.update(self.record)).map_err(of_anchor)
     }
 }
 

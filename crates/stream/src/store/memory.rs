@@ -8,7 +8,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use scree_base::NodeId;
 use scree_log::{Disk, Span, Spans};
 
+use super::anchor::of_anchor;
 use super::kept::Kept;
+use crate::StreamId;
 use crate::retention::{Floors, Refusals, Retention};
 
 /// What can grow is kept apart from what pruning has to write, so that a full disk can still be pruned.
@@ -16,6 +18,9 @@ pub struct Memory {
     pruning: Kept<Pruning>,
     receivers_floor: Kept<u64>,
     alarms: Kept<Alarms>,
+    /// As they were found, or were last synced wherever they are kept.
+    refusals: Refusals,
+    anchored: Option<AnchoredRefusals>,
     /// Stands in for `receivers_floor` until that is first written.
     first_floor: u64,
 }
@@ -33,19 +38,41 @@ struct Alarms {
     refusals: Refusals,
 }
 
+/// A receiver tells a reader of its refusal before the sender has heard, so that must outlast the data folder.
+struct AnchoredRefusals {
+    kept: Kept<(Option<StreamId>, Refusals)>,
+    stream: Option<StreamId>,
+}
+
 impl Memory {
     /// Early folders have one floor for both ends. Of that, a receiver has let go only what precedes all that it holds.
     pub fn open(node: NodeId, disk: Arc<dyn Disk>, held: &Spans) -> io::Result<Memory> {
         let pruning = Kept::<Pruning>::open(disk.clone(), "retention")?;
         let shared = pruning.get().filter(|_| node == NodeId::RECEIVER).map_or(0, |pruning| pruning.senders_floor);
         let first_floor = held.iter().next().map_or(shared, |oldest| shared.min(oldest.first - 1));
-        let (receivers_floor, alarms) = (Kept::open(disk.clone(), "floor")?, Kept::open(disk, "alarms")?);
-        Ok(Memory { pruning, receivers_floor, alarms, first_floor })
+        let (receivers_floor, alarms) = (Kept::open(disk.clone(), "floor")?, Kept::<Alarms>::open(disk, "alarms")?);
+        let refusals = alarms.get().map(|alarms| alarms.refusals.clone()).unwrap_or_default();
+        Ok(Memory { pruning, receivers_floor, alarms, refusals, anchored: None, first_floor })
+    }
+
+    /// Keeps the refusals in the anchor too, and says whether that had any version of them.
+    pub fn anchor_refusals(&mut self, anchor: Arc<dyn Disk>, stream: Option<StreamId>) -> io::Result<bool> {
+        let kept = Kept::<(Option<StreamId>, Refusals)>::open_or_discard(anchor, "refusals").map_err(of_anchor)?;
+        let found = kept.get().filter(|(anchored, _)| anchored.is_none() || *anchored == stream);
+        match found {
+            Some((_, found)) if found.version >= self.refusals.version => self.refusals = found.clone(),
+            // Either disk may be the old one, and a reset is easy to repeat.
+            Some((_, found)) => self.refusals.readers.extend(found.readers.clone()),
+            None => {}
+        }
+        let is_found = found.is_some();
+        self.anchored = Some(AnchoredRefusals { kept, stream });
+        Ok(is_found)
     }
 
     pub fn retention(&self) -> Retention {
-        let Alarms { lost, refusals, .. } = self.alarms.get().cloned().unwrap_or_default();
-        Retention { floors: self.floors(), confirmations: self.confirmations(), refusals, lost: spans(&lost) }
+        let lost = self.alarms.get().map(|alarms| spans(&alarms.lost)).unwrap_or_default();
+        Retention { floors: self.floors(), confirmations: self.confirmations(), refusals: self.refusals(), lost }
     }
 
     pub fn floors(&self) -> Floors {
@@ -62,7 +89,7 @@ impl Memory {
     }
 
     pub fn refusals(&self) -> Refusals {
-        self.alarms.get().map(|alarms| alarms.refusals.clone()).unwrap_or_default()
+        self.refusals.clone()
     }
 
     /// Floors only rise. The receiver's goes first, or a crash could make pruning look like a loss.
@@ -82,17 +109,24 @@ impl Memory {
     pub fn keep_alarms(&mut self, damaged: &Spans, retention: &Retention) -> io::Result<()> {
         let pairs = |spans: &Spans| spans.iter().map(|span| (span.first, span.last)).collect();
         let refusals = retention.refusals.clone();
-        self.alarms.update(Alarms { damaged: pairs(damaged), lost: pairs(&retention.lost), refusals })
+        if let Some(AnchoredRefusals { kept, stream }) = self.anchored.as_mut().filter(|_| refusals != self.refusals) {
+            kept.update((*stream, refusals.clone())).map_err(of_anchor)?;
+        }
+        self.alarms.update(Alarms { damaged: pairs(damaged), lost: pairs(&retention.lost), refusals })?;
+        self.refusals = retention.refusals.clone();
+        Ok(())
     }
 
     pub fn mend(&mut self) -> io::Result<()> {
-        [self.pruning.mend(), self.receivers_floor.mend(), self.alarms.mend()].into_iter().collect()
+        let anchored = self.anchored.iter_mut().try_for_each(|it| it.kept.mend()).map_err(of_anchor);
+        [self.pruning.mend(), self.receivers_floor.mend(), self.alarms.mend(), anchored].into_iter().collect()
     }
 
     pub fn watch(&mut self, is_current: bool) -> io::Result<()> {
         self.receivers_floor.watch(is_current)?;
         self.pruning.watch(is_current)?;
-        self.alarms.watch(is_current)
+        self.alarms.watch(is_current)?;
+        self.anchored.iter_mut().try_for_each(|it| it.kept.put_back_if_removed()).map_err(of_anchor)
     }
 
     fn keep(&mut self, floors: Floors, confirmations: BTreeMap<String, u64>) -> io::Result<()> {

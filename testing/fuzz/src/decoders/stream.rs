@@ -5,8 +5,8 @@ use std::sync::LazyLock;
 use bytes::Bytes;
 use scree_base::{NodeId, PerLane, encode};
 use scree_stream::wire::{
-    Ballot, Claim, Echo, Extent, Floors, Generation, Grant, Holdings, Item, Kind, Lack, Limits, Loss, Partial,
-    ReceiverStatus, Refill, SenderStatus, Session, Standing, Verdict, Want,
+    Ballot, Claim, Echo, Extent, Floors, Generation, Grant, Holdings, Item, Kind, Limits, Loss, Partial,
+    ReceiverStatus, Refill, Reused, SenderStatus, Session, Speaker, Standing, Testimony, Tip, Verdict, Want,
 };
 use scree_stream::{Batch, Mark, Receipt, Stop, StreamId, verify_receipt};
 
@@ -49,7 +49,11 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
         want: Some(Want { id: 5, first: 6, last: 7, credit_bytes: 8 }),
         refusals_version: 1,
     };
-    let (verdict, echo) = (Verdict::Open(Extent { due: 9, head: 10, is_far_old: true }), Echo::default());
+    let (output, reused) = (Tip { position: 9, seam: 24.try_into().ok() }, Some(Reused { first: 3, last: 4 }));
+    let (verdict, echo) = (
+        Verdict::Open(Extent { due: 9, head: 10, is_far_old: true, has_far_forgotten: false, output, reused }),
+        Echo::default(),
+    );
     let standing = Some(Standing {
         session,
         generation: Generation { epoch: 20, turn: 21 },
@@ -67,12 +71,14 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
         has_doubtful_tail: true,
         seam: 19.try_into().ok(),
         is_hiding: false,
-        agreed: Some(ballot),
-        lineage: generation.lineage(),
-        anchored_position: 9,
-        anchored_seam: 24.try_into().ok(),
-        is_borrowed: false,
-        lack: Lack::Open { first: 3, last: 4 },
+        agreed_epoch: 2,
+        testimony: Testimony {
+            lineage: generation.lineage(),
+            output,
+            overrule: Some(generation),
+            reused,
+            ..Testimony::default()
+        },
         is_open: true,
         echo,
         confirmed: 13,
@@ -83,22 +89,25 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
         probed: PerLane([17, 18]),
         holdings,
     };
-    let (stream, promised, granted) = (Some(STREAM), Some(ballot), Some(generation));
-    let idle =
-        ReceiverStatus { stream, promised, agreed: None, withdrawn_epoch: 1, challenge: session, granted, grant: None };
+    let (speaker, promised, granted) =
+        (Speaker { stream: Some(STREAM), ..Speaker::default() }, Some(ballot), Some(generation));
+    let idle = ReceiverStatus {
+        speaker,
+        promised,
+        agreed: None,
+        dismissed: Some(life(4)),
+        challenge: session,
+        granted,
+        grant: None,
+    };
     let refill = Kind::Refill(Refill { want: 5, first: 1, last: 2, floors, finds: 3 });
     let item = |kind| Item { session, number: 18, kind, body: first_batch().into() }.encode().join().into();
     vec![
         encode(&SenderStatus {
-            claim: Some(Claim {
-                ballot,
-                challenge: session,
-                turn: 11,
-                folder: Generation { epoch: 22, turn: 23 },
-                anchor: generation,
-            }),
+            speaker,
+            claim: Some(Claim { ballot, challenge: session, turn: 11, anchor: generation }),
             standing,
-            displaced: Some(session),
+            dismissed: Some(session),
         }),
         encode(&ReceiverStatus { agreed: promised, grant: Some(grant), ..idle }),
         item(refill),

@@ -43,8 +43,8 @@ impl Follower {
                 (self.position, self.reader) = (first_kept, None);
                 Ok(())
             }
-            // The sender's stops are judged at the sender.
-            Err(ReadError::Stopped(_)) => Ok(()),
+            // The operator judges these.
+            Err(ReadError::Stopped(_) | ReadError::NeedsMark(_)) => Ok(()),
             Err(error) => Err(Violation { check: "unreadable", detail: error.to_string() }),
         }
     }

@@ -62,7 +62,7 @@ impl Producers {
     fn handle_answer(&mut self, id: usize, answer: Answer, checker: &mut Checker) -> Result<(), Violation> {
         let (call, reason) = (&mut self.calls[id], answer.refusal.as_ref().map(|refusal| refusal.reason));
         self.refusals.extend(reason);
-        if matches!(reason, Some(Reason::CatchingUp | Reason::Stopped)) {
+        if matches!(reason, Some(Reason::CatchingUp | Reason::Stopped | Reason::NeedsBookmark)) {
             call.next_seq = None;
             return Ok(());
         }

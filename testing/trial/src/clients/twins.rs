@@ -184,7 +184,7 @@ impl Program {
             Reason::Unverifiable => "twins: unverifiable",
             Reason::Conflict => "twins: conflicts",
             Reason::Forgotten => "twins: forgotten names refused",
-            Reason::OutOfSequence | Reason::TooLarge => "refused: bad request",
+            Reason::OutOfSequence | Reason::TooLarge | Reason::NeedsBookmark => "refused: bad request",
         };
         self.is_over = true;
         Some((refusal.reason, event))

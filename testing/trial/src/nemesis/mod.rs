@@ -8,12 +8,9 @@ mod mischief;
 mod operator;
 mod takeovers;
 
-use std::sync::Arc;
-
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use scree_log::{Disk, SimDisk, Span, Spans};
-use scree_stream::reinstate;
 
 use crate::{Weather, World};
 use backup::SlowBackup;
@@ -38,6 +35,11 @@ pub struct Nemesis {
     has_damaged: bool,
     /// But for these, which a folder lacked when a sender was put on it.
     restored_gaps: Spans,
+    /// The impaired end has had a second machine, or another anchor. Only that may need an operator's word.
+    has_changed_machines: bool,
+    has_overruled: bool,
+    /// Both disks of each end's machine, at some earlier time.
+    images: [Option<[SimDisk; 2]>; 2],
     absence: Option<Absence>,
     /// The current machine is back, and the far end may not have heard it yet.
     is_leaving_ambush: bool,
@@ -57,7 +59,7 @@ impl Nemesis {
     pub fn strike(&mut self, world: &mut World) {
         let end = if world.dice.random() { End::Sender } else { End::Receiver };
         let site = world.dice.random_range(0..world.sites.len());
-        let event = match (world.dice.random_range(0..23), end) {
+        let event = match (world.dice.random_range(0..25), end) {
             (0..7, End::Sender) => Some(upset(&mut world.sites[site].host, world.now, &mut world.dice)),
             (0..7, End::Receiver) => Some(upset(&mut world.receiver, world.now, &mut world.dice)),
             (7..10, _) => Some(change_weather(world, end)),
@@ -71,6 +73,8 @@ impl Nemesis {
             (19, End::Sender) => self.clone_sender(world),
             (19, End::Receiver) => self.clone_receiver(world),
             (20, _) => world.standby.as_mut().map(|standby| upset(standby, world.now, &mut world.dice)),
+            (21, _) => self.replace_machine(world, end),
+            (22, _) => self.put_back(world, end),
             _ => self.displace(world, end).or_else(|| self.ambush(world)),
         };
         event.into_iter().for_each(|event| world.tally.note(event));
@@ -152,11 +156,6 @@ impl Nemesis {
                 self.restored_gaps.insert(Span::new(inspection::reach(&disk) + 1, reach));
             }
         }
-        // The backup may be of a machine that had just been fenced.
-        if reinstate(Arc::new(disk.snapshot())).unwrap_or(false) {
-            reinstate(Arc::new(disk.clone())).ok()?;
-            world.tally.note("backups reinstated");
-        }
         match end {
             End::Sender => {
                 self.note_gaps(&disk);
@@ -194,10 +193,13 @@ impl Nemesis {
         if world.sites.len() > 1 {
             return None;
         }
-        self.impair(End::Sender)?;
+        self.change_machines(End::Sender)?;
         let backup = self.sender_backups.choose(&mut world.dice).filter(|_| world.dice.random());
         world.add_site(backup.map_or(&world.sites[0].host.disk, |backup| &backup.disk).snapshot());
         self.note_gaps(&world.sites[1].host.disk);
+        if world.dice.random() {
+            world.sites[1].host.anchor = world.sites[0].host.anchor.snapshot();
+        }
         Some("clones started")
     }
 

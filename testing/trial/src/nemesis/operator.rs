@@ -6,6 +6,7 @@ use scree_stream::{OpenError, Stop};
 
 use super::inspection::is_intact;
 use super::mischief::replay_handshake;
+use super::takeovers::needs_word;
 use super::{End, Nemesis, disk_of, empty_disk};
 use crate::World;
 use crate::clients::{Violation, require};
@@ -26,13 +27,21 @@ impl Nemesis {
             Some(None) => {}
             // It hears that from a sender in an ambush, until the next session.
             Some(Some(Stop::Outdated)) if self.is_leaving_ambush || self.is_in_ambush() => {}
+            Some(Some(stop)) if needs_word(stop) && self.may_need_word() => {
+                if stop.is_dismissal() && world.standby.is_none() && !self.is_in_ambush() {
+                    self.note_overrule(world.receiver.overrule(), world);
+                }
+            }
             Some(Some(stop)) => require!(matches!(stop, Stop::Damaged { .. }), "stopped", "the receiver: {stop}"),
         }
         for report in world.reports().into_iter().flatten() {
-            require!(report.lost.is_empty() && report.refused_readers == 0, "false alarm", "{report:?}");
+            let is_quiet = report.lost.is_empty() && report.refused_readers == 0 && report.rolled_back.is_empty();
+            require!(is_quiet && (report.unsaved_lost.is_empty() || self.has_overruled), "false alarm", "{report:?}");
         }
+        self.admit_plain_clients(world)?;
         if self.impaired.is_some() && is_whole(world) {
             (self.impaired, self.is_leaving_ambush, self.restored_gaps) = (None, false, Spans::default());
+            self.has_changed_machines = false;
             world.tally.note("recoveries completed");
         }
         Ok(())
@@ -67,11 +76,20 @@ impl Nemesis {
     fn judge_stop(&mut self, world: &mut World, site: usize, stop: Option<Stop>) -> Result<(), Violation> {
         match stop {
             None => {}
-            Some(Stop::Fenced) if world.sites.len() > 1 => {
-                world.tally.note("clones fenced");
+            Some(stop)
+                if (stop == Stop::Outdated || needs_word(stop))
+                    && self.is_leaving_ambush
+                    && !self.has_changed_machines => {}
+            Some(Stop::Outdated) if self.is_leaving_ambush => {}
+            Some(stop)
+                if needs_word(stop) && world.sites.len() > 1 && (stop != Stop::OtherAnchor || world.dice.random()) =>
+            {
+                world.tally.note(if stop == Stop::Fenced { "clones fenced" } else { "clones refused" });
                 world.sites.remove(site);
             }
-            Some(Stop::Outdated) if self.is_leaving_ambush => {}
+            Some(stop) if needs_word(stop) && self.has_changed_machines => {
+                self.note_overrule(world.sites[site].host.overrule(), world);
+            }
             Some(Stop::Damaged { first, last })
                 if self.impaired == Some(End::Sender) && self.is_damaged(first, last) =>
             {
@@ -79,6 +97,31 @@ impl Nemesis {
                 world.replace_sender_disk(site, SimDisk::default());
             }
             Some(stop) => return Err(Violation { check: "stopped", detail: format!("the sender: {stop}") }),
+        }
+        Ok(())
+    }
+
+    fn may_need_word(&self) -> bool {
+        self.has_changed_machines || self.is_leaving_ambush || self.is_in_ambush()
+    }
+
+    /// It fails on a bad disk. The endpoint then stops again.
+    fn note_overrule(&mut self, outcome: Result<(), OpenError>, world: &mut World) {
+        self.has_overruled = true;
+        world.tally.add("overrules", outcome.is_ok().into());
+    }
+
+    /// The trial's producers and readers keep only numbers.
+    fn admit_plain_clients(&mut self, world: &mut World) -> Result<(), Violation> {
+        for host in world.sites.iter_mut().map(|site| &mut site.host) {
+            if host.report().is_some_and(|report| report.refuses_plain_clients) {
+                require!(self.may_need_word(), "false alarm", "the only sender demands bookmarks");
+                world.tally.add("bookmarks waived", host.allow_plain_clients().is_ok().into());
+            }
+        }
+        if world.receiver.report().is_some_and(|report| report.refuses_plain_clients) {
+            require!(self.has_overruled, "false alarm", "the receiver demands marks");
+            world.tally.add("marks waived", world.receiver.allow_plain_clients().is_ok().into());
         }
         Ok(())
     }

@@ -1,6 +1,8 @@
 //! Standbys, and the machines that they have displaced.
 
 use rand::Rng;
+use scree_base::NodeId;
+use scree_log::SimDisk;
 use scree_stream::{OpenError, Receiver, Report, Stop};
 
 use super::{End, Event, Nemesis, empty_disk};
@@ -20,16 +22,43 @@ pub enum Machine {
 }
 
 impl Nemesis {
+    pub(super) fn change_machines(&mut self, end: End) -> Option<()> {
+        self.impair(end).map(|()| self.has_changed_machines = true)
+    }
+
+    /// A machine dies, and an empty one takes its place under a new key.
+    pub(super) fn replace_machine(&mut self, world: &mut World, end: End) -> Option<Event> {
+        (self.absence.is_none() && self.impaired.is_none()).then(|| self.change_machines(end))??;
+        put_in_place(world, end, Default::default());
+        world.replace_key(if end == End::Sender { NodeId::SENDER } else { NodeId::RECEIVER });
+        Some("machines replaced")
+    }
+
+    /// A machine goes back to an image of both its disks. Without one, it takes one.
+    pub(super) fn put_back(&mut self, world: &mut World, end: End) -> Option<Event> {
+        (self.absence.is_none() && self.impaired.is_none()).then_some(())?;
+        let Some(image) = self.images[end as usize].take() else {
+            let (sender, receiver) = (&world.sites[0].host, &world.receiver);
+            let disks =
+                if end == End::Sender { [&sender.disk, &sender.anchor] } else { [&receiver.disk, &receiver.anchor] };
+            self.images[end as usize] = Some(disks.map(SimDisk::snapshot));
+            return None;
+        };
+        self.change_machines(end)?;
+        put_in_place(world, end, image);
+        Some("machines put back")
+    }
+
     /// Starts a second receiver beside the first.
     pub(super) fn clone_receiver(&mut self, world: &mut World) -> Option<Event> {
-        world.standby.is_none().then(|| self.impair(End::Receiver))??;
+        world.standby.is_none().then(|| self.change_machines(End::Receiver))??;
         world.standby = Some(world.receiver.standby(&mut world.dice));
         Some("standby receivers started")
     }
 
     /// A standby takes over from a machine that is only cut off.
     pub(super) fn displace(&mut self, world: &mut World, end: End) -> Option<Event> {
-        (self.absence.is_none() && self.impaired.is_none()).then(|| self.impair(end))??;
+        (self.absence.is_none() && self.impaired.is_none()).then(|| self.change_machines(end))??;
         let standby = match end {
             End::Sender => {
                 let host = world.sites[0].host.standby(&mut world.dice);
@@ -67,8 +96,8 @@ impl Nemesis {
 
     /// Once either end has stopped, the displaced machine is retired and the current one comes back.
     pub(super) fn attend_ambush(&mut self, world: &mut World) {
-        let has_stopped = matches!(stop(world.sites[0].host.report()), Some(Stop::Fenced | Stop::Outdated))
-            || stop(world.receiver.report()) == Some(Stop::Displaced);
+        let has_stopped = stop(world.sites[0].host.report()).is_some_and(|it| it == Stop::Outdated || needs_word(it))
+            || is_dismissed(&world.receiver);
         if has_stopped
             && self.is_in_ambush()
             && let Some(Absence::Ambushed(current, readers)) = self.absence.take()
@@ -80,13 +109,16 @@ impl Nemesis {
         }
     }
 
-    /// Retires whichever receiver is fenced, and keeps the other running.
+    /// Retires or overrules whichever receiver is dismissed, and keeps the other running.
     pub(super) fn attend_standby(&mut self, world: &mut World) -> Result<(), Violation> {
-        if stop(world.receiver.report()) == Some(Stop::Displaced) {
+        if is_dismissed(&world.receiver) {
             world.change_receivers();
         }
-        if world.standby.take_if(|standby| stop(standby.report()) == Some(Stop::Displaced)).is_some() {
+        if let Some(mut dismissed) = world.standby.take_if(|standby| is_dismissed(standby)) {
             world.tally.note("receivers fenced");
+            let is_preferred = stop(dismissed.report()) == Some(Stop::OtherAnchor) && world.dice.random();
+            self.has_overruled |= is_preferred;
+            world.standby = (is_preferred && dismissed.overrule().is_ok()).then_some(dismissed);
         }
         let Some(standby) = world.standby.as_mut().filter(|standby| standby.process.is_none()) else { return Ok(()) };
         standby.kill();
@@ -98,6 +130,25 @@ impl Nemesis {
             }
         }
         Ok(())
+    }
+}
+
+/// Whether a change of machines can cause it.
+pub(super) fn needs_word(stop: Stop) -> bool {
+    stop.is_dismissal() || matches!(stop, Stop::Unvouched | Stop::AcceptedMissing { .. })
+}
+
+fn is_dismissed(host: &Host<Receiver>) -> bool {
+    stop(host.report()).is_some_and(Stop::is_dismissal)
+}
+
+fn put_in_place(world: &mut World, end: End, [disk, anchor]: [SimDisk; 2]) {
+    if end == End::Sender {
+        world.add_site(disk);
+        world.sites.swap_remove(0);
+        world.sites[0].host.anchor = anchor;
+    } else {
+        exchange(world, Machine::Receiver(Host { anchor, ..Host::new(disk) }.into()));
     }
 }
 

@@ -1,0 +1,189 @@
+//! Whether a session may open. It may if the anchors can be believed, and the log has all that they have seen.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use scree_log::Span;
+
+use super::lineage::{Generation, Lineage};
+use super::seams::{Saved, Seam, Seams};
+use crate::Stop;
+
+/// The end of a history. A life writes one chain, so any log in which the same life wrote that position has all of it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Tip {
+    pub position: u64,
+    /// Of the life that wrote it, if that is known.
+    pub seam: Option<Seam>,
+}
+
+impl From<Saved> for Tip {
+    fn from(Saved { mark, seam }: Saved) -> Tip {
+        Tip { position: mark.position, seam }
+    }
+}
+
+/// Positions at which a reader may have had other messages, before an operator gave those up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Reused {
+    pub first: u64,
+    pub last: u64,
+}
+
+impl Reused {
+    fn join(self, other: Reused) -> Reused {
+        Reused { first: self.first.min(other.first), last: self.last.max(other.last) }
+    }
+}
+
+/// What one end knows of the stream's past, apart from its log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Testimony {
+    pub lineage: Lineage,
+    /// All up to here may have been saved or output.
+    pub output: Tip,
+    /// Its own data folder has shown the anchor to be new or old.
+    pub has_missed_sessions: bool,
+    /// The process has run since it last had the whole stream, so it needs no disk to know how far that goes.
+    pub has_caught_up: bool,
+    pub overrule: Option<Generation>,
+    pub reused: Option<Reused>,
+}
+
+/// The two ends as a session begins.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Meeting {
+    pub sender: Testimony,
+    pub receiver: Testimony,
+    /// How far the sender's anchor has seen it accept.
+    pub accepted: Tip,
+    /// The last generation that it knows the receiver's anchor to have noted.
+    pub confirmed: Generation,
+}
+
+/// The log that a session would go on from.
+pub struct Outline {
+    pub seams: Seams,
+    /// Beyond this are the sender's unsaved batches, which the receiver lacks.
+    pub shared_through: u64,
+    pub head: u64,
+}
+
+/// What the anchors are to remember of a session, and what has been given up for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Terms {
+    pub output: Tip,
+    pub accepted: Tip,
+    pub reused: Option<Reused>,
+    /// These may have been saved and read.
+    pub rolled_back: Option<Span>,
+    /// These were only accepted.
+    pub unsaved_lost: Option<Span>,
+}
+
+impl Meeting {
+    /// An anchor has gone back only if it lacks what it has confirmed. The sender's notes each generation first, and
+    /// each batch before that is sent.
+    pub fn has_sender_forgotten(&self) -> bool {
+        let Meeting { sender, receiver, accepted, .. } = self;
+        let known = (sender.lineage.anchor, accepted.position.max(sender.output.position));
+        sender.has_missed_sessions || known < (receiver.lineage.anchor, receiver.output.position)
+    }
+
+    pub fn has_receiver_forgotten(&self) -> bool {
+        let Meeting { sender, receiver, confirmed, .. } = *self;
+        let is_short =
+            receiver.lineage.anchor == sender.lineage.anchor && receiver.output.position < sender.output.position;
+        receiver.has_missed_sessions
+            || receiver.lineage.anchor < confirmed
+            || confirmed == sender.lineage.anchor && is_short
+    }
+
+    pub fn is_overruled(&self) -> bool {
+        self.overrule().is_some()
+    }
+
+    /// The last position that may have been saved or output.
+    pub fn output_through(&self) -> u64 {
+        self.sender.output.position.max(self.receiver.output.position)
+    }
+
+    /// The rule. `first_lacked` gives the first position up to a tip that the log lacks, or has another message at.
+    pub fn check(&self, first_lacked: impl Fn(Tip) -> Option<u64>) -> Result<(), Stop> {
+        let is_binding = |end: &Testimony| self.overrule() < Some(end.lineage.anchor);
+        let mut outputs = [self.sender, self.receiver].into_iter().filter(is_binding).map(|end| end.output);
+        if outputs.any(|output| first_lacked(output).is_some()) {
+            return Err(Stop::Outdated);
+        }
+        if !self.is_vouched_for() && !self.is_overruled() {
+            return Err(Stop::Unvouched);
+        }
+        let unsaved = self.lacked_of_accepted(first_lacked).filter(|_| is_binding(&self.sender));
+        unsaved.map_or(Ok(()), |Span { first, last }| Err(Stop::AcceptedMissing { first, last }))
+    }
+
+    pub fn admit(&self, log: &Outline) -> Result<Terms, Stop> {
+        self.check(|tip| log.first_lacked(tip))?;
+        let is_lacked = |tip: &Tip| log.first_lacked(*tip).is_some();
+        // A receiver that has forgotten may have output all that was sent.
+        let sent = Some(self.accepted).filter(|_| self.has_receiver_forgotten());
+        let outputs = [self.sender.output, self.receiver.output];
+        let first_gone = outputs.into_iter().chain(sent).filter_map(|tip| log.first_rolled_back(tip)).min();
+        let last_gone = outputs.into_iter().chain([self.accepted]).filter(is_lacked).max();
+        let rolled_back = first_gone.zip(last_gone).map(|(first, last)| Span::new(first, last.position));
+        let reused = [
+            rolled_back.map(|Span { first, last }| Reused { first, last }),
+            (!self.is_vouched_for()).then_some(Reused { first: log.shared_through + 1, last: u64::MAX }),
+            self.receiver.reused,
+            self.sender.reused.filter(|_| self.has_receiver_forgotten() || self.confirmed < self.sender.lineage.anchor),
+        ];
+        let output = outputs.into_iter().filter(|tip| !is_lacked(tip)).fold(log.tip(log.shared_through), Tip::max);
+        Ok(Terms {
+            output,
+            accepted: if is_lacked(&self.accepted) { output } else { self.accepted.max(output) },
+            reused: reused.into_iter().flatten().reduce(Reused::join),
+            rolled_back,
+            unsaved_lost: self.lacked_of_accepted(|tip| log.first_lacked(tip)).filter(|_| rolled_back.is_none()),
+        })
+    }
+
+    /// Beside an anchor that has forgotten, the other may have been put back too. Only a running process rules that out.
+    fn is_vouched_for(&self) -> bool {
+        match (self.has_sender_forgotten(), self.has_receiver_forgotten()) {
+            (false, false) => true,
+            (true, false) => self.receiver.has_caught_up,
+            (false, true) => self.sender.has_caught_up,
+            (true, true) => false,
+        }
+    }
+
+    fn overrule(&self) -> Option<Generation> {
+        self.sender.overrule.max(self.receiver.overrule)
+    }
+
+    fn lacked_of_accepted(&self, first_lacked: impl Fn(Tip) -> Option<u64>) -> Option<Span> {
+        let first = first_lacked(self.accepted)?.max(self.sender.output.position + 1);
+        Some(Span::new(first, self.accepted.position)).filter(|span| !span.is_empty())
+    }
+}
+
+impl Outline {
+    fn tip(&self, position: u64) -> Tip {
+        Tip { position, seam: self.seams.at(position) }
+    }
+
+    /// The two histories are one for as long as the tip's life wrote this log. If it wrote none of it, they may have
+    /// parted anywhere.
+    fn first_lacked(&self, tip: Tip) -> Option<u64> {
+        let is_alike = tip.seam.is_none() || self.seams.has_forgotten(tip.position) || self.tip(tip.position) == tip;
+        if tip.position <= self.head && is_alike {
+            return None;
+        }
+        let shared = tip.seam.map_or(Some(self.head), |seam| self.seams.last_written_by(seam, self.head));
+        Some(shared.unwrap_or(0) + 1)
+    }
+
+    /// A log that ends before the tip's life began is taken for a backup from that time.
+    fn first_rolled_back(&self, tip: Tip) -> Option<u64> {
+        let is_earlier = |first| first == 1 && self.shared_through < tip.position;
+        self.first_lacked(tip).map(|first| if is_earlier(first) { self.shared_through + 1 } else { first })
+    }
+}

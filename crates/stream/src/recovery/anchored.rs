@@ -1,0 +1,143 @@
+//! What an end's anchor remembers of its sessions, and how that gets to the disks.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use scree_base::PublicKey;
+
+use super::admission::{Reused, Testimony, Tip};
+use super::lineage::{Generation, Lineage};
+
+/// The front of a public key. Keys that share it count as one, which can only refuse a replacement.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct KeyId([u8; 4]);
+
+impl KeyId {
+    pub fn of(key: &PublicKey) -> KeyId {
+        KeyId(std::array::from_fn(|index| key.0[index]))
+    }
+}
+
+/// The machine that speaks for an end.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Holder {
+    /// A random number, drawn when the anchor is made.
+    pub anchor_id: u64,
+    pub key: KeyId,
+}
+
+/// Whether the sender takes calls without a bookmark.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Bookmarks {
+    #[default]
+    Optional,
+    /// Another machine has been the sender, and may still be giving out old counts.
+    Required,
+    /// An operator has said that no other does. This lasts through the next session's start.
+    Waived,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AnchorState {
+    pub id: u64,
+    /// The last that this anchor has noted, and the last that the far one is known to have noted too.
+    pub generation: Generation,
+    pub confirmed: Generation,
+    /// The far end's machine in that generation.
+    pub partner: Option<Holder>,
+    /// How far the stream is known to have been saved or output, and how far this sender has accepted it. Each commit
+    /// notes that elsewhere in the anchor, and a start takes those notes in.
+    pub output: Tip,
+    pub accepted: Tip,
+    /// A start has found a data folder that has had sessions of which this anchor knows nothing.
+    pub has_missed_sessions: bool,
+    /// The far anchor's generation when the stream last stopped. An operator can overrule no later one.
+    pub stopped_beside: Generation,
+    /// An operator has given up what only anchors of this generation, or of earlier ones, have seen.
+    pub overrule: Option<Generation>,
+    /// The receiver's counts. The sender's stands in for it if that anchor is lost.
+    pub reused: Option<Reused>,
+    pub bookmarks: Bookmarks,
+}
+
+impl AnchorState {
+    /// A key dies with its anchor. So another machine may speak for the far end only once the charter has retired the
+    /// last one's key, or on an operator's word.
+    pub fn admits(&self, far: Holder, is_overruled: bool, far_keys: &[PublicKey]) -> bool {
+        let is_in_office = |partner: &Holder| is_among(partner.key, far_keys);
+        is_overruled || self.partner.filter(is_in_office).is_none_or(|partner| partner.anchor_id == far.anchor_id)
+    }
+
+    /// The partner may change its key in the midst of a session.
+    pub fn follow_key(&mut self, far: Holder, far_keys: &[PublicKey]) {
+        if self.partner.is_some_and(|partner| partner.anchor_id == far.anchor_id) && is_among(far.key, far_keys) {
+            self.partner = Some(far);
+        }
+    }
+
+    pub fn note_stop(&mut self, far: Generation) {
+        self.stopped_beside = self.stopped_beside.max(far);
+    }
+
+    /// Both anchors have the generation, so an operator's word has had its effect.
+    pub fn confirm(&mut self) {
+        (self.confirmed, self.overrule) = (self.generation, None);
+        if self.bookmarks == Bookmarks::Waived {
+            self.bookmarks = Bookmarks::Optional;
+        }
+    }
+}
+
+fn is_among(key: KeyId, keys: &[PublicKey]) -> bool {
+    keys.iter().any(|it| KeyId::of(it) == key)
+}
+
+/// One end's anchor and lineage, on their way to the disks. The state goes ahead of every other commit, since those
+/// may overwrite what it has taken in.
+pub struct Anchoring {
+    pub state: AnchorState,
+    pub lineage: Lineage,
+    /// `None` until this life has written it.
+    pub synced_state: Option<AnchorState>,
+    pub synced_lineage: Lineage,
+}
+
+impl Anchoring {
+    pub fn new(state: AnchorState, lineage: Lineage) -> Anchoring {
+        let lineage = Lineage { anchor: state.generation, ..lineage };
+        Anchoring { state, lineage, synced_state: None, synced_lineage: lineage }
+    }
+
+    /// Of a process that has just started.
+    pub fn testimony(&self) -> Testimony {
+        let AnchorState { output, has_missed_sessions, overrule, reused, .. } = self.state;
+        Testimony { lineage: self.lineage, output, has_missed_sessions, has_caught_up: false, overrule, reused }
+    }
+
+    /// The data folder has all that came before.
+    pub fn join(&mut self, generation: Generation) {
+        (self.lineage.folder, self.lineage.is_short) = (generation, false);
+    }
+
+    pub fn anchor(&mut self, generation: Generation, partner: Holder, output: Tip, reused: Option<Reused>) {
+        self.lineage.anchor = generation;
+        self.state = AnchorState {
+            generation,
+            partner: Some(partner),
+            output,
+            reused,
+            has_missed_sessions: false,
+            ..self.state
+        };
+    }
+
+    pub fn unsynced_state(&self) -> Option<AnchorState> {
+        Some(self.state).filter(|&state| Some(state) != self.synced_state)
+    }
+
+    pub fn unsynced_lineage(&self) -> Option<Lineage> {
+        Some(self.lineage).filter(|&lineage| lineage != self.synced_lineage)
+    }
+
+    pub fn is_synced(&self) -> bool {
+        self.unsynced_state().is_none() && self.unsynced_lineage().is_none()
+    }
+}
