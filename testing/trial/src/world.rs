@@ -226,7 +226,10 @@ impl World {
     fn is_anchored_with(&self, receiver: &Host<Receiver>) -> bool {
         let is_anchored = |status: ReceiverStatus| {
             let grant = status.grant?;
-            Some(Some(grant.session) == self.sites[0].session() && Some(grant.lineage.anchor) == status.granted)
+            Some(
+                Some(grant.session) == self.sites[0].session()
+                    && Some(grant.testimony.lineage.anchor) == status.granted,
+            )
         };
         status_of(receiver).and_then(is_anchored).unwrap_or(false)
     }

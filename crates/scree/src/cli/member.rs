@@ -114,6 +114,10 @@ impl Change {
             Change::Retire { endpoint } => roster.retire(endpoint)?,
             Change::Replace { endpoint, key, address } => {
                 ensure!(!endpoint.is_relay(), "a relay is replaced by `rekey` and `move`");
+                // The old machine may have died in the midst of a rotation.
+                if roster.member(endpoint)?.next_key.is_some() {
+                    roster.retire(endpoint)?;
+                }
                 roster.rekey(endpoint, read_node_key(&key)?)?;
                 roster.retire(endpoint)?;
                 return address.map_or(Ok(None), |address| Change::Move { node: endpoint, address }.apply(roster));

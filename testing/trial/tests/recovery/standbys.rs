@@ -274,7 +274,8 @@ fn kill_in_handshakes(further_kills: u32) -> Outcome {
     world.sites[0].host.kill();
     restart_receiver_on(world, SimDisk::default());
     world.start_sender(0).unwrap();
-    let has_joined = |status: ReceiverStatus| status.grant.is_some_and(|grant| grant.lineage.folder.epoch > 0);
+    let has_joined =
+        |status: ReceiverStatus| status.grant.is_some_and(|grant| grant.testimony.lineage.folder.epoch > 0);
     world.run_until("the joining", |world| world.receiver_status().is_some_and(has_joined))?;
     for _ in 0..further_kills {
         let promised = world.receiver_status().unwrap().promised;
@@ -937,7 +938,9 @@ fn a_displaced_receiver_names_no_early_end_after_a_sender_has_died_in_its_catch_
     world.receiver = displace_receiver(world)?;
     world.followers.clear();
     let (question, seen) = (receiver(world).ask(), world.checker.output());
-    let has_joined = |status: ReceiverStatus| status.grant.is_some_and(|it| it.lineage.folder > it.lineage.anchor);
+    let has_joined = |status: ReceiverStatus| {
+        status.grant.is_some_and(|it| it.testimony.lineage.folder > it.testimony.lineage.anchor)
+    };
     world.start_sender(0).unwrap();
     world.run_until("a session", |world| receiver(world).report().sessions > 1)?;
     world.sites[0].host.anchor.fail_syncs(u32::MAX);
