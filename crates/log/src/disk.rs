@@ -2,6 +2,8 @@
 
 use std::io;
 
+use crate::Syncing;
+
 /// The page cache reads no less, and direct reads that are aligned to it suit every device.
 pub(crate) const PAGE_BYTES: usize = 4096;
 
@@ -33,6 +35,10 @@ pub trait File: Send + Sync {
     fn truncate(&self, size: u64) -> io::Result<()>;
     /// After a failure the unsynced writes may still be readable, yet never reach the disk unless written again.
     fn sync(&self) -> io::Result<()>;
+    /// The same, but a disk that takes time returns before it is done.
+    fn begin_sync(&self) -> io::Result<Syncing> {
+        self.sync().map(|()| Syncing::done())
+    }
     /// Differs between any two files of one disk that are open at the same time.
     fn identity(&self) -> io::Result<u64> {
         Ok(0)

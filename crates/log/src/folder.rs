@@ -9,7 +9,7 @@ use std::sync::{PoisonError, RwLock, RwLockReadGuard};
 use rustix::fs::OFlags;
 
 use crate::disk::PAGE_BYTES;
-use crate::{Disk, File};
+use crate::{Disk, File, Syncing};
 
 /// A folder that no other process is using.
 pub struct Folder {
@@ -184,6 +184,10 @@ impl File for fs::File {
 
     fn sync(&self) -> io::Result<()> {
         self.sync_data()
+    }
+
+    fn begin_sync(&self) -> io::Result<Syncing> {
+        Syncing::on_another_thread(self)
     }
 
     fn identity(&self) -> io::Result<u64> {

@@ -2,8 +2,8 @@
 //!
 //! A [`Log`] holds records, each of which covers a [`Span`] of positions. It may have holes: a restored backup, a
 //! flipped bit, a bad sector and a refill in progress all look the same, as positions that are not [held](Log::held).
-//! An [`Appender`] writes and any number of [`Cursor`]s read. Beside the log, a [`Register`] keeps a small value and
-//! an [`Archive`] a list that is never pruned.
+//! An [`Appender`] writes and any number of [`Cursor`]s read. Beside the log, a [`Register`] keeps a small value,
+//! an [`Archive`] a list that is never pruned, and a [`Ring`] a second copy of the newest records.
 #![forbid(unsafe_code)]
 
 mod appender;
@@ -11,18 +11,19 @@ mod archive;
 mod cursor;
 mod disk;
 mod folder;
-mod landmark;
 mod log;
 mod open_files;
 mod origin;
 mod record;
 mod recovery;
 mod register;
+mod ring;
 mod salvage;
 mod segment;
 mod sim;
 mod spans;
 mod spare;
+mod syncing;
 mod versions;
 
 pub use appender::Appender;
@@ -30,15 +31,16 @@ pub use archive::{Archive, Archived};
 pub use cursor::Cursor;
 pub use disk::{Disk, File};
 pub use folder::Folder;
-pub use landmark::Landmark;
 pub use log::{Log, or_if_gone};
 pub use open_files::{BadFile, OpenFiles};
 pub use origin::Origin;
 pub use record::{RECORD_BYTES_MAX, Record};
 pub use recovery::unvouched;
 pub use register::Register;
+pub use ring::{Ring, RingContents};
 pub use salvage::{is_damage, is_full, replace};
 pub use segment::Writer;
 pub use sim::SimDisk;
 pub use spans::{Span, Spans};
+pub use syncing::Syncing;
 pub use versions::drop_earlier_versions;

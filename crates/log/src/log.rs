@@ -105,11 +105,6 @@ impl Log {
         self.index().iter().map(Segment::shown).filter(|span| !span.is_empty()).map(|span| span.last).max().unwrap_or(0)
     }
 
-    /// Whether the file with this salt has records.
-    pub fn has_file(&self, salt: u64) -> bool {
-        self.index().iter().any(|segment| segment.id.salt == salt)
-    }
-
     /// By the writer's salts, and by its files that go beyond `position`.
     pub fn origin(&self, writer: Writer, position: u64) -> Origin {
         let segments: Vec<Segment> = self.index().iter().filter(|it| it.id.writer() == writer).cloned().collect();

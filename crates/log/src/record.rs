@@ -13,9 +13,6 @@ const MAGIC: [u8; 4] = *b"\xa7Scr";
 /// Large enough to make the system call cheap, small enough for a thousand readers.
 const READ_BYTES: usize = 256 << 10;
 
-/// The far trailer lies at least this many sectors beyond the records.
-const FAR_SECTORS: u64 = 32;
-
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Record {
     pub span: Span,
@@ -60,12 +57,6 @@ pub(crate) fn trailer_after(end: u64, sector_bytes: usize) -> u64 {
 pub(crate) fn last_slot(file: &dyn File, bytes: u64) -> u64 {
     let sector_bytes = file.sector_bytes() as u64;
     bytes.saturating_sub(HEADER_BYTES as u64) / sector_bytes * sector_bytes
-}
-
-/// Always the last slot of the file, which grows by it once the records come near.
-pub(crate) fn far_trailer_after(end: u64, file: &dyn File, zeroed_bytes: u64) -> u64 {
-    let (gap, slot) = (FAR_SECTORS * file.sector_bytes() as u64, last_slot(file, zeroed_bytes));
-    if end + gap <= slot { slot } else { (end + gap).next_multiple_of(gap) }
 }
 
 /// Whether an entry starts there.

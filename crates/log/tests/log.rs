@@ -254,11 +254,11 @@ fn a_commit_that_finds_no_room_for_its_voucher_is_not_noted() {
         let (disk, mut is_noted) = (SimDisk::default(), false);
         let mut appender = Appender::urgent(&open(&disk, 0)).vouching();
         disk.set_capacity(Some(room));
-        let note = |_| {
+        let note = |()| {
             is_noted = true;
             Ok(())
         };
-        let is_done = appender.append_noted(&records(1..=1), note).is_ok();
+        let is_done = appender.append_with(&records(1..=1), |sync| sync().and_then(note)).is_ok();
         assert_eq!(is_noted, is_done, "with room for {room} bytes");
     }
 }
@@ -357,17 +357,17 @@ fn no_run_of_failed_writes_loses_a_commit_or_looks_like_damage() {
                 known = found.len() as u64;
                 assert_eq!(found, records(1..=known));
                 let mut appender =
-                    if seed % 4 == 0 { Appender::urgent(&log).vouching() } else { Appender::urgent(&log) };
+                    if seed % 2 == 0 { Appender::urgent(&log).vouching() } else { Appender::urgent(&log) };
                 let mut last = known;
                 for _ in 0..rng.random_range(0..20) {
                     match rng.random_range(0..6) {
                         0 => upset(&disk, rng),
                         1 => disk.fail_syncs(1),
                         2 => drop(log.tend()),
-                        3 if last == known => vouched = appender.vouch().map_or(vouched, |()| known),
                         _ => {
                             last += rng.random_range(u64::from(last == known)..3);
                             known = appender.append(&records(known + 1..=last)).map_or(known, |()| last);
+                            vouched = if seed % 2 == 0 { known } else { 0 };
                         }
                     }
                 }

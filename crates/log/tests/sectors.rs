@@ -53,10 +53,9 @@ fn an_appender_leaves_a_file_that_it_cannot_write_to() {
         let log = open(&disk, 0);
         log.tend().unwrap();
         spoil(&disk, &disk.list().unwrap()[0], offset);
-        let mut appender = Appender::urgent(&log);
+        let mut appender = Appender::urgent(&log).vouching();
         for position in 1..=RECORDS {
             appender.append(&[record(position)]).or_else(|_| appender.append(&[record(position)])).unwrap();
-            appender.vouch().or_else(|_| appender.vouch()).unwrap();
         }
         assert_eq!(scree_log::unvouched(&disk).unwrap(), []);
         assert_eq!(readable(&open(&disk, 1)).len() as u64, RECORDS);

@@ -24,6 +24,8 @@ pub const LOOKUP_BYTES: usize = 64 << 20;
 pub const ITEM_BYTES_MAX: usize = 1 << 20;
 /// Leaves room for the envelope. A request that is longer still is split.
 pub const BATCH_BYTES_MAX: usize = ITEM_BYTES_MAX - 256;
+/// No batch is shorter: a mark, and a run with one empty message.
+pub const BATCH_BYTES_MIN: usize = 57;
 /// Requests share a batch up to this size. Nothing in a batch is output until all of it has arrived.
 pub const BATCH_BYTES_TARGET: usize = 128 << 10;
 /// A checkpoint crosses the mesh in pieces of this size.
@@ -54,6 +56,8 @@ pub const SCRUB_SMALL_FILES: u32 = 300;
 pub const SCRUB_LISTING: u32 = 20;
 /// Tendings without scrubbing between two passes, or a short log would be read without end.
 pub const SCRUB_REST: u32 = 300;
+/// Tendings between two passes through the sender's ring.
+pub const RING_SCRUB_REST: u32 = 50;
 /// Tendings between two looks at damage that lasts, at first and at most. One tending takes back this many files.
 pub const RETRY_REST_MIN: u32 = 10;
 pub const RETRY_REST_MAX: u32 = 1200;

@@ -48,7 +48,7 @@ pub struct World {
 /// A sender's machine, and its producers.
 pub struct Site {
     pub host: Host<Sender>,
-    /// Changes whenever the disk is replaced, since that voids what was only accepted.
+    /// Goes with the anchor. What was accepted under one must be output, whatever becomes of the data folder.
     pub disk_id: u32,
     producers: Option<Producers>,
     /// Which of all the senders' starts its process had.
@@ -122,7 +122,10 @@ impl World {
     pub fn replace_sender_disk(&mut self, site: usize, disk: SimDisk) {
         self.sites[site].host.kill();
         self.add_site(disk);
-        self.sites[site].host.anchor = self.sites.swap_remove(site).host.anchor;
+        let (Site { host, disk_id, is_holder, is_overtaken, .. }, new) =
+            (self.sites.swap_remove(site), &mut self.sites[site]);
+        (new.host.anchor, new.disk_id, new.is_holder, new.is_overtaken) =
+            (host.anchor, disk_id, is_holder, is_overtaken);
     }
 
     /// The receiver is not started. `synced` is how far it had synced when the backup was taken.

@@ -12,7 +12,7 @@ use crate::limits::SEAMS_MAX;
 pub type Seam = NonZeroU32;
 
 /// A mark that a sender has called saved, or a receiver has output. Every later history has it, unless an operator has given it up.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Saved {
     pub mark: Mark,
     /// Of the life that wrote it, if that is known.

@@ -1,0 +1,181 @@
+//! The second copy of the sender's unsaved batches, in its anchor. It outlasts the data folder (`journal/ring.md`).
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+
+use scree_log::{Appender, Disk, Log, Record, Ring, Span, is_full};
+
+use super::anchor::of_anchor;
+use super::reach::{Reach, RingMarks};
+use super::unsaved::{Noted, Unsaved};
+use super::{OpenError, invalid};
+use crate::batch::{Batch, chain, commit_group};
+use crate::limits::{BATCH_BYTES_MAX, BATCH_BYTES_MIN, RING_SCRUB_REST, SCRUB_BYTES};
+use crate::recovery::lineage::Lineage;
+use crate::recovery::seams::Saved;
+use crate::{Digest, Mark, Settings};
+
+pub struct Mirror {
+    ring: Ring,
+    /// What the ring holds is known, so it may be mended from memory.
+    is_settled: bool,
+    /// The end of the last commit that the start found in the note.
+    head: Option<Mark>,
+    /// The digests of the unsaved batches that were read in the log, or have been restored to it.
+    logged: BTreeSet<[u8; 32]>,
+    /// The log has other batches where the ring's belong.
+    has_dead_branch: bool,
+    scrub: Scrub,
+}
+
+/// A pass reads only what was unsaved when the rest before it began, and so nothing while the stream flows.
+#[derive(Default)]
+struct Scrub {
+    position: u64,
+    through: u64,
+    rest: u32,
+}
+
+/// The most room that the sender's ring can take.
+pub fn ring_bytes_max(settings: &Settings) -> u64 {
+    // The window is checked before a request's batches get their marks.
+    let bytes = settings.window_bytes.saturating_add(settings.window_bytes / 1024 + BATCH_BYTES_MIN as u64);
+    let batches = settings.window_messages.min(bytes / BATCH_BYTES_MIN as u64);
+    Ring::bytes_max(bytes, batches, BATCH_BYTES_MAX as u64)
+}
+
+impl Mirror {
+    /// Writes nothing. `log` has the batches that the data folder holds after its `checkpoint`.
+    pub fn open(
+        anchor: Arc<dyn Disk>,
+        (marks, lineage): (Option<RingMarks>, Lineage),
+        (checkpoint, log): (Option<Mark>, Vec<Batch>),
+        salt: u64,
+    ) -> Result<(Mirror, Unsaved), OpenError> {
+        let last = marks.map(|marks| (marks.salt, marks.base.position));
+        let (ring, contents) = Ring::open(anchor, last, salt).map_err(OpenError::of_anchor)?;
+        let parsed = contents.records.into_iter().map(|record| Batch::parse(record.body).map_err(invalid));
+        let found = parsed.collect::<io::Result<Vec<Batch>>>().map_err(OpenError::of_anchor)?;
+        let noted = marks.map(|marks| Noted::find(marks, &found, &log)).unwrap_or_default();
+        let is_short = noted.missing_through > checkpoint.map_or(0, |start| start.position);
+        if is_short && contents.has_read_errors && !lineage.is_overruled {
+            let detail = format!("read errors in its file {} may hide messages that the log lacks", Ring::NAME);
+            return Err(OpenError::UnreadableAnchor(io::Error::other(detail)));
+        }
+        let logged = log.iter().map(|batch| batch.end.digest.0).collect();
+        let is_log_later = lineage.folder > lineage.anchor || marks.is_none_or(|marks| !marks.is_agreed);
+        let unsaved = Unsaved::merge(checkpoint, log, noted.batches, is_log_later);
+        let (head, has_dead_branch) = (noted.head, unsaved.dead_after.is_some());
+        Ok((Mirror { ring, is_settled: false, head, logged, has_dead_branch, scrub: Scrub::default() }, unsaved))
+    }
+
+    /// How far earlier lives may have sent the stream.
+    pub fn sent_through(&self, reach: &Reach) -> u64 {
+        self.head.filter(|_| reach.ring().is_some_and(|marks| marks.is_agreed)).map_or(0, |head| head.position)
+    }
+
+    /// Makes a new or damaged ring whole at a start, if that gives up nothing which the note names.
+    pub fn fill(&mut self, reach: &Reach, checkpoint: Mark, batches: &[Batch]) -> io::Result<()> {
+        let batches: Vec<Batch> = chain(batches, checkpoint).cloned().collect();
+        if self.head.is_some_and(|head| head != checkpoint && batches.iter().all(|batch| batch.end != head)) {
+            return Ok(());
+        }
+        let (marks, is_whole) = self.keep_only(reach, checkpoint, &batches)?;
+        let is_agreed = reach.ring().is_some_and(|marks| marks.is_agreed);
+        if is_whole { reach.note_ring(RingMarks { is_agreed, ..marks }) } else { Ok(()) }
+    }
+
+    /// The stream goes on with just these batches after `saved`. A full disk does not hold that up, since they are in
+    /// the log, and only sending them makes room.
+    pub fn restore_ring(&mut self, reach: &Reach, saved: Mark, batches: &[Batch]) -> io::Result<()> {
+        self.keep_only(reach, saved, batches).and_then(|(marks, _)| reach.note_ring(marks))
+    }
+
+    /// Appends them to the log from the first that it lacks. `note_written` is told of each part once it is synced.
+    pub fn restore_log(
+        &mut self,
+        (log, head): (&Log, &mut Appender),
+        batches: &[Batch],
+        mut note_written: impl FnMut(&[Batch]),
+    ) -> io::Result<()> {
+        let held = log.held();
+        let is_logged =
+            |batch: &&Batch| self.logged.contains(&batch.end.digest.0) && held.gaps_in(batch.span()).is_empty();
+        let mut lacked = &batches[batches.iter().take_while(is_logged).count()..];
+        if let Some(first) = lacked.first().filter(|_| self.has_dead_branch) {
+            head.finish();
+            log.cut_after(first.before.position)?;
+            self.has_dead_branch = false;
+        }
+        while !lacked.is_empty() {
+            let records = commit_group(lacked.iter());
+            head.append(&records)?;
+            let written = lacked.split_off(..records.len()).filter(|it| !it.is_empty()).expect("requests are whole");
+            self.logged.extend(written.iter().map(|batch| batch.end.digest.0));
+            note_written(written);
+        }
+        Ok(())
+    }
+
+    /// Syncs the log, the ring and the note side by side.
+    ///
+    /// The note is written last, so that a commit which either disk has no room for is not found at the next start.
+    pub fn commit(
+        &mut self,
+        (head, reach): (&mut Appender, &Reach),
+        records: &[Record],
+        saved: Option<Saved>,
+    ) -> io::Result<()> {
+        let Some(last) = records.last() else { return Ok(()) };
+        let end = Mark { position: last.span.last, digest: Digest::of(&last.body) };
+        self.ring.write(records).map_err(of_anchor)?;
+        head.append_with(records, |sync_log| {
+            reach.note_beside((self.ring.salt(), end), saved, || {
+                let syncing = self.ring.begin_sync().map_err(of_anchor)?;
+                sync_log()?;
+                syncing.wait().map_err(of_anchor)
+            })
+        })?;
+        self.ring.note_synced();
+        saved.into_iter().for_each(|saved| self.release(saved));
+        Ok(())
+    }
+
+    /// The note must have that mark.
+    pub fn release(&mut self, saved: Saved) {
+        self.ring.release_through(saved.mark.position);
+        self.logged.clear();
+    }
+
+    /// Does one tending's share of looking for damage, which it mends from memory.
+    pub fn tend(&mut self) -> io::Result<()> {
+        if !self.is_settled {
+            return Ok(());
+        }
+        let scrub = &mut self.scrub;
+        if scrub.position >= scrub.through {
+            *scrub = Scrub { position: 0, through: self.ring.last_position(), rest: RING_SCRUB_REST };
+        } else if scrub.rest > 0 {
+            scrub.rest -= 1;
+        } else {
+            let span = Span::new(scrub.position + 1, scrub.through);
+            scrub.position = self.ring.scrub(span, SCRUB_BYTES as u64).map_err(of_anchor)?;
+        }
+        self.ring.put_back_if_removed().map_err(of_anchor)
+    }
+
+    /// Leaves out what the note knows to be saved. Also says whether the disk had room.
+    fn keep_only(&mut self, reach: &Reach, start: Mark, batches: &[Batch]) -> io::Result<(RingMarks, bool)> {
+        let saved = reach.saved().map(|(_, saved)| saved.mark);
+        let unsaved = &batches[batches.iter().position(|batch| Some(batch.end) == saved).map_or(0, |last| last + 1)..];
+        let head = batches.last().map_or(start, |last| last.end);
+        let base = unsaved.first().map_or(head, |first| first.before);
+        let is_whole = match self.ring.keep_only(&unsaved.iter().map(Batch::record).collect::<Vec<_>>()) {
+            Err(error) if is_full(&error) => false,
+            kept => kept.map(|()| true).map_err(of_anchor)?,
+        };
+        self.is_settled = true;
+        Ok((RingMarks { salt: self.ring.salt(), base, synced: head, head, is_agreed: true }, is_whole))
+    }
+}

@@ -1,0 +1,26 @@
+//! The note as format 3 has it: once, at the start of the file, in up to four parts.
+
+use std::io;
+
+use scree_log::File;
+
+use super::note::{Note, take_sealed};
+use crate::Mark;
+use crate::recovery::lineage::Generation;
+use crate::recovery::seams::{Saved, Seam};
+
+const NOTE_BYTES_MAX: usize = 234;
+
+pub fn read(file: &dyn File) -> io::Result<Option<Note>> {
+    let mut bytes = [0; NOTE_BYTES_MAX];
+    file.read_at(0, &mut bytes).map(|_| decode(&bytes))
+}
+
+fn decode(mut rest: &[u8]) -> Option<Note> {
+    let (generation, position, _salt): (Generation, u64, u64) = take_sealed(&mut rest)?;
+    let mark: Option<(Generation, Mark)> = take_sealed(&mut rest).flatten();
+    let (joined, seam): (_, Option<(u64, Seam)>) = (take_sealed(&mut rest), take_sealed(&mut rest).flatten());
+    let seam_at = |position| seam.filter(|&(noted, _)| noted == position).map(|(_, seam)| seam);
+    let saved = mark.map(|(generation, mark)| (generation, Saved { mark, seam: seam_at(mark.position) }));
+    Some(Note { written: (generation, position), saved, joined: joined.unwrap_or_default(), ring: None })
+}

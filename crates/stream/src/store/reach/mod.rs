@@ -1,0 +1,171 @@
+//! How far the log has got, noted in the anchor's folder. It shows up a backup from the same generation.
+//!
+//! The sender also notes how far it is saved, before it tells anybody, and the receiver the mark that it is to output.
+//!
+//! Each commit waits for its note, since a disk is often lost in a power cut. It fails if the note does.
+
+mod file;
+mod format3;
+mod note;
+
+use std::io;
+use std::sync::{Arc, Mutex};
+
+use scree_log::Disk;
+
+use self::file::NoteFile;
+use self::note::Note;
+pub use self::note::RingMarks;
+use super::anchor::of_anchor;
+use super::{OpenError, lock};
+use crate::Mark;
+use crate::recovery::lineage::{Generation, Lineage, Stage};
+use crate::recovery::seams::Saved;
+
+pub struct Reach(Mutex<State>);
+
+struct State {
+    file: NoteFile,
+    note: Note,
+    /// The disk is known to hold just that.
+    is_synced: bool,
+    /// There has been one, and an operator has said to go on without it.
+    is_lost: bool,
+    /// The anchor's. A note from another is void, since a handshake may cut the log.
+    generation: Generation,
+}
+
+impl Reach {
+    /// An anchor that has a generation has a note too. Without it a backup would pass for current.
+    pub fn open(anchor: Arc<dyn Disk>, lineage: Lineage) -> Result<Reach, OpenError> {
+        let mut file = NoteFile::new(anchor);
+        let (found, is_lost) = match file.read(lineage.anchor != Generation::default()) {
+            Err(_) if lineage.is_overruled => (None, true),
+            found => (found.map_err(OpenError::of_anchor)?, false),
+        };
+        let note = found.unwrap_or_default();
+        let mut state = State { file, note, is_synced: false, is_lost, generation: lineage.anchor };
+        // What was read may be unsynced.
+        found.map_or(Ok(()), |note| state.keep(note))?;
+        Ok(Reach(state.into()))
+    }
+
+    pub fn is_lost(&self) -> bool {
+        lock(&self.0).is_lost
+    }
+
+    pub fn is_beyond(&self, position: u64) -> bool {
+        let written = self.written();
+        written.position_in(lock(&self.0).generation) > position
+    }
+
+    /// In any generation.
+    pub fn written(&self) -> Stage {
+        let (generation, position) = lock(&self.0).note.written;
+        Stage { generation, position }
+    }
+
+    /// With the generation that it was noted in.
+    pub fn saved(&self) -> Option<(Generation, Saved)> {
+        lock(&self.0).note.saved
+    }
+
+    pub fn joined(&self) -> Generation {
+        lock(&self.0).note.joined
+    }
+
+    pub fn ring(&self) -> Option<RingMarks> {
+        lock(&self.0).note.ring
+    }
+
+    /// Returns once the disk has all that is known here. A note that failed may be there instead.
+    pub fn sync(&self) -> io::Result<()> {
+        self.update(|_, _| {})
+    }
+
+    /// The log goes up to `end`, and nothing beyond that is of the stream any more.
+    pub fn cut_back(&self, end: u64) -> io::Result<()> {
+        self.update(|note, generation| *note = Note { written: (generation, end), ring: note.ring, ..Note::default() })
+    }
+
+    /// For a rollback that somebody has chosen.
+    pub fn forget_saved_if(&self, is_given_up: impl FnOnce(Saved) -> bool) -> io::Result<()> {
+        let is_given_up = self.saved().is_some_and(|(_, saved)| is_given_up(saved));
+        self.update(|note, _| note.saved = note.saved.filter(|_| !is_given_up))
+    }
+
+    /// Follows the anchor. `carried` is the end of a log that is whole. A slow backup can have the generation without that.
+    pub fn begin(&self, lineage: Lineage, carried: Option<u64>) -> io::Result<()> {
+        lock(&self.0).generation = lineage.anchor;
+        self.update(|note, generation| {
+            note.joined = lineage.folder;
+            note.written = carried.map_or(note.written, |end| (generation, end));
+        })
+    }
+
+    /// The log must have synced that much.
+    pub fn note(&self, position: u64, saved: Option<Saved>) -> io::Result<()> {
+        self.update(|note, generation| {
+            (note.written, note.saved) = ((generation, position), saved.map(|saved| (generation, saved)));
+        })
+    }
+
+    pub fn note_saved(&self, saved: Saved) -> io::Result<()> {
+        self.update(|note, generation| note.set_saved(generation, saved))
+    }
+
+    /// The ring must have synced that much.
+    pub fn note_ring(&self, marks: RingMarks) -> io::Result<()> {
+        self.update(|note, _| note.ring = Some(marks))
+    }
+
+    /// Notes a commit of the sender's that ends at `head`, while `sync` syncs its batches. Only the next note can say
+    /// that this has succeeded.
+    pub fn note_beside(
+        &self,
+        (salt, head): (u64, Mark),
+        saved: Option<Saved>,
+        sync: impl FnOnce() -> io::Result<()>,
+    ) -> io::Result<()> {
+        let state = &mut *lock(&self.0);
+        let mut note = state.note;
+        saved.into_iter().for_each(|saved| note.set_saved(state.generation, saved));
+        let marks = RingMarks { salt, head, ..note.ring.expect("a restore precedes the first commit") };
+        state.is_synced = false;
+        state.file.write_beside(Note { ring: Some(marks), ..note }, sync)?;
+        let ring = Some(RingMarks { synced: head, ..marks });
+        state.note = Note { written: (state.generation, head.position), ring, ..note };
+        Ok(())
+    }
+
+    /// Writes the note again if it is damaged or gone.
+    pub fn mend(&self) -> io::Result<()> {
+        self.renew_unless(NoteFile::is_intact)
+    }
+
+    pub fn put_back_if_removed(&self) -> io::Result<()> {
+        self.renew_unless(NoteFile::is_named)
+    }
+
+    fn renew_unless(&self, is_sound: fn(&NoteFile) -> io::Result<bool>) -> io::Result<()> {
+        let State { file, note, .. } = &mut *lock(&self.0);
+        let mut renew = || if !file.was_written() || is_sound(file)? { Ok(()) } else { file.renew(*note) };
+        renew().map_err(of_anchor)
+    }
+
+    fn update(&self, change: impl FnOnce(&mut Note, Generation)) -> io::Result<()> {
+        let mut state = lock(&self.0);
+        let mut note = state.note;
+        change(&mut note, state.generation);
+        if state.is_synced && note == state.note { Ok(()) } else { state.keep(note) }
+    }
+}
+
+impl State {
+    fn keep(&mut self, note: Note) -> io::Result<()> {
+        self.is_synced = false;
+        self.file.write(note)?;
+        (self.note, self.is_synced) = (note, true);
+        Ok(())
+    }
+}

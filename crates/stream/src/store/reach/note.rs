@@ -1,0 +1,47 @@
+//! What the note says.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use scree_base::encode;
+
+use crate::recovery::lineage::Generation;
+use crate::recovery::seams::Saved;
+use crate::{Digest, Mark};
+
+#[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Note {
+    /// A position up to which all is synced.
+    pub written: (Generation, u64),
+    pub saved: Option<(Generation, Saved)>,
+    /// The last that the folder has joined on this machine. A receiver's does so before its anchor.
+    pub joined: Generation,
+    pub ring: Option<RingMarks>,
+}
+
+/// Which batches in the sender's ring count: those that lead from `base` to `synced`, and on to `head` if all are there.
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct RingMarks {
+    pub salt: u64,
+    pub base: Mark,
+    pub synced: Mark,
+    /// The end of the commit that was synced side by side with this note. It may be torn.
+    pub head: Mark,
+    /// A receiver has agreed with this history. Otherwise it is only what a start has found in some folder.
+    pub is_agreed: bool,
+}
+
+impl Note {
+    pub fn set_saved(&mut self, generation: Generation, saved: Saved) {
+        self.saved = Some((generation, saved));
+        self.ring.iter_mut().for_each(|ring| ring.base = saved.mark);
+    }
+}
+
+/// The value with its digest after it.
+pub fn sealed(value: &impl BorshSerialize) -> Vec<u8> {
+    encode(&(value, Digest::of(&encode(value))))
+}
+
+pub fn take_sealed<T: BorshSerialize + BorshDeserialize>(bytes: &mut &[u8]) -> Option<T> {
+    let (value, digest) = <(T, Digest)>::deserialize(bytes).ok()?;
+    (digest == Digest::of(&encode(&value))).then_some(value)
+}
