@@ -42,4 +42,4 @@ pub use report::{Report, State, Stop};
 pub use retention::Overreach;
 pub use sender::{Answer, Bookmark, Fill, Reason, Refusal, Resend, Sender, Verification, Verifier};
 pub use settings::Settings;
-pub use store::{OpenError, Store, allow_plain_clients, found, found_keeping, holds_anchor, overrule};
+pub use store::{OpenError, Store, allow_plain_clients, found, found_keeping, overrule, ring_bytes_max};
