@@ -97,9 +97,9 @@ impl Candidacy {
         (self.challenge, self.is_out_of_step) = (None, true);
     }
 
-    /// Whether the receiver is in session with another life.
+    /// Whether the receiver is in session with a later life.
     pub fn is_taken(&self, status: &ReceiverStatus) -> bool {
-        status.grant.is_some() && status.promised.is_some_and(|promised| promised.life != self.life)
+        status.grant.is_some() && status.promised > self.term.ballot
     }
 
     pub fn handle_timeout(&mut self, now: Instant) {

@@ -76,11 +76,9 @@ impl Nemesis {
     fn judge_stop(&mut self, world: &mut World, site: usize, stop: Option<Stop>) -> Result<(), Violation> {
         match stop {
             None => {}
-            Some(stop)
-                if (stop == Stop::Outdated || needs_word(stop))
-                    && self.is_leaving_ambush
-                    && !self.has_changed_machines => {}
+            Some(Stop::Outdated) if self.is_leaving_ambush && world.sites.len() > 1 => drop(world.sites.remove(site)),
             Some(Stop::Outdated) if self.is_leaving_ambush => {}
+            Some(Stop::Unvouched) if self.is_leaving_ambush && !self.has_changed_machines => {}
             Some(stop)
                 if needs_word(stop) && world.sites.len() > 1 && (stop != Stop::OtherAnchor || world.dice.random()) =>
             {

@@ -70,10 +70,6 @@ impl Reach {
         lock(&self.0).note.saved
     }
 
-    pub fn joined(&self) -> Generation {
-        lock(&self.0).note.joined
-    }
-
     pub fn ring(&self) -> Option<RingMarks> {
         lock(&self.0).note.ring
     }
