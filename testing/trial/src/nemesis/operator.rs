@@ -85,7 +85,7 @@ impl Nemesis {
                 world.tally.note(if stop == Stop::Fenced { "clones fenced" } else { "clones refused" });
                 world.sites.remove(site);
             }
-            Some(stop) if needs_word(stop) && self.has_changed_machines => {
+            Some(stop) if needs_word(stop) && self.may_need_word() => {
                 self.note_overrule(world.sites[site].host.overrule(), world);
             }
             Some(Stop::Damaged { first, last })

@@ -13,7 +13,7 @@ fn a_fenced_sender_stays_fenced_and_refills_nobody() -> Outcome {
     world.sites[0].host.cut_power(&mut world.dice);
     world.start_sender(0).unwrap();
     restart_receiver_on(world, SimDisk::default());
-    assert_eq!(await_stop(world)?, Stop::Fenced);
+    assert_eq!(await_stop(world)?, Stop::OtherAnchor);
     assert_eq!(receiver(world).report().sessions, 0);
     Ok(())
 }
@@ -24,20 +24,14 @@ fn a_fenced_sender_with_the_only_copy_is_reinstated_without_loss() -> Outcome {
     world.sites.truncate(1);
     restart_receiver_on(world, SimDisk::default());
 
-    world.sites[0].host.kill();
-    assert!(reinstate(Arc::new(world.sites[0].host.disk.clone())).unwrap());
-    world.start_sender(0).unwrap();
-    assert_eq!(await_stop(world)?, Stop::Outdated, "only the operator knows that the clone saved nothing");
-
-    let Host { disk, anchor, .. } = &world.sites[0].host;
-    overrule(Arc::new(disk.clone()), Arc::new(anchor.clone())).unwrap();
-    world.start_sender(0).unwrap();
+    // The anchors show that the clone has saved nothing.
+    overrule_sender(world, 0);
     offer(world, 50)?;
     drain(world)?;
     read_again(world, false)
 }
 
-/// The receiver has withdrawn its promise to a clone, and the stream has gone on with the older sender.
+/// The receiver has made a promise to a clone, and the stream has gone on with the older sender.
 #[test]
 fn a_clone_that_never_served_cannot_fence_the_survivor_later() -> Outcome {
     for restores_backup in [true, false] {
@@ -227,13 +221,42 @@ fn what_is_saved_during_a_lookup_across_a_hole_is_compared_too() -> Outcome {
     Ok(())
 }
 
-/// Known issue. A sender has to answer while it is cut off, and a plain call brings nothing to compare with.
+/// W11. A sender has to answer while it is cut off, and a plain call brings its successor nothing to compare with.
 #[test]
-#[should_panic(expected = "a count has gone back")]
-fn a_displaced_sender_gives_a_plain_producer_no_old_count() {
-    let world = &mut world_with_a_sender_that_is_behind().unwrap();
-    let answer = sender(world).handle_submit("p", 1, &[[]; 0]).unwrap();
-    assert!(answer.refusal.is_some() || answer.saved.seq == 1, "a count has gone back");
+fn a_message_that_is_numbered_from_an_old_count_never_passes_for_saved() -> Outcome {
+    for case in ["new key", "overruled", "put back"] {
+        let world = &mut World::new(1, settings(), 0);
+        (world.followers, world.twins.guests) = (Vec::new(), vec!["p", "q"]);
+        world.run_until("two copies", |world| world.is_healthy()).and_then(|()| world.run_for(A_WHILE))?;
+        let image = world.sites[0].host.anchor.snapshot();
+        assert_eq!(sender(world).handle_submit("q", 1, &[b"x"]), None);
+        world.run_for(A_WHILE)?;
+        let mut first = std::mem::replace(&mut world.sites[0].host, Host::new(SimDisk::default()));
+        let Host { disk, anchor, .. } = &mut world.sites[0].host;
+        match case {
+            "new key" => world.replace_key(NodeId::SENDER),
+            "overruled" => overrule(Arc::new(disk.clone()), Arc::new(anchor.clone())).unwrap(),
+            _ => *anchor = image,
+        }
+        world.start_sender(0).unwrap();
+        let send = |world: &mut World, payload: &str| {
+            sender(world).handle_verified_submit(&mut Verifier::new("p", Bookmark::default()), 1, &[payload])
+        };
+        world.run_until("it to be saved", |world| send(world, "open 17").is_some_and(|it| it.saved.seq == 1))?;
+
+        let old = first.process.as_mut().unwrap().endpoint.handle_submit("p", 1, &[[]; 0]).unwrap();
+        assert_eq!((old.saved.seq, old.refusal), (0, None), "it cannot know that it has been replaced");
+        for _ in 0..2 {
+            assert_eq!(reason(resend(world, 1, &[])), Some(Reason::NeedsBookmark), "{case}");
+            assert_eq!(reason(resend(world, 1, &["close 4"])), Some(Reason::NeedsBookmark));
+            assert_eq!(reason(send(world, "close 4")), Some(Reason::Conflict));
+            restart_sender_on(world, SimDisk::default());
+            world.run_until("the refill", |world| world.is_healthy())?;
+        }
+        world.sites[0].host.allow_plain_clients().and_then(|()| world.start_sender(0)).unwrap();
+        world.run_until("a count", |world| resend(world, 1, &[]).is_some_and(|it| it.saved.seq == 1))?;
+    }
+    Ok(())
 }
 
 /// The first sender has been outbid by its clone, which runs at the second site.
@@ -246,7 +269,7 @@ fn world_with_a_fenced_sender() -> Result<World, Violation> {
 
 fn start_clone(world: &mut World) {
     world.add_site(world.sites[0].host.disk.snapshot());
-    world.start_sender(1).unwrap();
+    overrule_sender(world, 1);
 }
 
 /// Gives a backup that caught the clone's agreement before its sync, and the status that granted its session.

@@ -1,6 +1,7 @@
 //! One story each, including those beyond the stated limits, where the right answer is to stop.
 
 mod accepted;
+mod admission;
 mod backups;
 mod clones;
 mod damage;
@@ -20,11 +21,11 @@ mod waits;
 use std::sync::Arc;
 use std::time::Duration;
 
-use scree_base::encode;
+use scree_base::{NodeId, encode};
 use scree_log::{Disk, SimDisk, Span};
 use scree_stream::{
     Answer, ConfirmError, Endpoint, PAYLOAD_BYTES_MAX, ReadError, Reason, Receiver, Report, Sender, Settings, State,
-    Stop, Worker, overrule, reinstate,
+    Stop, Worker, overrule,
 };
 use scree_trial::clients::{Follower, Violation};
 use scree_trial::{Host, Parcel, Process, World};
@@ -92,6 +93,22 @@ fn restart_sender_on(world: &mut World, disk: SimDisk) {
 fn restart_receiver_on(world: &mut World, disk: SimDisk) {
     world.receiver.replace_disk(disk);
     world.start_receiver().unwrap();
+}
+
+/// It also gets leave to take plain calls, which is what the trial's producers make.
+fn overrule_sender(world: &mut World, site: usize) {
+    world.sites[site].host.overrule().and_then(|()| world.start_sender(site)).unwrap();
+}
+
+fn overrule_receiver(world: &mut World) {
+    world.receiver.overrule().and_then(|()| world.start_receiver()).unwrap();
+}
+
+/// The ends stop for that reason, and an operator has them go on.
+fn overrule_stop(world: &mut World, stop: Stop) -> Outcome {
+    assert_eq!(await_stop(world)?, stop);
+    overrule_sender(world, 0);
+    Ok(())
 }
 
 /// How many messages one read gives.

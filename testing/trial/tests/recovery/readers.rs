@@ -39,9 +39,7 @@ fn a_confirm_beyond_the_end_refuses_only_that_reader_until_it_is_reset() -> Outc
     Ok(())
 }
 
-/// Known issue. No second disk can be reached, so both ends warn of one copy.
 #[test]
-#[should_panic(expected = "the refusal has gone")]
 fn a_refusal_outlasts_the_receivers_disk_although_the_sender_was_cut_off() {
     let world = &mut world_with(named()).unwrap();
     world.back.weather.is_blocked = true;
@@ -85,10 +83,12 @@ fn a_refusal_and_its_reset_outlast_the_receivers_disk() -> Outcome {
 fn a_reader_shows_up_a_rollback_of_both_ends() -> Outcome {
     let world = &mut world_with(named())?;
     let backups = [world.sites[0].host.disk.snapshot(), world.receiver.disk.snapshot()];
+    let anchors = (world.sites[0].host.anchor.snapshot(), world.receiver.anchor.snapshot());
     offer(world, 50)?;
     drain(world)?;
     let (seen, [sender_disk, receiver_disk]) = (world.checker.output(), backups);
     let world = &mut World::new(1, world.settings.clone(), 0);
+    (world.sites[0].host.anchor, world.receiver.anchor) = anchors;
     restart_sender_on(world, sender_disk);
     restart_receiver_on(world, receiver_disk);
     world.followers.clear();

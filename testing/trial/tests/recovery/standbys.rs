@@ -1,8 +1,8 @@
 //! Machines that take over, and those that come back.
 
 use scree_base::decode;
+use scree_stream::Horizon;
 use scree_stream::wire::{Ballot, ReceiverStatus, SenderStatus};
-use scree_stream::{Fence, Horizon};
 use scree_trial::Site;
 
 use super::losses::world_with_one_copy;
@@ -25,7 +25,7 @@ fn a_displaced_sender_refills_no_empty_or_old_receiver() -> Outcome {
         if restarts {
             world.start_sender(0).unwrap();
         }
-        assert_eq!(await_stop(world)?, if restarts { Stop::Outdated } else { Stop::Fenced });
+        assert_eq!(await_stop(world)?, if restarts { Stop::OtherAnchor } else { Stop::Fenced });
 
         // The one that has stopped still runs, and must not keep the other out.
         world.sites.insert(0, current);
@@ -41,7 +41,7 @@ fn a_displaced_sender_refills_no_empty_or_old_receiver() -> Outcome {
 fn a_sender_that_has_stopped_does_not_take_the_stream_from_a_later_start() -> Outcome {
     let world = &mut world_in_a_refill(|world| {
         world.start_sender(1).unwrap();
-        world.run_until("a stop", |world| world.reports()[1].as_ref().unwrap().stop == Some(Stop::Outdated))?;
+        world.run_until("a stop", |world| world.reports()[1].as_ref().unwrap().stop == Some(Stop::OtherAnchor))?;
         world.run_for(A_WHILE)
     })?;
     world.sites[1].host.paused_until = world.now;
@@ -56,7 +56,7 @@ fn a_sender_that_has_stopped_does_not_take_the_stream_from_a_later_start() -> Ou
 fn two_new_senders_do_not_outbid_each_other_for_ever() -> Outcome {
     const TURN: Duration = Duration::from_secs(1);
     let world = &mut world()?;
-    world.add_site(world.sites[0].host.disk.snapshot());
+    add_twin(world, world.sites[0].host.disk.snapshot());
     (0..2).for_each(|site| world.start_sender(site).unwrap());
     let (started, is_running) = (world.now, |site: &Site| site.host.report().unwrap().state == State::Running);
     for waiting in (0..2).cycle() {
@@ -77,7 +77,7 @@ fn a_sender_that_cannot_get_through_its_handshake_leaves_most_of_the_time_to_one
     let world = &mut world()?;
     world.followers.clear();
     world.back.bytes_per_s = Some(1);
-    world.add_site(SimDisk::default());
+    add_twin(world, SimDisk::default());
     world.start_sender(1).unwrap();
     let saving_s = seconds_with_a_save(world, 60)?;
     assert!(saving_s > 30, "messages were saved in {saving_s} seconds of 60");
@@ -90,7 +90,7 @@ fn a_sender_outlasts_any_number_of_starts_that_cannot_go_on() -> Outcome {
     let world = &mut world()?;
     world.followers.clear();
     world.back.bytes_per_s = Some(1);
-    world.add_site(SimDisk::default());
+    add_twin(world, SimDisk::default());
     for _ in 0..70 {
         let epoch = receiver(world).report().epoch;
         world.start_sender(1).unwrap();
@@ -118,9 +118,9 @@ fn two_senders_that_have_stopped_do_not_keep_out_the_current_one() -> Outcome {
     Ok(())
 }
 
-/// It would fence the only copy. The refill takes far longer than anybody waits for a silent end.
+/// It would fence the only copy.
 #[test]
-fn an_old_sender_takes_over_only_once_the_receiver_has_been_refilled() -> Outcome {
+fn an_old_sender_is_refused_while_the_receiver_is_refilled() -> Outcome {
     for restarts_receiver in [false, true] {
         let world = &mut world_in_a_refill(|_| Ok(()))?;
         if restarts_receiver {
@@ -128,10 +128,9 @@ fn an_old_sender_takes_over_only_once_the_receiver_has_been_refilled() -> Outcom
         }
         world.sites[1].host.paused_until = world.now;
         world.start_sender(1).unwrap();
-        let started = world.now;
-        world.run_until("the takeover", |world| sender_report(world).stop == Some(Stop::Fenced))?;
+        world.run_for(3 * PATIENCE)?;
         assert!(receiver(world).report().missing.is_empty(), "the only copy is fenced");
-        assert!(world.now > started + PATIENCE / 2);
+        assert_eq!([0, 1].map(|site| world.sites[site].host.report().unwrap().stop), [None, Some(Stop::OtherAnchor)]);
     }
     Ok(())
 }
@@ -143,7 +142,8 @@ fn an_old_sender_does_not_fence_one_that_is_paused_in_a_refill() -> Outcome {
         let world = &mut world_in_a_refill(|_| Ok(()))?;
         world.sites[0].host.paused_until = world.now + PATIENCE;
         if case.contains("anchor") {
-            world.receiver.anchor = SimDisk::default();
+            world.receiver = Host::new(world.receiver.disk.clone());
+            world.replace_key(NodeId::RECEIVER);
         }
         if case.contains("receiver") {
             world.start_receiver().unwrap();
@@ -175,7 +175,7 @@ fn an_old_sender_takes_over_from_one_that_has_died_in_a_refill_once_it_is_told_t
     world.sites[0].host.paused_until = world.now;
     world.start_sender(0).unwrap();
     world.run_for(PATIENCE / 2)?;
-    assert_eq!(sender_report(world).stop, Some(Stop::Stranding));
+    assert_eq!(sender_report(world).stop, Some(Stop::OtherAnchor));
     let Host { disk, anchor, .. } = &world.sites[0].host;
     overrule(Arc::new(disk.clone()), Arc::new(anchor.clone())).unwrap();
     world.start_sender(0).unwrap();
@@ -196,7 +196,7 @@ fn an_old_sender_with_a_backlog_does_not_fence_the_only_copy() -> Outcome {
         assert_eq!(sender(world).handle_submit("dead", 1, &[b"x"; 900]), None);
         run_commits(world);
         let displaced = std::mem::replace(&mut world.sites[0].host, standby);
-        world.start_sender(0).unwrap();
+        overrule_sender(world, 0);
         world.run_until("two copies", |world| world.is_healthy()).and_then(|()| save_in_bulk(world))?;
         world.receiver.kill();
         sender(world).handle_submit("bulk", 401, &vec![[7; PAYLOAD_BYTES_MAX]; backlog]);
@@ -214,7 +214,10 @@ fn an_old_sender_with_a_backlog_does_not_fence_the_only_copy() -> Outcome {
         world.start_sender(0).and(world.start_receiver()).unwrap();
         world.run_for(PATIENCE)?;
         let Report { stop, synced_through, saved_through, .. } = sender_report(world);
-        assert!(matches!(stop, Some(Stop::Stranding | Stop::Outdated)), "the only copy is fenced: {stop:?}");
+        assert!(
+            matches!(stop, Some(Stop::OtherAnchor | Stop::Unvouched | Stop::AcceptedMissing { .. })),
+            "the only copy is fenced: {stop:?}"
+        );
         assert_eq!(synced_through - saved_through, 900, "it has adopted");
     }
     Ok(())
@@ -247,7 +250,7 @@ fn a_standby_sender_that_has_holes_or_has_pruned_fences_no_whole_copy() -> Outco
         world.sites[0].host = standby;
         world.start_sender(0).unwrap();
         world.run_for(PATIENCE)?;
-        assert_eq!(sender_report(world).stop, Some(Stop::Stranding), "pruned: {is_pruned}");
+        assert_eq!(sender_report(world).stop, Some(Stop::OtherAnchor), "pruned: {is_pruned}");
     }
     Ok(())
 }
@@ -328,6 +331,8 @@ fn an_overrule_covers_only_the_stop_that_the_operator_has_seen() -> Outcome {
             overrule(Arc::new(disk.clone()), Arc::new(anchor.clone())).unwrap();
         };
         change_over(world, true);
+        overrule_it(world);
+        world.start_sender(0).and(world.start_receiver()).unwrap();
         assert_eq!(await_stop(world)?, Stop::Outdated);
         overrule_it(world);
         change_over(world, false);
@@ -372,7 +377,7 @@ fn an_overruled_sender_drops_its_unsaved_batches_for_a_receiver_that_was_catchin
     super::damage::accept_unsent(world, b"dead");
     let mut displaced = std::mem::replace(&mut world.sites[0].host, Host::new(SimDisk::default()));
     world.replace_sender_disk(0, SimDisk::default());
-    world.start_sender(0).unwrap();
+    overrule_sender(world, 0);
     world.run_until("the refill", |world| world.is_healthy()).and_then(|()| save_unheard(world))?;
     world.followers.clear();
     world.receiver.kill();
@@ -410,6 +415,7 @@ fn a_sender_needs_no_operator_to_take_over_in_a_refill_if_it_fences_no_better_co
         let disk = if is_standby { world.sites[0].host.disk.snapshot() } else { SimDisk::default() };
         if is_standby {
             world.sites[0].host.anchor = SimDisk::default();
+            world.replace_key(NodeId::SENDER);
         }
         restart_sender_on(world, disk);
         world.run_for(PATIENCE / 2)?;
@@ -420,19 +426,23 @@ fn a_sender_needs_no_operator_to_take_over_in_a_refill_if_it_fences_no_better_co
 
 /// It passes for the machine that served last, which may go on after it has lost its folder.
 #[test]
-fn a_sender_with_a_copy_of_the_last_ones_anchor_does_not_fence_it_in_a_refill() {
-    let world = &mut world_in_a_refill(|_| Ok(())).unwrap();
+fn a_sender_that_a_copy_of_its_anchor_has_fenced_in_a_refill_ends_that_after_a_restart() -> Outcome {
+    let world = &mut world_in_a_refill(|_| Ok(()))?;
     world.sites[0].host.paused_until = world.now + PATIENCE;
     world.sites[1].host = Host { anchor: world.sites[0].host.anchor.snapshot(), ..Host::new(SimDisk::default()) };
     world.start_sender(1).unwrap();
-    world.run_for(5 * PATIENCE).unwrap();
+    world.run_for(2 * PATIENCE)?;
+    assert!(sender_report(world).stop == Some(Stop::Fenced) && !receiver(world).report().lost.is_empty());
+    world.start_sender(0).unwrap();
+    world.run_for(3 * PATIENCE)?;
     let Report { missing, lost, .. } = receiver(world).report();
-    assert!(missing.is_empty() && lost.is_empty(), "the only copy is fenced");
+    assert!(missing.is_empty() && lost.is_empty(), "the only copy is gone");
+    Ok(())
 }
 
 /// Nobody knows of that damage until the successor's refill gets there.
 #[test]
-fn a_fenced_sender_takes_the_stream_back_if_the_receivers_copy_turns_out_to_be_damaged() -> Outcome {
+fn a_fenced_sender_that_is_overruled_mends_damage_in_the_receivers_copy() -> Outcome {
     for restarts in [false, true] {
         let world = &mut world()?;
         save_in_bulk(world)?;
@@ -440,16 +450,18 @@ fn a_fenced_sender_takes_the_stream_back_if_the_receivers_copy_turns_out_to_be_d
         let disk = &world.receiver.disk;
         disk.flip_bit(disk.list().unwrap().iter().rfind(|name| name.ends_with(".log")).unwrap(), 8 * 100);
         world.add_site(SimDisk::default());
-        world.start_sender(1).unwrap();
+        overrule_sender(world, 1);
         world.run_until("the fence", |world| sender_report(world).stop == Some(Stop::Fenced))?;
         assert!(receiver(world).report().missing.is_empty());
         if restarts {
             world.run_for(Duration::from_millis(50))?;
             world.start_sender(0).unwrap();
         }
-        world.run_for(3 * PATIENCE)?;
+        world.run_until("the loss", |world| !receiver(world).report().lost.is_empty())?;
+        overrule_sender(world, 0);
+        world.run_for(PATIENCE)?;
         assert_eq!(sender_report(world).state, State::Running, "the only copy is fenced");
-        assert_eq!(world.sites.remove(1).host.report().unwrap().fence, Some(Fence::Final));
+        assert_eq!(world.sites.remove(1).host.report().unwrap().stop, Some(Stop::Fenced));
         world.run_until("two copies", |world| world.is_healthy())?;
         let saved = sender_report(world).saved_through;
         assert!((1..=saved).all(|position| read(world, position, false).is_ok_and(|it| it > 0)));
@@ -459,7 +471,7 @@ fn a_fenced_sender_takes_the_stream_back_if_the_receivers_copy_turns_out_to_be_d
 
 /// The oldest positions are gone for good, and the receiver's status has room for only one span.
 #[test]
-fn a_fenced_sender_takes_the_stream_back_for_any_part_of_a_loss_and_for_nothing_else() -> Outcome {
+fn a_fenced_sender_that_is_overruled_mends_its_part_of_a_loss() -> Outcome {
     for has_a_part in [true, false] {
         let world = &mut world()?;
         world.followers.clear();
@@ -471,11 +483,16 @@ fn a_fenced_sender_takes_the_stream_back_for_any_part_of_a_loss_and_for_nothing_
         remove(&world.sites[0].host.disk, if has_a_part { &[0] } else { &[0, 1, 2, 3, 4] });
         world.run_for(if has_a_part { Duration::ZERO } else { A_WHILE })?;
         world.add_site(SimDisk::default());
-        world.start_sender(1).unwrap();
+        overrule_sender(world, 1);
+        world.run_for(PATIENCE)?;
+        assert_eq!(receiver(world).report().lost.iter().count(), 2);
+        if has_a_part {
+            overrule_sender(world, 0);
+        }
         world.run_for(PATIENCE)?;
         let (served, fenced) = if has_a_part { (0, 1) } else { (1, 0) };
         let reports = Vec::from_iter(world.reports().into_iter().flatten());
-        assert_eq!((reports[served].state, reports[fenced].fence), (State::Running, Some(Fence::Final)));
+        assert_eq!((reports[served].state, reports[fenced].stop), (State::Running, Some(Stop::Fenced)));
         assert_eq!(reports[2].lost.iter().count(), if has_a_part { 1 } else { 2 });
     }
     Ok(())
@@ -528,13 +545,14 @@ fn world_with_a_loss_that_a_dead_sender_can_mend(dead: u64, lost: u64) -> Result
     world.forward.weather.is_blocked = true;
     (5..5 + dead).try_for_each(|seq| submit(&mut world, "dead", seq))?;
     world.add_site(SimDisk::default());
-    let first = world.sites.remove(0);
+    let mut first = world.sites.remove(0);
+    first.host.overrule().unwrap();
     for channel in [&mut world.forward, &mut world.back] {
         channel.flush();
         channel.weather.is_blocked = false;
     }
 
-    world.start_sender(0).unwrap();
+    overrule_sender(&mut world, 0);
     world.run_until("two copies", |world| world.is_healthy())?;
     (5..=lost).try_for_each(|seq| submit(&mut world, "later", seq))?;
     world.run_for(A_WHILE)?;
@@ -585,7 +603,7 @@ fn a_displaced_receiver_refills_no_empty_or_old_sender() -> Outcome {
         if restarts {
             world.start_receiver().unwrap();
         }
-        assert_eq!(await_stop(world)?, Stop::Outdated);
+        assert_refused(world, if restarts { Stop::OtherAnchor } else { Stop::Displaced })?;
 
         world.standby = Some(current);
         world.followers.push(Follower::new(1, false));
@@ -596,32 +614,65 @@ fn a_displaced_receiver_refills_no_empty_or_old_sender() -> Outcome {
     Ok(())
 }
 
-/// Known issue. They hold and hear just what they would if no standby had ever run, and must then go on by themselves.
+/// W1. Each replacement has a new key, and the last of the old machines had the charter that retires the other's.
 #[test]
-#[should_panic(expected = "a saved position was given to another message")]
-fn two_displaced_machines_do_not_go_on_with_each_other() {
-    let world = &mut world().unwrap();
-    let (receiver, saved) =
-        (std::mem::replace(&mut world.receiver, Host::new(SimDisk::default())), world.checker.output());
-    world.add_site(world.sites[0].host.disk.snapshot());
-    let sender = world.sites.remove(0);
-    world.start_sender(0).and(world.start_receiver()).unwrap();
-    save_unheard(world).unwrap();
-    demand_that_nothing_is_saved(sender.host, receiver, saved);
+fn two_displaced_machines_do_not_go_on_with_each_other() -> Outcome {
+    for (has_new_keys, is_sender_first) in [(true, true), (true, false), (false, true), (false, false)] {
+        let world = &mut world()?;
+        let (mut sender, mut receiver) = (None, None);
+        for is_sender in [is_sender_first, !is_sender_first] {
+            let own_keys = Some(world.keys.clone());
+            if is_sender {
+                world.add_site(world.sites[0].host.disk.snapshot());
+                sender = Some(Host { own_keys, ..world.sites.remove(0).host });
+                world.sites[0].host.allow_plain_clients().unwrap();
+            } else {
+                receiver =
+                    Some(Host { own_keys, ..std::mem::replace(&mut world.receiver, Host::new(SimDisk::default())) });
+            }
+            match (has_new_keys, is_sender) {
+                (true, _) => world.replace_key(if is_sender { NodeId::SENDER } else { NodeId::RECEIVER }),
+                (false, true) => world.sites[0].host.overrule().unwrap(),
+                (false, false) => world.receiver.overrule().unwrap(),
+            }
+            if is_sender { world.start_sender(0) } else { world.start_receiver() }.unwrap();
+            save_unheard(world)?;
+        }
+        demand_that_nothing_is_saved(sender.unwrap(), receiver.unwrap());
+    }
+    Ok(())
 }
 
-/// Known issue, also under an earlier unit, which keeps the anchor with the data. The two are in the same state as if
-/// no standby had ever run and the receiver's site was lost, and must then go on by themselves.
+/// W1. The old two may be going on with each other, and no anchor would show that.
 #[test]
-#[should_panic(expected = "a saved position was given to another message")]
-fn a_displaced_sender_refills_no_receiver_that_has_lost_its_anchor_too() {
-    let world = &mut world().unwrap();
-    let saved = world.checker.output();
-    let displaced = displace_sender(world).unwrap();
-    world.receiver = Host::new(SimDisk::default());
-    world.start_receiver().unwrap();
-    let receiver = std::mem::replace(&mut world.receiver, Host::new(SimDisk::default()));
-    demand_that_nothing_is_saved(displaced.host, receiver, saved);
+fn two_standbys_at_once_do_not_go_on_with_each_other() -> Outcome {
+    for has_new_keys in [false, true] {
+        let world = &mut world()?;
+        world.receiver = Host::new(SimDisk::default());
+        world.sites[0].host = Host::new(world.sites[0].host.disk.snapshot());
+        [NodeId::SENDER, NodeId::RECEIVER].into_iter().filter(|_| has_new_keys).for_each(|end| world.replace_key(end));
+        for _ in 0..2 {
+            world.start_sender(0).and(world.start_receiver()).unwrap();
+            assert_eq!(await_stop(world)?, Stop::Unvouched);
+        }
+    }
+    Ok(())
+}
+
+/// W1. Under its old key that receiver is refused, and of a new one the displaced sender has not heard.
+#[test]
+fn a_displaced_sender_refills_no_receiver_that_has_lost_its_anchor_too() -> Outcome {
+    for has_new_key in [false, true] {
+        let world = &mut world()?;
+        let displaced = Host { own_keys: Some(world.keys.clone()), ..displace_sender(world)?.host };
+        if has_new_key {
+            world.replace_key(NodeId::RECEIVER);
+        }
+        let mut receiver = Host { own_keys: Some(world.keys.clone()), ..Host::new(SimDisk::default()) };
+        receiver.start(&world.keys, &world.settings, &mut world.dice).unwrap();
+        demand_that_nothing_is_saved(displaced, receiver);
+    }
+    Ok(())
 }
 
 /// The power fails as the disk is lost, and the backup is from just before the last commit.
@@ -638,7 +689,7 @@ fn a_power_cut_lets_no_recent_backup_pass_for_current() -> Outcome {
         world.receiver.cut_power(&mut world.dice);
         world.sites[0] = displaced;
         restart_receiver_on(world, backup);
-        world.start_sender(0).unwrap();
+        overrule_sender(world, 0);
         assert_eq!(await_stop(world)?, Stop::Outdated);
     }
     Ok(())
@@ -658,6 +709,9 @@ fn a_standby_on_a_backup_from_the_last_generation_refills_no_empty_or_old_end() 
         save_unheard(world)?;
         world.followers.clear();
         *(if is_senders { &mut world.sites[0].host.anchor } else { &mut world.receiver.anchor }) = anchor;
+        if !has_anchor {
+            world.replace_key(if is_senders { NodeId::SENDER } else { NodeId::RECEIVER });
+        }
         restart_receiver_on(world, receivers);
         restart_sender_on(world, senders);
         assert_eq!(await_stop(world)?, Stop::Outdated, "case {case}");
@@ -677,7 +731,7 @@ fn a_standby_receiver_gives_no_unsaved_positions_to_an_emptied_sender() -> Outco
     (world.receiver, world.back.weather.is_blocked) = (standby, false);
     world.start_receiver().unwrap();
     restart_sender_on(world, SimDisk::default());
-    assert_eq!(await_stop(world)?, Stop::Outdated);
+    assert_refused(world, Stop::OtherAnchor)?;
     Ok(())
 }
 
@@ -706,7 +760,10 @@ fn a_standby_receiver_gives_no_positions_that_were_output_to_an_emptied_sender()
         (world.receiver, world.back.weather.is_blocked) = (standby, false);
         world.start_receiver().unwrap();
         restart_sender_on(world, SimDisk::default());
-        assert_eq!(await_stop(world)?, Stop::Outdated);
+        match has_served {
+            true => assert_eq!(await_stop(world)?, Stop::Unvouched),
+            false => assert_refused(world, Stop::OtherAnchor)?,
+        }
     }
     Ok(())
 }
@@ -764,6 +821,7 @@ fn a_pair_of_backups_goes_on_after_a_crash_in_their_first_agreement() -> Outcome
         [world.sites[0].host.anchor, world.receiver.anchor] = anchors;
         restart_sender_on(world, senders);
         restart_receiver_on(world, receivers);
+        overrule_stop(world, Stop::Outdated)?;
         (0..steps).try_for_each(|_| world.step())?;
         world.start_sender(0).and(world.start_receiver()).unwrap();
         world.run_until("two copies", |world| world.is_healthy())?;
@@ -784,6 +842,7 @@ fn saved_messages_that_go_in_a_rollback_are_not_called_unsaved() -> Outcome {
     [world.sites[0].host.anchor, world.receiver.anchor] = anchors;
     restart_sender_on(world, senders);
     restart_receiver_on(world, receivers);
+    overrule_stop(world, Stop::Outdated)?;
     world.run_until("two copies", |world| world.is_healthy())?;
     let Report { unsaved_lost, rolled_back, .. } = sender_report(world);
     assert!(unsaved_lost.is_empty(), "they were saved");
@@ -807,14 +866,11 @@ fn they_are_named_also_if_the_senders_anchor_has_gone_back_or_is_new() -> Outcom
         let world = &mut World::new(2, settings(), 0);
         world.followers.clear();
         (world.sites[0].host, world.receiver) = (senders, receivers);
-        world.start_sender(0).and(world.start_receiver()).unwrap();
-        // Otherwise they are a matching pair.
-        if is_receiver_empty || !has_anchor {
-            assert_eq!(await_stop(world)?, Stop::Outdated);
-            let Host { disk, anchor, .. } = &world.sites[0].host;
-            overrule(Arc::new(disk.clone()), Arc::new(anchor.clone())).unwrap();
-            world.start_sender(0).unwrap();
+        if !has_anchor {
+            world.replace_key(NodeId::SENDER);
         }
+        world.start_sender(0).and(world.start_receiver()).unwrap();
+        overrule_stop(world, Stop::Outdated)?;
         world.run_until("two copies", |world| world.is_healthy())?;
         let Report { unsaved_lost, rolled_back, .. } = sender_report(world);
         assert!(unsaved_lost.is_empty(), "they were saved");
@@ -823,27 +879,24 @@ fn they_are_named_also_if_the_senders_anchor_has_gone_back_or_is_new() -> Outcom
     Ok(())
 }
 
-/// Neither is fenced, since each may have what the other lacks.
 #[test]
 fn two_receivers_that_have_both_lost_messages_do_not_take_turns_for_ever() -> Outcome {
     let world = &mut world_with_one_copy()?;
     world.followers.clear();
     restart_receiver_on(world, SimDisk::default());
     drain(world)?;
-    let mut standby = Host::new(SimDisk::default());
-    standby.start(&world.keys, &world.settings, &mut world.dice).unwrap();
-    world.standby = Some(standby);
+    start_standby_receiver(world);
     world.run_for(PATIENCE)?;
     let sessions = sender_report(world).sessions;
     world.run_for(PATIENCE)?;
     assert_eq!(sender_report(world).sessions, sessions);
     // N16.
     let states = [&world.receiver, world.standby.as_ref().unwrap()].map(|host| host.report().unwrap().state);
-    assert_eq!(states, [State::Running, State::CatchingUp], "the one that was left says that it serves");
+    assert_eq!(states, [State::Running, State::Stopped], "the one that was left says that it serves");
     Ok(())
 }
 
-/// N18. Each time the sender goes back to the displaced receiver, and finds a loss there.
+/// N18. The displaced receiver has a loss, and is heard meanwhile.
 #[test]
 fn a_receiver_that_is_paused_twice_still_refills_the_sender() -> Outcome {
     let world = &mut world()?;
@@ -857,7 +910,7 @@ fn a_receiver_that_is_paused_twice_still_refills_the_sender() -> Outcome {
         world.receiver.paused_until = world.now + PATIENCE;
         world.run_for(PATIENCE)?;
         let Report { lost, refilled_bytes, .. } = sender_report(world);
-        assert!(!lost.is_empty());
+        assert!(lost.is_empty());
         world.run_until("the return", |world| sender_report(world).refilled_bytes > refilled_bytes)?;
     }
     world.run_until("the end of the loss", |world| sender_report(world).lost.is_empty())
@@ -866,9 +919,11 @@ fn a_receiver_that_is_paused_twice_still_refills_the_sender() -> Outcome {
 #[test]
 fn a_receiver_that_has_what_its_standby_lacks_for_good_takes_the_stream_back() -> Outcome {
     let world = &mut world_with_one_copy()?;
-    let mut standby = Host::new(SimDisk::default());
-    standby.start(&world.keys, &world.settings, &mut world.dice).unwrap();
-    world.standby = Some(standby);
+    start_standby_receiver(world);
+    let mut first = await_fence(world)?;
+    assert!(!receiver(world).report().lost.is_empty());
+    first.overrule().and_then(|()| first.start(&world.keys, &world.settings, &mut world.dice)).unwrap();
+    world.standby = Some(first);
     await_fence(world)?;
     drain(world)?;
     read_again(world, false)
@@ -912,7 +967,7 @@ fn the_senders_anchor_waits_for_a_current_receivers_folder() -> Outcome {
 fn a_displaced_receiver_names_no_end_and_refuses_no_reader() -> Outcome {
     let world = &mut world_with(Settings { readers: vec!["reader".into(), "other".into()], ..settings() })?;
     let held_back = world.sites[0].host.process.as_ref().unwrap().status.clone().unwrap();
-    let mut displaced = displace_receiver(world)?;
+    let mut displaced = displace_by_twin(world)?;
     let (seen, process) = (world.checker.output(), displaced.process.as_mut().unwrap());
     let question = process.endpoint.ask();
     let horizon = |receiver: &Receiver| -> Horizon { receiver.horizon().since(question, seen + 1) };
@@ -924,6 +979,7 @@ fn a_displaced_receiver_names_no_end_and_refuses_no_reader() -> Outcome {
     // The standby is gone for good, and so the first takes the stream back.
     world.receiver.kill();
     world.standby = Some(displaced);
+    overrule_sender(world, 0);
     offer(world, 50)?;
     drain(world)?;
     assert!(horizon(receiver(world)).caught_up && horizon(receiver(world)).through > seen);
@@ -935,13 +991,13 @@ fn a_displaced_receiver_names_no_end_and_refuses_no_reader() -> Outcome {
 #[test]
 fn a_displaced_receiver_names_no_early_end_after_a_sender_has_died_in_its_catch_up() -> Outcome {
     let world = &mut world()?;
-    world.receiver = displace_receiver(world)?;
+    world.receiver = displace_by_twin(world)?;
     world.followers.clear();
     let (question, seen) = (receiver(world).ask(), world.checker.output());
     let has_joined = |status: ReceiverStatus| {
         status.grant.is_some_and(|it| it.testimony.lineage.folder > it.testimony.lineage.anchor)
     };
-    world.start_sender(0).unwrap();
+    overrule_sender(world, 0);
     world.run_until("a session", |world| receiver(world).report().sessions > 1)?;
     world.sites[0].host.anchor.fail_syncs(u32::MAX);
     world.run_until("the joining", |world| world.receiver_status().is_some_and(has_joined))?;
@@ -958,7 +1014,7 @@ fn a_displaced_receiver_names_no_early_end_to_a_sender_that_has_lost_its_anchor(
     let world = &mut world()?;
     let standby = Host::new(world.receiver.disk.snapshot());
     let displaced = std::mem::replace(&mut world.receiver, standby);
-    world.start_receiver().unwrap();
+    overrule_receiver(world);
     offer(world, 10)?;
     let before = sender_report(world).saved_through;
     world.run_until("a receipt", |world| sender_report(world).saved_through > before)?;
@@ -966,7 +1022,7 @@ fn a_displaced_receiver_names_no_early_end_to_a_sender_that_has_lost_its_anchor(
     (world.receiver, world.sites[0].host.anchor) = (displaced, SimDisk::default());
     world.followers.clear();
     world.forward.flush();
-    world.start_sender(0).unwrap();
+    overrule_sender(world, 0);
     let question = receiver(world).ask();
     world.run_until("an end", |world| {
         let horizon = world.receiver.process.as_ref().unwrap().endpoint.horizon().since(question, 1);
@@ -997,16 +1053,17 @@ fn backups_of_different_ages_are_no_pair() -> Outcome {
 #[test]
 fn of_two_receivers_the_older_is_fenced_until_it_is_reinstated() -> Outcome {
     let world = &mut world()?;
-    let mut standby = Host::new(SimDisk::default());
-    standby.start(&world.keys, &world.settings, &mut world.dice).unwrap();
-    (world.standby, world.load) = (Some(standby), 0.5);
+    start_standby_receiver(world);
+    world.load = 0.5;
     let mut first = await_fence(world)?;
     assert_eq!((sender_report(world).sessions, receiver(world).report().sessions), (2, 1));
 
     first.cut_power(&mut world.dice);
     first.start(&world.keys, &world.settings, &mut world.dice).unwrap();
-    assert_eq!(first.report().unwrap().stop, Some(Stop::Displaced));
-    assert!(reinstate(Arc::new(first.disk.clone())).unwrap());
+    world.standby = Some(first);
+    let mut first = await_fence(world)?;
+    assert_eq!((first.report().unwrap().stop, sender_report(world).sessions), (Some(Stop::OtherAnchor), 2));
+    first.overrule().unwrap();
     first.start(&world.keys, &world.settings, &mut world.dice).unwrap();
     (world.standby, world.load) = (Some(first), 0.0);
     await_fence(world)?;
@@ -1022,7 +1079,7 @@ fn the_claim_of_a_dead_clone_fences_nobody() -> Outcome {
         world.forward.history()[before..].iter().find(is_claim).cloned()
     };
     world.forward.weather.loss = 1.0;
-    world.add_site(world.sites[0].host.disk.snapshot());
+    add_twin(world, world.sites[0].host.disk.snapshot());
     world.start_sender(1).unwrap();
     world.run_until("the clone's claim", |world| claim(world).is_some())?;
     world.sites.truncate(1);
@@ -1066,6 +1123,7 @@ fn the_anchor_of_another_stream_is_named_when_it_stops_a_refill() -> Outcome {
 
     world.receiver.anchor = SimDisk::default();
     restart_receiver_on(world, SimDisk::default());
+    overrule_receiver(world);
     world.start_sender(0).unwrap();
     world.run_until("the refill", |world| world.is_healthy())
 }
@@ -1080,7 +1138,7 @@ fn a_thief_of_either_key_cannot_use_up_the_epochs() -> Outcome {
     world.receiver.deliver(&[Parcel::Status(encode(&bid).into())]);
     world.run_for(A_WHILE)?;
 
-    grant = ReceiverStatus { withdrawn_epoch: u64::MAX, ..grant };
+    grant = ReceiverStatus { promised: Some(ballot), ..grant };
     world.start_sender(0).unwrap();
     world.sites[0].host.deliver(&[Parcel::Status(encode(&grant).into())]);
     offer(world, 50)?;
@@ -1090,14 +1148,24 @@ fn a_thief_of_either_key_cannot_use_up_the_epochs() -> Outcome {
 }
 
 /// In a world of their own, whose checker does not know what the others have saved.
-fn demand_that_nothing_is_saved(sender: Host<Sender>, receiver: Host<Receiver>, saved: u64) {
+fn demand_that_nothing_is_saved(sender: Host<Sender>, receiver: Host<Receiver>) {
     let world = &mut World::new(2, settings(), 0);
     (world.sites[0].host, world.receiver, world.twins.guests) = (sender, receiver, vec!["late"]);
     world.followers.clear();
+    let saved = sender_report(world).saved_through;
     world.now += 100 * PATIENCE;
     super::sender(world).handle_submit("late", 1, &[b"close 4"]);
     world.run_for(PATIENCE).unwrap();
     assert_eq!(sender_report(world).saved_through, saved, "a saved position was given to another message");
+}
+
+/// The receiver is turned away, and the sender gives no answer.
+fn assert_refused(world: &mut World, stop: Stop) -> Outcome {
+    world.run_for(A_WHILE)?;
+    let Report { state, sessions, has_refused_far_end, .. } = sender_report(world);
+    assert_eq!((state, sessions, has_refused_far_end), (State::CatchingUp, 0, true));
+    assert_eq!(receiver(world).report().stop, Some(stop));
+    Ok(())
 }
 
 /// At the first sender, in the next so many.
@@ -1116,13 +1184,33 @@ fn seconds_with_a_save(world: &mut World, seconds: usize) -> Result<usize, Viola
 fn displace_sender(world: &mut World) -> Result<Site, Violation> {
     world.add_site(world.sites[0].host.disk.snapshot());
     let displaced = world.sites.remove(0);
-    world.start_sender(0).unwrap();
+    overrule_sender(world, 0);
     save_unheard(world).map(|()| displaced)
+}
+
+/// A second sender with a copy of the first one's anchor, which the receiver cannot tell from it.
+fn add_twin(world: &mut World, disk: SimDisk) {
+    world.add_site(disk);
+    world.sites[1].host.anchor = world.sites[0].host.anchor.snapshot();
+}
+
+fn start_standby_receiver(world: &mut World) {
+    let mut standby = Host::new(SimDisk::default());
+    standby.overrule().and_then(|()| standby.start(&world.keys, &world.settings, &mut world.dice)).unwrap();
+    world.standby = Some(standby);
 }
 
 fn displace_receiver(world: &mut World) -> Result<Host<Receiver>, Violation> {
     let standby = Host::new(world.receiver.disk.snapshot());
     let displaced = std::mem::replace(&mut world.receiver, standby);
+    overrule_receiver(world);
+    save_unheard(world).map(|()| displaced)
+}
+
+/// The standby has a copy of the anchor too, so the sender would take either.
+fn displace_by_twin(world: &mut World) -> Result<Host<Receiver>, Violation> {
+    let twin = Host { anchor: world.receiver.anchor.snapshot(), ..Host::new(world.receiver.disk.snapshot()) };
+    let displaced = std::mem::replace(&mut world.receiver, twin);
     world.start_receiver().unwrap();
     save_unheard(world).map(|()| displaced)
 }
@@ -1146,7 +1234,7 @@ fn save_in_bulk(world: &mut World) -> Outcome {
 /// Retires the receiver that is fenced.
 fn await_fence(world: &mut World) -> Result<Host<Receiver>, Violation> {
     let stop = |world: &World| world.standby.as_ref()?.report()?.stop;
-    world.run_until("a fence", |world| stop(world) == Some(Stop::Displaced))?;
+    world.run_until("a fence", |world| stop(world).is_some_and(Stop::is_dismissal))?;
     world.run_for(A_WHILE)?;
     Ok(world.standby.take().unwrap())
 }
