@@ -26,16 +26,24 @@ pub struct Register {
 enum Found {
     Absent,
     Damaged,
+    /// It may be intact, once the read errors have passed.
+    Unreadable,
     Intact(Vec<u8>),
 }
 
 impl Register {
-    /// Gives the value too, if one was ever stored. It is an error if both copies are damaged.
+    /// Gives the value too, if one was ever stored. The error is of the kind `InvalidData` only if both copies were
+    /// read, and are damaged.
     pub fn open(disk: Arc<dyn Disk>, name: &str) -> io::Result<(Register, Option<Vec<u8>>)> {
         let copies = [format!("{name}.0"), format!("{name}.1")];
         let (first, value) = match [read(disk.open(&copies[0]))?, read(disk.open(&copies[1]))?] {
             [Found::Intact(value), _] => (0, Some(value)),
             [_, Found::Intact(value)] => (1, Some(value)),
+            [Found::Unreadable, _] | [_, Found::Unreadable] => {
+                return Err(io::Error::other(format!(
+                    "the disk fails to read {name}.0 or {name}.1, and gives no intact copy"
+                )));
+            }
             // The second copy is made only once the first is synced.
             [_, Found::Absent] => (0, None),
             _ => return Err(io::Error::new(ErrorKind::InvalidData, format!("both copies of {name} are damaged"))),
@@ -166,12 +174,12 @@ impl Register {
 fn read(opened: io::Result<Box<dyn File>>) -> io::Result<Found> {
     let file = match opened {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Found::Absent),
-        Err(error) if salvage::is_damage(&error) => return Ok(Found::Damaged),
+        Err(error) if salvage::is_damage(&error) => return Ok(Found::Unreadable),
         opened => opened?,
     };
     let mut bytes = vec![0; file.size()? as usize];
-    salvage::read(&*file, 0, &mut bytes)?;
-    Ok(decode(&bytes).map_or(Found::Damaged, |value| Found::Intact(value.to_vec())))
+    let bad = salvage::read(&*file, 0, &mut bytes)?.bad_until.map_or(Found::Damaged, |_| Found::Unreadable);
+    Ok(decode(&bytes).map_or(bad, |value| Found::Intact(value.to_vec())))
 }
 
 pub(crate) fn encode(value: &[u8]) -> Vec<u8> {

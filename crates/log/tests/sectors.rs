@@ -87,7 +87,7 @@ fn a_register_that_cannot_be_read_at_all_is_left_as_it_is() {
     Register::open(Arc::new(disk.clone()), "value").unwrap().0.store(b"x").unwrap();
     ["value.0", "value.1"].into_iter().for_each(|copy| spoil(&disk, copy, 0));
     let error = Register::open(Arc::new(disk.clone()), "value").err().unwrap();
-    assert_eq!((error.kind(), is_sound(&disk)), (std::io::ErrorKind::InvalidData, false));
+    assert_eq!((error.kind(), is_sound(&disk)), (std::io::ErrorKind::Other, false));
 }
 
 #[test]

@@ -33,8 +33,7 @@ impl SlowBackup {
         let left = self.names.len().saturating_sub(dice.random_range(0..=self.files_at_once));
         for name in self.names.split_off(left) {
             let is_missed = copy_file(&self.source, &self.target, &name).is_err() && !name.contains(".milestone");
-            self.has_missed_a_file |=
-                is_missed && ![".last", ".new", ".doubt", "reserve"].iter().any(|it| name.ends_with(it));
+            self.has_missed_a_file |= is_missed && ![".new", ".doubt", "reserve"].iter().any(|it| name.ends_with(it));
         }
         self.names.is_empty().then(|| self.target.snapshot())
     }

@@ -27,10 +27,6 @@ pub fn gaps(disk: &SimDisk) -> Spans {
     log.held().gaps_in(Span::new(1, log.reach()))
 }
 
-pub fn reach(disk: &SimDisk) -> u64 {
-    sifted_log_of(disk).reach()
-}
-
 fn sifted_log_of(disk: &SimDisk) -> Log {
     let disk = disk.snapshot();
     scree_log::drop_earlier_versions(&disk).expect("bad sectors are taken for zeros");

@@ -13,11 +13,12 @@ use crate::{Dice, Host, Parcel, Role, Weather, World};
 
 /// Does one thing to a machine or its disk.
 pub fn upset<E: Role>(host: &mut Host<E>, now: Instant, dice: &mut Dice) -> Event {
-    let (event, ()) = match dice.random_range(0..11) {
+    let (event, ()) = match dice.random_range(0..12) {
         0 => ("kills", host.kill()),
         1..3 => ("power cuts", host.cut_power(dice)),
         3..5 => ("crashes inside a job", host.disk.crash_after(Some(dice.random_range(1..12)))),
         10 => ("crashes inside the anchor", host.anchor.crash_after(Some(dice.random_range(1..12)))),
+        11 => ("failing syncs of the anchor", host.anchor.fail_syncs(dice.random_range(1..4))),
         5 => ("failing syncs", host.disk.fail_syncs(dice.random_range(1..4))),
         6 => ("disks filled", host.disk.set_capacity(Some(host.disk.used_bytes() + dice.random_range(0..500)))),
         7 => ("disks given room", host.disk.set_capacity(None)),

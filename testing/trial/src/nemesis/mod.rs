@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use scree_log::{Disk, SimDisk, Span, Spans};
+use scree_log::{Disk, SimDisk, Spans};
 use scree_stream::reinstate;
 
 use crate::{Weather, World};
@@ -145,12 +145,7 @@ impl Nemesis {
         let receiver_synced = backup.receiver_synced;
         if world.dice.random_bool(0.3) {
             (disk, event) = (disk_of(world, end, site).snapshot(), "backups restored over a folder");
-            let (names, reach) = (backup.disk.list().ok()?, inspection::reach(&disk));
-            names.iter().for_each(|name| drop(copy_file(&backup.disk, &disk, name)));
-            // Its spare may now blank the last segment, and only its tag would show that this is no damage.
-            if end == End::Sender && !names.iter().any(|name| name.ends_with(".last")) {
-                self.restored_gaps.insert(Span::new(inspection::reach(&disk) + 1, reach));
-            }
+            backup.disk.list().ok()?.iter().for_each(|name| drop(copy_file(&backup.disk, &disk, name)));
         }
         // The backup may be of a machine that had just been fenced.
         if reinstate(Arc::new(disk.snapshot())).unwrap_or(false) {

@@ -1,38 +1,369 @@
-//! Messages that only the sender has, on a disk that is kept. They are output, or their loss is named.
+//! Messages that only the sender has. They are output if either its log or its ring still has them.
 
 use rand::SeedableRng;
+use scree_stream::OpenError;
 use scree_trial::{Dice, copy_file};
 
 use super::damage::{accept_unsent, find_text};
 use super::*;
 
+const SAVED_WORDS: &[u8] = b"saved in time";
 const LAST_WORDS: &[u8] = b"accepted at the last moment";
 const NEXT_WORDS: &[u8] = b"accepted into the next file";
 
+/// Is done to a folder, given the name of a file and the offset of a message in it.
+type Harm = fn(&SimDisk, &str, u64);
+
+/// On a real disk the stray writes are from 2 to 20 sectors of 4 KiB.
+const HARMS: [Harm; 19] = [
+    |disk, name, at| disk.flip_bit(name, 8 * at),
+    |disk, name, at| overwrite(disk, name, at, &[0x55; 192]),
+    |disk, name, at| overwrite(disk, name, at, &[0; 192]),
+    |disk, name, at| overwrite(disk, name, at.saturating_sub(93), &[0; 400]),
+    |disk, name, at| overwrite(disk, name, at.saturating_sub(93), &[0x55; 640]),
+    |disk, name, _| overwrite(disk, name, 0, &vec![0; size(disk, name) as usize]),
+    |disk, name, _| overwrite(disk, name, 10, &vec![0; size(disk, name) as usize]),
+    |disk, name, at| overwrite(disk, name, at.saturating_sub(100), &vec![0; size(disk, name) as usize]),
+    |disk, name, _| cut(disk, name, 0),
+    |disk, name, _| cut(disk, name, 10),
+    |disk, name, at| cut(disk, name, at.saturating_sub(100)),
+    cut,
+    |disk, name, _| disk.remove(name).unwrap(),
+    |disk, name, at| spoil(disk, name, at..at + 1),
+    |disk, name, at| spoil(disk, name, at..at + 30),
+    |disk, name, at| spoil(disk, name, at..at + 64),
+    |disk, name, at| spoil(disk, name, 0..at + 30),
+    |disk, name, at| spoil(disk, name, at..size(disk, name)),
+    |disk, name, _| spoil(disk, name, 0..size(disk, name)),
+];
+
 #[test]
-fn bad_sectors_in_the_spare_do_not_stop_the_sender() -> Outcome {
-    for spoiled in [0..1, 0..300, 1900..2000] {
-        let (world, disk) = &mut world_with_last_words()?;
-        let spare = spare_of(disk);
-        spoiled.for_each(|offset| disk.spoil_sector(&spare, offset));
+fn the_ring_makes_up_for_any_harm_to_the_log() -> Outcome {
+    for_each_harm(|world, harm, seq| {
+        harm(&world.sites[0].host.disk);
+        demand_saved(world, seq)?;
+        demand_a_whole_log(world, seq)
+    })
+}
+
+/// The data folder goes before the sender has heard from the receiver.
+#[test]
+fn a_start_mends_any_harm_to_the_ring() -> Outcome {
+    for_each_harm(|world, harm, seq| {
+        harm(&world.sites[0].host.anchor);
+        world.start_sender(0).unwrap();
         world.sites[0].host.cut_power(&mut world.dice);
+        world.replace_sender_disk(0, SimDisk::default());
+        demand_saved(world, seq)
+    })
+}
+
+#[test]
+fn a_running_sender_mends_any_harm_to_the_ring() -> Outcome {
+    for (harm, is_idle) in HARMS.into_iter().flat_map(|harm| [(harm, true), (harm, false)]) {
+        let world = &mut world_with_last_words()?;
+        world.receiver.kill();
+        harm_text(&world.sites[0].host.anchor, LAST_WORDS, harm);
+        if !is_idle {
+            accept(world, 2, b"x");
+        }
+        world.run_for(5 * A_WHILE)?;
+        world.sites[0].host.cut_power(&mut world.dice);
+        world.replace_sender_disk(0, SimDisk::default());
+        world.start_receiver().unwrap();
+        demand_saved(world, if is_idle { 1 } else { 2 })?;
+    }
+    Ok(())
+}
+
+#[test]
+fn harm_to_the_log_of_a_running_sender_loses_nothing() -> Outcome {
+    for harm in HARMS {
+        let world = &mut world_with_last_words()?;
+        world.receiver.kill();
+        harm_text(&world.sites[0].host.disk, LAST_WORDS, harm);
+        world.run_for(A_WHILE)?;
+        world.start_receiver().unwrap();
         demand_saved(world, 1)?;
     }
     Ok(())
 }
 
-/// As when a path to the storage fails over. Nothing is damaged.
 #[test]
-fn read_errors_during_one_start_do_no_lasting_harm() -> Outcome {
-    for (from_the_start, to_the_end) in [(true, true), (true, false), (false, true), (false, false)] {
-        let (world, disk) = &mut world_with_last_words()?;
-        let (name, offset) = find_text(disk, LAST_WORDS);
-        let end = if to_the_end { content(disk, &name).len() as u64 } else { offset + 30 };
-        (if from_the_start { 0 } else { offset }..end).for_each(|offset| disk.spoil_sector(&name, offset));
-        disk.evict(&name);
+fn harm_to_both_is_not_passed_over_in_silence() -> Outcome {
+    for_each_harm(|world, harm, _| {
+        let Host { disk, anchor, .. } = &world.sites[0].host;
+        [disk, anchor].into_iter().for_each(harm);
+        match world.start_sender(0) {
+            Err(error) => assert!(matches!(error, OpenError::UnreadableAnchor(_)), "{error}"),
+            Ok(()) => {
+                world.run_for(A_WHILE)?;
+                let report = sender_report(world);
+                assert!(
+                    report.stop.is_some() || !report.unsaved_lost.is_empty(),
+                    "an accepted message has gone in silence"
+                );
+            }
+        }
+        Ok(())
+    })
+}
+
+#[test]
+fn harm_to_the_end_of_the_log_stops_nothing_if_all_was_saved() -> Outcome {
+    for harm in HARMS {
+        let world = &mut world_with_last_words()?;
+        world.run_for(A_WHILE)?;
+        world.sites[0].host.cut_power(&mut world.dice);
+        harm_text(&world.sites[0].host.disk, LAST_WORDS, harm);
+        lose_the_ring(world);
+        demand_saved(world, 1)?;
+        demand_a_whole_log(world, 1)?;
+    }
+    Ok(())
+}
+
+/// A backup program lists the folder at one time and copies the files at another, and may miss one that is being sealed.
+#[test]
+fn accepted_messages_outlast_any_backup_of_the_data_folder() -> Outcome {
+    let times = (0..4).flat_map(|listed| (listed..4).map(move |copied| (listed, copied)));
+    let cases = times.flat_map(|times| [None, Some(LAST_WORDS)].map(|missed| (times, missed)));
+    for (((listed, copied), missed), is_overlaid) in cases.flat_map(|case| [(case, false), (case, true)]) {
+        let world = &mut world_with_last_words()?;
+        let disk = world.sites[0].host.disk.clone();
+        let mut states = vec![disk.snapshot()];
+        for (seq, bytes) in [(2, 2000), (3, 2000), (4, 1)] {
+            accept(world, seq, &vec![7; bytes]);
+            states.push(disk.snapshot());
+        }
+        let folder = if is_overlaid { disk.snapshot() } else { SimDisk::default() };
+        let missed = missed.map(|text| find_text(&states[copied], text).0);
+        for name in states[listed].list().unwrap().iter().filter(|&name| Some(name) != missed.as_ref()) {
+            copy_file(&states[copied], &folder, name).ok();
+        }
+        world.replace_sender_disk(0, folder);
+        demand_saved(world, 4)?;
+        demand_a_whole_log(world, 4)?;
+    }
+    Ok(())
+}
+
+/// Neither ties to the ring, so the receiver's checkpoint has to.
+#[test]
+fn accepted_messages_outlast_an_empty_folder_and_one_from_long_before() -> Outcome {
+    for is_empty in [true, false] {
+        let world = &mut world()?;
+        let folder = if is_empty { SimDisk::default() } else { world.sites[0].host.disk.snapshot() };
+        offer(world, 100).and_then(|()| drain(world))?;
+        add_last_words(world)?;
+        world.replace_sender_disk(0, folder);
+        demand_saved(world, 1)?;
+        demand_a_whole_log(world, 1)?;
+    }
+    Ok(())
+}
+
+/// The backup has caught a write that a power cut then took. The next life has given its positions to other messages.
+#[test]
+fn the_ring_overrules_a_log_that_has_other_messages() -> Outcome {
+    for (dead, restarts) in (1..=3).flat_map(|dead| [(dead, false), (dead, true)]) {
+        let world = &mut world()?;
+        (world.followers, world.twins.guests) = (Vec::new(), vec!["last"]);
+        assert_eq!(sender(world).handle_submit("dead", 1, &vec![b"dead"; dead]), None);
+        without_the_anchor(world, run_commits);
+        let backup = world.sites[0].host.disk.snapshot();
+        restart_sender_on(world, SimDisk::default());
+        world.run_until("the refill", |world| world.is_healthy())?;
+        accept(world, 1, LAST_WORDS);
+        accept(world, 2, NEXT_WORDS);
+        world.replace_sender_disk(0, backup);
+        if restarts {
+            world.start_sender(0).unwrap();
+        }
+        demand_saved(world, 2)?;
+        demand_a_whole_log(world, 2)?;
+        assert_eq!(sender(world).handle_submit("dead", 1, &[[]; 0]).unwrap().accepted_through, 0);
+    }
+    Ok(())
+}
+
+/// Here it is the anchor's backup that has caught such a write.
+#[test]
+fn an_anchor_that_was_put_back_does_not_overrule_a_later_log() -> Outcome {
+    let world = &mut world()?;
+    assert_eq!(sender(world).handle_submit("dead", 1, &[b"dead"]), None);
+    let backup = world.sites[0].host.anchor.clone();
+    without_the_anchor(world, run_commits);
+    restart_sender_on(world, SimDisk::default());
+    world.run_until("the refill", |world| world.is_healthy())?;
+    (world.followers, world.twins.guests) = (Vec::new(), vec!["last"]);
+    accept(world, 1, LAST_WORDS);
+    world.sites[0].host.anchor = backup;
+    demand_saved(world, 1)
+}
+
+/// The log, the ring and the note are synced side by side, so any of them may be torn. One copy is then lost as well.
+#[test]
+fn a_power_cut_at_any_step_of_a_commit_loses_nothing_accepted_and_stops_nothing() -> Outcome {
+    for_each_crash(|arm, seed| {
+        let world = &mut world_with_last_words()?;
+        let victim = arm(world);
+        for (seq, bytes) in [(2, 2000), (3, 1)] {
+            sender(world).handle_submit("last", seq, &[vec![7; bytes]]);
+            run_commits(world);
+        }
+        let accepted = sender(world).handle_submit("last", 1, &[[]; 0]).unwrap().accepted_through;
+        let has_crashed = victim.has_crashed();
+        world.sites[0].host.cut_power(&mut Dice::seed_from_u64(seed));
+        match seed % 3 {
+            0 => world.replace_sender_disk(0, SimDisk::default()),
+            1 => lose_the_ring(world),
+            _ => {}
+        }
+        assert!(saved_after_a_start(world)? >= accepted, "seed {seed}");
+        Ok(has_crashed)
+    })
+}
+
+#[test]
+fn nor_does_one_at_any_step_of_a_recovery() -> Outcome {
+    for_each_crash(|arm, seed| {
+        let world = &mut world_with_last_words_in_a_new_file()?;
+        world.sites[0].host.kill();
+        match seed % 3 {
+            0 => world.replace_sender_disk(0, SimDisk::default()),
+            1 => harm_text(&world.sites[0].host.disk, LAST_WORDS, HARMS[0]),
+            // As at the first upgrade.
+            _ => hold_receipts_back(world),
+        }
+        world.sites[0].host.anchor = world.sites[0].host.anchor.snapshot();
+        let victim = arm(world);
+        if world.start_sender(0).is_ok() {
+            let is_over = |world: &mut World| world.sites[0].host.report().is_none_or(|it| it.state == State::Running);
+            world.run_until("a crash or the end", is_over)?;
+        }
+        let has_crashed = victim.has_crashed() || world.sites[0].host.process.is_none();
+        world.sites[0].host.cut_power(&mut Dice::seed_from_u64(seed));
+        demand_saved(world, 3).and_then(|()| demand_a_whole_log(world, 3)).map(|()| has_crashed)
+    })
+}
+
+#[test]
+fn nothing_is_accepted_or_sent_while_the_anchors_disk_is_full_or_fails() -> Outcome {
+    for is_full in [true, false] {
+        let world = &mut world_with_last_words()?;
+        let (anchor, head) = (world.sites[0].host.anchor.clone(), sender_report(world).synced_through);
+        if is_full {
+            anchor.set_capacity(Some(anchor.used_bytes()))
+        } else {
+            anchor.fail_syncs(u32::MAX)
+        }
+        assert_eq!(sender(world).handle_submit("last", 2, &vec![[7; PAYLOAD_BYTES_MAX]; 4]), None);
+        world.run_for(A_WHILE)?;
+        assert_eq!(sender(world).handle_submit("last", 1, &[[]; 0]).unwrap().accepted_through, 1);
+        let Report { state, detail, .. } = sender_report(world);
+        assert_eq!((state, receiver(world).report().synced_through), (State::StorageFailed, head));
+        assert!(detail.unwrap().contains("the anchor"));
+        anchor.set_capacity(None);
+        anchor.fail_syncs(0);
+        world.run_until("the save", |world| sender_report(world).saved_through == head + 4)?;
+    }
+    Ok(())
+}
+
+/// Only sending the backlog makes room, so a start must need none.
+#[test]
+fn a_sender_whose_backlog_has_filled_either_disk_sends_it_after_a_start() -> Outcome {
+    for is_anchor in [true, false] {
+        let world = &mut world_with_last_words()?;
+        let Host { disk, anchor, .. } = &world.sites[0].host;
+        let full = if is_anchor { anchor } else { disk };
+        full.set_capacity(Some(full.used_bytes() + 10_000));
+        let mut seq = 1;
+        while sender_report(world).state != State::StorageFailed {
+            seq += 1;
+            accept(world, seq, &[7; 3000]);
+        }
+        assert!(saved_after_a_start(world)? >= seq - 1, "{:?}", world.reports());
+    }
+    Ok(())
+}
+
+#[test]
+fn a_smaller_window_keeps_what_the_ring_holds() -> Outcome {
+    let world = &mut world_with_last_words()?;
+    (2..=200).for_each(|seq| accept(world, seq, &[7; PAYLOAD_BYTES_MAX]));
+    world.settings.window_bytes = 100_000;
+    world.start_sender(0).unwrap();
+    world.replace_sender_disk(0, SimDisk::default());
+    demand_saved(world, 200)
+}
+
+/// The folder is a backup and the receiver's is empty, which only the anchor can tell.
+#[test]
+fn an_anchor_that_cannot_be_read_lets_no_backup_pass_and_is_left_as_it_is() -> Outcome {
+    for names in [&["reach"][..], &["ring"], &["anchor.0", "anchor.1"]] {
+        let world = &mut world()?;
+        let backup = world.sites[0].host.disk.snapshot();
+        add_last_words(world)?;
+        let (anchor, before) = (world.sites[0].host.anchor.clone(), world.sites[0].host.anchor.snapshot());
+        names.iter().for_each(|name| spoil(&anchor, name, 0..size(&anchor, name)));
+        restart_receiver_on(world, SimDisk::default());
+        world.replace_sender_disk(0, backup);
+        assert!(matches!(world.start_sender(0), Err(OpenError::UnreadableAnchor(_) | OpenError::Disk(_))), "{names:?}");
+        anchor.heal_sectors();
+        assert!(names.iter().all(|name| content(&anchor, name) == content(&before, name)));
         world.start_sender(0).unwrap();
-        assert!(matches!(await_stop(world)?, Stop::Damaged { .. }));
-        disk.heal_sectors();
+        assert_eq!(await_stop(world)?, Stop::Outdated);
+    }
+    Ok(())
+}
+
+#[test]
+fn no_harm_to_the_note_lets_a_backup_pass() -> Outcome {
+    for (harm, page) in HARMS.into_iter().flat_map(|harm| (0..5).map(move |page| (harm, page))) {
+        let world = &mut world()?;
+        let backup = world.sites[0].host.disk.snapshot();
+        add_last_words(world)?;
+        harm(&world.sites[0].host.anchor, "reach", 4096 * page + 100);
+        restart_receiver_on(world, SimDisk::default());
+        world.replace_sender_disk(0, backup);
+        match world.start_sender(0) {
+            Ok(()) => assert_eq!(await_stop(world)?, Stop::Outdated),
+            Err(error) => assert!(matches!(error, OpenError::UnreadableAnchor(_) | OpenError::DamagedAnchor(_))),
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn one_bad_page_of_the_note_loses_nothing() -> Outcome {
+    for (harm, page) in [HARMS[0], HARMS[13]].into_iter().flat_map(|harm| (0..5).map(move |page| (harm, page))) {
+        let world = &mut world_with_last_words()?;
+        harm(&world.sites[0].host.anchor, "reach", 4096 * page + 100);
+        world.replace_sender_disk(0, SimDisk::default());
+        demand_saved(world, 1)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn an_overrule_gets_past_a_note_that_stays_unreadable() -> Outcome {
+    let world = &mut world_with_last_words()?;
+    let Host { disk, anchor, .. } = &world.sites[0].host;
+    spoil(anchor, "reach", 0..size(anchor, "reach"));
+    overrule(Arc::new(disk.clone()), Arc::new(anchor.clone())).unwrap();
+    demand_saved(world, 1)?;
+    demand_saved(world, 1)
+}
+
+#[test]
+fn bad_sectors_in_the_spare_do_not_stop_the_sender() -> Outcome {
+    for spoiled in [0..1, 0..300, 1900..2000] {
+        let world = &mut world_with_last_words()?;
+        let disk = &world.sites[0].host.disk;
+        spoil(disk, &spare_of(disk), spoiled);
+        world.sites[0].host.cut_power(&mut world.dice);
         demand_saved(world, 1)?;
     }
     Ok(())
@@ -51,20 +382,6 @@ fn read_errors_during_one_start_take_nothing_from_the_receiver() -> Outcome {
     disk.heal_sectors();
     world.start_receiver().unwrap();
     read_again(world, true)
-}
-
-/// On a real disk these are from 2 to 20 sectors of 4 KiB.
-#[test]
-fn a_stray_write_over_the_last_record_and_its_trailer_is_not_taken_for_a_torn_tail() -> Outcome {
-    for (byte, before, bytes) in [(0x55, 0, 192), (0, 0, 192), (0, 93, 400), (0x55, 93, 640)] {
-        let (world, disk) = &mut world_with_last_words()?;
-        world.sites[0].host.cut_power(&mut world.dice);
-        let (name, offset) = find_text(disk, LAST_WORDS);
-        disk.open(&name).unwrap().write_at(offset.saturating_sub(before), &vec![byte; bytes]).unwrap();
-        world.start_sender(0).unwrap();
-        assert!(matches!(await_stop(world)?, Stop::Damaged { .. }));
-    }
-    Ok(())
 }
 
 /// The copy gets the front of the file from before a commit, and its end from after it.
@@ -86,7 +403,8 @@ fn a_copy_of_a_file_that_is_being_written_is_not_taken_for_damage() {
 #[test]
 fn nothing_is_accepted_into_a_file_that_was_deleted_or_replaced() -> Outcome {
     for (is_spare, is_replaced) in [(true, false), (true, true), (false, false), (false, true)] {
-        let (world, disk) = &mut world_with_last_words()?;
+        let world = &mut world_with_last_words()?;
+        let disk = &world.sites[0].host.disk.clone();
         let name = if is_spare { spare_of(disk) } else { find_text(disk, LAST_WORDS).0 };
         let backup = disk.snapshot();
         disk.remove(&name).unwrap();
@@ -100,6 +418,7 @@ fn nothing_is_accepted_into_a_file_that_was_deleted_or_replaced() -> Outcome {
             run_commits(world);
         }
         world.sites[0].host.cut_power(&mut world.dice);
+        lose_the_ring(world);
         world.start_receiver().unwrap();
         demand_saved(world, 3)?;
     }
@@ -107,241 +426,25 @@ fn nothing_is_accepted_into_a_file_that_was_deleted_or_replaced() -> Outcome {
 }
 
 #[test]
-fn an_idle_sender_notices_that_its_open_file_was_deleted_or_emptied() -> Outcome {
-    for is_deleted in [true, false] {
-        let (world, disk) = &mut world_with_last_words()?;
-        world.receiver.kill();
-        let name = find_text(disk, LAST_WORDS).0;
-        if is_deleted { disk.remove(&name) } else { disk.open(&name).unwrap().truncate(0) }.unwrap();
-        world.run_for(A_WHILE)?;
-        world.start_receiver().unwrap();
-        world.forward.flush();
-        if is_deleted {
-            demand_saved(world, 1)?;
-        } else {
-            world.start_sender(0).unwrap();
-            assert!(matches!(await_stop(world)?, Stop::Damaged { .. }));
-        }
-    }
-    Ok(())
-}
-
-#[test]
-fn the_last_file_is_missed_if_it_is_deleted_or_emptied_while_the_sender_is_down() -> Outcome {
-    for (is_sealed, is_deleted) in [(false, true), (false, false), (true, true)] {
-        let (world, disk) = &mut world_with_last_words()?;
-        if is_sealed {
-            world.start_sender(0).unwrap();
-        }
-        world.sites[0].host.kill();
-        let (name, backup) = (find_text(disk, LAST_WORDS).0, disk.snapshot());
-        if is_deleted { disk.remove(&name) } else { disk.open(&name).unwrap().truncate(0) }.unwrap();
-        demand_damage(world)?;
-        copy_file(&backup, disk, &name).unwrap();
-        demand_saved(world, 1)?;
-    }
-    Ok(())
-}
-
-#[test]
-fn the_last_file_is_missed_also_after_a_power_cut() -> Outcome {
-    for seed in 0..8 {
-        let (world, disk) = &mut world_with_last_words_in_a_new_file()?;
-        world.sites[0].host.cut_power(&mut Dice::seed_from_u64(seed));
-        disk.remove(&find_text(disk, NEXT_WORDS).0).unwrap();
-        demand_damage(world)?;
-    }
-    Ok(())
-}
-
-#[test]
-fn the_last_file_is_missed_if_it_is_cut_short_or_zeroed_while_the_sender_is_down() -> Outcome {
-    for (cut, is_zeroed) in (0..4).flat_map(|cut| [(cut, false), (cut, true)]) {
-        let (world, disk) = &mut world_with_last_words_in_a_new_file()?;
-        assert_eq!(sender(world).handle_submit("last", 4, &[b"behind those"]), None);
-        run_commits(world);
-        world.sites[0].host.kill();
-        let ((name, offset), backup) = (find_text(disk, b"behind those"), disk.snapshot());
-        let (file, bytes) = (disk.open(&name).unwrap(), content(disk, &name).len() as u64);
-        file.truncate([0, 10, offset - 100, offset][cut]).unwrap();
-        if is_zeroed {
-            file.truncate(bytes).unwrap();
-        }
-        demand_damage(world)?;
-        copy_file(&backup, disk, &name).unwrap();
-        demand_saved(world, 4)?;
-    }
-    Ok(())
-}
-
-/// The backup is from before the last commit, in the same file. Nothing in the folder can tell it from a current one.
-#[test]
-fn accepted_messages_that_go_with_a_folder_are_named() -> Outcome {
-    for is_empty in [false, true] {
-        let (world, disk) = &mut world_with_last_words()?;
-        let (backup, saved) = (disk.snapshot(), sender_report(world).saved_through);
-        assert_eq!(sender(world).handle_submit("last", 2, &[b"x"]), None);
-        run_commits(world);
-        world.replace_sender_disk(0, if is_empty { SimDisk::default() } else { backup });
-        let kept = u64::from(!is_empty);
-        demand_saved(world, kept)?;
-        assert_eq!(Vec::from_iter(sender_report(world).unsaved_lost.iter()), [Span::new(saved + kept + 1, saved + 2)]);
-        offer(world, 5)?;
-        demand_saved(world, kept)?;
-        assert!(sender_report(world).unsaved_lost.is_empty());
-    }
-    Ok(())
-}
-
-/// The anchor has forgotten them by then, so a later start could not name them.
-#[test]
-fn they_are_named_before_the_backups_own_backlog_is_saved() -> Outcome {
-    let (world, disk) = &mut world_with_last_words()?;
-    world.twins.guests.push("bulk");
-    assert_eq!(sender(world).handle_submit("bulk", 1, &vec![[7; PAYLOAD_BYTES_MAX]; 10]), None);
-    run_commits(world);
-    let (backup, head) = (disk.snapshot(), sender_report(world).synced_through);
-    assert_eq!(sender(world).handle_submit("last", 2, &[b"x"]), None);
-    run_commits(world);
-    world.forward.bytes_per_s = Some(10_000);
-    restart_sender_on(world, backup);
-    world.run_for(A_WHILE)?;
-    let Report { state, unsaved_lost, .. } = sender_report(world);
-    assert_eq!((state, unsaved_lost.iter().next()), (State::CatchingUp, Some(Span::new(head + 1, head + 1))));
-    Ok(())
-}
-
-/// Known issue. The next test shows why no fix is possible.
-#[test]
-#[should_panic(expected = "an accepted message has gone in silence")]
-fn the_last_file_is_missed_although_its_tag_has_gone_too() {
-    let (world, disk) = &mut world_with_last_words_in_a_new_file().unwrap();
-    remove_the_last_file_and_its_tag(world, disk);
-    demand_damage(world).unwrap();
-}
-
-/// A backup program lists the folder before the new file is made, and misses the tag when that has moved.
-#[test]
-fn a_folder_without_its_last_file_and_its_tag_is_just_a_slow_backup() -> Outcome {
-    let (world, disk) = &mut world_with_last_words()?;
+fn an_idle_sender_puts_back_an_open_file_that_was_deleted() -> Outcome {
+    let world = &mut world_with_last_words()?;
     world.receiver.kill();
-    // A busy sender has none.
-    disk.remove(&spare_of(disk)).unwrap();
-    assert_eq!(sender(world).handle_submit("last", 2, &[[7; 2000]]), None);
-    run_commits(world);
-    let (listed, backup) = (disk.list().unwrap(), SimDisk::default());
-    assert_eq!(sender(world).handle_submit("last", 3, &[NEXT_WORDS]), None);
-    run_commits(world);
-    listed.iter().for_each(|name| drop(copy_file(disk, &backup, name)));
-    remove_the_last_file_and_its_tag(world, disk);
-    let files = |disk: &SimDisk| Vec::from_iter(disk.list().unwrap().into_iter().map(|it| (content(disk, &it), it)));
-    assert!(files(&backup) == files(disk));
-    Ok(())
-}
-
-#[test]
-fn the_last_file_is_not_missed_if_all_in_it_was_saved() -> Outcome {
-    let (world, disk) = &mut world_with_last_words()?;
+    harm_text(&world.sites[0].host.disk, LAST_WORDS, |disk, name, _| disk.remove(name).unwrap());
     world.run_for(A_WHILE)?;
-    world.sites[0].host.kill();
-    disk.remove(&find_text(disk, LAST_WORDS).0).unwrap();
+    lose_the_ring(world);
+    world.start_receiver().unwrap();
     demand_saved(world, 1)
-}
-
-/// The program listed the folder early and copied its files late, or missed one that was sealed meanwhile.
-#[test]
-fn a_backup_without_the_last_file_is_not_taken_for_damage() -> Outcome {
-    for is_missed in [false, true] {
-        let (world, disk) = &mut world_with_last_words()?;
-        let (backup, listed) = (disk.snapshot(), disk.list().unwrap());
-        if is_missed {
-            backup.remove(&find_text(disk, LAST_WORDS).0).unwrap();
-        }
-        for seq in 2..6 {
-            assert_eq!(sender(world).handle_submit("last", seq, &[[7; 2000]]), None);
-            run_commits(world);
-        }
-        listed.iter().filter(|name| !name.ends_with(".open")).for_each(|name| drop(copy_file(disk, &backup, name)));
-        world.replace_sender_disk(0, backup);
-        demand_saved(world, u64::from(!is_missed))?;
-    }
-    Ok(())
-}
-
-/// It missed a file of unsaved messages that was being sealed, and has the next. The sender then wrote more.
-#[test]
-fn a_backup_with_a_gap_among_unsaved_messages_is_no_worse_than_an_empty_folder() -> Outcome {
-    for restarts in [false, true] {
-        let (world, disk) = &mut world_with_last_words_in_a_new_file()?;
-        let (backup, saved) = (disk.snapshot(), sender_report(world).saved_through);
-        backup.remove(&find_text(disk, LAST_WORDS).0).unwrap();
-        if restarts {
-            world.start_sender(0).unwrap();
-            world.run_for(A_WHILE)?;
-        } else {
-            assert_eq!(sender(world).handle_submit("last", 4, &[b"x"]), None);
-            run_commits(world);
-        }
-        world.forward.flush();
-        world.replace_sender_disk(0, backup);
-        demand_saved(world, if restarts { 3 } else { 0 })?;
-        assert_eq!(sender_report(world).unsaved_lost.around(saved + 1).is_some(), !restarts);
-        offer(world, 5).and_then(|()| demand_saved(world, if restarts { 3 } else { 0 }))?;
-    }
-    Ok(())
 }
 
 /// Known issue. Without the anchor that is just a disk which was moved, and has lost a file of accepted messages.
 #[test]
 #[should_panic(expected = "Damaged")]
 fn a_standby_goes_on_from_a_backup_with_a_gap_among_unsaved_messages() {
-    let (world, disk) = &mut world_with_last_words_in_a_new_file().unwrap();
-    let backup = disk.snapshot();
-    backup.remove(&find_text(disk, LAST_WORDS).0).unwrap();
-    world.forward.flush();
+    let world = &mut world_with_last_words_in_a_new_file().unwrap();
+    let backup = world.sites[0].host.disk.snapshot();
+    backup.remove(&find_text(&backup, LAST_WORDS).0).unwrap();
     world.sites[0].host = Host::new(backup);
     demand_saved(world, 0).unwrap();
-}
-
-/// Seed 9101226. The spare has since taken the last message, or the one before it, which then leaves a gap.
-#[test]
-fn a_backup_that_is_restored_over_the_last_file_is_not_taken_for_damage() -> Outcome {
-    for lengths in [&[2000, 1][..], &[2000, 2000, 1]] {
-        let (world, disk) = &mut world_with_last_words()?;
-        let (mut backup, spare) = (disk.snapshot(), spare_of(disk));
-        for (seq, &length) in (2..).zip(lengths) {
-            assert_eq!(sender(world).handle_submit("last", seq, &[vec![7; length]]), None);
-            run_commits(world);
-            if seq == 2 && lengths.len() == 3 {
-                backup = disk.snapshot();
-            }
-        }
-        world.sites[0].host.kill();
-        assert_ne!(content(disk, &spare), content(&backup, &spare));
-        backup.list().unwrap().iter().for_each(|name| copy_file(&backup, disk, name).unwrap());
-        demand_saved(world, lengths.len() as u64 - 1)?;
-        assert_eq!(sender_report(world).unsaved_lost.positions(), 2);
-    }
-    Ok(())
-}
-
-/// A second tag shows a restore, after which damage is cut off and stops nothing.
-#[test]
-fn no_crash_leaves_a_second_tag() -> Outcome {
-    for changes in 0.. {
-        let (world, disk) = &mut world_with_last_words()?;
-        disk.crash_after(Some(changes));
-        for (seq, length) in [(2, 2000), (3, 1)] {
-            sender(world).handle_submit("last", seq, &[vec![7; length]]);
-            run_commits(world);
-        }
-        if !disk.has_crashed() {
-            break;
-        }
-        disk.crash_after(None);
-        assert_eq!(disk.list().unwrap().iter().filter(|name| name.ends_with(".last")).count(), 1);
-    }
-    Ok(())
 }
 
 #[test]
@@ -361,51 +464,122 @@ fn pruning_goes_on_after_the_spare_was_deleted() -> Outcome {
     Ok(())
 }
 
-fn world_with_last_words() -> Result<(World, SimDisk), Violation> {
-    let mut world = world()?;
-    world.followers.clear();
-    world.twins.guests = vec!["last"];
-    begin_segment(&mut world)?;
-    accept_unsent(&mut world, LAST_WORDS);
-    let disk = world.sites[0].host.disk.clone();
-    Ok((world, disk))
-}
-
-/// Message 2 fills the segment, so message 3 is the first in what was the spare.
-fn world_with_last_words_in_a_new_file() -> Result<(World, SimDisk), Violation> {
-    let (mut world, disk) = world_with_last_words()?;
-    for (seq, payload) in [(2, &[7; 2000][..]), (3, NEXT_WORDS)] {
-        world.receiver.kill();
-        world.run_for(A_WHILE)?;
-        assert_eq!(sender(&mut world).handle_submit("last", seq, &[payload]), None);
-        run_commits(&mut world);
-    }
-    world.start_receiver().unwrap();
-    Ok((world, disk))
-}
-
-fn remove_the_last_file_and_its_tag(world: &mut World, disk: &SimDisk) {
-    world.sites[0].host.kill();
-    disk.remove(&find_text(disk, NEXT_WORDS).0).unwrap();
-    disk.list().unwrap().iter().filter(|name| name.ends_with(".last")).for_each(|name| disk.remove(name).unwrap());
-}
-
-/// At the first start, and at the next.
-fn demand_damage(world: &mut World) -> Outcome {
-    for _ in 0..2 {
-        world.start_sender(0).unwrap();
-        world.run_for(A_WHILE)?;
-        let stop = sender_report(world).stop;
-        assert!(matches!(stop, Some(Stop::Damaged { .. })), "an accepted message has gone in silence");
+/// `play` gets a sender that is down, a way to harm one of its accepted messages in a folder, and the last one's seq.
+fn for_each_harm(play: impl Fn(&mut World, &dyn Fn(&SimDisk), u64) -> Outcome) -> Outcome {
+    for (seed, (harm, case)) in (0..).zip(HARMS.into_iter().flat_map(|harm| (0..5).map(move |case| (harm, case)))) {
+        let (mut world, text, seq) = match case {
+            0..3 => (world_with_last_words()?, LAST_WORDS, 1),
+            3 => (world_with_last_words_in_a_new_file()?, LAST_WORDS, 3),
+            _ => (world_with_last_words_in_a_new_file()?, NEXT_WORDS, 3),
+        };
+        match case {
+            0 => world.sites[0].host.kill(),
+            // That seals the segment.
+            1 => world.start_sender(0).map(|()| world.sites[0].host.kill()).unwrap(),
+            _ => world.sites[0].host.cut_power(&mut Dice::seed_from_u64(seed)),
+        }
+        println!("harm {}, case {case}", seed / 5);
+        play(&mut world, &|folder| harm_text(folder, text, harm), seq)?;
     }
     Ok(())
 }
 
-fn demand_saved(world: &mut World, seq: u64) -> Outcome {
+/// `play` gets a way to have one of the sender's disks crash, and a seed. It says whether that disk got so far.
+fn for_each_crash(play: impl Fn(&dyn Fn(&World) -> SimDisk, u64) -> Result<bool, Violation>) -> Outcome {
+    for (is_anchor, variant) in (0..3).flat_map(|variant| [(false, variant), (true, variant)]) {
+        for changes in 1.. {
+            let arm = |world: &World| {
+                let Host { disk, anchor, .. } = &world.sites[0].host;
+                let victim = if is_anchor { anchor } else { disk };
+                victim.crash_after(Some(changes));
+                victim.clone()
+            };
+            if !play(&arm, 3 * u64::from(changes) + variant)? {
+                break;
+            }
+        }
+    }
+    Ok(())
+}
+
+fn harm_text(folder: &SimDisk, text: &[u8], harm: Harm) {
+    let (name, offset) = find_text(folder, text);
+    harm(folder, &name, offset);
+}
+
+fn overwrite(disk: &SimDisk, name: &str, offset: u64, bytes: &[u8]) {
+    disk.open(name).and_then(|file| file.write_at(offset, bytes).and_then(|()| file.sync())).unwrap();
+}
+
+fn cut(disk: &SimDisk, name: &str, size: u64) {
+    disk.open(name).and_then(|file| file.truncate(size).and_then(|()| file.sync())).unwrap();
+}
+
+fn spoil(disk: &SimDisk, name: &str, offsets: std::ops::Range<u64>) {
+    offsets.for_each(|offset| disk.spoil_sector(name, offset));
+    disk.evict(name);
+}
+
+fn size(disk: &SimDisk, name: &str) -> u64 {
+    disk.open(name).unwrap().size().unwrap()
+}
+
+fn world_with_last_words() -> Result<World, Violation> {
+    let mut world = world()?;
+    add_last_words(&mut world).map(|()| world)
+}
+
+/// They share a new segment with a saved message, and have not been sent.
+fn add_last_words(world: &mut World) -> Outcome {
+    world.twins.guests.push("last");
+    begin_segment(world)?;
+    assert_eq!(sender(world).handle_submit("early", 1, &[SAVED_WORDS]), None);
+    world.run_for(A_WHILE)?;
+    accept_unsent(world, LAST_WORDS);
+    Ok(())
+}
+
+/// Message 2 fills the segment, so message 3 is the first in what was the spare.
+fn world_with_last_words_in_a_new_file() -> Result<World, Violation> {
+    let mut world = world_with_last_words()?;
+    world.receiver.kill();
+    for (seq, payload) in [(2, &[7; 2000][..]), (3, NEXT_WORDS)] {
+        world.run_for(A_WHILE)?;
+        accept(&mut world, seq, payload);
+    }
+    world.start_receiver().unwrap();
+    Ok(world)
+}
+
+fn accept(world: &mut World, seq: u64, payload: &[u8]) {
+    assert_eq!(sender(world).handle_submit("last", seq, &[payload]), None);
+    run_commits(world);
+}
+
+/// Nothing that was under way arrives, and nobody resends.
+fn saved_after_a_start(world: &mut World) -> Result<u64, Violation> {
+    world.forward.flush();
     world.start_sender(0).unwrap();
     world.run_for(A_WHILE)?;
-    assert_eq!(sender_report(world).stop, None);
-    assert_eq!(sender(world).handle_submit("last", 1, &[[]; 0]).unwrap().saved.seq, seq);
+    let Report { stop, unsaved_lost, .. } = sender_report(world);
+    assert_eq!((stop, unsaved_lost.positions()), (None, 0));
+    Ok(sender(world).handle_submit("last", 1, &[[]; 0]).unwrap().saved.seq)
+}
+
+fn demand_saved(world: &mut World, seq: u64) -> Outcome {
+    saved_after_a_start(world).map(|saved| assert_eq!(saved, seq))
+}
+
+/// The sender's data folder alone gives an empty receiver the whole stream, which ends with that message.
+fn demand_a_whole_log(world: &mut World, seq: u64) -> Outcome {
+    world.run_until("two copies", |world| world.is_healthy())?;
+    world.start_sender(0).unwrap();
+    restart_receiver_on(world, SimDisk::default());
+    world.run_until("the refill", |world| world.is_healthy())?;
+    let Process { endpoint, store, .. } = world.receiver.process.as_ref().unwrap();
+    let messages = store.reader(1, false).read(&endpoint.horizon(), usize::MAX).unwrap();
+    assert!(messages.last().is_some_and(|last| last.producer == "last" && last.seq == seq));
+    assert!(messages.iter().all(|message| message.producer != "dead"));
     Ok(())
 }
 

@@ -50,102 +50,12 @@ fn damage_to_unsaved_messages_is_reported_at_every_start() -> Outcome {
     let damaged = damaged_copy(world, &disk, head);
     world.start_receiver().unwrap();
     world.forward.flush();
+    lose_the_ring(world);
     for _ in 0..2 {
         restart_sender_on(world, damaged.clone());
         assert!(matches!(await_stop(world)?, Stop::Damaged { .. }));
     }
     Ok(())
-}
-
-/// Seed 205116: the power cut took the entry that vouched for the last commit, so its rot passed for a torn tail.
-#[test]
-fn damage_to_a_message_accepted_just_before_a_power_cut_is_reported() -> Outcome {
-    const LAST_WORDS: &[u8] = b"accepted at the last moment";
-    for seed in 0..16 {
-        let world = &mut world()?;
-        accept_unsent(world, LAST_WORDS);
-        world.sites[0].host.cut_power(&mut Dice::seed_from_u64(seed));
-        let (name, offset) = find_text(&world.sites[0].host.disk, LAST_WORDS);
-        world.sites[0].host.disk.flip_bit(&name, 8 * offset);
-        world.start_sender(0).unwrap();
-        assert!(matches!(await_stop(world)?, Stop::Damaged { .. }));
-    }
-    Ok(())
-}
-
-/// The sector takes the entry that vouched for the message too, so what is left looks like a torn tail.
-#[test]
-fn a_bad_sector_at_the_end_of_the_senders_log_is_reported_at_every_start() -> Outcome {
-    const LAST_WORDS: &[u8] = b"accepted at the last moment";
-    let world = &mut world()?;
-    accept_unsent(world, LAST_WORDS);
-    let disk = world.sites[0].host.disk.clone();
-    let (name, offset) = find_text(&disk, LAST_WORDS);
-    (offset..offset + 64).for_each(|offset| disk.spoil_sector(&name, offset));
-    world.sites[0].host.cut_power(&mut world.dice);
-    for _ in 0..2 {
-        world.start_sender(0).unwrap();
-        assert!(matches!(await_stop(world)?, Stop::Damaged { .. }));
-    }
-    Ok(())
-}
-
-/// The receiver has the first message of the sector, and not the last.
-#[test]
-fn a_bad_sector_that_takes_saved_and_unsent_messages_is_reported() -> Outcome {
-    const SAVED: &[u8] = b"saved in time";
-    const LAST_WORDS: &[u8] = b"accepted at the last moment";
-    let world = &mut world()?;
-    begin_segment(world)?;
-    assert_eq!(sender(world).handle_submit("early", 1, &[SAVED]), None);
-    let disk = world.sites[0].host.disk.clone();
-    world.followers.clear();
-    world.run_for(A_WHILE)?;
-    accept_unsent(world, LAST_WORDS);
-    let ((name, first), (same_name, last)) = (find_text(&disk, SAVED), find_text(&disk, LAST_WORDS));
-    assert_eq!(name, same_name);
-    (first..last + 64).for_each(|offset| disk.spoil_sector(&name, offset));
-    world.sites[0].host.cut_power(&mut world.dice);
-    world.start_sender(0).unwrap();
-    world.run_for(A_WHILE)?;
-    let report = sender_report(world);
-    assert!(report.stop.is_some() || report.detail.is_some() || report.lost_messages > 0, "{report:?}");
-    Ok(())
-}
-
-/// The trailer lies in the next sector, and tells how far the log went.
-#[test]
-fn one_bad_sector_at_the_end_stops_the_sender_only_if_it_took_what_the_receiver_lacks() -> Outcome {
-    const SAVED: &[u8] = b"saved in time";
-    for is_all_sent in [true, false] {
-        let world = &mut world()?;
-        begin_segment(world)?;
-        assert_eq!(sender(world).handle_submit("early", 1, &[SAVED]), None);
-        world.followers.clear();
-        world.run_for(A_WHILE)?;
-        if !is_all_sent {
-            accept_unsent(world, b"accepted at the last moment");
-        }
-        let (disk, head) = (world.sites[0].host.disk.clone(), sender_report(world).synced_through);
-        let (name, first) = find_text(&disk, SAVED);
-        let trailer = disk.open(&name).map(|file| last_entry(&*file)).unwrap();
-        (first..trailer).for_each(|offset| disk.spoil_sector(&name, offset));
-        world.sites[0].host.cut_power(&mut world.dice);
-        world.start_sender(0).unwrap();
-        if is_all_sent {
-            drain(world)?;
-            assert_eq!((sender_report(world).saved_through, sender_report(world).only_one_copy), (head, false));
-        } else {
-            assert_eq!(await_stop(world)?, Stop::Damaged { first: head, last: head });
-        }
-    }
-    Ok(())
-}
-
-fn last_entry(file: &dyn scree_log::File) -> u64 {
-    let mut bytes = vec![0; file.size().unwrap() as usize];
-    file.read_at(0, &mut bytes).unwrap();
-    bytes.windows(4).rposition(|window| window == b"\xa7Scr").unwrap() as u64
 }
 
 /// Each character is a message past the checkpoints, which has rotted at the sender, the receiver or both.
@@ -255,7 +165,7 @@ fn the_anchors_note_is_put_back_if_it_is_removed_or_rots() -> Outcome {
         if is_removed {
             anchor.list().unwrap().iter().for_each(|name| anchor.remove(name).unwrap())
         } else {
-            anchor.flip_bit("reach", 100)
+            (1..5).for_each(|page| anchor.flip_bit("reach", 8 * 4096 * page + 100))
         }
         offer(world, u64::from(!is_idle))?;
         world.run_for(Duration::from_secs(if is_removed { 1 } else { 40 }))?;

@@ -126,9 +126,31 @@ fn hold_checkpoint_back(earlier: &SimDisk, disk: &SimDisk) {
     ["checkpoint.0", "checkpoint.1"].iter().for_each(|name| scree_trial::copy_file(earlier, disk, name).unwrap());
 }
 
-/// As if the sender had noted no receipt, which earlier versions did not.
+/// Gives the sender the anchor of an earlier version, which noted no receipt and had no ring.
 fn hold_receipts_back(world: &World) {
-    world.sites[0].host.anchor.open("reach").unwrap().truncate(60).unwrap();
+    let anchor = &world.sites[0].host.anchor;
+    let pages = content(anchor, "reach");
+    let newest = pages.chunks(4096).max_by_key(|page| u64::from_le_bytes(page[..8].try_into().unwrap())).unwrap();
+    let written = [&newest[8..28], &[0; 8]].concat();
+    ["reach", "ring"].iter().for_each(|name| anchor.remove(name).unwrap());
+    anchor
+        .create("reach")
+        .unwrap()
+        .write_at(0, &[&written[..], &scree_stream::Digest::of(&written).0].concat())
+        .unwrap();
+}
+
+/// The log is then the only copy of what is unsaved, unless the sender runs on and puts the ring back.
+fn lose_the_ring(world: &World) {
+    world.sites[0].host.anchor.remove("ring").unwrap();
+}
+
+/// Lets `write` make a dead branch: what it commits reaches the data folder alone, as in a power cut.
+fn without_the_anchor<T>(world: &mut World, write: impl FnOnce(&mut World) -> T) -> T {
+    let anchor = world.sites[0].host.anchor.snapshot();
+    let written = write(world);
+    world.sites[0].host.anchor = anchor;
+    written
 }
 
 /// The sender's segment has just begun and it has a spare, wherever the dice had left its log.

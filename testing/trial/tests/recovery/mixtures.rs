@@ -242,7 +242,7 @@ fn a_rollback_names_what_a_dead_backlog_replaces_and_all_beyond_it_in_any_sessio
         let world = &mut quiet_world(1, settings());
         save_each(world, "both", 1..=2)?;
         assert_eq!(sender(world).handle_submit("p", 3, &vec![b"dead"; backlog]), None);
-        run_commits(world);
+        without_the_anchor(world, run_commits);
         let backup = world.sites[0].host.disk.snapshot();
         restart_sender_on(world, SimDisk::default());
         world.forward.flush();
@@ -317,9 +317,9 @@ fn a_senders_dead_branch_that_follows_on_from_the_receivers_log_is_shown_to_no_r
     for (is_sealed, is_current) in [(true, false), (false, false), (true, true)] {
         let world = &mut world()?;
         let (mut folder, checkpoint) = (world.receiver.disk.snapshot(), world.receiver.disk.snapshot());
-        super::damage::accept_unsent(world, b"dead");
+        without_the_anchor(world, |world| super::damage::accept_unsent(world, b"dead"));
         if is_sealed {
-            world.start_sender(0).unwrap();
+            without_the_anchor(world, |world| world.start_sender(0)).unwrap();
         }
         let senders = world.sites[0].host.disk.snapshot();
         restart_sender_on(world, SimDisk::default());
@@ -349,7 +349,7 @@ fn a_backup_whose_dead_branch_covers_what_is_saved_refills_no_empty_receiver() -
     let world = &mut world()?;
     world.followers.clear();
     assert_eq!(sender(world).handle_submit("dead", 1, &[b"x"; 900]), None);
-    run_commits(world);
+    without_the_anchor(world, run_commits);
     let backup = world.sites[0].host.disk.snapshot();
     restart_sender_on(world, SimDisk::default());
     world.run_until("the refill", |world| world.is_healthy())?;
@@ -598,7 +598,7 @@ fn a_lost_file_can_be_replaced_by_those_of_the_other_end() -> Outcome {
 fn a_longer_version_of_a_file_from_before_the_upgrade_changes_no_position() -> Outcome {
     let world = &mut world()?;
     let folder = world.sites[0].host.disk.snapshot();
-    super::damage::accept_unsent(world, b"dead");
+    without_the_anchor(world, |world| super::damage::accept_unsent(world, b"dead"));
     let later = world.sites[0].host.disk.snapshot();
     restart_sender_on(world, folder.clone());
     world.run_until("health", |world| world.is_healthy())?;
@@ -679,7 +679,7 @@ fn world_and_backup_with_a_dead_branch(seed: u64, messages: usize) -> Result<(Wo
     world.dice = Dice::seed_from_u64(seed);
     let payloads = vec![vec![7; if messages == 160 { PAYLOAD_BYTES_MAX } else { 10 }]; messages];
     assert_eq!(sender(&mut world).handle_submit("last", 1, &payloads), None);
-    run_commits(&mut world);
+    without_the_anchor(&mut world, run_commits);
     let old = world.sites[0].host.disk.snapshot();
     restart_sender_on(&mut world, SimDisk::default());
     world.run_until("the refill", |world| world.is_healthy())?;
@@ -692,8 +692,8 @@ fn world_and_backup_with_a_dead_branch(seed: u64, messages: usize) -> Result<(Wo
 fn a_senders_dead_branch_is_shown_to_no_reader_although_the_first_entry_of_its_segment_is_damaged() {
     let world = &mut world().unwrap();
     let (folder, saved) = (world.receiver.disk.snapshot(), world.checker.output());
-    super::damage::accept_unsent(world, b"dead");
-    world.start_sender(0).unwrap();
+    without_the_anchor(world, |world| super::damage::accept_unsent(world, b"dead"));
+    without_the_anchor(world, |world| world.start_sender(0)).unwrap();
     let senders = world.sites[0].host.disk.snapshot();
     senders.flip_bit(&super::damage::find_text(&senders, b"dead").0, 0);
     restart_sender_on(world, SimDisk::default());

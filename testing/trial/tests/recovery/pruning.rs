@@ -199,6 +199,7 @@ fn a_damaged_sender_does_not_ask_to_be_emptied_while_it_has_the_only_copy() -> O
         offer(world, 150)?;
         let (disk, head) = (world.sites[0].host.disk.clone(), sender_report(world).synced_through);
         let damaged = damaged_copy(world, &disk, head);
+        lose_the_ring(world);
         restart_sender_on(world, damaged);
         restart_receiver_on(world, receivers_disk);
         let advice = await_stop(world)?.to_string();
@@ -318,12 +319,16 @@ fn world_with_a_full_disk(end: usize) -> Result<World, Violation> {
     world.followers.clear();
     offer(&mut world, 300)?;
     world.run_for(A_WHILE)?;
+    world.twins.guests.push("filler");
     let disk = [&world.sites[0].host.disk, &world.receiver.disk][end];
     disk.set_capacity(Some(disk.used_bytes()));
-    world.load = 0.5;
+    // Not by the dice, which now and then draw a message that is larger than the whole disk.
+    for seq in 1..=130 {
+        sender(&mut world).handle_submit("filler", seq, &[[7; 50]]);
+        world.step()?;
+    }
     world.run_until("a full disk", |world| world.reports()[end].as_ref().unwrap().state == State::StorageFailed)?;
     world.run_for(Duration::from_millis(500))?;
-    world.load = 0.0;
     Ok(world)
 }
 
@@ -728,9 +733,7 @@ fn restore_an_unvouched_commit(starts: u32) -> Outcome {
     Ok(())
 }
 
-/// Its accepted messages may have been saved and read, so nothing else can be given their positions.
 #[test]
-#[should_panic(expected = "OnlyCopyDamaged")]
 fn a_damaged_sender_goes_on_with_an_empty_receiver() {
     let world = &mut world().unwrap();
     world.receiver.kill();
@@ -741,10 +744,11 @@ fn a_damaged_sender_goes_on_with_an_empty_receiver() {
     restart_receiver_on(world, SimDisk::default());
     world.run_for(A_WHILE).unwrap();
     assert_eq!(sender_report(world).stop, None);
+    drain(world).and_then(|()| read_again(world, false)).unwrap();
 }
 
-/// The sender has accepted 150 messages and heard no receipt. Its last segment then rots, and the receiver's machine is lost.
-/// Neither end is started.
+/// The sender has accepted 150 messages and heard no receipt. Its last segment then rots, and both its ring and the
+/// receiver's machine are lost. Neither end is started.
 fn world_with_the_only_copy_damaged(have_arrived: bool) -> Result<World, Violation> {
     let mut world = world()?;
     (world.forward.weather.is_blocked, world.back.weather.is_blocked) = (true, true);
@@ -760,6 +764,7 @@ fn world_with_the_only_copy_damaged(have_arrived: bool) -> Result<World, Violati
     (world.forward.weather.is_blocked, world.back.weather.is_blocked) = (false, false);
     world.receiver = Host::new(SimDisk::default());
     world.replace_sender_disk(0, damaged);
+    lose_the_ring(&world);
     Ok(world)
 }
 
@@ -787,13 +792,15 @@ fn an_operator_can_give_up_the_damaged_messages_and_keep_the_rest() -> Outcome {
     let disk = disk.snapshot();
     let is_earlier =
         |name: &str| name.split('-').nth(1).and_then(|last| last.parse().ok()).is_some_and(|last: u64| last < first);
-    let is_of_log = |name: &str| [".log", ".open", ".unread", ".last"].iter().any(|end| name.ends_with(end));
+    let is_of_log = |name: &str| [".log", ".open", ".unread"].iter().any(|end| name.ends_with(end));
     disk.list()
         .unwrap()
         .iter()
         .filter(|name| is_of_log(name) && !is_earlier(name))
         .for_each(|name| disk.remove(name).unwrap());
     overrule(Arc::new(disk.clone()), Arc::new(anchor.clone())).unwrap();
+    // That voids what was only accepted.
+    world.sites[0].disk_id = u32::MAX;
     restart_sender_on(world, disk);
     drain(world)?;
     read_again(world, false)

@@ -39,7 +39,7 @@ fn a_torn_commit_accepts_no_front_of_a_request() -> Outcome {
 fn the_receiver_signs_for_no_front_of_a_request() -> Outcome {
     for is_torn in [false, true] {
         let world = &mut quiet_world()?;
-        let disk = world.receiver.disk.clone();
+        let (disk, before) = (world.receiver.disk.clone(), world.checker.signed());
         submit(world, 1);
         if is_torn {
             disk.set_capacity(Some(disk.used_bytes() + 16 * PAYLOAD_BYTES_MAX as u64 - 10_000));
@@ -56,8 +56,9 @@ fn the_receiver_signs_for_no_front_of_a_request() -> Outcome {
             world.start_receiver().unwrap();
         }
         world.forward.weather.loss = 0.0;
+        assert_eq!((world.checker.signed(), receiver(world).report().synced_through), (before, before));
         world.replace_sender_disk(0, SimDisk::default());
-        assert_eq!(saved_after_a_start(world)?, 0);
+        assert_eq!(saved_after_a_start(world)?, 16);
     }
     Ok(())
 }
