@@ -10,7 +10,7 @@ mod takeovers;
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use scree_log::{Disk, SimDisk, Span, Spans};
+use scree_log::{Disk, SimDisk, Spans};
 
 use crate::{Weather, World};
 use backup::SlowBackup;
@@ -149,12 +149,7 @@ impl Nemesis {
         let receiver_synced = backup.receiver_synced;
         if world.dice.random_bool(0.3) {
             (disk, event) = (disk_of(world, end, site).snapshot(), "backups restored over a folder");
-            let (names, reach) = (backup.disk.list().ok()?, inspection::reach(&disk));
-            names.iter().for_each(|name| drop(copy_file(&backup.disk, &disk, name)));
-            // Its spare may now blank the last segment, and only its tag would show that this is no damage.
-            if end == End::Sender && !names.iter().any(|name| name.ends_with(".last")) {
-                self.restored_gaps.insert(Span::new(inspection::reach(&disk) + 1, reach));
-            }
+            backup.disk.list().ok()?.iter().for_each(|name| drop(copy_file(&backup.disk, &disk, name)));
         }
         match end {
             End::Sender => {
