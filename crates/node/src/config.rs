@@ -1,7 +1,6 @@
 //! One node's configuration file.
 
 use std::collections::BTreeMap;
-use std::fs;
 use std::net::{SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
 
@@ -11,8 +10,7 @@ use scree_net::Identity;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::membership::charter_file;
-use crate::{key_file, layout};
+use crate::{charter_file, input, key_file, layout};
 
 /// In the file, paths are relative to the file's own folder.
 #[derive(Clone, Serialize, Deserialize)]
@@ -87,7 +85,7 @@ impl Config {
     }
 
     pub fn load(path: &Path) -> Result<Config> {
-        let text = fs::read_to_string(path).with_context(|| format!("cannot read the config {}", path.display()))?;
+        let text = input::CONFIG.read_text(path)?;
         let mut config = Config::parse(&text).with_context(|| format!("the config {} is broken", path.display()))?;
         let of_endpoint = config.endpoint.iter_mut().flat_map(EndpointConfig::paths);
         for file in [&mut config.key, &mut config.charter, &mut config.root_key].into_iter().chain(of_endpoint) {

@@ -1,14 +1,16 @@
 //! A key file is one line: what kind of key it is, and the key in hexadecimal. No error quotes a file's content.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::Write;
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use hex::FromHex;
 use scree_base::{PublicKey, PublicKeys, SecretKey, decode, encode};
 use serde::{Deserialize, Serialize};
+
+use crate::input;
 
 pub const SECRET: &str = "scree-secret-key";
 pub const PUBLIC: &str = "scree-public-key";
@@ -39,7 +41,7 @@ pub fn read_node_key(path: &Path) -> Result<PublicKeys> {
 
 pub fn read_secret(path: &Path) -> Result<SecretKey> {
     let seed = read(path, SECRET)?;
-    ensure_private(path)?;
+    input::ensure_private(path)?;
     Ok(SecretKey::from_seed(seed))
 }
 
@@ -50,13 +52,6 @@ pub fn read_public(path: &Path) -> Result<PublicKey> {
 /// The key in a file's content, if it is of this kind.
 pub fn parse<const BYTES: usize>(line: &[u8], kind: &str) -> Option<[u8; BYTES]> {
     Vec::from_hex(line.strip_prefix(kind.as_bytes())?.trim_ascii()).ok()?.try_into().ok()
-}
-
-/// A secret of any form.
-pub fn read_private(path: &Path) -> Result<Vec<u8>> {
-    let bytes = read_bytes(path)?;
-    ensure_private(path)?;
-    Ok(bytes)
 }
 
 pub fn write_secret(path: &Path, key: &SecretKey) -> Result<()> {
@@ -72,18 +67,8 @@ pub fn create_private(path: &Path, text: &str) -> Result<()> {
 }
 
 fn read<const BYTES: usize>(path: &Path, kind: &str) -> Result<[u8; BYTES]> {
-    let key = parse(&read_bytes(path)?, kind);
+    let key = parse(input::KEY.read_text(path)?.trim().as_bytes(), kind);
     key.with_context(|| format!("{} should hold `{kind}` and {} hexadecimal digits", path.display(), 2 * BYTES))
-}
-
-fn read_bytes(path: &Path) -> Result<Vec<u8>> {
-    fs::read(path).with_context(|| format!("cannot read the key {}", path.display()))
-}
-
-fn ensure_private(path: &Path) -> Result<()> {
-    let private = fs::metadata(path)?.permissions().mode() & 0o077 == 0;
-    ensure!(private, "other users have access to the secret key {}: run `chmod 600` on it", path.display());
-    Ok(())
 }
 
 fn line(kind: &str, key: &[u8]) -> String {

@@ -1,13 +1,8 @@
 //! Where the files of a mesh lie: the root key at the top, and a folder for each node.
 
-use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::Result;
-use scree_base::{Charter, NodeId, PublicKey, Signed};
-
-use crate::membership::charter_file;
-use crate::{Config, key_file};
+use scree_base::NodeId;
 
 pub const ROOT_SECRET: &str = "root.key";
 pub const ROOT_PUBLIC: &str = "root.pub";
@@ -35,12 +30,4 @@ pub fn data_path(dir: &Path, node: NodeId) -> PathBuf {
 /// The public half, which checks charters, receipts and evidence.
 pub fn root_key_path(dir: &Path) -> PathBuf {
     dir.join(ROOT_PUBLIC)
-}
-
-pub fn write_public_files(dir: &Path, root: &PublicKey, charter: &Signed<Charter>, config: &Config) -> Result<()> {
-    let path = config_path(dir, config.node);
-    fs::create_dir_all(path.with_file_name(""))?;
-    key_file::write_public(&path.with_file_name(ROOT_PUBLIC), root)?;
-    fs::write(&path, toml::to_string(config)?)?;
-    Ok(fs::write(path.with_file_name(CHARTER), charter_file::to_bytes(charter))?)
 }

@@ -1,11 +1,14 @@
 //! What every node has, relay or endpoint: its config, its keys and charter, and the handling of its process.
 #![forbid(unsafe_code)]
 
+pub mod charter_file;
 pub mod config;
 pub mod expiry;
+pub mod input;
 pub mod key_file;
 pub mod layout;
 pub mod membership;
+pub mod pem_file;
 pub mod process;
 pub mod reload;
 

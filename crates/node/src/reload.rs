@@ -8,8 +8,7 @@ use scree_base::{Charter, Verified};
 use scree_net::Identity;
 
 use crate::expiry::{DAY_S, Expiry};
-use crate::membership::charter_file;
-use crate::{Config, process};
+use crate::{Config, charter_file, process};
 
 /// A charter that is due for renewal earns one line in the log a day.
 const EXPIRY_CHECK_GAP: Duration = Duration::from_secs(DAY_S);

@@ -8,8 +8,8 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use scree_base::{Authority, NodeId, PublicKey, PublicKeys, SecretKey};
 use scree_node::expiry::{self, VALID_DAYS};
-use scree_node::layout::{DATA, ROOT_SECRET, data_path, key_path, root_key_path, write_public_files};
-use scree_node::membership::{Member, Office, Roster};
+use scree_node::layout::{DATA, ROOT_SECRET, data_path, key_path, root_key_path};
+use scree_node::membership::{Member, Office, Roster, write_public_files};
 use scree_node::{Config, EndpointConfig, key_file};
 
 use crate::Plan;

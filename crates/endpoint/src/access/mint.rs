@@ -6,7 +6,7 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose, SanType};
-use scree_node::{expiry, key_file};
+use scree_node::{expiry, key_file, pem_file};
 
 use super::Right;
 
@@ -50,9 +50,9 @@ fn params(name: &str, hosts: Vec<String>, days: u32) -> Result<CertificateParams
 fn authority(dir: &Path) -> Result<Issuer<'static, KeyPair>> {
     let [key_path, path] = ["key", "crt"].map(|extension| dir.join(AUTHORITY).with_extension(extension));
     // The parser's own error is left out, since it can quote the file.
-    let key = String::from_utf8(key_file::read_private(&key_path)?).ok().and_then(|pem| KeyPair::from_pem(&pem).ok());
-    let key = key.with_context(|| format!("{} holds no private key in PEM form", key_path.display()))?;
-    let certificate = fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))?;
+    let key = KeyPair::from_pem(&pem_file::read_key(&key_path)?).ok();
+    let key = key.with_context(|| format!("{} holds no private key in PKCS #8 form", key_path.display()))?;
+    let certificate = pem_file::read_certificates(&path)?;
     Ok(Issuer::from_ca_cert_pem(&certificate, key)?)
 }
 

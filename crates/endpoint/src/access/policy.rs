@@ -5,8 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use scree_node::expiry::Expiry;
-use scree_node::key_file;
-use scree_node::{EndpointConfig, TlsConfig};
+use scree_node::{EndpointConfig, TlsConfig, pem_file};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::crypto::ring;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
@@ -87,16 +86,18 @@ impl Credential {
 }
 
 fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
-    let certificates = CertificateDer::pem_file_iter(path).and_then(Iterator::collect::<Result<Vec<_>, _>>);
-    let certificates = certificates.with_context(|| format!("cannot read the certificate {}", path.display()))?;
-    ensure!(!certificates.is_empty(), "{} holds no certificate in PEM form", path.display());
+    let pem = pem_file::read_certificates(path)?;
+    let certificates: Vec<_> = CertificateDer::pem_slice_iter(pem.as_bytes()).collect::<Result<_, _>>()?;
+    for certificate in &certificates {
+        parse(certificate).with_context(|| format!("{} is damaged", path.display()))?;
+    }
     Ok(certificates)
 }
 
 /// The parser's own error is left out, since it can quote the file.
 fn read_key(path: &Path) -> Result<PrivateKeyDer<'static>> {
-    let pem = key_file::read_private(path)?;
-    PrivateKeyDer::from_pem_slice(&pem).map_err(|_| anyhow!("{} holds no private key in PEM form", path.display()))
+    let pem = pem_file::read_key(path)?.into_bytes();
+    PrivateKeyDer::from_pem_slice(&pem).map_err(|_| anyhow!("{} holds no private key for TLS", path.display()))
 }
 
 fn parse<'a>(der: &'a CertificateDer) -> Result<X509Certificate<'a>> {

@@ -4,11 +4,11 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use scree_base::{Charter, Edition, NodeId, SecretKey, Signed};
+use scree_base::{Charter, Edition, NodeId, PublicKey, SecretKey, Signed};
 
-use super::{Roster, charter_file, replace_file};
-use crate::layout::{ROOT_PUBLIC, ROOT_SECRET, charter_path, config_path, write_public_files};
-use crate::{Config, key_file};
+use super::{Roster, replace_file};
+use crate::layout::{CHARTER, ROOT_PUBLIC, ROOT_SECRET, charter_path, config_path};
+use crate::{Config, charter_file, input, key_file};
 
 const ROSTER: &str = "roster.json";
 /// Holds the first serial whose charters the operator has not been told of. It outlasts a command that fails.
@@ -28,8 +28,8 @@ impl Office {
         let lock = File::open(dir)?;
         lock.lock()?;
         let path = dir.join(ROSTER);
-        let json = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
-        let roster = serde_json::from_slice(&json).with_context(|| format!("{} is broken", path.display()))?;
+        let json = input::ROSTER.read_text(&path)?;
+        let roster = serde_json::from_str(&json).with_context(|| format!("{} is broken", path.display()))?;
         Ok(Office { roster, dir: dir.into(), root, _lock: lock })
     }
 
@@ -99,6 +99,14 @@ impl Office {
         }
         Ok(self.roster.serial)
     }
+}
+
+pub fn write_public_files(dir: &Path, root: &PublicKey, charter: &Signed<Charter>, config: &Config) -> Result<()> {
+    let path = config_path(dir, config.node);
+    fs::create_dir_all(path.with_file_name(""))?;
+    key_file::write_public(&path.with_file_name(ROOT_PUBLIC), root)?;
+    fs::write(&path, toml::to_string(config)?)?;
+    Ok(fs::write(path.with_file_name(CHARTER), charter_file::to_bytes(charter))?)
 }
 
 /// Apart from the serial.

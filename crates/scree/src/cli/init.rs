@@ -1,13 +1,12 @@
 //! `scree init`
 
-use std::fs;
 use std::net::{IpAddr, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use scree::Plan;
 use scree_base::{NodeId, Topology};
-use scree_node::key_file;
+use scree_node::{input, key_file};
 
 #[derive(clap::Args)]
 pub struct Init {
@@ -57,8 +56,8 @@ impl Init {
 }
 
 pub fn read_topology(path: &Path) -> Result<Topology> {
-    let json = fs::read(path).with_context(|| format!("cannot read the topology {}", path.display()))?;
-    serde_json::from_slice(&json).with_context(|| format!("the topology {} is broken", path.display()))
+    let json = input::TOPOLOGY.read_text(path)?;
+    serde_json::from_str(&json).with_context(|| format!("the topology {} is broken", path.display()))
 }
 
 fn resolve(host: &str) -> Result<IpAddr> {

@@ -1,9 +1,10 @@
 //! The options by which a command proves who it is to an endpoint that has TLS.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use scree_api::Tls;
+use scree_node::pem_file::{read_certificates, read_key};
 use tonic::transport::Channel;
 
 #[derive(clap::Args)]
@@ -26,10 +27,7 @@ impl TlsOptions {
 
     pub fn load(&self) -> Result<Option<Tls>> {
         let (Some(ca), Some(certificate), Some(key)) = (&self.ca, &self.cert, &self.key) else { return Ok(None) };
-        Ok(Some(Tls { ca: read(ca)?, certificate: read(certificate)?, key: scree_node::key_file::read_private(key)? }))
+        let (ca, certificate) = (read_certificates(ca)?.into(), read_certificates(certificate)?.into());
+        Ok(Some(Tls { ca, certificate, key: read_key(key)?.into() }))
     }
-}
-
-fn read(path: &Path) -> Result<Vec<u8>> {
-    std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))
 }

@@ -5,10 +5,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use scree_base::{SecretKey, Topology};
-use scree_node::Config;
 use scree_node::expiry::Expiry;
 use scree_node::key_file::{self, NodeKey};
-use scree_node::membership::{Paths, charter_file, replace_file, serials};
+use scree_node::membership::{Paths, replace_file, serials};
+use scree_node::{Config, charter_file, input};
 
 use super::init::read_topology;
 
@@ -62,7 +62,7 @@ impl Install {
         charter_file::check_succession(&charter_file::read(&config.charter, &config.root_key)?, &identity.charter)?;
         replace_file(&config.charter, &charter_file::to_bytes(identity.charter.signed()))?;
         if fs::canonicalize(&next.key)? != fs::canonicalize(&config.key)? {
-            replace_file(&config.key, &key_file::read_private(&next.key)?)?;
+            replace_file(&config.key, &input::KEY.read(&next.key)?)?;
             fs::remove_file(&next.key).with_context(|| format!("cannot remove {}", next.key.display()))?;
         }
         let (serial, key) = (identity.charter.edition.serial, identity.key.public().signing);

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use scree_base::{NodeId, PublicKey};
 use scree_mesh::Evidence;
-use scree_node::membership::charter_file;
+use scree_node::{charter_file, input};
 
 #[derive(clap::Args)]
 pub struct Verify {
@@ -52,7 +52,7 @@ impl Verify {
     }
 
     fn read(&self) -> Result<(Vec<u8>, PublicKey)> {
-        let bytes = std::fs::read(&self.file).with_context(|| format!("cannot read {}", self.file.display()))?;
+        let bytes = input::PROOF.read(&self.file)?;
         Ok((bytes, scree_node::key_file::read_public(&self.root_key)?))
     }
 

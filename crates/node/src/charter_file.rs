@@ -1,12 +1,11 @@
 //! A charter file is one line that names the format, then the signed charter.
 
-use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use scree_base::{Charter, Signed, Verified, decode, encode};
 
-use crate::key_file;
+use crate::{input, key_file};
 
 const MAGIC: &[u8] = b"scree charter 1\n";
 
@@ -28,8 +27,8 @@ pub fn to_bytes(charter: &Signed<Charter>) -> Vec<u8> {
     [MAGIC, &encode(charter)].concat()
 }
 
-pub(super) fn read_unverified(path: &Path) -> Result<Signed<Charter>> {
-    let bytes = fs::read(path).with_context(|| format!("cannot read the charter {}", path.display()))?;
+pub(crate) fn read_unverified(path: &Path) -> Result<Signed<Charter>> {
+    let bytes = input::CHARTER.read(path)?;
     let charter = bytes.strip_prefix(MAGIC).and_then(|rest| decode(rest).ok());
     charter.with_context(|| format!("{} is not a charter that this version can read", path.display()))
 }
