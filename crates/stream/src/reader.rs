@@ -203,8 +203,8 @@ impl Reader {
             }
             self.unchecked = None;
         }
-        // One that may be beyond the end is left to hear that.
-        if start - 1 <= horizon.through {
+        // One that may be beyond the end is left to hear that. One that begins with all that is kept skips nothing.
+        if start - 1 <= horizon.through && self.resumed.0 > horizon.floor {
             horizon.check_unambiguous(self.resumed.0, self.resumed.1)?;
         }
         let messages = self.read_through(horizon, bytes_max).inspect_err(|_| self.cursor.seek(start))?;

@@ -8,8 +8,8 @@ use rand::Rng;
 use scree_base::{Instant, NodeId};
 use scree_log::SimDisk;
 use scree_stream::{
-    Done, Endpoint, Job, OpenError, PortCall, Receiver, Report, Sender, Settings, Store, Worker, allow_plain_clients,
-    overrule,
+    Done, Endpoint, Job, OpenError, PortCall, Receiver, Report, Sender, Settings, Stop, Store, Worker,
+    allow_plain_clients, overrule,
 };
 
 use crate::clients::Asker;
@@ -214,7 +214,10 @@ impl<E: Endpoint> Process<E> {
         }
         if let Some(status) = self.status.as_ref().filter(|_| self.repeat_at <= now) {
             self.repeat_at = now + STATUS_PERIOD;
-            out.carry(now, Parcel::Status(status.clone()), dice);
+            // One that is dismissed leaves the mesh.
+            if !self.endpoint.report().stop.is_some_and(Stop::is_dismissal) {
+                out.carry(now, Parcel::Status(status.clone()), dice);
+            }
         }
     }
 }

@@ -1,6 +1,6 @@
 //! What an endpoint keeps outside its data folder, so that it outlasts that disk.
 
-use std::io;
+use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -10,7 +10,7 @@ use super::OpenError;
 use super::kept::Kept;
 use crate::StreamId;
 use crate::job::Term;
-use crate::recovery::admission::Tip;
+use crate::recovery::admission::{Reused, Tip};
 use crate::recovery::anchored::{AnchorState, Bookmarks};
 use crate::recovery::lineage::{Generation, Lineage};
 use crate::wire::Ballot;
@@ -23,7 +23,7 @@ pub struct Anchor {
     is_foreign: bool,
     /// The data folder's generation, in that folder.
     folder: Kept<Generation>,
-    kept_state: Kept<AnchorState>,
+    kept_state: Kept<Padded>,
     /// Like `record`. It is `None` until an endpoint or an operator has written it.
     state: Option<AnchorState>,
 }
@@ -38,6 +38,27 @@ struct Record {
     reserved: bool,
 }
 
+/// Always of one length, so that a full disk can take the next.
+#[derive(PartialEq)]
+struct Padded(AnchorState);
+
+impl Padded {
+    const BYTES: usize = 160;
+}
+
+impl BorshSerialize for Padded {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let mut bytes = [0; Padded::BYTES];
+        self.0.serialize(&mut &mut bytes[..]).and_then(|()| writer.write_all(&bytes))
+    }
+}
+
+impl BorshDeserialize for Padded {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Padded> {
+        AnchorState::deserialize(&mut &<[u8; Padded::BYTES]>::deserialize_reader(reader)?[..]).map(Padded)
+    }
+}
+
 impl Anchor {
     /// `stream` is the data folder's.
     pub fn open(data: Arc<dyn Disk>, anchor: Arc<dyn Disk>, stream: Option<StreamId>) -> Result<Anchor, OpenError> {
@@ -49,10 +70,10 @@ impl Anchor {
         let found = kept.get().copied().unwrap_or_default();
         let is_foreign = found.stream.zip(stream).is_some_and(|(anchored, own)| anchored != own);
         let record = if is_foreign { Record::default() } else { found };
-        let kept_state = Kept::<AnchorState>::open(anchor, "session").map_err(refuse)?;
+        let kept_state = Kept::<Padded>::open(anchor, "session").map_err(refuse)?;
         let state = kept_state
             .get()
-            .map(|&it| if is_foreign { AnchorState { id: it.id, ..AnchorState::default() } } else { it });
+            .map(|&Padded(it)| if is_foreign { AnchorState { id: it.id, ..AnchorState::default() } } else { it });
         Ok(Anchor { kept, record, is_foreign, folder: Kept::open(data, "generation")?, kept_state, state })
     }
 
@@ -90,7 +111,10 @@ impl Anchor {
     }
 
     pub fn allow_plain_clients(&mut self) -> io::Result<()> {
-        self.keep_state(AnchorState { bookmarks: Bookmarks::Waived, reused: None, ..self.state.unwrap_or_default() })
+        let state = self.state.unwrap_or_default();
+        // The place of the fork stays, since a later rollback may go back to the abandoned side of it.
+        let reused = state.reused.map(|reused| Reused { last: 0, ..reused });
+        self.keep_state(AnchorState { bookmarks: Bookmarks::Waived, reused, ..state })
     }
 
     pub fn stream(&self) -> Option<StreamId> {
@@ -154,7 +178,7 @@ impl Anchor {
         if self.is_foreign {
             return Ok(());
         }
-        let state = self.state.map_or(Ok(()), |state| self.kept_state.update(state));
+        let state = self.state.map_or(Ok(()), |state| self.kept_state.update(Padded(state)));
         state.and_then(|()| self.kept.update(self.record)).map_err(of_anchor)
     }
 }

@@ -199,6 +199,7 @@ fn an_anchor_that_was_put_back_does_not_overrule_a_later_log() -> Outcome {
     (world.followers, world.twins.guests) = (Vec::new(), vec!["last"]);
     accept(world, 1, LAST_WORDS);
     world.sites[0].host.anchor = backup;
+    world.sites[0].host.overrule().unwrap();
     demand_saved(world, 1)
 }
 
@@ -350,9 +351,9 @@ fn one_bad_page_of_the_note_loses_nothing() -> Outcome {
 #[test]
 fn an_overrule_gets_past_a_note_that_stays_unreadable() -> Outcome {
     let world = &mut world_with_last_words()?;
-    let Host { disk, anchor, .. } = &world.sites[0].host;
+    let Host { anchor, .. } = &world.sites[0].host;
     spoil(anchor, "reach", 0..size(anchor, "reach"));
-    overrule(Arc::new(disk.clone()), Arc::new(anchor.clone())).unwrap();
+    world.sites[0].host.overrule().unwrap();
     demand_saved(world, 1)?;
     demand_saved(world, 1)
 }
@@ -444,6 +445,7 @@ fn a_standby_goes_on_from_a_backup_with_a_gap_among_unsaved_messages() {
     let backup = world.sites[0].host.disk.snapshot();
     backup.remove(&find_text(&backup, LAST_WORDS).0).unwrap();
     world.sites[0].host = Host::new(backup);
+    world.sites[0].host.overrule().unwrap();
     demand_saved(world, 0).unwrap();
 }
 

@@ -24,7 +24,7 @@ fn an_end_with_an_abandoned_history_stops_both_and_spoils_nothing() -> Outcome {
     Ok(())
 }
 
-/// Such as one that has lifted its own fence. Alone, it stops the receiver too.
+/// Alone, it is still refused, and the receiver says so.
 #[test]
 fn a_stray_sender_of_an_abandoned_history_ends_no_reads_beside_the_current_one() -> Outcome {
     let (world, [backup, _]) = &mut world_after_a_rollback(20, 100, None)?;
@@ -37,7 +37,9 @@ fn a_stray_sender_of_an_abandoned_history_ends_no_reads_beside_the_current_one()
     })?;
     world.sites.remove(0);
     world.start_sender(0).unwrap();
-    world.run_until("a stop", |world| receiver(world).report().stop.is_some())
+    assert_eq!(await_stop(world)?, Stop::OtherAnchor);
+    assert!(receiver(world).report().has_refused_far_end);
+    Ok(())
 }
 
 /// As the current sender is without the fast router.
@@ -64,9 +66,7 @@ fn nor_does_it_if_it_is_the_first_to_reach_a_restarted_receiver() -> Outcome {
     })
 }
 
-/// Known issue. Until the current sender is heard, it is just like one that is dead, and then the stop must be shown.
 #[test]
-#[should_panic(expected = "the status shows a stop")]
 fn nor_does_the_receivers_status_show_its_stop() {
     let world = &mut world_with_a_stray_beside_a_slow_sender().unwrap();
     world.run_for(A_WHILE).unwrap();
@@ -190,7 +190,10 @@ fn such_a_history_is_taken_only_on_purpose_whatever_its_length_and_its_end() -> 
         restart_sender_on(world, senders);
         restart_receiver_on(world, receivers);
         watch_for_dead_messages(world)?;
-        assert_eq!(sender_report(world).stop, Some(Stop::Outdated), "{dead} messages at end {end}");
+        assert!(
+            matches!(sender_report(world).stop, Some(Stop::Outdated | Stop::Unvouched)),
+            "{dead} messages at end {end}"
+        );
 
         overrule_the_receiver(world);
         world.run_until("the refill", |world| world.is_healthy())?;
@@ -337,6 +340,9 @@ fn world_after_a_rollback(dead: u64, live: u64, keep_bytes: Option<u64>) -> Resu
     let abandoned = snapshots(&world);
     restart_receiver_on(&mut world, receivers);
     restart_sender_on(&mut world, senders);
+    if dead > 0 {
+        overrule_stop(&mut world, Stop::Outdated)?;
+    }
     save(&mut world, "live", live)?;
     Ok((world, abandoned))
 }

@@ -111,6 +111,14 @@ fn overrule_stop(world: &mut World, stop: Stop) -> Outcome {
     Ok(())
 }
 
+/// For two folders beside new anchors. An operator has them go on, and take plain readers.
+fn choose_rollback(world: &mut World) -> Outcome {
+    overrule_stop(world, Stop::Unvouched)?;
+    world.run_until("the rollback", |world| world.is_healthy())?;
+    world.receiver.allow_plain_clients().and_then(|()| world.start_receiver()).unwrap();
+    world.run_for(Duration::from_millis(200))
+}
+
 /// How many messages one read gives.
 fn read(world: &World, position: u64, allow_behind: bool) -> Result<usize, ReadError> {
     let process = world.receiver.process.as_ref().unwrap();

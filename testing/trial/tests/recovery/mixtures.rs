@@ -253,6 +253,9 @@ fn a_rollback_names_what_a_dead_backlog_replaces_and_all_beyond_it_in_any_sessio
         let world = &mut quiet_world(2, settings());
         (world.sites[0].host, world.receiver) =
             (Host { anchor: anchor.clone(), ..Host::new(backup.clone()) }, receivers);
+        if !has_anchor {
+            world.replace_key(NodeId::SENDER);
+        }
         world.start_sender(0).and(world.start_receiver()).unwrap();
         assert_eq!(await_stop(world)?, Stop::Outdated);
         overrule(Arc::new(backup), Arc::new(anchor)).unwrap();
@@ -375,6 +378,7 @@ fn a_slow_backup_with_the_last_generation_refills_no_empty_sender() -> Outcome {
         copy(&world.receiver.disk, &backup, |name| name.starts_with("generation") || name.starts_with("term"));
         let lost = if loses_senders_anchor { &mut world.sites[0].host.anchor } else { &mut world.receiver.anchor };
         *lost = SimDisk::default();
+        world.replace_key(if loses_senders_anchor { NodeId::SENDER } else { NodeId::RECEIVER });
         restart_sender_on(world, SimDisk::default());
         restart_receiver_on(world, backup);
         world.run_for(A_WHILE)?;
@@ -624,6 +628,7 @@ fn roll_back([senders, receivers]: [SimDisk; 2], settings: Settings) -> World {
     let mut world = quiet_world(2, settings);
     restart_sender_on(&mut world, senders);
     restart_receiver_on(&mut world, receivers);
+    choose_rollback(&mut world).unwrap();
     world
 }
 
@@ -669,6 +674,7 @@ fn world_after_a_rollback(is_late: fn(&str) -> bool) -> Result<(World, u64, SimD
     world.followers.clear();
     restart_sender_on(&mut world, sender_disk);
     restart_receiver_on(&mut world, receiver_disk.snapshot());
+    choose_rollback(&mut world)?;
     world.run_until("service", |world| world.is_healthy())?;
     Ok((world, end, receiver_disk))
 }

@@ -588,7 +588,8 @@ fn a_full_disk_is_cured_although_it_has_to_take_a_new_anchor() {
     world.receiver.anchor = world.receiver.disk.clone();
     world.receiver.disk.remove("reserve").unwrap();
     world.receiver.disk.set_capacity(Some(world.receiver.disk.used_bytes()));
-    world.start_sender(0).and(world.start_receiver()).unwrap();
+    world.replace_key(NodeId::RECEIVER);
+    world.start_receiver().unwrap();
     // The start has freed the spare, which would be room enough.
     world.receiver.disk.set_capacity(Some(world.receiver.disk.used_bytes()));
     demand_a_cure(world).unwrap();
@@ -633,6 +634,9 @@ fn read_at_a_full_receiver(is_old: bool, anchor: Anchor) -> Result<(Report, bool
         Anchor::Kept => {}
         Anchor::Lost => world.receiver.anchor = SimDisk::default(),
         Anchor::Restored => world.receiver.anchor = old_anchor,
+    }
+    if !matches!(anchor, Anchor::Kept) {
+        world.receiver.overrule().unwrap();
     }
     world.start_sender(0).unwrap();
     restart_receiver_on(world, disk.clone());

@@ -178,7 +178,8 @@ fn a_reset_that_only_a_backup_knows_of_ends_no_later_refusal() -> Outcome {
     let (backup, answer) = (world.receiver.disk.snapshot(), receiver(world).reset_reader("other"));
 
     world.back.weather.loss = 0.0;
-    restart_receiver_on(world, SimDisk::default());
+    world.receiver = Host::new(SimDisk::default());
+    overrule_receiver(world);
     drain(world)?;
     let is_refused =
         |world: &mut World, name| matches!(receiver(world).handle_confirm(name, beyond), Err(ConfirmError::Refused(_)));

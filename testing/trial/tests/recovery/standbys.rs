@@ -214,6 +214,7 @@ fn an_old_sender_with_a_backlog_does_not_fence_the_only_copy() -> Outcome {
         world.start_sender(0).and(world.start_receiver()).unwrap();
         world.run_for(PATIENCE)?;
         let Report { stop, synced_through, saved_through, .. } = sender_report(world);
+        let stop = stop.or(receiver(world).report().stop);
         assert!(
             matches!(stop, Some(Stop::OtherAnchor | Stop::Unvouched | Stop::AcceptedMissing { .. })),
             "the only copy is fenced: {stop:?}"
