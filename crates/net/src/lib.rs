@@ -18,7 +18,7 @@ pub use peer::peers::{Peers, RELAY_NEIGHBOURS_MAX};
 pub use peer::preamble::{PREAMBLE_BYTES, Preambles, Stranger};
 pub use peer::tls::Tls;
 pub use quic::sparing::{Losses, Sparing};
-pub use quic::udp::{Batch, Datagrams, Udp};
+pub use quic::udp::{Batch, Datagrams, Remote, Udp};
 pub use runtime::apart::Apart;
 pub use runtime::event_loop::{Clock, EventLoop, Handle};
 pub use runtime::network::Network;

@@ -14,7 +14,7 @@ use scree_mesh::limits::CONNECTION_BYTES_MAX;
 use scree_mesh::{Connection, FRAME_BYTES_MAX, Input, Machine, Output, Transmit};
 use scree_net::{
     Batch, Carrier, Cookie, Datagrams, Disorder, Dual, EventLoop, Handle, Identity, Network, Path, Preambles, Ready,
-    SocketId, Tcp, Tls, Udp, Wire,
+    Remote, SocketId, Tcp, Tls, Udp, Wire,
 };
 
 const HUB: NodeId = NodeId::relay(0);
@@ -120,15 +120,16 @@ fn a_link_goes_back_to_tcp_where_udp_is_held_to_a_trickle() {
 struct Policed(Udp, std::time::Instant);
 
 impl Datagrams for Policed {
-    fn send(&mut self, to: SocketAddr, batch: Batch) {
+    fn send(&mut self, to: Remote, batch: Batch) -> io::Result<()> {
         let now = std::time::Instant::now();
         if self.1 < now + Duration::from_millis(200) {
             self.1 = self.1.max(now) + Duration::from_micros(10 * batch.bytes.len() as u64);
-            self.0.send(to, batch);
+            self.0.send(to, batch)?;
         }
+        Ok(())
     }
 
-    fn receive(&mut self, deliver: impl FnMut(SocketAddr, Batch)) {
+    fn receive(&mut self, deliver: impl FnMut(Remote, Batch)) {
         self.0.receive(deliver);
     }
 

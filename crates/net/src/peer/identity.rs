@@ -1,9 +1,12 @@
 //! What a node knows about itself and its neighbours before it speaks to any.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::net::SocketAddr;
 
 use scree_base::{Charter, NodeId, PublicKey, SecretKey, Verified};
+
+use crate::peer::address::canonical;
 
 #[derive(Clone)]
 pub struct Identity {
@@ -14,6 +17,10 @@ pub struct Identity {
 }
 
 impl Identity {
+    pub(crate) fn address(&self, peer: NodeId) -> io::Result<SocketAddr> {
+        self.addresses.get(&peer).copied().map(canonical).ok_or_else(|| io::Error::other("it has no address"))
+    }
+
     /// Those that the neighbour may hold. `None` for all but the neighbours in the charter.
     pub(crate) fn neighbour_keys(&self, peer: NodeId) -> Option<Vec<PublicKey>> {
         self.charter.is_neighbour(peer).then(|| self.signing_keys(peer))

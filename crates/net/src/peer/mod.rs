@@ -1,5 +1,6 @@
 //! Who a neighbour is, and what it may take of this node, over any transport.
 
+pub mod address;
 pub mod bodies;
 pub mod cookie;
 pub mod hoard;

@@ -1,18 +1,25 @@
 //! One UDP socket for all neighbours, with segmentation offload in both directions.
+//!
+//! Neighbours that it cannot reach, such as those of the other address family, are called from a further one.
 
-use std::io::{self, IoSliceMut};
-use std::net::{SocketAddr, UdpSocket};
-use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind, IoSliceMut};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
+use rustix::net::sockopt::{Ipv4PathMtuDiscovery, set_ip_mtu_discover};
 
 use crate::Tcp;
+use crate::peer::address::{can_call_from, canonical};
+use crate::peer::rate::Warnings;
+use crate::tcp::socket::DatagramWatch;
 
 /// As far as TCP's own buffers grow. The system's `rmem_max` and `wmem_max` may allow less.
 const KERNEL_BUFFER_BYTES: usize = 4 << 20;
+/// What may wait for room in a socket's buffer. Beyond it the line is overrun, and datagrams are dropped as at any queue.
+const BACKLOG_BYTES_MAX: usize = KERNEL_BUFFER_BYTES;
 /// The kernel joins datagrams up to this size.
 const SLOT_BYTES: usize = 64 << 10;
 /// It takes no more in one call, since that with its headers has to pass for one datagram.
@@ -31,13 +38,21 @@ pub struct Batch<'a> {
     pub stride: usize,
 }
 
+/// Where datagrams come from or go to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Remote {
+    pub address: SocketAddr,
+    /// Which of this host's addresses it called, if the node listens on all. It takes answers only from that one.
+    pub local_ip: Option<IpAddr>,
+}
+
 /// The layer below QUIC. It never blocks: the [`crate::Wire`] beside it does the sleeping for both.
 pub trait Datagrams: Send + 'static {
-    /// What cannot be sent is lost, as it could be further on.
-    fn send(&mut self, to: SocketAddr, batch: Batch);
+    /// Fails if this host has no way to `to`. What a queue or a firewall drops is lost, as it could be further on.
+    fn send(&mut self, to: Remote, batch: Batch) -> io::Result<()>;
 
     /// One turn's worth.
-    fn receive(&mut self, deliver: impl FnMut(SocketAddr, Batch));
+    fn receive(&mut self, deliver: impl FnMut(Remote, Batch));
 
     /// When `receive` is known to have something. Other arrivals wake the wire.
     fn next_at(&self) -> Option<Instant>;
@@ -47,11 +62,27 @@ pub trait Datagrams: Send + 'static {
 }
 
 pub struct Udp {
-    socket: UdpSocket,
-    state: UdpSocketState,
+    /// The one that listens comes first.
+    sockets: Vec<Socket>,
+    watch: DatagramWatch,
     /// Empty until the first datagram comes, which on clean links is never.
     slots: Vec<u8>,
-    readable: Arc<AtomicBool>,
+    warnings: Warnings,
+}
+
+struct Socket {
+    udp: UdpSocket,
+    state: UdpSocketState,
+    address: SocketAddr,
+    /// Batches for which the kernel had no room, each with its stride.
+    backlog: VecDeque<(Remote, Vec<u8>, usize)>,
+    backlog_bytes: usize,
+}
+
+impl From<SocketAddr> for Remote {
+    fn from(address: SocketAddr) -> Remote {
+        Remote { address, local_ip: None }
+    }
 }
 
 impl<'a> Batch<'a> {
@@ -67,19 +98,113 @@ impl<'a> Batch<'a> {
 impl Udp {
     /// Takes the port that `tcp` listens on.
     pub fn beside(tcp: &Tcp) -> io::Result<Udp> {
-        let socket = UdpSocket::bind(tcp.address()?)?;
-        let state = UdpSocketState::new((&socket).into())?;
-        state.set_recv_buffer_size((&socket).into(), KERNEL_BUFFER_BYTES)?;
-        state.set_send_buffer_size((&socket).into(), KERNEL_BUFFER_BYTES)?;
-        Ok(Udp { readable: tcp.watch_datagrams(&socket)?, socket, state, slots: Vec::new() })
+        let watch = tcp.datagram_watch()?;
+        let socket = Socket::bind(tcp.address(), &watch)?;
+        for (limit, bytes) in socket.clamped_buffers()? {
+            tracing::warn!(
+                "a UDP socket buffer is clamped to {bytes} bytes, which slows QUIC: raise {limit} to {KERNEL_BUFFER_BYTES}"
+            );
+        }
+        Ok(Udp { sockets: vec![socket], watch, slots: Vec::new(), warnings: Warnings::new() })
+    }
+
+    /// Returns its place.
+    fn socket_for(&mut self, to: Remote) -> io::Result<usize> {
+        let fits = |socket: &Socket| to.local_ip.is_some() || can_call_from(socket.address, to.address);
+        if let Some(place) = self.sockets.iter().position(fits) {
+            return Ok(place);
+        }
+        let any: IpAddr =
+            if to.address.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+        self.sockets.push(Socket::bind((any, 0).into(), &self.watch)?);
+        Ok(self.sockets.len() - 1)
+    }
+}
+
+impl Socket {
+    fn bind(address: SocketAddr, watch: &DatagramWatch) -> io::Result<Socket> {
+        let udp = UdpSocket::bind(address)?;
+        let state = UdpSocketState::new((&udp).into())?;
+        state.set_recv_buffer_size((&udp).into(), KERNEL_BUFFER_BYTES)?;
+        state.set_send_buffer_size((&udp).into(), KERNEL_BUFFER_BYTES)?;
+        // Datagrams have one size, which every IPv6 path carries. An IPv4 path that is narrower may fragment them.
+        set_ip_mtu_discover(&udp, Ipv4PathMtuDiscovery::OMIT)?;
+        watch.add(&udp)?;
+        Ok(Socket { udp, state, address, backlog: VecDeque::new(), backlog_bytes: 0 })
+    }
+
+    /// Each of the system's limits that has cut a buffer short, with what it allows.
+    fn clamped_buffers(&self) -> io::Result<Vec<(&'static str, usize)>> {
+        // Linux reports twice what it granted.
+        let mut buffers = vec![
+            ("net.core.rmem_max", self.state.recv_buffer_size((&self.udp).into())? / 2),
+            ("net.core.wmem_max", self.state.send_buffer_size((&self.udp).into())? / 2),
+        ];
+        buffers.retain(|&(_, bytes)| bytes < KERNEL_BUFFER_BYTES);
+        Ok(buffers)
+    }
+
+    /// Gives `WouldBlock` only if the backlog is full too.
+    fn send(&mut self, to: Remote, batch: Batch, watch: &DatagramWatch) -> io::Result<()> {
+        let rest = if self.backlog.is_empty() { self.try_send(to, batch)? } else { batch.bytes };
+        if rest.is_empty() {
+            return Ok(());
+        }
+        if (self.backlog_bytes + rest.len()).max(self.backlog.len() * BATCH_WEIGHT_BYTES_MIN) > BACKLOG_BYTES_MAX {
+            return Err(io::Error::new(ErrorKind::WouldBlock, "this host's line takes no more"));
+        }
+        if self.backlog.is_empty() {
+            watch.await_room(&self.udp, true)?;
+        }
+        self.backlog_bytes += rest.len();
+        self.backlog.push_back((to, rest.to_vec(), batch.stride));
+        Ok(())
+    }
+
+    /// After an error the batch that met it is gone, and the others still wait.
+    fn send_backlog(&mut self, watch: &DatagramWatch) -> io::Result<()> {
+        while let Some((to, bytes, stride)) = self.backlog.pop_front() {
+            self.backlog_bytes -= bytes.len();
+            let outcome = self.try_send(to, Batch { bytes: &bytes, stride });
+            if let Ok(rest @ [_, ..]) = outcome {
+                self.backlog_bytes += rest.len();
+                self.backlog.push_front((to, rest.to_vec(), stride));
+                break;
+            }
+            if self.backlog.is_empty() {
+                watch.await_room(&self.udp, false)?;
+            }
+            outcome?;
+        }
+        Ok(())
+    }
+
+    /// Returns the datagrams for which the kernel has no room.
+    fn try_send<'a>(&self, to: Remote, Batch { mut bytes, stride }: Batch<'a>) -> io::Result<&'a [u8]> {
+        let mut together = self.state.max_gso_segments().min(SEND_BYTES_MAX / stride).max(1);
+        while !bytes.is_empty() {
+            let (contents, rest) = bytes.split_at(bytes.len().min(stride * together));
+            let segment_size = Some(stride).filter(|&stride| stride < contents.len());
+            let transmit = Transmit { destination: to.address, ecn: None, contents, segment_size, src_ip: to.local_ip };
+            match self.state.try_send((&self.udp).into(), &transmit) {
+                Ok(()) => bytes = rest,
+                Err(error) if error.kind() == ErrorKind::WouldBlock => break,
+                // Some devices refuse offload, and the kernel fragments only a datagram that comes alone.
+                Err(error) if segment_size.is_some() && error.kind() != ErrorKind::PermissionDenied => together = 1,
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(bytes)
     }
 }
 
 /// For a node that has TCP alone.
 impl Datagrams for () {
-    fn send(&mut self, _: SocketAddr, _: Batch) {}
+    fn send(&mut self, _: Remote, _: Batch) -> io::Result<()> {
+        Ok(())
+    }
 
-    fn receive(&mut self, _: impl FnMut(SocketAddr, Batch)) {}
+    fn receive(&mut self, _: impl FnMut(Remote, Batch)) {}
 
     fn next_at(&self) -> Option<Instant> {
         None
@@ -88,11 +213,11 @@ impl Datagrams for () {
 
 /// For a node whose settings decide.
 impl Datagrams for Option<Udp> {
-    fn send(&mut self, to: SocketAddr, batch: Batch) {
-        self.iter_mut().for_each(|datagrams| datagrams.send(to, batch));
+    fn send(&mut self, to: Remote, batch: Batch) -> io::Result<()> {
+        self.iter_mut().try_for_each(|datagrams| datagrams.send(to, batch))
     }
 
-    fn receive(&mut self, mut deliver: impl FnMut(SocketAddr, Batch)) {
+    fn receive(&mut self, mut deliver: impl FnMut(Remote, Batch)) {
         self.iter_mut().for_each(|datagrams| datagrams.receive(&mut deliver));
     }
 
@@ -102,50 +227,114 @@ impl Datagrams for Option<Udp> {
 }
 
 impl Datagrams for Udp {
-    fn send(&mut self, destination: SocketAddr, batch: Batch) {
-        let together = self.state.max_gso_segments().min(SEND_BYTES_MAX / batch.stride).max(1);
-        for contents in batch.bytes.chunks(batch.stride * together) {
-            let segment_size = Some(batch.stride).filter(|&stride| stride < contents.len());
-            let transmit = Transmit { destination, ecn: None, contents, segment_size, src_ip: None };
-            self.state.try_send((&self.socket).into(), &transmit).ok();
+    fn send(&mut self, to: Remote, batch: Batch) -> io::Result<()> {
+        let place = self.socket_for(to)?;
+        match self.sockets[place].send(to, batch, &self.watch) {
+            Err(error) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::PermissionDenied) => {
+                self.warnings.warn(format_args!("cannot send to {} over UDP: {error}", to.address));
+                Ok(())
+            }
+            outcome => outcome,
         }
     }
 
-    fn receive(&mut self, mut deliver: impl FnMut(SocketAddr, Batch)) {
+    fn receive(&mut self, mut deliver: impl FnMut(Remote, Batch)) {
+        for socket in &mut self.sockets {
+            while let Err(error) = socket.send_backlog(&self.watch) {
+                self.warnings.warn(format_args!("cannot send over UDP: {error}"));
+            }
+        }
         let mut turn_bytes = 0;
-        while turn_bytes < BYTES_PER_TURN && self.readable.load(Relaxed) {
+        while turn_bytes < BYTES_PER_TURN && self.watch.is_readable.swap(false, Relaxed) {
             if self.slots.is_empty() {
                 self.slots = vec![0; SLOTS * SLOT_BYTES];
             }
             let mut slots: Vec<_> = self.slots.chunks_mut(SLOT_BYTES).map(IoSliceMut::new).collect();
-            let mut metas = [RecvMeta::default(); SLOTS];
-            let count = self.state.recv((&self.socket).into(), &mut slots, &mut metas).unwrap_or(0);
-            self.readable.store(count == SLOTS, Relaxed);
-            for (slot, meta) in slots.iter().zip(&metas).take(count) {
-                let batch = Batch { bytes: &slot[..meta.len], stride: meta.stride };
-                turn_bytes += batch.weight_bytes();
-                deliver(meta.addr, batch);
+            for (place, socket) in self.sockets.iter().enumerate() {
+                let listens_on_all = place == 0 && socket.address.ip().is_unspecified();
+                let mut metas = [RecvMeta::default(); SLOTS];
+                let count = socket.state.recv((&socket.udp).into(), &mut slots, &mut metas).unwrap_or(0);
+                self.watch.is_readable.fetch_or(count == SLOTS, Relaxed);
+                for (slot, meta) in slots.iter().zip(&metas).take(count) {
+                    let batch = Batch { bytes: &slot[..meta.len], stride: meta.stride };
+                    let local_ip = meta.dst_ip.filter(|_| listens_on_all).map(|ip| ip.to_canonical());
+                    turn_bytes += batch.weight_bytes();
+                    deliver(Remote { address: canonical(meta.addr), local_ip }, batch);
+                }
             }
         }
     }
 
     fn next_at(&self) -> Option<Instant> {
-        self.readable.load(Relaxed).then(Instant::now)
+        self.watch.is_readable.load(Relaxed).then(Instant::now)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::net::TcpListener;
+
+    use scree_base::{Authority, NodeId, SecretKey, Topology};
+
     use super::*;
+    use crate::Identity;
+
+    /// With its port.
+    fn listen(ip: &str) -> (Udp, u16) {
+        let key = SecretKey::from_seed([1; 32]);
+        let topology = Topology { relays: 0, links: vec![(NodeId::SENDER, NodeId::RECEIVER)] };
+        let charter = Authority::new(key.clone(), topology, |_| key.public()).unwrap().charter(NodeId::SENDER);
+        let identity = Identity { charter: charter.verify(&key.public().signing).unwrap(), key, addresses: [].into() };
+        let attempt = |_| {
+            let tcp = Tcp::new(TcpListener::bind((ip, 0)).unwrap(), &identity).unwrap();
+            Some((Udp::beside(&tcp).ok()?, tcp.address().port()))
+        };
+        (0..100).find_map(attempt).expect("some port is free for both")
+    }
+
+    fn at(ip: &str, port: u16) -> Remote {
+        SocketAddr::new(ip.parse().unwrap(), port).into()
+    }
+
+    /// Returns where `to` sees a datagram come from.
+    fn pass(from: &mut Udp, remote: Remote, to: &mut Udp) -> Remote {
+        from.send(remote, Batch { bytes: b"hello", stride: 5 }).unwrap();
+        let (began, mut source) = (Instant::now(), None);
+        while source.is_none() && began.elapsed().as_secs() < 30 {
+            to.watch.is_readable.store(true, Relaxed);
+            to.receive(|remote, _| source = Some(remote));
+        }
+        source.expect("it arrives")
+    }
 
     #[test]
     fn batches_of_tiny_datagrams_do_not_stretch_a_turn() {
-        let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
-        let (address, state) = (socket.local_addr().unwrap(), UdpSocketState::new((&socket).into()).unwrap());
-        let mut udp = Udp { socket, state, slots: Vec::new(), readable: Arc::new(true.into()) };
-        (0..100).for_each(|_| udp.send(address, Batch { bytes: &[0; 64 * 8], stride: 8 }));
+        let (mut udp, port) = listen("127.0.0.1");
+        (0..100).for_each(|_| udp.send(at("127.0.0.1", port), Batch { bytes: &[0; 64 * 8], stride: 8 }).unwrap());
+        udp.watch.is_readable.store(true, Relaxed);
         let mut datagrams = 0;
         udp.receive(|_, batch| datagrams += batch.datagrams().len());
         assert!((1..=BYTES_PER_TURN / DATAGRAM_WEIGHT_BYTES_MIN + SLOTS * 64).contains(&datagrams), "{datagrams}");
+    }
+
+    #[test]
+    fn a_wildcard_listener_answers_from_whichever_address_was_called() {
+        let ((mut caller, _), (mut callee, port)) = (listen("127.0.0.1"), listen("0.0.0.0"));
+        let called = ["127.0.0.2", "127.0.0.3"].map(|ip| at(ip, port));
+        let calls = called.map(|address| pass(&mut caller, address, &mut callee));
+        assert_eq!(calls.map(|call| pass(&mut callee, call, &mut caller)), called);
+    }
+
+    #[test]
+    fn a_send_that_the_host_refuses_is_an_error() {
+        let outcome = listen("127.0.0.1").0.send(at("127.0.0.1", 0), Batch { bytes: b"hello", stride: 5 });
+        assert_eq!(outcome.unwrap_err().kind(), ErrorKind::InvalidInput);
+    }
+
+    #[test]
+    fn a_short_buffer_is_named_with_its_limit() {
+        let socket = &listen("127.0.0.1").0.sockets[0];
+        socket.state.set_recv_buffer_size((&socket.udp).into(), 50_000).unwrap();
+        assert_eq!(socket.clamped_buffers().unwrap()[0], ("net.core.rmem_max", 50_000));
     }
 }

@@ -291,7 +291,7 @@ impl<W: Wire, D: Datagrams> DualLinks<W, D> {
 
 #[cfg(test)]
 mod tests {
-    use std::net::{SocketAddr, TcpListener};
+    use std::net::TcpListener;
     use std::sync::mpsc;
 
     use scree_base::{Authority, SecretKey, Topology};
@@ -299,7 +299,7 @@ mod tests {
 
     use super::*;
     use crate::select::retreat::Tally;
-    use crate::{Batch, Path, Tcp};
+    use crate::{Batch, Path, Remote, Tcp};
 
     const NEAR: NodeId = NodeId::SENDER;
     const FAR: NodeId = NodeId::RECEIVER;
@@ -309,11 +309,12 @@ mod tests {
     struct Watched(mpsc::Sender<()>);
 
     impl Datagrams for Watched {
-        fn send(&mut self, _: SocketAddr, _: Batch) {
+        fn send(&mut self, _: Remote, _: Batch) -> io::Result<()> {
             self.0.send(()).unwrap();
+            Ok(())
         }
 
-        fn receive(&mut self, _: impl FnMut(SocketAddr, Batch)) {}
+        fn receive(&mut self, _: impl FnMut(Remote, Batch)) {}
 
         fn next_at(&self) -> Option<Instant> {
             None

@@ -203,7 +203,7 @@ impl<W: Wire> Links<W> {
     }
 
     fn open(&mut self, node: NodeId, cookie: Cookie) -> io::Result<SocketId> {
-        let address = *self.identity.addresses.get(&node).ok_or_else(|| io::Error::other("it has no address"))?;
+        let address = self.identity.address(node)?;
         self.wire.dial(node, address, cookie).inspect(|&socket| self.turns.add(Instant::now(), socket))
     }
 

@@ -1,5 +1,6 @@
 //! Links over TCP and TLS.
 
+pub mod black_hole;
 pub mod connection;
 pub mod info;
 pub mod links;

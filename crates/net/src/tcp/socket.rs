@@ -12,13 +12,18 @@ use std::time::{Duration, Instant};
 
 use mio::net::{TcpListener, TcpStream};
 use mio::unix::SourceFd;
-use mio::{Events, Interest, Poll, Token};
+use mio::{Events, Interest, Poll, Registry, Token};
+use nix::sys::socket::{setsockopt, sockopt};
+use rustix::io::Errno;
+use rustix::net::{AddressFamily, SocketFlags, SocketType};
 use scree_base::NodeId;
 
+use crate::peer::address::{can_call_from, canonical};
 use crate::peer::preamble::{PREAMBLE_BYTES, Preambles};
 use crate::peer::rate::Warnings;
 use crate::runtime::alarm::Alarm;
-use crate::tcp::info::{disorder, unsent_bytes};
+use crate::tcp::black_hole::BlackHoles;
+use crate::tcp::info::{disorder, progress, unsent_bytes};
 use crate::{Cookie, Disorder, Identity, Ready, SocketId, Wire};
 
 /// Callers that have not said who they are. The oldest makes way; a neighbour says so in its first packet.
@@ -45,6 +50,9 @@ pub struct Tcp {
     waker: Waker,
     alarm: Alarm,
     listener: TcpListener,
+    /// The listener's, in canonical form.
+    address: SocketAddr,
+    black_holes: BlackHoles,
     calls_waiting: bool,
     datagrams_waiting: Arc<AtomicBool>,
     preambles: Preambles,
@@ -52,6 +60,13 @@ pub struct Tcp {
     sockets: BTreeMap<SocketId, Socket>,
     next_socket: SocketId,
     warnings: Warnings,
+}
+
+/// Lets UDP sockets end a [`Wire::wait`].
+pub(crate) struct DatagramWatch {
+    registry: Registry,
+    /// Set when one of them may have datagrams.
+    pub is_readable: Arc<AtomicBool>,
 }
 
 struct Caller {
@@ -62,6 +77,8 @@ struct Caller {
 
 struct Socket {
     stream: TcpStream,
+    /// If it was dialled.
+    callee: Option<NodeId>,
     /// Goes out with the first write.
     unsent_preamble: Vec<u8>,
     /// The last read came up short, so asking the kernel again before its next event would waste a system call.
@@ -83,6 +100,8 @@ impl Tcp {
             waker: Arc::new(PollWaker(mio::Waker::new(poll.registry(), WAKER)?)).into(),
             alarm: Alarm::new(poll.registry(), ALARM)?,
             poll,
+            address: canonical(listener.local_addr()?),
+            black_holes: BlackHoles::default(),
             listener,
             calls_waiting: false,
             datagrams_waiting: Arc::default(),
@@ -99,21 +118,41 @@ impl Tcp {
         self.poll.registry().register(&mut SourceFd(&doorbell.as_raw_fd()), WAKER, Interest::READABLE)
     }
 
-    /// Ends a `wait` when `socket` has datagrams, and sets the flag that it returns.
-    pub(crate) fn watch_datagrams(&self, socket: &impl AsRawFd) -> io::Result<Arc<AtomicBool>> {
-        self.poll.registry().register(&mut SourceFd(&socket.as_raw_fd()), DATAGRAMS, Interest::READABLE)?;
-        Ok(self.datagrams_waiting.clone())
+    pub(crate) fn datagram_watch(&self) -> io::Result<DatagramWatch> {
+        Ok(DatagramWatch { registry: self.poll.registry().try_clone()?, is_readable: self.datagrams_waiting.clone() })
     }
 
-    pub(crate) fn address(&self) -> io::Result<SocketAddr> {
-        self.listener.local_addr()
+    pub(crate) fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    fn connect(&self, peer: NodeId, address: SocketAddr) -> io::Result<TcpStream> {
+        let family = if address.is_ipv4() { AddressFamily::INET } else { AddressFamily::INET6 };
+        let flags = SocketFlags::NONBLOCK | SocketFlags::CLOEXEC;
+        let socket = rustix::net::socket_with(family, SocketType::STREAM, flags, None)?;
+        rustix::net::sockopt::set_tcp_nodelay(&socket, true)?;
+        avoid_bbr(&socket);
+        if let Some(bytes) = self.black_holes.segment_bytes_max(peer) {
+            setsockopt(&socket, sockopt::TcpMaxSeg, &bytes)?;
+        }
+        if can_call_from(self.address, address) {
+            let mut source = self.address;
+            source.set_port(0);
+            // Otherwise each connection would take a port for itself, and a busy host would run out of them.
+            setsockopt(&socket, sockopt::IpBindAddressNoPort, &true)?;
+            rustix::net::bind(&socket, &source)?;
+        }
+        match rustix::net::connect(&socket, &address) {
+            Ok(()) | Err(Errno::INPROGRESS) => Ok(socket.into()),
+            Err(error) => Err(error.into()),
+        }
     }
 
     fn register(&mut self, mut stream: TcpStream, unsent_preamble: Vec<u8>) -> io::Result<(SocketId, Socket)> {
         let id = self.next_socket;
         self.next_socket.0 += 1;
         self.poll.registry().register(&mut stream, Token(id.0), Interest::READABLE | Interest::WRITABLE)?;
-        Ok((id, Socket { stream, unsent_preamble, drained: false, hung_up: false }))
+        Ok((id, Socket { stream, callee: None, unsent_preamble, drained: false, hung_up: false }))
     }
 
     fn socket(&mut self, id: SocketId) -> io::Result<&mut Socket> {
@@ -188,11 +227,9 @@ impl Tcp {
 impl Wire for Tcp {
     fn dial(&mut self, peer: NodeId, address: SocketAddr, cookie: Cookie) -> io::Result<SocketId> {
         let preamble = self.preambles.write(peer, cookie).map_err(io::Error::other)?;
-        let stream = TcpStream::connect(address)?;
-        stream.set_nodelay(true)?;
-        avoid_bbr(&stream);
+        let stream = self.connect(peer, address)?;
         let (id, socket) = self.register(stream, preamble)?;
-        self.sockets.insert(id, socket);
+        self.sockets.insert(id, Socket { callee: Some(peer), ..socket });
         Ok(id)
     }
 
@@ -226,11 +263,16 @@ impl Wire for Tcp {
         if self.sockets.get(&socket).is_some_and(|socket| unsent_bytes(&socket.stream) > LINGERING_BYTES_MAX) {
             self.reset(socket);
         }
-        self.sockets.remove(&socket);
+        if let Some(Socket { stream, callee: Some(peer), .. }) = self.sockets.remove(&socket) {
+            self.black_holes.handle_close(peer, progress(&stream));
+        }
     }
 
     fn reset(&mut self, socket: SocketId) {
         if let Some(socket) = self.sockets.remove(&socket) {
+            if let Some(peer) = socket.callee {
+                self.black_holes.handle_reset(peer, progress(&socket.stream));
+            }
             rustix::net::sockopt::set_socket_linger(&socket.stream, Some(Duration::ZERO)).ok();
         }
     }
@@ -276,6 +318,18 @@ impl Wire for Tcp {
 
     fn reload(&mut self, identity: &Identity) {
         self.preambles = Preambles::new(identity.clone());
+    }
+}
+
+impl DatagramWatch {
+    pub fn add(&self, socket: &impl AsRawFd) -> io::Result<()> {
+        self.registry.register(&mut SourceFd(&socket.as_raw_fd()), DATAGRAMS, Interest::READABLE)
+    }
+
+    /// Whether room to send should end a wait too. If it always did, each send would bring a wake.
+    pub fn await_room(&self, socket: &impl AsRawFd, is_wanted: bool) -> io::Result<()> {
+        let interest = if is_wanted { Interest::READABLE | Interest::WRITABLE } else { Interest::READABLE };
+        self.registry.reregister(&mut SourceFd(&socket.as_raw_fd()), DATAGRAMS, interest)
     }
 }
 

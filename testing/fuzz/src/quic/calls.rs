@@ -2,6 +2,7 @@
 //!
 //! Anybody can derive the keys of a call's first packet. So the input alters a real one, which is then sealed again.
 
+use std::io;
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::sync::{Arc, LazyLock, Mutex};
@@ -13,7 +14,7 @@ use rustls::crypto::ring::cipher_suite::TLS13_AES_128_GCM_SHA256;
 use rustls::quic::{DirectionalKeys, Version};
 use scree_base::NodeId;
 use scree_net::quic::{HEADER_BYTES, Protector, Quic};
-use scree_net::{Batch, Datagrams, Identity, Peers};
+use scree_net::{Batch, Datagrams, Identity, Peers, Remote};
 
 use super::address;
 use crate::decoders::{CAST, CORRUPT, HONEST};
@@ -135,13 +136,14 @@ impl End {
 }
 
 impl Datagrams for Tray {
-    fn send(&mut self, _: SocketAddr, batch: Batch) {
+    fn send(&mut self, _: Remote, batch: Batch) -> io::Result<()> {
         self.outgoing.lock().expect("one thread has it").extend(batch.datagrams().map(<[u8]>::to_vec));
+        Ok(())
     }
 
-    fn receive(&mut self, mut deliver: impl FnMut(SocketAddr, Batch)) {
+    fn receive(&mut self, mut deliver: impl FnMut(Remote, Batch)) {
         for (from, bytes) in self.incoming.lock().expect("one thread has it").drain(..) {
-            deliver(from, Batch { bytes: &bytes, stride: bytes.len() });
+            deliver(from.into(), Batch { bytes: &bytes, stride: bytes.len() });
         }
     }
 

@@ -1,13 +1,13 @@
 //! Link faults, below QUIC. As with streams, the writer stamps and the reader holds, but what is lost here stays lost.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
+use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use scree_base::{Charter, NodeId, decode, encode};
 use scree_faults::{Lines, Link};
-use scree_net::{Batch, Datagrams};
+use scree_net::{Batch, Datagrams, Remote};
 
 use super::links::Links;
 use crate::board::{Board, Gauge};
@@ -39,7 +39,7 @@ pub struct FaultyDatagrams<D> {
 /// What the link has left of datagrams that were sent together. They arrive with the last.
 struct Volley {
     peer: NodeId,
-    from: SocketAddr,
+    from: Remote,
     sent: Duration,
     bytes: Vec<u8>,
     stride: usize,
@@ -79,19 +79,20 @@ impl<D: Datagrams> FaultyDatagrams<D> {
 }
 
 impl<D: Datagrams> Datagrams for FaultyDatagrams<D> {
-    fn send(&mut self, to: SocketAddr, batch: Batch) {
+    fn send(&mut self, to: Remote, batch: Batch) -> io::Result<()> {
         assert!(batch.stride <= DATAGRAM_BYTES_MAX, "a real link would not carry it");
         let stamp = encode(&(clock::to_nanos(clock::now()), self.node));
         self.stamped.clear();
         for part in batch.datagrams().flat_map(|datagram| [&stamp[..], datagram]) {
             self.stamped.extend_from_slice(part);
         }
-        self.real.send(to, Batch { bytes: &self.stamped, stride: STAMP_BYTES + batch.stride });
+        self.real.send(to, Batch { bytes: &self.stamped, stride: STAMP_BYTES + batch.stride })?;
         self.board.add(Gauge::BytesOut, batch.bytes.len() as u64);
         self.board.add(Gauge::StampBytesOut, (self.stamped.len() - batch.bytes.len()) as u64);
+        Ok(())
     }
 
-    fn receive(&mut self, mut deliver: impl FnMut(SocketAddr, Batch)) {
+    fn receive(&mut self, mut deliver: impl FnMut(Remote, Batch)) {
         if self.held_bytes < HELD_BYTES_MAX {
             self.take_input();
         }
@@ -126,7 +127,7 @@ impl Volley {
     /// Returns it with the time at which it reaches the reader's line, unless nothing is left of it.
     fn launch(
         links: &mut Links,
-        from: SocketAddr,
+        from: Remote,
         datagrams: &[(&[u8; STAMP_BYTES], &[u8])],
     ) -> Option<(Duration, Volley)> {
         let (stamp, first) = datagrams[0];
@@ -156,6 +157,7 @@ impl Volley {
 
 #[cfg(test)]
 mod tests {
+    use std::net::SocketAddr;
     use std::sync::mpsc;
 
     use scree_faults::{LinkChange, Shape};
@@ -170,13 +172,14 @@ mod tests {
     struct Loopback(mpsc::Sender<(Vec<u8>, usize)>, Option<mpsc::Receiver<(Vec<u8>, usize)>>);
 
     impl Datagrams for Loopback {
-        fn send(&mut self, _: SocketAddr, batch: Batch) {
+        fn send(&mut self, _: Remote, batch: Batch) -> io::Result<()> {
             self.0.send((batch.bytes.to_vec(), batch.stride)).unwrap();
+            Ok(())
         }
 
-        fn receive(&mut self, mut deliver: impl FnMut(SocketAddr, Batch)) {
+        fn receive(&mut self, mut deliver: impl FnMut(Remote, Batch)) {
             for (bytes, stride) in self.1.iter().flat_map(mpsc::Receiver::try_iter) {
-                deliver(ADDRESS, Batch { bytes: &bytes, stride });
+                deliver(ADDRESS.into(), Batch { bytes: &bytes, stride });
             }
         }
 
@@ -198,7 +201,9 @@ mod tests {
             FaultyDatagrams::new(Loopback(there.clone(), arrivals), &identity(node).charter, board, lines.clone())
         });
         let (began, mut arrived) = (Instant::now(), 0);
-        writer.send(ADDRESS, Batch { bytes: &vec![0; datagrams * DATAGRAM_BYTES], stride: DATAGRAM_BYTES });
+        writer
+            .send(ADDRESS.into(), Batch { bytes: &vec![0; datagrams * DATAGRAM_BYTES], stride: DATAGRAM_BYTES })
+            .unwrap();
         assert_eq!(writer.board.get(Gauge::BytesOut), (datagrams * DATAGRAM_BYTES) as u64);
         loop {
             reader.receive(|_, batch| arrived += batch.datagrams().len());

@@ -277,15 +277,16 @@ impl Pair {
 }
 
 impl Datagrams for Tray {
-    fn send(&mut self, _: SocketAddr, batch: Batch) {
+    fn send(&mut self, _: Remote, batch: Batch) -> io::Result<()> {
         assert!(self.outgoing.len() < 100_000, "it sends without end");
         let done = thread_time() + self.time_per_send;
         while thread_time() < done {}
         self.outgoing.extend(batch.datagrams().map(<[u8]>::to_vec));
+        Ok(())
     }
 
-    fn receive(&mut self, mut deliver: impl FnMut(SocketAddr, Batch)) {
-        self.incoming.drain(..).for_each(|bytes| deliver(ADDRESS, Batch { bytes: &bytes, stride: bytes.len() }));
+    fn receive(&mut self, mut deliver: impl FnMut(Remote, Batch)) {
+        self.incoming.drain(..).for_each(|bytes| deliver(ADDRESS.into(), Batch { bytes: &bytes, stride: bytes.len() }));
     }
 
     fn next_at(&self) -> Option<Instant> {

@@ -1,6 +1,6 @@
 //! A hostile neighbour on QUIC. It runs the product's own, on a socket that withholds what suits it.
 
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -10,7 +10,7 @@ use std::time::Instant;
 use scree_mesh::Connection;
 use scree_mesh::wire::Frame;
 use scree_net::quic::Quic;
-use scree_net::{Batch, Datagrams, Identity, Peers};
+use scree_net::{Batch, Datagrams, Identity, Peers, Remote};
 
 use super::{HUB, PAUSE, junk};
 
@@ -90,20 +90,21 @@ impl Socket {
 }
 
 impl Datagrams for Socket {
-    fn send(&mut self, _: SocketAddr, batch: Batch) {
+    fn send(&mut self, _: Remote, batch: Batch) -> io::Result<()> {
         self.batches_sent += 1;
         let is_cut = self.trick == Trick::LeaveGaps && self.batches_sent.is_multiple_of(2);
         for datagram in batch.datagrams().take(if is_cut { SMALL_GROUP_DATAGRAMS } else { usize::MAX }) {
             self.note(self.udp.send(datagram));
         }
+        Ok(())
     }
 
-    fn receive(&mut self, mut deliver: impl FnMut(SocketAddr, Batch)) {
+    fn receive(&mut self, mut deliver: impl FnMut(Remote, Batch)) {
         let mut buffer = [0; 1500];
         while let Some(bytes) = self.note(self.udp.recv(&mut buffer)) {
             self.datagrams_heard += 1;
             if !self.is_deaf() {
-                deliver(self.udp.peer_addr().unwrap(), Batch { bytes: &buffer[..bytes], stride: bytes });
+                deliver(self.udp.peer_addr().unwrap().into(), Batch { bytes: &buffer[..bytes], stride: bytes });
             }
         }
     }

@@ -1,0 +1,144 @@
+"""A mesh of one relay on three hosts round a router, each in a network namespace. No test needs root."""
+
+import re
+import subprocess
+
+import pytest
+from conftest import PATIENCE_S, PROGRAMS, eventually, run_scree, start, write_topology
+
+# Each host is 10.0.NET.2 and fd00:NET::2.
+NETS = {"sender": 1, "receiver": 2, "r0": 3}
+FIRST_PORT = 7400
+LINK_PORTS = f"{FIRST_PORT + 4}-{FIRST_PORT + 6}"
+both_transports = pytest.mark.parametrize("links", ["tcp", "quic"])
+
+
+class Hosts:
+    def __init__(self, stack, folder):
+        self._stack, self._folder, self._pids = stack, folder, {}
+        self._add("router", ["unshare", "--map-root-user", "--net"])
+        self.run("router", "sysctl -qw net.ipv4.ip_forward=1 net.ipv6.conf.all.forwarding=1")
+        for host, net in NETS.items():
+            self._add(host, [*self._enter("router"), "unshare", "--net"])
+            self.run("router", f"ip link add {host} type veth peer eth0 netns {self._pids[host]}")
+            for side, device, number in [("router", host, 1), (host, "eth0", 2)]:
+                self.run(side, f"ip addr add 10.0.{net}.{number}/24 dev {device}")
+                self.run(side, f"ip addr add fd00:{net}::{number}/64 dev {device}")
+                self.run(side, f"ip link set {device} up gso_max_segs 1")
+            self.run(host, f"ip route add default via 10.0.{net}.1; ip route add default via fd00:{net}::1")
+
+    def run(self, host, script):
+        subprocess.run([*self._enter(host), "sh", "-ec", script], check=True)
+
+    def firewall(self, host, hook, rule, kind="filter"):
+        chain = f"chain {hook} {{ type {kind} hook {hook} priority 0; {rule}; }}"
+        self.run(host, f"nft 'table inet test_{kind} {{ {chain}; }}'")
+
+    def start_mesh(self, links, hosts="10.0.1.2,10.0.2.2,10.0.3.2", listen=None):
+        topology = write_topology(self._folder / "topology.json", [["sender", "r0", "receiver"]])
+        options = ["--topology", topology, "--dir", self._folder, "--hosts", hosts, "--first-port", str(FIRST_PORT)]
+        run_scree("init", *options).check_returncode()
+        for node, role in [("r0", "relay"), ("receiver", "receiver"), ("sender", "sender")]:
+            config = self._folder / node / "config.toml"
+            if listen:
+                config.write_text(re.sub(r'(?m)^listen = ".*:', f'listen = "{listen}:', config.read_text()))
+            with (self._folder / node / "log").open("w") as log:
+                command = [PROGRAMS / "scree", role, "--config", config, "--links", links]
+                start(self._stack, [*self._enter(node), *command], stderr=log)
+
+    def assert_saves(self, messages=200):
+        command = [PROGRAMS / "scree", "send", "--to", f"127.0.0.1:{FIRST_PORT}", "--patience", str(PATIENCE_S)]
+        outcome = subprocess.run([*self._enter("sender"), *command], input=(b"x" * 1000 + b"\n") * messages, check=False)
+        assert outcome.returncode == 0, "\n".join(map(self.log, NETS))
+
+    def log(self, node):
+        return (self._folder / node / "log").read_text()
+
+    def _add(self, host, unshare):
+        """A process holds the namespace for as long as its input is open."""
+        script = "ip link set lo up; sysctl -qw net.ipv6.conf.default.accept_dad=0; echo up; exec cat"
+        holder = start(self._stack, [*unshare, "sh", "-ec", script], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        assert holder.stdout.readline() == b"up\n", "these tests need user and network namespaces"
+        self._pids[host] = holder.pid
+
+    def _enter(self, host):
+        return ["nsenter", "--user", "--net", "--preserve-credentials", "--target", str(self._pids[host])]
+
+
+@pytest.fixture
+def hosts(stack, folder, monkeypatch):
+    monkeypatch.setenv("PATH", "/usr/sbin", prepend=":")
+    return Hosts(stack, folder)
+
+
+def add_second_addresses(hosts):
+    """The kernel chooses neither as a source."""
+    hosts.run("r0", "ip addr add 10.0.3.9/24 dev eth0; ip addr add fd00:3::9/64 dev eth0 preferred_lft 0")
+
+
+@both_transports
+def test_a_node_calls_from_the_address_that_it_listens_on(hosts, links):
+    add_second_addresses(hosts)
+    hosts.firewall("router", "forward", "ip saddr 10.0.3.2 drop")
+    hosts.start_mesh(links, "10.0.1.2,10.0.2.2,10.0.3.9")
+    hosts.assert_saves()
+
+
+@both_transports
+@pytest.mark.parametrize(("listen", "relay"), [("0.0.0.0", "10.0.3.9"), ("[::]", "10.0.3.9"), ("[::]", "fd00:3::9")])
+def test_a_wildcard_listener_answers_on_an_address_that_comes_later(hosts, links, listen, relay):
+    hosts.start_mesh(links, f"10.0.1.2,10.0.2.2,{relay}", listen)
+    eventually(lambda: "relaying" in hosts.log("r0"))
+    add_second_addresses(hosts)
+    hosts.assert_saves()
+
+
+@both_transports
+def test_neighbours_may_be_of_different_families(hosts, links):
+    hosts.start_mesh(links, "10.0.1.2,10.0.2.2,fd00:3::2")
+    hosts.assert_saves()
+
+
+@both_transports
+def test_a_relay_works_behind_address_translation(hosts, links):
+    hosts.firewall("router", "prerouting", "ip daddr 192.0.2.1 dnat ip to 10.0.3.2", "nat")
+    hosts.firewall("router", "postrouting", "ip saddr 10.0.3.2 snat ip to 192.0.2.1 random", "nat")
+    hosts.start_mesh(links, "10.0.1.2,10.0.2.2,192.0.2.1", "0.0.0.0")
+    hosts.assert_saves()
+
+
+@pytest.mark.parametrize(
+    ("links", "mtu", "addresses"),
+    [
+        ("tcp", 1420, "10.0.1.2,10.0.2.2,10.0.3.2"),
+        ("tcp", 1280, "fd00:1::2,fd00:2::2,fd00:3::2"),
+        ("quic", 1280, "fd00:1::2,fd00:2::2,fd00:3::2"),
+        ("auto", 576, "10.0.1.2,10.0.2.2,10.0.3.2"),
+    ],
+)
+def test_a_link_that_silently_drops_large_packets_is_crossed(hosts, links, mtu, addresses):
+    hosts.firewall("router", "forward", f"meta length > {mtu} drop")
+    hosts.start_mesh(links, addresses)
+    hosts.assert_saves()
+
+
+def test_datagrams_are_fragmented_by_a_host_or_a_router_whose_mtu_is_below_their_size(hosts):
+    hosts.run("sender", "ip link set eth0 mtu 1000")
+    hosts.run("router", "ip link set sender mtu 1000; ip route replace 10.0.2.0/24 dev receiver mtu lock 1000")
+    hosts.start_mesh("quic")
+    hosts.assert_saves()
+
+
+@both_transports
+def test_a_missing_route_is_reported_and_outlived(hosts, links):
+    hosts.run("sender", "ip route del default")
+    hosts.start_mesh(links)
+    eventually(lambda: "Network is unreachable" in hosts.log("sender"))
+    hosts.run("sender", "ip route add default via 10.0.1.1")
+    hosts.assert_saves()
+
+
+def test_a_local_firewall_is_reported(hosts):
+    hosts.firewall("sender", "output", f"udp dport {LINK_PORTS} drop")
+    hosts.start_mesh("quic")
+    eventually(lambda: re.search("cannot send to 10.0.3.2:.*not permitted", hosts.log("sender")))
