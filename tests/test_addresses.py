@@ -2,6 +2,7 @@
 
 import re
 import subprocess
+from pathlib import Path
 
 import pytest
 from conftest import PATIENCE_S, PROGRAMS, eventually, run_scree, start, write_topology
@@ -45,6 +46,8 @@ class Hosts:
             with (self._folder / node / "log").open("w") as log:
                 command = [PROGRAMS / "scree", role, "--config", config, "--links", links]
                 start(self._stack, [*self._enter(node), *command], stderr=log)
+        sockets = Path(f"/proc/{self._pids['sender']}/net/tcp")
+        eventually(lambda: f":{FIRST_PORT:04X} " in sockets.read_text())
 
     def assert_saves(self, messages=200):
         command = [PROGRAMS / "scree", "send", "--to", f"127.0.0.1:{FIRST_PORT}", "--patience", str(PATIENCE_S)]
@@ -119,6 +122,13 @@ def test_a_relay_works_behind_address_translation(hosts, links):
 def test_a_link_that_silently_drops_large_packets_is_crossed(hosts, links, mtu, addresses):
     hosts.firewall("router", "forward", f"meta length > {mtu} drop")
     hosts.start_mesh(links, addresses)
+    hosts.assert_saves()
+
+
+def test_a_black_hole_that_opens_under_a_working_connection_is_crossed(hosts):
+    hosts.start_mesh("tcp")
+    hosts.assert_saves()
+    hosts.firewall("router", "forward", "meta length > 1400 drop")
     hosts.assert_saves()
 
 

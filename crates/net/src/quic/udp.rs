@@ -326,6 +326,20 @@ mod tests {
     }
 
     #[test]
+    fn what_found_no_room_is_sent_later_and_is_not_overtaken() {
+        let (mut udp, port) = listen("127.0.0.1");
+        let (to, began, mut arrived) = (at("127.0.0.1", port), Instant::now(), Vec::new());
+        udp.sockets[0].backlog.push_back((to, b"first".into(), 5));
+        udp.sockets[0].backlog_bytes = 5;
+        udp.send(to, Batch { bytes: b"later", stride: 5 }).unwrap();
+        while arrived.len() < 10 && began.elapsed().as_secs() < 30 {
+            udp.watch.is_readable.store(true, Relaxed);
+            udp.receive(|_, batch| arrived.extend_from_slice(batch.bytes));
+        }
+        assert_eq!((&arrived[..], udp.sockets[0].backlog_bytes), (&b"firstlater"[..], 0));
+    }
+
+    #[test]
     fn a_send_that_the_host_refuses_is_an_error() {
         let outcome = listen("127.0.0.1").0.send(at("127.0.0.1", 0), Batch { bytes: b"hello", stride: 5 });
         assert_eq!(outcome.unwrap_err().kind(), ErrorKind::InvalidInput);
