@@ -15,7 +15,7 @@ use scree_mesh::{Connection, Input, Side};
 
 use crate::peer::cookie::Voucher;
 use crate::peer::sockets::{CALLS_MAX, Class, HANDSHAKE_GAP, Peer, Purpose, Socket};
-use crate::{Carrier, Cookie, SocketId};
+use crate::{Carrier, Cookie, SocketId, System};
 
 /// Keeps a relay's memory apart from its degree. Each of them may have a dialled connection, and calls beside it.
 pub const RELAY_NEIGHBOURS_MAX: usize = 64;
@@ -37,6 +37,7 @@ fn neighbours_max(node: NodeId) -> usize {
 
 /// It does no IO. A carrier tells it of each socket, and closes those that it no longer wants.
 pub struct Peers {
+    system: System,
     node: NodeId,
     peers: BTreeMap<NodeId, Peer>,
     attempts: BTreeMap<Socket, NodeId>,
@@ -53,9 +54,25 @@ pub struct Peers {
 
 impl Peers {
     pub fn new(node: NodeId) -> Peers {
+        Peers::on(System::default(), node)
+    }
+
+    pub(crate) fn on(system: System, node: NodeId) -> Peers {
         let (peers, attempts, connections, unwanted, inquiries, inputs) = Default::default();
-        let (next_number, sweep_at, wary_until) = (0, Instant::now(), None);
-        Peers { node, peers, attempts, connections, next_number, sweep_at, wary_until, unwanted, inquiries, inputs }
+        let (next_number, sweep_at, wary_until) = (0, system.now(), None);
+        Peers {
+            system,
+            node,
+            peers,
+            attempts,
+            connections,
+            next_number,
+            sweep_at,
+            wary_until,
+            unwanted,
+            inquiries,
+            inputs,
+        }
     }
 
     pub fn poll_input(&mut self) -> Option<Input> {
@@ -79,7 +96,7 @@ impl Peers {
     pub(crate) fn next_at(&self) -> Option<Instant> {
         let has_work = !self.inputs.is_empty() || !self.unwanted.is_empty();
         let timers = [(!self.attempts.is_empty()).then_some(self.sweep_at), self.inquiries.first().map(|&(at, _)| at)];
-        has_work.then(Instant::now).or(timers.into_iter().flatten().min())
+        has_work.then(|| self.system.now()).or(timers.into_iter().flatten().min())
     }
 
     /// Ends the attempts that have taken too long.

@@ -9,10 +9,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use rustix::time::{ClockId, clock_gettime};
 
-use crate::SocketId;
 use crate::peer::rate::Fading;
+use crate::{SocketId, System};
 
 const UNPAID_TIME_PER_TURN: Duration = Duration::from_millis(1);
 /// A turn also gets this part of the time since the last. After a pause all are heard before any timeout is judged.
@@ -31,6 +30,7 @@ const FIRST_DEBT: Duration = Duration::from_millis(5);
 const DEBT_HALF_LIFE_MS: u64 = 1000;
 
 pub(crate) struct Turns {
+    system: System,
     /// In seconds, of each open socket.
     debts: BTreeMap<SocketId, Fading<DEBT_HALF_LIFE_MS>>,
     /// Unpaid time that was taken since a socket's last visit, and is charged at its next.
@@ -47,9 +47,9 @@ pub(crate) struct Turns {
 }
 
 impl Turns {
-    pub fn new() -> Turns {
+    pub fn new(system: System) -> Turns {
         let (debts, arrears, waiting, queue, unpaid_time_left, thread_time, backdated) = Default::default();
-        Turns { debts, arrears, waiting, queue, began: Instant::now(), unpaid_time_left, thread_time, backdated }
+        Turns { debts, arrears, waiting, queue, began: system.now(), system, unpaid_time_left, thread_time, backdated }
     }
 
     pub fn add(&mut self, now: Instant, socket: SocketId) {
@@ -69,7 +69,7 @@ impl Turns {
     }
 
     pub fn next_at(&self) -> Option<Instant> {
-        (!self.waiting.is_empty()).then(Instant::now)
+        (!self.waiting.is_empty()).then(|| self.system.now())
     }
 
     /// Those that owe most come first.
@@ -94,7 +94,7 @@ impl Turns {
         }
         let socket = self.queue.pop()?;
         let owed = TIME_PER_VISIT + self.arrears.remove(&socket).unwrap_or_default();
-        (self.thread_time, self.backdated) = (thread_time(), owed);
+        (self.thread_time, self.backdated) = (self.system.thread_time(), owed);
         Some(socket)
     }
 
@@ -105,7 +105,7 @@ impl Turns {
 
     /// For the time since `poll` or the last charge, which has brought these frames.
     pub fn charge(&mut self, socket: SocketId, frames: &[Bytes], is_kept: bool) {
-        let before = std::mem::replace(&mut self.thread_time, thread_time());
+        let before = std::mem::replace(&mut self.thread_time, self.system.thread_time());
         let bytes = frames.iter().map(Bytes::len).sum();
         let time = self.thread_time - before + std::mem::take(&mut self.backdated);
         self.book(socket, time + TIME_PER_FRAME * frames.len() as u32, bytes, is_kept);
@@ -133,11 +133,6 @@ impl Turns {
     }
 }
 
-/// It stands still while the thread is paused or waits for a core.
-pub(crate) fn thread_time() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("it is not negative")
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -147,7 +142,7 @@ mod tests {
 
     /// All of them always have something to say. Returns how often each of the two was heard in 10 s.
     fn heard_beside(wasters: usize, calls_anew: bool, is_kept: bool) -> [usize; 2] {
-        let (mut turns, mut heard) = (Turns::new(), [0; 2]);
+        let (mut turns, mut heard) = (Turns::new(System::default()), [0; 2]);
         let (start, sockets) = (turns.began, || (0..wasters).map(SocketId).chain([STREAM, REPORTS]));
         sockets().for_each(|socket| turns.add(start, socket));
         let mut now = start;
@@ -190,7 +185,7 @@ mod tests {
 
     #[test]
     fn time_in_which_the_thread_does_not_run_is_not_charged() {
-        let mut turns = Turns::new();
+        let mut turns = Turns::new(System::default());
         turns.add(turns.began, STREAM);
         turns.wake(STREAM);
         turns.begin(turns.began + CATCH_UP_ONE_IN * CATCH_UP_MAX);
@@ -202,7 +197,7 @@ mod tests {
 
     #[test]
     fn time_from_before_a_visit_is_charged_although_the_thread_has_had_less() {
-        let (mut turns, socket) = (Turns::new(), SocketId(0));
+        let (mut turns, socket) = (Turns::new(System::default()), SocketId(0));
         turns.add(Instant::now(), socket);
         turns.wake(socket);
         turns.begin(Instant::now() + Duration::from_secs(1));

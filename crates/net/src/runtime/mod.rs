@@ -4,3 +4,4 @@ pub mod alarm;
 pub mod apart;
 pub mod event_loop;
 pub mod network;
+pub(crate) mod system;

@@ -59,15 +59,16 @@ impl<W: Wire, D: Datagrams> Network for Dual<W, D> {
     type Links = DualLinks<W, D>;
 
     fn into_links(self, identity: Identity, connection_bytes: usize) -> DualLinks<W, D> {
+        let system = self.wire.system();
         DualLinks {
             bounds: Bounds::new(identity.charter.node, connection_bytes),
             bodies: Bodies::default(),
-            peers: Peers::new(identity.charter.node),
+            peers: Peers::on(system.clone(), identity.charter.node),
             tcp: Links::new(self.wire, identity.clone()),
-            quic: Quic::new(self.datagrams, identity),
+            quic: Quic::on(system.clone(), self.datagrams, identity),
             only: self.only,
             choice: Choice::default(),
-            start: Instant::now(),
+            start: system.now(),
             looks: BTreeMap::new(),
             speakers: Vec::new(),
             requests: BTreeSet::new(),

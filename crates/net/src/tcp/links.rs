@@ -19,7 +19,7 @@ use crate::peer::sockets::{Purpose, Socket};
 use crate::peer::tls::Tls;
 use crate::peer::turns::Turns;
 use crate::tcp::connection::{Broken, Connection};
-use crate::{Cookie, Disorder, Identity, Peers, Ready, SocketId, Wire};
+use crate::{Cookie, Disorder, Identity, Peers, Ready, SocketId, System, Wire};
 
 /// What all strangers together can make a relay hold, in half-sent frames and unread answers.
 const STRANGERS_BYTES_MAX: usize = 1 << 20;
@@ -33,6 +33,7 @@ const READ_BYTES_PER_TURN: usize = 192 << 10;
 
 pub(crate) struct Links<W> {
     wire: W,
+    system: System,
     pub identity: Identity,
     tls: Tls,
     sockets: BTreeMap<SocketId, (NodeId, Box<Connection>)>,
@@ -55,13 +56,15 @@ struct Inquiry {
 
 impl<W: Wire> Links<W> {
     pub fn new(wire: W, identity: Identity) -> Links<W> {
+        let system = wire.system();
         Links {
             wire,
             tls: Tls::new(&identity.key),
             identity,
             sockets: BTreeMap::new(),
             inquiries: BTreeMap::new(),
-            turns: Turns::new(),
+            turns: Turns::new(system.clone()),
+            system,
             unflushed: BTreeSet::new(),
             holding: BTreeSet::new(),
             unchecked_bytes: 0,
@@ -88,7 +91,7 @@ impl<W: Wire> Links<W> {
     pub fn wait(&mut self, peers: &mut Peers, deadline: Option<Instant>) -> io::Result<Instant> {
         let mut ready = mem::take(&mut self.ready);
         self.wire.wait(self.turns.next_at().or(deadline), &mut ready)?;
-        let now = Instant::now();
+        let now = self.system.now();
         ready.drain(..).for_each(|ready| self.handle_ready(peers, now, ready));
         self.ready = ready;
         Ok(now)
@@ -134,10 +137,10 @@ impl<W: Wire> Links<W> {
     }
 
     pub fn flush(&mut self, peers: &mut Peers) {
-        while let Some(node) = peers.poll_inquiry(Instant::now()) {
+        while let Some(node) = peers.poll_inquiry(self.system.now()) {
             if let Ok(socket) = self.open(node, Cookie::INQUIRY) {
                 self.inquiries.insert(socket, Inquiry { node, is_sent: false, answer: Vec::new() });
-                peers.begin(Instant::now(), node, (Tcp, socket), Purpose::Inquiry);
+                peers.begin(self.system.now(), node, (Tcp, socket), Purpose::Inquiry);
             }
         }
         self.close_unwanted(peers);
@@ -157,7 +160,7 @@ impl<W: Wire> Links<W> {
     }
 
     pub fn stalest_holder(&self, peers: &Peers, way: Way) -> Option<(Staleness, Socket)> {
-        let (now, node) = (Instant::now(), self.identity.charter.node);
+        let (now, node) = (self.system.now(), self.identity.charter.node);
         self.holders(peers, way).map(|(socket, it, bytes)| (it.staleness(now, node, bytes), (Tcp, socket))).max()
     }
 
@@ -204,7 +207,7 @@ impl<W: Wire> Links<W> {
 
     fn open(&mut self, node: NodeId, cookie: Cookie) -> io::Result<SocketId> {
         let address = *self.identity.addresses.get(&node).ok_or_else(|| io::Error::other("it has no address"))?;
-        self.wire.dial(node, address, cookie).inspect(|&socket| self.turns.add(Instant::now(), socket))
+        self.wire.dial(node, address, cookie).inspect(|&socket| self.turns.add(self.system.now(), socket))
     }
 
     fn accept(&mut self, peers: &mut Peers, now: Instant, socket: SocketId, node: NodeId, cookie: Cookie) {
@@ -341,7 +344,7 @@ mod tests {
     use scree_base::{Authority, SecretKey, Topology};
 
     use super::*;
-    use crate::peer::turns::thread_time;
+    use crate::runtime::system::thread_time;
 
     /// The least time that the thread takes to queue 3,000 short answers for one of so many strangers.
     fn time_of_answers(strangers: usize) -> Duration {

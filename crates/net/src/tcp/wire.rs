@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use scree_base::NodeId;
 
-use crate::{Cookie, Identity, Path};
+use crate::{Cookie, Identity, Path, System};
 
 /// Names one socket. A wire never uses a number twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -70,6 +70,11 @@ pub trait Wire: Send + 'static {
 
     /// From now on, calls are made and checked as this identity.
     fn reload(&mut self, identity: &Identity);
+
+    /// Where everything above the wire gets the time from.
+    fn system(&self) -> System {
+        System::default()
+    }
 
     /// For a wire that keeps accounts: this much client payload is in frames that were just encrypted for it.
     fn note_payload(&mut self, _bytes: u64) {}

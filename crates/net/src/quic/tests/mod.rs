@@ -17,7 +17,7 @@ use scree_mesh::limits::REPORT_FRAME_BYTES_MIN;
 
 use super::session::FRAMES_PER_TURN_MAX;
 use super::*;
-use crate::peer::turns::thread_time;
+use crate::runtime::system::thread_time;
 use crate::{Batch, Cookie, Preambles};
 
 /// Endpoints, since a relay also limits what strangers can make it hold.
