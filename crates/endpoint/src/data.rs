@@ -3,22 +3,32 @@
 //! Each fact is the name of an empty file, which can neither rot nor be torn.
 
 use std::fs;
-use std::io::{self, ErrorKind};
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use rustix::fs::Access;
+use rustix::io::Errno;
 use scree_base::{Charter, Verified};
-use scree_log::{Disk, Folder};
+use scree_log::{Disk, Folder, or_if_gone};
 use scree_node::membership::serials;
 use scree_node::{Config, process};
+use scree_stream::OpenError;
+
+use super::upgrade;
 
 const FORMAT_PREFIX: &str = "format-";
 /// Without it, the files of a later version would be taken for damage, and be replaced.
-const FORMAT: &str = "format-3";
+const FORMAT: &str = "format-4";
 /// Such a folder is carried on in the new format, after which its own version refuses it.
-const EARLIER_FORMATS: [&str; 2] = ["format-1", "format-2"];
+const EARLIER_FORMATS: [&str; 3] = ["format-1", "format-2", "format-3"];
+const UNUSABLE_ANCHOR: &str = "cannot use the anchor's folder, which `anchor` in [endpoint] can put elsewhere";
+/// A start waits so many times for read errors in the anchor to pass, as they do when a path to the storage fails over.
+const ANCHOR_RETRIES: u32 = 10;
+const ANCHOR_RETRY_GAP: Duration = Duration::from_secs(1);
 
 /// Opens a data folder for this process alone.
 pub fn lock_data(path: &Path) -> Result<Arc<dyn Disk>> {
@@ -27,66 +37,98 @@ pub fn lock_data(path: &Path) -> Result<Arc<dyn Disk>> {
 
 /// An empty one is filled again. Only a start can tell what another's files are worth.
 fn admit_if_empty(path: &Path) -> io::Result<()> {
-    if !fs::read_dir(path)?.flatten().any(|entry| entry.file_type().is_ok_and(|kind| !kind.is_dir())) {
+    let kinds = fs::read_dir(path)?.map(|entry| entry?.file_type()).collect::<io::Result<Vec<_>>>()?;
+    if kinds.iter().all(fs::FileType::is_dir) {
         return Ok(());
     }
     tracing::warn!("another data folder has come to {}, and this endpoint starts again on it", path.display());
     Err(io::Error::other(process::start_again()))
 }
 
-/// Opens the endpoint's anchor: where the config says, where the unit has made a folder, or else beside the config.
-/// An earlier unit lets nothing be written there. That endpoint still runs, with its anchor in `data`.
+/// Opens the endpoint's anchor, and makes it ready for a data folder of an earlier format.
 pub fn lock_anchor(config: &Config, data: &Arc<dyn Disk>) -> Result<Arc<dyn Disk>> {
-    let (path, is_chosen) = anchor_path(config)?;
-    match Folder::lock_lasting(&path) {
-        Err(error)
-            if !is_chosen && matches!(error.kind(), ErrorKind::ReadOnlyFilesystem | ErrorKind::PermissionDenied) =>
-        {
-            tracing::warn!(%error, "the anchor will not outlast the data folder; set `anchor` in [endpoint]");
-            Ok(data.clone())
-        }
-        locked => Ok(Arc::new(locked.context("cannot use the anchor's folder")?)),
+    let (path, files) = (anchor_path(config)?, data.list().context("cannot list the data folder")?);
+    let anchor = Folder::lock_lasting(&path).context(UNUSABLE_ANCHOR)?;
+    upgrade::check_room(config, &path, is_earlier(&files))?;
+    if is_earlier(&files) {
+        upgrade::move_anchor(data, &anchor).with_context(|| format!("cannot move the anchor to {}", path.display()))?;
     }
+    Ok(Arc::new(anchor))
 }
 
-/// Opens the anchor that the endpoint has been using. Outside its unit, [`lock_anchor`] could make another.
+/// The same for an operator's command. Outside the unit, that could move the anchor to where the endpoint cannot write.
 pub fn lock_used_anchor(config: &Config, data: &Arc<dyn Disk>) -> Result<Arc<dyn Disk>> {
-    let (path, is_chosen) = anchor_path(config)?;
-    let is_in_data = !is_chosen && !path.is_dir() && scree_stream::holds_anchor(&**data);
-    if is_in_data { Ok(data.clone()) } else { lock_anchor(config, data) }
+    let files = data.list().context("cannot list the data folder")?;
+    if is_earlier(&files) && upgrade::has_anchor(&files) {
+        bail!("the anchor is still in the data folder; start the endpoint once, which moves it");
+    }
+    Ok(Arc::new(Folder::lock_lasting(&anchor_path(config)?).context(UNUSABLE_ANCHOR)?))
 }
 
-/// The folder that [`lock_anchor`] has settled on.
-pub fn anchor_in_use(config: &Config) -> Result<PathBuf> {
-    let ((path, _), data) = (anchor_path(config)?, &config.endpoint()?.data);
-    Ok(if rustix::fs::access(&path, Access::WRITE_OK).is_ok() { path } else { data.clone() })
-}
-
-/// Also says whether the config or the unit has provided for it.
-fn anchor_path(config: &Config) -> Result<(PathBuf, bool)> {
+/// Where the config says. Or else beside the data folder or the config, wherever there is one or one can be made.
+pub fn anchor_path(config: &Config) -> Result<PathBuf> {
     let endpoint = config.endpoint()?;
-    let beside_data =
-        Some(endpoint.data.with_extension("anchor")).filter(|path| path.is_dir() && *path != endpoint.data);
-    let chosen = endpoint.anchor.clone().or(beside_data);
-    Ok(chosen.map_or_else(|| (config.path.with_extension("anchor"), false), |path| (path, true)))
+    if let Some(chosen) = &endpoint.anchor {
+        return Ok(chosen.clone());
+    }
+    let beside_config = config.path.with_extension("anchor");
+    let beside_data = Some(endpoint.data.with_extension("anchor")).filter(|path| *path != endpoint.data);
+    for path in beside_data.iter().chain([&beside_config]) {
+        let is_there = or_if_gone(fs::metadata(path).map(|found| found.is_dir()), false);
+        if is_there.with_context(|| format!("cannot look for an anchor in {}", path.display()))? {
+            return Ok(path.clone());
+        }
+    }
+    Ok(beside_data.filter(|_| is_read_only(&beside_config.with_file_name("."))).unwrap_or(beside_config))
+}
+
+fn is_read_only(folder: &Path) -> bool {
+    matches!(rustix::fs::access(folder, Access::WRITE_OK), Err(Errno::ROFS | Errno::ACCESS | Errno::PERM))
+}
+
+/// Opens the stream, which brings the folder and the anchor to this format, and only then marks the folder so.
+pub fn open_stream<T>(data: &dyn Disk, mut open: impl FnMut() -> Result<T, OpenError>) -> Result<T> {
+    let mut opened = open();
+    for _ in 0..ANCHOR_RETRIES {
+        let Err(OpenError::UnreadableAnchor(error)) = &opened else { break };
+        tracing::warn!(%error, "the anchor cannot be read; trying again");
+        thread::sleep(ANCHOR_RETRY_GAP);
+        opened = open();
+    }
+    let opened = opened?;
+    note_format(data)?;
+    Ok(opened)
+}
+
+pub fn note_format(data: &dyn Disk) -> io::Result<()> {
+    data.list().map(|files| mark(data, &files, FORMAT))
 }
 
 /// Whether an endpoint would start on its data folder and its anchor, which may be in use or may not exist yet.
 pub fn check_data(config: &Config, charter: &Verified<Charter>) -> Result<()> {
-    check(&[serials::list(&config.endpoint()?.data), serials::list(&anchor_path(config)?.0)].concat(), charter)
+    check(&[serials::list(&config.endpoint()?.data), serials::list(&anchor_path(config)?)].concat(), charter)
 }
 
-/// Checks the folders, and notes the format in the first and the charter in both. A full disk is no reason to refuse.
+/// Checks the folders, and notes the charter in both.
 pub fn claim(data: &dyn Disk, anchor: &dyn Disk, charter: &Verified<Charter>) -> Result<()> {
-    let (files, anchored) = (data.list()?, anchor.list().unwrap_or_default());
+    let anchored = or_if_gone(anchor.list(), Vec::new()).context("cannot list the anchor's folder")?;
+    let files = data.list().context("cannot list the data folder")?;
     check(&[&files[..], &anchored].concat(), charter)?;
-    let note = serials::note(charter);
-    for (disk, files, marker) in [(data, &files, FORMAT), (data, &files, &note), (anchor, &anchored, &note)] {
-        if !files.iter().any(|name| name == marker) {
-            disk.create(marker).and_then(|_| disk.sync()).ok();
-        }
-    }
+    mark(data, &files, &serials::note(charter));
+    mark(anchor, &anchored, &serials::note(charter));
     Ok(())
+}
+
+/// A full disk is no reason to refuse, since a running endpoint tries again.
+fn mark(disk: &dyn Disk, files: &[String], marker: &str) {
+    if !files.iter().any(|name| name == marker) {
+        disk.create(marker).and_then(|_| disk.sync()).ok();
+    }
+}
+
+fn is_earlier(files: &[String]) -> bool {
+    let latest = files.iter().filter(|name| name.starts_with(FORMAT_PREFIX)).max_by_key(|name| (name.len(), *name));
+    latest.is_some_and(|name| EARLIER_FORMATS.contains(&name.as_str()))
 }
 
 fn check(files: &[String], charter: &Verified<Charter>) -> Result<()> {

@@ -16,6 +16,7 @@ mod read;
 mod service;
 mod submit;
 mod switchboard;
+mod upgrade;
 mod watch;
 
 use std::sync::Arc;
@@ -31,8 +32,8 @@ use scree_stream::{Fence, Receiver, Sender};
 use tonic::service::Routes;
 
 use self::admin::Admin;
-use self::data::lock_anchor;
 pub use self::data::{check_data, lock_data, lock_used_anchor};
+use self::data::{lock_anchor, open_stream};
 use self::driver::{Driver, Role};
 use self::exclusions::Exclusions;
 use self::papers::Papers;
@@ -59,14 +60,16 @@ pub fn run_endpoint(
     let mesh = EventLoop::new(port.with_guarantee_bytes(config.guarantee_bytes), Apart(network), identity);
     let exclusions = Exclusions::start(disk.clone(), mesh.handle())?;
     let unreadable = || format!("cannot open the log in {}", endpoint.data.display());
-    let (node, settings, seed) = (charter.node, endpoint.stream.clone(), rand::random());
-    if node == NodeId::SENDER {
-        let (sender, store) = Sender::open(disk, anchor, &charter, key, settings, seed).with_context(unreadable)?;
+    let settings = || endpoint.stream.clone();
+    if charter.node == NodeId::SENDER {
+        let open = || Sender::open(disk.clone(), anchor.clone(), &charter, key.clone(), settings(), rand::random());
+        let (sender, store) = open_stream(&*disk, open).with_context(unreadable)?;
         let driver =
             Driver::start(submit::Sending::new(sender, &endpoint.stream), &store, mesh.handle(), mesh.clock())?;
         serve(config, papers, submit::service(driver.clone(), store), driver, exclusions, mesh, on_ready)
     } else {
-        let (receiver, store) = Receiver::open(disk, anchor, &charter, key, settings, seed).with_context(unreadable)?;
+        let open = || Receiver::open(disk.clone(), anchor.clone(), &charter, key.clone(), settings(), rand::random());
+        let (receiver, store) = open_stream(&*disk, open).with_context(unreadable)?;
         let driver = Driver::start(read::Receiving::new(receiver), &store, mesh.handle(), mesh.clock())?;
         serve(config, papers, read::service(driver.clone(), store), driver, exclusions, mesh, on_ready)
     }

@@ -40,10 +40,11 @@ impl Papers {
         self.charter.borrow().clone()
     }
 
-    /// Puts the notes of the charter back, if they have been removed.
+    /// Puts the notes of the charter and the format back, if they have been removed.
     pub fn note_again(&self) {
         // It refuses only a charter that a reload is about to replace.
         data::claim(&*self.disk, &*self.anchor, &self.charter()).ok();
+        data::note_format(&*self.disk).ok();
     }
 
     pub fn first_expiry(&self) -> Expiry {

@@ -140,8 +140,11 @@ impl Archived {
 
 impl Copies {
     fn open(&self) -> io::Result<[Option<Box<dyn File>>; 2]> {
-        let [first, second] = self.names.each_ref().map(|name| match self.disk.open(name) {
-            Err(error) if error.kind() == ErrorKind::NotFound || salvage::is_damage(&error) => Ok(None),
+        let opened = self.names.each_ref().map(|name| self.disk.open(name));
+        // One that cannot be opened is done without only beside one that can.
+        let has_one = opened.iter().any(Result::is_ok);
+        let [first, second] = opened.map(|opened| match opened {
+            Err(error) if error.kind() == ErrorKind::NotFound || has_one && salvage::is_damage(&error) => Ok(None),
             opened => opened.map(Some),
         });
         Ok([first?, second?])

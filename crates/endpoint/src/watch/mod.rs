@@ -39,7 +39,7 @@ use self::probe::Probe;
 use self::summary::Routing;
 pub use self::summary::{Second, Summary};
 use self::workers::Workers;
-use super::data::anchor_in_use;
+use super::data::anchor_path;
 use super::driver::{Driver, Role};
 use super::exclusions::Exclusions;
 use super::papers::Papers;
@@ -90,7 +90,7 @@ impl<R: Role> Watch<R> {
         exclusions: Exclusions,
         config: &Config,
     ) -> Result<Arc<Watch<R>>> {
-        let (endpoint, anchor) = (config.endpoint()?, anchor_in_use(config)?);
+        let (endpoint, anchor) = (config.endpoint()?, anchor_path(config)?);
         let samples = Mutex::new(Samples {
             taken_at: Instant::now(),
             awaited: "watch",

@@ -1,6 +1,7 @@
 //! The `scree` binary as an operator uses it, with no lab code involved.
 
 mod access;
+mod anchor;
 mod bad_input;
 mod clients;
 mod frames;

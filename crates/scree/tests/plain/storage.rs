@@ -295,19 +295,3 @@ fn overruling_as_root_leaves_no_file_that_the_endpoints_user_cannot_open() {
         assert_eq!(path.metadata().unwrap().uid(), USER, "{}", path.display());
     }
 }
-
-/// An earlier unit keeps the endpoint from making the anchor's folder, but does not keep the operator from it.
-#[test]
-fn overruling_finds_an_anchor_that_is_kept_with_the_data() {
-    let mut mesh = Mesh::running();
-    mesh.succeed("send", "first\n");
-    mesh.kill("sender");
-    let (folder, data) = (mesh.path("sender/config.anchor"), mesh.path("sender/data"));
-    for file in fs::read_dir(&folder).unwrap().flatten() {
-        fs::rename(file.path(), data.join(file.file_name())).unwrap();
-    }
-    fs::remove_dir(&folder).unwrap();
-    let before = fs::read(data.join("anchor.0")).unwrap();
-    mesh.succeed("reinstate --overrule --config sender/config.toml", "");
-    assert!(!folder.exists() && fs::read(data.join("anchor.0")).unwrap() != before);
-}

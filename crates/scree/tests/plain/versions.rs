@@ -74,7 +74,7 @@ fn a_folder_of_format_2_is_carried_on_and_marked_so_that_its_version_refuses_it(
     assert!(mesh.succeed("read", "") == lines(1..=20));
     mesh.succeed("send --resume old", &lines(1..=30));
     for node in ["receiver", "sender"] {
-        assert!(mesh.path(node).join("data/format-3").exists());
+        assert!(mesh.path(node).join("data/format-4").exists());
     }
     replace_disk(&mut mesh, "receiver");
     assert!(mesh.succeed("read", "") == lines(1..=30));
@@ -141,9 +141,9 @@ fn the_receipts_evidence_and_charters_of_an_earlier_version_hold() {
 #[test]
 fn the_files_of_a_later_version_are_refused() {
     let mesh = Mesh::init();
-    fs::write(mesh.path("sender/data/format-4"), "").unwrap();
+    fs::write(mesh.path("sender/data/format-5"), "").unwrap();
     for command in ["sender --config sender/config.toml", "check --config sender/config.toml"] {
-        mesh.fail(command, "", "has format-4, and this version reads only up to format-3");
+        mesh.fail(command, "", "has format-5, and this version reads only up to format-4");
     }
     let mut charter = fs::read(mesh.path("r0/charter")).unwrap();
     charter[..15].copy_from_slice(b"scree charter 2");

@@ -277,13 +277,15 @@ fn a_sender_whose_backlog_has_filled_either_disk_sends_it_after_a_start() -> Out
     for is_anchor in [true, false] {
         let world = &mut world_with_last_words()?;
         let Host { disk, anchor, .. } = &world.sites[0].host;
-        let full = if is_anchor { anchor } else { disk };
+        let full = if is_anchor { anchor } else { disk }.clone();
         full.set_capacity(Some(full.used_bytes() + 10_000));
         let mut seq = 1;
         while sender_report(world).state != State::StorageFailed {
             seq += 1;
             accept(world, seq, &[7; 3000]);
         }
+        // On a real disk a small file grows within its page.
+        full.set_capacity(Some(full.used_bytes() + 100));
         assert!(saved_after_a_start(world)? >= seq - 1, "{:?}", world.reports());
     }
     Ok(())

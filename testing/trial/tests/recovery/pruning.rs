@@ -317,13 +317,16 @@ fn a_receiver_whose_disk_fills_while_it_catches_up_prunes_all_the_same() -> Outc
 fn world_with_a_full_disk(end: usize) -> Result<World, Violation> {
     let mut world = World::new(1, Settings { readers: vec!["reader".into()], keep_bytes: Some(0), ..settings() }, 3);
     world.followers.clear();
+    world.twins.guests.push("filler");
+    world.run_until("two copies", |world| world.is_healthy())?;
+    // Pruning is to free more than the five pages of an anchor's note, as on any real disk.
+    assert_eq!(sender(&mut world).handle_submit("filler", 1, &[[7; 20_000]]), None);
     offer(&mut world, 300)?;
     world.run_for(A_WHILE)?;
-    world.twins.guests.push("filler");
     let disk = [&world.sites[0].host.disk, &world.receiver.disk][end];
     disk.set_capacity(Some(disk.used_bytes()));
     // Not by the dice, which now and then draw a message that is larger than the whole disk.
-    for seq in 1..=130 {
+    for seq in 2..=130 {
         sender(&mut world).handle_submit("filler", seq, &[[7; 50]]);
         world.step()?;
     }

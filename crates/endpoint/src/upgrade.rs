@@ -1,0 +1,71 @@
+//! What the anchor needs before a data folder of an earlier format is opened. Each step can be repeated after a crash.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use scree_base::NodeId;
+use scree_log::{Disk, Register, Ring, or_if_gone, replace};
+use scree_node::Config;
+use scree_stream::ring_bytes_max;
+
+/// The copies of the anchor's record, either of which makes a folder an anchor.
+const RECORD: [&str; 2] = ["anchor.0", "anchor.1"];
+/// Its other files in format 3.
+const OTHERS: [&str; 5] = ["reach", "lives.0", "lives.1", "stop.0", "stop.1"];
+
+/// A first upgrade is refused if the sender's ring could not hold a whole window. Any other start only warns, since
+/// sending the backlog may be what makes room.
+pub fn check_room(config: &Config, path: &Path, is_earlier_format: bool) -> Result<()> {
+    if config.node != NodeId::SENDER {
+        return Ok(());
+    }
+    let unmeasured = || format!("cannot tell how much room there is in {}", path.display());
+    let ring = or_if_gone(path.join(Ring::NAME).metadata().map(|it| Some(it.len())), None).with_context(unmeasured)?;
+    let disk = rustix::fs::statvfs(path).with_context(unmeasured)?;
+    let room = disk.f_bavail.saturating_mul(disk.f_frsize).saturating_add(ring.unwrap_or(0));
+    let needed = ring_bytes_max(&config.endpoint()?.stream);
+    if room < needed {
+        let complaint = format!(
+            "the anchor in {} needs {} MiB for the unsaved messages, and has room for {}; \
+             make room, move it and set `anchor` in [endpoint], or lower `window_bytes`",
+            path.display(),
+            needed >> 20,
+            room >> 20
+        );
+        ensure!(!is_earlier_format || ring.is_some(), "{complaint}. Nothing has been upgraded");
+        tracing::warn!("{complaint}");
+    }
+    Ok(())
+}
+
+pub fn has_anchor(files: &[String]) -> bool {
+    files.iter().any(|name| RECORD.contains(&name.as_str()))
+}
+
+/// Format 3 kept the anchor in the data folder if it could write nowhere else. One that is outside too is the later.
+pub fn move_anchor(data: &Arc<dyn Disk>, anchor: &dyn Disk) -> io::Result<()> {
+    let files = data.list()?;
+    let present: Vec<&str> =
+        OTHERS.into_iter().chain(RECORD).filter(|name| files.iter().any(|it| it == name)).collect();
+    if present.is_empty() {
+        return Ok(());
+    }
+    if !has_anchor(&anchor.list()?) {
+        // Opening it mends either copy from the other, and the first that is moved has to be enough.
+        Register::open(data.clone(), "anchor")?;
+        present.iter().try_for_each(|name| copy(&**data, anchor, name))?;
+        tracing::info!("the anchor has been moved out of the data folder");
+    }
+    anchor.sync()?;
+    present.iter().rev().try_for_each(|name| data.remove(name))?;
+    data.sync()
+}
+
+fn copy(from: &dyn Disk, to: &dyn Disk, name: &str) -> io::Result<()> {
+    let file = from.open(name)?;
+    let mut bytes = vec![0; file.size()? as usize];
+    file.read_at(0, &mut bytes)?;
+    replace(to, name, |new| new.write_at(0, &bytes))
+}
