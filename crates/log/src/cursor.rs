@@ -6,6 +6,9 @@ use crate::record::{Record, Scanner};
 use crate::segment::{Segment, SegmentId, open_name};
 use crate::{File, Log, Span, Writer, salvage};
 
+/// Most records are shorter.
+const TAIL_BYTES: u64 = 128 << 10;
+
 /// Yields synced records in order. It has one file open and one buffer, however far behind it is.
 ///
 /// It finds its place by scanning one segment, so the log needs no index of records.
@@ -96,6 +99,20 @@ impl Cursor {
         Ok(rest.filter(|rest| !rest.is_empty()))
     }
 
+    /// Looks for the record with `position` in an ever longer tail of the segment, and notes no damage.
+    pub(crate) fn find(log: &Log, segment: &Segment, position: u64) -> io::Result<Option<Record>> {
+        let mut tail_bytes = if position == segment.id.first { segment.bytes } else { TAIL_BYTES };
+        loop {
+            let offset = segment.bytes.saturating_sub(tail_bytes);
+            let place = Some((segment.id, Place::Closed { offset }));
+            let found = Cursor { place, ..Cursor::new(log, position) }.scan(segment)?;
+            match found.filter(|record| record.span.contains(position)) {
+                None if offset > 0 => tail_bytes = tail_bytes.saturating_mul(4),
+                found => return Ok(found),
+            }
+        }
+    }
+
     fn next_held(&self) -> Option<u64> {
         let next_in = |segment: &Segment| segment.damaged.gaps_in(segment.shown()).at_or_after(self.position);
         let index = self.log.index();
@@ -145,7 +162,7 @@ impl Cursor {
     }
 
     fn open_if_there(&self, name: &str) -> io::Result<Option<Box<dyn File>>> {
-        match if self.uses_cache { self.log.disk().open(name) } else { self.log.disk().open_uncached(name) } {
+        match if self.uses_cache { self.log.disk().open_to_read(name) } else { self.log.disk().open_uncached(name) } {
             Err(error) if error.kind() == ErrorKind::NotFound || salvage::is_damage(&error) => Ok(None),
             opened => opened.map(Some),
         }

@@ -12,6 +12,10 @@ pub trait Disk: Send + Sync {
     fn create(&self, name: &str) -> io::Result<Box<dyn File>>;
     /// Opens for reading and writing.
     fn open(&self, name: &str) -> io::Result<Box<dyn File>>;
+    /// Needs no right to write.
+    fn open_to_read(&self, name: &str) -> io::Result<Box<dyn File>> {
+        self.open(name)
+    }
     /// Opens for reading what the device holds, and not what the page cache remembers of it.
     fn open_uncached(&self, name: &str) -> io::Result<Box<dyn File>> {
         self.open(name)

@@ -62,16 +62,27 @@ impl Folder {
         Ok(())
     }
 
-    fn open_file(&self, name: &str, create: bool) -> io::Result<Box<dyn File>> {
-        let file = OpenOptions::new()
-            .read(true)
-            .write(true)
-            .create(create)
-            .truncate(false)
-            .mode(0o600)
-            .open(self.path.join(name));
-        Ok(Box::new(file?))
+    /// A restore may have left the file read-only.
+    fn open_to_write(&self, name: &str, create: bool) -> io::Result<Box<dyn File>> {
+        let path = self.path.join(name);
+        let open = || open(&path, OpenOptions::new().write(true).create(create).truncate(false).mode(0o600));
+        let allow = || fs::set_permissions(&path, fs::Permissions::from_mode(fs::metadata(&path)?.mode() | 0o600));
+        match open() {
+            Err(error) if error.kind() == ErrorKind::PermissionDenied && allow().is_ok() => Ok(Box::new(open()?)),
+            opened => Ok(Box::new(opened?)),
+        }
     }
+}
+
+/// Other errors keep their numbers, by which damage is known.
+fn open(path: &Path, options: &mut OpenOptions) -> io::Result<fs::File> {
+    options.read(true).open(path).map_err(|error| match error.kind() {
+        kind @ ErrorKind::PermissionDenied => {
+            let advice = "the user that runs the endpoint must own the folder and its files, and be able to read them";
+            io::Error::new(kind, format!("{}: {error}; {advice}", path.display()))
+        }
+        _ => error,
+    })
 }
 
 /// Closing is not enough while a child that another thread has just forked shares the handle.
@@ -85,7 +96,7 @@ fn take(path: &Path) -> io::Result<fs::File> {
     let named = |error: io::Error| io::Error::new(error.kind(), format!("{}: {error}", path.display()));
     create_durably(path).map_err(named)?;
     let handle = fs::File::open(path).map_err(named)?;
-    shut_others_out(&handle).ok();
+    make_private(&handle).ok();
     match handle.try_lock() {
         Ok(()) => Ok(handle),
         Err(TryLockError::Error(error)) => Err(named(error)),
@@ -104,9 +115,9 @@ fn create_durably(path: &Path) -> io::Result<()> {
     Ok(())
 }
 
-/// Of a folder that an earlier version or a restore has made. Whoever does not own it cannot, and goes on all the same.
-fn shut_others_out(folder: &fs::File) -> io::Result<()> {
-    folder.set_permissions(fs::Permissions::from_mode(folder.metadata()?.permissions().mode() & !0o007))
+/// A restore may have left it open to all, or read-only. Whoever does not own it cannot, and goes on all the same.
+fn make_private(folder: &fs::File) -> io::Result<()> {
+    folder.set_permissions(fs::Permissions::from_mode(folder.metadata()?.permissions().mode() & !0o007 | 0o700))
 }
 
 impl Disk for Folder {
@@ -116,19 +127,23 @@ impl Disk for Folder {
 
     fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
         self.follow_path()?;
-        self.open_file(name, true)
+        self.open_to_write(name, true)
     }
 
     fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
-        self.open_file(name, false)
+        self.open_to_write(name, false)
+    }
+
+    fn open_to_read(&self, name: &str) -> io::Result<Box<dyn File>> {
+        Ok(Box::new(open(&self.path.join(name), &mut OpenOptions::new())?))
     }
 
     /// A file system without direct reads is asked to drop its cache instead.
     fn open_uncached(&self, name: &str) -> io::Result<Box<dyn File>> {
-        match OpenOptions::new().read(true).custom_flags(OFlags::DIRECT.bits() as i32).open(self.path.join(name)) {
+        match open(&self.path.join(name), OpenOptions::new().custom_flags(OFlags::DIRECT.bits() as i32)) {
             Err(error) if error.kind() == ErrorKind::InvalidInput => {
                 self.evict(name);
-                self.open(name)
+                self.open_to_read(name)
             }
             opened => Ok(Box::new(Direct(opened?))),
         }

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use crate::recovery::recover;
 use crate::segment::{Index, Segment, SegmentId, open_name, salt_of_unsealed_name};
 use crate::spare::Spares;
-use crate::{Cursor, Disk, Origin, Span, Spans, Writer};
+use crate::{Cursor, Disk, Origin, Record, Span, Spans, Writer};
 
 /// A handle to one log, to be cloned freely. No lock that an [`Appender`](crate::Appender) needs is held during IO.
 #[derive(Clone)]
@@ -130,6 +130,26 @@ impl Log {
         let mut written = BTreeMap::<Writer, Spans>::new();
         self.index().iter().for_each(|segment| written.entry(segment.id.writer()).or_default().insert(segment.span()));
         written
+    }
+
+    /// The writer and the positions of each file with a part of `span`, also where that is damaged or hidden.
+    pub fn files_in(&self, span: Span) -> Vec<(Writer, Span)> {
+        self.index().overlapping(span).map(|segment| (segment.id.writer(), segment.span())).collect()
+    }
+
+    /// The writer's record that contains `position`, even if it is hidden. That is quick at either end of a file.
+    pub fn record_of(&self, writer: Writer, position: u64) -> io::Result<Option<Record>> {
+        let segments: Vec<Segment> = self.index().overlapping(Span::new(position, position)).cloned().collect();
+        let mut own = segments.iter().filter(|segment| segment.id.writer() == writer);
+        own.find_map(|segment| Cursor::find(self, segment, position).transpose()).transpose()
+    }
+
+    /// Fails if one of the first `count` files that begin at `first` or later may not be read. Gives where to go on.
+    pub fn check_access(&self, first: u64, count: usize) -> io::Result<Option<u64>> {
+        let segments: Vec<Segment> = self.index().range(SegmentId::new(first, 0)..).take(count).cloned().collect();
+        let mut errors = segments.iter().filter_map(|it| self.disk().open_to_read(&it.sealed_name()).err());
+        let denied = errors.find(|error| error.kind() == ErrorKind::PermissionDenied);
+        denied.map_or(Ok(segments.get(count - 1).map(|last| last.id.first.max(first + 1))), Err)
     }
 
     /// Takes the sealed files that are gone from the folder for damage, without waiting for a cursor to get there.
@@ -273,7 +293,8 @@ impl Log {
 
     /// A reader that lags would otherwise bring back for good what [`Log::evict_before`] has let go.
     pub(crate) fn note_read(&self, id: SegmentId) {
-        let next = self.index().iter().find(|segment| segment.id > id).filter(|next| next.sealed).map(|next| next.id);
+        let next =
+            self.index().range(id..).find(|segment| segment.id > id).filter(|next| next.sealed).map(|next| next.id);
         next.into_iter().for_each(|next| self.evict_before(next));
     }
 
@@ -305,7 +326,7 @@ impl Log {
     /// Left alone, the stream would fill all memory with its past. Each write would then need pages that have gone
     /// cold, which a virtual machine has to get from its host first. One sealed segment stays, for live readers.
     fn evict_before(&self, id: SegmentId) {
-        let previous = self.index().iter().rev().find(|segment| segment.id < id).map(Segment::sealed_name);
+        let previous = self.index().range(..id).next_back().map(Segment::sealed_name);
         previous.iter().for_each(|name| self.disk().evict(name));
     }
 

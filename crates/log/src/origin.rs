@@ -32,7 +32,7 @@ impl Origin {
     /// Two entries without a body follow each commit of a vouching appender, and one each of any other. One also opens
     /// a file of an urgent appender that is not vouching. The room that they take tells even if they are damaged.
     pub(crate) fn of_content(disk: &dyn Disk, segment: &Segment) -> io::Result<Origin> {
-        let mut scanner = Scanner::new(disk.open(&segment.sealed_name())?, segment.id.salt);
+        let mut scanner = Scanner::new(disk.open_to_read(&segment.sealed_name())?, segment.id.salt);
         let (mut next, mut records_end) = (segment.id.first, 0);
         while let Some(entry) = scanner.next(segment.bytes)? {
             let (span, headers) = (entry.record.span, |count: u64| records_end + count * HEADER_BYTES as u64);

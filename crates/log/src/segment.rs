@@ -2,7 +2,8 @@
 //!
 //! A sealed segment's name says all that the index needs, so a start reads none of them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeBounds;
 
 use crate::{Span, Spans};
 
@@ -120,9 +121,14 @@ pub(crate) fn split_version(name: &str) -> (u32, &str) {
 }
 
 /// Segments overlap where one was written to mend another.
+///
+/// A long log has a million of them, and each commit needs the index. So nothing here looks at all.
 #[derive(Default)]
 pub(crate) struct Index {
     segments: BTreeMap<SegmentId, Segment>,
+    by_writer: BTreeMap<Writer, BTreeSet<SegmentId>>,
+    /// No segment ends further than this beyond its first position.
+    longest: u64,
     held: Spans,
     /// In any segment, even one that has been removed since.
     damaged: Spans,
@@ -150,19 +156,26 @@ impl Index {
         self.segments.values()
     }
 
+    pub fn range(&self, ids: impl RangeBounds<SegmentId>) -> impl DoubleEndedIterator<Item = &Segment> {
+        self.segments.range(ids).map(|(_, segment)| segment)
+    }
+
+    /// Those with any position of `span`, even if it is hidden or damaged.
+    pub fn overlapping(&self, span: Span) -> impl DoubleEndedIterator<Item = &Segment> {
+        let from = SegmentId::new(span.first.min(span.last).saturating_sub(self.longest), 0);
+        let candidates = self.range(from..SegmentId::new(span.last.saturating_add(1), 0));
+        candidates.filter(move |segment| segment.last >= span.first)
+    }
+
     pub fn holders_of(&self, position: u64) -> impl Iterator<Item = &Segment> {
-        let candidates = self.held.around(position).map(|_| self.segments.range(..SegmentId::new(position + 1, 0)));
-        candidates
-            .into_iter()
-            .flatten()
-            .rev()
-            .map(|(_, segment)| segment)
-            .filter(move |segment| segment.holds(position))
+        self.overlapping(Span::new(position, position)).rev().filter(move |segment| segment.holds(position))
     }
 
     pub fn insert(&mut self, segment: Segment) {
         self.held.insert(segment.shown());
         self.bytes = self.bytes.saturating_add(segment.bytes);
+        self.longest = self.longest.max(segment.last - segment.id.first);
+        self.by_writer.entry(segment.id.writer()).or_default().insert(segment.id);
         self.segments.insert(segment.id, segment);
     }
 
@@ -171,6 +184,8 @@ impl Index {
         let segment = self.segments.entry(id).or_insert_with(|| Segment::new(id, span.last, 0));
         self.bytes = self.bytes.saturating_add(bytes - segment.bytes);
         (segment.last, segment.bytes) = (span.last, bytes);
+        self.longest = self.longest.max(span.last - id.first);
+        self.by_writer.entry(id.writer()).or_default().insert(id);
         self.held.insert(span);
     }
 
@@ -195,7 +210,8 @@ impl Index {
 
     pub fn show_only(&mut self, writer: Writer, through: u64) {
         let mut changed = Spans::default();
-        for segment in self.segments.values_mut().filter(|segment| segment.id.writer() == writer) {
+        for id in self.by_writer.get(&writer).into_iter().flatten() {
+            let segment = self.segments.get_mut(id).expect("both maps have the same segments");
             let before = segment.shown();
             segment.shown_through = through;
             if segment.shown() != before {
@@ -208,15 +224,18 @@ impl Index {
     pub fn remove(&mut self, id: SegmentId) {
         if let Some(segment) = self.segments.remove(&id) {
             self.bytes = self.bytes.saturating_sub(segment.bytes);
+            let others = self.by_writer.entry(id.writer()).or_default();
+            others.remove(&id);
+            if others.is_empty() {
+                self.by_writer.remove(&id.writer());
+            }
             self.recount(segment.span());
         }
     }
 
     fn recount(&mut self, span: Span) {
+        let intact: Vec<Spans> = self.overlapping(span).map(|it| it.damaged.gaps_in(it.shown())).collect();
         self.held.remove(span);
-        let candidates = self.segments.values().take_while(|segment| segment.id.first <= span.last);
-        for segment in candidates.filter(|segment| segment.last >= span.first) {
-            segment.damaged.gaps_in(segment.shown()).iter().for_each(|intact| self.held.insert(intact));
-        }
+        intact.iter().flat_map(Spans::iter).for_each(|span| self.held.insert(span));
     }
 }

@@ -28,7 +28,7 @@ impl Blank {
     /// Its name was deleted or given to another file, so the next start would find nothing of it.
     pub fn is_nameless(&self, disk: &dyn Disk) -> bool {
         let is_another =
-            disk.open(&open_name(self.salt)).and_then(|named| Ok(named.identity()? != self.file.identity()?));
+            disk.open_to_read(&open_name(self.salt)).and_then(|named| Ok(named.identity()? != self.file.identity()?));
         is_another.unwrap_or_else(|error| error.kind() == ErrorKind::NotFound)
     }
 

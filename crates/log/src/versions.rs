@@ -47,7 +47,7 @@ fn sift(disk: &dyn Disk, salt: u64, names: &[String]) -> io::Result<()> {
             continue;
         }
         // It may have been copied in a moment ago.
-        disk.open(name)?.sync()?;
+        disk.open_to_read(name)?.sync()?;
         intact.iter().for_each(|span| held.insert(span));
         let (version, plain) = split_version(name);
         if !kept.insert(version) {
@@ -60,7 +60,7 @@ fn sift(disk: &dyn Disk, salt: u64, names: &[String]) -> io::Result<()> {
 }
 
 fn read(disk: &dyn Disk, name: &str, salt: u64) -> io::Result<Contents> {
-    let Some(segment) = Segment::from_sealed_name(name) else { return contents(disk.open(name)?, salt) };
+    let Some(segment) = Segment::from_sealed_name(name) else { return contents(disk.open_to_read(name)?, salt) };
     let (mut scanner, mut intact) = (Scanner::new(disk.open_uncached(name)?, salt), Spans::default());
     while let Some(entry) = scanner.next(segment.bytes)? {
         intact.insert(entry.record.span);

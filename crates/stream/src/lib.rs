@@ -41,4 +41,4 @@ pub use report::{Fence, Report, State, Stop};
 pub use retention::Overreach;
 pub use sender::{Answer, Bookmark, Fill, Reason, Refusal, Resend, Sender, Verification, Verifier};
 pub use settings::Settings;
-pub use store::{OpenError, Store, found, found_keeping, holds_anchor, overrule, reinstate};
+pub use store::{FORMAT, OpenError, Store, found, found_keeping, holds_anchor, overrule, reinstate};

@@ -52,6 +52,8 @@ pub const SCRUB_APPENDED_BYTES_MAX: usize = 8 << 20;
 pub const SCRUB_SMALL_FILES: u32 = 300;
 /// The folder is listed once in this many tendings, to see that no file has gone.
 pub const SCRUB_LISTING: u32 = 20;
+/// After a start, each tending opens this many files, to see that a restore has left all of them readable.
+pub const SCRUB_OPENED_FILES: usize = 1024;
 /// Tendings without scrubbing between two passes, or a short log would be read without end.
 pub const SCRUB_REST: u32 = 300;
 /// Tendings between two looks at damage that lasts, at first and at most. One tending takes back this many files.

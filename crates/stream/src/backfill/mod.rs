@@ -227,6 +227,7 @@ impl Keeper {
     pub fn handle_found(&mut self, finds: u32) {
         if let Some(exchange) = self.exchange.as_mut().filter(|exchange| finds > exchange.far_finds) {
             (exchange.absent, exchange.far_finds) = (Spans::default(), finds);
+            self.reconsider_pull();
         }
     }
 
@@ -289,6 +290,7 @@ impl Keeper {
         if let Some(exchange) = self.exchange.as_ref().filter(|it| it.is_open && inventory.finds > self.inventory.finds)
         {
             outbox.send(exchange.session, Kind::Found(inventory.finds), Bytes::new(), 0);
+            self.reconsider_pull();
         }
         (self.inventory, self.has_looked_for_holes) = (inventory, true);
         self.find_holes();
@@ -513,7 +515,7 @@ impl Keeper {
         }
     }
 
-    /// Refills the oldest hole first, unless a reader is waiting further on.
+    /// Refills where a reader is waiting, or else what may tie hidden files, or else the oldest hole.
     fn choose_pull(&mut self, now: Instant) {
         let floor = self.floor();
         let waits = self.is_backlog_first && self.has_unconfirmed_holes();
@@ -533,10 +535,18 @@ impl Keeper {
                 pull.hurry(self.wants);
             }
         }
-        if let (None, Some(span)) = (&exchange.pull, urgent.or(holes.iter().next().filter(|_| !waits))) {
+        let next = self.inventory.last_hidden.within(&holes).iter().next_back().or(holes.iter().next());
+        if let (None, Some(span)) = (&exchange.pull, urgent.or(next.filter(|_| !waits))) {
             self.wants += 1;
             self.repeats.note_asked(now, span);
             exchange.pull = Some(Pull::new(self.wants, span));
+        }
+    }
+
+    /// After a find at either end, hidden files may need no refill after all.
+    fn reconsider_pull(&mut self) {
+        if let Some(exchange) = self.exchange.as_mut().filter(|_| !self.inventory.last_hidden.is_empty()) {
+            exchange.pull = None;
         }
     }
 

@@ -121,11 +121,12 @@ impl<'a> History<'a> {
         chain(self.batches, start).filter(is_shared).last().map(|batch| batch.end)
     }
 
-    /// The end of the last batch that lies beyond damage, and not beyond `far`. The damage may have taken a seam, so
-    /// only the marks of a refill can tell whose those batches are.
-    pub fn last_unjudged(&self, far: Mark) -> Option<Mark> {
+    /// The end of the last batch up to `far` that the seams cannot judge: damage before it may have taken its own, or
+    /// `far` has none for it. Only the hash chain can tell whose those batches are.
+    pub fn last_unjudged(&self, far: &Checkpoint) -> Option<Mark> {
         let chained = self.end_from(self.saved?.mark);
-        self.batches.iter().map(|batch| batch.end).rfind(|end| (chained + 1..=far.position).contains(&end.position))
+        let is_unjudged = |at: u64| at <= far.mark.position && (at > chained || far.counts.seams.are_silent_on(at));
+        self.batches.iter().map(|batch| batch.end).rfind(|end| is_unjudged(end.position))
     }
 
     /// The end of the last batch that begins at or before the mark at `position`.

@@ -13,6 +13,7 @@ use super::memory::Memory;
 use super::retries::Retries;
 use super::scrubber::{Scrubbed, Scrubber};
 use super::stamps::Released;
+use super::ties::Ties;
 use super::{Store, invalid, lock};
 use crate::batch::Batch;
 use crate::job::{Chore, Inventory, Kinship, Tend, Yield};
@@ -66,7 +67,7 @@ impl Chores {
             Chore::Tend(tend) => self.tend(store, *tend),
             Chore::Prepare => Ok(Yield::Tended { spare_is_unfinished: self.log.tend()? }),
             Chore::Compare(mark) => self.compare(mark).map(|kinship| Yield::Compared(mark, kinship)),
-            Chore::Fetch { want, span, bytes } => self.fetch(want, span, bytes).map(Yield::Fetched),
+            Chore::Fetch { want, span, bytes } => self.fetch(store, want, span, bytes).map(Yield::Fetched),
             Chore::Fill { batches, saved, makes_room } => {
                 let mut fill = || self.fill(store, batches.clone(), saved).inspect_err(|_| self.filler.finish());
                 if makes_room { store.0.reserve.spend_room_on(fill) } else { fill() }
@@ -82,16 +83,19 @@ impl Chores {
     }
 
     pub fn inventory(&self, store: &Store) -> Inventory {
+        let checkpoint_position = store.checkpoint_position();
+        let ties = lock(&store.0.ties);
         Inventory {
             held: self.log.held().without(self.scrubber.suspects()),
             bytes: self.log.bytes(),
-            finds: self.retries.finds,
+            finds: self.finds(&ties),
+            last_hidden: ties.last_hidden(&self.log.held().gaps_in(Span::new(1, checkpoint_position))),
             ages: self.ages.list(),
             is_overtaken: self.is_overtaken,
             lacks_room: store.0.reserve.lacks_room(),
             floors: self.memory.floors(),
             refusals: self.memory.refusals(),
-            checkpoint_position: store.checkpoint_position(),
+            checkpoint_position,
             prunable_through: self.prunable_through,
             awaited: store.0.awaited.swap(0, Ordering::Relaxed),
             least_awaited: store.0.least_awaited.swap(u64::MAX, Ordering::Relaxed),
@@ -174,9 +178,17 @@ impl Chores {
     fn scrub(&mut self, store: &Store) -> io::Result<()> {
         match self.scrubber.scrub(store.0.appended_bytes.swap(0, Ordering::Relaxed))? {
             Scrubbed::Slice => Ok(()),
-            Scrubbed::SmallFilesAreDue => self.memory.mend().and(self.ages.mend()).and(store.mend_registers()),
+            Scrubbed::SmallFilesAreDue => {
+                // A read error that has since passed may have broken the chain.
+                let followed = lock(&store.0.ties).follow_chain();
+                self.memory.mend().and(self.ages.mend()).and(store.mend_registers()).and(followed)
+            }
             Scrubbed::Bad(file) => self.filler.leave(file).and(lock(&store.0.head).leave(file)),
         }
+    }
+
+    fn finds(&self, ties: &Ties) -> u32 {
+        self.retries.finds.saturating_add(ties.finds)
     }
 
     fn damaged(&self) -> Spans {
@@ -185,8 +197,9 @@ impl Chores {
         damaged
     }
 
-    fn fetch(&mut self, want: u32, span: Span, bytes_wanted: usize) -> io::Result<Vec<(Refill, Bytes)>> {
-        let (mut found, mut bytes, floors, finds) = (Vec::new(), 0, self.memory.floors(), self.retries.finds);
+    fn fetch(&mut self, store: &Store, want: u32, span: Span, bytes_wanted: usize) -> io::Result<Vec<(Refill, Bytes)>> {
+        let (mut found, mut bytes, floors, finds) =
+            (Vec::new(), 0, self.memory.floors(), self.finds(&lock(&store.0.ties)));
         self.fetcher.seek(span.first);
         while bytes < bytes_wanted && span.contains(self.fetcher.position()) {
             let first = self.fetcher.position();
@@ -224,6 +237,9 @@ impl Chores {
         self.filler.append(&batches.iter().map(Batch::record).collect::<Vec<_>>())?;
         lock(&store.0.ties).note_true(batches.iter().flat_map(|batch| [batch.before, batch.end]).collect());
         self.filled = batches.last().map(|batch| batch.end);
+        if batches.first().is_some_and(|first| held.around(first.before.position).is_none()) {
+            lock(&store.0.ties).follow_chain()?;
+        }
         Ok(Yield::Filled { bytes })
     }
 

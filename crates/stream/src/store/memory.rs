@@ -34,11 +34,10 @@ struct Alarms {
 }
 
 impl Memory {
-    /// Early folders have one floor for both ends. Of that, a receiver has let go only what precedes all that it holds.
     pub fn open(node: NodeId, disk: Arc<dyn Disk>, held: &Spans) -> io::Result<Memory> {
         let pruning = Kept::<Pruning>::open(disk.clone(), "retention")?;
         let shared = pruning.get().filter(|_| node == NodeId::RECEIVER).map_or(0, |pruning| pruning.senders_floor);
-        let first_floor = held.iter().next().map_or(shared, |oldest| shared.min(oldest.first - 1));
+        let first_floor = super::migration::receivers_floor(shared, held);
         let (receivers_floor, alarms) = (Kept::open(disk.clone(), "floor")?, Kept::open(disk, "alarms")?);
         Ok(Memory { pruning, receivers_floor, alarms, first_floor })
     }

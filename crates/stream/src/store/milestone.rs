@@ -11,7 +11,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use scree_log::{Disk, Register, is_full};
 
 use super::kept::Kept;
-use super::stamps::{Released, Stamp, Stamps, Through};
+use super::migration::without_guesses;
+use super::stamps::{Stamp, Stamps, Through};
 use crate::checkpoint::Checkpoint;
 
 const SUFFIX: &str = ".milestone";
@@ -41,7 +42,7 @@ impl Milestones {
             positions.iter().filter(|&&it| it > start).filter_map(read).partition(follows);
         let foreign_position = foreign.last().map_or(0, |it| it.checkpoint.mark.position);
         if let Some(later) = own.into_iter().next_back() {
-            let stamp = Stamp::new(&later.checkpoint, later.ties, Some(Released::default()));
+            let stamp = without_guesses(Stamp::new(&later.checkpoint, later.ties));
             let moved = stamps.add(stamp).and_then(|()| checkpoint.set(later.checkpoint));
             // A full disk must not keep an endpoint from starting.
             moved.or_else(|error| if is_full(&error) { Ok(()) } else { Err(error) })?;

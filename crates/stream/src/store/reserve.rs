@@ -29,6 +29,10 @@ impl Reserve {
         let waits = node == NodeId::RECEIVER && !settings.readers.is_empty() && !settings.drop_unconfirmed;
         let room_bytes = settings.segment_bytes.saturating_mul(REFILL_ROOM_SEGMENTS).min(REFILL_ROOM_BYTES_MAX);
         let (bytes, room_bytes) = (settings.segment_bytes.min(RESERVE_BYTES_MAX), if waits { room_bytes } else { 0 });
+        // A restore may have left a file without room behind it, or one that is somebody else's.
+        if rewrite(&*disk, bytes + room_bytes).is_err() {
+            disk.remove(NAME).and_then(|()| disk.sync()).ok();
+        }
         let reserve = Reserve { disk: disk.into(), bytes, room_bytes, is_short: AtomicBool::new(false) };
         reserve.replenish(true);
         reserve
@@ -77,6 +81,11 @@ impl Reserve {
         let is_short = resize().is_err_and(|error| is_full(&error)) || bytes < self.bytes + self.room_bytes;
         self.is_short.store(is_short, Ordering::Relaxed);
     }
+}
+
+fn rewrite(disk: &dyn Disk, bytes_max: u64) -> io::Result<()> {
+    let file = disk.open(NAME)?;
+    file.write_at(0, &vec![0; file.size()?.min(bytes_max) as usize])
 }
 
 /// Gives its size before. Some file systems give the room back only at the sync.

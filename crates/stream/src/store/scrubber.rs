@@ -4,7 +4,9 @@ use std::io;
 
 use scree_log::{BadFile, Cursor, Log, OpenFiles, Span, Spans};
 
-use crate::limits::{SCRUB_APPENDED_BYTES_MAX, SCRUB_BYTES, SCRUB_LISTING, SCRUB_REST, SCRUB_SMALL_FILES};
+use crate::limits::{
+    SCRUB_APPENDED_BYTES_MAX, SCRUB_BYTES, SCRUB_LISTING, SCRUB_OPENED_FILES, SCRUB_REST, SCRUB_SMALL_FILES,
+};
 
 /// Its cursor notes any damage in the log's index.
 pub struct Scrubber {
@@ -19,6 +21,8 @@ pub struct Scrubber {
     open_files: OpenFiles,
     rest: u32,
     until_listing: u32,
+    /// The files from this position on have yet to be opened in this start.
+    unopened: Option<u64>,
 }
 
 pub enum Scrubbed {
@@ -30,7 +34,17 @@ pub enum Scrubbed {
 impl Scrubber {
     pub fn new(log: &Log, suspects: Spans) -> Scrubber {
         let (cursor, open_files) = (Cursor::uncached(log, 1), OpenFiles::default());
-        Scrubber { log: log.clone(), cursor, suspects, pass: None, slices: 0, open_files, rest: 0, until_listing: 0 }
+        Scrubber {
+            log: log.clone(),
+            cursor,
+            suspects,
+            pass: None,
+            slices: 0,
+            open_files,
+            rest: 0,
+            until_listing: 0,
+            unopened: Some(1),
+        }
     }
 
     pub fn suspects(&self) -> &Spans {
@@ -40,6 +54,9 @@ impl Scrubber {
     /// Does one tending's share.
     pub fn scrub(&mut self, appended_bytes: usize) -> io::Result<Scrubbed> {
         let bytes = SCRUB_BYTES + appended_bytes.min(SCRUB_APPENDED_BYTES_MAX);
+        if let Some(first) = self.unopened {
+            self.unopened = self.log.check_access(first, SCRUB_OPENED_FILES)?;
+        }
         if self.until_listing == 0 {
             self.until_listing = SCRUB_LISTING;
             self.log.notice_missing_files()?;

@@ -4,6 +4,9 @@
 //! on without. Each start writes one chain, so a single position says how far its files are of the stream. That holds
 //! in any copy, as far as the checkpoint shares the history that it is stamped with. All else has to be tied by its marks
 //! before the checkpoint passes it, or is hidden.
+//!
+//! Below the checkpoint that takes only the first and the last batch of each start's files, so a log of any size can do
+//! without ties.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -29,41 +32,63 @@ pub struct Ties {
     through: Through,
     /// What earlier starts have written beyond that.
     loose: BTreeMap<Writer, Loose>,
+    /// In order, of the loose batches that this start has read.
+    marks: BTreeMap<Writer, VecDeque<Mark>>,
+    /// How often something that was hidden has been tied.
+    pub finds: u32,
+    are_stored: bool,
 }
 
 struct Loose {
     spans: Spans,
-    /// In order.
-    marks: VecDeque<Mark>,
     /// What follows is hidden until it is tied.
     shown_through: u64,
+}
+
+impl Loose {
+    fn begins_by(&self, position: u64) -> bool {
+        self.spans.at_or_after(0).is_some_and(|span| span.first <= position)
+    }
 }
 
 /// The intact batches after the checkpoint by their last positions, all of one branch as far as their marks can tell.
 type Tail = BTreeMap<u64, Batch>;
 
 impl Ties {
-    /// Reads all that is loose, which is what follows the checkpoint unless the folder is a backup, and gives the tail.
+    /// Ties what it can, and gives the batches that follow the checkpoint.
     /// At a receiver it also says how far that is known not to be from a sender's files.
     pub fn open(
         node: NodeId,
-        mut stamps: Stamps,
+        stamps: Stamps,
         log: &Log,
         start: Option<&Checkpoint>,
         released: Released,
     ) -> io::Result<(Ties, Vec<Batch>, u64)> {
         let (checkpoint, written) = (start.map(|start| start.mark), log.written());
         let position = checkpoint.map_or(0, |mark| mark.position);
-        stamps.judge_bare_ties(&written);
-        // Earlier versions kept no ties. A backup may have more of a file than is here, and that may be dead.
-        let as_found =
-            |(&writer, spans): (&Writer, &Spans)| Some((writer, spans.iter().next_back()?.last.min(position)));
-        let found = |start| stamps.ties_in(start).unwrap_or_else(|| written.iter().filter_map(as_found).collect());
-        let (through, ahead) = (start.map(found).unwrap_or_default(), stamps.ahead_of(position));
-        let (history, loose) = (start.map(|start| Stamp::new(start, Through::new(), None)), BTreeMap::new());
-        let mut ties = Ties { log: log.clone(), stamps, history, ahead, released, through, loose };
+        let (through, ahead) = (start.map(|it| stamps.ties_in(it)).unwrap_or_default(), stamps.ahead_of(position));
+        let history = start.map(|start| Stamp::new(start, Through::new()));
+        let loose_of = |(&writer, spans)| {
+            let spans = after(spans, through.get(&writer).copied().unwrap_or(0));
+            (!spans.is_empty()).then_some((writer, Loose { spans, shown_through: u64::MAX }))
+        };
+        let (loose, marks) = (written.iter().filter_map(loose_of).collect(), BTreeMap::new());
+        let mut ties = Ties {
+            log: log.clone(),
+            stamps,
+            history,
+            ahead,
+            released,
+            through,
+            loose,
+            marks,
+            finds: 0,
+            are_stored: false,
+        };
+        ties.follow_chain_from(checkpoint)?;
         let branches = ties.read_loose(&written, position)?;
         ties.note_true(ties.tied_neighbours(&written)?);
+        ties.follow_chain()?;
         checkpoint.into_iter().for_each(|mark| ties.note_saved(mark));
         let unknown = if node == NodeId::RECEIVER { ties.hide_borrowed(position, &branches) } else { BTreeMap::new() };
         let (tail, own_through) = ties.choose_tail(checkpoint, branches, &unknown);
@@ -83,11 +108,11 @@ impl Ties {
 
     /// Precedes the writing of `checkpoint`.
     pub fn keep_checkpoint(&mut self, checkpoint: &Checkpoint) -> io::Result<()> {
-        let last_mark = |(writer, last)| self.loose.get(&writer)?.marks.iter().rfind(|it| it.position <= last).copied();
-        let proven = self.ahead.iter().flat_map(|ahead| ahead.ties_in(checkpoint)).filter_map(last_mark).collect();
-        self.note_true(proven);
+        let proven: Through = self.ahead.iter().flat_map(|ahead| ahead.ties_in(checkpoint)).collect();
+        let marks = proven.iter().flat_map(|(&writer, &last)| self.tie(writer, last)).collect();
+        self.note_true(marks);
         self.ahead.take_if(|ahead| ahead.position <= checkpoint.mark.position);
-        self.history = Some(Stamp::new(checkpoint, Through::new(), None));
+        self.history = Some(Stamp::new(checkpoint, Through::new()));
         self.keep_saved(checkpoint.mark)
     }
 
@@ -110,24 +135,39 @@ impl Ties {
     /// These are marks of the stream, and so is all that leads to them.
     pub fn note_true(&mut self, mut marks: Vec<Mark>) {
         while let Some(mark) = marks.pop() {
-            for (&writer, loose) in &mut self.loose {
-                let count = loose.marks.partition_point(|known| known.position <= mark.position);
-                if count > 0 && loose.marks[count - 1] == mark {
-                    marks.extend(loose.marks.drain(..count));
-                    loose.spans.remove(Span::new(0, mark.position));
-                    loose.shown_through = loose.shown_through.max(mark.position);
-                    self.log.show_only(writer, loose.shown_through);
-                    self.through.insert(writer, mark.position);
-                }
-            }
+            let has_it = |known: &VecDeque<Mark>| {
+                known.range(..known.partition_point(|it| it.position <= mark.position)).next_back() == Some(&mark)
+            };
+            let writers: Vec<Writer> = self.marks.iter().filter(|(_, known)| has_it(known)).map(|(&w, _)| w).collect();
+            marks.extend(writers.into_iter().flat_map(|writer| self.tie(writer, mark.position)));
         }
-        self.loose.retain(|_, loose| !loose.spans.is_empty());
+    }
+
+    /// Follows the hash chain down from each stretch that is tied, through the files that nobody has read yet.
+    pub fn follow_chain(&mut self) -> io::Result<()> {
+        self.follow_chain_from(None)
+    }
+
+    /// For each hole, the part of it in its last hidden file. A refill of that may tie all the others.
+    pub fn last_hidden(&self, holes: &Spans) -> Spans {
+        let hidden = self.loose.values().flat_map(|loose| loose.spans.iter()).collect::<Spans>();
+        let last_of = |hole: Span| {
+            let last = Spans::from_iter([hole]).within(&hidden).iter().next_back()?.last;
+            let (_, file) = self.log.files_in(Span::new(last, last)).pop()?;
+            Some(Span::new(file.first.max(hole.first), last))
+        };
+        holes.iter().filter_map(last_of).collect()
     }
 
     /// Hides all that is loose beyond `position`.
     pub fn hide_after(&mut self, position: u64) {
         let writers: Vec<Writer> = self.loose.keys().copied().collect();
         writers.into_iter().for_each(|writer| self.hide(writer, position));
+    }
+
+    /// A full disk may have kept the start from writing them.
+    pub fn are_stored(&self) -> bool {
+        self.are_stored
     }
 
     pub fn to_through(&self) -> Through {
@@ -142,11 +182,83 @@ impl Ties {
         self.stamps.mend()
     }
 
+    fn follow_chain_from(&mut self, checkpoint: Option<Mark>) -> io::Result<()> {
+        if self.loose.is_empty() {
+            return Ok(());
+        }
+        let mut firsts: Vec<u64> = self.tied().iter().map(|span| span.first).collect();
+        if let Some(mark) = checkpoint {
+            firsts.extend(self.tie_files_at(mark)?);
+        }
+        while let Some(first) = firsts.pop() {
+            if !self.loose_at(first - 1).is_empty()
+                && let Some(mark) = self.tied_mark_before(first)?
+            {
+                firsts.extend(self.tie_files_at(mark)?);
+            }
+        }
+        Ok(())
+    }
+
+    /// Looks for a mark of the stream in the loose files. Gives the first position of each stretch that this ties.
+    fn tie_files_at(&mut self, mark: Mark) -> io::Result<Vec<u64>> {
+        let mut firsts = Vec::new();
+        for writer in self.loose_at(mark.position) {
+            let has_it = self.batch_of(writer, mark.position)?.is_some_and(|batch| batch.end == mark)
+                || self.batch_of(writer, mark.position + 1)?.is_some_and(|batch| batch.before == mark);
+            if let Some(loose) = self.loose.get(&writer).filter(|_| has_it) {
+                firsts.extend(loose.spans.iter().map(|span| span.first).filter(|&first| first <= mark.position));
+                let marks = self.tie(writer, mark.position);
+                self.note_true(marks);
+            }
+        }
+        Ok(firsts)
+    }
+
+    /// The writers that may have the mark at `position`, and something loose up to there.
+    fn loose_at(&self, position: u64) -> BTreeSet<Writer> {
+        let writers = self.log.files_in(Span::new(position, position + 1)).into_iter().map(|(writer, _)| writer);
+        writers.filter(|writer| self.loose.get(writer).is_some_and(|loose| loose.begins_by(position))).collect()
+    }
+
+    fn tied_mark_before(&self, position: u64) -> io::Result<Option<Mark>> {
+        let writers = self.log.files_in(Span::new(position, position)).into_iter().map(|(writer, _)| writer);
+        let mut tied = writers.filter(|&writer| self.through(writer) >= position);
+        Ok(tied.find_map(|writer| self.batch_of(writer, position).transpose()).transpose()?.map(|batch| batch.before))
+    }
+
+    fn batch_of(&self, writer: Writer, position: u64) -> io::Result<Option<Batch>> {
+        self.log.record_of(writer, position)?.map(|record| Batch::parse(record.body).map_err(invalid)).transpose()
+    }
+
+    /// Gives the marks that have been read up to `position`, which are thus true as well.
+    fn tie(&mut self, writer: Writer, position: u64) -> Vec<Mark> {
+        let Some(loose) = self.loose.get_mut(&writer).filter(|it| it.begins_by(position)) else { return Vec::new() };
+        loose.spans.remove(Span::new(0, position));
+        if loose.shown_through < position {
+            (loose.shown_through, self.finds) = (position, self.finds.saturating_add(1));
+            self.log.show_only(writer, position);
+        }
+        if loose.spans.is_empty() {
+            self.loose.remove(&writer);
+        }
+        self.through.insert(writer, position);
+        let mut marks = self.marks.remove(&writer).unwrap_or_default();
+        let tied = marks.drain(..marks.partition_point(|mark| mark.position <= position)).collect();
+        self.marks.extend((!marks.is_empty()).then_some((writer, marks)));
+        tied
+    }
+
+    fn tied(&self) -> Spans {
+        let tied_of = |(&writer, spans): (&Writer, &Spans)| spans.without(&after(spans, self.through(writer)));
+        self.log.written().iter().map(tied_of).collect::<Vec<_>>().iter().flat_map(Spans::iter).collect()
+    }
+
     fn note_saved(&mut self, mark: Mark) {
         self.through.insert(self.log.writer(), self.through(self.log.writer()).max(mark.position));
         self.note_true(vec![mark]);
-        let is_passed = |loose: &Loose| loose.spans.at_or_after(0).is_some_and(|span| span.first <= mark.position);
-        let passed: Vec<Writer> = self.loose.iter().filter(|(_, loose)| is_passed(loose)).map(|(&w, _)| w).collect();
+        let passed = self.loose.iter().filter(|(_, loose)| loose.begins_by(mark.position));
+        let passed: Vec<Writer> = passed.map(|(&writer, _)| writer).collect();
         passed.into_iter().for_each(|writer| self.hide(writer, 0));
     }
 
@@ -169,7 +281,9 @@ impl Ties {
 
     fn keep_with(&mut self, stamp: Option<Stamp>) -> io::Result<()> {
         self.through = self.in_use();
-        self.stamps.keep(stamp.into_iter().chain(self.ahead.clone()).collect(), self.through.clone())
+        self.stamps.keep(stamp.into_iter().chain(self.ahead.clone()).collect())?;
+        self.are_stored = true;
+        Ok(())
     }
 
     fn in_use(&self) -> Through {
@@ -180,35 +294,35 @@ impl Ties {
 
     fn stamp(&self) -> Option<Stamp> {
         let mut stamp = self.history.clone()?;
-        (stamp.through, stamp.released) = (self.in_use(), Some(self.released.at_most(stamp.position)));
+        (stamp.through, stamp.released) = (self.in_use(), self.released.at_most(stamp.position));
         Some(stamp)
     }
 
-    /// Gives each writer's batches after `position`.
+    /// Gives each writer's batches after `position`. Before that it reads what is loose only beside a tied copy, whose
+    /// damage it may mend.
     fn read_loose(
         &mut self,
         written: &BTreeMap<Writer, Spans>,
         position: u64,
     ) -> io::Result<Vec<(Writer, Vec<Batch>)>> {
-        let mut branches = Vec::new();
+        let (mut branches, unread) = (Vec::new(), self.tied().gaps_in(Span::new(0, position)));
         for (&writer, spans) in written {
             let (through, mut marks, mut batches) = (self.through(writer), VecDeque::new(), Vec::new());
-            read(&self.log, writer, &after(spans, through.min(position)), |batch| {
+            read(&self.log, writer, &after(spans, through.min(position)).without(&unread), |batch| {
                 marks.extend([batch.before, batch.end].into_iter().filter(|mark| mark.position > through));
                 batches.extend((batch.end.position > position).then_some(batch));
             })?;
             marks.make_contiguous().sort_by_key(|mark| mark.position);
-            self.loose.insert(writer, Loose { spans: after(spans, through), marks, shown_through: u64::MAX });
+            self.marks.extend((!marks.is_empty()).then_some((writer, marks)));
             self.drop_torn_request(writer, &mut batches);
             branches.push((writer, batches));
         }
-        self.loose.retain(|_, loose| !loose.spans.is_empty());
         Ok(branches)
     }
 
     /// A commit holds whole requests, so a writer that ends inside one was torn there. It never said a word of that.
     fn drop_torn_request(&mut self, writer: Writer, batches: &mut Vec<Batch>) {
-        let end = self.loose[&writer].spans.iter().next_back().map(|span| span.last);
+        let end = self.loose.get(&writer).and_then(|loose| loose.spans.iter().next_back()).map(|span| span.last);
         let torn = &batches[whole_requests(batches).len()..];
         let is_last = torn.last().map(|batch| batch.end.position) == end;
         let front = torn.chunk_by(|one, next| one.end == next.before).next_back().filter(|_| is_last);
@@ -220,13 +334,13 @@ impl Ties {
 
     /// The marks of the tied batches that overlap a loose one, or follow it.
     fn tied_neighbours(&self, written: &BTreeMap<Writer, Spans>) -> io::Result<Vec<Mark>> {
-        let loose = self.loose.values().flat_map(|loose| loose.spans.iter());
+        let read_loose = self.loose.iter().filter(|(writer, _)| self.marks.contains_key(writer));
+        let loose = read_loose.flat_map(|(_, loose)| loose.spans.iter());
         let near: Spans = loose.map(|span| Span::new(span.first, span.last + 1)).collect();
         let mut marks = Vec::new();
         for (&writer, spans) in written {
             let tied = spans.without(&after(spans, self.through(writer)));
-            let neighbours = near.without(&near.without(&tied));
-            read(&self.log, writer, &neighbours, |batch| marks.extend([batch.before, batch.end]))?;
+            read(&self.log, writer, &tied.within(&near), |batch| marks.extend([batch.before, batch.end]))?;
         }
         Ok(marks)
     }

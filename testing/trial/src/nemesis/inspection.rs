@@ -8,8 +8,8 @@ use scree_stream::{Batch, Horizon, Mark, Report, Store};
 use crate::{Host, Role};
 
 /// The small files that an endpoint keeps twice.
-const REGISTERS: [&str; 10] =
-    ["term", "generation", "checkpoint", "retention", "doubt", "floor", "alarms", "ages", "ties", "ties.history"];
+const REGISTERS: [&str; 9] =
+    ["term", "generation", "checkpoint", "retention", "doubt", "floor", "alarms", "ages", "ties.proven"];
 
 /// Its disk hides no damage that it has yet to come upon. `signed` is the receiver's mark.
 pub fn is_intact<E: Role>(host: &Host<E>, signed: Mark) -> bool {

@@ -15,6 +15,7 @@ mod refills;
 mod requests;
 mod scrubbing;
 mod standbys;
+mod upgrades;
 mod waits;
 
 use std::sync::Arc;

@@ -100,11 +100,18 @@ fn nor_do_early_ones() -> Outcome {
     cases.try_for_each(|(end, last_dead, is_stamped)| restore_early_ties(end, last_dead, is_stamped))
 }
 
-/// Known issue. Nothing in such a folder tells them from the late ties of the true history.
+/// Nothing but the hash chain tells them from the late ties of the true history.
 #[test]
-#[should_panic(expected = "a dead message is read")]
-fn nor_do_those_of_an_earlier_version_that_go_beyond_the_checkpoint() {
-    restore_early_ties(1, 12, false).unwrap();
+fn nor_do_those_of_an_earlier_version_that_go_beyond_the_checkpoint() -> Outcome {
+    (0..2).try_for_each(|end| restore_early_ties(end, 12, false))
+}
+
+/// Leaves the ties as an earlier version had them: for all of each start's files, and without a history.
+fn strip_history(disk: &SimDisk) {
+    let ends = scree_log::Log::open(Arc::new(disk.snapshot()), 0, [0; 32]).unwrap().written();
+    let ties = Vec::from_iter(ends.iter().map(|(&writer, spans)| (writer, spans.iter().next_back().unwrap().last)));
+    scree_log::Register::discard(disk, "ties.proven").unwrap();
+    super::upgrades::store(disk, "ties", encode(&ties));
 }
 
 fn restore_early_ties(end: usize, last_dead: u64, is_stamped: bool) -> Outcome {
@@ -114,7 +121,7 @@ fn restore_early_ties(end: usize, last_dead: u64, is_stamped: bool) -> Outcome {
     save_each(world, "dead", 3..=last_dead)?;
     let backup = snapshots(world)[end].clone();
     if !is_stamped {
-        scree_log::Register::discard(&backup, "ties.history").unwrap();
+        strip_history(&backup);
     }
 
     let world = &mut roll_back(pair, settings());
@@ -148,17 +155,17 @@ fn late_ties_of_the_true_history_vouch_for_a_last_copy_beyond_a_gap() -> Outcome
 
 /// A backup of a running earlier version, whose checkpoint was copied a moment after the rest.
 #[test]
-fn so_do_early_ones_of_an_earlier_version() -> Outcome {
+fn early_ties_of_an_earlier_version_wait_for_the_hash_chain() -> Outcome {
     let world = &mut quiet_world(1, settings());
     save_each(world, "true", 1..=2)?;
     world.start_sender(0).unwrap();
     save_each(world, "true", 3..=5)?;
     let backup = world.receiver.disk.snapshot();
-    scree_log::Register::discard(&backup, "ties.history").unwrap();
+    strip_history(&backup);
     save_each(world, "true", 6..=6)?;
     copy(&world.receiver.disk, &backup, |name| name.starts_with("checkpoint"));
     save_each(world, "true", 7..=8)?;
-    demand_the_last_copy_of_5(world, backup)
+    demand_that_5_waits_for_the_chain(world, backup)
 }
 
 /// An earlier version has run in between, and the file at the end of its life is gone.
@@ -172,10 +179,10 @@ fn so_do_those_that_an_earlier_version_has_written_beside_an_old_history() -> Ou
     world.start_receiver().unwrap();
     save_each(world, "true", 7..=8)?;
     let folder = world.receiver.disk.snapshot();
-    copy(&before, &folder, |name| name.starts_with("ties.history"));
+    copy(&before, &folder, |name| name.starts_with("ties.proven"));
     let is_gone = |name: &&String| name.starts_with("00000000000000000006-") || name.contains("milestone");
     folder.list().unwrap().iter().filter(is_gone).for_each(|name| folder.remove(name).unwrap());
-    demand_the_last_copy_of_5(world, folder)
+    demand_that_5_waits_for_the_chain(world, folder)
 }
 
 /// The folder's history of the ties knows nothing of that backup's files.
@@ -189,19 +196,35 @@ fn so_do_those_of_an_earlier_versions_backup_that_is_copied_over_a_folder() -> O
     save_each(world, "true", 8..=14)?;
     let folder = SimDisk::default();
     copy(&world.receiver.disk, &folder, |name| is_small(name) || name.starts_with("0000000000000000001"));
-    copy(&backup, &folder, |name| !name.starts_with("ties.history") && !name.contains("milestone"));
-    demand_the_last_copy_of_5(world, folder)
+    copy(&backup, &folder, |name| !name.starts_with("ties.proven") && !name.contains("milestone"));
+    demand_that_5_waits_for_the_chain(world, folder)
+}
+
+/// Its last copy is neither read nor removed, and counts once the files after it are back.
+fn demand_that_5_waits_for_the_chain(world: &mut World, backup: SimDisk) -> Outcome {
+    let whole = world.sites[0].host.disk.snapshot();
+    restore_the_last_copy(world, backup.clone())?;
+    assert!(matches!(read(world, 5, true), Err(ReadError::Lost { .. })));
+    world.receiver.kill();
+    copy(&whole, &backup, |name| !is_small(name) && name > "00000000000000000006");
+    world.start_receiver().unwrap();
+    assert!(begins_with(world, 5, "true"), "the last copy is hidden");
+    Ok(())
 }
 
 fn demand_the_last_copy_of_5(world: &mut World, backup: SimDisk) -> Outcome {
+    restore_the_last_copy(world, backup)?;
+    assert!(begins_with(world, 5, "true"), "the last copy is hidden");
+    Ok(())
+}
+
+fn restore_the_last_copy(world: &mut World, backup: SimDisk) -> Outcome {
     world.sites[0].host.kill();
     let senders = world.sites[0].host.disk.clone();
     senders.list().unwrap().iter().filter(|name| name.ends_with(".log")).for_each(|name| senders.remove(name).unwrap());
     restart_receiver_on(world, backup);
     world.start_receiver().and(world.start_sender(0)).unwrap();
-    world.run_for(3 * A_WHILE)?;
-    assert!(begins_with(world, 5, "true"), "the last copy is hidden");
-    Ok(())
+    world.run_for(3 * A_WHILE)
 }
 
 /// Each of the small files in turn, and then all but the checkpoint, is of a history in which the reader had confirmed
@@ -593,7 +616,7 @@ fn a_lost_file_can_be_replaced_by_those_of_the_other_end() -> Outcome {
     read_again(world, true)
 }
 
-/// A folder of an earlier version is trusted as it is found, and no further.
+/// A folder of an earlier version counts as far as the hash chain ties it, and no further.
 #[test]
 fn a_longer_version_of_a_file_from_before_the_upgrade_changes_no_position() -> Outcome {
     let world = &mut world()?;
@@ -605,7 +628,7 @@ fn a_longer_version_of_a_file_from_before_the_upgrade_changes_no_position() -> O
     offer(world, 50)?;
     drain(world)?;
     world.sites[0].host.kill();
-    ["ties", "ties.history"].iter().for_each(|name| scree_log::Register::discard(&folder, name).unwrap());
+    scree_log::Register::discard(&folder, "ties.proven").unwrap();
     world.start_sender(0).unwrap();
     world.sites[0].host.kill();
     copy(&later, &folder, |name| !is_small(name));

@@ -1,0 +1,73 @@
+//! All that the stream knows of formats 1 to 3.
+//!
+//! An upgrade rewrites nothing, so a crash at any point leaves a folder that the next start can upgrade. Batches keep
+//! their bytes, since digests cover them. A register whose meaning has changed gets a new name, and the old one is removed
+//! only once the folder is marked with [`FORMAT`], which earlier programs refuse.
+//!
+//! A backup of any format can be copied over a folder at any time. So each start looks at the files, and not at the mark.
+
+use std::io;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use scree_log::{Disk, Register, Spans, or_if_gone};
+
+use super::kept::Kept;
+use super::stamps::{Released, Stamp, Through};
+use crate::StreamId;
+use crate::recovery::seams::Seams;
+use crate::retention::Floors;
+
+/// The empty file that marks a data folder as upgraded.
+pub const FORMAT: &str = "format-4";
+
+/// Format 3's stamps, and its ties without their history.
+const STAMPS_3: &str = "ties.history";
+const TIES_3: &str = "ties";
+/// Ends the name of the empty file with which a sender of format 3 noted its last segment.
+const TAG_3: &str = ".last";
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Stamp3 {
+    stream: StreamId,
+    position: u64,
+    seams: Seams,
+    through: Through,
+    /// `None` if the ties were only found beside that checkpoint.
+    released: Option<Released>,
+}
+
+/// What an earlier format has proved. Formats 1 and 2 proved nothing, so only the hash chain can tie their files.
+pub fn stamps(disk: Arc<dyn Disk>) -> io::Result<Vec<Stamp>> {
+    let old = Kept::<Vec<Stamp3>>::open_or_discard(disk, STAMPS_3)?.into_value().unwrap_or_default();
+    let upgrade = |Stamp3 { stream, position, seams, through, released }| {
+        Some(without_guesses(Stamp { stream, position, seams, through, released: released?, digest: None }))
+    };
+    Ok(old.into_iter().filter_map(upgrade).collect())
+}
+
+/// Format 3 took over on trust whatever it found in a folder of format 1 or 2. Those positions have no seam.
+pub fn without_guesses(mut stamp: Stamp) -> Stamp {
+    let is_proven = |position: u64| stamp.seams.at(position).is_some() || stamp.seams.has_forgotten(position);
+    stamp.through.retain(|_, last| is_proven(*last));
+    stamp.released.confirmations.retain(|_, last| is_proven(*last));
+    let Floors { sender, receiver } = stamp.released.floors;
+    let [sender, receiver] = [sender, receiver].map(|floor| if is_proven(floor) { floor } else { 0 });
+    stamp.released.floors = Floors { sender, receiver };
+    stamp
+}
+
+/// Format 1 had one floor for both ends. Of that, a receiver has let go only what precedes all that it holds.
+pub fn receivers_floor(shared_floor: u64, held: &Spans) -> u64 {
+    held.iter().next().map_or(shared_floor, |oldest| shared_floor.min(oldest.first - 1))
+}
+
+/// Removes the files that only earlier programs need, if none of those would start here. The stamps must be stored.
+pub fn remove_leftovers(disk: &dyn Disk) -> io::Result<()> {
+    let names = disk.list()?;
+    if !names.iter().any(|name| name == FORMAT) {
+        return Ok(());
+    }
+    [STAMPS_3, TIES_3].iter().try_for_each(|name| Register::discard(disk, name))?;
+    names.iter().filter(|name| name.ends_with(TAG_3)).try_for_each(|name| or_if_gone(disk.remove(name), ()))
+}

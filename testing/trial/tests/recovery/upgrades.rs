@@ -1,0 +1,222 @@
+//! Folders from before there were seams and ties, which only the hash chain can judge. They are written here byte by byte.
+
+use scree_log::{Appender, Log, Origin, Record, Register};
+use scree_stream::{Digest, Mark, ProducerId, StreamId};
+
+use super::*;
+
+const STREAM: StreamId = StreamId([7; 16]);
+
+#[test]
+fn an_old_log_is_tied_without_a_refill() -> Outcome {
+    let history = History::default().then("true", 40);
+    let world = &mut start_on([history.folder(40), history.folder(30)]);
+    world.run_until("two copies", |world| world.is_healthy())?;
+    assert_eq!(words(world, 40), ["true"; 40]);
+    assert!(world.reports().into_iter().flatten().all(|report| report.refilled_bytes == 0));
+    Ok(())
+}
+
+/// The histories part inside a file or between two, and the backup lacks the true files of those positions.
+#[test]
+fn no_old_file_of_an_abandoned_history_is_read() -> Outcome {
+    for (shared, dead, end) in [0, 4, 6].into_iter().flat_map(|it| [(it, 6, 0), (it, 6, 1), (it, 14, 1)]) {
+        let both = History::default().then("true", shared);
+        let (history, backup) = (both.then("true", 20 - shared), both.then("dead", dead).folder(0));
+        history.write(&backup, 17, 20);
+        history.write_checkpoint(&backup, 20);
+        let world = &mut start_on(if end == 0 { [backup, history.folder(20)] } else { [history.folder(20), backup] });
+        assert!(!words(world, 40).contains(&"dead".to_owned()), "a dead message is read");
+        world.run_until("two copies", |world| world.is_healthy())?;
+        assert_eq!(words(world, 20), ["true"; 20]);
+        restart_receiver_on(world, SimDisk::default());
+        world.run_for(3 * A_WHILE)?;
+        assert_eq!(words(world, 20), ["true"; 20]);
+    }
+    Ok(())
+}
+
+/// They may as well be the true ones beyond a gap.
+#[test]
+fn nor_are_those_beyond_the_end_of_the_stream() -> Outcome {
+    let (history, backup) = (History::default().then("true", 8), History::default().then("dead", 20).folder(0));
+    history.write_checkpoint(&backup, 8);
+    let world = &mut start_on([history.folder(8), backup]);
+    assert_eq!(await_stop(world)?, Stop::Lost { first: 9, last: 20 });
+    assert_eq!(words(world, 20), [""; 20]);
+    Ok(())
+}
+
+#[test]
+fn nor_is_one_that_format_3_took_over_on_trust() -> Outcome {
+    let (history, backup) = (History::default().then("true", 12), History::default().then("dead", 8).folder(0));
+    history.write(&backup, 9, 12);
+    history.write_checkpoint(&backup, 12);
+    let written = Log::open(Arc::new(backup.snapshot()), 0, [0; 32]).unwrap().written();
+    let ties = Vec::from_iter(written.into_keys().map(|writer| (writer, 12u64)));
+    store(&backup, "ties.history", encode(&vec![(STREAM, 12u64, 0u32, ties, Some((0u32, [0u64; 2])))]));
+    let world = &mut start_on([history.folder(12), backup]);
+    assert_eq!(words(world, 8), [""; 8]);
+    world.run_until("two copies", |world| world.is_healthy())?;
+    assert_eq!(words(world, 12), ["true"; 12]);
+    Ok(())
+}
+
+/// Each end at first hides what the other needs. Neither may copy the whole log, for which it might have no room.
+#[test]
+fn old_logs_with_gaps_in_different_places_mend_each_other_in_one_session() -> Outcome {
+    let history = History::default().then("true", 80);
+    for gaps in [[57, 69], [69, 57]] {
+        let world = &mut start_on(gaps.map(|first| without_file(history.folder(80), first)));
+        world.run_for(3 * A_WHILE)?;
+        assert!(world.is_healthy());
+        assert_eq!(words(world, 80), ["true"; 80]);
+        let file_bytes = FILE_BATCHES * history.0[0].len() as u64;
+        assert!(world.reports().into_iter().flatten().all(|report| report.refilled_bytes <= 3 * file_bytes));
+    }
+    Ok(())
+}
+
+#[test]
+fn old_files_that_nothing_ties_are_kept_until_the_missing_one_is_put_back() -> Outcome {
+    let history = History::default().then("true", 12);
+    let world = &mut start_on([(); 2].map(|()| without_file(history.folder(12), 5)));
+    world.run_for(3 * A_WHILE)?;
+    assert_eq!(Vec::from_iter(receiver(world).report().lost.iter()), [Span::new(1, 8)]);
+    world.receiver.kill();
+    history.write(&world.receiver.disk, 5, 8);
+    world.start_receiver().unwrap();
+    assert_eq!(words(world, 12), ["true"; 12]);
+    Ok(())
+}
+
+/// Its checkpoint is at 4, messages up to 10 were saved, and the rest never arrived. The stream has gone on from another
+/// folder, and has lost those ten.
+#[test]
+fn going_back_to_an_old_senders_folder_brings_back_all_that_it_had_saved() -> Outcome {
+    for (dead, is_restarted) in [(0, false), (1, false), (9, false), (9, true)] {
+        let history = History::default().then("true", 10);
+        let receivers = SimDisk::default();
+        history.write_checkpoint(&receivers, 10);
+        let world = &mut start_on([receivers.snapshot(), receivers]);
+        world.run_until("the loss", |world| receiver(world).report().lost_messages == 10)?;
+        world.run_for(A_WHILE)?;
+        assert_eq!(sender(world).handle_submit("new", 1, &[b"true"; 3]), None);
+        world.run_for(A_WHILE)?;
+
+        restart_sender_on(world, history.then("dead", dead).folder(4));
+        if is_restarted {
+            world.run_until("the adoption", |world| sender_report(world).saved_through == 13)?;
+            world.start_sender(0).unwrap();
+        }
+        world.run_for(3 * A_WHILE)?;
+        assert_eq!(words(world, 13), ["true"; 13], "{dead} {is_restarted}");
+    }
+    Ok(())
+}
+
+/// Nothing says which history they were of.
+#[test]
+fn an_old_confirmation_or_floor_lets_no_message_go() -> Outcome {
+    let history = History::default().then("true", 12);
+    let folders = [(); 2].map(|()| history.folder(12));
+    store(&folders[1], "retention", encode(&(8u64, vec![("reader".to_owned(), 12u64)])));
+    store(&folders[1], "floor", encode(&8u64));
+    let world =
+        &mut start_with(folders, Settings { readers: vec!["reader".into()], keep_bytes: Some(0), ..settings() });
+    world.run_for(3 * A_WHILE)?;
+    assert_eq!((words(world, 12), receiver(world).report().pruned_through), (vec!["true".to_owned(); 12], 0));
+    receiver(world).handle_confirm("reader", 8).unwrap();
+    world.run_until("pruning", |world| receiver(world).report().pruned_through == 8)
+}
+
+#[test]
+fn what_an_old_folder_has_pruned_is_not_missed() -> Outcome {
+    let history = History::default().then("true", 12);
+    let folders = [(); 2].map(|()| without_file(history.folder(12), 1));
+    folders.iter().for_each(|folder| store(folder, "retention", encode(&(4u64, 0u32))));
+    let world = &mut start_on(folders);
+    world.run_until("two copies", |world| world.is_healthy())?;
+    assert!(
+        world.reports().into_iter().flatten().all(|report| (report.pruned_through, report.lost_messages) == (4, 0))
+    );
+    Ok(())
+}
+
+const FILE_BATCHES: u64 = 4;
+
+/// Batches of format 1, each with one message of the producer `p`.
+#[derive(Clone, Default)]
+struct History(Vec<Vec<u8>>);
+
+impl History {
+    fn then(&self, word: &str, messages: u64) -> History {
+        let (mut history, end) = (self.clone(), self.0.len() as u64);
+        for seq in end + 1..=end + messages {
+            history.0.push(encode(&(history.mark(seq - 1), *b"\x01p", seq, vec![word.to_owned()])));
+        }
+        history
+    }
+
+    fn mark(&self, position: u64) -> Mark {
+        let batch = self.0[..position as usize].last();
+        batch.map_or(Mark::origin(STREAM), |batch| Mark { position, digest: Digest::of(batch) })
+    }
+
+    fn folder(&self, checkpoint: u64) -> SimDisk {
+        let folder = SimDisk::default();
+        self.write(&folder, 1, self.0.len() as u64);
+        self.write_checkpoint(&folder, checkpoint);
+        folder
+    }
+
+    /// Salts were wholly random, so each file looks like that of another start.
+    fn write(&self, folder: &SimDisk, first: u64, last: u64) {
+        let record = |at: u64| Record { span: Span::new(at, at), body: self.0[at as usize - 1].clone().into() };
+        for records in Vec::from_iter((first..=last).map(record)).chunks(FILE_BATCHES as usize) {
+            let (disk, seed) = (SimDisk::default(), Digest::of(&records[records.len() - 1].body).0);
+            let open = || Log::open_doubting(Arc::new(disk.clone()), 2000, seed, Origin::Final, |_, _| false).unwrap();
+            Appender::background(&open()).append(records).unwrap();
+            open();
+            disk.list().unwrap().iter().for_each(|name| scree_trial::copy_file(&disk, folder, name).unwrap());
+        }
+    }
+
+    fn write_checkpoint(&self, folder: &SimDisk, position: u64) {
+        store(folder, "checkpoint", encode(&(STREAM, self.mark(position), vec![(ProducerId::of("p"), position)])));
+    }
+}
+
+pub fn store(folder: &SimDisk, register: &str, value: Vec<u8>) {
+    Register::open(Arc::new(folder.clone()), register).unwrap().0.store(&value).unwrap();
+}
+
+fn without_file(folder: SimDisk, first: u64) -> SimDisk {
+    let names = folder.list().unwrap();
+    folder.remove(names.iter().find(|name| name.starts_with(&format!("{first:020}-"))).unwrap()).unwrap();
+    folder.sync().unwrap();
+    folder
+}
+
+fn start_on(folders: [SimDisk; 2]) -> World {
+    start_with(folders, settings())
+}
+
+/// Those versions had no anchors.
+fn start_with([senders, receivers]: [SimDisk; 2], settings: Settings) -> World {
+    let mut world = World::new(1, settings, 0);
+    (world.followers, world.twins.guests) = (Vec::new(), vec!["p", "new"]);
+    (world.sites[0].host, world.receiver) = (Host::new(senders), Host::new(receivers));
+    world.start_sender(0).and(world.start_receiver()).unwrap();
+    world
+}
+
+/// What a reader gets at each position up to `last`, or an empty word.
+fn words(world: &World, last: u64) -> Vec<String> {
+    let Process { store, endpoint, .. } = world.receiver.process.as_ref().unwrap();
+    let word = |position| {
+        let message = store.reader(position, true).read(&endpoint.horizon(), 1).ok()?.into_iter().next()?;
+        String::from_utf8(message.payload.to_vec()).ok()
+    };
+    (1..=last).map(|position| word(position).unwrap_or_default()).collect()
+}
