@@ -12,7 +12,6 @@ Worst first. Each test that is named runs, and is expected to fail.
 | [W1](w1-displaced-endpoints.md) | two displaced machines, or one and a far end that has lost its anchor, reuse saved positions | `two_displaced_machines...`, `a_displaced_sender_refills_no_receiver...` | no fix is possible at the two ends |
 | [W11](w11-displaced-senders-counts.md) | a displaced sender that is cut off gives a plain call old counts. A message that is numbered from them is refused by the standby only if a call begins with it | `a_displaced_sender_gives_a_plain_producer...` | tried; no fix keeps P13 |
 | [W1](w1-standby-on-a-backup.md) | a receiver that is put back with its anchor, beside an emptied sender, reuses positions that were read and not saved | `a_receiver_that_is_put_back_with_its_anchor...` | tried twice; no rule can do better within this protocol |
-| [W2](w2-history-of-the-ties.md) | an earlier version's backup that mixes files from both sides of a rollback can show abandoned messages | `nor_do_those_of_an_earlier_version...` | mended for present folders; nothing in the earlier ones names the history |
 | [W7](w7-deleted-while-down.md) | a last segment that goes with its tag gives only a warning | `the_last_file_is_missed_although_its_tag_has_gone_too` | no fix is possible |
 | [W8](w8-refusal-on-one-disk.md) | a reader's refusal goes with the receiver's disk while the sender is cut off | `a_refusal_outlasts_the_receivers_disk_although...` | no fix is possible |
 | [G8](g8-quic-overruns-a-line.md) | QUIC overruns a narrow line, so one that is lossy too stays under a third | three `..._is_not_overrun` in `quic/window.rs` | others now go back to TCP; each change to the window made another case worse |
@@ -45,8 +44,6 @@ No test plays a dropper in the full `corvane` siege. Paths that [carry nothing](
 **Suspected, and not shown,** so without a test:
 
 - A read error at a start passes for an anchor without its note, which could let a backup pass for current.
-- A sender's folder from 96a3072 has no seams, so going back to it can still [cut its unsaved tail](w6-going-back-deletes-the-last-copy.md).
-- Restored segments that the endpoint can read but not write may look healthy. A sparse restore leaves `reserve` without its room.
 - The Rust reader may repeat a confirmation with a mark that does not cover it, if it began before its own `after`.
 - A real link of 8 Mbit/s and 100 ms that lost 1% got 27% from 40 to 80 s, which may have been its warm-up.
 
@@ -133,6 +130,7 @@ A bug is fixed unless it is [listed above](#open).
 - [W13: "healthy", with two copies, beside an empty end that could not write](w13-healthy-beside-an-empty-end.md)
 - [W13: "healthy" with a hung thread, a hung disk or a window of 0](w13-healthy-while-hung.md)
 - [W13: four more ways to be "healthy" while something hangs](w13-healthy-while-idle.md)
+- [W13: restored files that were read-only looked healthy, and a sparse reserve had no room](w13-restored-files.md)
 - [W13: the receiver said "healthy" while the sender was dead](w13-hoarded-signs-of-life.md)
 - [W13, sequel: the end with the only copy withdrew its warning when its disk filled](w13-one-copy-hidden-by-a-full-disk.md)
 - [W14: an ended exclusion was shown for ever](w14-ended-terms.md)

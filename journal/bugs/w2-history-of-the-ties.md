@@ -32,7 +32,9 @@ The trial's seed 19200337 broke the first draft, which stamped a floor that was 
 - Two more small syncs for each checkpoint, before a start's first commit or refill, after pruning, and when a reader confirms below the checkpoint.
 - A restart forgets what was confirmed beyond the checkpoint, which is about a second's worth. Pruning waits for the next confirmation.
 
-## What is left
+## What was left
+
+All of this section ended with format 4, which [believes no ties without a history](../old-files.md).
 
 A folder without the new file has nothing that names the history. If none of its ties reaches the checkpoint, and a start that they do not know has written their positions too, they are believed only up to the stream's second life.
 Otherwise they are believed up to the checkpoint, as before. So an earlier version's backup still shows the bug if the dead history was the longer, or was rolled back to position 0, or the backup lacks the true files of those positions:

@@ -28,3 +28,5 @@ The second part counted on the ties, and so brought [their bug](w2-late-ties.md)
 
 **Attacked.** At 0c11043, with real processes, the finder's cases pass. In 37 plays the first sender came back with a dead branch, a damaged batch, kills around the adoption or a small `keep_bytes`. No dead message was read, and an undamaged folder gave back all that it had.
 Both stated costs showed: beyond damage, readers got `DATA_LOSS` until the next session, though those batches were not pruned meanwhile. Three storms of 238 steps with backups and standbys held.
+
+**Sequel.** A folder of format 2 has no seams, and so was still cut. [Now it is not](../old-files.md), and what a refill ties is asked for in the same session.

@@ -13,6 +13,7 @@ mod membership;
 mod mesh;
 mod mob;
 mod reading;
+mod restores;
 mod sending;
 mod signatures;
 mod status;

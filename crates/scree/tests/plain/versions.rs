@@ -3,6 +3,8 @@
 //! `tests/format-1` was written by the program at commit 2a2f9b6, and is never to be made afresh. Its data folders hold
 //! twelve messages of the producer `old`, and two exclusions from a mesh with the root key `evidence-root.pub`.
 //! `tests/format-2` was written at 96a3072. It has twelve saved messages, and the sender eight more that it has accepted.
+//! `tests/format-3` was written at 5d7c667, with anchors. It has the same messages, and format 1's exclusions. The reader
+//! `scada` has confirmed 8, and `rash` 4 before it was refused for claiming 99. `mark` is that of message 12.
 
 use std::fs;
 use std::io::{Read, Write};
@@ -32,6 +34,11 @@ fn mesh_on_old_folders(format: &str) -> Mesh {
     for node in ["sender", "receiver"] {
         fs::remove_dir_all(mesh.path(node).join("data")).unwrap();
         fs::rename(mesh.path("old").join(node), mesh.path(node).join("data")).unwrap();
+        let anchor = mesh.path(&format!("old/{node}.anchor"));
+        if anchor.exists() {
+            fs::remove_dir_all(mesh.path(node).join("config.anchor")).ok();
+            fs::rename(anchor, mesh.path(node).join("config.anchor")).unwrap();
+        }
     }
     mesh
 }
@@ -78,6 +85,26 @@ fn a_folder_of_format_2_is_carried_on_and_marked_so_that_its_version_refuses_it(
     }
     replace_disk(&mut mesh, "receiver");
     assert!(mesh.succeed("read", "") == lines(1..=30));
+}
+
+#[test]
+fn folders_of_format_3_open_whole_and_outlast_the_loss_of_either() {
+    let mut mesh = mesh_on_old_folders("format-3");
+    mesh.configure_stream(|stream| stream.readers = vec!["scada".into(), "rash".into()]);
+    mesh.start_all();
+    let mark = fs::read_to_string(mesh.path("old/mark")).unwrap();
+    assert!(mesh.succeed(&format!("read --as scada --after {mark}"), "") == lines(13..=20));
+    assert_eq!(mesh.status("receiver")["confirmed_through"], 4);
+    let exclusions: Vec<serde_json::Value> = serde_json::from_str(&mesh.get("sender", "/exclusions").1).unwrap();
+    assert!(exclusions.iter().map(|exclusion| &exclusion["relay"]).eq(["r0", "r1"]));
+    mesh.succeed("send --resume old", &lines(1..=30));
+    assert!(["sender", "receiver"].iter().all(|node| mesh.status(node)["refilled_bytes"] == 0));
+    for node in ["receiver", "sender"] {
+        mesh.fail("read --as rash", "", "claimed position 99");
+        replace_disk(&mut mesh, node);
+        wait_until("it is refilled", || mesh.status(node)["only_one_copy"] == false);
+        assert!(mesh.succeed("read", "") == lines(1..=30));
+    }
 }
 
 /// The way back to that version is a pair of backups, and the anchors remember the first attempt.

@@ -105,6 +105,13 @@ fn going_back_to_an_old_senders_folder_brings_back_all_that_it_had_saved() -> Ou
         world.run_for(A_WHILE)?;
 
         restart_sender_on(world, history.then("dead", dead).folder(4));
+        let is_too_old = |world: &mut World| sender_report(world).stop == Some(Stop::TooOld { position: 4 });
+        world.run_until("a verdict", |world| is_too_old(world) || sender_report(world).saved_through == 13)?;
+        if is_too_old(world) {
+            world.receiver.kill();
+            overrule(Arc::new(world.receiver.disk.clone()), Arc::new(world.receiver.anchor.clone())).unwrap();
+            world.start_receiver().unwrap();
+        }
         if is_restarted {
             world.run_until("the adoption", |world| sender_report(world).saved_through == 13)?;
             world.start_sender(0).unwrap();
