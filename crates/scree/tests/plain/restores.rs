@@ -4,7 +4,7 @@ use std::fs::{self, Permissions};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
-use std::process::{Command, Stdio};
+use std::process::Command;
 
 use rustix::process::geteuid;
 
@@ -61,7 +61,7 @@ fn mesh_with_a_stopped_receiver() -> (Mesh, Command) {
     mesh.kill("receiver");
     mesh.copy_folder(env!("CARGO_BIN_EXE_scree").as_ref(), &mesh.path("scree"));
     let mut command = Command::new(mesh.path("scree"));
-    command.args(["receiver", "--config", "receiver/config.toml"]).current_dir(mesh.path("")).stderr(Stdio::null());
+    command.args(["receiver", "--config", "receiver/config.toml"]).current_dir(mesh.path(""));
     if geteuid().is_root() {
         assert!(Command::new("chown").args(["-R", &NOBODY.to_string()]).arg(mesh.path("")).status().unwrap().success());
         command.uid(NOBODY).gid(NOBODY);
