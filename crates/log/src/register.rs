@@ -96,14 +96,16 @@ impl Register {
 
     /// Far cheaper than [`Register::mend`].
     pub fn lacks_a_copy(&self) -> bool {
-        self.copies.iter().any(|name| self.disk.open(name).is_err_and(|error| error.kind() == ErrorKind::NotFound))
+        self.copies
+            .iter()
+            .any(|name| self.disk.open_to_read(name).is_err_and(|error| error.kind() == ErrorKind::NotFound))
     }
 
     /// Whether a copy is not of the last store. It reads only the lengths and the checksums.
     pub fn is_replaced(&self) -> bool {
         let Some((length, checksum)) = self.last_frame else { return false };
         let read_frame = |name: &String| {
-            let (file, mut frame) = (self.disk.open(name)?, ([0; 8], [0; 4]));
+            let (file, mut frame) = (self.disk.open_to_read(name)?, ([0; 8], [0; 4]));
             file.read_at(0, &mut frame.0)?;
             file.read_at(8 + length, &mut frame.1).map(|_| frame)
         };
@@ -112,7 +114,7 @@ impl Register {
 
     /// What the copies hold now, whoever has put it there.
     pub fn found(&self) -> impl Iterator<Item = Vec<u8>> {
-        self.copies.iter().filter_map(|name| match read(self.disk.open(name)) {
+        self.copies.iter().filter_map(|name| match read(self.disk.open_to_read(name)) {
             Ok(Found::Intact(value)) => Some(value),
             _ => None,
         })

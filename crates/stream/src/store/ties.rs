@@ -161,13 +161,14 @@ impl Ties {
 
     /// This start has written batches that follow on from no saved mark. They tie what leads to them once they are tied.
     pub fn note_unsaved(&mut self, batches: &[Batch]) {
-        let new = || Loose { spans: Spans::default(), marks: VecDeque::new(), shown_through: u64::MAX };
+        let new = || Loose { spans: Spans::default(), shown_through: u64::MAX };
         let loose = self.loose.entry(self.log.writer()).or_insert_with(new);
+        let marks = self.marks.entry(self.log.writer()).or_default();
         for batch in batches {
             loose.spans.insert(batch.span());
-            loose.marks.extend([batch.before, batch.end]);
+            marks.extend([batch.before, batch.end]);
         }
-        loose.marks.make_contiguous().sort_by_key(|mark| mark.position);
+        marks.make_contiguous().sort_by_key(|mark| mark.position);
     }
 
     /// Hides all that is loose beyond `position`.
