@@ -14,6 +14,7 @@ mod membership;
 mod mesh;
 mod mob;
 mod reading;
+mod restores;
 mod sending;
 mod signatures;
 mod status;
