@@ -9,7 +9,7 @@ SECTIONS {
     *(.text.*clap_complete* .text.*gimli* .text.*addr2line* .text.*miniz* .text.*rustc_demangle* .text.*backtrace*)
     *(.text.*scree_api* .text.*scree_stream* .text.*scree_log* .text.*scree*endpoint* .text.*scree_mesh*4port*)
     *(.text.*scree_mesh*6router* .text.*scree_mesh*6ladder* .text.*petgraph* .text.*future*)
-    *(.text.*scree_node*10membership* .text.*toml..ser* .text.*toml3ser*)
+    *(.text.*scree_node*10membership* .text.*scree_node*8pem_file* .text.*scree_node*6output* .text.*toml..ser* .text.*toml3ser*)
     *(.text.*scree_lab*3run* .text.*scree_lab*injector* .text.*scree_lab*hosts*)
     *libtokio*(.text.*) *libtonic*(.text.*) *libhyper*(.text.*) *libaxum*(.text.*) *libh2-*(.text.*) *libhttp*(.text.*)
     *libureq*(.text.*) *librcgen*(.text.*) *libx509*(.text.*) *libclap_complete*(.text.*)
@@ -22,5 +22,6 @@ SECTIONS {
     *libtokio*(.rodata.*) *libtonic*(.rodata.*) *libhyper*(.rodata.*) *libaxum*(.rodata.*) *libh2-*(.rodata.*)
     *libhttp*(.rodata.*) *libureq*(.rodata.*) *librcgen*(.rodata.*) *libx509*(.rodata.*) *libclap_complete*(.rodata.*)
     *libscree_api*(.rodata.*) *libscree_endpoint*(.rodata.*) *libscree_stream*(.rodata.*) *libscree_log*(.rodata.*)
+    *(.rodata.*encoding_rs*4data*)
   }
 } INSERT AFTER .eh_frame;

@@ -2,15 +2,21 @@
 
 use std::collections::BTreeMap;
 use std::net::{SocketAddr, TcpListener};
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+use itertools::Itertools;
 use scree_base::NodeId;
 use scree_net::Identity;
-use serde::de::Error;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 
-use crate::{charter_file, input, key_file, layout};
+use crate::{address, charter_file, input, key_file, layout};
+
+/// A smaller number is meant in another unit. A larger one fills the disk, since segments are written in advance.
+const SEGMENT_BYTES: RangeInclusive<u64> = 1 << 10..=4 << 30;
+/// A link's quarter of it must hold the largest packet.
+const GUARANTEE_BYTES_MIN: usize = 1 << 20;
 
 /// In the file, paths are relative to the file's own folder.
 #[derive(Clone, Serialize, Deserialize)]
@@ -50,7 +56,7 @@ pub struct EndpointConfig {
     pub tls: Option<TlsConfig>,
     #[serde(default)]
     pub stream: scree_stream::Settings,
-    #[serde(default, deserialize_with = "mesh_settings")]
+    #[serde(default)]
     pub mesh: scree_mesh::Settings,
 }
 
@@ -86,24 +92,36 @@ impl Config {
 
     pub fn load(path: &Path) -> Result<Config> {
         let text = input::CONFIG.read_text(path)?;
-        let mut config = Config::parse(&text).with_context(|| format!("the config {} is broken", path.display()))?;
+        let broken = || format!("the config {} is broken", path.display());
+        let mut config = Config::parse(&text).with_context(broken)?;
         let of_endpoint = config.endpoint.iter_mut().flat_map(EndpointConfig::paths);
         for file in [&mut config.key, &mut config.charter, &mut config.root_key].into_iter().chain(of_endpoint) {
+            input::check_path(file).with_context(broken)?;
             *file = path.with_file_name(&file);
+        }
+        if let Some(EndpointConfig { data, anchor: Some(anchor), .. }) = &config.endpoint {
+            let [data, anchor] = [data, anchor].map(|folder| folder.canonicalize().unwrap_or_else(|_| folder.clone()));
+            ensure!(anchor != data, "`anchor` and `data` are the same folder, and the first must outlast the second");
         }
         Ok(Config { path: path.into(), ..config })
     }
 
     pub fn parse(text: &str) -> Result<Config> {
+        // Its line is not quoted, since a file that is not TOML may be a secret key.
+        if let Err(error) = toml::de::DeTable::parse(text) {
+            let before = text.bytes().take(error.span().map_or(0, |span| span.start));
+            bail!("line {} is not TOML: {}", 1 + before.filter(|&byte| byte == b'\n').count(), error.message());
+        }
         let config: Config = toml::from_str(text)?;
         match (config.node.is_relay(), &config.endpoint) {
             (true, Some(_)) => bail!("{} is a relay, and takes no [endpoint] section", config.node),
             (false, None) => bail!("the {} needs an [endpoint] section", config.node),
-            (_, Some(EndpointConfig { stream, .. })) if stream.window_messages.min(stream.window_bytes) == 0 => {
-                bail!("a window of 0 takes no message: raise window_messages and window_bytes")
-            }
-            _ => Ok(config),
+            (_, endpoint) => endpoint.iter().try_for_each(EndpointConfig::check)?,
         }
+        let is_enough = config.guarantee_bytes.is_none_or(|bytes| bytes >= GUARANTEE_BYTES_MIN);
+        ensure!(is_enough, "guarantee_bytes must be at least {GUARANTEE_BYTES_MIN}");
+        config.check_addresses()?;
+        Ok(config)
     }
 
     /// Reads the key and the charter, and checks that they and this config belong together.
@@ -146,6 +164,19 @@ impl Config {
     pub fn endpoint(&self) -> Result<&EndpointConfig> {
         self.endpoint.as_ref().with_context(|| format!("{} is not an endpoint", self.node))
     }
+
+    fn check_addresses(&self) -> Result<()> {
+        let services = self.endpoint.iter().flat_map(|endpoint| [("api", endpoint.api), ("admin", endpoint.admin)]);
+        let own = [("listen", self.listen)].into_iter().chain(services);
+        for (name, address) in own.clone() {
+            ensure!(address.port() != 0, "`{name}` has port 0, so nobody would know where to call");
+        }
+        for ((name, address), (other, other_address)) in own.tuple_combinations() {
+            ensure!(!address::clash(address, other_address), "`{name}` and `{other}` both use port {}", address.port());
+        }
+        let check = |(node, &at)| address::check_dialable(at).with_context(|| format!("{node} under [neighbours]"));
+        self.neighbours.iter().try_for_each(check)
+    }
 }
 
 impl EndpointConfig {
@@ -157,23 +188,23 @@ impl EndpointConfig {
         }
     }
 
+    fn check(&self) -> Result<()> {
+        let stream = &self.stream;
+        let has_window = stream.window_messages.min(stream.window_bytes) > 0;
+        ensure!(has_window, "a window of 0 takes no message: raise window_messages and window_bytes");
+        let (least, most) = SEGMENT_BYTES.into_inner();
+        ensure!(SEGMENT_BYTES.contains(&stream.segment_bytes), "segment_bytes must be from {least} to {most}");
+        // Nobody would confirm under such a name, so nothing would ever be pruned.
+        if let Some(name) = stream.readers.iter().find(|name| name.is_empty() || name.trim() != *name) {
+            bail!("the name {name:?} in `readers` is empty or has stray white space");
+        }
+        Ok(())
+    }
+
     fn paths(&mut self) -> impl Iterator<Item = &mut PathBuf> {
         let tls = self.tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key, &mut tls.client_ca]);
         tls.chain([&mut self.data]).chain(&mut self.anchor)
     }
-}
-
-/// Earlier versions had three more settings, and `scree init` wrote the defaults of two into every config.
-fn mesh_settings<'de, D: Deserializer<'de>>(deserializer: D) -> Result<scree_mesh::Settings, D::Error> {
-    let mut table = toml::Table::deserialize(deserializer)?;
-    for (name, default) in
-        [("ground", Some("shaped".into())), ("packet_interval_us", Some(2250.into())), ("copies", None)]
-    {
-        if table.remove(name).is_some_and(|value| Some(value) != default) {
-            return Err(D::Error::custom(format!("`{name}` is no longer a setting: remove it from [endpoint.mesh]")));
-        }
-    }
-    table.try_into().map_err(D::Error::custom)
 }
 
 /// The standard library sets `SO_REUSEADDR`, so a restarted node gets its ports back at once.
@@ -192,10 +223,10 @@ mod tests {
     }
 
     #[test]
-    fn what_an_earlier_init_wrote_is_still_read_and_a_choice_that_is_gone_is_named() {
-        assert!(!mesh("ground = 'shaped'\npacket_interval_us = 2250\nfast_router = false").unwrap().fast_router);
-        for gone in ["ground = 'flat'", "packet_interval_us = 1000", "copies = 3"] {
-            assert!(mesh(gone).unwrap_err().to_string().contains("is no longer a setting"));
+    fn a_setting_that_is_gone_or_misspelt_is_named() {
+        assert!(!mesh("fast_router = false").unwrap().fast_router);
+        for gone in ["ground", "packet_interval_us", "copies"] {
+            assert!(mesh(&format!("{gone} = 3")).unwrap_err().to_string().contains(&format!("unknown field `{gone}`")));
         }
         assert!(mesh("fast_ruoter = true").unwrap_err().to_string().contains("unknown field `fast_ruoter`"));
     }

@@ -1,11 +1,13 @@
 //! Reads the files that people hand to Scree. A file may be a link or a pipe, and text may come from any editor.
 
-use std::fs::File;
-use std::io::Read;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Read};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
+use rustix::fs::{Access, access};
+use rustix::io::Errno;
 
 /// What a file is called in errors, and the size beyond which it must be some other file.
 #[derive(Clone, Copy)]
@@ -23,6 +25,9 @@ pub const PROOF: Kind = Kind { name: "", mib_max: 16 };
 pub const CHARTER: Kind = Kind { name: "the charter ", mib_max: 512 };
 pub const ROSTER: Kind = Kind { name: "the roster ", mib_max: 512 };
 pub const TOPOLOGY: Kind = Kind { name: "the topology ", mib_max: 512 };
+
+/// For the error about a signed file that does not parse.
+pub const BINARY: &str = "such a file is binary, and is spoilt if it is edited or copied as text";
 
 impl Kind {
     pub fn read(self, path: &Path) -> Result<Vec<u8>> {
@@ -55,6 +60,47 @@ impl Kind {
     fn failure(self, path: &Path) -> String {
         format!("cannot read {}{}", self.name, path.display())
     }
+}
+
+/// Refuses a path that would make a folder where nobody looks for it.
+pub fn check_path(path: &Path) -> Result<()> {
+    let text = path.to_string_lossy();
+    ensure!(!text.is_empty(), "a path is empty");
+    ensure!(text.trim() == text && !text.contains(char::is_control), "the path {text:?} has stray white space");
+    ensure!(
+        !text.starts_with(['~', '$', '%']) && !text.contains("${"),
+        "neither `~` nor a variable is expanded in the path {text:?}: write it out"
+    );
+    Ok(())
+}
+
+/// The names in a folder, which may not exist yet.
+pub fn list_folder(folder: &Path) -> Result<Vec<String>> {
+    let names: io::Result<_> = match fs::read_dir(folder) {
+        Err(error) if error.kind() == ErrorKind::NotFound && !folder.is_symlink() => Ok(Vec::new()),
+        Err(error) => Err(error),
+        Ok(entries) => entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect(),
+    };
+    names.with_context(|| format!("cannot list the folder {}", folder.display()))
+}
+
+/// Whether this user could keep files in the folder, which may have to be made, and use those that are there.
+pub fn check_folder(folder: &Path) -> Result<()> {
+    let (names, whole) = (list_folder(folder)?, std::path::absolute(folder)?);
+    let nearest = whole.ancestors().find(|path| path.symlink_metadata().is_ok()).unwrap_or(&whole);
+    let allowed = access(nearest, Access::WRITE_OK | Access::EXEC_OK);
+    allowed.with_context(|| format!("cannot write in the folder {}", nearest.display()))?;
+    for file in names.iter().map(|name| folder.join(name)).filter(|file| !file.is_dir()) {
+        // A running node removes files, and one that is empty counts only by its name.
+        let outcome = rustix::fs::stat(&file).and_then(|stat| match stat.st_size {
+            0 => Ok(()),
+            _ => access(&file, Access::READ_OK | Access::WRITE_OK),
+        });
+        if outcome != Err(Errno::NOENT) {
+            outcome.with_context(|| format!("cannot read and write {}", file.display()))?;
+        }
+    }
+    Ok(())
 }
 
 /// PostgreSQL's rule: a secret is for its owner alone, but root may let a group read it. That is how Kubernetes and

@@ -1,8 +1,5 @@
 //! A key file is one line: what kind of key it is, and the key in hexadecimal. No error quotes a file's content.
 
-use std::fs::File;
-use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 use anyhow::{Context, Result};
@@ -10,7 +7,7 @@ use hex::FromHex;
 use scree_base::{PublicKey, PublicKeys, SecretKey, decode, encode};
 use serde::{Deserialize, Serialize};
 
-use crate::input;
+use crate::{input, output};
 
 pub const SECRET: &str = "scree-secret-key";
 pub const PUBLIC: &str = "scree-public-key";
@@ -25,7 +22,7 @@ impl TryFrom<String> for NodeKey {
     type Error = anyhow::Error;
 
     fn try_from(line: String) -> Result<NodeKey> {
-        Ok(NodeKey(decode(&parse::<64>(line.as_bytes(), NODE).context("a node's key is malformed")?)?))
+        Ok(NodeKey(decode(&parse::<64>(line.trim().as_bytes(), NODE).context("a node's key is malformed")?)?))
     }
 }
 
@@ -55,29 +52,24 @@ pub fn parse<const BYTES: usize>(line: &[u8], kind: &str) -> Option<[u8; BYTES]>
 }
 
 pub fn write_secret(path: &Path, key: &SecretKey) -> Result<()> {
-    create_private(path, &line(SECRET, &key.seed()))
+    output::create_private(path, secret_line(key).as_bytes())
+}
+
+pub fn secret_line(key: &SecretKey) -> String {
+    line(SECRET, &key.seed())
 }
 
 pub fn write_public(path: &Path, key: &PublicKey) -> Result<()> {
-    create(path, &line(PUBLIC, &key.0), 0o644)
-}
-
-pub fn create_private(path: &Path, text: &str) -> Result<()> {
-    create(path, text, 0o600)
+    output::write_public(path, line(PUBLIC, &key.0).as_bytes())
 }
 
 fn read<const BYTES: usize>(path: &Path, kind: &str) -> Result<[u8; BYTES]> {
     let key = parse(input::KEY.read_text(path)?.trim().as_bytes(), kind);
-    key.with_context(|| format!("{} should hold `{kind}` and {} hexadecimal digits", path.display(), 2 * BYTES))
+    key.with_context(|| {
+        format!("{} should hold `{kind}` and {} hexadecimal digits, and nothing else", path.display(), 2 * BYTES)
+    })
 }
 
 fn line(kind: &str, key: &[u8]) -> String {
     format!("{kind} {}\n", hex::encode(key))
-}
-
-/// Never overwrites a key.
-fn create(path: &Path, text: &str, mode: u32) -> Result<()> {
-    let file = File::options().write(true).create_new(true).mode(mode).open(path);
-    file.and_then(|mut file| file.write_all(text.as_bytes()))
-        .with_context(|| format!("cannot create the key {}", path.display()))
 }

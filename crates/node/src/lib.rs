@@ -1,6 +1,7 @@
 //! What every node has, relay or endpoint: its config, its keys and charter, and the handling of its process.
 #![forbid(unsafe_code)]
 
+mod address;
 pub mod charter_file;
 pub mod config;
 pub mod expiry;
@@ -8,6 +9,7 @@ pub mod input;
 pub mod key_file;
 pub mod layout;
 pub mod membership;
+pub mod output;
 pub mod pem_file;
 pub mod process;
 pub mod reload;

@@ -1,30 +1,38 @@
 //! Founds a mesh: a root key, and for each node a folder with all that it needs.
 
 use std::collections::BTreeSet;
-use std::fs;
 use std::num::NonZero;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use scree_base::{Authority, NodeId, PublicKey, PublicKeys, SecretKey};
 use scree_node::expiry::{self, VALID_DAYS};
-use scree_node::layout::{DATA, ROOT_SECRET, data_path, key_path, root_key_path};
+use scree_node::layout::{
+    DATA, ROOT_PUBLIC, ROOT_SECRET, ROSTER, charter_path, config_path, data_path, key_path, root_key_path,
+};
 use scree_node::membership::{Member, Office, Roster, write_public_files};
-use scree_node::{Config, EndpointConfig, key_file};
+use scree_node::{Config, EndpointConfig, input, key_file, output};
 
 use crate::Plan;
 
 /// Makes every node's key here, which is for trials. See [`enrol`].
-pub fn init(dir: &Path, plan: &Plan) -> Result<()> {
+pub fn init(dir: &Path, plan: &Plan) -> Result<Roster> {
     let keys: Vec<_> = plan.topology.nodes().map(|_| SecretKey::generate(&mut rand::rng())).collect();
-    enrol(dir, plan, keys.iter().map(SecretKey::public).collect())?;
-    plan.topology.nodes().try_for_each(|node| key_file::write_secret(&key_path(dir, node), &keys[node.index()]))
+    ensure_absent(dir, plan.topology.nodes().map(|node| key_path(dir, node)))?;
+    let roster = enrol(dir, plan, keys.iter().map(SecretKey::public).collect())?;
+    plan.topology.nodes().try_for_each(|node| key_file::write_secret(&key_path(dir, node), &keys[node.index()]))?;
+    Ok(roster)
 }
 
 /// Founds a mesh of nodes that have made their own keys. Their folders lack nothing else.
-pub fn enrol(dir: &Path, plan: &Plan, keys: Vec<PublicKeys>) -> Result<()> {
+pub fn enrol(dir: &Path, plan: &Plan, keys: Vec<PublicKeys>) -> Result<Roster> {
     ensure!(plan.addresses.len() == plan.topology.node_count(), "each node needs exactly one address");
-    ensure!(!root_key_path(dir).exists(), "{} already holds a mesh, whose keys would be lost", dir.display());
+    let of_nodes = plan.topology.nodes().flat_map(|node| [config_path(dir, node), charter_path(dir, node)]);
+    ensure_absent(dir, [ROOT_SECRET, ROOT_PUBLIC, ROSTER].map(|name| dir.join(name)).into_iter().chain(of_nodes))?;
+    for data in [NodeId::SENDER, NodeId::RECEIVER].map(|node| data_path(dir, node)) {
+        let names = input::list_folder(&data)?;
+        ensure_absent(dir, names.iter().map(|name| data.join(name)).filter(|file| !file.is_dir()))?;
+    }
     let members = plan.addresses.iter().zip(keys).map(|(&address, key)| Member::new(address, key));
     let roster = Roster {
         serial: 1,
@@ -36,12 +44,21 @@ pub fn enrol(dir: &Path, plan: &Plan, keys: Vec<PublicKeys>) -> Result<()> {
     let root = SecretKey::generate(&mut rand::rng());
     let authority = roster.authority(root.clone())?;
 
-    fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
+    output::create_folder(dir)?;
     key_file::write_secret(&dir.join(ROOT_SECRET), &root)?;
     key_file::write_public(&root_key_path(dir), &root.public().signing)?;
     Office::found(dir, &roster)?;
     Founding { dir, plan, root: root.public().signing, authority }.write_nodes(plan.topology.nodes())?;
-    found_stream(dir, rand::random())
+    found_stream(dir, rand::random())?;
+    Ok(roster)
+}
+
+fn ensure_absent(dir: &Path, files: impl IntoIterator<Item = PathBuf>) -> Result<()> {
+    for file in files {
+        let exists = file.try_exists().with_context(|| format!("cannot look for {}", file.display()))?;
+        ensure!(!exists, "{} already holds a mesh, and {} would be lost", dir.display(), file.display());
+    }
+    Ok(())
 }
 
 /// What the machines of a test mesh have in common, so that each can found its own nodes without the others.
@@ -53,7 +70,7 @@ pub struct Secrets<'a> {
 
 /// Like [`init`], for some of the nodes. Unless one is an endpoint, its signing does not grow with the mesh.
 pub fn init_share(dir: &Path, plan: &Plan, secrets: Secrets, nodes: &BTreeSet<NodeId>) -> Result<()> {
-    ensure!(!root_key_path(dir).exists(), "{} already holds a mesh", dir.display());
+    ensure_absent(dir, [root_key_path(dir)])?;
     let Secrets { root, key_of, stream_seed } = secrets;
     let has_endpoint = nodes.iter().any(|node| !node.is_relay());
     // A relay's charter has the keys of its neighbours and of the endpoints. An endpoint's has all.
@@ -65,7 +82,7 @@ pub fn init_share(dir: &Path, plan: &Plan, secrets: Secrets, nodes: &BTreeSet<No
         .context("the topology is broken")?
         .with_addresses(plan.addresses.clone());
 
-    fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
+    output::create_folder(dir)?;
     key_file::write_public(&root_key_path(dir), &public)?;
     Founding { dir, plan, root: public, authority }.write_nodes(nodes.iter().copied())?;
     nodes.iter().try_for_each(|&node| key_file::write_secret(&key_path(dir, node), &key_of(node)))?;
@@ -121,7 +138,6 @@ mod tests {
     use scree_base::Topology;
 
     use super::*;
-    use scree_node::config_path;
 
     fn chain(relays: u32) -> Topology {
         let relays_in_order = (0..relays).map(NodeId::relay);
@@ -131,8 +147,8 @@ mod tests {
 
     #[test]
     fn no_two_listeners_share_an_address_on_any_number_of_hosts() {
-        for count in 1..6 {
-            let hosts: Vec<IpAddr> = (1..=count).map(|host| [127, 0, 0, host].into()).collect();
+        for count in 1..9 {
+            let hosts: Vec<IpAddr> = (1..=count).map(|host| [127, 0, 0, 1 + host % 5].into()).collect();
             let plan = Plan::spread(chain(10), &hosts, 7000).unwrap();
             let all: BTreeSet<_> = plan.addresses.iter().chain(&plan.apis).chain(&plan.admins).collect();
             assert_eq!(all.len(), 16);

@@ -1,5 +1,6 @@
 //! What a new mesh is to look like, and which address each node gets.
 
+use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 use anyhow::{Context, Result, ensure};
@@ -32,8 +33,11 @@ impl Plan {
         };
         let endpoints = (0..2).map(|index| at(hosts[index % hosts.len()], SERVICE_PORTS + index));
         let relay_hosts = if hosts.len() > 2 { &hosts[2..] } else { hosts };
-        let relays = (0..topology.relays as usize)
-            .map(|number| at(relay_hosts[number % relay_hosts.len()], SERVICE_PORTS + 2 + number / relay_hosts.len()));
+        // A host may be named more than once.
+        let mut last_offsets = BTreeMap::new();
+        let relays = relay_hosts.iter().cycle().take(topology.relays as usize).map(|&host| {
+            at(host, *last_offsets.entry(host).and_modify(|offset| *offset += 1).or_insert(SERVICE_PORTS + 2))
+        });
         let local = |offset| at(Ipv4Addr::LOCALHOST.into(), offset);
         Ok(Plan {
             addresses: endpoints.chain(relays).collect::<Result<_>>()?,

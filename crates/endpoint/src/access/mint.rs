@@ -1,14 +1,15 @@
 //! A small certificate authority, for operators who have none. Its keys are P-256, which browsers and gRPC all take.
 
-use std::fs;
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
-use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose, SanType};
-use scree_node::{expiry, key_file, pem_file};
+use rcgen::{
+    BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose, PublicKeyData, SanType,
+};
+use scree_node::{expiry, output, pem_file};
 
-use super::Right;
+use super::{Right, policy};
 
 const AUTHORITY: &str = "ca";
 const AUTHORITY_DAYS: u32 = 20 * 365;
@@ -18,7 +19,7 @@ pub fn found(dir: &Path) -> Result<()> {
     let (mut params, key) = (params("Scree access", Vec::new(), AUTHORITY_DAYS)?, KeyPair::generate()?);
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-    fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
+    output::create_folder(dir)?;
     write(dir, AUTHORITY, &key, &params.self_signed(&key)?.pem())
 }
 
@@ -52,14 +53,19 @@ fn authority(dir: &Path) -> Result<Issuer<'static, KeyPair>> {
     // The parser's own error is left out, since it can quote the file.
     let key = KeyPair::from_pem(&pem_file::read_key(&key_path)?).ok();
     let key = key.with_context(|| format!("{} holds no private key in PKCS #8 form", key_path.display()))?;
-    let certificate = pem_file::read_certificates(&path)?;
-    Ok(Issuer::from_ca_cert_pem(&certificate, key)?)
+    for certificate in policy::read_certificates(&path)? {
+        let parsed = policy::parse(&certificate)?;
+        if parsed.public_key().subject_public_key.data == key.der_bytes() {
+            return Ok(Issuer::from_ca_cert_der(&certificate, key)?);
+        }
+    }
+    bail!("{} is not the key of {}", key_path.display(), path.display())
 }
 
 fn write(dir: &Path, name: &str, key: &KeyPair, certificate: &str) -> Result<()> {
     let path = dir.join(format!("{name}.crt"));
     // Its key may well have been taken away. A client's certificate is then renewed, but all of them rest on this one.
-    ensure!(name != AUTHORITY || !path.exists(), "{} is already an authority", path.display());
-    key_file::create_private(&dir.join(format!("{name}.key")), &key.serialize_pem())?;
-    fs::write(&path, certificate).with_context(|| format!("cannot write {}", path.display()))
+    ensure!(name != AUTHORITY || !path.try_exists()?, "{} is already an authority", path.display());
+    output::create_private(&dir.join(format!("{name}.key")), key.serialize_pem().as_bytes())?;
+    output::write_public(&path, certificate.as_bytes())
 }

@@ -85,7 +85,7 @@ impl Credential {
     }
 }
 
-fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
+pub(super) fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
     let pem = pem_file::read_certificates(path)?;
     let certificates: Vec<_> = CertificateDer::pem_slice_iter(pem.as_bytes()).collect::<Result<_, _>>()?;
     for certificate in &certificates {
@@ -100,7 +100,7 @@ fn read_key(path: &Path) -> Result<PrivateKeyDer<'static>> {
     PrivateKeyDer::from_pem_slice(&pem).map_err(|_| anyhow!("{} holds no private key for TLS", path.display()))
 }
 
-fn parse<'a>(der: &'a CertificateDer) -> Result<X509Certificate<'a>> {
+pub(super) fn parse<'a>(der: &'a CertificateDer) -> Result<X509Certificate<'a>> {
     Ok(x509_parser::parse_x509_certificate(der).context("a certificate is malformed")?.1)
 }
 
@@ -109,9 +109,10 @@ fn expiry(certificate: &X509Certificate) -> Expiry {
     Expiry { unix_s, what: format!("the TLS certificate {}", certificate.subject()) }
 }
 
-/// Tools differ in case, colons and leading zeros.
+/// Tools differ in case, colons, blanks and leading zeros.
 fn plain_serial(serial: &str) -> Result<String> {
-    let digits = serial.replace(':', "").to_ascii_lowercase();
-    ensure!(digits.bytes().all(|digit| digit.is_ascii_hexdigit()), "{serial:?} is not a serial number in hexadecimal");
+    let digits = serial.replace([':', ' '], "").to_ascii_lowercase();
+    let is_hexadecimal = !digits.is_empty() && digits.bytes().all(|digit| digit.is_ascii_hexdigit());
+    ensure!(is_hexadecimal, "{serial:?} is not a serial number in hexadecimal");
     Ok(digits.trim_start_matches('0').to_owned())
 }

@@ -165,10 +165,11 @@ impl Facts<'_> {
         }
         // The receiver does not test its own links.
         Some(if neighbours_up == 0 && self.is_sender() {
-            let advice = "Check this site's network.";
+            let advice = "Either this site's network is down, or this endpoint's key has been retired.";
             critical("no_neighbours", format!("{silence}, and no neighbouring relay answers. {advice}"))
         } else {
-            let cause = "Either it is down, or no path of honest relays and live links is left.";
+            let cause = "Either it is down, or no path of honest relays and live links is left, \
+                         or an endpoint runs with a retired key.";
             critical("no_path", format!("{silence}. {cause}"))
         })
     }

@@ -1,12 +1,13 @@
 //! Who belongs to a mesh: the roster that the root key's holder keeps, and the charters that are issued from it.
 
+mod claim;
 mod office;
 mod paths;
-mod replace;
 mod roster;
 pub mod serials;
+pub mod topology_file;
 
-pub use office::{Office, write_public_files};
+pub use claim::Claim;
+pub use office::{Issued, Office, write_public_files};
 pub use paths::Paths;
-pub use replace::replace_file;
 pub use roster::{Member, Roster};

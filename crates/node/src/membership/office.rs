@@ -1,16 +1,17 @@
 //! The offline folder that holds the root key, the roster, and a copy of each node's public files.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
-use scree_base::{Charter, Edition, NodeId, PublicKey, SecretKey, Signed};
+use anyhow::{Context, Result, ensure};
+use scree_base::{Charter, Edition, NodeId, PublicKey, SecretKey, Signed, Verified};
 
-use super::{Roster, replace_file};
-use crate::layout::{CHARTER, ROOT_PUBLIC, ROOT_SECRET, charter_path, config_path};
-use crate::{Config, charter_file, input, key_file};
+use super::{Claim, Roster};
+use crate::layout::{CHARTER, ROOT_PUBLIC, ROOT_SECRET, ROSTER, charter_path, config_path};
+use crate::{Config, charter_file, input, key_file, output};
 
-const ROSTER: &str = "roster.json";
 /// Holds the first serial whose charters the operator has not been told of. It outlasts a command that fails.
 const UNREPORTED: &str = "unreported";
 
@@ -22,9 +23,20 @@ pub struct Office {
     _lock: File,
 }
 
+/// What one issue of charters has changed, be it by a command or by an edit of the roster.
+pub struct Issued {
+    /// Whose charters are new since the last [`Office::finish`].
+    pub nodes: Vec<NodeId>,
+    pub signed: Vec<Claim>,
+    pub withdrawn: Vec<Claim>,
+}
+
 impl Office {
     pub fn open(dir: &Path) -> Result<Office> {
         let root = key_file::read_secret(&dir.join(ROOT_SECRET))?;
+        let public = dir.join(ROOT_PUBLIC);
+        let is_pair = !public.try_exists()? || key_file::read_public(&public)? == root.public().signing;
+        ensure!(is_pair, "{ROOT_SECRET} is not the key of {}, so no node would take its charters", public.display());
         let lock = File::open(dir)?;
         lock.lock()?;
         let path = dir.join(ROSTER);
@@ -34,33 +46,32 @@ impl Office {
     }
 
     pub fn found(dir: &Path, roster: &Roster) -> Result<()> {
-        fs::write(dir.join(ROSTER), serde_json::to_vec_pretty(roster)?).context("cannot write the roster")
+        output::write_public(&dir.join(ROSTER), &serde_json::to_vec_pretty(roster)?)?;
+        [ROOT_SECRET, ROOT_PUBLIC, ROSTER].into_iter().try_for_each(|name| output::sync(&dir.join(name)))
     }
 
     /// Whether an earlier command has failed, or was killed, after it may have changed something.
-    pub fn is_unfinished(&self) -> bool {
-        self.dir.join(UNREPORTED).exists()
+    pub fn is_unfinished(&self) -> io::Result<bool> {
+        self.dir.join(UNREPORTED).try_exists()
     }
 
-    /// Stores the roster under the next serial, and writes the charters that it changes. Returns whose have changed
-    /// since the last [`Office::finish`].
-    pub fn issue(&mut self) -> Result<Vec<NodeId>> {
-        self.roster.serial += 1;
+    /// Stores the roster under the next serial, and writes the charters that it changes.
+    pub fn issue(&mut self) -> Result<Issued> {
+        let before = self.claims_on_file()?;
+        self.roster.serial = self.roster.serial.checked_add(1).context("the roster's serial is too large")?;
         let authority = self.roster.authority(self.root.clone())?;
         let unreported_serial = self.begin().context("cannot write in the office's folder")?;
         // First, so that no crash can make one serial stand for two things.
-        replace_file(&self.dir.join(ROSTER), &serde_json::to_vec_pretty(&self.roster)?)?;
-        let mut changed = Vec::new();
+        output::replace(&self.dir.join(ROSTER), &serde_json::to_vec_pretty(&self.roster)?)?;
+        let (mut nodes, mut after) = (Vec::new(), BTreeSet::new());
         for node in self.roster.topology.nodes() {
-            if self
-                .file_charter(&authority.charter(node))
-                .with_context(|| format!("cannot write the files of {node}"))?
-                >= unreported_serial
-            {
-                changed.push(node);
-            }
+            let charter = authority.charter(node);
+            after.extend(Claim::all_of(charter.unverified()));
+            let serial = self.file_charter(&charter).with_context(|| format!("cannot write the files of {node}"))?;
+            nodes.extend((serial >= unreported_serial).then_some(node));
         }
-        Ok(changed)
+        let (signed, withdrawn) = (after.difference(&before), before.difference(&after));
+        Ok(Issued { nodes, signed: signed.cloned().collect(), withdrawn: withdrawn.cloned().collect() })
     }
 
     /// The operator has been told which nodes need their charters.
@@ -69,33 +80,54 @@ impl Office {
     }
 
     /// Returns the first serial that is unreported. If a crash has spoilt that, all are.
-    fn begin(&self) -> std::io::Result<u64> {
+    fn begin(&self) -> io::Result<u64> {
         let path = self.dir.join(UNREPORTED);
-        if !self.is_unfinished() {
+        if !self.is_unfinished()? {
             fs::write(&path, self.roster.serial.to_string())?;
             File::open(&path)?.sync_all()?;
         }
         Ok(fs::read_to_string(path).ok().and_then(|serial| serial.parse().ok()).unwrap_or(0))
     }
 
+    /// Refuses a roster that has come from a backup, since it would undo later changes and reuse their serials.
+    fn claims_on_file(&self) -> Result<BTreeSet<Claim>> {
+        let mut claims = BTreeSet::new();
+        for &node in self.roster.members.keys() {
+            let Some(charter) = self.charter_on_file(node)? else { continue };
+            let (serial, own) = (charter.edition.serial, self.roster.serial);
+            ensure!(
+                serial <= own,
+                "{ROSTER} is an old one: it has serial {own}, and the charter of {node} has {serial}"
+            );
+            claims.extend(Claim::all_of(&charter));
+        }
+        Ok(claims)
+    }
+
+    /// None if it is missing or spoilt, and so has to be written again.
+    fn charter_on_file(&self, node: NodeId) -> Result<Option<Verified<Charter>>> {
+        let is_unread = |error: &io::Error| error.kind() != ErrorKind::NotFound;
+        match charter_file::read_unverified(&charter_path(&self.dir, node)) {
+            Err(error) if error.downcast_ref().is_some_and(is_unread) => Err(error),
+            read => Ok(read.ok().and_then(|charter| charter.verify(&self.root.public().signing).ok())),
+        }
+    }
+
     /// Leaves a charter that says the same, and returns the serial on file. A new relay gets a whole folder.
     fn file_charter(&self, charter: &Signed<Charter>) -> Result<u64> {
         let node = charter.unverified().node;
         let path = charter_path(&self.dir, node);
-        if let Some(old) = charter_file::read_unverified(&path).ok().filter(|old| says_same(old, charter.unverified()))
-        {
-            return Ok(old.unverified().edition.serial);
+        if let Some(old) = self.charter_on_file(node)?.filter(|old| says_same(old, charter.unverified())) {
+            return Ok(old.edition.serial);
         }
-        if path.exists() {
-            replace_file(&path, &charter_file::to_bytes(charter))?;
-        } else if node.is_relay() && !config_path(&self.dir, node).exists() {
+        if path.try_exists()? {
+            output::replace(&path, &charter_file::to_bytes(charter))?;
+        } else if node.is_relay() && !config_path(&self.dir, node).try_exists()? {
             let config = Config::new(node, self.roster.members[&node].address, None);
-            // A command that failed may have got as far as this one.
-            fs::remove_file(path.with_file_name(ROOT_PUBLIC)).ok();
             write_public_files(&self.dir, &self.root.public().signing, charter, &config)?;
         } else {
-            fs::create_dir_all(path.with_file_name(""))?;
-            fs::write(path, charter_file::to_bytes(charter))?;
+            output::create_folder(&path.with_file_name(""))?;
+            output::write_public(&path, &charter_file::to_bytes(charter))?;
         }
         Ok(self.roster.serial)
     }
@@ -103,14 +135,13 @@ impl Office {
 
 pub fn write_public_files(dir: &Path, root: &PublicKey, charter: &Signed<Charter>, config: &Config) -> Result<()> {
     let path = config_path(dir, config.node);
-    fs::create_dir_all(path.with_file_name(""))?;
+    output::create_folder(&path.with_file_name(""))?;
     key_file::write_public(&path.with_file_name(ROOT_PUBLIC), root)?;
-    fs::write(&path, toml::to_string(config)?)?;
-    Ok(fs::write(path.with_file_name(CHARTER), charter_file::to_bytes(charter))?)
+    output::write_public(&path, toml::to_string(config)?.as_bytes())?;
+    output::write_public(&path.with_file_name(CHARTER), &charter_file::to_bytes(charter))
 }
 
 /// Apart from the serial.
-fn says_same(old: &Signed<Charter>, new: &Charter) -> bool {
-    let old = old.unverified().clone();
-    *new == Charter { edition: Edition { serial: new.edition.serial, ..old.edition }, ..old }
+fn says_same(old: &Charter, new: &Charter) -> bool {
+    *new == Charter { edition: Edition { serial: new.edition.serial, ..old.edition }, ..old.clone() }
 }

@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
 use petgraph::algo::{dinics, dominators};
 use petgraph::graph::{DiGraph, EdgeIndex, NodeIndex};
@@ -10,6 +11,8 @@ use scree_base::{NodeId, Topology};
 
 /// More than any flow, so that only relays are ever the bottleneck.
 const LINK_CAPACITY: u32 = u32::MAX / 2;
+/// Five times the largest mesh that was tried. A slip of the finger must not take all memory.
+const RELAYS_MAX: u32 = 1_000_000;
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct Paths {
@@ -22,8 +25,17 @@ pub struct Paths {
 }
 
 impl Paths {
+    /// Of a topology that is fit to be signed.
+    pub fn require(topology: &Topology) -> Result<Paths> {
+        ensure!(topology.relays <= RELAYS_MAX, "a mesh may have {RELAYS_MAX} relays, and this has {}", topology.relays);
+        topology.check().context("the topology is broken")?;
+        let paths = Paths::find(topology);
+        ensure!(paths.disjoint > 0, "these links would leave no path from the sender to the receiver");
+        Ok(paths)
+    }
+
     /// By Menger's theorem, as the largest flow when each relay is an edge that carries 1.
-    pub fn find(topology: &Topology) -> Paths {
+    fn find(topology: &Topology) -> Paths {
         let (source, sink) = (way_out(NodeId::SENDER), way_in(NodeId::RECEIVER));
         let network = network(topology);
         let (disjoint, flows) = dinics(&network, source, sink);

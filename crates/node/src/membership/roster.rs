@@ -1,12 +1,16 @@
 //! All that the root key vouches for. It holds no secret.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
 use std::net::SocketAddr;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use scree_base::{Authority, Edition, NodeId, PublicKeys, SecretKey, Topology};
-use serde::{Deserialize, Serialize};
+use serde::de::{Error, MapAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize};
 
+use super::topology_file;
+use crate::address;
 use crate::key_file::NodeKey;
 
 #[derive(Serialize, Deserialize)]
@@ -14,9 +18,11 @@ use crate::key_file::NodeKey;
 pub struct Roster {
     pub serial: u64,
     pub expires_unix_s: u64,
+    #[serde(deserialize_with = "Members::read")]
     pub members: BTreeMap<NodeId, Member>,
     /// They are never enrolled again.
     pub retired_keys: Vec<NodeKey>,
+    #[serde(deserialize_with = "topology_file::Strict::deserialize")]
     pub topology: Topology,
 }
 
@@ -81,6 +87,7 @@ impl Roster {
     pub fn authority(&self, root: SecretKey) -> Result<Authority> {
         ensure!(self.members.keys().copied().eq(self.topology.nodes()), "the members are not those of the topology");
         self.check_keys()?;
+        self.check_addresses()?;
         let mut authority = Authority::new(root, self.topology.clone(), |node| self.members[&node].key.0)
             .context("the topology is broken")?
             .with_edition(Edition { serial: self.serial, expires_unix_s: self.expires_unix_s })
@@ -90,6 +97,23 @@ impl Roster {
             authority = authority.with_successor(node, next);
         }
         Ok(authority)
+    }
+
+    /// A removed relay's address is in no charter, and may go to another.
+    fn check_addresses(&self) -> Result<()> {
+        let linked: BTreeSet<_> = self.topology.links.iter().flat_map(|&(a, b)| [a, b]).collect();
+        let mut holders = BTreeMap::new();
+        for (node, &Member { address, .. }) in self.members.iter().filter(|(node, _)| linked.contains(node)) {
+            address::check_dialable(address).with_context(|| format!("{node} needs another address"))?;
+            ensure!(
+                !matches!(address, SocketAddr::V6(address) if address.ip().is_unicast_link_local()),
+                "{node} needs another address: {address} is link-local, and a charter names no interface"
+            );
+            if let Some(other) = holders.insert((address.ip().to_canonical(), address.port()), node) {
+                bail!("the address {address} would be in use by both {other} and {node}");
+            }
+        }
+        Ok(())
     }
 
     fn check_keys(&self) -> Result<()> {
@@ -106,5 +130,32 @@ impl Roster {
 impl Member {
     pub fn new(address: SocketAddr, key: PublicKeys) -> Member {
         Member { address, key: NodeKey(key), next_key: None }
+    }
+}
+
+/// A plain map would let the second entry of a name replace the first.
+struct Members;
+
+impl Members {
+    fn read<'de, D: Deserializer<'de>>(deserializer: D) -> Result<BTreeMap<NodeId, Member>, D::Error> {
+        deserializer.deserialize_map(Members)
+    }
+}
+
+impl<'de> Visitor<'de> for Members {
+    type Value = BTreeMap<NodeId, Member>;
+
+    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("the members by name")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut entries: A) -> Result<Self::Value, A::Error> {
+        let mut members = BTreeMap::new();
+        while let Some((node, member)) = entries.next_entry()? {
+            if members.insert(node, member).is_some() {
+                return Err(A::Error::custom(format!("{node} is listed twice")));
+            }
+        }
+        Ok(members)
     }
 }

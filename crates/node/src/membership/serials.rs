@@ -3,17 +3,17 @@
 //! Each is noted as the name of an empty file, which can neither rot nor be torn.
 
 use std::env;
-use std::fs::{self, File};
-use std::path::{Path, PathBuf};
+use std::fs::File;
+use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use scree_base::{Charter, Verified};
 
-use crate::Config;
+use crate::{Config, input};
 
 /// Whether a relay would start under this charter.
 pub fn check_relay(config: &Config, charter: &Verified<Charter>) -> Result<()> {
-    check(&list(&relay_folder(config)), charter)
+    check(&input::list_folder(&relay_folder(config))?, charter)
 }
 
 /// Checks the charter, and notes it. A relay needs no disk to work, so it goes on if it cannot write.
@@ -40,12 +40,6 @@ pub fn note(charter: &Verified<Charter>) -> String {
     format!("{}{}", prefix(charter), charter.edition.serial)
 }
 
-/// The names in a folder, which may not exist yet.
-pub fn list(folder: &Path) -> Vec<String> {
-    let entries = fs::read_dir(folder).into_iter().flatten().flatten();
-    entries.map(|entry| entry.file_name().to_string_lossy().into_owned()).collect()
-}
-
 /// Each root key has its own serials. So has each relay, and several may share a folder.
 fn prefix(charter: &Verified<Charter>) -> String {
     let relay = if charter.node.is_relay() { format!("{}-", charter.node) } else { String::new() };
@@ -55,5 +49,5 @@ fn prefix(charter: &Verified<Charter>) -> String {
 /// The one that its unit has made, or else that of its config.
 fn relay_folder(config: &Config) -> PathBuf {
     let made = env::var_os("STATE_DIRECTORY").and_then(|folders| env::split_paths(&folders).next());
-    made.unwrap_or_else(|| config.path.with_file_name("."))
+    made.filter(|folder| !folder.as_os_str().is_empty()).unwrap_or_else(|| config.path.with_file_name("."))
 }

@@ -4,7 +4,7 @@ use std::backtrace::{Backtrace, BacktraceStatus};
 use std::io::{self, Write};
 use std::sync::{Condvar, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
-use std::{mem, panic, thread};
+use std::{env, mem, panic, thread};
 
 use tracing::Level;
 use tracing::level_filters::LevelFilter;
@@ -30,17 +30,31 @@ struct Queue {
 /// At the level in `SCREE_LOG`, or else `info`; as one JSON object a line if `SCREE_LOG_FORMAT` is `json`. Does nothing
 /// if the process already has a logger.
 pub fn log_to_stderr() {
-    let level = std::env::var("SCREE_LOG").ok().and_then(|level| level.parse().ok()).unwrap_or(Level::INFO);
+    let [named_level, format] = ["SCREE_LOG", "SCREE_LOG_FORMAT"]
+        .map(|name| env::var_os(name).unwrap_or_default().to_string_lossy().trim().to_lowercase());
+    let known_level = match &*named_level {
+        "" => Some(LevelFilter::INFO),
+        "warning" => Some(LevelFilter::WARN),
+        name => name.parse().ok(),
+    };
+    let level = known_level.unwrap_or(LevelFilter::INFO);
     // Libraries warn of each bad packet, so a peer would decide how much they say.
-    let of_libraries = if level >= Level::DEBUG { level.into() } else { LevelFilter::OFF };
+    let of_libraries = if level >= Level::DEBUG { level } else { LevelFilter::OFF };
     let filter = Targets::new().with_target("scree", level).with_default(of_libraries);
     let logger = tracing_subscriber::fmt().with_max_level(level).with_target(false).with_writer(|| Line);
     // JSON gains fields that a collector can parse. It is off because a person usually reads the log; turn it on for a
     // collector. Nothing was measured, and it has no journal entry.
-    match std::env::var("SCREE_LOG_FORMAT").as_deref() {
-        Ok("json") => logger.json().flatten_event(true).finish().with(filter).try_init().ok(),
+    match &*format {
+        "json" => logger.json().flatten_event(true).finish().with(filter).try_init().ok(),
         _ => logger.finish().with(filter).try_init().ok(),
     };
+    // Neither is worth keeping a node from starting.
+    if known_level.is_none() {
+        tracing::warn!("SCREE_LOG={named_level:?} is ignored: expected off, error, warn, info, debug or trace");
+    }
+    if !["", "text", "json"].contains(&&*format) {
+        tracing::warn!("SCREE_LOG_FORMAT={format:?} is ignored: expected text or json");
+    }
 }
 
 /// Says why the process is about to end. A node does not wait long for that, since only its end gets it restarted.

@@ -2,15 +2,18 @@
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
+use itertools::Itertools;
 use scree_endpoint::access::{Right, mint};
 use scree_node::expiry::VALID_DAYS;
+
+use super::values;
 
 #[derive(clap::Subcommand)]
 pub enum Access {
     /// Create an authority: ca.crt, which endpoints and clients need, and ca.key, which stays offline
     Init {
-        #[arg(long)]
+        #[arg(long, value_parser = values::new_folder())]
         dir: PathBuf,
     },
     /// Write NAME.crt and NAME.key, for an endpoint or for a client
@@ -19,15 +22,16 @@ pub enum Access {
 
 #[derive(clap::Args)]
 pub struct Issue {
+    #[arg(value_parser = file_stem)]
     name: String,
     /// The authority's folder, which also gets the new files
     #[arg(long)]
     dir: PathBuf,
     /// For an endpoint: a name or an address by which clients reach it
-    #[arg(long)]
+    #[arg(long, value_delimiter = ',', value_parser = host_pattern)]
     host: Vec<String>,
     /// May submit as this producer. A * at the end stands for any rest
-    #[arg(long, value_name = "PRODUCER")]
+    #[arg(long, value_name = "PRODUCER", value_parser = name_pattern)]
     submit: Vec<String>,
     // This right and `admin` gain what they say, and are off so that a certificate has only what it was given. Turn
     // this on for a consumer, and that for an operator or a monitor. Nothing was measured, and they have no journal
@@ -36,13 +40,13 @@ pub struct Issue {
     #[arg(long)]
     read: bool,
     /// May confirm as this named reader
-    #[arg(long, value_name = "READER")]
+    #[arg(long, value_name = "READER", value_parser = name_pattern)]
     confirm: Vec<String>,
     // Off by default, as `read` is and for its reason.
     /// May use the admin address, and reset a refused reader
     #[arg(long)]
     admin: bool,
-    #[arg(long, default_value_t = VALID_DAYS, value_parser = clap::value_parser!(u32).range(..=36_500))]
+    #[arg(long, default_value_t = VALID_DAYS, value_parser = values::days())]
     days: u32,
 }
 
@@ -52,6 +56,9 @@ impl Access {
             Access::Init { dir } => mint::found(&dir),
             Access::Issue(issue) => {
                 let serial = mint::issue(&issue.dir, &issue.name, &issue.host, &issue.rights(), issue.days)?;
+                let grants = issue.rights().iter().map(Right::to_string).chain(issue.host.clone()).join(" ");
+                // Scripts take all of standard output for the serial.
+                super::say(&format!("signed: {} has {grants}, for {} days", issue.name, issue.days));
                 outln!("serial {serial}")?;
                 Ok(())
             }
@@ -69,4 +76,25 @@ impl Issue {
             .chain(self.admin.then_some(Right::Admin))
             .collect()
     }
+}
+
+fn file_stem(text: &str) -> Result<String> {
+    ensure!(is_tidy(text) && !text.contains('/'), "expected a name for two files, with no `/` or stray white space");
+    Ok(text.to_owned())
+}
+
+fn host_pattern(text: &str) -> Result<String> {
+    let (star, host) = text.trim().strip_prefix("*.").map_or(("", text), |domain| ("*.", domain));
+    Ok(format!("{star}{}", values::host(host)?.to_str().trim_end_matches('.')))
+}
+
+fn name_pattern(text: &str) -> Result<String> {
+    ensure!(is_tidy(text), "the name is empty or has stray white space");
+    ensure!(!text.contains(','), "a comma makes no list here: repeat the option for each name");
+    ensure!(!text.strip_suffix('*').unwrap_or(text).contains('*'), "a `*` can only be at the end");
+    Ok(text.to_owned())
+}
+
+fn is_tidy(text: &str) -> bool {
+    !text.is_empty() && text.trim() == text && !text.contains(char::is_control)
 }

@@ -1,12 +1,17 @@
 //! `scree init`
 
 use std::net::{IpAddr, ToSocketAddrs};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
+use itertools::Itertools;
 use scree::Plan;
-use scree_base::{NodeId, Topology};
-use scree_node::{input, key_file};
+use scree_base::NodeId;
+use scree_node::key_file;
+use scree_node::membership::{Paths, Roster, topology_file};
+use tokio_rustls::rustls::pki_types::ServerName;
+
+use super::values;
 
 #[derive(clap::Args)]
 pub struct Init {
@@ -14,38 +19,42 @@ pub struct Init {
     #[arg(long)]
     topology: PathBuf,
     /// Gets the root key, and a folder for each node
-    #[arg(long)]
+    #[arg(long, value_parser = values::new_folder())]
     dir: PathBuf,
     /// Holds NODE.pub for each node, from `scree keygen`. Without it, all keys are made here
     #[arg(long)]
     keys: Option<PathBuf>,
     /// The sender's host, the receiver's, then those that share the relays
-    #[arg(long, value_delimiter = ',', default_value = "127.0.0.1", value_parser = resolve)]
-    hosts: Vec<IpAddr>,
+    #[arg(long, value_delimiter = ',', default_value = "127.0.0.1", value_parser = values::host)]
+    hosts: Vec<ServerName<'static>>,
     /// The sender's API gets this port, the receiver's the next, their admin addresses two more, and the links the rest
     #[arg(long, default_value_t = 7400, value_parser = clap::value_parser!(u16).range(1..))]
     first_port: u16,
     /// How many messages may be accepted and not yet saved
-    #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
+    #[arg(long, value_parser = clap::value_parser!(u64).range(1..=i64::MAX as u64))]
     window: Option<u64>,
 }
 
 impl Init {
     pub fn run(self) -> Result<()> {
-        let mut plan = Plan::spread(read_topology(&self.topology)?, &self.hosts, self.first_port)?;
+        let mut plan = Plan::spread(topology_file::read(&self.topology)?, &resolve(&self.hosts)?, self.first_port)?;
+        let paths = Paths::require(&plan.topology)?;
         plan.stream.window_messages = self.window.unwrap_or(plan.stream.window_messages);
-        match &self.keys {
+        let roster = match &self.keys {
             Some(keys) => {
                 let read = |node| key_file::read_node_key(&keys.join(format!("{node}.pub")));
-                scree::enrol(&self.dir, &plan, plan.topology.nodes().map(read).collect::<Result<_>>()?)?;
+                scree::enrol(&self.dir, &plan, plan.topology.nodes().map(read).collect::<Result<_>>()?)?
             }
             None => scree::init(&self.dir, &plan)?,
-        }
+        };
+        show(&roster)?;
+        outln!("{paths}")?;
         outln!("Created a mesh of {} relays. Each node needs only its own folder:", plan.topology.relays)?;
         // The endpoints, and one relay as an example.
         for node in plan.topology.nodes().take_while(|&node| node <= NodeId::relay(0)) {
             let command = if node.is_relay() { "relay".to_owned() } else { node.to_string() };
-            outln!("  scree {command} --config {}", scree_node::config_path(&self.dir, node).display())?;
+            let config = scree_node::config_path(&self.dir, node);
+            outln!("  scree {command} --config {}", shlex::try_quote(&config.to_string_lossy())?)?;
         }
         if self.keys.is_some() {
             outln!("Put each node's secret into its folder as node.key, on its own machine.")?;
@@ -55,11 +64,24 @@ impl Init {
     }
 }
 
-pub fn read_topology(path: &Path) -> Result<Topology> {
-    let json = input::TOPOLOGY.read_text(path)?;
-    serde_json::from_str(&json).with_context(|| format!("the topology {} is broken", path.display()))
+fn show(roster: &Roster) -> Result<()> {
+    for ((node, member), peers) in roster.members.iter().zip(roster.topology.neighbours()) {
+        let peers = if peers.is_empty() { "nothing".to_owned() } else { peers.iter().join(" ") };
+        outln!("signed: {node} is at {}, has key {} and is linked to {peers}", member.address, member.key.0.signing)?;
+    }
+    Ok(())
 }
 
-fn resolve(host: &str) -> Result<IpAddr> {
-    Ok((host, 0).to_socket_addrs()?.next().context("the name has no address")?.ip())
+/// Charters have addresses, so a name is looked up only now.
+fn resolve(hosts: &[ServerName]) -> Result<Vec<IpAddr>> {
+    let look_up = |name: &str| (name, 0).to_socket_addrs()?.next().context("it has no address");
+    let ip =
+        |name: &str| look_up(name).map(|found| found.ip()).with_context(|| format!("cannot look up the host {name}"));
+    let ips: Vec<IpAddr> = hosts.iter().map(|host| ip(&host.to_str())).try_collect()?;
+    // Debian gives a machine's own name a loopback address.
+    let find = |is_loopback| hosts.iter().zip(&ips).find(|(_, ip)| ip.to_canonical().is_loopback() == is_loopback);
+    if let Some(((host, ip), (_, remote))) = find(true).zip(find(false)) {
+        bail!("the host {} has the loopback address {ip}: give the one by which {remote} reaches it", host.to_str());
+    }
+    Ok(ips)
 }

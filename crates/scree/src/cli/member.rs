@@ -8,7 +8,9 @@ use itertools::Itertools;
 use scree_base::NodeId;
 use scree_node::expiry::{self, VALID_DAYS};
 use scree_node::key_file::read_node_key;
-use scree_node::membership::{Office, Paths, Roster};
+use scree_node::membership::{Issued, Office, Paths, Roster};
+
+use super::values;
 
 #[derive(clap::Args)]
 pub struct Member {
@@ -27,9 +29,9 @@ enum Change {
         #[arg(long)]
         key: PathBuf,
         /// Where it listens
-        #[arg(long)]
+        #[arg(long, value_parser = values::address)]
         address: SocketAddr,
-        #[arg(long, value_delimiter = ',', required = true)]
+        #[arg(long, value_delimiter = ',', required = true, value_parser = values::node)]
         links: Vec<NodeId>,
     },
     /// Take all links away from these relays
@@ -42,7 +44,11 @@ enum Change {
     /// Take away one link
     Unlink { node: NodeId, peer: NodeId },
     /// Tell a node's neighbours its new address
-    Move { node: NodeId, address: SocketAddr },
+    Move {
+        node: NodeId,
+        #[arg(value_parser = values::address)]
+        address: SocketAddr,
+    },
     /// Replace a relay's key, or give an endpoint a second one
     Rekey {
         node: NodeId,
@@ -54,7 +60,7 @@ enum Change {
     Retire { endpoint: NodeId },
     /// Put off the expiry of all charters
     Renew {
-        #[arg(long, default_value_t = VALID_DAYS)]
+        #[arg(long, default_value_t = VALID_DAYS, value_parser = values::days())]
         days: u32,
     },
 }
@@ -62,7 +68,7 @@ enum Change {
 impl Member {
     pub fn run(self) -> Result<()> {
         let mut office = Office::open(&self.dir)?;
-        let is_unfinished = office.is_unfinished();
+        let is_unfinished = office.is_unfinished()?;
         let outcome = self.change.apply(&mut office.roster).and_then(move |added| issue(office, added));
         match outcome {
             // The same command, run again, may well be refused for what the first run did.
@@ -76,13 +82,13 @@ impl Member {
 }
 
 fn issue(mut office: Office, added: Option<NodeId>) -> Result<()> {
-    office.roster.topology.check()?;
-    let paths = Paths::find(&office.roster.topology);
-    ensure!(paths.disjoint > 0, "that would leave no path from the sender to the receiver");
-    let changed = office.issue()?;
+    let paths = Paths::require(&office.roster.topology)?;
+    let Issued { nodes, signed, withdrawn } = office.issue()?;
     added.into_iter().try_for_each(|relay| outln!("name: {relay}"))?;
-    let all = changed.len() == office.roster.members.len();
-    let nodes = if all { "all nodes".to_owned() } else { changed.iter().join(" ") };
+    signed.iter().try_for_each(|claim| outln!("signed: {claim}"))?;
+    withdrawn.iter().try_for_each(|claim| outln!("withdrawn: {claim}"))?;
+    let all = nodes.len() == office.roster.members.len();
+    let nodes = if all { "all nodes".to_owned() } else { nodes.iter().join(" ") };
     outln!("{paths}\nserial: {}\nnew charters to install: {nodes}", office.roster.serial)?;
     office.finish()
 }

@@ -9,6 +9,7 @@ macro_rules! outln {
 }
 
 mod access;
+mod check;
 mod init;
 mod member;
 mod node;
@@ -20,6 +21,7 @@ mod send;
 mod status;
 mod tls;
 mod upkeep;
+mod values;
 mod verify;
 mod whole_lines;
 
@@ -43,7 +45,7 @@ pub enum Command {
     /// Put a new charter or key in a node's folder, if it fits and is not an old one
     Install(upkeep::Install),
     /// Check a config or a topology, and count its paths
-    Check(upkeep::Check),
+    Check(check::Check),
     /// Make the TLS certificates that say who may submit, read and look
     #[command(subcommand)]
     Access(access::Access),

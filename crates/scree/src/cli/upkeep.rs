@@ -1,16 +1,17 @@
-//! `scree keygen`, `scree install` and `scree check`, which are run on a node's own machine.
+//! `scree keygen` and `scree install`, which are run on a node's own machine.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use scree_base::{SecretKey, Topology};
-use scree_node::expiry::Expiry;
+use scree_base::SecretKey;
 use scree_node::key_file::{self, NodeKey};
-use scree_node::membership::{Paths, replace_file, serials};
-use scree_node::{Config, charter_file, input};
+use scree_node::output::{self, Draft};
+use scree_node::{Config, charter_file};
 
-use super::init::read_topology;
+/// Not `new`, which is what people call the files that they bring.
+const DRAFT_EXTENSION: &str = "installing";
 
 #[derive(clap::Args)]
 pub struct Keygen {
@@ -31,24 +32,13 @@ pub struct Install {
     key: Option<PathBuf>,
 }
 
-#[derive(clap::Args)]
-#[group(required = true, multiple = false)]
-pub struct Check {
-    /// A node's config, with the files that it names
-    #[arg(long)]
-    config: Option<PathBuf>,
-    /// A topology by itself, as for `scree init`
-    #[arg(long)]
-    topology: Option<PathBuf>,
-}
-
 impl Keygen {
     pub fn run(self) -> Result<()> {
         let key = SecretKey::generate(&mut rand::rng());
         key_file::write_secret(&self.file, &key)?;
-        fs::File::open(&self.file)?.sync_all()?;
         // No command prints it again, so the secret would be of no use.
-        outln!("{}", String::from(NodeKey(key.public()))).inspect_err(|_| _ = fs::remove_file(&self.file))
+        let printed = output::sync(&self.file).and_then(|()| outln!("{}", String::from(NodeKey(key.public()))));
+        printed.inspect_err(|_| _ = fs::remove_file(&self.file))
     }
 }
 
@@ -59,11 +49,19 @@ impl Install {
         next.charter = self.charter.clone().unwrap_or(next.charter);
         next.key = self.key.clone().unwrap_or(next.key);
         let identity = next.identity()?;
-        charter_file::check_succession(&charter_file::read(&config.charter, &config.root_key)?, &identity.charter)?;
-        replace_file(&config.charter, &charter_file::to_bytes(identity.charter.signed()))?;
-        if fs::canonicalize(&next.key)? != fs::canonicalize(&config.key)? {
-            replace_file(&config.key, &input::KEY.read(&next.key)?)?;
-            fs::remove_file(&next.key).with_context(|| format!("cannot remove {}", next.key.display()))?;
+        let current = charter_file::read(&config.charter, &config.root_key)?;
+        charter_file::check_succession(&current, &identity.charter)?;
+
+        // Both are written before either takes effect, since a node does not start with just one.
+        let bytes = charter_file::to_bytes(identity.charter.signed());
+        let charter = (current != identity.charter).then(|| Draft::write(&config.charter, DRAFT_EXTENSION, &bytes));
+        let (charter, key) = (charter.transpose()?, draft_key(&config.key, &next.key, &identity.key)?);
+        charter.map(Draft::commit).transpose()?;
+        if let Some(key) = key {
+            key.commit()?;
+            if let Err(error) = remove_source(&next.key) {
+                super::say(&format!("warning: a copy of the new key stays at {}: {error}", next.key.display()));
+            }
         }
         let (serial, key) = (identity.charter.edition.serial, identity.key.public().signing);
         outln!("{} has charter {serial} and key {key}, for its next SIGHUP or start", config.node)?;
@@ -71,43 +69,22 @@ impl Install {
     }
 }
 
-impl Check {
-    pub fn run(self) -> Result<()> {
-        match (self.config, self.topology) {
-            (Some(config), _) => check_node(&config),
-            (None, topology) => check_topology(&read_topology(&topology.context("there is nothing to check")?)?),
-        }
+/// None if `source` is the file that is in place.
+fn draft_key(place: &Path, source: &Path, key: &SecretKey) -> Result<Option<Draft>> {
+    let inspect = |path: &Path| path.metadata().with_context(|| format!("cannot read the key {}", path.display()));
+    let (old, new) = (inspect(place)?, inspect(source)?);
+    if (old.dev(), old.ino()) == (new.dev(), new.ino()) {
+        return Ok(None);
     }
+    ensure!(
+        old.nlink() <= 1 || !old.is_file(),
+        "{} has another hard link, under which the old key would stay: remove that first (`find / -samefile` shows it)",
+        place.display()
+    );
+    Draft::write(place, DRAFT_EXTENSION, key_file::secret_line(key).as_bytes()).map(Some)
 }
 
-/// An expiry is no failure, since the node would run all the same.
-fn check_node(path: &Path) -> Result<()> {
-    let config = Config::load(path)?;
-    let identity = config.identity()?;
-    let mut expiries = vec![Expiry::of_charter(&identity.charter)];
-    if let Some(endpoint) = &config.endpoint {
-        endpoint.check_exposure()?;
-        scree_endpoint::check_data(&config, &identity.charter)?;
-        expiries.extend(scree_endpoint::access::Policy::of(endpoint)?.into_iter().flat_map(|policy| policy.expiries));
-    } else {
-        serials::check_relay(&config, &identity.charter)?;
-    }
-    let charter = &identity.charter;
-    outln!("node: {}\nkey: {}\nserial: {}", config.node, identity.key.public().signing, charter.edition.serial)?;
-    outln!("neighbours: {}", charter.neighbours.len())?;
-    for successor in charter.successors.iter().map(|successor| successor.unverified()) {
-        outln!("note: the {} is changing to key {}", successor.node, successor.keys.signing)?;
-    }
-    for expiry in expiries {
-        outln!("{}: {expiry}", if expiry.is_near() { "warning" } else { "note" })?;
-    }
-    charter.topology.as_ref().map_or(Ok(()), check_topology)
-}
-
-fn check_topology(topology: &Topology) -> Result<()> {
-    topology.check().context("the topology is broken")?;
-    let paths = Paths::find(topology);
-    outln!("relays: {}\n{paths}", topology.relays)?;
-    ensure!(paths.disjoint > 0, "no path leads from the sender to the receiver");
-    Ok(())
+/// The file itself, and not just a symbolic link to it. A pipe leaves nothing to remove.
+fn remove_source(path: &Path) -> std::io::Result<()> {
+    if path.metadata()?.is_file() { fs::remove_file(fs::canonicalize(path)?) } else { Ok(()) }
 }

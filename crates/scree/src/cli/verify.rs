@@ -1,6 +1,5 @@
 //! `scree receipt verify` and `scree evidence verify`
 
-use std::io::Write;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
@@ -23,15 +22,14 @@ impl Verify {
     pub fn receipt(self) -> Result<()> {
         let (bytes, root) = self.read()?;
         let receipt = scree_stream::verify_receipt(&bytes, &root).with_context(|| self.is_no("receipt"))?;
-        self.check_current(NodeId::RECEIVER, receipt.signer())?;
+        self.check_current(NodeId::RECEIVER, receipt.signer(), &root)?;
         outln!("position {}", receipt.mark.position)?;
-        writeln!(
-            std::io::stderr(),
+        super::say(&format!(
             "The receiver, with key {}, has synced stream {} up to there. Its digest is {}.",
             receipt.signer(),
             receipt.stream,
             receipt.mark.digest
-        )?;
+        ));
         Ok(())
     }
 
@@ -39,14 +37,15 @@ impl Verify {
         let (bytes, root) = self.read()?;
         let evidence = Evidence::from_bytes(&bytes).with_context(|| self.is_no("evidence"))?;
         let verdict = evidence.verify(&root).with_context(|| self.is_no("evidence"))?;
-        self.check_current(verdict.relay, &verdict.key)?;
+        self.check_current(verdict.relay, &verdict.key, &root)?;
         outln!("{verdict}")?;
         Ok(())
     }
 
-    fn check_current(&self, node: NodeId, key: &PublicKey) -> Result<()> {
+    fn check_current(&self, node: NodeId, key: &PublicKey, root: &PublicKey) -> Result<()> {
         let Some(path) = &self.charter else { return Ok(()) };
-        let is_current = charter_file::read(path, &self.root_key)?.accepted_keys(node).any(|keys| keys.signing == *key);
+        let charter = charter_file::read_signed_by(path, root, &self.root_key)?;
+        let is_current = charter.accepted_keys(node).any(|keys| keys.signing == *key);
         ensure!(is_current, "it is signed by the key {key}, which {} does not list for {node}", path.display());
         Ok(())
     }
@@ -57,6 +56,6 @@ impl Verify {
     }
 
     fn is_no(&self, kind: &str) -> String {
-        format!("{} is not valid as {kind}", self.file.display())
+        format!("{} is not valid as {kind} ({})", self.file.display(), input::BINARY)
     }
 }

@@ -17,7 +17,7 @@ api = "0.0.0.0:3"
 admin = "0.0.0.0:4"
 data = "d"
 stream = { window_messages = 9, keep_seconds = 1, readers = ["a"], drop_unconfirmed = true }
-mesh = { ground = "shaped", line_kbit_s = 2 }
+mesh = { line_kbit_s = 2 }
 "#;
 
 /// A config is whole, or is refused with a message.

@@ -152,6 +152,12 @@ impl Ledger {
         self.position
     }
 
+    /// How long the oldest message that is not yet saved has been due.
+    pub fn lag(&self, now: Duration) -> Duration {
+        let oldest = self.accounts.iter().filter_map(|account| account.unsaved_due_at().next()).min();
+        now.saturating_sub(oldest.unwrap_or(now))
+    }
+
     pub fn is_drained(&self) -> bool {
         self.accounts.iter().all(|account| account.unsettled.is_empty())
     }

@@ -46,6 +46,8 @@ pub struct Progress {
     #[serde(flatten)]
     pub waits: WaitFigures,
     pub unsaved: u64,
+    /// The age of the oldest of those.
+    pub behind_s: f64,
     pub corrupt: usize,
     pub violations: usize,
     /// On the routes in use. Both lists give places in the host list.
@@ -53,12 +55,23 @@ pub struct Progress {
     pub out_of_touch: Vec<usize>,
 }
 
+impl Progress {
+    pub fn is_behind(&self) -> bool {
+        self.behind_s >= 1.0
+    }
+}
+
 impl fmt::Display for Progress {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let Progress { at_s, saved_per_s, waits, unsaved, corrupt, violations, out_of_touch, .. } = self;
         let (p50, p99) = (waits.wait_p50_ms, waits.wait_p99_ms);
         write!(f, "{at_s:4.0} s {saved_per_s:7.0} saved/s   wait p50 {p50:6.1} ms, p99 {p99:6.1} ms ")?;
-        write!(f, "{unsaved:7} under way {corrupt:5} corrupt   {}", if *violations == 0 { "ok" } else { "BROKEN" })?;
+        write!(f, "{unsaved:7} under way {corrupt:5} corrupt   ")?;
+        match violations {
+            0 if self.is_behind() => write!(f, "{:.1} s BEHIND", self.behind_s)?,
+            0 => f.write_str("ok")?,
+            _ => f.write_str("BROKEN")?,
+        }
         if out_of_touch.is_empty() { Ok(()) } else { write!(f, "   {} hosts out of touch", out_of_touch.len()) }
     }
 }

@@ -99,12 +99,14 @@ impl<'a> Watch<'a> {
         let mut ledger = self.stage.ledger();
         let waits = ledger.history.take_for_progress();
         let (unsaved, violations) = (ledger.meter.due - ledger.meter.saved, ledger.violations.0.len());
+        let behind_s = ledger.lag(now).as_secs_f64();
         drop(ledger);
         let progress = Progress {
             at_s: now.as_secs_f64(),
             saved_per_s: waits.count() as f64 / span.as_secs_f64(),
             waits: waits.figures(),
             unsaved,
+            behind_s,
             corrupt,
             violations,
             machines_in_use: self.inspect_nodes()?,

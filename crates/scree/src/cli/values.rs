@@ -1,0 +1,36 @@
+//! Parsers for the arguments of the operator's commands.
+
+use std::net::{IpAddr, SocketAddr};
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use clap::builder::{PathBufValueParser, TypedValueParser};
+use scree_base::{BadName, NodeId};
+use tokio_rustls::rustls::pki_types::ServerName;
+
+/// Unlike the resolver, it takes neither `010.0.0.1` for octal nor `10.0.12` for `10.0.0.12`.
+pub fn host(text: &str) -> Result<ServerName<'static>> {
+    let text = text.trim();
+    let in_brackets = text.strip_prefix('[').and_then(|rest| rest.strip_suffix(']')?.parse::<IpAddr>().ok());
+    let host = in_brackets.map(ServerName::from).or_else(|| text.to_owned().try_into().ok());
+    host.context("expected a host's name or IP address, with no port. IPv4 has four numbers, without leading zeros")
+}
+
+pub fn address(text: &str) -> Result<SocketAddr> {
+    let expected = "expected an IP address without leading zeros and a port, such as 10.0.0.3:7408 or [fd00::3]:7408";
+    text.trim().parse().ok().context(expected)
+}
+
+/// One of a list, which may have blanks after its commas.
+pub fn node(text: &str) -> Result<NodeId, BadName> {
+    text.trim().parse()
+}
+
+pub fn days() -> impl TypedValueParser<Value = u32> {
+    clap::value_parser!(u32).range(..=36_500)
+}
+
+/// One that is made if it is missing.
+pub fn new_folder() -> impl TypedValueParser<Value = PathBuf> {
+    PathBufValueParser::new().try_map(|path| scree_node::input::check_path(&path).map(|()| path))
+}
