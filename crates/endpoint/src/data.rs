@@ -12,7 +12,7 @@ use rustix::fs::Access;
 use scree_base::{Charter, Verified};
 use scree_log::{Disk, Folder};
 use scree_node::membership::serials;
-use scree_node::{Config, input, process};
+use scree_node::{Config, folder, process};
 
 const FORMAT_PREFIX: &str = "format-";
 /// Without it, the files of a later version would be taken for damage, and be replaced.
@@ -74,11 +74,11 @@ fn anchor_path(config: &Config) -> Result<(PathBuf, bool)> {
 /// Whether an endpoint would start on its data folder and its anchor, which may be in use or may not exist yet.
 pub fn check_data(config: &Config, charter: &Verified<Charter>) -> Result<()> {
     let (data, (anchor, is_chosen)) = (&config.endpoint()?.data, anchor_path(config)?);
-    input::check_folder(data).context("cannot use the data folder")?;
+    folder::check(data).context("cannot use the data folder")?;
     if is_chosen {
-        input::check_folder(&anchor).context("cannot use the anchor's folder")?;
+        folder::check(&anchor).context("cannot use the anchor's folder")?;
     }
-    check(&[input::list_folder(data)?, input::list_folder(&anchor)?].concat(), charter)
+    check(&[folder::list(data)?, folder::list(&anchor)?].concat(), charter)
 }
 
 /// Checks the folders, and notes the format in the first and the charter in both. A full disk is no reason to refuse.

@@ -4,6 +4,9 @@ use std::net::{IpAddr, SocketAddr};
 
 use anyhow::{Result, bail};
 
+pub const EXPECTED: &str =
+    "expected an IP address without leading zeros and a port, such as 10.0.0.3:7408 or [fd00::3]:7408";
+
 /// Whether a neighbour could call it.
 pub fn check_dialable(address: SocketAddr) -> Result<()> {
     let fault = match address.ip().to_canonical() {

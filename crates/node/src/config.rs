@@ -5,7 +5,7 @@ use std::net::{SocketAddr, TcpListener};
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use itertools::Itertools;
 use scree_base::NodeId;
 use scree_net::Identity;
@@ -107,12 +107,7 @@ impl Config {
     }
 
     pub fn parse(text: &str) -> Result<Config> {
-        // Its line is not quoted, since a file that is not TOML may be a secret key.
-        if let Err(error) = toml::de::DeTable::parse(text) {
-            let before = text.bytes().take(error.span().map_or(0, |span| span.start));
-            bail!("line {} is not TOML: {}", 1 + before.filter(|&byte| byte == b'\n').count(), error.message());
-        }
-        let config: Config = toml::from_str(text)?;
+        let config: Config = toml::from_str(text).map_err(|error| explain(&error, text))?;
         match (config.node.is_relay(), &config.endpoint) {
             (true, Some(_)) => bail!("{} is a relay, and takes no [endpoint] section", config.node),
             (false, None) => bail!("the {} needs an [endpoint] section", config.node),
@@ -204,6 +199,19 @@ impl EndpointConfig {
     fn paths(&mut self) -> impl Iterator<Item = &mut PathBuf> {
         let tls = self.tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key, &mut tls.client_ca]);
         tls.chain([&mut self.data]).chain(&mut self.anchor)
+    }
+}
+
+/// The parser quotes the line. That is left out unless it is a setting, since the file may be a secret key.
+fn explain(error: &toml::de::Error, text: &str) -> anyhow::Error {
+    let before = text.bytes().take(error.span().map_or(0, |span| span.start));
+    let index = before.filter(|&byte| byte == b'\n').count();
+    if !text.lines().nth(index).is_some_and(|line| line.contains(['=', '[', '#'])) {
+        anyhow!("line {}: {}", index + 1, error.message())
+    } else if error.message().contains("socket address") {
+        anyhow!("{error}{}", address::EXPECTED)
+    } else {
+        anyhow!("{error}")
     }
 }
 

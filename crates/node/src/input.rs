@@ -1,13 +1,12 @@
 //! Reads the files that people hand to Scree. A file may be a link or a pipe, and text may come from any editor.
 
-use std::fs::{self, File};
-use std::io::{self, ErrorKind, Read};
+use std::fs::File;
+use std::io::Read;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-use anyhow::{Context, Result, bail, ensure};
-use rustix::fs::{Access, access};
-use rustix::io::Errno;
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use serde::de::DeserializeOwned;
 
 /// What a file is called in errors, and the size beyond which it must be some other file.
 #[derive(Clone, Copy)]
@@ -52,6 +51,14 @@ impl Kind {
         Ok(text)
     }
 
+    pub fn read_json<T: DeserializeOwned>(self, path: &Path) -> Result<T> {
+        serde_json::from_str(&self.read_text(path)?).map_err(|error| {
+            let hint =
+                if error.is_syntax() { ". It must be plain JSON, with straight quotes and no comments" } else { "" };
+            anyhow!("{}{} is broken: {error}{hint}", self.name, path.display())
+        })
+    }
+
     /// For a format that ignores the text around its data.
     pub fn read_text_lossy(self, path: &Path) -> Result<String> {
         Ok(encoding_rs::UTF_8.decode(&self.read(path)?).0.into_owned())
@@ -71,35 +78,6 @@ pub fn check_path(path: &Path) -> Result<()> {
         !text.starts_with(['~', '$', '%']) && !text.contains("${"),
         "neither `~` nor a variable is expanded in the path {text:?}: write it out"
     );
-    Ok(())
-}
-
-/// The names in a folder, which may not exist yet.
-pub fn list_folder(folder: &Path) -> Result<Vec<String>> {
-    let names: io::Result<_> = match fs::read_dir(folder) {
-        Err(error) if error.kind() == ErrorKind::NotFound && !folder.is_symlink() => Ok(Vec::new()),
-        Err(error) => Err(error),
-        Ok(entries) => entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect(),
-    };
-    names.with_context(|| format!("cannot list the folder {}", folder.display()))
-}
-
-/// Whether this user could keep files in the folder, which may have to be made, and use those that are there.
-pub fn check_folder(folder: &Path) -> Result<()> {
-    let (names, whole) = (list_folder(folder)?, std::path::absolute(folder)?);
-    let nearest = whole.ancestors().find(|path| path.symlink_metadata().is_ok()).unwrap_or(&whole);
-    let allowed = access(nearest, Access::WRITE_OK | Access::EXEC_OK);
-    allowed.with_context(|| format!("cannot write in the folder {}", nearest.display()))?;
-    for file in names.iter().map(|name| folder.join(name)).filter(|file| !file.is_dir()) {
-        // A running node removes files, and one that is empty counts only by its name.
-        let outcome = rustix::fs::stat(&file).and_then(|stat| match stat.st_size {
-            0 => Ok(()),
-            _ => access(&file, Access::READ_OK | Access::WRITE_OK),
-        });
-        if outcome != Err(Errno::NOENT) {
-            outcome.with_context(|| format!("cannot read and write {}", file.display()))?;
-        }
-    }
     Ok(())
 }
 

@@ -1,10 +1,11 @@
 //! What every node has, relay or endpoint: its config, its keys and charter, and the handling of its process.
 #![forbid(unsafe_code)]
 
-mod address;
+pub mod address;
 pub mod charter_file;
 pub mod config;
 pub mod expiry;
+pub mod folder;
 pub mod input;
 pub mod key_file;
 pub mod layout;

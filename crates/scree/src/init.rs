@@ -8,10 +8,10 @@ use anyhow::{Context, Result, ensure};
 use scree_base::{Authority, NodeId, PublicKey, PublicKeys, SecretKey};
 use scree_node::expiry::{self, VALID_DAYS};
 use scree_node::layout::{
-    DATA, ROOT_PUBLIC, ROOT_SECRET, ROSTER, charter_path, config_path, data_path, key_path, root_key_path,
+    CHARTER, DATA, ROOT_PUBLIC, ROOT_SECRET, ROSTER, config_path, data_path, key_path, root_key_path,
 };
 use scree_node::membership::{Member, Office, Roster, write_public_files};
-use scree_node::{Config, EndpointConfig, input, key_file, output};
+use scree_node::{Config, EndpointConfig, folder, key_file, output};
 
 use crate::Plan;
 
@@ -27,10 +27,11 @@ pub fn init(dir: &Path, plan: &Plan) -> Result<Roster> {
 /// Founds a mesh of nodes that have made their own keys. Their folders lack nothing else.
 pub fn enrol(dir: &Path, plan: &Plan, keys: Vec<PublicKeys>) -> Result<Roster> {
     ensure!(plan.addresses.len() == plan.topology.node_count(), "each node needs exactly one address");
-    let of_nodes = plan.topology.nodes().flat_map(|node| [config_path(dir, node), charter_path(dir, node)]);
+    let configs = plan.topology.nodes().map(|node| config_path(dir, node));
+    let of_nodes = configs.flat_map(|path| [path.with_file_name(CHARTER), path.with_file_name(ROOT_PUBLIC), path]);
     ensure_absent(dir, [ROOT_SECRET, ROOT_PUBLIC, ROSTER].map(|name| dir.join(name)).into_iter().chain(of_nodes))?;
     for data in [NodeId::SENDER, NodeId::RECEIVER].map(|node| data_path(dir, node)) {
-        let names = input::list_folder(&data)?;
+        let names = folder::list(&data)?;
         ensure_absent(dir, names.iter().map(|name| data.join(name)).filter(|file| !file.is_dir()))?;
     }
     let members = plan.addresses.iter().zip(keys).map(|(&address, key)| Member::new(address, key));

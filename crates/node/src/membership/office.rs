@@ -39,9 +39,7 @@ impl Office {
         ensure!(is_pair, "{ROOT_SECRET} is not the key of {}, so no node would take its charters", public.display());
         let lock = File::open(dir)?;
         lock.lock()?;
-        let path = dir.join(ROSTER);
-        let json = input::ROSTER.read_text(&path)?;
-        let roster = serde_json::from_str(&json).with_context(|| format!("{} is broken", path.display()))?;
+        let roster = input::ROSTER.read_json(&dir.join(ROSTER))?;
         Ok(Office { roster, dir: dir.into(), root, _lock: lock })
     }
 

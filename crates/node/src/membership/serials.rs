@@ -9,11 +9,11 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use scree_base::{Charter, Verified};
 
-use crate::{Config, input};
+use crate::{Config, folder};
 
 /// Whether a relay would start under this charter.
 pub fn check_relay(config: &Config, charter: &Verified<Charter>) -> Result<()> {
-    check(&input::list_folder(&relay_folder(config))?, charter)
+    check(&folder::list(&relay_folder(config))?, charter)
 }
 
 /// Checks the charter, and notes it. A relay needs no disk to work, so it goes on if it cannot write.

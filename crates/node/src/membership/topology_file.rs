@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use scree_base::{NodeId, Topology};
 use serde::Deserialize;
 
@@ -20,6 +20,5 @@ pub(super) struct Strict {
 struct Whole(#[serde(with = "Strict")] Topology);
 
 pub fn read(path: &Path) -> Result<Topology> {
-    let parsed = serde_json::from_str(&input::TOPOLOGY.read_text(path)?);
-    parsed.map(|Whole(topology)| topology).with_context(|| format!("the topology {} is broken", path.display()))
+    input::TOPOLOGY.read_json(path).map(|Whole(topology)| topology)
 }

@@ -53,7 +53,7 @@ pub struct Issue {
 impl Access {
     pub fn run(self) -> Result<()> {
         match self {
-            Access::Init { dir } => mint::found(&dir),
+            Access::Init { dir } => mint::found(&dir).map(|()| super::say("signed: ca.crt, a new authority")),
             Access::Issue(issue) => {
                 let serial = mint::issue(&issue.dir, &issue.name, &issue.host, &issue.rights(), issue.days)?;
                 let grants = issue.rights().iter().map(Right::to_string).chain(issue.host.clone()).join(" ");

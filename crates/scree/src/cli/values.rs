@@ -17,8 +17,7 @@ pub fn host(text: &str) -> Result<ServerName<'static>> {
 }
 
 pub fn address(text: &str) -> Result<SocketAddr> {
-    let expected = "expected an IP address without leading zeros and a port, such as 10.0.0.3:7408 or [fd00::3]:7408";
-    text.trim().parse().ok().context(expected)
+    text.trim().parse().ok().context(scree_node::address::EXPECTED)
 }
 
 /// One of a list, which may have blanks after its commas.

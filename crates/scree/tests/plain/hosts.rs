@@ -119,17 +119,20 @@ fn no_umask_lets_others_change_what_the_commands_write() {
 #[test]
 fn check_finds_the_folders_that_would_stop_a_start() {
     let mesh = unprivileged_mesh();
-    let sender = ("sender", "sender");
+    let (sender, give_back) = (("sender", "sender"), format!("chown {NOBODY} data/*"));
+    let restored_by_root = geteuid().is_root().then_some((sender, "chown 0 data/*", &*give_back, "Permission denied"));
     for ((role, node), spoil, mend, complaint) in [
         (sender, "chmod 0 data", "chmod 700 data", "Permission denied"),
-        (sender, "chmod 0 data/*", "chmod 600 data/*", "Permission denied"),
         (sender, "mv data kept; touch data", "rm data; mv kept data", "Not a directory"),
         (sender, "mv data kept; ln -s unmounted/x data", "rm data; mv kept data", "No such file"),
         (sender, "mv data kept; chmod 500 .", "chmod 700 .; mv kept data", "Permission denied"),
         (sender, "mkdir -m 0 data.anchor", "rmdir data.anchor", "Permission denied"),
         // It may hold the note of a later charter.
         (("relay", "r0"), "chmod 100 .", "chmod 700 .", "Permission denied"),
-    ] {
+    ]
+    .into_iter()
+    .chain(restored_by_root)
+    {
         run(&mesh, &format!("cd {node}; {spoil}"));
         start_as_owner(&mesh, &format!("check --config {node}/config.toml")).fail(complaint);
         start_as_owner(&mesh, &format!("{role} --config {node}/config.toml")).fail("scree: cannot");

@@ -3,6 +3,7 @@
 use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::os::unix::ffi::OsStrExt;
+use std::process::Stdio;
 
 use crate::access::{client, guarded_mesh};
 use crate::mesh::{Mesh, Process};
@@ -121,7 +122,8 @@ fn a_secret_that_is_given_for_another_file_is_not_quoted() {
 #[test]
 fn a_file_may_be_a_pipe_and_its_name_need_not_be_text() {
     let mesh = Mesh::init();
-    let mut check = Process::start(&mesh, "check --topology /dev/stdin");
+    let check = mesh.command("check --topology /dev/stdin").stdin(Stdio::piped()).stdout(Stdio::null()).spawn();
+    let mut check = Process(check.unwrap());
     check.feed(&fs::read_to_string(mesh.path("topology.json")).unwrap());
     check.succeed();
 

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use crate::mesh::Mesh;
+use crate::mesh::{Mesh, wait_until};
 
 const INIT: &str = "init --topology topology.json --dir new";
 
@@ -158,4 +158,14 @@ fn a_certificate_grants_just_what_was_meant_and_says_so() {
     fs::copy(mesh.path("other/ca.key"), mesh.path("pki/ca.key")).unwrap();
     mesh.fail("access issue a --dir pki --read", "", "pki/ca.key is not the key of pki/ca.crt");
     assert!(!mesh.path("pki/a.key").exists());
+}
+
+#[test]
+fn an_endpoint_whose_key_was_retired_names_that_as_a_cause() {
+    let mesh = Mesh::running();
+    fs::write(mesh.path("next.pub"), mesh.succeed("keygen next.key", "")).unwrap();
+    mesh.succeed("member rekey sender --key next.pub", "");
+    mesh.succeed("member retire sender", "");
+    ["r0", "r2"].into_iter().for_each(|relay| mesh.hang_up(relay, "reloaded serial"));
+    wait_until("it says so", || mesh.get("sender", "/status").1.contains("this endpoint's key has been retired"));
 }

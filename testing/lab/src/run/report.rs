@@ -121,3 +121,26 @@ impl Report {
         writeln!(f, "{:.1}% of the traffic was not payload", 100.0 * costs.control_share)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stream_that_is_seconds_behind_is_not_called_ok() {
+        for (behind_s, violations, verdict) in [(0.1, 0, " ok"), (3.2, 0, " 3.2 s BEHIND"), (3.2, 1, " BROKEN")] {
+            let progress = Progress {
+                at_s: 5.0,
+                saved_per_s: 0.0,
+                waits: scree_faults::Waits::coarse().figures(),
+                unsaved: 1,
+                behind_s,
+                corrupt: 0,
+                violations,
+                machines_in_use: BTreeSet::new(),
+                out_of_touch: Vec::new(),
+            };
+            assert!(progress.to_string().ends_with(verdict), "{progress}");
+        }
+    }
+}
