@@ -165,6 +165,7 @@ impl Config {
         let own = [("listen", self.listen)].into_iter().chain(services);
         for (name, address) in own.clone() {
             ensure!(address.port() != 0, "`{name}` has port 0, so nobody would know where to call");
+            ensure!(!address.ip().is_multicast(), "`{name}` is a multicast address, which nobody can call");
         }
         for ((name, address), (other, other_address)) in own.tuple_combinations() {
             ensure!(!address::clash(address, other_address), "`{name}` and `{other}` both use port {}", address.port());

@@ -57,7 +57,7 @@ pub fn show(program: &Path, seconds: u32) -> Result<bool> {
     let late = report.seconds.iter().filter(|second| second.is_behind());
     if let Some(behind_s) = late.map(|second| second.behind_s).reduce(f64::max) {
         print!("But the stream fell up to {behind_s:.1} s behind. ");
-        println!("Its {} relays shared {} cores, which may be too few or too busy.", scale.relays, machine.cores);
+        println!("This machine may be too small or too busy for {} relays.", scale.relays);
     }
     Ok(report.violations.is_empty())
 }

@@ -56,10 +56,10 @@ impl Access {
             Access::Init { dir } => mint::found(&dir).map(|()| super::say("signed: ca.crt, a new authority")),
             Access::Issue(issue) => {
                 let serial = mint::issue(&issue.dir, &issue.name, &issue.host, &issue.rights(), issue.days)?;
+                outln!("serial {serial}")?;
                 let grants = issue.rights().iter().map(Right::to_string).chain(issue.host.clone()).join(" ");
                 // Scripts take all of standard output for the serial.
                 super::say(&format!("signed: {} has {grants}, for {} days", issue.name, issue.days));
-                outln!("serial {serial}")?;
                 Ok(())
             }
         }

@@ -112,7 +112,7 @@ impl Command {
 fn print_completions(shell: clap_complete::Shell) -> Result<()> {
     let mut script = Vec::new();
     clap_complete::generate(shell, &mut Command::command(), "scree", &mut script);
-    Ok(std::io::stdout().write_all(&script)?)
+    anyhow::Context::context(std::io::stdout().write_all(&script), "cannot print")
 }
 
 /// A client goes on with its work if standard error cannot be written.

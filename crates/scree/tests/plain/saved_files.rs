@@ -148,6 +148,7 @@ fn a_setting_that_cannot_be_meant_stops_the_check_and_the_start_alike() {
         ("\"data\"", "''", "a path is empty"),
         ("\"data\"", "'data'\nanchor = './data/'", "are the same folder"),
         (&*api, "127.0.0.1:0", "`api` has port 0"),
+        (&*listen, "224.0.0.1:1", "`listen` is a multicast address"),
         (&*listen, &*api.replace("127.0.0.1", "0.0.0.0"), "`listen` and `api` both use port"),
         ("[neighbours]", "[neighbours]\nr0 = '0.0.0.0:1'", "is a wildcard"),
         ("segment_bytes = ", "segment_bytes = 64 #", "segment_bytes must be"),
