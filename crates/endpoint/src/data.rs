@@ -15,14 +15,13 @@ use rustix::io::Errno;
 use scree_base::{Charter, Verified};
 use scree_log::{Disk, Folder, or_if_gone};
 use scree_node::membership::serials;
-use scree_node::{Config, process};
-use scree_stream::OpenError;
+use scree_node::{Config, folder, process};
+use scree_stream::{FORMAT, OpenError};
 
 use super::upgrade;
 
+/// Without such a mark, the files of a later version would be taken for damage, and be replaced.
 const FORMAT_PREFIX: &str = "format-";
-/// Without it, the files of a later version would be taken for damage, and be replaced.
-const FORMAT: &str = "format-4";
 /// Such a folder is carried on in the new format, after which its own version refuses it.
 const EARLIER_FORMATS: [&str; 3] = ["format-1", "format-2", "format-3"];
 const UNUSABLE_ANCHOR: &str = "cannot use the anchor's folder, which `anchor` in [endpoint] can put elsewhere";
@@ -106,7 +105,12 @@ pub fn note_format(data: &dyn Disk) -> io::Result<()> {
 
 /// Whether an endpoint would start on its data folder and its anchor, which may be in use or may not exist yet.
 pub fn check_data(config: &Config, charter: &Verified<Charter>) -> Result<()> {
-    check(&[serials::list(&config.endpoint()?.data), serials::list(&anchor_path(config)?)].concat(), charter)
+    let (data, anchor) = (&config.endpoint()?.data, anchor_path(config)?);
+    folder::check(data).context("cannot use the data folder")?;
+    folder::check(&anchor).context(UNUSABLE_ANCHOR)?;
+    let files = folder::list(data)?;
+    upgrade::check_room(config, &anchor, is_earlier(&files))?;
+    check(&[files, folder::list(&anchor)?].concat(), charter)
 }
 
 /// Checks the folders, and notes the charter in both.

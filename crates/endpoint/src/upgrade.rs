@@ -5,6 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use rustix::io::Errno;
 use scree_base::NodeId;
 use scree_log::{Disk, Register, Ring, or_if_gone, replace};
 use scree_node::Config;
@@ -23,8 +24,7 @@ pub fn check_room(config: &Config, path: &Path, is_earlier_format: bool) -> Resu
     }
     let unmeasured = || format!("cannot tell how much room there is in {}", path.display());
     let ring = or_if_gone(path.join(Ring::NAME).metadata().map(|it| Some(it.len())), None).with_context(unmeasured)?;
-    let disk = rustix::fs::statvfs(path).with_context(unmeasured)?;
-    let room = disk.f_bavail.saturating_mul(disk.f_frsize).saturating_add(ring.unwrap_or(0));
+    let room = free_bytes(&std::path::absolute(path)?).with_context(unmeasured)?.saturating_add(ring.unwrap_or(0));
     let needed = ring_bytes_max(&config.endpoint()?.stream);
     if room < needed {
         let complaint = format!(
@@ -38,6 +38,14 @@ pub fn check_room(config: &Config, path: &Path, is_earlier_format: bool) -> Resu
         tracing::warn!("{complaint}");
     }
     Ok(())
+}
+
+/// Of the disk that has the folder, or is to have it.
+fn free_bytes(folder: &Path) -> rustix::io::Result<u64> {
+    match (rustix::fs::statvfs(folder), folder.parent()) {
+        (Err(Errno::NOENT), Some(parent)) => free_bytes(parent),
+        (disk, _) => disk.map(|disk| disk.f_bavail.saturating_mul(disk.f_frsize)),
+    }
 }
 
 pub fn has_anchor(files: &[String]) -> bool {
