@@ -1,8 +1,5 @@
 //! Disks that are full, damaged or of another stream.
 
-use rand::SeedableRng;
-use scree_trial::Dice;
-
 use super::*;
 
 #[test]
