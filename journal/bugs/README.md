@@ -11,8 +11,6 @@ Worst first. Each test that is named runs, and is expected to fail.
 |---|---|---|---|
 | [W1](w1-displaced-endpoints.md) | two displaced machines, or one and a far end that has lost its anchor, reuse saved positions | `two_displaced_machines...`, `a_displaced_sender_refills_no_receiver...` | no fix is possible at the two ends |
 | [W11](w11-displaced-senders-counts.md) | a displaced sender that is cut off gives a plain call old counts. A message that is numbered from them is refused by the standby only if a call begins with it | `a_displaced_sender_gives_a_plain_producer...` | tried; no fix keeps P13 |
-| [W1](w1-standby-on-a-backup.md) | a receiver that is put back with its anchor, beside an emptied sender, reuses positions that were read and not saved | `a_receiver_that_is_put_back_with_its_anchor...` | tried twice; no rule can do better within this protocol |
-| [W7](w7-deleted-while-down.md) | a last segment that goes with its tag gives only a warning | `the_last_file_is_missed_although_its_tag_has_gone_too` | no fix is possible |
 | [W8](w8-refusal-on-one-disk.md) | a reader's refusal goes with the receiver's disk while the sender is cut off | `a_refusal_outlasts_the_receivers_disk_although...` | no fix is possible |
 | [G8](g8-quic-overruns-a-line.md) | QUIC overruns a narrow line, so one that is lossy too stays under a third | three `..._is_not_overrun` in `quic/window.rs` | others now go back to TCP; each change to the window made another case worse |
 | [G8](g8-quic-overruns-a-line.md) | that retreat to TCP can outlast a spell of heavy loss on a lossy link | `a_hold_ends_soon_after_a_spell_of_heavy_loss` | it came with that fix, and is the lesser bug |
@@ -29,7 +27,6 @@ Worst first. Each test that is named runs, and is expected to fail.
 | [N40](n40-receiver-off-the-ladder.md) | without the fast router a second receiver is not heard | `a_second_receiver_off_the_senders_path_is_heard` | not tried |
 | [S2](s2-gang-slows-a-refill.md) | a gang that delays packets holds a refill to 4 MB/s | `a_refill_is_quick_beside_a_gang_that_delays_it` | not tried |
 | [S2](s2-refill-holds-up-stream.md) | live messages wait 7 s beside a refill, on a link that narrows under the guarantee | `..._narrows_under_the_guarantee` | mended from 24 s in the simulator, but not over the kernel's TCP |
-| [W6](w6-early-pruning.md) | a damaged sender stays stopped beside an old or empty receiver | `a_damaged_sender_goes_on...` | going on could reuse positions that were read |
 | [S4](s4-backup-with-a-gap.md) | a standby, or a sender that has lost its anchor, on a backup with a gap stops as damaged | `a_standby_goes_on_from_a_backup_with_a_gap...` | it is just like a damaged disk that was moved |
 | [S4](s4-restore-over-a-long-log.md) | with no sound milestone, a restore over a long log has it read into memory | `..._both_copies_of_the_milestone_are_damaged` | four ways were weighed, and none was sound |
 | [S3](s3-takeovers.md) | a twin with the same key at another address gets no items | `a_twin_at_another_address...` | relays cannot tell it from a thief |

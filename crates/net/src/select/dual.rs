@@ -59,15 +59,16 @@ impl<W: Wire, D: Datagrams> Network for Dual<W, D> {
     type Links = DualLinks<W, D>;
 
     fn into_links(self, identity: Identity, connection_bytes: usize) -> DualLinks<W, D> {
+        let system = self.wire.system();
         DualLinks {
             bounds: Bounds::new(identity.charter.node, connection_bytes),
             bodies: Bodies::default(),
-            peers: Peers::new(identity.charter.node),
+            peers: Peers::on(system.clone(), identity.charter.node),
             tcp: Links::new(self.wire, identity.clone()),
-            quic: Quic::new(self.datagrams, identity),
+            quic: Quic::on(system.clone(), self.datagrams, identity),
             only: self.only,
             choice: Choice::default(),
-            start: Instant::now(),
+            start: system.now(),
             looks: BTreeMap::new(),
             speakers: Vec::new(),
             requests: BTreeSet::new(),
@@ -291,7 +292,7 @@ impl<W: Wire, D: Datagrams> DualLinks<W, D> {
 
 #[cfg(test)]
 mod tests {
-    use std::net::{SocketAddr, TcpListener};
+    use std::net::TcpListener;
     use std::sync::mpsc;
 
     use scree_base::{Authority, SecretKey, Topology};
@@ -299,7 +300,7 @@ mod tests {
 
     use super::*;
     use crate::select::retreat::Tally;
-    use crate::{Batch, Path, Tcp};
+    use crate::{Batch, Path, Remote, Tcp};
 
     const NEAR: NodeId = NodeId::SENDER;
     const FAR: NodeId = NodeId::RECEIVER;
@@ -309,11 +310,12 @@ mod tests {
     struct Watched(mpsc::Sender<()>);
 
     impl Datagrams for Watched {
-        fn send(&mut self, _: SocketAddr, _: Batch) {
+        fn send(&mut self, _: Remote, _: Batch) -> io::Result<()> {
             self.0.send(()).unwrap();
+            Ok(())
         }
 
-        fn receive(&mut self, _: impl FnMut(SocketAddr, Batch)) {}
+        fn receive(&mut self, _: impl FnMut(Remote, Batch)) {}
 
         fn next_at(&self) -> Option<Instant> {
             None
