@@ -43,7 +43,7 @@ struct Record {
 struct Padded(AnchorState);
 
 impl Padded {
-    const BYTES: usize = 160;
+    const BYTES: usize = 120;
 }
 
 impl BorshSerialize for Padded {

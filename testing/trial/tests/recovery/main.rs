@@ -16,6 +16,7 @@ mod refills;
 mod requests;
 mod scrubbing;
 mod standbys;
+mod upgrades;
 mod waits;
 
 use std::sync::Arc;

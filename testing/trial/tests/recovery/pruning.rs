@@ -317,13 +317,16 @@ fn a_receiver_whose_disk_fills_while_it_catches_up_prunes_all_the_same() -> Outc
 fn world_with_a_full_disk(end: usize) -> Result<World, Violation> {
     let mut world = World::new(1, Settings { readers: vec!["reader".into()], keep_bytes: Some(0), ..settings() }, 3);
     world.followers.clear();
+    world.twins.guests.push("filler");
+    world.run_until("two copies", |world| world.is_healthy())?;
+    // Pruning is to free more than the five pages of an anchor's note, as on any real disk.
+    assert_eq!(sender(&mut world).handle_submit("filler", 1, &[[7; 20_000]]), None);
     offer(&mut world, 300)?;
     world.run_for(A_WHILE)?;
-    world.twins.guests.push("filler");
     let disk = [&world.sites[0].host.disk, &world.receiver.disk][end];
     disk.set_capacity(Some(disk.used_bytes()));
     // Not by the dice, which now and then draw a message that is larger than the whole disk.
-    for seq in 1..=130 {
+    for seq in 2..=130 {
         sender(&mut world).handle_submit("filler", seq, &[[7; 50]]);
         world.step()?;
     }
@@ -767,6 +770,7 @@ fn world_with_the_only_copy_damaged(have_arrived: bool) -> Result<World, Violati
     world.back.flush();
     (world.forward.weather.is_blocked, world.back.weather.is_blocked) = (false, false);
     world.receiver = Host::new(SimDisk::default());
+    world.receiver.overrule().unwrap();
     world.replace_sender_disk(0, damaged);
     lose_the_ring(&world);
     Ok(world)
@@ -806,6 +810,8 @@ fn an_operator_can_give_up_the_damaged_messages_and_keep_the_rest() -> Outcome {
     // That voids what was only accepted.
     world.sites[0].disk_id = u32::MAX;
     restart_sender_on(world, disk);
+    world.run_until("two copies", |world| world.is_healthy())?;
+    world.receiver.allow_plain_clients().and_then(|()| world.start_receiver()).unwrap();
     drain(world)?;
     read_again(world, false)
 }
