@@ -97,6 +97,11 @@ impl Candidacy {
         (self.challenge, self.is_out_of_step) = (None, true);
     }
 
+    pub fn resign(&mut self) {
+        self.stop.get_or_insert(Stop::Fenced);
+        self.bid_at = None;
+    }
+
     /// Whether the receiver is in session with a later life.
     pub fn is_taken(&self, status: &ReceiverStatus) -> bool {
         status.grant.is_some() && status.promised > self.term.ballot
