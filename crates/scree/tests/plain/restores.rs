@@ -9,17 +9,18 @@ use std::process::Command;
 use rustix::process::geteuid;
 
 use crate::mesh::{Mesh, Process, lines, wait_until};
+use crate::status::checkpoint_position;
 
 const NOBODY: u32 = 65_534;
 
 #[test]
 fn a_folder_that_comes_back_read_only_works() {
-    let (mut mesh, mut receiver) = mesh_with_a_stopped_receiver();
+    let mut mesh = mesh_with_a_stopped_receiver();
     let folder = mesh.path("receiver/data");
     files(&mesh, "").iter().for_each(|file| fs::set_permissions(file, Permissions::from_mode(0o444)).unwrap());
     files(&mesh, ".log").iter().filter(|_| geteuid().is_root()).for_each(|file| chown(file, Some(0), None).unwrap());
     fs::set_permissions(&folder, Permissions::from_mode(0o555)).unwrap();
-    let _receiver = Process(receiver.spawn().unwrap());
+    let _receiver = start_receiver(&mesh);
     assert!(mesh.succeed("read", "") == lines(1..=100));
     mesh.succeed("send", &lines(101..=110));
     crate::storage::replace_disk(&mut mesh, "sender");
@@ -29,10 +30,10 @@ fn a_folder_that_comes_back_read_only_works() {
 
 #[test]
 fn a_segment_that_may_not_be_read_is_named_until_it_may() {
-    let (mesh, mut receiver) = mesh_with_a_stopped_receiver();
+    let mesh = mesh_with_a_stopped_receiver();
     let segment = files(&mesh, ".log").pop().unwrap();
     fs::set_permissions(&segment, Permissions::from_mode(0o000)).unwrap();
-    let _receiver = Process(receiver.spawn().unwrap());
+    let _receiver = start_receiver(&mesh);
     mesh.succeed("send", &lines(101..=110));
     let (_, words) = mesh.await_findings("receiver", &["upkeep_failed"]);
     assert!(words.contains(segment.file_name().unwrap().to_str().unwrap()) && words.contains("must own"), "{words}");
@@ -43,7 +44,7 @@ fn a_segment_that_may_not_be_read_is_named_until_it_may() {
 
 #[test]
 fn a_reserve_that_comes_back_sparse_gets_its_room_again() {
-    let (mut mesh, _) = mesh_with_a_stopped_receiver();
+    let mut mesh = mesh_with_a_stopped_receiver();
     let path = mesh.path("receiver/data/reserve");
     let (reserve, size) = (fs::File::options().write(true).open(&path).unwrap(), fs::metadata(&path).unwrap().len());
     reserve.set_len(0).and_then(|()| reserve.set_len(size)).unwrap();
@@ -51,22 +52,36 @@ fn a_reserve_that_comes_back_sparse_gets_its_room_again() {
     assert!(size > 0 && fs::metadata(&path).unwrap().blocks() * 512 >= size);
 }
 
-/// Gives the command that starts it again. Root ignores a file's mode, so that runs as another user.
-fn mesh_with_a_stopped_receiver() -> (Mesh, Command) {
+fn mesh_with_a_stopped_receiver() -> Mesh {
     let mut mesh = Mesh::init();
     mesh.configure_stream(|stream| stream.segment_bytes = 1 << 14);
     mesh.start_all();
     (0..5).for_each(|part| drop(mesh.succeed("send", &lines(20 * part + 1..=20 * part + 20))));
     wait_until("a segment is sealed", || !files(&mesh, ".log").is_empty());
+    wait_until("no start needs it", || checkpoint_position(&mesh, "receiver") == Some(100));
     mesh.kill("receiver");
+    if geteuid().is_root() {
+        let mut give_away = Command::new("chown");
+        assert!(give_away.args(["-R", &NOBODY.to_string()]).arg(mesh.path("receiver")).status().unwrap().success());
+        chown(mesh.path(""), Some(NOBODY), None).unwrap();
+    }
+    mesh
+}
+
+/// Root ignores a file's mode, and so runs it as another user.
+fn start_receiver(mesh: &Mesh) -> Process {
     mesh.copy_folder(env!("CARGO_BIN_EXE_scree").as_ref(), &mesh.path("scree"));
     let mut command = Command::new(mesh.path("scree"));
-    command.args(["receiver", "--config", "receiver/config.toml"]).current_dir(mesh.path(""));
+    command.args(["receiver", "--config", "receiver/config.toml", "--links", "tcp"]).current_dir(mesh.path(""));
     if geteuid().is_root() {
-        assert!(Command::new("chown").args(["-R", &NOBODY.to_string()]).arg(mesh.path("")).status().unwrap().success());
         command.uid(NOBODY).gid(NOBODY);
     }
-    (mesh, command)
+    let mut receiver = Process(command.stderr(fs::File::create(mesh.path("receiver.log")).unwrap()).spawn().unwrap());
+    wait_until("the receiver listens", || {
+        assert!(receiver.0.try_wait().unwrap().is_none(), "{}", mesh.log("receiver"));
+        mesh.log("receiver").contains("serving")
+    });
+    receiver
 }
 
 fn files(mesh: &Mesh, suffix: &str) -> Vec<PathBuf> {
