@@ -1,14 +1,13 @@
 //! A key file is one line: what kind of key it is, and the key in hexadecimal. No error quotes a file's content.
 
-use std::fs::{self, File};
-use std::io::Write;
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use hex::FromHex;
 use scree_base::{PublicKey, PublicKeys, SecretKey, decode, encode};
 use serde::{Deserialize, Serialize};
+
+use crate::{input, output};
 
 pub const SECRET: &str = "scree-secret-key";
 pub const PUBLIC: &str = "scree-public-key";
@@ -23,7 +22,7 @@ impl TryFrom<String> for NodeKey {
     type Error = anyhow::Error;
 
     fn try_from(line: String) -> Result<NodeKey> {
-        Ok(NodeKey(decode(&parse::<64>(line.as_bytes(), NODE).context("a node's key is malformed")?)?))
+        Ok(NodeKey(decode(&parse::<64>(line.trim().as_bytes(), NODE).context("a node's key is malformed")?)?))
     }
 }
 
@@ -39,7 +38,7 @@ pub fn read_node_key(path: &Path) -> Result<PublicKeys> {
 
 pub fn read_secret(path: &Path) -> Result<SecretKey> {
     let seed = read(path, SECRET)?;
-    ensure_private(path)?;
+    input::ensure_private(path)?;
     Ok(SecretKey::from_seed(seed))
 }
 
@@ -52,47 +51,25 @@ pub fn parse<const BYTES: usize>(line: &[u8], kind: &str) -> Option<[u8; BYTES]>
     Vec::from_hex(line.strip_prefix(kind.as_bytes())?.trim_ascii()).ok()?.try_into().ok()
 }
 
-/// A secret of any form.
-pub fn read_private(path: &Path) -> Result<Vec<u8>> {
-    let bytes = read_bytes(path)?;
-    ensure_private(path)?;
-    Ok(bytes)
+pub fn write_secret(path: &Path, key: &SecretKey) -> Result<()> {
+    output::create_private(path, secret_line(key).as_bytes())
 }
 
-pub fn write_secret(path: &Path, key: &SecretKey) -> Result<()> {
-    create_private(path, &line(SECRET, &key.seed()))
+pub fn secret_line(key: &SecretKey) -> String {
+    line(SECRET, &key.seed())
 }
 
 pub fn write_public(path: &Path, key: &PublicKey) -> Result<()> {
-    create(path, &line(PUBLIC, &key.0), 0o644)
-}
-
-pub fn create_private(path: &Path, text: &str) -> Result<()> {
-    create(path, text, 0o600)
+    output::write_public(path, line(PUBLIC, &key.0).as_bytes())
 }
 
 fn read<const BYTES: usize>(path: &Path, kind: &str) -> Result<[u8; BYTES]> {
-    let key = parse(&read_bytes(path)?, kind);
-    key.with_context(|| format!("{} should hold `{kind}` and {} hexadecimal digits", path.display(), 2 * BYTES))
-}
-
-fn read_bytes(path: &Path) -> Result<Vec<u8>> {
-    fs::read(path).with_context(|| format!("cannot read the key {}", path.display()))
-}
-
-fn ensure_private(path: &Path) -> Result<()> {
-    let private = fs::metadata(path)?.permissions().mode() & 0o077 == 0;
-    ensure!(private, "other users have access to the secret key {}: run `chmod 600` on it", path.display());
-    Ok(())
+    let key = parse(input::KEY.read_text(path)?.trim().as_bytes(), kind);
+    key.with_context(|| {
+        format!("{} should hold `{kind}` and {} hexadecimal digits, and nothing else", path.display(), 2 * BYTES)
+    })
 }
 
 fn line(kind: &str, key: &[u8]) -> String {
     format!("{kind} {}\n", hex::encode(key))
-}
-
-/// Never overwrites a key.
-fn create(path: &Path, text: &str, mode: u32) -> Result<()> {
-    let file = File::options().write(true).create_new(true).mode(mode).open(path);
-    file.and_then(|mut file| file.write_all(text.as_bytes()))
-        .with_context(|| format!("cannot create the key {}", path.display()))
 }

@@ -1,12 +1,11 @@
 //! `scree receipt verify` and `scree evidence verify`
 
-use std::io::Write;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use scree_base::{NodeId, PublicKey};
 use scree_mesh::Evidence;
-use scree_node::membership::charter_file;
+use scree_node::{charter_file, input};
 
 #[derive(clap::Args)]
 pub struct Verify {
@@ -23,15 +22,14 @@ impl Verify {
     pub fn receipt(self) -> Result<()> {
         let (bytes, root) = self.read()?;
         let receipt = scree_stream::verify_receipt(&bytes, &root).with_context(|| self.is_no("receipt"))?;
-        self.check_current(NodeId::RECEIVER, receipt.signer())?;
+        self.check_current(NodeId::RECEIVER, receipt.signer(), &root)?;
         outln!("position {}", receipt.mark.position)?;
-        writeln!(
-            std::io::stderr(),
+        super::say(&format!(
             "The receiver, with key {}, has synced stream {} up to there. Its digest is {}.",
             receipt.signer(),
             receipt.stream,
             receipt.mark.digest
-        )?;
+        ));
         Ok(())
     }
 
@@ -39,24 +37,25 @@ impl Verify {
         let (bytes, root) = self.read()?;
         let evidence = Evidence::from_bytes(&bytes).with_context(|| self.is_no("evidence"))?;
         let verdict = evidence.verify(&root).with_context(|| self.is_no("evidence"))?;
-        self.check_current(verdict.relay, &verdict.key)?;
+        self.check_current(verdict.relay, &verdict.key, &root)?;
         outln!("{verdict}")?;
         Ok(())
     }
 
-    fn check_current(&self, node: NodeId, key: &PublicKey) -> Result<()> {
+    fn check_current(&self, node: NodeId, key: &PublicKey, root: &PublicKey) -> Result<()> {
         let Some(path) = &self.charter else { return Ok(()) };
-        let is_current = charter_file::read(path, &self.root_key)?.accepted_keys(node).any(|keys| keys.signing == *key);
+        let charter = charter_file::read_signed_by(path, root, &self.root_key)?;
+        let is_current = charter.accepted_keys(node).any(|keys| keys.signing == *key);
         ensure!(is_current, "it is signed by the key {key}, which {} does not list for {node}", path.display());
         Ok(())
     }
 
     fn read(&self) -> Result<(Vec<u8>, PublicKey)> {
-        let bytes = std::fs::read(&self.file).with_context(|| format!("cannot read {}", self.file.display()))?;
+        let bytes = input::PROOF.read(&self.file)?;
         Ok((bytes, scree_node::key_file::read_public(&self.root_key)?))
     }
 
     fn is_no(&self, kind: &str) -> String {
-        format!("{} is not valid as {kind}", self.file.display())
+        format!("{} is not valid as {kind} ({})", self.file.display(), input::BINARY)
     }
 }
