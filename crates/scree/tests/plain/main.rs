@@ -14,6 +14,7 @@ mod membership;
 mod mesh;
 mod mob;
 mod reading;
+mod restores;
 mod saved_files;
 mod sending;
 mod signatures;
