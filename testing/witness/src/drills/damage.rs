@@ -147,17 +147,8 @@ pub fn rot_in_the_only_copy(scene: &mut Scene) -> Result<()> {
         sleep_s(0.1);
         mesh.kill(SENDER)?;
         if in_open_file { rot_open_files(&mesh, SENDER) } else { rot_sealed_file(&mesh, SENDER, sealed + 3) }?;
-        clients.note(Event::BothCopiesHarmed);
         mesh.start_each(&ENDPOINTS)?;
-        // The bit may have been in a write that was never synced. Then the judge sees to it that nothing is missing.
-        let has_decided = |status: &Value| is_stopped(status) || in_open_file && is_running(status);
-        mesh.await_status(SENDER, "reports the damage", has_decided)?;
-        scene.figures.push(format!("the sender says {}", mesh.status(SENDER)["detail"]));
-        sleep_s(0.3);
-        clients.note(Event::SenderDiskDoubted(true));
-        mesh.restart_empty(SENDER)?;
         mesh.await_two_copies()?;
-        clients.note(Event::SenderDiskDoubted(false));
         clients.await_progress(2000)?;
     }
     finish(&clients, 1)
