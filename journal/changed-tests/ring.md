@@ -19,3 +19,4 @@ Most demanded a stop or a warning where an accepted message had lost its only co
 | the log's `no_run_of_failed_writes...` and `an_appender_leaves_a_file...` | `Appender::vouch` is gone | they demand the same of each commit of a vouching appender |
 | the trial's checker | it excused what was accepted at each change of the sender's data disk | it excuses only a change of anchor. Syncs of the anchors now fail too |
 | `storage::overruling_finds_an_anchor_that_is_kept_with_the_data` | no anchor stays there | `anchor::an_anchor_in_the_data_folder_is_moved_out_by_the_first_start` |
+| the drill `rot-in-the-only-copy` | it demanded a stop, and excused the accepted messages | the same rot, with nothing excused |

@@ -5,13 +5,12 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
-use serde_json::Value;
 
 use super::{SEGMENT_BYTES, Scene, doubt_disk, finish, replace_disk, start_load};
 use crate::clients::Clients;
 use crate::plain::Mesh;
 use crate::record::{Event, Refusal};
-use crate::system::{ENDPOINTS, RECEIVER, SENDER, is_running, is_stopped, is_whole, sleep_s, wait_until};
+use crate::system::{ENDPOINTS, RECEIVER, SENDER, is_whole, sleep_s, wait_until};
 
 /// Each is kept twice, with the extensions 0 and 1.
 const STATE_FILES: [&str; 3] = ["checkpoint", "term", "retention"];
@@ -136,7 +135,7 @@ pub fn rot_in_both_copies(scene: &mut Scene) -> Result<()> {
     clients.expect_fatal_read(1)
 }
 
-/// Accepted messages that the receiver never got are damaged. The sender must say so, and not forget them in silence.
+/// Accepted messages that the receiver never got are damaged. The ring must make up for that.
 pub fn rot_in_the_only_copy(scene: &mut Scene) -> Result<()> {
     let mut mesh = scene.mesh()?;
     let clients = scene.load(&mut mesh)?;
