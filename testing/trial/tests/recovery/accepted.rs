@@ -99,10 +99,7 @@ fn harm_to_both_is_not_passed_over_in_silence() -> Outcome {
             Ok(()) => {
                 world.run_for(A_WHILE)?;
                 let report = sender_report(world);
-                assert!(
-                    report.stop.is_some() || !report.unsaved_lost.is_empty(),
-                    "an accepted message has gone in silence"
-                );
+                assert!(report.stop.is_some(), "an accepted message has gone in silence");
             }
         }
         Ok(())

@@ -590,7 +590,8 @@ fn a_full_disk_is_cured_although_it_has_to_take_a_new_anchor() {
     let world = &mut world_with_a_full_disk(1).unwrap();
     world.receiver.anchor = world.receiver.disk.clone();
     world.receiver.disk.remove("reserve").unwrap();
-    world.receiver.disk.set_capacity(Some(world.receiver.disk.used_bytes()));
+    // The room of a spare, which the dice may not have left it.
+    world.receiver.disk.set_capacity(Some(world.receiver.disk.used_bytes() + settings().segment_bytes));
     world.replace_key(NodeId::RECEIVER);
     world.start_receiver().unwrap();
     // The start has freed the spare, which would be room enough.
