@@ -23,6 +23,17 @@ pub struct Ballot {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Session(pub u128);
 
+/// A life, in the little room that a status has left.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LifeId([u8; 4]);
+
+impl LifeId {
+    pub fn of(life: Life) -> LifeId {
+        let bytes = scree_base::encode(&life);
+        LifeId(std::array::from_fn(|index| bytes[index]))
+    }
+}
+
 /// Who has written a status.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Speaker {
@@ -57,6 +68,8 @@ pub struct Claim {
     pub turn: u32,
     /// The last generation that the sender's anchor has noted.
     pub anchor: Generation,
+    /// The last that it knows the receiver's to have noted.
+    pub confirmed: Generation,
 }
 
 impl Claim {
@@ -124,7 +137,7 @@ pub struct ReceiverStatus {
     /// The last ballot under which it has agreed with a sender. Only this fences another.
     pub agreed: Option<Ballot>,
     /// Stops this life of a sender, whose key has served with another anchor.
-    pub dismissed: Option<Life>,
+    pub dismissed: Option<LifeId>,
     pub challenge: Session,
     /// The last session of this life.
     pub granted: Option<Generation>,

@@ -28,7 +28,12 @@ fn an_anchor_in_the_data_folder_is_moved_out_by_the_first_start() {
     let (anchor, data) = (mesh.path("sender/config.anchor"), mesh.path("sender/data"));
     for (sent, (copied, left)) in (1..).zip([(0, 3), (1, 3), (2, 3), (3, 3), (3, 2), (3, 1)]) {
         mesh.succeed("send", &lines(sent..=sent));
-        mesh.kill("sender");
+        ["sender", "receiver"].into_iter().for_each(|node| mesh.kill(node));
+        // Anchors of format 3 do not know each other.
+        ["0", "1"]
+            .iter()
+            .for_each(|copy| fs::remove_file(mesh.path(&format!("receiver/config.anchor/session.{copy}"))).unwrap());
+        mesh.start("receiver");
         FILES.iter().for_each(|name| fs::rename(anchor.join(name), data.join(name)).unwrap());
         fs::remove_dir_all(&anchor).and_then(|()| fs::create_dir(&anchor)).unwrap();
         fs::rename(data.join("format-4"), data.join("format-3")).unwrap();

@@ -217,7 +217,9 @@ fn a_new_root_key_takes_over_the_stream_and_the_old_one_is_shut_out() {
     for node in ["sender", "receiver"] {
         old.kill(node);
         fs::remove_dir_all(new.path(node).join("data")).unwrap();
-        new.copy_folder(&old.path(node).join("data"), &new.path(node));
+        ["data", "config.anchor"]
+            .iter()
+            .for_each(|folder| new.copy_folder(&old.path(node).join(folder), &new.path(node)));
     }
     new.start_all();
     new.succeed("send --resume plant --receipt receipt", &lines(1..=200));

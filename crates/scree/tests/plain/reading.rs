@@ -39,7 +39,13 @@ async fn a_reader_does_not_go_on_in_a_history_that_was_rolled_back() {
     while reader.next_batch().await.unwrap().unwrap().last().unwrap().position < 3 {}
 
     copy_disks(&mut mesh, "backup", "data");
+    mesh.fail("send", "refused\n", "both data folders have missed a part of the stream");
+    ENDPOINTS.iter().for_each(|node| mesh.kill(node));
+    mesh.succeed("reinstate --overrule --config sender/config.toml", "");
+    ENDPOINTS.iter().for_each(|node| mesh.start(node));
     mesh.succeed("send", "new 2\nnew 3\nnew 4\n");
+    mesh.fail("read --from 4", "", "the stream was rolled back");
+    mesh.fail("confirm --as scada 3", "", "the stream was rolled back");
     assert!(mesh.get("sender", "/metrics").1.contains("\nscree_rolled_back_messages 2\n"));
     assert_eq!(reader.next_batch().await.unwrap_err().code(), Code::FailedPrecondition);
     assert_eq!(reader.confirm("archive", 2).await.unwrap_err().code(), Code::FailedPrecondition);

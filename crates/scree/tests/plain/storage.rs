@@ -187,6 +187,11 @@ fn a_sender_is_fenced_once_a_copy_of_its_disk_has_taken_over() {
     );
     clone.configure("sender", |config| *config = Config { listen: spare.listen, endpoint: spare.endpoint, ..original });
     clone.start("sender");
+    clone.fail("send", "refused\n", "has served with another anchor");
+    clone.kill("sender");
+    let reinstate = "reinstate --overrule --config sender/config.toml";
+    clone.succeed(reinstate, "");
+    clone.start("sender");
     clone.succeed("send", "second\n");
     clone.kill("sender");
 
@@ -199,11 +204,9 @@ fn a_sender_is_fenced_once_a_copy_of_its_disk_has_taken_over() {
     assert_eq!(mesh.status("sender")["state"], "stopped");
     assert!(mesh.await_findings("sender", &["stopped"]).1.contains("another sender has taken over"));
 
-    let reinstate = "reinstate --config sender/config.toml";
     mesh.fail(reinstate, "", "another process is using this data folder");
     mesh.kill("sender");
     mesh.succeed(reinstate, "");
-    mesh.fail(reinstate, "", "not the folder of a fenced sender");
     mesh.start("sender");
     mesh.succeed("send", "third\n");
     assert_eq!(mesh.succeed("read", ""), "first\nsecond\nthird\n");
@@ -211,7 +214,7 @@ fn a_sender_is_fenced_once_a_copy_of_its_disk_has_taken_over() {
 
 /// The clone has the anchor and no data, and the receiver has lost a file. Each sender has a route of its own.
 #[test]
-fn a_fenced_sender_with_the_only_copy_starts_again_and_takes_the_stream_back() {
+fn a_fenced_sender_with_the_only_copy_mends_the_loss_once_it_is_restarted() {
     let (mut mesh, mut clone) = (Mesh::init(), Mesh::init());
     let (original, spare, nowhere) = (mesh.config("sender"), clone.config("sender"), clone.config("r0").listen);
     mesh.configure("r2", |config| config.neighbours = [(NodeId::SENDER, spare.listen)].into());
@@ -234,8 +237,10 @@ fn a_fenced_sender_with_the_only_copy_starts_again_and_takes_the_stream_back() {
     clone.kill("sender");
 
     kill_process(Pid::from_child(mesh.process("sender")), Signal::CONT).unwrap();
+    wait_until("it is fenced", || mesh.status("sender")["state"] == "stopped");
+    mesh.kill("sender");
+    mesh.start("sender");
     wait_until("the loss is mended", || mesh.status("receiver")["lost_messages"] == 0);
-    assert!(mesh.log("sender").contains("starts again to take it back"));
     mesh.succeed("send", "fourth\n");
     assert_eq!(mesh.succeed("read", ""), "first\nsecond\nthird\nfourth\n");
 }

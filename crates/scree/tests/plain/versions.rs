@@ -111,12 +111,18 @@ fn folders_of_format_3_open_whole_and_outlast_the_loss_of_either() {
 #[test]
 fn a_second_upgrade_goes_on_from_the_folders_of_before_the_first() {
     let mut mesh = mesh_beside("format-2");
-    for _ in 0..2 {
+    for is_rollback in [false, true] {
         for node in ["sender", "receiver"] {
             fs::remove_dir_all(mesh.path(node).join("data")).unwrap();
             mesh.copy_folder(&mesh.path("old").join(node), &mesh.path(node).join("data"));
         }
         mesh.start_all();
+        if is_rollback {
+            mesh.fail("send --resume old", &lines(1..=30), "both data folders have missed a part of the stream");
+            mesh.kill("sender");
+            mesh.succeed("reinstate --overrule --config sender/config.toml", "");
+            mesh.start("sender");
+        }
         mesh.succeed("send --resume old", &lines(1..=30));
         NODES.into_iter().for_each(|node| mesh.kill(node));
     }

@@ -2,11 +2,10 @@
 
 use rand::Rng;
 use rand_chacha::ChaCha20Rng;
-use scree_base::Life;
 
 use crate::Stop;
 use crate::job::Term;
-use crate::wire::{Ballot, Claim, Generation, Grant, Holder, ReceiverStatus, Session, Speaker};
+use crate::wire::{Ballot, Claim, Generation, Grant, Holder, LifeId, ReceiverStatus, Session, Speaker};
 
 pub struct Gate {
     /// Its ballot is the promise.
@@ -19,7 +18,7 @@ pub struct Gate {
     /// Promised, and not yet granted.
     waiting: Option<(Claim, Holder)>,
     granted: Option<Generation>,
-    dismissed: Option<Life>,
+    dismissed: Option<LifeId>,
     /// This life grants no more.
     stop: Option<Stop>,
     sessions: u64,
@@ -57,7 +56,7 @@ impl Gate {
     /// Tells that life that it gets no session. The present one goes on.
     pub fn dismiss(&mut self, claim: Claim) {
         if claim.challenge == self.challenge {
-            self.dismissed = Some(claim.ballot.life);
+            self.dismissed = Some(LifeId::of(claim.ballot.life));
         }
     }
 

@@ -20,7 +20,7 @@ impl KeyId {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Holder {
     /// A random number, drawn when the anchor is made.
-    pub anchor_id: u64,
+    pub anchor_id: [u8; 6],
     pub key: KeyId,
 }
 
@@ -37,7 +37,8 @@ pub enum Bookmarks {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct AnchorState {
-    pub id: u64,
+    /// Zeros until the first start.
+    pub id: [u8; 6],
     /// The last that this anchor has noted, and the last that the far one is known to have noted too.
     pub generation: Generation,
     pub confirmed: Generation,
@@ -47,7 +48,7 @@ pub struct AnchorState {
     /// notes that elsewhere in the anchor, and a start takes those notes in.
     pub output: Tip,
     pub accepted: Tip,
-    /// A start has found a data folder that has had sessions of which this anchor knows nothing.
+    /// The data folder has had sessions of which this anchor knows nothing, or has taken a checkpoint from such.
     pub has_missed_sessions: bool,
     /// The far anchor's generation when the stream last stopped. An operator can overrule no later one.
     pub stopped_beside: Generation,

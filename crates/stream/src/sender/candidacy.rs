@@ -7,7 +7,7 @@ use scree_base::{Instant, Life};
 use crate::Stop;
 use crate::job::Term;
 use crate::limits::{BID_BACKOFF_MAX, BID_BACKOFF_MIN, TAKEOVER_PATIENCE};
-use crate::wire::{Ballot, Claim, Generation, Grant, ReceiverStatus, Session};
+use crate::wire::{Ballot, Claim, Generation, Grant, LifeId, ReceiverStatus, Session};
 
 pub struct Candidacy {
     life: Life,
@@ -69,7 +69,9 @@ impl Candidacy {
         (self.challenge, self.is_out_of_step) = (Some(status.challenge), true);
         let rival = status.promised.filter(|promised| promised.life != self.life);
         self.rival_epoch = self.rival_epoch.max(rival.map_or(0, |rival| rival.epoch));
-        if status.dismissed == Some(self.life) || self.has_served() && !is_other_stream && self.is_succeeded(status) {
+        if status.dismissed == Some(LifeId::of(self.life))
+            || self.has_served() && !is_other_stream && self.is_succeeded(status)
+        {
             self.stop = Some(if self.has_served() { Stop::Fenced } else { Stop::OtherAnchor });
             // That may be a replay from before both anchors were lost. If so, it must not stop the next life too.
             self.bid();
@@ -141,9 +143,9 @@ impl Candidacy {
         self.is_broken = true;
     }
 
-    pub fn claim(&self, anchor: Generation) -> Option<Claim> {
+    pub fn claim(&self, anchor: Generation, confirmed: Generation) -> Option<Claim> {
         let may_claim = self.stop.is_none() && !self.is_outbid() && self.term.ballot == self.synced.ballot;
-        Some(Claim { ballot: self.own_ballot()?, challenge: self.challenge?, turn: self.turn, anchor })
+        Some(Claim { ballot: self.own_ballot()?, challenge: self.challenge?, turn: self.turn, anchor, confirmed })
             .filter(|_| may_claim && (self.is_out_of_step || self.is_broken))
     }
 

@@ -78,13 +78,13 @@ impl Anchor {
     }
 
     /// As a start finds it. What commits have noted counts, unless a later session has settled that.
-    pub fn state(&self, new_id: u64, [output, accepted]: [(Generation, Tip); 2]) -> AnchorState {
+    pub fn state(&self, new_id: [u8; 6], [output, accepted]: [(Generation, Tip); 2]) -> AnchorState {
         let kept = self.state.unwrap_or_default();
         let counts = |generation| self.record.stream.is_some() && generation >= kept.generation;
         let noted = |(generation, tip)| if counts(generation) { tip } else { Tip::default() };
         let known_epoch = self.record.ballot.map_or(0, |ballot| ballot.epoch).max(self.record.generation.epoch);
         AnchorState {
-            id: if kept.id == 0 { new_id } else { kept.id },
+            id: if kept.id == [0; 6] { new_id } else { kept.id },
             generation: kept.generation.max(self.record.generation),
             output: kept.output.max(noted(output)),
             accepted: kept.accepted.max(noted(accepted)),

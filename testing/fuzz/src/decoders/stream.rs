@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use bytes::Bytes;
 use scree_base::{NodeId, PerLane, encode};
 use scree_stream::wire::{
-    Ballot, Claim, Echo, Extent, Floors, Generation, Grant, Holdings, Item, Kind, Limits, Loss, Partial,
+    Ballot, Claim, Echo, Extent, Floors, Generation, Grant, Holdings, Item, Kind, LifeId, Limits, Loss, Partial,
     ReceiverStatus, Refill, Reused, SenderStatus, Session, Speaker, Standing, Testimony, Tip, Verdict, Want,
 };
 use scree_stream::{Batch, Mark, Receipt, Stop, StreamId, verify_receipt};
@@ -95,7 +95,7 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
         speaker,
         promised,
         agreed: None,
-        dismissed: Some(life(4)),
+        dismissed: Some(LifeId::of(life(4))),
         challenge: session,
         granted,
         grant: None,

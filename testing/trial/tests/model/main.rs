@@ -32,7 +32,7 @@ const DEAD_BRANCH: [Fault; 3] = [Fault::Crash(End::Receiver), Fault::Empty(End::
 /// The shortest way to a backup that holds the agreement of a clone which the stream went on without.
 const DEAD_CLONE: [Fault; 4] =
     [Fault::Clone, Fault::Crash(End::Receiver), Fault::LoseClone, Fault::Restore(End::Receiver)];
-/// A successor and the sender before it both find a withdrawn promise.
+/// A successor and the sender before it both claim a restarted receiver.
 const RACE: [Fault; 2] = [Fault::Clone, Fault::Crash(End::Receiver)];
 
 const USUAL: Bounds = Bounds { sessions: 3, messages: 2 };
@@ -73,8 +73,6 @@ enum Action {
     ToSender(usize, Message),
     ToReceiver(Message),
     Sync,
-    /// The receiver's patience ends, which it may at any time.
-    Withdraw,
     BackUp(End),
     Strike(Fault),
 }
@@ -96,9 +94,6 @@ impl Model for Handshake {
             |message: &&Message| state.sessions < self.bounds.sessions || !matches!(message, Message::Claim(_));
         actions.extend(state.network.iter().filter(is_allowed).map(|&message| Action::ToReceiver(message)));
         actions.push(Action::Sync);
-        // A crash withdraws a promise too, and both together make the search too large.
-        let may_withdraw = self.faults.contains(&Fault::Clone) && !self.faults.contains(&Fault::Crash(End::Receiver));
-        actions.extend(may_withdraw.then_some(Action::Withdraw));
         let faults = &self.faults[state.faults.into()..];
         actions.extend(faults.first().copied().map(Action::Strike));
         let restored = |fault: &Fault| if let Fault::Restore(end) = *fault { Some(end) } else { None };
@@ -112,7 +107,6 @@ impl Model for Handshake {
             Action::ToSender(sender, message) => next.handle_at_sender(sender, message)?,
             Action::ToReceiver(message) => next.handle_at_receiver(message)?,
             Action::Sync => next.sync()?,
-            Action::Withdraw => next.withdraw()?,
             Action::BackUp(end) => back_up(&mut next, end)?,
             Action::Strike(fault) => strike(&mut next, fault)?,
         }
@@ -263,7 +257,7 @@ fn each_rule_is_needed() {
     assert_fails(Flaw::ServesAtOnce, &[Fault::Empty(End::Receiver)], USUAL);
     assert_fails(Flaw::SavedWhileHidden, &[Fault::Crash(End::Receiver)], USUAL);
     assert_fails(Flaw::PromiseFences, &[Fault::Clone, Fault::LoseClone], Bounds { sessions: 2, messages: 0 });
-    assert_fails(Flaw::NoRise, &DEAD_CLONE, Bounds { sessions: 3, messages: 0 });
+    assert_fails(Flaw::OvertakesSuccessor, &[Fault::Clone], USUAL);
     assert_fails(Flaw::NoRewind, &DEAD_BRANCH, USUAL);
 }
 
@@ -272,5 +266,4 @@ fn each_rule_is_needed() {
 fn so_is_each_rule_that_only_a_long_story_breaks() {
     assert_fails(Flaw::OneSync, &DEAD_BRANCH, USUAL);
     assert_fails(Flaw::CutUnvouched, &DEAD_BRANCH, USUAL);
-    assert_fails(Flaw::NoFreeEpoch, &RACE, Bounds { sessions: 5, messages: 1 });
 }

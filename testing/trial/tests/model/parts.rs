@@ -41,7 +41,6 @@ pub struct Disk {
     pub shown: Log,
     pub ballot: Ballot,
     pub agreed: Ballot,
-    pub is_fenced: bool,
 }
 
 impl Disk {
@@ -52,7 +51,7 @@ impl Disk {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Message {
-    Status { promised: Ballot, agreed: Ballot, withdrawn_epoch: u8, challenge: u8 },
+    Status { promised: Ballot, agreed: Ballot, challenge: u8 },
     Claim(Claim),
     Grant(Grant),
     Rewind { session: u8 },
@@ -71,9 +70,10 @@ pub struct Claim {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Grant {
     pub claim: Claim,
-    pub withdrawn_epoch: u8,
     pub log: Option<Log>,
+    /// By the data folder, and by the anchor.
     pub agreed: Ballot,
+    pub anchored: Ballot,
     pub has_doubtful_tail: bool,
     pub is_hiding: bool,
 }

@@ -27,10 +27,8 @@ pub enum Flaw {
     SavedWhileHidden,
     /// A promise fences a sender even if it led to no agreement.
     PromiseFences,
-    /// A serving sender stays below a withdrawn promise.
-    NoRise,
-    /// A newcomer bids the very next epoch.
-    NoFreeEpoch,
+    /// A sender that has outbid a rival goes on, although that has served meanwhile.
+    OvertakesSuccessor,
     /// A restarted receiver serves readers as soon as a sender has agreed.
     ServesAtOnce,
 }
@@ -56,7 +54,6 @@ pub struct State {
     pub messages: u8,
     pub faults: u8,
     pub sessions: u8,
-    pub withdrawals: u8,
 }
 
 impl State {
@@ -69,7 +66,7 @@ impl State {
     }
 
     pub fn holder(&self) -> Option<&Sender> {
-        self.senders.iter().find(|sender| !sender.disk.is_fenced)
+        self.senders.iter().find(|sender| !sender.is_fenced)
     }
 
     pub fn add_sender(&mut self, disk: Disk) {
@@ -106,7 +103,7 @@ impl State {
 
     fn note_recovery(&mut self) {
         let (receiver, senders) = (&self.receiver, &self.senders);
-        if let [sender] = &senders.iter().filter(|sender| !sender.disk.is_fenced).collect::<Vec<_>>()[..]
+        if let [sender] = &senders.iter().filter(|sender| !sender.is_fenced).collect::<Vec<_>>()[..]
             && (sender.is_ready && receiver.is_caught_up && sender.session == receiver.session)
             && sender.disk.agreed == receiver.disk.agreed
         {
@@ -118,8 +115,8 @@ impl State {
     fn forget_dead_messages(&mut self) {
         let (receiver, senders) = (&self.receiver, &self.senders);
         self.network.retain(|message| match *message {
-            Message::Status { promised, withdrawn_epoch, challenge, .. } => {
-                challenge == receiver.challenge || promised > Ballot::default() || withdrawn_epoch > 0
+            Message::Status { promised, challenge, .. } => {
+                challenge == receiver.challenge || promised > Ballot::default()
             }
             Message::Claim(claim) => claim.challenge == receiver.challenge || self.flaw == Some(Flaw::NoChallenge),
             Message::Grant(grant) => {

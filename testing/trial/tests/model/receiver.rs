@@ -8,7 +8,6 @@ pub struct Receiver {
     pub disk: Disk,
     work: Option<Work>,
     promised: Ballot,
-    withdrawn_epoch: u8,
     pub challenge: u8,
     pub session: Option<u8>,
     /// The start found a write that nothing vouches for.
@@ -38,10 +37,9 @@ impl State {
             disk.log = disk.log.and(Some(disk.shown));
         }
         disk.ballot = disk.ballot.max(self.anchor.ballot);
-        let promised = disk.agreed.max(self.anchor.agreed);
-        let withdrawn_epoch = if promised == disk.ballot { 0 } else { disk.ballot.0 };
+        let promised = disk.ballot;
         let has_doubtful_tail = disk.shown != disk.log();
-        self.receiver = Receiver { disk, promised, withdrawn_epoch, has_doubtful_tail, ..Receiver::default() };
+        self.receiver = Receiver { disk, promised, has_doubtful_tail, ..Receiver::default() };
         self.renew_challenge();
     }
 
@@ -75,17 +73,6 @@ impl State {
             _ => return None,
         }
         self.answer_if_synced();
-        Some(())
-    }
-
-    /// Once is enough to show what follows from it.
-    pub fn withdraw(&mut self) -> Option<()> {
-        let (receiver, agreed) = (&mut self.receiver, self.anchor.agreed);
-        (receiver.work.is_none() && receiver.promised > agreed.max(receiver.disk.agreed) && self.withdrawals == 0)
-            .then_some(())?;
-        receiver.promised = agreed.max(receiver.disk.agreed);
-        (receiver.withdrawn_epoch, receiver.session, self.withdrawals) = (receiver.disk.ballot.0, None, 1);
-        self.renew_challenge();
         Some(())
     }
 
@@ -129,11 +116,11 @@ impl State {
     }
 
     fn grant(&mut self, claim: Claim) {
-        let Receiver { disk, withdrawn_epoch, has_doubtful_tail, .. } = self.receiver;
+        let Receiver { disk, has_doubtful_tail, .. } = self.receiver;
         let (Disk { log, agreed, .. }, is_hiding) = (disk, disk.shown != disk.log());
         self.network.insert(Message::Grant(Grant {
             claim,
-            withdrawn_epoch,
+            anchored: self.anchor.agreed,
             log,
             agreed,
             has_doubtful_tail,
@@ -144,13 +131,13 @@ impl State {
     }
 
     fn renew_challenge(&mut self) {
-        self.receiver.challenge = 1 + self.faults + self.sessions + self.withdrawals;
+        self.receiver.challenge = 1 + self.faults + self.sessions;
         self.publish();
     }
 
     fn publish(&mut self) {
-        let Receiver { promised, withdrawn_epoch, challenge, disk, .. } = self.receiver;
-        let agreed = disk.agreed.max(self.anchor.agreed);
-        self.network.insert(Message::Status { promised, agreed, withdrawn_epoch, challenge });
+        let Receiver { promised, challenge, .. } = self.receiver;
+        let agreed = self.anchor.agreed;
+        self.network.insert(Message::Status { promised, agreed, challenge });
     }
 }

@@ -3,14 +3,13 @@
 use crate::parts::{Ballot, Claim, Disk, Grant, Log, Message};
 use crate::protocol::{Flaw, State};
 
-const NEWCOMER_STEP: u8 = 2;
-
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Sender {
     pub disk: Disk,
     pub life: u8,
     pub turn: u8,
     pub session: Option<u8>,
+    pub is_fenced: bool,
     pub is_open: bool,
     pub is_ready: bool,
     /// What its answers must cover: all that was saved when it got its disk, and all that it has accepted since.
@@ -31,7 +30,7 @@ impl State {
     pub fn submit(&mut self, index: usize) -> Option<()> {
         let sender = &mut self.senders[index];
         sender.is_ready |= self.flaw == Some(Flaw::ReadyAtOnce);
-        let log = sender.disk.log.as_mut().filter(|_| sender.is_ready && !sender.disk.is_fenced)?;
+        let log = sender.disk.log.as_mut().filter(|_| sender.is_ready && !sender.is_fenced)?;
         self.messages += 1;
         log.push(self.messages);
         sender.owed = sender.owed.longer(*log);
@@ -41,23 +40,27 @@ impl State {
     }
 
     pub fn handle_at_sender(&mut self, index: usize, message: Message) -> Option<()> {
-        let step = if self.flaw == Some(Flaw::NoFreeEpoch) { 1 } else { NEWCOMER_STEP };
+        let sees_fence = self.flaw != Some(Flaw::OvertakesSuccessor);
         let promise_fences = self.flaw == Some(Flaw::PromiseFences);
-        let sender = Some(&mut self.senders[index]).filter(|sender| !sender.disk.is_fenced)?;
+        let sender = Some(&mut self.senders[index]).filter(|sender| !sender.is_fenced)?;
         let own = (sender.disk.ballot.0, sender.life);
         match message {
             Message::Status { promised, agreed, .. }
                 if sender.is_succeeded(if promise_fences { promised } else { agreed }) =>
             {
-                sender.disk.is_fenced = true
+                sender.is_fenced = true
             }
-            Message::Status { promised, withdrawn_epoch, challenge, .. } => {
-                let is_outbid = promised.1 != own.1 && promised.0 >= own.0 || own.0 < withdrawn_epoch + step;
-                if !sender.has_served() && (sender.disk.ballot != own || is_outbid) {
-                    let epoch = own.0.max(promised.0).max(withdrawn_epoch) + step;
+            Message::Status { promised, challenge, .. } => {
+                let is_outbid = promised.1 != own.1 && promised.0 >= own.0;
+                if sender.disk.ballot != own || is_outbid {
+                    let epoch = own.0.max(promised.0) + 1;
                     (sender.disk.ballot, sender.session) = ((epoch, sender.life), None);
                 }
                 self.network.insert(Message::Claim(Claim { ballot: sender.disk.ballot, challenge, turn: sender.turn }));
+            }
+            // A grant is part of a status.
+            Message::Grant(grant) if grant.claim.ballot == own && sender.is_succeeded(grant.anchored) && sees_fence => {
+                sender.is_fenced = true
             }
             Message::Grant(grant) if (grant.claim.ballot, grant.claim.turn) == (own, sender.turn) => {
                 self.handle_grant(index, grant)
@@ -75,10 +78,6 @@ impl State {
     fn handle_grant(&mut self, index: usize, grant: Grant) {
         let (sender, session) = (&mut self.senders[index], grant.claim.challenge);
         sender.turn += 1;
-        if sender.disk.ballot.0 <= grant.withdrawn_epoch && self.flaw != Some(Flaw::NoRise) {
-            (sender.disk.ballot.0, sender.session) = (grant.withdrawn_epoch + 1, None);
-            return;
-        }
         let has_dead_branch = grant.has_doubtful_tail && grant.agreed < sender.disk.agreed;
         (sender.session, sender.is_open) = (Some(session), !has_dead_branch || self.flaw == Some(Flaw::NoRewind));
         if sender.is_open { self.open(index, grant) } else { _ = self.network.insert(Message::Rewind { session }) }
