@@ -136,7 +136,7 @@ def test_a_reader_is_told_what_it_cannot_have_and_can_be_closed_while_it_waits(m
     assert waiting.result() == []
 
 
-def test_a_reader_does_not_go_on_in_a_history_that_was_rolled_back(mesh):
+def test_a_reader_does_not_go_on_in_a_history_that_was_rolled_back(mesh, folder):
     endpoints = ["sender", "receiver"]
     mesh.send(b"first")
     mesh.inject("snapshot", nodes=endpoints)
@@ -144,6 +144,7 @@ def test_a_reader_does_not_go_on_in_a_history_that_was_rolled_back(mesh):
     with scree.Reader(mesh.receiver_api) as reader:
         kept, gone = [reader.mark for _ in itertools.islice(reader, 2)]
         mesh.inject("kill", nodes=endpoints)
+        assert run_scree("reinstate", "--overrule", "--config", folder / "mesh/sender/config.toml").returncode == 0
         mesh.inject("start", nodes=endpoints, disk="snapshot")
         mesh.send(b"new 2", b"new 3")
         with pytest.raises(scree.Refused, match="position 2 that the stream does not have"):

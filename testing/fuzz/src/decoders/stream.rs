@@ -105,7 +105,7 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
     vec![
         encode(&SenderStatus {
             speaker,
-            claim: Some(Claim { ballot, challenge: session, turn: 11, anchor: generation }),
+            claim: Some(Claim { ballot, challenge: session, turn: 11, anchor: generation, confirmed: generation }),
             standing,
             dismissed: Some(session),
         }),

@@ -240,7 +240,7 @@ impl Anchors {
         match action {
             Action::Anchor(End::Sender) if sender.generation < now => {
                 (sender.generation, sender.output, sender.accepted) = (now, output, sender.log?);
-                sender.has_missed_sessions = false;
+                (sender.confirmed, sender.has_missed_sessions) = (sender.confirmed.max(receiver.generation), false);
             }
             Action::Anchor(End::Receiver) if sender.generation == now && receiver.generation < now => {
                 (receiver.generation, receiver.output, receiver.has_missed_sessions) = (now, output, false);
