@@ -317,7 +317,6 @@ fn a_receiver_whose_disk_fills_while_it_catches_up_prunes_all_the_same() -> Outc
 fn world_with_a_full_disk(end: usize) -> Result<World, Violation> {
     let mut world = World::new(1, Settings { readers: vec!["reader".into()], keep_bytes: Some(0), ..settings() }, 3);
     world.followers.clear();
-    world.twins.guests.push("filler");
     world.run_until("two copies", |world| world.is_healthy())?;
     // Pruning is to free more than the five pages of an anchor's note, as on any real disk.
     assert_eq!(sender(&mut world).handle_submit("filler", 1, &[[7; 20_000]]), None);
@@ -325,14 +324,19 @@ fn world_with_a_full_disk(end: usize) -> Result<World, Violation> {
     world.run_for(A_WHILE)?;
     let disk = [&world.sites[0].host.disk, &world.receiver.disk][end];
     disk.set_capacity(Some(disk.used_bytes()));
-    // Not by the dice, which now and then draw a message that is larger than the whole disk.
-    for seq in 2..=130 {
-        sender(&mut world).handle_submit("filler", seq, &[[7; 50]]);
-        world.step()?;
-    }
+    submit_filler(&mut world, 130)?;
     world.run_until("a full disk", |world| world.reports()[end].as_ref().unwrap().state == State::StorageFailed)?;
     world.run_for(Duration::from_millis(500))?;
     Ok(world)
+}
+
+/// Not by the dice, which now and then draw a message that is larger than the whole disk.
+fn submit_filler(world: &mut World, messages: u64) -> Outcome {
+    world.twins.guests.push("filler");
+    (1..=messages).try_for_each(|seq| {
+        sender(world).handle_submit("filler", seq, &[[7; 50]]);
+        world.step()
+    })
 }
 
 fn demand_a_cure(world: &mut World) -> Outcome {
@@ -686,7 +690,8 @@ fn a_restored_receiver_that_fills_before_it_has_the_refusals_is_cured() -> Outco
         receiver(world).refuse_reader("reader", 1).unwrap_err();
         world.run_until("the reset", |world| receiver(world).reset_reader("reader").is_ok())?;
         world.start_sender(0).unwrap();
-        offer(world, 100).and_then(|()| world.run_for(A_WHILE))?;
+        world.run_until("two copies", |world| world.is_healthy())?;
+        submit_filler(world, 100).and_then(|()| world.run_for(A_WHILE))?;
         world.receiver.kill();
         offer(world, backlog)?;
         let sent = world.forward.history().len();
