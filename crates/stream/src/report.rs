@@ -97,7 +97,7 @@ pub enum Stop {
     #[error(
         "the sender's log is damaged {}, which the receiver lacks; if read errors were the cause, restart it; \
          to give them up, so that producers resend, see that the receiver misses nothing older, \
-         and then empty the sender's data folder",
+         and then empty the sender's data folder and run `scree reinstate --overrule` there",
         extent_of_damage(*first, *last)
     )]
     Damaged { first: u64, last: u64 },

@@ -322,18 +322,18 @@ fn world_with_a_full_disk(end: usize) -> Result<World, Violation> {
     assert_eq!(sender(&mut world).handle_submit("filler", 1, &[[7; 20_000]]), None);
     offer(&mut world, 300)?;
     world.run_for(A_WHILE)?;
+    world.twins.guests.push("filler");
     let disk = [&world.sites[0].host.disk, &world.receiver.disk][end];
     disk.set_capacity(Some(disk.used_bytes()));
-    submit_filler(&mut world, 130)?;
+    submit_filler(&mut world, 2..=130)?;
     world.run_until("a full disk", |world| world.reports()[end].as_ref().unwrap().state == State::StorageFailed)?;
     world.run_for(Duration::from_millis(500))?;
     Ok(world)
 }
 
 /// Not by the dice, which now and then draw a message that is larger than the whole disk.
-fn submit_filler(world: &mut World, messages: u64) -> Outcome {
-    world.twins.guests.push("filler");
-    (1..=messages).try_for_each(|seq| {
+fn submit_filler(world: &mut World, mut seqs: std::ops::RangeInclusive<u64>) -> Outcome {
+    seqs.try_for_each(|seq| {
         sender(world).handle_submit("filler", seq, &[[7; 50]]);
         world.step()
     })
@@ -691,7 +691,8 @@ fn a_restored_receiver_that_fills_before_it_has_the_refusals_is_cured() -> Outco
         world.run_until("the reset", |world| receiver(world).reset_reader("reader").is_ok())?;
         world.start_sender(0).unwrap();
         world.run_until("two copies", |world| world.is_healthy())?;
-        submit_filler(world, 100).and_then(|()| world.run_for(A_WHILE))?;
+        world.twins.guests.push("filler");
+        submit_filler(world, 1..=100).and_then(|()| world.run_for(A_WHILE))?;
         world.receiver.kill();
         offer(world, backlog)?;
         let sent = world.forward.history().len();
