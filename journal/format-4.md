@@ -22,9 +22,25 @@ headers. Every stored format must open for ever, so they share one. This entry f
 | Lone end | a data folder and an anchor. The sender's anchor has a ring of the unsaved batches. Each anchor names the key that it serves |
 | Member | a data folder with a `raft` register, and no anchor. The term's upper 32 bits are the incarnation |
 | Batch | everything new is under the digest: the time of acceptance in Unix microseconds, and for each message an optional absolute deadline, key and headers. A message without them pays nothing. A batch can close intake, for a reversal. Old batches have no time |
-| Producer's checksum | unchanged for a message without attributes, so bookmarks stay valid. It covers a key and headers. It covers neither time nor deadline, since a resend cannot repeat them |
+| Producer's checksum | unchanged for a message without attributes, so bookmarks stay valid. It covers all attributes but the deadline, and not the time of acceptance, since a resend cannot repeat those |
 | Checkpoint | gains a trailing section of tagged fields, left out while it is empty. The direction of the stream is the first |
 | Leases | a register of their own. A token is the generation or term of the grant, followed by a counter |
+
+## What building the batch changed
+
+- **The time is a sign between runs,** of 13 bytes, and is repeated only once the clock has moved a millisecond. One time for each batch would be wrong by as long as the disk stalls.
+  One for each request would add a third to a short command.
+- **Attributes also have the producer's own time, and tell a null payload, key or header from an empty one.** Kafka's records need both, and its headers may repeat.
+- **With attributes the checksum's key comes from SHA-512.** Under SHA-256 a plain payload could be made to equal any encoding of attributes.
+
+Two parts are fixed and not built, since code that read them without obeying them would be worse than none. The decoders refuse both.
+
+| part | bytes |
+|---|---|
+| closing the intake | a sign of kind 2^30 + 1, whose value counts the stream's reversals. It ends a batch. Records are found by position, so that batch has a message, which tells readers of the reversal |
+| the checkpoint's fields | after the counts, to the end: tag `u16`, length `u32`, value, in order of tag. Tag 1 has that count of reversals `u64` |
+
+Before a version first stores either, it creates an empty file `format-4-reversal`. This one refuses a folder with a `format-` name that it does not know, and so does not call it damaged.
 
 ## On the wire
 

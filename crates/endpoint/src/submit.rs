@@ -227,7 +227,7 @@ impl Call {
         }
         self.verifier = after.map(|after| Verifier::new(&producer, after));
         self.driver.drive(|sending, _| {
-            sending.sender.set_clock(SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs()));
+            sending.sender.set_clock(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default());
             sending.switchboard.connect(ProducerId::of(&producer), self.mailbox.clone());
         });
         self.producer = Some(producer);

@@ -8,9 +8,10 @@ use scree_base::Malformed;
 use scree_log::{Record, Span};
 
 use crate::limits::{BATCH_BYTES_MAX, BATCH_BYTES_TARGET, COMMIT_BYTES_MAX};
+use crate::message::{Attributes, Content, Message};
 use crate::producers::{Count, Lifetime, checksum_after};
 use crate::recovery::seams::Seam;
-use crate::{Digest, Mark, ProducerId, ShortDigest};
+use crate::{Digest, Mark, ProducerId};
 
 const MARK_BYTES: usize = 8 + 32;
 /// At most: the name's length, the first seq and the count, and after the messages the checksum and the lifetime.
@@ -18,8 +19,15 @@ const RUN_FRAMING_BYTES: usize = 1 + 8 + 4 + 16 + 5;
 /// Set in a run's count, unless it is of format 1 and ends with its messages.
 const HAS_CHECKSUM: u32 = 1 << 31;
 const LENGTH_BYTES: usize = 4;
-/// Of a run without a name or messages. Its first seq is the seam that it carries, or 0.
+/// Set in a message's length if attributes follow its payload.
+const HAS_ATTRIBUTES: u32 = 1 << 31;
+/// A sign has the shape of a run without a name or messages: its value stands for the first seq, and its kind for the count.
 const SIGN_BYTES: usize = 1 + 8 + 4;
+const SEAM: u32 = 0;
+/// The time of acceptance of the messages that follow. No batch has room for so many, so other kinds are malformed.
+const TIME: u32 = 1 << 30;
+/// Requests share a time while the clock has moved less, so that small ones do not each pay for a sign.
+const TIME_STEP_US: u64 = 1000;
 /// Ends a batch whose last request goes on in the next.
 const CONTINUED: [u8; SIGN_BYTES] = [0; SIGN_BYTES];
 /// Batches are cut from blocks of this size, so that most need no allocation.
@@ -38,17 +46,6 @@ pub struct Batch {
     pub is_continued: bool,
     /// It is the first of a sender's life.
     pub seam: Option<Seam>,
-}
-
-/// The fields are slices of the batch that they came in.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Message {
-    pub position: u64,
-    /// UTF-8.
-    pub producer: Bytes,
-    pub seq: u64,
-    pub payload: Bytes,
-    pub digest: ShortDigest,
 }
 
 impl Batch {
@@ -102,20 +99,20 @@ pub fn commit_group<'a>(batches: impl Iterator<Item = &'a Batch>) -> Vec<Record>
 /// Adds a batch's messages from position `first` on to `out`.
 pub fn unpack(bytes: &Bytes, first: u64, out: &mut Vec<Message>) -> Result<(), Malformed> {
     let digest = Digest::of(bytes).short();
-    let keep = |Seen { position, producer, seq, payload, .. }: Seen| {
+    let keep = |Seen { position, producer, seq, payload, accepted_unix_us, attributes, .. }: Seen| {
         if position >= first {
             let (producer, payload) = (bytes.slice_ref(producer.as_bytes()), bytes.slice_ref(payload));
-            out.push(Message { position, producer, seq, payload, digest });
+            out.push(Message { position, producer, seq, payload, digest, accepted_unix_us, attributes });
         }
     };
     walk(bytes, keep).map(drop)
 }
 
-/// Shows the seq and the payload of each of that producer's messages in a batch.
-pub fn payloads_of(bytes: &[u8], producer: &str, mut visit: impl FnMut(u64, &[u8])) -> Result<(), Malformed> {
+/// Shows the seq and the content of each of that producer's messages in a batch.
+pub fn contents_of(bytes: &[u8], producer: &str, mut visit: impl FnMut(u64, &dyn Content)) -> Result<(), Malformed> {
     let filter = |seen: Seen| {
         if seen.producer == producer {
-            visit(seen.seq, seen.payload);
+            visit(seen.seq, &seen);
         }
     };
     walk(bytes, filter).map(drop)
@@ -132,8 +129,20 @@ struct Seen<'a> {
     producer: &'a str,
     seq: u64,
     payload: &'a [u8],
+    accepted_unix_us: Option<u64>,
+    attributes: Option<Box<Attributes>>,
     /// Comes with the last message of a run.
     count: Option<Count>,
+}
+
+impl Content for Seen<'_> {
+    fn payload(&self) -> &[u8] {
+        self.payload
+    }
+
+    fn attributes(&self) -> Option<&Attributes> {
+        self.attributes.as_deref()
+    }
 }
 
 /// What a batch says besides its messages.
@@ -149,23 +158,31 @@ fn walk<'a>(mut bytes: &'a [u8], mut visit: impl FnMut(Seen<'a>)) -> Result<Fram
         return Err(Malformed);
     }
     let before: Mark = scree_base::decode(take(&mut bytes, MARK_BYTES)?)?;
-    let (mut position, mut seam) = (before.position, None);
+    let (mut position, mut seam, mut accepted_unix_us) = (before.position, None, None);
     while bytes != CONTINUED
         && let Some(&name_bytes) = bytes.split_off_first()
     {
         let producer = str::from_utf8(take(&mut bytes, name_bytes.into())?).map_err(|_| Malformed)?;
         let (first_seq, count) = (take(&mut bytes, 8)?.get_u64_le(), take(&mut bytes, 4)?.get_u32_le());
+        if producer.is_empty() && count == SEAM {
+            seam = Some(u32::try_from(first_seq).ok().and_then(Seam::new).ok_or(Malformed)?);
+            continue;
+        }
+        if producer.is_empty() && count == TIME {
+            accepted_unix_us = Some(first_seq);
+            continue;
+        }
         let (has_checksum, count) = (count & HAS_CHECKSUM != 0, u64::from(count & !HAS_CHECKSUM));
         // The number after the last must exist too.
-        first_seq.max(position).checked_add(count + 1).ok_or(Malformed)?;
-        if count == 0 {
-            seam = Seam::new(first_seq as u32);
-        }
+        first_seq.max(position).checked_add(count + 1).filter(|_| first_seq > 0 && count > 0).ok_or(Malformed)?;
         for index in 0..count {
             let length = take(&mut bytes, LENGTH_BYTES)?.get_u32_le();
-            let payload = take(&mut bytes, length as usize)?;
+            let payload = take(&mut bytes, (length & !HAS_ATTRIBUTES) as usize)?;
+            let attributes =
+                if length & HAS_ATTRIBUTES == 0 { None } else { Some(Attributes::take(&mut bytes)?.into()) };
             position += 1;
-            let mut seen = Seen { position, producer, seq: first_seq + index, payload, count: None };
+            let mut seen =
+                Seen { position, producer, seq: first_seq + index, payload, accepted_unix_us, attributes, count: None };
             if index + 1 == count {
                 let end =
                     if has_checksum { BorshDeserialize::deserialize(&mut bytes) } else { Ok((0, Lifetime::Format1)) };
@@ -191,6 +208,8 @@ pub struct Packer {
     buffer: BytesMut,
     payload_bytes: u32,
     counts: Vec<(ProducerId, Count)>,
+    /// The last that the open batch has.
+    unix_us: Option<u64>,
     /// Until the first batch is sealed.
     seam: Option<Seam>,
 }
@@ -202,9 +221,11 @@ pub struct Run<'a, P> {
     /// What they follow.
     pub after: Count,
     pub payloads: &'a [P],
+    /// `None` if the sender has not been told the time.
+    pub unix_us: Option<u64>,
 }
 
-impl<P: AsRef<[u8]>> Run<'_, P> {
+impl<P: Content> Run<'_, P> {
     pub fn bytes(&self) -> usize {
         self.framing_bytes() + self.payloads.iter().map(packed_bytes).sum::<usize>()
     }
@@ -215,9 +236,9 @@ impl<P: AsRef<[u8]>> Run<'_, P> {
 
     /// Takes off as much as fills a batch of its own.
     fn take_front(&mut self) -> Self {
-        let mut bytes = MARK_BYTES + self.framing_bytes() + 2 * SIGN_BYTES;
+        let mut bytes = MARK_BYTES + self.framing_bytes() + 3 * SIGN_BYTES;
         let fits = |payload: &&P| {
-            bytes += packed_bytes(payload);
+            bytes += packed_bytes(*payload);
             bytes <= BATCH_BYTES_MAX
         };
         let (payloads, rest) = self.payloads.split_at(self.payloads.iter().take_while(fits).count());
@@ -226,8 +247,8 @@ impl<P: AsRef<[u8]>> Run<'_, P> {
     }
 }
 
-fn packed_bytes(payload: &impl AsRef<[u8]>) -> usize {
-    LENGTH_BYTES + payload.as_ref().len()
+fn packed_bytes(content: &impl Content) -> usize {
+    LENGTH_BYTES + content.payload().len() + content.attributes().map_or(0, Attributes::bytes)
 }
 
 impl Packer {
@@ -238,6 +259,7 @@ impl Packer {
             buffer: BytesMut::new(),
             payload_bytes: 0,
             counts: Vec::new(),
+            unix_us: None,
             seam: Some(seam),
         }
     }
@@ -252,7 +274,7 @@ impl Packer {
 
     /// Gives `sealed` the batches that fill up on the way, and returns the producer's new count. Names and payloads
     /// must be within their limits.
-    pub fn pack<P: AsRef<[u8]>>(&mut self, mut run: Run<P>, mut sealed: impl FnMut(Batch)) -> Count {
+    pub fn pack<P: Content>(&mut self, mut run: Run<P>, mut sealed: impl FnMut(Batch)) -> Count {
         while !run.payloads.is_empty() {
             let front = run.take_front();
             if self.buffer.len() + front.bytes() > BATCH_BYTES_TARGET {
@@ -286,9 +308,14 @@ impl Packer {
         })
     }
 
-    fn write<P: AsRef<[u8]>>(&mut self, run: &Run<P>) -> Count {
+    fn write<P: Content>(&mut self, run: &Run<P>) -> Count {
         if self.buffer.is_empty() {
             self.begin(run.bytes());
+        }
+        if let Some(now) = run.unix_us.filter(|now| self.unix_us.is_none_or(|last| now.abs_diff(last) >= TIME_STEP_US))
+        {
+            self.put_sign(TIME, now);
+            self.unix_us = Some(now);
         }
         self.buffer.put_u8(run.name.len().try_into().expect("the name was checked"));
         self.buffer.put_slice(run.name.as_bytes());
@@ -296,14 +323,16 @@ impl Packer {
         self.buffer.put_u32_le(run.payloads.len() as u32 | HAS_CHECKSUM);
         self.position += run.payloads.len() as u64;
         let mut count = Count { position: self.position, ..run.after };
-        for payload in run.payloads.iter().map(AsRef::as_ref) {
-            self.buffer.put_u32_le(payload.len() as u32);
+        for content in run.payloads {
+            let (payload, attributes) = (content.payload(), content.attributes());
+            self.buffer.put_u32_le(payload.len() as u32 | attributes.map_or(0, |_| HAS_ATTRIBUTES));
             self.buffer.put_slice(payload);
+            attributes.into_iter().for_each(|attributes| self.put(attributes));
             self.payload_bytes += payload.len() as u32;
             count.seq += 1;
-            count.checksum = checksum_after(count.checksum, payload);
+            count.checksum = checksum_after(count.checksum, content);
         }
-        (count.checksum, count.lifetime).serialize(&mut (&mut self.buffer).writer()).expect("the buffer grows");
+        self.put(&(count.checksum, count.lifetime));
         self.counts.push((run.producer, count));
         count
     }
@@ -314,23 +343,31 @@ impl Packer {
         }
         self.buffer.put_u64_le(self.sealed.position);
         self.buffer.put_slice(&self.sealed.digest.0);
-        if let Some(seam) = self.seam {
-            self.buffer.put_u8(0);
-            self.buffer.put_u64_le(seam.get().into());
-            self.buffer.put_u32_le(0);
-        }
+        self.seam.into_iter().for_each(|seam| self.put_sign(SEAM, seam.get().into()));
+        self.unix_us = None;
+    }
+
+    fn put_sign(&mut self, kind: u32, value: u64) {
+        self.put(&(0u8, value, kind));
+    }
+
+    fn put(&mut self, value: &impl BorshSerialize) {
+        value.serialize(&mut (&mut self.buffer).writer()).expect("the buffer grows");
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use proptest::prelude::*;
+    use scree_base::encode;
+
     use super::*;
-    use crate::{PAYLOAD_BYTES_MAX, StreamId};
+    use crate::{ATTRIBUTES_BYTES_MAX, Draft, PAYLOAD_BYTES_MAX, StreamId};
 
     fn pack(requests: &[(&str, Vec<Vec<u8>>)]) -> Vec<Batch> {
         let (mut packer, mut batches) = (Packer::after(Mark::origin(StreamId([1; 16])), Seam::MAX), Vec::new());
         for (name, payloads) in requests {
-            let run = Run { name, producer: ProducerId::of(name), after: Count::default(), payloads };
+            let run = Run { name, producer: ProducerId::of(name), after: Count::default(), payloads, unix_us: Some(1) };
             packer.pack(run, |batch| batches.push(batch));
         }
         batches.extend(packer.seal());
@@ -362,6 +399,83 @@ mod tests {
             );
         }
         assert_eq!(messages.len(), 19);
+    }
+
+    const ORIGIN: Mark = Mark { position: 0, digest: Digest([9; 32]) };
+
+    fn pack_at(requests: &[(u64, Vec<Draft>)]) -> Vec<Batch> {
+        let (mut packer, mut batches, mut after) = (Packer::after(ORIGIN, Seam::MIN), Vec::new(), Count::default());
+        for (unix_us, payloads) in requests {
+            let run = Run { name: "p", producer: ProducerId::of("p"), after, payloads, unix_us: Some(*unix_us) };
+            after = packer.pack(run, |batch| batches.push(batch));
+        }
+        batches.extend(packer.seal());
+        batches
+    }
+
+    fn any_draft() -> impl Strategy<Value = Draft> {
+        type Fields = (Option<u64>, Option<u64>, Option<Vec<u8>>, Vec<(String, Option<Vec<u8>>)>, bool);
+        let attributes = |(deadline_unix_us, created_unix_us, key, headers, is_null): Fields| {
+            let headers = headers.into_iter().take(5).map(|(name, value)| (name, value.map(Bytes::from))).collect();
+            Attributes { deadline_unix_us, created_unix_us, key: key.map(Bytes::from), headers, is_null }
+        };
+        any::<(Vec<u8>, Option<Fields>)>()
+            .prop_map(move |(payload, fields)| Draft::new(&payload, fields.map(attributes)))
+    }
+
+    proptest! {
+        /// The clock goes both ways.
+        #[test]
+        fn times_and_attributes_come_back(
+            requests in prop::collection::vec((0..3000u64, prop::collection::vec(any_draft(), 1..4)), 1..6),
+        ) {
+            let mut messages = Vec::new();
+            pack_at(&requests).iter().for_each(|batch| unpack(&batch.bytes, 1, &mut messages).unwrap());
+            let sent = Vec::from_iter(requests.iter().flat_map(|(at, all)| all.iter().map(move |sent| (at, sent))));
+            prop_assert_eq!(messages.len(), sent.len());
+            for (message, (&at, sent)) in messages.iter().zip(sent) {
+                prop_assert_eq!((message.payload(), message.attributes()), (sent.payload(), sent.attributes()));
+                prop_assert!(message.accepted_unix_us.unwrap().abs_diff(at) < TIME_STEP_US);
+            }
+        }
+    }
+
+    /// If this has to change, so does the data folder's format.
+    #[test]
+    fn format_4_stays_as_it_is() {
+        let attributes = Attributes { deadline_unix_us: Some(8), key: Some("k".into()), ..Attributes::default() };
+        let batch = pack_at(&[(7, vec![Draft::new(b"a", None), Draft::new(b"b", Some(attributes))])]).remove(0);
+        let signs = ((0u8, 1u64, 0u32), (0u8, 7u64, 0x4000_0000u32));
+        let second = (0x8000_0001u32, b'b', (1u8, 8u64), 0u8, (1u8, "k"), 0u32, 0u8);
+        let run = (
+            *b"\x01p",
+            1u64,
+            0x8000_0002u32,
+            "a",
+            second,
+            292_485_678_681_041_580_016_166_512_001_089_658_498u128,
+            0u8,
+        );
+        assert_eq!(batch.bytes, encode(&(ORIGIN, signs, run)));
+    }
+
+    #[test]
+    fn the_longest_messages_fit_and_longer_attributes_are_malformed() {
+        let sent = |bytes: usize| {
+            let attributes = Attributes { key: Some(vec![0; bytes - 12].into()), ..Attributes::default() };
+            assert_eq!(attributes.bytes(), bytes);
+            vec![Draft::new(&vec![0; PAYLOAD_BYTES_MAX], Some(attributes)); 40]
+        };
+        for (bytes, is_valid) in [(ATTRIBUTES_BYTES_MAX, true), (ATTRIBUTES_BYTES_MAX + 1, false)] {
+            assert!(pack_at(&[(1, sent(bytes))]).into_iter().all(|it| Batch::parse(it.bytes).is_ok() == is_valid));
+        }
+    }
+
+    /// A later version's sign may close the intake, which no sender must overlook.
+    #[test]
+    fn a_sign_of_an_unknown_kind_is_malformed() {
+        let parse = |kind: u32| Batch::parse(encode(&(ORIGIN, (0u8, 1u64, kind), *b"\x01p", 1u64, vec!["a"])).into());
+        assert_eq!([SEAM, TIME, TIME + 1, HAS_CHECKSUM].map(|kind| parse(kind).is_ok()), [true, true, false, false]);
     }
 
     #[test]

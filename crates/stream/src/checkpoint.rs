@@ -167,6 +167,13 @@ mod tests {
         assert_eq!(assemble(&pieces, &[0, 2], &key()), Err(Broken));
     }
 
+    /// A later version's fields may reverse the stream, which no end must overlook.
+    #[test]
+    fn a_tagged_field_of_an_unknown_kind_is_refused() {
+        let checkpoint = Checkpoint::origin(StreamId([2; 16]));
+        assert!(decode::<Checkpoint>(&encode(&(&checkpoint, 1u16, vec![1u8; 4]))).is_err());
+    }
+
     #[test]
     fn only_what_the_far_end_signed_is_adopted() {
         let (_, mut pieces) = in_three_pieces();

@@ -14,6 +14,7 @@ mod inbox;
 mod job;
 mod limits;
 mod mark;
+mod message;
 mod outbox;
 mod producers;
 mod reader;
@@ -27,12 +28,15 @@ mod settings;
 mod store;
 pub mod wire;
 
-pub use batch::{Batch, Message};
+pub use batch::Batch;
 pub use checkpoint::Checkpoint;
 pub use endpoint::{Endpoint, PortCall};
 pub use job::{Done, Job, Worker};
-pub use limits::{DATED_PRODUCERS_MAX, PAYLOAD_BYTES_MAX, PRODUCER_NAME_BYTES_MAX, PRODUCERS_MAX, SEAMS_MAX};
+pub use limits::{
+    ATTRIBUTES_BYTES_MAX, DATED_PRODUCERS_MAX, PAYLOAD_BYTES_MAX, PRODUCER_NAME_BYTES_MAX, PRODUCERS_MAX, SEAMS_MAX,
+};
 pub use mark::{Digest, Mark, ShortDigest, StreamId};
+pub use message::{Attributes, Content, Draft, Message};
 pub use producers::{Count, ProducerId};
 pub use reader::{Horizon, Question, ReadError, Reader, Seen};
 pub use receipt::{BadReceipt, Receipt, verify_receipt};

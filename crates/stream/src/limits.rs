@@ -4,6 +4,8 @@ use std::time::Duration;
 
 /// Longer payloads are refused as too large.
 pub const PAYLOAD_BYTES_MAX: usize = 64 << 10;
+/// So are longer attributes of one message, as a batch has them.
+pub const ATTRIBUTES_BYTES_MAX: usize = 32 << 10;
 /// A name's length is one byte in a batch. Longer names are refused as too large.
 pub const PRODUCER_NAME_BYTES_MAX: usize = u8::MAX as usize;
 /// Of names without a date. Such a count can never be forgotten, or a resend would be output twice. At about 80 bytes
@@ -108,6 +110,6 @@ pub const EPOCHS_PER_SERIAL: u64 = 1 << 40;
 /// It also believes in this many above its own, since a new root key begins the serials anew.
 pub const EPOCH_LEAP_MAX: u64 = 1 << 8;
 
-const _: () = assert!(PAYLOAD_BYTES_MAX + PRODUCER_NAME_BYTES_MAX + 128 <= BATCH_BYTES_TARGET);
+const _: () = assert!(PAYLOAD_BYTES_MAX + ATTRIBUTES_BYTES_MAX + PRODUCER_NAME_BYTES_MAX + 128 <= BATCH_BYTES_TARGET);
 const _: () = assert!(BATCH_BYTES_TARGET <= BATCH_BYTES_MAX && PIECE_BYTES <= BATCH_BYTES_MAX);
 const _: () = assert!(BATCH_BYTES_MAX <= scree_log::RECORD_BYTES_MAX && BATCH_BYTES_MAX <= COMMIT_BYTES_MAX);

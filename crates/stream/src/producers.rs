@@ -1,13 +1,15 @@
 //! How far each producer has come, and which names the stream has forgotten.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU64;
 use std::sync::Arc;
 
 use aes::cipher::{BlockDecrypt, BlockEncrypt, KeyInit};
 use aes::{Aes256Dec, Aes256Enc};
 use borsh::{BorshDeserialize, BorshSerialize};
-use ring::digest::{SHA256, digest};
+use ring::digest::{SHA256, SHA512, digest};
 
+use crate::message::{Attributes, Content};
 use crate::recovery::seams::{Seam, Seams};
 
 /// A name that is dated further ahead of the sender's clock is kept for good. Forgetting it would bar all names until
@@ -63,21 +65,27 @@ impl Lifetime {
 ///
 /// This is Rabin's hash (1978): each message is the key that encrypts the checksum so far. Unlike a chain of hashes it
 /// can be undone, and unlike a sum of hashes it cannot be steered by many messages together.
-pub fn checksum_after(before: u128, payload: &[u8]) -> u128 {
+pub fn checksum_after(before: u128, content: &(impl Content + ?Sized)) -> u128 {
     let mut block = before.to_le_bytes().into();
-    Aes256Enc::new(&key_of(payload).into()).encrypt_block(&mut block);
+    Aes256Enc::new(&key_of(content).into()).encrypt_block(&mut block);
     u128::from_le_bytes(block.into())
 }
 
-pub fn checksum_before(after: u128, payload: &[u8]) -> u128 {
+pub fn checksum_before(after: u128, content: &(impl Content + ?Sized)) -> u128 {
     let mut block = after.to_le_bytes().into();
-    Aes256Dec::new(&key_of(payload).into()).decrypt_block(&mut block);
+    Aes256Dec::new(&key_of(content).into()).decrypt_block(&mut block);
     u128::from_le_bytes(block.into())
 }
 
 /// BLAKE3 takes over twice as long for a payload of 1 KB, which is too short for its parallelism.
-fn key_of(payload: &[u8]) -> [u8; 32] {
-    digest(&SHA256, payload).as_ref().try_into().expect("a hash has 32 bytes")
+///
+/// Attributes take another hash, so that no plain payload can pass for a message that has them.
+fn key_of(content: &(impl Content + ?Sized)) -> [u8; 32] {
+    let mut hash = digest(&SHA256, content.payload());
+    if let Some(attributes) = content.attributes().and_then(Attributes::repeatable) {
+        hash = digest(&SHA512, &[hash.as_ref(), &attributes].concat());
+    }
+    *hash.as_ref().first_chunk().expect("either hash has 32 bytes or more")
 }
 
 /// A dated name ends in `@` and ten digits.
@@ -158,8 +166,9 @@ impl Counts {
             }
             entries => {
                 for _ in 0..entries {
-                    let (producer, seq) = BorshDeserialize::deserialize_reader(reader)?;
-                    counts.insert(producer, Count { seq, checksum: 0, position, lifetime: Lifetime::Format1 });
+                    let (producer, seq): (_, NonZeroU64) = BorshDeserialize::deserialize_reader(reader)?;
+                    counts
+                        .insert(producer, Count { seq: seq.get(), checksum: 0, position, lifetime: Lifetime::Format1 });
                 }
             }
         }
@@ -248,6 +257,20 @@ mod tests {
         let through = counts.forgotten_through;
         (0..20).for_each(|second| write(&mut counts, &name(second), second, 20 + second));
         assert!(through.is_some() && counts.forgotten_through >= through);
+    }
+
+    #[test]
+    fn a_checksum_covers_every_attribute_but_the_deadline() {
+        let none = Attributes::default;
+        let all = [
+            Attributes { deadline_unix_us: Some(1), ..none() },
+            Attributes { created_unix_us: Some(1), ..none() },
+            Attributes { key: Some("".into()), ..none() },
+            Attributes { headers: vec![(String::new(), None)], ..none() },
+            Attributes { is_null: true, ..none() },
+        ];
+        let sums = all.map(|attributes| checksum_after(0, &crate::Draft::new(b"", Some(attributes))));
+        assert_eq!((sums[0], std::collections::BTreeSet::from(sums).len()), (checksum_after(0, b""), sums.len()));
     }
 
     /// If this has to change, so does the data folder's format.

@@ -30,7 +30,7 @@ pub struct Target {
 /// Borsh reserves up to 1 MiB on the word of a length field. No decoder may take much more than that.
 const DECODER_HEAP_BYTES_MAX: usize = (1 << 20) + (256 << 10);
 
-pub const TARGETS: [Target; 19] = [
+pub const TARGETS: [Target; 20] = [
     Target::decoder("frame", link::frame, link::frame_seeds),
     Target::decoder("connection", link::connection, link::connection_seeds),
     Target::decoder("record", account::record, account::record_seeds),
@@ -39,6 +39,7 @@ pub const TARGETS: [Target; 19] = [
     Target::decoder("archive", archive::files, Vec::new),
     Target::decoder("receipt", stream::receipt, stream::receipt_seeds),
     Target::decoder("stream", stream::message, stream::message_seeds),
+    Target::decoder("batch", stream::batch, stream::batch_seeds),
     Target::decoder("config", files::config, files::config_seeds),
     Target::decoder("keys", files::keys, files::keys_seeds),
     Target { name: "log", run: log::folder, seeds: log::folder_seeds, heap_bytes_max: log::HEAP_BYTES_MAX },

@@ -7,8 +7,9 @@ use std::io;
 use scree_log::{Cursor, Span};
 
 use super::backlog::Backlog;
-use crate::batch::payloads_of;
+use crate::batch::contents_of;
 use crate::limits::LOOKUP_BYTES;
+use crate::message::{Attributes, Content, Draft};
 use crate::producers::{Count, Lifetime, checksum_after};
 use crate::store::invalid;
 use crate::{ProducerId, Store};
@@ -20,7 +21,7 @@ pub struct Resend {
     pub(super) producer: String,
     pub(super) first_seq: u64,
     /// Copies, since a slice would keep whatever else came in its buffer.
-    pub(super) payloads: Vec<Vec<u8>>,
+    pub(super) payloads: Vec<Draft>,
     /// The stream's messages up to this seq are compared, or left to the log.
     seen: u64,
     /// The first seq that only the log can tell, and the position from which to look back.
@@ -32,8 +33,8 @@ pub struct Resend {
 }
 
 impl Resend {
-    pub fn new(producer: &str, first_seq: u64, payloads: &[impl AsRef<[u8]>]) -> Resend {
-        let payloads = payloads.iter().map(|payload| payload.as_ref().to_vec()).collect();
+    pub fn new(producer: &str, first_seq: u64, payloads: &[impl Content]) -> Resend {
+        let payloads = payloads.iter().map(|it| Draft::new(it.payload(), it.attributes().cloned())).collect();
         // A request from 0 is refused whole.
         let seen = first_seq.wrapping_sub(1);
         Resend { producer: producer.to_owned(), first_seq, payloads, seen, unread: None, hole: None, difference: None }
@@ -41,7 +42,10 @@ impl Resend {
 
     /// What it holds in memory.
     pub fn bytes(&self) -> usize {
-        self.payloads.iter().map(|payload| size_of_val(payload) + payload.len()).sum()
+        self.payloads
+            .iter()
+            .map(|it| size_of_val(it) + it.payload.len() + it.attributes().map_or(0, Attributes::bytes))
+            .sum()
     }
 
     pub fn differs(&self) -> bool {
@@ -102,12 +106,12 @@ impl Resend {
     /// Gives the producer's lowest seq in the batch.
     fn compare(&mut self, batch: &[u8]) -> io::Result<u64> {
         let mut lowest = u64::MAX;
-        let visit = |seq: u64, payload: &[u8]| {
+        let visit = |seq: u64, kept: &dyn Content| {
             let sent = seq.checked_sub(self.first_seq).and_then(|index| self.payloads.get(index as usize));
-            self.difference = self.difference.or(sent.filter(|&sent| sent != payload).map(|_| seq));
+            self.difference = self.difference.or(sent.filter(|sent| !sent.repeats(kept)).map(|_| seq));
             lowest = lowest.min(seq);
         };
-        payloads_of(batch, &self.producer, visit).map_err(invalid)?;
+        contents_of(batch, &self.producer, visit).map_err(invalid)?;
         Ok(lowest)
     }
 }

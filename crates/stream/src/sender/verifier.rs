@@ -9,6 +9,7 @@ use super::intake::{Answer, Objection, Reason};
 use crate::Store;
 use crate::batch::unpack;
 use crate::limits::LOOKUP_BYTES;
+use crate::message::Content;
 use crate::producers::{Count, Lifetime, checksum_after, checksum_before};
 use crate::store::invalid;
 
@@ -114,7 +115,7 @@ impl Verifier {
         &mut self,
         (saved, taken): (Count, Count),
         first_seq: u64,
-        payloads: &[impl AsRef<[u8]>],
+        payloads: &[impl Content],
     ) -> Result<(), Objection> {
         self.saved = saved;
         self.compare_saved()?;
@@ -128,7 +129,7 @@ impl Verifier {
                 return Err((Reason::OutOfSequence, format!("this call's next is {}, not {first_seq}", seq + 1)));
             }
             for (repeat, payload) in (first_seq..=taken.seq).zip(payloads) {
-                sum = checksum_after(sum, payload.as_ref());
+                sum = checksum_after(sum, payload);
                 self.sent = Bookmark { seq: repeat, checksum: Some(sum) };
                 self.compare(saved)?;
             }
@@ -205,9 +206,9 @@ impl Verifier {
             for message in in_order(messages, is_back).into_iter().filter(|message| message.producer == *self.producer)
             {
                 if (goal + 1..=from.seq).contains(&message.seq) {
-                    (to.seq, to.checksum) = (to.seq - 1, checksum_before(to.checksum, &message.payload));
+                    (to.seq, to.checksum) = (to.seq - 1, checksum_before(to.checksum, &message));
                 } else if (from.seq + 1..=goal).contains(&message.seq) {
-                    (to.seq, to.checksum) = (to.seq + 1, checksum_after(to.checksum, &message.payload));
+                    (to.seq, to.checksum) = (to.seq + 1, checksum_after(to.checksum, &message));
                 }
                 if message.seq == goal {
                     to.position = message.position;

@@ -1,4 +1,5 @@
-//! All that the stream knows of formats 1 to 3.
+//! What a start makes of the folders of formats 1 to 3. Their batches and checkpoints also cross the mesh, and so are
+//! left to the decoders of those.
 //!
 //! An upgrade rewrites nothing, so a crash at any point leaves a folder that the next start can upgrade. Batches keep
 //! their bytes, since digests cover them. A register whose meaning has changed gets a new name, and the old one is removed

@@ -3,12 +3,12 @@
 use std::sync::LazyLock;
 
 use bytes::Bytes;
-use scree_base::{NodeId, PerLane, encode};
+use scree_base::{NodeId, PerLane, decode, encode};
 use scree_stream::wire::{
     Ballot, Claim, Echo, Extent, Floors, Generation, Grant, Holdings, Item, Kind, Lack, Limits, Loss, Partial,
     ReceiverStatus, Refill, SenderStatus, Session, Standing, Verdict, Want,
 };
-use scree_stream::{Batch, Mark, Receipt, Stop, StreamId, verify_receipt};
+use scree_stream::{Attributes, Batch, Checkpoint, Mark, Receipt, Stop, StreamId, verify_receipt};
 
 use super::{CAST, CORRUPT, decode_exactly};
 use crate::cast::life;
@@ -106,6 +106,29 @@ pub fn message_seeds() -> Vec<Vec<u8>> {
         encode(&idle),
         item(Kind::Batch(Mark::origin(STREAM).digest)),
     ]
+}
+
+/// A checkpoint comes back from its encoding, whether it was read or has been advanced by any batch.
+pub fn batch(input: &[u8]) {
+    let advanced = Batch::parse(Bytes::copy_from_slice(input)).map(|batch| {
+        assert!(!batch.span().is_empty() && (batch.payload_bytes as usize) < input.len());
+        let mut checkpoint = Checkpoint { mark: batch.before, ..Checkpoint::origin(STREAM) };
+        checkpoint.advance(&batch);
+        checkpoint
+    });
+    for checkpoint in advanced.into_iter().chain(decode::<Checkpoint>(input)) {
+        assert_eq!(decode(&encode(&checkpoint)), Ok(checkpoint));
+    }
+}
+
+pub fn batch_seeds() -> Vec<Vec<u8>> {
+    let headers = vec![("unit".to_owned(), Some("kV".into())), ("unit".to_owned(), None)];
+    let attributes = Attributes { deadline_unix_us: Some(6), key: Some("17".into()), headers, ..Attributes::default() };
+    let signs = ((0u8, 4u64, 0u32), (0u8, 5u64, 1u32 << 30));
+    let run = (*b"\x01p", 1u64, 1u32 << 31 | 1, (1u32 << 31 | 4, *b"open", attributes), 3u128, 0u8);
+    let (latest, mut checkpoint) = (encode(&(Mark::origin(STREAM), signs, run, [0u8; 13])), Checkpoint::origin(STREAM));
+    checkpoint.advance(&Batch::parse(latest.clone().into()).expect("the seed is valid"));
+    vec![first_batch(), latest, encode(&checkpoint)]
 }
 
 /// Two messages of one producer: in a run of format 1, and in one with a checksum and a date.

@@ -61,7 +61,7 @@ impl Twins {
             require!(names.any(|name| ProducerId::of(name) == *producer), "stranger", "nobody asked for {answer:?}");
         }
         if self.load > 0.0 && dice.random_bool(self.load) && self.running() < RUNNING_MAX {
-            server.sender.set_clock(self.clock(dice));
+            server.sender.set_clock(std::time::Duration::from_secs(self.clock(dice)));
             self.start(dice);
         }
         for program in self.programs.iter_mut().filter(|program| !program.is_over) {

@@ -1,7 +1,7 @@
 //! Folders from before there were seams and ties, which only the hash chain can judge. They are written here byte by byte.
 
 use scree_log::{Appender, Log, Origin, Record, Register};
-use scree_stream::{Digest, Mark, ProducerId, StreamId};
+use scree_stream::{ATTRIBUTES_BYTES_MAX, Attributes, Digest, Draft, Mark, ProducerId, StreamId};
 
 use super::*;
 
@@ -147,6 +147,35 @@ fn what_an_old_folder_has_pruned_is_not_missed() -> Outcome {
     assert!(
         world.reports().into_iter().flatten().all(|report| (report.pruned_through, report.lost_messages) == (4, 0))
     );
+    Ok(())
+}
+
+#[test]
+fn new_messages_have_their_time_and_attributes_beside_old_ones_also_after_a_refill() -> Outcome {
+    let history = History::default().then("true", 4);
+    let world = &mut start_on([(); 2].map(|()| history.folder(4)));
+    world.run_for(A_WHILE)?;
+    let draft =
+        |bytes| Draft::new(b"x", Some(Attributes { key: Some(vec![1; bytes].into()), ..Attributes::default() }));
+    sender(world).set_clock(Duration::from_micros(77));
+    assert_eq!(reason(sender(world).handle_submit("p", 5, &[draft(ATTRIBUTES_BYTES_MAX)])), Some(Reason::TooLarge));
+    assert_eq!(sender(world).handle_submit("p", 5, &[draft(3)]), None);
+    world.run_for(A_WHILE)?;
+    restart_receiver_on(world, SimDisk::default());
+    world.run_for(3 * A_WHILE)?;
+
+    let Process { store, endpoint, .. } = world.receiver.process.as_ref().unwrap();
+    let [old, new] = [4, 5].map(|at| store.reader(at, true).read(&endpoint.horizon(), 1).unwrap().remove(0));
+    assert_eq!((old.accepted_unix_us, old.attributes), (None, None));
+    assert_eq!((new.accepted_unix_us, new.attributes), (Some(77), draft(3).attributes));
+    let Process { store, endpoint, .. } = world.sites[0].host.process.as_mut().unwrap();
+    for bytes in [3, 2] {
+        let mut resend = scree_stream::Resend::new("p", 5, &[draft(bytes)]);
+        while endpoint.handle_resend(&mut resend).is_pending() {
+            resend.look_up(store).unwrap();
+        }
+        assert_eq!(resend.differs(), bytes != 3);
+    }
     Ok(())
 }
 
