@@ -97,7 +97,7 @@ impl Resend {
         }
         let from_first = self.payloads.get(..saved.seq as usize).filter(|_| self.first_seq == 1);
         match from_first.filter(|_| saved.lifetime != Lifetime::Format1) {
-            Some(all) if all.iter().fold(0, |sum, it| checksum_after(sum, it)) == saved.checksum => {}
+            Some(all) if all.iter().fold(0, checksum_after) == saved.checksum => {}
             Some(_) => self.difference = Some(saved.seq),
             None => self.unread = (seqs.first <= saved.seq).then_some((seqs.first, saved.position)),
         }
