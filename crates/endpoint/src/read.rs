@@ -345,7 +345,7 @@ fn split(messages: Vec<Message>, bytes_max: &mut usize) -> impl Iterator<Item = 
     })
 }
 
-fn encode_message(Message { position, producer, seq, payload, digest }: Message) -> v1::Message {
+fn encode_message(Message { position, producer, seq, payload, digest, .. }: Message) -> v1::Message {
     let (producer, digest) = (String::from_utf8_lossy(&producer).into_owned(), digest.0.to_vec().into());
     v1::Message { position, producer, seq, payload, digest }
 }
