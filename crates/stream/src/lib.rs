@@ -38,11 +38,12 @@ pub use limits::{
 pub use mark::{Digest, Mark, ShortDigest, StreamId};
 pub use message::{Attributes, Content, Draft, Message};
 pub use producers::{Count, ProducerId};
-pub use reader::{Horizon, Question, ReadError, Reader, Seen};
+pub use reader::{Horizon, NeedsMark, Question, ReadError, Reader, Seen};
 pub use receipt::{BadReceipt, Receipt, verify_receipt};
 pub use receiver::{ConfirmError, Receiver};
-pub use report::{Fence, Report, State, Stop};
+pub use recovery::admission::Meeting;
+pub use report::{Report, State, Stop};
 pub use retention::Overreach;
 pub use sender::{Answer, Bookmark, Fill, Reason, Refusal, Resend, Sender, Verification, Verifier};
 pub use settings::Settings;
-pub use store::{FORMAT, OpenError, Store, found, found_keeping, holds_anchor, overrule, reinstate};
+pub use store::{FORMAT, OpenError, Store, allow_plain_clients, found, found_keeping, overrule, ring_bytes_max};

@@ -16,9 +16,6 @@ pub const DATED_PRODUCERS_MAX: u32 = 1 << 18;
 /// A checkpoint remembers this many starts of a sender, which outlasts a day of crashes. An older backup is compared only by the log,
 /// and refused if that is pruned.
 pub const SEAMS_MAX: usize = 1 << 16;
-/// An anchor remembers this many lives of its sender, which fit one page. If more in a row die between their bid and their
-/// agreement, the last that agreed passes for another machine's.
-pub const OWN_LIVES_MAX: usize = 255;
 /// What one step of a lookup reads of the sender's log, give or take a segment.
 pub const LOOKUP_BYTES: usize = 64 << 20;
 
@@ -26,6 +23,8 @@ pub const LOOKUP_BYTES: usize = 64 << 20;
 pub const ITEM_BYTES_MAX: usize = 1 << 20;
 /// Leaves room for the envelope. A request that is longer still is split.
 pub const BATCH_BYTES_MAX: usize = ITEM_BYTES_MAX - 256;
+/// No batch is shorter: a mark, and a run with one empty message.
+pub const BATCH_BYTES_MIN: usize = 57;
 /// Requests share a batch up to this size. Nothing in a batch is output until all of it has arrived.
 pub const BATCH_BYTES_TARGET: usize = 128 << 10;
 /// A checkpoint crosses the mesh in pieces of this size.
@@ -58,6 +57,8 @@ pub const SCRUB_LISTING: u32 = 20;
 pub const SCRUB_OPENED_FILES: usize = 1024;
 /// Tendings without scrubbing between two passes, or a short log would be read without end.
 pub const SCRUB_REST: u32 = 300;
+/// Tendings between two passes through the sender's ring.
+pub const RING_SCRUB_REST: u32 = 50;
 /// Tendings between two looks at damage that lasts, at first and at most. One tending takes back this many files.
 pub const RETRY_REST_MIN: u32 = 10;
 pub const RETRY_REST_MAX: u32 = 1200;
@@ -94,15 +95,11 @@ pub const RETRY_PERIOD: Duration = Duration::from_millis(250);
 pub const PROBE_PERIOD: Duration = Duration::from_secs(1);
 /// Bookmarks beyond the sender's counts that it is asking about. One that makes way is asked about anew.
 pub const CLAIMS_MAX: usize = 10_000;
-/// How long a sender or a receiver that has taken over may stay silent while the one before it is waiting.
+/// A sender that has had a session leaves one that outbids it this long to finish its handshake.
 pub const TAKEOVER_PATIENCE: Duration = Duration::from_secs(5);
-/// A sender whose promise was withdrawn leaves the stream to the other for so many times as long as it held that up.
-pub const LAGGARD_RESTS: u32 = 3;
-/// Senders that have lost the promise, and are remembered. The earliest is forgotten.
-pub const LOSERS_MAX: usize = 16;
-
-/// A receiver that has been serving waits this long for its last sender, before it takes a newcomer's stop for its own.
-pub const STOP_PATIENCE: Duration = Duration::from_secs(2);
+/// The shortest and the longest wait of a sender that has been outbid.
+pub const BID_BACKOFF_MIN: Duration = Duration::from_millis(100);
+pub const BID_BACKOFF_MAX: Duration = Duration::from_secs(80);
 
 /// An end believes in this many epochs for each serial of its charter. So the charter that retires a stolen key
 /// leaves room above whatever the thief has bid.

@@ -12,7 +12,7 @@ use crate::limits::SEAMS_MAX;
 pub type Seam = NonZeroU32;
 
 /// A mark that a sender has called saved, or a receiver has output. Every later history has it, unless an operator has given it up.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Saved {
     pub mark: Mark,
     /// Of the life that wrote it, if that is known.
@@ -38,6 +38,12 @@ impl Seams {
     /// Of the life that wrote `position`, if that is remembered.
     pub fn at(&self, position: u64) -> Option<Seam> {
         self.0.range(..position).next_back().map(|(_, &seam)| seam)
+    }
+
+    /// The last position that this life wrote, in a log that goes up to `end`.
+    pub fn last_written_by(&self, seam: Seam, end: u64) -> Option<u64> {
+        let mut rest = self.iter().skip_while(|&(_, it)| it != seam);
+        rest.next().map(|_| rest.next().map_or(end, |(position, _)| position))
     }
 
     /// Whether the seam of the life that wrote `position` has had to make room.

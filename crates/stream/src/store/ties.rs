@@ -159,6 +159,18 @@ impl Ties {
         holes.iter().filter_map(last_of).collect()
     }
 
+    /// This start has written batches that follow on from no saved mark. They tie what leads to them once they are tied.
+    pub fn note_unsaved(&mut self, batches: &[Batch]) {
+        let new = || Loose { spans: Spans::default(), shown_through: u64::MAX };
+        let loose = self.loose.entry(self.log.writer()).or_insert_with(new);
+        let marks = self.marks.entry(self.log.writer()).or_default();
+        for batch in batches {
+            loose.spans.insert(batch.span());
+            marks.extend([batch.before, batch.end]);
+        }
+        marks.make_contiguous().sort_by_key(|mark| mark.position);
+    }
+
     /// Hides all that is loose beyond `position`.
     pub fn hide_after(&mut self, position: u64) {
         let writers: Vec<Writer> = self.loose.keys().copied().collect();

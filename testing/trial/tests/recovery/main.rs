@@ -1,6 +1,7 @@
 //! One story each, including those beyond the stated limits, where the right answer is to stop.
 
 mod accepted;
+mod admission;
 mod backups;
 mod clones;
 mod damage;
@@ -21,11 +22,11 @@ mod waits;
 use std::sync::Arc;
 use std::time::Duration;
 
-use scree_base::encode;
+use scree_base::{NodeId, encode};
 use scree_log::{Disk, SimDisk, Span};
 use scree_stream::{
     Answer, ConfirmError, Endpoint, PAYLOAD_BYTES_MAX, ReadError, Reason, Receiver, Report, Sender, Settings, State,
-    Stop, Worker, overrule, reinstate,
+    Stop, Worker, overrule,
 };
 use scree_trial::clients::{Follower, Violation};
 use scree_trial::{Host, Parcel, Process, World};
@@ -95,6 +96,30 @@ fn restart_receiver_on(world: &mut World, disk: SimDisk) {
     world.start_receiver().unwrap();
 }
 
+/// It also gets leave to take plain calls, which is what the trial's producers make.
+fn overrule_sender(world: &mut World, site: usize) {
+    world.sites[site].host.overrule().and_then(|()| world.start_sender(site)).unwrap();
+}
+
+fn overrule_receiver(world: &mut World) {
+    world.receiver.overrule().and_then(|()| world.start_receiver()).unwrap();
+}
+
+/// The ends stop for that reason, and an operator has them go on.
+fn overrule_stop(world: &mut World, stop: Stop) -> Outcome {
+    assert_eq!(await_stop(world)?, stop);
+    overrule_sender(world, 0);
+    Ok(())
+}
+
+/// For two folders beside new anchors. An operator has them go on, and take plain readers.
+fn choose_rollback(world: &mut World) -> Outcome {
+    overrule_stop(world, Stop::Unvouched)?;
+    world.run_until("the rollback", |world| world.is_healthy())?;
+    world.receiver.allow_plain_clients().and_then(|()| world.start_receiver()).unwrap();
+    world.run_for(Duration::from_millis(200))
+}
+
 /// How many messages one read gives.
 fn read(world: &World, position: u64, allow_behind: bool) -> Result<usize, ReadError> {
     let process = world.receiver.process.as_ref().unwrap();
@@ -127,9 +152,31 @@ fn hold_checkpoint_back(earlier: &SimDisk, disk: &SimDisk) {
     ["checkpoint.0", "checkpoint.1"].iter().for_each(|name| scree_trial::copy_file(earlier, disk, name).unwrap());
 }
 
-/// As if the sender had noted no receipt, which earlier versions did not.
+/// Gives the sender the anchor of an earlier version, which noted no receipt and had no ring.
 fn hold_receipts_back(world: &World) {
-    world.sites[0].host.anchor.open("reach").unwrap().truncate(60).unwrap();
+    let anchor = &world.sites[0].host.anchor;
+    let pages = content(anchor, "reach");
+    let newest = pages.chunks(4096).max_by_key(|page| u64::from_le_bytes(page[..8].try_into().unwrap())).unwrap();
+    let written = [&newest[8..28], &[0; 8]].concat();
+    ["reach", "ring"].iter().for_each(|name| anchor.remove(name).unwrap());
+    anchor
+        .create("reach")
+        .unwrap()
+        .write_at(0, &[&written[..], &scree_stream::Digest::of(&written).0].concat())
+        .unwrap();
+}
+
+/// The log is then the only copy of what is unsaved, unless the sender runs on and puts the ring back.
+fn lose_the_ring(world: &World) {
+    world.sites[0].host.anchor.remove("ring").unwrap();
+}
+
+/// Lets `write` make a dead branch: what it commits reaches the data folder alone, as in a power cut.
+fn without_the_anchor<T>(world: &mut World, write: impl FnOnce(&mut World) -> T) -> T {
+    let anchor = world.sites[0].host.anchor.snapshot();
+    let written = write(world);
+    world.sites[0].host.anchor = anchor;
+    written
 }
 
 /// The sender's segment has just begun and it has a spare, wherever the dice had left its log.
