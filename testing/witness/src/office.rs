@@ -68,6 +68,11 @@ impl Office {
         self.member(&["rekey", node, "--key", &self.keygen(node, "next.key")?])
     }
 
+    /// The same for a new machine, whose key at once becomes the endpoint's only one.
+    pub fn replace(&self, endpoint: &str, address: &str) -> Result<Vec<String>> {
+        self.member(&["replace", endpoint, "--key", &self.keygen(endpoint, "next.key")?, "--address", address])
+    }
+
     /// Gives the members that the command names as needing a new charter.
     pub fn member(&self, arguments: &[&str]) -> Result<Vec<String>> {
         let printed = output(program("scree")?.args(["member", "--dir"]).arg(&self.dir).args(arguments))?;

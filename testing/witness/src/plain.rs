@@ -165,6 +165,21 @@ impl Mesh {
         run(Command::new("cp").arg("-a").arg(self.dir.join(from)).arg(self.dir.join(to)))
     }
 
+    /// Puts a dead endpoint's whole machine back, with its anchor. The witness's producers have no bookmarks.
+    pub fn put_back(&self, copy: &str, node: &str) -> Result<()> {
+        self.copy(copy, node)?;
+        if node == SENDER { self.reinstate(node, "--allow-plain-clients") } else { Ok(()) }
+    }
+
+    /// Puts back only the data folder.
+    pub fn restore(&self, copy: &str, node: &str) -> Result<()> {
+        self.copy(&format!("{copy}/data"), &format!("{node}/data"))
+    }
+
+    pub fn reinstate(&self, node: &str, order: &str) -> Result<()> {
+        run(program("scree")?.args(["reinstate", order, "--config"]).arg(self.path(node, "config.toml")))
+    }
+
     pub fn wipe(&self, node: &str) -> Result<()> {
         fs::remove_dir_all(self.path(node, "data"))?;
         Ok(fs::create_dir(self.path(node, "data"))?)

@@ -15,6 +15,7 @@ mod membership;
 mod mesh;
 mod mob;
 mod reading;
+mod replacements;
 mod restores;
 mod saved_files;
 mod sending;

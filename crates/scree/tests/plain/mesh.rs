@@ -54,7 +54,7 @@ impl Mesh {
     }
 
     pub fn start(&mut self, node: &'static str) {
-        let (role, links) = (if node.ends_with("er") { node } else { "relay" }, self.links);
+        let (role, links) = (if node.ends_with("er") { node.trim_start_matches("new-") } else { "relay" }, self.links);
         let mut command = self.command(&format!("{role} --config {node}/config.toml --links {links}"));
         let log = fs::File::create(self.path(&format!("{node}.log"))).unwrap();
         self.nodes.insert(node, Process(command.stderr(log).spawn().unwrap()));

@@ -17,6 +17,7 @@ use scree_log::{Folder, Log, Origin};
 use scree_net::{Cookie, Preambles};
 
 use crate::mesh::{Mesh, NODES, lines, wait_until};
+use crate::status::checkpoint_position;
 use crate::storage::replace_disk;
 
 fn mesh_beside_old_files() -> Mesh {
@@ -105,6 +106,35 @@ fn folders_of_format_3_open_whole_and_outlast_the_loss_of_either() {
         wait_until("it is refilled", || mesh.status(node)["only_one_copy"] == false);
         assert!(mesh.succeed("read", "") == lines(1..=30));
     }
+}
+
+/// Its last eight messages were saved after its time, and both ends have since lost all twenty.
+#[test]
+fn going_back_to_a_senders_folder_of_format_2_cuts_nothing() {
+    let (mut mesh, ends) = (mesh_on_old_folders("format-2"), ["sender", "receiver"]);
+    mesh.copy_folder(&mesh.path("sender/data"), &mesh.path("first"));
+    mesh.start_all();
+    assert!(mesh.succeed("read", "") == lines(1..=20));
+    wait_until("both have a checkpoint", || ends.map(|node| checkpoint_position(&mesh, node)) == [Some(20); 2]);
+    for node in ends {
+        mesh.kill(node);
+        let files = fs::read_dir(mesh.path(node).join("data")).unwrap().map(|file| file.unwrap().path());
+        let segments = files.filter(|path| path.extension().is_some_and(|it| it == "log" || it == "open"));
+        segments.for_each(|path| fs::remove_file(path).unwrap());
+    }
+    ends.into_iter().for_each(|node| mesh.start(node));
+    mesh.succeed("send", &lines(21..=21));
+    mesh.fail("read", "", "are lost");
+
+    mesh.kill("sender");
+    fs::remove_dir_all(mesh.path("sender/data")).unwrap();
+    fs::rename(mesh.path("first"), mesh.path("sender/data")).unwrap();
+    mesh.start("sender");
+    mesh.fail("send", "next\n", "too long ago to tell");
+    mesh.kill("receiver");
+    mesh.succeed("reinstate --overrule --config receiver/config.toml", "");
+    mesh.start("receiver");
+    wait_until("the loss is mended", || mesh.run("read", "").stdout == lines(1..=21).as_bytes());
 }
 
 /// The way back to that version is a pair of backups, and the anchors remember the first attempt.

@@ -63,10 +63,17 @@ pub fn old_disks(scene: &mut Scene) -> Result<()> {
             replace_disk(&mut mesh, &clients, node, from_backup.then(|| backup_of(node)).as_deref())?;
         }
     }
+    // With its anchor in place, a restored disk needs no operator and loses nothing that was accepted.
+    for node in ENDPOINTS {
+        mesh.kill(node)?;
+        mesh.restore(&backup_of(node), node)?;
+        mesh.start(node)?;
+        clients.await_progress(5000)?;
+        mesh.await_two_copies()?;
+    }
     // The refill itself is cut short again and again.
     for node in ENDPOINTS {
         mesh.await_two_copies()?;
-        clients.note(Event::SenderDiskDoubted(node == SENDER));
         mesh.restart_empty(node)?;
         for victim in ENDPOINTS.repeat(4) {
             sleep_s(rand::random_range(0.0..0.4));

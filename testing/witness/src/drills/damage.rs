@@ -136,17 +136,25 @@ pub fn rot_in_both_copies(scene: &mut Scene) -> Result<()> {
     clients.expect_fatal_read(1)
 }
 
-/// Accepted messages that the receiver never got are damaged. The sender must say so, and not forget them in silence.
+/// Accepted messages that the receiver never got are damaged. The anchor's ring must mend them. If that is gone too, the
+/// sender must say so, and not forget them in silence.
 pub fn rot_in_the_only_copy(scene: &mut Scene) -> Result<()> {
     let mut mesh = scene.mesh()?;
     let clients = scene.load(&mut mesh)?;
-    for in_open_file in [false, true] {
+    for (has_ring, in_open_file) in [(true, false), (true, true), (false, false), (false, true)] {
         mesh.kill(RECEIVER)?;
         let sealed = mesh.files(SENDER, "log")?.len();
         wait_until("unsaved files are sealed", || mesh.files(SENDER, "log").is_ok_and(|all| all.len() > sealed + 4))?;
         sleep_s(0.1);
         mesh.kill(SENDER)?;
         if in_open_file { rot_open_files(&mesh, SENDER) } else { rot_sealed_file(&mesh, SENDER, sealed + 3) }?;
+        if has_ring {
+            mesh.start_each(&ENDPOINTS)?;
+            clients.await_progress(2000)?;
+            mesh.await_two_copies()?;
+            continue;
+        }
+        fs::remove_file(mesh.path(SENDER, "config.anchor/ring"))?;
         clients.note(Event::BothCopiesHarmed);
         mesh.start_each(&ENDPOINTS)?;
         // The bit may have been in a write that was never synced. Then the judge sees to it that nothing is missing.
@@ -155,7 +163,10 @@ pub fn rot_in_the_only_copy(scene: &mut Scene) -> Result<()> {
         scene.figures.push(format!("the sender says {}", mesh.status(SENDER)["detail"]));
         sleep_s(0.3);
         clients.note(Event::SenderDiskDoubted(true));
-        mesh.restart_empty(SENDER)?;
+        mesh.kill(SENDER)?;
+        mesh.wipe(SENDER)?;
+        mesh.reinstate(SENDER, "--overrule")?;
+        mesh.start(SENDER)?;
         mesh.await_two_copies()?;
         clients.note(Event::SenderDiskDoubted(false));
         clients.await_progress(2000)?;

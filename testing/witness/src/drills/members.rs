@@ -115,10 +115,11 @@ pub fn site_lost(scene: &mut Scene) -> Result<()> {
 }
 
 fn take_over(mesh: &mut Mesh, office: &Office, end: &str, address: &str) -> Result<()> {
-    office.rekey(end)?;
-    let mut named = office.member(&["retire", end])?;
-    office.member(&["move", end, address])?;
+    let mut named = office.replace(end, address)?;
     office.install_key(end)?;
+    if end == SENDER {
+        mesh.reinstate(end, "--allow-plain-clients")?;
+    }
     named.retain(|node| node != end);
     office.distribute(named, &mut |node| mesh.reload(node))?;
     mesh.configure(end, "listen", address)?;

@@ -180,12 +180,12 @@ fn backup_of(node: &str) -> String {
     format!("old-{node}")
 }
 
-/// Restarts an endpoint on an empty disk, or on a copy of its folder, and waits until it has refilled.
+/// Restarts an endpoint on an empty disk, or on a copy of its machine, and waits until it has refilled.
 fn replace_disk(mesh: &mut Mesh, clients: &Clients, node: &str, copy: Option<&str>) -> Result<()> {
     mesh.await_two_copies()?;
-    doubt_disk(clients, node, true);
+    copy.inspect(|_| doubt_disk(clients, node, true));
     mesh.kill(node)?;
-    copy.map_or_else(|| mesh.wipe(node), |copy| mesh.copy(copy, node))?;
+    copy.map_or_else(|| mesh.wipe(node), |copy| mesh.put_back(copy, node))?;
     // For a while it has nobody to ask, and must give no answer.
     let other = if node == SENDER { RECEIVER } else { SENDER };
     mesh.signal(other, Signal::STOP)?;
@@ -193,11 +193,11 @@ fn replace_disk(mesh: &mut Mesh, clients: &Clients, node: &str, copy: Option<&st
     sleep_s(0.3);
     mesh.signal(other, Signal::CONT)?;
     mesh.await_two_copies()?;
-    doubt_disk(clients, node, false);
+    copy.inspect(|_| doubt_disk(clients, node, false));
     Ok(())
 }
 
-/// Only the loss of the sender's disk excuses anything, so the judge is told of no other.
+/// Only the loss of the sender's disk and anchor excuses anything, so the judge is told of no other.
 fn doubt_disk(clients: &Clients, node: &str, doubted: bool) {
     if node == SENDER {
         clients.note(Event::SenderDiskDoubted(doubted));

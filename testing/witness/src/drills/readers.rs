@@ -46,7 +46,7 @@ fn through_restarts(mesh: &mut Mesh, clients: &Clients, claim: u64, expected: Co
         for copy in [Some(backup_of(node)), None] {
             doubt_disk(clients, node, true);
             mesh.kill(node)?;
-            copy.as_ref().map_or_else(|| mesh.wipe(node), |copy| mesh.copy(copy, node))?;
+            copy.as_ref().map_or_else(|| mesh.wipe(node), |copy| mesh.put_back(copy, node))?;
             mesh.start(node)?;
             check(mesh)
                 .with_context(|| format!("with the {node} on {}", copy.as_deref().unwrap_or("an empty disk")))?;

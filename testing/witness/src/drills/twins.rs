@@ -9,16 +9,22 @@ use super::{MESSAGES_PER_S, Scene, finish};
 use crate::clients::Clients;
 use crate::plain::Mesh;
 use crate::record::Event;
-use crate::system::{RECEIVER, SENDER, is_stopped, is_whole, program, run, wait_until};
+use crate::system::{RECEIVER, SENDER, is_stopped, is_whole, wait_until};
 
-/// How a fenced sender takes the stream back.
-type Comeback = fn(&mut Mesh, &str) -> Result<()>;
+/// What the twin has besides the sender's key and data.
+#[derive(Clone, Copy, PartialEq)]
+enum Anchor {
+    /// Nobody can tell it from the sender's machine being put back, so the later start wins.
+    Copied,
+    /// It is taken only on an operator's word, and so is the sender after that.
+    Own,
+}
 
 const TWIN: &str = "twin";
 
 /// Each has one of the two paths to itself, so both are in the mesh at once.
 pub fn on_own_paths(scene: &mut Scene) -> Result<()> {
-    duel(scene, refill)
+    duel(scene, Anchor::Copied)
 }
 
 /// The twin dials the same relays from an address that none has for the sender. They find it out, and it does no harm.
@@ -40,20 +46,24 @@ pub fn on_shared_links(scene: &mut Scene) -> Result<()> {
 
 /// The loser comes back on its own log, which ends in messages that the stream has gone on without.
 pub fn reinstated(scene: &mut Scene) -> Result<()> {
-    duel(scene, reinstate)
+    duel(scene, Anchor::Own)
 }
 
 /// Has the two take the stream from each other four times.
-fn duel(scene: &mut Scene, comeback: Comeback) -> Result<()> {
+fn duel(scene: &mut Scene, anchor: Anchor) -> Result<()> {
     let (mut mesh, clients) = with_twin(scene)?;
     // A relay hears a caller only if it can find it at the address that it has for that name.
     let [listen, .., nowhere] = mesh.spare_addresses();
     mesh.configure("r2", "neighbours.sender", listen)?;
     mesh.configure(SENDER, "neighbours.r2", &*nowhere)?;
     mesh.configure(TWIN, "neighbours.r0", nowhere)?;
+    match anchor {
+        Anchor::Copied => [SENDER, TWIN].iter().try_for_each(|node| mesh.reinstate(node, "--allow-plain-clients"))?,
+        Anchor::Own => std::fs::remove_dir_all(mesh.path(TWIN, "config.anchor"))?,
+    }
     mesh.start_each(&["r2", SENDER, TWIN])?;
     produce_at_both(&mesh, &clients);
-    (0..4).try_for_each(|_| swap_roles(&mut mesh, &clients, comeback))?;
+    (0..4).try_for_each(|_| swap_roles(&mut mesh, &clients, anchor))?;
     finish(&clients, 1)
 }
 
@@ -75,7 +85,7 @@ fn produce_at_both(mesh: &Mesh, clients: &Clients) {
     clients.produce(&[&mesh.api(TWIN), &mesh.api(SENDER)], 3, MESSAGES_PER_S / 2.0);
 }
 
-fn swap_roles(mesh: &mut Mesh, clients: &Clients, comeback: Comeback) -> Result<()> {
+fn swap_roles(mesh: &mut Mesh, clients: &Clients, anchor: Anchor) -> Result<()> {
     let is_fenced = |mesh: &Mesh, node| is_stopped(&mesh.status(node));
     wait_until("one sender is fenced", || is_fenced(mesh, SENDER) || is_fenced(mesh, TWIN))?;
     let (loser, winner) = if is_fenced(mesh, SENDER) { (SENDER, TWIN) } else { (TWIN, SENDER) };
@@ -83,17 +93,19 @@ fn swap_roles(mesh: &mut Mesh, clients: &Clients, comeback: Comeback) -> Result<
     mesh.await_status(winner, "holds the stream", is_whole)?;
     // The loser still runs, with a stale log that it must not offer to an empty receiver.
     refill(mesh, RECEIVER)?;
-    mesh.restart(loser)?;
+    if anchor == Anchor::Own {
+        mesh.restart(loser)?;
+    }
     clients.await_progress(5000)?;
     mesh.await_status(loser, "is still fenced", is_stopped)?;
-    comeback(mesh, loser)
-}
-
-fn reinstate(mesh: &mut Mesh, node: &str) -> Result<()> {
-    mesh.kill(node)?;
-    run(program("scree")?.args(["reinstate", "--config"]).arg(mesh.path(node, "config.toml")))?;
-    mesh.start(node)?;
-    mesh.await_status(node, "has caught up", is_whole)
+    mesh.kill(loser)?;
+    match anchor {
+        Anchor::Copied => mesh.wipe(loser)?,
+        Anchor::Own => mesh.reinstate(loser, "--overrule")?,
+    }
+    mesh.reinstate(loser, "--allow-plain-clients")?;
+    mesh.start(loser)?;
+    mesh.await_status(loser, "has caught up", is_whole)
 }
 
 fn refill(mesh: &mut Mesh, node: &str) -> Result<()> {
