@@ -12,10 +12,10 @@
 | drill | why | now |
 |---|---|---|
 | `old-disks`, `reader-ahead`, and others that put a sender's machine back | such a sender demands bookmarks | the same faults, and `--allow-plain-clients`. Where they share `replace_disk`, an empty data folder no longer excuses a loss of accepted messages. `old-disks` also restores data folders alone, with no operator |
-| `site-lost` | `member replace` does three steps in one | the same, with that command and `--allow-plain-clients` |
+| `site-lost` | `member replace` does three steps in one | the same, with that command and `--allow-plain-clients`. The sender that comes back is overruled, since it no longer drops accepted messages by itself |
 | `rot-in-the-only-copy` | the ring mends the damage | two rounds in which nothing may be lost, and the two old ones without the ring, ended by an overrule |
 | `twins-reinstated` | plain `reinstate` is gone | the twin has its own anchor. The loser stays stopped through a restart, until an overrule |
-| `twins-on-own-paths` | fences are no longer stored, and a copy of the anchor is a machine put back | **it no longer demands that the loser stays fenced through a restart,** which only `twins-reinstated` does. The rest is the same |
+| `twins-on-own-paths` | fences are no longer stored, and a copy of the anchor is a machine put back | **it no longer demands that the loser stays fenced through a restart,** which only `twins-reinstated` does. The loser comes back by an overrule too |
 
 These scripts of earlier bugs needed a standby, or two backups with no overrule. Their successors are in `crates/scree/tests/plain`.
 

@@ -95,6 +95,10 @@ pub fn site_lost(scene: &mut Scene) -> Result<()> {
             mesh.configure(LEFT, "endpoint.admin", &*admin)?;
             if goes_back {
                 mesh.copy(&backup_of(end), end)?;
+                if end == SENDER {
+                    // It had accepted messages that the stream has gone on without.
+                    mesh.reinstate(end, "--overrule")?;
+                }
             } else {
                 mesh.copy(end, &backup_of(end))?;
                 mesh.wipe(end)?;

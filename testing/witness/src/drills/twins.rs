@@ -99,10 +99,11 @@ fn swap_roles(mesh: &mut Mesh, clients: &Clients, anchor: Anchor) -> Result<()> 
     clients.await_progress(5000)?;
     mesh.await_status(loser, "is still fenced", is_stopped)?;
     mesh.kill(loser)?;
-    match anchor {
-        Anchor::Copied => mesh.wipe(loser)?,
-        Anchor::Own => mesh.reinstate(loser, "--overrule")?,
+    if anchor == Anchor::Copied {
+        mesh.wipe(loser)?;
     }
+    // Its anchor has accepted messages that the stream has gone on without.
+    mesh.reinstate(loser, "--overrule")?;
     mesh.reinstate(loser, "--allow-plain-clients")?;
     mesh.start(loser)?;
     mesh.await_status(loser, "has caught up", is_whole)
