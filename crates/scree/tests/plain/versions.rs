@@ -139,14 +139,20 @@ fn going_back_to_a_senders_folder_of_format_2_cuts_nothing() {
 
 /// The way back to that version is a pair of backups, and the anchors remember the first attempt.
 #[test]
-fn a_second_upgrade_goes_on_from_the_folders_of_before_the_first() {
+fn a_second_upgrade_goes_on_from_the_folders_of_before_the_first_after_an_overrule() {
     let mut mesh = mesh_beside("format-2");
-    for _ in 0..2 {
+    for is_second in [false, true] {
         for node in ["sender", "receiver"] {
             fs::remove_dir_all(mesh.path(node).join("data")).unwrap();
             mesh.copy_folder(&mesh.path("old").join(node), &mesh.path(node).join("data"));
         }
         mesh.start_all();
+        if is_second {
+            mesh.fail("send --resume old", &lines(1..=30), "both data folders have missed a part of the stream");
+            mesh.kill("sender");
+            mesh.succeed("reinstate --overrule --config sender/config.toml", "");
+            mesh.start("sender");
+        }
         mesh.succeed("send --resume old", &lines(1..=30));
         NODES.into_iter().for_each(|node| mesh.kill(node));
     }

@@ -5,12 +5,13 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
+use serde_json::Value;
 
 use super::{SEGMENT_BYTES, Scene, doubt_disk, finish, replace_disk, start_load};
 use crate::clients::Clients;
 use crate::plain::Mesh;
 use crate::record::{Event, Refusal};
-use crate::system::{ENDPOINTS, RECEIVER, SENDER, is_whole, sleep_s, wait_until};
+use crate::system::{ENDPOINTS, RECEIVER, SENDER, is_running, is_stopped, is_whole, sleep_s, wait_until};
 
 /// Each is kept twice, with the extensions 0 and 1.
 const STATE_FILES: [&str; 3] = ["checkpoint", "term", "retention"];
