@@ -84,7 +84,7 @@ impl Cursor {
             match self.read()? {
                 Some(record) => visit(record)?,
                 None => {
-                    let Some(next) = self.next_held() else { break };
+                    let Some(next) = self.next_held(span.last) else { break };
                     self.position = next;
                 }
             }
@@ -113,10 +113,16 @@ impl Cursor {
         }
     }
 
-    fn next_held(&self) -> Option<u64> {
+    /// In the segments that begin by `last`.
+    fn next_held(&self, last: u64) -> Option<u64> {
         let next_in = |segment: &Segment| segment.damaged.gaps_in(segment.shown()).at_or_after(self.position);
         let index = self.log.index();
-        let next = index.iter().filter(|segment| self.reads(segment)).filter_map(next_in).map(|span| span.first).min();
+        let next = index
+            .overlapping(Span::new(self.position, last))
+            .filter(|segment| self.reads(segment))
+            .filter_map(next_in)
+            .map(|span| span.first)
+            .min();
         next.map(|next| next.max(self.position))
     }
 

@@ -1,13 +1,19 @@
 //! The set of segments, and the slow work of keeping it.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, ErrorKind};
+use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use crate::index::Index;
+use crate::lock::lock;
 use crate::recovery::recover;
-use crate::segment::{Index, Segment, SegmentId, open_name, salt_of_unsealed_name};
+use crate::segment::{Segment, SegmentId, open_name, salt_of_unsealed_name};
 use crate::spare::Spares;
-use crate::{Cursor, Disk, Origin, Record, Span, Spans, Writer};
+use crate::{Disk, Origin, Span, Spans, Writer, or_if_gone};
+
+/// A walk through all segments takes this many from the index at a time.
+const WALK_SEGMENTS: usize = 256;
 
 /// A handle to one log, to be cloned freely. No lock that an [`Appender`](crate::Appender) needs is held during IO.
 #[derive(Clone)]
@@ -90,7 +96,7 @@ impl Log {
     /// Those of them whose segments have not been removed.
     pub fn unreadable(&self) -> Spans {
         let index = self.index();
-        index.iter().flat_map(|segment| segment.damaged.iter()).collect::<Spans>().without(index.held())
+        index.harmed().flat_map(|segment| segment.damaged.iter()).collect::<Spans>().without(index.held())
     }
 
     /// The positions around this one that one segment holds, which a cursor can read without a search.
@@ -102,14 +108,19 @@ impl Log {
 
     /// The highest position that was ever synced, even if it has been damaged since. What is hidden does not count.
     pub fn reach(&self) -> u64 {
-        self.index().iter().map(Segment::shown).filter(|span| !span.is_empty()).map(|span| span.last).max().unwrap_or(0)
+        self.newest_first()
+            .map(|it| it.shown())
+            .filter(|span| !span.is_empty())
+            .map(|span| span.last)
+            .max()
+            .unwrap_or(0)
     }
 
     /// By the writer's salts, and by its files that go beyond `position`.
     pub fn origin(&self, writer: Writer, position: u64) -> Origin {
-        let segments: Vec<Segment> = self.index().iter().filter(|it| it.id.writer() == writer).cloned().collect();
+        let segments: Vec<Segment> = self.newest_first().filter(|it| it.id.writer() == writer).collect();
         let read = |segment| Origin::of_content(self.disk(), segment).ok();
-        match segments.iter().find_map(Origin::of_name).unwrap_or(Origin::Unknown) {
+        match segments.iter().rev().find_map(Origin::of_name).unwrap_or(Origin::Unknown) {
             Origin::Final => Origin::Final,
             named => segments.iter().filter(|it| it.last > position).filter_map(read).fold(named, Origin::max),
         }
@@ -120,66 +131,20 @@ impl Log {
         self.0.spares.writer
     }
 
+    pub fn has_files_of(&self, writer: Writer) -> bool {
+        self.index().has_writer(writer)
+    }
+
     /// The positions in each writer's files, also where they are damaged or hidden.
     pub fn written(&self) -> BTreeMap<Writer, Spans> {
         let mut written = BTreeMap::<Writer, Spans>::new();
-        self.index().iter().for_each(|segment| written.entry(segment.id.writer()).or_default().insert(segment.span()));
+        self.newest_first().for_each(|segment| written.entry(segment.id.writer()).or_default().insert(segment.span()));
         written
     }
 
     /// The writer and the positions of each file with a part of `span`, also where that is damaged or hidden.
     pub fn files_in(&self, span: Span) -> Vec<(Writer, Span)> {
         self.index().overlapping(span).map(|segment| (segment.id.writer(), segment.span())).collect()
-    }
-
-    /// The writer's record that contains `position`, even if it is hidden. That is quick at either end of a file.
-    pub fn record_of(&self, writer: Writer, position: u64) -> io::Result<Option<Record>> {
-        let segments: Vec<Segment> = self.index().overlapping(Span::new(position, position)).cloned().collect();
-        let mut own = segments.iter().filter(|segment| segment.id.writer() == writer);
-        own.find_map(|segment| Cursor::find(self, segment, position).transpose()).transpose()
-    }
-
-    /// Fails if one of the first `count` files that begin at `first` or later may not be read. Gives where to go on.
-    pub fn check_access(&self, first: u64, count: usize) -> io::Result<Option<u64>> {
-        let segments: Vec<Segment> = self.index().range(SegmentId::new(first, 0)..).take(count).cloned().collect();
-        let mut errors = segments.iter().filter_map(|it| self.disk().open_to_read(&it.sealed_name()).err());
-        let denied = errors.find(|error| error.kind() == ErrorKind::PermissionDenied);
-        denied.map_or(Ok(segments.get(count - 1).map(|last| last.id.first.max(first + 1))), Err)
-    }
-
-    /// Takes the sealed files that are gone from the folder for damage, without waiting for a cursor to get there.
-    pub fn notice_missing_files(&self) -> io::Result<()> {
-        let is_held = |segment: &&Segment| segment.sealed && !segment.damaged.gaps_in(segment.span()).is_empty();
-        let sealed: Vec<Segment> = self.index().iter().filter(is_held).cloned().collect();
-        let names: BTreeSet<String> = self.disk().list()?.into_iter().collect();
-        for segment in sealed.iter().filter(|segment| !names.contains(&segment.sealed_name())) {
-            // A cursor makes sure, since the file may have been renamed since.
-            Cursor::of_writer(self, segment.id.writer()).survey(segment.span(), |_| Ok(()))?;
-        }
-        Ok(())
-    }
-
-    /// Looks again at the first damage within `span` that no other segment makes up for, since read errors can pass.
-    /// What is readable is held again. Gives the positions that it has looked at, and whether any of them is.
-    pub fn retry_damage(&self, span: Span) -> io::Result<Option<(Span, bool)>> {
-        let Some(missing) = self.unreadable().at_or_after(span.first) else { return Ok(None) };
-        let first = missing.first.max(span.first);
-        let (mut last, mut is_found) = (missing.last.min(span.last), false);
-        if first > last {
-            return Ok(None);
-        }
-        let is_asked = |segment: &&Segment| segment.shown().last >= first && segment.id.first <= last;
-        let segments: Vec<Segment> = self.index().iter().filter(is_asked).cloned().collect();
-        for segment in &segments {
-            last = last.min(if segment.id.first > first { segment.id.first - 1 } else { segment.shown().last });
-        }
-        for segment in segments.iter().filter(|segment| segment.id.first <= first) {
-            if let Some(intact) = Cursor::retry(self, segment, Span::new(first, last))? {
-                self.index().clear_damage(segment.id, intact);
-                is_found = true;
-            }
-        }
-        Ok(Some((Span::new(first, last), is_found)))
     }
 
     /// Hides what an earlier writer has written after `position`, until the next call or start. No file changes.
@@ -191,6 +156,11 @@ impl Log {
         self.index().bytes()
     }
 
+    /// What [`Log::drop_oldest`] would leave.
+    pub fn bytes_after_oldest(&self) -> u64 {
+        self.bytes().saturating_sub(self.oldest_sealed().map_or(0, |oldest| oldest.bytes))
+    }
+
     /// Does a slice of the work that is kept off the appenders' path, and says whether more is waiting.
     pub fn tend(&self) -> io::Result<bool> {
         self.seal_finished()?;
@@ -200,7 +170,8 @@ impl Log {
     /// Forgets all after `position`, which must end a record. No appender may be at work above it.
     pub fn cut_after(&self, position: u64) -> io::Result<()> {
         self.seal_finished()?;
-        let mut doomed: Vec<Segment> = self.index().iter().filter(|old| old.last > position).cloned().collect();
+        let mut doomed: Vec<Segment> =
+            self.index().overlapping(Span::new(position.saturating_add(1), u64::MAX)).cloned().collect();
         // From the top down, so that a crash on the way leaves no hole.
         doomed.sort_by_key(|segment| segment.last);
         while let Some(old) = doomed.pop() {
@@ -212,9 +183,8 @@ impl Log {
 
     /// Seals the files that the start has left for a doubt.
     pub fn end_doubt(&self) -> io::Result<()> {
-        let is_doubted = |segment: &&Segment| segment.is_aside && self.0.doubted.contains(&segment.id);
-        let doubted: Vec<Segment> = self.index().iter().filter(is_doubted).cloned().collect();
-        doubted.into_iter().try_for_each(|segment| {
+        let doubted = self.0.doubted.iter().filter_map(|&id| self.index().get(id).cloned());
+        doubted.filter(|segment| segment.is_aside).try_for_each(|segment| {
             let sealed = Segment { is_aside: false, ..segment.clone() };
             or_if_gone(self.disk().rename(&segment.sealed_name(), &sealed.sealed_name()), ())?;
             self.index().note_sealed(segment.id);
@@ -231,7 +201,7 @@ impl Log {
     /// that overlap, only one counts, and none that is hidden.
     pub fn followed_by(&self, bytes: u64, through: u64) -> u64 {
         let (mut position, mut counted) = (through, 0u64);
-        for segment in self.index().iter().rev() {
+        for segment in self.newest_first() {
             if counted >= bytes {
                 break;
             }
@@ -245,13 +215,10 @@ impl Log {
     /// Removes the segments up to `through` that could not be read at all, and that this start has written anew.
     pub fn drop_replaced(&self, through: u64) -> io::Result<()> {
         let is_void = |it: &&Segment| it.sealed && it.last <= through && it.damaged.gaps_in(it.span()).is_empty();
-        let void: Vec<Segment> = self.index().iter().filter(is_void).filter(|it| !it.is_away).cloned().collect();
-        if void.is_empty() {
-            return Ok(());
-        }
+        let void: Vec<Segment> = self.index().harmed().filter(is_void).filter(|it| !it.is_away).cloned().collect();
         let is_fresh = |segment: &&Segment| segment.id.writer() == self.writer() && segment.damaged.is_empty();
-        let fresh: Spans = self.index().iter().filter(is_fresh).map(Segment::shown).collect();
-        for old in void.into_iter().filter(|old| fresh.gaps_in(old.span()).is_empty()) {
+        let fresh_in = |span| self.index().overlapping(span).filter(is_fresh).map(Segment::shown).collect::<Spans>();
+        for old in void.into_iter().filter(|old| fresh_in(old.span()).gaps_in(old.span()).is_empty()) {
             match self.disk().remove(&old.sealed_name()) {
                 Err(error) if error.kind() == ErrorKind::NotFound => self.index().note_away(old.id),
                 removed => removed.map(|()| self.index().remove(old.id))?,
@@ -276,6 +243,13 @@ impl Log {
         lock(&self.0.index)
     }
 
+    /// All segments. No commit waits for the whole walk.
+    pub(crate) fn newest_first(&self) -> impl Iterator<Item = Segment> {
+        let before = |end| Vec::from_iter(self.index().range((Unbounded, end)).rev().take(WALK_SEGMENTS).cloned());
+        let next = move |later: &Vec<Segment>| later.last().map(|last| before(Excluded(last.id)));
+        std::iter::successors(Some(before(Unbounded)), next).flatten()
+    }
+
     pub(crate) fn note_finished(&self, id: SegmentId) {
         lock(&self.0.finished).push_back(id);
     }
@@ -294,7 +268,7 @@ impl Log {
     }
 
     fn oldest_sealed(&self) -> Option<Segment> {
-        self.index().iter().next().filter(|segment| segment.sealed).cloned()
+        self.index().range(..).next().filter(|segment| segment.sealed).cloned()
     }
 
     fn seal_finished(&self) -> io::Result<()> {
@@ -348,18 +322,9 @@ impl Log {
     }
 }
 
-pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().expect("a thread panicked while it held the log")
-}
-
 /// Either could hold what the stream has since cut, so the log does not choose between them.
 fn two_versions(one: &Segment, other: &Segment) -> io::Error {
     let (one, other) = (one.sealed_name(), other.sealed_name());
     let advice = "restore a backup into an empty folder, not over another";
     io::Error::new(ErrorKind::InvalidData, format!("{one} and {other} are two versions of one file: {advice}"))
-}
-
-/// An operator may have deleted a file to make room.
-pub fn or_if_gone<T>(result: io::Result<T>, value: T) -> io::Result<T> {
-    result.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(value) } else { Err(error) })
 }

@@ -6,7 +6,6 @@ use std::ops::Range;
 
 use crate::record::{Scanner, last_slot, trailer_after};
 use crate::segment::{Segment, SegmentId, Writer, aside_name, salt_of_unsealed_name, split_version};
-use crate::versions::Contents;
 use crate::{Disk, File, Span, Spans, salvage};
 
 /// The first position of each commit that the next start will keep without knowing that it was ever synced. In a
@@ -37,6 +36,14 @@ pub fn unvouched(disk: &dyn Disk) -> io::Result<Vec<u64>> {
         .into_iter()
         .filter_map(|(writer, span)| Some(vouched[&writer].gaps_in(span).iter().next()?.first))
         .collect())
+}
+
+/// What one version of a file has to offer.
+pub(crate) struct Contents {
+    /// What the log would take it to hold. `None` if read errors may hide a part of that.
+    pub claimed: Option<Span>,
+    /// Read just now, and vouched for. Where a file was cut, this includes what the log has given up.
+    pub intact: Spans,
 }
 
 /// Of a file that is not sealed.

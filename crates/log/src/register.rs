@@ -5,8 +5,7 @@ use std::sync::Arc;
 
 use bytes::{Buf, BufMut};
 
-use crate::log::or_if_gone;
-use crate::{Disk, File, is_full, salvage};
+use crate::{Disk, File, is_full, or_if_gone, salvage};
 
 /// A length goes before a value, and a checksum behind it.
 pub(crate) const FRAME_BYTES: usize = 8 + 4;

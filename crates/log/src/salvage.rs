@@ -22,6 +22,11 @@ pub fn is_full(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
 }
 
+/// An operator may have deleted a file to make room.
+pub fn or_if_gone<T>(result: io::Result<T>, value: T) -> io::Result<T> {
+    result.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(value) } else { Err(error) })
+}
+
 /// What [`read`] gave.
 pub(crate) struct Salvaged {
     pub bytes: usize,

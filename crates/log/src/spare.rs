@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::log::lock;
+use crate::lock::lock;
 use crate::segment::open_name;
 use crate::{Disk, File, Origin, Writer, salvage};
 

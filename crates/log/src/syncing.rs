@@ -3,7 +3,7 @@
 use std::sync::{Mutex, mpsc};
 use std::{fs, io, thread};
 
-use crate::log::lock;
+use crate::lock::lock;
 
 /// Threads are kept, since starting one costs about as much as a quick disk's sync.
 static IDLE: Mutex<Vec<Helper>> = Mutex::new(Vec::new());

@@ -5,17 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use crate::record::Scanner;
-use crate::recovery::contents;
+use crate::recovery::{Contents, contents};
 use crate::segment::{Segment, salt_of_unsealed_name, split_version, with_version};
-use crate::{Disk, Span, Spans};
-
-/// What one version of a file has to offer.
-pub(crate) struct Contents {
-    /// What the log would take it to hold. `None` if read errors may hide a part of that.
-    pub claimed: Option<Span>,
-    /// Read just now, and vouched for. Where a file was cut, this includes what the log has given up.
-    pub intact: Spans,
-}
+use crate::{Disk, Spans};
 
 /// Drops each version of a file that has nothing which cannot be read in a later one. Any others get names under which
 /// the log can hold them side by side, since they agree wherever they overlap.

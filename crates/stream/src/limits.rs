@@ -52,7 +52,9 @@ pub const SCRUB_APPENDED_BYTES_MAX: usize = 8 << 20;
 /// The registers and the open files are checked after each pass, and after this many tendings of a longer one.
 pub const SCRUB_SMALL_FILES: u32 = 300;
 /// The folder is listed once in this many tendings, to see that no file has gone.
-pub const SCRUB_LISTING: u32 = 20;
+pub const SCRUB_LISTING: usize = 20;
+/// A long log is listed less often, so that this many names fall to each tending.
+pub const SCRUB_LISTED_FILES: usize = 500;
 /// After a start, each tending opens this many files, to see that a restore has left all of them readable.
 pub const SCRUB_OPENED_FILES: usize = 1024;
 /// Tendings without scrubbing between two passes, or a short log would be read without end.

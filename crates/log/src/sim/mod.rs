@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use rand::Rng;
 
 use self::content::{Content, SECTOR_BYTES};
-use crate::log::lock;
+use crate::lock::lock;
 use crate::{Disk, File};
 
 /// Clones are handles to the same disk. Every fault is asked for by a call, so a seed replays it.

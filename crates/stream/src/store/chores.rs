@@ -171,7 +171,9 @@ impl Chores {
 
     /// How far the log is beyond either limit. A backlog counts for neither, since the receiver does not have it.
     fn expired(&self, limits: Limits, saved_position: u64) -> u64 {
-        let by_size = limits.keep_bytes().map(|bytes| self.log.followed_by(bytes, saved_position));
+        // The filter spares most tendings a walk through the whole log.
+        let exceeded = limits.keep_bytes().filter(|&bytes| bytes <= self.log.bytes_after_oldest());
+        let by_size = exceeded.map(|bytes| self.log.followed_by(bytes, saved_position));
         by_size.max(limits.keep_age().map(|age| self.ages.older_than(age))).unwrap_or(0)
     }
 

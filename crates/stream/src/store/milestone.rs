@@ -32,14 +32,17 @@ pub struct Milestones {
 }
 
 impl Milestones {
-    /// Moves the checkpoint on to the latest one that it is known to lead to. One that cannot be read is done without.
+    /// Moves the checkpoint on to the latest one that it is known to lead to. One that is damaged is done without.
     pub fn open(disk: Arc<dyn Disk>, checkpoint: &mut Kept<Checkpoint>, stamps: &mut Stamps) -> io::Result<Milestones> {
         let position_of = |kept: &Kept<Checkpoint>| kept.get().map_or(0, |it| it.mark.position);
         let (positions, start) = (positions(&*disk)?, position_of(checkpoint));
-        let read = |&position: &u64| Kept::<Milestone>::open(disk.clone(), &name_of(position)).ok()?.into_value();
+        let read = |&position: &u64| match Kept::<Milestone>::open(disk.clone(), &name_of(position)) {
+            Err(error) if error.kind() == io::ErrorKind::InvalidData || is_full(&error) => None,
+            opened => opened.map(Kept::into_value).transpose(),
+        };
+        let later = positions.iter().filter(|&&it| it > start).filter_map(read).collect::<io::Result<Vec<_>>>()?;
         let follows = |later: &Milestone| checkpoint.get().is_some_and(|it| it.is_before(&later.checkpoint));
-        let (own, foreign): (Vec<_>, Vec<_>) =
-            positions.iter().filter(|&&it| it > start).filter_map(read).partition(follows);
+        let (own, foreign): (Vec<_>, Vec<_>) = later.into_iter().partition(follows);
         let foreign_position = foreign.last().map_or(0, |it| it.checkpoint.mark.position);
         if let Some(later) = own.into_iter().next_back() {
             let stamp = without_guesses(Stamp::new(&later.checkpoint, later.ties));

@@ -5,7 +5,8 @@ use std::io;
 use scree_log::{BadFile, Cursor, Log, OpenFiles, Span, Spans};
 
 use crate::limits::{
-    SCRUB_APPENDED_BYTES_MAX, SCRUB_BYTES, SCRUB_LISTING, SCRUB_OPENED_FILES, SCRUB_REST, SCRUB_SMALL_FILES,
+    SCRUB_APPENDED_BYTES_MAX, SCRUB_BYTES, SCRUB_LISTED_FILES, SCRUB_LISTING, SCRUB_OPENED_FILES, SCRUB_REST,
+    SCRUB_SMALL_FILES,
 };
 
 /// Its cursor notes any damage in the log's index.
@@ -20,7 +21,7 @@ pub struct Scrubber {
     slices: u32,
     open_files: OpenFiles,
     rest: u32,
-    until_listing: u32,
+    until_listing: usize,
     /// The files from this position on have yet to be opened in this start.
     unopened: Option<u64>,
 }
@@ -58,8 +59,7 @@ impl Scrubber {
             self.unopened = self.log.check_access(first, SCRUB_OPENED_FILES)?;
         }
         if self.until_listing == 0 {
-            self.until_listing = SCRUB_LISTING;
-            self.log.notice_missing_files()?;
+            self.until_listing = SCRUB_LISTING.max(self.log.notice_missing_files()? / SCRUB_LISTED_FILES);
         }
         self.until_listing -= 1;
         if let Some(suspect) = self.suspects.at_or_after(0) {

@@ -299,8 +299,8 @@ impl Ties {
     }
 
     fn in_use(&self) -> Through {
-        let (written, mut through) = (self.log.written(), self.through.clone());
-        through.retain(|writer, _| written.contains_key(writer) || *writer == self.log.writer());
+        let mut through = self.through.clone();
+        through.retain(|&writer, _| self.log.has_files_of(writer) || writer == self.log.writer());
         through
     }
 

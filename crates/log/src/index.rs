@@ -1,0 +1,135 @@
+//! Which segments there are, and which positions they hold.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeBounds;
+
+use crate::segment::{Segment, SegmentId};
+use crate::{Span, Spans, Writer};
+
+/// Segments overlap where one was written to mend another.
+///
+/// A long log has a million of them, and each commit needs the index. So nothing here looks at all.
+#[derive(Default)]
+pub(crate) struct Index {
+    segments: BTreeMap<SegmentId, Segment>,
+    by_writer: BTreeMap<Writer, BTreeSet<SegmentId>>,
+    /// No segment ends further than this beyond its first position.
+    longest: u64,
+    held: Spans,
+    /// In any segment, even one that has been removed since.
+    damaged: Spans,
+    /// Those in which any was found.
+    harmed: BTreeSet<SegmentId>,
+    bytes: u64,
+}
+
+impl Index {
+    pub fn held(&self) -> &Spans {
+        &self.held
+    }
+
+    pub fn damaged(&self) -> Spans {
+        self.damaged.without(&self.held)
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    pub fn get(&self, id: SegmentId) -> Option<&Segment> {
+        self.segments.get(&id)
+    }
+
+    pub fn has_writer(&self, writer: Writer) -> bool {
+        self.by_writer.contains_key(&writer)
+    }
+
+    pub fn harmed(&self) -> impl Iterator<Item = &Segment> {
+        self.harmed.iter().filter_map(|&id| self.get(id))
+    }
+
+    pub fn range(&self, ids: impl RangeBounds<SegmentId>) -> impl DoubleEndedIterator<Item = &Segment> {
+        self.segments.range(ids).map(|(_, segment)| segment)
+    }
+
+    /// Those with any position of `span`, even if it is hidden or damaged.
+    pub fn overlapping(&self, span: Span) -> impl DoubleEndedIterator<Item = &Segment> {
+        let from = SegmentId::new(span.first.min(span.last).saturating_sub(self.longest), 0);
+        let candidates = self.range(from..SegmentId::new(span.last.saturating_add(1), 0));
+        candidates.filter(move |segment| segment.last >= span.first)
+    }
+
+    pub fn holders_of(&self, position: u64) -> impl Iterator<Item = &Segment> {
+        self.overlapping(Span::new(position, position)).rev().filter(move |segment| segment.holds(position))
+    }
+
+    pub fn insert(&mut self, segment: Segment) {
+        self.held.insert(segment.shown());
+        self.bytes = self.bytes.saturating_add(segment.bytes);
+        self.longest = self.longest.max(segment.last - segment.id.first);
+        self.by_writer.entry(segment.id.writer()).or_default().insert(segment.id);
+        self.segments.insert(segment.id, segment);
+    }
+
+    /// Notes that `span` has been synced at the end of a segment, which now has `bytes`.
+    pub fn extend(&mut self, id: SegmentId, span: Span, bytes: u64) {
+        let segment = self.segments.entry(id).or_insert_with(|| Segment::new(id, span.last, 0));
+        self.bytes = self.bytes.saturating_add(bytes - segment.bytes);
+        (segment.last, segment.bytes) = (span.last, bytes);
+        self.longest = self.longest.max(span.last - id.first);
+        self.by_writer.entry(id.writer()).or_default().insert(id);
+        self.held.insert(span);
+    }
+
+    pub fn note_sealed(&mut self, id: SegmentId) {
+        self.segments.entry(id).and_modify(|segment| (segment.sealed, segment.is_aside) = (true, false));
+    }
+
+    pub fn note_away(&mut self, id: SegmentId) {
+        self.segments.entry(id).and_modify(|segment| segment.is_away = true);
+    }
+
+    pub fn note_damage(&mut self, id: SegmentId, span: Span) {
+        self.segments.entry(id).and_modify(|segment| segment.damaged.insert(span));
+        self.damaged.insert(span);
+        self.harmed.insert(id);
+        self.recount(span);
+    }
+
+    pub fn clear_damage(&mut self, id: SegmentId, span: Span) {
+        self.segments.entry(id).and_modify(|segment| segment.damaged.remove(span));
+        self.recount(span);
+    }
+
+    pub fn show_only(&mut self, writer: Writer, through: u64) {
+        let mut changed = Spans::default();
+        for id in self.by_writer.get(&writer).into_iter().flatten() {
+            let segment = self.segments.get_mut(id).expect("both maps have the same segments");
+            let before = segment.shown();
+            segment.shown_through = through;
+            if segment.shown() != before {
+                changed.insert(segment.span());
+            }
+        }
+        changed.iter().for_each(|span| self.recount(span));
+    }
+
+    pub fn remove(&mut self, id: SegmentId) {
+        if let Some(segment) = self.segments.remove(&id) {
+            self.bytes = self.bytes.saturating_sub(segment.bytes);
+            self.harmed.remove(&id);
+            let others = self.by_writer.entry(id.writer()).or_default();
+            others.remove(&id);
+            if others.is_empty() {
+                self.by_writer.remove(&id.writer());
+            }
+            self.recount(segment.span());
+        }
+    }
+
+    fn recount(&mut self, span: Span) {
+        let intact: Vec<Spans> = self.overlapping(span).map(|it| it.damaged.gaps_in(it.shown())).collect();
+        self.held.remove(span);
+        intact.iter().flat_map(Spans::iter).for_each(|span| self.held.insert(span));
+    }
+}

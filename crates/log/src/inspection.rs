@@ -1,0 +1,61 @@
+//! Looking into a log's files, apart from reading the stream.
+
+use std::collections::BTreeSet;
+use std::io::{self, ErrorKind};
+
+use crate::segment::{Segment, SegmentId};
+use crate::{Cursor, Log, Record, Span, Writer};
+
+impl Log {
+    /// The writer's record that contains `position`, even if it is hidden. That is quick at either end of a file.
+    pub fn record_of(&self, writer: Writer, position: u64) -> io::Result<Option<Record>> {
+        let segments: Vec<Segment> = self.index().overlapping(Span::new(position, position)).cloned().collect();
+        let mut own = segments.iter().filter(|segment| segment.id.writer() == writer);
+        own.find_map(|segment| Cursor::find(self, segment, position).transpose()).transpose()
+    }
+
+    /// Fails if one of the first `count` files that begin at `first` or later may not be read. Gives where to go on.
+    pub fn check_access(&self, first: u64, count: usize) -> io::Result<Option<u64>> {
+        let segments: Vec<Segment> = self.index().range(SegmentId::new(first, 0)..).take(count).cloned().collect();
+        let mut errors = segments.iter().filter_map(|it| self.disk().open_to_read(&it.sealed_name()).err());
+        let denied = errors.find(|error| error.kind() == ErrorKind::PermissionDenied);
+        denied.map_or(Ok(segments.get(count - 1).map(|last| last.id.first.max(first + 1))), Err)
+    }
+
+    /// Takes the sealed files that are gone from the folder for damage, without waiting for a cursor to get there.
+    /// Gives the number of files.
+    pub fn notice_missing_files(&self) -> io::Result<usize> {
+        let is_held = |segment: &Segment| segment.sealed && !segment.damaged.gaps_in(segment.span()).is_empty();
+        let sealed: Vec<Segment> = self.newest_first().filter(is_held).collect();
+        let names: BTreeSet<String> = self.disk().list()?.into_iter().collect();
+        for segment in sealed.iter().filter(|segment| !names.contains(&segment.sealed_name())) {
+            // A cursor makes sure, since the file may have been renamed since.
+            Cursor::of_writer(self, segment.id.writer()).survey(segment.span(), |_| Ok(()))?;
+        }
+        Ok(names.len())
+    }
+
+    /// Looks again at the first damage within `span` that no other segment makes up for, since read errors can pass.
+    /// What is readable is held again. Gives the positions that it has looked at, and whether any of them is.
+    pub fn retry_damage(&self, span: Span) -> io::Result<Option<(Span, bool)>> {
+        let Some(missing) = self.unreadable().at_or_after(span.first) else { return Ok(None) };
+        let first = missing.first.max(span.first);
+        let (mut last, mut is_found) = (missing.last.min(span.last), false);
+        if first > last {
+            return Ok(None);
+        }
+        let is_asked = |segment: &&Segment| segment.shown().last >= first;
+        let segments: Vec<Segment> =
+            self.index().overlapping(Span::new(first, last)).filter(is_asked).cloned().collect();
+        for segment in &segments {
+            last = last.min(if segment.id.first > first { segment.id.first - 1 } else { segment.shown().last });
+        }
+        for segment in segments.iter().filter(|segment| segment.id.first <= first) {
+            if let Some(intact) = Cursor::retry(self, segment, Span::new(first, last))? {
+                self.index().clear_damage(segment.id, intact);
+                is_found = true;
+            }
+        }
+        Ok(Some((Span::new(first, last), is_found)))
+    }
+}
