@@ -441,6 +441,31 @@ fn an_operator_can_give_up_what_follows_a_gap_in_the_receivers_only_copy() -> Ou
     Ok(())
 }
 
+/// An end that is cut off puts its own back, if a slow copy brings them before the checkpoint and the generation.
+#[test]
+fn no_earlier_small_file_spoils_the_only_copy_of_a_pruned_log() -> Outcome {
+    let choices = ["term", "ties", "doubt", "floor", "retention", "alarms", "term ties doubt floor retention alarms"];
+    for (end, choice) in (0..2).flat_map(|end| choices.map(|choice| (end, choice))) {
+        let world = &mut quiet_world(1, Settings { keep_bytes: Some(5000), ..settings() });
+        save_each(world, "true", 1..=2)?;
+        let earlier = snapshots(world)[end].clone();
+        world.start_sender(0).and(world.start_receiver()).unwrap();
+        save_each(world, "true", 3..=12)?;
+        let mut folders = snapshots(world);
+        let is_chosen = |name: &&String| choice.split(' ').any(|part| name.starts_with(part));
+        earlier.list().unwrap().iter().filter(is_chosen).for_each(|it| copy_file(&earlier, &folders[end], it).unwrap());
+        folders[1 - end] = SimDisk::default();
+        let [senders, receivers] = folders;
+        restart_sender_on(world, senders);
+        restart_receiver_on(world, receivers);
+        world.run_for(3 * A_WHILE)?;
+        assert_eq!(sender(world).handle_submit("p", 13, &[b"true"]), None, "{end} {choice}");
+        world.run_for(A_WHILE)?;
+        assert!((11..=13).all(|position| begins_with(world, position, "true")), "{end} {choice}");
+    }
+    Ok(())
+}
+
 /// It holds one file under its open name and its sealed one.
 #[test]
 fn a_backup_that_was_updated_without_deleting_can_be_restored() -> Outcome {
