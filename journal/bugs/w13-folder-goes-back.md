@@ -50,3 +50,6 @@ That is mended: a checkpoint counts as later only if this end's own leads to it 
 
 **Attacked.** The longer backup of an abandoned history is undone at either end, and another stream's at the receiver. Four earlier cases of a folder that changes under a running end pass.
 After a rollback, the disk of the longer history was mounted under either running end. Its checkpoint was left alone, and all its messages were read after an overrule. Nothing was found.
+
+**Since format 4** a small file that is put back no longer hides a message, since [the hash chain](../old-files.md) makes up for old ties. `no_earlier_small_file_spoils_the_only_copy_of_a_pruned_log`
+puts each back in turn, and all together, beside an empty far end: the stream goes on, and what was kept is read. An old floor can still have pruned positions reported as lost.
