@@ -25,6 +25,11 @@ pub fn instant(time: Duration) -> Instant {
     *ZERO + time
 }
 
+/// The CPU time of the calling thread.
+pub fn thread_time() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).expect("the clock starts at zero")
+}
+
 /// The form in which a time passes between processes.
 pub fn to_nanos(time: Duration) -> u64 {
     time.as_nanos() as u64

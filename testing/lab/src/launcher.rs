@@ -17,6 +17,7 @@ use scree_faults::{Load, TOPOLOGY_FILE};
 use scree_mesh::Settings;
 use serde::{Deserialize, Serialize};
 
+use crate::kernel;
 use crate::tether::Tether;
 
 /// A running mesh. It ends when this is dropped, or when the thread that started it ends.
@@ -69,7 +70,10 @@ impl Mesh {
         // The launcher and the injector hold a few files for each node.
         scree_node::process::raise_file_limit()?;
         let (dir, mut ports) = (std::path::absolute(dir)?, Ports::default());
-        let addresses = topology.nodes().map(|_| ports.reserve()).collect::<Result<_>>()?;
+        let addresses = match kernel::Settings::from_environment()? {
+            Some(_) => topology.nodes().map(kernel::address).collect(),
+            None => topology.nodes().map(|_| ports.reserve()).collect::<Result<_>>()?,
+        };
         let (apis, admins) = ([ports.reserve()?, ports.reserve()?], [ports.reserve()?, ports.reserve()?]);
         let plan = scree::Plan { mesh, ..retention.plan(topology, addresses, apis, admins) };
         scree::init(&dir, &plan)?;

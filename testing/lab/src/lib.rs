@@ -3,7 +3,7 @@
 //! The [`Mesh`] launcher starts the [`injector`], which starts each [`node`]. A node is the product's code with a
 //! faulty wire below it, and either a disk that can lose power or a relay that can be corrupted. [`run`] plays a
 //! workload from the outside, through the same interfaces that any other checker has. With [`hosts`], the nodes are
-//! spread over many machines.
+//! spread over many machines. With `kernel`, real packets between network namespaces take the faulty wire's place.
 
 mod board;
 mod clock;
@@ -13,6 +13,7 @@ pub mod draw;
 pub mod hosts;
 pub mod injector;
 mod interrupt;
+mod kernel;
 mod launcher;
 pub mod node;
 mod puppet;

@@ -10,11 +10,12 @@ use scree_attack::Gang;
 use scree_base::NodeId;
 use scree_faults::Lines;
 use scree_log::Folder;
-use scree_net::{Carrier, Dual, EventLoop, Tcp, Udp};
+use scree_net::{Carrier, Dual, EventLoop, Identity, Network, Tcp, Udp};
 use scree_node::Config;
 
 use crate::board::{Board, Gauge, Memory};
 use crate::disk::{Undo, VolatileDisk};
+use crate::kernel::{self, Namespace};
 use crate::puppet::Puppet;
 use crate::tether::Tether;
 use crate::wire::{FaultyDatagrams, FaultyWire};
@@ -33,33 +34,48 @@ pub struct Args {
     lines: PathBuf,
     #[arg(long)]
     gang: PathBuf,
+    #[arg(long)]
+    namespace: Option<PathBuf>,
     node: NodeId,
 }
 
 pub fn run(args: &Args) -> Result<()> {
     args.tether.fasten()?;
     rustix::thread::set_name(&CString::new(format!("scree {}", args.node))?)?;
+    if let Some(settings) = kernel::Settings::from_environment()? {
+        rustix::thread::sched_setaffinity(None, &settings.placement()?.cores_of(args.node))?;
+    }
     scree_node::process::prepare()?;
     let config = Config::load(&scree_node::config_path(&args.dir, args.node))?;
-    let (identity, board) = (config.identity()?, Arc::new(Board::open(&args.board)?));
-    let lines = Lines::in_memory(Memory::open(&args.lines)?);
-    let tcp = Tcp::new(config.listen()?, &identity)?;
-    tcp.wake_on(&std::io::stdin())?;
-    let datagrams = FaultyDatagrams::new(Udp::beside(&tcp)?, &identity.charter, board.clone(), lines.clone());
-    let wire = Dual {
-        wire: FaultyWire::new(tcp, &identity.charter, board.clone(), lines),
-        datagrams,
-        only: forced_carrier()?,
-    };
+    let (identity, board, only) = (config.identity()?, Arc::new(Board::open(&args.board)?), forced_carrier()?);
+    if let Some(path) = &args.namespace {
+        let namespace = Namespace::open(path)?;
+        let sockets = namespace.visit(|| listen(&config, &identity))??;
+        let outside = if args.node.is_relay() { namespace.enter().map(|()| None)? } else { Some(namespace) };
+        return serve(args, &config, identity, kernel::counted(sockets, board.clone(), outside, only), board);
+    }
+    let ((tcp, udp), lines) = (listen(&config, &identity)?, Lines::in_memory(Memory::open(&args.lines)?));
+    let datagrams = FaultyDatagrams::new(udp, &identity.charter, board.clone(), lines.clone());
+    let wire = FaultyWire::new(tcp, &identity.charter, board.clone(), lines);
+    serve(args, &config, identity, Dual { wire, datagrams, only }, board)
+}
 
+fn listen(config: &Config, identity: &Identity) -> Result<(Tcp, Udp)> {
+    let tcp = Tcp::new(config.listen()?, identity)?;
+    tcp.wake_on(&std::io::stdin())?;
+    let udp = Udp::beside(&tcp)?;
+    Ok((tcp, udp))
+}
+
+fn serve(args: &Args, config: &Config, identity: Identity, network: impl Network, board: Arc<Board>) -> Result<()> {
     let Some(endpoint) = &config.endpoint else {
         let gang = Gang::new(Arc::new(Memory::open(&args.gang)?));
         let relay = Puppet::new(&identity, args.dir.clone(), board.clone(), gang);
         board.add(Gauge::Starts, 1);
-        return Ok(EventLoop::new(relay, wire, identity).run(|_, _| {})?);
+        return Ok(EventLoop::new(relay, network, identity).run(|_, _| {})?);
     };
     let disk = Arc::new(VolatileDisk::new(Folder::lock(&endpoint.data)?, Undo::beside(&endpoint.data))?);
-    scree_endpoint::run_endpoint(&config, identity, wire, disk, || board.add(Gauge::Starts, 1))
+    scree_endpoint::run_endpoint(config, identity, network, disk, || board.add(Gauge::Starts, 1))
 }
 
 /// For comparing the two. All nodes inherit the variable from whatever started the lab.

@@ -10,10 +10,11 @@ use anyhow::Result;
 use scree_attack::{Gang, Squatter};
 use scree_base::NodeId;
 use scree_faults::Lines;
-use scree_net::{Carrier, Dual, EventLoop, Identity, Tcp, Udp};
+use scree_net::{Carrier, Dual, EventLoop, Identity, Network, Tcp, Udp};
 use scree_node::Config;
 
 use crate::board::Board;
+use crate::kernel;
 use crate::wire::{FaultyDatagrams, FaultyWire};
 
 /// How long a victim is its own. The last part passes in silence, so that the calls come in bursts.
@@ -53,15 +54,23 @@ fn besiege(mesh_dir: &Path, gang: &Gang, victim: NodeId, ended: &Receiver<()>) -
     carriers.try_for_each(|carrier| pose_as(identity.clone(), gang, carrier))
 }
 
-/// A neighbour takes what it reads for having crossed its link to the victim. The way back has no faults.
+/// In the model, a neighbour takes what it reads for having crossed its link to the victim. The way back has no faults.
 fn pose_as(identity: Identity, gang: &Gang, carrier: Carrier) -> Result<()> {
     let charter = &identity.charter;
     let board = Arc::new(Board::create(charter.neighbours.len())?);
     let lines = Lines::new(charter.neighbours.iter().fold(charter.node, |last, &peer| last.max(peer)).index() + 1);
     let tcp = Tcp::new(TcpListener::bind((Ipv4Addr::UNSPECIFIED, 0))?, &identity)?;
-    let datagrams = FaultyDatagrams::new(Udp::beside(&tcp)?, charter, board.clone(), lines.clone());
+    let udp = Udp::beside(&tcp)?;
+    if kernel::Settings::from_environment()?.is_some() {
+        return call(identity, gang, kernel::counted((tcp, udp), board, None, Some(carrier)));
+    }
+    let datagrams = FaultyDatagrams::new(udp, charter, board.clone(), lines.clone());
     let network = Dual { wire: FaultyWire::new(tcp, charter, board, lines), datagrams, only: Some(carrier) };
-    let event_loop = EventLoop::new(Squatter::new(charter, gang), network, identity);
+    call(identity, gang, network)
+}
+
+fn call(identity: Identity, gang: &Gang, network: impl Network) -> Result<()> {
+    let event_loop = EventLoop::new(Squatter::new(&identity.charter, gang), network, identity);
     let handle = event_loop.handle();
     Ok(event_loop.run(|_, now| {
         if now.since_start() >= RUN_TIME {

@@ -9,6 +9,7 @@ use scree_base::NodeId;
 use scree_faults::Fault;
 
 use super::{Client, NodeReport};
+use crate::kernel::Strain;
 use crate::usage::{MachineUsage, ProcessUsage};
 
 pub trait Control: Sync {
@@ -34,6 +35,11 @@ pub trait Control: Sync {
     fn machine_of(&self, node: NodeId) -> usize;
 
     fn reach(&self) -> Reach;
+
+    /// Of the kernel network, if that is in use.
+    fn strain(&self) -> Result<Option<Strain>> {
+        Ok(None)
+    }
 }
 
 /// How well the injector is in touch with its machines.
@@ -73,5 +79,9 @@ impl Control for Local {
 
     fn reach(&self) -> Reach {
         Reach { machines: 1, out_of_touch: Vec::new(), lag_max: Duration::ZERO }
+    }
+
+    fn strain(&self) -> Result<Option<Strain>> {
+        Ok(serde_json::from_slice(&self.client.get("/network")?)?)
     }
 }

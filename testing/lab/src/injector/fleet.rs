@@ -15,8 +15,8 @@ use scree_faults::{Corruption, Disk, Fault, Lines, LinkChange, Links, Unsynced};
 use super::order::{Boards, Failure, Order};
 use super::process::Process;
 use super::storage::Storage;
-use crate::Interrupt;
 use crate::board::{Condition, Memory};
+use crate::{Interrupt, kernel};
 
 /// How stale the pid of a node that died by itself can be.
 const REAP_GAP: Duration = Duration::from_millis(100);
@@ -24,6 +24,7 @@ const REAP_GAP: Duration = Duration::from_millis(100);
 const OFFERED_MBIT_S: f64 = 40_000.0 * 1024.0 * 8e-6;
 
 pub struct Fleet {
+    pub network: Option<Arc<kernel::Network>>,
     dir: PathBuf,
     /// By [`NodeId::index`].
     neighbours: Vec<Vec<NodeId>>,
@@ -49,9 +50,19 @@ impl Fleet {
         };
         let processes = nodes.iter().map(process).collect::<Result<_>>()?;
         let informer = Informer::new(Gang::new(Arc::new(gang)), neighbours.clone(), OFFERED_MBIT_S);
-        let mut fleet = Fleet { dir: dir.to_owned(), processes, neighbours, lines: Lines::in_memory(lines), informer };
+        let mut fleet = Fleet {
+            network: None,
+            dir: dir.to_owned(),
+            processes,
+            neighbours,
+            lines: Lines::in_memory(lines),
+            informer,
+        };
         for (node, peer) in fleet.own_links().filter(|(_, peer)| !nodes.contains(peer)) {
             fleet.update_link(node, peer, |condition| condition.peer_abroad = true);
+        }
+        if let Some(settings) = kernel::Settings::from_environment()? {
+            fleet.start_network(settings)?;
         }
         // The endpoints come last, so that their first dials find someone.
         let (relays, endpoints): (Vec<NodeId>, Vec<NodeId>) = nodes.iter().partition(|node| node.is_relay());
@@ -74,6 +85,16 @@ impl Fleet {
             }
             self.reap();
         }
+        Ok(())
+    }
+
+    fn start_network(&mut self, settings: kernel::Settings) -> Result<()> {
+        ensure!(self.processes.len() == self.neighbours.len(), "the kernel network needs all nodes on one host");
+        let boards = self.processes.values().map(|process| process.board.clone());
+        let network =
+            kernel::Network::start(settings, boards.zip(self.neighbours.clone()).collect(), self.lines.clone())?;
+        self.processes.iter_mut().for_each(|(&node, process)| process.namespace = Some(network.namespace_path(node)));
+        self.network = Some(network);
         Ok(())
     }
 

@@ -49,6 +49,6 @@ pub fn serve(args: &Args) -> Result<()> {
     let topology = read_topology(&args.dir.join(TOPOLOGY_FILE))?;
     let fleet = Fleet::start(&args.dir, &topology, &topology.nodes().collect())?;
     let (orders, inbox) = mpsc::channel();
-    println!("{}", http::spawn(fleet.boards(), orders)?);
+    println!("{}", http::spawn(fleet.boards(), orders, fleet.network.clone())?);
     fleet.obey(&inbox, &Interrupt::default())
 }

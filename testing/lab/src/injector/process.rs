@@ -27,6 +27,8 @@ const LAST_WORDS_LINES: usize = 5;
 
 pub struct Process {
     pub board: Arc<Board>,
+    /// In the kernel network.
+    pub namespace: Option<PathBuf>,
     node: NodeId,
     mesh_dir: PathBuf,
     lines: PathBuf,
@@ -41,7 +43,17 @@ pub struct Process {
 impl Process {
     pub fn new(mesh_dir: &Path, node: NodeId, links: usize, lines: PathBuf, gang: PathBuf) -> Result<Process> {
         let (board, doorbell) = (Arc::new(Board::create(links)?), eventfd(0, EventfdFlags::CLOEXEC)?.into());
-        Ok(Process { board, node, mesh_dir: mesh_dir.to_owned(), lines, gang, doorbell, child: None, starts_before: 0 })
+        Ok(Process {
+            board,
+            namespace: None,
+            node,
+            mesh_dir: mesh_dir.to_owned(),
+            lines,
+            gang,
+            doorbell,
+            child: None,
+            starts_before: 0,
+        })
     }
 
     pub fn is_alive(&self) -> bool {
@@ -54,6 +66,9 @@ impl Process {
         let mut command = Tether::command(Path::new(PROGRAM), "node");
         command.arg0("scree-lab").arg("--dir").arg(&self.mesh_dir).arg("--gang").arg(&self.gang);
         command.arg("--board").arg(self.board.path()).arg("--lines").arg(&self.lines).arg(self.node.to_string());
+        if let Some(namespace) = &self.namespace {
+            command.arg("--namespace").arg(namespace);
+        }
         command.stdin(self.doorbell.try_clone()?).stdout(log.try_clone()?).stderr(log);
         self.starts_before = self.board.get(Gauge::Starts);
         let child = self.child.insert(command.spawn().with_context(|| format!("cannot start {}", self.node))?);

@@ -165,6 +165,7 @@ impl Run<'_> {
             wait_all_max_ms: ledger.history.wait_max_ms(),
             costs: watch.costs.figures(ledger.meter.output_bytes, &once_corrupt, target.control),
             proofs,
+            network: target.control.strain()?,
             receipts_verified: watch.receipts_verified,
             startup_s: target.startup.as_secs_f64(),
             drain_s: drain.as_secs_f64(),

@@ -11,6 +11,7 @@ use super::history::Slice;
 use super::proofs::ProofFigures;
 use super::violations::Violation;
 use super::vitals::Vitals;
+use crate::kernel::Strain;
 
 #[derive(Debug, Serialize)]
 pub struct Report {
@@ -27,6 +28,7 @@ pub struct Report {
     pub costs: CostFigures,
     #[serde(flatten)]
     pub proofs: ProofFigures,
+    pub network: Option<Strain>,
     pub receipts_verified: usize,
     pub startup_s: f64,
     pub drain_s: f64,
@@ -67,6 +69,7 @@ impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         self.write_stream(f)?;
         self.write_mesh(f)?;
+        self.network.iter().try_for_each(|strain| writeln!(f, "Network   {strain}"))?;
         for Violation { check, count, at_s, detail } in &self.violations {
             writeln!(f, "BROKEN    {check:?}, {count} times, first at {at_s:.2} s: {detail}")?;
         }

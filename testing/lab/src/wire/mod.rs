@@ -29,7 +29,7 @@ use crate::board::{Board, Gauge};
 use crate::clock;
 pub use datagrams::FaultyDatagrams;
 use doze::Doze;
-use links::Links;
+pub use links::Links;
 use socket::Socket;
 use stamp::STAMP_BYTES;
 

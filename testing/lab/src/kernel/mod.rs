@@ -1,0 +1,113 @@
+//! A network in which the product's sockets meet the kernel's own TCP and UDP.
+//!
+//! Each node has a network [`Namespace`] whose only way out is a TUN device. The injector's `forwarder` threads carry IP
+//! packets between the devices, and do to each what the boards say of its link. It needs root.
+
+mod counting;
+mod flow;
+mod forwarder;
+mod namespace;
+mod packet;
+mod settings;
+mod strain;
+
+use std::fs::{self, File};
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use scree_base::NodeId;
+use scree_faults::Lines;
+
+use crate::board::Board;
+pub use counting::counted;
+pub use flow::{Flow, FlowFigures};
+use forwarder::{Forwarder, Mailbox};
+pub use namespace::Namespace;
+pub use settings::Settings;
+pub use strain::Strain;
+
+/// The nodes follow it, by [`NodeId::index`].
+const FIRST_IP: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 1);
+const LINK_PORT: u16 = 7000;
+const REPORT_GAP: Duration = Duration::from_secs(1);
+
+/// It runs until the process ends.
+pub struct Network {
+    settings: Settings,
+    /// By [`NodeId::index`].
+    hosts: Vec<Host>,
+    /// One for each forwarder.
+    mailboxes: Vec<Mailbox>,
+    lines: Lines,
+}
+
+struct Host {
+    namespace: Namespace,
+    device: File,
+    board: Arc<Board>,
+    neighbours: Vec<NodeId>,
+    forwarder: usize,
+}
+
+impl Network {
+    /// Takes each node's board and neighbours, by [`NodeId::index`].
+    pub fn start(settings: Settings, nodes: Vec<(Arc<Board>, Vec<NodeId>)>, lines: Lines) -> Result<Arc<Network>> {
+        let placement = settings.placement()?;
+        let host = |(index, (board, neighbours))| {
+            let node = NodeId::from_index(index);
+            let (namespace, device) = Namespace::create(ip(node), settings.mtu)?;
+            Ok(Host { namespace, device, board, neighbours, forwarder: placement.forwarder_of(node) })
+        };
+        let hosts = nodes.into_iter().enumerate().map(host).collect::<Result<_>>();
+        let hosts = hosts.context("the kernel network needs root, /dev/net/tun, `ip` and Linux 6.2")?;
+        let mailboxes = placement.forwarders.iter().map(|_| Mailbox::new()).collect::<Result<_>>()?;
+        let network = Arc::new(Network { settings, hosts, mailboxes, lines });
+        for (number, cores) in placement.forwarders.into_iter().enumerate() {
+            Forwarder::spawn(network.clone(), number, cores)?;
+        }
+        if let Some(path) = network.settings.report.clone() {
+            network.write_report(&path)?;
+            let network = network.clone();
+            std::thread::spawn(move || {
+                while network.write_report(&path).is_ok() {
+                    std::thread::sleep(REPORT_GAP);
+                }
+            });
+        }
+        Ok(network)
+    }
+
+    /// Where the node's process can [`Namespace::open`] it.
+    pub fn namespace_path(&self, node: NodeId) -> PathBuf {
+        self.hosts[node.index()].namespace.path()
+    }
+
+    pub fn strain(&self) -> Strain {
+        let unread = self.hosts.iter().map(|host| host.namespace.dropped_packets()).sum();
+        Strain::of(self.mailboxes.iter().map(Mailbox::tally), unread, self.settings.machines.is_some())
+    }
+
+    fn write_report(&self, path: &Path) -> Result<()> {
+        let draft = path.with_added_extension("draft");
+        let text = serde_json::to_string_pretty(&self.strain())? + "\n";
+        let outcome = fs::write(&draft, text).and_then(|()| fs::rename(draft, path));
+        outcome.with_context(|| format!("cannot write {}", path.display()))
+    }
+}
+
+/// Where the node listens for its neighbours.
+pub fn address(node: NodeId) -> SocketAddr {
+    (ip(node), LINK_PORT).into()
+}
+
+fn ip(node: NodeId) -> Ipv4Addr {
+    Ipv4Addr::from_bits(FIRST_IP.to_bits() + node.index() as u32)
+}
+
+fn node_at(ip: Ipv4Addr, nodes: usize) -> Option<NodeId> {
+    let index = ip.to_bits().checked_sub(FIRST_IP.to_bits())? as usize;
+    (index < nodes).then(|| NodeId::from_index(index))
+}
