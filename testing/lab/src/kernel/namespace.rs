@@ -80,17 +80,19 @@ fn come_back<T>(work: impl FnOnce() -> T) -> io::Result<T> {
 }
 
 /// Like a network card, it takes and gives up to 64 KiB of a flow's packets at once, and sees to their checksums.
-#[expect(unsafe_code, reason = "a TUN device is made by two ioctls")]
+/// It outlasts its file and goes with the namespace, since closing 600 files that each remove a device takes half a minute.
+#[expect(unsafe_code, reason = "a TUN device is made by ioctls")]
 fn open_device() -> io::Result<File> {
     let file = File::options().read(true).write(true).custom_flags(libc::O_NONBLOCK).open("/dev/net/tun")?;
     let offloads = libc::c_ulong::from(libc::TUN_F_CSUM | libc::TUN_F_TSO4 | libc::TUN_F_USO4 | libc::TUN_F_USO6);
-    // SAFETY: zeros are a valid `ifreq`, and the first call touches nothing beyond it. The second takes a number.
+    // SAFETY: zeros are a valid `ifreq`, and the first call touches nothing beyond it. The others take a number.
     let has_failed = unsafe {
         let mut request: libc::ifreq = std::mem::zeroed();
         request.ifr_name.iter_mut().zip(DEVICE.bytes()).for_each(|(to, from)| *to = from as _);
         request.ifr_ifru.ifru_flags = (libc::IFF_TUN | libc::IFF_NO_PI | libc::IFF_VNET_HDR) as _;
         libc::ioctl(file.as_raw_fd(), libc::TUNSETIFF, &raw mut request) != 0
             || libc::ioctl(file.as_raw_fd(), libc::TUNSETOFFLOAD, offloads) != 0
+            || libc::ioctl(file.as_raw_fd(), libc::TUNSETPERSIST, 1 as libc::c_ulong) != 0
     };
     if has_failed { Err(io::Error::last_os_error()) } else { Ok(file) }
 }
