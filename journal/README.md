@@ -110,6 +110,7 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - [Reviewing the corridors](reviewing-corridors.md). Ten defects in the hand-over and its reports, and what is left.
 - [Attacking the fast router](attacking-the-router.md). Kinds that had lost their teeth, five new ones, and what still bites.
 - [Faulty links for 600 real processes](lab-links.md). Stamp at the writer, hold at the reader.
+- [The kernel's own TCP in the lab](kernel-network.md). Namespaces, TUN devices, and a cost for each packet.
 - [Making SIGKILL a power cut](lab-power-cuts.md). Undoing what was not synced.
 - [Checking from outside](witness.md). Clients that record, and a judge that shares no code with the product.
 - [Thirty minutes under attack](soak.md). What grows with the age of a stream.

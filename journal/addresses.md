@@ -33,5 +33,6 @@ A wildcard listener cannot call from its charter's address, since a charter has 
 
 ## Failures to send
 
-A full socket now makes datagrams wait. An error such as a missing route ends the connection, as it would a TCP dial, so that it raises no parity.
+A full socket now makes datagrams wait. With a send buffer of 20 KB before a local queue of 50 Mbit/s, 30,000 messages took 12.8 s before and 6.1 s after
+(one run each; with a buffer that never fills, 6.0 s). An error such as a missing route ends the connection, as it would a TCP dial, so that it raises no parity.
 A refusal by the host's firewall is logged and does not end it: a policer refuses single datagrams, and each would cost a handshake.

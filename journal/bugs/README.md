@@ -293,6 +293,7 @@ A bug is fixed unless it is [listed above](#open).
 
 ### Others
 
+- [An MTU black hole, calls and answers from the wrong address, and QUIC between address families](../addresses.md)
 - [Misread hosts, a PEM file that lost its first block, a retired key behind a link, and a refused secret mount](../operators-input.md)
 - [The earlier program opened folders that it would misread](format-3.md)
 - [A relay that restarted took an old charter](old-charter-at-a-relays-restart.md)
