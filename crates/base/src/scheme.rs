@@ -9,8 +9,11 @@ use crate::{BadSignature, PublicKey};
 /// Fixed for the life of the process by its first use.
 static STAND_IN: OnceLock<Option<StandIn>> = OnceLock::new();
 
-/// What takes the place of a signer's signature on a message. Verifying computes it again, so anybody could forge it.
-pub type StandIn = fn(&PublicKey, &[u8]) -> [u8; 64];
+/// What takes the place of a signer's signature on a message. It needs no secret, so anybody could forge it.
+pub struct StandIn {
+    pub sign: fn(&PublicKey, &[u8]) -> [u8; 64],
+    pub verify: fn(&PublicKey, &[u8], &[u8; 64]) -> bool,
+}
 
 /// The panic of [`replace_signatures`]. A program that lacks this text cannot call it, which a test of the product checks.
 pub const REPLACED_TOO_LATE: &str = "signatures cannot be replaced once one has been made or checked";
@@ -23,14 +26,14 @@ pub fn replace_signatures(stand_in: StandIn) {
 pub(crate) fn sign(key: &SigningKey, message: &[u8]) -> [u8; 64] {
     match STAND_IN.get_or_init(|| None) {
         None => key.sign(message).to_bytes(),
-        Some(stand_in) => stand_in(&PublicKey(key.verifying_key().to_bytes()), message),
+        Some(stand_in) => (stand_in.sign)(&PublicKey(key.verifying_key().to_bytes()), message),
     }
 }
 
 pub(crate) fn verify(key: &PublicKey, message: &[u8], signature: &[u8; 64]) -> Result<(), BadSignature> {
     let holds = match STAND_IN.get_or_init(|| None) {
         None => VerifyingKey::from_bytes(&key.0).and_then(|key| key.verify_strict(message, &signature.into())).is_ok(),
-        Some(stand_in) => stand_in(key, message) == *signature,
+        Some(stand_in) => (stand_in.verify)(key, message, signature),
     };
     holds.then_some(()).ok_or(BadSignature)
 }

@@ -39,5 +39,5 @@ pub use quic::{Parity, quic_bytes};
 pub use reaper::{Blow, Reaper};
 pub use recipe::Recipe;
 pub use spread::Spread;
-pub use tcp::{Dial, FRAMING_BYTES};
+pub use tcp::{Dial, FRAMING_BYTES, SEGMENT_BYTES};
 pub use workload::{BadWorkload, TOPOLOGY_FILE, Timed, Workload, read_topology};

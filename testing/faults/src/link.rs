@@ -224,6 +224,28 @@ impl Link {
         QUEUE_MIN.max(2 * self.delay()).max(self.wire_time(QUEUE_BYTES_MIN))
     }
 
+    /// For datagrams of `stride` bytes that are sent together, laid end to end. Takes out those that are lost, and
+    /// returns when the last reaches the reader's line, if any is left.
+    pub fn send_volley(&mut self, sent: Duration, bytes: &mut Vec<u8>, stride: usize) -> Option<Duration> {
+        let (mut start, mut leaves) = (0, None);
+        while start < bytes.len() {
+            let end = bytes.len().min(start + stride.max(1));
+            match self.send_datagram(sent, end - start) {
+                Some(time) => (start, leaves) = (end, Some(time)),
+                None => drop(bytes.drain(start..end)),
+            }
+        }
+        Some(leaves? + self.draw_delay())
+    }
+
+    /// Cuts off what the reader's line has no room for. Returns when the rest has crossed it, if anything is left.
+    pub fn land_volley(&self, at: Duration, bytes: &mut Vec<u8>, stride: usize) -> Option<Duration> {
+        let crossed = bytes.chunks(stride.max(1)).map_while(|datagram| self.land_datagram(at, datagram.len()));
+        let (last, arrives) = crossed.enumerate().last()?;
+        bytes.truncate((last + 1) * stride);
+        Some(arrives)
+    }
+
     /// When a datagram that fits one network packet has left the writer's line and the link's own queue. `None` if it
     /// is lost or finds either full.
     pub fn send_datagram(&mut self, mut sent: Duration, bytes: usize) -> Option<Duration> {

@@ -41,6 +41,7 @@ pub struct Pipe<T> {
 #[derive(Debug)]
 enum Protocol {
     Tcp {
+        segment_bytes: usize,
         /// Until the first loss, the window grows by what is sent.
         slow_start_bytes: Option<usize>,
     },
@@ -65,6 +66,13 @@ struct Write<T> {
 /// A TCP connection.
 impl<T> Default for Pipe<T> {
     fn default() -> Pipe<T> {
+        Pipe::with_segments_of(tcp::SEGMENT_BYTES)
+    }
+}
+
+impl<T> Pipe<T> {
+    /// A TCP connection on a path whose packets are not Ethernet's.
+    pub fn with_segments_of(segment_bytes: usize) -> Pipe<T> {
         Pipe {
             writes: VecDeque::new(),
             flying: 0,
@@ -76,13 +84,14 @@ impl<T> Default for Pipe<T> {
             backoff: None,
             early_segments: 0,
             tallies: Default::default(),
-            protocol: Protocol::Tcp { slow_start_bytes: Some(tcp::FIRST_WINDOW_BYTES) },
+            protocol: Protocol::Tcp {
+                segment_bytes,
+                slow_start_bytes: Some(tcp::FIRST_WINDOW_SEGMENTS * segment_bytes),
+            },
             is_reset: false,
         }
     }
-}
 
-impl<T> Pipe<T> {
     pub fn over_quic() -> Pipe<T> {
         Pipe { protocol: Protocol::Quic(Parity::default()), ..Pipe::default() }
     }
@@ -287,7 +296,9 @@ impl<T> Write<T> {
 impl Protocol {
     fn passage(&mut self, link: &mut Link, bytes: usize) -> Passage {
         match self {
-            Protocol::Tcp { slow_start_bytes } => tcp::passage(link, bytes, slow_start_bytes),
+            Protocol::Tcp { segment_bytes, slow_start_bytes } => {
+                tcp::passage(link, bytes, *segment_bytes, slow_start_bytes)
+            }
             Protocol::Quic(parity) => quic::passage(link, bytes, *parity),
         }
     }

@@ -8,13 +8,13 @@ use crate::passage::{Backoff, Loss, Passage, RETRIES_MAX};
 /// A frame's length, and the header and tag of its TLS record.
 pub const FRAMING_BYTES: usize = 26;
 /// What Ethernet leaves of 1,500 bytes after IP, TCP and its timestamps.
-pub(crate) const SEGMENT_BYTES: usize = 1448;
+pub const SEGMENT_BYTES: usize = 1448;
 /// IP, TCP with timestamps, and Ethernet framing, which all take capacity.
 const SEGMENT_OVERHEAD_BYTES: usize = 66;
 /// Of the bytes on the wire, for frames of one segment.
 pub(crate) const FRAME_SHARE: f64 =
     (SEGMENT_BYTES - FRAMING_BYTES) as f64 / (SEGMENT_BYTES + SEGMENT_OVERHEAD_BYTES) as f64;
-pub(crate) const FIRST_WINDOW_BYTES: usize = 10 * SEGMENT_BYTES;
+pub(crate) const FIRST_WINDOW_SEGMENTS: usize = 10;
 const TIMEOUT_MIN: Duration = Duration::from_millis(200);
 /// About how late the kernel's timers were measured to fire, at 250 ticks a second.
 const TIMER_SLACK: Duration = Duration::from_millis(6);
@@ -60,24 +60,29 @@ pub(crate) fn first_timeout(link: &Link) -> Duration {
     TIMEOUT_MIN + link.round_trip()
 }
 
-pub(crate) fn passage(link: &mut Link, bytes: usize, slow_start_bytes: &mut Option<usize>) -> Passage {
-    let segments = bytes.div_ceil(SEGMENT_BYTES).max(1);
+pub(crate) fn passage(
+    link: &mut Link,
+    bytes: usize,
+    segment_bytes: usize,
+    slow_start_bytes: &mut Option<usize>,
+) -> Passage {
+    let segments = bytes.div_ceil(segment_bytes).max(1);
     let passage = draw_losses(link, segments);
     *slow_start_bytes = slow_start_bytes.filter(|_| passage.loss.is_none()).map(|window| window.saturating_add(bytes));
     Passage {
         wire_bytes: bytes + segments * SEGMENT_OVERHEAD_BYTES,
-        pause: congestion_time(link, bytes, *slow_start_bytes),
+        pause: congestion_time(link, bytes, segment_bytes, *slow_start_bytes),
         ..passage
     }
 }
 
 /// Slow start doubles the window each round trip. After it, loss holds the window to about `sqrt(1.5 / loss)` segments
 /// (Mathis and others, 1997).
-fn congestion_time(link: &Link, bytes: usize, slow_start_bytes: Option<usize>) -> Duration {
+fn congestion_time(link: &Link, bytes: usize, segment_bytes: usize, slow_start_bytes: Option<usize>) -> Duration {
     let round_trips = match (link.shape().loss, slow_start_bytes) {
         (0.0, _) => return Duration::ZERO,
         (_, Some(grown)) => (grown as f64 / (grown - bytes) as f64).log2(),
-        (loss, None) => bytes as f64 / SEGMENT_BYTES as f64 * (loss / 1.5).sqrt(),
+        (loss, None) => bytes as f64 / segment_bytes as f64 * (loss / 1.5).sqrt(),
     };
     link.round_trip().mul_f64(round_trips)
 }

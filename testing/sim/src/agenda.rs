@@ -31,10 +31,18 @@ impl<T: Ord> Agenda<T> {
 
 impl Alarm {
     pub fn set<T: Ord>(&mut self, agenda: &mut Agenda<T>, at: Duration, entry: T) {
-        if self.0.is_none_or(|set| at < set) {
-            self.0 = Some(at);
+        if self.bring_forward(at) {
             agenda.add(at, entry);
         }
+    }
+
+    /// Returns whether it has moved, and so needs a new entry.
+    pub fn bring_forward(&mut self, at: Duration) -> bool {
+        let is_earlier = self.0.is_none_or(|set| at < set);
+        if is_earlier {
+            self.0 = Some(at);
+        }
+        is_earlier
     }
 
     /// False for an entry that an earlier one has overtaken.

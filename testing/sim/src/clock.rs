@@ -9,6 +9,7 @@ const FIRST_READING_MAX: Duration = Duration::from_secs(1000 * 3600);
 const DRIFT_PPB_MAX: u128 = 100_000;
 const BILLION: u128 = 1_000_000_000;
 
+#[derive(Clone, Copy)]
 pub struct Clock {
     /// The simulator's time at which it was started.
     started: Duration,

@@ -6,7 +6,7 @@ use scree_base::{Charter, Instant, NodeId, SecretKey, Verified};
 use scree_faults::{Disk, Due, Unsynced};
 use scree_mesh::{Conviction, Machine, Port, Settings};
 
-use crate::Score;
+use crate::{Score, Stage};
 
 /// For every offence. The daemon starts at half of this, and doubles it with each.
 const EXCLUSION_TERM: Duration = Duration::from_secs(60);
@@ -36,6 +36,21 @@ pub trait Ends {
     /// False while the clients have checks left to make, although all is saved and output.
     fn is_settled(&self) -> bool {
         true
+    }
+
+    /// From now on messages wait at each [`Stage`], unless the ends play their own disks and clients.
+    fn use_stages(&mut self) {}
+    /// Whether the stage has something for its next batch.
+    fn awaits(&self, _: NodeId, _: Stage) -> bool {
+        false
+    }
+    /// Returns the bytes of its new messages.
+    fn begin_batch(&mut self, _: NodeId, _: Stage) -> usize {
+        0
+    }
+    /// Returns whether that has given `tend` something to do.
+    fn end_batch(&mut self, _: NodeId, _: Stage, _now: Duration, _: &mut Score) -> bool {
+        false
     }
 
     /// `None` while the node is down.

@@ -10,10 +10,26 @@ use scree_mesh::{Event, Machine, Port};
 use scree_stream::Settings;
 
 use crate::ends::exclude;
-use crate::{Boot, Ends, Score};
+use crate::stages::Gate;
+use crate::{Boot, Ends, Score, Stage};
 
 /// An item is closed once it has reached this size.
 const ITEM_BYTES_MAX: usize = 256 << 10;
+
+/// What a message passes on its way, beside the mesh, and then its receipt.
+const ROUTE: [(NodeId, Stage); 5] = [
+    (NodeId::SENDER, Stage::Clients),
+    (NodeId::SENDER, Stage::Disk),
+    (NodeId::RECEIVER, Stage::Disk),
+    (NodeId::SENDER, Stage::Disk),
+    (NodeId::SENDER, Stage::Clients),
+];
+/// Places in the route.
+const SUBMITTED: usize = 0;
+const LOGGED: usize = 1;
+const STORED: usize = 2;
+const RECEIPTED: usize = 3;
+const ANSWERED: usize = 4;
 
 /// Checks that items arrive unaltered, once and in order for as long as neither end restarts.
 #[derive(Default)]
@@ -31,6 +47,11 @@ pub struct Ports {
     restarts_heard: u32,
     /// After a restart of either end, messages may come twice or out of turn, and are then skipped.
     restarted: bool,
+    gates: [Gate; ROUTE.len()],
+    /// Otherwise each gate is passed at once.
+    has_stages: bool,
+    /// The output that the receiver's status tells of.
+    announced: u64,
 }
 
 /// The receiver's status.
@@ -50,7 +71,7 @@ impl Ends for Ports {
         let mut port = Port::new(boot.charter, boot.key, boot.settings, boot.seed);
         match node {
             NodeId::SENDER => self.rewind(),
-            _ => port.set_status(encode(&self.progress).into()),
+            _ => self.announce(&mut port),
         }
         self.ports[node.index()] = Some(port);
     }
@@ -65,11 +86,11 @@ impl Ends for Ports {
 
     fn offer(&mut self, due: Due) {
         self.unsaved.push_back(due);
+        self.reach(SUBMITTED, self.saved + self.unsaved.len() as u64);
     }
 
     fn tend(&mut self, node: NodeId, now: Duration, clock: Instant, score: &mut Score) {
         let Some(mut port) = self.ports[node.index()].take() else { return };
-        let output_before = self.progress.output;
         while let Some(event) = port.poll_event() {
             match event {
                 Event::Item(item) => self.receive(now, &item.join(), score),
@@ -80,14 +101,37 @@ impl Ends for Ports {
         }
         if node == NodeId::SENDER {
             self.send(&mut port);
-        } else if self.progress.output > output_before {
-            port.set_status(encode(&self.progress).into());
+        } else if self.gates[STORED].passed > self.announced {
+            self.announce(&mut port);
         }
         self.ports[node.index()] = Some(port);
     }
 
     fn wake_at(&self, _: NodeId) -> Option<Duration> {
         None
+    }
+
+    fn use_stages(&mut self) {
+        self.has_stages = true;
+    }
+
+    fn awaits(&self, node: NodeId, stage: Stage) -> bool {
+        places(node, stage).any(|place| self.gates[place].passed < self.gates[place].came)
+    }
+
+    fn begin_batch(&mut self, node: NodeId, stage: Stage) -> usize {
+        places(node, stage).for_each(|place| self.gates[place].taken = self.gates[place].came);
+        let gates = places(node, stage).filter(|&place| place < RECEIPTED).map(|place| self.gates[place]);
+        let numbers = gates.flat_map(|gate| gate.passed..gate.taken);
+        numbers.map(|number| self.unsaved[(number - self.saved) as usize].bytes as usize).sum()
+    }
+
+    fn end_batch(&mut self, node: NodeId, stage: Stage, now: Duration, score: &mut Score) -> bool {
+        let for_mesh = |ports: &Ports| [LOGGED, STORED].map(|place| ports.gates[place].passed);
+        let before = for_mesh(self);
+        places(node, stage).for_each(|place| self.pass(place, self.gates[place].taken));
+        self.save(now, score);
+        for_mesh(self) != before
     }
 
     fn machine(&mut self, node: NodeId) -> Option<&mut dyn Machine> {
@@ -100,6 +144,26 @@ impl Ends for Ports {
 }
 
 impl Ports {
+    /// So many messages in all have come to this place of the route.
+    fn reach(&mut self, place: usize, count: u64) {
+        self.gates[place].came = count.max(self.gates[place].came);
+        if !self.has_stages {
+            self.pass(place, self.gates[place].came);
+        }
+    }
+
+    fn pass(&mut self, place: usize, count: u64) {
+        self.gates[place].passed = count;
+        if let SUBMITTED | RECEIPTED = place {
+            self.reach(place + 1, count);
+        }
+    }
+
+    fn announce(&mut self, port: &mut Port) {
+        self.announced = self.gates[STORED].passed;
+        port.set_status(encode(&Progress { output: self.announced, ..self.progress }).into());
+    }
+
     fn send(&mut self, port: &mut Port) {
         while let Some((item, payload_bytes)) = self.next_item() {
             port.send(item.into(), payload_bytes);
@@ -110,6 +174,7 @@ impl Ports {
     fn next_item(&mut self) -> Option<(Vec<u8>, u32)> {
         let (mut item, mut payload_bytes) = (Vec::new(), 0);
         while item.len() < ITEM_BYTES_MAX
+            && self.sent < self.gates[LOGGED].passed
             && self.sent - self.saved < self.window
             && self.under_way_bytes < Settings::default().window_bytes
             && let Some(due) = self.unsaved.get((self.sent - self.saved) as usize)
@@ -130,6 +195,7 @@ impl Ports {
             };
             if number == self.progress.output {
                 self.progress.output += 1;
+                self.reach(STORED, self.progress.output);
                 score.note_output(now, bytes);
             } else if !self.restarted {
                 return score
@@ -143,7 +209,17 @@ impl Ports {
         else {
             return score.note_violation(now, "a status was altered".to_owned());
         };
-        while self.saved < progress.output {
+        self.reach(RECEIPTED, progress.output);
+        self.save(now, score);
+        if progress.restarts > self.restarts_heard {
+            self.restarts_heard = progress.restarts;
+            port.clear();
+            self.rewind();
+        }
+    }
+
+    fn save(&mut self, now: Duration, score: &mut Score) {
+        while self.saved < self.gates[ANSWERED].passed {
             let due = self.unsaved.pop_front().expect("what was output had been offered");
             if self.saved < self.sent {
                 self.under_way_bytes -= u64::from(due.bytes);
@@ -152,16 +228,15 @@ impl Ports {
             score.note_saved(now, due);
         }
         self.sent = self.sent.max(self.saved);
-        if progress.restarts > self.restarts_heard {
-            self.restarts_heard = progress.restarts;
-            port.clear();
-            self.rewind();
-        }
     }
 
     fn rewind(&mut self) {
         (self.sent, self.under_way_bytes) = (self.saved, 0);
     }
+}
+
+fn places(node: NodeId, stage: Stage) -> impl Iterator<Item = usize> {
+    (0..ROUTE.len()).filter(move |&place| ROUTE[place] == (node, stage))
 }
 
 /// The number and size of the next message, if its content fits its number.

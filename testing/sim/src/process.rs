@@ -4,9 +4,11 @@ use std::time::Duration;
 
 use scree_mesh::Input;
 
-use crate::agenda::Alarm;
 use crate::clock::Clock;
 use crate::cores::Cores;
+use crate::stages::Batch;
+use crate::transports::Transports;
+use crate::tray::Tray;
 
 /// A machine that asks for this many turns without time passing would hang its daemon.
 const TURNS_AT_ONCE_MAX: u32 = 10_000;
@@ -14,8 +16,14 @@ const TURNS_AT_ONCE_MAX: u32 = 10_000;
 pub struct Process {
     pub clock: Clock,
     pub paused: bool,
+    /// From the model of the transports.
     pub inbox: Vec<Input>,
-    pub alarm: Alarm,
+    /// Unless they are modelled.
+    pub transports: Option<Transports>,
+    /// If the transports have a thread of their own.
+    pub tray: Option<Box<Tray>>,
+    /// By [`crate::Stage`].
+    pub batches: [Option<Batch>; 2],
     /// What no core has been booked for yet.
     pub unpaid_work: Duration,
     core_at: Option<Duration>,
@@ -30,7 +38,9 @@ impl Process {
             clock,
             paused: false,
             inbox: Vec::new(),
-            alarm: Alarm::default(),
+            transports: None,
+            tray: None,
+            batches: [None, None],
             unpaid_work: Duration::ZERO,
             core_at: None,
             last_turn_at: now,

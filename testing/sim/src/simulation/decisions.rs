@@ -32,7 +32,7 @@ impl<E: Ends> Simulation<E> {
                 self.decisions.strikes_on_fitting_links += u64::from(fits);
             }
             // A link that is longer than its allowance is closed rightly, until the ceiling rises.
-            if fits && closes && self.network.link(link).round_trip() < allowed {
+            if fits && closes && self.network.wires().link(link).round_trip() < allowed {
                 let [giver, taker] = link;
                 let what =
                     format!("the {node} closed the honest link {giver}-{taker} at {mbit_s:.2} Mbit/s, which fits it");
@@ -67,13 +67,14 @@ impl<E: Ends> Simulation<E> {
         if is_stolen || !self.was_sound(link, self.now.saturating_sub(age + RECOVERY_TIME)) {
             return false;
         }
-        let floods = link.map(|end| self.network.neighbours(end).iter().map(|&it| self.relays.flood_mbit_s(it)).sum());
-        mbit_s <= self.network.link(link).capacity_mbit_s(floods)
+        let floods =
+            link.map(|end| self.network.wires().neighbours(end).iter().map(|&it| self.relays.flood_mbit_s(it)).sum());
+        mbit_s <= self.network.wires().link(link).capacity_mbit_s(floods)
     }
 
     fn was_sound(&mut self, link: [NodeId; 2], since: Duration) -> bool {
         let worked = |node: &NodeId| self.is_sound(*node) && self.unsound_until[node.index()] <= since;
-        link.iter().all(worked) && self.network.stayed_up(link, since, self.now)
+        link.iter().all(worked) && self.network.wires().stayed_up(link, since, self.now)
     }
 
     pub(super) fn is_sound(&self, node: NodeId) -> bool {

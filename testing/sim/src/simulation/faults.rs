@@ -7,19 +7,20 @@ use scree_faults::{Fault, Quarry};
 
 use super::{Entry, Simulation, charter, time_at};
 use crate::Ends;
+use crate::cpu::Thread;
 
 impl<E: Ends> Simulation<E> {
     pub fn apply(&mut self, fault: &Fault) {
         self.relays.informer.handle_fault(fault, |relay| Some(self.keys[relay.index()].clone()));
         if let Some((links, change)) = fault.link_change() {
-            self.network.change_links(self.now, links, change);
+            self.network.wires().change(self.now, links, change);
         }
         for &node in fault.nodes() {
             if !self.is_sound(node) {
                 self.unsound_until[node.index()] = self.now;
             }
             self.apply_to_node(fault, node);
-            self.wake(node, self.now);
+            self.wake_process(node);
         }
     }
 
@@ -32,7 +33,8 @@ impl<E: Ends> Simulation<E> {
     pub fn jump_clock(&mut self, node: NodeId, by: Duration) {
         if let Some(process) = &mut self.processes[node.index()] {
             process.clock.jump(by);
-            self.wake(node, self.now);
+            process.transports.iter().for_each(|transports| transports.kernel.set_clock(process.clock));
+            self.wake_process(node);
         }
     }
 
@@ -58,13 +60,12 @@ impl<E: Ends> Simulation<E> {
             Fault::Kill { unsynced, .. } if running => {
                 self.processes[node.index()] = None;
                 self.guarantee_seen_at.take_if(|_| node == NodeId::SENDER);
-                self.network.set_answering(self.now, node, false);
-                // Kinder than the lab, where a machine without power tells its neighbours nothing.
-                self.network.close_all(self.now, node);
+                self.scheduler.forget_alarm(Thread::Mesh(node));
+                self.network.end_process(self.now, node);
                 if node.is_relay() { self.relays.kill(node) } else { self.ends.kill(node, unsynced) }
             }
             Fault::Start { disk, .. } if !running => self.start(charter(&self.authority, &self.root, node), disk),
-            Fault::Line { mbit_s, .. } => self.network.lines.set(node, mbit_s),
+            Fault::Line { mbit_s, .. } => self.network.wires().lines.set(node, mbit_s),
             Fault::Pause { .. } => self.set_paused(node, true),
             Fault::Resume { .. } => self.set_paused(node, false),
             Fault::Snapshot { .. } if !node.is_relay() => self.ends.snapshot(node),

@@ -2,6 +2,7 @@
 
 mod decisions;
 mod faults;
+mod turns;
 
 use std::iter::Peekable;
 use std::num::NonZeroUsize;
@@ -12,17 +13,22 @@ use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 use scree_attack::Corruptible;
 use scree_base::{Authority, Charter, Instant, NodeId, PublicKey, SecretKey, Verified};
-use scree_faults::{Disk, Fault, Hunter, Load, Schedule, Timed, Workload};
-use scree_mesh::{Machine, Settings, Survey, trace};
+use scree_faults::{Disk, Fault, Hunter, Load, Schedule, Shape, Timed, Workload};
+use scree_mesh::{Machine, Settings, Survey};
 
 use crate::agenda::Agenda;
 use crate::clock::Clock;
-use crate::cores::{Cores, input_work, output_work};
-use crate::costs::processor_time;
+use crate::cores::{Cores, input_work};
+use crate::cpu::background::Background;
+use crate::cpu::{Placement, Scheduler, Thread};
+use crate::model::Model;
 use crate::network::Network;
 use crate::process::Process;
 use crate::relays::Relays;
-use crate::{Boot, Costs, Decisions, Ends, Figures, Score, TraceLine, Traffic};
+use crate::sockets::{Sockets, Woken};
+use crate::transports::Transports;
+use crate::wires::Wires;
+use crate::{Boot, Costs, Decisions, Ends, Figures, Links, Machines, Score, Stage, TraceLine, Traffic, Usage};
 
 /// How long the mesh runs before the load starts. All times that go in or come out count from the load's start.
 pub(crate) const LEAD_IN: Duration = Duration::from_millis(200);
@@ -35,6 +41,11 @@ const CLIENT_BATCH: Duration = Duration::from_micros(500);
 pub struct Options {
     pub seed: u64,
     pub settings: Settings,
+    pub links: Links,
+    /// Charges work to their cores. That needs the product's transports, and [`crate::use_cheap_signatures`].
+    pub machines: Option<Machines>,
+    /// What other programs take of each of the `machines`.
+    pub other_cores: f64,
     /// The mean of the random wait for a core before each of a node's turns.
     pub jitter: Duration,
     /// How many cores all nodes share. By default work takes no time.
@@ -45,7 +56,16 @@ pub struct Options {
 
 impl Options {
     pub fn new(seed: u64) -> Options {
-        Options { seed, settings: Settings::default(), jitter: Duration::ZERO, cores: None, trace: false }
+        Options {
+            seed,
+            settings: Settings::default(),
+            links: Links::Model,
+            machines: None,
+            other_cores: 0.0,
+            jitter: Duration::ZERO,
+            cores: None,
+            trace: false,
+        }
     }
 }
 
@@ -57,6 +77,10 @@ pub struct Simulation<E> {
     now: Duration,
     agenda: Agenda<Entry>,
     network: Network,
+    scheduler: Scheduler,
+    background: Vec<Background>,
+    /// By the product's transports.
+    connections_made: u64,
     cores: Cores,
     authority: Authority,
     root: PublicKey,
@@ -82,26 +106,40 @@ pub struct Simulation<E> {
     sender_time: Duration,
 }
 
-/// What is due at the same time happens in this order.
+/// What is due at the same time happens in this order, after the network's events and before any turn.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Entry {
     Fault(usize),
     Hunt,
     Load,
-    Turn(NodeId),
 }
 
 impl<E: Ends> Simulation<E> {
     pub fn new(workload: Workload, mut options: Options) -> Simulation<E> {
+        if options.machines.is_some() {
+            assert!(options.links != Links::Model, "only the product's transports are charged for");
+            crate::use_cheap_signatures();
+        }
         options.settings.line_kbit_s = options.settings.line_kbit_s.or(workload.line_kbit_s());
         let Workload { topology, faults, load } = workload;
         let mut rng = ChaCha8Rng::seed_from_u64(options.seed);
         let root = SecretKey::generate(&mut rng);
         let keys: Vec<SecretKey> = topology.nodes().map(|_| SecretKey::generate(&mut rng)).collect();
+        let placement = options.machines.map(|machines| Placement::new(machines, keys.len() - 2));
+        let shape = |link| placement.map_or(Shape::default(), |placement| placement.shape(link));
+        let wires = Wires::new(&topology, rng.random(), shape);
+        let network = match options.links {
+            Links::Model => Network::Model(Model::new(keys.len(), wires)),
+            _ => Network::Real(Sockets::new(keys.len(), wires, placement, options.seed)),
+        };
+        let background = placement.map(|placement| Background::all(placement, load.peak_mbit_s(), options.other_cores));
         let mut simulation = Simulation {
             now: Duration::ZERO,
             agenda: Agenda::new(),
-            network: Network::new(&topology, rng.random()),
+            network,
+            scheduler: Scheduler::new(placement, keys.len(), [load.warmup_s, load.seconds].map(time_at)),
+            background: background.unwrap_or_default(),
+            connections_made: 0,
             cores: Cores::new(options.cores.map_or(0, NonZeroUsize::get)),
             processes: topology.nodes().map(|_| None).collect(),
             relays: Relays::new(&topology, &load),
@@ -138,12 +176,17 @@ impl<E: Ends> Simulation<E> {
         let end = time_at(seconds);
         loop {
             let (own, network) = (self.agenda.next_at(), self.network.next_at());
-            let Some(at) = own.into_iter().chain(network).min().filter(|&at| at <= end) else { break };
+            let next = [own, network, self.scheduler.next_at()].into_iter().flatten().min();
+            let Some(at) = next.filter(|&at| at <= end) else { break };
             self.now = self.now.max(at);
             if network == Some(at) {
                 self.network.handle_timeout(self.now);
-            } else if let Some(entry) = self.agenda.pop() {
+            } else if own == Some(at)
+                && let Some(entry) = self.agenda.pop()
+            {
                 self.handle(entry);
+            } else if let Some(thread) = self.scheduler.poll(self.now) {
+                self.take_turn(thread);
             }
             self.collect_inputs();
         }
@@ -165,7 +208,16 @@ impl<E: Ends> Simulation<E> {
 
     pub fn figures(&self) -> Figures {
         let traffic = self.nodes().map(|node| self.traffic(node)).sum();
-        self.score.figures(self.now, traffic, self.network.connections_made())
+        let connections = match &self.network {
+            Network::Model(model) => model.connections_made(),
+            Network::Real(_) => self.connections_made,
+        };
+        self.score.figures(self.now, traffic, connections)
+    }
+
+    /// If there are [`Options::machines`].
+    pub fn usage(&self) -> Option<Usage> {
+        self.scheduler.usage(self.now)
     }
 
     pub fn costs(&self) -> Costs {
@@ -215,8 +267,12 @@ impl<E: Ends> Simulation<E> {
         for charter in nodes.map(|node| charter(authority, root, node)).collect::<Vec<_>>() {
             let node = charter.node;
             self.start(charter, Disk::Kept);
-            self.wake(node, self.now);
+            self.wake_process(node);
         }
+        if self.options.machines.is_some() {
+            self.ends.use_stages();
+        }
+        self.background.iter().for_each(|background| self.scheduler.wake(background.thread, self.now));
         for Timed { at, fault } in timeline {
             if at <= 0.0 { self.apply(&fault) } else { self.schedule(at, fault) }
         }
@@ -233,15 +289,6 @@ impl<E: Ends> Simulation<E> {
             Entry::Fault(number) => self.apply(&self.faults[number].clone()),
             Entry::Hunt => self.hunt(),
             Entry::Load => self.offer_load(),
-            Entry::Turn(node) => {
-                let before = (node == NodeId::SENDER).then(processor_time);
-                let decisions = trace::listen(|| self.take_turn(node));
-                self.sender_time += before.map_or(Duration::ZERO, |before| processor_time() - before);
-                decisions.into_iter().for_each(|decision| self.judge(node, decision));
-                if node == NodeId::SENDER {
-                    self.time_guarantee();
-                }
-            }
         }
     }
 
@@ -253,60 +300,33 @@ impl<E: Ends> Simulation<E> {
         if let Some(next) = self.messages.peek() {
             self.agenda.add((LEAD_IN + next.at).max(self.now + CLIENT_BATCH), Entry::Load);
         }
-        self.wake(NodeId::SENDER, self.now);
-    }
-
-    fn take_turn(&mut self, node: NodeId) {
-        let Some(process) = &mut self.processes[node.index()] else { return };
-        if !process.alarm.rings(self.now) || process.paused {
-            return;
-        }
-        if let Some(start) = process.wait_for_core(self.now, &mut self.cores) {
-            return process.alarm.set(&mut self.agenda, start, Entry::Turn(node));
-        }
-        assert!(!process.count_turn(self.now), "{node} spins at {:?}", self.now);
-        let (now, clock) = (self.now, process.clock.read(self.now));
-        self.relays.brief_gang(now);
-        let running = machine(&mut self.relays, &mut self.ends, node);
-        process.inbox.drain(..).for_each(|input| running.handle_input(clock, input));
-        if running.poll_timeout().is_some_and(|deadline| deadline <= clock) {
-            running.handle_timeout(clock);
-        }
-        if !node.is_relay() {
-            self.ends.tend(node, now, clock, &mut self.score);
-        }
-        let running = machine(&mut self.relays, &mut self.ends, node);
-        while let Some(output) = running.poll_output(clock) {
-            process.unpaid_work += output_work(&output);
-            self.network.handle_output(now, node, output);
-        }
-        self.cores.queue(now, std::mem::take(&mut process.unpaid_work));
-        let timeout = running.poll_timeout().map(|deadline| process.clock.when(deadline));
-        let chores = if node.is_relay() { None } else { self.ends.wake_at(node) };
-        if let Some(at) = timeout.into_iter().chain(chores).min() {
-            self.wake(node, at.max(now));
-        }
+        let is_staged = self.ends.awaits(NodeId::SENDER, Stage::Clients);
+        let first =
+            if is_staged { Thread::Stage(NodeId::SENDER, Stage::Clients) } else { Thread::Mesh(NodeId::SENDER) };
+        self.wake(first, self.now);
     }
 
     fn collect_inputs(&mut self) {
-        while let Some((node, input)) = self.network.poll_input() {
+        while let Network::Model(model) = &mut self.network
+            && let Some((node, input)) = model.poll_input()
+        {
             let Some(process) = &mut self.processes[node.index()] else { continue };
             process.unpaid_work += input_work(&input);
             process.inbox.push(input);
             if process.inbox.len() == 1 {
-                self.wake(node, self.now);
+                self.wake(Thread::Mesh(node), self.now);
             }
         }
-    }
-
-    /// The wait for a core is drawn from an exponential distribution.
-    fn wake(&mut self, node: NodeId, at: Duration) {
-        let Some(process) = &mut self.processes[node.index()] else { return };
-        let wait = match self.options.jitter {
-            Duration::ZERO => Duration::ZERO,
-            mean => mean.mul_f64(-(1.0 - self.rng.random::<f64>()).ln()),
-        };
-        process.alarm.set(&mut self.agenda, at + wait, Entry::Turn(node));
+        while let Network::Real(sockets) = &mut self.network
+            && let Some(woken) = sockets.poll_woken()
+        {
+            let thread = match woken {
+                Woken::Node(node) if self.has_threads(node) => Thread::Links(node),
+                Woken::Node(node) => Thread::Mesh(node),
+                Woken::Tunnel(thread) => thread,
+            };
+            self.wake(thread, self.now);
+        }
     }
 
     /// A relay keeps nothing on its disk, so all disks are alike to it.
@@ -314,12 +334,22 @@ impl<E: Ends> Simulation<E> {
         let node = charter.node;
         let (key, seed) = (self.keys[node.index()].clone(), self.rng.random());
         let clock = Clock::draw(self.now, &mut self.clock_rng);
-        if node.is_relay() {
+        let identity = matches!(self.network, Network::Real(_)).then(|| (charter.clone(), key.clone()));
+        let connection_bytes = if node.is_relay() {
             self.relays.start(clock.read(self.now), charter, key, seed);
+            self.relays.get(node).map(Machine::connection_bytes_max)
         } else {
             self.ends.start(Boot { charter, key, settings: self.options.settings.clone(), seed }, disk);
+            self.ends.port(node).map(Machine::connection_bytes_max)
+        };
+        let mut process = Process::start(self.now, clock);
+        if let (Network::Real(sockets), Some(identity), Some(bytes)) = (&self.network, identity, connection_bytes) {
+            let kernel = sockets.kernel(node).clone();
+            kernel.set_clock(clock);
+            process.transports = Some(Transports::new(kernel, identity, self.options.links.only(), bytes));
+            process.tray = self.has_threads(node).then(Box::default);
         }
-        self.processes[node.index()] = Some(Process::start(self.now, clock));
+        self.processes[node.index()] = Some(process);
         self.network.set_answering(self.now, node, true);
     }
 
@@ -339,9 +369,4 @@ fn time_at(seconds: f64) -> Duration {
 
 fn charter(authority: &Authority, root: &PublicKey, node: NodeId) -> Verified<Charter> {
     authority.charter(node).verify(root).expect("the root has just signed it")
-}
-
-fn machine<'a>(relays: &'a mut Relays, ends: &'a mut impl Ends, node: NodeId) -> &'a mut dyn Machine {
-    let machine = if node.is_relay() { relays.get_mut(node).map(|relay| relay as _) } else { ends.machine(node) };
-    machine.expect("a process has a machine")
 }

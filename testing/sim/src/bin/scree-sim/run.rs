@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Error, Result};
 use clap::Args;
 use scree_faults::{Fault, Unsynced, Workload};
-use scree_sim::{Costs, Decisions, Ends, Figures, Options, Simulation};
+use scree_sim::{Costs, Decisions, Ends, Figures, Links, Machines, Options, Simulation, Usage};
 use serde::Serialize;
 
 #[derive(Args)]
@@ -25,6 +25,15 @@ pub struct Run {
     /// Messages a second, in place of the workload's
     #[arg(long)]
     rate: Option<f64>,
+    /// What carries the frames
+    #[arg(long, value_enum, default_value = "model")]
+    links: Links,
+    /// Charges CPU, and has threads wait for the cores of: host32 (or any other number), sites or fleet
+    #[arg(long)]
+    machines: Option<Machines>,
+    /// The cores that other programs take on each machine
+    #[arg(long, default_value_t = 0, requires = "machines")]
+    other_cores: u8,
     /// The mean wait for a core before each turn of a node
     #[arg(long, default_value_t = 0)]
     jitter_us: u64,
@@ -64,6 +73,8 @@ struct Report {
     decisions: Decisions,
     #[serde(flatten)]
     costs: Costs,
+    #[serde(flatten)]
+    usage: Option<Usage>,
     /// The sender's, if it runs.
     packets: Option<scree_mesh::Traffic>,
     /// The median and the largest among the honest, at the end.
@@ -96,9 +107,9 @@ impl Run {
         }
         let figures = simulation.run(self.drain_s);
         let held = figures.violations.is_empty() && figures.messages_unsaved == 0;
-        let (decisions, costs) = (simulation.decisions().clone(), simulation.costs());
+        let (decisions, costs, usage) = (simulation.decisions().clone(), simulation.costs(), simulation.usage());
         let packets = simulation.survey().map(|survey| survey.traffic);
-        let report = Report { figures, decisions, costs, packets, relay_heap_kib: weigh_relays(simulation) };
+        let report = Report { figures, decisions, costs, usage, packets, relay_heap_kib: weigh_relays(simulation) };
         println!("{}", serde_json::to_string_pretty(&report)?);
         Ok(held)
     }
@@ -125,6 +136,9 @@ impl Run {
         let (jitter, trace) = (Duration::from_micros(self.jitter_us), self.trace.is_some());
         Ok(Options {
             settings: settings.unwrap_or_default(),
+            links: self.links,
+            machines: self.machines,
+            other_cores: self.other_cores.into(),
             jitter,
             cores: self.cores,
             trace,

@@ -6,10 +6,10 @@ use scree_base::NodeId;
 use scree_mesh::{Connection, Input, Side};
 use scree_net::Choice;
 
-use super::Network;
+use super::Model;
 use super::connection::{ConnectionId, Parcel};
 
-impl Network {
+impl Model {
     /// For a process that has ended.
     pub fn close_all(&mut self, now: Duration, node: NodeId) {
         while let Some((&name, _)) = self.hosts[node.index()].connections.first_key_value() {

@@ -9,7 +9,7 @@ use scree_mesh::{Input, Side};
 use scree_net::{Carrier, RELAY_NEIGHBOURS_MAX, Sparing};
 
 use super::connection::{Connection, ConnectionId, Parcel};
-use super::{Entry, Network};
+use super::{Entry, Model};
 
 /// What each side writes in a handshake. QUIC pads its first packets.
 const HANDSHAKE_BYTES: usize = 700;
@@ -24,10 +24,10 @@ pub struct Call {
     pub round_trip: Duration,
 }
 
-impl Network {
+impl Model {
     /// TCP's round trip, then that of TLS; QUIC has one for both. A dial that fails is left to the machine's next one.
     pub(super) fn dial(&mut self, now: Duration, dialler: NodeId, callee: NodeId, carrier: Carrier) {
-        let link = self.hosts[dialler.index()].link(callee);
+        let link = self.wires.link([dialler, callee]);
         let round_trip = link.round_trip() + link.queueing(now);
         let done = now + if carrier == Carrier::Quic { round_trip } else { 2 * round_trip };
         self.agenda.add(done, Entry::Handshake(Call { dialler, callee, began: now, carrier, round_trip }));
@@ -42,7 +42,7 @@ impl Network {
         if is_withdrawn || !answers(dialler) || !answers(callee) || present >= Some(carrier) {
             return;
         }
-        let link = self.hosts[dialler.index()].link(callee);
+        let link = self.wires.link([dialler, callee]);
         let through = match carrier {
             Carrier::Tcp => Dial::taking(began, round_trip).poll(now, link),
             Carrier::Quic => link.stayed_up(began, now) && link.shape().loss < 1.0,

@@ -1,48 +1,39 @@
-//! Connections between nodes, kept as the daemons' event loop keeps them, over modelled TCP and QUIC.
+//! A quick model of the transports: whole frames over modelled TCP and QUIC, with no ciphers and no handshakes.
 
 mod calling;
 mod closing;
 mod connection;
 
 use std::collections::{BTreeMap, VecDeque};
-use std::iter::Sum;
 use std::time::Duration;
 
 use bytes::Bytes;
-use scree_base::{NodeId, Topology};
-use scree_faults::{FRAMING_BYTES, Lines, Link, LinkChange, Links, Pipe, SEND_BUFFER_BYTES_MAX, quic_bytes};
+use scree_base::NodeId;
+use scree_faults::{FRAMING_BYTES, Link, Pipe, SEND_BUFFER_BYTES_MAX, quic_bytes};
 use scree_mesh::limits::{CONNECTION_BYTES_MAX, KEEP_TIME};
 use scree_mesh::{FRAME_BYTES_MAX, Input, Output, Side, Transmit};
 use scree_net::{Carrier, Choice, Path, Sparing};
 
+use crate::Traffic;
 use crate::agenda::Agenda;
+use crate::wires::Wires;
 use calling::Call;
 use connection::{Connection, ConnectionId, Parcel};
 
 /// A neighbour that lets more pile up is cut off. The daemon's own bound is higher, but is for all connections together.
 const QUEUED_BYTES_MAX: usize = CONNECTION_BYTES_MAX + SEND_BUFFER_BYTES_MAX;
 
-pub struct Network {
+pub struct Model {
     hosts: Vec<Host>,
-    pub lines: Lines,
+    pub wires: Wires,
     connections: BTreeMap<ConnectionId, Connection>,
     connections_made: u32,
     agenda: Agenda<Entry>,
     inputs: VecDeque<(NodeId, Input)>,
 }
 
-/// What a node has written to its links.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Traffic {
-    pub bytes: u64,
-    pub payload_bytes: u64,
-    pub frames: u64,
-}
-
+#[derive(Default)]
 struct Host {
-    neighbours: Vec<NodeId>,
-    /// Outwards, in the order of `neighbours`.
-    links: Vec<Link>,
     connections: BTreeMap<scree_mesh::Connection, ConnectionId>,
     /// The earliest makes way when a relay is connected to too many neighbours.
     ranks: BTreeMap<NodeId, Duration>,
@@ -66,24 +57,12 @@ enum Entry {
     Handshake(Call),
 }
 
-impl Network {
-    pub fn new(topology: &Topology, seed: u64) -> Network {
-        let lines = Lines::new(topology.nodes().count());
-        let host = |(node, neighbours): (NodeId, Vec<NodeId>)| Host {
-            links: neighbours.iter().map(|&peer| Link::new(node, peer, seed).on(&lines)).collect(),
-            neighbours,
+impl Model {
+    pub fn new(nodes: usize, wires: Wires) -> Model {
+        Model {
+            hosts: std::iter::repeat_with(Host::default).take(nodes).collect(),
             connections: BTreeMap::new(),
-            ranks: BTreeMap::new(),
-            hung_up_at: BTreeMap::new(),
-            answering_since: None,
-            choice: Choice::default(),
-            sparings: BTreeMap::new(),
-            traffic: Traffic::default(),
-        };
-        Network {
-            hosts: topology.nodes().zip(topology.neighbours()).map(host).collect(),
-            connections: BTreeMap::new(),
-            lines,
+            wires,
             connections_made: 0,
             agenda: Agenda::new(),
             inputs: VecDeque::new(),
@@ -103,7 +82,7 @@ impl Network {
         }
     }
 
-    /// Does the one thing that is due at [`Network::next_at`].
+    /// Does the one thing that is due at [`Model::next_at`].
     pub fn handle_timeout(&mut self, now: Duration) {
         match self.agenda.pop() {
             Some(Entry::Arrival { connection, from }) => self.deliver(now, connection, from),
@@ -120,33 +99,9 @@ impl Network {
         self.agenda.next_at()
     }
 
-    pub fn change_links(&mut self, now: Duration, links: &Links, change: LinkChange) {
-        let Links::Pairs(pairs) = links else {
-            return self.hosts.iter_mut().flat_map(|host| &mut host.links).for_each(|link| link.apply(now, change));
-        };
-        for &(a, b) in pairs {
-            self.hosts[a.index()].link(b).apply(now, change);
-            self.hosts[b.index()].link(a).apply(now, change);
-        }
-    }
-
     /// A process that is dead or stopped completes no handshake.
     pub fn set_answering(&mut self, now: Duration, node: NodeId, answering: bool) {
         self.hosts[node.index()].answering_since = answering.then_some(now);
-    }
-
-    /// False too if there is no such link.
-    pub fn stayed_up(&mut self, [from, to]: [NodeId; 2], since: Duration, now: Duration) -> bool {
-        let host = &mut self.hosts[from.index()];
-        host.neighbours.binary_search(&to).is_ok_and(|rank| host.links[rank].stayed_up(since, now))
-    }
-
-    pub fn link(&mut self, [from, to]: [NodeId; 2]) -> &Link {
-        self.hosts[from.index()].link(to)
-    }
-
-    pub fn neighbours(&self, node: NodeId) -> &[NodeId] {
-        &self.hosts[node.index()].neighbours
     }
 
     pub fn traffic(&self, node: NodeId) -> Traffic {
@@ -168,7 +123,7 @@ impl Network {
             return self.inputs.push_back((node, Input::Disconnected(name)));
         }
         let side = connection.side(node);
-        connection.ends[side].sparing.round_trip = host.link(name.peer).round_trip();
+        connection.ends[side].sparing.round_trip = self.wires.link([node, name.peer]).round_trip();
         let parity = connection.ends[side].choose_parity(now, bytes, transmit.is_bulk);
         if connection.carrier == Carrier::Quic {
             host.sparings.insert((name.peer, side), connection.ends[side].sparing.successor());
@@ -189,7 +144,7 @@ impl Network {
         }
         while let Some(connection) = self.connections.get_mut(&id) {
             let (source, target) = (connection.ends[from].node, connection.ends[1 - from].node);
-            let (name, link) = (connection.name(id, target), self.hosts[source.index()].link(target));
+            let (name, link) = (connection.name(id, target), self.wires.link([source, target]));
             match connection.ends[from].outbound.pop(now, link) {
                 None => return connection.ends[from].arm(&mut self.agenda, now, link, id, from),
                 // The writer has not heard that the far end is gone, whose kernel tells it again.
@@ -215,7 +170,7 @@ impl Network {
         let (node, source) = (connection.ends[1 - from].node, &mut connection.ends[from]);
         let (peer, host) = (source.node, &mut self.hosts[node.index()]);
         if source.take_news_of_loss() {
-            let link = host.link(peer);
+            let link = self.wires.link([node, peer]);
             let path = Path { queue: link.queueing(now), ..Path::over_ethernet(2 * link.delay()) };
             host.choice.handle_tcp_loss(now, peer, path);
         }
@@ -240,7 +195,7 @@ impl Network {
     ) {
         let connection = self.connections.get_mut(&id).expect("a connection outlives its open ends");
         let from = connection.side(node);
-        let link = self.hosts[node.index()].link(connection.ends[1 - from].node);
+        let link = self.wires.link([node, connection.ends[1 - from].node]);
         change(&mut connection.ends[from].outbound, link);
         connection.ends[from].arm(&mut self.agenda, now, link, id, from);
     }
@@ -249,19 +204,5 @@ impl Network {
 impl Host {
     fn raise(&mut self, peer: NodeId, rank: Duration) {
         self.ranks.entry(peer).and_modify(|known| *known = rank.max(*known)).or_insert(rank);
-    }
-
-    fn link(&mut self, peer: NodeId) -> &mut Link {
-        &mut self.links[self.neighbours.binary_search(&peer).expect("a node only talks to its neighbours")]
-    }
-}
-
-impl Sum for Traffic {
-    fn sum<I: Iterator<Item = Traffic>>(nodes: I) -> Traffic {
-        nodes.fold(Traffic::default(), |all, node| Traffic {
-            bytes: all.bytes + node.bytes,
-            payload_bytes: all.payload_bytes + node.payload_bytes,
-            frames: all.frames + node.frames,
-        })
     }
 }
