@@ -14,6 +14,7 @@ pub trait Simulated: Send + Sync {
     fn now(&self) -> Instant;
     fn thread_time(&self) -> Duration;
     fn seed(&self) -> [u8; 32];
+    fn note_quic_session(&self);
 }
 
 impl System {
@@ -33,6 +34,11 @@ impl System {
     /// A new one each time, for choices that can change the course of a run.
     pub(crate) fn seed(&self) -> [u8; 32] {
         self.0.as_ref().map_or_else(rand::random, |stand_in| stand_in.seed())
+    }
+
+    /// A simulator charges for its handshake, and cannot see that in the datagrams.
+    pub(crate) fn note_quic_session(&self) {
+        self.0.iter().for_each(|stand_in| stand_in.note_quic_session());
     }
 }
 

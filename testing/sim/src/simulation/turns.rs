@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use scree_base::{Instant, NodeId};
+use scree_mesh::trace::Decision;
 use scree_mesh::{Input, Machine, Output, Side, trace};
 
 use super::{Network, Simulation};
@@ -28,6 +29,7 @@ impl<E: Ends> Simulation<E> {
                 let before = (node == NodeId::SENDER).then(processor_time);
                 let decisions = trace::listen(|| self.run_mesh(node, &mut wakes));
                 self.sender_time += before.map_or(Duration::ZERO, |before| processor_time() - before);
+                decisions.iter().for_each(charge_decision);
                 decisions.into_iter().for_each(|decision| self.judge(node, decision));
             }
             Thread::Links(node) => self.run_links(node, &mut wakes),
@@ -123,7 +125,6 @@ impl<E: Ends> Simulation<E> {
         while let Some(output) = machine.poll_output(clock) {
             if let Output::Send(_, transmit) = &output {
                 charge_frame(node, transmit.head.len() + transmit.body.len());
-                prices::PLAN.charge((node == NodeId::SENDER).into());
             }
             match (&mut process.tray, &mut process.transports, &mut self.network) {
                 (Some(tray), ..) => tray.push_output(meter::now(), output),
@@ -198,9 +199,17 @@ fn charge_frame(node: NodeId, bytes: usize) {
     byte.charge(bytes);
 }
 
+fn charge_decision(decision: &Decision) {
+    match decision {
+        Decision::HandOver { .. } => prices::HAND_OVER.charge(1),
+        Decision::Send { .. } => prices::PLAN.charge(1),
+        Decision::Charge { .. } | Decision::Strike { .. } => {}
+    }
+}
+
 fn note_connection(input: &Input, made: &mut u64) {
     if let Input::Connected(connection) = input {
-        prices::HANDSHAKE.charge(1);
+        prices::CONNECTION.charge(1);
         *made += u64::from(connection.side == Side::Dialled);
     }
 }

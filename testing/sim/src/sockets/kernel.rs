@@ -164,6 +164,10 @@ impl Simulated for Kernel {
         meter::now()
     }
 
+    fn note_quic_session(&self) {
+        prices::QUIC_SESSION.charge(1);
+    }
+
     fn seed(&self) -> [u8; 32] {
         self.lock().rng.random()
     }
