@@ -76,6 +76,7 @@ a *scout* a spare copy that tries another, a *map* what is now a corridor, and t
 - [A stolen key takes no link](stolen-links.md). Each end dials its own connection, and vouches for it at its address.
 - [TCP or QUIC under packet loss](tcp-or-quic.md). Four contenders under real loss.
 - [Lossy links with no setting](lossy-links.md). A link moves to QUIC with parity by itself.
+- [Addresses and small MTUs](addresses.md). Which address a packet leaves from, and how TCP gets past a black hole.
 - [What a loss weighs](weight-of-a-loss.md). That move fired where TCP was coping.
 
 ## Speed and scale
