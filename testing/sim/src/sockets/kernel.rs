@@ -12,7 +12,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use scree_base::NodeId;
 use scree_faults::SEND_BUFFER_BYTES_MAX;
-use scree_net::{Batch, Cookie, Datagrams, Disorder, Identity, Ready, Simulated, SocketId, System, Wire};
+use scree_net::{Batch, Cookie, Datagrams, Disorder, Identity, Ready, Remote, Simulated, SocketId, System, Wire};
 
 use super::udp::Volley;
 use crate::Traffic;
@@ -260,18 +260,19 @@ impl Wire for Kernel {
 }
 
 impl Datagrams for Kernel {
-    fn send(&mut self, to: SocketAddr, batch: Batch) {
+    fn send(&mut self, to: Remote, batch: Batch) -> io::Result<()> {
         prices::QUIC_BATCH.charge(1);
         prices::QUIC_BYTE.charge(batch.bytes.len());
         prices::UDP_SEND.charge(1);
         prices::UDP_SEND_DATAGRAM.charge(batch.datagrams().len());
         let mut state = self.lock();
         state.traffic.bytes += batch.bytes.len() as u64;
-        let link = [state.node, node_at(to)];
+        let link = [state.node, node_at(to.address)];
         state.call(Call::Send(Volley { link, sent: meter::now(), bytes: batch.bytes.into(), stride: batch.stride }));
+        Ok(())
     }
 
-    fn receive(&mut self, mut deliver: impl FnMut(SocketAddr, Batch)) {
+    fn receive(&mut self, mut deliver: impl FnMut(Remote, Batch)) {
         let mut turn_bytes = 0;
         while turn_bytes < DATAGRAM_BYTES_PER_TURN {
             let Some(volley) = self.lock().volleys.pop_front() else { break };
@@ -280,7 +281,7 @@ impl Datagrams for Kernel {
             prices::UDP_RECEIVE_DATAGRAM.charge(volley.datagrams());
             prices::QUIC_BATCH.charge(1);
             prices::QUIC_BYTE.charge(volley.bytes.len());
-            deliver(address(volley.link[0]), Batch { bytes: &volley.bytes, stride: volley.stride });
+            deliver(address(volley.link[0]).into(), Batch { bytes: &volley.bytes, stride: volley.stride });
         }
         self.lock().volley_bytes -= turn_bytes;
     }

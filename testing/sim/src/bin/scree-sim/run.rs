@@ -7,8 +7,9 @@ use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Error, Result};
+use anyhow::{Context, Error, Result, ensure};
 use clap::Args;
+use clap::builder::ArgPredicate;
 use scree_faults::{Fault, Unsynced, Workload};
 use scree_sim::{Costs, Decisions, Ends, Figures, Links, Machines, Options, Simulation, Usage};
 use serde::Serialize;
@@ -26,10 +27,10 @@ pub struct Run {
     #[arg(long)]
     rate: Option<f64>,
     /// What carries the frames
-    #[arg(long, value_enum, default_value = "model")]
+    #[arg(long, value_enum, default_value = "model", default_value_if("machines", ArgPredicate::IsPresent, "auto"))]
     links: Links,
     /// Charges CPU, and has threads wait for the cores of: host32 (or any other number), sites or fleet
-    #[arg(long)]
+    #[arg(long, conflicts_with_all = ["real_signatures", "cores"])]
     machines: Option<Machines>,
     /// The cores that other programs take on each machine
     #[arg(long, default_value_t = 0, requires = "machines")]
@@ -132,6 +133,7 @@ impl Run {
     }
 
     fn options(&self) -> Result<Options> {
+        ensure!(self.machines.is_none() || self.links != Links::Model, "--machines cannot charge for --links model");
         let settings = self.settings.as_deref().map(serde_json::from_str).transpose().context("bad --settings")?;
         let (jitter, trace) = (Duration::from_micros(self.jitter_us), self.trace.is_some());
         Ok(Options {

@@ -1,0 +1,96 @@
+//! The product's own transports on the virtual clock, and machines that charge for work.
+
+use std::time::Duration;
+
+use rayon::prelude::*;
+use scree_base::{NodeId, Topology};
+use scree_faults::{Attack, Disk, Fault, Layout, Load, Recipe, Shape, Workload};
+use scree_sim::{Ends, Figures, Links, Options, Ports, Simulation, Streams, Usage, Work};
+
+const REAL: [Links; 3] = [Links::Auto, Links::Tcp, Links::Quic];
+
+#[test]
+fn a_seed_replays_a_run_in_which_everything_goes_wrong() {
+    let cases = REAL.into_iter().flat_map(|links| [None, Some("host6"), Some("sites")].map(|name| (links, name)));
+    Vec::from_iter(cases).into_par_iter().for_each(|(links, machines)| {
+        let [first, again, other] = [1, 1, 2].map(|seed| stormy::<Ports>(Options { seed, ..options(links, machines) }));
+        assert_eq!(first, again, "{links:?} on {machines:?}");
+        assert_ne!(first.0.history, other.0.history, "{links:?} on {machines:?}");
+    });
+}
+
+#[test]
+fn the_real_endpoints_run_on_machines_too() {
+    assert!(stormy::<Streams>(options(Links::Auto, Some("fleet"))).1.is_some_and(|usage| usage.cores > 1.0));
+}
+
+#[test]
+fn lossy_links_move_to_quic_and_so_keep_up() {
+    let lossy = Shape { delay_ms: 10.0, loss: 0.01, ..Shape::default() };
+    let [auto, tcp, quic] = REAL.map(|links| play(chain(5000.0, Some(lossy)), options(links, None)).0.saved_per_s);
+    assert!(auto > 4900.0 && quic > 4900.0 && tcp < 1500.0, "{auto}, {tcp} and {quic}");
+}
+
+#[test]
+fn tunnels_that_pay_for_each_packet_hold_quic_back_and_not_tcp() {
+    let [(tcp, _), (quic, usage)] =
+        [Links::Tcp, Links::Quic].map(|links| play(chain(80_000.0, None), options(links, Some("sites"))));
+    assert!(tcp.saved_per_s > 78_000.0 && quic.saved_per_s < 70_000.0, "{tcp:?} {quic:?}");
+    let usage = usage.unwrap();
+    assert!(usage.busiest_threads[0].0.contains("tunnel"), "{usage:?}");
+}
+
+#[test]
+fn threads_wait_once_the_cores_are_short_and_never_get_more_than_there_are() {
+    let on = |machines, other_cores| {
+        let shape = Shape { delay_ms: 2.0, ..Shape::default() };
+        let options = Options { other_cores, ..options(Links::Auto, Some(machines)) };
+        let (figures, usage) = play(chain(10_000.0, Some(shape)), options);
+        (figures.wait_p50_ms, usage.unwrap())
+    };
+    let (ample_wait, ample) = on("host32", 0.0);
+    assert!(ample.core_wait_p99_ms < 0.01 && ample.cores_by_work[&Work::Signatures] > 0.1, "{ample:?}");
+    for (cores, (wait, usage)) in [(2.0, on("host2", 0.0)), (8.0, on("host8", 7.0))] {
+        let all: f64 = usage.cores_by_work.values().sum();
+        assert!((0.9 * cores..1.01 * cores).contains(&all) && usage.core_wait_p99_ms > 0.2, "{usage:?}");
+        assert!(wait > ample_wait + 3.0, "{wait} against {ample_wait}");
+    }
+}
+
+/// Each end loses power, the receiver is paused, and a clock jumps. All must be saved all the same.
+fn stormy<E: Ends>(options: Options) -> (Figures, Option<Usage>) {
+    let mesh = Recipe::new(1, Layout::Layered, 20, Load::steady(4.0, 200.0)).rough_links(1.0, 0.01).lines(100.0).flap();
+    let mesh = mesh.siege(6, 2.0, &[Attack::Sinkhole, Attack::Forge]);
+    let mut workload =
+        mesh.power_cut(1.0, NodeId::SENDER, Disk::Kept).power_cut(2.5, NodeId::RECEIVER, Disk::Kept).build();
+    workload.add(0.3, Fault::Pause { nodes: vec![NodeId::RECEIVER] });
+    workload.add(0.6, Fault::Resume { nodes: vec![NodeId::RECEIVER] });
+    let mut simulation = Simulation::<E>::new(workload, options);
+    simulation.run_until(0.8);
+    simulation.jump_clock(NodeId::RECEIVER, Duration::from_secs(100));
+    let figures = simulation.run(30.0);
+    assert!(figures.violations.is_empty() && figures.messages_unsaved == 0, "{figures:?}");
+    (figures, simulation.usage())
+}
+
+/// Two relays in a row.
+fn chain(messages_per_s: f64, shape: Option<Shape>) -> Workload {
+    let nodes = [NodeId::SENDER, NodeId::relay(0), NodeId::relay(1), NodeId::RECEIVER];
+    let topology = Topology { relays: 2, links: nodes.windows(2).map(|hop| (hop[0], hop[1])).collect() };
+    let load = Load { warmup_s: 1.5, ..Load::steady(3.0, messages_per_s) };
+    let mut workload = Workload { topology, faults: Vec::new(), load };
+    shape.into_iter().for_each(|shape| workload.add(0.0, Fault::Shape { links: scree_faults::Links::All, shape }));
+    workload
+}
+
+fn play(workload: Workload, options: Options) -> (Figures, Option<Usage>) {
+    let mut simulation = Simulation::<Ports>::new(workload, options);
+    let figures = simulation.run(0.0);
+    assert_eq!(figures.violations, [""; 0]);
+    (figures, simulation.usage())
+}
+
+fn options(links: Links, machines: Option<&str>) -> Options {
+    scree_sim::use_cheap_signatures();
+    Options { links, machines: machines.map(|name| name.parse().unwrap()), ..Options::new(1) }
+}
