@@ -29,7 +29,7 @@ struct Arguments {
 #[derive(Subcommand)]
 enum Command {
     /// Plays one workload folder and prints its figures as JSON
-    Run(run::Run),
+    Run(Box<run::Run>),
     /// Throws every fault at small meshes, one for each seed, and checks the promises
     Chaos(campaigns::Chaos),
     /// Puts a lone, slow dropper of each kind on the busiest route
