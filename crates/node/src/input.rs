@@ -5,7 +5,8 @@ use std::io::Read;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use serde::de::DeserializeOwned;
 
 /// What a file is called in errors, and the size beyond which it must be some other file.
 #[derive(Clone, Copy)]
@@ -23,6 +24,9 @@ pub const PROOF: Kind = Kind { name: "", mib_max: 16 };
 pub const CHARTER: Kind = Kind { name: "the charter ", mib_max: 512 };
 pub const ROSTER: Kind = Kind { name: "the roster ", mib_max: 512 };
 pub const TOPOLOGY: Kind = Kind { name: "the topology ", mib_max: 512 };
+
+/// For the error about a signed file that does not parse.
+pub const BINARY: &str = "such a file is binary, and is spoilt if it is edited or copied as text";
 
 impl Kind {
     pub fn read(self, path: &Path) -> Result<Vec<u8>> {
@@ -47,6 +51,14 @@ impl Kind {
         Ok(text)
     }
 
+    pub fn read_json<T: DeserializeOwned>(self, path: &Path) -> Result<T> {
+        serde_json::from_str(&self.read_text(path)?).map_err(|error| {
+            let hint =
+                if error.is_syntax() { ". It must be plain JSON, with straight quotes and no comments" } else { "" };
+            anyhow!("{}{} is broken: {error}{hint}", self.name, path.display())
+        })
+    }
+
     /// For a format that ignores the text around its data.
     pub fn read_text_lossy(self, path: &Path) -> Result<String> {
         Ok(encoding_rs::UTF_8.decode(&self.read(path)?).0.into_owned())
@@ -55,6 +67,18 @@ impl Kind {
     fn failure(self, path: &Path) -> String {
         format!("cannot read {}{}", self.name, path.display())
     }
+}
+
+/// Refuses a path that would make a folder where nobody looks for it.
+pub fn check_path(path: &Path) -> Result<()> {
+    let text = path.to_string_lossy();
+    ensure!(!text.is_empty(), "a path is empty");
+    ensure!(text.trim() == text && !text.contains(char::is_control), "the path {text:?} has stray white space");
+    ensure!(
+        !text.starts_with(['~', '$', '%']) && !text.contains("${"),
+        "neither `~` nor a variable is expanded in the path {text:?}: write it out"
+    );
+    Ok(())
 }
 
 /// PostgreSQL's rule: a secret is for its owner alone, but root may let a group read it. That is how Kubernetes and
