@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{BadTopology, NodeId, PublicKeys, SecretKey, Signable, Signed, Topology};
+use crate::{NodeId, PublicKeys, Signable, Signed, Topology};
 
 /// Binds a name to its keys. It never expires, so that what a key has signed can be checked for ever. Whether the key
 /// is still in use is for the newest [`Charter`] to say.
@@ -23,11 +23,12 @@ impl Signable for Certificate {
 pub struct Charter {
     pub node: NodeId,
     pub edition: Edition,
-    /// In order. No other link exists.
+    /// In order, with every member of a neighbouring end. No other link exists.
     pub neighbours: Vec<NodeId>,
-    /// Where each of `neighbours` listens. Empty in a mesh that has no addresses, such as a simulated one.
+    /// Where each of `neighbours` listens, and in a member's charter then [`Charter::peer_addresses`]. Empty in a mesh
+    /// that has no addresses, such as a simulated one.
     pub addresses: Vec<SocketAddr>,
-    /// In order of name: the node itself, both endpoints, and every node that it may hear from.
+    /// In order of name: the node itself, all members of both ends, and every node that it may hear from.
     pub certificates: Vec<Signed<Certificate>>,
     /// The next keys of endpoints that are changing theirs. Until a later charter settles it, either key counts.
     pub successors: Vec<Signed<Certificate>>,
@@ -82,84 +83,29 @@ impl Charter {
     pub fn is_neighbour(&self, node: NodeId) -> bool {
         self.neighbours.binary_search(&node).is_ok()
     }
-}
 
-/// Issues the charters of one mesh.
-pub struct Authority {
-    root: SecretKey,
-    topology: Topology,
-    neighbours: Vec<Vec<NodeId>>,
-    certificates: Vec<Signed<Certificate>>,
-    edition: Edition,
-    addresses: Vec<SocketAddr>,
-    successors: Vec<Signed<Certificate>>,
-}
-
-impl Authority {
-    /// For a first edition that never expires.
-    pub fn new(
-        root: SecretKey,
-        topology: Topology,
-        keys_of: impl FnMut(NodeId) -> PublicKeys,
-    ) -> Result<Authority, BadTopology> {
-        let nodes = topology.nodes();
-        Authority::partial(root, topology, nodes, keys_of)
+    /// The neighbours as the topology has them, so an end comes once however many members it has.
+    pub fn links(&self) -> &[NodeId] {
+        &self.neighbours[..self.neighbours.partition_point(|node| node.seat() == 0)]
     }
 
-    /// Certifies only the nodes `known`, which come in order. It can issue the charters that name no others.
-    pub fn partial(
-        root: SecretKey,
-        topology: Topology,
-        known: impl Iterator<Item = NodeId>,
-        mut keys_of: impl FnMut(NodeId) -> PublicKeys,
-    ) -> Result<Authority, BadTopology> {
-        topology.check()?;
-        let certificates = known.map(|node| root.sign(Certificate { node, keys: keys_of(node) })).collect();
-        let (neighbours, edition) = (topology.neighbours(), Edition { serial: 1, expires_unix_s: u64::MAX });
-        Ok(Authority {
-            root,
-            neighbours,
-            topology,
-            certificates,
-            edition,
-            addresses: Vec::new(),
-            successors: Vec::new(),
-        })
+    /// Those of the end that `node` belongs to, by seat. A relay or a lone end is its own only member.
+    pub fn members(&self, node: NodeId) -> impl Iterator<Item = NodeId> {
+        (0..).map_while(move |seat| node.member(seat).filter(|&member| self.certificate(member).is_some()))
     }
 
-    pub fn with_edition(self, edition: Edition) -> Authority {
-        Authority { edition, ..self }
+    /// Whether `node` belongs to an end with several members.
+    pub fn is_group(&self, node: NodeId) -> bool {
+        self.members(node).nth(1).is_some()
     }
 
-    /// One for each node, by [`NodeId::index`].
-    pub fn with_addresses(self, addresses: Vec<SocketAddr>) -> Authority {
-        assert_eq!(addresses.len(), self.topology.node_count());
-        Authority { addresses, ..self }
+    /// What is [`Charter::accepted`] of all members of an end.
+    pub fn accepted_of_end(&self, end: NodeId) -> impl Iterator<Item = &Signed<Certificate>> {
+        self.members(end).flat_map(|member| self.accepted(member))
     }
 
-    pub fn with_successor(mut self, endpoint: NodeId, keys: PublicKeys) -> Authority {
-        assert!(!endpoint.is_relay(), "a relay's key is replaced at once");
-        self.successors.push(self.root.sign(Certificate { node: endpoint, keys }));
-        self
-    }
-
-    pub fn charter(&self, node: NodeId) -> Signed<Charter> {
-        let neighbours = self.neighbours[node.index()].clone();
-        let (certificates, topology) = if node.is_relay() {
-            let mut known = [&neighbours[..], &[NodeId::SENDER, NodeId::RECEIVER, node]].concat();
-            known.sort_unstable();
-            known.dedup();
-            (known.iter().map(|node| self.certificate(*node).clone()).collect(), None)
-        } else {
-            (self.certificates.clone(), Some(self.topology.clone()))
-        };
-        let addresses = neighbours.iter().filter_map(|other| self.addresses.get(other.index()).copied()).collect();
-        let (edition, successors) = (self.edition, self.successors.clone());
-        self.root.sign(Charter { node, edition, neighbours, addresses, certificates, successors, topology })
-    }
-
-    fn certificate(&self, node: NodeId) -> &Signed<Certificate> {
-        let found = self.certificates.binary_search_by_key(&node, |certificate| certificate.unverified().node);
-        &self.certificates[found.expect("a charter names only nodes that are known")]
+    /// Where each member of this node's own group listens for the others, itself included.
+    pub fn peer_addresses(&self) -> impl Iterator<Item = (NodeId, SocketAddr)> {
+        self.members(self.node).zip(self.addresses.iter().skip(self.neighbours.len()).copied())
     }
 }

@@ -18,10 +18,17 @@ pub enum BadTopology {
     NoSuchNode(NodeId),
     #[error("a link joins {0} to itself")]
     Loop(NodeId),
+    #[error("a mesh has at most {} relays", NodeId::RELAYS_MAX)]
+    TooLarge,
+    #[error("the {0} has {1} members, and an end has 1, 3 or 5")]
+    Seats(NodeId, usize),
 }
 
 impl Topology {
     pub fn check(&self) -> Result<(), BadTopology> {
+        if self.relays > NodeId::RELAYS_MAX {
+            return Err(BadTopology::TooLarge);
+        }
         self.links.iter().try_for_each(|&(a, b)| match a.max(b) {
             last if last.index() >= self.node_count() => Err(BadTopology::NoSuchNode(last)),
             _ if a == b => Err(BadTopology::Loop(a)),

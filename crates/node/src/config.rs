@@ -125,6 +125,7 @@ impl Config {
         let key = key_file::read_secret(&self.key)?;
         ensure!(charter.node == node, "{} is the charter of {}, not of {node}", self.charter.display(), charter.node);
         ensure!(charter.accepts(node, &key.public()), "{} is not the key of {node}", self.key.display());
+        ensure!(!charter.is_group(node), "the charter makes {node} one of a group, which this version cannot run");
         if let Some(stranger) = self.neighbours.keys().find(|&&other| !charter.is_neighbour(other)) {
             bail!("{stranger} is listed under [neighbours], but the charter does not link {node} to it");
         }

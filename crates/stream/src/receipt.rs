@@ -33,7 +33,7 @@ pub enum BadReceipt {
 pub fn verify_receipt(bytes: &[u8], root: &PublicKey) -> Result<Verified<Receipt>, BadReceipt> {
     let (certificate, receipt): (Signed<Certificate>, Signed<Receipt>) = decode(bytes)?;
     let certificate = certificate.verify(root).map_err(|_| BadReceipt::Uncertified)?;
-    if certificate.node != NodeId::RECEIVER {
+    if certificate.node.end() != NodeId::RECEIVER {
         return Err(BadReceipt::WrongSigner(certificate.node));
     }
     receipt.verify(&certificate.keys.signing).map_err(|_| BadReceipt::BadSignature)
@@ -65,6 +65,14 @@ mod tests {
             assert!(verify_receipt(&damaged, &root).is_err());
         }
         assert_eq!(verify_receipt(&bytes[1..], &root), Err(Malformed.into()));
+    }
+
+    #[test]
+    fn every_member_of_the_receiver_gives_receipts_and_none_of_the_sender() {
+        for seat in 0..scree_base::SEATS_MAX {
+            let holds = [NodeId::RECEIVER, NodeId::SENDER].map(|end| signed_by(end.member(seat).unwrap()));
+            assert_eq!(holds.map(|(bytes, root)| verify_receipt(&bytes, &root).is_ok()), [true, false]);
+        }
     }
 
     #[test]

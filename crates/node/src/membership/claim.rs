@@ -11,6 +11,7 @@ use crate::expiry::Expiry;
 pub enum Claim {
     Key(NodeId, [u8; 32]),
     Address(NodeId, SocketAddr),
+    PeerAddress(NodeId, SocketAddr),
     Link(NodeId, NodeId),
     Expiry(Expiry),
 }
@@ -20,9 +21,10 @@ impl Claim {
     pub(super) fn all_of(charter: &Charter) -> impl Iterator<Item = Claim> {
         let (node, peers) = (charter.node, charter.neighbours.iter().copied());
         let keys = charter.accepted_keys(node).map(move |keys| Claim::Key(node, keys.signing.0));
-        let addresses = peers.clone().zip(&charter.addresses).map(|(peer, &address)| Claim::Address(peer, address));
-        let links = peers.map(move |peer| Claim::Link(node.min(peer), node.max(peer)));
-        keys.chain(addresses).chain(links).chain([Claim::Expiry(Expiry::of_charter(charter))])
+        let addresses = peers.zip(&charter.addresses).map(|(peer, &address)| Claim::Address(peer, address));
+        let in_group = charter.peer_addresses().map(|(member, address)| Claim::PeerAddress(member, address));
+        let links = charter.links().iter().map(move |&peer| Claim::Link(node.end().min(peer), node.end().max(peer)));
+        keys.chain(addresses).chain(in_group).chain(links).chain([Claim::Expiry(Expiry::of_charter(charter))])
     }
 }
 
@@ -31,6 +33,7 @@ impl fmt::Display for Claim {
         match self {
             Claim::Key(node, key) => write!(f, "{node} has key {}", PublicKey(*key)),
             Claim::Address(node, address) => write!(f, "{node} is at {address}"),
+            Claim::PeerAddress(node, address) => write!(f, "{node} listens for its group at {address}"),
             Claim::Link(node, peer) => write!(f, "{node} is linked to {peer}"),
             Claim::Expiry(expiry) => expiry.fmt(f),
         }

@@ -62,7 +62,7 @@ impl Office {
         // First, so that no crash can make one serial stand for two things.
         output::replace(&self.dir.join(ROSTER), &serde_json::to_vec_pretty(&self.roster)?)?;
         let (mut nodes, mut after) = (Vec::new(), BTreeSet::new());
-        for node in self.roster.topology.nodes() {
+        for &node in self.roster.members.keys() {
             let charter = authority.charter(node);
             after.extend(Claim::all_of(charter.unverified()));
             let serial = self.file_charter(&charter).with_context(|| format!("cannot write the files of {node}"))?;

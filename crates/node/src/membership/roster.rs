@@ -5,7 +5,7 @@ use std::fmt;
 use std::net::SocketAddr;
 
 use anyhow::{Context, Result, bail, ensure};
-use scree_base::{Authority, Edition, NodeId, PublicKeys, SecretKey, Topology};
+use scree_base::{Authority, Edition, NodeId, PublicKeys, Seat, SecretKey, Topology};
 use serde::de::{Error, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -34,6 +34,9 @@ pub struct Member {
     /// Of an endpoint that is changing keys.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub next_key: Option<NodeKey>,
+    /// Where the other members of its group reach it, if its end has several.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub peer_address: Option<SocketAddr>,
 }
 
 impl Roster {
@@ -85,13 +88,21 @@ impl Roster {
 
     /// Checks the whole roster, which may have been edited by hand.
     pub fn authority(&self, root: SecretKey) -> Result<Authority> {
-        ensure!(self.members.keys().copied().eq(self.topology.nodes()), "the members are not those of the topology");
+        let first_members = self.members.keys().copied().filter(|node| node.seat() == 0);
+        ensure!(first_members.eq(self.topology.nodes()), "the members are not those of the topology");
+        self.check_seats()?;
         self.check_keys()?;
         self.check_addresses()?;
         let mut authority = Authority::new(root, self.topology.clone(), |node| self.members[&node].key.0)
             .context("the topology is broken")?
             .with_edition(Edition { serial: self.serial, expires_unix_s: self.expires_unix_s })
-            .with_addresses(self.members.values().map(|member| member.address).collect());
+            .with_addresses(self.topology.nodes().map(|node| self.members[&node].address).collect());
+        for end in [NodeId::SENDER, NodeId::RECEIVER] {
+            let further =
+                self.seats(end).skip(1).map(|member| Seat { keys: member.key.0, address: Some(member.address) });
+            let peer_addresses = self.seats(end).filter_map(|member| member.peer_address).collect();
+            authority = authority.with_group(end, &Vec::from_iter(further), peer_addresses)?;
+        }
         for (node, NodeKey(next)) in self.members.iter().filter_map(|(&node, member)| Some((node, member.next_key?))) {
             ensure!(!node.is_relay(), "{node} is a relay, and cannot have a next key");
             authority = authority.with_successor(node, next);
@@ -99,11 +110,29 @@ impl Roster {
         Ok(authority)
     }
 
+    /// The members of the end that `node` belongs to, up to the first seat that is empty.
+    fn seats(&self, node: NodeId) -> impl Iterator<Item = &Member> {
+        (0..).map_while(move |seat| self.members.get(&node.member(seat)?))
+    }
+
+    fn check_seats(&self) -> Result<()> {
+        // The highest seats first, since a gap would explain the other faults.
+        for (&node, member) in self.members.iter().rev() {
+            let seats = self.seats(node).count();
+            ensure!(usize::from(node.seat()) < seats, "there is a {node}, but no {}.{seats}", node.end());
+            ensure!(seats == 1 || member.peer_address.is_some(), "{node} is in a group, and needs a peer_address");
+            ensure!(seats > 1 || member.peer_address.is_none(), "{node} is in no group, and can have no peer_address");
+        }
+        Ok(())
+    }
+
     /// A removed relay's address is in no charter, and may go to another.
     fn check_addresses(&self) -> Result<()> {
         let linked: BTreeSet<_> = self.topology.links.iter().flat_map(|&(a, b)| [a, b]).collect();
         let mut holders = BTreeMap::new();
-        for (node, &Member { address, .. }) in self.members.iter().filter(|(node, _)| linked.contains(node)) {
+        let in_use = self.members.iter().filter(|(node, _)| linked.contains(&node.end()));
+        let addresses = |member: &Member| [member.address].into_iter().chain(member.peer_address);
+        for (node, address) in in_use.flat_map(|(node, member)| addresses(member).map(move |at| (node, at))) {
             address::check_dialable(address).with_context(|| format!("{node} needs another address"))?;
             ensure!(
                 !matches!(address, SocketAddr::V6(address) if address.ip().is_unicast_link_local()),
@@ -129,7 +158,7 @@ impl Roster {
 
 impl Member {
     pub fn new(address: SocketAddr, key: PublicKeys) -> Member {
-        Member { address, key: NodeKey(key), next_key: None }
+        Member { address, key: NodeKey(key), next_key: None, peer_address: None }
     }
 }
 
@@ -157,5 +186,64 @@ impl<'de> Visitor<'de> for Members {
             }
         }
         Ok(members)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::layout::{ROOT_PUBLIC, ROOT_SECRET, charter_path};
+    use crate::membership::Office;
+    use crate::{charter_file, key_file};
+
+    fn name(name: &str) -> NodeId {
+        name.parse().unwrap()
+    }
+
+    fn root() -> SecretKey {
+        SecretKey::from_seed([99; 32])
+    }
+
+    fn three_receivers() -> Roster {
+        let member = |(number, node): (u8, NodeId)| {
+            let address = |port| SocketAddr::from(([192, 0, 2, number], port));
+            let peer_address = (node.end() == NodeId::RECEIVER).then(|| address(2));
+            (node, Member { peer_address, ..Member::new(address(1), SecretKey::from_seed([number; 32]).public()) })
+        };
+        let members = (1..).zip(["sender", "r0", "receiver", "receiver.1", "receiver.2"].map(name)).map(member);
+        let links = vec![(name("sender"), name("r0")), (name("r0"), name("receiver"))];
+        let topology = Topology { relays: 1, links };
+        Roster { serial: 1, expires_unix_s: 0, members: members.collect(), retired_keys: Vec::new(), topology }
+    }
+
+    #[test]
+    fn the_office_gives_each_member_a_charter() {
+        let dir = tempfile::tempdir().unwrap();
+        let (dir, member) = (dir.path(), name("receiver.2"));
+        key_file::write_secret(&dir.join(ROOT_SECRET), &root()).unwrap();
+        key_file::write_public(&dir.join(ROOT_PUBLIC), &root().public().signing).unwrap();
+        Office::found(dir, &three_receivers()).unwrap();
+        let issued = Office::open(dir).unwrap().issue().unwrap();
+        let said: Vec<_> = issued.signed.iter().map(ToString::to_string).collect();
+        assert!(said.contains(&"receiver.2 listens for its group at 192.0.2.5:2".into()), "{said:?}");
+        assert_eq!(said.iter().filter(|line| line.contains("linked")).count(), 2);
+        let charter = charter_file::read(&charter_path(dir, member), &dir.join(ROOT_PUBLIC)).unwrap();
+        assert_eq!((issued.nodes.len(), charter.node, charter.peer_addresses().count()), (5, member, 3));
+    }
+
+    #[test]
+    fn a_broken_group_is_refused() {
+        let refusal = |node: &str, edit: fn(Member) -> Option<Member>| {
+            let mut roster = three_receivers();
+            let edited = roster.members.remove(&name(node)).and_then(edit);
+            roster.members.extend(edited.map(|member| (name(node), member)));
+            roster.authority(root()).err().unwrap().to_string()
+        };
+        let twice = |member: Member| Some(Member { peer_address: Some(member.address), ..member });
+        assert_eq!(refusal("receiver.1", |_| None), "there is a receiver.2, but no receiver.1");
+        assert_eq!(refusal("receiver.2", |_| None), "the receiver has 2 members, and an end has 1, 3 or 5");
+        assert!(refusal("receiver", |it| Some(Member { peer_address: None, ..it })).contains("needs a peer_address"));
+        assert!(refusal("r0", twice).contains("can have no peer_address"));
+        assert!(refusal("receiver.1", twice).contains("would be in use"));
     }
 }

@@ -45,7 +45,7 @@ impl Verify {
     fn check_current(&self, node: NodeId, key: &PublicKey, root: &PublicKey) -> Result<()> {
         let Some(path) = &self.charter else { return Ok(()) };
         let charter = charter_file::read_signed_by(path, root, &self.root_key)?;
-        let is_current = charter.accepted_keys(node).any(|keys| keys.signing == *key);
+        let is_current = charter.accepted_of_end(node).any(|it| it.unverified().keys.signing == *key);
         ensure!(is_current, "it is signed by the key {key}, which {} does not list for {node}", path.display());
         Ok(())
     }
