@@ -320,9 +320,9 @@ fn world_with_a_full_disk(end: usize) -> Result<World, Violation> {
     world.run_until("two copies", |world| world.is_healthy())?;
     // Pruning is to free more than the five pages of an anchor's note, as on any real disk.
     assert_eq!(sender(&mut world).handle_submit("filler", 1, &[[7; 20_000]]), None);
+    world.twins.guests.push("filler");
     offer(&mut world, 300)?;
     world.run_for(A_WHILE)?;
-    world.twins.guests.push("filler");
     let disk = [&world.sites[0].host.disk, &world.receiver.disk][end];
     disk.set_capacity(Some(disk.used_bytes()));
     submit_filler(&mut world, 2..=130)?;
