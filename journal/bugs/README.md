@@ -9,9 +9,6 @@ Worst first. Each test that is named runs, and is expected to fail.
 
 | bug | what is left | test | next |
 |---|---|---|---|
-| [W1](w1-displaced-endpoints.md) | two displaced machines, or one and a far end that has lost its anchor, reuse saved positions | `two_displaced_machines...`, `a_displaced_sender_refills_no_receiver...` | no fix is possible at the two ends |
-| [W11](w11-displaced-senders-counts.md) | a displaced sender that is cut off gives a plain call old counts. A message that is numbered from them is refused by the standby only if a call begins with it | `a_displaced_sender_gives_a_plain_producer...` | tried; no fix keeps P13 |
-| [W8](w8-refusal-on-one-disk.md) | a reader's refusal goes with the receiver's disk while the sender is cut off | `a_refusal_outlasts_the_receivers_disk_although...` | no fix is possible |
 | [G8](g8-quic-overruns-a-line.md) | QUIC overruns a narrow line, so one that is lossy too stays under a third | three `..._is_not_overrun` in `quic/window.rs` | others now go back to TCP; each change to the window made another case worse |
 | [G8](g8-quic-overruns-a-line.md) | that retreat to TCP can outlast a spell of heavy loss on a lossy link | `a_hold_ends_soon_after_a_spell_of_heavy_loss` | it came with that fix, and is the lesser bug |
 | [G4](g4-stolen-keys.md) | stolen keys and leeches, on shared lines | `lines_of_healed_relays_among_leeches_are_used` | tried: 13 to 17%, and worse elsewhere |
@@ -23,7 +20,7 @@ Worst first. Each test that is named runs, and is expected to fail.
 | [G9](g9-jitter.md) | 200 ms of jitter can hold a path under a third for minutes | `a_path_with_much_jitter_is_soon_used` | not tried |
 | [G7](g7-choosing-dropper.md) | a dropper that picks idle links, or pleads a detour | `a_dropper_that_picks_packets...`, `a_dropper_that_pleads_a_detour...` | one try named honest relays |
 | [S1](s1-reader-that-seldom-confirms.md) | with small segments, a failed commit outgrows the room that a full receiver can lend it | `so_it_does_for_one_of_many_segments` | not tried |
-| [N17](n17-old-sender-fences-the-only-copy.md) | a stray sender's stop shows in the receiver's status until the current one is heard, and in three cases ends readers | `nor_does_the_receivers_status_show_its_stop` | mended for the other readers; a slow sender is like a dead one |
+| [N17](n17-old-sender-fences-the-only-copy.md) | a stray sender with a copy of the current anchor, or another stream's folder, shows its stop at the receiver for 5 s | `nor_does_that_of_one_with_a_copy_of_the_anchor` | mended for every other stray |
 | [N40](n40-receiver-off-the-ladder.md) | without the fast router a second receiver is not heard | `a_second_receiver_off_the_senders_path_is_heard` | not tried |
 | [S2](s2-gang-slows-a-refill.md) | a gang that delays packets holds a refill to 4 MB/s | `a_refill_is_quick_beside_a_gang_that_delays_it` | not tried |
 | [S2](s2-refill-holds-up-stream.md) | live messages wait 7 s beside a refill, on a link that narrows under the guarantee | `..._narrows_under_the_guarantee` | mended from 24 s in the simulator, but not over the kernel's TCP |
@@ -107,14 +104,14 @@ A bug is fixed unless it is [listed above](#open).
 - [W7: the sender's last segment was deleted while it was down](w7-deleted-while-down.md)
 - [W8, sequel: a read that may be behind passed any mark beyond its end](w8-later-mark-while-behind.md)
 - [W8: a reader went on in another history](w8-reader-in-another-history.md)
-- [W8: a reader's refusal went with the receiver's disk while the sender was cut off (open)](w8-refusal-on-one-disk.md)
+- [W8: a reader's refusal went with the receiver's disk while the sender was cut off](w8-refusal-on-one-disk.md)
 - [W8, sequel: a true mark was called pruned after a crash in mid-commit](w8-true-mark-called-pruned.md)
 - [W8, sequel: three waits of readers that never ended, or gave no reason](w8-waits-with-a-mark.md)
 - [W9: after an error, readers claimed the end of the stream](w9-false-end.md)
 - [W9, sequel: the Python reader skipped a message when a signal's handler raised](w9-reader-skips-on-a-signal.md)
 - [W10, sequel: a `scree read` that was stopped left half a command in its pipe](w10-cut-line.md)
 - [W10: `scree read` printed one message as two commands](w10-one-message-as-two.md)
-- [W11: a displaced sender that was cut off gave old counts (open for plain calls that only ask)](w11-displaced-senders-counts.md)
+- [W11: a displaced sender that was cut off gave old counts](w11-displaced-senders-counts.md)
 - [W11, sequel: a displaced sender ended the rightful producer with a false conflict](w11-false-conflict.md)
 - [W11: `CATCHING_UP` carried a false number, and a receipt could be empty](w11-false-numbers-and-empty-receipts.md)
 - [W11: a crash accepted the front of a request](w11-front-of-a-request.md)

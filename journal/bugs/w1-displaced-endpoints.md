@@ -38,3 +38,7 @@ and brings displaced machines back just as the far end loses its disk. `tests/mo
 **Attacked.** The scripts pass, and the longest status has 494 of its 512 bytes. Four things broke, and are mended: [a power cut](w1-note-lost-in-a-power-cut.md), [a crash after a rollback](w1-crash-after-a-rollback.md),
 [two receivers with a loss](w1-two-receivers-with-a-loss.md) and [overruling as root](w1-overruling-as-root.md). An upgrade from 96a3072, a lost disk and an overrule worked
 with real processes of another user under a read-only config, with and without a folder for the anchor. They were not run under systemd.
+
+## Mended by [new rules](../admission.md)
+
+A key now dies with its anchor, and two replacements at once stop. Both expected failures pass.

@@ -1,4 +1,4 @@
-# W11: a displaced sender that was cut off gave old counts (open for plain calls that only ask)
+# W11: a displaced sender that was cut off gave old counts
 
 **Found by** a tester of the clients.
 
@@ -76,3 +76,7 @@ That is mended: each lookup begins without a hole (`what_is_saved_during_a_looku
 
 **Attacked.** At d33223a, with real processes. The finder's case passes (2 of 2). During a restored sender's refill, each of 160 names had one plain call for messages 2 to 6, while another saved 3 to 6 one by one, and the two parted at a drawn number or never.
 In five runs, three of them with restarts of the relay, the stream bore out every *saved* and every conflict in 3,942 calls. A sixth was void, by the script's own fault. A program from before the fix gave 7 wrong answers in one run.
+
+## Mended by [new rules](../admission.md)
+
+The successor refuses calls without a bookmark, so no message that was numbered from an old count passes for saved.

@@ -1,4 +1,4 @@
-# W8: a reader's refusal went with the receiver's disk while the sender was cut off (open)
+# W8: a reader's refusal went with the receiver's disk while the sender was cut off
 
 **Found by** a tester of the clients.
 
@@ -21,3 +21,7 @@ None is possible while no second disk can be reached: the reader has to be turne
 ## Cost
 
 None.
+
+## Mended by [new rules](../admission.md)
+
+A second disk was in reach after all. The anchor has the refusal before it is told, and the test passes unchanged.

@@ -73,6 +73,21 @@ fn nor_does_the_receivers_status_show_its_stop() {
     assert_eq!(receiver(world).report().stop, None, "the status shows a stop");
 }
 
+/// Known issue. Until the current sender bids again, this is just that machine on the wrong folder.
+#[test]
+#[should_panic(expected = "the status shows a stop")]
+fn nor_does_that_of_one_with_a_copy_of_the_anchor() {
+    let (world, [backup, _]) = &mut world_after_a_rollback(20, 100, None).unwrap();
+    world.add_site(backup.snapshot());
+    world.sites[1].host.anchor = world.sites[0].host.anchor.snapshot();
+    world.start_sender(1).unwrap();
+    world.run_for(A_WHILE).unwrap();
+    let stop = receiver(world).report().stop;
+    world.run_for(2 * A_WHILE).unwrap();
+    assert_eq!(receiver(world).report().state, State::Running);
+    assert_eq!(stop, None, "the status shows a stop");
+}
+
 #[test]
 fn the_stop_of_the_machine_that_served_last_does_end_reads() -> Outcome {
     let (world, [backup, _]) = &mut world_after_a_rollback(20, 100, None)?;
